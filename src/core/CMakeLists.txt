@@ -1,0 +1,1 @@
+pagelend_library(pagelend_core tsl::robin_map fmt::fmt)

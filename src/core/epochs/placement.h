@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "core/base/ages.h"
+#include "core/base/types.h"
+
+namespace pagelend {
+
+/// Where evicted pages go. The daemon has one policy; the simulator adds yardsticks.
+class Placement {
+ public:
+  virtual ~Placement() = default;
+
+  /// Whether a page of this age has anywhere to go. Cheap, and it spends nothing.
+  virtual bool would_place(Age age) = 0;
+
+  /// Draws a lender for up to `pages` neighbours. None means that they stay on disk only.
+  virtual std::optional<Peer> draw(size_t pages, Age age) = 0;
+
+  /// Spends budget on one page for a lender that was drawn for it or its neighbours. False if that
+  /// lender should get no more.
+  virtual bool spend(const Peer& lender, Age age) = 0;
+
+  /// A lender's reply said how many more pages it takes now, and how many it just refused.
+  virtual void heard(const Peer& lender, size_t room, size_t refused) = 0;
+
+  /// The lender does not answer. It is not drawn until it is heard again.
+  virtual void silent(const Peer& lender) = 0;
+
+  /// Whether idle memory is short, so that a fetch should free the lender's copy.
+  virtual bool scarce() const = 0;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,61 @@
+#include "core/memory/arena.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <new>
+
+#include "core/base/check.h"
+
+namespace pagelend {
+namespace {
+
+constexpr size_t kMaxWarmCells = 96;
+constexpr size_t kCellsCooledAtOnce = 32;
+
+}  // namespace
+
+Arena::Arena(size_t cells, size_t cell_bytes)
+    : cells_(cells),
+      cell_bytes_(cell_bytes),
+      base_(static_cast<std::byte*>(mmap(nullptr, cells * cell_bytes, PROT_READ | PROT_WRITE,
+                                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))) {
+  if (base_ == MAP_FAILED) throw std::bad_alloc();
+  // A huge page would stay resident for the sake of one cell, and a core dump would hold users' data.
+  madvise(base_, cells * cell_bytes, MADV_NOHUGEPAGE);
+  madvise(base_, cells * cell_bytes, MADV_DONTDUMP);
+}
+
+Arena::~Arena() { munmap(base_, cells_ * cell_bytes_); }
+
+Arena::Cell Arena::take() {
+  auto& free = warm_.empty() ? cold_ : warm_;
+  if (free.empty()) {
+    PL_CHECK(never_used_ < cells_);
+    return never_used_++;
+  }
+  const Cell cell = free.back();
+  free.pop_back();
+  return cell;
+}
+
+void Arena::give_back(Cell cell) {
+  warm_.push_back(cell);
+  if (warm_.size() <= kMaxWarmCells) return;
+  const auto oldest = std::span(warm_).first(kCellsCooledAtOnce);
+  advise(oldest, Advice::now);
+  cold_.insert(cold_.end(), oldest.rbegin(), oldest.rend());
+  warm_.erase(warm_.begin(), warm_.begin() + kCellsCooledAtOnce);
+}
+
+void Arena::advise(std::span<Cell> cells, Advice advice) const {
+  if (cell_bytes_ != kPageBytes) return;  // A simulation's cells share the kernel's pages.
+  std::sort(cells.begin(), cells.end());
+  for (size_t first = 0, end = 1; first < cells.size(); first = end++) {
+    while (end < cells.size() && cells[end] == cells[end - 1] + 1) ++end;
+    madvise(bytes(cells[first]).data(), (end - first) * cell_bytes_,
+            advice == Advice::now ? MADV_DONTNEED : MADV_FREE);
+  }
+}
+
+}  // namespace pagelend

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <vector>
+
+#include "core/base/types.h"
+
+namespace pagelend {
+
+/// Page-sized cells in one reservation of address space. A cell that is given back returns to the
+/// kernel, except for a few that are kept warm.
+class Arena {
+ public:
+  using Cell = uint32_t;
+
+  Arena(size_t cells, size_t cell_bytes);
+  Arena(const Arena&) = delete;
+  Arena& operator=(const Arena&) = delete;
+  ~Arena();
+
+  /// Its content is undefined. Cells are numbered from 0, and a new number is used only when no
+  /// earlier one is free.
+  Cell take();
+  void give_back(Cell cell);
+  MutableBytes bytes(Cell cell) const { return {base_ + cell * cell_bytes_, cell_bytes_}; }
+
+  /// Lets the kernel take these cells when it needs memory, even while this process is stopped.
+  /// They then read as zeros. Writing to a cell ends that. Reorders `cells`.
+  void let_kernel_take(std::span<Cell> cells) const { advise(cells, Advice::when_needed); }
+
+ private:
+  enum class Advice : uint8_t { now, when_needed };
+  void advise(std::span<Cell> cells, Advice advice) const;
+
+  size_t cells_;
+  size_t cell_bytes_;
+  std::byte* base_;
+  Cell never_used_ = 0;
+  std::vector<Cell> warm_;
+  std::vector<Cell> cold_;
+};
+
+}  // namespace pagelend

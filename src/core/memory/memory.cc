@@ -1,0 +1,97 @@
+#include "core/memory/memory.h"
+
+#include <algorithm>
+
+#include "core/base/check.h"
+
+namespace pagelend {
+namespace {
+
+constexpr size_t kMaxReservePages = 1024;
+// Address space only: frames in transit may briefly be charged beside the pages that they become.
+constexpr size_t kSpareFrames = 8192;
+
+}  // namespace
+
+Frame::Frame(const Frame& other) : memory_(other.memory_), cell_(other.cell_) {
+  if (memory_ != nullptr) PL_CHECK(++memory_->frame_copies_[cell_] != 0);
+}
+
+Frame::~Frame() {
+  if (memory_ == nullptr || --memory_->frame_copies_[cell_] != 0) return;
+  memory_->frames_.give_back(cell_);
+  memory_->release(1);
+}
+
+Memory::Memory(Timers& timers, size_t limit_pages, size_t page_bytes)
+    : page_bytes_(page_bytes),
+      limit_(limit_pages),
+      reserve_(std::min(limit_pages / 128, kMaxReservePages)),
+      hosted_cap_(limit_pages),
+      wake_waiters_(timers, [this] { serve_waiters(); }),
+      frames_(2 * limit_pages + kSpareFrames, page_bytes) {}
+
+bool Memory::try_charge(size_t pages) {
+  if (!waiters_.empty() || pages > room()) return false;
+  force_charge(pages);
+  return true;
+}
+
+void Memory::charge(size_t pages, std::function<void()> charged) {
+  if (try_charge(pages)) {
+    charged();
+    return;
+  }
+  awaited_ += pages;
+  waiters_.push_back({pages, std::move(charged)});
+  if (demand_grew) demand_grew();
+}
+
+void Memory::force_charge(size_t pages) {
+  own_ += pages;
+  drop_surplus_hosted();
+  if (demand_grew) demand_grew();
+}
+
+void Memory::release(size_t pages) {
+  PL_CHECK(pages <= own_);
+  own_ -= pages;
+  if (!waiters_.empty()) wake_waiters_.soon();
+}
+
+Frame Memory::take_frame() {
+  force_charge(1);
+  const Arena::Cell cell = frames_.take();
+  if (cell == frame_copies_.size()) frame_copies_.push_back(0);
+  frame_copies_[cell] = 1;
+  return {*this, cell};
+}
+
+Frame Memory::copy_to_frame(Bytes page) {
+  PL_CHECK(page.size() == page_bytes_);
+  Frame frame = take_frame();
+  std::memcpy(frame.bytes().data(), page.data(), page_bytes_);
+  return frame;
+}
+
+void Memory::cap_hosted(size_t pages) {
+  hosted_cap_ = pages;
+  drop_surplus_hosted();
+}
+
+void Memory::drop_surplus_hosted() {
+  const size_t allowed = std::min(room(), hosted_cap_);
+  if (hosted_ > allowed) drop_hosted(hosted_ - allowed);
+}
+
+void Memory::serve_waiters() {
+  while (!waiters_.empty() && waiters_.front().pages <= room()) {
+    const Waiter waiter = std::move(waiters_.front());
+    waiters_.pop_front();
+    awaited_ -= waiter.pages;
+    force_charge(waiter.pages);
+    waiter.charged();
+  }
+}
+
+}  // namespace pagelend

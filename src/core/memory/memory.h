@@ -1,0 +1,115 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <utility>
+
+#include "core/base/timers.h"
+#include "core/memory/arena.h"
+
+namespace pagelend {
+
+class Memory;
+
+/// One page of the daemon's own memory, charged to the node until its last copy is gone. Copies
+/// share the bytes, so nobody writes to a frame that has been passed on. The bytes are aligned for
+/// direct I/O and may be used by any thread; the handle belongs to the core's thread.
+class Frame {
+ public:
+  Frame() = default;
+  Frame(const Frame& other);
+  Frame(Frame&& other) noexcept
+      : memory_(std::exchange(other.memory_, nullptr)), cell_(other.cell_) {}
+  Frame& operator=(Frame other) noexcept {
+    std::swap(memory_, other.memory_);
+    std::swap(cell_, other.cell_);
+    return *this;
+  }
+  ~Frame();
+
+  explicit operator bool() const { return memory_ != nullptr; }
+  MutableBytes bytes() const;
+
+ private:
+  friend class Memory;
+  Frame(Memory& memory, Arena::Cell cell) : memory_(&memory), cell_(cell) {}
+
+  Memory* memory_ = nullptr;
+  Arena::Cell cell_ = 0;
+};
+
+/// The ledger of all page data on a node, in pages. Own demand always wins: hosted pages are
+/// dropped to make room for it, and only the node's own pages can make it wait.
+class Memory {
+ public:
+  Memory(Timers& timers, size_t limit_pages, size_t page_bytes);
+
+  size_t page_bytes() const { return page_bytes_; }
+  size_t limit() const { return limit_; }
+  size_t own() const { return own_; }
+  size_t hosted() const { return hosted_; }
+
+  /// What charges may add up to: the limit, less a reserve for frames that cannot wait.
+  size_t usable() const { return limit_ - reserve_; }
+  /// What own demand can have without an eviction.
+  size_t room() const { return usable() - std::min(own_, usable()); }
+  /// What neither own nor hosted pages use.
+  size_t free() const { return room() - std::min(hosted_, room()); }
+  /// What the callers of `charge` are waiting for.
+  size_t awaited() const { return awaited_; }
+
+  /// Charges pages that are about to become resident. False if there is no room, or others wait.
+  [[nodiscard]] bool try_charge(size_t pages);
+
+  /// Charges the pages as soon as there is room, first come first served, and then calls
+  /// `charged`, perhaps before returning. Ask for at most kRunPages at a time.
+  void charge(size_t pages, std::function<void()> charged);
+
+  /// Charges pages that are resident already, such as a forked child's. May pass the limit.
+  void force_charge(size_t pages);
+  void release(size_t pages);
+
+  /// Never fails or waits. Use it in exchange for a charge, or for a few dozen pages in transit.
+  Frame take_frame();
+  Frame copy_to_frame(Bytes page);
+
+  /// Keeps hosted pages to at most this many, for the sake of memory users outside the node.
+  void cap_hosted(size_t pages);
+  size_t hosted_cap() const { return hosted_cap_; }
+  /// What more the lender may host.
+  size_t room_to_host() const {
+    return std::min(free(), hosted_cap_ - std::min(hosted_, hosted_cap_));
+  }
+  void set_hosted(size_t pages) { hosted_ = pages; }
+
+  /// Set by the lender: drops at least that many hosted pages before it returns.
+  std::function<void(size_t pages)> drop_hosted;
+  /// Set by the resident set: called whenever own demand grows.
+  std::function<void()> demand_grew;
+
+ private:
+  friend class Frame;
+  struct Waiter {
+    size_t pages;
+    std::function<void()> charged;
+  };
+
+  void drop_surplus_hosted();
+  void serve_waiters();
+
+  size_t page_bytes_;
+  size_t limit_;
+  size_t reserve_;
+  size_t own_ = 0;
+  size_t hosted_ = 0;
+  size_t hosted_cap_;
+  size_t awaited_ = 0;
+  std::deque<Waiter> waiters_;
+  Timer wake_waiters_;
+  Arena frames_;
+  std::vector<uint16_t> frame_copies_;
+};
+
+inline MutableBytes Frame::bytes() const { return memory_->frames_.bytes(cell_); }
+
+}  // namespace pagelend

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "core/base/age_counter.h"
+#include "core/base/context.h"
+#include "core/memory/memory.h"
+
+namespace pagelend {
+
+/// What the replacement policy remembers of a page. A front door keeps one beside each page,
+/// resident or not, starts it zeroed and leaves its content to ResidentSet.
+struct PageUse {
+  uint32_t stamp : 24 = 0;
+  uint32_t credit : 5 = 0;
+  uint32_t queued : 1 = 0;
+  uint32_t resident : 1 = 0;
+  uint32_t leaving : 1 = 0;
+};
+
+/// Somewhere that pages are resident: a job's address space or a volume's cache. It names its pages
+/// by keys of at most 48 bits.
+class Residence {
+ public:
+  virtual ~Residence() = default;
+
+  /// Null if there is no such page any more.
+  virtual PageUse* use_of(uint64_t key) = 0;
+
+  /// Starts evicting. Each page is answered, now or later, by ResidentSet::remove or ::keep.
+  virtual void evict(std::span<const uint64_t> keys) = 0;
+};
+
+/// The ages of a node's own resident pages, and the choice of victims. It evicts a little ahead of
+/// need, in batches, from the end of a batch of events and never from within one of its calls.
+/// It does not charge or release memory: the residence does.
+class ResidentSet {
+ public:
+  using ResidenceId = uint16_t;
+  enum class Arrival : uint8_t { demanded, prefetched };
+
+  ResidentSet(Context& context, Memory& memory);
+
+  ResidenceId attach(Residence& residence);
+  /// The residence has removed its pages first.
+  void detach(ResidenceId residence);
+
+  void add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arrival);
+  /// The resident page was seen in use.
+  void touch(PageUse& use);
+  /// The page is no longer resident, whether it was evicted or unmapped.
+  void remove(PageUse& use);
+  /// The victim could not be evicted, and stays.
+  void keep(ResidenceId residence, uint64_t key, PageUse& use);
+  /// The time since the page was last known to be used.
+  Age age(const PageUse& use) const;
+
+  size_t size() const { return size_; }
+  /// Resident pages by the time since they were last known to be used. Costs no scan.
+  AgeHistogram ages() const { return ages_.histogram(context_.now()); }
+  /// The ages at which pages, resident or evicted, were used again, counted since the node started.
+  const AgeHistogram& reuse() const { return reuse_; }
+
+  /// Evicts about this many more pages than own demand calls for, to make room for guests.
+  void shed(size_t pages);
+
+  /// Keeps this much more room than usual, for bulk reads. Negative to undo.
+  void add_headroom(ptrdiff_t pages);
+
+ private:
+  struct Entry {
+    uint64_t key : 48;
+    uint64_t residence : 16;
+  };
+
+  void stamp(PageUse& use);
+  void enqueue(ResidenceId residence, uint64_t key, PageUse& use);
+  PageUse* use_of(Entry entry) const;
+  size_t shortfall() const;
+  void evict_ahead();
+
+  Context& context_;
+  Memory& memory_;
+  std::vector<Residence*> residences_;
+  std::deque<Entry> queue_;
+  AgeCounter ages_;
+  AgeHistogram reuse_;
+  size_t size_ = 0;
+  size_t to_shed_ = 0;
+  size_t leaving_ = 0;
+  size_t batch_;
+  size_t headroom_;
+  Timer evict_;
+};
+
+}  // namespace pagelend

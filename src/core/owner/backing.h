@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "core/memory/memory.h"
+
+namespace pagelend {
+
+/// A disk request's place in the queue. The disk serves urgent requests before all others, and
+/// looks at this each time it picks one, so a fault can promote a read that it finds queued.
+struct Precedence {
+  bool urgent = false;
+};
+
+struct PageRead {
+  PageIndex index = 0;
+  Frame frame;
+  /// Set by the backing store: the page was read and passed its check.
+  bool intact = false;
+};
+
+/// Where a set's pages are kept on this node's disk. Neighbouring indexes are neighbours on disk.
+class Backing {
+ public:
+  using ReadDone = std::function<void(std::vector<PageRead>)>;
+
+  virtual ~Backing() = default;
+
+  /// The page, if it is still in memory on its way to the disk.
+  virtual Frame buffered(PageIndex /*index*/) { return {}; }
+
+  /// Fills the frames with one disk request that spans them all. `pages` is sorted and spans at most
+  /// kMaxReadPages. Calls `done` once, later, on the core's thread, even if the backing store has
+  /// been destroyed by then. A page that changes meanwhile may come back in any state.
+  virtual void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
+                    ReadDone done) = 0;
+
+  static constexpr PageIndex kMaxReadPages = 128;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <functional>
+
+#include "core/base/ages.h"
+#include "core/memory/memory.h"
+
+namespace pagelend {
+
+enum class Urgency : uint8_t {
+  /// Somebody waits for the page.
+  fault,
+  /// Read-ahead: it yields to faults on the disk, where neighbours are read together.
+  ahead,
+  /// A guess, not worth a disk read: answered `skipped` unless the page is in some node's memory.
+  guess,
+};
+
+enum class Outcome : uint8_t {
+  local,       ///< It was still in this node's memory.
+  remote,      ///< From a lender.
+  disk,        ///< From the backing store.
+  skipped,     ///< No bytes: a guess would have needed the disk.
+  superseded,  ///< No bytes: the page was forgotten meanwhile.
+  damaged,     ///< No bytes: the disk failed, or what it returned did not pass its check.
+};
+
+struct Fetched {
+  Outcome outcome = Outcome::damaged;
+  /// The page, or empty. It lasts for the call.
+  Bytes bytes;
+  /// For `disk`: how long the fetch had waited when its read was handed to the disk.
+  Duration before_disk{};
+};
+
+using FetchDone = std::function<void(const Fetched&)>;
+
+/// Clean pages that a front door can get back after evicting them, from a lender or else from the
+/// backing store. Destroying the set frees its lent copies, and pending fetches are never answered.
+/// Do not destroy it from within one of its callbacks.
+class PageSet {
+ public:
+  virtual ~PageSet() = default;
+
+  /// Calls `done` once, perhaps before returning. The caller has charged memory for the page.
+  /// Fetches made in one batch of events share messages and disk requests. Several may wait for one
+  /// page, and the most urgent counts.
+  virtual void fetch(PageIndex index, Urgency urgency, FetchDone done) = 0;
+
+  /// Somebody now waits for a page that was fetched with less urgency.
+  virtual void hurry(PageIndex index) = 0;
+
+  /// Whether `evicted` has a use for the page's bytes. If not, evicting it costs nothing.
+  virtual bool wants_bytes(PageIndex index) = 0;
+
+  /// The front door no longer has the page, which the backing store has, unchanged. `frame` holds it
+  /// or is empty. `age` is the time since its last use.
+  virtual void evicted(PageIndex index, Frame frame, Age age) = 0;
+};
+
+/// Pages that only this node reads. An index holds one content after another.
+class PrivateSet : public PageSet {
+ public:
+  /// Says that these pages exist in the backing store and nowhere else: a mapped file, or a volume
+  /// after a restart. A page also comes to exist by `evicted`.
+  virtual void on_disk(PageIndex first, PageIndex count) = 0;
+
+  /// The page's content is dead. Its version is lost, so no copy of it is ever accepted again, and
+  /// its pending fetches are answered `superseded` before this returns. Call it before the index gets
+  /// new content.
+  virtual void forget(PageIndex index) = 0;
+};
+
+/// Opens sets. It outlives them, and each backing store outlives its set.
+class SetOpener {
+ public:
+  virtual ~SetOpener() = default;
+  virtual std::unique_ptr<PrivateSet> open(class Backing& backing) = 0;
+};
+
+}  // namespace pagelend

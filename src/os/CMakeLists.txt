@@ -1,0 +1,1 @@
+pagelend_library(pagelend_os pagelend_core spdlog::spdlog Threads::Threads)

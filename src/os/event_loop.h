@@ -1,0 +1,71 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <unordered_map>
+#include <vector>
+
+#include "core/base/timers.h"
+#include "os/fd.h"
+
+namespace pagelend {
+
+/// Drives the core: waits for descriptors and deadlines, and hands in the time. Everything runs on
+/// the thread that calls `run`. Other threads may call `post` only.
+class EventLoop {
+ public:
+  EventLoop();
+
+  Timers& timers() { return timers_; }
+  /// Reads the clock and hands it to the core. The loop does so before each handler.
+  Time refresh_time();
+
+  void run();
+  void stop() { stopped_ = true; }
+
+  /// Runs `task` on the loop's thread.
+  void post(std::function<void()> task);
+
+  /// Polls instead of sleeping until then. For a reply that is due sooner than a core can wake.
+  void stay_awake_until(Time time) { awake_until_ = std::max(awake_until_, time); }
+
+ private:
+  friend class Watch;
+  using Handler = std::function<void(uint32_t events)>;
+
+  void turn();
+  void run_posted();
+
+  Timers timers_;
+  Fd epoll_;
+  Fd wake_;
+  std::unordered_map<uint64_t, std::shared_ptr<Handler>> handlers_;
+  uint64_t last_watch_ = 0;
+  Time awake_until_{};
+  bool stopped_ = false;
+  std::mutex posted_mutex_;
+  std::vector<std::function<void()>> posted_;
+};
+
+/// Calls a handler while a descriptor is ready (level-triggered). Destroy the watch before closing
+/// the descriptor. Its own handler may destroy it.
+class Watch {
+ public:
+  Watch(EventLoop& loop, int fd, uint32_t events, std::function<void(uint32_t events)> handler);
+  Watch(const Watch&) = delete;
+  Watch& operator=(const Watch&) = delete;
+  ~Watch();
+
+  void set_events(uint32_t events);
+
+ private:
+  EventLoop& loop_;
+  int fd_;
+  uint64_t id_;
+  uint32_t events_;
+};
+
+}  // namespace pagelend
