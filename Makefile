@@ -1,0 +1,32 @@
+# Every target installs the Debian packages that it lacks, through sudo if you are not root.
+PYTHON := /usr/bin/python3 -B
+NEED := scripts/install-packages.sh
+
+.PHONY: build everything demo test lint package clean
+
+build: build/build.ninja
+	cmake --build build --target pagelend
+
+everything: build/build.ninja
+	cmake --build build
+
+build/build.ninja: scripts/packages/build.txt
+	@$(NEED) build
+	cmake -S . -B build -G Ninja
+
+test: everything
+	@$(NEED) demo bench test
+	ctest --test-dir build --parallel $$(nproc) --output-on-failure --output-junit ctest.xml
+	$(PYTHON) -m pytest --numprocesses $$(( ($$(nproc) + 3) / 4 )) --durations 10 \
+	    --junitxml build/pytest.xml
+
+lint: build/build.ninja
+	@$(NEED) lint
+	scripts/lint.sh
+
+package: everything
+	@$(NEED) package
+	cd build && cpack -G DEB
+
+clean:
+	rm -rf build
