@@ -1,0 +1,1 @@
+pagelend_test(sim_test pagelend_sim_world)
