@@ -21,7 +21,8 @@ Arena::Arena(size_t cells, size_t cell_bytes)
       base_(static_cast<std::byte*>(mmap(nullptr, cells * cell_bytes, PROT_READ | PROT_WRITE,
                                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))) {
   if (base_ == MAP_FAILED) throw std::bad_alloc();
-  // A huge page would stay resident for the sake of one cell, and a core dump would hold users' data.
+  // A huge page would stay resident for the sake of one cell, and a core dump would hold users'
+  // data.
   madvise(base_, cells * cell_bytes, MADV_NOHUGEPAGE);
   madvise(base_, cells * cell_bytes, MADV_DONTDUMP);
 }

@@ -65,9 +65,7 @@ void ResidentSet::keep(ResidenceId residence, uint64_t key, PageUse& use) {
   evict_.no_later_than(context_.now() + 1ms);
 }
 
-Age ResidentSet::age(const PageUse& use) const {
-  return age_of(since(use.stamp, context_.now()));
-}
+Age ResidentSet::age(const PageUse& use) const { return age_of(since(use.stamp, context_.now())); }
 
 void ResidentSet::shed(size_t pages) {
   to_shed_ = pages;

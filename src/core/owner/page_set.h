@@ -53,8 +53,8 @@ class PageSet {
   /// Whether `evicted` has a use for the page's bytes. If not, evicting it costs nothing.
   virtual bool wants_bytes(PageIndex index) = 0;
 
-  /// The front door no longer has the page, which the backing store has, unchanged. `frame` holds it
-  /// or is empty. `age` is the time since its last use.
+  /// The front door no longer has the page, which the backing store has, unchanged. `frame` holds
+  /// it or is empty. `age` is the time since its last use.
   virtual void evicted(PageIndex index, Frame frame, Age age) = 0;
 };
 
@@ -66,8 +66,8 @@ class PrivateSet : public PageSet {
   virtual void on_disk(PageIndex first, PageIndex count) = 0;
 
   /// The page's content is dead. Its version is lost, so no copy of it is ever accepted again, and
-  /// its pending fetches are answered `superseded` before this returns. Call it before the index gets
-  /// new content.
+  /// its pending fetches are answered `superseded` before this returns. Call it before the index
+  /// gets new content.
   virtual void forget(PageIndex index) = 0;
 };
 

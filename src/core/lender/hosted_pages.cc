@@ -1,0 +1,147 @@
+#include "core/lender/hosted_pages.h"
+
+#include "core/base/check.h"
+
+namespace pagelend {
+namespace {
+
+constexpr size_t kOfferedAtOnce = 256;
+constexpr Duration kOfferDelay = 20ms;
+
+}  // namespace
+
+HostedPages::HostedPages(Timers& timers, Memory& memory)
+    : timers_(timers),
+      memory_(memory),
+      arena_(memory.limit(), memory.page_bytes()),
+      offer_to_kernel_(timers, [this] {
+        arena_.let_kernel_take(written_);
+        written_.clear();
+      }) {}
+
+void HostedPages::put(const Key& key, Bytes encrypted, Age age) {
+  PL_CHECK(encrypted.size() == memory_.page_bytes() + kTagBytes);
+  const std::optional<Arena::Cell> old = find(key);
+  if (old) queues_.remove(*old, timers_.now());
+  const Arena::Cell cell = old ? *old : add(key);
+  queues_.add(cell, age, timers_.now());
+  std::memcpy(arena_.bytes(cell).data(), encrypted.data(), memory_.page_bytes());
+  std::memcpy(pages_[cell].tag.data(), encrypted.last(kTagBytes).data(), kTagBytes);
+  written_.push_back(cell);
+  offer_to_kernel_.no_later_than(timers_.now() +
+                                 (written_.size() < kOfferedAtOnce ? kOfferDelay : 0ms));
+}
+
+std::optional<HostedPages::Encrypted> HostedPages::get(const Key& key) {
+  const std::optional<Arena::Cell> cell = find(key);
+  if (!cell) return std::nullopt;
+  queues_.remove(*cell, timers_.now());
+  queues_.add(*cell, 0, timers_.now());
+  return Encrypted{arena_.bytes(*cell), pages_[*cell].tag};
+}
+
+bool HostedPages::erase(const Key& key) {
+  const std::optional<Arena::Cell> cell = find(key);
+  if (cell) erase(*cell);
+  return cell.has_value();
+}
+
+bool HostedPages::erase_some(const SetId& set, size_t pages) {
+  const size_t before = size_;
+  for (const RunMask run : runs(set, pages)) {
+    if (before - size_ >= pages) break;
+    const auto cells = runs_[sets_.at(set).runs.at(run.run)].cells;
+    for (uint32_t left = run.pages; left != 0; left &= left - 1) {
+      erase(cells.at(static_cast<size_t>(std::countr_zero(left))));
+    }
+  }
+  return !sets_.contains(set);
+}
+
+std::optional<std::pair<HostedPages::Key, Age>> HostedPages::oldest() const {
+  const std::optional<Arena::Cell> cell = queues_.oldest(timers_.now());
+  if (!cell) return std::nullopt;
+  const Page& page = pages_[*cell];
+  const Run& run = runs_[page.run];
+  return std::pair(Key{run.set->first, run.mask.run * kRunPages + page.position},
+                   queues_.age(*cell, timers_.now()));
+}
+
+size_t HostedPages::size(const SetId& set) const {
+  const auto found = sets_.find(set);
+  return found == sets_.end() ? 0 : found->second.pages;
+}
+
+uint32_t HostedPages::mask(const SetId& set, uint32_t run) const {
+  const std::optional<RunId> id = find_run(set, run);
+  return id ? runs_[*id].mask.pages : 0;
+}
+
+std::vector<RunMask> HostedPages::runs(const SetId& set, size_t limit, size_t skip) const {
+  const auto found = sets_.find(set);
+  if (found == sets_.end()) return {};
+  const auto& all = found->second.runs;
+  std::vector<RunMask> masks(std::min(limit, all.size()));
+  auto next = std::next(all.begin(), static_cast<ptrdiff_t>(skip % all.size()));
+  for (RunMask& mask : masks) {
+    mask = runs_[next->second].mask;
+    if (++next == all.end()) next = all.begin();
+  }
+  return masks;
+}
+
+std::optional<HostedPages::RunId> HostedPages::find_run(const SetId& set, uint32_t run) const {
+  const auto found_set = sets_.find(set);
+  if (found_set == sets_.end()) return std::nullopt;
+  const auto found = found_set->second.runs.find(run);
+  if (found == found_set->second.runs.end()) return std::nullopt;
+  return found->second;
+}
+
+std::optional<Arena::Cell> HostedPages::find(const Key& key) const {
+  const std::optional<RunId> id = find_run(key.set, key.index / kRunPages);
+  const PageIndex position = key.index % kRunPages;
+  if (!id || (runs_[*id].mask.pages >> position & 1U) == 0) return std::nullopt;
+  return runs_[*id].cells.at(position);
+}
+
+Arena::Cell HostedPages::add(const Key& key) {
+  auto& set = *sets_.try_emplace(key.set).first;
+  const auto [place, is_new] = set.second.runs.try_emplace(key.index / kRunPages);
+  if (is_new) {
+    if (free_runs_.empty()) {
+      free_runs_.push_back(static_cast<RunId>(runs_.size()));
+      runs_.emplace_back();
+    }
+    place.value() = free_runs_.back();
+    free_runs_.pop_back();
+    runs_[place->second] = {.set = &set, .mask = {.run = place->first}};
+  }
+  const Arena::Cell cell = arena_.take();
+  if (cell == pages_.size()) pages_.emplace_back();
+  const PageIndex position = key.index % kRunPages;
+  pages_[cell] = {.run = place->second, .position = position};
+  Run& run = runs_[place->second];
+  run.cells.at(position) = cell;
+  run.mask.pages |= 1U << position;
+  ++set.second.pages;
+  memory_.set_hosted(++size_);
+  return cell;
+}
+
+void HostedPages::erase(Arena::Cell cell) {
+  const Page& page = pages_[cell];
+  Run& run = runs_[page.run];
+  Set& set = run.set->second;
+  run.mask.pages &= ~(1U << page.position);
+  if (run.mask.pages == 0) {
+    set.runs.erase(run.mask.run);
+    free_runs_.push_back(page.run);
+  }
+  if (--set.pages == 0) sets_.erase(SetId{run.set->first});
+  queues_.remove(cell, timers_.now());
+  arena_.give_back(cell);
+  memory_.set_hosted(--size_);
+}
+
+}  // namespace pagelend

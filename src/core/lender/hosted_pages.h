@@ -1,0 +1,83 @@
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include <unordered_map>
+
+#include "core/base/cipher.h"
+#include "core/lender/age_queues.h"
+#include "core/lender/messages.h"
+#include "core/memory/memory.h"
+
+namespace pagelend {
+
+/// Other nodes' encrypted pages, by set and index, in order of last use. It keeps the ledger's
+/// count of hosted pages; whether there is room for one is the caller's business. The kernel may
+/// take any page's bytes, which then fail their reader's check.
+class HostedPages {
+ public:
+  struct Key {
+    SetId set;
+    PageIndex index = 0;
+  };
+  /// The ciphertext and the tag. They last until the next change.
+  using Encrypted = std::array<Bytes, 2>;
+
+  HostedPages(Timers& timers, Memory& memory);
+
+  /// Replaces any page of that name.
+  void put(const Key& key, Bytes encrypted, Age age);
+  /// Counts as a use.
+  std::optional<Encrypted> get(const Key& key);
+  bool erase(const Key& key);
+  /// Erases whole runs of the set until `pages` are gone. True if none is left.
+  bool erase_some(const SetId& set, size_t pages);
+
+  /// The page that has gone unused for longest, and for how long.
+  std::optional<std::pair<Key, Age>> oldest() const;
+
+  size_t size() const { return size_; }
+  size_t size(const SetId& set) const;
+  /// Which pages of the run are here, as in RunMask.
+  uint32_t mask(const SetId& set, uint32_t run) const;
+  /// Up to `limit` of the set's runs, in no order, after skipping some and wrapping around.
+  std::vector<RunMask> runs(const SetId& set, size_t limit, size_t skip = 0) const;
+  AgeHistogram ages() const { return queues_.histogram(timers_.now()); }
+
+ private:
+  using RunId = uint32_t;
+  struct Set {
+    tsl::robin_map<uint32_t, RunId, Hash> runs;
+    size_t pages = 0;
+  };
+  using Sets = std::unordered_map<SetId, Set, Hash>;
+  struct Run {
+    Sets::value_type* set = nullptr;
+    RunMask mask;
+    std::array<Arena::Cell, kRunPages> cells{};
+  };
+  struct Page {
+    std::array<std::byte, kTagBytes> tag;
+    uint32_t run : 27;
+    uint32_t position : 5;
+  };
+
+  std::optional<RunId> find_run(const SetId& set, uint32_t run) const;
+  std::optional<Arena::Cell> find(const Key& key) const;
+  Arena::Cell add(const Key& key);
+  void erase(Arena::Cell cell);
+
+  Timers& timers_;
+  Memory& memory_;
+  Arena arena_;
+  Sets sets_;
+  std::deque<Run> runs_;
+  std::vector<RunId> free_runs_;
+  std::deque<Page> pages_;
+  AgeQueues queues_;
+  size_t size_ = 0;
+  std::vector<Arena::Cell> written_;
+  Timer offer_to_kernel_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,74 @@
+#include "core/lender/leases.h"
+
+namespace pagelend {
+namespace {
+
+constexpr size_t kPagesErasedAtOnce = 512;
+constexpr Duration kBetweenSlices = 200us;
+/// The end of a lease that its owner gave up.
+constexpr Time kGivenUp = Time::min();
+
+}  // namespace
+
+Leases::Leases(Context& context, HostedPages& pages, Duration epoch)
+    : context_(context),
+      pages_(pages),
+      term_(epoch * 5 / 2),
+      expire_(context.timers, [this] { expire(); }) {
+  context.router.on<RenewLease>(
+      [this](const Peer& from, const RenewLease& renewal, Bytes) { renew(from, renewal); });
+}
+
+bool Leases::extend(const SetId& set, const Peer& owner) {
+  Lease& lease = leases_.try_emplace(set, Lease{.owner = owner}).first->second;
+  if (lease.owner != owner) return false;
+  lease.end = context_.now() + term_;
+  expire_.no_later_than(lease.end);
+  return true;
+}
+
+const Peer* Leases::owner_of(const SetId& set) const {
+  const auto found = leases_.find(set);
+  return found == leases_.end() ? nullptr : &found->second.owner;
+}
+
+void Leases::renew(const Peer& owner, const RenewLease& renewal) {
+  const auto found = leases_.find(renewal.set);
+  const bool known = found != leases_.end() && found->second.owner == owner;
+  if (renewal.pages == 0) {
+    if (!known) return;
+    found->second.end = kGivenUp;
+    expire_.soon();
+    return;
+  }
+  LeaseRenewed reply{.set = renewal.set};
+  if (known) {
+    extend(renewal.set, owner);
+    reply.pages = static_cast<uint32_t>(pages_.size(renewal.set));
+    if (reply.pages > renewal.pages) {
+      reply.inventory = pages_.runs(renewal.set, LeaseRenewed::kMaxRuns, found->second.runs_listed);
+      found->second.runs_listed += reply.inventory.size();
+    }
+  }
+  context_.router.send(owner, reply);
+}
+
+void Leases::expire() {
+  for (auto lease = leases_.begin(); lease != leases_.end();) {
+    if (lease->second.end > context_.now()) {
+      expire_.no_later_than(lease->second.end);
+      ++lease;
+      continue;
+    }
+    const size_t before = pages_.size();
+    const bool gone = pages_.erase_some(lease->first, kPagesErasedAtOnce);
+    if (lease->second.end != kGivenUp) abandoned_ += before - pages_.size();
+    if (!gone) {
+      expire_.no_later_than(context_.now() + kBetweenSlices);
+      return;
+    }
+    lease = leases_.erase(lease);
+  }
+}
+
+}  // namespace pagelend

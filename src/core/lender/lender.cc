@@ -1,0 +1,131 @@
+#include "core/lender/lender.h"
+
+namespace pagelend {
+
+Lender::Lender(Context& context, Memory& memory, Duration epoch)
+    : context_(context),
+      memory_(memory),
+      pages_(context.timers, memory),
+      leases_(context, pages_, epoch),
+      notices_(context, 1ms) {
+  Router& router = context.router;
+  router.on<FetchPages>([this](const Peer& from, auto& fetch, Bytes) { serve(from, fetch); });
+  router.on<PushPages>(
+      [this](const Peer& from, auto& push, Bytes pages) { host(from, push, pages); });
+  router.on<ReleasePages>([this](const Peer& from, auto& pages, Bytes) { release(from, pages); });
+  router.on<Probe>([this](const Peer& from, Probe&, Bytes) {
+    context_.router.send(from, Probed{room_to_tell()});
+  });
+  memory.drop_hosted = [this](size_t pages) {
+    for (; pages > 0; --pages, ++counters_.reclaimed) {
+      if (const auto oldest = pages_.oldest()) drop(oldest->first);
+    }
+  };
+}
+
+void Lender::set_terms(Terms terms) {
+  terms_ = terms;
+  displaceable_ = ages().at_least(terms.displace_from);
+}
+
+size_t Lender::room() const {
+  return std::min(terms_.intake, memory_.room_to_host() + std::min(displaceable_, pages_.size()));
+}
+
+uint32_t Lender::room_to_tell() const { return static_cast<uint32_t>(room()); }
+
+LenderCounters Lender::counters() const {
+  LenderCounters counters = counters_;
+  counters.abandoned = leases_.abandoned();
+  return counters;
+}
+
+void Lender::serve(const Peer& from, const FetchPages& fetch) {
+  if (fetch.pages.size() > FetchPages::kMaxPages) return;
+  if (leases_.owner_of(fetch.set) != nullptr && !leases_.extend(fetch.set, from)) return;
+  FetchedPages reply{.room = room_to_tell()};
+  std::array<Bytes, 2 * kMaxPagesInMessage> payload;
+  size_t pieces = 0;
+  const auto send = [&] {
+    context_.router.send(from, reply, std::span(payload).first(std::exchange(pieces, 0)));
+    counters_.served += reply.found.size();
+    counters_.missed += reply.missing.size();
+    reply.found.clear();
+    reply.missing.clear();
+  };
+  for (const auto [ticket, index] : fetch.pages) {
+    if (const auto page = pages_.get({fetch.set, index})) {
+      reply.found.push_back(ticket);
+      for (const Bytes piece : *page) payload.at(pieces++) = piece;
+      if (reply.found.size() == kMaxPagesInMessage) send();
+    } else if (const Bytes own = find_elsewhere ? find_elsewhere({fetch.set, index}) : Bytes{};
+               !own.empty()) {
+      reply.found.push_back(ticket);
+      payload.at(pieces++) = own;
+      send();
+    } else {
+      reply.missing.push_back(ticket);
+    }
+  }
+  if (!reply.found.empty() || !reply.missing.empty()) send();
+}
+
+void Lender::host(const Peer& from, const PushPages& push, Bytes payload) {
+  const size_t each = memory_.page_bytes() + kTagBytes;
+  if (push.pages.size() > kMaxPagesInMessage || payload.size() != push.pages.size() * each) return;
+  if (push.shared ? leases_.owner_of(push.set) != nullptr : !leases_.extend(push.set, from)) return;
+  uint8_t accepted = 0;
+  for (size_t i = 0; i < push.pages.size(); ++i) {
+    const HostedPages::Key key{push.set, push.pages[i].index};
+    // An older version that is still here is of no use, and a shared page is the same for ever.
+    const bool replaces =
+        (pages_.mask(key.set, key.index / kRunPages) >> key.index % kRunPages & 1U) != 0;
+    if (!replaces && !make_room(push.pages[i].age)) {
+      ++counters_.refused;
+      continue;
+    }
+    pages_.put(key, payload.subspan(i * each, each), push.pages[i].age);
+    accepted |= static_cast<uint8_t>(1U << i);
+    ++counters_.accepted;
+    if (push.shared && shared_page_stored) shared_page_stored(key);
+  }
+  // A notice of a page's earlier life must not arrive after the news of this one.
+  notices_.flush(from, push.set);
+  context_.router.send(from, PushedPages{push.ticket, room_to_tell(), accepted});
+}
+
+void Lender::release(const Peer& from, const ReleasePages& release) {
+  const Peer* owner = leases_.owner_of(release.set);
+  if (owner == nullptr || *owner != from) return;
+  for (const PageIndex index : release.pages) {
+    if (pages_.erase({release.set, index})) ++counters_.released;
+  }
+}
+
+bool Lender::make_room(Age newcomer) {
+  if (terms_.intake == 0 || memory_.awaited() > 0) return false;
+  if (memory_.room_to_host() == 0) {
+    const auto oldest = pages_.oldest();
+    if (!oldest || oldest->second < terms_.displace_from) {
+      displaceable_ = 0;
+      return false;
+    }
+    if (oldest->second < newcomer) return false;
+    drop(oldest->first);
+    displaceable_ -= std::min<size_t>(displaceable_, 1);
+    ++counters_.displaced;
+  }
+  --terms_.intake;
+  return true;
+}
+
+void Lender::drop(const HostedPages::Key& key) {
+  pages_.erase(key);
+  if (const Peer* owner = leases_.owner_of(key.set)) {
+    notices_.add(*owner, key.set, key.index);
+  } else if (shared_page_dropped) {
+    shared_page_dropped(key);
+  }
+}
+
+}  // namespace pagelend

@@ -1,0 +1,72 @@
+#pragma once
+
+#include "core/base/context.h"
+#include "core/lender/hosted_pages.h"
+#include "core/lender/leases.h"
+#include "core/lender/page_lists.h"
+#include "core/memory/memory.h"
+
+namespace pagelend {
+
+/// What a lender takes in the present epoch.
+struct Terms {
+  /// The most pages that it accepts from now on: its weight, with some slack.
+  size_t intake = 0;
+  /// When it is full, a hosted page at least this old gives way to a younger one.
+  Age displace_from = kAgeBuckets;
+};
+
+struct LenderCounters {
+  uint64_t accepted = 0;
+  uint64_t refused = 0;
+  uint64_t served = 0;
+  uint64_t missed = 0;     ///< Asked for, but not here.
+  uint64_t released = 0;   ///< Dropped at their owner's word.
+  uint64_t displaced = 0;  ///< Dropped for another guest.
+  uint64_t reclaimed = 0;  ///< Dropped for this node's own demand.
+  uint64_t abandoned = 0;  ///< Dropped because their owner fell silent.
+};
+
+/// Hosts other nodes' encrypted pages. It may refuse or drop any page at any time, and tells the
+/// owner as a courtesy.
+class Lender {
+ public:
+  Lender(Context& context, Memory& memory, Duration epoch);
+
+  /// Nothing is accepted before the first call.
+  void set_terms(Terms terms);
+  /// How many more pages it takes now.
+  size_t room() const;
+  /// Hosted pages by the time since their last use. Costs no scan.
+  AgeHistogram ages() const { return pages_.ages(); }
+  LenderCounters counters() const;
+
+  /// For the directory, which answers for shared sets.
+  HostedPages& pages() { return pages_; }
+  std::function<void(const HostedPages::Key&)> shared_page_stored;
+  std::function<void(const HostedPages::Key&)> shared_page_dropped;
+  /// Asked for a page that is not hosted. Gives it encrypted, lasting until the next call, or
+  /// nothing.
+  std::function<Bytes(const HostedPages::Key&)> find_elsewhere;
+
+ private:
+  void serve(const Peer& from, const FetchPages& fetch);
+  void host(const Peer& from, const PushPages& push, Bytes payload);
+  void release(const Peer& from, const ReleasePages& release);
+  bool make_room(Age newcomer);
+  void drop(const HostedPages::Key& key);
+  uint32_t room_to_tell() const;
+
+  Context& context_;
+  Memory& memory_;
+  Terms terms_;
+  /// How many hosted pages were old enough to give way when the terms were set, less those that
+  /// have.
+  size_t displaceable_ = 0;
+  HostedPages pages_;
+  Leases leases_;
+  PageLists<DroppedPages> notices_;
+  LenderCounters counters_;
+};
+
+}  // namespace pagelend

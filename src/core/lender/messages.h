@@ -1,0 +1,135 @@
+#pragma once
+
+// What owners and lenders say to each other. No answer depends on any of it arriving.
+
+#include <vector>
+
+#include "core/base/ages.h"
+#include "core/base/types.h"
+
+namespace pagelend {
+
+/// Pairs a reply with its request.
+using Ticket = uint32_t;
+
+struct FetchPages {
+  static constexpr uint8_t kType = 1;
+  static constexpr bool kIsReply = false;
+  static constexpr size_t kMaxPages = 64;
+  struct Page {
+    Ticket ticket = 0;
+    PageIndex index = 0;
+    static auto fields(auto& self) { return std::tie(self.ticket, self.index); }
+  };
+
+  SetId set;
+  std::vector<Page> pages;
+  static auto fields(auto& self) { return std::tie(self.set, self.pages); }
+};
+
+/// One of several answers to a FetchPages. The payload has the encrypted pages of `found`.
+struct FetchedPages {
+  static constexpr uint8_t kType = 2;
+  static constexpr bool kIsReply = true;
+
+  uint32_t room = 0;
+  std::vector<Ticket> found;
+  std::vector<Ticket> missing;
+  static auto fields(auto& self) { return std::tie(self.room, self.found, self.missing); }
+};
+
+/// The payload has the encrypted pages.
+struct PushPages {
+  static constexpr uint8_t kType = 3;
+  static constexpr bool kIsReply = false;
+  struct Page {
+    PageIndex index = 0;
+    Age age = 0;
+    static auto fields(auto& self) { return std::tie(self.index, self.age); }
+  };
+
+  Ticket ticket = 0;
+  SetId set;
+  /// A shared set has no owner and no lease.
+  bool shared = false;
+  std::vector<Page> pages;
+  static auto fields(auto& self) {
+    return std::tie(self.ticket, self.set, self.shared, self.pages);
+  }
+};
+
+struct PushedPages {
+  static constexpr uint8_t kType = 4;
+  static constexpr bool kIsReply = true;
+
+  Ticket ticket = 0;
+  uint32_t room = 0;
+  /// Bit i is set if the push's page i is now hosted.
+  uint8_t accepted = 0;
+  static auto fields(auto& self) { return std::tie(self.ticket, self.room, self.accepted); }
+};
+
+/// Some pages of one set.
+template <uint8_t Type>
+struct PageList {
+  static constexpr uint8_t kType = Type;
+  static constexpr bool kIsReply = false;
+  static constexpr size_t kMaxPages = 256;
+
+  SetId set;
+  std::vector<PageIndex> pages;
+  static auto fields(auto& self) { return std::tie(self.set, self.pages); }
+};
+
+/// The owner has no more use for these copies.
+using ReleasePages = PageList<5>;
+/// The lender has given these up.
+using DroppedPages = PageList<6>;
+
+/// Extends a private set's lease. With `pages` zero, ends it.
+struct RenewLease {
+  static constexpr uint8_t kType = 7;
+  static constexpr bool kIsReply = false;
+
+  SetId set;
+  /// The most pages that the owner expects the lender to have.
+  uint32_t pages = 0;
+  static auto fields(auto& self) { return std::tie(self.set, self.pages); }
+};
+
+/// Some of a run's pages: bit i of `pages` stands for page `run * kRunPages + i`.
+struct RunMask {
+  uint32_t run = 0;
+  uint32_t pages = 0;
+  static auto fields(auto& self) { return std::tie(self.run, self.pages); }
+};
+
+struct LeaseRenewed {
+  static constexpr uint8_t kType = 8;
+  static constexpr bool kIsReply = true;
+  static constexpr size_t kMaxRuns = 1024;
+
+  SetId set;
+  /// How many pages of the set the lender has.
+  uint32_t pages = 0;
+  /// Some of them, if it has more than expected, so that the owner can release the strays.
+  std::vector<RunMask> inventory;
+  static auto fields(auto& self) { return std::tie(self.set, self.pages, self.inventory); }
+};
+
+/// Asks a lender that has fallen quiet for a sign of life.
+struct Probe {
+  static constexpr uint8_t kType = 9;
+  static constexpr bool kIsReply = false;
+  static auto fields(auto& /*self*/) { return std::tie(); }
+};
+
+struct Probed {
+  static constexpr uint8_t kType = 10;
+  static constexpr bool kIsReply = true;
+
+  uint32_t room = 0;
+  static auto fields(auto& self) { return std::tie(self.room); }
+};
+
+}  // namespace pagelend
