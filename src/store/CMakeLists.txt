@@ -1,0 +1,1 @@
+pagelend_library(pagelend_store pagelend_os xxhash)

@@ -1,0 +1,219 @@
+#include "store/file_disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <algorithm>
+
+#include "core/base/check.h"
+
+namespace pagelend {
+namespace {
+
+using Kind = Transfer::Kind;
+
+constexpr size_t kMaxThreads = 32;
+// The kernel's cache answers at once, so more threads would only cost memory.
+constexpr size_t kMaxSimulatedThreads = 4;
+
+// Where gaps are read to and written from. Both stay untouched, and so cost nothing, until needed.
+constexpr size_t kGapBytes = size_t{64} << 10U;
+alignas(kSectorBytes) std::array<std::byte, kGapBytes> junk;   // NOLINT(*-non-const-global-*)
+alignas(kSectorBytes) std::array<std::byte, kGapBytes> zeros;  // NOLINT(*-non-const-global-*)
+
+std::error_code error_of(int64_t result) {
+  return {result < 0 ? errno : 0, std::generic_category()};
+}
+
+std::vector<iovec> vectors_of(const Transfer& transfer) {
+  std::vector<iovec> vectors;
+  std::byte* gap = transfer.kind == Kind::read ? junk.data() : zeros.data();
+  for (const Transfer::Piece& piece : transfer.pieces) {
+    if (piece.data != nullptr) {
+      vectors.push_back({piece.data, piece.bytes});
+      continue;
+    }
+    for (size_t done = 0; done < piece.bytes; done += kGapBytes) {
+      vectors.push_back({gap, std::min(kGapBytes, piece.bytes - done)});
+    }
+  }
+  return vectors;
+}
+
+void advance(std::span<iovec>& vectors, size_t bytes) {
+  while (!vectors.empty() && bytes >= vectors.front().iov_len) {
+    bytes -= vectors.front().iov_len;
+    vectors = vectors.subspan(1);
+  }
+  if (vectors.empty()) return;
+  vectors.front().iov_base = static_cast<std::byte*>(vectors.front().iov_base) + bytes;
+  vectors.front().iov_len -= bytes;
+}
+
+bool ends_by(int fd, off_t offset) {
+  struct stat status{};
+  return fstat(fd, &status) == 0 && status.st_size <= offset;
+}
+
+std::error_code move_bytes(int fd, const Transfer& transfer) {
+  const bool reading = transfer.kind == Kind::read;
+  std::vector<iovec> vectors = vectors_of(transfer);
+  auto offset = static_cast<off_t>(transfer.offset);
+  for (std::span<iovec> left = vectors; !left.empty();) {
+    const int count = static_cast<int>(std::min<size_t>(left.size(), IOV_MAX));
+    const ssize_t moved = (reading ? preadv : pwritev)(fd, left.data(), count, offset);
+    if (moved < 0) return error_of(moved);
+    offset += moved;
+    advance(left, static_cast<size_t>(moved));
+    // Direct I/O refuses to go on from an odd offset, so the end is found by asking for the size.
+    if (reading && !left.empty() && ends_by(fd, offset)) {
+      for (const iovec& rest : left) std::memset(rest.iov_base, 0, rest.iov_len);
+      break;
+    }
+    if (moved == 0) return std::make_error_code(std::errc::io_error);
+  }
+  return {};
+}
+
+std::error_code discard(int fd, uint64_t offset, size_t bytes) {
+  return error_of(fallocate(fd, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                            static_cast<off_t>(offset), static_cast<off_t>(bytes)));
+}
+
+std::error_code perform(int fd, const Transfer& transfer) {
+  if (transfer.kind == Kind::sync) return error_of(fdatasync(fd));
+  if (transfer.kind == Kind::discard) return discard(fd, transfer.offset, transfer.bytes());
+  return move_bytes(fd, transfer);
+}
+
+}  // namespace
+
+class FileDisk::File : public DiskFile {
+ public:
+  File(FileDisk& disk, Fd fd, bool drop_from_cache)
+      : loop_(disk.loop_),
+        workers_(disk.workers_),
+        fd_(std::move(fd)),
+        drop_from_cache_(drop_from_cache) {}
+  File(const File&) = delete;
+  File& operator=(const File&) = delete;
+
+  // The last close of a large unlinked file takes as long as deleting it.
+  ~File() override {
+    if (const auto workers = workers_.lock()) {
+      workers->run([fd = std::make_shared<Fd>(std::move(fd_))] {});
+    }
+  }
+
+  void start(const Transfer& transfer, DiskDone done) override {
+    if (tracks_unsynced_) done = track(transfer, std::move(done));
+    workers_.lock()->run([this, &transfer, done = std::move(done)] {
+      const std::error_code error = perform(fd_.get(), transfer);
+      if (drop_from_cache_) {
+        posix_fadvise(fd_.get(), static_cast<off_t>(transfer.offset),
+                      static_cast<off_t>(transfer.bytes()), POSIX_FADV_DONTNEED);
+      }
+      loop_.post([workers = workers_, done, error] {
+        if (!workers.expired()) done(error);
+      });
+    });
+  }
+
+  void track_unsynced() { tracks_unsynced_ = true; }
+
+  void lose_unsynced(Random& random, bool all) {
+    for (const Written& written : unsynced_) {
+      const uint64_t lost_of_four = all ? 4 : random() % 5;
+      for (size_t at = 0; at < written.bytes; at += kSectorBytes) {
+        if (random() % 4 < lost_of_four) discard(fd_.get(), written.offset + at, kSectorBytes);
+      }
+    }
+  }
+
+ private:
+  struct Written {
+    uint64_t offset;
+    size_t bytes;
+    /// The first sync that is sure to cover it.
+    uint64_t sync = UINT64_MAX;
+  };
+
+  DiskDone track(const Transfer& transfer, DiskDone done) {
+    if (transfer.kind == Kind::write) {
+      const auto written = unsynced_.insert(unsynced_.end(), {transfer.offset, transfer.bytes()});
+      return [this, written, done = std::move(done)](std::error_code error) {
+        written->sync = syncs_started_ + 1;
+        done(error);
+      };
+    }
+    if (transfer.kind != Kind::sync) return done;
+    return [this, sync = ++syncs_started_, done = std::move(done)](std::error_code error) {
+      if (!error) unsynced_.remove_if([sync](const Written& each) { return each.sync <= sync; });
+      done(error);
+    };
+  }
+
+  EventLoop& loop_;
+  std::weak_ptr<Workers> workers_;
+  Fd fd_;
+  bool drop_from_cache_;
+  bool tracks_unsynced_ = false;
+  uint64_t syncs_started_ = 0;
+  std::list<Written> unsynced_;
+};
+
+FileDisk::FileDisk(EventLoop& loop, std::filesystem::path folder, const DiskModel& model)
+    : Disk(loop.timers(), model),
+      loop_(loop),
+      folder_(std::move(folder)),
+      workers_(std::make_shared<Workers>(model.simulated ? kMaxSimulatedThreads : kMaxThreads)) {
+  if (std::filesystem::create_directories(folder_)) {
+    std::filesystem::permissions(folder_, std::filesystem::perms::owner_all);
+  }
+}
+
+FileDisk::~FileDisk() { workers_->stop(); }
+
+int FileDisk::direct_flag() const { return model().simulated ? 0 : O_DIRECT; }
+
+std::shared_ptr<FileDisk::File> FileDisk::wrap(Fd file, bool drop_from_cache) {
+  return std::make_shared<File>(*this, std::move(file), drop_from_cache);
+}
+
+std::shared_ptr<DiskFile> FileDisk::create_temporary() {
+  const int flags = O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC | direct_flag();
+  return wrap(Fd(must(open(folder_.c_str(), flags, S_IRUSR | S_IWUSR),
+                      "cannot create a file for direct I/O in {}", folder_.string())),
+              false);
+}
+
+// Users keep files where root cannot open them again, and on file systems without direct I/O.
+std::shared_ptr<DiskFile> FileDisk::open_for_reading(Fd file) {
+  if (model().simulated) return wrap(std::move(file), false);
+  Fd direct(
+      open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
+  return direct ? wrap(std::move(direct), false) : wrap(std::move(file), true);
+}
+
+std::shared_ptr<DiskFile> FileDisk::open_durable(const std::filesystem::path& path) {
+  const int flags = O_RDWR | O_NOFOLLOW | O_CLOEXEC | direct_flag();
+  auto file = wrap(Fd(must(open(path.c_str(), flags), "cannot open {}", path.string())), false);
+  if (model().simulated) {
+    file->track_unsynced();
+    std::erase_if(durable_files_, [](const auto& each) { return each.expired(); });
+    durable_files_.push_back(file);
+  }
+  return file;
+}
+
+void FileDisk::lose_power(uint64_t seed) {
+  PL_CHECK(model().simulated);
+  workers_->stop();
+  Random random(seed);
+  for (const auto& each : durable_files_) {
+    if (const auto file = each.lock()) file->lose_unsynced(random, seed == 0);
+  }
+}
+
+}  // namespace pagelend

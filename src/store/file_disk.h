@@ -1,0 +1,48 @@
+#pragma once
+
+#include <filesystem>
+
+#include "os/event_loop.h"
+#include "store/disk.h"
+#include "store/workers.h"
+
+namespace pagelend {
+
+/// The daemon's disk: real files, read and written on worker threads. A real disk bypasses the
+/// kernel's page cache, which would hold a second copy outside the node's limit. Under a simulated
+/// one that cache is left on, so that hundreds of nodes do not queue for the machine's one disk.
+class FileDisk : public Disk {
+ public:
+  /// Creates `folder`, for the daemon's user alone. Throws std::system_error.
+  FileDisk(EventLoop& loop, std::filesystem::path folder, const DiskModel& model);
+  ~FileDisk() override;
+
+  const std::filesystem::path& folder() const { return folder_; }
+
+  std::shared_ptr<DiskFile> create_temporary() override;
+
+  /// Reads somebody else's file. The descriptor's flags and position are left alone, so it may be
+  /// one that a job still uses. Throws std::system_error.
+  std::shared_ptr<DiskFile> open_for_reading(Fd file);
+
+  /// Reads, writes and syncs an existing file in `folder()`. Throws std::system_error.
+  std::shared_ptr<DiskFile> open_durable(const std::filesystem::path& path);
+
+  /// For a simulated disk: stops for good, and wipes out sectors of durable files that were written
+  /// and not synced: all of them if `seed` is 0, else a random part. The process must end next.
+  void lose_power(uint64_t seed);
+
+ private:
+  class File;
+
+  std::shared_ptr<File> wrap(Fd file, bool drop_from_cache);
+  int direct_flag() const;
+
+  EventLoop& loop_;
+  std::filesystem::path folder_;
+  std::vector<std::weak_ptr<File>> durable_files_;
+  /// Expires with the disk. Files and posted results may outlive it.
+  std::shared_ptr<Workers> workers_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "core/owner/page_set.h"
+#include "store/disk.h"
+
+namespace pagelend {
+
+struct ScratchCounters {
+  uint64_t stored_pages = 0;
+  /// Slots that somebody refers to.
+  uint64_t live_pages = 0;
+};
+
+/// The backing store of one job's heap. It gathers dirty pages into large sequential writes, and
+/// hands each page to the owner, for lending, once it is on disk. Its file has no name, so nothing
+/// is left when it is destroyed or the daemon dies. It takes at most twice the space of its live
+/// pages, plus kAllowanceBytes. Core's thread only.
+class Scratch {
+ public:
+  /// Holds one content, which never changes, until its last reference is released.
+  using Slot = PageIndex;
+  /// Called at most once, from the loop and never from within a call, when a page could not be
+  /// written. The job must then be ended. It may destroy the Scratch.
+  using Failed = std::function<void(const std::string& reason)>;
+
+  static constexpr uint64_t kAllowanceBytes = uint64_t{64} << 20U;
+
+  /// Touches the disk only when the first page is stored.
+  Scratch(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed);
+  Scratch(const Scratch&) = delete;
+  Scratch& operator=(const Scratch&) = delete;
+  /// Slots need not be released first. Do not destroy it from within a fetch's callback.
+  ~Scratch();
+
+  /// Takes an evicted dirty page, and gives a slot with one reference. Never waits: the frame stays
+  /// charged until it is written, which is what slows a job down to the disk's speed.
+  Slot store(Frame frame, Age age);
+
+  /// For fork. At most 65,535 references to a slot.
+  void retain(Slot slot);
+  /// With the last reference, the slot's pending fetches are answered `superseded`.
+  void release(Slot slot);
+
+  /// Fetch slots here, at any time after `store`, and evict them here while they stay clean.
+  PageSet& pages();
+
+  const ScratchCounters& counters() const;
+
+ private:
+  class Store;
+  std::unique_ptr<Store> store_;
+};
+
+}  // namespace pagelend
