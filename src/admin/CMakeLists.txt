@@ -1,0 +1,1 @@
+pagelend_library(pagelend_admin pagelend_os nlohmann_json::nlohmann_json)

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "config/config.h"
+
+namespace CLI {
+class App;
+}
+
+namespace pagelend {
+
+/// The node that a command talks to: one of a local cluster, or else this machine's.
+struct Target {
+  /// Adds --dir, --node and --config. The target must outlive the parsing.
+  void add_options(CLI::App& command);
+
+  /// Where the node's sockets are: absolute, and at most kMaxRunDirBytes long. Throws if there is
+  /// no such node, but does not look whether it is running.
+  std::filesystem::path run_dir() const;
+
+  std::string dir;
+  size_t node = 0;
+  std::string config_file;
+};
+
+}  // namespace pagelend

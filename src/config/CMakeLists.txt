@@ -1,0 +1,3 @@
+find_package(tomlplusplus REQUIRED)
+pagelend_library(pagelend_config pagelend_os)
+target_link_libraries(pagelend_config PRIVATE tomlplusplus::tomlplusplus)

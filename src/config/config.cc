@@ -1,0 +1,21 @@
+#include "config/config.h"
+
+#include <algorithm>
+
+namespace pagelend {
+
+std::vector<Address> Config::addresses() const {
+  std::vector<Address> known;
+  for (const Host& host : hosts) {
+    if (host.address.host != 0) known.push_back(host.address);
+  }
+  return known;
+}
+
+std::optional<size_t> Config::number_of(Address address) const {
+  const auto found = std::ranges::find(hosts, address, &Host::address);
+  if (address.host == 0 || found == hosts.end()) return std::nullopt;
+  return found - hosts.begin();
+}
+
+}  // namespace pagelend

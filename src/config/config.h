@@ -1,0 +1,73 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/types.h"
+
+namespace pagelend {
+
+inline constexpr const char* kDefaultConfigFile = "/etc/pagelend/pagelend.toml";
+inline constexpr const char* kDefaultKeyFile = "/etc/pagelend/key";
+inline constexpr const char* kDefaultRunDir = "/run/pagelend";
+inline constexpr const char* kDefaultStoreDir = "/var/lib/pagelend";
+inline constexpr uint16_t kDefaultPort = 7468;
+
+/// The environment variable that holds the node's run_dir in every process of a job. A local
+/// cluster knows by it which processes are on which node.
+inline constexpr const char* kRunDirVariable = "PAGELEND_RUN_DIR";
+
+/// No run_dir is longer, which leaves 46 bytes for the name of a unix socket in it.
+inline constexpr size_t kMaxRunDirBytes = 60;
+inline constexpr size_t kMaxHosts = 20000;
+inline constexpr uint64_t kMinMemoryBytes = uint64_t{4} << 20U;
+
+/// A member of the cluster. Its number is its position in Config::hosts.
+struct Host {
+  std::string name;
+  /// Zero if the name does not resolve.
+  Address address;
+};
+
+/// What a local cluster puts between its nodes and their network and disks.
+struct Injected {
+  enum class Disk : uint8_t { none, nvme, hdd };
+
+  /// The shortest round trip. Zero also lifts the link's limit of 10 Gb/s.
+  Duration net_delay = 150us;
+  Disk disk = Disk::hdd;
+};
+
+/// All that one node is told. Whoever makes one has checked it.
+struct Config {
+  std::vector<Host> hosts;
+  /// This node's number.
+  size_t self = 0;
+
+  /// Bounds all page data on the node.
+  uint64_t memory_bytes = 0;
+  /// Hosted pages are dropped to leave this much to programs outside the node.
+  uint64_t keep_free_bytes = 0;
+  /// False: evictions go to disk only, and nothing is hosted.
+  bool lend = true;
+  /// The longest that an epoch lasts.
+  Duration epoch = 5s;
+
+  /// For sockets. It exists when the node is built, and every user can enter it.
+  std::filesystem::path run_dir = kDefaultRunDir;
+  /// The backing store. It exists when the node is built, and only the daemon's user can enter it.
+  std::filesystem::path store_dir = kDefaultStoreDir;
+  std::filesystem::path key_file = kDefaultKeyFile;
+
+  /// Set on the nodes of a local cluster, and never from a configuration file.
+  std::optional<Injected> injected;
+
+  Address address() const { return hosts.at(self).address; }
+  /// The addresses of all hosts that have one, this node's included.
+  std::vector<Address> addresses() const;
+  std::optional<size_t> number_of(Address address) const;
+};
+
+}  // namespace pagelend
