@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 
 #include "core/base/ages.h"
 #include "core/memory/memory.h"
@@ -31,6 +32,8 @@ struct Fetched {
   Bytes bytes;
   /// For `disk`: how long the fetch had waited when its read was handed to the disk.
   Duration before_disk{};
+  /// The frame that `bytes` lie in, if they lie in one. Copying it saves copying them.
+  const Frame* frame = nullptr;
 };
 
 using FetchDone = std::function<void(const Fetched&)>;

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "core/memory/memory.h"
+#include "core/owner/fetch_client.h"
+#include "core/owner/push_client.h"
+
+namespace pagelend {
+
+/// What all of a node's sets, private and shared, use to reach lenders.
+struct Borrowing {
+  Borrowing(Context& node_context, Memory& node_memory, Placement& node_placement)
+      : context(node_context),
+        memory(node_memory),
+        placement(node_placement),
+        links(context, placement, counters),
+        fetches(context, links, memory.page_bytes(), counters),
+        pushes(context, links) {}
+
+  Context& context;
+  Memory& memory;
+  Placement& placement;
+  OwnerCounters counters;
+  Links links;
+  FetchClient fetches;
+  PushClient pushes;
+  /// Room for one decrypted page, and for one message's encrypted pages. Each is used within a
+  /// call.
+  std::vector<std::byte> plain = std::vector<std::byte>(memory.page_bytes());
+  std::vector<std::byte> encrypted =
+      std::vector<std::byte>(kMaxPagesInMessage * (memory.page_bytes() + kTagBytes));
+};
+
+}  // namespace pagelend

@@ -1,0 +1,172 @@
+#include "core/owner/fetches.h"
+
+namespace pagelend {
+
+Fetches::Fetches(Borrowing& borrowing, const SetId& set, PageCipher& cipher, Backing& backing,
+                 Locator& locator)
+    : borrowing_(borrowing),
+      set_(set),
+      cipher_(cipher),
+      backing_(backing),
+      locator_(locator),
+      deadline_(borrowing.context.timers, [this] { meet_deadlines(); }),
+      disk_(borrowing.context.timers, borrowing.memory, backing,
+            [this](PageIndex index, const Frame& frame) {
+              deliver(index, {.outcome = frame ? Outcome::disk : Outcome::damaged,
+                              .bytes = frame ? frame.bytes() : Bytes{},
+                              .before_disk = pending_.at(index).before_disk,
+                              .frame = frame ? &frame : nullptr});
+            }) {}
+
+Fetches::~Fetches() {
+  for (const auto& [index, pending] : pending_) borrowing_.fetches.cancel(pending.ticket);
+}
+
+void Fetches::fetch(PageIndex index, Urgency urgency, FetchDone done) {
+  const auto [place, is_new] = pending_.try_emplace(index);
+  Pending& pending = place->second;
+  pending.waiters.push_back(std::move(done));
+  if (is_new) {
+    pending.serial = ++last_serial_;
+    pending.since = borrowing_.context.now();
+  }
+  raise(index, pending, urgency);
+  if (is_new) look(index, pending);
+}
+
+void Fetches::hurry(PageIndex index) {
+  const auto found = pending_.find(index);
+  if (found != pending_.end()) raise(index, found->second, Urgency::fault);
+}
+
+void Fetches::supersede(PageIndex index) {
+  auto entry = pending_.extract(index);
+  if (entry.empty()) return;
+  borrowing_.fetches.cancel(entry.mapped().ticket);
+  disk_.cancel(index);
+  for (const FetchDone& done : entry.mapped().waiters) {
+    if (done) done({.outcome = Outcome::superseded});
+  }
+}
+
+void Fetches::look_again(PageIndex index) {
+  const auto found = pending_.find(index);
+  if (found != pending_.end() && found->second.looking) look(index, found->second);
+}
+
+void Fetches::raise(PageIndex index, Pending& pending, Urgency urgency) {
+  if (urgency >= pending.urgency || pending.delivering) return;
+  pending.urgency = urgency;
+  if (urgency != Urgency::fault) return;
+  pending.since = borrowing_.context.now();
+  pending.before_disk = {};
+  deadlines_.push_back({pending.since + kDeadline, index, pending.serial});
+  deadline_.no_later_than(deadlines_.front().time);
+  borrowing_.fetches.hurry(pending.ticket);
+  if (pending.on_disk) {
+    disk_.read(index, true);
+  } else if (pending.ticket != 0 &&
+             borrowing_.links.health(pending.copy.lender) != Health::answering) {
+    overdue(index);
+  }
+}
+
+void Fetches::look(PageIndex index, Pending& pending) {
+  pending.looking = false;
+  Frame frame = locator_.held(index);
+  if (!frame) frame = backing_.buffered(index);
+  if (frame) {
+    deliver(index, {.outcome = Outcome::local, .bytes = frame.bytes(), .frame = &frame});
+    return;
+  }
+  const Whereabouts where = locator_.locate(index, pending.urgency);
+  if (where.copy) {
+    pending.copy = *where.copy;
+    pending.ticket = borrowing_.fetches.ask(*this, pending.copy.lender, set_, index,
+                                            pending.urgency == Urgency::fault);
+    if (borrowing_.links.health(pending.copy.lender) != Health::answering) overdue(index);
+  } else if (where.looking) {
+    pending.looking = true;
+  } else if (pending.urgency == Urgency::guess) {
+    deliver(index, {.outcome = Outcome::skipped});
+  } else {
+    turn_to_disk(index, pending);
+  }
+}
+
+void Fetches::found(PageIndex index, Bytes encrypted) {
+  const PageName name{set_, index, pending_.at(index).copy.version};
+  if (cipher_.decrypt(name, encrypted, borrowing_.plain)) {
+    deliver(index, {.outcome = Outcome::remote, .bytes = borrowing_.plain});
+  } else {
+    fail(index, Failure::rejected);
+  }
+}
+
+// Read-ahead keeps waiting: a lender that is merely slow must not flood the disk.
+void Fetches::overdue(PageIndex index) {
+  Pending& pending = pending_.at(index);
+  if (pending.urgency != Urgency::fault || pending.on_disk) return;
+  ++borrowing_.counters.hedged;
+  turn_to_disk(index, pending);
+}
+
+void Fetches::fail(PageIndex index, Failure failure) {
+  if (failure == Failure::missing) ++borrowing_.counters.wasted_fetches;
+  if (failure == Failure::rejected) ++borrowing_.counters.rejected;
+  Pending& pending = pending_.at(index);
+  pending.ticket = 0;
+  pending.looking = !pending.on_disk;
+  locator_.failed(index, Copy{pending.copy}, failure);
+  look_again(index);
+}
+
+void Fetches::turn_to_disk(PageIndex index, Pending& pending) {
+  if (std::exchange(pending.on_disk, true)) return;
+  pending.before_disk = borrowing_.context.now() - pending.since;
+  disk_.read(index, pending.urgency == Urgency::fault);
+}
+
+void Fetches::meet_deadlines() {
+  for (; !deadlines_.empty(); deadlines_.pop_front()) {
+    const Deadline deadline = deadlines_.front();
+    const auto found = pending_.find(deadline.index);
+    if (found == pending_.end() || found->second.serial != deadline.serial) continue;
+    if (deadline.time > borrowing_.context.now()) {
+      deadline_.start_at(deadline.time);
+      return;
+    }
+    overdue(deadline.index);
+  }
+}
+
+// A waiter may fetch the page again, which joins this delivery, or forget it, which ends it.
+void Fetches::deliver(PageIndex index, const Fetched& fetched) {
+  Pending& pending = pending_.at(index);
+  const uint64_t serial = pending.serial;
+  borrowing_.fetches.cancel(std::exchange(pending.ticket, 0));
+  if (pending.on_disk) disk_.cancel(index);
+  if (fetched.bytes.empty()) {
+    const auto entry = pending_.extract(index);
+    for (const FetchDone& done : entry.mapped().waiters) done(fetched);
+    return;
+  }
+  pending.delivering = true;
+  pending.looking = false;
+  OwnerCounters& counters = borrowing_.counters;
+  ++(fetched.outcome == Outcome::remote ? counters.fetched_remote
+     : fetched.outcome == Outcome::disk ? counters.fetched_disk
+                                        : counters.fetched_local);
+  locator_.arrived(index, fetched, pending.urgency);
+  for (size_t next = 0;; ++next) {
+    const auto found = pending_.find(index);
+    if (found == pending_.end() || found->second.serial != serial) return;
+    if (next == found->second.waiters.size()) {
+      pending_.erase(found);
+      return;
+    }
+    std::exchange(found->second.waiters[next], nullptr)(fetched);
+  }
+}
+
+}  // namespace pagelend

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "core/owner/borrowing.h"
+#include "core/owner/disk_reads.h"
+#include "core/owner/page_set.h"
+
+namespace pagelend {
+
+/// One set's pending fetches. Each tries this node's memory, then the lenders that the set names,
+/// and then the disk. A fault turns to the disk when its lender falls silent, and after kDeadline
+/// at the latest; whichever answers first wins.
+class Fetches : FetchClient::Asker {
+ public:
+  static constexpr Duration kDeadline = 40ms;
+
+  /// An encrypted copy on a lender.
+  struct Copy {
+    Peer lender;
+    uint64_t version = 0;
+  };
+  struct Whereabouts {
+    std::optional<Copy> copy;
+    /// The set is finding out, and will call `look_again`.
+    bool looking = false;
+  };
+  enum class Failure : uint8_t { missing, rejected, unanswered };
+
+  /// What a set knows of its pages. These calls may use `Fetches`, but must not destroy it.
+  class Locator {
+   public:
+    virtual ~Locator() = default;
+    /// The page, if the set holds it in memory.
+    virtual Frame held(PageIndex index) = 0;
+    /// Never names a lender that is lost, or a copy that has just `failed`.
+    virtual Whereabouts locate(PageIndex index, Urgency urgency) = 0;
+    virtual void failed(PageIndex index, const Copy& copy, Failure failure) = 0;
+    /// The page has come, and its waiters are about to be told.
+    virtual void arrived(PageIndex index, const Fetched& fetched, Urgency urgency) = 0;
+  };
+
+  Fetches(Borrowing& borrowing, const SetId& set, PageCipher& cipher, Backing& backing,
+          Locator& locator);
+  ~Fetches() override;
+
+  /// As in PageSet.
+  void fetch(PageIndex index, Urgency urgency, FetchDone done);
+  void hurry(PageIndex index);
+  /// Answers the page's waiters `superseded`.
+  void supersede(PageIndex index);
+  /// Asks the locator again for a fetch that was told `looking`.
+  void look_again(PageIndex index);
+  bool pending(PageIndex index) const { return pending_.contains(index); }
+
+ private:
+  struct Pending {
+    uint64_t serial = 0;
+    Urgency urgency = Urgency::guess;
+    /// When somebody began to wait, or else when it was asked for.
+    Time since;
+    Duration before_disk{};
+    Copy copy;
+    Ticket ticket = 0;
+    bool looking = false;
+    bool on_disk = false;
+    bool delivering = false;
+    std::vector<FetchDone> waiters;
+  };
+  struct Deadline {
+    Time time;
+    PageIndex index;
+    uint64_t serial;
+  };
+
+  void found(PageIndex index, Bytes encrypted) override;
+  void missing(PageIndex index) override { fail(index, Failure::missing); }
+  void unanswered(PageIndex index) override { fail(index, Failure::unanswered); }
+  void overdue(PageIndex index) override;
+
+  void raise(PageIndex index, Pending& pending, Urgency urgency);
+  void look(PageIndex index, Pending& pending);
+  void fail(PageIndex index, Failure failure);
+  void turn_to_disk(PageIndex index, Pending& pending);
+  void meet_deadlines();
+  void deliver(PageIndex index, const Fetched& fetched);
+
+  Borrowing& borrowing_;
+  SetId set_;
+  PageCipher& cipher_;
+  Backing& backing_;
+  Locator& locator_;
+  std::unordered_map<PageIndex, Pending> pending_;
+  uint64_t last_serial_ = 0;
+  std::deque<Deadline> deadlines_;
+  Timer deadline_;
+  DiskReads disk_;
+};
+
+}  // namespace pagelend

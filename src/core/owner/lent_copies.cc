@@ -1,0 +1,93 @@
+#include "core/owner/lent_copies.h"
+
+namespace pagelend {
+
+LentCopies::~LentCopies() {
+  for (const auto& [lender, id] : ids_) borrowing_.context.router.send(lender, RenewLease{set_, 0});
+}
+
+std::optional<Fetches::Copy> LentCopies::usable(PageIndex index) const {
+  const HolderId id = holder_of(index);
+  if (id == 0 || lost(holders_[id])) return std::nullopt;
+  return Fetches::Copy{holders_[id].lender, entries_[index].version};
+}
+
+bool LentCopies::is_at(PageIndex index, const Peer& lender) const {
+  const HolderId id = holder_of(index);
+  return id != 0 && holders_[id].lender == lender && !holders_[id].written_off;
+}
+
+std::optional<Peer> LentCopies::lender_of_run(PageIndex index) const {
+  for (PageIndex step = 1; step < kRunPages; ++step) {
+    if (const auto copy = usable(index ^ step)) return copy->lender;
+  }
+  return std::nullopt;
+}
+
+size_t LentCopies::count_at(const Peer& lender) const {
+  const auto found = ids_.find(lender);
+  return found == ids_.end() ? 0 : holders_[found->second].pages;
+}
+
+void LentCopies::record(PageIndex index, const Peer& lender, uint64_t version) {
+  if (is_at(index, lender)) {
+    erase(index);
+  } else {
+    release(index);
+  }
+  auto id = ids_.find(lender);
+  if (id == ids_.end()) {
+    if (free_holders_.empty()) {
+      if (holders_.size() > std::numeric_limits<HolderId>::max()) return;
+      free_holders_.push_back(static_cast<HolderId>(holders_.size()));
+      holders_.emplace_back();
+    }
+    id = ids_.emplace(lender, free_holders_.back()).first;
+    free_holders_.pop_back();
+    holders_[id->second] = {.lender = lender};
+  }
+  if (index >= entries_.size()) entries_.resize(size_t{index} + 1);
+  entries_[index] = {.version = version, .holder = id->second};
+  ++holders_[id->second].pages;
+  ++size_;
+}
+
+void LentCopies::erase(PageIndex index) {
+  const HolderId id = holder_of(index);
+  if (id == 0) return;
+  entries_[index] = {};
+  --size_;
+  if (--holders_[id].pages == 0 && holders_[id].written_off) free_holders_.push_back(id);
+}
+
+void LentCopies::release(PageIndex index) {
+  const HolderId id = holder_of(index);
+  if (id == 0) return;
+  if (!holders_[id].written_off) borrowing_.pushes.release(holders_[id].lender, set_, index);
+  erase(index);
+}
+
+void LentCopies::write_off(const Peer& lender) {
+  const auto id = ids_.extract(lender);
+  if (id.empty()) return;
+  holders_[id.mapped()].written_off = true;
+  if (holders_[id.mapped()].pages == 0) free_holders_.push_back(id.mapped());
+}
+
+void LentCopies::renew_leases(size_t in_flight) {
+  std::vector<Peer> emptied;
+  for (const auto& [lender, id] : ids_) {
+    const auto expected = static_cast<uint32_t>(holders_[id].pages + in_flight);
+    if (holders_[id].pages == 0) emptied.push_back(lender);
+    borrowing_.pushes.flush_releases(lender, set_);
+    borrowing_.context.router.send(lender, RenewLease{set_, expected});
+    if (expected > 0) borrowing_.links.asked(lender);
+  }
+  for (const Peer& lender : emptied) write_off(lender);
+}
+
+bool LentCopies::lost(const Holder& holder) const {
+  return holder.written_off || borrowing_.links.health(holder.lender) == Health::lost;
+}
+
+}  // namespace pagelend

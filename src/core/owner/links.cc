@@ -1,0 +1,116 @@
+#include "core/owner/links.h"
+
+#include "core/lender/messages.h"
+
+namespace pagelend {
+namespace {
+
+constexpr Duration kMinInterval = 3ms;
+constexpr Duration kMaxInterval = 13ms;  // Three of them fit in a fault's deadline.
+constexpr uint8_t kProbesToSilent = 3;
+constexpr uint8_t kProbesToLost = 7;
+constexpr uint8_t kProbesToBackOff = 11;
+constexpr Duration kForgetAfter = 30s;
+
+}  // namespace
+
+Links::Links(Context& context, Placement& placement, OwnerCounters& counters)
+    : context_(context),
+      placement_(placement),
+      counters_(counters),
+      probe_(context.timers, [this] { probe_due(); }),
+      forget_(context.timers, [this] { forget_unused(); }) {
+  context.router.on<Probed>(
+      [this](const Peer& from, const Probed& reply, Bytes) { heard(from, reply.room, 0); });
+}
+
+void Links::asked(const Peer& peer) {
+  Link& link = links_[peer];
+  link.last_asked = context_.now();
+  if (link.next_probe != kNever) return;
+  link.next_probe = context_.now() + probe_interval(link);
+  if (!std::exchange(link.watched, true)) watched_.push_back(peer);
+  probe_.no_later_than(link.next_probe);
+  forget_.no_later_than(context_.now() + kForgetAfter);
+}
+
+void Links::heard(const Peer& peer) {
+  const auto found = links_.find(peer);
+  if (found == links_.end()) return;
+  found.value().probes = 0;
+  found.value().next_probe = kNever;
+}
+
+void Links::heard(const Peer& peer, size_t room, size_t refused) {
+  heard(peer);
+  placement_.heard(peer, room, refused);
+}
+
+Duration Links::timed(const Peer& peer, Duration round_trip) {
+  Link& link = links_[peer];
+  if (link.shortest == Duration::max()) link.smoothed = round_trip;
+  link.shortest = std::min(link.shortest, round_trip);
+  link.deviation += (std::chrono::abs(round_trip - link.smoothed) - link.deviation) / 4;
+  link.smoothed += (round_trip - link.smoothed) / 8;
+  return round_trip - link.shortest;
+}
+
+Health Links::health(const Peer& peer) const {
+  const auto found = links_.find(peer);
+  return found == links_.end() ? Health::answering : health(found->second);
+}
+
+Duration Links::patience(const Peer& peer) const {
+  const auto found = links_.find(peer);
+  if (found == links_.end()) return kMinInterval;
+  const Link& link = found->second;
+  return std::clamp(2 * link.smoothed + 4 * link.deviation, kMinInterval, kMaxInterval);
+}
+
+Health Links::health(const Link& link) {
+  if (link.probes >= kProbesToLost) return Health::lost;
+  return link.probes >= kProbesToSilent ? Health::silent : Health::answering;
+}
+
+// Silence is judged by the path's shortest round trip: a queue delays answers, but lets some
+// through.
+Duration Links::probe_interval(const Link& link) {
+  const Duration path = link.shortest == Duration::max() ? 0ms : link.shortest;
+  const Duration interval = std::clamp(2 * path + 1ms, kMinInterval, kMaxInterval);
+  return interval * (1U << static_cast<unsigned>(std::max(link.probes - kProbesToSilent, 0)));
+}
+
+// Health falls by probes that were sent and not answered, never by time alone, so a node that was
+// itself paused does not blame its lenders.
+void Links::probe_due() {
+  std::vector<std::pair<Peer, Health>> changes;
+  std::erase_if(watched_, [&](const Peer& peer) {
+    Link& link = links_[peer];
+    if (link.next_probe <= context_.now()) {
+      const Health before = health(link);
+      link.probes = std::min<uint8_t>(link.probes + 1, kProbesToBackOff);
+      link.next_probe = context_.now() + probe_interval(link);
+      context_.router.send(peer, Probe{});
+      if (health(link) != before) changes.emplace_back(peer, health(link));
+    }
+    link.watched = link.next_probe != kNever;
+    if (link.watched) probe_.no_later_than(link.next_probe);
+    return !link.watched;
+  });
+  for (const auto& [peer, now] : changes) {
+    if (now == Health::lost) ++counters_.lenders_lost;
+    placement_.silent(peer);
+    for (const auto& listener : listeners) listener(peer, now);
+  }
+}
+
+void Links::forget_unused() {
+  for (auto link = links_.begin(); link != links_.end();) {
+    const bool unused = context_.now() - link->second.last_asked >= kForgetAfter;
+    link = unused ? links_.erase(link) : std::next(link);
+  }
+  std::erase_if(watched_, [this](const Peer& peer) { return !links_.contains(peer); });
+  if (!links_.empty()) forget_.start_in(kForgetAfter);
+}
+
+}  // namespace pagelend

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include "core/base/context.h"
+#include "core/epochs/placement.h"
+#include "core/owner/counters.h"
+
+namespace pagelend {
+
+/// Whether a peer that was asked something is answering. Any answer makes it `answering` again.
+enum class Health : uint8_t {
+  answering,
+  /// Nothing for three probes, about 9 ms on a fast network: faults do not wait for it.
+  silent,
+  /// Nothing for about 50 ms: it is asked for no page, and what it held is put elsewhere.
+  lost,
+};
+
+/// What this node knows of the peers that it borrows from: their round trips and their health. It
+/// probes a peer that leaves a request unanswered, so one lost packet is not taken for a death.
+class Links {
+ public:
+  Links(Context& context, Placement& placement, OwnerCounters& counters);
+
+  /// A request that calls for an answer has just been sent.
+  void asked(const Peer& peer);
+  /// Any answer.
+  void heard(const Peer& peer);
+  /// An answer that tells a lender's room, and how many pages it refused.
+  void heard(const Peer& peer, size_t room, size_t refused);
+  /// Records a round trip. Returns by how much it exceeds the shortest.
+  Duration timed(const Peer& peer, Duration round_trip);
+
+  Health health(const Peer& peer) const;
+  /// How long to wait for an answer before asking again.
+  Duration patience(const Peer& peer) const;
+
+  /// Called when a peer's health gets worse. The listeners outlive the links' use.
+  std::vector<std::function<void(const Peer&, Health)>> listeners;
+
+ private:
+  struct Link {
+    Duration shortest = Duration::max();
+    Duration smoothed{};
+    Duration deviation{};
+    Time last_asked;
+    Time next_probe = kNever;
+    uint8_t probes = 0;
+    bool watched = false;
+  };
+
+  static Health health(const Link& link);
+  static Duration probe_interval(const Link& link);
+  void probe_due();
+  void forget_unused();
+
+  Context& context_;
+  Placement& placement_;
+  OwnerCounters& counters_;
+  tsl::robin_map<Peer, Link, Hash> links_;
+  std::vector<Peer> watched_;
+  Timer probe_;
+  Timer forget_;
+};
+
+}  // namespace pagelend

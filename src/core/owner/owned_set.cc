@@ -1,0 +1,165 @@
+#include "core/owner/owned_set.h"
+
+#include "core/owner/owner.h"
+
+namespace pagelend {
+namespace {
+
+/// Bounds on the pages that one turn looks at.
+constexpr size_t kMaxSearchedForHoles = 8192;
+constexpr size_t kMaxSearchedForDuplicates = 65536;
+
+}  // namespace
+
+OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
+    : owner_(owner),
+      borrowing_(owner.borrowing()),
+      id_(id),
+      copies_(borrowing_, id),
+      pushes_(borrowing_, id, false, owner.cipher_, *this),
+      fetches_(borrowing_, id, owner.cipher_, backing, *this) {
+  owner_.sets_.emplace(id, this);
+}
+
+OwnedSet::~OwnedSet() {
+  owner_.refill().leave(*this);
+  owner_.refill().arrived(refilling_);
+  owner_.sets_.erase(id_);
+}
+
+void OwnedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
+  // A guess may be skipped, so the page is back only once it has arrived.
+  if (urgency != Urgency::guess && away(index)) away_[index] = false;
+  fetches_.fetch(index, urgency, std::move(done));
+}
+
+bool OwnedSet::wants_bytes(PageIndex index) {
+  return !copies_.usable(index) && !pushes_.holds(index) && borrowing_.placement.would_place(0);
+}
+
+void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
+  on_disk(index, 1);
+  if (copies_.usable(index) || pushes_.holds(index)) return;
+  if (frame && borrowing_.placement.would_place(age)) {
+    pushes_.push(index, std::move(frame), age);
+  } else {
+    ++borrowing_.counters.not_placed;
+  }
+}
+
+void OwnedSet::on_disk(PageIndex first, PageIndex count) {
+  if (away_.size() < size_t{first} + count) away_.resize(size_t{first} + count);
+  std::fill_n(away_.begin() + first, count, true);
+}
+
+void OwnedSet::forget(PageIndex index) {
+  if (away(index)) away_[index] = false;
+  copies_.release(index);
+  pushes_.cancel(index);
+  fetches_.supersede(index);
+}
+
+void OwnedSet::dropped(const Peer& lender, std::span<const PageIndex> pages) {
+  for (const PageIndex index : pages) {
+    if (!copies_.is_at(index, lender)) continue;
+    copies_.erase(index);
+    ++borrowing_.counters.dropped;
+    if (away(index)) earn(1);
+  }
+}
+
+void OwnedSet::renewed(const Peer& lender, const LeaseRenewed& reply) {
+  if (reply.pages == 0) {
+    lender_lost(lender);
+    copies_.write_off(lender);
+  }
+  for (const RunMask run : reply.inventory) {
+    for (uint32_t left = run.pages; left != 0; left &= left - 1) {
+      const PageIndex index = run.run * kRunPages + static_cast<PageIndex>(std::countr_zero(left));
+      if (copies_.is_at(index, lender) || pushes_.holds(index)) continue;
+      borrowing_.pushes.release(lender, id_, index);
+    }
+  }
+}
+
+void OwnedSet::maintain() {
+  if (copies_.size() > 0 && borrowing_.placement.scarce()) {
+    for (size_t left = std::min(away_.size(), kMaxSearchedForDuplicates); left > 0; --left) {
+      duplicate_cursor_ = static_cast<PageIndex>((duplicate_cursor_ + size_t{1}) % away_.size());
+      if (!away(duplicate_cursor_) && !fetches_.pending(duplicate_cursor_)) {
+        copies_.release(duplicate_cursor_);
+      }
+    }
+  }
+  copies_.renew_leases(pushes_.in_flight());
+}
+
+Fetches::Whereabouts OwnedSet::locate(PageIndex index, Urgency /*urgency*/) {
+  return {.copy = copies_.usable(index)};
+}
+
+// A copy that fails its check was most likely taken by its lender's kernel, with its neighbours.
+void OwnedSet::failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) {
+  const auto recorded = copies_.usable(index);
+  if (!recorded || recorded->version != copy.version) return;
+  copies_.release(index);
+  for (PageIndex step = 1; failure == Fetches::Failure::rejected && step < kRunPages; ++step) {
+    if (copies_.is_at(index ^ step, copy.lender)) copies_.release(index ^ step);
+  }
+}
+
+void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency) {
+  if (urgency == Urgency::guess && away(index)) away_[index] = false;
+  if (fetched.outcome == Outcome::remote && borrowing_.placement.scarce()) copies_.release(index);
+  if (fetched.outcome == Outcome::disk && urgency == Urgency::fault) {
+    if (earned_ == 0) refill_cursor_ = index;
+    earn(Refill::kEarnedByFault);
+  }
+}
+
+uint64_t OwnedSet::next_version() { return owner_.next_version(); }
+
+void OwnedSet::earn(size_t pages) {
+  if (pages == 0) return;
+  earned_ = std::min(earned_ + pages, away_.size());
+  unsearched_ = away_.size();
+  owner_.refill().wake(*this);
+}
+
+bool OwnedSet::is_hole(PageIndex index) const {
+  return away(index) && !copies_.usable(index) && !pushes_.holds(index) && !fetches_.pending(index);
+}
+
+bool OwnedSet::refill_some(size_t pages) {
+  const auto advance = [this] {
+    unsearched_ -= std::min<size_t>(unsearched_, 1);
+    if (++refill_cursor_ >= away_.size()) refill_cursor_ = 0;
+  };
+  for (size_t left = kMaxSearchedForHoles; left > 0 && unsearched_ > 0; --left, advance()) {
+    if (!is_hole(refill_cursor_)) continue;
+    for (size_t span = 0; span < pages; ++span) {
+      if (is_hole(refill_cursor_)) refill(refill_cursor_);
+      advance();
+      if (refill_cursor_ == 0) break;
+    }
+    break;
+  }
+  if (unsearched_ == 0) earned_ = 0;
+  return earned_ > 0;
+}
+
+// A fault that comes meanwhile joins the read, and the page is then pushed when it is next evicted.
+void OwnedSet::refill(PageIndex index) {
+  earned_ -= std::min<size_t>(earned_, 1);
+  ++refilling_;
+  owner_.refill().took(1);
+  fetches_.fetch(index, Urgency::ahead, [this, index](const Fetched& fetched) {
+    --refilling_;
+    owner_.refill().arrived(1);
+    if (fetched.frame == nullptr || !away(index)) return;
+    ++borrowing_.counters.refilled;
+    pushes_.push(index, *fetched.frame, 0);
+  });
+}
+
+}  // namespace pagelend

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "core/owner/lent_copies.h"
+#include "core/owner/pushes.h"
+#include "core/owner/refill.h"
+
+namespace pagelend {
+
+class Owner;
+
+/// A private set. A page is away from its eviction until it is next fetched, and a hole while it is
+/// away and no lender has it.
+class OwnedSet : public PrivateSet, Fetches::Locator, Pushes::Listener, Refill::Source {
+ public:
+  OwnedSet(Owner& owner, const SetId& id, Backing& backing);
+  ~OwnedSet() override;
+
+  void fetch(PageIndex index, Urgency urgency, FetchDone done) override;
+  void hurry(PageIndex index) override { fetches_.hurry(index); }
+  bool wants_bytes(PageIndex index) override;
+  void evicted(PageIndex index, Frame frame, Age age) override;
+  void on_disk(PageIndex first, PageIndex count) override;
+  void forget(PageIndex index) override;
+
+  /// News from lenders.
+  void dropped(const Peer& lender, std::span<const PageIndex> pages);
+  void renewed(const Peer& lender, const LeaseRenewed& reply);
+  void lender_lost(const Peer& lender) { earn(copies_.count_at(lender)); }
+
+  /// Once an epoch: renews leases and, if idle memory is short, frees copies of resident pages.
+  void maintain();
+  size_t lent_pages() const { return copies_.size(); }
+
+ private:
+  Frame held(PageIndex index) override { return pushes_.held(index); }
+  Fetches::Whereabouts locate(PageIndex index, Urgency urgency) override;
+  void failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) override;
+  void arrived(PageIndex index, const Fetched& fetched, Urgency urgency) override;
+
+  uint64_t next_version() override;
+  std::optional<Peer> lender_of_run(PageIndex index) override {
+    return copies_.lender_of_run(index);
+  }
+  void placed(PageIndex index, const Peer& lender, uint64_t version) override {
+    copies_.record(index, lender, version);
+  }
+
+  bool refill_some(size_t pages) override;
+  void refill(PageIndex index);
+  void earn(size_t pages);
+
+  bool away(PageIndex index) const { return index < away_.size() && away_[index]; }
+  bool is_hole(PageIndex index) const;
+
+  Owner& owner_;
+  Borrowing& borrowing_;
+  SetId id_;
+  std::vector<bool> away_;
+  LentCopies copies_;
+  Pushes pushes_;
+  Fetches fetches_;
+
+  /// Holes that may still be read, where the search for them stands, and how far it may still go.
+  size_t earned_ = 0;
+  PageIndex refill_cursor_ = 0;
+  size_t unsearched_ = 0;
+  size_t refilling_ = 0;
+  PageIndex duplicate_cursor_ = 0;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,49 @@
+#include "core/owner/owner.h"
+
+#include "core/owner/owned_set.h"
+
+namespace pagelend {
+
+Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement& placement,
+             PageCipher& cipher, Duration epoch)
+    : borrowing_(context, memory, placement),
+      refill_(borrowing_, resident),
+      cipher_(cipher),
+      epoch_(epoch),
+      maintain_(context.timers, [this] {
+        for (const auto& [id, set] : sets_) set->maintain();
+        if (!sets_.empty()) maintain_.start_in(epoch_);
+      }) {
+  context.router.on<DroppedPages>([this](const Peer& from, const DroppedPages& notice, Bytes) {
+    const auto set = sets_.find(notice.set);
+    if (set != sets_.end()) set->second->dropped(from, notice.pages);
+  });
+  context.router.on<LeaseRenewed>([this](const Peer& from, const LeaseRenewed& reply, Bytes) {
+    borrowing_.links.heard(from);
+    const auto set = sets_.find(reply.set);
+    if (set != sets_.end()) set->second->renewed(from, reply);
+  });
+  borrowing_.links.listeners.emplace_back([this](const Peer& lender, Health health) {
+    if (health != Health::lost) return;
+    for (const auto& [id, set] : sets_) set->lender_lost(lender);
+  });
+}
+
+std::unique_ptr<PrivateSet> Owner::open(Backing& backing) {
+  const BootId& boot = borrowing_.context.self.boot;
+  maintain_.no_later_than(borrowing_.context.now() + epoch_);
+  return std::make_unique<OwnedSet>(*this, SetId{boot.high, boot.low + ++last_set_}, backing);
+}
+
+size_t Owner::lent_pages() const {
+  size_t pages = 0;
+  for (const auto& [id, set] : sets_) pages += set->lent_pages();
+  return pages;
+}
+
+uint64_t Owner::next_version() {
+  PL_CHECK(++last_version_ >> 48U == 0);  // Nine years at a million pushes a second.
+  return last_version_;
+}
+
+}  // namespace pagelend

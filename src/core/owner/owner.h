@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "core/owner/page_set.h"
+#include "core/owner/refill.h"
+
+namespace pagelend {
+
+class OwnedSet;
+
+/// Opens a node's private sets, and passes lenders' news on to them.
+class Owner : public SetOpener {
+ public:
+  /// `cipher` has the key for private pages, which is new at each start.
+  Owner(Context& context, Memory& memory, ResidentSet& resident, Placement& placement,
+        PageCipher& cipher, Duration epoch);
+
+  std::unique_ptr<PrivateSet> open(Backing& backing) override;
+
+  Borrowing& borrowing() { return borrowing_; }
+  Refill& refill() { return refill_; }
+  const OwnerCounters& counters() const { return borrowing_.counters; }
+  /// Private pages that lenders are believed to have.
+  size_t lent_pages() const;
+
+ private:
+  friend class OwnedSet;
+
+  /// A version is also the page's nonce, so none repeats in any set.
+  uint64_t next_version();
+
+  Borrowing borrowing_;
+  Refill refill_;
+  PageCipher& cipher_;
+  Duration epoch_;
+  std::map<SetId, OwnedSet*> sets_;
+  uint64_t last_set_ = 0;
+  uint64_t last_version_ = 0;
+  Timer maintain_;
+};
+
+}  // namespace pagelend

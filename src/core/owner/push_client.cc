@@ -1,0 +1,99 @@
+#include "core/owner/push_client.h"
+
+namespace pagelend {
+namespace {
+
+/// A push is not sent again on suspicion, so it is given longer than a fetch.
+constexpr int kPatiences = 3;
+/// Faults are read between bursts of pushes.
+constexpr size_t kMaxPushesInTurn = 8;
+
+}  // namespace
+
+PushClient::PushClient(Context& context, Links& links)
+    : context_(context),
+      links_(links),
+      releases_(context, 4ms),
+      turns_(context.timers, [this] { give_turns(); }),
+      expire_(context.timers, [this] {
+        give_up([this](const Push& push) {
+          const Time due = push.sent + kPatiences * links_.patience(push.lender);
+          if (due > context_.now()) expire_.no_later_than(due);
+          return due <= context_.now();
+        });
+      }) {
+  context.router.on<PushedPages>(
+      [this](const Peer& from, const PushedPages& reply, Bytes) { receive(from, reply); });
+  links.listeners.emplace_back([this](const Peer& lender, Health) {
+    give_up([&](const Push& push) { return push.lender == lender; });
+  });
+}
+
+void PushClient::wake(Pusher& pusher) {
+  if (std::ranges::find(waiting_, &pusher) == waiting_.end()) waiting_.push_back(&pusher);
+  if (window_.open()) turns_.soon();
+}
+
+void PushClient::leave(Pusher& pusher) {
+  std::erase(waiting_, &pusher);
+  for (auto& [ticket, push] : pushes_) {
+    if (push.pusher == &pusher) push.pusher = nullptr;
+  }
+}
+
+Ticket PushClient::send(Pusher& pusher, const Peer& lender, PushPages& push, Bytes encrypted) {
+  if (++last_ticket_ == 0) ++last_ticket_;
+  push.ticket = last_ticket_;
+  pushes_[push.ticket] = {&pusher, lender, push.pages.size(), context_.now()};
+  window_.sent(push.pages.size());
+  releases_.flush(lender, push.set);
+  context_.router.send(lender, push, std::span(&encrypted, 1));
+  links_.asked(lender);
+  expire_.no_later_than(context_.now() + kPatiences * links_.patience(lender));
+  return push.ticket;
+}
+
+void PushClient::give_turns() {
+  for (size_t turns = 0; window_.open() && !waiting_.empty(); ++turns) {
+    if (turns == kMaxPushesInTurn) {
+      turns_.start_in(1ns);
+      return;
+    }
+    Pusher* pusher = waiting_.front();
+    waiting_.pop_front();
+    if (pusher->push_some() && std::ranges::find(waiting_, pusher) == waiting_.end()) {
+      waiting_.push_back(pusher);
+    }
+  }
+}
+
+void PushClient::receive(const Peer& from, const PushedPages& reply) {
+  const auto push = pushes_.find(reply.ticket);
+  if (push == pushes_.end() || push->second.lender != from) {
+    links_.heard(from, reply.room, 0);
+    return;
+  }
+  const size_t pages = push->second.pages;
+  const auto accepted = static_cast<uint8_t>(reply.accepted & ((1U << pages) - 1));
+  links_.heard(from, reply.room, pages - static_cast<size_t>(std::popcount(accepted)));
+  window_.answered(pages, links_.timed(from, context_.now() - push->second.sent));
+  finish(push, accepted);
+}
+
+void PushClient::give_up(const std::function<bool(const Push&)>& hopeless) {
+  for (auto push = pushes_.begin(); push != pushes_.end();) {
+    const auto each = push++;
+    if (!hopeless(each->second)) continue;
+    window_.answered(each->second.pages, Duration::max());
+    finish(each, 0);
+  }
+}
+
+void PushClient::finish(Pushes::iterator push, uint8_t accepted) {
+  const auto finished = pushes_.extract(push);
+  window_.finished(finished.mapped().pages);
+  if (Pusher* pusher = finished.mapped().pusher) pusher->answered(finished.key(), accepted);
+  if (!waiting_.empty()) turns_.soon();
+}
+
+}  // namespace pagelend

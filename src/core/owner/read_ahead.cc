@@ -1,0 +1,64 @@
+#include "core/owner/read_ahead.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+namespace pagelend {
+namespace {
+
+constexpr int64_t kMaxStride = 16;
+constexpr int64_t kFirstWindow = 4;
+/// Steps of one stride before anything is fetched. With fewer, chance alone starts streams.
+constexpr uint8_t kStepsToTrust = 2;
+/// Pages that were resident do not fault, so a trusted stream may skip this many.
+constexpr int64_t kMaxSkipped = 8;
+
+}  // namespace
+
+ReadAhead::ReadAhead(size_t memory_pages)
+    : max_window_(std::clamp<int64_t>(static_cast<int64_t>(memory_pages / 32), 1, 256)) {}
+
+ReadAhead::Pages ReadAhead::on_fault(int64_t page) {
+  ++faults_;
+  Stream* near = nullptr;
+  Stream* stalest = streams_.data();
+  // A stream that has proved itself outlasts many random faults.
+  const auto worth = [](const Stream& stream) {
+    return stream.used + 8 * static_cast<uint64_t>(stream.window);
+  };
+  for (Stream& stream : streams_) {
+    const int64_t distance = page - stream.last;
+    if (worth(stream) < worth(*stalest)) stalest = &stream;
+    if (stream.used == 0) continue;
+    if (distance == 0) return {};
+    if (stream.stride != 0 && distance % stream.stride == 0) {
+      const int64_t strides = distance / stream.stride;
+      const int64_t reach = stream.window == 0 ? 1 : stream.fetched + 1 + kMaxSkipped;
+      if (strides > 0 && strides <= reach) return advance(stream, page);
+    }
+    if (stream.window == 0 && std::abs(distance) <= kMaxStride) near = &stream;
+  }
+  if (near != nullptr) {
+    *near = {.last = page, .stride = page - near->last, .used = faults_, .steps = 1};
+  } else {
+    *stalest = {.last = page, .used = faults_};
+  }
+  return {};
+}
+
+// The window is topped up once half of it is used, so that requests stay long.
+ReadAhead::Pages ReadAhead::advance(Stream& stream, int64_t page) {
+  stream.fetched = std::max<int64_t>(stream.fetched - (page - stream.last) / stream.stride, 0);
+  stream.last = page;
+  stream.used = faults_;
+  if (stream.steps < kStepsToTrust && ++stream.steps < kStepsToTrust) return {};
+  if (2 * stream.fetched > stream.window) return {};
+  stream.window = std::min(std::max(2 * stream.window, kFirstWindow), max_window_);
+  const Pages pages{.first = page + (stream.fetched + 1) * stream.stride,
+                    .stride = stream.stride,
+                    .count = static_cast<size_t>(stream.window - stream.fetched)};
+  stream.fetched = stream.window;
+  return pages;
+}
+
+}  // namespace pagelend

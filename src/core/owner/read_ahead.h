@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+namespace pagelend {
+
+/// Finds strided streams among one address space's or volume's faults, and says what to fetch ahead
+/// of them. Pages are any numbers that are consecutive for neighbours. The window of a stream
+/// doubles while its guesses are used, so random faults fetch nothing extra.
+class ReadAhead {
+ public:
+  /// Pages `first`, `first + stride` and so on. Some may lie outside what is mapped.
+  struct Pages {
+    int64_t first = 0;
+    int64_t stride = 0;
+    size_t count = 0;
+  };
+
+  /// `memory_pages` is the node's limit, a small part of which a stream may fetch ahead.
+  explicit ReadAhead(size_t memory_pages);
+
+  /// Call it for every fault on a page that is not resident, whether or not it is being fetched.
+  /// Fetch the result with Urgency::ahead.
+  Pages on_fault(int64_t page);
+
+ private:
+  struct Stream {
+    int64_t last = 0;
+    int64_t stride = 0;
+    /// How many strides past `last` have been fetched.
+    int64_t fetched = 0;
+    int64_t window = 0;
+    uint64_t used = 0;
+    uint8_t steps = 0;
+  };
+
+  Pages advance(Stream& stream, int64_t page);
+
+  std::array<Stream, 32> streams_{};
+  int64_t max_window_;
+  uint64_t faults_ = 0;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,48 @@
+#include "core/owner/refill.h"
+
+namespace pagelend {
+namespace {
+
+/// A disk serves four requests at once, and one is left for faults.
+constexpr size_t kMaxReads = 3;
+constexpr Duration kBetweenTurns = 200us;
+
+}  // namespace
+
+Refill::Refill(Borrowing& borrowing, ResidentSet& resident)
+    : borrowing_(borrowing),
+      resident_(resident),
+      read_pages_(std::clamp<size_t>(borrowing.memory.limit() / 64, 1, Backing::kMaxReadPages)),
+      turns_(borrowing.context.timers, [this] { give_turns(); }) {}
+
+void Refill::wake(Source& source) {
+  if (std::ranges::find(waiting_, &source) == waiting_.end()) waiting_.push_back(&source);
+  turns_.no_later_than(borrowing_.context.now() + kBetweenTurns);
+}
+
+void Refill::arrived(size_t pages) {
+  reading_ -= pages;
+  turns_.no_later_than(borrowing_.context.now() + kBetweenTurns);
+}
+
+// Only free memory is refilled. Displacing others' pages would only make holes elsewhere.
+void Refill::give_turns() {
+  Placement& placement = borrowing_.placement;
+  if (!placement.would_place(kAgeBuckets - 1)) waiting_.clear();
+  keep_headroom(!waiting_.empty());
+  if (waiting_.empty() || reading_ + read_pages_ > kMaxReads * read_pages_) return;
+  if (borrowing_.memory.awaited() == 0 && borrowing_.memory.room() >= read_pages_) {
+    Source* source = waiting_.front();
+    waiting_.pop_front();
+    if (source->refill_some(read_pages_)) wake(*source);
+  }
+  turns_.no_later_than(borrowing_.context.now() + kBetweenTurns);
+}
+
+void Refill::keep_headroom(bool wanted) {
+  if (std::exchange(has_headroom_, wanted) == wanted) return;
+  const auto pages = static_cast<ptrdiff_t>(read_pages_);
+  resident_.add_headroom(wanted ? pages : -pages);
+}
+
+}  // namespace pagelend
