@@ -1,0 +1,276 @@
+#include "store/scratch.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <bit>
+#include <deque>
+
+#include "store/scratch_file.h"
+#include "store/slot_table.h"
+
+namespace pagelend {
+namespace {
+
+// How often an unfinished batch asks whether memory is waiting for it, and how long it may stay.
+constexpr Duration kStallCheck = 2ms;
+constexpr Duration kMaxBatchAge = 500ms;
+
+// Four batches fit in the sixteenth of memory that may be in transit: three written, one filling.
+PageIndex batch_pages(const Memory& memory) {
+  return static_cast<PageIndex>(
+      std::bit_floor(std::clamp<size_t>(memory.limit() / 64, 1, Backing::kMaxReadPages)));
+}
+
+}  // namespace
+
+// A batch fills the free slots of one segment. Live pages between them are read and written again
+// where they are, which makes the batch one request and leaves every slot its number.
+class Scratch::Store : public PageSet {
+ public:
+  Store(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed)
+      : timers_(timers),
+        memory_(memory),
+        slots_(batch_pages(memory), kAllowanceBytes / kPageBytes),
+        file_(disk, memory.page_bytes()),
+        set_(opener.open(file_)),
+        check_open_(timers, [this] { check_open_batch(); }),
+        trim_(timers, [this] { trim(); }),
+        report_(timers, [this, failed = std::move(failed)] { failed(std::string(failure_)); }) {}
+
+  Slot store(Frame frame, Age age) {
+    if (open_ == nullptr) open_batch();
+    Batch& batch = *open_;
+    const Slot slot = batch.next_free;
+    slots_.retain(slot);
+    entry_in(batch, slot) = {std::move(frame), age, true};
+    batch.last_grown = timers_.now();
+    if (!find_free(batch, slot + 1)) close_batch();
+    ++counters_.stored_pages;
+    ++counters_.live_pages;
+    return slot;
+  }
+
+  void retain(Slot slot) { slots_.retain(slot); }
+
+  void release(Slot slot) {
+    if (slots_.references(slot) == 1) {
+      if (Entry* entry = unwritten(slot)) {
+        *entry = {};
+      } else {
+        set_->forget(slot);
+      }
+      --counters_.live_pages;
+      trim_.soon();
+    }
+    slots_.release(slot);
+  }
+
+  void fetch(PageIndex slot, Urgency urgency, FetchDone done) override {
+    Entry* entry = unwritten(slot);
+    if (entry == nullptr) return set_->fetch(slot, urgency, std::move(done));
+    entry->lend = false;
+    const Frame frame = entry->frame;
+    done({Outcome::local, frame.bytes()});
+  }
+
+  void hurry(PageIndex slot) override {
+    if (unwritten(slot) == nullptr) set_->hurry(slot);
+  }
+
+  bool wants_bytes(PageIndex slot) override {
+    return unwritten(slot) == nullptr && set_->wants_bytes(slot);
+  }
+
+  void evicted(PageIndex slot, Frame frame, Age age) override {
+    Entry* entry = unwritten(slot);
+    if (entry == nullptr) return set_->evicted(slot, std::move(frame), age);
+    entry->age = age;
+    entry->lend = true;
+  }
+
+  const ScratchCounters& counters() const { return counters_; }
+
+ private:
+  struct Entry {
+    Frame frame;
+    Age age = 0;
+    /// False while the job has the page back.
+    bool lend = false;
+  };
+  struct Batch {
+    SlotTable::Segment segment;
+    std::vector<Entry> entries;
+    Time opened;
+    Time last_grown{};
+    Slot next_free = 0;
+  };
+
+  Entry& entry_in(Batch& batch, Slot slot) const {
+    return batch.entries[slot - slots_.first_of(batch.segment)];
+  }
+
+  Entry* unwritten(Slot slot) {
+    const auto batch = batches_.find(slots_.segment_of(slot));
+    if (batch == batches_.end()) return nullptr;
+    Entry& entry = entry_in(batch->second, slot);
+    return entry.frame ? &entry : nullptr;
+  }
+
+  bool find_free(Batch& batch, Slot from) const {
+    const Slot end = slots_.first_of(batch.segment + 1);
+    for (batch.next_free = from; batch.next_free < end; ++batch.next_free) {
+      if (slots_.references(batch.next_free) == 0) return true;
+    }
+    return false;
+  }
+
+  void open_batch() {
+    const SlotTable::Segment segment = slots_.take_for_writing();
+    open_ =
+        &(batches_[segment] = {segment, std::vector<Entry>(slots_.segment_pages()), timers_.now()});
+    find_free(*open_, slots_.first_of(segment));
+    check_open_.start_in(kStallCheck);
+  }
+
+  // While other batches are under way, their memory will come back and let this one grow.
+  void check_open_batch() {
+    const Time now = timers_.now();
+    const bool memory_waits = memory_.awaited() > 0 || memory_.room() == 0;
+    const bool stalled =
+        memory_waits && batches_.size() == 1 && now - open_->last_grown >= kStallCheck;
+    if (stalled || now - open_->opened >= kMaxBatchAge) return close_batch();
+    check_open_.start_in(kStallCheck);
+  }
+
+  void close_batch() {
+    check_open_.cancel();
+    closed_.push_back(std::exchange(open_, nullptr));
+    start_closed();
+  }
+
+  // Frames for the pages in between cannot wait for memory, which may be waiting for this batch.
+  // So they come from the reserve, and one batch may always go ahead.
+  void start_closed() {
+    while (!closed_.empty()) {
+      Batch& batch = *closed_.front();
+      const std::vector<Slot> between = live_between(batch);
+      if (under_way_ > 0 && !between.empty() && memory_.own() + between.size() > memory_.limit()) {
+        return;
+      }
+      closed_.pop_front();
+      ++under_way_;
+      if (between.empty()) {
+        write(batch, {});
+        continue;
+      }
+      std::vector<PageRead> pages;
+      pages.reserve(between.size());
+      for (const Slot slot : between) pages.push_back({slot, memory_.take_frame()});
+      file_.read(std::move(pages), nullptr,
+                 lifetime_.guard([this, &batch](std::vector<PageRead> read) {
+                   write(batch, std::move(read));
+                 }));
+    }
+  }
+
+  // The slots from the batch's first new page to its last, as [first, end).
+  std::pair<Slot, Slot> span_of(Batch& batch) const {
+    Slot first = slots_.first_of(batch.segment);
+    Slot end = first + slots_.segment_pages();
+    while (first < end && !entry_in(batch, first).frame) ++first;
+    while (first < end && !entry_in(batch, end - 1).frame) --end;
+    return {first, end};
+  }
+
+  std::vector<Slot> live_between(Batch& batch) const {
+    std::vector<Slot> between;
+    for (auto [slot, end] = span_of(batch); slot < end; ++slot) {
+      if (!entry_in(batch, slot).frame && slots_.references(slot) != 0) between.push_back(slot);
+    }
+    return between;
+  }
+
+  void write(Batch& batch, std::vector<PageRead> between) {
+    const auto [first, end] = span_of(batch);
+    if (first == end) return finish(batch);
+    std::vector<Frame> frames;
+    for (Slot slot = first; slot < end; ++slot) frames.push_back(entry_in(batch, slot).frame);
+    for (PageRead& page : between) {
+      if (page.index < first || page.index >= end || slots_.references(page.index) == 0) continue;
+      if (!page.intact) return fail("a page could not be read back intact");
+      frames[page.index - first] = std::move(page.frame);
+    }
+    file_.write(first, std::move(frames), [this, &batch](std::error_code error) {
+      error ? fail(error.message()) : finish(batch);
+    });
+  }
+
+  void finish(Batch& batch) {
+    const auto finished = batches_.extract(batch.segment);
+    for (Slot slot = slots_.first_of(batch.segment); Entry & entry : batch.entries) {
+      if (entry.frame)
+        set_->evicted(slot, entry.lend ? std::move(entry.frame) : Frame(), entry.age);
+      ++slot;
+    }
+    slots_.put_back(batch.segment);
+    --under_way_;
+    trim_.soon();
+    start_closed();
+  }
+
+  // The batch stays in memory, so the job reads the right bytes until it is ended.
+  void fail(const std::string& reason) {
+    if (!failure_.empty()) return;
+    failure_ = fmt::format("cannot write to the backing store: {}", reason);
+    report_.soon();
+  }
+
+  void trim() {
+    const std::optional<SlotTable::Segment> segment =
+        discarding_ == 0 ? slots_.take_for_trimming() : std::nullopt;
+    if (!segment) return;
+    const Slot end = slots_.first_of(*segment + 1);
+    for (Slot first = slots_.first_of(*segment), next = first; first < end; first = ++next) {
+      while (next < end && slots_.references(next) == 0) ++next;
+      if (next == first) continue;
+      ++discarding_;
+      // Space that the file system cannot take back is still used again.
+      file_.discard(first, next - first, [this, segment](std::error_code) {
+        if (--discarding_ != 0) return;
+        slots_.put_back(*segment);
+        trim();
+      });
+    }
+  }
+
+  Timers& timers_;
+  Memory& memory_;
+  SlotTable slots_;
+  ScratchFile file_;
+  std::unique_ptr<PrivateSet> set_;
+  std::map<SlotTable::Segment, Batch> batches_;
+  Batch* open_ = nullptr;
+  std::deque<Batch*> closed_;
+  size_t under_way_ = 0;
+  size_t discarding_ = 0;
+  std::string failure_;
+  ScratchCounters counters_;
+  Timer check_open_;
+  Timer trim_;
+  Timer report_;
+  Lifetime lifetime_;
+};
+
+Scratch::Scratch(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed)
+    : store_(std::make_unique<Store>(timers, memory, disk, opener, std::move(failed))) {}
+
+Scratch::~Scratch() = default;
+
+Scratch::Slot Scratch::store(Frame frame, Age age) { return store_->store(std::move(frame), age); }
+void Scratch::retain(Slot slot) { store_->retain(slot); }
+void Scratch::release(Slot slot) { store_->release(slot); }
+PageSet& Scratch::pages() { return *store_; }
+const ScratchCounters& Scratch::counters() const { return store_->counters(); }
+
+}  // namespace pagelend

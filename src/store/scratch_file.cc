@@ -1,0 +1,57 @@
+#include "store/scratch_file.h"
+
+#include "store/checksum.h"
+#include "store/file_backing.h"
+
+namespace pagelend {
+namespace {
+
+uint32_t checksum_of(const Frame& frame) { return static_cast<uint32_t>(checksum(frame.bytes())); }
+
+}  // namespace
+
+void ScratchFile::write(PageIndex first, std::vector<Frame> frames, DiskDone done) {
+  try {
+    if (!file_) file_ = disk_.create_temporary();
+  } catch (const std::system_error& error) {
+    done(error.code());
+    return;
+  }
+  checksums_.resize(std::max(checksums_.size(), first + frames.size()));
+  Transfer transfer{Transfer::Kind::write, first * page_bytes_};
+  for (PageIndex slot = first; const Frame& frame : frames) {
+    if (frame) {
+      checksums_[slot] = checksum_of(frame);
+      transfer.add(frame.bytes());
+    } else {
+      transfer.add_gap(page_bytes_);
+    }
+    ++slot;
+  }
+  disk_.submit(file_, std::move(transfer), nullptr,
+               lifetime_.guard([frames = std::move(frames),
+                                done = std::move(done)](std::error_code error) { done(error); }));
+}
+
+void ScratchFile::discard(PageIndex first, PageIndex count, DiskDone done) {
+  Transfer transfer{Transfer::Kind::discard, first * page_bytes_};
+  transfer.add_gap(count * page_bytes_);
+  if (file_) disk_.submit(file_, std::move(transfer), nullptr, lifetime_.guard(std::move(done)));
+}
+
+void ScratchFile::read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
+                       ReadDone done) {
+  std::vector<uint32_t> expected;
+  expected.reserve(pages.size());
+  for (const PageRead& page : pages) expected.push_back(checksums_.at(page.index));
+  FileBacking(disk_, file_)
+      .read(std::move(pages), std::move(precedence),
+            [expected = std::move(expected), done = std::move(done)](std::vector<PageRead> read) {
+              for (size_t i = 0; i < read.size(); ++i) {
+                read[i].intact = read[i].intact && checksum_of(read[i].frame) == expected[i];
+              }
+              done(std::move(read));
+            });
+}
+
+}  // namespace pagelend

@@ -1,0 +1,58 @@
+#include "store/slot_table.h"
+
+#include <algorithm>
+
+#include "core/base/check.h"
+
+namespace pagelend {
+
+void SlotTable::retain(PageIndex slot) {
+  PL_CHECK(references_[slot] != UINT16_MAX);
+  if (references_[slot]++ != 0) return;
+  ++segments_[segment_of(slot)].live;
+  ++live_;
+}
+
+void SlotTable::release(PageIndex slot) {
+  PL_CHECK(references_[slot] != 0);
+  if (--references_[slot] != 0) return;
+  --segments_[segment_of(slot)].live;
+  --live_;
+}
+
+// An empty segment costs one write. One with live pages costs a read too, so the file grows first.
+// It stops short of the limit, which would otherwise be crossed by every release.
+SlotTable::Segment SlotTable::take_for_writing() {
+  const auto emptiest = std::ranges::min_element(
+      segments_, {}, [](const Usage& usage) { return usage.taken ? UINT8_MAX : usage.live; });
+  const bool may_grow = references_.size() < 2 * live_ + allowance_ * 3 / 4;
+  const auto full = static_cast<uint8_t>(segment_pages_);
+  if (emptiest != segments_.end() && !emptiest->taken &&
+      emptiest->live <= (may_grow ? 0 : segment_pages_ / 2)) {
+    return take(static_cast<Segment>(emptiest - segments_.begin()), full);
+  }
+  PL_CHECK(references_.size() + segment_pages_ <= std::numeric_limits<PageIndex>::max());
+  references_.resize(references_.size() + segment_pages_);
+  segments_.emplace_back();
+  return take(static_cast<Segment>(segments_.size() - 1), full);
+}
+
+std::optional<SlotTable::Segment> SlotTable::take_for_trimming() {
+  if (footprint_ <= 2 * live_ + allowance_) return std::nullopt;
+  for (size_t looked = 0; looked < segments_.size(); ++looked) {
+    next_to_trim_ = (next_to_trim_ + 1) % static_cast<Segment>(segments_.size());
+    const Usage& usage = segments_[next_to_trim_];
+    if (!usage.taken && usage.footprint > 2 * usage.live) return take(next_to_trim_, usage.live);
+  }
+  return std::nullopt;
+}
+
+SlotTable::Segment SlotTable::take(Segment segment, uint8_t footprint) {
+  Usage& usage = segments_[segment];
+  footprint_ = footprint_ - usage.footprint + footprint;
+  usage.footprint = footprint;
+  usage.taken = true;
+  return segment;
+}
+
+}  // namespace pagelend

@@ -1,0 +1,1 @@
+pagelend_test(store_test pagelend_store)

@@ -1,0 +1,121 @@
+#include "store/file_disk.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include <fstream>
+
+#include "store/file_backing.h"
+#include "unit/store/rig.h"
+
+namespace pagelend {
+namespace {
+
+namespace fs = std::filesystem;
+using Kind = Transfer::Kind;
+
+struct FileDiskTest : testing::TestWithParam<const char*> {
+  void TearDown() override { fs::remove_all(folder); }
+
+  std::error_code perform(const std::shared_ptr<DiskFile>& file, Kind kind, PageIndex index = 0,
+                          const Frame& frame = {}) {
+    Transfer transfer{kind, index * kPageBytes};
+    if (frame) transfer.add(frame.bytes());
+    std::error_code result;
+    disk.submit(file, transfer, nullptr, [&](std::error_code error) {
+      result = error;
+      loop.stop();
+    });
+    loop.run();
+    return result;
+  }
+
+  Frame page(uint64_t content) {
+    Frame frame = memory.take_frame();
+    fill(frame.bytes(), content);
+    return frame;
+  }
+
+  std::vector<PageRead> read(const std::shared_ptr<DiskFile>& file,
+                             const std::vector<PageIndex>& indexes) {
+    std::vector<PageRead> pages;
+    pages.reserve(indexes.size());
+    for (const PageIndex index : indexes) pages.push_back({index, page(999)});
+    FileBacking(disk, file).read(pages, nullptr, [&](std::vector<PageRead> result) {
+      pages = std::move(result);
+      loop.stop();
+    });
+    loop.run();
+    return pages;
+  }
+
+  // Not in /tmp, which is often a tmpfs and then has no direct I/O.
+  fs::path folder = fs::current_path() / fmt::format("file_disk_test.{}", getpid());
+  EventLoop loop;
+  Memory memory{loop.timers(), 1024, kPageBytes};
+  FileDisk disk{loop, folder, *DiskModel::named(GetParam())};
+};
+
+bool all_zero(Bytes bytes) {
+  return std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte{}; });
+}
+
+TEST_P(FileDiskTest, ATemporaryFileHasNoNameAndReadsAcrossGaps) {
+  const auto file = disk.create_temporary();
+  EXPECT_FALSE(perform(file, Kind::write, 3, page(3)));
+  EXPECT_FALSE(perform(file, Kind::write, 120, page(120)));
+  const auto pages = read(file, {3, 120});
+  EXPECT_TRUE(pages[0].intact && holds(pages[0].frame.bytes(), 3));
+  EXPECT_TRUE(pages[1].intact && holds(pages[1].frame.bytes(), 120));
+  EXPECT_TRUE(fs::is_empty(folder));
+  EXPECT_EQ(fs::status(folder).permissions(), fs::perms::owner_all);
+}
+
+TEST_P(FileDiskTest, AFileOfOddLengthEndsInZerosAndKeepsItsFlags) {
+  std::ofstream(folder / "odd") << std::string(kPageBytes + 5, 'x');
+  const Fd jobs(open((folder / "odd").c_str(), O_RDONLY));
+  const int flags = fcntl(jobs.get(), F_GETFL);
+  const auto pages = read(disk.open_for_reading(Fd(dup(jobs.get()))), {1, 2});
+  EXPECT_TRUE(pages[0].intact && pages[1].intact);
+  EXPECT_EQ(pages[0].frame.bytes()[4], std::byte{'x'});
+  EXPECT_TRUE(all_zero(pages[0].frame.bytes().subspan(5)));
+  EXPECT_TRUE(all_zero(pages[1].frame.bytes()));
+  EXPECT_EQ(fcntl(jobs.get(), F_GETFL), flags);
+}
+
+TEST_P(FileDiskTest, OnlyASimulatedDiskUsesTheKernelsCache) {
+  std::ofstream(folder / "volume").flush();
+  const auto file = disk.open_durable(folder / "volume");
+  EXPECT_FALSE(perform(file, Kind::write, 0, page(1)));
+  EXPECT_TRUE(holds(read(file, {0})[0].frame.bytes(), 1));
+  const Fd fd(open((folder / "volume").c_str(), O_RDONLY));
+  void* mapping = mmap(nullptr, kSectorBytes, PROT_READ, MAP_SHARED, fd.get(), 0);
+  unsigned char cached = 0;
+  ASSERT_EQ(mincore(mapping, kSectorBytes, &cached), 0);
+  munmap(mapping, kSectorBytes);
+  EXPECT_EQ(cached != 0, disk.model().simulated);
+}
+
+INSTANTIATE_TEST_SUITE_P(Models, FileDiskTest, testing::Values("real", "hdd", "none"));
+
+struct PowerLossTest : FileDiskTest {};
+
+TEST_P(PowerLossTest, ForgetsExactlyWhatWasNotSynced) {
+  std::ofstream(folder / "volume").flush();
+  const auto file = disk.open_durable(folder / "volume");
+  perform(file, Kind::write, 0, page(1));
+  perform(file, Kind::sync);
+  perform(file, Kind::write, 1, page(2));
+  disk.lose_power(0);
+  std::vector<std::byte> left(2 * kPageBytes);
+  const Fd fd(open((folder / "volume").c_str(), O_RDONLY));
+  ASSERT_EQ(pread(fd.get(), left.data(), left.size(), 0), left.size());
+  EXPECT_TRUE(holds(std::span(left).first(kPageBytes), 1));
+  EXPECT_TRUE(all_zero(std::span(left).last(kPageBytes)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Models, PowerLossTest, testing::Values("none"));
+
+}  // namespace
+}  // namespace pagelend

@@ -1,0 +1,135 @@
+#include "store/scratch.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "unit/store/rig.h"
+
+namespace pagelend {
+namespace {
+
+using Slot = Scratch::Slot;
+
+struct ScratchTest : testing::Test, Rig {
+  // Like a job, it waits while a sixteenth of memory is in transit.
+  Slot store(uint64_t content) {
+    EXPECT_TRUE(run_until([this] { return memory.own() < memory.limit() / 16; }));
+    Frame frame = memory.take_frame();
+    fill(frame.bytes(), content);
+    return scratch->store(std::move(frame), 0);
+  }
+
+  Outcome fetch(Slot slot, uint64_t content) {
+    std::optional<Outcome> outcome;
+    scratch->pages().fetch(slot, Urgency::fault, [&](const Fetched& fetched) {
+      outcome = fetched.outcome;
+      EXPECT_TRUE(fetched.outcome == Outcome::damaged || holds(fetched.bytes, content));
+    });
+    EXPECT_TRUE(run_until([&] { return outcome.has_value(); }));
+    return outcome.value_or(Outcome::skipped);
+  }
+
+  void expect_space_within_limit() {
+    run_for(2s);
+    EXPECT_LE(disk.temporary_bytes(),
+              2 * scratch->counters().live_pages * kPageBytes + Scratch::kAllowanceBytes);
+  }
+
+  std::vector<std::string> failures;
+  std::optional<Scratch> scratch{
+      std::in_place, timers, memory,
+      disk,          owner,  [this](const std::string& reason) { failures.push_back(reason); }};
+};
+
+TEST_F(ScratchTest, APageIsOfferedToLendersOnlyOnceItIsOnDisk) {
+  const Slot slot = store(1);
+  EXPECT_EQ(fetch(slot, 1), Outcome::local);
+  EXPECT_FALSE(scratch->pages().wants_bytes(slot));
+  scratch->pages().evicted(slot, {}, 0);
+  ASSERT_TRUE(run_until([this] { return disk.counters().writes == 1; }));
+  EXPECT_EQ(owner.pages_offered, 0);
+  run_for(1s);
+  EXPECT_EQ(owner.pages_offered, 1);
+  EXPECT_EQ(fetch(slot, 1), Outcome::disk);
+  EXPECT_EQ(memory.own(), 0);
+  EXPECT_EQ(timers.next_deadline(), kNever);
+}
+
+TEST_F(ScratchTest, RewritingInOrderRunsAtTheDisksSequentialSpeed) {
+  std::vector<Slot> slots(8192);
+  const Time start = timers.now();
+  for (uint64_t i = 0; i < 4 * slots.size(); ++i) {
+    Slot& slot = slots[i % slots.size()];
+    if (i >= slots.size()) scratch->release(slot);
+    slot = store(i);
+  }
+  const double seconds = std::chrono::duration<double>(timers.now() - start).count();
+  EXPECT_GT(4 * 8192.0 * kPageBytes / seconds, 0.95 * 200e6);
+  EXPECT_EQ(disk.counters().reads, 0);
+}
+
+TEST_F(ScratchTest, MemoryNeverWaitsLongForAHalfFullBatch) {
+  store(1);
+  memory.force_charge(memory.room());
+  bool charged = false;
+  memory.charge(1, [&] { charged = true; });
+  EXPECT_TRUE(run_until([&] { return charged; }, 15ms));
+}
+
+TEST_F(ScratchTest, RandomRewritesAndFreesKeepEveryPageWithinTheSpaceLimit) {
+  Random random(7);
+  std::vector<std::pair<Slot, uint64_t>> pages;
+  uint64_t content = 0;
+  for (; content < 16000; ++content) pages.emplace_back(store(content), content);
+  for (; content < 100000; ++content) {
+    auto& page = pages[random() % pages.size()];
+    if (content % 64 == 0) fetch(page.first, page.second);
+    scratch->release(page.first);
+    page = {store(content), content};
+  }
+  expect_space_within_limit();
+  std::ranges::shuffle(pages, random);
+  for (; pages.size() > 1000; pages.pop_back()) scratch->release(pages.back().first);
+  expect_space_within_limit();
+  for (const auto& [slot, held] : pages) EXPECT_EQ(fetch(slot, held), Outcome::disk);
+  EXPECT_THAT(failures, testing::IsEmpty());
+}
+
+TEST_F(ScratchTest, ASlotLastsUntilItsLastReference) {
+  const Slot slot = store(1);
+  scratch->retain(slot);
+  scratch->release(slot);
+  run_for(1s);
+  for (uint64_t content = 2; content < 1000; ++content) EXPECT_NE(store(content), slot);
+  EXPECT_EQ(fetch(slot, 1), Outcome::disk);
+}
+
+TEST_F(ScratchTest, DamageIsNeverData) {
+  const Slot slot = store(1);
+  run_for(1s);
+  disk.inject({.corrupt_reads = true});
+  EXPECT_EQ(fetch(slot, 1), Outcome::damaged);
+}
+
+TEST_F(ScratchTest, AFullDiskIsReportedOnceAndLosesNoPage) {
+  disk.inject({.full = true});
+  std::vector<Slot> slots;
+  for (uint64_t content = 0; content < 300; ++content) slots.push_back(store(content));
+  run_for(1s);
+  EXPECT_THAT(failures, testing::ElementsAre(testing::HasSubstr("No space left on device")));
+  for (uint64_t content = 0; content < 300; ++content) {
+    EXPECT_EQ(fetch(slots[content], content), Outcome::local);
+  }
+  EXPECT_EQ(owner.pages_offered, 0);
+}
+
+TEST_F(ScratchTest, LeavesNothingWhenDestroyedWithWritesInFlight) {
+  for (uint64_t content = 0; content < 1000; ++content) store(content);
+  scratch.reset();
+  run_for(1s);
+  EXPECT_EQ(memory.own(), 0);
+  EXPECT_EQ(disk.temporary_bytes(), 0);
+}
+
+}  // namespace
+}  // namespace pagelend
