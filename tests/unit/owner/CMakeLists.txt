@@ -1,0 +1,1 @@
+pagelend_test(owner_test pagelend_sim_world)

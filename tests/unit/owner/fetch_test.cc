@@ -1,0 +1,118 @@
+#include "unit/owner/small_cluster.h"
+
+namespace pagelend::test {
+namespace {
+
+using Fetch = SmallCluster;
+
+TEST_F(Fetch, ALentPageTakesOneRoundTripAndLeavesItsCopy) {
+  lend(100);
+  EXPECT_EQ(memory.own(), 0);
+  const Result result = fetch(42);
+  EXPECT_EQ(result.outcome, Outcome::remote);
+  EXPECT_EQ(result.content, backing.file().at(42));
+  EXPECT_LT(result.wait, 175us);
+  EXPECT_FALSE(set->wants_bytes(42));
+  EXPECT_EQ(hosted(), 100);
+}
+
+TEST_F(Fetch, APageOnItsWayIsServedFromMemory) {
+  evict(5);
+  EXPECT_EQ(read(5), Outcome::local);
+}
+
+TEST_F(Fetch, AnOlderVersionIsNeverAccepted) {
+  lend(1);
+  // The lender keeps the old version, while the owner is told that it took the new one.
+  world.network.filter = [&](const sim::Packet& packet) {
+    if (const auto push = packet.as<PushPages>()) {
+      world.scheduler.in(100us, [this, ticket = push->ticket] {
+        holder()->host.context().router.send(host.peer(), PushedPages{ticket, 100, 1});
+      });
+    }
+    return !packet.as<PushPages>() && !packet.as<ReleasePages>();
+  };
+  set->forget(0);
+  backing.file().set(0, 999);
+  lend(1);
+  EXPECT_EQ(read(0), Outcome::disk);
+  EXPECT_EQ(owner.counters().rejected, 1);
+}
+
+TEST_F(Fetch, ForgettingSupersedesFetchesFromLendersAndDisk) {
+  lend(1);
+  set->on_disk(1, 1);
+  std::vector<Outcome> outcomes;
+  for (const PageIndex index : {0U, 1U}) {
+    set->fetch(index, Urgency::fault,
+               [&](const Fetched& page) { outcomes.push_back(page.outcome); });
+  }
+  world.run_for(50us);
+  set->forget(0);
+  set->forget(1);
+  backing.file().set(1, 999);
+  evict(1);
+  world.run_for(50ms);
+  EXPECT_EQ(outcomes, std::vector(2, Outcome::superseded));
+  EXPECT_EQ(read(1), Outcome::remote);
+}
+
+TEST_F(Fetch, AWaiterThatForgetsThePageSupersedesTheNext) {
+  lend(1);
+  set->fetch(0, Urgency::fault, [&](const Fetched&) { set->forget(0); });
+  EXPECT_EQ(fetch(0).outcome, Outcome::superseded);
+}
+
+TEST_F(Fetch, ADeadLenderCostsTenMillisecondsOnce) {
+  lend(2);
+  holder().reset();
+  const Result first = fetch(0);
+  EXPECT_EQ(first.outcome, Outcome::disk);
+  EXPECT_EQ(first.content, backing.file().at(0));
+  EXPECT_LT(first.before_disk, 10ms);
+  EXPECT_EQ(fetch(1).before_disk, 0ms);
+}
+
+TEST_F(Fetch, ALenderThatAnswersOnlyProbesCostsTheDeadline) {
+  lend(1);
+  world.network.filter = [](const sim::Packet& packet) { return !packet.as<FetchedPages>(); };
+  const Result result = fetch(0);
+  EXPECT_EQ(result.outcome, Outcome::disk);
+  EXPECT_LE(result.before_disk, 40ms);
+}
+
+TEST_F(Fetch, OneLostPacketDoesNotReachTheDisk) {
+  lend(1);
+  world.network.filter = [lost = false](const sim::Packet&) mutable {
+    return std::exchange(lost, true);
+  };
+  EXPECT_EQ(read(0), Outcome::remote);
+  EXPECT_EQ(disk.counters().reads, 0);
+}
+
+TEST_F(Fetch, ASlowNetworkDoesNotReachTheDisk) {
+  world.network.conditions.one_way = 2ms;
+  world.network.conditions.bits_a_second = 400e6;
+  lend(1000);
+  world.run_for(1s);
+  for (PageIndex index = 100; index < 1000; ++index)
+    set->fetch(index, Urgency::ahead, [](auto&) {});
+  for (PageIndex index = 0; index < 100; ++index) EXPECT_EQ(read(index), Outcome::remote);
+  EXPECT_EQ(disk.counters().reads, 0);
+}
+
+TEST_F(Fetch, AGuessNeverReadsTheDisk) {
+  set->on_disk(0, 1);
+  EXPECT_EQ(fetch(0, Urgency::guess).outcome, Outcome::skipped);
+}
+
+TEST_F(Fetch, AFailedDiskReadIsAnErrorWithoutBytes) {
+  set->on_disk(0, 1);
+  disk.model.failure = 1;
+  const Result result = fetch(0);
+  EXPECT_EQ(result.outcome, Outcome::damaged);
+  EXPECT_FALSE(result.content);
+}
+
+}  // namespace
+}  // namespace pagelend::test

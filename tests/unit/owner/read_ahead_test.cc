@@ -1,0 +1,48 @@
+#include "core/owner/read_ahead.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+namespace pagelend {
+namespace {
+
+/// Faults on every page, as when fetches are slower than the program.
+class Reader {
+ public:
+  void touch(int64_t page) {
+    unforeseen += fetched_.insert(page).second ? 1 : 0;
+    const ReadAhead::Pages ahead = read_ahead_.on_fault(page);
+    for (size_t i = 0; i < ahead.count; ++i, ++fetched_ahead) {
+      fetched_.insert(ahead.first + static_cast<int64_t>(i) * ahead.stride);
+    }
+  }
+  size_t unforeseen = 0;
+  size_t fetched_ahead = 0;
+
+ private:
+  ReadAhead read_ahead_{8192};
+  std::set<int64_t> fetched_;
+};
+
+TEST(ReadAhead, FollowsInterleavedStrides) {
+  Reader reader;
+  for (int64_t i = 0; i < 2000; ++i) {
+    reader.touch(i);
+    reader.touch(100'000 - i);
+    reader.touch(200'000 + 5 * i);
+  }
+  EXPECT_LE(reader.unforeseen, 9);
+  EXPECT_LE(reader.fetched_ahead, 3 * (2000 + 256));
+}
+
+TEST(ReadAhead, FetchesNextToNothingForRandomFaults) {
+  Reader reader;
+  std::mt19937_64 random(1);
+  for (int i = 0; i < 100'000; ++i) reader.touch(static_cast<int64_t>(random() % 11'000));
+  EXPECT_LT(reader.fetched_ahead, 500);
+}
+
+}  // namespace
+}  // namespace pagelend

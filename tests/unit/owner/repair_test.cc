@@ -1,0 +1,126 @@
+#include "unit/owner/small_cluster.h"
+
+namespace pagelend::test {
+namespace {
+
+using Repair = SmallCluster;
+
+TEST_F(Repair, AColdSetIsReadInBulk) {
+  set->on_disk(0, 10'000);
+  Random random(1);
+  size_t from_disk = 0;
+  for (int i = 0; i < 2000; ++i) {
+    const auto index = static_cast<PageIndex>(random() % 10'000);
+    from_disk += read(index) == Outcome::disk ? 1 : 0;
+    evict(index);
+  }
+  EXPECT_EQ(hosted(), 10'000);
+  EXPECT_LT(from_disk, 100);
+  EXPECT_LT(disk.counters().pages_read, 10'300);
+}
+
+TEST_F(Repair, ASetThatIsBarelyUsedIsBarelyRead) {
+  set->on_disk(0, 1'000'000);
+  EXPECT_EQ(read(500'000), Outcome::disk);
+  world.run_for(10s);
+  EXPECT_LE(disk.counters().pages_read, Refill::kEarnedByFault + Backing::kMaxReadPages);
+}
+
+TEST_F(Repair, ALostLendersPagesReturnInLongReads) {
+  lend(3072);
+  world.run_for(100ms);
+  lenders[0].reset();
+  world.run_for(2s);
+  EXPECT_EQ(hosted(), 3072);
+  EXPECT_LE(disk.counters().reads, 1024 / kRunPages);
+}
+
+TEST_F(Repair, OwnDemandDropsGuestsAtOnceAndTheyMoveElsewhere) {
+  lend(900);
+  ASSERT_TRUE(lenders[0]->memory.try_charge(lenders[0]->memory.usable()));
+  EXPECT_EQ(lenders[0]->memory.hosted(), 0);
+  world.run_for(500ms);
+  EXPECT_EQ(hosted(), 900);
+  EXPECT_EQ(owner.counters().wasted_fetches, 0);
+}
+
+TEST_F(Repair, ARefusedPageGoesToAnotherLender) {
+  lenders[1]->lender.set_terms({});
+  lend(900);
+  EXPECT_EQ(hosted(), 900);
+  EXPECT_EQ(lenders[1]->memory.hosted(), 0);
+}
+
+TEST_F(Repair, WithNoIdleMemoryEvictionsGoToDisk) {
+  for (const auto& node : lenders) node->lender.set_terms({});
+  lend(100);
+  EXPECT_EQ(memory.own(), 0);
+  EXPECT_EQ(read(7), Outcome::disk);
+  world.run_for(1s);
+  EXPECT_EQ(disk.counters().pages_read, 1);
+}
+
+TEST_F(Repair, AClosedSetLeavesLendersAtOnce) {
+  lend(2000);
+  world.run_for(100ms);
+  set.reset();
+  world.run_for(10ms);
+  EXPECT_EQ(hosted(), 0);
+}
+
+TEST_F(Repair, ALeaseLastsWhileItsOwnerIsHeardAndNoLonger) {
+  lend(100);
+  world.run_for(10 * kEpoch);
+  EXPECT_EQ(hosted(), 100);
+  host.pause();
+  world.run_for(3 * kEpoch);
+  EXPECT_EQ(hosted(), 0);
+  host.resume();
+  world.run_for(kEpoch);
+  EXPECT_EQ(hosted(), 100);
+}
+
+TEST_F(Repair, SupersededPagesLeaveThoughTheirReleaseIsLost) {
+  lend(100);
+  world.network.filter = [](const sim::Packet& packet) { return !packet.as<ReleasePages>(); };
+  for (PageIndex index = 0; index < 100; index += 2) set->forget(index);
+  world.run_for(10ms);
+  EXPECT_EQ(hosted(), 100);
+  world.network.filter = nullptr;
+  world.run_for(2 * kEpoch);
+  EXPECT_EQ(hosted(), 50);
+}
+
+TEST_F(Repair, CopiesOfResidentPagesGoWhenMemoryIsShort) {
+  lend(100);
+  for (PageIndex index = 0; index < 30; ++index) read(index);
+  placement.is_scarce = true;
+  read(30);
+  world.run_for(2 * kEpoch);
+  EXPECT_EQ(hosted(), 69);
+}
+
+TEST_F(Repair, AFullLenderGivesUpItsOldestGuestForAYoungerOne) {
+  placement.lenders.resize(1);
+  LenderNode& node = *lenders[0];
+  node.memory.cap_hosted(2);
+  node.lender.set_terms({.intake = 100, .displace_from = age_of(1s)});
+  const auto lend_aged = [&](PageIndex index, Duration age) {
+    const auto page = sim::make_page(backing.file().at(index), kBytes);
+    set->evicted(index, memory.copy_to_frame(page), age_of(age));
+    world.run_for(5ms);
+    placement.heard(node.host.peer(), 1, 0);
+  };
+  lend_aged(0, 10ms);
+  lend_aged(1, 60s);
+  lend_aged(2, 10ms);
+  lend_aged(3, 10ms);
+  EXPECT_EQ(node.lender.counters().displaced, 1);
+  EXPECT_EQ(read(0), Outcome::remote);
+  EXPECT_EQ(read(2), Outcome::remote);
+  EXPECT_EQ(read(1), Outcome::disk);
+  EXPECT_EQ(read(3), Outcome::disk);
+}
+
+}  // namespace
+}  // namespace pagelend::test
