@@ -1,0 +1,1 @@
+pagelend_library(pagelend_wire pagelend_os OpenSSL::Crypto)

@@ -1,0 +1,61 @@
+#pragma once
+
+// The few uses of OpenSSL. A failure inside the library is thrown as std::runtime_error.
+
+#include <memory>
+#include <string_view>
+
+#include "core/base/cipher.h"
+#include "core/base/types.h"
+
+struct evp_cipher_ctx_st;
+
+namespace pagelend {
+
+using Key = std::array<std::byte, 32>;
+using Sha256 = std::array<std::byte, 32>;
+
+/// These four may be called from any thread.
+Key random_key();
+BootId random_boot_id();
+Sha256 sha256(Bytes data);
+/// A key of its own for each purpose and subject (HMAC-SHA-256). It tells nothing of `parent`.
+Key derive_key(const Key& parent, std::string_view purpose, Bytes subject = {});
+
+/// AES-256-GCM with a tag of kTagBytes behind the ciphertext. One thread at a time.
+class Aead {
+ public:
+  struct Nonce {
+    uint32_t high = 0;
+    uint64_t low = 0;
+  };
+
+  explicit Aead(const Key& key);
+  void set_key(const Key& key);
+
+  /// `out` is kTagBytes longer than `plain`. A nonce is never used for two contents under one key.
+  void encrypt(Nonce nonce, Bytes associated, Bytes plain, MutableBytes out);
+
+  /// False, with `plain` undefined, if anything differs from what was encrypted. `plain` may start
+  /// where `encrypted` does.
+  [[nodiscard]] bool decrypt(Nonce nonce, Bytes associated, Bytes encrypted, MutableBytes plain);
+
+ private:
+  void apply(bool encrypting, Nonce nonce, Bytes associated, Bytes in, MutableBytes out);
+
+  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;
+};
+
+/// The daemon's PageCipher. For private pages, give it `random_key()`.
+class AesPageCipher final : public PageCipher {
+ public:
+  explicit AesPageCipher(const Key& key) : aead_(key) {}
+
+  void encrypt(const PageName& name, Bytes page, MutableBytes out) override;
+  bool decrypt(const PageName& name, Bytes encrypted, MutableBytes page) override;
+
+ private:
+  Aead aead_;
+};
+
+}  // namespace pagelend

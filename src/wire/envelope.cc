@@ -1,0 +1,132 @@
+#include "wire/envelope.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pagelend {
+namespace {
+
+/// The start of a datagram: in the clear, and authenticated.
+struct Prefix {
+  uint8_t version = 0;
+  Envelope::Kind kind{};
+  uint16_t header_bytes = 0;
+  uint32_t key_id = 0;
+  uint32_t from_host = 0;
+  uint16_t from_port = 0;
+  uint16_t payload_bytes = 0;
+  BootId from;
+  BootId to;
+  uint64_t nonce = 0;
+  /// Counts the sender's datagrams to this boot alone, so that a small window is enough.
+  uint64_t sequence = 0;
+};
+static_assert(sizeof(Prefix) == 64 && std::has_unique_object_representations_v<Prefix>);
+
+Key header_key(const Key& cluster_key, const BootId& sender) {
+  return derive_key(cluster_key, "header", std::as_bytes(std::span(&sender, 1)));
+}
+
+uint32_t id_of(const Key& key) {
+  return std::bit_cast<std::array<uint32_t, 8>>(derive_key(key, "key id")).front();
+}
+
+size_t payload_size(const Outgoing& message) {
+  size_t bytes = 0;
+  for (const Bytes part : message.payload) bytes += part.size();
+  return bytes;
+}
+
+}  // namespace
+
+Envelope::Envelope(const Peer& self, const KeyRing& keys, WireCounters& counters)
+    : self_(self), counters_(counters) {
+  set_keys(keys);
+}
+
+void Envelope::set_keys(const KeyRing& keys) {
+  PL_CHECK(!keys.empty());
+  keys_.clear();
+  for (const Key& key : keys) keys_.push_back({id_of(key), key});
+  sending_.set_key(header_key(keys.front(), self_.boot));
+}
+
+size_t Envelope::size_of(const Outgoing& message) {
+  return sizeof(Prefix) + message.header.size() + kTagBytes + payload_size(message);
+}
+
+void Envelope::wrap(Kind kind, const BootId& to, const Outgoing& message, MutableBytes datagram) {
+  const uint64_t sequence = ++remember(to).last_sent;
+  const Prefix prefix{.version = kProtocolVersion,
+                      .kind = kind,
+                      .header_bytes = static_cast<uint16_t>(message.header.size()),
+                      .key_id = keys_.front().id,
+                      .from_host = self_.address.host,
+                      .from_port = self_.address.port,
+                      .payload_bytes = static_cast<uint16_t>(payload_size(message)),
+                      .from = self_.boot,
+                      .to = to,
+                      .nonce = ++sent_,
+                      .sequence = sequence};
+  std::memcpy(datagram.data(), &prefix, sizeof prefix);
+  const MutableBytes header = datagram.subspan(sizeof prefix, message.header.size() + kTagBytes);
+  sending_.encrypt({.low = prefix.nonce}, datagram.first(sizeof prefix), message.header, header);
+  auto next = header.end();
+  for (const Bytes part : message.payload) next = std::copy(part.begin(), part.end(), next);
+}
+
+std::optional<Envelope::Opened> Envelope::open(MutableBytes datagram) {
+  const auto reject = [](uint64_t& counter) {
+    ++counter;
+    return std::nullopt;
+  };
+  if (!datagram.empty() && datagram.front() != std::byte{kProtocolVersion}) {
+    return reject(counters_.other_version);
+  }
+  Prefix prefix;
+  if (datagram.size() < sizeof prefix) return reject(counters_.damaged);
+  std::memcpy(static_cast<void*>(&prefix), datagram.data(), sizeof prefix);
+  if (datagram.size() != sizeof prefix + prefix.header_bytes + kTagBytes + prefix.payload_bytes) {
+    return reject(counters_.damaged);
+  }
+  const auto cluster_key = std::ranges::find(keys_, prefix.key_id, &ClusterKey::id);
+  if (cluster_key == keys_.end()) return reject(counters_.bad_key);
+
+  // Nothing is remembered of a sender until it has shown that it has the key.
+  Correspondent* sender = find(prefix.from);
+  const Key key = sender != nullptr && sender->sends_with && sender->sends_with->id == prefix.key_id
+                      ? sender->sends_with->key
+                      : header_key(cluster_key->key, prefix.from);
+  if (std::exchange(receiving_key_, key) != key) receiving_.set_key(key);
+  const MutableBytes encrypted = datagram.subspan(sizeof prefix, prefix.header_bytes + kTagBytes);
+  const MutableBytes header = encrypted.first(prefix.header_bytes);
+  if (!receiving_.decrypt({.low = prefix.nonce}, datagram.first(sizeof prefix), encrypted,
+                          header)) {
+    return reject(counters_.damaged);
+  }
+  if (prefix.kind != Kind::who) {
+    if (prefix.to != self_.boot) return reject(counters_.other_boot);
+    if (sender == nullptr) sender = &remember(prefix.from);
+    sender->sends_with = {prefix.key_id, key};
+    if (!sender->received.admit(prefix.sequence)) return reject(counters_.replays);
+  }
+  return Opened{.kind = prefix.kind,
+                .from = {{prefix.from_host, prefix.from_port}, prefix.from},
+                .header = header,
+                .payload = datagram.last(prefix.payload_bytes)};
+}
+
+Envelope::Correspondent* Envelope::find(const BootId& boot) {
+  if (const auto found = recent_.find(boot); found != recent_.end()) return &found->second;
+  auto entry = earlier_.extract(boot);
+  return entry ? &recent_.insert(std::move(entry)).position->second : nullptr;
+}
+
+Envelope::Correspondent& Envelope::remember(const BootId& boot) {
+  if (Correspondent* known = find(boot)) return *known;
+  if (recent_.size() >= kRememberedBoots) earlier_ = std::exchange(recent_, {});
+  // The boot may still remember this node, so the sequence starts above any that it has seen.
+  return recent_[boot] = {.last_sent = sent_};
+}
+
+}  // namespace pagelend

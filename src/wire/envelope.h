@@ -1,0 +1,75 @@
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+
+#include "core/base/router.h"
+#include "wire/counters.h"
+#include "wire/key_file.h"
+#include "wire/replay_window.h"
+
+namespace pagelend {
+
+/// The first byte of every datagram. Nodes of different versions ignore each other.
+inline constexpr uint8_t kProtocolVersion = 1;
+
+/// Puts messages into datagrams and takes them out again: encrypted, authenticated, bound to both
+/// boots and accepted once. docs/security.md has the format. It does no I/O.
+class Envelope {
+ public:
+  enum class Kind : uint8_t {
+    message,
+    /// Asks which boot has an address. The only kind that is not bound to the receiver's boot.
+    who,
+    /// Answers `who`.
+    me,
+  };
+
+  struct Opened {
+    Kind kind;
+    Peer from;
+    Bytes header;
+    Bytes payload;
+  };
+
+  /// A boot's replay window is forgotten once it has been silent while this many others spoke.
+  static constexpr size_t kRememberedBoots = 16384;
+
+  Envelope(const Peer& self, const KeyRing& keys, WireCounters& counters);
+  void set_keys(const KeyRing& keys);
+
+  static size_t size_of(const Outgoing& message);
+  /// `datagram` is `size_of(message)` long.
+  void wrap(Kind kind, const BootId& to, const Outgoing& message, MutableBytes datagram);
+
+  /// Decrypts in place. Whatever it rejects, it counts.
+  std::optional<Opened> open(MutableBytes datagram);
+
+ private:
+  struct ClusterKey {
+    uint32_t id;
+    Key key;
+  };
+  struct Correspondent {
+    uint64_t last_sent = 0;
+    ReplayWindow received;
+    std::optional<ClusterKey> sends_with;
+  };
+  using Correspondents = std::unordered_map<BootId, Correspondent, Hash>;
+
+  Correspondent* find(const BootId& boot);
+  Correspondent& remember(const BootId& boot);
+
+  Peer self_;
+  WireCounters& counters_;
+  std::vector<ClusterKey> keys_;
+  /// The nonce. It is never reset, so none repeats even if a key leaves the ring and returns.
+  uint64_t sent_ = 0;
+  Aead sending_{Key{}};
+  Aead receiving_{Key{}};
+  Key receiving_key_{};
+  Correspondents recent_;
+  Correspondents earlier_;
+};
+
+}  // namespace pagelend

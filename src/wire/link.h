@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+
+#include "core/base/types.h"
+
+namespace pagelend {
+
+/// Carries raw datagrams, on the loop's thread: the real network, or a local cluster's.
+class Link {
+ public:
+  /// The datagram lasts for the call, and the receiver may change it.
+  using Receiver = std::function<void(const Address& from, MutableBytes datagram)>;
+  static constexpr size_t kMaxDatagramBytes = 50 * size_t{1024};
+
+  virtual ~Link() = default;
+
+  /// Space for the next datagram. Fill it and call `send` before any other call.
+  virtual MutableBytes prepare(size_t bytes) = 0;
+  virtual void send(const Address& to, bool is_reply) = 0;
+};
+
+}  // namespace pagelend

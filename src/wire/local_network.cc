@@ -1,0 +1,140 @@
+#include "wire/local_network.h"
+
+namespace pagelend {
+namespace {
+
+constexpr Duration kReorderDelay = 10ms;
+/// A core that wakes later than this was busy, not asleep, and polling would only crowd it more.
+constexpr Duration kMaxPolling = 40us;
+constexpr Duration kLatenessStep = 200ns;
+
+}  // namespace
+
+LocalNetwork::LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shape,
+                           Receiver receiver)
+    : loop_(loop),
+      socket_(socket),
+      self_(socket.address()),
+      shape_(shape),
+      receiver_(std::move(receiver)),
+      due_(loop.timers(), [this] { deliver_due(); }),
+      early_(loop.timers(), [this] { woke_early(); }) {}
+
+void LocalNetwork::set_faults(NetworkFaults faults) {
+  faults_ = std::move(faults);
+  random_.seed(faults_.seed ^ Hash{}(self_));
+}
+
+Duration LocalNetwork::time_on_link(size_t bytes) const {
+  if (shape_.bits_a_second == 0) return {};
+  return Duration(bytes * 8 * std::nano::den / shape_.bits_a_second);
+}
+
+bool LocalNetwork::happens(double probability) {
+  return probability > 0 && std::uniform_real_distribution<>()(random_) < probability;
+}
+
+Duration LocalNetwork::up_to(Duration most) {
+  return most > 0ns ? Duration(random_() % most.count()) : 0ns;
+}
+
+MutableBytes LocalNetwork::prepare(size_t bytes) {
+  prepared_ = socket_.prepare(bytes + sizeof(Stamps));
+  return prepared_.first(bytes);
+}
+
+void LocalNetwork::send(const Address& to, bool is_reply) {
+  if (to != self_ && faults_.cut_to.contains(to)) return;
+  Stamps stamps{};
+  if (to != self_) {
+    stamps.left = std::max(std::chrono::steady_clock::now(), sending_until_);
+    stamps.through = sending_until_ = stamps.left + time_on_link(prepared_.size());
+    if (is_reply) {
+      const bool answers = delivering_ && delivering_->from == to;
+      stamps.due = (answers ? delivering_->left : stamps.left) + shape_.round_trip;
+    }
+  }
+  std::memcpy(prepared_.last(sizeof stamps).data(), &stamps, sizeof stamps);
+  socket_.send(to, is_reply);
+  // Time spent in a batch would count as time on the network.
+  if (shape_.round_trip > 0ns) socket_.flush();
+}
+
+void LocalNetwork::arrived(const Address& from, MutableBytes datagram) {
+  Stamps stamps{};
+  if (datagram.size() <= sizeof stamps) return;
+  std::memcpy(static_cast<void*>(&stamps), datagram.last(sizeof stamps).data(), sizeof stamps);
+  const Duration on_link = time_on_link(datagram.size());
+  datagram = datagram.first(datagram.size() - sizeof stamps);
+  const Origin origin{from, stamps.left};
+  const Time now = loop_.refresh_time();
+  // Stamps are not authenticated: a stray datagram must not reserve the link or stay for long.
+  if (from == self_ ||
+      std::max({stamps.left, stamps.through, stamps.due}) > now + shape_.round_trip + 1s) {
+    deliver({from, now}, datagram);
+    return;
+  }
+  if (faults_.cut_from.contains(from) || happens(faults_.loss)) return;
+  if (held_bytes_ + datagram.size() > kMaxHeldBytes) return;
+
+  receiving_until_ = std::max(receiving_until_ + on_link, stamps.through);
+  Time due = std::max(stamps.due, receiving_until_);
+  if (const Duration extra = faults_.delay + up_to(faults_.jitter) +
+                             (happens(faults_.reorder) ? up_to(kReorderDelay) : 0ns);
+      extra > 0ns) {
+    due = std::max(due, now) + extra;
+  }
+  if (happens(faults_.damage)) {
+    datagram[random_() % datagram.size()] ^= std::byte{1} << (random_() % 8);
+  }
+  if (happens(faults_.repeat)) hold(std::max(due, now) + up_to(kReorderDelay), origin, datagram);
+  if (due <= now && (held_.empty() || held_.begin()->first > now)) {
+    deliver(origin, datagram);
+  } else {
+    hold(due, origin, datagram);
+  }
+}
+
+void LocalNetwork::hold(Time due, const Origin& origin, Bytes datagram) {
+  held_bytes_ += datagram.size();
+  const auto place = held_.emplace(due, Held{origin, {datagram.begin(), datagram.end()}});
+  if (place == held_.begin()) set_alarms();
+}
+
+void LocalNetwork::deliver(const Origin& origin, MutableBytes datagram) {
+  delivering_ = origin;
+  receiver_(origin.from, datagram);
+  delivering_.reset();
+}
+
+void LocalNetwork::deliver_due() {
+  while (!held_.empty() && held_.begin()->first <= loop_.timers().now()) {
+    Held held = std::move(held_.extract(held_.begin()).mapped());
+    held_bytes_ -= held.datagram.size();
+    deliver(held.origin, held.datagram);
+  }
+  if (!held_.empty()) set_alarms();
+}
+
+void LocalNetwork::set_alarms() {
+  const Time due = held_.begin()->first;
+  due_.start_at(due);
+  early_at_ = due - (lateness_ < kMaxPolling ? lateness_ : 0ns);
+  if (early_at_ > loop_.timers().now()) {
+    early_.start_at(early_at_);
+  } else {
+    early_.cancel();
+    loop_.stay_awake_until(due);
+  }
+}
+
+void LocalNetwork::woke_early() {
+  // Settles where four wake-ups in five are in time.
+  lateness_ += loop_.timers().now() - early_at_ > lateness_ ? 4 * kLatenessStep : -kLatenessStep;
+  lateness_ = std::clamp<Duration>(lateness_, 0ns, 2 * kMaxPolling);
+  if (!held_.empty() && held_.begin()->first <= early_at_ + kMaxPolling) {
+    loop_.stay_awake_until(held_.begin()->first);
+  }
+}
+
+}  // namespace pagelend

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <bitset>
+#include <cstdint>
+
+namespace pagelend {
+
+/// Admits each of one sender's sequence numbers at most once. One that kWidth later ones have
+/// overtaken counts as lost.
+class ReplayWindow {
+ public:
+  static constexpr size_t kWidth = 512;
+
+  [[nodiscard]] bool admit(uint64_t sequence) {
+    if (sequence > highest_) {
+      seen_ <<= sequence - highest_;
+      highest_ = sequence;
+    }
+    const uint64_t behind = highest_ - sequence;
+    if (behind >= kWidth || seen_[behind]) return false;
+    seen_[behind] = true;
+    return true;
+  }
+
+ private:
+  uint64_t highest_ = 0;
+  std::bitset<kWidth> seen_;
+};
+
+}  // namespace pagelend

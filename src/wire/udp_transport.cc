@@ -1,0 +1,90 @@
+#include "wire/udp_transport.h"
+
+namespace pagelend {
+
+UdpTransport::UdpTransport(EventLoop& loop, const Peer& self, const KeyRing& keys,
+                           std::optional<NetworkShape> shape)
+    : timers_(loop.timers()),
+      socket_(loop, self.address, counters_,
+              [this](const Address& from, MutableBytes datagram) {
+                local_ ? local_->arrived(from, datagram) : receive(from, datagram);
+              }),
+      self_{socket_.address(), self.boot},
+      envelope_(self_, keys, counters_) {
+  if (shape) {
+    local_.emplace(loop, socket_, *shape,
+                   [this](const Address& from, MutableBytes datagram) { receive(from, datagram); });
+  }
+}
+
+void UdpTransport::set_faults(NetworkFaults faults) {
+  if (!local_) throw std::runtime_error("network faults can be injected in a local cluster only");
+  local_->set_faults(std::move(faults));
+}
+
+void UdpTransport::send(const Peer& to, const Outgoing& message) {
+  if (to.boot) {
+    transmit(Envelope::Kind::message, to, message);
+  } else {
+    ask_who(to.address, message);
+  }
+}
+
+void UdpTransport::transmit(Envelope::Kind kind, const Peer& to, const Outgoing& message) {
+  Link& link = local_ ? static_cast<Link&>(*local_) : socket_;
+  envelope_.wrap(kind, to.boot, message, link.prepare(Envelope::size_of(message)));
+  link.send(to.address, message.is_reply);
+}
+
+void UdpTransport::ask_who(const Address& to, const Outgoing& message) {
+  while (!unbound_.empty() &&
+         (unbound_.size() >= kMaxUnbound || unbound_.begin()->second.expires < timers_.now())) {
+    unbound_.erase(unbound_.begin());
+  }
+  Unbound& kept =
+      unbound_[++last_question_] = {.to = to,
+                                    .expires = timers_.now() + kUnboundLife,
+                                    .header = {message.header.begin(), message.header.end()},
+                                    .is_reply = message.is_reply};
+  for (const Bytes part : message.payload) {
+    kept.payload.insert(kept.payload.end(), part.begin(), part.end());
+  }
+  transmit(Envelope::Kind::who, {to}, {.header = std::as_bytes(std::span(&last_question_, 1))});
+}
+
+bool UdpTransport::heard_who(const Envelope::Opened& answer) {
+  uint64_t question = 0;
+  if (Bytes header = answer.header; !decode(header, question)) return false;
+  const auto entry = unbound_.extract(question);
+  if (entry && entry.mapped().expires >= timers_.now()) {
+    const Unbound& kept = entry.mapped();
+    const Bytes payload = kept.payload;
+    transmit(Envelope::Kind::message, {kept.to, answer.from.boot},
+             {.header = kept.header, .payload = {&payload, 1}, .is_reply = kept.is_reply});
+  }
+  return true;
+}
+
+void UdpTransport::receive(const Address& from, MutableBytes datagram) {
+  auto opened = envelope_.open(datagram);
+  if (!opened) return;
+  // A tool that listens on every interface does not know its own address.
+  if (opened->from.address.host == INADDR_ANY) opened->from.address.host = from.host;
+  if (!dispatch(*opened)) ++counters_.malformed;
+}
+
+bool UdpTransport::dispatch(const Envelope::Opened& opened) {
+  switch (opened.kind) {
+    case Envelope::Kind::message:
+      return router_ != nullptr && router_->deliver(opened.from, opened.header, opened.payload);
+    case Envelope::Kind::who:
+      if (opened.header.size() != sizeof last_question_) return false;
+      transmit(Envelope::Kind::me, opened.from, {.header = opened.header, .is_reply = true});
+      return true;
+    case Envelope::Kind::me:
+      return heard_who(opened);
+  }
+  return false;
+}
+
+}  // namespace pagelend

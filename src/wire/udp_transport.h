@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+
+#include "wire/envelope.h"
+#include "wire/local_network.h"
+
+namespace pagelend {
+
+/// The daemon's Transport. Everything runs on the loop's thread.
+///
+/// A message for a zero boot id first asks the address for its boot, and follows one round trip
+/// later. So every message is bound to one boot, and none can be replayed to a later one.
+class UdpTransport final : public Transport {
+ public:
+  /// Binds `self.address`, or throws. Port 0 stands for any free port. With a `shape`, this is a
+  /// node of a local cluster, and all nodes that it talks to have one too.
+  UdpTransport(EventLoop& loop, const Peer& self, const KeyRing& keys,
+               std::optional<NetworkShape> shape = {});
+
+  /// Call it before the loop runs.
+  void deliver_to(Router& router) { router_ = &router; }
+
+  void send(const Peer& to, const Outgoing& message) override;
+
+  /// Takes effect at once. No message in flight is lost if the key that it used stays in the ring.
+  void set_keys(const KeyRing& keys) { envelope_.set_keys(keys); }
+
+  /// Replaces the faults. Throws unless this is a node of a local cluster.
+  void set_faults(NetworkFaults faults);
+
+  const Peer& self() const { return self_; }
+  const WireCounters& counters() const { return counters_; }
+
+ private:
+  /// Messages for a zero boot id that wait for an answer. The oldest is lost to make room.
+  static constexpr size_t kMaxUnbound = 1024;
+  static constexpr Duration kUnboundLife = 2s;
+
+  struct Unbound {
+    Address to;
+    Time expires;
+    std::vector<std::byte> header;
+    std::vector<std::byte> payload;
+    bool is_reply;
+  };
+
+  void transmit(Envelope::Kind kind, const Peer& to, const Outgoing& message);
+  void ask_who(const Address& to, const Outgoing& message);
+  bool heard_who(const Envelope::Opened& answer);
+  void receive(const Address& from, MutableBytes datagram);
+  bool dispatch(const Envelope::Opened& opened);
+
+  Timers& timers_;
+  WireCounters counters_;
+  UdpSocket socket_;
+  std::optional<LocalNetwork> local_;
+  Peer self_;
+  Envelope envelope_;
+  Router* router_ = nullptr;
+  std::map<uint64_t, Unbound> unbound_;
+  uint64_t last_question_ = 0;
+};
+
+}  // namespace pagelend

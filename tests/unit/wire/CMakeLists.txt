@@ -1,0 +1,1 @@
+pagelend_test(wire_test pagelend_wire)
