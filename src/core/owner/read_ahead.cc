@@ -51,8 +51,8 @@ ReadAhead::Pages ReadAhead::advance(Stream& stream, int64_t page) {
   stream.fetched = std::max<int64_t>(stream.fetched - (page - stream.last) / stream.stride, 0);
   stream.last = page;
   stream.used = faults_;
-  if (stream.steps < kStepsToTrust && ++stream.steps < kStepsToTrust) return {};
-  if (2 * stream.fetched > stream.window) return {};
+  if (stream.steps < kStepsToTrust) ++stream.steps;
+  if (stream.steps < kStepsToTrust || 2 * stream.fetched > stream.window) return {};
   stream.window = std::min(std::max(2 * stream.window, kFirstWindow), max_window_);
   const Pages pages{.first = page + (stream.fetched + 1) * stream.stride,
                     .stride = stream.stride,
