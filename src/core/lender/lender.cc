@@ -29,7 +29,7 @@ void Lender::set_terms(Terms terms) {
 }
 
 size_t Lender::room() const {
-  return std::min(terms_.intake, memory_.room_to_host() + std::min(displaceable_, pages_.size()));
+  return std::min(terms_.intake, spare() + std::min(displaceable_, pages_.size()));
 }
 
 uint32_t Lender::room_to_tell() const { return static_cast<uint32_t>(room()); }
@@ -102,9 +102,13 @@ void Lender::release(const Peer& from, const ReleasePages& release) {
   }
 }
 
+size_t Lender::spare() const {
+  return memory_.room_to_host() - std::min(terms_.keep_free, memory_.room_to_host());
+}
+
 bool Lender::make_room(Age newcomer) {
   if (terms_.intake == 0 || memory_.awaited() > 0) return false;
-  if (memory_.room_to_host() == 0) {
+  if (spare() == 0) {
     const auto oldest = pages_.oldest();
     if (!oldest || oldest->second < terms_.displace_from) {
       displaceable_ = 0;

@@ -14,6 +14,8 @@ struct Terms {
   size_t intake = 0;
   /// When it is full, a hosted page at least this old gives way to a younger one.
   Age displace_from = kAgeBuckets;
+  /// Free pages that are held back for own demand that is expected.
+  size_t keep_free = 0;
 };
 
 struct LenderCounters {
@@ -53,6 +55,7 @@ class Lender {
   void serve(const Peer& from, const FetchPages& fetch);
   void host(const Peer& from, const PushPages& push, Bytes payload);
   void release(const Peer& from, const ReleasePages& release);
+  size_t spare() const;
   bool make_room(Age newcomer);
   void drop(const HostedPages::Key& key);
   uint32_t room_to_tell() const;
