@@ -12,7 +12,8 @@ class Placement {
  public:
   virtual ~Placement() = default;
 
-  /// Whether a page of this age has anywhere to go. Cheap, and it spends nothing.
+  /// Whether a page of this age has anywhere to go. Cheap, and it spends nothing. Age 0 asks whether
+  /// anything can be placed, and the last age whether some memory is truly free.
   virtual bool would_place(Age age) = 0;
 
   /// Draws a lender for up to `pages` neighbours. None means that they stay on disk only.
@@ -24,6 +25,9 @@ class Placement {
 
   /// A lender's reply said how many more pages it takes now, and how many it just refused.
   virtual void heard(const Peer& lender, size_t room, size_t refused) = 0;
+
+  /// The owner has freed copies on this lender, which earns it the budget to put as many back.
+  virtual void freed(const Peer& /*lender*/, size_t /*pages*/) {}
 
   /// The lender does not answer. It is not drawn until it is heard again.
   virtual void silent(const Peer& lender) = 0;

@@ -1,0 +1,184 @@
+#include "core/epochs/budget.h"
+
+#include <utility>
+
+namespace pagelend {
+namespace {
+
+constexpr size_t kMaxAccounts = 96;
+constexpr size_t kMaxSilent = 256;
+constexpr double kMaxShare = 0.5;
+/// However busy the cluster, this part of its weight is shared equally, for jobs that start.
+constexpr double kEqualPart = 1.0 / 8;
+/// This part of a lender is granted to nobody. It holds the places that evictors have earned.
+constexpr uint64_t kSlack = 64;
+/// Memory is scarce when less than this part of the pool is free.
+constexpr double kScarce = 1.0 / 8;
+/// When demand exceeds the weights, a budget is spread over this part of the epoch, after a burst.
+constexpr double kSpread = 0.75;
+constexpr double kBurst = 1.0 / 16;
+
+double real(uint64_t pages) { return static_cast<double>(pages); }
+
+}  // namespace
+
+Budget::Budget(Context& context, Duration epoch, const Roster& roster)
+    : context_(context), epoch_(epoch), roster_(roster), demand_(context.now(), epoch) {}
+
+AgeHistogram Budget::report() { return reported_ = demand_.take(context_.now()); }
+
+void Budget::adopt(const Plan& plan) {
+  totals_ = plan.totals;
+  cutoff_ = plan.cutoff;
+  adopted_ = context_.now();
+  spent_ = 0;
+  const double weight = real(totals_.weight);
+  const double equal = std::max({weight - real(totals_.demand), weight * kEqualPart, 1.0});
+  const double claim =
+      real(reported_.total() - reported_.at_least(cutoff_)) + equal / std::max(totals_.nodes, 1U);
+  share_ = std::min(claim / (real(totals_.demand) + equal), 1.0);
+
+  const auto gone = [this](const Peer& lender) { return !roster_.contains(lender); };
+  std::erase_if(silent_, gone);
+  std::erase_if(accounts_, [&](const Account& at) { return at.earned == 0 || gone(at.lender); });
+  accounts_.resize(std::min(accounts_.size(), kMaxAccounts / 2));
+  for (Account& account : accounts_) account.weight = account.credit = account.spent_unheard = 0;
+  for (const Pick& pick : plan.sample) {
+    const Peer* lender = roster_.find(pick.weight.lender);
+    const uint64_t room = pick.weight.amount.pages();
+    if (lender == nullptr || room == 0 || std::ranges::count(silent_, *lender) > 0) continue;
+    if (Account* account = open(*lender, share_ * real(pick.mass.pages()) / real(room))) {
+      account->weight = account->room = room;
+      grant(*account);
+    }
+  }
+}
+
+bool Budget::would_place(Age age) {
+  const bool scheduled = on_schedule();
+  const bool would = admits(age) && std::ranges::any_of(accounts_, [&](const Account& account) {
+                       return account.earned > 0 || (scheduled && account.credit > 0);
+                     });
+  if (!would) demand_.wanted(age);
+  return would;
+}
+
+std::optional<Peer> Budget::draw(size_t pages, Age age) {
+  const bool scheduled = on_schedule();
+  // Lenders that can take all the pages are preferred, to keep neighbours together.
+  for (const size_t least : {std::max<size_t>(pages, 1), size_t{1}}) {
+    const auto chances = [&](const Account& account) {
+      const size_t budget = account.earned + (scheduled ? account.credit : 0);
+      return budget >= least ? budget : 0;
+    };
+    size_t total = 0;
+    for (const Account& account : accounts_) total += chances(account);
+    if (total == 0 || !admits(age)) continue;
+    size_t ticket = context_.random() % total;
+    for (const Account& account : accounts_) {
+      if (ticket < chances(account)) return account.lender;
+      ticket -= chances(account);
+    }
+  }
+  demand_.wanted(age);
+  return std::nullopt;
+}
+
+bool Budget::spend(const Peer& lender, Age age) {
+  Account* account = find(lender);
+  if (account == nullptr || !admits(age)) return false;
+  if (account->earned > 0) {
+    --account->earned;
+  } else if (account->credit > 0 && on_schedule()) {
+    --account->credit;
+    ++account->spent_unheard;
+    ++spent_;
+  } else {
+    return false;
+  }
+  demand_.wanted(age);
+  return true;
+}
+
+// The share grows while the lender's room shrinks by little more than this node sends it, which
+// shows that the others are not using theirs.
+void Budget::heard(const Peer& lender, size_t room, size_t refused) {
+  std::erase(silent_, lender);
+  Account* account = find(lender);
+  if (account == nullptr) account = open(lender, share_);
+  if (account == nullptr) return;
+  if (const size_t spent = std::exchange(account->spent_unheard, 0); spent > 0 || refused > 0) {
+    const size_t shrunk = account->room - std::min(room, account->room);
+    const double part = refused > 0 ? 0 : real(spent) / real(std::max(shrunk, spent));
+    account->share = std::clamp(std::min(part / 2, 2 * account->share), account->fair_share,
+                                kMaxShare);
+  }
+  account->room = room;
+  account->earned = refused > 0 ? 0 : std::min(account->earned, room);
+  grant(*account);
+}
+
+void Budget::freed(const Peer& lender, size_t pages) {
+  demand_.freed(pages);
+  if (std::ranges::count(silent_, lender) > 0) return;
+  Account* account = find(lender);
+  if (account == nullptr) account = open(lender, share_);
+  if (account != nullptr) account->earned += pages;
+}
+
+void Budget::silent(const Peer& lender) {
+  std::erase_if(accounts_, [&](const Account& account) { return account.lender == lender; });
+  if (silent_.size() == kMaxSilent) silent_.erase(silent_.begin());
+  silent_.push_back(lender);
+}
+
+bool Budget::scarce() const { return free_pages() < kScarce * real(totals_.pool); }
+
+Budget::Account* Budget::find(const Peer& lender) {
+  const auto found = std::ranges::find(accounts_, lender, &Account::lender);
+  return found == accounts_.end() ? nullptr : &*found;
+}
+
+Budget::Account* Budget::open(const Peer& lender, double share) {
+  if (lender.address == context_.self.address) return nullptr;
+  Account* account = find(lender);
+  if (account == nullptr) {
+    if (accounts_.size() == kMaxAccounts) return nullptr;
+    account = &accounts_.emplace_back(Account{.lender = lender});
+  }
+  account->share = account->fair_share = std::min(share, kMaxShare);
+  account->dither = std::uniform_real_distribution()(context_.random);
+  return account;
+}
+
+void Budget::grant(Account& account) const {
+  const uint64_t slack = scarce() ? totals_.pool / std::max(totals_.lenders, 1U) / kSlack : 0;
+  const size_t spare = account.room - std::min(account.room, slack);
+  account.credit = static_cast<size_t>(account.share * real(spare) + account.dither);
+}
+
+// While memory is free, even the oldest page is worth a place in it.
+bool Budget::admits(Age age) const {
+  if (age >= kAgeBuckets - 1) return !scarce();
+  return age < cutoff_ || !scarce();
+}
+
+bool Budget::on_schedule() const {
+  if (totals_.demand <= totals_.weight) return true;
+  const double due = kBurst + 1.0 * (context_.now() - adopted_) / epoch_ / kSpread;
+  return real(spent_) < due * share_ * real(totals_.weight);
+}
+
+// The sampled lenders' replies show how much of the weight has been used since the plan was made.
+double Budget::free_pages() const {
+  size_t weight = 0;
+  size_t room = 0;
+  for (const Account& account : accounts_) {
+    weight += account.weight;
+    if (account.weight > 0) room += account.room;
+  }
+  const double used = weight == 0 ? 0 : 1 - std::min(real(room) / real(weight), 2.0);
+  return real(totals_.free) - used * real(totals_.weight);
+}
+
+}  // namespace pagelend

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "core/base/context.h"
+#include "core/epochs/demand.h"
+#include "core/epochs/messages.h"
+#include "core/epochs/placement.h"
+
+namespace pagelend {
+
+/// The evictor's side of a plan. The node has a share of each sampled lender's room, and all nodes'
+/// shares add up to one, so together they cannot overrun it. Each reply says what room is left, and
+/// the share of that is the new credit: what others leave unused is not lost, and nobody waits for
+/// the next epoch.
+class Budget final : public Placement {
+ public:
+  Budget(Context& context, Duration epoch, const Roster& roster);
+
+  /// This node's demand for its report. It sets the node's share in the next plan.
+  AgeHistogram report();
+  void adopt(const Plan& plan);
+
+  bool would_place(Age age) override;
+  std::optional<Peer> draw(size_t pages, Age age) override;
+  bool spend(const Peer& lender, Age age) override;
+  void heard(const Peer& lender, size_t room, size_t refused) override;
+  void freed(const Peer& lender, size_t pages) override;
+  void silent(const Peer& lender) override;
+  bool scarce() const override;
+
+ private:
+  struct Account {
+    Peer lender;
+    /// As in the plan, or zero for a lender that is not in the sample.
+    size_t weight = 0;
+    size_t room = 0;
+    double fair_share = 0;
+    double share = 0;
+    /// Rounds shares of less than a page up for some evictors, and down for the others.
+    double dither = 0;
+    size_t credit = 0;
+    /// Pages that this node has freed there and not yet replaced.
+    size_t earned = 0;
+    size_t spent_unheard = 0;
+  };
+
+  Account* find(const Peer& lender);
+  Account* open(const Peer& lender, double share);
+  void grant(Account& account) const;
+  bool admits(Age age) const;
+  /// Whether pacing lets credit be spent now.
+  bool on_schedule() const;
+  double free_pages() const;
+
+  Context& context_;
+  Duration epoch_;
+  const Roster& roster_;
+  Demand demand_;
+  AgeHistogram reported_;
+  Totals totals_;
+  Age cutoff_ = kAgeBuckets;
+  double share_ = 0;
+  Time adopted_;
+  size_t spent_ = 0;
+  std::vector<Account> accounts_;
+  std::vector<Peer> silent_;
+};
+
+}  // namespace pagelend

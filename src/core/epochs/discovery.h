@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+
+#include "core/base/context.h"
+#include "core/epochs/messages.h"
+
+namespace pagelend {
+
+/// Finds nodes that are not members, and merges groups. A node that has just started is a group of
+/// one, so joining and the healing of a partition are the same thing: the smaller group hands its
+/// members to one node of the larger.
+class Discovery {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    /// The round that this node follows.
+    virtual Round round() const = 0;
+    /// A member follows this round.
+    virtual void heard_of(const Round& round) = 0;
+    /// There are new `joiners`, which have got as far as this round's number.
+    virtual void joiners_wait(uint64_t number) = 0;
+  };
+
+  Discovery(Context& context, Roster& roster, std::vector<Address> seeds, Listener& listener);
+
+  /// Greets a few seeds and former members that are not members now.
+  void probe();
+  /// Tells a node where this one stands.
+  void answer(const Peer& to);
+  /// Up to `limit` of the nodes that have asked this one to bring them in, and are not in yet.
+  std::vector<Peer> joiners(size_t limit);
+
+ private:
+  struct Joiner {
+    Peer peer;
+    int tries_left;
+  };
+
+  Hello hello() const;
+  void greeted(const Peer& from, const Hello& hello);
+  void join(const Peer& contact, std::span<const Peer> members);
+  void admit(const Join& join);
+
+  Context& context_;
+  Roster& roster_;
+  std::vector<Address> seeds_;
+  Listener& listener_;
+  std::deque<Address> former_;
+  std::vector<Joiner> joiners_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,45 @@
+#include "core/epochs/epochs.h"
+
+namespace pagelend {
+
+Duration default_epoch(uint64_t memory_bytes) {
+  return memory_bytes <= uint64_t{1} << 30U ? Duration(500ms) : 2s;
+}
+
+Epochs::Epochs(Context& context, Memory& memory, ResidentSet& resident, Lender& lender,
+               EpochOptions options)
+    : pace_{options.epoch},
+      lend_(options.lend),
+      roster_(context.self),
+      offer_(context, pace_, memory, resident, lender, options.lend),
+      budget_(context, options.epoch, roster_),
+      rounds_(context, pace_, roster_, std::move(options.seeds), *this),
+      renew_(context.timers, [this] { renew(); }) {}
+
+Peer Epochs::coordinator() const {
+  const Peer* member = roster_.find(plan_.round.coordinator);
+  return member != nullptr ? *member : Peer{plan_.round.coordinator};
+}
+
+std::pair<Summary, size_t> Epochs::report(Age cutoff) {
+  Summary summary = offer_.review(cutoff);
+  if (lend_) summary.demand = PackedAges::of(budget_.report());
+  return {summary, offer_.weight()};
+}
+
+void Epochs::planned(const Plan& plan) {
+  plan_ = plan;
+  if (lend_) budget_.adopt(plan_);
+  if (plan.totals.demand > plan.totals.free) offer_.make_room(plan.totals.demand - plan.totals.free);
+  renew_.start_in(pace_.renewal());
+  for (const auto& listener : listeners_) listener();
+}
+
+void Epochs::renew() {
+  ++renewals_;
+  offer_.review(plan_.cutoff);
+  if (lend_) budget_.adopt(plan_);
+  renew_.start_in(pace_.epoch);
+}
+
+}  // namespace pagelend

@@ -1,0 +1,163 @@
+#include "core/epochs/gather.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pagelend {
+namespace {
+
+/// A head is replaced after two polls. A leaf holds nobody up, and gets one more.
+constexpr int kPollsOfHead = 2;
+constexpr int kPollsOfLeaf = 3;
+
+size_t size_of(const Arc& arc) { return arc.count - arc.skipped.size(); }
+
+uint32_t microseconds(Duration duration) {
+  return static_cast<uint32_t>(std::max<int64_t>(duration / 1us, 0));
+}
+
+template <class T>
+void append(std::vector<T>& all, const std::vector<T>& more) {
+  all.insert(all.end(), more.begin(), more.end());
+}
+
+}  // namespace
+
+Arc whole_ring(uint64_t number, size_t members) {
+  return {static_cast<uint32_t>(mix(number) % members), static_cast<uint32_t>(members)};
+}
+
+Gather::Gather(Context& context, Pace pace, const Roster& roster, std::function<void(Report&)> done)
+    : context_(context),
+      pace_(pace),
+      roster_(roster),
+      done_(std::move(done)),
+      timer_(context.timers, [this] { advance(); }) {
+  context.router.on<Report>([this](const Peer& from, auto& up, Bytes) { receive(from, up); });
+  context.router.on<Working>([this](const Peer& from, const Working& working, Bytes) {
+    Branch* branch = branch_of(from, working.round);
+    if (branch != nullptr && branch->state == State::polled) branch->state = State::working;
+  });
+}
+
+void Gather::start(const Poll& poll, Time began, Report own) {
+  poll_ = poll;
+  began_ = began;
+  merged_ = std::move(own);
+  branches_.clear();
+  branch_out(poll.arc, kFanOut);
+  timer_.start_in({});
+}
+
+std::vector<Gather::Child> Gather::children() const {
+  std::vector<Child> children;
+  for (const Branch& branch : branches_) {
+    if (branch.state != State::silent) children.push_back({branch.head, 1 + size_of(branch.arc)});
+  }
+  return children;
+}
+
+std::vector<uint32_t> Gather::positions(const Arc& arc) const {
+  std::vector<uint32_t> positions;
+  for (size_t i = 0; i < std::min<size_t>(arc.count, roster_.size()); ++i) {
+    const auto position = static_cast<uint32_t>((arc.first + i) % roster_.size());
+    if (std::ranges::count(arc.skipped, position) == 0) positions.push_back(position);
+  }
+  return positions;
+}
+
+void Gather::branch_out(const Arc& arc, size_t pieces) {
+  const std::vector<Peer>& members = roster_.members();
+  const std::vector<uint32_t> all = positions(arc);
+  const auto ring = static_cast<uint32_t>(members.size());
+  const auto trusted = [&](uint32_t at) { return !roster_.doubted().contains(members[at].address); };
+  pieces = std::min(pieces, all.size());
+  for (size_t piece = 0; piece < pieces; ++piece) {
+    const size_t from = all.size() * piece / pieces;
+    const auto some = std::span(all).subspan(from, all.size() * (piece + 1) / pieces - from);
+    const auto first_trusted = std::ranges::find_if(some, trusted);
+    const uint32_t head = first_trusted == some.end() ? some.front() : *first_trusted;
+    Arc below{some.front(), (some.back() + ring - some.front()) % ring + 1, {head}};
+    std::ranges::copy_if(arc.skipped, std::back_inserter(below.skipped), [&](uint32_t at) {
+      return (at + ring - below.first) % ring < below.count;
+    });
+    branches_.push_back({.head = members[head], .arc = std::move(below)});
+  }
+}
+
+// A repeated poll names no boot, so that it also finds a node that has restarted.
+void Gather::poll(Branch& branch) {
+  Poll down = poll_;
+  down.arc = branch.arc;
+  down.elapsed_us = microseconds(context_.now() - began_);
+  down.due_us = microseconds(poll_.due_us * 1us - pace_.level());
+  context_.router.send(branch.polls++ == 0 ? branch.head : Peer{branch.head.address}, down);
+  branch.last_poll = context_.now();
+}
+
+Gather::Branch* Gather::branch_of(const Peer& from, const Round& round) {
+  if (!running() || round != poll_.round) return nullptr;
+  for (Branch& branch : branches_) {
+    if (branch.head.address != from.address) continue;
+    branch.head = from;
+    return &branch;
+  }
+  return nullptr;
+}
+
+void Gather::receive(const Peer& from, const Report& report) {
+  Branch* branch = branch_of(from, report.round);
+  if (branch == nullptr || branch->state == State::reported) return;
+  const bool replaced = branch->state == State::silent && report.summary.nodes > 1;
+  branch->state = State::reported;
+  timer_.soon();
+  if (replaced) return;
+  merged_.summary += report.summary;
+  append(merged_.weights, report.weights);
+  append(merged_.present, report.present);
+  append(merged_.silent, report.silent);
+  merged_.highest = std::max(merged_.highest, report.highest);
+}
+
+void Gather::advance() {
+  const Time now = context_.now();
+  if (roster_.digest() != poll_.roster) return;
+  Time next = began_ + poll_.due_us * 1us;
+  bool waiting = false;
+  // Replacing a head adds branches.
+  for (size_t i = 0; i < branches_.size() && now < next; ++i) {  // NOLINT(modernize-loop-convert)
+    Branch& branch = branches_[i];
+    if (branch.state == State::polled &&
+        (branch.polls == 0 || now >= branch.last_poll + pace_.patience())) {
+      if (branch.polls == (size_of(branch.arc) > 0 ? kPollsOfHead : kPollsOfLeaf)) {
+        branch.state = State::silent;
+        branch_out(std::exchange(branch.arc, {}), 2);
+        continue;
+      }
+      poll(branch);
+    }
+    if (branch.state == State::polled) next = std::min(next, branch.last_poll + pace_.patience());
+    waiting |= branch.state == State::polled || branch.state == State::working;
+  }
+  if (waiting) {
+    timer_.start_at(next);
+  } else {
+    finish();
+  }
+}
+
+// Members that no poll could reach in time count as silent too. Otherwise the small side of a
+// partition would take dozens of epochs to find out who is left.
+void Gather::finish() {
+  for (const Branch& branch : branches_) {
+    if (branch.state == State::reported || branch.polls == 0) continue;
+    merged_.silent.push_back(branch.head.address);
+    if (branch.state != State::polled) continue;
+    for (const uint32_t at : positions(branch.arc)) {
+      merged_.silent.push_back(roster_.members()[at].address);
+    }
+  }
+  done_(merged_);
+}
+
+}  // namespace pagelend

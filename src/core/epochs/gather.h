@@ -1,0 +1,62 @@
+#pragma once
+
+#include "core/base/context.h"
+#include "core/epochs/messages.h"
+#include "core/epochs/pace.h"
+
+namespace pagelend {
+
+/// One node's place in one round's tree. It cuts its arc into kFanOut, polls one member of each
+/// piece, and merges their reports. The piece of a member that does not answer goes to two others,
+/// so the tree mends within the round and is never stored or agreed on.
+class Gather {
+ public:
+  struct Child {
+    Peer peer;
+    size_t nodes = 0;
+  };
+
+  /// `done` gets the merged report, never from within `start`.
+  Gather(Context& context, Pace pace, const Roster& roster, std::function<void(Report&)> done);
+
+  /// The roster is the poll's. `own` is this node's report, and `began` the start of the round.
+  void start(const Poll& poll, Time began, Report own);
+  void stop() { timer_.cancel(); }
+  bool running() const { return timer_.running(); }
+  /// Those who answered in the latest round, and pass its plan on.
+  std::vector<Child> children() const;
+
+ private:
+  enum class State : uint8_t { polled, working, reported, silent };
+  struct Branch {
+    Peer head;
+    /// The members below the head.
+    Arc arc;
+    State state = State::polled;
+    int polls = 0;
+    Time last_poll;
+  };
+
+  std::vector<uint32_t> positions(const Arc& arc) const;
+  void branch_out(const Arc& arc, size_t pieces);
+  void poll(Branch& branch);
+  Branch* branch_of(const Peer& from, const Round& round);
+  void receive(const Peer& from, const Report& report);
+  void advance();
+  void finish();
+
+  Context& context_;
+  Pace pace_;
+  const Roster& roster_;
+  std::function<void(Report&)> done_;
+  Poll poll_;
+  Time began_;
+  Report merged_;
+  std::vector<Branch> branches_;
+  Timer timer_;
+};
+
+/// The arc of all members for the round with this number.
+Arc whole_ring(uint64_t number, size_t members);
+
+}  // namespace pagelend

@@ -1,0 +1,69 @@
+#include "core/epochs/planning.h"
+
+#include <cmath>
+
+namespace pagelend {
+namespace {
+
+/// What one evictor gets.
+constexpr size_t kLeastPicks = 24;
+
+double mass_of(const Pick& pick) { return static_cast<double>(pick.mass.pages()); }
+
+/// Picks of at least this mass are certain to be drawn, and the others stand for this much each.
+double threshold(std::span<const Pick> picks, size_t size) {
+  std::vector<double> masses(picks.size());
+  std::ranges::transform(picks, masses.begin(), mass_of);
+  std::ranges::sort(masses, std::greater());
+  double rest = std::accumulate(masses.begin(), masses.end(), 0.0);
+  for (size_t certain = 0; size > 1 && masses[certain] * static_cast<double>(size) > rest; --size) {
+    rest -= masses[certain++];
+  }
+  return std::max(rest / static_cast<double>(size), 1.0);
+}
+
+}  // namespace
+
+Plan make_plan(const Report& cluster, Age cutoff, Duration epoch, Random& random) {
+  // A node that two parents polled has reported twice.
+  std::vector<Weight> weights = cluster.weights;
+  std::ranges::sort(weights, {}, &Weight::lender);
+  weights.erase(std::ranges::unique(weights, {}, &Weight::lender).begin(), weights.end());
+  std::ranges::shuffle(weights, random);
+
+  const AgeHistogram demand = cluster.summary.demand.unpack();
+  Plan plan{.round = cluster.round, .cutoff = cutoff};
+  plan.totals = {.nodes = cluster.summary.nodes,
+                 .lenders = static_cast<uint32_t>(weights.size()),
+                 .demand = demand.total() - demand.at_least(cutoff),
+                 .free = cluster.summary.free,
+                 .pool = cluster.summary.pool()};
+  for (const Weight& weight : weights) {
+    plan.totals.weight += weight.amount.pages();
+    plan.sample.push_back({weight, weight.amount});
+  }
+  plan.next_cutoff = choose_cutoff(cluster.summary, epoch);
+  return plan;
+}
+
+size_t sample_size(size_t nodes) {
+  return std::clamp(nodes + nodes / 2, kLeastPicks, Plan::kMaxPicks);
+}
+
+std::vector<Pick> resample(std::span<const Pick> picks, size_t size, double phase) {
+  if (picks.size() <= size) return {picks.begin(), picks.end()};
+  const double unit = threshold(picks, size);
+  std::vector<Pick> sample;
+  for (const Pick& pick : picks) {
+    if (mass_of(pick) >= unit) {
+      sample.push_back(pick);
+    } else if ((phase += mass_of(pick) / unit) >= 1) {
+      phase -= 1;
+      sample.push_back({pick.weight, Amount(static_cast<uint64_t>(std::llround(unit)))});
+    }
+  }
+  sample.resize(std::min(sample.size(), size));
+  return sample;
+}
+
+}  // namespace pagelend

@@ -1,0 +1,193 @@
+#include "core/epochs/rounds.h"
+
+#include <utility>
+
+#include "core/epochs/planning.h"
+
+namespace pagelend {
+namespace {
+
+/// Joiners go on counting rounds of their own until they are polled.
+constexpr uint64_t kJoinersLead = 2;
+
+RosterChange if_small(RosterChange change) {
+  const bool small = change.present.size() + change.silent.size() <= Plan::kMaxChanges;
+  return small ? std::move(change) : RosterChange{};
+}
+
+template <class T>
+void keep_some(std::vector<T>& all, size_t limit, Random& random) {
+  if (all.size() <= limit) return;
+  std::ranges::shuffle(all, random);
+  all.resize(limit);
+}
+
+}  // namespace
+
+Rounds::Rounds(Context& context, Pace pace, Roster& roster, std::vector<Address> seeds,
+               Listener& listener)
+    : context_(context),
+      pace_(pace),
+      roster_(roster),
+      listener_(listener),
+      sync_(context, pace, roster, [this] { roster_arrived(); }),
+      discovery_(context, roster, std::move(seeds), *this),
+      gather_(context, pace, roster, [this](Report& report) { gathered(report); }),
+      succession_(context, pace, roster, [this] { coordinate(); }),
+      say_working_(context.timers,
+                   [this] { context_.router.send(parent_, Working{poll_.round}); }) {
+  context.router.on<Poll>(
+      [this](const Peer& from, Poll& poll, Bytes) { polled(from, std::move(poll)); });
+  context.router.on<Plan>([this](const Peer& from, auto& plan, Bytes) { receive(from, plan); });
+}
+
+void Rounds::heard_of(const Round& round) {
+  if (round <= poll_.round) return;
+  succession_.pass(round.number);
+  if (!coordinating() || !gather_.running()) return;
+  gather_.stop();
+  succession_.round_began(round, context_.now());
+}
+
+void Rounds::joiners_wait(uint64_t number) {
+  if (number >= succession_.highest()) succession_.pass(number + kJoinersLead);
+  succession_.hurry();
+}
+
+void Rounds::coordinate() {
+  RosterChange change{roster_.digest(), discovery_.joiners(Roster::kMaxMembers)};
+  if (!roster_.contains(context_.self)) change.present.push_back(context_.self);
+  roster_.apply(change);
+  if (!change.present.empty()) last_change_ = if_small(std::move(change));
+
+  const Round round = succession_.next_round();
+  Poll poll{.round = round,
+            .roster = roster_.digest(),
+            .change = last_change_,
+            .arc = whole_ring(round.number, roster_.size()),
+            .cutoff = next_cutoff_,
+            .due_us = static_cast<uint32_t>(pace_.gathering() / 1us)};
+  if (const auto position = roster_.position(context_.self.address)) {
+    poll.arc.skipped = {static_cast<uint32_t>(*position)};
+  }
+  polled(context_.self, std::move(poll));
+  discovery_.probe();
+}
+
+void Rounds::polled(const Peer& from, Poll poll) {
+  if (poll.round < poll_.round) return discovery_.answer(from);
+  if (poll.round == planned_) return;
+  if (poll.round == poll_.round && from == parent_ && poll.arc == poll_.arc) {
+    if (sent_report_) return context_.router.send(parent_, *sent_report_);
+    return say_working_.soon();
+  }
+  if (poll.round != poll_.round) {
+    own_report_.reset();
+    began_ = context_.now() - std::min<Duration>(poll.elapsed_us * 1us, pace_.gathering());
+  } else if (coordinating()) {
+    return;
+  }
+  poll_ = std::move(poll);
+  parent_ = from;
+  sent_report_.reset();
+  waiting_plan_.reset();
+  gather_.stop();
+  poll_waits_ = !catch_up(from, poll_.roster, poll_.change);
+  succession_.round_began(poll_.round, began_);
+  say_working_.cancel();
+  if (!coordinating()) say_working_.start_in(pace_.patience() * 3 / 4);
+  if (!poll_waits_) gather();
+}
+
+void Rounds::gather() {
+  if (!own_report_) own_report_ = own_report();
+  gather_.start(poll_, began_, *own_report_);
+}
+
+Report Rounds::own_report() {
+  const Peer& self = context_.self;
+  const auto [summary, weight] = listener_.report(poll_.cutoff);
+  Report report{.round = poll_.round,
+                .summary = summary,
+                .present = discovery_.joiners(Report::kMaxPresent),
+                .highest = succession_.highest()};
+  if (weight > 0) report.weights.push_back({self.address, Amount(weight)});
+  if (!roster_.contains(self) || roster_.doubted().contains(self.address)) {
+    report.present.push_back(self);
+  }
+  return report;
+}
+
+void Rounds::gathered(Report& report) {
+  say_working_.cancel();
+  if (coordinating()) return publish(report);
+  keep_some(report.weights, Report::kMaxWeights, context_.random);
+  keep_some(report.present, Report::kMaxPresent, context_.random);
+  keep_some(report.silent, Report::kMaxSilent, context_.random);
+  context_.router.send(parent_, report);
+  sent_report_ = std::move(report);
+}
+
+void Rounds::publish(const Report& report) {
+  Plan plan = make_plan(report, poll_.cutoff, pace_.epoch, context_.random);
+  plan.hurry = std::ranges::any_of(
+      report.present, [this](const Peer& peer) { return !roster_.contains(peer); });
+  const RosterChange change{roster_.digest(), report.present, report.silent};
+  roster_.apply(change);
+  plan.roster = roster_.digest();
+  plan.change = if_small(change);
+  plan.next_number = std::max(report.highest, succession_.highest()) + 1;
+  plan.heir = choose_heir(report.weights, roster_, context_.self.address, context_.random);
+  ++counters_.coordinated;
+  if (poll_.round.rank > 0) ++counters_.takeovers;
+  adopt(std::move(plan));
+}
+
+void Rounds::receive(const Peer& from, const Plan& plan) {
+  if (plan.round != poll_.round || plan.round == planned_ || coordinating()) return;
+  gather_.stop();
+  say_working_.cancel();
+  poll_waits_ = false;
+  if (catch_up(from, plan.roster, plan.change)) return adopt(plan);
+  waiting_plan_ = plan;
+}
+
+void Rounds::adopt(Plan plan) {
+  const std::vector<Pick> picks = std::exchange(plan.sample, {});
+  const std::vector<Gather::Child> children = own_report_ ? gather_.children() : decltype(children){};
+  const double step = 1.0 / static_cast<double>(children.size() + 1);
+  double phase = std::uniform_real_distribution(0.0, step)(context_.random);
+  for (const Gather::Child& child : children) {
+    plan.sample = resample(picks, sample_size(child.nodes), phase);
+    context_.router.send(child.peer, plan);
+    phase += step;
+  }
+  plan.sample = resample(picks, sample_size(1), phase);
+  planned_ = plan.round;
+  last_change_ = plan.change;
+  next_cutoff_ = plan.next_cutoff;
+  sent_report_.reset();
+  ++counters_.plans;
+  succession_.planned(plan);
+  listener_.planned(plan);
+}
+
+bool Rounds::catch_up(const Peer& from, uint64_t digest, const RosterChange& change) {
+  if (roster_.digest() != digest) roster_.apply(change);
+  if (roster_.digest() == digest) {
+    sync_.cancel();
+    return true;
+  }
+  sync_.fetch(from, digest);
+  return false;
+}
+
+void Rounds::roster_arrived() {
+  ++counters_.roster_copies;
+  if (auto plan = std::exchange(waiting_plan_, {})) return adopt(std::move(*plan));
+  if (!std::exchange(poll_waits_, false)) return;
+  succession_.round_began(poll_.round, began_);
+  gather();
+}
+
+}  // namespace pagelend

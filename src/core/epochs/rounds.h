@@ -1,0 +1,76 @@
+#pragma once
+
+#include "core/epochs/discovery.h"
+#include "core/epochs/gather.h"
+#include "core/epochs/roster_sync.h"
+#include "core/epochs/succession.h"
+
+namespace pagelend {
+
+struct RoundCounters {
+  uint64_t plans = 0;        ///< Plans that came into force here.
+  uint64_t coordinated = 0;  ///< Of those, plans made here.
+  uint64_t takeovers = 0;    ///< Of those, plans made by a node that was not the heir.
+  uint64_t roster_copies = 0;
+};
+
+/// The protocol of an epoch: a poll goes down the tree, reports come up, and the plan goes down.
+class Rounds final : private Discovery::Listener {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    /// This node's summary and weight. Called once a round.
+    virtual std::pair<Summary, size_t> report(Age cutoff) = 0;
+    /// The plan, with this node's sample.
+    virtual void planned(const Plan& plan) = 0;
+  };
+
+  Rounds(Context& context, Pace pace, Roster& roster, std::vector<Address> seeds,
+         Listener& listener);
+
+  const RoundCounters& counters() const { return counters_; }
+
+ private:
+  Round round() const override { return poll_.round; }
+  void heard_of(const Round& round) override;
+  void joiners_wait(uint64_t number) override;
+
+  void coordinate();
+  void polled(const Peer& from, Poll poll);
+  void gather();
+  Report own_report();
+  void gathered(Report& report);
+  void publish(const Report& report);
+  void receive(const Peer& from, const Plan& plan);
+  void adopt(Plan plan);
+  /// False if the roster has to be fetched first.
+  bool catch_up(const Peer& from, uint64_t digest, const RosterChange& change);
+  void roster_arrived();
+  bool coordinating() const { return poll_.round.coordinator == context_.self.address; }
+
+  Context& context_;
+  Pace pace_;
+  Roster& roster_;
+  Listener& listener_;
+  RosterSync sync_;
+  Discovery discovery_;
+  Gather gather_;
+  Succession succession_;
+
+  /// The round that this node follows, and how far it has got.
+  Poll poll_;
+  Peer parent_;
+  Time began_;
+  bool poll_waits_ = false;
+  std::optional<Report> own_report_;
+  std::optional<Report> sent_report_;
+  std::optional<Plan> waiting_plan_;
+  Round planned_;
+  RosterChange last_change_;
+  Age next_cutoff_ = kAgeBuckets;
+  Timer say_working_;
+  RoundCounters counters_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,79 @@
+#include "core/epochs/succession.h"
+
+#include <cmath>
+
+#include "core/epochs/gather.h"
+
+namespace pagelend {
+namespace {
+
+/// The first successors have a turn each. After them each turn has twice as many as the one before,
+/// so that the small side of a partition gets a coordinator too.
+constexpr uint32_t kSingleTurns = 4;
+
+double turn_of(uint32_t rank) {
+  return rank <= kSingleTurns ? rank : kSingleTurns + 2 * std::log2(rank - kSingleTurns + 1);
+}
+
+}  // namespace
+
+Succession::Succession(Context& context, Pace pace, const Roster& roster,
+                       std::function<void()> take_over)
+    : context_(context),
+      pace_(pace),
+      roster_(roster),
+      began_(context.now()),
+      turn_(context.timers, std::move(take_over)) {
+  turn_.soon();
+}
+
+void Succession::round_began(const Round& round, Time began) {
+  pass(round.number);
+  began_ = began;
+  hurried_turn_ = kNever;
+  rank_ = rank_in_ring();
+  wait(pace_.epoch);
+}
+
+void Succession::planned(const Plan& plan) {
+  next_number_ = std::max(next_number_, plan.next_number);
+  rank_ = plan.heir == context_.self.address ? 0 : rank_in_ring();
+  wait(plan.hurry && rank_ == 0 ? pace_.hurried() : pace_.epoch);
+}
+
+void Succession::hurry() {
+  hurried_turn_ = std::max(began_ + pace_.hurried(), context_.now());
+  turn_.no_later_than(hurried_turn_);
+}
+
+// The first successors head the branches of the next tree, so they are the first to hear of it.
+uint32_t Succession::rank_in_ring() const {
+  const size_t ring = roster_.size();
+  const auto position = roster_.position(context_.self.address);
+  if (!position) return static_cast<uint32_t>(ring + 1);
+  const size_t along = (*position + ring - whole_ring(next_number_, ring).first) % ring;
+  const size_t pieces = std::min(kFanOut, ring);
+  const size_t piece = ((along + 1) * pieces - 1) / ring;
+  return static_cast<uint32_t>(1 + piece + (along - ring * piece / pieces) * pieces);
+}
+
+void Succession::wait(Duration epoch) {
+  const auto delay = std::chrono::duration_cast<Duration>(pace_.stagger() * turn_of(rank_));
+  turn_.start_at(std::min(hurried_turn_, began_ + epoch + delay));
+}
+
+Address choose_heir(std::span<const Weight> weights, const Roster& roster,
+                    const Address& coordinator, Random& random) {
+  std::tuple<uint64_t, uint64_t, Address> best{0, 0, coordinator};
+  const auto consider = [&](const Address& address, uint64_t weight) {
+    if (address == coordinator || roster.doubted().contains(address)) return;
+    best = std::max(best, {weight, random(), address});
+  };
+  for (const Weight& weight : weights) consider(weight.lender, weight.amount.pages());
+  if (std::get<Address>(best) == coordinator) {
+    for (const Peer& member : roster.members()) consider(member.address, 0);
+  }
+  return std::get<Address>(best);
+}
+
+}  // namespace pagelend

@@ -1,0 +1,53 @@
+#include "core/epochs/summary.h"
+
+namespace pagelend {
+namespace {
+
+/// This part of the pool is kept ready for demand that nobody has reported yet.
+constexpr uint64_t kSurprise = 16;
+
+PackedAges sum(const PackedAges& one, const PackedAges& other) {
+  AgeHistogram ages = one.unpack();
+  ages += other.unpack();
+  return PackedAges::of(ages);
+}
+
+}  // namespace
+
+PackedAges PackedAges::of(const AgeHistogram& ages) {
+  PackedAges packed;
+  std::ranges::transform(ages.pages, packed.pages.begin(), [](uint64_t n) { return Amount(n); });
+  return packed;
+}
+
+AgeHistogram PackedAges::unpack() const {
+  AgeHistogram ages;
+  std::ranges::transform(pages, ages.pages.begin(), &Amount::pages);
+  return ages;
+}
+
+Summary& Summary::operator+=(const Summary& other) {
+  nodes += other.nodes;
+  free += other.free;
+  held = sum(held, other.held);
+  demand = sum(demand, other.demand);
+  return *this;
+}
+
+Age choose_cutoff(const Summary& cluster, Duration epoch) {
+  const AgeHistogram held = cluster.held.unpack();
+  const AgeHistogram demand = cluster.demand.unpack();
+  const auto supply = [&](Age cutoff) { return cluster.free + held.at_least(cutoff); };
+  const auto wanted = [&](Age cutoff) { return demand.total() - demand.at_least(cutoff); };
+  const uint64_t surprise = cluster.pool() / kSurprise;
+  // Replacing pages that are younger than an epoch would only churn the lenders.
+  const Age youngest = age_of(epoch) + 1;
+  Age cutoff = kAgeBuckets;
+  while (cutoff > youngest && supply(cutoff) < wanted(cutoff) + surprise) --cutoff;
+  // When most victims are in the bucket where supply meets demand, shutting them all out would
+  // leave memory unused.
+  const auto placed = [&](Age at) { return std::min(supply(at), wanted(at)); };
+  return cutoff < kAgeBuckets && placed(cutoff + 1) > placed(cutoff) ? cutoff + 1 : cutoff;
+}
+
+}  // namespace pagelend

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "core/base/ages.h"
+
+namespace pagelend {
+
+/// A number of pages in 16 bits: exact below 2,048, and rounded down by under 0.1% above.
+class Amount {
+ public:
+  Amount() = default;
+  explicit Amount(uint64_t pages) {
+    constexpr uint64_t kMost = uint64_t{kMantissaMask} << 31U;
+    pages = std::min(pages, kMost);
+    const auto shift = static_cast<unsigned>(std::bit_width(pages >> kMantissaBits));
+    bits_ = static_cast<uint16_t>(shift << kMantissaBits | pages >> shift);
+  }
+
+  uint64_t pages() const { return uint64_t{bits_ & kMantissaMask} << (bits_ >> kMantissaBits); }
+  static auto fields(auto& self) { return std::tie(self.bits_); }
+
+ private:
+  static constexpr unsigned kMantissaBits = 11;
+  static constexpr unsigned kMantissaMask = (1U << kMantissaBits) - 1;
+  uint16_t bits_ = 0;
+};
+
+/// An AgeHistogram as it travels.
+struct PackedAges {
+  std::array<Amount, kAgeBuckets> pages;
+
+  static PackedAges of(const AgeHistogram& ages);
+  AgeHistogram unpack() const;
+  static auto fields(auto& self) { return std::tie(self.pages); }
+};
+
+/// What some nodes have and want. Summaries add up, so they merge in a tree.
+struct Summary {
+  uint32_t nodes = 0;
+  /// Pages on offer that hold nothing.
+  uint64_t free = 0;
+  /// Pages on offer that hold something: hosted pages, and own pages that seem idle.
+  PackedAges held;
+  /// Evictions an epoch that want more lent memory than their owners free, by the victim's age.
+  PackedAges demand;
+
+  /// All memory that is on offer.
+  uint64_t pool() const { return free + held.unpack().total(); }
+  Summary& operator+=(const Summary& other);
+  static auto fields(auto& self) { return std::tie(self.nodes, self.free, self.held, self.demand); }
+};
+
+/// The age that divides the cluster's pages for an epoch: victims below it are placed, in free
+/// memory or in place of pages at or above it. kAgeBuckets if free memory is enough.
+Age choose_cutoff(const Summary& cluster, Duration epoch);
+
+}  // namespace pagelend
