@@ -110,8 +110,8 @@ void Budget::heard(const Peer& lender, size_t room, size_t refused) {
   if (const size_t spent = std::exchange(account->spent_unheard, 0); spent > 0 || refused > 0) {
     const size_t shrunk = account->room - std::min(room, account->room);
     const double part = refused > 0 ? 0 : real(spent) / real(std::max(shrunk, spent));
-    account->share = std::clamp(std::min(part / 2, 2 * account->share), account->fair_share,
-                                kMaxShare);
+    account->share =
+        std::clamp(std::min(part / 2, 2 * account->share), account->fair_share, kMaxShare);
   }
   account->room = room;
   account->earned = refused > 0 ? 0 : std::min(account->earned, room);

@@ -9,6 +9,8 @@ constexpr size_t kMaxFormerMembers = 1024;
 constexpr size_t kRandomProbes = 2;
 /// Rounds in which a joiner is put forward. If they all fail, it will ask again.
 constexpr int kJoinTries = 3;
+/// Groups that merge at the same time can tear a node from its seed again.
+constexpr int kPlansWithSeed = 8;
 
 }  // namespace
 
@@ -26,8 +28,8 @@ Discovery::Discovery(Context& context, Roster& roster, std::vector<Address> seed
   });
 }
 
-// The first absent seed draws a starting cluster together at once. Neighbouring addresses are likely
-// to be on this side of a partition, and the latest to leave are likely to be alive.
+// The first absent seed draws a starting cluster together at once. Neighbouring addresses are
+// likely to be on this side of a partition, and the latest to leave are likely to be alive.
 void Discovery::probe() {
   const Address self = context_.self.address;
   std::vector<Address> absent = seeds_;
@@ -40,7 +42,16 @@ void Discovery::probe() {
   const auto next = std::ranges::upper_bound(absent, self);
   if (next != absent.end()) chosen.insert(*next);
   if (next != absent.begin()) chosen.insert(*std::prev(next));
-  for (const Address& address : chosen) context_.router.send({.address = address}, hello());
+  for (const Address& address : chosen) greet({.address = address});
+}
+
+void Discovery::keep_to_seeds() {
+  if (plans_with_seed_ == kPlansWithSeed || seeds_.empty()) return;
+  if (std::ranges::any_of(seeds_, [this](const Address& seed) { return roster_.find(seed); })) {
+    ++plans_with_seed_;
+  } else if (roster_.size() > 1) {
+    greet({.address = seeds_[context_.random() % seeds_.size()]});
+  }
 }
 
 void Discovery::answer(const Peer& to) {
@@ -72,7 +83,7 @@ void Discovery::greeted(const Peer& from, const Hello& hello) {
   const bool known = roster_.contains(from);
   if (!hello.is_answer) {
     answer(from);
-    if (!known && hello.members > roster_.size()) context_.router.send(from, this->hello());
+    if (!known && hello.members > roster_.size()) greet(from);
   } else if (known) {
     const bool left_behind = !hello.knows_you && hello.round > listener_.round();
     if (left_behind) join(from, std::span(&context_.self, 1));

@@ -27,6 +27,10 @@ class Discovery {
 
   /// Greets a few seeds and former members that are not members now.
   void probe();
+  /// Call it with each plan. Until a seed has been a member for a few, it greets one.
+  void keep_to_seeds();
+  /// Asks a node where it stands.
+  void greet(const Peer& peer) { context_.router.send(peer, hello()); }
   /// Tells a node where this one stands.
   void answer(const Peer& to);
   /// Up to `limit` of the nodes that have asked this one to bring them in, and are not in yet.
@@ -47,6 +51,7 @@ class Discovery {
   Roster& roster_;
   std::vector<Address> seeds_;
   Listener& listener_;
+  int plans_with_seed_ = 0;
   std::deque<Address> former_;
   std::vector<Joiner> joiners_;
 };

@@ -30,7 +30,8 @@ std::pair<Summary, size_t> Epochs::report(Age cutoff) {
 void Epochs::planned(const Plan& plan) {
   plan_ = plan;
   if (lend_) budget_.adopt(plan_);
-  if (plan.totals.demand > plan.totals.free) offer_.make_room(plan.totals.demand - plan.totals.free);
+  if (plan.totals.demand > plan.totals.free)
+    offer_.make_room(plan.totals.demand - plan.totals.free);
   renew_.start_in(pace_.renewal());
   for (const auto& listener : listeners_) listener();
 }

@@ -70,7 +70,9 @@ void Gather::branch_out(const Arc& arc, size_t pieces) {
   const std::vector<Peer>& members = roster_.members();
   const std::vector<uint32_t> all = positions(arc);
   const auto ring = static_cast<uint32_t>(members.size());
-  const auto trusted = [&](uint32_t at) { return !roster_.doubted().contains(members[at].address); };
+  const auto trusted = [&](uint32_t at) {
+    return !roster_.doubted().contains(members[at].address);
+  };
   pieces = std::min(pieces, all.size());
   for (size_t piece = 0; piece < pieces; ++piece) {
     const size_t from = all.size() * piece / pieces;

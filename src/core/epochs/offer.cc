@@ -117,8 +117,8 @@ AgeHistogram Offer::idle_own_pages() const {
 // The intake outlasts a late plan, and leaves room for pages that replace those that were freed.
 void Offer::set_terms() {
   lender_.set_terms({.intake = lend_ && !draining_ ? 2 * intake(pace_) : 0,
-                     .keep_free = held_back(),
-                     .displace_from = cutoff_});
+                     .displace_from = cutoff_,
+                     .keep_free = held_back()});
   weight_ = std::min(lender_.room(), intake(pace_));
 }
 

@@ -12,8 +12,8 @@ class Placement {
  public:
   virtual ~Placement() = default;
 
-  /// Whether a page of this age has anywhere to go. Cheap, and it spends nothing. Age 0 asks whether
-  /// anything can be placed, and the last age whether some memory is truly free.
+  /// Whether a page of this age has anywhere to go. Cheap, and it spends nothing. Age 0 asks
+  /// whether anything can be placed, and the last age whether some memory is truly free.
   virtual bool would_place(Age age) = 0;
 
   /// Draws a lender for up to `pages` neighbours. None means that they stay on disk only.

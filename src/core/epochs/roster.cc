@@ -10,11 +10,10 @@ uint64_t key_of(const Peer& peer) { return Hash()(peer.address); }
 
 std::vector<Peer> missing_from(std::span<const Peer> some, std::span<const Peer> others) {
   std::vector<Peer> missing;
-  std::ranges::set_difference(some, others, std::back_inserter(missing),
-                              [](const Peer& one, const Peer& other) {
-                                return one.address == other.address ? one.boot < other.boot
-                                                                    : key_of(one) < key_of(other);
-                              });
+  std::ranges::set_difference(
+      some, others, std::back_inserter(missing), [](const Peer& one, const Peer& other) {
+        return one.address == other.address ? one.boot < other.boot : key_of(one) < key_of(other);
+      });
   return missing;
 }
 

@@ -34,8 +34,8 @@ Rounds::Rounds(Context& context, Pace pace, Roster& roster, std::vector<Address>
       discovery_(context, roster, std::move(seeds), *this),
       gather_(context, pace, roster, [this](Report& report) { gathered(report); }),
       succession_(context, pace, roster, [this] { coordinate(); }),
-      say_working_(context.timers,
-                   [this] { context_.router.send(parent_, Working{poll_.round}); }) {
+      say_working_(context.timers, [this] { context_.router.send(parent_, Working{poll_.round}); }),
+      overdue_(context.timers, [this] { discovery_.greet(parent_); }) {
   context.router.on<Poll>(
       [this](const Peer& from, Poll& poll, Bytes) { polled(from, std::move(poll)); });
   context.router.on<Plan>([this](const Peer& from, auto& plan, Bytes) { receive(from, plan); });
@@ -96,6 +96,7 @@ void Rounds::polled(const Peer& from, Poll poll) {
   succession_.round_began(poll_.round, began_);
   say_working_.cancel();
   if (!coordinating()) say_working_.start_in(pace_.patience() * 3 / 4);
+  overdue_.start_at(began_ + pace_.gathering() + pace_.patience());
   if (!poll_waits_) gather();
 }
 
@@ -130,8 +131,8 @@ void Rounds::gathered(Report& report) {
 
 void Rounds::publish(const Report& report) {
   Plan plan = make_plan(report, poll_.cutoff, pace_.epoch, context_.random);
-  plan.hurry = std::ranges::any_of(
-      report.present, [this](const Peer& peer) { return !roster_.contains(peer); });
+  plan.hurry = std::ranges::any_of(report.present,
+                                   [this](const Peer& peer) { return !roster_.contains(peer); });
   const RosterChange change{roster_.digest(), report.present, report.silent};
   roster_.apply(change);
   plan.roster = roster_.digest();
@@ -154,7 +155,8 @@ void Rounds::receive(const Peer& from, const Plan& plan) {
 
 void Rounds::adopt(Plan plan) {
   const std::vector<Pick> picks = std::exchange(plan.sample, {});
-  const std::vector<Gather::Child> children = own_report_ ? gather_.children() : decltype(children){};
+  const std::vector<Gather::Child> children =
+      own_report_ ? gather_.children() : decltype(children){};
   const double step = 1.0 / static_cast<double>(children.size() + 1);
   double phase = std::uniform_real_distribution(0.0, step)(context_.random);
   for (const Gather::Child& child : children) {
@@ -167,7 +169,9 @@ void Rounds::adopt(Plan plan) {
   last_change_ = plan.change;
   next_cutoff_ = plan.next_cutoff;
   sent_report_.reset();
+  overdue_.cancel();
   ++counters_.plans;
+  discovery_.keep_to_seeds();
   succession_.planned(plan);
   listener_.planned(plan);
 }

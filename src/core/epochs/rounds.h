@@ -70,6 +70,8 @@ class Rounds final : private Discovery::Listener {
   RosterChange last_change_;
   Age next_cutoff_ = kAgeBuckets;
   Timer say_working_;
+  /// No plan has followed the poll, perhaps because the others have dropped this node.
+  Timer overdue_;
   RoundCounters counters_;
 };
 

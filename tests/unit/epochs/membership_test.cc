@@ -1,0 +1,118 @@
+#include <gtest/gtest.h>
+
+#include "unit/epochs/cluster.h"
+
+namespace pagelend::test {
+namespace {
+
+constexpr Duration kEpoch = EpochCluster::kEpoch;
+
+std::vector<NodeIndex> range(NodeIndex from, NodeIndex to) {
+  std::vector<NodeIndex> nodes(to - from);
+  std::iota(nodes.begin(), nodes.end(), from);
+  return nodes;
+}
+
+class Membership : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, Membership, testing::Range<uint64_t>(1, 11));
+
+TEST_P(Membership, AFreshClusterLendsWithinAnEpoch) {
+  EpochCluster cluster(200, GetParam());
+  EXPECT_LE(cluster.epochs_until_united(), 1);
+  for (const NodeIndex node : cluster.running()) {
+    EXPECT_TRUE(cluster[node].epochs.placement().draw(kRunPages, 20)) << node;
+  }
+}
+
+TEST_P(Membership, NodesThatEachKnowOnlyTheLastUnite) {
+  EpochCluster cluster(1, GetParam());
+  for (NodeIndex node = 1; node < 60; ++node) {
+    cluster.start(node, {.seeds = {sim::address_of(node - 1)}});
+  }
+  EXPECT_LE(cluster.epochs_until_united(), 10);
+}
+
+TEST_P(Membership, ANodeJoinsThroughAnyMemberAndLendsWithinTwoEpochs) {
+  EpochCluster cluster(50, GetParam());
+  cluster.world.run_for(3 * kEpoch + GetParam() * kEpoch / 10);
+  cluster.start(50, {.seeds = {sim::address_of(37)}});
+  EXPECT_LE(cluster.epochs_until_united(), 2);
+  EXPECT_EQ(cluster[0].epochs.totals().lenders, 51);
+}
+
+TEST_P(Membership, ADeadNodeLeavesWithinThreeEpochs) {
+  EpochCluster cluster(50, GetParam());
+  cluster.world.run_for(3 * kEpoch + GetParam() * kEpoch / 10);
+  std::vector<Peer> gone;
+  cluster[1].epochs.on_members_changed(
+      [&](auto /*joined*/, auto left) { gone.insert(gone.end(), left.begin(), left.end()); });
+  const Peer dead = cluster[7].host.peer();
+  cluster.kill(7);
+  EXPECT_LE(cluster.epochs_until_united(), 3);
+  EXPECT_EQ(gone, std::vector{dead});
+}
+
+TEST_P(Membership, ARestartedNodeThatKnowsNobodyIsFound) {
+  EpochCluster cluster(50, GetParam());
+  cluster.world.run_for(30 * kEpoch);
+  const Peer before = cluster[0].host.peer();
+  cluster.start(0);
+  EXPECT_LE(cluster.epochs_until_united(), 2);
+  EXPECT_FALSE(cluster[9].epochs.is_member(before));
+
+  cluster.kill(0);
+  cluster.world.run_for(30 * kEpoch);
+  cluster.start(0);
+  EXPECT_LE(cluster.epochs_until_united(), 2);
+}
+
+TEST_P(Membership, ANodeComesBackFromALongPause) {
+  EpochCluster cluster(50, GetParam());
+  cluster.world.run_for(3 * kEpoch);
+  cluster[5].host.pause();
+  EXPECT_LE(cluster.epochs_until_united(), 3);
+  cluster.world.run_for(10 * kEpoch);
+  cluster[5].host.resume();
+  EXPECT_LE(cluster.epochs_until_united(), 2);
+}
+
+TEST_P(Membership, BothSidesOfAPartitionCarryOnAndThenMerge) {
+  for (const NodeIndex small : {1U, 10U, 50U}) {
+    EpochCluster cluster(100, GetParam());
+    cluster.world.run_for(3 * kEpoch);
+    cluster.world.network.isolate(range(0, small));
+    const auto apart = [&] {
+      return cluster.united(range(0, small)) && cluster.united(range(small, 100));
+    };
+    EXPECT_LE(cluster.epochs_until(apart), 10) << small;
+    cluster.world.run_for(GetParam() * kEpoch * 11 / 10);
+    cluster.world.network.heal();
+    EXPECT_LE(cluster.epochs_until_united(), 3) << small;
+  }
+}
+
+TEST_P(Membership, ANodeThatCannotHearDoesNotDisturbTheOthers) {
+  EpochCluster cluster(30, GetParam());
+  cluster.world.run_for(3 * kEpoch);
+  for (const NodeIndex node : range(1, 30)) cluster.world.network.cut(node, 0);
+  cluster.world.run_for(8 * kEpoch);
+  const EpochCounters before = cluster[1].epochs.counters();
+  cluster.world.run_for(10 * kEpoch);
+  EXPECT_NEAR(static_cast<double>(cluster[1].epochs.counters().plans - before.plans), 10, 1);
+  EXPECT_LE(cluster.epochs_until([&] { return cluster.united(range(1, 30)); }), 1);
+}
+
+TEST_P(Membership, NobodyLeavesOnALossyNetwork) {
+  EpochCluster cluster(200, GetParam());
+  cluster.world.network.conditions = {.one_way = 750us, .jitter = 1ms, .loss = 0.01};
+  cluster.epochs_until_united();
+  size_t departures = 0;
+  cluster[1].epochs.on_members_changed([&](auto, auto left) { departures += left.size(); });
+  const uint64_t plans = cluster[1].epochs.counters().plans;
+  cluster.world.run_for(100 * kEpoch);
+  EXPECT_EQ(departures, 0);
+  EXPECT_GE(cluster[1].epochs.counters().plans - plans, 90);
+}
+
+}  // namespace
+}  // namespace pagelend::test
