@@ -63,7 +63,10 @@ void LentCopies::erase(PageIndex index) {
 void LentCopies::release(PageIndex index) {
   const HolderId id = holder_of(index);
   if (id == 0) return;
-  if (!holders_[id].written_off) borrowing_.pushes.release(holders_[id].lender, set_, index);
+  if (!holders_[id].written_off) {
+    borrowing_.pushes.release(holders_[id].lender, set_, index);
+    borrowing_.placement.freed(holders_[id].lender, 1);
+  }
   erase(index);
 }
 

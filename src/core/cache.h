@@ -1,0 +1,36 @@
+#pragma once
+
+#include "core/epochs/epochs.h"
+#include "core/lender/lender.h"
+#include "core/memory/resident_set.h"
+#include "core/owner/owner.h"
+
+namespace pagelend {
+
+struct CacheOptions {
+  size_t memory_pages = 0;
+  size_t page_bytes = kPageBytes;
+  EpochOptions epochs;
+};
+
+/// One node's core, put together the same way for the daemon and the simulator. It outlives every
+/// set, frame and disk request.
+struct Cache {
+  /// `cipher` has the key for private pages.
+  Cache(Context& node_context, PageCipher& cipher, const CacheOptions& options)
+      : context(node_context),
+        memory(context.timers, options.memory_pages, options.page_bytes),
+        resident(context, memory),
+        lender(context, memory, options.epochs.epoch),
+        epochs(context, memory, resident, lender, options.epochs),
+        owner(context, memory, resident, epochs.placement(), cipher, options.epochs.epoch) {}
+
+  Context& context;
+  Memory memory;
+  ResidentSet resident;
+  Lender lender;
+  Epochs epochs;
+  Owner owner;
+};
+
+}  // namespace pagelend

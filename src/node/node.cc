@@ -1,0 +1,39 @@
+#include "node/node.h"
+
+#include "wire/key_file.h"
+
+namespace pagelend {
+namespace {
+
+std::optional<NetworkShape> network_shape(const Config& config) {
+  if (!config.injected) return std::nullopt;
+  if (config.injected->net_delay == 0us) return NetworkShape{0us, 0};
+  return NetworkShape{.round_trip = config.injected->net_delay};
+}
+
+DiskModel disk_model(const Config& config) {
+  if (!config.injected) return {};
+  constexpr std::array kNames{"none", "nvme", "hdd"};
+  return DiskModel::named(kNames.at(static_cast<size_t>(config.injected->disk))).value();
+}
+
+}  // namespace
+
+Node::Node(EventLoop& event_loop, Config node_config)
+    : loop(event_loop),
+      config(std::move(node_config)),
+      transport(loop, {config.address(), random_boot_id()}, load_key_file(config.key_file),
+                network_shape(config)),
+      router(transport),
+      random(transport.self().boot.low),
+      context{transport.self(), loop.timers(), random, router},
+      cipher(random_key()),
+      cache(context, cipher,
+            {.memory_pages = config.memory_bytes / kPageBytes,
+             .epochs = {.seeds = config.addresses(), .epoch = config.epoch, .lend = config.lend}}),
+      disk(loop, config.store_dir, disk_model(config)),
+      admin(loop, config.run_dir) {
+  transport.deliver_to(router);
+}
+
+}  // namespace pagelend

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "admin/server.h"
+#include "config/config.h"
+#include "core/cache.h"
+#include "os/event_loop.h"
+#include "store/file_disk.h"
+#include "wire/crypto.h"
+#include "wire/udp_transport.h"
+
+namespace pagelend {
+
+/// The daemon's parts, wired together. Each may use those above it. The logic lives in the parts.
+struct Node {
+  /// Throws if a socket, the key or the backing store cannot be had.
+  Node(EventLoop& event_loop, Config node_config);
+
+  EventLoop& loop;
+  const Config config;
+  UdpTransport transport;
+  Router router;
+  Random random;
+  Context context;
+  AesPageCipher cipher;
+  Cache cache;
+  FileDisk disk;
+  AdminServer admin;
+};
+
+}  // namespace pagelend
