@@ -43,7 +43,7 @@ void Host::jump_clock(Duration leap) {
 }
 
 void Host::send(const Peer& to, const Outgoing& message) {
-  world_.network.send(peer(), to, message);
+  if (!cut_off_) world_.network.send(peer(), to, message);
 }
 
 void Host::receive(const Packet& packet) {

@@ -39,6 +39,9 @@ class Host final : private Transport {
   void resume();
   bool paused() const { return paused_; }
 
+  /// Loses all that it sends from now on. Call it before a kill, or destructors say goodbye.
+  void cut_off() { cut_off_ = true; }
+
   /// The node's clock, which is monotonic, leaps forward.
   void jump_clock(Duration leap);
 
@@ -59,6 +62,7 @@ class Host final : private Transport {
   Router router_;
   Context context_;
   bool paused_ = false;
+  bool cut_off_ = false;
   Duration wake_at_ = Duration::max();
   std::vector<Packet> socket_buffer_;
   size_t buffered_bytes_ = 0;

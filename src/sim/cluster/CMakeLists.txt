@@ -1,0 +1,1 @@
+pagelend_library(pagelend_sim_cluster pagelend_sim_world pagelend_store)

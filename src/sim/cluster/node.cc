@@ -1,0 +1,29 @@
+#include "sim/cluster/node.h"
+
+namespace pagelend::sim {
+namespace {
+
+constexpr size_t kSeeds = 3;
+
+DiskModel scaled(DiskModel model, size_t page_bytes) {
+  model.bytes_per_second = model.bytes_per_second * page_bytes / kPageBytes;
+  return model;
+}
+
+}  // namespace
+
+Node::Node(World& world, Verdict& verdict, NodeIndex index, const NodeOptions& options)
+    : verdict(verdict),
+      host(world, index),
+      cipher(world.random(), options.audit),
+      cache(host.context(), cipher, {options.pages, world.page_bytes(), options.epochs}),
+      disk(host.context().timers, scaled(options.disk, world.page_bytes())) {}
+
+std::vector<Address> seeds_for(size_t nodes) {
+  std::vector<Address> seeds;
+  for (NodeIndex node = 0; node < std::min(nodes, kSeeds); ++node)
+    seeds.push_back(address_of(node));
+  return seeds;
+}
+
+}  // namespace pagelend::sim

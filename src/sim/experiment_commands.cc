@@ -1,0 +1,102 @@
+#include <fmt/format.h>
+
+#include <future>
+
+#include "sim/commands.h"
+#include "sim/experiments/comparison.h"
+#include "sim/experiments/rack.h"
+#include "sim/experiments/scenarios.h"
+
+namespace pagelend::sim {
+namespace {
+
+struct Comparison {
+  std::string scenario;
+  ScenarioOptions traffic;
+  std::vector<std::string> policies = sim::policies();
+  Duration epoch = EpochOptions().epoch;
+  bool json = false;
+};
+
+template <class Unit>
+void add_duration(CLI::App& command, const std::string& name, Duration& value,
+                  const std::string& help) {
+  command.add_option_function<int>(
+             name, [&value](int count) { value = Unit(count); }, help)
+      ->check(CLI::Range(1, 100'000))
+      ->default_str(std::to_string(value / Unit(1)));
+}
+
+void add_cluster_options(CLI::App& command, size_t& nodes, size_t& pages, Duration& epoch,
+                         uint64_t& seed) {
+  command.add_option("--nodes", nodes)->check(CLI::Range(2, 20'000));
+  command.add_option("--pages", pages, "Of each node's memory")->check(CLI::Range(64, 1 << 16));
+  add_duration<std::chrono::milliseconds>(command, "--epoch-ms", epoch, "The length of an epoch");
+  command.add_option("--seed", seed);
+}
+
+void compare(const Comparison& options) {
+  const Traffic traffic = make_traffic(options.scenario, options.traffic);
+  std::map<std::string, std::future<nlohmann::json>> runs;
+  for (const std::string& policy : options.policies) {
+    runs[policy] = std::async(std::launch::async, measure, policy, std::cref(traffic),
+                              options.epoch, options.traffic.seed);
+  }
+  nlohmann::json results;
+  for (auto& [policy, run] : runs) results[policy] = run.get();
+  if (options.json) {
+    fmt::print("{}\n", results.dump());
+    return;
+  }
+  for (const auto& [policy, result] : results.items()) {
+    fmt::print("{:10}", policy);
+    for (const auto& [name, value] : result["measured"].items())
+      fmt::print(" {}={:.0f}", name, value.get<double>());
+    fmt::print("\n");
+  }
+}
+
+void add_compare(CLI::App& app) {
+  const auto options = std::make_shared<Comparison>();
+  ScenarioOptions& traffic = options->traffic;
+  CLI::App& command =
+      *app.add_subcommand("compare", "Play the same traffic to pagelend and its yardsticks");
+  std::string footer = "Scenarios:";
+  for (const auto& [name, about] : scenarios()) footer += fmt::format("\n  {:9}{}", name, about);
+  command.footer(footer);
+  command.add_option("scenario", options->scenario)->required();
+  add_cluster_options(command, traffic.nodes, traffic.node_pages, options->epoch, traffic.seed);
+  command.add_option("--idle", traffic.idle, "For herd");
+  command.add_option("--demand", traffic.demand, "As a share of idle memory")
+      ->check(CLI::Range(0.0, 4.0));
+  command.add_option("--trace", traffic.trace, "A .lis block trace");
+  add_duration<std::chrono::seconds>(command, "--warm-up", traffic.warm_up,
+                                     "Seconds before measuring");
+  add_duration<std::chrono::seconds>(command, "--seconds", traffic.measured, "Seconds measured");
+  command.add_option("--policies", options->policies)
+      ->delimiter(',')
+      ->check(CLI::IsMember(policies()));
+  command.add_flag("--json", options->json, "Print every second's counts too");
+  command.callback([options] { compare(*options); });
+}
+
+void add_rack(CLI::App& app) {
+  const auto options = std::make_shared<RackOptions>();
+  CLI::App& command =
+      *app.add_subcommand("rack", "Lose a rack under load, and print the result as JSON");
+  add_cluster_options(command, options->nodes, options->node_pages, options->epoch, options->seed);
+  command.add_option("--rack", options->rack, "How many nodes die");
+  add_duration<std::chrono::seconds>(command, "--before", options->before,
+                                     "Seconds before the loss");
+  add_duration<std::chrono::seconds>(command, "--after", options->after, "Seconds after it");
+  command.callback([options] { fmt::print("{}\n", lose_a_rack(*options).dump()); });
+}
+
+}  // namespace
+
+void add_experiment_commands(CLI::App& app) {
+  add_compare(app);
+  add_rack(app);
+}
+
+}  // namespace pagelend::sim

@@ -1,0 +1,1 @@
+pagelend_library(pagelend_sim_experiments pagelend_sim_cluster nlohmann_json::nlohmann_json)

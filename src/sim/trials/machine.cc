@@ -1,0 +1,124 @@
+#include "sim/trials/machine.h"
+
+#include <fmt/format.h>
+
+#include "sim/cluster/heap.h"
+#include "sim/cluster/mapped_file.h"
+#include "sim/world/dice.h"
+
+namespace pagelend::sim {
+namespace {
+
+constexpr uint64_t kFiles = 3;
+
+Behaviour draw_behaviour(Random& random, PageIndex pages) {
+  using Shape = Pattern::Shape;
+  const size_t threads = one_of(random, {1, 1, 2, 8});
+  return {
+      .pattern = {one_of(random, {Shape::uniform, Shape::uneven, Shape::loop, Shape::scan}), pages},
+      .threads = threads,
+      .think = threads * one_of<Duration>(random, {200us, 1ms, 3ms}),
+      .uses = pages * between(random, 2, 8),
+      .writes = one_of(random, {0.0, 0.05, 0.5}),
+      .discards = one_of(random, {0.0, 0.02}),
+      .guesses = one_of(random, {0.0, 0.0, 0.5})};
+}
+
+}  // namespace
+
+Machine::Machine(World& world, Verdict& verdict, NodeIndex index, NodeOptions options)
+    : world_(world), verdict_(verdict), index_(index), options_(std::move(options)) {}
+
+void Machine::start() {
+  life_ = std::make_unique<Life>(world_, verdict_, index_, options_);
+  auto& demand_grew = life_->node.cache.memory.demand_grew;
+  demand_grew = [this, first = std::move(demand_grew)] {
+    first();
+    if (life_) check_ledger();
+  };
+}
+
+// Nothing that the node's destructors say gets out.
+void Machine::kill() {
+  if (!life_) return;
+  count_probes();
+  life_->node.host.cut_off();
+  life_.reset();
+}
+
+void Machine::start_job(PageIndex pages) {
+  Node& node = life_->node;
+  Random& random = world_.random;
+  node.host.turn([&] {
+    std::unique_ptr<Region> region;
+    if (chance(random, 0.5)) {
+      region = std::make_unique<Heap>(node, pages, life_->opener);
+    } else {
+      region = std::make_unique<MappedFile>(node, below(random, kFiles), pages,
+                                            MappedFile::Start::cold, life_->opener);
+    }
+    region->keeps_victims = one_of(random, {0.0, 0.0, 0.1});
+    start_job(std::move(region), draw_behaviour(random, pages));
+  });
+}
+
+Job& Machine::start_job(std::unique_ptr<Region> region, const Behaviour& behaviour) {
+  auto job = std::make_unique<Job>(life_->node, std::move(region), behaviour);
+  Job& started = *job;
+  life_->clients.push_back(std::move(job));
+  return started;
+}
+
+void Machine::end_a_client() {
+  if (clients() > 0) life_->node.host.turn([this] { life_->clients.pop_front(); });
+}
+
+void Machine::end_all_clients() {
+  life_->node.host.turn([this] { life_->clients.clear(); });
+}
+
+void Machine::look_after() {
+  life_->node.host.turn([this] {
+    std::erase_if(life_->clients, [](const auto& client) { return client->finished(); });
+  });
+  check_ledger();
+}
+
+bool Machine::stalled_since(Time time) const {
+  return std::ranges::any_of(life_->clients, [time](const auto& client) {
+    return !client->finished() && client->waiting_since() <= time;
+  });
+}
+
+void Machine::check_ledger() {
+  Cache& cache = life_->node.cache;
+  const size_t hosted = cache.lender.pages().size();
+  const size_t own = cache.memory.own();
+  if (hosted > 0 && (own + hosted > cache.memory.limit() || hosted > cache.memory.hosted_cap())) {
+    life_->node.broken(Promise::own_demand_wins,
+                       fmt::format("{} own and {} hosted pages in {} frames, capped at {}", own,
+                                   hosted, cache.memory.limit(), cache.memory.hosted_cap()));
+  }
+}
+
+void Machine::count_probes() {
+  const Cache& cache = life_->node.cache;
+  const OwnerCounters& owner = cache.owner.counters();
+  verdict_.probe("page fetched from own memory", owner.fetched_local);
+  verdict_.probe("page fetched from a lender", owner.fetched_remote);
+  verdict_.probe("page read from disk", owner.fetched_disk);
+  verdict_.probe("lender lacked the page", owner.wasted_fetches);
+  verdict_.probe("lender's copy rejected", owner.rejected);
+  verdict_.probe("fetch asked again", owner.asked_again);
+  verdict_.probe("fetch hedged", owner.hedged);
+  verdict_.probe("eviction went to disk only", owner.not_placed);
+  verdict_.probe("page refilled", owner.refilled);
+  verdict_.probe("lender given up", owner.lenders_lost);
+  const LenderCounters lender = cache.lender.counters();
+  verdict_.probe("push refused", lender.refused);
+  verdict_.probe("guest displaced", lender.displaced);
+  verdict_.probe("guest dropped for own demand", lender.reclaimed);
+  verdict_.probe("guest abandoned by its owner", lender.abandoned);
+}
+
+}  // namespace pagelend::sim

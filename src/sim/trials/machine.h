@@ -1,0 +1,55 @@
+#pragma once
+
+#include <list>
+
+#include "sim/cluster/job.h"
+#include "sim/trials/deadline_checker.h"
+
+namespace pagelend::sim {
+
+/// A node of a trial through all its lives, with the clients that run on it.
+class Machine {
+ public:
+  Machine(World& world, Verdict& verdict, NodeIndex index, NodeOptions options);
+  ~Machine() { kill(); }
+
+  void start();
+  void kill();
+
+  /// Null while it is dead.
+  Node* node() { return life_ ? &life_->node : nullptr; }
+  bool running() { return life_ && !life_->node.host.paused(); }
+
+  /// These need it running. A job is of random kind, and uses this many pages.
+  void start_job(PageIndex pages);
+  Job& start_job(std::unique_ptr<Region> region, const Behaviour& behaviour);
+  void end_a_client();
+  void end_all_clients();
+  /// Clears finished clients away, and checks the node's ledger.
+  void look_after();
+
+  size_t clients() const { return life_->clients.size(); }
+  /// Whether a client has been waiting ever since that time on the node's clock.
+  bool stalled_since(Time time) const;
+
+ private:
+  struct Life {
+    Life(World& world, Verdict& verdict, NodeIndex index, const NodeOptions& options)
+        : node(world, verdict, index, options) {}
+
+    Node node;
+    DeadlineChecker opener{node};
+    std::list<std::unique_ptr<Client>> clients;
+  };
+
+  void check_ledger();
+  void count_probes();
+
+  World& world_;
+  Verdict& verdict_;
+  NodeIndex index_;
+  NodeOptions options_;
+  std::unique_ptr<Life> life_;
+};
+
+}  // namespace pagelend::sim
