@@ -112,8 +112,15 @@ nlohmann::json LiveCluster::details() {
     totals["hedged"] += owner.hedged;
     totals["refilled"] += owner.refilled;
     levels["hosted"] += node.cache.memory.hosted();
-    levels["idle"] +=
-        node.cache.memory.limit() - std::min(node.cache.resident.size(), node.cache.memory.limit());
+    const Memory& memory = node.cache.memory;
+    const Region* region = regions_[job_on_node_[node.host.node()]].get();
+    const bool has_job = traffic_.jobs[job_on_node_[node.host.node()]].node == node.host.node();
+    const size_t needed = has_job && region != nullptr ? region->size() : 0;
+    if (needed < memory.limit()) {
+      levels["idle"] += memory.limit() - needed;
+    } else {
+      levels["unused_on_full_nodes"] += memory.limit() - node.cache.resident.size();
+    }
     for (const auto* link :
          {&world_.network.sent(node.host.node()), &world_.network.received(node.host.node())}) {
       totals["overruns"] += link->overruns;

@@ -47,6 +47,7 @@ class Watched : public Set {
   Watched(Node& node, Backing& backing, const std::function<std::unique_ptr<Set>(Backing&)>& open)
       : node_(node),
         backing_(backing),
+        due_(node.cache.context.timers, [this] { note_time(); }),
         check_(node.cache.context.timers, [this] { check(); }),
         set_(open(backing_)) {}
 
@@ -79,18 +80,17 @@ class Watched : public Set {
 
   void start_clock(PageIndex index, uint64_t serial) {
     faults_.push_back({node_.cache.context.now() + kPromised, index, serial});
-    check_.no_later_than(faults_.front().due);
+    if (faults_.size() == 1) due_.start_at(faults_.front().due);
+  }
+
+  // A node that was paused has the rest of its turn to catch up.
+  void note_time() {
+    judged_ = node_.cache.context.now();
+    check_.start_in(1ns);
   }
 
   void check() {
-    const Time now = node_.cache.context.now();
-    // A node that was paused has the rest of this turn to catch up.
-    if (now > faults_.front().due + 1ns && !std::exchange(catching_up_, true)) {
-      check_.start_in(1ns);
-      return;
-    }
-    catching_up_ = false;
-    for (; !faults_.empty() && faults_.front().due <= now; faults_.pop_front()) {
+    for (; !faults_.empty() && faults_.front().due <= judged_; faults_.pop_front()) {
       const auto [due, index, serial] = faults_.front();
       const auto found = unanswered_.find(index);
       if (found == unanswered_.end() || found->second != serial) continue;
@@ -99,7 +99,7 @@ class Watched : public Set {
       node_.broken(Promise::disk_within_deadline,
                    fmt::format("page {} is neither here nor being read urgently", index));
     }
-    if (!faults_.empty()) check_.start_at(faults_.front().due);
+    if (!faults_.empty()) due_.start_at(faults_.front().due);
   }
 
   Node& node_;
@@ -107,7 +107,8 @@ class Watched : public Set {
   std::map<PageIndex, uint64_t> unanswered_;
   uint64_t serials_ = 0;
   std::deque<Fault> faults_;
-  bool catching_up_ = false;
+  Time judged_{};
+  Timer due_;
   Timer check_;
   std::unique_ptr<Set> set_;
 };
