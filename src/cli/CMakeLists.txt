@@ -12,7 +12,6 @@ file(CONFIGURE OUTPUT commands.inc CONTENT "${commands}")
 
 add_executable(pagelend ${sources})
 target_include_directories(pagelend PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-target_compile_definitions(pagelend PRIVATE PAGELEND_VERSION="${PROJECT_VERSION}")
 target_link_libraries(pagelend PRIVATE CLI11::CLI11)
 target_link_options(pagelend PRIVATE LINKER:--as-needed)
 
@@ -22,3 +21,5 @@ list(REMOVE_ITEM folders agent sim)
 foreach(folder ${folders})
   target_link_libraries(pagelend PRIVATE $<TARGET_NAME_IF_EXISTS:pagelend_${folder}>)
 endforeach()
+
+install(TARGETS pagelend)

@@ -1,6 +1,8 @@
 #include "cli/target.h"
 
-#include <CLI/CLI.hpp>
+#include "cli/options.h"
+#include "cluster/layout.h"
+#include "config/config_file.h"
 
 namespace pagelend {
 
@@ -9,11 +11,15 @@ void Target::add_options(CLI::App& command) {
   auto* number = command.add_option("--node", node, "The node's number in that cluster");
   in_dir->needs(number);
   number->needs(in_dir)->type_name("NODE");
+  add_config_option(command, config_file);
 }
 
 std::filesystem::path Target::run_dir() const {
-  if (dir.empty()) return kDefaultRunDir;
-  return std::filesystem::absolute(dir) / std::to_string(node);
+  if (!dir.empty()) return ClusterLayout::open(dir).run_dir(node);
+  if (config_file == kDefaultConfigFile && !std::filesystem::exists(config_file)) {
+    return kDefaultRunDir;
+  }
+  return read_config_as_client(config_file).run_dir;
 }
 
 }  // namespace pagelend

@@ -12,6 +12,12 @@ std::vector<Address> Config::addresses() const {
   return known;
 }
 
+std::vector<std::string> Config::names() const {
+  std::vector<std::string> all(hosts.size());
+  std::ranges::transform(hosts, all.begin(), &Host::name);
+  return all;
+}
+
 std::optional<size_t> Config::number_of(Address address) const {
   const auto found = std::ranges::find(hosts, address, &Host::address);
   if (address.host == 0 || found == hosts.end()) return std::nullopt;

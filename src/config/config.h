@@ -52,8 +52,8 @@ struct Config {
   uint64_t keep_free_bytes = 0;
   /// False: evictions go to disk only, and nothing is hosted.
   bool lend = true;
-  /// The longest that an epoch lasts.
-  Duration epoch = 5s;
+  /// The longest that an epoch lasts. The same on all nodes.
+  Duration epoch{};
 
   /// For sockets. It exists when the node is built, and every user can enter it.
   std::filesystem::path run_dir = kDefaultRunDir;
@@ -67,6 +67,7 @@ struct Config {
   Address address() const { return hosts.at(self).address; }
   /// The addresses of all hosts that have one, this node's included.
   std::vector<Address> addresses() const;
+  std::vector<std::string> names() const;
   std::optional<size_t> number_of(Address address) const;
 };
 

@@ -53,6 +53,12 @@ Duration parse_duration(std::string_view text) {
       fmt::format("'{}' is not a time: write it like 150us, 500ms, 2s or 10m", text));
 }
 
+Duration parse_epoch(std::string_view text) {
+  const Duration epoch = parse_duration(text);
+  if (epoch < 250ms || epoch > 5s) throw std::invalid_argument("choose from 250ms to 5s");
+  return epoch;
+}
+
 std::string format_size(uint64_t bytes) {
   if (bytes < 1024) return fmt::format("{} B", bytes);
   auto value = static_cast<double>(bytes) / 1024;

@@ -15,6 +15,9 @@ uint64_t parse_size(std::string_view text);
 /// "150us", "500ms", "2s", "10m", "1h" or "0".
 Duration parse_duration(std::string_view text);
 
+/// A time that is fit to be an epoch's length.
+Duration parse_epoch(std::string_view text);
+
 /// For people: "512 B", "63.5 MiB".
 std::string format_size(uint64_t bytes);
 

@@ -1,0 +1,1 @@
+"""Drives pagelend from tests and benchmarks."""

@@ -1,0 +1,42 @@
+#include <spdlog/spdlog.h>
+
+#include "cli/options.h"
+#include "config/config_file.h"
+#include "config/machine_memory.h"
+#include "config/resolve.h"
+#include "node/daemon.h"
+
+namespace pagelend {
+namespace {
+
+struct Arguments {
+  std::string config_file;
+  std::string key_file;
+  std::string host;
+};
+
+void serve(const Arguments& arguments) {
+  Config config = read_config_file(arguments.config_file, MachineMemory().read().total);
+  if (!arguments.key_file.empty()) config.key_file = arguments.key_file;
+  const std::vector<std::string> unknown = resolve_hosts(config);
+  config.self = find_self(config, arguments.host);
+  if (!unknown.empty()) {
+    spdlog::warn("hosts with no address: {}, such as {}", unknown.size(), unknown.front());
+  }
+  serve_site_node(config);
+}
+
+}  // namespace
+
+void add_node_command(CLI::App& app) {
+  CLI::App& node = *app.add_subcommand("node", "Be this machine's node, until SIGTERM or SIGINT");
+  const auto arguments = std::make_shared<Arguments>();
+  add_config_option(node, arguments->config_file);
+  node.add_option("--key", arguments->key_file, "Read the key from here, not from key_file")
+      ->type_name("FILE");
+  node.add_option("--host", arguments->host, "Which of hosts this is, if several are this machine")
+      ->type_name("NAME");
+  node.callback([arguments] { serve(*arguments); });
+}
+
+}  // namespace pagelend

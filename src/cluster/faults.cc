@@ -1,0 +1,107 @@
+#include "cluster/faults.h"
+
+#include <fmt/core.h>
+
+#include "admin/client.h"
+#include "cluster/processes.h"
+#include "config/text_file.h"
+
+template <>
+struct nlohmann::adl_serializer<pagelend::Duration> {
+  static void to_json(json& out, pagelend::Duration time) { out = time.count(); }
+  static void from_json(const json& in, pagelend::Duration& time) {
+    time = pagelend::Duration(in.get<int64_t>());
+  }
+};
+
+namespace pagelend {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NetworkFaults, cut_to, cut_from, loss, repeat, reorder, damage,
+                                   delay, jitter, seed)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskFaults, full, fail_reads, fail_writes, fail_syncs,
+                                   corrupt_reads)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeFaults, network, disk)
+
+namespace {
+
+void save_faults(const ClusterLayout& layout, size_t node, const NodeFaults& faults) {
+  replace_text_file(layout.faults_file(node), to_text(faults), 0644);
+}
+
+std::vector<std::optional<size_t>> side_of_each(const ClusterLayout& layout,
+                                                const std::vector<std::vector<size_t>>& sides) {
+  std::vector<std::optional<size_t>> side_of(layout.size());
+  for (size_t side = 0; side < sides.size(); ++side) {
+    for (const size_t node : sides[side]) {
+      if (std::exchange(side_of.at(node), side)) {
+        throw std::runtime_error(fmt::format("node {} is on two sides", node));
+      }
+    }
+  }
+  if (sides.size() == 1) {
+    for (auto& side : side_of) side = side.value_or(1);
+  }
+  return side_of;
+}
+
+}  // namespace
+
+NodeFaults load_faults(const ClusterLayout& layout, size_t node) {
+  if (!exists(layout.faults_file(node))) return {};
+  return Json::parse(read_text_file(layout.faults_file(node)));
+}
+
+void set_faults(const ClusterLayout& layout, const std::vector<size_t>& nodes, NodeFaults faults) {
+  const uint64_t seed = faults.network.seed;
+  for (const size_t node : nodes) {
+    const NetworkFaults old = load_faults(layout, node).network;
+    faults.network.cut_to = old.cut_to;
+    faults.network.cut_from = old.cut_from;
+    faults.network.seed = mix(seed) + node;
+    save_faults(layout, node, faults);
+  }
+  announce_faults(layout, nodes);
+}
+
+void partition(const ClusterLayout& layout, const std::vector<std::vector<size_t>>& sides,
+               bool one_way) {
+  const auto side_of = side_of_each(layout, sides);
+  const auto lost = [&](size_t from, size_t to) {
+    if (!side_of[from] || !side_of[to]) return false;
+    return one_way ? side_of[from] < side_of[to] : side_of[from] != side_of[to];
+  };
+  const std::vector<size_t> nodes = layout.all_nodes();
+  for (const size_t node : nodes) {
+    NodeFaults faults = load_faults(layout, node);
+    faults.network.cut_to.clear();
+    faults.network.cut_from.clear();
+    for (const size_t other : nodes) {
+      if (lost(node, other)) faults.network.cut_to.insert(layout.address(other));
+      if (lost(other, node)) faults.network.cut_from.insert(layout.address(other));
+    }
+    save_faults(layout, node, faults);
+  }
+  announce_faults(layout, nodes);
+}
+
+void announce_faults(const ClusterLayout& layout, const std::vector<size_t>& nodes) {
+  const auto is_running = [&](size_t node) {
+    const auto pid = layout.pid(node);
+    return pid && !is_stopped(*pid);
+  };
+  std::vector<size_t> running;
+  std::vector<AdminRequest> requests;
+  for (const size_t node : nodes) {
+    if (!is_running(node)) continue;
+    running.push_back(node);
+    requests.push_back({layout.run_dir(node), kLoadFaultsVerb});
+  }
+  const std::vector<AdminAnswer> answers = admin_call_all(requests, 10s);
+  for (size_t i = 0; i < running.size(); ++i) {
+    if (answers[i].error.empty() || !is_running(running[i])) continue;
+    throw std::runtime_error(fmt::format("node {}: {}", running[i], answers[i].error));
+  }
+}
+
+}  // namespace pagelend

@@ -1,0 +1,160 @@
+#include "config/config_file.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <charconv>
+#include <functional>
+#include <map>
+#include <set>
+
+#include "config/host_list.h"
+#include "config/text_file.h"
+#include "config/units.h"
+#include "core/epochs/epochs.h"
+
+namespace pagelend {
+namespace {
+
+constexpr uint64_t kDefaultMemoryPercent = 85;
+constexpr uint64_t kDefaultKeepFreePercent = 5;
+/// The default epoch does not depend on the machine, since all nodes must have the same.
+constexpr uint64_t kUsualMachineBytes = uint64_t{64} << 30U;
+
+template <class... Args>
+[[noreturn]] void reject(fmt::format_string<Args...> message, Args&&... args) {
+  throw std::invalid_argument(fmt::format(message, std::forward<Args>(args)...));
+}
+
+std::string text_of(const toml::node& value, std::string_view example) {
+  if (!value.is_string()) reject("write it in quotes, like \"{}\"", example);
+  return value.as_string()->get();
+}
+
+uint64_t size_of(const toml::node& value, uint64_t machine_bytes) {
+  const std::string text = text_of(value, "48G");
+  uint64_t percent = 0;
+  const char* end = text.data() + text.size();
+  const std::string_view unit(std::from_chars(text.data(), end, percent).ptr, end);
+  const bool relative = unit != text && (unit == "%" || unit == " %");
+  const uint64_t bytes =
+      relative ? machine_bytes / 100 * std::min<uint64_t>(percent, 200) : parse_size(text);
+  if (unit.empty() && bytes != 0) reject("'{0}' needs a unit: write {0}M, {0}G or {0}%", text);
+  if (bytes > machine_bytes) {
+    reject("{} is more than this machine's {}: write less, or a share like \"80%\"", text,
+           format_size(machine_bytes));
+  }
+  return bytes;
+}
+
+uint16_t port_of(std::optional<int64_t> number) {
+  if (!number || *number < 1 || *number > 65535) reject("a port is a number from 1 to 65535");
+  return static_cast<uint16_t>(*number);
+}
+
+std::filesystem::path path_of(const toml::node& value, std::string_view example) {
+  const std::filesystem::path path = text_of(value, example);
+  if (!path.is_absolute()) reject("write an absolute path, like \"{}\"", example);
+  return path.lexically_normal();
+}
+
+/// A host has port 0 unless it is written NAME:PORT.
+std::vector<Host> hosts_of(const toml::node& value) {
+  std::string list;
+  if (const toml::array* lists = value.as_array()) {
+    for (const toml::node& item : *lists) list += text_of(item, "n[001-800]") + ",";
+  } else {
+    list = text_of(value, "n[001-800],gpu7");
+  }
+  std::vector<Host> hosts;
+  std::set<std::string> seen;
+  for (const std::string& name : expand_host_list(list)) {
+    if (!seen.insert(name).second) reject("{} is listed twice: remove one", name);
+    Host& host = hosts.emplace_back(Host{.name = name});
+    if (const size_t colon = name.find(':'); colon != std::string::npos) {
+      int64_t port = 0;
+      const char* end = name.data() + name.size();
+      const bool whole = std::from_chars(name.data() + colon + 1, end, port).ptr == end;
+      host.address.port = port_of(whole ? port : 0);
+    }
+  }
+  if (hosts.empty()) reject("list the cluster's nodes, like \"n[001-800],gpu7\"");
+  return hosts;
+}
+
+uint64_t memory_of(const toml::node& value, uint64_t machine_bytes) {
+  const uint64_t bytes = size_of(value, machine_bytes);
+  if (bytes < kMinMemoryBytes) reject("a node needs at least {}", format_size(kMinMemoryBytes));
+  return bytes;
+}
+
+bool switch_of(const toml::node& value) {
+  if (!value.is_boolean()) reject("write true or false, without quotes");
+  return value.as_boolean()->get();
+}
+
+std::filesystem::path run_dir_of(const toml::node& value) {
+  std::filesystem::path path = path_of(value, kDefaultRunDir);
+  if (path.native().size() > kMaxRunDirBytes) {
+    reject("it holds sockets, so choose a path of at most {} bytes", kMaxRunDirBytes);
+  }
+  return path;
+}
+
+toml::table parse_file(const std::filesystem::path& file) {
+  try {
+    return toml::parse(read_text_file(file));
+  } catch (const toml::parse_error& error) {
+    reject("{}:{}: {}. Settings look like: memory = \"48G\"", file.native(),
+           error.source().begin.line, error.description());
+  }
+}
+
+}  // namespace
+
+Config read_config_file(const std::filesystem::path& file, uint64_t machine_bytes) {
+  Config config{.memory_bytes = machine_bytes / 100 * kDefaultMemoryPercent,
+                .keep_free_bytes = machine_bytes / 100 * kDefaultKeepFreePercent,
+                .epoch = default_epoch(kUsualMachineBytes)};
+  uint16_t port = kDefaultPort;
+  using Value = const toml::node&;
+  const std::map<std::string_view, std::function<void(Value)>> settings{
+      {"hosts", [&](Value value) { config.hosts = hosts_of(value); }},
+      {"port", [&](Value value) { port = port_of(value.value_exact<int64_t>()); }},
+      {"memory", [&](Value value) { config.memory_bytes = memory_of(value, machine_bytes); }},
+      {"keep_free", [&](Value value) { config.keep_free_bytes = size_of(value, machine_bytes); }},
+      {"lend", [&](Value value) { config.lend = switch_of(value); }},
+      {"epoch", [&](Value value) { config.epoch = parse_epoch(text_of(value, "5s")); }},
+      {"run_dir", [&](Value value) { config.run_dir = run_dir_of(value); }},
+      {"store_dir", [&](Value value) { config.store_dir = path_of(value, kDefaultStoreDir); }},
+      {"key_file", [&](Value value) { config.key_file = path_of(value, kDefaultKeyFile); }},
+  };
+
+  for (const toml::table table = parse_file(file); const auto& [key, value] : table) {
+    try {
+      const auto setting = settings.find(key.str());
+      if (setting == settings.end()) {
+        std::string known;
+        for (const auto& [name, apply] : settings) known += fmt::format(" {}", name);
+        reject("{}. The settings are:{}",
+               value.is_table() ? "the file has no sections" : "no such setting", known);
+      }
+      setting->second(value);
+    } catch (const std::invalid_argument& error) {
+      reject("{}:{}: {}: {}", file.native(), key.source().begin.line, key.str(), error.what());
+    }
+  }
+  if (config.hosts.empty()) {
+    reject("{}: it names no nodes: add a line like hosts = \"n[001-800]\"", file.native());
+  }
+  for (Host& host : config.hosts) {
+    if (host.address.port == 0) host.address.port = port;
+  }
+  return config;
+}
+
+Config read_config_as_client(const std::filesystem::path& file) {
+  return read_config_file(file, uint64_t{1} << 62U);
+}
+
+}  // namespace pagelend

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace pagelend {
+
+// The parsers throw std::invalid_argument, also for a list of over kMaxHosts.
+
+/// Expands a list in Slurm's notation, such as "n[001-800],gpu7" or "rack[1-2]n[1,3-4]".
+std::vector<std::string> expand_host_list(std::string_view list);
+
+/// Expands numbers and ranges, such as "0-9,12".
+std::vector<size_t> expand_numbers(std::string_view list);
+
+/// The reverse, for sorted numbers.
+std::string fold_numbers(const std::vector<size_t>& numbers);
+
+}  // namespace pagelend

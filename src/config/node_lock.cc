@@ -1,0 +1,51 @@
+#include "config/node_lock.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+namespace pagelend {
+namespace {
+
+constexpr const char* kLockFile = "node.lock";
+
+/// The node sets the folder's mode, which must never happen to one like /var/lib or /tmp.
+bool is_ours(const std::filesystem::path& folder) {
+  struct stat status{};
+  must(stat(folder.c_str(), &status), "cannot use {}", folder.native());
+  if (status.st_uid != geteuid() || (status.st_mode & S_ISVTX) != 0) return false;
+  return exists(folder / kLockFile) ||
+         std::ranges::all_of(std::filesystem::directory_iterator(folder), [](const auto& entry) {
+           return entry.path().filename() == "lost+found";
+         });
+}
+
+}  // namespace
+
+Fd claim_folder(const std::filesystem::path& folder, mode_t mode) {
+  std::filesystem::create_directories(folder);
+  if (!is_ours(folder)) {
+    throw std::runtime_error(fmt::format(
+        "{} holds other files or belongs to another user: give the node a folder of its own",
+        folder.native()));
+  }
+  must(chmod(folder.c_str(), mode), "cannot set the mode of {}", folder.native());
+  Fd file(must(open((folder / kLockFile).c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600),
+               "cannot write to {}", folder.native()));
+  const struct flock whole{.l_type = F_WRLCK};
+  if (fcntl(file.get(), F_SETLK, &whole) != 0) {
+    throw std::runtime_error(fmt::format("another node, process {}, is using {}",
+                                         claimant_of(folder).value_or(0), folder.native()));
+  }
+  return file;
+}
+
+std::optional<pid_t> claimant_of(const std::filesystem::path& folder) {
+  const Fd file(open((folder / kLockFile).c_str(), O_RDONLY | O_CLOEXEC));
+  struct flock whole{.l_type = F_RDLCK};
+  if (fcntl(file.get(), F_GETLK, &whole) != 0 || whole.l_type == F_UNLCK) return std::nullopt;
+  return whole.l_pid;
+}
+
+}  // namespace pagelend

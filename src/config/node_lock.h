@@ -1,0 +1,18 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "os/fd.h"
+
+namespace pagelend {
+
+/// Creates a node's folder if need be, and keeps other daemons out of it for as long as the result
+/// is open in this process. Throws if another daemon has it, or it has some other use.
+Fd claim_folder(const std::filesystem::path& folder, mode_t mode);
+
+/// The process that has claimed the folder, if there is one and the caller may know. Never call it
+/// in that process: closing any descriptor of the lock file would end the claim.
+std::optional<pid_t> claimant_of(const std::filesystem::path& folder);
+
+}  // namespace pagelend

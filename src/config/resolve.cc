@@ -1,0 +1,85 @@
+#include "config/resolve.h"
+
+#include <fmt/format.h>
+#include <netdb.h>
+
+#include <algorithm>
+
+#include "os/fd.h"
+
+namespace pagelend {
+namespace {
+
+bool is_loopback(uint32_t host) { return host >> 24U == IN_LOOPBACKNET; }
+
+/// Prefers an address that other machines can reach: Debian also gives a machine's own name the
+/// address 127.0.1.1.
+uint32_t look_up(const std::string& name) {
+  const addrinfo wanted{.ai_family = AF_INET, .ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  if (getaddrinfo(name.c_str(), nullptr, &wanted, &found) != 0) return 0;
+  uint32_t host = 0;
+  for (const addrinfo* at = found; at != nullptr; at = at->ai_next) {
+    if (host != 0 && !is_loopback(host)) break;
+    host = ntohl(reinterpret_cast<const sockaddr_in*>(at->ai_addr)->sin_addr.s_addr);
+  }
+  freeaddrinfo(found);
+  return host;
+}
+
+bool is_this_machine(uint32_t host) {
+  const Fd probe(must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
+  const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(host)}};
+  return host != 0 &&
+         bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
+}
+
+void check_reachable(const Config& config, const Host& self) {
+  const auto elsewhere = [](Address address) { return !is_loopback(address.host); };
+  if (elsewhere(self.address) || std::ranges::none_of(config.addresses(), elsewhere)) return;
+  throw std::runtime_error(fmt::format(
+      "{} resolves to {}, which other nodes cannot reach: give it the machine's network "
+      "address in /etc/hosts, or list addresses in hosts",
+      self.name, dotted(self.address.host)));
+}
+
+}  // namespace
+
+std::vector<std::string> resolve_hosts(Config& config) {
+  std::vector<std::string> unknown;
+  for (Host& host : config.hosts) {
+    host.address.host = look_up(host.name.substr(0, host.name.find(':')));
+    if (host.address.host == 0) unknown.push_back(host.name);
+  }
+  return unknown;
+}
+
+size_t find_self(const Config& config, const std::string& name) {
+  std::vector<size_t> matches;
+  for (size_t number = 0; number < config.hosts.size(); ++number) {
+    const Host& host = config.hosts[number];
+    if ((name.empty() || host.name == name) && is_this_machine(host.address.host)) {
+      matches.push_back(number);
+    }
+  }
+  if (matches.empty()) {
+    throw std::runtime_error(fmt::format(
+        "{} has an address of this machine: add the machine to hosts, under a name that resolves "
+        "to its address",
+        name.empty() ? "no entry of hosts" : "no entry of hosts called " + name));
+  }
+  if (matches.size() > 1) {
+    throw std::runtime_error(
+        fmt::format("both {} and {} are this machine: remove one from hosts, or choose with --host",
+                    config.hosts[matches[0]].name, config.hosts[matches[1]].name));
+  }
+  check_reachable(config, config.hosts[matches.front()]);
+  return matches.front();
+}
+
+std::string dotted(uint32_t host) {
+  return fmt::format("{}.{}.{}.{}", host >> 24U, (host >> 16U) & 255U, (host >> 8U) & 255U,
+                     host & 255U);
+}
+
+}  // namespace pagelend

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "config/config.h"
+
+namespace pagelend {
+
+/// Looks up each host's address, which blocks. Returns the names that have none.
+std::vector<std::string> resolve_hosts(Config& config);
+
+/// The number of the host called `name`, or with no name, of the one host whose address this
+/// machine has. Throws an error that says how to fix the list or the machine.
+size_t find_self(const Config& config, const std::string& name);
+
+/// "10.0.0.7".
+std::string dotted(uint32_t host);
+
+}  // namespace pagelend

@@ -1,0 +1,106 @@
+#include "node/daemon.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "cluster/faults.h"
+#include "config/node_lock.h"
+#include "config/resolve.h"
+#include "config/units.h"
+#include "node/controls.h"
+#include "node/headroom.h"
+#include "node/service_manager.h"
+
+namespace pagelend {
+namespace {
+
+constexpr Duration kOrphanCheckInterval = 5s;
+
+/// Call it before any thread starts.
+Fd prepare_process() {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("node"));
+  spdlog::set_pattern("%Y-%m-%d %T.%e %l: %v");
+
+  rlimit files{};
+  must(getrlimit(RLIMIT_NOFILE, &files), "getrlimit");
+  files.rlim_cur = files.rlim_max;
+  must(setrlimit(RLIMIT_NOFILE, &files), "setrlimit");
+
+  (void)std::signal(SIGPIPE, SIG_IGN);
+  (void)std::signal(SIGHUP, SIG_IGN);
+  (void)std::signal(SIGXFSZ, SIG_IGN);
+  sigset_t ending;
+  sigemptyset(&ending);
+  sigaddset(&ending, SIGTERM);
+  sigaddset(&ending, SIGINT);
+  must(sigprocmask(SIG_BLOCK, &ending, nullptr), "sigprocmask");
+  return Fd(must(signalfd(-1, &ending, SFD_CLOEXEC), "signalfd"));
+}
+
+/// What a site's node and a local cluster's have in common.
+struct Daemon {
+  explicit Daemon(const Config& config)
+      : run_claim(claim_folder(config.run_dir, 0755)),
+        store_claim(claim_folder(config.store_dir, 0700)),
+        node(loop, config),
+        controls(node),
+        end_on_signal(loop, signals.get(), EPOLLIN, [this](uint32_t) { loop.stop(); }) {}
+
+  void run() {
+    const Config& config = node.config;
+    spdlog::info("{} is node {} of {}, at {}:{}, with {}", config.hosts[config.self].name,
+                 config.self, config.hosts.size(), dotted(config.address().host),
+                 config.address().port, format_size(config.memory_bytes));
+    loop.run();
+    spdlog::info("stopping");
+  }
+
+  Fd signals = prepare_process();
+  Fd run_claim;
+  Fd store_claim;
+  EventLoop loop;
+  Node node;
+  Controls controls;
+  Watch end_on_signal;
+};
+
+}  // namespace
+
+void serve_site_node(const Config& config) {
+  Daemon daemon(config);
+  Timers& timers = daemon.loop.timers();
+  const Headroom headroom(timers, daemon.node.cache.memory, MachineMemory(),
+                          config.keep_free_bytes);
+  const ServiceManager service_manager(timers);
+  daemon.run();
+}
+
+void serve_local_node(const ClusterLayout& layout, size_t number) {
+  Daemon daemon(layout.config(number));
+  Node& node = daemon.node;
+  const auto apply_faults = [&] {
+    const NodeFaults faults = load_faults(layout, number);
+    node.transport.set_faults(faults.network);
+    node.disk.inject(faults.disk);
+  };
+  apply_faults();
+  node.admin.on(kLoadFaultsVerb, [&](const Json&, const Caller& caller) {
+    caller.require_admin();
+    apply_faults();
+    return Json::object();
+  });
+
+  // Without its folder, `cluster down` could never find this process.
+  Timer end_if_orphaned(daemon.loop.timers(), [&] {
+    if (access(layout.dir().c_str(), F_OK) != 0) daemon.loop.stop();
+    end_if_orphaned.start_in(kOrphanCheckInterval);
+  });
+  end_if_orphaned.start_in(kOrphanCheckInterval);
+  daemon.run();
+}
+
+}  // namespace pagelend

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "config/machine_memory.h"
+#include "core/memory/memory.h"
+
+namespace pagelend {
+
+/// Keeps hosted pages out of the way of programs that pagelend did not start, by capping them at
+/// what the machine and its cgroups can spare. The kernel can take hosted pages by itself; dropping
+/// them first spares those programs the reclaim, and tells the pages' owners.
+class Headroom {
+ public:
+  Headroom(Timers& timers, Memory& memory, MachineMemory machine, uint64_t keep_free_bytes);
+
+ private:
+  void look();
+
+  Memory& memory_;
+  MachineMemory machine_;
+  uint64_t keep_free_bytes_;
+  Timer look_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,69 @@
+#include "node/node_status.h"
+
+#include "config/resolve.h"
+
+namespace pagelend {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwnerCounters, fetched_local, fetched_remote, fetched_disk,
+                                   wasted_fetches, rejected, asked_again, hedged, pushed, refused,
+                                   not_placed, dropped, refilled, lenders_lost)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LenderCounters, accepted, refused, served, missed, released,
+                                   displaced, reclaimed, abandoned)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochCounters, plans, coordinated, takeovers, renewals)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WireCounters, sent, sent_bytes, received, received_bytes, unsent,
+                                   other_version, bad_key, damaged, replays, other_boot, malformed)
+
+namespace {
+
+Json disk_status(const Disk& disk) {
+  const DiskCounters& counters = disk.counters();
+  return {{"reads", counters.reads},
+          {"read_bytes", counters.read_bytes},
+          {"writes", counters.writes},
+          {"written_bytes", counters.written_bytes},
+          {"syncs", counters.syncs},
+          {"errors", counters.errors},
+          {"queued", disk.queued()},
+          {"urgent_reads", counters.urgent_reads},
+          {"urgent_queue_wait_s", counters.urgent_queue_wait / 1.0s},
+          {"max_urgent_queue_wait_s", counters.max_urgent_queue_wait / 1.0s},
+          {"background_queue_wait_s", counters.background_queue_wait / 1.0s}};
+}
+
+/// By name, because nodes' lists of hosts differ while a site adds one.
+Json coordinator_name(const Node& node) {
+  if (node.cache.epochs.number() == 0) return nullptr;
+  const Address address = node.cache.epochs.coordinator().address;
+  const auto number = node.config.number_of(address);
+  return number ? node.config.hosts[*number].name : dotted(address.host);
+}
+
+}  // namespace
+
+Json node_status(const Node& node) {
+  const Cache& cache = node.cache;
+  const Memory& memory = cache.memory;
+  const BootId boot = node.context.self.boot;
+  return {{"pid", getpid()},
+          {"boot", fmt::format("{:016x}{:016x}", boot.high, boot.low)},
+          {"version", PAGELEND_VERSION},
+          {"state", cache.epochs.draining() ? "draining" : "up"},
+          {"lend", node.config.lend},
+          {"epoch", cache.epochs.number()},
+          {"epoch_s", node.config.epoch / 1.0s},
+          {"follows", coordinator_name(node)},
+          {"members", cache.epochs.members().size()},
+          {"memory_bytes", memory.limit() * kPageBytes},
+          {"own_bytes", memory.own() * kPageBytes},
+          {"hosted_bytes", memory.hosted() * kPageBytes},
+          {"free_bytes", memory.room_to_host() * kPageBytes},
+          {"lent_bytes", cache.owner.lent_pages() * kPageBytes},
+          {"weight_bytes", cache.epochs.weight() * kPageBytes},
+          {"owner", cache.owner.counters()},
+          {"lender", cache.lender.counters()},
+          {"epochs", cache.epochs.counters()},
+          {"wire", node.transport.counters()},
+          {"disk", disk_status(node.disk)}};
+}
+
+}  // namespace pagelend

@@ -1,0 +1,10 @@
+#pragma once
+
+#include "node/node.h"
+
+namespace pagelend {
+
+/// The node's figures, as docs/monitoring.md lists them. Costs no scan of pages.
+Json node_status(const Node& node);
+
+}  // namespace pagelend

@@ -1,0 +1,1 @@
+pagelend_library(pagelend_status pagelend_cluster)

@@ -1,0 +1,152 @@
+#include "status/cluster_status.h"
+
+#include <algorithm>
+#include <map>
+
+#include "admin/client.h"
+#include "cluster/layout.h"
+#include "cluster/processes.h"
+#include "config/config_file.h"
+#include "config/resolve.h"
+#include "status/survey.h"
+#include "wire/udp_transport.h"
+
+namespace pagelend {
+namespace {
+
+constexpr Duration kAnswerTimeout = 1s;
+
+/// `answer` is the node's own status, or not an object if it gave none.
+Json entry_of(size_t id, const std::string& name, Json answer) {
+  const bool up = answer.is_object();
+  Json entry{{"pid", nullptr}, {"own_bytes", 0}, {"hosted_bytes", 0}, {"state", "down"}};
+  if (up) entry.update(answer);
+  entry.update({{"id", id}, {"name", name}, {"up", up}});
+  return entry;
+}
+
+/// The cluster's coordinator is the one that most nodes name, and its epoch their latest.
+Json combine(Json nodes) {
+  struct Following {
+    size_t nodes = 0;
+    uint64_t epoch = 0;
+    auto operator<=>(const Following&) const = default;
+  };
+  std::map<std::string, Following> followings;
+  for (const Json& node : nodes) {
+    if (!node.value("follows", Json()).is_string()) continue;
+    Following& following = followings[node["follows"]];
+    ++following.nodes;
+    following.epoch = std::max(following.epoch, node.value("epoch", uint64_t{0}));
+  }
+  Json status{{"epoch", 0}, {"coordinator", nullptr}};
+  const auto largest = std::ranges::max_element(followings, {}, [](auto& it) { return it.second; });
+  if (largest != followings.end()) status["epoch"] = largest->second.epoch;
+  std::map<std::string, size_t> numbers;
+  for (const Json& node : nodes) numbers[node["name"]] = node["id"];
+  const auto number_of = [&](const Json& name) {
+    return name.is_string() && numbers.contains(name) ? Json(numbers[name]) : Json();
+  };
+  if (largest != followings.end()) status["coordinator"] = number_of(largest->first);
+  for (Json& node : nodes) {
+    node["coordinator"] = number_of(node["follows"]);
+    node.erase("follows");
+  }
+  status["nodes"] = std::move(nodes);
+  return status;
+}
+
+Json combine(const std::vector<std::string>& names, const Survey::Statuses& statuses) {
+  Json nodes = Json::array();
+  for (size_t id = 0; id < names.size(); ++id) {
+    nodes.push_back(entry_of(id, names[id], Json::parse(statuses.at(id), nullptr, false)));
+  }
+  return combine(std::move(nodes));
+}
+
+Json local_status(const ClusterLayout& layout) {
+  const std::vector<Host> hosts = layout.config(0).hosts;
+  Json nodes = Json::array();
+  std::vector<size_t> asked;
+  std::vector<AdminRequest> requests;
+  for (const size_t id : layout.all_nodes()) {
+    Json& entry = nodes.emplace_back(entry_of(id, hosts[id].name, {}));
+    if (const auto pid = layout.pid(id)) {
+      entry.update({{"pid", *pid}, {"state", is_stopped(*pid) ? "paused" : "silent"}});
+    }
+    if (entry["state"] == "paused") continue;
+    asked.push_back(id);
+    requests.push_back({layout.run_dir(id), "status"});
+  }
+  std::vector<AdminAnswer> answers = admin_call_all(requests, kAnswerTimeout);
+  for (size_t i = 0; i < asked.size(); ++i) {
+    if (!answers[i].error.empty()) continue;
+    nodes[asked[i]] = entry_of(asked[i], hosts[asked[i]].name, std::move(answers[i].result));
+  }
+  return combine(std::move(nodes));
+}
+
+/// A visitor to the cluster's network, which is no member.
+class Surveyor {
+ public:
+  Surveyor(const Config& config, size_t padding)
+      : key_file_(config.key_file),
+        names_(config.names()),
+        transport_(loop_, {.boot = random_boot_id()}, load_key_file(key_file_)),
+        router_(transport_),
+        survey_(loop_.timers(), router_, config.hosts, padding) {
+    transport_.deliver_to(router_);
+  }
+
+  Json status() {
+    transport_.set_keys(load_key_file(key_file_));
+    Json status;
+    loop_.refresh_time();
+    survey_.start([&](const Survey::Statuses& statuses) {
+      status = combine(names_, statuses);
+      loop_.stop();
+    });
+    loop_.run();
+    return status;
+  }
+
+ private:
+  std::filesystem::path key_file_;
+  std::vector<std::string> names_;
+  EventLoop loop_;
+  UdpTransport transport_;
+  Router router_;
+  Survey survey_;
+};
+
+Json status_through_node(const Config& config) {
+  try {
+    const Json survey = admin_call(config.run_dir, "survey", Json::object(), kAnswerTimeout);
+    return combine(survey.at("names"), survey.at("statuses"));
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("{}. Without it, only a user who can read {} can ask the cluster", error.what(),
+                    config.key_file.native()));
+  }
+}
+
+}  // namespace
+
+StatusSource local_status_source(const std::filesystem::path& dir) {
+  return [dir] { return local_status(ClusterLayout::open(dir)); };
+}
+
+StatusSource site_status_source(const std::filesystem::path& config_file) {
+  Config config = read_config_as_client(config_file);
+  if (access(config.key_file.c_str(), R_OK) != 0) {
+    return [config] { return status_through_node(config); };
+  }
+  resolve_hosts(config);
+  return network_status_source(config);
+}
+
+StatusSource network_status_source(const Config& config, size_t padding) {
+  return [surveyor = std::make_shared<Surveyor>(config, padding)] { return surveyor->status(); };
+}
+
+}  // namespace pagelend

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+
+#include "admin/protocol.h"
+#include "config/config.h"
+
+namespace pagelend {
+
+/// Gives the status of a whole cluster, as docs/monitoring.md describes it. A call blocks for about
+/// a second at most, whichever nodes are down. One thread at a time.
+using StatusSource = std::function<Json()>;
+
+/// Asks each node on its admin socket, which a partition does not cut.
+StatusSource local_status_source(const std::filesystem::path& dir);
+
+/// Asks over the network: itself if it can read the cluster key, and else through this machine's
+/// node.
+StatusSource site_status_source(const std::filesystem::path& config_file);
+
+/// The first of those two ways, for hosts that have been resolved. See Survey for `padding`.
+StatusSource network_status_source(const Config& config, size_t padding = 0);
+
+}  // namespace pagelend

@@ -1,0 +1,132 @@
+#include "status/metrics.h"
+
+#include <fmt/format.h>
+
+#include "status/totals.h"
+#include "status/waits.h"
+
+namespace pagelend {
+namespace {
+
+/// A counter if its name ends in _total, and else a gauge.
+struct Metric {
+  std::string_view name;
+  const char* help;
+  /// Where the figure is in a node's status.
+  const char* pointer;
+  /// With a label, the pointer names a group, of which these members are given.
+  const char* label = nullptr;
+  std::vector<const char*> members;
+};
+
+const std::vector<Metric>& metrics() {
+  static const std::vector<Metric> all{
+      {"memory_bytes", "The node's limit for page data.", "/memory_bytes"},
+      {"own_bytes", "Resident pages of the node's own jobs and volumes.", "/own_bytes"},
+      {"hosted_bytes", "Pages hosted for other nodes.", "/hosted_bytes"},
+      {"free_bytes", "Memory that could host more pages.", "/free_bytes"},
+      {"lent_bytes", "The node's private pages that lenders hold.", "/lent_bytes"},
+      {"weight_bytes", "What the node offered to take in this epoch.", "/weight_bytes"},
+      {"jobs", "Jobs running on the node.", "/jobs"},
+      {"members", "Nodes that this node believes to be up.", "/members"},
+      {"epoch", "The epoch of the plan in force.", "/epoch"},
+      {"plans_total", "Plans that came into force.", "/epochs/plans"},
+      {"coordinated_total", "Plans that the node made as coordinator.", "/epochs/coordinated"},
+      {"takeovers_total", "Plans that it made in place of a silent coordinator.",
+       "/epochs/takeovers"},
+      {"plan_renewals_total", "Epochs in which no new plan came.", "/epochs/renewals"},
+      {"faults_total",
+       "Jobs' page faults, by where the page came from.",
+       "/faults",
+       "source",
+       {"local", "remote", "disk"}},
+      {"evicted_pages_total",
+       "Own pages offered to lenders, by their fate.",
+       "/owner",
+       "fate",
+       {"pushed", "refused", "not_placed"}},
+      {"fetched_remote_pages_total", "Pages fetched from lenders.", "/owner/fetched_remote"},
+      {"fetched_disk_pages_total", "Pages fetched from disk.", "/owner/fetched_disk"},
+      {"wasted_fetches_total", "Fetches from a node that lacked the page.",
+       "/owner/wasted_fetches"},
+      {"rejected_pages_total", "Fetched pages that failed their check.", "/owner/rejected"},
+      {"hedged_fetches_total", "Fetches that went to disk because a lender was late.",
+       "/owner/hedged"},
+      {"refilled_pages_total", "Pages read from disk in bulk, for lenders.", "/owner/refilled"},
+      {"lenders_lost_total", "Times that the node gave up on a lender.", "/owner/lenders_lost"},
+      {"guest_pages_total",
+       "Other nodes' pages, by what this node did with them.",
+       "/lender",
+       "event",
+       {"accepted", "refused", "served", "released", "displaced", "reclaimed", "abandoned"}},
+      {"disk_reads_total", "Read requests.", "/disk/reads"},
+      {"disk_read_bytes_total", "Bytes read from disk.", "/disk/read_bytes"},
+      {"disk_writes_total", "Write requests.", "/disk/writes"},
+      {"disk_written_bytes_total", "Bytes written to disk.", "/disk/written_bytes"},
+      {"disk_errors_total", "Disk requests that failed.", "/disk/errors"},
+      {"disk_queued_requests", "Disk requests that wait for their turn.", "/disk/queued"},
+      {"network_sent_bytes_total", "Bytes sent.", "/wire/sent_bytes"},
+      {"network_received_bytes_total", "Bytes received.", "/wire/received_bytes"},
+      {"unsent_packets_total", "Packets that the kernel would not take.", "/wire/unsent"},
+      {"ignored_packets_total",
+       "Packets that were received and ignored.",
+       "/wire",
+       "reason",
+       {"other_version", "bad_key", "damaged", "replays", "other_boot", "malformed"}},
+  };
+  return all;
+}
+
+std::string heading(std::string_view name, std::string_view help, std::string_view type) {
+  return fmt::format("# HELP pagelend_{0} {1}\n# TYPE pagelend_{0} {2}\n", name, help, type);
+}
+
+/// A host's name has no character that would need an escape.
+std::string sample(std::string_view name, const Json& node, std::string_view labels, double value) {
+  return fmt::format("pagelend_{}{{node=\"{}\"{}}} {}\n", name, node["name"].get<std::string>(),
+                     labels, value);
+}
+
+std::string samples(const Metric& metric, const Json& node) {
+  if (metric.label == nullptr) return sample(metric.name, node, "", figure(node, metric.pointer));
+  std::string text;
+  for (const char* member : metric.members) {
+    text += sample(metric.name, node, fmt::format(",{}=\"{}\"", metric.label, member),
+                   figure(node, fmt::format("{}/{}", metric.pointer, member)));
+  }
+  return text;
+}
+
+std::string wait_histogram(const Json& node) {
+  std::string text;
+  double count = 0;
+  for (size_t bucket = 0; bucket <= kWaitBoundsUs.size(); ++bucket) {
+    count += figure(node, fmt::format("/waits/counts/{}", bucket));
+    const std::string bound =
+        bucket < kWaitBoundsUs.size() ? fmt::to_string(kWaitBoundsUs.at(bucket) / 1e6) : "+Inf";
+    text += sample("page_wait_seconds_bucket", node, fmt::format(",le=\"{}\"", bound), count);
+  }
+  return text + sample("page_wait_seconds_sum", node, "", figure(node, "/waits/sum_s")) +
+         sample("page_wait_seconds_count", node, "", count);
+}
+
+}  // namespace
+
+std::string metrics_text(const Json& status) {
+  std::string text = heading("node_up", "Whether the node answered.", "gauge");
+  std::vector<const Json*> up;
+  for (const Json& node : status.at("nodes")) {
+    text += sample("node_up", node, "", node["up"] == true ? 1 : 0);
+    if (node["up"] == true) up.push_back(&node);
+  }
+  for (const Metric& metric : metrics()) {
+    text +=
+        heading(metric.name, metric.help, metric.name.ends_with("_total") ? "counter" : "gauge");
+    for (const Json* node : up) text += samples(metric, *node);
+  }
+  text += heading("page_wait_seconds", "Jobs' waits for pages from lenders or disk.", "histogram");
+  for (const Json* node : up) text += wait_histogram(*node);
+  return text;
+}
+
+}  // namespace pagelend

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "config/config.h"
+#include "core/base/context.h"
+
+namespace pagelend {
+
+struct StatusRequest {
+  static constexpr uint8_t kType = 90;
+  static constexpr bool kIsReply = false;
+
+  uint64_t survey = 0;
+  uint32_t position = 0;
+  static auto fields(auto& self) { return std::tie(self.survey, self.position); }
+};
+
+struct StatusReply {
+  static constexpr uint8_t kType = 91;
+  static constexpr bool kIsReply = true;
+  static constexpr size_t kMaxStatusBytes = kMaxHeaderBytes - 32;
+
+  StatusRequest request;
+  /// JSON, so that nodes of different releases can add to it.
+  std::string status;
+  static auto fields(auto& self) { return std::tie(self.request, self.status); }
+};
+
+/// Asks every node of a real cluster for its status, over the cluster's own authenticated network.
+class Survey {
+ public:
+  /// In the order of the hosts, and empty for a node that did not answer.
+  using Statuses = std::vector<std::string>;
+  using Done = std::function<void(const Statuses&)>;
+
+  static constexpr Duration kTimeout = 700ms;
+
+  /// Requests carry `padding` bytes more, to try whether large messages get through.
+  Survey(Timers& timers, Router& router, std::vector<Host> hosts, size_t padding = 0);
+
+  /// Calls `done` once, within kTimeout. Callers share a survey that is under way.
+  void start(Done done);
+
+ private:
+  void ask_some();
+  void heard(StatusReply& reply);
+  void finish();
+
+  Timers& timers_;
+  Router& router_;
+  std::vector<Host> hosts_;
+  std::vector<std::byte> padding_;
+  uint64_t number_ = 0;
+  Statuses statuses_;
+  size_t unanswered_ = 0;
+  struct Question {
+    Time due;
+    uint32_t position;
+  };
+  std::deque<Question> questions_;
+  std::vector<Done> waiting_;
+  Timer ask_;
+  Timer give_up_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "admin/protocol.h"
+
+namespace pagelend {
+
+/// The number at a JSON pointer such as "/faults/disk", or 0 if the node does not give one.
+double figure(const Json& node, const std::string& pointer);
+
+/// Its sum over a cluster's nodes.
+double total(const Json& status, const std::string& pointer);
+
+/// How much a counter has grown between two statuses of a node: 0 if the node was not up in both,
+/// and all of it if the node restarted.
+double growth(const Json& before, const Json& after, const std::string& pointer);
+
+/// Its sum over a cluster's nodes.
+double total_growth(const Json& before, const Json& after, const std::string& pointer);
+
+}  // namespace pagelend

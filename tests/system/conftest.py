@@ -1,0 +1,67 @@
+"""Fixtures for black-box tests. PAGELEND names the program, by default build/pagelend."""
+
+import itertools
+import os
+import pwd
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from pagelend.cluster import Cluster
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+
+
+@pytest.fixture(scope="session")
+def built_program():
+    return Path(os.environ.get("PAGELEND", REPOSITORY / "build" / "pagelend")).resolve()
+
+
+@pytest.fixture(scope="session")
+def program(built_program):
+    """The program, installed where every user can run it, and where a rebuild does not touch it."""
+    with tempfile.TemporaryDirectory(prefix="pagelend-") as prefix:
+        os.chmod(prefix, 0o755)
+        install = ["cmake", "--install", built_program.parent, "--prefix", prefix]
+        subprocess.run(install, check=True, stdout=subprocess.DEVNULL)
+        yield Path(prefix) / "bin" / "pagelend"
+
+
+@pytest.fixture
+def work():
+    """Like tmp_path, but every user can enter it and write to it."""
+    folder = Path(tempfile.mkdtemp(prefix="pagelend-"))
+    folder.chmod(0o1777)
+    yield folder
+    shutil.rmtree(folder)
+
+
+@pytest.fixture
+def start_cluster(program, work):
+    """start_cluster(nodes, memory="16M", disk="none", ...) gives a Cluster that ends with the test."""
+    clusters = []
+    numbers = itertools.count()
+
+    def start(nodes, folder=None, **options):
+        cluster = Cluster(program, folder or work / f"cluster{next(numbers)}", nodes, **options)
+        cluster.up()
+        clusters.append(cluster)
+        return cluster
+
+    yield start
+    for cluster in clusters:
+        cluster.down()
+        for node in range(min(cluster.size, 16)):
+            print(f"--- log of node {node}\n{cluster.log(node)}", end="")
+
+
+@pytest.fixture
+def ordinary_user(work):
+    """Keywords that make subprocess run a command as a user without privileges."""
+    if os.geteuid() != 0:
+        return {"cwd": work}
+    nobody = pwd.getpwnam("nobody")
+    return {"user": nobody.pw_uid, "group": nobody.pw_gid, "extra_groups": [], "cwd": work}
