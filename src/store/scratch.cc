@@ -2,12 +2,12 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-#include <bit>
 #include <deque>
 
+#include "store/batch_size.h"
 #include "store/scratch_file.h"
 #include "store/slot_table.h"
+#include "store/staging.h"
 
 namespace pagelend {
 namespace {
@@ -16,24 +16,18 @@ namespace {
 constexpr Duration kStallCheck = 2ms;
 constexpr Duration kMaxBatchAge = 500ms;
 
-// Four batches fit in the sixteenth of memory that may be in transit: three written, one filling.
-PageIndex batch_pages(const Memory& memory) {
-  return static_cast<PageIndex>(
-      std::bit_floor(std::clamp<size_t>(memory.limit() / 64, 1, Backing::kMaxReadPages)));
-}
-
 }  // namespace
 
 // A batch fills the free slots of one segment. Live pages between them are read and written again
 // where they are, which makes the batch one request and leaves every slot its number.
-class Scratch::Store : public PageSet {
+class Scratch::Store {
  public:
   Store(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed)
       : timers_(timers),
         memory_(memory),
         slots_(batch_pages(memory), kAllowanceBytes / kPageBytes),
         file_(disk, memory.page_bytes()),
-        set_(opener.open(file_)),
+        staging_(opener.open(file_)),
         check_open_(timers, [this] { check_open_batch(); }),
         trim_(timers, [this] { trim(); }),
         report_(timers, [this, failed = std::move(failed)] { failed(std::string(failure_)); }) {}
@@ -43,7 +37,8 @@ class Scratch::Store : public PageSet {
     Batch& batch = *open_;
     const Slot slot = batch.next_free;
     slots_.retain(slot);
-    entry_in(batch, slot) = {std::move(frame), age, true};
+    staging_.hold(slot, std::move(frame));
+    staging_.evicted(slot, {}, age);
     batch.last_grown = timers_.now();
     if (!find_free(batch, slot + 1)) close_batch();
     ++counters_.stored_pages;
@@ -55,67 +50,23 @@ class Scratch::Store : public PageSet {
 
   void release(Slot slot) {
     if (slots_.references(slot) == 1) {
-      if (Entry* entry = unwritten(slot)) {
-        *entry = {};
-      } else {
-        set_->forget(slot);
-      }
+      staging_.forget(slot);
       --counters_.live_pages;
       trim_.soon();
     }
     slots_.release(slot);
   }
 
-  void fetch(PageIndex slot, Urgency urgency, FetchDone done) override {
-    Entry* entry = unwritten(slot);
-    if (entry == nullptr) return set_->fetch(slot, urgency, std::move(done));
-    entry->lend = false;
-    const Frame frame = entry->frame;
-    done({Outcome::local, frame.bytes()});
-  }
-
-  void hurry(PageIndex slot) override {
-    if (unwritten(slot) == nullptr) set_->hurry(slot);
-  }
-
-  bool wants_bytes(PageIndex slot) override {
-    return unwritten(slot) == nullptr && set_->wants_bytes(slot);
-  }
-
-  void evicted(PageIndex slot, Frame frame, Age age) override {
-    Entry* entry = unwritten(slot);
-    if (entry == nullptr) return set_->evicted(slot, std::move(frame), age);
-    entry->age = age;
-    entry->lend = true;
-  }
-
+  PageSet& pages() { return staging_; }
   const ScratchCounters& counters() const { return counters_; }
 
  private:
-  struct Entry {
-    Frame frame;
-    Age age = 0;
-    /// False while the job has the page back.
-    bool lend = false;
-  };
   struct Batch {
     SlotTable::Segment segment;
-    std::vector<Entry> entries;
     Time opened;
     Time last_grown{};
     Slot next_free = 0;
   };
-
-  Entry& entry_in(Batch& batch, Slot slot) const {
-    return batch.entries[slot - slots_.first_of(batch.segment)];
-  }
-
-  Entry* unwritten(Slot slot) {
-    const auto batch = batches_.find(slots_.segment_of(slot));
-    if (batch == batches_.end()) return nullptr;
-    Entry& entry = entry_in(batch->second, slot);
-    return entry.frame ? &entry : nullptr;
-  }
 
   bool find_free(Batch& batch, Slot from) const {
     const Slot end = slots_.first_of(batch.segment + 1);
@@ -127,8 +78,7 @@ class Scratch::Store : public PageSet {
 
   void open_batch() {
     const SlotTable::Segment segment = slots_.take_for_writing();
-    open_ =
-        &(batches_[segment] = {segment, std::vector<Entry>(slots_.segment_pages()), timers_.now()});
+    open_ = &(batches_[segment] = {segment, timers_.now()});
     find_free(*open_, slots_.first_of(segment));
     check_open_.start_in(kStallCheck);
   }
@@ -175,18 +125,18 @@ class Scratch::Store : public PageSet {
   }
 
   // The slots from the batch's first new page to its last, as [first, end).
-  std::pair<Slot, Slot> span_of(Batch& batch) const {
+  std::pair<Slot, Slot> span_of(const Batch& batch) const {
     Slot first = slots_.first_of(batch.segment);
     Slot end = first + slots_.segment_pages();
-    while (first < end && !entry_in(batch, first).frame) ++first;
-    while (first < end && !entry_in(batch, end - 1).frame) --end;
+    while (first < end && !staging_.holds(first)) ++first;
+    while (first < end && !staging_.holds(end - 1)) --end;
     return {first, end};
   }
 
-  std::vector<Slot> live_between(Batch& batch) const {
+  std::vector<Slot> live_between(const Batch& batch) const {
     std::vector<Slot> between;
     for (auto [slot, end] = span_of(batch); slot < end; ++slot) {
-      if (!entry_in(batch, slot).frame && slots_.references(slot) != 0) between.push_back(slot);
+      if (!staging_.holds(slot) && slots_.references(slot) != 0) between.push_back(slot);
     }
     return between;
   }
@@ -195,7 +145,7 @@ class Scratch::Store : public PageSet {
     const auto [first, end] = span_of(batch);
     if (first == end) return finish(batch);
     std::vector<Frame> frames;
-    for (Slot slot = first; slot < end; ++slot) frames.push_back(entry_in(batch, slot).frame);
+    for (Slot slot = first; slot < end; ++slot) frames.push_back(staging_.held(slot));
     for (PageRead& page : between) {
       if (page.index < first || page.index >= end || slots_.references(page.index) == 0) continue;
       if (!page.intact) return fail("a page could not be read back intact");
@@ -207,13 +157,10 @@ class Scratch::Store : public PageSet {
   }
 
   void finish(Batch& batch) {
-    const auto finished = batches_.extract(batch.segment);
-    for (Slot slot = slots_.first_of(batch.segment); Entry & entry : batch.entries) {
-      if (entry.frame)
-        set_->evicted(slot, entry.lend ? std::move(entry.frame) : Frame(), entry.age);
-      ++slot;
-    }
+    const auto [first, end] = span_of(batch);
+    for (Slot slot = first; slot < end; ++slot) staging_.written(slot);
     slots_.put_back(batch.segment);
+    batches_.erase(SlotTable::Segment{batch.segment});
     --under_way_;
     trim_.soon();
     start_closed();
@@ -248,7 +195,7 @@ class Scratch::Store : public PageSet {
   Memory& memory_;
   SlotTable slots_;
   ScratchFile file_;
-  std::unique_ptr<PrivateSet> set_;
+  Staging staging_;
   std::map<SlotTable::Segment, Batch> batches_;
   Batch* open_ = nullptr;
   std::deque<Batch*> closed_;
@@ -270,7 +217,7 @@ Scratch::~Scratch() = default;
 Scratch::Slot Scratch::store(Frame frame, Age age) { return store_->store(std::move(frame), age); }
 void Scratch::retain(Slot slot) { store_->retain(slot); }
 void Scratch::release(Slot slot) { store_->release(slot); }
-PageSet& Scratch::pages() { return *store_; }
+PageSet& Scratch::pages() { return store_->pages(); }
 const ScratchCounters& Scratch::counters() const { return store_->counters(); }
 
 }  // namespace pagelend

@@ -1,0 +1,75 @@
+#include <fmt/core.h>
+
+#include <CLI/CLI.hpp>
+
+#include "admin/client.h"
+#include "cli/target.h"
+#include "config/units.h"
+
+namespace pagelend {
+namespace {
+
+struct VolumeOptions {
+  Target target;
+  std::string name;
+  std::string size;
+  bool json = false;
+};
+
+void create(const VolumeOptions& options) {
+  const Json request{{"name", options.name}, {"size_bytes", parse_size(options.size)}};
+  const Json volume = admin_call(options.target.run_dir(), "volume_create", request);
+  fmt::print("{}\n", volume.at("uri").get<std::string>());
+}
+
+void list(const VolumeOptions& options) {
+  const Json volumes = admin_call(options.target.run_dir(), "volume_list");
+  if (options.json) {
+    fmt::print("{}\n", to_text(volumes, 2));
+    return;
+  }
+  size_t width = 4;
+  for (const Json& volume : volumes) {
+    width = std::max(width, volume.at("name").get<std::string>().size());
+  }
+  constexpr const char* kRow = "{:{}}  {:>10}  {:>10}  {:>7}  {}\n";
+  fmt::print(kRow, "NAME", width, "SIZE", "ON DISK", "CLIENTS", "URI");
+  for (const Json& volume : volumes) {
+    fmt::print(kRow, volume.at("name").get<std::string>(), width,
+               format_size(volume.at("size_bytes")), format_size(volume.at("stored_bytes")),
+               volume.at("clients").get<size_t>(), volume.at("uri").get<std::string>());
+    const std::string state = volume.at("state");
+    if (state != "ok") fmt::print("  {}\n", state);
+  }
+}
+
+void remove(const VolumeOptions& options) {
+  admin_call(options.target.run_dir(), "volume_delete", {{"name", options.name}});
+}
+
+}  // namespace
+
+void add_volume_command(CLI::App& app) {
+  CLI::App* volume = app.add_subcommand("volume", "Manage durable volumes, which NBD clients use");
+  volume->require_subcommand(1);
+  const auto options = std::make_shared<VolumeOptions>();
+  const auto add = [&](const char* verb, const char* help, void (*action)(const VolumeOptions&)) {
+    CLI::App* command = volume->add_subcommand(verb, help);
+    options->target.add_options(*command);
+    command->callback([options, action] { action(*options); });
+    return command;
+  };
+
+  CLI::App* command = add("create", "Create a volume of zeros and print its NBD URI", create);
+  command->add_option("NAME", options->name, "Letters, digits, '.', '_' and '-'")->required();
+  command->add_option("SIZE", options->size, "Such as 512M or 2G")->required();
+
+  add("list", "List your volumes on the node", list)
+      ->add_flag("--json", options->json, "Print JSON");
+
+  add("delete", "Delete a volume and all its data", remove)
+      ->add_option("NAME", options->name, "The volume")
+      ->required();
+}
+
+}  // namespace pagelend

@@ -1,0 +1,105 @@
+#include "nbd/server.h"
+
+#include "admin/unix_socket.h"
+
+namespace pagelend::nbd {
+namespace {
+
+/// After this many pages or requests of one client, the loop serves the others.
+constexpr size_t kMaxStepsInTurn = 96;
+
+}  // namespace
+
+class Server::Connection {
+ public:
+  Connection(Server& server, Fd socket, uid_t user)
+      : server_(server),
+        user_(user),
+        work_(server.loop_.timers(), [this] { work(); }),
+        stream_(server.loop_, std::move(socket), waker()),
+        handshake_(stream_, server.exports_, user, waker()) {
+    work_.soon();
+  }
+
+  uid_t user() const { return user_; }
+  bool uses(const volume::Volume& volume) const {
+    return handshake_.agreed() != nullptr && handshake_.agreed()->volume.get() == &volume;
+  }
+  bool abandoned() const { return stream_.abandoned(); }
+
+ private:
+  std::function<void()> waker() {
+    return [this] { work_.soon(); };
+  }
+
+  bool step() {
+    if (!session_ && handshake_.agreed() != nullptr) {
+      session_.emplace(stream_, *handshake_.agreed(), server_.window_, waker());
+    }
+    return session_ ? session_->step() : handshake_.step();
+  }
+
+  // Sending frees the window, so it may allow further steps.
+  void work() {
+    size_t steps = 0;
+    for (bool sent = true; sent && steps < kMaxStepsInTurn;) {
+      while (steps < kMaxStepsInTurn && step()) ++steps;
+      const size_t queued = stream_.queued_pieces();
+      stream_.transmit();
+      sent = stream_.queued_pieces() < queued;
+    }
+    steps == kMaxStepsInTurn ? work_.start_in(1ns) : work_.cancel();
+    const bool ended = session_ ? session_->ended() : handshake_.ended() || stream_.exhausted();
+    if (ended && stream_.queued_pieces() == 0) {
+      server_.connections_.remove_if([this](const Connection& each) { return &each == this; });
+    }
+  }
+
+  Server& server_;
+  uid_t user_;
+  Timer work_;
+  Stream stream_;
+  Handshake handshake_;
+  std::optional<Session> session_;
+};
+
+// A connection can always hold one chunk, so their number is bounded by memory too.
+Server::Server(EventLoop& loop, const Memory& memory, Exports& exports,
+               std::filesystem::path socket)
+    : loop_(loop),
+      exports_(exports),
+      path_(std::move(socket)),
+      max_connections_(std::min<size_t>(memory.limit() / 4 / Session::kChunkPages, 1024)),
+      window_{.limit = memory.limit() / 16},
+      listener_(listen_unix(path_, 0666)),
+      accepting_(loop, listener_.get(), EPOLLIN, [this](uint32_t) { accept_client(); }),
+      accept_again_(loop.timers(), [this] { accepting_.set_events(EPOLLIN); }) {}
+
+Server::~Server() { unlink(path_.c_str()); }
+
+void Server::accept_client() {
+  Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket) {
+    accepting_.set_events(0);
+    accept_again_.start_in(100ms);
+    return;
+  }
+  const uid_t user = peer_of(socket.get()).uid;
+  const auto of_user =
+      static_cast<size_t>(std::ranges::count(connections_, user, &Connection::user));
+  if (of_user < kMaxConnectionsOfUser && connections_.size() < max_connections_) {
+    connections_.emplace_back(*this, std::move(socket), user);
+  }
+}
+
+size_t Server::clients_of(const volume::Volume& volume) const {
+  return static_cast<size_t>(std::ranges::count_if(connections_, [&](const Connection& each) {
+    return each.uses(volume) && !each.abandoned();
+  }));
+}
+
+void Server::disconnect_from(const volume::Volume& volume) {
+  connections_.remove_if([&](const Connection& each) { return each.uses(volume); });
+}
+
+}  // namespace pagelend::nbd

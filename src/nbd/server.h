@@ -1,0 +1,42 @@
+#pragma once
+
+#include <filesystem>
+#include <list>
+
+#include "nbd/session.h"
+
+namespace pagelend::nbd {
+
+/// Accepts NBD clients on a unix socket. Every user can connect, and `exports` decides what each
+/// may open. Runs on the loop's thread.
+class Server {
+ public:
+  static constexpr size_t kMaxConnectionsOfUser = 64;
+
+  /// Throws std::system_error.
+  Server(EventLoop& loop, const Memory& memory, Exports& exports, std::filesystem::path socket);
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+  ~Server();
+
+  /// The clients that are using the volume, not counting those that have closed their end.
+  size_t clients_of(const volume::Volume& volume) const;
+  void disconnect_from(const volume::Volume& volume);
+
+ private:
+  class Connection;
+
+  void accept_client();
+
+  EventLoop& loop_;
+  Exports& exports_;
+  std::filesystem::path path_;
+  size_t max_connections_;
+  Window window_;
+  Fd listener_;
+  Watch accepting_;
+  Timer accept_again_;
+  std::list<Connection> connections_;
+};
+
+}  // namespace pagelend::nbd

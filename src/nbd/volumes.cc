@@ -1,0 +1,80 @@
+#include "nbd/volumes.h"
+
+namespace pagelend {
+namespace {
+
+constexpr const char* kSocket = "nbd.sock";
+
+std::string escaped_for_uri(std::string_view text) {
+  std::string escaped;
+  for (const char c : text) {
+    const auto byte = static_cast<unsigned char>(c);
+    const bool plain = std::isalnum(byte) != 0 || std::string_view("/._-").find(c) != SIZE_MAX;
+    escaped += plain ? std::string(1, c) : fmt::format("%{:02X}", byte);
+  }
+  return escaped;
+}
+
+std::string state_of(const nbd::Catalog::Entry& entry) {
+  if (!entry.error.empty()) return "unusable: " + entry.error;
+  if (!entry.volume || entry.volume->log().read_only().empty()) return "ok";
+  return "read-only: " + entry.volume->log().read_only();
+}
+
+}  // namespace
+
+Volumes::Volumes(EventLoop& loop, Memory& memory, ResidentSet& resident, SetOpener& opener,
+                 FileDisk& disk, AdminServer& admin, const std::filesystem::path& run_dir)
+    : socket_(run_dir / kSocket),
+      catalog_(loop.timers(), memory, resident, opener, disk),
+      server_(loop, memory, catalog_, socket_) {
+  admin.on_slow("volume_create", std::bind_front(&Volumes::create, this));
+  admin.on_slow("volume_delete", std::bind_front(&Volumes::remove, this));
+  admin.on("volume_list", [this](const Json&, const Caller& caller) {
+    Json list = Json::array();
+    for (const std::string& name : catalog_.names(caller.uid)) {
+      list.push_back(describe(name, caller.uid));
+    }
+    return list;
+  });
+}
+
+void Volumes::create(const Json& request, const Caller& caller, const AdminServer::Reply& reply) {
+  const std::string name = request.at("name");
+  const Json& size = request.at("size_bytes");
+  catalog_.create(name, size.is_number_unsigned() ? size.get<uint64_t>() : 0, caller.uid,
+                  [=, this](std::error_code error) {
+                    error ? reply.fail(fmt::format("cannot create {}: {}", name, error.message()))
+                          : reply.ok(describe(name, caller.uid));
+                  });
+}
+
+void Volumes::remove(const Json& request, const Caller& caller, const AdminServer::Reply& reply) {
+  const std::string name = request.at("name");
+  if (const volume::Volume* volume = catalog_.at(name, caller.uid).volume.get()) {
+    if (server_.clients_of(*volume) > 0) {
+      throw std::runtime_error(fmt::format("volume {} is in use: disconnect its clients", name));
+    }
+    server_.disconnect_from(*volume);
+  }
+  catalog_.remove(name, caller.uid, [=](std::error_code error) {
+    error ? reply.fail(fmt::format("{} is deleted, but may return after a power loss: {}", name,
+                                   error.message()))
+          : reply.ok();
+  });
+}
+
+Json Volumes::describe(const std::string& name, uid_t user) const {
+  const nbd::Catalog::Entry& entry = catalog_.at(name, user);
+  return {
+      {"name", name},
+      {"uri", fmt::format("nbd+unix:///{}?socket={}", name, escaped_for_uri(socket_.native()))},
+      {"owner_uid", entry.owner},
+      {"size_bytes", entry.size_bytes},
+      {"stored_bytes", catalog_.stored_bytes(name)},
+      {"clients", entry.volume ? server_.clients_of(*entry.volume) : 0},
+      {"state", state_of(entry)},
+  };
+}
+
+}  // namespace pagelend

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "admin/server.h"
+#include "nbd/catalog.h"
+#include "nbd/server.h"
+
+namespace pagelend {
+
+/// A node's durable volumes: their files, the NBD socket, and the admin verbs `volume_create`,
+/// `volume_list` and `volume_delete`. Destroy it before all that it was given.
+class Volumes {
+ public:
+  /// Throws std::system_error.
+  Volumes(EventLoop& loop, Memory& memory, ResidentSet& resident, SetOpener& opener, FileDisk& disk,
+          AdminServer& admin, const std::filesystem::path& run_dir);
+
+ private:
+  void create(const Json& request, const Caller& caller, const AdminServer::Reply& reply);
+  void remove(const Json& request, const Caller& caller, const AdminServer::Reply& reply);
+  Json describe(const std::string& name, uid_t user) const;
+
+  std::filesystem::path socket_;
+  nbd::Catalog catalog_;
+  nbd::Server server_;
+};
+
+}  // namespace pagelend

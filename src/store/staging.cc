@@ -1,0 +1,47 @@
+#include "store/staging.h"
+
+namespace pagelend {
+
+Frame Staging::held(PageIndex slot) const {
+  const auto found = held_.find(slot);
+  return found == held_.end() ? Frame() : found->second.frame;
+}
+
+void Staging::written(PageIndex slot) {
+  const auto found = held_.find(slot);
+  if (found == held_.end()) return;
+  Held page = std::move(found.value());
+  held_.erase(found);
+  if (page.evicted) set_->evicted(slot, std::move(page.frame), page.age);
+}
+
+void Staging::forget(PageIndex slot) {
+  if (held_.erase(slot) == 0) set_->forget(slot);
+}
+
+void Staging::fetch(PageIndex slot, Urgency urgency, FetchDone done) {
+  const auto found = held_.find(slot);
+  if (found == held_.end()) {
+    set_->fetch(slot, urgency, std::move(done));
+    return;
+  }
+  found.value().evicted = false;
+  const Frame frame = found->second.frame;
+  done({.outcome = Outcome::local, .bytes = frame.bytes(), .frame = &frame});
+}
+
+void Staging::hurry(PageIndex slot) {
+  if (!holds(slot)) set_->hurry(slot);
+}
+
+void Staging::evicted(PageIndex slot, Frame frame, Age age) {
+  const auto found = held_.find(slot);
+  if (found == held_.end()) {
+    set_->evicted(slot, std::move(frame), age);
+    return;
+  }
+  found.value().evicted = true;
+  found.value().age = age;
+}
+
+}  // namespace pagelend

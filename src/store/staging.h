@@ -1,0 +1,46 @@
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include <memory>
+
+#include "core/owner/page_set.h"
+
+namespace pagelend {
+
+/// Stands between a front door and the owner, which may see a page only once it is on disk. Until
+/// then, fetches are answered from here and evictions are remembered.
+class Staging : public PageSet {
+ public:
+  explicit Staging(std::unique_ptr<PrivateSet> set) : set_(std::move(set)) {}
+
+  /// The slot's content, which is about to be written. The front door has the page too, until it
+  /// calls `evicted`.
+  void hold(PageIndex slot, Frame frame) { held_[slot] = {std::move(frame)}; }
+  /// Empty unless the slot is held.
+  Frame held(PageIndex slot) const;
+  bool holds(PageIndex slot) const { return held_.contains(slot); }
+  /// The slot is on disk now. Does nothing unless it is held.
+  void written(PageIndex slot);
+
+  /// As in PrivateSet.
+  void on_disk(PageIndex slot) { set_->on_disk(slot, 1); }
+  void forget(PageIndex slot);
+
+  void fetch(PageIndex slot, Urgency urgency, FetchDone done) override;
+  void hurry(PageIndex slot) override;
+  bool wants_bytes(PageIndex slot) override { return !holds(slot) && set_->wants_bytes(slot); }
+  void evicted(PageIndex slot, Frame frame, Age age) override;
+
+ private:
+  struct Held {
+    Frame frame;
+    bool evicted = false;
+    Age age = 0;
+  };
+
+  std::unique_ptr<PrivateSet> set_;
+  tsl::robin_map<PageIndex, Held, Hash> held_;
+};
+
+}  // namespace pagelend

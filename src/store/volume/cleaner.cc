@@ -1,0 +1,82 @@
+#include "store/volume/cleaner.h"
+
+#include <algorithm>
+
+#include "store/await_frame.h"
+
+namespace pagelend::volume {
+namespace {
+
+// In segments beyond twice the live data. The rest of the allowance is for those that have retired.
+constexpr ptrdiff_t kCleanFrom = 16;
+constexpr ptrdiff_t kHoldWritesFrom = 24;
+constexpr size_t kAllowanceSegments = Cleaner::kAllowanceBytes / kPageBytes / Segments::kSlots;
+constexpr size_t kMaxSegmentsAtOnce = 2;
+
+}  // namespace
+
+Cleaner::Cleaner(Memory& memory, LogFile& file, Segments& segments, PageSet& slots, Move move,
+                 std::function<void()> progressed)
+    : memory_(memory),
+      file_(file),
+      segments_(segments),
+      slots_(slots),
+      move_(std::move(move)),
+      progressed_(std::move(progressed)) {}
+
+bool Cleaner::is_behind() const { return cleaning_ > 0 && segments_.excess() >= kHoldWritesFrom; }
+
+void Cleaner::run() {
+  discard_next();
+  if (cleaning_ == kMaxSegmentsAtOnce || segments_.excess() < kCleanFrom) return;
+  if (const auto segment = segments_.take_for_cleaning()) {
+    clean(*segment);
+    progressed_();
+  }
+}
+
+void Cleaner::clean(Segments::Segment segment) {
+  std::vector<std::pair<Slot, Name>> pages;
+  for (Slot slot = segment * Segments::kSlots; slot / Segments::kSlots == segment; ++slot) {
+    const std::optional<Name> name = segments_.name_of(slot);
+    if (name && name->level == 0) pages.emplace_back(slot, *name);
+    if (name && name->level > 0) move_(*name, {});
+  }
+  if (pages.empty()) return;
+  ++cleaning_;
+  const auto left = std::make_shared<size_t>(pages.size());
+  for (const auto& [slot, name] : pages) move_page(slot, name, left);
+}
+
+// A page that is damaged stays where it is, and stays an error.
+void Cleaner::move_page(Slot slot, Name name, const std::shared_ptr<size_t>& left) {
+  const auto count_off = [this, left] {
+    if (--*left != 0) return;
+    --cleaning_;
+    progressed_();
+  };
+  await_frame(memory_, lifetime_.guard([=, this](const Frame& frame) {
+    if (segments_.name_of(slot) != name) return count_off();
+    slots_.fetch(slot, Urgency::ahead, [=, this](const Fetched& fetched) {
+      if (!fetched.bytes.empty()) {
+        std::ranges::copy(fetched.bytes, frame.bytes().begin());
+        move_(name, frame);
+      }
+      count_off();
+    });
+  }));
+}
+
+void Cleaner::discard_next() {
+  const auto segment =
+      discarding_ ? std::nullopt : segments_.take_for_discarding(kAllowanceSegments);
+  if (!segment) return;
+  discarding_ = true;
+  file_.discard(*segment * Segments::kSlots, Segments::kSlots, [this, segment](std::error_code) {
+    segments_.discarded(*segment);
+    discarding_ = false;
+    discard_next();
+  });
+}
+
+}  // namespace pagelend::volume

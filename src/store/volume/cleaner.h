@@ -1,0 +1,43 @@
+#pragma once
+
+#include "core/owner/page_set.h"
+#include "store/volume/log_file.h"
+#include "store/volume/segments.h"
+
+namespace pagelend::volume {
+
+/// Keeps a volume's file within twice its live data plus kAllowanceBytes. It empties sparse
+/// segments by having their pages written again, and returns free segments to the file system. The
+/// pages come from lenders where they can, which saves the disk a read.
+class Cleaner {
+ public:
+  static constexpr uint64_t kAllowanceBytes = uint64_t{64} << 20U;
+
+  /// Writes what the slot holds somewhere else. The frame is empty for a node of the map.
+  using Move = std::function<void(Name, Frame)>;
+
+  /// Calls `progressed` when it has finished with a segment.
+  Cleaner(Memory& memory, LogFile& file, Segments& segments, PageSet& slots, Move move,
+          std::function<void()> progressed);
+
+  void run();
+  /// Whether new writes should wait for it.
+  bool is_behind() const;
+
+ private:
+  void clean(Segments::Segment segment);
+  void move_page(Slot slot, Name name, const std::shared_ptr<size_t>& left);
+  void discard_next();
+
+  Memory& memory_;
+  LogFile& file_;
+  Segments& segments_;
+  PageSet& slots_;
+  Move move_;
+  std::function<void()> progressed_;
+  size_t cleaning_ = 0;
+  bool discarding_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::volume

@@ -1,0 +1,152 @@
+#include "store/volume/image.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "store/volume/log_file.h"
+
+namespace pagelend::volume {
+namespace {
+
+constexpr size_t kMaxNodeReads = 16;
+
+class Loader : public std::enable_shared_from_this<Loader> {
+ public:
+  Loader(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file, Slot file_slots,
+         ImageLoaded done)
+      : memory_(memory),
+        file_(disk, file),
+        file_slots_(file_slots),
+        image_(std::make_unique<Image>(Image{.file = file, .segments = Segments(file_slots)})),
+        done_(std::move(done)) {}
+
+  void read_roots() {
+    file_.read({{kSpareRootSlot, memory_.take_frame()}, {kMainRootSlot, memory_.take_frame()}},
+               nullptr, [self = shared_from_this()](std::vector<PageRead> roots) {
+                 self->take_roots(std::move(roots));
+               });
+  }
+
+ private:
+  void take_roots(std::vector<PageRead> roots) {
+    roots_ = std::move(roots);
+    try {
+      if (!roots_[0].intact) throw std::runtime_error("its root cannot be read from the disk");
+      image_->root = choose_root(roots_[1].frame.bytes(), roots_[0].frame.bytes());
+    } catch (const std::runtime_error& error) {
+      done_(nullptr, error.what());
+      return;
+    }
+    for (uint32_t i = 0; i < kRootPointers; ++i) {
+      if (image_->root.top.at(i)) add(Name::of(kTopLevel, i), image_->root.top.at(i));
+    }
+    read_nodes();
+  }
+
+  // A pointer that passed its checksum is wrong only if the file was cut short or is not ours.
+  void add(Name name, Pointer pointer) {
+    uint64_t first_page = name.index;
+    for (uint32_t level = 0; level < name.level; ++level) first_page *= kFanout;
+    if (pointer.slot < kFirstSlot || pointer.slot >= file_slots_ ||
+        first_page >= image_->root.pages() || image_->segments.name_of(pointer.slot)) {
+      image_->map.lose(name.level == 0 ? name.parent() : name);
+      return;
+    }
+    image_->map.load(name, pointer);
+    image_->segments.load(pointer.slot, name);
+    if (name.level > 0) unread_.push_back(name);
+  }
+
+  void read_nodes() {
+    for (; reading_ < kMaxNodeReads && !unread_.empty(); unread_.pop_back()) {
+      ++reading_;
+      file_.read({{image_->map.get(unread_.back()).slot, memory_.take_frame()}}, nullptr,
+                 [self = shared_from_this(), name = unread_.back()](std::vector<PageRead> read) {
+                   self->take_node(name, read.front());
+                 });
+    }
+    if (reading_ > 0) return;
+    image_->segments.finish_loading();
+    if (image_->map.complete()) {
+      settle_roots();
+    } else {
+      finish("part of its map is damaged or cannot be read");
+    }
+  }
+
+  void take_node(Name name, const PageRead& read) {
+    if (read.intact && checksum_of(name, read.frame.bytes()) == image_->map.get(name).checksum) {
+      std::array<Pointer, kFanout> pointers;
+      std::memcpy(pointers.data(), read.frame.bytes().data(), kPageBytes);
+      for (uint32_t i = 0; i < kFanout; ++i) {
+        if (pointers.at(i)) add(name.child(i), pointers.at(i));
+      }
+    } else {
+      image_->map.lose(name);
+    }
+    --reading_;
+    read_nodes();
+  }
+
+  // The root that counts may itself be unsynced, if the last daemon was killed. It must be safe
+  // before the other one, or any slot that only an older root points to, is written over.
+  void settle_roots() {
+    const Frame root = memory_.take_frame();
+    encode_root(image_->root, root.bytes());
+    const auto stale = std::ranges::find_if(roots_, [&](const PageRead& copy) {
+      return !std::ranges::equal(copy.frame.bytes(), root.bytes());
+    });
+    if (stale == roots_.end()) {
+      file_.sync(then([this] { finish(""); }));
+      return;
+    }
+    file_.sync(then([this, root, slot = stale->index] {
+      file_.write(slot, {root}, then([this] { file_.sync(then([this] { finish(""); })); }));
+    }));
+  }
+
+  DiskDone then(std::function<void()> next) {
+    return [self = shared_from_this(), next = std::move(next)](std::error_code error) {
+      error ? self->finish(fmt::format("cannot write to it: {}", error.message())) : next();
+    };
+  }
+
+  void finish(std::string read_only) {
+    image_->read_only = std::move(read_only);
+    done_(std::move(image_), "");
+  }
+
+  Memory& memory_;
+  LogFile file_;
+  Slot file_slots_;
+  std::unique_ptr<Image> image_;
+  ImageLoaded done_;
+  std::vector<PageRead> roots_;
+  std::vector<Name> unread_;
+  size_t reading_ = 0;
+};
+
+}  // namespace
+
+void create_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file,
+                  const Root& root, DiskDone done) {
+  const Frame frame = memory.take_frame();
+  encode_root(root, frame.bytes());
+  Transfer roots{Transfer::Kind::write, kSpareRootSlot * kPageBytes};
+  roots.add(frame.bytes());
+  roots.add_gap((kMainRootSlot - kSpareRootSlot - 1) * kPageBytes);
+  roots.add(frame.bytes());
+  disk.submit(file, std::move(roots), nullptr,
+              [&disk, file, frame, done = std::move(done)](std::error_code error) {
+                error ? done(error) : disk.submit(file, {Transfer::Kind::sync}, nullptr, done);
+              });
+}
+
+void load_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file,
+                uint64_t file_bytes, ImageLoaded done) {
+  const auto slots = static_cast<Slot>(std::min<uint64_t>(file_bytes / kPageBytes, INT32_MAX));
+  std::make_shared<Loader>(memory, disk, file, slots, std::move(done))->read_roots();
+}
+
+}  // namespace pagelend::volume

@@ -1,0 +1,238 @@
+#include "store/volume/log.h"
+
+#include <spdlog/spdlog.h>
+
+#include "store/batch_size.h"
+
+namespace pagelend::volume {
+namespace {
+
+/// What nobody flushes is saved after this long.
+constexpr Duration kMaxUnsaved = 1s;
+/// Retired segments that start a commit, and that make writes wait for one.
+constexpr size_t kCommitFromRetired = 12;
+constexpr size_t kMaxRetired = 18;
+
+void answer_all(auto waiters, std::error_code error) {
+  for (const DiskDone& done : waiters) done(error);
+}
+
+}  // namespace
+
+Log::Log(Resources& resources, std::string name, std::unique_ptr<Image> image)
+    : resources_(resources),
+      name_(std::move(name)),
+      image_(std::move(image)),
+      file_(resources.disk, image_->file),
+      slots_(resources.opener.open(*this)),
+      writer_(resources.timers, file_, batch_pages(resources.memory),
+              {.written =
+                   [this](Slot first, Slot count) {
+                     for (Slot slot = first; slot < first + count; ++slot) slots_.written(slot);
+                     advance_.soon();
+                   },
+               .committed = [this] { committed(); },
+               .failed = [this](std::error_code error) { failed(error); }}),
+      cleaner_(
+          resources.memory, file_, image_->segments, slots_,
+          [this](Name moved, Frame frame) { move(moved, std::move(frame)); },
+          [this] { advance_.soon(); }),
+      advance_(resources.timers, [this] { advance(); }) {
+  image_->map.for_each([this](Name found, Pointer pointer) {
+    if (found.level == 0) slots_.on_disk(pointer.slot);
+  });
+  advance_.soon();
+}
+
+Log::~Log() {
+  resources_.unwritten_pages -= unwritten_pages_;
+  resources_.leaves -= leaves_;
+  resources_.memory.release(charged_);
+}
+
+bool Log::is_hole(PageIndex page) const { return slot_of(page) == 0 && !image_->map.is_lost(page); }
+
+PageIndex Log::end_of_extent(PageIndex page, PageIndex end) const {
+  const bool hole = is_hole(page);
+  while (page < end && is_hole(page) == hole) {
+    page = image_->map.has_leaf_for(page) ? page + 1 : (page / kFanout + 1) * kFanout;
+  }
+  return std::min(page, end);
+}
+
+bool Log::has_room_for(PageIndex page) const {
+  return image_->map.has_leaf_for(page) ||
+         resources_.leaves * kFanout < Resources::kMaxDataPerMemory * resources_.memory.limit();
+}
+
+void Log::fetch(PageIndex page, Urgency urgency, FetchDone done) {
+  const Slot slot = slot_of(page);
+  slot == 0 ? done({Outcome::damaged}) : slots_.fetch(slot, urgency, std::move(done));
+}
+
+void Log::evicted(PageIndex page, Frame frame, Age age) {
+  slots_.evicted(slot_of(page), std::move(frame), age);
+}
+
+void Log::read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
+               ReadDone done) {
+  std::vector<std::pair<Name, Pointer>> expected;
+  for (const PageRead& page : pages) {
+    const std::optional<Name> name = image_->segments.name_of(page.index);
+    expected.emplace_back(name.value_or(Name{}), name ? image_->map.get(*name) : Pointer{});
+  }
+  file_.read(std::move(pages), std::move(precedence),
+             [expected = std::move(expected), done = std::move(done)](std::vector<PageRead> read) {
+               for (size_t i = 0; i < read.size(); ++i) {
+                 const auto& [name, pointer] = expected[i];
+                 read[i].intact = read[i].intact && pointer &&
+                                  checksum_of(name, read[i].frame.bytes()) == pointer.checksum;
+               }
+               done(std::move(read));
+             });
+}
+
+void Log::store(Name name, Frame frame) {
+  const Slot old = image_->map.get(name).slot;
+  if (old == 0 && !frame) return;
+  Pointer pointer;
+  if (frame) {
+    pointer = {old, checksum_of(name, frame.bytes())};
+    if (!writer_.replace(old, frame)) {
+      pointer.slot = image_->segments.allocate(name);
+      writer_.append(pointer.slot, frame);
+    }
+    if (name.level == 0) slots_.hold(pointer.slot, std::move(frame));
+  }
+  image_->map.set(name, pointer);
+  changed();
+  if (old == 0 || old == pointer.slot) return;
+  image_->segments.release(old);
+  // Last, since its fetches ask again at once.
+  if (name.level == 0) slots_.forget(old);
+}
+
+void Log::move(Name name, Frame frame) {
+  if (name.level > 0) {
+    image_->map.mark_changed(name);
+    changed();
+    return;
+  }
+  store(name, std::move(frame));
+  evicted(name.index, {}, 0);
+}
+
+void Log::changed() {
+  commit_due_ = std::min(commit_due_, resources_.timers.now() + kMaxUnsaved);
+  account();
+  advance_.soon();
+}
+
+// A changed node will need a frame, which a commit cannot wait for. So it is charged for now.
+void Log::account() {
+  const size_t nodes = image_->map.changed_nodes();
+  if (nodes > charged_) resources_.memory.force_charge(nodes - charged_);
+  if (nodes < charged_) resources_.memory.release(charged_ - nodes);
+  charged_ = nodes;
+  resources_.unwritten_pages -= std::exchange(unwritten_pages_, writer_.buffered() + nodes);
+  resources_.unwritten_pages += unwritten_pages_;
+  resources_.leaves -= std::exchange(leaves_, image_->map.leaves());
+  resources_.leaves += leaves_;
+}
+
+// Each volume may have a run of pages whatever the others do, so its own writes are what wakes it.
+bool Log::has_buffer_room() const {
+  return unwritten_pages_ < kRunPages ||
+         resources_.unwritten_pages < size_t{4} * batch_pages(resources_.memory);
+}
+
+bool Log::admits() const {
+  return has_buffer_room() && !writer_.behind() && !cleaner_.is_behind() &&
+         image_->segments.retired() < kMaxRetired;
+}
+
+void Log::admit(DiskDone done) {
+  if (!read_only().empty()) {
+    done(make_error_code(writer_.sync_failed() ? std::errc::io_error
+                                               : std::errc::operation_not_permitted));
+  } else if (awaiting_admission_.empty() && admits()) {
+    done({});
+  } else {
+    awaiting_admission_.push_back(std::move(done));
+    writer_.retry();
+    advance_.soon();
+  }
+}
+
+void Log::flush(DiskDone done) {
+  if (writer_.sync_failed()) {
+    done(make_error_code(std::errc::io_error));
+  } else if (commit_due_ == kNever && !writer_.committing()) {
+    done({});
+  } else {
+    (commit_due_ == kNever ? awaiting_this_commit_ : awaiting_next_commit_)
+        .push_back(std::move(done));
+    file_.set_urgent(true);
+    writer_.retry();
+    advance_.soon();
+  }
+}
+
+void Log::advance() {
+  account();
+  if (!read_only().empty()) return;
+  if (!writer_.committing() && commit_due_ != kNever) {
+    const bool nodes_crowd_out_pages =
+        charged_ >= batch_pages(resources_.memory) || (!has_buffer_room() && charged_ >= kRunPages);
+    if (!awaiting_next_commit_.empty() || commit_due_ <= resources_.timers.now() ||
+        image_->segments.retired() >= kCommitFromRetired || nodes_crowd_out_pages) {
+      commit();
+    } else {
+      advance_.no_later_than(commit_due_);
+    }
+  }
+  if (!writer_.behind() && has_buffer_room()) cleaner_.run();
+  while (!awaiting_admission_.empty() && admits()) {
+    const DiskDone done = std::move(awaiting_admission_.front());
+    awaiting_admission_.pop_front();
+    done({});
+  }
+}
+
+void Log::commit() {
+  image_->map.save(
+      [this](Name node, Bytes content) {
+        store(node, content.empty() ? Frame() : resources_.memory.copy_to_frame(content));
+      },
+      image_->root);
+  Frame root = resources_.memory.take_frame();
+  encode_root(image_->root, root.bytes());
+  commit_due_ = kNever;
+  freed_by_commit_ = image_->segments.take_retired();
+  awaiting_this_commit_ = std::exchange(awaiting_next_commit_, {});
+  writer_.commit(std::move(root));
+  account();
+}
+
+void Log::committed() {
+  if (std::exchange(failing_, false)) spdlog::info("volume {} is being saved again", name_);
+  image_->segments.free(freed_by_commit_);
+  file_.set_urgent(!awaiting_next_commit_.empty());
+  advance_.soon();
+  answer_all(std::exchange(awaiting_this_commit_, {}), {});
+}
+
+void Log::failed(std::error_code error) {
+  if (writer_.sync_failed() && read_only().empty()) {
+    image_->read_only = fmt::format("a sync failed: {}", error.message());
+    spdlog::error("volume {} is read-only until the node restarts: {}", name_, read_only());
+  } else if (!std::exchange(failing_, true)) {
+    spdlog::error("cannot write volume {}, and will try again: {}", name_, error.message());
+  }
+  file_.set_urgent(false);
+  answer_all(std::exchange(awaiting_this_commit_, {}), error);
+  answer_all(std::exchange(awaiting_next_commit_, {}), error);
+  answer_all(std::exchange(awaiting_admission_, {}), error);
+}
+
+}  // namespace pagelend::volume

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <deque>
+
+#include "store/staging.h"
+#include "store/volume/cleaner.h"
+#include "store/volume/image.h"
+#include "store/volume/log_writer.h"
+
+namespace pagelend::volume {
+
+/// What all of a node's volumes share.
+struct Resources {
+  /// Bounds the tables of volumes: they have data in at most this many times the node's memory.
+  static constexpr size_t kMaxDataPerMemory = 128;
+
+  Timers& timers;
+  Memory& memory;
+  Disk& disk;
+  SetOpener& opener;
+  size_t unwritten_pages = 0;
+  size_t leaves = 0;
+};
+
+/// A volume's backing store: nothing saved is written over, and a commit switches from one complete
+/// state to the next. It knows pages by their place in the volume, and tells the owner of them by
+/// their place in the file. Core's thread only. Callbacks may come before the call returns, are
+/// dropped on destruction, and must not destroy the log.
+class Log : Backing {
+ public:
+  Log(Resources& resources, std::string name, std::unique_ptr<Image> image);
+  ~Log() override;
+
+  uint64_t size_bytes() const { return image_->root.size_bytes; }
+  /// Why it cannot be written, or empty.
+  const std::string& read_only() const { return image_->read_only; }
+  /// It has been read-only from the start, so the file has all that it knows.
+  bool loaded_read_only() const { return !read_only().empty() && !writer_.sync_failed(); }
+  /// Whether it is sure to hold zeros and takes no space.
+  bool is_hole(PageIndex page) const;
+  /// Where the run of holes, or of other pages, that starts at `page` ends; `end` at the latest.
+  PageIndex end_of_extent(PageIndex page, PageIndex end) const;
+
+  /// Waits until the log can take a change. An error means that it cannot.
+  void admit(DiskDone done);
+  /// Whether the node's tables have room for data at this page.
+  bool has_room_for(PageIndex page) const;
+  /// The caller keeps the page until it calls `evicted`.
+  void put(PageIndex page, Frame frame) { store(Name::of(0, page), std::move(frame)); }
+  void erase(PageIndex page) { store(Name::of(0, page), {}); }
+  /// Saves every change made so far.
+  void flush(DiskDone done);
+
+  /// As in PageSet, for a page that is no hole. `superseded` means: ask again.
+  void fetch(PageIndex page, Urgency urgency, FetchDone done);
+  void hurry(PageIndex page) { slots_.hurry(slot_of(page)); }
+  void evicted(PageIndex page, Frame frame, Age age);
+
+ private:
+  void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
+            ReadDone done) override;
+
+  Slot slot_of(PageIndex page) const { return image_->map.get(Name::of(0, page)).slot; }
+  void store(Name name, Frame frame);
+  void move(Name name, Frame frame);
+  void changed();
+  void account();
+  bool has_buffer_room() const;
+  bool admits() const;
+  void advance();
+  void commit();
+  void committed();
+  void failed(std::error_code error);
+
+  Resources& resources_;
+  std::string name_;
+  std::unique_ptr<Image> image_;
+  LogFile file_;
+  Staging slots_;
+  LogWriter writer_;
+  Cleaner cleaner_;
+
+  std::deque<DiskDone> awaiting_admission_;
+  std::vector<DiskDone> awaiting_this_commit_;
+  std::vector<DiskDone> awaiting_next_commit_;
+  std::vector<Segments::Segment> freed_by_commit_;
+  /// When the oldest change that no commit covers must get one.
+  Time commit_due_ = kNever;
+  bool failing_ = false;
+  /// Its part of `resources_`, and the memory that it has charged for nodes that it will write.
+  size_t unwritten_pages_ = 0;
+  size_t leaves_ = 0;
+  size_t charged_ = 0;
+  Timer advance_;
+};
+
+}  // namespace pagelend::volume

@@ -1,0 +1,126 @@
+#include "store/volume/log_writer.h"
+
+#include "core/base/check.h"
+
+namespace pagelend::volume {
+namespace {
+
+constexpr Duration kMaxBatchAge = 20ms;
+constexpr Duration kRetryAfter = 1s;
+
+}  // namespace
+
+LogWriter::LogWriter(Timers& timers, LogFile& file, Slot batch_slots, Events events)
+    : file_(file),
+      batch_slots_(batch_slots),
+      events_(std::move(events)),
+      close_(timers, [this] { close_batch(); }),
+      retry_(timers, [this] { retry(); }) {}
+
+void LogWriter::append(Slot slot, Frame frame) {
+  if (slot != open_.first + open_.frames.size()) close_batch();
+  if (open_.frames.empty()) {
+    open_.first = slot;
+    close_.start_in(kMaxBatchAge);
+  }
+  open_.frames.push_back(std::move(frame));
+  ++buffered_;
+  if (open_.frames.size() == batch_slots_) close_batch();
+}
+
+bool LogWriter::replace(Slot slot, const Frame& frame) {
+  if (slot < open_.first || slot - open_.first >= open_.frames.size()) return false;
+  open_.frames[slot - open_.first] = frame;
+  return true;
+}
+
+void LogWriter::close_batch() {
+  if (open_.frames.empty()) return;
+  close_.cancel();
+  closed_[++batches_] = std::exchange(open_, {});
+  write_batch(batches_);
+}
+
+void LogWriter::write_batch(uint64_t number) {
+  Batch& batch = closed_.at(number);
+  file_.write(batch.first, batch.frames, [this, number, &batch](std::error_code error) {
+    if (error) {
+      if (!std::exchange(batch.failed, true)) ++failed_batches_;
+      batch.waits_for_retry = true;
+      write_failed(error);
+      return;
+    }
+    const Batch written = std::move(closed_.extract(number).mapped());
+    if (written.failed) --failed_batches_;
+    buffered_ -= written.frames.size();
+    events_.written(written.first, static_cast<Slot>(written.frames.size()));
+    if (step_ == Step::log) take(Step::log);
+  });
+}
+
+void LogWriter::commit(Frame root) {
+  PL_CHECK(step_ == Step::idle);
+  close_batch();
+  covered_ = batches_;
+  root_ = std::move(root);
+  take(Step::spare_root);
+}
+
+// The main root is the one that counts. The spare is complete, with all that it points to, whenever
+// the main one is being written, and equals it afterwards. So neither a torn write nor damage to
+// one of them can bring back a state older than the last commit.
+void LogWriter::take(Step step) {
+  step_ = step;
+  switch (step) {
+    case Step::spare_root:
+      write_root(kSpareRootSlot, Step::log);
+      break;
+    case Step::log:
+      if (!closed_.empty() && closed_.begin()->first <= covered_) break;
+      step_ = Step::first_sync;
+      sync(Step::main_root);
+      break;
+    case Step::main_root:
+      write_root(kMainRootSlot, Step::last_sync);
+      break;
+    case Step::last_sync:
+      sync(Step::idle);
+      break;
+    case Step::idle:
+      root_ = {};
+      events_.committed();
+      break;
+    case Step::first_sync:
+    case Step::given_up:
+      break;
+  }
+}
+
+void LogWriter::write_root(Slot slot, Step next) {
+  file_.write(slot, {root_}, [this, next](std::error_code error) {
+    root_failed_ = root_waits_for_retry_ = static_cast<bool>(error);
+    error ? write_failed(error) : take(next);
+  });
+}
+
+void LogWriter::sync(Step next) {
+  file_.sync([this, next](std::error_code error) {
+    take(error ? Step::given_up : next);
+    if (error) events_.failed(error);
+  });
+}
+
+void LogWriter::write_failed(std::error_code error) {
+  if (!retry_.running()) retry_.start_in(kRetryAfter);
+  events_.failed(error);
+}
+
+void LogWriter::retry() {
+  retry_.cancel();
+  for (auto& [number, batch] : closed_) {
+    if (std::exchange(batch.waits_for_retry, false)) write_batch(number);
+  }
+  if (std::exchange(root_waits_for_retry_, false)) take(step_);
+}
+
+}  // namespace pagelend::volume

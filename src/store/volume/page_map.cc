@@ -1,0 +1,46 @@
+#include "store/volume/page_map.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pagelend::volume {
+
+Pointer PageMap::get(Name name) const {
+  const Pointer* pointer = levels_.at(name.level).find(name.index);
+  return pointer == nullptr ? Pointer{} : *pointer;
+}
+
+Pointer PageMap::set(Name name, Pointer pointer) {
+  if (name.level < kTopLevel) changed_.insert(name.parent());
+  return std::exchange(levels_.at(name.level)[name.index], pointer);
+}
+
+bool PageMap::is_lost(PageIndex page) const {
+  const Name leaf = Name::of(0, page).parent();
+  return lost_.contains(leaf) || lost_.contains(leaf.parent());
+}
+
+void PageMap::save(const std::function<void(Name, Bytes)>& store, Root& root) {
+  while (!changed_.empty()) {
+    const Name node = changed_.extract(changed_.begin()).value();
+    SparseArray<Pointer>& below = levels_.at(node.level - 1U);
+    const auto* pointers = below.chunk(node.index);
+    if (pointers != nullptr && std::ranges::count(*pointers, Pointer{}) != kFanout) {
+      store(node, std::as_bytes(std::span(*pointers)));
+    } else {
+      below.drop_chunk(node.index);
+      store(node, {});
+    }
+  }
+  for (uint32_t i = 0; i < kRootPointers; ++i) root.top.at(i) = get(Name::of(kTopLevel, i));
+}
+
+void PageMap::for_each(const std::function<void(Name, Pointer)>& visit) const {
+  for (uint32_t level = 0; level <= kTopLevel; ++level) {
+    levels_.at(level).for_each([&](uint32_t index, Pointer pointer) {
+      if (pointer) visit(Name::of(level, index), pointer);
+    });
+  }
+}
+
+}  // namespace pagelend::volume

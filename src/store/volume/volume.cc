@@ -1,0 +1,148 @@
+#include "store/volume/volume.h"
+
+#include <algorithm>
+
+#include "store/await_frame.h"
+#include "store/batch_size.h"
+
+namespace pagelend::volume {
+
+using Arrival = ResidentSet::Arrival;
+
+Volume::Volume(Resources& resources, ResidentSet& resident, std::string name,
+               std::unique_ptr<Image> image)
+    : memory_(resources.memory),
+      resident_(resident),
+      id_(resident.attach(*this)),
+      log_(resources, std::move(name), std::move(image)) {}
+
+Volume::~Volume() {
+  frames_.for_each([this](PageIndex page, const Frame& frame) {
+    if (frame) resident_.remove(uses_[page]);
+  });
+  resident_.detach(id_);
+}
+
+Frame Volume::resident_frame(PageIndex page) const {
+  const Frame* frame = frames_.find(page);
+  return frame == nullptr ? Frame() : *frame;
+}
+
+void Volume::read(PageIndex page, ReadDone done) {
+  if (at_hand(page)) {
+    const Frame frame = resident_frame(page);
+    if (frame) resident_.touch(uses_[page]);
+    done({}, frame);
+    return;
+  }
+  const auto [place, is_new] = loads_.try_emplace(page);
+  place->second.urgency = Urgency::fault;
+  place->second.waiters.push_back(std::move(done));
+  is_new ? load(page) : log_.hurry(page);
+}
+
+void Volume::read_ahead(PageIndex first, PageIndex end) {
+  const size_t max_loads = size_t{4} * batch_pages(memory_);
+  for (PageIndex page = first; page < end && loads_.size() < max_loads; ++page) {
+    if (!at_hand(page) && loads_.try_emplace(page).second) load(page);
+  }
+}
+
+void Volume::load(PageIndex page) {
+  await_frame(memory_, lifetime_.guard([this, page](const Frame& frame) { fetch(page, frame); }));
+}
+
+// A write, an erasure or the cleaner may overtake a load at any point.
+void Volume::fetch(PageIndex page, const Frame& frame) {
+  if (at_hand(page)) {
+    finish_load(page, {});
+    return;
+  }
+  log_.fetch(page, loads_.at(page).urgency, [this, page, frame](const Fetched& fetched) {
+    if (fetched.outcome == Outcome::superseded) {
+      fetch(page, frame);
+    } else if (fetched.bytes.empty()) {
+      finish_load(page, make_error_code(std::errc::io_error));
+    } else {
+      if (fetched.frame == nullptr) std::ranges::copy(fetched.bytes, frame.bytes().begin());
+      install(page, fetched.frame == nullptr ? frame : *fetched.frame,
+              loads_.at(page).waiters.empty() ? Arrival::prefetched : Arrival::demanded);
+      finish_load(page, {});
+    }
+  });
+}
+
+// A waiter may change the page, and the next must see that. Evictions never come within a call.
+void Volume::finish_load(PageIndex page, std::error_code error) {
+  const auto load = loads_.extract(page);
+  for (const ReadDone& done : load.mapped().waiters) {
+    done(at_hand(page) ? std::error_code() : error, resident_frame(page));
+  }
+}
+
+void Volume::install(PageIndex page, Frame frame, Arrival arrival) {
+  if (!std::exchange(frames_[page], std::move(frame))) {
+    resident_.add(id_, page, uses_[page], arrival);
+  }
+}
+
+void Volume::begin_write(PageIndex page, ReadDone done) {
+  log_.admit([this, page, done = std::move(done)](std::error_code error) {
+    if (!error && !log_.has_room_for(page)) error = make_error_code(std::errc::no_space_on_device);
+    if (error) {
+      done(error, {});
+      return;
+    }
+    await_frame(memory_, lifetime_.guard([done](const Frame& frame) { done({}, frame); }));
+  });
+}
+
+void Volume::write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone done) {
+  if (to - from == kPageBytes) {
+    if (resident_frame(page)) resident_.touch(uses_[page]);
+    put(page, std::move(frame));
+    done({});
+    return;
+  }
+  read(page, [=, this, done = std::move(done)](std::error_code error, const Frame& old) {
+    if (!error) {
+      for (const auto& [first, end] : {std::pair{size_t{0}, from}, std::pair{to, kPageBytes}}) {
+        const MutableBytes rest = frame.bytes().subspan(first, end - first);
+        old ? (void)std::ranges::copy(old.bytes().subspan(first, rest.size()), rest.begin())
+            : (void)std::ranges::fill(rest, std::byte{});
+      }
+      put(page, frame);
+    }
+    done(error);
+  });
+}
+
+void Volume::put(PageIndex page, Frame frame) {
+  install(page, frame, Arrival::demanded);
+  log_.put(page, std::move(frame));
+}
+
+void Volume::erase(PageIndex first, PageIndex end, DiskDone done) {
+  log_.admit([this, first, end, done = std::move(done)](std::error_code error) {
+    for (PageIndex page = first; page < end && !error; ++page) {
+      if (resident_frame(page)) take_out(page);
+      log_.erase(page);
+    }
+    done(error);
+  });
+}
+
+Frame Volume::take_out(PageIndex page) {
+  resident_.remove(uses_[page]);
+  return std::exchange(frames_[page], {});
+}
+
+void Volume::evict(std::span<const uint64_t> keys) {
+  for (const uint64_t key : keys) {
+    const auto page = static_cast<PageIndex>(key);
+    const Age age = resident_.age(uses_[page]);
+    log_.evicted(page, take_out(page), age);
+  }
+}
+
+}  // namespace pagelend::volume
