@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include "store/disk_faults.h"
 #include "wire/key_file.h"
 
 namespace pagelend {
@@ -32,8 +33,10 @@ Node::Node(EventLoop& event_loop, Config node_config)
             {.memory_pages = config.memory_bytes / kPageBytes,
              .epochs = {.seeds = config.addresses(), .epoch = config.epoch, .lend = config.lend}}),
       disk(loop, config.store_dir, disk_model(config)),
-      admin(loop, config.run_dir) {
+      admin(loop, config.run_dir),
+      volumes(loop, cache.memory, cache.resident, cache.owner, disk, admin, config.run_dir) {
   transport.deliver_to(router);
+  if (config.injected) add_disk_fault_verbs(admin, disk);
 }
 
 }  // namespace pagelend

@@ -3,6 +3,7 @@
 #include "admin/server.h"
 #include "config/config.h"
 #include "core/cache.h"
+#include "nbd/volumes.h"
 #include "os/event_loop.h"
 #include "store/file_disk.h"
 #include "wire/crypto.h"
@@ -25,6 +26,7 @@ struct Node {
   Cache cache;
   FileDisk disk;
   AdminServer admin;
+  Volumes volumes;
 };
 
 }  // namespace pagelend
