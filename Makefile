@@ -2,7 +2,7 @@
 PYTHON := /usr/bin/python3 -B
 NEED := scripts/install-packages.sh
 
-.PHONY: build everything demo test lint package clean
+.PHONY: build everything demo bench test lint package clean
 
 build: build/build.ninja
 	cmake --build build --target pagelend
@@ -13,6 +13,14 @@ everything: build/build.ninja
 build/build.ninja: scripts/packages/build.txt
 	@$(NEED) build
 	cmake -S . -B build -G Ninja
+
+demo: build
+	@$(NEED) demo
+	@bench/run demo
+
+bench: everything
+	@$(NEED) demo bench
+	bench/run night
 
 test: everything
 	@$(NEED) demo bench test

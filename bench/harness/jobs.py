@@ -1,0 +1,205 @@
+"""Genomics jobs: their inputs, their commands, and the answer that a plain run gives."""
+
+import hashlib
+import json
+import tempfile
+import time
+from abc import ABC, abstractmethod
+from dataclasses import astuple, dataclass
+from pathlib import Path
+from typing import ClassVar
+
+from pagelend.cluster import Word
+
+from . import genomes
+from .cache import cached, tool
+
+SHORT_READS = "-1 150 -2 150 -e 0.01"
+ACCURATE_READS = "-1 150 -2 150 -e 0.002 -r 0"
+LONG_READS = "-1 3000 -2 3000 -d 7000 -s 100 -e 0.05"
+
+
+@dataclass(frozen=True)
+class Plain:
+    """What a job does in RAM, without pagelend."""
+
+    digest: str
+    wall_s: float
+
+
+@dataclass(frozen=True)
+class Job(ABC):
+    """One run of one program. It writes its answer below the folder that it is started in."""
+
+    seed: int = 1  # Draws the reads.
+    scale: float = 1.0  # Of the number of reads. Indexes keep their size.
+    threads: int = 1
+    variant: int = 0  # Chooses among the references, for the programs that have several.
+
+    program: ClassVar[str]
+    read_count: ClassVar[int]
+    read_options: ClassVar[str]
+    output: ClassVar[str] = "answer"
+
+    @abstractmethod
+    def reference(self) -> Path:
+        """The genome that the reads come from."""
+
+    @abstractmethod
+    def command(self, index: Path | None) -> list[Word]:
+        """The command line, given this job's index or a copy of it."""
+
+    def index(self) -> Path | None:
+        return None
+
+    def records(self, text: str) -> list[str]:
+        """The answer, without what may differ between two plain runs."""
+        return text.splitlines()
+
+    @property
+    def name(self) -> str:
+        return "-".join(map(str, (self.program, *astuple(self))))
+
+    def reads(self) -> tuple[Path, Path]:
+        count = round(self.read_count * self.scale)
+        reference = self.reference()
+        options: list[Word] = ["-S", self.seed, "-N", count, *self.read_options.split()]
+        folder = cached(
+            f"reads/{reference.parent.name}-{count}-{self.seed}",
+            lambda folder: tool("wgsim", *options, reference, "1.fq", "2.fq", cwd=folder),
+        )
+        return folder / "1.fq", folder / "2.fq"
+
+    def digest(self, folder: Path) -> str:
+        records = self.records((folder / self.output).read_text())
+        if not records:
+            raise RuntimeError(f"{self.name} gave an empty answer")
+        return hashlib.sha256("\n".join(records).encode()).hexdigest()
+
+    def plain(self) -> Plain:
+        def fill(folder: Path) -> None:
+            command = self.command(self.index())
+            with tempfile.TemporaryDirectory(prefix="plain-") as work:
+                began = time.monotonic()
+                tool(*command, cwd=Path(work))
+                wall_s = time.monotonic() - began
+                (folder / "plain.json").write_text(json.dumps([self.digest(Path(work)), wall_s]))
+
+        return Plain(*json.loads((cached(f"plain/{self.name}", fill) / "plain.json").read_text()))
+
+
+class Kraken2(Job):
+    """Reads its hash table into the heap and probes it uniformly at random."""
+
+    program = "kraken2"
+    read_count = 20_000
+    read_options = SHORT_READS
+
+    def reference(self) -> Path:
+        return genomes.metagenome()
+
+    def index(self) -> Path:
+        return genomes.index("kraken2", self.reference(), genomes.build_kraken2)
+
+    def command(self, index: Path | None) -> list[Word]:
+        options: list[Word] = ["--threads", self.threads, "--output", self.output]
+        return ["kraken2", "--db", str(index), *options, "--paired", *self.reads()]
+
+
+class Kraken2Mapped(Kraken2):
+    """Maps the table instead."""
+
+    program = "kraken2-mapped"
+
+    def command(self, index: Path | None) -> list[Word]:
+        return [*super().command(index), "--memory-mapping"]
+
+
+class Bwa(Job):
+    """Reads its index into the heap. Part of the index is hot."""
+
+    program = "bwa"
+    read_count = 5_000
+    read_options = SHORT_READS
+
+    def reference(self) -> Path:
+        return genomes.human_x(self.variant)
+
+    def index(self) -> Path:
+        return genomes.index("bwa", self.reference(), genomes.build_bwa)
+
+    def command(self, index: Path | None) -> list[Word]:
+        options: list[Word] = ["-K", 10_000_000, "-t", self.threads, "-o", self.output]
+        return ["bwa", "mem", *options, f"{index}/index", *self.reads()]
+
+    def records(self, text: str) -> list[str]:
+        return [line for line in text.splitlines() if not line.startswith("@PG")]
+
+
+class Minimap2(Job):
+    """Loads its index into thousands of small allocations, where it nearly doubles."""
+
+    program = "minimap2"
+    read_count = 1_000
+    read_options = LONG_READS
+
+    def reference(self) -> Path:
+        return genomes.plasmodium(self.variant)
+
+    def index(self) -> Path:
+        return genomes.index("minimap2", self.reference(), genomes.build_minimap2)
+
+    def command(self, index: Path | None) -> list[Word]:
+        options: list[Word] = ["-c", "-t", self.threads, "-o", self.output]
+        return ["minimap2", *options, f"{index}/index.mmi", self.reads()[0]]
+
+
+class FittingJob(Minimap2):
+    """Needs about 46 MB, so fits its node: a lender's own work."""
+
+    program = "minimap2-small"
+    read_count = 15_000
+
+    def reference(self) -> Path:
+        return genomes.bacterium("E.Coli", "MG1655-K12", 4_000_000)
+
+    def command(self, index: Path | None) -> list[Word]:
+        return [*super().command(index), "-K", "10M"]
+
+
+class Megahit(Job):
+    """Assembles E. coli at 26x. Most of the pages that it evicts are dirty."""
+
+    program = "megahit"
+    read_count = 400_000
+    read_options = ACCURATE_READS
+    output = "assembly/final.contigs.fa"
+
+    def reference(self) -> Path:
+        return genomes.bacterium("E.Coli", "MG1655-K12", round(4_639_675 * self.scale))
+
+    def command(self, index: Path | None) -> list[Word]:
+        first, second = self.reads()
+        options: list[Word] = ["--k-list", "21,41", "--no-mercy", "--no-local", "-t", self.threads]
+        return ["megahit", "-1", first, "-2", second, *options, "-o", "assembly"]
+
+    def records(self, text: str) -> list[str]:
+        lines = text.splitlines()
+        return lines if self.threads == 1 else sorted(x for x in lines if not x.startswith(">"))
+
+
+class Spades(Job):
+    """Assembles 700 kbp of H. pylori at 17x, with an allocator of its own."""
+
+    program = "spades"
+    read_count = 40_000
+    read_options = ACCURATE_READS
+    output = "assembly/contigs.fasta"
+
+    def reference(self) -> Path:
+        return genomes.bacterium("H.Pylori", "G27", round(700_000 * self.scale))
+
+    def command(self, index: Path | None) -> list[Word]:
+        first, second = self.reads()
+        options: list[Word] = ["--only-assembler", "-k", "21,33", "-t", self.threads]
+        return ["spades.py", *options, "-1", first, "-2", second, "-o", "assembly"]

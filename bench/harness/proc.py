@@ -1,0 +1,38 @@
+"""What /proc says of processes: the view from outside, which trusts no report."""
+
+import os
+from collections.abc import Iterable
+from pathlib import Path
+
+CODE_AND_TABLES = 10_000_000  # What a process may hold beside page data, in bytes.
+
+
+def read(path: Path) -> str:
+    """Empty if the process has ended."""
+    try:
+        return path.read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return ""
+
+
+def family(pid: int) -> list[int]:
+    """A process and all its descendants."""
+    try:
+        threads = os.listdir(f"/proc/{pid}/task")
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+    children = " ".join(read(Path(f"/proc/{pid}/task/{thread}/children")) for thread in threads)
+    return [pid, *(member for child in children.split() for member in family(int(child)))]
+
+
+def page_data_bytes(pids: Iterable[int]) -> int:
+    """What the processes have resident, beyond each one's allowance for code and tables."""
+    sizes = (read(Path(f"/proc/{pid}/statm")).split() for pid in set(pids))
+    resident = (int(fields[1]) * os.sysconf("SC_PAGE_SIZE") for fields in sizes if fields)
+    return sum(max(0, size - CODE_AND_TABLES) for size in resident)
+
+
+def cpu_s(pids: Iterable[int]) -> float:
+    """User and system time so far, of those processes that still live."""
+    stats = (read(Path(f"/proc/{pid}/stat")).rpartition(")")[2].split() for pid in pids)
+    return sum(int(f[11]) + int(f[12]) for f in stats if f) / os.sysconf("SC_CLK_TCK")

@@ -1,0 +1,52 @@
+"""Micro-benchmarks, each on a cluster of its own."""
+
+import argparse
+import json
+from pathlib import Path
+
+from . import commands, patterns, programs, volumes
+
+QUICK = {
+    "faults": patterns.faults,
+    "latency": patterns.latency,
+    "sequential": patterns.sequential,
+    "rewrite": patterns.rewrite,
+    "kraken2": programs.kraken2,
+    "bwa": programs.bwa,
+    "fitting": programs.fitting,
+    "nbd": volumes.random_reads,
+}
+ON_REQUEST = {
+    "kraken2-off": programs.kraken2_without_lending,
+    "nvme": programs.nvme,
+    "kernel": programs.kernel_paging,
+    "sharing": programs.sharing,
+    "commands": commands.every_command,
+}
+ROWS = QUICK | ON_REQUEST
+
+
+def row_name(text: str) -> str:
+    if text not in ROWS:
+        raise argparse.ArgumentTypeError(f"choose among {', '.join(ROWS)}")
+    return text
+
+
+def add_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    rows = f"default: {', '.join(QUICK)}; also: {', '.join(ON_REQUEST)}"
+    add("rows", nargs="*", type=row_name, default=list(QUICK), metavar="ROW", help=rows)
+    add("--seconds", type=float, default=8, help="how long to measure an access pattern")
+    add("--peer", type=Path, metavar="PROGRAM", help="pagelend-access built on another pager")
+    add("--cgroup", type=Path, metavar="DIR", help="a memory cgroup to make a child of, for kernel")
+    add("--json", type=Path, metavar="FILE", help="also write the figures here")
+
+
+def main(options: argparse.Namespace) -> None:
+    figures = {}
+    for row in options.rows:
+        for name, value in ROWS[row](options):
+            figures[f"{row}: {name}"] = value
+            print(f"{row}: {name} = {value:.{0 if value >= 1000 else 2}f}", flush=True)
+    if options.json:
+        options.json.write_text(json.dumps(figures, indent=1))

@@ -1,0 +1,125 @@
+"""Rows that run real programs."""
+
+import os
+import tempfile
+import time
+from argparse import Namespace
+from collections.abc import Sequence
+from pathlib import Path
+from statistics import median
+
+from harness.cache import BUILD
+from harness.cluster import local_cluster
+from harness.jobs import Bwa, FittingJob, Job, Kraken2, Kraken2Mapped, Minimap2
+from harness.running import Outcome, RunningJob
+from harness.sealing import sealed_copy
+
+from .figure import Figures
+from .timing import seconds
+
+NODE_BYTES = 64 << 20
+
+
+def alone(options: Namespace, job: Job, **conditions: str) -> Outcome:
+    """Runs the job with eight idle nodes beside it."""
+    job.plain()
+    with local_cluster(options.pagelend, 9, **conditions) as cluster:
+        return RunningJob(cluster, 0, job, timeout_s=3 * 3600).finish()
+
+
+def misses(done: Outcome) -> int:
+    """Pages that came from a lender or the disk, those read ahead included."""
+    faults = done.report["faults"]
+    return faults["remote"] + faults["disk"] + done.report.get("prefetched", 0)
+
+
+def kraken2(options: Namespace) -> Figures:
+    for job in (Kraken2(), Kraken2Mapped()):
+        done = alone(options, job)
+        yield f"{job.program} s", done.wall_s
+        yield f"{job.program} misses", misses(done)
+    yield "plain s", Kraken2().plain().wall_s
+
+
+def kraken2_without_lending(options: Namespace) -> Figures:
+    """Takes about an hour."""
+    yield "s", alone(options, Kraken2(), lend="off").wall_s
+
+
+def bwa(options: Namespace) -> Figures:
+    done = alone(options, Bwa())
+    yield "s", done.wall_s
+    yield "misses", misses(done)
+
+
+def nvme(options: Namespace) -> Figures:
+    for job in (Kraken2(), Bwa(), Minimap2()):
+        for lend in ("on", "off"):
+            yield f"{job.program} s, lend {lend}", alone(
+                options, job, disk="nvme", lend=lend
+            ).wall_s
+
+
+def alternately(commands: Sequence[Sequence[object]], repeats: int) -> list[float]:
+    """Each command's median seconds."""
+    with tempfile.TemporaryDirectory() as work:
+        times = [[seconds(*c, cwd=Path(work)) for c in commands] for _ in range(repeats)]
+    return [median(column) for column in zip(*times)]
+
+
+def fitting(options: Namespace) -> Figures:
+    """What it costs to run a job that needs no paging."""
+    job = FittingJob(scale=1.6)
+    command = job.command(job.index())
+    with local_cluster(options.pagelend, 2, disk="none") as cluster:
+        plain_s, paged_s = alternately([command, cluster.job(0, command)], repeats=3)
+        yield "plain s", plain_s
+        yield "% slower than plain", 100 * (paged_s / plain_s - 1)
+        plain_s, paged_s = alternately([["true"], cluster.job(0, ["true"])], repeats=101)
+        yield "start-up ms", 1000 * (paged_s - plain_s)
+
+
+def kernel_paging(options: Namespace) -> Figures:
+    """kraken2 on a mapped index in a 64 MiB cgroup, from this machine's real disk."""
+    if not options.cgroup:
+        raise RuntimeError("the kernel row needs --cgroup")
+    job = Kraken2Mapped()
+    expected = job.plain().digest
+    with open(job.index() / "hash.k2d") as table:
+        os.fsync(table.fileno())
+        os.posix_fadvise(table.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    group = Path(tempfile.mkdtemp(prefix="pagelend-bench-", dir=options.cgroup))
+    try:
+        v2 = group / "memory.max"
+        (v2 if v2.exists() else group / "memory.limit_in_bytes").write_text(str(NODE_BYTES))
+        enter = ["sh", "-c", 'echo $$ >"$0" && exec "$@"', group / "cgroup.procs"]
+        advise = ["env", f"LD_PRELOAD={BUILD / 'libadvise-random.so'}"]
+        with tempfile.TemporaryDirectory() as work:
+            wall_s = seconds(*enter, *advise, *job.command(job.index()), cwd=Path(work))
+            if job.digest(Path(work)) != expected:
+                raise RuntimeError("kraken2 gave a wrong answer in the cgroup")
+        counters = dict(line.split() for line in (group / "memory.stat").read_text().splitlines())
+    finally:
+        group.rmdir()
+    yield "s", wall_s
+    yield "misses", int(counters["pgmajfault"])
+
+
+def sharing(options: Namespace) -> Figures:
+    """40 bwa jobs read one sealed index into their heaps, with 80 idle nodes beside them."""
+    jobs = [Bwa(seed) for seed in range(1, 41)]
+    for job in jobs:
+        job.plain()
+    with tempfile.TemporaryDirectory() as work, local_cluster(options.pagelend, 120) as cluster:
+        index = sealed_copy(options.pagelend, jobs[0].index(), Path(work))
+        index_bytes = sum(file.stat().st_size for file in index.iterdir())
+        began = time.monotonic()
+        running = [RunningJob(cluster, node, job, index) for node, job in enumerate(jobs)]
+        peak = 0
+        while any(job.running() for job in running):
+            peak = max(peak, sum(node["hosted_bytes"] for node in cluster.nodes()))
+            time.sleep(0.5)
+        yield "last finish s", time.monotonic() - began
+        for each in running:
+            each.finish()
+    yield "peak lent memory, in indexes", peak / index_bytes

@@ -1,0 +1,75 @@
+"""Turns a night's record into its figures."""
+
+from collections import defaultdict
+from statistics import mean, median
+from typing import Any
+
+from harness.running import Outcome
+
+from . import mix
+from .shift import Record
+
+WAITS = ("p99", "p999", "max")
+SOURCES = ("local", "remote", "disk")
+
+
+def program_figures(jobs: list[Outcome]) -> dict[str, float]:
+    return {
+        "jobs": len(jobs),
+        "wall_s": mean(done.wall_s for done in jobs),
+        "plain_s": mean(done.job.plain().wall_s for done in jobs),
+        "cpu_s": mean(done.cpu_s for done in jobs),
+        **{source: mean(done.report["faults"][source] for done in jobs) for source in SOURCES},
+        "p50_us": median(done.report["wait_us"]["p50"] for done in jobs),
+    }
+
+
+def figures(record: Record) -> dict[str, Any]:
+    jobs = record.jobs
+    last_finish_s = max(done.ended for done in jobs) - record.began
+    worst = max(jobs, key=lambda done: done.slowdown)
+    programs = defaultdict(list)
+    for done in jobs:
+        programs[done.job.program].append(done)
+    waits = {name: [done.report["wait_us"][name] for done in jobs] for name in WAITS}
+    slowdowns = record.lender_slowdowns or [float("nan")]
+    return {
+        "jobs": len(jobs),
+        "jobs_an_hour": 3600 * len(jobs) / last_finish_s,
+        "jobs_an_hour_while_busy": 3600 * len(mix.WORKERS) / mean(done.wall_s for done in jobs),
+        "last_finish_s": last_finish_s,
+        "worst_slowdown": worst.slowdown,
+        "worst_program": worst.job.program,
+        "median_job_wait_us": {name: median(values) for name, values in waits.items()},
+        "worst_job_wait_us": {name: max(values) for name, values in waits.items()},
+        "lender_jobs": len(record.lender_slowdowns),
+        "lender_slowdown": {"median": median(slowdowns), "worst": max(slowdowns)},
+        "deaths": record.deaths,
+        "daemon_cpu_s": {"workers": record.worker_cpu_s, "lenders": record.lender_cpu_s},
+        "programs": {name: program_figures(group) for name, group in sorted(programs.items())},
+    }
+
+
+def text(night: dict[str, Any]) -> str:
+    columns = next(iter(night["programs"].values()))
+    lines = [f"{'mean of a job':15}" + "".join(f"{column:>9}" for column in columns)]
+    for name, row in night["programs"].items():
+        cells = (f"{value:9.{int(column.endswith('_s'))}f}" for column, value in row.items())
+        lines.append(f"{name:15}" + "".join(cells))
+    lines.append(
+        "daemons' CPU:      {workers:.0f} s on workers, {lenders:.0f} s on lenders".format(
+            **night["daemon_cpu_s"]
+        )
+    )
+    for which in ("median", "worst"):
+        waits = "p99 {p99:.0f} us, p99.9 {p999:.0f} us, maximum {max:.0f} us"
+        lines.append(f"{f'{which} job waits:':19}" + waits.format(**night[f"{which}_job_wait_us"]))
+    closing = (
+        "lenders' slowdown: median {lender_slowdown[median]:+.1%}, "
+        "worst {lender_slowdown[worst]:+.1%} ({lender_jobs} jobs, {deaths} deaths)\n"
+        "worst slowdown:    {worst_slowdown:.0f}x a plain run ({worst_program})\n"
+        "last finish:       {last_finish_s:.1f} s ({jobs} jobs, every answer right)\n"
+        "while all busy:    {jobs_an_hour_while_busy:.0f} an hour\n"
+        "jobs an hour:      {jobs_an_hour:.1f}"
+    )
+    return "\n".join([*lines, closing.format(**night)])
