@@ -29,8 +29,7 @@ class Discovery {
   void probe();
   /// Call it with each plan. Until a seed has been a member for a few, it greets one.
   void keep_to_seeds();
-  /// Asks a node where it stands.
-  void greet(const Peer& peer) { context_.router.send(peer, hello()); }
+
   /// Tells a node where this one stands.
   void answer(const Peer& to);
   /// Up to `limit` of the nodes that have asked this one to bring them in, and are not in yet.
@@ -43,6 +42,7 @@ class Discovery {
   };
 
   Hello hello() const;
+  void greet(const Peer& peer) { context_.router.send(peer, hello()); }
   void greeted(const Peer& from, const Hello& hello);
   void join(const Peer& contact, std::span<const Peer> members);
   void admit(const Join& join);

@@ -45,7 +45,7 @@ void Gather::start(const Poll& poll, Time began, Report own) {
   began_ = began;
   merged_ = std::move(own);
   branches_.clear();
-  branch_out(poll.arc, kFanOut);
+  branch_out(poll.arc, kFanOut, false);
   timer_.start_in({});
 }
 
@@ -66,24 +66,24 @@ std::vector<uint32_t> Gather::positions(const Arc& arc) const {
   return positions;
 }
 
-void Gather::branch_out(const Arc& arc, size_t pieces) {
+// The whole ring is cut in the same places whoever coordinates, because ranks follow those cuts.
+void Gather::branch_out(const Arc& arc, size_t pieces, bool replacing) {
   const std::vector<Peer>& members = roster_.members();
-  const std::vector<uint32_t> all = positions(arc);
   const auto ring = static_cast<uint32_t>(members.size());
-  const auto trusted = [&](uint32_t at) {
-    return !roster_.doubted().contains(members[at].address);
-  };
+  const std::vector<uint32_t> all = positions(arc.count == ring ? Arc{arc.first, ring} : arc);
+  const auto doubted = [&](uint32_t at) { return roster_.doubted().contains(members[at].address); };
   pieces = std::min(pieces, all.size());
   for (size_t piece = 0; piece < pieces; ++piece) {
-    const size_t from = all.size() * piece / pieces;
-    const auto some = std::span(all).subspan(from, all.size() * (piece + 1) / pieces - from);
-    const auto first_trusted = std::ranges::find_if(some, trusted);
-    const uint32_t head = first_trusted == some.end() ? some.front() : *first_trusted;
-    Arc below{some.front(), (some.back() + ring - some.front()) % ring + 1, {head}};
-    std::ranges::copy_if(arc.skipped, std::back_inserter(below.skipped), [&](uint32_t at) {
-      return (at + ring - below.first) % ring < below.count;
-    });
-    branches_.push_back({.head = members[head], .arc = std::move(below)});
+    const uint32_t first = all[all.size() * piece / pieces];
+    const uint32_t last = all[all.size() * (piece + 1) / pieces - 1];
+    Arc below{first, (last + ring - first) % ring + 1};
+    std::ranges::copy_if(arc.skipped, std::back_inserter(below.skipped),
+                         [&](uint32_t at) { return (at + ring - first) % ring < below.count; });
+    const std::vector<uint32_t> some = positions(below);
+    if (some.empty()) continue;
+    const uint32_t head = *std::ranges::min_element(some, {}, doubted);
+    below.skipped.push_back(head);
+    branches_.push_back({.head = members[head], .arc = std::move(below), .replacing = replacing});
   }
 }
 
@@ -133,7 +133,7 @@ void Gather::advance() {
         (branch.polls == 0 || now >= branch.last_poll + pace_.patience())) {
       if (branch.polls == (size_of(branch.arc) > 0 ? kPollsOfHead : kPollsOfLeaf)) {
         branch.state = State::silent;
-        branch_out(std::exchange(branch.arc, {}), 2);
+        branch_out(std::exchange(branch.arc, {}), branch.replacing ? 2 : 1, true);
         continue;
       }
       poll(branch);

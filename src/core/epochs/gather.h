@@ -7,8 +7,8 @@
 namespace pagelend {
 
 /// One node's place in one round's tree. It cuts its arc into kFanOut, polls one member of each
-/// piece, and merges their reports. The piece of a member that does not answer goes to two others,
-/// so the tree mends within the round and is never stored or agreed on.
+/// piece, and merges their reports. The piece of a member that does not answer goes to the next,
+/// and is halved if that fails too. So the tree mends within the round, and is never agreed on.
 class Gather {
  public:
   struct Child {
@@ -32,13 +32,15 @@ class Gather {
     Peer head;
     /// The members below the head.
     Arc arc;
+    /// Whether an earlier head of these members was silent.
+    bool replacing = false;
     State state = State::polled;
     int polls = 0;
     Time last_poll;
   };
 
   std::vector<uint32_t> positions(const Arc& arc) const;
-  void branch_out(const Arc& arc, size_t pieces);
+  void branch_out(const Arc& arc, size_t pieces, bool replacing);
   void poll(Branch& branch);
   Branch* branch_of(const Peer& from, const Round& round);
   void receive(const Peer& from, const Report& report);

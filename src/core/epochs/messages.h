@@ -143,6 +143,15 @@ struct Plan {
   }
 };
 
+/// Up the tree: the plan of this round is overdue.
+struct AskPlan {
+  static constexpr uint8_t kType = 40;
+  static constexpr bool kIsReply = false;
+
+  Round round;
+  static auto fields(auto& self) { return std::tie(self.round); }
+};
+
 struct AskRoster {
   static constexpr uint8_t kType = 36;
   static constexpr bool kIsReply = false;

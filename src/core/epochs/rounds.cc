@@ -35,7 +35,9 @@ Rounds::Rounds(Context& context, Pace pace, Roster& roster, std::vector<Address>
       gather_(context, pace, roster, [this](Report& report) { gathered(report); }),
       succession_(context, pace, roster, [this] { coordinate(); }),
       say_working_(context.timers, [this] { context_.router.send(parent_, Working{poll_.round}); }),
-      overdue_(context.timers, [this] { discovery_.greet(parent_); }) {
+      ask_for_plan_(context.timers, [this] { ask_for_plan(); }) {
+  context.router.on<AskPlan>(
+      [this](const Peer& from, auto& ask, Bytes) { asked_for_plan(from, ask.round); });
   context.router.on<Poll>(
       [this](const Peer& from, Poll& poll, Bytes) { polled(from, std::move(poll)); });
   context.router.on<Plan>([this](const Peer& from, auto& plan, Bytes) { receive(from, plan); });
@@ -65,7 +67,7 @@ void Rounds::coordinate() {
             .roster = roster_.digest(),
             .change = last_change_,
             .arc = whole_ring(round.number, roster_.size()),
-            .cutoff = next_cutoff_,
+            .cutoff = plan_.next_cutoff,
             .due_us = static_cast<uint32_t>(pace_.gathering() / 1us)};
   if (const auto position = roster_.position(context_.self.address)) {
     poll.arc.skipped = {static_cast<uint32_t>(*position)};
@@ -76,7 +78,7 @@ void Rounds::coordinate() {
 
 void Rounds::polled(const Peer& from, Poll poll) {
   if (poll.round < poll_.round) return discovery_.answer(from);
-  if (poll.round == planned_) return;
+  if (poll.round == plan_.round) return;
   if (poll.round == poll_.round && from == parent_ && poll.arc == poll_.arc) {
     if (sent_report_) return context_.router.send(parent_, *sent_report_);
     return say_working_.soon();
@@ -96,7 +98,7 @@ void Rounds::polled(const Peer& from, Poll poll) {
   succession_.round_began(poll_.round, began_);
   say_working_.cancel();
   if (!coordinating()) say_working_.start_in(pace_.patience() * 3 / 4);
-  overdue_.start_at(began_ + pace_.gathering() + pace_.patience());
+  ask_for_plan_.start_at(began_ + pace_.gathering() + pace_.patience() / 2);
   if (!poll_waits_) gather();
 }
 
@@ -145,7 +147,7 @@ void Rounds::publish(const Report& report) {
 }
 
 void Rounds::receive(const Peer& from, const Plan& plan) {
-  if (plan.round != poll_.round || plan.round == planned_ || coordinating()) return;
+  if (plan.round != poll_.round || plan.round == plan_.round || coordinating()) return;
   gather_.stop();
   say_working_.cancel();
   poll_waits_ = false;
@@ -154,26 +156,46 @@ void Rounds::receive(const Peer& from, const Plan& plan) {
 }
 
 void Rounds::adopt(Plan plan) {
-  const std::vector<Pick> picks = std::exchange(plan.sample, {});
-  const std::vector<Gather::Child> children =
-      own_report_ ? gather_.children() : decltype(children){};
+  plan_ = std::move(plan);
+  std::vector<Gather::Child> children;
+  if (own_report_) children = gather_.children();
   const double step = 1.0 / static_cast<double>(children.size() + 1);
   double phase = std::uniform_real_distribution(0.0, step)(context_.random);
   for (const Gather::Child& child : children) {
-    plan.sample = resample(picks, sample_size(child.nodes), phase);
-    context_.router.send(child.peer, plan);
+    context_.router.send(child.peer, plan_for(child.nodes, phase));
     phase += step;
   }
-  plan.sample = resample(picks, sample_size(1), phase);
-  planned_ = plan.round;
-  last_change_ = plan.change;
-  next_cutoff_ = plan.next_cutoff;
+  last_change_ = plan_.change;
   sent_report_.reset();
-  overdue_.cancel();
+  ask_for_plan_.cancel();
   ++counters_.plans;
   discovery_.keep_to_seeds();
-  succession_.planned(plan);
-  listener_.planned(plan);
+  succession_.planned(plan_);
+  listener_.planned(plan_for(1, phase));
+}
+
+Plan Rounds::plan_for(size_t nodes, double phase) const {
+  Plan plan = plan_;
+  plan.sample = resample(plan_.sample, sample_size(nodes), phase);
+  return plan;
+}
+
+void Rounds::ask_for_plan() {
+  if (coordinating()) return;
+  context_.router.send(parent_, AskPlan{poll_.round});
+  const Time again = context_.now() + 2 * pace_.patience();
+  if (again < began_ + pace_.gathering() + 3 * pace_.patience()) ask_for_plan_.start_at(again);
+}
+
+// A node that asks about an old round may have been dropped while it was paused.
+void Rounds::asked_for_plan(const Peer& from, const Round& round) {
+  if (round < poll_.round || !roster_.contains(from)) return discovery_.answer(from);
+  if (round != plan_.round) return;
+  size_t nodes = 1;
+  for (const Gather::Child& child : gather_.children()) {
+    if (child.peer == from) nodes = child.nodes;
+  }
+  context_.router.send(from, plan_for(nodes, std::uniform_real_distribution()(context_.random)));
 }
 
 bool Rounds::catch_up(const Peer& from, uint64_t digest, const RosterChange& change) {

@@ -44,6 +44,9 @@ class Rounds final : private Discovery::Listener {
   void publish(const Report& report);
   void receive(const Peer& from, const Plan& plan);
   void adopt(Plan plan);
+  Plan plan_for(size_t nodes, double phase) const;
+  void ask_for_plan();
+  void asked_for_plan(const Peer& from, const Round& round);
   /// False if the roster has to be fetched first.
   bool catch_up(const Peer& from, uint64_t digest, const RosterChange& change);
   void roster_arrived();
@@ -66,12 +69,12 @@ class Rounds final : private Discovery::Listener {
   std::optional<Report> own_report_;
   std::optional<Report> sent_report_;
   std::optional<Plan> waiting_plan_;
-  Round planned_;
+  /// The latest plan, with the sample for all of this node's branch.
+  Plan plan_;
   RosterChange last_change_;
-  Age next_cutoff_ = kAgeBuckets;
+
   Timer say_working_;
-  /// No plan has followed the poll, perhaps because the others have dropped this node.
-  Timer overdue_;
+  Timer ask_for_plan_;
   RoundCounters counters_;
 };
 

@@ -46,20 +46,23 @@ void Succession::hurry() {
   turn_.no_later_than(hurried_turn_);
 }
 
-// The first successors head the branches of the next tree, so they are the first to hear of it.
 uint32_t Succession::rank_in_ring() const {
   const size_t ring = roster_.size();
   const auto position = roster_.position(context_.self.address);
-  if (!position) return static_cast<uint32_t>(ring + 1);
-  const size_t along = (*position + ring - whole_ring(next_number_, ring).first) % ring;
-  const size_t pieces = std::min(kFanOut, ring);
-  const size_t piece = ((along + 1) * pieces - 1) / ring;
-  return static_cast<uint32_t>(1 + piece + (along - ring * piece / pieces) * pieces);
+  return position ? rank_of(*position, ring, next_number_) : static_cast<uint32_t>(ring + 1);
 }
 
 void Succession::wait(Duration epoch) {
   const auto delay = std::chrono::duration_cast<Duration>(pace_.stagger() * turn_of(rank_));
   turn_.start_at(std::min(hurried_turn_, began_ + epoch + delay));
+}
+
+// The first successors head the branches of that round's tree, so they are the first to hear of it.
+uint32_t rank_of(size_t position, size_t members, uint64_t number) {
+  const size_t along = (position + members - whole_ring(number, members).first) % members;
+  const size_t pieces = std::min(kFanOut, members);
+  const size_t piece = ((along + 1) * pieces - 1) / members;
+  return static_cast<uint32_t>(1 + piece + (along - members * piece / pieces) * pieces);
 }
 
 Address choose_heir(std::span<const Weight> weights, const Roster& roster,

@@ -39,6 +39,9 @@ class Succession {
   Timer turn_;
 };
 
+/// The rank, from 1, of the member at this position for the round with this number. The heir has 0.
+uint32_t rank_of(size_t position, size_t members, uint64_t number);
+
 /// The lender with the largest weight, unless that is the coordinator, so that duty moves. Ties,
 /// and a cluster without lenders, are settled by chance.
 Address choose_heir(std::span<const Weight> weights, const Roster& roster,

@@ -1,1 +1,1 @@
-pagelend_test(epochs_test pagelend_sim_world)
+pagelend_test(epochs_test pagelend_sim_epochs)

@@ -1,17 +1,11 @@
 #include <gtest/gtest.h>
 
-#include "unit/epochs/cluster.h"
+#include "sim/epochs/epoch_cluster.h"
 
-namespace pagelend::test {
+namespace pagelend::sim {
 namespace {
 
 constexpr Duration kEpoch = EpochCluster::kEpoch;
-
-std::vector<NodeIndex> range(NodeIndex from, NodeIndex to) {
-  std::vector<NodeIndex> nodes(to - from);
-  std::iota(nodes.begin(), nodes.end(), from);
-  return nodes;
-}
 
 class Membership : public testing::TestWithParam<uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, Membership, testing::Range<uint64_t>(1, 11));
@@ -27,7 +21,7 @@ TEST_P(Membership, AFreshClusterLendsWithinAnEpoch) {
 TEST_P(Membership, NodesThatEachKnowOnlyTheLastUnite) {
   EpochCluster cluster(1, GetParam());
   for (NodeIndex node = 1; node < 60; ++node) {
-    cluster.start(node, {.seeds = {sim::address_of(node - 1)}});
+    cluster.start(node, {.seeds = {address_of(node - 1)}});
   }
   EXPECT_LE(cluster.epochs_until_united(), 10);
 }
@@ -35,7 +29,7 @@ TEST_P(Membership, NodesThatEachKnowOnlyTheLastUnite) {
 TEST_P(Membership, ANodeJoinsThroughAnyMemberAndLendsWithinTwoEpochs) {
   EpochCluster cluster(50, GetParam());
   cluster.world.run_for(3 * kEpoch + GetParam() * kEpoch / 10);
-  cluster.start(50, {.seeds = {sim::address_of(37)}});
+  cluster.start(50, {.seeds = {address_of(37)}});
   EXPECT_LE(cluster.epochs_until_united(), 2);
   EXPECT_EQ(cluster[0].epochs.totals().lenders, 51);
 }
@@ -80,9 +74,9 @@ TEST_P(Membership, BothSidesOfAPartitionCarryOnAndThenMerge) {
   for (const NodeIndex small : {1U, 10U, 50U}) {
     EpochCluster cluster(100, GetParam());
     cluster.world.run_for(3 * kEpoch);
-    cluster.world.network.isolate(range(0, small));
+    cluster.world.network.isolate(node_range(0, small));
     const auto apart = [&] {
-      return cluster.united(range(0, small)) && cluster.united(range(small, 100));
+      return cluster.united(node_range(0, small)) && cluster.united(node_range(small, 100));
     };
     EXPECT_LE(cluster.epochs_until(apart), 10) << small;
     cluster.world.run_for(GetParam() * kEpoch * 11 / 10);
@@ -94,12 +88,12 @@ TEST_P(Membership, BothSidesOfAPartitionCarryOnAndThenMerge) {
 TEST_P(Membership, ANodeThatCannotHearDoesNotDisturbTheOthers) {
   EpochCluster cluster(30, GetParam());
   cluster.world.run_for(3 * kEpoch);
-  for (const NodeIndex node : range(1, 30)) cluster.world.network.cut(node, 0);
+  for (const NodeIndex node : node_range(1, 30)) cluster.world.network.cut(node, 0);
   cluster.world.run_for(8 * kEpoch);
   const EpochCounters before = cluster[1].epochs.counters();
   cluster.world.run_for(10 * kEpoch);
   EXPECT_NEAR(static_cast<double>(cluster[1].epochs.counters().plans - before.plans), 10, 1);
-  EXPECT_LE(cluster.epochs_until([&] { return cluster.united(range(1, 30)); }), 1);
+  EXPECT_LE(cluster.epochs_until([&] { return cluster.united(node_range(1, 30)); }), 1);
 }
 
 TEST_P(Membership, NobodyLeavesOnALossyNetwork) {
@@ -115,4 +109,4 @@ TEST_P(Membership, NobodyLeavesOnALossyNetwork) {
 }
 
 }  // namespace
-}  // namespace pagelend::test
+}  // namespace pagelend::sim

@@ -5,9 +5,13 @@
 #include "core/epochs/epochs.h"
 #include "sim/world/host.h"
 
-namespace pagelend::test {
+namespace pagelend::sim {
 
-using sim::NodeIndex;
+inline std::vector<NodeIndex> node_range(NodeIndex from, NodeIndex to) {
+  std::vector<NodeIndex> nodes(to - from);
+  std::iota(nodes.begin(), nodes.end(), from);
+  return nodes;
+}
 
 /// Simulated nodes that run the epochs and a lender, and no jobs.
 class EpochCluster {
@@ -17,14 +21,14 @@ class EpochCluster {
   static constexpr Duration kEpoch = 500ms;
 
   struct Node {
-    Node(sim::World& world, NodeIndex index, const EpochOptions& options)
+    Node(World& world, NodeIndex index, const EpochOptions& options)
         : host(world, index),
           memory(host.context().timers, kPages, kSmallPageBytes),
           resident(host.context(), memory),
           lender(host.context(), memory, options.epoch),
           epochs(host.context(), memory, resident, lender, options) {}
 
-    sim::Host host;
+    Host host;
     Memory memory;
     ResidentSet resident;
     Lender lender;
@@ -36,7 +40,7 @@ class EpochCluster {
     for (NodeIndex node = 0; node < nodes; ++node) start(node);
   }
 
-  void start(NodeIndex node, EpochOptions options = {.seeds = {sim::address_of(0)}}) {
+  void start(NodeIndex node, EpochOptions options = {.seeds = {address_of(0)}}) {
     if (node >= nodes_.size()) nodes_.resize(node + 1);
     options.epoch = kEpoch;
     nodes_[node].reset();
@@ -44,6 +48,8 @@ class EpochCluster {
   }
   void kill(NodeIndex node) { nodes_[node].reset(); }
   Node& operator[](NodeIndex node) { return *nodes_[node]; }
+
+  NodeIndex size() const { return static_cast<NodeIndex>(nodes_.size()); }
 
   /// The nodes that are neither dead nor paused.
   std::vector<NodeIndex> running() const {
@@ -77,10 +83,10 @@ class EpochCluster {
     return epochs_until([this] { return united(running()); });
   }
 
-  sim::World world;
+  World world;
 
  private:
   std::vector<std::unique_ptr<Node>> nodes_;
 };
 
-}  // namespace pagelend::test
+}  // namespace pagelend::sim

@@ -1,0 +1,1 @@
+pagelend_library(pagelend_sim_epochs pagelend_sim_world)
