@@ -5,6 +5,7 @@
 #include "sim/commands.h"
 #include "sim/experiments/comparison.h"
 #include "sim/experiments/rack.h"
+#include "sim/experiments/replacement.h"
 #include "sim/experiments/scenarios.h"
 
 namespace pagelend::sim {
@@ -92,11 +93,47 @@ void add_rack(CLI::App& app) {
   command.callback([options] { fmt::print("{}\n", lose_a_rack(*options).dump()); });
 }
 
+struct Traces {
+  std::vector<std::filesystem::path> paths;
+  size_t pages = 8192;
+};
+
+void compare_replacement(const Traces& traces) {
+  fmt::print("{:12}", "trace");
+  for (const std::string& policy : replacement_policies())
+    fmt::print("{:>11}{:>8}", policy, "dirty");
+  for (const std::filesystem::path& path : traces.paths) {
+    const PageTrace trace = read_trace(path);
+    std::vector<std::future<Replacement>> runs;
+    for (const std::string& policy : replacement_policies()) {
+      runs.push_back(
+          std::async(std::launch::async, replace, policy, std::cref(trace), traces.pages));
+    }
+    fmt::print("\n{:12}", path.stem().string());
+    for (auto& run : runs) {
+      const Replacement result = run.get();
+      fmt::print("{:>11}{:>8}", result.misses, result.dirty_evictions);
+    }
+  }
+  fmt::print("\n");
+}
+
+void add_replace(CLI::App& app) {
+  const auto traces = std::make_shared<Traces>();
+  CLI::App& command =
+      *app.add_subcommand("replace", "Count one node's misses under each replacement policy");
+  command.add_option("traces", traces->paths, ".pages or .lis files")->required();
+  command.add_option("--pages", traces->pages, "Of the node's memory")
+      ->check(CLI::Range(64, 1 << 24));
+  command.callback([traces] { compare_replacement(*traces); });
+}
+
 }  // namespace
 
 void add_experiment_commands(CLI::App& app) {
   add_compare(app);
   add_rack(app);
+  add_replace(app);
 }
 
 }  // namespace pagelend::sim

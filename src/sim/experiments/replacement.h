@@ -1,0 +1,22 @@
+#pragma once
+
+#include <string>
+
+#include "sim/experiments/traces.h"
+
+namespace pagelend::sim {
+
+/// First uses are not counted.
+struct Replacement {
+  uint64_t misses = 0;
+  uint64_t dirty_evictions = 0;
+};
+
+/// "pagelend", which is the real ResidentSet seeing only faults, as under the pager; "with-hits",
+/// the same as under a volume; and the yardsticks.
+const std::vector<std::string>& replacement_policies();
+
+/// Runs the trace in one node of this many pages. Any thread may call it.
+Replacement replace(const std::string& policy, const PageTrace& trace, size_t memory_pages);
+
+}  // namespace pagelend::sim
