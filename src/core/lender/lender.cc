@@ -17,9 +17,12 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
     context_.router.send(from, Probed{room_to_tell()});
   });
   memory.drop_hosted = [this](size_t pages) {
-    for (; pages > 0; --pages, ++counters_.reclaimed) {
-      if (const auto oldest = pages_.oldest()) drop(oldest->first);
+    const size_t before = pages_.size();
+    for (auto oldest = pages_.oldest(); oldest && before - pages_.size() < pages;
+         oldest = pages_.oldest()) {
+      drop(oldest->first);
     }
+    counters_.reclaimed += before - pages_.size();
   };
 }
 
@@ -42,7 +45,8 @@ LenderCounters Lender::counters() const {
 
 void Lender::serve(const Peer& from, const FetchPages& fetch) {
   if (fetch.pages.size() > FetchPages::kMaxPages) return;
-  if (leases_.owner_of(fetch.set) != nullptr && !leases_.extend(fetch.set, from)) return;
+  const bool leased = leases_.owner_of(fetch.set) != nullptr;
+  if (leased && !leases_.extend(fetch.set, from)) return;
   FetchedPages reply{.room = room_to_tell()};
   std::array<Bytes, 2 * kMaxPagesInMessage> payload;
   size_t pieces = 0;
@@ -65,7 +69,9 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
       send();
     } else {
       reply.missing.push_back(ticket);
+      continue;
     }
+    if (!leased && shared_page_served) shared_page_served({fetch.set, index});
   }
   if (!reply.found.empty() || !reply.missing.empty()) send();
 }

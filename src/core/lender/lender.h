@@ -46,6 +46,8 @@ class Lender {
   /// For the directory, which answers for shared sets.
   HostedPages& pages() { return pages_; }
   std::function<void(const HostedPages::Key&)> shared_page_stored;
+  std::function<void(const HostedPages::Key&)> shared_page_served;
+  /// May erase more pages.
   std::function<void(const HostedPages::Key&)> shared_page_dropped;
   /// Asked for a page that is not hosted. Gives it encrypted, lasting until the next call, or
   /// nothing.

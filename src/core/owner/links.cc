@@ -37,11 +37,14 @@ void Links::asked(const Peer& peer) {
 void Links::heard(const Peer& peer) {
   const auto found = links_.find(peer);
   if (found == links_.end()) return;
-  found.value().probes = 0;
-  found.value().next_probe = kNever;
+  Link& link = found.value();
+  link.probes = 0;
+  link.next_probe = kNever;
+  if (link.shunned) asked(peer);  // Leads to a probe, whose answer tells its room.
 }
 
 void Links::heard(const Peer& peer, size_t room, size_t refused) {
+  if (const auto found = links_.find(peer); found != links_.end()) found.value().shunned = false;
   heard(peer);
   placement_.heard(peer, room, refused);
 }
@@ -91,7 +94,10 @@ void Links::probe_due() {
       link.probes = std::min<uint8_t>(link.probes + 1, kProbesToBackOff);
       link.next_probe = context_.now() + probe_interval(link);
       context_.router.send(peer, Probe{});
-      if (health(link) != before) changes.emplace_back(peer, health(link));
+      if (health(link) != before) {
+        link.shunned = true;
+        changes.emplace_back(peer, health(link));
+      }
     }
     link.watched = link.next_probe != kNever;
     if (link.watched) probe_.no_later_than(link.next_probe);
@@ -107,6 +113,8 @@ void Links::probe_due() {
 void Links::forget_unused() {
   for (auto link = links_.begin(); link != links_.end();) {
     const bool unused = context_.now() - link->second.last_asked >= kForgetAfter;
+    // Nobody will probe it again, so placement must go by the plans.
+    if (unused && link->second.shunned) placement_.heard(link->first, 0, 0);
     link = unused ? links_.erase(link) : std::next(link);
   }
   std::erase_if(watched_, [this](const Peer& peer) { return !links_.contains(peer); });

@@ -48,6 +48,8 @@ class Links {
     Time next_probe = kNever;
     uint8_t probes = 0;
     bool watched = false;
+    /// Placement was told that it is silent, and has not been told its room since.
+    bool shunned = false;
   };
 
   static Health health(const Link& link);

@@ -51,6 +51,21 @@ TEST_F(Repair, ARefusedPageGoesToAnotherLender) {
   EXPECT_EQ(lenders[1]->memory.hosted(), 0);
 }
 
+TEST_F(Repair, ALenderThatIsHeardAgainIsUsedAgain) {
+  placement.lenders.resize(1);
+  lend(10);
+  world.network.isolate({1});
+  world.run_for(kEpoch + 500ms);
+  EXPECT_FALSE(placement.would_place(0));
+  world.network.heal();
+  world.network.filter = [probes = false](const sim::Packet& packet) mutable {
+    probes |= packet.as<LeaseRenewed>().has_value();
+    return probes || !packet.as<Probe>();
+  };
+  world.run_for(kEpoch);
+  EXPECT_TRUE(placement.would_place(0));
+}
+
 TEST_F(Repair, WithNoIdleMemoryEvictionsGoToDisk) {
   for (const auto& node : lenders) node->lender.set_terms({});
   lend(100);
