@@ -69,6 +69,9 @@ class Cluster:
     def kill(self, *nodes: int) -> None:
         self.verb("kill", *nodes)
 
+    def power_loss(self, *nodes: int, seed: int = 0) -> None:
+        self.verb("power-loss", *nodes, seed=seed)
+
     def pause(self, *nodes: int) -> None:
         self.verb("pause", *nodes)
 

@@ -12,6 +12,7 @@ struct Arguments {
   std::vector<std::string> nodes;
   ClusterOptions up;
   bool one_way = false;
+  uint64_t seed = 0;
   NodeFaults faults;
 
   ClusterLayout layout() const { return ClusterLayout::open(dir); }
@@ -115,6 +116,10 @@ void add_cluster_command(CLI::App& app) {
   add_node_verb(cluster, arguments, "restart", "Start killed nodes on their old disks",
                 restart_nodes);
   add_node_verb(cluster, arguments, "wipe", "Empty killed nodes' disks", wipe_nodes);
+  add_node_verb(
+      cluster, arguments, "power-loss", "Kill nodes, whose disks lose what was not synced",
+      [arguments](auto& layout, auto& nodes) { cut_power(layout, nodes, arguments->seed); })
+      .add_option("--seed", arguments->seed, "Lose a random part of it, not all");
   add_partition(cluster, arguments);
   add_fault(cluster, arguments);
   add_node_verb(cluster, arguments, "node", "Be one node: what up and restart run",

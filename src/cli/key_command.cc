@@ -25,6 +25,7 @@ void add_keygen(CLI::App& app) {
       change_key_file(file, *step);
       fmt::print("Changed {}. Copy it to every node, and run 'pagelend reload' on each.\n", file);
     } else {
+      create_directories(std::filesystem::absolute(file).parent_path());
       generate_key_file(file);
       fmt::print("Wrote {}. Copy it to every node, readable by root only.\n", file);
     }

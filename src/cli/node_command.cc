@@ -34,8 +34,7 @@ void add_node_command(CLI::App& app) {
   add_config_option(node, arguments->config_file);
   node.add_option("--key", arguments->key_file, "Read the key from here, not from key_file")
       ->type_name("FILE");
-  node.add_option("--host", arguments->host, "Which of hosts this is, if several are this machine")
-      ->type_name("NAME");
+  add_host_option(node, arguments->host);
   node.callback([arguments] { serve(*arguments); });
 }
 

@@ -54,4 +54,9 @@ inline void add_config_option(CLI::App& command, std::string& file) {
       ->capture_default_str();
 }
 
+inline void add_host_option(CLI::App& command, std::string& name) {
+  command.add_option("--host", name, "Which of hosts this is, if several are this machine")
+      ->type_name("NAME");
+}
+
 }  // namespace pagelend

@@ -15,6 +15,7 @@ struct NodeFaults {
 
 /// The admin verb that makes a node read its faults again.
 inline constexpr const char* kLoadFaultsVerb = "load_faults";
+inline constexpr const char* kPowerLossVerb = "power_loss";
 
 NodeFaults load_faults(const ClusterLayout& layout, size_t node);
 

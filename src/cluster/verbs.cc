@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "admin/client.h"
 #include "cluster/faults.h"
 #include "cluster/launch.h"
 #include "cluster/processes.h"
@@ -44,6 +45,18 @@ void cluster_down(const ClusterLayout& layout) {
 void resume_nodes(const ClusterLayout& layout, const std::vector<size_t>& nodes) {
   continue_processes(layout, nodes);
   announce_faults(layout, nodes);
+}
+
+void cut_power(const ClusterLayout& layout, const std::vector<size_t>& nodes, uint64_t seed) {
+  // Only the daemon knows what it has not synced. It dies without an answer.
+  continue_processes(layout, nodes);
+  std::vector<AdminRequest> requests;
+  requests.reserve(nodes.size());
+  for (const size_t node : nodes) {
+    requests.push_back({layout.run_dir(node), kPowerLossVerb, {{"seed", seed}}});
+  }
+  admin_call_all(requests, 10s);
+  kill_processes(layout, nodes);
 }
 
 void restart_nodes(const ClusterLayout& layout, const std::vector<size_t>& nodes) {

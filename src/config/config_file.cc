@@ -33,7 +33,7 @@ std::string text_of(const toml::node& value, std::string_view example) {
 
 uint64_t size_of(const toml::node& value, uint64_t machine_bytes) {
   const std::string text = text_of(value, "48G");
-  uint64_t percent = 0;
+  uint64_t percent = std::numeric_limits<uint64_t>::max();
   const char* end = text.data() + text.size();
   const std::string_view unit(std::from_chars(text.data(), end, percent).ptr, end);
   const bool relative = unit != text && (unit == "%" || unit == " %");

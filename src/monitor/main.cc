@@ -6,7 +6,7 @@
 #include <mutex>
 #include <thread>
 
-#include "cli/cluster_choice.h"
+#include "cli/monitor_options.h"
 #include "monitor/history.h"
 #include "status/metrics.h"
 
@@ -14,7 +14,6 @@ namespace pagelend {
 namespace {
 
 constexpr Duration kPollInterval = 2s;
-constexpr int kDefaultHttpPort = 7469;
 constexpr const char* kLivePage =
 #include "live_page.inc"
     ;
@@ -75,7 +74,8 @@ class Poller {
   std::jthread thread_;
 };
 
-void serve(const ClusterChoice& cluster, const std::string& address, int port) {
+void serve(const MonitorOptions& options) {
+  const auto& [cluster, address, port] = options;
   Poller poller(cluster.status_source());
   httplib::Server server;
   server.set_payload_max_length(0);
@@ -114,19 +114,11 @@ void serve(const ClusterChoice& cluster, const std::string& address, int port) {
 
 int main(int argc, char** argv) {
   try {
-    CLI::App app("Serves the cluster's live page at / and Prometheus metrics at /metrics.",
-                 "pagelend monitor");
-    pagelend::ClusterChoice cluster;
-    std::string address = "127.0.0.1";
-    int port = pagelend::kDefaultHttpPort;
-    cluster.add_options(app);
-    app.add_option("--address", address, "Where to listen. There is no login")
-        ->capture_default_str();
-    app.add_option("--port", port, "0 takes any free port")
-        ->check(CLI::Range(0, 65535))
-        ->capture_default_str();
+    CLI::App app("Serves a pagelend cluster's live page and its metrics.");
+    pagelend::MonitorOptions options;
+    options.add_options(app);
     CLI11_PARSE(app, argc, argv);
-    pagelend::serve(cluster, address, port);
+    pagelend::serve(options);
     return 0;
   } catch (const std::exception& error) {
     (void)std::fprintf(stderr, "pagelend: %s\n", error.what());

@@ -93,6 +93,12 @@ void serve_local_node(const ClusterLayout& layout, size_t number) {
     apply_faults();
     return Json::object();
   });
+  node.admin.on(kPowerLossVerb, [&](const Json& request, const Caller& caller) {
+    caller.require_admin();
+    node.disk.lose_power(request.at("seed"));
+    (void)raise(SIGKILL);
+    return Json::object();
+  });
 
   // Without its folder, `cluster down` could never find this process.
   Timer end_if_orphaned(daemon.loop.timers(), [&] {

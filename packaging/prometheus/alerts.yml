@@ -1,0 +1,68 @@
+# For the metrics of `pagelend monitor`. docs/monitoring.md says what to do about each alert.
+groups:
+  - name: pagelend
+    rules:
+      - alert: PagelendHerding
+        expr: >
+          sum without (event) (rate(pagelend_guest_pages_total{event="refused"}[5m]))
+          > 0.1 * sum without (event) (rate(pagelend_guest_pages_total{event=~"accepted|refused"}[5m]))
+          and sum without (event) (rate(pagelend_guest_pages_total{event="refused"}[5m])) > 100
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} refuses over a tenth of the pages that are sent to it"
+
+      - alert: PagelendNoCoordinator
+        expr: increase(pagelend_plans_total[1m]) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} gets no new plan, and evicts by old weights"
+
+      - alert: PagelendSplit
+        expr: >
+          pagelend_members
+          < on (job, instance) group_left 0.9 * sum by (job, instance) (pagelend_node_up)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is cut off from over a tenth of the nodes that are up"
+
+      - alert: PagelendDirectoryRot
+        expr: >
+          sum by (job, instance) (rate(pagelend_wasted_fetches_total[5m]))
+          > 0.05 * sum by (job, instance) (rate(pagelend_fetched_remote_pages_total[5m])) + 10
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over one fetch in twenty goes to a node that lacks the page"
+
+      - alert: PagelendGoingToDisk
+        expr: >
+          sum without (source) (rate(pagelend_faults_total{source="disk"}[5m])) > 100
+          and on (job, instance)
+          sum by (job, instance) (pagelend_free_bytes) > 0.1 * sum by (job, instance) (pagelend_memory_bytes)
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "Jobs on {{ $labels.node }} wait for the disk while the cluster has idle memory"
+
+      - alert: PagelendNodeDown
+        expr: pagelend_node_up == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} does not answer"
+
+      - alert: PagelendDiskErrors
+        expr: increase(pagelend_disk_errors_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The backing store of {{ $labels.node }} is full or failing"
+
+      - alert: PagelendKeyOrVersionMismatch
+        expr: rate(pagelend_ignored_packets_total{reason=~"bad_key|other_version"}[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} ignores packets: {{ $labels.reason }}"

@@ -1,0 +1,104 @@
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/utsname.h>
+#include <sys/vfs.h>
+
+#include <sstream>
+
+#include "admin/client.h"
+#include "config/units.h"
+#include "doctor/checks.h"
+#include "store/file_disk.h"
+#include "wire/key_file.h"
+
+namespace pagelend {
+namespace {
+
+constexpr const char* kFaultDevice = "/dev/userfaultfd";
+constexpr std::pair kOldestKernel{6, 1};
+
+/// The folder, or the one in which the node would create it.
+std::filesystem::path nearest_existing(std::filesystem::path folder) {
+  while (!exists(folder)) folder = folder.parent_path();
+  return folder;
+}
+
+}  // namespace
+
+Finding check_kernel() {
+  utsname system{};
+  must(uname(&system), "uname");
+  std::pair version{0, 0};
+  char dot = 0;
+  std::istringstream(system.release) >> version.first >> dot >> version.second;
+  if (version < kOldestKernel) {
+    return problem(
+        fmt::format("Linux {} is too old to page jobs: install 6.1 or later", system.release));
+  }
+  if (!std::filesystem::exists(kFaultDevice)) {
+    return problem(
+        fmt::format("there is no {}: boot a kernel with CONFIG_USERFAULTFD, or pass the "
+                    "device into the container",
+                    kFaultDevice));
+  }
+  return fine(fmt::format("Linux {}, with {}", system.release, kFaultDevice));
+}
+
+Finding check_permissions() {
+  if (!Fd(open(kFaultDevice, O_RDWR | O_CLOEXEC))) {
+    return problem(fmt::format("this user cannot open {}: run the node, and this check, as root",
+                               kFaultDevice));
+  }
+  return fine(fmt::format("this user can open {}", kFaultDevice));
+}
+
+Finding check_key(const Config& config) {
+  if (load_key_file(config.key_file).size() > 1) {
+    return warning("a change of key is under way: finish it with 'pagelend keygen --step'");
+  }
+  return fine(config.key_file);
+}
+
+Finding check_store(const Config& config) {
+  const std::filesystem::path folder = nearest_existing(config.store_dir);
+  struct statfs system{};
+  must(statfs(folder.c_str(), &system), "cannot look at {}", folder.native());
+  if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) {
+    return problem(
+        fmt::format("{} is in memory: set store_dir to a folder on a local disk", folder.native()));
+  }
+  try {
+    EventLoop loop;
+    FileDisk(loop, folder, {}).create_temporary();
+  } catch (const std::system_error& error) {
+    return problem(
+        fmt::format("{}: set store_dir to a folder of root's on ext4 or XFS", error.what()));
+  }
+  const uint64_t free = system.f_bavail * system.f_frsize;
+  const std::string room =
+      fmt::format("{} has {} free", config.store_dir.native(), format_size(free));
+  if (free >= 2 * config.memory_bytes) return fine(room);
+  return warning(
+      fmt::format("{}, and a job that fills it is ended: make room for twice the largest "
+                  "job's heap, at least {}",
+                  room, format_size(2 * config.memory_bytes)));
+}
+
+Finding check_node(const Config& config) {
+  const AdminAnswer answer = admin_call_all({{config.run_dir, "status"}}, 1s).front();
+  if (!answer.error.empty()) {
+    return problem(answer.error +
+                   ": run 'systemctl restart pagelend', and see 'journalctl -u pagelend'");
+  }
+  const Json& status = answer.result;
+  if (status.at("version") != PAGELEND_VERSION) {
+    return warning(fmt::format("it runs {}, but {} is installed: restart it when it has no jobs",
+                               to_text(status["version"]), PAGELEND_VERSION));
+  }
+  if (status.at("state") == "draining")
+    return warning("it is drained: run 'pagelend drain --undo'");
+  return fine(fmt::format("process {}, in epoch {}", to_text(status.at("pid")),
+                          to_text(status.at("epoch"))));
+}
+
+}  // namespace pagelend

@@ -1,0 +1,1 @@
+pagelend_test(admin_test pagelend_admin)

@@ -1,0 +1,1 @@
+pagelend_test(config_test pagelend_config)

@@ -1,0 +1,1 @@
+pagelend_test(node_test pagelend_node)

@@ -1,0 +1,58 @@
+#include "node/headroom.h"
+
+#include "unit/config/fake_machine.h"
+
+namespace pagelend {
+namespace {
+
+constexpr size_t kPagesInMiB = kMiB / kPageBytes;
+
+class HeadroomTest : public testing::Test {
+ protected:
+  HeadroomTest() {
+    memory.drop_hosted = [this](size_t pages) {
+      largest_drop = std::max(largest_drop, pages);
+      memory.set_hosted(memory.hosted() - pages);
+    };
+    machine.set_available(500);
+    headroom.emplace(timers, memory, MachineMemory(machine.path()), 100 * kMiB);
+  }
+
+  /// Returns how often the watch woke.
+  int run_for(Duration time) {
+    int wakes = 0;
+    for (const Time end = timers.now() + time; timers.next_deadline() <= end; ++wakes) {
+      timers.set_time(timers.next_deadline());
+      timers.fire_due();
+    }
+    return wakes;
+  }
+
+  FakeMachine machine;
+  Timers timers;
+  Memory memory{timers, 800 * kPagesInMiB, kPageBytes};
+  size_t largest_drop = 0;
+  std::optional<Headroom> headroom;
+};
+
+TEST_F(HeadroomTest, HostsOnlyWhatTheMachineCanSpare) {
+  EXPECT_EQ(memory.room_to_host(), 400 * kPagesInMiB);
+}
+
+TEST_F(HeadroomTest, WakesOnceASecondWhileNothingIsHosted) { EXPECT_EQ(run_for(10s), 10); }
+
+TEST_F(HeadroomTest, GivesWayAtOnceButInSteps) {
+  memory.set_hosted(400 * kPagesInMiB);
+  run_for(1s);
+  machine.set_available(150);
+  run_for(25ms);
+  EXPECT_EQ(memory.hosted(), 50 * kPagesInMiB);
+  EXPECT_LE(largest_drop, 16 * kPagesInMiB);
+
+  machine.set_available(500);
+  run_for(1s);
+  EXPECT_EQ(memory.room_to_host(), 350 * kPagesInMiB);
+}
+
+}  // namespace
+}  // namespace pagelend
