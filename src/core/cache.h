@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/directory/directory.h"
 #include "core/epochs/epochs.h"
 #include "core/lender/lender.h"
 #include "core/memory/resident_set.h"
@@ -23,7 +24,10 @@ struct Cache {
         resident(context, memory),
         lender(context, memory, options.epochs.epoch),
         epochs(context, memory, resident, lender, options.epochs),
-        owner(context, memory, resident, epochs.placement(), cipher, options.epochs.epoch) {}
+        owner(context, memory, resident, epochs.placement(), cipher, options.epochs.epoch),
+        directory(owner.borrowing(), lender, epochs.members(), options.epochs.epoch) {
+    epochs.on_members_changed([this](auto, auto) { directory.members_changed(); });
+  }
 
   Context& context;
   Memory memory;
@@ -31,6 +35,7 @@ struct Cache {
   Lender lender;
   Epochs epochs;
   Owner owner;
+  Directory directory;
 };
 
 }  // namespace pagelend

@@ -1,0 +1,36 @@
+#include "core/directory/directory.h"
+
+namespace pagelend {
+
+Directory::Directory(Borrowing& borrowing, Lender& lender, const std::vector<Peer>& members,
+                     Duration epoch)
+    : node_{borrowing, members, epoch}, home_(node_), holdings_(node_, lender) {
+  borrowing.context.router.on<Entries>([this](const Peer& from, Entries& entries, Bytes) {
+    const auto found = readers_.find(entries.reader);
+    if (found != readers_.end()) found->second->receive(from, entries);
+  });
+}
+
+std::unique_ptr<PageSet> Directory::open(const SetId& set, std::unique_ptr<PageCipher> cipher,
+                                         std::unique_ptr<SharedContent> content, std::string name) {
+  std::erase_if(shares_, [](const auto& each) { return each.second.expired(); });
+  std::shared_ptr<Share> share = shares_[set].lock();
+  if (!share) {
+    share = std::make_shared<Share>(node_, holdings_, set, std::move(cipher), std::move(name));
+    shares_[set] = share;
+  }
+  return std::make_unique<SharedSet>(node_, readers_, ++last_reader_, set, std::move(share),
+                                     std::move(content));
+}
+
+SharedSetReports Directory::report() const {
+  SharedSetReports reports;
+  home_.report(reports);
+  holdings_.report(reports);
+  for (const auto& [set, weak] : shares_) {
+    if (const std::shared_ptr<Share> share = weak.lock()) share->report(reports[set]);
+  }
+  return reports;
+}
+
+}  // namespace pagelend

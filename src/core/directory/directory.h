@@ -1,0 +1,34 @@
+#pragma once
+
+#include "core/directory/home.h"
+#include "core/directory/shared_set.h"
+
+namespace pagelend {
+
+/// A node's three parts in sharing: it is the home of some entries, the holder of some runs, and a
+/// reader of the sets that are open on it. It outlives those sets.
+class Directory {
+ public:
+  /// `members` is as `homes_of` needs it, and outlives the directory.
+  Directory(Borrowing& borrowing, Lender& lender, const std::vector<Peer>& members, Duration epoch);
+
+  void members_changed() { holdings_.members_changed(); }
+
+  /// `set` comes from Layout::id_of. Wherever it is opened, it has the same content and its cipher
+  /// the same key. `name` is for people.
+  std::unique_ptr<PageSet> open(const SetId& set, std::unique_ptr<PageCipher> cipher,
+                                std::unique_ptr<SharedContent> content, std::string name);
+
+  const DirectoryCounters& counters() const { return node_.counters; }
+  SharedSetReports report() const;
+
+ private:
+  Surroundings node_;
+  Home home_;
+  Holdings holdings_;
+  std::map<SetId, std::weak_ptr<Share>> shares_;
+  SharedSet::Readers readers_;
+  uint32_t last_reader_ = 0;
+};
+
+}  // namespace pagelend

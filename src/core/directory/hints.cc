@@ -1,0 +1,142 @@
+#include "core/directory/hints.h"
+
+namespace pagelend {
+namespace {
+
+/// How long the lack of a holder is believed, while a shard is being loaded and otherwise.
+constexpr Duration kTrustChanging = 2ms;
+constexpr Duration kTrustSteady = 100ms;
+/// Longer than a home takes to check a doubt.
+constexpr Duration kRefutedFor = 250ms;
+constexpr Duration kBetweenDoubts = 10ms;
+
+}  // namespace
+
+Hints::Hints(Surroundings& node, const SetId& set, uint32_t reader, std::function<bool()> can_copy)
+    : node_(node),
+      layout_(set),
+      reader_(reader),
+      can_copy_(std::move(can_copy)),
+      shards_(layout_.shards()) {}
+
+std::span<const Entries::Copy> Hints::copies(Run run) const {
+  return std::ranges::equal_range(shards_[layout_.shard_of(run).number].copies, run, {},
+                                  &Entries::Copy::run);
+}
+
+// Choosing the holder that this reader has asked least lets a popular run's copies even out the load.
+std::optional<Peer> Hints::holder(Run run) const {
+  const auto cost = [this](const Entries::Copy& copy) {
+    return std::pair(node_.borrowing.links.health(copy.holder), holders_.at(copy.holder).fetches);
+  };
+  const auto all = copies(run);
+  const auto best = std::ranges::min_element(all, {}, cost);
+  if (best == all.end() || cost(*best).first == Health::lost) return std::nullopt;
+  return best->holder;
+}
+
+std::vector<Peer> Hints::holders(Run run) const {
+  std::vector<Peer> peers;
+  for (const Entries::Copy& copy : copies(run)) peers.push_back(copy.holder);
+  return peers;
+}
+
+bool Hints::loading(Run run) const {
+  const Known& shard = shards_[layout_.shard_of(run).number];
+  return node_.now() < shard.answered + kTrustSteady &&
+         std::ranges::binary_search(shard.loading, run);
+}
+
+void Hints::used(Run run, const Peer& holder) {
+  const Time now = node_.now();
+  if (now >= epoch_ends_) {
+    fetches_before_ = std::exchange(fetches_, 0);
+    epoch_ends_ = now + node_.epoch;
+    for (auto& [peer, each] : holders_) each.fetches /= 2;
+  }
+  ++fetches_;
+  ++holders_.at(holder).fetches;
+  const Known& shard = known(run);
+  if (now < shard.awaited_until) return;
+  if (node_.borrowing.links.health(holder) != Health::answering) {
+    if (now > shard.answered + kBetweenDoubts) ask(run, {.doubted = holder});
+  } else if (now > shard.answered + (shard.changing ? kTrustSteady : node_.epoch)) {
+    ask(run, {});
+  }
+}
+
+void Hints::refute(Run run, const Peer& holder) {
+  Known& shard = known(run);
+  std::vector<Entries::Copy> rest = shard.copies;
+  std::erase(rest, Entries::Copy{run, holder});
+  replace_copies(shard, std::move(rest));
+  shard.changing = true;
+  if (refuted_.try_emplace({run, holder}, node_.now() + kRefutedFor).second) {
+    shard.answered = Time::min();
+    ask(run, {.doubted = holder});
+  }
+}
+
+bool Hints::inquire(Run run) {
+  const Known& shard = known(run);
+  if (node_.now() < shard.answered + (shard.changing ? kTrustChanging : kTrustSteady)) return false;
+  if (node_.now() >= shard.awaited_until) ask(run, {});
+  return node_.borrowing.links.health(node_.home(layout_.shard_of(run))) == Health::answering;
+}
+
+void Hints::claim(std::vector<Run> runs) {
+  const Run first = runs.front();
+  ask(first, {.claims = std::move(runs)});
+}
+
+void Hints::ask(Run run, LookUp request) {
+  Links& links = node_.borrowing.links;
+  for (const Entries::Copy& copy : copies(run)) {
+    if (links.health(copy.holder) == Health::lost) request.doubted = copy.holder;
+  }
+  request.shard = layout_.shard_of(run);
+  request.reader = reader_;
+  request.can_copy = can_copy_();
+  request.fetches = std::max(fetches_, fetches_before_);
+  request.holders = static_cast<uint32_t>(holders_.size());
+  const Peer home = node_.home(request.shard);
+  node_.context().router.send(home, request);
+  links.asked(home);
+  known(run).awaited_until = node_.now() + links.patience(home);
+  ++node_.counters.lookups;
+}
+
+void Hints::receive(const Peer& from, Entries& entries) {
+  node_.borrowing.links.heard(from);
+  const Time now = node_.now();
+  std::erase_if(refuted_, [&](const auto& each) { return each.second <= now; });
+  bool disputed = false;
+  std::erase_if(entries.copies, [&](const Entries::Copy& copy) {
+    disputed |= refuted_.contains(copy);
+    return refuted_.contains(copy) || !copy.holder.boot;
+  });
+  Known& shard = shards_.at(entries.shard.number);
+  if (!entries.settled) {
+    // A new home may not have heard from a holder that this reader knows to be there.
+    for (const Entries::Copy& copy : shard.copies) {
+      if (node_.borrowing.links.health(copy.holder) != Health::lost) entries.copies.push_back(copy);
+    }
+  }
+  std::ranges::sort(entries.copies);
+  entries.copies.erase(std::ranges::unique(entries.copies).begin(), entries.copies.end());
+  std::ranges::sort(entries.loading);
+  replace_copies(shard, std::move(entries.copies));
+  shard.loading = std::move(entries.loading);
+  shard.answered = now;
+  shard.awaited_until = {};
+  shard.changing = disputed || !shard.loading.empty();
+}
+
+void Hints::replace_copies(Known& shard, std::vector<Entries::Copy> copies) {
+  for (const Entries::Copy& copy : copies) ++holders_[copy.holder].copies;
+  for (const Entries::Copy& copy : std::exchange(shard.copies, std::move(copies))) {
+    if (--holders_.at(copy.holder).copies == 0) holders_.erase(copy.holder);
+  }
+}
+
+}  // namespace pagelend

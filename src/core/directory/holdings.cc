@@ -1,0 +1,149 @@
+#include "core/directory/holdings.h"
+
+namespace pagelend {
+
+Holdings::Holdings(Surroundings& node, Lender& lender)
+    : node_(node),
+      pages_(lender.pages()),
+      announce_(node.context().timers,
+                [this] {
+                  for (const ShardId& id : std::exchange(changed_, {})) announce(id);
+                }),
+      epoch_(node.context().timers, [this] { end_epoch(); }) {
+  lender.shared_page_stored = [this](const auto& key) { stored(key); };
+  lender.shared_page_served = [this](const auto& key) { served(key); };
+  lender.shared_page_dropped = [this](const auto& key) { drop(key.set, key.index / kRunPages); };
+  lender.find_elsewhere = [this](const auto& key) {
+    Keeper* found = keeper(key.set);
+    return found != nullptr ? found->encrypted(key.index) : Bytes{};
+  };
+  Router& router = node.context().router;
+  router.on<AskHolder>([this](const Peer& from, const AskHolder& ask, Bytes) {
+    // The asker may be a home only in its own view of the members.
+    if (HeldShard* shard = find(ask.shard)) shard->told.back() = from;
+    changed(ask.shard);
+  });
+  router.on<DropRun>([this](const Peer&, const DropRun& message, Bytes) {
+    const HeldShard* shard = find(Layout(message.set).shard_of(message.run));
+    if (shard != nullptr && shard->runs.contains(message.run)) drop(message.set, message.run);
+  });
+}
+
+void Holdings::set_keeper(const SetId& set, Keeper* keeper) {
+  keepers_.erase(set);
+  if (keeper != nullptr) keepers_.emplace(set, keeper);
+}
+
+Holdings::Keeper* Holdings::keeper(const SetId& set) const {
+  const auto found = keepers_.find(set);
+  return found == keepers_.end() ? nullptr : found->second;
+}
+
+Holdings::HeldShard* Holdings::find(const ShardId& id) {
+  const auto set = sets_.find(id.set);
+  if (set == sets_.end()) return nullptr;
+  const auto shard = set->second.shards.find(id.number);
+  return shard == set->second.shards.end() ? nullptr : &shard->second;
+}
+
+void Holdings::stored(const HostedPages::Key& key) {
+  const Layout layout(key.set);
+  const Run run = key.index / kRunPages;
+  epoch_.no_later_than(node_.now() + node_.epoch);
+  if (run >= layout.runs() || pages_.mask(key.set, run) != layout.mask_of(run)) {
+    arriving_.emplace(key.set, run);
+    return;
+  }
+  add(key.set, run);
+  if (Keeper* found = keeper(key.set)) found->hosted();
+}
+
+void Holdings::served(const HostedPages::Key& key) {
+  const Run run = key.index / kRunPages;
+  HeldShard* shard = find(Layout(key.set).shard_of(run));
+  if (shard == nullptr) return;
+  const auto found = shard->runs.find(run);
+  if (found == shard->runs.end()) return;
+  ++found->second.now;
+  ++sets_.at(key.set).load.now;
+  ++node_.counters.served;
+}
+
+void Holdings::add(const SetId& set, Run run) {
+  const ShardId id = Layout(set).shard_of(run);
+  arriving_.erase({set, run});
+  overdue_.erase({set, run});
+  if (sets_[set].shards[id.number].runs.try_emplace(run).second) changed(id);
+  epoch_.no_later_than(node_.now() + node_.epoch);
+}
+
+void Holdings::drop(const SetId& set, Run run) {
+  const ShardId id = Layout(set).shard_of(run);
+  erase_hosted(set, run);
+  if (Keeper* found = keeper(set)) found->drop(run);
+  if (HeldShard* shard = find(id); shard != nullptr && shard->runs.erase(run) != 0) changed(id);
+}
+
+void Holdings::erase_hosted(const SetId& set, Run run) {
+  for (uint32_t left = pages_.mask(set, run); left != 0; left &= left - 1) {
+    pages_.erase({set, run * kRunPages + static_cast<PageIndex>(std::countr_zero(left))});
+  }
+}
+
+void Holdings::changed(const ShardId& id) {
+  changed_.insert(id);
+  announce_.soon();
+}
+
+void Holdings::members_changed() {
+  for (const auto& [set, held] : sets_) {
+    for (const auto& [number, shard] : held.shards) {
+      if (shard.told != node_.homes({set, number})) changed({set, number});
+    }
+  }
+}
+
+// Former homes hear of it once more, so that they do not go on naming a run that has just left.
+void Holdings::announce(const ShardId& id) {
+  const std::array<Peer, 2> homes = node_.homes(id);
+  std::set<Peer> listeners(homes.begin(), homes.end());
+  Announce message{.shard = id, .reads = keeper(id.set) != nullptr};
+  if (HeldShard* shard = find(id)) {
+    for (const Peer& former : std::exchange(shard->told, homes)) {
+      if (former.boot) listeners.insert(former);
+    }
+    HeldSet& held = sets_.at(id.set);
+    message.load = held.load.before;
+    for (const auto& [run, served] : shard->runs) message.runs.push_back({run, served.before});
+    if (shard->runs.empty()) held.shards.erase(id.number);
+    if (held.shards.empty()) sets_.erase(id.set);
+  }
+  for (const Peer& home : listeners) node_.context().router.send(home, message);
+}
+
+void Holdings::end_epoch() {
+  for (const auto& [set, run] : std::exchange(overdue_, std::exchange(arriving_, {}))) {
+    erase_hosted(set, run);
+  }
+  for (auto& [set, held] : sets_) {
+    held.load.before = std::exchange(held.load.now, 0);
+    for (auto& [number, shard] : held.shards) {
+      for (auto& [run, served] : shard.runs) end_epoch(set, run, served);
+      changed({set, number});
+    }
+  }
+  if (!sets_.empty() || !overdue_.empty()) epoch_.start_in(node_.epoch);
+}
+
+// A run goes with its oldest page, so the use of one page counts for them all.
+void Holdings::end_epoch(const SetId& set, Run run, Served& served) {
+  served.before = std::exchange(served.now, 0);
+  if (served.before == 0) return;
+  for (PageIndex page = 0; page < kRunPages; ++page) pages_.get({set, run * kRunPages + page});
+}
+
+void Holdings::report(SharedSetReports& reports) const {
+  for (const auto& [set, held] : sets_) reports[set].hosted = pages_.size(set);
+}
+
+}  // namespace pagelend

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "core/directory/messages.h"
+#include "core/directory/surroundings.h"
+#include "core/lender/lender.h"
+
+namespace pagelend {
+
+/// The runs that this node holds for others, and their announcement to their homes. A run is hosted
+/// by the lender or kept by a local reader. It counts only while it is whole: when the lender gives
+/// up one page, the rest go too.
+class Holdings {
+ public:
+  /// A local reader's store of runs.
+  class Keeper {
+   public:
+    virtual ~Keeper() = default;
+    /// The lender now has another run of the set. This must not change the lender's pages.
+    virtual void hosted() = 0;
+    virtual void drop(Run run) = 0;
+    /// As Lender::find_elsewhere.
+    virtual Bytes encrypted(PageIndex index) = 0;
+  };
+
+  Holdings(Surroundings& node, Lender& lender);
+
+  /// At most one for a set. Null takes it away.
+  void set_keeper(const SetId& set, Keeper* keeper);
+  /// The run is now whole, with the lender or the keeper.
+  void add(const SetId& set, Run run);
+  /// Removes the run from both.
+  void drop(const SetId& set, Run run);
+  void erase_hosted(const SetId& set, Run run);
+  HostedPages& hosted_pages() { return pages_; }
+
+  /// Announces to the homes that are new.
+  void members_changed();
+  void report(SharedSetReports& reports) const;
+
+ private:
+  /// Pages served in the present epoch and in the last.
+  struct Served {
+    uint32_t now = 0;
+    uint32_t before = 0;
+  };
+  struct HeldShard {
+    std::map<Run, Served> runs;
+    std::array<Peer, 2> told;
+  };
+  struct HeldSet {
+    std::map<uint32_t, HeldShard> shards;
+    Served load;
+  };
+  using RunName = std::pair<SetId, Run>;
+
+  Keeper* keeper(const SetId& set) const;
+  HeldShard* find(const ShardId& id);
+  void stored(const HostedPages::Key& key);
+  void served(const HostedPages::Key& key);
+  void changed(const ShardId& id);
+  void announce(const ShardId& id);
+  void end_epoch();
+  void end_epoch(const SetId& set, Run run, Served& served);
+
+  Surroundings& node_;
+  HostedPages& pages_;
+  std::map<SetId, HeldSet> sets_;
+  std::map<SetId, Keeper*> keepers_;
+  /// Runs that are still arriving, and those that already were when this epoch began.
+  std::set<RunName> arriving_;
+  std::set<RunName> overdue_;
+  std::set<ShardId> changed_;
+  Timer announce_;
+  Timer epoch_;
+};
+
+}  // namespace pagelend

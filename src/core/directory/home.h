@@ -1,0 +1,29 @@
+#pragma once
+
+#include "core/directory/shard.h"
+#include "core/directory/surroundings.h"
+
+namespace pagelend {
+
+/// This node's part of the directory: the shards that holders and readers send to it.
+class Home {
+ public:
+  /// Messages about further shards are ignored, and their readers use the disk.
+  static constexpr size_t kMaxShards = 65536;
+
+  explicit Home(Surroundings& node);
+  void report(SharedSetReports& reports) const;
+
+ private:
+  Shard* shard(const ShardId& id);
+  bool is_first_home(const ShardId& id) const;
+  void sweep();
+
+  Surroundings& node_;
+  std::map<ShardId, Shard> shards_;
+  /// Sweeps come twice an epoch, and every other one balances.
+  bool balancing_ = false;
+  Timer sweep_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,106 @@
+#pragma once
+
+// What readers, holders and homes say to each other. All of it is hints.
+
+#include "core/directory/layout.h"
+
+namespace pagelend {
+
+/// From a holder to a shard's homes, each epoch and after each change: all that it has of the shard.
+struct Announce {
+  static constexpr uint8_t kType = 64;
+  static constexpr bool kIsReply = false;
+  struct Held {
+    Run run = 0;
+    /// Pages of this run that it served in the last epoch.
+    uint32_t served = 0;
+    static auto fields(auto& self) { return std::tie(self.run, self.served); }
+  };
+
+  ShardId shard;
+  /// Pages of the whole set that it served in the last epoch.
+  uint32_t load = 0;
+  /// It reads the set itself, and so has better uses for the memory than a lender has.
+  bool reads = false;
+  std::vector<Held> runs;
+  static auto fields(auto& self) { return std::tie(self.shard, self.load, self.reads, self.runs); }
+};
+
+/// From a home to a holder that a reader doubts. It announces the shard again at once.
+struct AskHolder {
+  static constexpr uint8_t kType = 65;
+  static constexpr bool kIsReply = false;
+
+  ShardId shard;
+  static auto fields(auto& self) { return std::tie(self.shard); }
+};
+
+/// From a reader to a home.
+struct LookUp {
+  static constexpr uint8_t kType = 66;
+  static constexpr bool kIsReply = false;
+
+  ShardId shard;
+  /// Tells the node's readers apart.
+  uint32_t reader = 0;
+  /// Runs that it offers to read from its disk, if nobody has them or is reading them.
+  std::vector<Run> claims;
+  /// It could find a place for another copy of a popular run.
+  bool can_copy = false;
+  /// A holder that let it down, or zero.
+  Peer doubted;
+  /// Of the whole set: the pages that it fetches in an epoch, and the holders that it knows.
+  uint32_t fetches = 0;
+  uint32_t holders = 0;
+  static auto fields(auto& self) {
+    return std::tie(self.shard, self.reader, self.claims, self.can_copy, self.doubted, self.fetches,
+                    self.holders);
+  }
+};
+
+/// Answers a LookUp with the whole shard.
+struct Entries {
+  static constexpr uint8_t kType = 67;
+  static constexpr bool kIsReply = true;
+  static constexpr size_t kMaxCopies = 2 * size_t{Layout::kMaxShardRuns};
+  struct Copy {
+    Run run = 0;
+    Peer holder;
+    auto operator<=>(const Copy&) const = default;
+    static auto fields(auto& self) { return std::tie(self.run, self.holder); }
+  };
+
+  ShardId shard;
+  uint32_t reader = 0;
+  /// The LookUp had claims.
+  bool claimed = false;
+  /// The home has had time to hear from every holder.
+  bool settled = false;
+  /// How many nodes have asked lately.
+  uint32_t readers = 0;
+  std::vector<Copy> copies;
+  /// Runs that some reader is loading, and those of them that have just been given to this one.
+  std::vector<Run> loading;
+  std::vector<Run> granted;
+  static auto fields(auto& self) {
+    return std::tie(self.shard, self.reader, self.claimed, self.settled, self.readers, self.copies,
+                    self.loading, self.granted);
+  }
+};
+
+template <uint8_t Type>
+struct AboutRun {
+  static constexpr uint8_t kType = Type;
+  static constexpr bool kIsReply = false;
+
+  SetId set;
+  Run run = 0;
+  static auto fields(auto& self) { return std::tie(self.set, self.run); }
+};
+
+/// From a reader to a home: it found no place for a run that it was granted.
+using GiveUpRun = AboutRun<68>;
+/// To a holder: its copy is surplus, or fails its check.
+using DropRun = AboutRun<69>;
+
+}  // namespace pagelend

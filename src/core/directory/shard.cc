@@ -1,0 +1,183 @@
+#include "core/directory/shard.h"
+
+namespace pagelend {
+namespace {
+
+constexpr size_t kMaxCopiesGranted = 2;
+constexpr Duration kBetweenAsks = 20ms;
+/// Pages a second. Under the first, differences between holders are noise. Over the second, a
+/// holder's link is about an eighth full, and more copies are due even if all are loaded alike.
+constexpr uint64_t kLightLoad = 50;
+constexpr uint64_t kHeavyLoad = 20'000;
+
+bool has_run(const Announce& announce, Run run) {
+  return std::ranges::binary_search(announce.runs, run, {}, &Announce::Held::run);
+}
+
+}  // namespace
+
+void Shard::announced(const Peer& holder, Announce announce, Time now) {
+  std::erase_if(announce.runs, [&](auto held) { return !Layout(id_.set).has(id_, held.run); });
+  std::ranges::sort(announce.runs, {}, &Announce::Held::run);
+  Holder& entry = holders_[holder];
+  std::erase_if(claims_, [&](const auto& claim) {
+    return has_run(announce, claim.first) && !has_run(entry.announce, claim.first);
+  });
+  // One announcement may be lost, and with the wait for a sweep this is under three epochs.
+  entry = {.announce = std::move(announce), .heard = now, .expires = now + epoch_ * 9 / 4};
+  if (entry.announce.runs.empty()) holders_.erase(holder);
+}
+
+Entries Shard::look_up(const Peer& reader, const LookUp& request, Time now) {
+  std::erase_if(holders_, [&](const auto& holder) { return holder.second.expires <= now; });
+  std::erase_if(claims_, [&](const auto& claim) { return claim.second <= now; });
+  if (readers_.size() < kMaxReaders || readers_.contains(reader)) {
+    readers_[reader] = {now, request.fetches, request.holders};
+  }
+  Entries reply{.shard = id_,
+                .reader = request.reader,
+                .claimed = !request.claims.empty(),
+                .settled = now - since_ > epoch_,
+                .readers = static_cast<uint32_t>(readers_.size())};
+  for (const auto& [peer, holder] : holders_) {
+    for (const Announce::Held held : holder.announce.runs) reply.copies.push_back({held.run, peer});
+  }
+  std::ranges::sort(reply.copies);
+  const auto copies = [&](Run run) {
+    return std::ranges::equal_range(reply.copies, run, {}, &Entries::Copy::run).size();
+  };
+  const auto grant = [&](Run run) {
+    if (claims_.try_emplace(run, now + kClaimTerm).second) reply.granted.push_back(run);
+  };
+  for (const Run run : request.claims) {
+    if (Layout(id_.set).has(id_, run) && copies(run) == 0) grant(run);
+  }
+  for (const auto& [run, count] : wanted_) {
+    if (!request.can_copy || reply.granted.size() >= kMaxCopiesGranted) break;
+    if (copies(run) > 0 && copies(run) < count) grant(run);
+  }
+  for (const auto& [run, expires] : claims_) reply.loading.push_back(run);
+  // Only a flood of surplus copies gets here. The first copy of every run is kept.
+  for (size_t i = reply.copies.size(); reply.copies.size() > Entries::kMaxCopies; --i) {
+    const auto copy = reply.copies.begin() + static_cast<ptrdiff_t>(i - 1);
+    if (copy->run == copy[-1].run) reply.copies.erase(copy);
+  }
+  return reply;
+}
+
+bool Shard::doubt(const Peer& holder, Time now) {
+  const auto found = holders_.find(holder);
+  if (found == holders_.end() || now < found->second.asked + kBetweenAsks) return false;
+  found->second.asked = now;
+  found->second.expires = std::min(found->second.expires, now + kDoubtTerm);
+  return true;
+}
+
+bool Shard::expire(Time now) {
+  std::erase_if(holders_, [&](const auto& holder) { return holder.second.expires <= now; });
+  std::erase_if(claims_, [&](const auto& claim) { return claim.second <= now; });
+  std::erase_if(readers_, [&](const auto& each) { return now - each.second.heard > 2 * epoch_; });
+  return !holders_.empty() || !claims_.empty() || !readers_.empty();
+}
+
+Shard::Runs Shard::by_run() const {
+  Runs runs;
+  for (const auto& holder : holders_) {
+    for (const Announce::Held held : holder.second.announce.runs) {
+      runs[held.run].holders.push_back(&holder);
+      runs[held.run].served += held.served;
+    }
+  }
+  return runs;
+}
+
+size_t Shard::wanted(Run run) const {
+  const auto found = wanted_.find(run);
+  return found == wanted_.end() ? 1 : found->second;
+}
+
+// The mean load of the set's holders, by the readers' account: this shard's own holders are a biased
+// sample. Readers that have only just begun report too little, so the sample sets a floor.
+uint64_t Shard::fair_load() const {
+  uint64_t fetches = 0;
+  uint32_t holders = 1;
+  for (const auto& [peer, reader] : readers_) {
+    fetches += reader.fetches;
+    holders = std::max(holders, reader.holders);
+  }
+  std::vector<uint64_t> loads;
+  for (const auto& [peer, holder] : holders_) loads.push_back(holder.announce.load);
+  std::ranges::sort(loads);
+  const auto in_epoch = [&](uint64_t rate) { return std::max<uint64_t>(rate * epoch_ / 1s, 1); };
+  return std::clamp(std::max(fetches / holders, loads.at(loads.size() / 4)), in_epoch(kLightLoad),
+                    in_epoch(kHeavyLoad));
+}
+
+size_t Shard::copies_for(Run run, const Copies& copies, uint64_t fair) const {
+  const size_t needed = (copies.served + fair - 1) / fair;
+  const size_t before = wanted(run);
+  uint64_t heaviest = 0;
+  for (const auto* holder : copies.holders) {
+    const Announce& announce = holder->second.announce;
+    heaviest = std::max<uint64_t>(heaviest, announce.load);
+    // A holder of many warm runs is relieved of the warmest one in each shard.
+    if (announce.load > 2 * fair && copies.served > 0 &&
+        std::ranges::max(announce.runs, {}, &Announce::Held::served).run == run) {
+      return std::max(needed, copies.holders.size() + 1);
+    }
+  }
+  if (copies.served == 0) return 1;
+  const bool can_spare = before > 1 && heaviest + copies.served / (before * (before - 1)) < fair;
+  return std::max(needed, can_spare ? before - 1 : before);
+}
+
+void Shard::set_wanted(const Runs& runs) {
+  const uint64_t fair = fair_load();
+  std::vector<std::tuple<uint64_t, Run, size_t>> popular;
+  for (const auto& [run, copies] : runs) {
+    const size_t count = copies_for(run, copies, fair);
+    if (count > 1) popular.emplace_back(copies.served, run, count);
+  }
+  std::ranges::sort(popular, std::greater());
+  wanted_.clear();
+  size_t budget = std::max<size_t>(runs.size() / 2, 2);
+  for (const auto& [served, run, count] : popular) {
+    const size_t extra = std::min(count - 1, budget);
+    if (extra > 0) wanted_[run] = 1 + extra;
+    budget -= extra;
+  }
+}
+
+std::vector<Entries::Copy> Shard::balance(Time now) {
+  if (holders_.empty()) return {};
+  Runs runs = by_run();
+  set_wanted(runs);
+  std::vector<Entries::Copy> surplus;
+  for (auto& [run, copies] : runs) {
+    // A copy is never given up in favour of one whose holder may be dead.
+    std::erase_if(copies.holders, [&](const auto* holder) {
+      return now - holder->second.heard > epoch_ * 5 / 4 || holder->second.asked != Time{};
+    });
+    std::ranges::sort(copies.holders, {}, [run = run](const auto* holder) {
+      return std::pair(holder->second.announce.reads, mix(Hash{}(holder->first) + run));
+    });
+    for (size_t i = wanted(run); i < copies.holders.size(); ++i) {
+      surplus.push_back({run, copies.holders[i]->first});
+    }
+  }
+  return surplus;
+}
+
+void Shard::report(SharedSetReport& report, bool first_home) const {
+  for (const auto& [peer, holder] : holders_) report.named.insert(peer);
+  if (!first_home) return;
+  for (const auto& [run, copies] : by_run()) {
+    const size_t pages = Layout(id_.set).pages_in(run);
+    const size_t useful = std::min(copies.holders.size(), wanted(run));
+    report.in_memory += pages;
+    report.popular_copies += pages * (useful - 1);
+    report.surplus_copies += pages * (copies.holders.size() - useful);
+  }
+}
+
+}  // namespace pagelend

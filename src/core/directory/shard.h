@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+
+#include "core/directory/messages.h"
+#include "core/directory/report.h"
+
+namespace pagelend {
+
+/// One shard's entries at one of its homes: who holds each run, who is loading it, and how many
+/// copies it should have. Everything in it lapses unless it is heard again.
+class Shard {
+ public:
+  static constexpr size_t kMaxReaders = 1024;
+  /// How long a reader has to load a run, and a doubted holder to speak up.
+  static constexpr Duration kClaimTerm = 1s;
+  static constexpr Duration kDoubtTerm = 200ms;
+
+  Shard(const ShardId& id, Duration epoch, Time now) : id_(id), epoch_(epoch), since_(now) {}
+
+  void announced(const Peer& holder, Announce announce, Time now);
+  Entries look_up(const Peer& reader, const LookUp& request, Time now);
+  /// True if the holder is to be asked for a sign of life.
+  bool doubt(const Peer& holder, Time now);
+  void give_up(Run run) { claims_.erase(run); }
+
+  /// Forgets what has lapsed. False if nothing is left.
+  bool expire(Time now);
+  /// Once an epoch: sets how many copies each run should have, and returns those that should go.
+  std::vector<Entries::Copy> balance(Time now);
+
+  void report(SharedSetReport& report, bool first_home) const;
+
+ private:
+  struct Holder {
+    Announce announce;
+    Time heard;
+    Time expires;
+    Time asked;
+  };
+  struct Reader {
+    Time heard;
+    uint32_t fetches = 0;
+    uint32_t holders = 0;
+  };
+  using Holders = std::map<Peer, Holder>;
+  struct Copies {
+    std::vector<const Holders::value_type*> holders;
+    uint64_t served = 0;
+  };
+  using Runs = std::map<Run, Copies>;
+
+  Runs by_run() const;
+  size_t wanted(Run run) const;
+  uint64_t fair_load() const;
+  size_t copies_for(Run run, const Copies& copies, uint64_t fair) const;
+  void set_wanted(const Runs& runs);
+
+  ShardId id_;
+  Duration epoch_;
+  Time since_;
+  Holders holders_;
+  std::map<Peer, Reader> readers_;
+  std::map<Run, Time> claims_;
+  /// Only the runs that should have more than one copy.
+  std::map<Run, size_t> wanted_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,165 @@
+#include "core/directory/share.h"
+
+namespace pagelend {
+namespace {
+
+/// A kept run takes the place of the job's own pages and may duplicate them. With fewer readers
+/// than this, the others' shares do not make up for that.
+constexpr uint32_t kReadersToKeep = 4;
+/// All shares together take at most this part of a node's memory.
+constexpr size_t kMemoryParts = 8;
+constexpr Duration kPauseAfterRefusal = 200ms;
+
+}  // namespace
+
+Share::Share(Surroundings& node, Holdings& holdings, const SetId& set,
+             std::unique_ptr<PageCipher> cipher, std::string name)
+    : node_(node),
+      holdings_(holdings),
+      layout_(set),
+      cipher_(std::move(cipher)),
+      name_(std::move(name)),
+      pushes_(node.borrowing, set, *cipher_,
+              [this](Run run, auto frames, bool placed) { pushed(run, std::move(frames), placed); }),
+      adopt_(node.context().timers, [this] { adopt_hosted(); }),
+      review_(node.context().timers, [this] { review(); }) {
+  holdings_.set_keeper(set, this);
+  adopt_.soon();
+  review_.start_in(node.epoch);
+}
+
+Share::~Share() {
+  holdings_.set_keeper(layout_.set(), nullptr);
+  node_.kept_runs -= kept_.size();
+  const Memory& memory = node_.borrowing.memory;
+  for (auto& [run, frames] : kept_) {
+    for (PageIndex index = run * kRunPages; Frame & frame : frames) {
+      const Bytes page = encrypted(index);
+      frame = {};
+      if (memory.room_to_host() == 0 || memory.awaited() > 0) {
+        holdings_.drop(layout_.set(), run);
+        break;
+      }
+      holdings_.hosted_pages().put({layout_.set(), index++}, page, 0);
+    }
+  }
+}
+
+Frame Share::held(PageIndex index) const {
+  const auto found = kept_.find(index / kRunPages);
+  const auto* frames = found != kept_.end() ? &found->second : pushes_.frames(index / kRunPages);
+  return frames != nullptr && index < layout_.pages() ? frames->at(index % kRunPages) : Frame{};
+}
+
+Bytes Share::encrypted(PageIndex index) {
+  const Frame frame = held(index);
+  if (!frame) return {};
+  const auto out = std::span(node_.borrowing.encrypted).first(frame.bytes().size() + kTagBytes);
+  cipher_->encrypt({layout_.set(), index}, frame.bytes(), out);
+  return out;
+}
+
+void Share::keep(Run run, std::vector<Frame> frames) {
+  if (kept_.try_emplace(run, std::move(frames)).second) ++node_.kept_runs;
+  holdings_.add(layout_.set(), run);
+}
+
+void Share::drop(Run run) { node_.kept_runs -= kept_.erase(run); }
+
+bool Share::memory_allows(size_t runs) const {
+  return (node_.kept_runs + runs) * kRunPages <= node_.borrowing.memory.limit() / kMemoryParts;
+}
+
+bool Share::may_keep(size_t runs) const {
+  const size_t twice_fair = std::max(2 * layout_.runs() / readers_, Layout::kSpanRuns);
+  return readers_ >= kReadersToKeep && kept_.size() + runs <= twice_fair && memory_allows(runs);
+}
+
+bool Share::has_place(Age age) const {
+  return (node_.now() >= no_place_until_ && node_.borrowing.placement.would_place(age)) ||
+         may_keep(pushes_.runs() + 1);
+}
+
+void Share::place(Run run, std::vector<Frame> frames, std::vector<Peer> holders) {
+  pushes_.push(run, std::move(frames), std::move(holders));
+}
+
+void Share::give_up(Run run) {
+  node_.context().router.send(node_.home(layout_.shard_of(run)), GiveUpRun{layout_.set(), run});
+}
+
+void Share::pushed(Run run, std::vector<Frame> frames, bool placed) {
+  if (!placed) no_place_until_ = node_.now() + kPauseAfterRefusal;
+  if (moving_ == run) {
+    moving_.reset();
+    if (placed) holdings_.drop(layout_.set(), run);
+    move_to_lenders();
+  } else if (!placed && !kept_.contains(run) && may_keep(1)) {
+    keep(run, std::move(frames));
+  } else if (!placed) {
+    give_up(run);
+  }
+}
+
+// The job that opened the set is about to need the node's memory. Hosted runs would be dropped for
+// it, and then read again.
+void Share::adopt_hosted() {
+  const SetId& set = layout_.set();
+  for (const RunMask hosted : holdings_.hosted_pages().runs(set, layout_.runs())) {
+    if (hosted.run >= layout_.runs() || hosted.pages != layout_.mask_of(hosted.run)) continue;
+    if (kept_.contains(hosted.run)) {
+      holdings_.erase_hosted(set, hosted.run);
+    } else if (memory_allows(1) && !adopt(hosted.run)) {
+      holdings_.drop(set, hosted.run);
+    }
+  }
+}
+
+bool Share::adopt(Run run) {
+  Borrowing& borrowing = node_.borrowing;
+  HostedPages& pages = holdings_.hosted_pages();
+  std::vector<Frame> frames;
+  for (PageIndex index = run * kRunPages; frames.size() < layout_.pages_in(run); ++index) {
+    const auto page = pages.get({layout_.set(), index});
+    if (!page) return false;
+    auto end = borrowing.encrypted.begin();
+    for (const Bytes piece : *page) end = std::ranges::copy(piece, end).out;
+    if (!cipher_->decrypt({layout_.set(), index}, Bytes(borrowing.encrypted.begin(), end),
+                          borrowing.plain)) {
+      return false;
+    }
+    pages.erase({layout_.set(), index});
+    frames.push_back(borrowing.memory.copy_to_frame(borrowing.plain));
+  }
+  keep(run, std::move(frames));
+  return true;
+}
+
+// A share costs nothing while the node has memory to spare.
+void Share::review() {
+  review_.start_in(node_.epoch / 2);
+  const Memory& memory = node_.borrowing.memory;
+  if (memory.room() > memory.limit() / kMemoryParts) return;
+  move_to_lenders();
+  while (!moving_ && readers_ < kReadersToKeep - 1 && !kept_.empty()) {
+    holdings_.drop(layout_.set(), kept_.begin()->first);
+  }
+}
+
+void Share::move_to_lenders() {
+  if (moving_ || kept_.empty() || node_.now() < no_place_until_ ||
+      !node_.borrowing.placement.would_place(kAgeBuckets - 1)) {
+    return;
+  }
+  const auto& [run, frames] = *kept_.begin();
+  moving_ = run;
+  pushes_.push(run, frames, {node_.context().self});
+}
+
+void Share::report(SharedSetReport& report) const {
+  report.name = name_;
+  report.readers = 1;
+  for (const auto& [run, frames] : kept_) report.kept += frames.size();
+}
+
+}  // namespace pagelend

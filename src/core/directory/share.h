@@ -1,0 +1,67 @@
+#pragma once
+
+#include "core/directory/holdings.h"
+#include "core/directory/run_pushes.h"
+
+namespace pagelend {
+
+/// Finds a place for the runs of a shared set that is open on this node. That is a lender if any has
+/// room. If none has and several nodes read the set, each keeps a small share in its own memory, so
+/// that busy nodes serve each other. Every frame given to it has passed the seal's check.
+class Share : Holdings::Keeper {
+ public:
+  Share(Surroundings& node, Holdings& holdings, const SetId& set,
+        std::unique_ptr<PageCipher> cipher, std::string name);
+  Share(const Share&) = delete;
+  Share& operator=(const Share&) = delete;
+  /// The node has memory to spare again, so what it kept becomes hosted pages.
+  ~Share() override;
+
+  PageCipher& cipher() { return *cipher_; }
+  /// The page, if it is kept here or on its way to a lender.
+  Frame held(PageIndex index) const;
+
+  /// Whether a run that a job needs would find a place, and whether one that no job needs yet would,
+  /// without displacing anything.
+  bool has_place() const { return has_place(0); }
+  bool has_free_place() const { return has_place(kAgeBuckets - 1); }
+  void place(Run run, std::vector<Frame> frames, std::vector<Peer> holders);
+  /// Tells the run's home that this node will not load it after all.
+  void give_up(Run run);
+  size_t runs_in_transit() const { return pushes_.runs(); }
+
+  void set_readers(uint32_t readers) { readers_ = std::max(readers, 1U); }
+  void report(SharedSetReport& report) const;
+
+ private:
+  void hosted() override { adopt_.soon(); }
+  void drop(Run run) override ;
+  Bytes encrypted(PageIndex index) override;
+
+  bool has_place(Age age) const;
+  /// Whether there is room for that many more runs.
+  bool memory_allows(size_t runs) const;
+  bool may_keep(size_t runs) const;
+  void keep(Run run, std::vector<Frame> frames);
+  void pushed(Run run, std::vector<Frame> frames, bool placed);
+  void adopt_hosted();
+  bool adopt(Run run);
+  void review();
+  void move_to_lenders();
+
+  Surroundings& node_;
+  Holdings& holdings_;
+  Layout layout_;
+  std::unique_ptr<PageCipher> cipher_;
+  std::string name_;
+  std::map<Run, std::vector<Frame>> kept_;
+  RunPushes pushes_;
+  /// The kept run that is on its way to a lender.
+  std::optional<Run> moving_;
+  uint32_t readers_ = 1;
+  Time no_place_until_{};
+  Timer adopt_;
+  Timer review_;
+};
+
+}  // namespace pagelend

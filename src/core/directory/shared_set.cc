@@ -1,0 +1,104 @@
+#include "core/directory/shared_set.h"
+
+namespace pagelend {
+namespace {
+
+/// How long read-ahead waits for some node to load a run.
+constexpr Duration kLoadPatience = 100ms;
+constexpr Duration kBetweenLooks = 2ms;
+
+}  // namespace
+
+SharedSet::SharedSet(Surroundings& node, Readers& readers, uint32_t reader, const SetId& set,
+                     std::shared_ptr<Share> share, std::unique_ptr<SharedContent> content)
+    : node_(node),
+      readers_(readers),
+      reader_(reader),
+      layout_(set),
+      share_(std::move(share)),
+      content_(std::move(content)),
+      hints_(node, set, reader, [this] { return loader_.can_copy(); }),
+      fetches_(node.borrowing, set, share_->cipher(), *content_, *this),
+      loader_(node, set, hints_, *share_, fetches_, [this] { return content_->vouched(); }),
+      look_again_(node.context().timers, [this] { look_again(); }) {
+  readers_.emplace(reader, this);
+}
+
+void SharedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
+  const bool joins = fetches_.pending(index);
+  fetches_.fetch(index, urgency, std::move(done));
+  if (joins) fetches_.look_again(index);
+}
+
+void SharedSet::hurry(PageIndex index) {
+  fetches_.hurry(index);
+  fetches_.look_again(index);
+}
+
+Fetches::Whereabouts SharedSet::locate(PageIndex index, Urgency urgency) {
+  if (index >= layout_.pages()) return {};
+  const Run run = index / kRunPages;
+  if (const std::optional<Peer> holder = hints_.holder(run)) {
+    hints_.used(run, *holder);
+    ++node_.counters.fetches;
+    return {.copy = Fetches::Copy{*holder}};
+  }
+  return {.looking = !loader_.reading(run) && worth_waiting(index, urgency)};
+}
+
+// A fault waits for a lookup, but not for another node's disk, which is no faster than its own.
+bool SharedSet::worth_waiting(PageIndex index, Urgency urgency) {
+  const Run run = index / kRunPages;
+  const bool asking = hints_.inquire(run);
+  if (urgency == Urgency::guess) return false;
+  const bool patient = node_.now() < detour(index).since + kLoadPatience;
+  if (asking) return patient;
+  loader_.missed(run, urgency == Urgency::fault);
+  return patient && urgency == Urgency::ahead && (hints_.loading(run) || loader_.can_load()) &&
+         node_.borrowing.links.health(node_.home(layout_.shard_of(run))) == Health::answering;
+}
+
+SharedSet::Detour& SharedSet::detour(PageIndex index) {
+  look_again_.no_later_than(node_.now() + kBetweenLooks);
+  return detours_.try_emplace(index, Detour{node_.now()}).first->second;
+}
+
+// A page that fails its check once was damaged on its way. If it fails twice, the holder's kernel
+// has taken it.
+void SharedSet::failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) {
+  const Run run = index / kRunPages;
+  ++node_.counters.wasted_fetches;
+  Detour& way = detour(index);
+  if (failure == Fetches::Failure::rejected) {
+    way.rejected = !way.rejected;
+    if (way.rejected) return;
+    node_.context().router.send(copy.lender, DropRun{layout_.set(), run});
+  }
+  hints_.refute(run, copy.lender);
+}
+
+void SharedSet::arrived(PageIndex index, const Fetched& fetched, Urgency /*urgency*/) {
+  const size_t detoured = detours_.erase(index);
+  if (fetched.outcome != Outcome::remote) return;
+  ++node_.counters.arrived;
+  node_.counters.arrived_indirectly += detoured;
+}
+
+void SharedSet::receive(const Peer& from, Entries& entries) {
+  if (entries.shard.set != layout_.set() || entries.shard.number >= layout_.shards()) return;
+  share_->set_readers(entries.readers);
+  hints_.receive(from, entries);
+  loader_.receive(entries);
+  look_again();
+}
+
+void SharedSet::look_again() {
+  std::erase_if(detours_, [this](const auto& each) { return !fetches_.pending(each.first); });
+  if (detours_.empty()) return;
+  look_again_.no_later_than(node_.now() + kBetweenLooks);
+  std::vector<PageIndex> indexes;
+  for (const auto& [index, way] : detours_) indexes.push_back(index);
+  for (const PageIndex index : indexes) fetches_.look_again(index);
+}
+
+}  // namespace pagelend

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "core/directory/loader.h"
+
+namespace pagelend {
+
+/// A file whose pages are named by their content.
+class SharedContent : public Backing {
+ public:
+  /// Whether every page that has been read as intact is known to be the content that the set's id
+  /// names. Once it is false, what is read serves this node's job alone.
+  virtual bool vouched() const = 0;
+};
+
+/// One opening of a shared set. Its pages come from their holders, or else from this node's disk.
+/// What holders get is read from disk and checked, never taken from a job, so an eviction is free.
+class SharedSet : public PageSet, Fetches::Locator {
+ public:
+  /// The open sets of a node, by the number that their lookups carry.
+  using Readers = std::map<uint32_t, SharedSet*>;
+
+  SharedSet(Surroundings& node, Readers& readers, uint32_t reader, const SetId& set,
+            std::shared_ptr<Share> share, std::unique_ptr<SharedContent> content);
+  ~SharedSet() override { readers_.erase(reader_); }
+
+  void fetch(PageIndex index, Urgency urgency, FetchDone done) override;
+  void hurry(PageIndex index) override;
+  bool wants_bytes(PageIndex /*index*/) override { return false; }
+  void evicted(PageIndex /*index*/, Frame /*frame*/, Age /*age*/) override {}
+
+  void receive(const Peer& from, Entries& entries);
+
+ private:
+  /// A fetch that did not go straight to a holder that had the page.
+  struct Detour {
+    Time since;
+    bool rejected = false;
+  };
+
+  Frame held(PageIndex index) override { return share_->held(index); }
+  Fetches::Whereabouts locate(PageIndex index, Urgency urgency) override;
+  void failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) override;
+  void arrived(PageIndex index, const Fetched& fetched, Urgency urgency) override;
+
+  Detour& detour(PageIndex index);
+  bool worth_waiting(PageIndex index, Urgency urgency);
+  void look_again();
+
+  Surroundings& node_;
+  Readers& readers_;
+  uint32_t reader_;
+  Layout layout_;
+  std::shared_ptr<Share> share_;
+  std::unique_ptr<SharedContent> content_;
+  Hints hints_;
+  Fetches fetches_;
+  Loader loader_;
+  std::map<PageIndex, Detour> detours_;
+  Timer look_again_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,1 @@
+pagelend_test(directory_test pagelend_sim_world)

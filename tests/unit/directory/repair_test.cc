@@ -1,0 +1,142 @@
+#include "unit/directory/reading_cluster.h"
+
+namespace pagelend::test {
+namespace {
+
+class Repair : public ReadingCluster {
+ protected:
+  void warm_up(size_t readers, size_t idle) {
+    start(readers, idle);
+    read_on(readers);
+    world.run_for(2s);
+  }
+  size_t dead_boots_named() const {
+    std::set<Peer> named;
+    for (const auto& node : nodes) {
+      if (node) named.merge(node->cache.directory.report()[kSet].named);
+    }
+    for (const auto& node : nodes) {
+      if (node) named.erase(node->host.peer());
+    }
+    return named.size();
+  }
+  /// The most that a holder serves in the next while, over the mean of the holders.
+  double unevenness(Duration time) {
+    std::vector<uint64_t> before;
+    for (const auto& node : nodes) before.push_back(node->cache.directory.counters().served);
+    world.run_for(time);
+    std::vector<double> served;
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      const uint64_t now = nodes[i]->cache.directory.counters().served;
+      if (nodes[i]->cache.memory.hosted() > 0) served.push_back(1.0 * (now - before[i]));
+    }
+    return std::ranges::max(served) * served.size() / std::reduce(served.begin(), served.end());
+  }
+};
+
+TEST_F(Repair, ChurnWastesFewFetchesAndLeavesNoDeadBootInAnEntry) {
+  warm_up(15, 15);
+  for (int death = 0; death < 12; ++death) {
+    const auto node = static_cast<sim::NodeIndex>(world.random() % nodes.size());
+    nodes[node].reset();
+    world.run_for(700ms);
+    restart(node);
+    if (node < 15) nodes[node]->read();
+  }
+  world.run_for(3 * kEpoch - 700ms);
+  EXPECT_EQ(dead_boots_named(), 0);
+  EXPECT_LT(counted(&DirectoryCounters::wasted_fetches),
+            counted(&DirectoryCounters::fetches) / 100);
+  EXPECT_LE(tally.longest_before_disk, 50ms);
+  EXPECT_EQ(disk_part(1s), 0);
+}
+
+TEST_F(Repair, EntriesOfTheDeadLapseThoughNobodyReads) {
+  warm_up(2, 6);
+  nodes[0]->stop();
+  nodes[1]->stop();
+  nodes[4].reset();
+  EXPECT_EQ(dead_boots_named(), 1);
+  world.run_for(3 * kEpoch);
+  EXPECT_EQ(dead_boots_named(), 0);
+}
+
+TEST_F(Repair, ANewReaderFindsEveryPageWhicheverHomeHasJustDied) {
+  warm_up(6, 4);
+  for (sim::NodeIndex dead = 1; dead < 6; ++dead) {
+    nodes[0]->stop();
+    nodes[dead].reset();
+    nodes[0]->read();
+    world.run_for(100ms);
+    EXPECT_EQ(disk_part(4 * kEpoch), 0);
+  }
+  EXPECT_LT(pages_read(), 1.1 * kSetPages);
+}
+
+TEST_F(Repair, ALenderThatNeedsItsMemoryDropsNoMoreThanItMustAndTheRunsAreLoadedElsewhere) {
+  warm_up(4, 4);
+  Memory& memory = nodes[5]->cache.memory;
+  const size_t hosted = memory.hosted();
+  ASSERT_GT(hosted, 1000);
+  memory.force_charge(memory.free() + 500);
+  EXPECT_NEAR(memory.hosted(), hosted - 500, kRunPages);
+  memory.force_charge(memory.room());
+  world.run_for(2 * kEpoch);
+  EXPECT_EQ(disk_part(1s), 0);
+  EXPECT_EQ(memory.hosted(), 0);
+}
+
+TEST_F(Repair, APageThatTheHoldersKernelTookIsReplaced) {
+  warm_up(4, 1 + 2);
+  HostedPages& pages = nodes[5]->cache.lender.pages();
+  const PageIndex index = pages.runs(kSet, 1).front().run * kRunPages;
+  pages.put({kSet, index}, std::vector<std::byte>(kBytes + kTagBytes), 0);
+  nodes[0]->fetch(index, Urgency::fault, [] {});
+  world.run_for(2 * kEpoch);
+  read_on(4, [&](Random&) { return index; });
+  EXPECT_EQ(disk_part(1s), 0);
+}
+
+TEST_F(Repair, BothSidesOfAPartitionWorkAndSurplusCopiesGoAfterItHeals) {
+  warm_up(8, 8);
+  world.network.isolate({0, 1, 2, 3, 8, 9, 10, 11});
+  world.run_for(8 * kEpoch);
+  EXPECT_EQ(disk_part(1s), 0);
+  EXPECT_GE(held(), 2 * kSetPages);
+  world.network.heal();
+  world.run_for(6 * kEpoch);
+  EXPECT_EQ(reported(&SharedSetReport::surplus_copies), 0);
+  EXPECT_LT(held(), 1.2 * kSetPages);
+  EXPECT_EQ(disk_part(1s), 0);
+}
+
+TEST_F(Repair, LostLateRepeatedAndDamagedPacketsCostLittle) {
+  start(10, 6);
+  world.network.conditions = {
+      .jitter = 200us, .loss = 0.03, .repeat = 0.03, .damage = 0.01, .late = 0.01};
+  read_on(10);
+  world.run_for(4s);
+  EXPECT_LT(disk_part(2s), 0.05);
+  EXPECT_LT(held(), 1.5 * kSetPages);
+}
+
+TEST_F(Repair, PopularRunsGetCopiesUntilNoHolderServesThreeTimesTheMeanAndLoseThemAgain) {
+  const auto zipf = [](Random& random) {
+    return static_cast<PageIndex>(std::pow(kSetPages, std::uniform_real_distribution()(random)));
+  };
+  const auto one_page = [](Random& random) { return random() % 2 == 0 ? 77 : uniform(random); };
+  warm_up(30, 40);
+  for (const Keys& keys : {Keys(zipf), Keys(one_page)}) {
+    read_on(30, keys);
+    EXPECT_GT(unevenness(kEpoch / 2), 6);
+    world.run_for(5 * kEpoch);
+    EXPECT_LT(unevenness(4 * kEpoch), 3);
+    EXPECT_LT(held(), 1.5 * kSetPages);
+  }
+  for (const auto& node : nodes) node->stop();
+  world.run_for(4 * kEpoch);
+  EXPECT_EQ(held(), kSetPages);
+}
+
+}  // namespace
+}  // namespace pagelend::test
