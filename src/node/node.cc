@@ -33,6 +33,9 @@ Node::Node(EventLoop& event_loop, Config node_config)
             {.memory_pages = config.memory_bytes / kPageBytes,
              .epochs = {.seeds = config.addresses(), .epoch = config.epoch, .lend = config.lend}}),
       disk(loop, config.store_dir, disk_model(config)),
+      seals(
+          loop, disk, cache.memory, cache.directory, [this] { return transport.key(); },
+          config.lend),
       admin(loop, config.run_dir),
       volumes(loop, cache.memory, cache.resident, cache.owner, disk, admin, config.run_dir) {
   transport.deliver_to(router);

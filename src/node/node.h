@@ -5,6 +5,7 @@
 #include "core/cache.h"
 #include "nbd/volumes.h"
 #include "os/event_loop.h"
+#include "seal/sealed_files.h"
 #include "store/file_disk.h"
 #include "wire/crypto.h"
 #include "wire/udp_transport.h"
@@ -25,6 +26,7 @@ struct Node {
   AesPageCipher cipher;
   Cache cache;
   FileDisk disk;
+  SealedFiles seals;
   AdminServer admin;
   Volumes volumes;
 };

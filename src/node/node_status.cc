@@ -1,6 +1,7 @@
 #include "node/node_status.h"
 
 #include "config/resolve.h"
+#include "node/sharing_status.h"
 
 namespace pagelend {
 
@@ -62,6 +63,8 @@ Json node_status(const Node& node) {
           {"owner", cache.owner.counters()},
           {"lender", cache.lender.counters()},
           {"epochs", cache.epochs.counters()},
+          {"directory", directory_status(cache.directory, cache.epochs)},
+          {"shared", shared_status(cache.directory)},
           {"wire", node.transport.counters()},
           {"disk", disk_status(node.disk)}};
 }

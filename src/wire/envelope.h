@@ -37,6 +37,7 @@ class Envelope {
 
   Envelope(const Peer& self, const KeyRing& keys, WireCounters& counters);
   void set_keys(const KeyRing& keys);
+  const Key& key() const { return keys_.front().key; }
 
   static size_t size_of(const Outgoing& message);
   /// `datagram` is `size_of(message)` long.

@@ -26,6 +26,9 @@ class UdpTransport final : public Transport {
   /// Takes effect at once. No message in flight is lost if the key that it used stays in the ring.
   void set_keys(const KeyRing& keys) { envelope_.set_keys(keys); }
 
+  /// The cluster key that it sends with.
+  const Key& key() const { return envelope_.key(); }
+
   /// Replaces the faults. Throws unless this is a node of a local cluster.
   void set_faults(NetworkFaults faults);
 

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "admin/protocol.h"
+#include "core/directory/directory.h"
+#include "core/epochs/epochs.h"
+
+namespace pagelend {
+
+/// The directory's counters, and how many of the holders that it names are not live members.
+Json directory_status(const Directory& directory, const Epochs& epochs);
+
+/// This node's part in each of the largest shared sets. The parts of all nodes add up.
+Json shared_status(const Directory& directory);
+
+}  // namespace pagelend

@@ -1,0 +1,1 @@
+pagelend_library(pagelend_seal pagelend_store pagelend_wire)

@@ -1,0 +1,60 @@
+#include "seal/format.h"
+
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include "core/base/codec.h"
+#include "os/fd.h"
+
+namespace pagelend {
+namespace {
+
+constexpr std::string_view kSuffix = ".pagelend-seal";
+
+int64_t nanoseconds(const timespec& time) {
+  return static_cast<int64_t>(static_cast<uint64_t>(time.tv_sec) * std::nano::den + time.tv_nsec);
+}
+
+}  // namespace
+
+FileIdentity FileIdentity::of(const struct stat& status) {
+  return {static_cast<uint64_t>(status.st_size), status.st_ino, nanoseconds(status.st_ctim),
+          nanoseconds(status.st_mtim)};
+}
+
+Sha256 fingerprint_of(uint64_t file_bytes, std::span<const Sha256> groups) {
+  std::vector<std::byte> input;
+  encode(SealHeader::kVersion, input);
+  encode(file_bytes, input);
+  encode(sha256(std::as_bytes(groups)), input);
+  return sha256(input);
+}
+
+std::filesystem::path seal_path(const std::filesystem::path& file) {
+  return file.parent_path() / ("." + file.filename().string() + std::string(kSuffix));
+}
+
+bool is_seal_path(const std::filesystem::path& path) {
+  return path.filename().string().find(kSuffix) != std::string::npos;
+}
+
+bool is_in_memory(int file) {
+  struct statfs system {};
+  must(fstatfs(file, &system), "cannot examine its file system");
+  return system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC ||
+         system.f_type == HUGETLBFS_MAGIC;
+}
+
+size_t read_at(int file, uint64_t offset, MutableBytes out) {
+  size_t done = 0;
+  while (done < out.size()) {
+    const ssize_t count =
+        must(pread(file, &out[done], out.size() - done, static_cast<off_t>(offset + done)),
+             "cannot read it");
+    if (count == 0) break;
+    done += count;
+  }
+  return done;
+}
+
+}  // namespace pagelend

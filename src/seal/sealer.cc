@@ -1,0 +1,163 @@
+#include "seal/sealer.h"
+
+#include <fcntl.h>
+
+#include <atomic>
+#include <future>
+#include <mutex>
+#include <thread>
+
+#include "seal/seal.h"
+
+namespace pagelend {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kChanged = "it was opened for writing, or changed, while it was being sealed";
+
+void write_at(int file, uint64_t offset, Bytes bytes) {
+  while (!bytes.empty()) {
+    const auto count = static_cast<size_t>(
+        must(pwrite(file, bytes.data(), bytes.size(), static_cast<off_t>(offset)),
+             "cannot write its seal"));
+    bytes = bytes.subspan(count);
+    offset += count;
+  }
+}
+
+/// The file, held against writers. One that had it mapped already could change it later without
+/// changing its ctime.
+class Source {
+ public:
+  explicit Source(const fs::path& path)
+      : file_(must(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC), "cannot open it")) {
+    must(fstat(fd(), &status_), "cannot examine it");
+    if (!S_ISREG(status_.st_mode)) throw std::runtime_error("it is not a regular file");
+    if (status_.st_size == 0) throw std::runtime_error("it is empty");
+    if (identity().size > SealLayout::kMaxFileBytes) throw std::runtime_error("it is over 16 TiB");
+    if (is_in_memory(fd())) {
+      throw std::runtime_error("it is on a file system in memory, where a change can go unnoticed");
+    }
+    if (fcntl(fd(), F_SETLEASE, F_RDLCK) == 0) return;
+    if (errno == EAGAIN) throw std::runtime_error("some process has it open for writing");
+    if (errno == EACCES) throw std::runtime_error("only its owner or root can seal it");
+    must(-1, "its file system cannot tell when it is written");
+  }
+
+  int fd() const { return file_.get(); }
+  FileIdentity identity() const { return FileIdentity::of(status_); }
+  bool is_public() const { return (status_.st_mode & S_IROTH) != 0; }
+
+  void check_unchanged() const {
+    struct stat now {};
+    must(fstat(fd(), &now), "cannot examine it");
+    if (fcntl(fd(), F_GETLEASE) != F_RDLCK || FileIdentity::of(now) != identity()) {
+      throw std::runtime_error(kChanged);
+    }
+  }
+
+  /// A change within the same tick of the file system's clock would get the same ctime.
+  void outlast_tick() const {
+    const Duration tick = status_.st_ctim.tv_nsec == 0 ? Duration(2s) : Duration(20ms);
+    const Duration age =
+        std::chrono::system_clock::now().time_since_epoch() - Duration(identity().ctime_ns);
+    std::this_thread::sleep_for(std::min(tick - age, tick));
+  }
+
+ private:
+  Fd file_;
+  struct stat status_ {};
+};
+
+/// A seal under a temporary name, which is removed unless it is published.
+class Draft {
+ public:
+  explicit Draft(fs::path seal)
+      : seal_(std::move(seal)),
+        name_(seal_.string() + ".XXXXXX"),
+        file_(must(mkostemp(name_.data(), O_CLOEXEC), "cannot create its seal beside it")) {}
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+  ~Draft() { unlink(name_.c_str()); }
+
+  int fd() const { return file_.get(); }
+
+  // Digests let their reader test guesses of the content, so they are no more public than it is.
+  void publish(bool is_public) {
+    must(fchmod(fd(), is_public ? 0644 : 0600), "cannot write its seal");
+    must(fsync(fd()), "cannot write its seal");
+    must(rename(name_.c_str(), seal_.c_str()), "cannot replace its seal");
+  }
+
+ private:
+  fs::path seal_;
+  std::string name_;
+  Fd file_;
+};
+
+Sha256 digest_group(const Source& source, uint64_t group, MutableBytes buffer, const Draft& draft) {
+  const SealLayout layout{source.identity().size};
+  const uint64_t first = group * SealLayout::kGroupPages;
+  source.check_unchanged();
+  std::ranges::fill(buffer.subspan(read_at(source.fd(), first * kPageBytes, buffer)), std::byte{});
+  std::vector<Sha256> pages;
+  while (pages.size() < layout.pages_in(group)) {
+    pages.push_back(sha256(buffer.subspan(pages.size() * kPageBytes, kPageBytes)));
+  }
+  write_at(draft.fd(), layout.offset_of_page_digest(first), std::as_bytes(std::span(pages)));
+  return digest_of_group(pages);
+}
+
+// Threads take groups in order, so a disk still sees one stream.
+std::vector<Sha256> digest_groups(const Source& source, const Draft& draft, size_t threads,
+                                  const std::function<void(uint64_t)>& progress) {
+  const SealLayout layout{source.identity().size};
+  std::vector<Sha256> groups(layout.groups());
+  std::atomic<uint64_t> next = 0;
+  std::mutex telling;
+  const auto work = [&] {
+    std::vector<std::byte> buffer(layout.pages_in(0) * kPageBytes);
+    for (uint64_t group = next++; group < groups.size(); group = next++) {
+      groups[group] = digest_group(source, group, buffer, draft);
+      const std::scoped_lock lock(telling);
+      progress(std::min(buffer.size(), layout.file_bytes - group * buffer.size()));
+    }
+  };
+  std::vector<std::future<void>> workers;
+  while (workers.size() < std::min(threads, groups.size())) {
+    workers.push_back(std::async(std::launch::async, work));
+  }
+  for (auto& worker : workers) worker.get();
+  return groups;
+}
+
+std::optional<Sha256> present_fingerprint(const Source& source) try {
+  const Seal seal(source.fd(), geteuid());
+  return seal.is_whole() ? std::optional(seal.fingerprint()) : std::nullopt;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+Sealed seal_file(const fs::path& path, size_t threads,
+                 const std::function<void(uint64_t)>& progress) {
+  const Source source(path);
+  if (const auto present = present_fingerprint(source)) {
+    progress(source.identity().size);
+    return {*present, true};
+  }
+  Draft draft(seal_path(fs::canonical(path)));
+  const std::vector<Sha256> groups = digest_groups(source, draft, threads, progress);
+  const SealHeader header{.file = source.identity(),
+                          .fingerprint = fingerprint_of(source.identity().size, groups)};
+  write_at(draft.fd(), 0, std::as_bytes(std::span(&header, 1)));
+  write_at(draft.fd(), sizeof header, std::as_bytes(std::span(groups)));
+  source.outlast_tick();
+  source.check_unchanged();
+  draft.publish(source.is_public());
+  return {header.fingerprint};
+}
+
+}  // namespace pagelend

@@ -1,0 +1,1 @@
+pagelend_test(seal_test pagelend_seal)
