@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -27,6 +28,7 @@ struct Seeds {
 };
 
 void check(const Seeds& seeds) {
+  spdlog::set_level(spdlog::level::off);
   (void)std::signal(SIGABRT, name_the_seed);
   (void)std::signal(SIGSEGV, name_the_seed);
   std::atomic<uint64_t> started = 0;

@@ -5,6 +5,13 @@
 #include "sim/world/dice.h"
 
 namespace pagelend::sim {
+namespace {
+
+constexpr std::string_view kKill = "fault: kill";
+constexpr std::string_view kPowerLoss = "fault: power loss";
+constexpr std::string_view kWipe = "fault: wipe";
+
+}  // namespace
 
 Chaos::Chaos(World& world, Verdict& verdict, Machines& machines, Duration epoch, Narrate narrate)
     : world_(world),
@@ -67,7 +74,11 @@ void Chaos::in_this_life(std::string_view fault, NodeIndex node, std::function<v
 
 void Chaos::kill(NodeIndex node) {
   machines_[node].kill();
-  for_a_while("fault: kill", node, [this, node] { machines_[node].start(); });
+  const auto how =
+      one_of<std::string_view>(world_.random, {kKill, kKill, kPowerLoss, kPowerLoss, kWipe});
+  if (how == kPowerLoss) machines_[node].lose_power();
+  if (how == kWipe) machines_[node].wipe();
+  for_a_while(how, node, [this, node] { machines_[node].start(); });
 }
 
 void Chaos::pause(NodeIndex node) {

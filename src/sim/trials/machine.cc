@@ -36,6 +36,8 @@ void Machine::start() {
     first();
     if (life_) check_ledger();
   };
+  if (!volume_) return;
+  life_->clients.push_back(std::make_unique<VolumeClient>(life_->node, life_->opener, *volume_));
 }
 
 // Nothing that the node's destructors say gets out.
@@ -44,6 +46,15 @@ void Machine::kill() {
   count_probes();
   life_->node.host.cut_off();
   life_.reset();
+  if (volume_) volume_->record.crashed();
+}
+
+void Machine::lose_power() {
+  if (volume_ && volume_->file) volume_->file = volume_->file->after_power_loss(world_.random);
+}
+
+void Machine::wipe() {
+  if (volume_) add_volume(volume_->record.size());
 }
 
 void Machine::start_job(PageIndex pages) {

@@ -4,6 +4,7 @@
 
 #include "sim/cluster/job.h"
 #include "sim/trials/deadline_checker.h"
+#include "sim/trials/volume_client.h"
 
 namespace pagelend::sim {
 
@@ -13,8 +14,14 @@ class Machine {
   Machine(World& world, Verdict& verdict, NodeIndex index, NodeOptions options);
   ~Machine() { kill(); }
 
+  /// Gives it a volume, which a client uses in each life from the next on.
+  void add_volume(PageIndex pages) { volume_ = {nullptr, VolumeRecord(pages)}; }
+
   void start();
   void kill();
+  /// These need it dead.
+  void lose_power();
+  void wipe();
 
   /// Null while it is dead.
   Node* node() { return life_ ? &life_->node : nullptr; }
@@ -49,6 +56,7 @@ class Machine {
   Verdict& verdict_;
   NodeIndex index_;
   NodeOptions options_;
+  std::optional<StoredVolume> volume_;
   std::unique_ptr<Life> life_;
 };
 

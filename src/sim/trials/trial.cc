@@ -8,7 +8,9 @@
 namespace pagelend::sim {
 namespace {
 
-constexpr size_t kPageBytesInTrial = 32;
+/// Small pages are quick. Volumes need pages of full size, which every eighth seed has.
+size_t page_bytes_for(uint64_t seed) { return seed % 8 == 0 ? kPageBytes : 32; }
+
 constexpr int kEpochsOfFaults = 8;
 /// What is promised: one coordinator, and no dead pages on lenders, within this many epochs.
 constexpr int kEpochsToRecover = 3;
@@ -19,7 +21,7 @@ constexpr size_t kMaxClients = 3;
 class Trial {
  public:
   Trial(uint64_t seed, const Narrate& narrate)
-      : world_(seed, kPageBytesInTrial), narrate_([this, narrate](std::string_view line) {
+      : world_(seed, page_bytes_for(seed)), narrate_([this, narrate](std::string_view line) {
           narrate(fmt::format("{:10.6f} {}", std::chrono::duration<double>(world_.now()).count(),
                               line));
         }) {}
@@ -52,7 +54,10 @@ class Trial {
                               .epochs = {.seeds = seeds_for(nodes), .epoch = epoch_},
                               .disk = *DiskModel::named(one_of(random, {"hdd", "hdd", "nvme"}))};
     for (NodeIndex node = 0; node < nodes; ++node) {
-      machines_.emplace_back(world_, verdict_, node, options).start();
+      Machine& machine = machines_.emplace_back(world_, verdict_, node, options);
+      if (world_.page_bytes() == kPageBytes && node < 2)
+        machine.add_volume(static_cast<PageIndex>(options.pages * 3 / 2));
+      machine.start();
     }
     narrate_(fmt::format("{} nodes of {} pages, epochs of {} ms, {} us one way, disks of {} us",
                          nodes, options.pages, epoch_ / 1ms,

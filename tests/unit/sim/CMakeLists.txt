@@ -1,1 +1,1 @@
-pagelend_test(sim_test pagelend_sim_world)
+pagelend_test(sim_test pagelend_sim_trials pagelend_sim_experiments)
