@@ -70,8 +70,9 @@ void seal_all(const std::vector<std::string>& arguments) {
   std::vector<fs::path> files;
   for (const fs::path argument : arguments) {
     std::error_code ignored;
-    std::ranges::copy(fs::is_directory(argument, ignored) ? files_in(argument) : std::vector{argument},
-                      std::back_inserter(files));
+    std::ranges::copy(
+        fs::is_directory(argument, ignored) ? files_in(argument) : std::vector{argument},
+        std::back_inserter(files));
   }
   uint64_t total = 0;
   for (const fs::path& file : files) total += size_of(file);
@@ -81,7 +82,8 @@ void seal_all(const std::vector<std::string>& arguments) {
   bool failed = false;
   for (const fs::path& file : files) {
     try {
-      const Sealed sealed = seal_file(file, threads, [&](uint64_t bytes) { progress.advance(bytes); });
+      const Sealed sealed =
+          seal_file(file, threads, [&](uint64_t bytes) { progress.advance(bytes); });
       progress.clear();
       fmt::print("{:02x}  {}{}\n", fmt::join(std::span(sealed.fingerprint).first(8), ""),
                  file.string(), sealed.already ? " (sealed already)" : "");

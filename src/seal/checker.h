@@ -19,7 +19,8 @@ class Checker {
 
   /// Calls `done` once, later, on the loop's thread.
   void check(std::shared_ptr<const Seal> seal, std::vector<PageRead> pages, Done done) {
-    const auto task = tasks_.insert(tasks_.end(), {std::move(seal), std::move(pages), std::move(done)});
+    const auto task =
+        tasks_.insert(tasks_.end(), {std::move(seal), std::move(pages), std::move(done)});
     const auto finish = lifetime_.guard([this, task] {
       Task finished = std::move(*task);
       tasks_.erase(task);

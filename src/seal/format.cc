@@ -39,7 +39,7 @@ bool is_seal_path(const std::filesystem::path& path) {
 }
 
 bool is_in_memory(int file) {
-  struct statfs system {};
+  struct statfs system{};
   must(fstatfs(file, &system), "cannot examine its file system");
   return system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC ||
          system.f_type == HUGETLBFS_MAGIC;

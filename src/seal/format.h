@@ -55,7 +55,9 @@ struct SealLayout {
   uint64_t seal_bytes() const { return offset_of_page_digest(pages()); }
 };
 
-inline Sha256 digest_of_group(std::span<const Sha256> pages) { return sha256(std::as_bytes(pages)); }
+inline Sha256 digest_of_group(std::span<const Sha256> pages) {
+  return sha256(std::as_bytes(pages));
+}
 Sha256 fingerprint_of(uint64_t file_bytes, std::span<const Sha256> groups);
 
 /// The seal is a hidden file beside the one that it seals.

@@ -8,7 +8,7 @@ namespace {
 constexpr const char* kDamaged = "its seal is damaged";
 
 struct stat status_of(int file) {
-  struct stat status {};
+  struct stat status{};
   must(fstat(file, &status), "cannot examine it");
   return status;
 }
@@ -30,9 +30,9 @@ Fd open_seal(const std::filesystem::path& path, const struct stat& file, uid_t u
   require(S_ISREG(seal.st_mode) && seal.st_dev == file.st_dev, "it has no seal");
   require(seal.st_uid == 0 || seal.st_uid == user, "it was sealed by another user, not by root");
   require((seal.st_mode & (S_IWGRP | S_IWOTH)) == 0, "others can write its seal");
-  return Fd(must(open(fmt::format("/proc/self/fd/{}", named.get()).c_str(),
-                      O_RDONLY | O_NONBLOCK | O_CLOEXEC),
-                 "its seal cannot be read"));
+  return Fd(must(
+      open(fmt::format("/proc/self/fd/{}", named.get()).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC),
+      "its seal cannot be read"));
 }
 
 }  // namespace

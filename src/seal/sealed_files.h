@@ -11,8 +11,8 @@ namespace pagelend {
 class SealedFiles final : public SealOpener {
  public:
   /// `cluster_key` gives the key that the node sends with. Sets keep the keys that they were opened
-  /// with, so a change of key disturbs no job, and costs one more cold start. Without `lend`, no file
-  /// is shared.
+  /// with, so a change of key disturbs no job, and costs one more cold start. Without `lend`, no
+  /// file is shared.
   SealedFiles(EventLoop& loop, FileDisk& disk, Memory& memory, Directory& directory,
               std::function<Key()> cluster_key, bool lend);
 

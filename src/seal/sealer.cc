@@ -50,7 +50,7 @@ class Source {
   bool is_public() const { return (status_.st_mode & S_IROTH) != 0; }
 
   void check_unchanged() const {
-    struct stat now {};
+    struct stat now{};
     must(fstat(fd(), &now), "cannot examine it");
     if (fcntl(fd(), F_GETLEASE) != F_RDLCK || FileIdentity::of(now) != identity()) {
       throw std::runtime_error(kChanged);
@@ -67,7 +67,7 @@ class Source {
 
  private:
   Fd file_;
-  struct stat status_ {};
+  struct stat status_{};
 };
 
 /// A seal under a temporary name, which is removed unless it is published.

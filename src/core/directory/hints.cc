@@ -24,7 +24,8 @@ std::span<const Entries::Copy> Hints::copies(Run run) const {
                                   &Entries::Copy::run);
 }
 
-// Choosing the holder that this reader has asked least lets a popular run's copies even out the load.
+// Choosing the holder that this reader has asked least lets a popular run's copies even out the
+// load.
 std::optional<Peer> Hints::holder(Run run) const {
   const auto cost = [this](const Entries::Copy& copy) {
     return std::pair(node_.borrowing.links.health(copy.holder), holders_.at(copy.holder).fetches);

@@ -106,14 +106,14 @@ void Loader::receive(const Entries& entries) {
     }
   }
   earned_ -= std::min(earned_, runs.size());
-  if (!runs.empty()) charge(std::move(runs));
+  if (!runs.empty()) charge(runs);
   if (!entries.claimed) return;
   claiming_until_ = {};
   claim_.soon();
 }
 
 // The runs wait for memory one by one, and are then read together.
-void Loader::charge(std::vector<Run> runs) {
+void Loader::charge(const std::vector<Run>& runs) {
   Memory& memory = node_.borrowing.memory;
   for (size_t left = runs.size(); left > 0; --left) {
     memory.charge(kRunPages, [this, &memory, runs, left, alive = std::weak_ptr(alive_)] {

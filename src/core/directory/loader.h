@@ -44,7 +44,7 @@ class Loader {
   std::vector<Run> holes(uint32_t span) const;
   std::vector<Run> next_claim();
   void claim_more();
-  void charge(std::vector<Run> runs);
+  void charge(const std::vector<Run>& runs);
   void read(Run run);
   void arrived(PageIndex index, const Fetched& fetched);
 
@@ -56,8 +56,8 @@ class Loader {
   std::function<bool()> vouched_;
   std::map<Run, Load> loads_;
   std::deque<Run> missed_;
-  /// Runs that may still be loaded ahead of need, the span where the search for them stands, and how
-  /// many spans it may still look at.
+  /// Runs that may still be loaded ahead of need, the span where the search for them stands, and
+  /// how many spans it may still look at.
   size_t earned_ = 0;
   uint32_t cursor_ = 0;
   uint32_t unsearched_ = 0;

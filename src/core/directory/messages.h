@@ -6,7 +6,8 @@
 
 namespace pagelend {
 
-/// From a holder to a shard's homes, each epoch and after each change: all that it has of the shard.
+/// From a holder to a shard's homes, each epoch and after each change: all that it has of the
+/// shard.
 struct Announce {
   static constexpr uint8_t kType = 64;
   static constexpr bool kIsReply = false;

@@ -96,8 +96,8 @@ size_t Shard::wanted(Run run) const {
   return found == wanted_.end() ? 1 : found->second;
 }
 
-// The mean load of the set's holders, by the readers' account: this shard's own holders are a biased
-// sample. Readers that have only just begun report too little, so the sample sets a floor.
+// The mean load of the set's holders, by the readers' account: this shard's own holders are a
+// biased sample. Readers that have only just begun report too little, so the sample sets a floor.
 uint64_t Shard::fair_load() const {
   uint64_t fetches = 0;
   uint32_t holders = 1;

@@ -19,8 +19,9 @@ Share::Share(Surroundings& node, Holdings& holdings, const SetId& set,
       layout_(set),
       cipher_(std::move(cipher)),
       name_(std::move(name)),
-      pushes_(node.borrowing, set, *cipher_,
-              [this](Run run, auto frames, bool placed) { pushed(run, std::move(frames), placed); }),
+      pushes_(
+          node.borrowing, set, *cipher_,
+          [this](Run run, auto frames, bool placed) { pushed(run, std::move(frames), placed); }),
       adopt_(node.context().timers, [this] { adopt_hosted(); }),
       review_(node.context().timers, [this] { review(); }) {
   holdings_.set_keeper(set, this);
@@ -60,7 +61,7 @@ Bytes Share::encrypted(PageIndex index) {
 }
 
 void Share::keep(Run run, std::vector<Frame> frames) {
-  if (kept_.try_emplace(run, std::move(frames)).second) ++node_.kept_runs;
+  if (kept_.insert_or_assign(run, std::move(frames)).second) ++node_.kept_runs;
   holdings_.add(layout_.set(), run);
 }
 

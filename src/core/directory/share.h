@@ -5,9 +5,10 @@
 
 namespace pagelend {
 
-/// Finds a place for the runs of a shared set that is open on this node. That is a lender if any has
-/// room. If none has and several nodes read the set, each keeps a small share in its own memory, so
-/// that busy nodes serve each other. Every frame given to it has passed the seal's check.
+/// Finds a place for the runs of a shared set that is open on this node. That is a lender if any
+/// has room. If none has and several nodes read the set, each keeps a small share in its own
+/// memory, so that busy nodes serve each other. Every frame given to it has passed the seal's
+/// check.
 class Share : Holdings::Keeper {
  public:
   Share(Surroundings& node, Holdings& holdings, const SetId& set,
@@ -21,8 +22,8 @@ class Share : Holdings::Keeper {
   /// The page, if it is kept here or on its way to a lender.
   Frame held(PageIndex index) const;
 
-  /// Whether a run that a job needs would find a place, and whether one that no job needs yet would,
-  /// without displacing anything.
+  /// Whether a run that a job needs would find a place, and whether one that no job needs yet
+  /// would, without displacing anything.
   bool has_place() const { return has_place(0); }
   bool has_free_place() const { return has_place(kAgeBuckets - 1); }
   void place(Run run, std::vector<Frame> frames, std::vector<Peer> holders);
@@ -35,7 +36,7 @@ class Share : Holdings::Keeper {
 
  private:
   void hosted() override { adopt_.soon(); }
-  void drop(Run run) override ;
+  void drop(Run run) override;
   Bytes encrypted(PageIndex index) override;
 
   bool has_place(Age age) const;

@@ -97,6 +97,7 @@ void SharedSet::look_again() {
   if (detours_.empty()) return;
   look_again_.no_later_than(node_.now() + kBetweenLooks);
   std::vector<PageIndex> indexes;
+  indexes.reserve(detours_.size());
   for (const auto& [index, way] : detours_) indexes.push_back(index);
   for (const PageIndex index : indexes) fetches_.look_again(index);
 }

@@ -20,8 +20,8 @@ TEST_F(ColdStart, ReadersThatStartTogetherReadTheSetOnceAndLendersHoldItOnce) {
 TEST_F(ColdStart, OneReaderLoadsAtOverHalfItsDisksSpeed) {
   start(1, 4);
   read_on(1);
-  EXPECT_TRUE(world.run_until([&] { return counted(&DirectoryCounters::loaded) == kSetPages; },
-                              900ms));
+  EXPECT_TRUE(
+      world.run_until([&] { return counted(&DirectoryCounters::loaded) == kSetPages; }, 900ms));
 }
 
 TEST_F(ColdStart, ReadersThatStreamInStepWaitForEachOthersReads) {

@@ -23,6 +23,7 @@ class Repair : public ReadingCluster {
   /// The most that a holder serves in the next while, over the mean of the holders.
   double unevenness(Duration time) {
     std::vector<uint64_t> before;
+    before.reserve(nodes.size());
     for (const auto& node : nodes) before.push_back(node->cache.directory.counters().served);
     world.run_for(time);
     std::vector<double> served;

@@ -25,7 +25,7 @@ class SealTest : public testing::Test {
     std::ofstream(path) << content;
     seal(path);
   }
-  ~SealTest() override { fs::remove_all(folder); }
+  void TearDown() override { fs::remove_all(folder); }
 
   static Sealed seal(const fs::path& file, size_t threads = 3) {
     return seal_file(file, threads, [](uint64_t) {});
@@ -123,7 +123,8 @@ TEST_F(SealTest, AFileThatIsOpenForWritingIsNotSealed) {
 TEST_F(SealTest, AShiftedPageIsTheEndOfOnePageAndTheStartOfTheNext) {
   struct File final : SharedContent {
     bool vouched() const override { return true; }
-    void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence>, ReadDone done) override {
+    void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence>,
+              ReadDone done) override {
       for (PageRead& page : pages) page = {page.index, page_at(page.index), page.index != 9};
       done(std::move(pages));
     }
@@ -132,12 +133,14 @@ TEST_F(SealTest, AShiftedPageIsTheEndOfOnePageAndTheStartOfTheNext) {
   auto file = std::make_unique<File>();
   file->page_at = [&](PageIndex index) { return page_at(index * kPageBytes); };
   size_t checked = 0;
-  ShiftedContent(memory, std::move(file), 100).read(pages({3, 4, 6, 8, 129}), {}, [&](auto read) {
-    for (const PageRead& page : read) {
-      EXPECT_EQ(page.intact, page.index != 8);
-      checked += std::ranges::equal(page.frame.bytes(), page_at(page.index * kPageBytes + 100).bytes());
-    }
-  });
+  ShiftedContent(memory, std::move(file), 100)
+      .read(pages({3, 4, 6, 8, 129}), {}, [&](const auto& read) {
+        for (const PageRead& page : read) {
+          EXPECT_EQ(page.intact, page.index != 8);
+          checked += std::ranges::equal(page.frame.bytes(),
+                                        page_at(page.index * kPageBytes + 100).bytes());
+        }
+      });
   EXPECT_EQ(checked, 5);
   EXPECT_EQ(memory.own(), 0);
 }

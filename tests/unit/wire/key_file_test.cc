@@ -33,8 +33,10 @@ TEST_F(KeyFileTest, IsRefusedIfOthersCanReadOrWriteIt) {
 
 TEST_F(KeyFileTest, IsRefusedIfMalformed) {
   const std::string key(64, 'a');
-  for (const std::string& text : {std::string(), key.substr(1), key + "a", "-" + key.substr(1),
-                                  key + "\n" + key, key + "\n" + key + " new\n" + key}) {
+  const std::vector<std::string> texts{std::string(),    key.substr(1),
+                                       key + "a",        "-" + key.substr(1),
+                                       key + "\n" + key, key + "\n" + key + " new\n" + key};
+  for (const std::string& text : texts) {
     std::ofstream(path) << text;
     EXPECT_THROW(load_key_file(path), std::runtime_error) << text;
   }
