@@ -43,11 +43,11 @@ void LogWriter::close_batch() {
 
 void LogWriter::write_batch(uint64_t number) {
   Batch& batch = closed_.at(number);
-  file_.write(batch.first, batch.frames, [this, number, &batch](std::error_code error) {
+  file_.write(batch.first, batch.frames, [this, number, &batch, round = round_](std::error_code error) {
     if (error) {
       if (!std::exchange(batch.failed, true)) ++failed_batches_;
       batch.waits_for_retry = true;
-      write_failed(error);
+      write_failed(error, round);
       return;
     }
     const Batch written = std::move(closed_.extract(number).mapped());
@@ -97,9 +97,9 @@ void LogWriter::take(Step step) {
 }
 
 void LogWriter::write_root(Slot slot, Step next) {
-  file_.write(slot, {root_}, [this, next](std::error_code error) {
+  file_.write(slot, {root_}, [this, next, round = round_](std::error_code error) {
     root_failed_ = root_waits_for_retry_ = static_cast<bool>(error);
-    error ? write_failed(error) : take(next);
+    error ? write_failed(error, round) : take(next);
   });
 }
 
@@ -110,12 +110,22 @@ void LogWriter::sync(Step next) {
   });
 }
 
-void LogWriter::write_failed(std::error_code error) {
+// Whoever has asked since the write began must not be told of a fault that may be over.
+void LogWriter::write_failed(std::error_code error, uint64_t round) {
+  if (round != round_) {
+    write_again();
+    return;
+  }
   if (!retry_.running()) retry_.start_in(kRetryAfter);
   events_.failed(error);
 }
 
 void LogWriter::retry() {
+  ++round_;
+  write_again();
+}
+
+void LogWriter::write_again() {
   retry_.cancel();
   for (auto& [number, batch] : closed_) {
     if (std::exchange(batch.waits_for_retry, false)) write_batch(number);

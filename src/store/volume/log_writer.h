@@ -50,7 +50,8 @@ class LogWriter {
   void take(Step step);
   void write_root(Slot slot, Step next);
   void sync(Step next);
-  void write_failed(std::error_code error);
+  void write_failed(std::error_code error, uint64_t round);
+  void write_again();
 
   LogFile& file_;
   Slot batch_slots_;
@@ -60,6 +61,8 @@ class LogWriter {
   uint64_t batches_ = 0;
   size_t buffered_ = 0;
   size_t failed_batches_ = 0;
+  /// Counts the calls of `retry`.
+  uint64_t round_ = 0;
 
   Step step_ = Step::idle;
   Frame root_;

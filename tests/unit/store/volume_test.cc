@@ -1,0 +1,210 @@
+#include <gmock/gmock.h>
+
+#include "store/checksum.h"
+#include "unit/store/volume_rig.h"
+
+namespace pagelend::volume {
+namespace {
+
+using testing::AnyOf;
+using testing::HasSubstr;
+constexpr uint64_t kZeros = VolumeRig::kZeros;
+constexpr uint64_t kError = VolumeRig::kError;
+
+struct VolumeTest : testing::Test {
+  void SetUp() override { restart_on(VolumeRig::create(1U << 20U)); }
+
+  void restart_on(std::shared_ptr<MemoryFile> file, size_t memory_pages = 1024) {
+    rig.emplace(std::move(file), memory_pages);
+    ASSERT_TRUE(rig->open()) << rig->open_error;
+  }
+  void lose_power() { restart_on(rig->file->after_power_loss(rig->random)); }
+  void save(PageIndex page, uint64_t content) {
+    ASSERT_FALSE(rig->write(page, content));
+    ASSERT_FALSE(rig->flush());
+  }
+  void expect_space_for(size_t live_pages) {
+    rig->run_for(10s);
+    EXPECT_LE(rig->file->allocated_bytes(), 2 * live_pages * kPageBytes + Cleaner::kAllowanceBytes);
+  }
+
+  std::optional<VolumeRig> rig;
+};
+
+TEST_F(VolumeTest, DamageToAnyOneSlotNeverRevivesAnOlderVersion) {
+  const std::array<PageIndex, 3> pages{0, 1, 5000};
+  for (uint64_t version = 1; version <= 3; ++version) {
+    for (const PageIndex page : pages) save(page, version * 10000 + page);
+  }
+  const MemoryFile sound = *rig->file;
+  size_t errors = 0;
+  for (uint64_t at = 100; at < sound.size(); at += kPageBytes) {
+    const auto damaged = std::make_shared<MemoryFile>(sound);
+    damaged->byte_at(at) ^= std::byte{4};
+    restart_on(damaged);
+    for (const PageIndex page : pages) {
+      const uint64_t found = rig->read(page);
+      EXPECT_THAT(found, AnyOf(30000 + page, kError)) << "slot " << at / kPageBytes;
+      errors += found == kError ? 1 : 0;
+    }
+  }
+  // Each page fails through itself, its leaf and the top node. Either root alone is enough.
+  EXPECT_EQ(errors, 3 * pages.size());
+}
+
+TEST_F(VolumeTest, ADamagedMapLeavesTheRestReadableAndNothingWritable) {
+  save(5000, 1);
+  save(0, 2);
+  rig->file->byte_at(rig->file->size() - 2 * kPageBytes) ^= std::byte{1};
+  restart_on(rig->file);
+  EXPECT_EQ(rig->read(0), kError);
+  EXPECT_EQ(rig->read(1), kError);
+  EXPECT_FALSE(rig->volume->log().is_hole(1));
+  EXPECT_EQ(rig->read(5000), 1);
+  EXPECT_EQ(rig->write(5000, 3), std::errc::operation_not_permitted);
+}
+
+TEST_F(VolumeTest, ADamagedPageIsHealedByWritingIt) {
+  save(7, 1);
+  rig->file->byte_at(kFirstSlot * kPageBytes) ^= std::byte{1};
+  restart_on(rig->file);
+  EXPECT_EQ(rig->read(7), kError);
+  save(7, 2);
+  lose_power();
+  EXPECT_EQ(rig->read(7), 2);
+}
+
+TEST_F(VolumeTest, TwoDamagedRootsOrALaterFormatAreRefused) {
+  const auto file = rig->file;
+  std::vector<std::byte> root(kPageBytes);
+  encode_root({.size_bytes = 1}, root);
+  root[8] = std::byte{2};
+  const uint64_t sum = checksum(Bytes(root).first(kPageBytes - sizeof sum));
+  std::memcpy(&root[kPageBytes - sizeof sum], &sum, sizeof sum);
+  for (size_t i = 0; i < kPageBytes; ++i) file->byte_at(kMainRootSlot * kPageBytes + i) = root[i];
+  EXPECT_FALSE(rig.emplace(file).open());
+  EXPECT_THAT(rig->open_error, HasSubstr("format version 2"));
+
+  for (const Slot slot : {kMainRootSlot, kSpareRootSlot}) {
+    file->byte_at(slot * kPageBytes + 20) ^= std::byte{1};
+  }
+  EXPECT_FALSE(rig.emplace(file).open());
+  EXPECT_THAT(rig->open_error, HasSubstr("damaged"));
+}
+
+TEST_F(VolumeTest, AFailedSyncIsNeverReportedAsSaved) {
+  save(0, 1);
+  rig->disk.inject({.fail_syncs = true});
+  ASSERT_FALSE(rig->write(0, 2));
+  EXPECT_EQ(rig->flush(), std::errc::io_error);
+  rig->disk.inject({});
+  rig->run_for(5s);
+  EXPECT_EQ(rig->flush(), std::errc::io_error);
+  EXPECT_EQ(rig->write(1, 3), std::errc::io_error);
+  EXPECT_EQ(rig->read(0), 2);
+  lose_power();
+  EXPECT_THAT(rig->read(0), AnyOf(1, 2));
+  save(1, 3);
+}
+
+TEST_F(VolumeTest, AFullDiskRefusesWritesLosesNoneAndRecovers) {
+  rig->disk.inject({.full = true});
+  PageIndex accepted = 0;
+  while (!rig->write(accepted, accepted + 1)) ASSERT_LT(++accepted, 1024 / 8);
+  EXPECT_EQ(rig->write(accepted, 1), std::errc::no_space_on_device);
+  EXPECT_EQ(rig->flush(), std::errc::no_space_on_device);
+  EXPECT_EQ(rig->owner.pages_offered, 0);
+  rig->disk.inject({});
+  save(accepted, accepted + 1);
+  lose_power();
+  for (PageIndex page = 0; page <= accepted; ++page) EXPECT_EQ(rig->read(page), page + 1);
+}
+
+TEST_F(VolumeTest, WritesThatFailAtAnyStepOfACommitAreTriedAgain) {
+  for (uint64_t content = 1; content < 80; ++content) {
+    ASSERT_FALSE(rig->write(0, content));
+    Timer fail(rig->timers, [this] { rig->disk.inject({.fail_writes = true}); });
+    fail.start_in(static_cast<int64_t>(content / 2) * 1ms);
+    const bool saved = !rig->flush();
+    fail.cancel();
+    rig->disk.inject({});
+    ASSERT_TRUE(saved || !rig->flush());
+    lose_power();
+    ASSERT_EQ(rig->read(0), content);
+  }
+}
+
+TEST_F(VolumeTest, WhatNobodyFlushesIsSavedSoonAndThenNothingRuns) {
+  ASSERT_FALSE(rig->write(0, 1));
+  rig->run_for(1500ms);
+  EXPECT_EQ(rig->timers.next_deadline(), kNever);
+  lose_power();
+  EXPECT_EQ(rig->read(0), 1);
+}
+
+TEST_F(VolumeTest, RandomRewritesStayWithinMemoryAndSpace) {
+  restart_on(rig->file, 8192);
+  std::vector<uint64_t> contents(16000, kZeros);
+  for (uint64_t content = 1; content < 100'000; ++content) {
+    const auto page = static_cast<PageIndex>(
+        content < contents.size() ? content : rig->random() % contents.size());
+    ASSERT_FALSE(rig->write(page, contents[page] = content));
+    ASSERT_LE(rig->memory.own(), rig->memory.limit());
+    ASSERT_LE(rig->file->allocated_bytes(),
+              2 * contents.size() * kPageBytes + Cleaner::kAllowanceBytes);
+  }
+  for (PageIndex page = 0; page < contents.size(); page += 16) rig->erase(page + 1, page + 16);
+  expect_space_for(contents.size() / 16);
+  lose_power();
+  for (PageIndex page = 0; page < contents.size(); ++page) {
+    ASSERT_EQ(rig->read(page), page % 16 == 0 ? contents[page] : kZeros);
+  }
+}
+
+TEST_F(VolumeTest, PartialWritesThatWaitForOnePageAllLand) {
+  save(0, 1);
+  lose_power();
+  size_t pending = 0;
+  for (size_t at = 0; at < kPageBytes; at += 512) {
+    const Frame frame = rig->memory.take_frame();
+    fill(frame.bytes(), 99);
+    ++pending;
+    rig->volume->write(0, frame, at, at + 512, [&](std::error_code error) { pending -= !error; });
+  }
+  ASSERT_TRUE(rig->run_until([&] { return pending == 0; }));
+  rig->volume->read(0, [&](std::error_code, const Frame& page) { pending += holds(page.bytes(), 99); });
+  EXPECT_EQ(pending, 1);
+}
+
+TEST_F(VolumeTest, AWriteOvertakesAReadFromDisk) {
+  save(0, 1);
+  lose_power();
+  bool answered = false;
+  rig->volume->read(0, [&](std::error_code error, const Frame&) { answered = !error; });
+  ASSERT_FALSE(rig->write(0, 2));
+  rig->run_for(1s);
+  EXPECT_TRUE(answered);
+  EXPECT_EQ(rig->read(0), 2);
+}
+
+TEST_F(VolumeTest, TablesAreBoundedAndErasingFreesThem) {
+  const auto leaves = static_cast<PageIndex>(Resources::kMaxDataPerMemory * 1024 / kFanout);
+  for (PageIndex leaf = 0; leaf < leaves; ++leaf) ASSERT_FALSE(rig->write(leaf * kFanout, 1));
+  EXPECT_EQ(rig->write(leaves * kFanout, 1), std::errc::no_space_on_device);
+  ASSERT_FALSE(rig->erase(0, kFanout));
+  ASSERT_FALSE(rig->flush());
+  EXPECT_FALSE(rig->write(leaves * kFanout, 1));
+}
+
+TEST_F(VolumeTest, LeavesNoMemoryChargedWhenDestroyedAtWork) {
+  for (PageIndex page = 0; page < 3000; ++page) ASSERT_FALSE(rig->write(page * 7, 1));
+  rig->volume->read_ahead(0, 1000);
+  rig->volume.reset();
+  rig->run_for(1s);
+  EXPECT_EQ(rig->memory.own(), 0);
+  EXPECT_EQ(rig->resident.size(), 0);
+  EXPECT_EQ(rig->resources.unwritten_pages + rig->resources.leaves, 0);
+}
+
+}  // namespace
+}  // namespace pagelend::volume
