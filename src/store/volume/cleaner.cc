@@ -39,8 +39,7 @@ void Cleaner::clean(Segments::Segment segment) {
   std::vector<std::pair<Slot, Name>> pages;
   for (Slot slot = segment * Segments::kSlots; slot / Segments::kSlots == segment; ++slot) {
     const std::optional<Name> name = segments_.name_of(slot);
-    if (name && name->level == 0) pages.emplace_back(slot, *name);
-    if (name && name->level > 0) move_(*name, {});
+    if (name && !move_(*name, {})) pages.emplace_back(slot, *name);
   }
   if (pages.empty()) return;
   ++cleaning_;
@@ -56,7 +55,7 @@ void Cleaner::move_page(Slot slot, Name name, const std::shared_ptr<size_t>& lef
     progressed_();
   };
   await_frame(memory_, lifetime_.guard([=, this](const Frame& frame) {
-    if (segments_.name_of(slot) != name) return count_off();
+    if (segments_.name_of(slot) != name || move_(name, {})) return count_off();
     slots_.fetch(slot, Urgency::ahead, [=, this](const Fetched& fetched) {
       if (!fetched.bytes.empty()) {
         std::ranges::copy(fetched.bytes, frame.bytes().begin());

@@ -13,8 +13,9 @@ class Cleaner {
  public:
   static constexpr uint64_t kAllowanceBytes = uint64_t{64} << 20U;
 
-  /// Writes what the slot holds somewhere else. The frame is empty for a node of the map.
-  using Move = std::function<void(Name, Frame)>;
+  /// Writes what a slot holds somewhere else. Without a frame, that works only for a node of the
+  /// map and for a resident page, and the result says whether it did.
+  using Move = std::function<bool(Name, Frame)>;
 
   /// Calls `progressed` when it has finished with a segment.
   Cleaner(Memory& memory, LogFile& file, Segments& segments, PageSet& slots, Move move,

@@ -19,10 +19,11 @@ void answer_all(auto waiters, std::error_code error) {
 
 }  // namespace
 
-Log::Log(Resources& resources, std::string name, std::unique_ptr<Image> image)
+Log::Log(Resources& resources, std::string name, std::unique_ptr<Image> image, Resident resident)
     : resources_(resources),
       name_(std::move(name)),
       image_(std::move(image)),
+      resident_(std::move(resident)),
       file_(resources.disk, image_->file),
       slots_(resources.opener.open(*this)),
       writer_(resources.timers, file_, batch_pages(resources.memory),
@@ -35,7 +36,7 @@ Log::Log(Resources& resources, std::string name, std::unique_ptr<Image> image)
                .failed = [this](std::error_code error) { failed(error); }}),
       cleaner_(
           resources.memory, file_, image_->segments, slots_,
-          [this](Name moved, Frame frame) { move(moved, std::move(frame)); },
+          [this](Name moved, Frame frame) { return move(moved, std::move(frame)); },
           [this] { advance_.soon(); }),
       advance_(resources.timers, [this] { advance(); }) {
   image_->map.for_each([this](Name found, Pointer pointer) {
@@ -112,14 +113,19 @@ void Log::store(Name name, Frame frame) {
   if (name.level == 0) slots_.forget(old);
 }
 
-void Log::move(Name name, Frame frame) {
+bool Log::move(Name name, Frame frame) {
   if (name.level > 0) {
     image_->map.mark_changed(name);
     changed();
-    return;
+  } else if (Frame resident = resident_(name.index)) {
+    store(name, std::move(resident));
+  } else if (frame) {
+    store(name, std::move(frame));
+    evicted(name.index, {}, 0);
+  } else {
+    return false;
   }
-  store(name, std::move(frame));
-  evicted(name.index, {}, 0);
+  return true;
 }
 
 void Log::changed() {

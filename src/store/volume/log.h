@@ -28,7 +28,10 @@ struct Resources {
 /// dropped on destruction, and must not destroy the log.
 class Log : Backing {
  public:
-  Log(Resources& resources, std::string name, std::unique_ptr<Image> image);
+  /// Gives the page if the log's user has it in memory, and else an empty frame.
+  using Resident = std::function<Frame(PageIndex)>;
+
+  Log(Resources& resources, std::string name, std::unique_ptr<Image> image, Resident resident);
   ~Log() override;
 
   uint64_t size_bytes() const { return image_->root.size_bytes; }
@@ -62,7 +65,7 @@ class Log : Backing {
 
   Slot slot_of(PageIndex page) const { return image_->map.get(Name::of(0, page)).slot; }
   void store(Name name, Frame frame);
-  void move(Name name, Frame frame);
+  bool move(Name name, Frame frame);
   void changed();
   void account();
   bool has_buffer_room() const;
@@ -75,6 +78,7 @@ class Log : Backing {
   Resources& resources_;
   std::string name_;
   std::unique_ptr<Image> image_;
+  Resident resident_;
   LogFile file_;
   Staging slots_;
   LogWriter writer_;

@@ -43,19 +43,20 @@ void LogWriter::close_batch() {
 
 void LogWriter::write_batch(uint64_t number) {
   Batch& batch = closed_.at(number);
-  file_.write(batch.first, batch.frames, [this, number, &batch, round = round_](std::error_code error) {
-    if (error) {
-      if (!std::exchange(batch.failed, true)) ++failed_batches_;
-      batch.waits_for_retry = true;
-      write_failed(error, round);
-      return;
-    }
-    const Batch written = std::move(closed_.extract(number).mapped());
-    if (written.failed) --failed_batches_;
-    buffered_ -= written.frames.size();
-    events_.written(written.first, static_cast<Slot>(written.frames.size()));
-    if (step_ == Step::log) take(Step::log);
-  });
+  file_.write(batch.first, batch.frames,
+              [this, number, &batch, round = round_](std::error_code error) {
+                if (error) {
+                  if (!std::exchange(batch.failed, true)) ++failed_batches_;
+                  batch.waits_for_retry = true;
+                  write_failed(error, round);
+                  return;
+                }
+                const Batch written = std::move(closed_.extract(number).mapped());
+                if (written.failed) --failed_batches_;
+                buffered_ -= written.frames.size();
+                events_.written(written.first, static_cast<Slot>(written.frames.size()));
+                if (step_ == Step::log) take(Step::log);
+              });
 }
 
 void LogWriter::commit(Frame root) {

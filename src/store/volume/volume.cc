@@ -14,7 +14,8 @@ Volume::Volume(Resources& resources, ResidentSet& resident, std::string name,
     : memory_(resources.memory),
       resident_(resident),
       id_(resident.attach(*this)),
-      log_(resources, std::move(name), std::move(image)) {}
+      log_(resources, std::move(name), std::move(image),
+           [this](PageIndex page) { return resident_frame(page); }) {}
 
 Volume::~Volume() {
   frames_.for_each([this](PageIndex page, const Frame& frame) {
