@@ -1,6 +1,5 @@
 #include "node/node.h"
 
-#include "store/disk_faults.h"
 #include "wire/key_file.h"
 
 namespace pagelend {
@@ -39,7 +38,6 @@ Node::Node(EventLoop& event_loop, Config node_config)
       admin(loop, config.run_dir),
       volumes(loop, cache.memory, cache.resident, cache.owner, disk, admin, config.run_dir) {
   transport.deliver_to(router);
-  if (config.injected) add_disk_fault_verbs(admin, disk);
 }
 
 }  // namespace pagelend

@@ -1,1 +1,1 @@
-pagelend_library(pagelend_store pagelend_admin xxhash)
+pagelend_library(pagelend_store pagelend_os xxhash)

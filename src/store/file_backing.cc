@@ -6,7 +6,8 @@ namespace pagelend {
 
 void FileBacking::read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
                        ReadDone done) {
-  PL_CHECK(!pages.empty() && pages.back().index - pages.front().index < kMaxReadPages);
+  // One more than Backing allows: a read at a byte shift needs the page after its last.
+  PL_CHECK(!pages.empty() && pages.back().index - pages.front().index <= kMaxReadPages);
   const size_t page_bytes = pages.front().frame.bytes().size();
   PageIndex next = pages.front().index;
   Transfer transfer{Transfer::Kind::read, next * page_bytes};

@@ -195,10 +195,10 @@ def test_what_was_flushed_survives_power_loss(start_cluster):
                 assert found == found[:8] * (PAGE // 8)
                 assert int.from_bytes(found[:8], "big") in stamps
                 stamps[:] = [int.from_bytes(found[:8], "big")]
-            cut = threading.Timer(rng.uniform(0.2, 0.5), cluster.verb, ("power-loss", 0))
+            cut = threading.Timer(rng.uniform(0.2, 0.5), cluster.power_loss, [0], {"seed": stamp})
             cut.start()
             with pytest.raises(nbd.Error):
-                while True:
+                for _ in range(5000):
                     pages = rng.sample(range(len(allowed)), rng.randrange(1, 300))
                     for page in pages:
                         stamp += 1
