@@ -7,8 +7,8 @@ namespace {
 
 constexpr size_t kMaxFormerMembers = 1024;
 constexpr size_t kRandomProbes = 2;
-/// Rounds in which a joiner is put forward. If they all fail, it will ask again.
-constexpr int kJoinTries = 3;
+/// A joiner is put forward for this many plans. If none has it, it will ask again.
+constexpr int kPlansToJoin = 3;
 /// Groups that merge at the same time can tear a node from its seed again.
 constexpr int kPlansWithSeed = 8;
 
@@ -45,7 +45,12 @@ void Discovery::probe() {
   for (const Address& address : chosen) greet({.address = address});
 }
 
-void Discovery::keep_to_seeds() {
+void Discovery::planned() {
+  for (Joiner& joiner : joiners_) --joiner.plans_left;
+  std::erase_if(joiners_, [this](const Joiner& joiner) {
+    return joiner.plans_left == 0 || roster_.contains(joiner.peer);
+  });
+
   if (plans_with_seed_ == kPlansWithSeed || seeds_.empty()) return;
   if (std::ranges::any_of(seeds_, [this](const Address& seed) { return roster_.find(seed); })) {
     ++plans_with_seed_;
@@ -61,14 +66,10 @@ void Discovery::answer(const Peer& to) {
   context_.router.send(to, answer);
 }
 
-std::vector<Peer> Discovery::joiners(size_t limit) {
-  std::erase_if(joiners_, [this](const Joiner& joiner) {
-    return joiner.tries_left == 0 || roster_.contains(joiner.peer);
-  });
+std::vector<Peer> Discovery::joiners(size_t limit) const {
   std::vector<Peer> peers;
-  for (Joiner& joiner : std::span(joiners_).first(std::min(limit, joiners_.size()))) {
-    --joiner.tries_left;
-    peers.push_back(joiner.peer);
+  for (const Joiner& joiner : joiners_) {
+    if (peers.size() < limit && !roster_.contains(joiner.peer)) peers.push_back(joiner.peer);
   }
   return peers;
 }
@@ -105,7 +106,7 @@ void Discovery::admit(const Join& join) {
   const size_t before = joiners_.size();
   for (const Peer& peer : join.members) {
     if (peer.address == context_.self.address || roster_.contains(peer)) continue;
-    if (joiners_.size() < Roster::kMaxMembers) joiners_.push_back({peer, kJoinTries});
+    if (joiners_.size() < Roster::kMaxMembers) joiners_.push_back({peer, kPlansToJoin});
   }
   if (joiners_.size() > before) listener_.joiners_wait(join.number);
 }

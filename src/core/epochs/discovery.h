@@ -27,18 +27,18 @@ class Discovery {
 
   /// Greets a few seeds and former members that are not members now.
   void probe();
-  /// Call it with each plan. Until a seed has been a member for a few, it greets one.
-  void keep_to_seeds();
+  /// Call it with each plan. It forgets the joiners that are in, and greets a seed until one is.
+  void planned();
 
   /// Tells a node where this one stands.
   void answer(const Peer& to);
   /// Up to `limit` of the nodes that have asked this one to bring them in, and are not in yet.
-  std::vector<Peer> joiners(size_t limit);
+  std::vector<Peer> joiners(size_t limit) const;
 
  private:
   struct Joiner {
     Peer peer;
-    int tries_left;
+    int plans_left;
   };
 
   Hello hello() const;

@@ -169,9 +169,10 @@ void Rounds::adopt(Plan plan) {
   sent_report_.reset();
   ask_for_plan_.cancel();
   ++counters_.plans;
-  discovery_.keep_to_seeds();
+  discovery_.planned();
   succession_.planned(plan_);
-  listener_.planned(plan_for(1, phase));
+  if (!discovery_.joiners(1).empty() && !plan_.hurry) succession_.hurry();
+ listener_.planned(plan_for(1, phase));
 }
 
 Plan Rounds::plan_for(size_t nodes, double phase) const {
