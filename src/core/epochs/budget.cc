@@ -22,8 +22,8 @@ double real(uint64_t pages) { return static_cast<double>(pages); }
 
 }  // namespace
 
-Budget::Budget(Context& context, Duration epoch, const Roster& roster)
-    : context_(context), epoch_(epoch), roster_(roster), demand_(context.now(), epoch) {}
+Budget::Budget(Context& context, Duration epoch, size_t node_pages, const Roster& roster)
+    : context_(context), epoch_(epoch), bulk_(std::min<size_t>(node_pages / 32, 256)), roster_(roster), demand_(context.now(), epoch) {}
 
 AgeHistogram Budget::report() { return reported_ = demand_.take(context_.now()); }
 
@@ -55,6 +55,7 @@ void Budget::adopt(const Plan& plan) {
 }
 
 bool Budget::would_place(Age age) {
+ if (age == kAgeBuckets - 1) return on_schedule() && free_credit() > real(bulk_);
   const bool scheduled = on_schedule();
   const bool would = admits(age) && std::ranges::any_of(accounts_, [&](const Account& account) {
                        return account.earned > 0 || (scheduled && account.credit > 0);
@@ -159,7 +160,7 @@ void Budget::grant(Account& account) const {
 
 // While memory is free, even the oldest page is worth a place in it.
 bool Budget::admits(Age age) const {
-  if (age >= kAgeBuckets - 1) return !scarce();
+  
   return age < cutoff_ || !scarce();
 }
 
@@ -167,6 +168,14 @@ bool Budget::on_schedule() const {
   if (totals_.demand <= totals_.weight) return true;
   const double due = kBurst + 1.0 * (context_.now() - adopted_) / epoch_ / kSpread;
   return real(spent_) < due * share_ * real(totals_.weight);
+}
+
+double Budget::free_credit() const {
+  size_t credit = 0;
+  for (const Account& account : accounts_) credit += account.credit;
+  const double free = free_pages();
+  const double displaceable = real(totals_.weight - std::min(totals_.free, totals_.weight));
+  return free > 0 ? real(credit) * free / (free + displaceable) : 0;
 }
 
 // The sampled lenders' replies show how much of the weight has been used since the plan was made.

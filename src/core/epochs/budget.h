@@ -13,7 +13,7 @@ namespace pagelend {
 /// the next epoch.
 class Budget final : public Placement {
  public:
-  Budget(Context& context, Duration epoch, const Roster& roster);
+  Budget(Context& context, Duration epoch, size_t node_pages, const Roster& roster);
 
   /// This node's demand for its report. It sets the node's share in the next plan.
   AgeHistogram report();
@@ -50,9 +50,12 @@ class Budget final : public Placement {
   /// Whether pacing lets credit be spent now.
   bool on_schedule() const;
   double free_pages() const;
+  double free_credit() const;
 
   Context& context_;
   Duration epoch_;
+  /// Reading pages from disk for free memory is worth it from this much credit.
+  size_t bulk_;
   const Roster& roster_;
   Demand demand_;
   AgeHistogram reported_;

@@ -11,8 +11,8 @@ Epochs::Epochs(Context& context, Memory& memory, ResidentSet& resident, Lender& 
     : pace_{options.epoch},
       lend_(options.lend),
       roster_(context.self),
-      offer_(context, pace_, memory, resident, lender, options.lend),
-      budget_(context, options.epoch, roster_),
+      offer_(context.timers, options.epoch, memory, resident, lender, options.lend),
+      budget_(context, options.epoch, memory.limit(), roster_),
       rounds_(context, pace_, roster_, std::move(options.seeds), *this),
       renew_(context.timers, [this] { renew(); }) {}
 

@@ -113,8 +113,8 @@ size_t ResidentSet::shortfall() const {
 }
 
 void ResidentSet::evict_ahead() {
-  const size_t missing = shortfall() + std::exchange(to_shed_, 0);
-  size_t wanted = missing == 0 ? 0 : std::max(missing, batch_);
+  const size_t missing = shortfall();
+  size_t wanted = (missing == 0 ? 0 : std::max(missing, batch_)) + std::exchange(to_shed_, 0);
   std::map<ResidenceId, std::vector<uint64_t>> victims;
   while (wanted > 0 && !queue_.empty()) {
     const Entry entry = queue_.front();

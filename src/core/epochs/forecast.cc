@@ -1,0 +1,80 @@
+#include "core/epochs/forecast.h"
+
+#include <cmath>
+
+namespace pagelend {
+namespace {
+
+/// After each epoch, this much of the memory that own demand has left is still expected back.
+constexpr double kLingering = 0.5;
+/// Own demand is expected to grow for this many more epochs at its present rate.
+constexpr double kGrowthEpochs = 2;
+
+/// Growth by this much is looked at without waiting for the epoch's end, and a node that grows with
+/// less room than this is taken to be evicting.
+size_t notable(const Memory& memory) { return std::min<size_t>(memory.limit() / 32, 2048); }
+
+}  // namespace
+
+Forecast::Forecast(Timers& timers, Duration epoch, Memory& memory, std::function<void()> rose)
+    : timers_(timers),
+      epoch_(epoch),
+      memory_(memory),
+      rose_(std::move(rose)),
+      reviewed_(timers.now()),
+      marked_(timers.now()) {
+  memory.demand_grew = [this, others = std::move(memory.demand_grew)] {
+    others();
+    watch();
+  };
+}
+
+void Forecast::review() {
+  const double epochs = 1.0 * (timers_.now() - std::exchange(reviewed_, timers_.now())) / epoch_;
+  const auto own = static_cast<double>(memory_.own());
+  foreseen_ = own + std::max(0.0, foreseen_ - own) * std::pow(kLingering, epochs);
+  if (timers_.now() - marked_ >= epoch_ / 8) foreseen_ = std::max(foreseen_, extrapolate());
+}
+
+size_t Forecast::more() const {
+  const size_t promised = timers_.now() < promised_until_ ? promised_ : 0;
+  return std::max({static_cast<size_t>(foreseen_), promised, memory_.own()}) - memory_.own();
+}
+
+void Forecast::promise(size_t pages, Duration within) {
+  if (timers_.now() >= promised_until_) promised_ = 0;
+  promised_ = std::max(promised_, memory_.own() + std::min(pages, memory_.limit()));
+  promised_until_ = std::max(promised_until_, timers_.now() + within);
+  rose_();
+}
+
+void Forecast::gave_up(size_t pages) {
+  own_at_mark_ -= std::min(pages, own_at_mark_);
+  foreseen_ = std::max(0.0, foreseen_ - static_cast<double>(pages));
+}
+
+void Forecast::watch() {
+  const size_t own = memory_.own();
+  if (own <= std::exchange(own_last_seen_, own)) return;
+  if (memory_.room() < notable(memory_)) {
+    foresee(static_cast<double>(memory_.limit()));
+  } else if (own > own_at_mark_ + notable(memory_)) {
+    foresee(extrapolate());
+  }
+}
+
+void Forecast::foresee(double pages) {
+  if (pages <= foreseen_) return;
+  foreseen_ = pages;
+  rose_();
+}
+
+double Forecast::extrapolate() {
+  const Duration passed = timers_.now() - std::exchange(marked_, timers_.now());
+  const auto own = static_cast<double>(memory_.own());
+  const double growth = own - static_cast<double>(std::exchange(own_at_mark_, memory_.own()));
+  const double coming = std::max(growth, 0.0) * kGrowthEpochs * epoch_ / std::max(passed, 1ns);
+  return std::min(own + coming, static_cast<double>(memory_.limit()));
+}
+
+}  // namespace pagelend

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "core/memory/memory.h"
+
+namespace pagelend {
+
+/// Foresees a node's own demand: what it has used lately, is growing into or has been promised.
+class Forecast {
+ public:
+  /// `rose` is called when the forecast jumps between two reviews. Construct this after whoever
+  /// sets Memory::demand_grew, which it passes on to.
+  Forecast(Timers& timers, Duration epoch, Memory& memory, std::function<void()> rose);
+
+  /// Call it about once an epoch.
+  void review();
+  /// How many more pages than now own demand is expected to take.
+  size_t more() const;
+
+  void promise(size_t pages, Duration within);
+  /// Own demand falls by this much on purpose, and is not expected back.
+  void gave_up(size_t pages);
+
+ private:
+  void watch();
+  void foresee(double pages);
+  /// Where the growth since the last mark leads, and a new mark.
+  double extrapolate();
+
+  Timers& timers_;
+  Duration epoch_;
+  Memory& memory_;
+  std::function<void()> rose_;
+  double foreseen_ = 0;
+  Time reviewed_;
+  Time marked_;
+  size_t own_at_mark_ = 0;
+  size_t own_last_seen_ = 0;
+  size_t promised_ = 0;
+  Time promised_until_;
+};
+
+}  // namespace pagelend
