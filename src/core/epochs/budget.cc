@@ -14,16 +14,20 @@ constexpr double kEqualPart = 1.0 / 8;
 constexpr uint64_t kSlack = 64;
 /// Memory is scarce when less than this part of the pool is free.
 constexpr double kScarce = 1.0 / 8;
-/// When demand exceeds the weights, a budget is spread over this part of the epoch, after a burst.
-constexpr double kSpread = 0.75;
-constexpr double kBurst = 1.0 / 16;
+/// When demand exceeds the weights, all evictors together send a lender no more than this.
+constexpr double kBurstPages = 256;
+constexpr double kPagesASecond = 75'000;
 
 double real(uint64_t pages) { return static_cast<double>(pages); }
 
 }  // namespace
 
 Budget::Budget(Context& context, Duration epoch, size_t node_pages, const Roster& roster)
-    : context_(context), epoch_(epoch), bulk_(std::min<size_t>(node_pages / 32, 256)), roster_(roster), demand_(context.now(), epoch) {}
+    : context_(context),
+      epoch_(epoch),
+      bulk_(std::min<size_t>(node_pages / 32, 256)),
+      roster_(roster),
+      demand_(context.now(), epoch) {}
 
 AgeHistogram Budget::report() { return reported_ = demand_.take(context_.now()); }
 
@@ -31,7 +35,6 @@ void Budget::adopt(const Plan& plan) {
   totals_ = plan.totals;
   cutoff_ = plan.cutoff;
   adopted_ = context_.now();
-  spent_ = 0;
   const double weight = real(totals_.weight);
   const double equal = std::max({weight - real(totals_.demand), weight * kEqualPart, 1.0});
   const double claim =
@@ -42,81 +45,72 @@ void Budget::adopt(const Plan& plan) {
   std::erase_if(silent_, gone);
   std::erase_if(accounts_, [&](const Account& at) { return at.earned == 0 || gone(at.lender); });
   accounts_.resize(std::min(accounts_.size(), kMaxAccounts / 2));
-  for (Account& account : accounts_) account.weight = account.credit = account.spent_unheard = 0;
+  for (Account& account : accounts_) account.weight = account.credit = account.spent = 0;
   for (const Pick& pick : plan.sample) {
     const Peer* lender = roster_.find(pick.weight.lender);
     const uint64_t room = pick.weight.amount.pages();
     if (lender == nullptr || room == 0 || std::ranges::count(silent_, *lender) > 0) continue;
     if (Account* account = open(*lender, share_ * real(pick.mass.pages()) / real(room))) {
       account->weight = account->room = room;
-      grant(*account);
+      account->credit = share_of_room(*account);
     }
   }
 }
 
 bool Budget::would_place(Age age) {
- if (age == kAgeBuckets - 1) return on_schedule() && free_credit() > real(bulk_);
-  const bool scheduled = on_schedule();
-  const bool would = admits(age) && std::ranges::any_of(accounts_, [&](const Account& account) {
-                       return account.earned > 0 || (scheduled && account.credit > 0);
-                     });
+  if (age == kAgeBuckets - 1) return free_credit() > real(bulk_);
+  const bool admitted = admits(age);
+  const bool would = std::ranges::any_of(accounts_, [&](const Account& account) {
+    return account.earned > 0 || (admitted && due(account) > 0);
+  });
   if (!would) demand_.wanted(age);
   return would;
 }
 
 std::optional<Peer> Budget::draw(size_t pages, Age age) {
-  const bool scheduled = on_schedule();
+  const bool admitted = admits(age);
   // Lenders that can take all the pages are preferred, to keep neighbours together.
   for (const size_t least : {std::max<size_t>(pages, 1), size_t{1}}) {
     const auto chances = [&](const Account& account) {
-      const size_t budget = account.earned + (scheduled ? account.credit : 0);
+      const size_t budget = account.earned + (admitted ? due(account) : 0);
       return budget >= least ? budget : 0;
     };
     size_t total = 0;
     for (const Account& account : accounts_) total += chances(account);
-    if (total == 0 || !admits(age)) continue;
+    if (total == 0) continue;
     size_t ticket = context_.random() % total;
     for (const Account& account : accounts_) {
       if (ticket < chances(account)) return account.lender;
       ticket -= chances(account);
     }
   }
-  demand_.wanted(age);
+  if (age > 0) demand_.wanted(age);
   return std::nullopt;
 }
 
 bool Budget::spend(const Peer& lender, Age age) {
   Account* account = find(lender);
-  if (account == nullptr || !admits(age)) return false;
+  if (account == nullptr) return false;
   if (account->earned > 0) {
     --account->earned;
-  } else if (account->credit > 0 && on_schedule()) {
+  } else if (due(*account) > 0 && admits(age)) {
     --account->credit;
-    ++account->spent_unheard;
-    ++spent_;
+    ++account->spent;
   } else {
     return false;
   }
-  demand_.wanted(age);
+  if (age > 0) demand_.wanted(age);
   return true;
 }
 
-// The share grows while the lender's room shrinks by little more than this node sends it, which
-// shows that the others are not using theirs.
 void Budget::heard(const Peer& lender, size_t room, size_t refused) {
   std::erase(silent_, lender);
   Account* account = find(lender);
   if (account == nullptr) account = open(lender, share_);
   if (account == nullptr) return;
-  if (const size_t spent = std::exchange(account->spent_unheard, 0); spent > 0 || refused > 0) {
-    const size_t shrunk = account->room - std::min(room, account->room);
-    const double part = refused > 0 ? 0 : real(spent) / real(std::max(shrunk, spent));
-    account->share =
-        std::clamp(std::min(part / 2, 2 * account->share), account->fair_share, kMaxShare);
-  }
   account->room = room;
   account->earned = refused > 0 ? 0 : std::min(account->earned, room);
-  grant(*account);
+  account->credit = share_of_room(*account);
 }
 
 void Budget::freed(const Peer& lender, size_t pages) {
@@ -147,32 +141,30 @@ Budget::Account* Budget::open(const Peer& lender, double share) {
     if (accounts_.size() == kMaxAccounts) return nullptr;
     account = &accounts_.emplace_back(Account{.lender = lender});
   }
-  account->share = account->fair_share = std::min(share, kMaxShare);
+  account->share = std::min(share, kMaxShare);
   account->dither = std::uniform_real_distribution()(context_.random);
   return account;
 }
 
-void Budget::grant(Account& account) const {
-  const uint64_t slack = scarce() ? totals_.pool / std::max(totals_.lenders, 1U) / kSlack : 0;
+size_t Budget::share_of_room(const Account& account) const {
+  const uint64_t slack = totals_.pool / std::max(totals_.lenders, 1U) / kSlack;
   const size_t spare = account.room - std::min(account.room, slack);
-  account.credit = static_cast<size_t>(account.share * real(spare) + account.dither);
+  return static_cast<size_t>(account.share * real(spare) + account.dither);
 }
 
 // While memory is free, even the oldest page is worth a place in it.
-bool Budget::admits(Age age) const {
-  
-  return age < cutoff_ || !scarce();
-}
+bool Budget::admits(Age age) const { return age < cutoff_ || !scarce(); }
 
-bool Budget::on_schedule() const {
-  if (totals_.demand <= totals_.weight) return true;
-  const double due = kBurst + 1.0 * (context_.now() - adopted_) / epoch_ / kSpread;
-  return real(spent_) < due * share_ * real(totals_.weight);
+size_t Budget::due(const Account& account) const {
+  if (!crowded()) return account.credit;
+  const double pages = kBurstPages + kPagesASecond * (context_.now() - adopted_) / 1s;
+  const auto allowed = static_cast<size_t>(account.share * pages + account.dither);
+  return std::min(account.credit, allowed - std::min(account.spent, allowed));
 }
 
 double Budget::free_credit() const {
   size_t credit = 0;
-  for (const Account& account : accounts_) credit += account.credit;
+  for (const Account& account : accounts_) credit += due(account);
   const double free = free_pages();
   const double displaceable = real(totals_.weight - std::min(totals_.free, totals_.weight));
   return free > 0 ? real(credit) * free / (free + displaceable) : 0;

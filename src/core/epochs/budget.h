@@ -33,22 +33,23 @@ class Budget final : public Placement {
     /// As in the plan, or zero for a lender that is not in the sample.
     size_t weight = 0;
     size_t room = 0;
-    double fair_share = 0;
+
     double share = 0;
     /// Rounds shares of less than a page up for some evictors, and down for the others.
     double dither = 0;
     size_t credit = 0;
+    size_t spent = 0;
     /// Pages that this node has freed there and not yet replaced.
     size_t earned = 0;
-    size_t spent_unheard = 0;
   };
 
   Account* find(const Peer& lender);
   Account* open(const Peer& lender, double share);
-  void grant(Account& account) const;
+  size_t share_of_room(const Account& account) const;
+  bool crowded() const { return totals_.demand > totals_.weight; }
   bool admits(Age age) const;
-  /// Whether pacing lets credit be spent now.
-  bool on_schedule() const;
+  /// The credit that pacing lets this node spend now.
+  size_t due(const Account& account) const;
   double free_pages() const;
   double free_credit() const;
 
@@ -63,7 +64,7 @@ class Budget final : public Placement {
   Age cutoff_ = kAgeBuckets;
   double share_ = 0;
   Time adopted_;
-  size_t spent_ = 0;
+
   std::vector<Account> accounts_;
   std::vector<Peer> silent_;
 };

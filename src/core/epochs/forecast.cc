@@ -21,7 +21,7 @@ Forecast::Forecast(Timers& timers, Duration epoch, Memory& memory, std::function
       epoch_(epoch),
       memory_(memory),
       rose_(std::move(rose)),
-      reviewed_(timers.now()),
+      lingering_since_(timers.now()),
       marked_(timers.now()) {
   memory.demand_grew = [this, others = std::move(memory.demand_grew)] {
     others();
@@ -30,7 +30,8 @@ Forecast::Forecast(Timers& timers, Duration epoch, Memory& memory, std::function
 }
 
 void Forecast::review() {
-  const double epochs = 1.0 * (timers_.now() - std::exchange(reviewed_, timers_.now())) / epoch_;
+  const double epochs =
+      1.0 * (timers_.now() - std::exchange(lingering_since_, timers_.now())) / epoch_;
   const auto own = static_cast<double>(memory_.own());
   foreseen_ = own + std::max(0.0, foreseen_ - own) * std::pow(kLingering, epochs);
   if (timers_.now() - marked_ >= epoch_ / 8) foreseen_ = std::max(foreseen_, extrapolate());
@@ -64,7 +65,9 @@ void Forecast::watch() {
 }
 
 void Forecast::foresee(double pages) {
-  if (pages <= foreseen_) return;
+  if (pages < foreseen_) return;
+  lingering_since_ = timers_.now();
+  if (pages == foreseen_) return;
   foreseen_ = pages;
   rose_();
 }

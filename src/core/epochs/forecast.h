@@ -31,7 +31,7 @@ class Forecast {
   Memory& memory_;
   std::function<void()> rose_;
   double foreseen_ = 0;
-  Time reviewed_;
+  Time lingering_since_;
   Time marked_;
   size_t own_at_mark_ = 0;
   size_t own_last_seen_ = 0;

@@ -172,7 +172,7 @@ void Rounds::adopt(Plan plan) {
   discovery_.planned();
   succession_.planned(plan_);
   if (!discovery_.joiners(1).empty() && !plan_.hurry) succession_.hurry();
- listener_.planned(plan_for(1, phase));
+  listener_.planned(plan_for(1, phase));
 }
 
 Plan Rounds::plan_for(size_t nodes, double phase) const {

@@ -3,8 +3,9 @@
 namespace pagelend {
 namespace {
 
-/// This part of the pool is kept ready for demand that nobody has reported yet.
-constexpr uint64_t kSurprise = 16;
+/// No page is displaced while this part of the pool is free. Demand comes in bursts, so the last
+/// epoch's is no proof that the free memory will run out.
+constexpr uint64_t kStillFree = 32;
 
 PackedAges sum(const PackedAges& one, const PackedAges& other) {
   AgeHistogram ages = one.unpack();
@@ -39,11 +40,11 @@ Age choose_cutoff(const Summary& cluster, Duration epoch) {
   const AgeHistogram demand = cluster.demand.unpack();
   const auto supply = [&](Age cutoff) { return cluster.free + held.at_least(cutoff); };
   const auto wanted = [&](Age cutoff) { return demand.total() - demand.at_least(cutoff); };
-  const uint64_t surprise = cluster.pool() / kSurprise;
+  if (cluster.free > cluster.pool() / kStillFree) return kAgeBuckets;
   // Replacing pages that are younger than an epoch would only churn the lenders.
   const Age youngest = age_of(epoch) + 1;
   Age cutoff = kAgeBuckets;
-  while (cutoff > youngest && supply(cutoff) < wanted(cutoff) + surprise) --cutoff;
+  while (cutoff > youngest && supply(cutoff) < wanted(cutoff)) --cutoff;
   // When most victims are in the bucket where supply meets demand, shutting them all out would
   // leave memory unused.
   const auto placed = [&](Age at) { return std::min(supply(at), wanted(at)); };
