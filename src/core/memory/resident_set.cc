@@ -7,6 +7,8 @@ namespace pagelend {
 namespace {
 
 constexpr size_t kMaxStagedPages = 8192;
+/// Far longer than a write takes to free its pages.
+constexpr Duration kLongestBlock = 100ms;
 
 }  // namespace
 
@@ -15,9 +17,15 @@ ResidentSet::ResidentSet(Context& context, Memory& memory)
       memory_(memory),
       batch_(std::clamp<size_t>(memory.limit() / 256, 1, 64)),
       headroom_(2 * batch_),
-      evict_(context.timers, [this] { evict_ahead(); }) {
+      evict_(context.timers, [this] { evict_ahead(); }),
+      unblock_(context.timers, [this] { unblock(); }) {
   memory_.demand_grew = [this] {
     if (shortfall() > 0) evict_.soon();
+    if (memory_.awaited() == 0) {
+      unblock_.cancel();
+    } else {
+      unblock_.no_later_than(context_.now() + kLongestBlock);
+    }
   };
 }
 
@@ -33,6 +41,7 @@ void ResidentSet::detach(ResidenceId residence) { residences_[residence] = nullp
 
 void ResidentSet::add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arrival) {
   PL_CHECK(use.resident == 0);
+  unblock_.cancel();
   if (use.stamp != 0 && arrival == Arrival::demanded) ++reuse_.pages.at(age(use));
   use.resident = 1;
   stamp(use);
@@ -107,9 +116,17 @@ PageUse* ResidentSet::use_of(Entry entry) const {
 size_t ResidentSet::shortfall() const {
   const size_t room = memory_.usable() + leaving_;
   const size_t wanted = memory_.own() + memory_.awaited() + headroom_;
-  const size_t kept = size_ + headroom_ + std::min(memory_.limit() / 16, kMaxStagedPages);
+  const size_t kept = size_ + headroom_ + std::min<size_t>(memory_.awaited(), kRunPages) +
+                      std::min(memory_.limit() / 16, kMaxStagedPages);
   if (wanted <= room || kept <= room) return 0;
   return std::min(wanted, kept) - room;
+}
+
+// Charges have waited and no page has arrived, so what looked like pages in transit is staying.
+void ResidentSet::unblock() {
+  if (memory_.awaited() == 0) return;
+  shed(memory_.awaited());
+  unblock_.start_in(kLongestBlock);
 }
 
 void ResidentSet::evict_ahead() {

@@ -78,6 +78,7 @@ class ResidentSet {
   void enqueue(ResidenceId residence, uint64_t key, PageUse& use);
   PageUse* use_of(Entry entry) const;
   size_t shortfall() const;
+  void unblock();
   void evict_ahead();
 
   Context& context_;
@@ -92,6 +93,7 @@ class ResidentSet {
   size_t batch_;
   size_t headroom_;
   Timer evict_;
+  Timer unblock_;
 };
 
 }  // namespace pagelend
