@@ -24,8 +24,8 @@ void Region::fault(PageIndex index, Done done) {
     return;
   }
   waiters_.emplace(index, std::move(done));
-  if (page.state == State::fetching) set().hurry(page.slot);
-  if (page.state == State::fetching || page.state == State::charging) return;
+  if (page.state == State::charging) return;
+  if (page.state == State::fetching) return set().hurry(page.slot);
   page.state = State::charging;
   Memory& memory = node_.cache.memory;
   if (memory.try_charge(1)) {

@@ -11,6 +11,31 @@ namespace {
 
 constexpr uint64_t kFiles = 3;
 
+class SealedFile final : public SharedContent {
+ public:
+  explicit SealedFile(Backing& file) : file_(file) {}
+
+  bool vouched() const override { return true; }
+  void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
+            ReadDone done) override {
+    file_.read(std::move(pages), std::move(precedence), std::move(done));
+  }
+
+ private:
+  Backing& file_;
+};
+
+std::unique_ptr<Region> map_sealed_file(Node& node, DeadlineChecker& checker, uint32_t id) {
+  const auto pages = static_cast<PageIndex>(node.cache.memory.limit() * (id + 1) * 7 / 10);
+  return std::make_unique<MappedFile>(node, id, pages, MappedFile::Start::cold, [&](Backing& file) {
+    return checker.watch(file, [&](Backing& watched) {
+      return node.cache.directory.open(Layout::id_of({id + 1, 0}, pages),
+                                       std::make_unique<CheapCipher>(id),
+                                       std::make_unique<SealedFile>(watched), "index");
+    });
+  });
+}
+
 Behaviour draw_behaviour(Random& random, PageIndex pages) {
   using Shape = Pattern::Shape;
   const size_t threads = one_of(random, {1, 1, 2, 8});
@@ -57,19 +82,22 @@ void Machine::wipe() {
   if (volume_) add_volume(volume_->record.size());
 }
 
-void Machine::start_job(PageIndex pages) {
+void Machine::start_job(PageIndex pages, bool sealed) {
   Node& node = life_->node;
   Random& random = world_.random;
   node.host.turn([&] {
     std::unique_ptr<Region> region;
-    if (chance(random, 0.5)) {
+    if (sealed) {
+      region = map_sealed_file(node, life_->opener, below(random, kFiles));
+    } else if (chance(random, 0.5)) {
       region = std::make_unique<Heap>(node, pages, life_->opener);
     } else {
       region = std::make_unique<MappedFile>(node, below(random, kFiles), pages,
                                             MappedFile::Start::cold, life_->opener);
     }
     region->keeps_victims = one_of(random, {0.0, 0.0, 0.1});
-    start_job(std::move(region), draw_behaviour(random, pages));
+    const Behaviour behaviour = draw_behaviour(random, region->size());
+    start_job(std::move(region), behaviour);
   });
 }
 
@@ -130,6 +158,11 @@ void Machine::count_probes() {
   verdict_.probe("guest displaced", lender.displaced);
   verdict_.probe("guest dropped for own demand", lender.reclaimed);
   verdict_.probe("guest abandoned by its owner", lender.abandoned);
+  const DirectoryCounters& directory = cache.directory.counters();
+  verdict_.probe("shared page fetched", directory.arrived);
+  verdict_.probe("shared page not at its holder", directory.wasted_fetches);
+  verdict_.probe("shared page copied", directory.copied);
+  verdict_.probe("surplus copy dropped", directory.surplus_dropped);
 }
 
 }  // namespace pagelend::sim

@@ -27,8 +27,9 @@ class Machine {
   Node* node() { return life_ ? &life_->node : nullptr; }
   bool running() { return life_ && !life_->node.host.paused(); }
 
-  /// These need it running. A job is of random kind, and uses this many pages.
-  void start_job(PageIndex pages);
+  /// These need it running. A job behaves at random. It maps one of a few sealed files, or else has
+  /// a heap or a private file of this many pages.
+  void start_job(PageIndex pages, bool sealed);
   Job& start_job(std::unique_ptr<Region> region, const Behaviour& behaviour);
   void end_a_client();
   void end_all_clients();

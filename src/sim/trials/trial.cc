@@ -35,8 +35,10 @@ class Trial {
     chaos.end();
     // Late packets are still on their way for up to an epoch.
     work_for(epoch_);
-    for (const auto check : {&Trial::check_one_cluster, &Trial::check_nobody_is_stalled,
-                             &Trial::check_nothing_is_left, &Trial::check_lending_works}) {
+    faults_ended_ = world_.now();
+    for (const auto check : {&Trial::check_one_cluster, &Trial::check_directory_names_the_living,
+                             &Trial::check_nobody_is_stalled, &Trial::check_nothing_is_left,
+                             &Trial::check_lending_works}) {
       if (verdict_.failure().empty()) (this->*check)();
     }
     machines_.clear();
@@ -50,6 +52,7 @@ class Trial {
     epoch_ = one_of<Duration>(random, {250ms, 250ms, 500ms, 2s});
     world_.network.conditions.one_way = one_of<Duration>(random, {75us, 75us, 750us});
     jobs_in_epoch_ = one_of(random, {0.7, 2.0, 5.0});
+    sealed_share_ = one_of(random, {0.0, 0.3, 0.9});
     const NodeOptions options{.pages = one_of<size_t>(random, {64, 128, 256, 512}),
                               .epochs = {.seeds = seeds_for(nodes), .epoch = epoch_},
                               .disk = *DiskModel::named(one_of(random, {"hdd", "hdd", "nvme"}))};
@@ -82,8 +85,10 @@ class Trial {
     if (!machine.running() || machine.clients() >= kMaxClients) return;
     const size_t limit = machine.node()->cache.memory.limit();
     const auto pages = static_cast<PageIndex>(between(world_.random, limit / 4, limit * 5 / 2));
-    narrate_(fmt::format("job of {} pages on node {}", pages, node));
-    machine.start_job(pages);
+    const bool sealed = chance(world_.random, sealed_share_);
+    narrate_(fmt::format("node {} starts a job on {}", node,
+                         sealed ? "a sealed file" : fmt::format("{} pages", pages)));
+    machine.start_job(pages, sealed);
   }
 
   // Reports the first node of which `complaint` still has something to say after `limit`.
@@ -115,6 +120,20 @@ class Trial {
     });
   }
 
+  void check_directory_names_the_living() {
+    expect_within(faults_ended_ + kEpochsToRecover * epoch_ - world_.now(), Promise::recovers,
+                  [this](Machine& machine) {
+                    for (const auto& [set, report] : machine.node()->cache.directory.report()) {
+                      for (const Peer& holder : report.named) {
+                        if (world_.host(node_of(holder.address))->peer() == holder) continue;
+                        return fmt::format("an entry names a dead boot of node {}",
+                                           node_of(holder.address));
+                      }
+                    }
+                    return std::string();
+                  });
+  }
+
   void check_nobody_is_stalled() {
     const Duration began = world_.now();
     expect_within(kLongestWait, Promise::refusal_blocks_nothing, [&](Machine& machine) {
@@ -131,14 +150,20 @@ class Trial {
     for (Machine& machine : machines_) machine.end_all_clients();
     expect_within(kEpochsToRecover * epoch_, Promise::leaves_nothing, [](Machine& machine) {
       const Cache& cache = machine.node()->cache;
-      if (cache.memory.own() + cache.memory.hosted() == 0) return std::string();
-      return fmt::format("{} own and {} hosted pages are left", cache.memory.own(),
-                         cache.memory.hosted());
+      // Shared pages stay, for the next job.
+      size_t left = cache.memory.hosted();
+      for (const auto& [set, report] : cache.directory.report()) left -= report.hosted;
+      if (cache.memory.own() + left == 0) return std::string();
+      return fmt::format("{} own and {} hosted pages are left", cache.memory.own(), left);
     });
   }
 
-  // A job that overflows by a quarter, in a cluster that is otherwise idle.
+  // A job that overflows by a quarter, in a cluster that is otherwise empty.
   void check_lending_works() {
+    for (Machine& machine : machines_) {
+      Memory& memory = machine.node()->cache.memory;
+      machine.node()->host.turn([&] { memory.drop_hosted(memory.hosted()); });
+    }
     world_.run_for(kEpochsToRecover * epoch_);
     Machine& machine = machines_[below(world_.random, machines_.size())];
     Node& node = *machine.node();
@@ -161,7 +186,9 @@ class Trial {
   Narrate narrate_;
   Machines machines_;
   Duration epoch_{};
+  Duration faults_ended_{};
   double jobs_in_epoch_ = 0;
+  double sealed_share_ = 0;
 };
 
 }  // namespace
