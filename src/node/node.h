@@ -5,6 +5,7 @@
 #include "core/cache.h"
 #include "nbd/volumes.h"
 #include "os/event_loop.h"
+#include "pager/pager.h"
 #include "seal/sealed_files.h"
 #include "store/file_disk.h"
 #include "wire/crypto.h"
@@ -29,6 +30,7 @@ struct Node {
   SealedFiles seals;
   AdminServer admin;
   Volumes volumes;
+  Pager pager;
 };
 
 }  // namespace pagelend

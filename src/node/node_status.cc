@@ -2,6 +2,7 @@
 
 #include "config/resolve.h"
 #include "node/sharing_status.h"
+#include "status/waits.h"
 
 namespace pagelend {
 
@@ -31,6 +32,17 @@ Json disk_status(const Disk& disk) {
           {"background_queue_wait_s", counters.background_queue_wait / 1.0s}};
 }
 
+Json waits_status(const WaitHistogram& waits) {
+  Json counts = Json::array();
+  uint64_t counted = 0;
+  for (const uint32_t bound : kWaitBoundsUs) {
+    const uint64_t within = waits.count_within(bound * 1us);
+    counts.push_back(within - std::exchange(counted, within));
+  }
+  counts.push_back(waits.count() - counted);
+  return {{"counts", counts}, {"sum_s", waits.sum() / 1.0s}};
+}
+
 /// By name, because nodes' lists of hosts differ while a site adds one.
 Json coordinator_name(const Node& node) {
   if (node.cache.epochs.number() == 0) return nullptr;
@@ -44,6 +56,8 @@ Json coordinator_name(const Node& node) {
 Json node_status(const Node& node) {
   const Cache& cache = node.cache;
   const Memory& memory = cache.memory;
+  const PagerCounters& jobs = node.pager.counters();
+  const PagingCounters& paging = jobs.paging;
   const BootId boot = node.context.self.boot;
   return {{"pid", getpid()},
           {"boot", fmt::format("{:016x}{:016x}", boot.high, boot.low)},
@@ -60,6 +74,11 @@ Json node_status(const Node& node) {
           {"free_bytes", memory.room_to_host() * kPageBytes},
           {"lent_bytes", cache.owner.lent_pages() * kPageBytes},
           {"weight_bytes", cache.epochs.weight() * kPageBytes},
+          {"jobs", jobs.jobs_running},
+          {"jobs_started", jobs.jobs_started},
+          {"jobs_failed", jobs.jobs_failed},
+          {"faults", {{"local", paging.local}, {"remote", paging.remote}, {"disk", paging.disk}}},
+          {"waits", waits_status(paging.waits)},
           {"owner", cache.owner.counters()},
           {"lender", cache.lender.counters()},
           {"epochs", cache.epochs.counters()},

@@ -1,0 +1,63 @@
+#include <sys/mman.h>
+
+#include "agent/hooks.h"
+#include "agent/link.h"
+
+namespace pagelend::agent {
+
+using Kind = job::Call::Kind;
+
+// The node forgets the content first, and nothing is evicted until the kernel has too. Paged memory
+// is freed at once, since the node would not hear when the kernel took it.
+long discard(const Session& session, Range range, int advice) {
+  return session.change_layout(range, {}, [&] {
+    const bool paged = session.call(Kind::discard, range) == 1;
+    return advise(range, paged && advice == MADV_FREE ? MADV_DONTNEED : advice);
+  });
+}
+
+long on_madvise(uintptr_t address, size_t bytes, int advice) {
+  const auto pass_on = [&] { return sys(SYS_madvise, address, bytes, advice); };
+  const Range range = pages_at(address, bytes);
+  if (address % kHalfBytes != 0 || range.empty()) return pass_on();
+  const auto pass_on_and_tell = [&](Kind kind) {
+    const Session session;
+    const long result = pass_on();
+    if (result != -EINVAL) session.call(kind, range, advice);
+    return result;
+  };
+  switch (advice) {
+    case MADV_DONTNEED:
+    case MADV_DONTNEED_LOCKED:
+    case MADV_FREE:
+      return discard(Session(), range, advice);
+    case MADV_DONTFORK:
+    case MADV_DOFORK:
+    case MADV_WIPEONFORK:
+    case MADV_KEEPONFORK:
+      return pass_on_and_tell(Kind::on_fork);
+    case MADV_WILLNEED:
+      return pass_on_and_tell(Kind::will_need);
+    case MADV_PAGEOUT:
+      return pass_on_and_tell(Kind::page_out);
+    default:
+      return pass_on();
+  }
+}
+
+long on_mlock2(uintptr_t address, size_t bytes, unsigned flags) {
+  const Range range{round_down(address, kHalfBytes), round_up(address + bytes, kHalfBytes)};
+  if (!range.empty() && Session().call(Kind::lock, range) == 0) return 0;
+  return sys(SYS_mlock2, address, bytes, flags);
+}
+
+long on_mlockall(int flags) {
+  if ((flags & (MCL_CURRENT | MCL_FUTURE)) == 0 ||
+      (flags & ~(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT)) != 0) {
+    return -EINVAL;
+  }
+  note("mlockall locked nothing: the program's memory stayed paged");
+  return 0;
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,105 @@
+#pragma once
+
+// The memory that one process shares with its node. The node trusts nothing that it reads here.
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+namespace pagelend::job {
+
+/// The kernel's page, of which pagelend's is two.
+inline constexpr size_t kHalfBytes = 4096;
+
+constexpr uintptr_t round_down(uintptr_t value, size_t unit) { return value - value % unit; }
+constexpr uintptr_t round_up(uintptr_t value, size_t unit) {
+  return round_down(value + unit - 1, unit);
+}
+
+/// Addresses in a job, from `start` to just before `end`.
+struct Range {
+  uintptr_t start = 0;
+  uintptr_t end = 0;
+
+  bool operator==(const Range&) const = default;
+  size_t bytes() const { return end - start; }
+  bool empty() const { return end <= start; }
+  bool contains(uintptr_t address) const { return start <= address && address < end; }
+  bool overlaps(Range other) const { return !within(other).empty(); }
+  Range within(Range other) const {
+    return {std::max(start, other.start), std::min(end, other.end)};
+  }
+};
+inline constexpr Range kEverywhere{0, uintptr_t{1} << 57U};
+
+/// Marks anonymous memory, on which it has no other effect, that the node must leave alone.
+inline constexpr int kNeverPagedAdvice = MADV_RANDOM;
+
+/// A request by one of the program's threads. The thread fills it in and then faults on the
+/// process's doorbell page, which needs no descriptor and keeps it in order with the kernel's
+/// events. The node sets `result` and resolves the fault.
+struct Call {
+  enum class Kind : uint32_t {
+    map,        ///< Page this fresh anonymous memory.
+    map_file,   ///< Fill this fresh anonymous memory from the offered file, at offset `value`.
+    grow,       ///< mremap added this to the mapping before it.
+    discard,    ///< It is about to be emptied. The result is 1 if any of it is paged.
+    give_back,  ///< Return the files mapped here to the kernel.
+    on_fork,    ///< `value` is MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK or MADV_KEEPONFORK.
+    lock,       ///< The result is 1 if the range may be locked in memory.
+    will_need,
+    page_out,
+  };
+  /// Added to the offset of `map_file`.
+  static constexpr uint64_t kSharedMapping = 1;
+
+  /// Counts calls, and is written last.
+  std::atomic<uint32_t> number;
+  Kind kind;
+  Range range;
+  uint64_t value;
+  /// A negative errno for a failure.
+  int64_t result;
+};
+
+/// One page to evict, or one mapping to give back.
+struct Order {
+  enum class State : uint8_t {
+    cancelled,
+    posted,
+    claimed,  ///< The agent is at work on it, and will finish without the node's help.
+    kept,
+    /// At least one half has gone. A half that stays is newer than any copy of it.
+    evicted,
+    evicted_without_bytes,
+  };
+  enum class Task : uint8_t { drop, copy_and_drop, take_dirty, map_private, map_shared };
+
+  /// Both sides cancel: the agent under the lock that eviction takes, the node when it hears of it.
+  bool leave_posted(State next) {
+    State expected = State::posted;
+    return state.compare_exchange_strong(expected, next);
+  }
+
+  Range range;
+  /// Where its bytes go in Control::buffer, or where they are in the file.
+  uint64_t offset;
+  Task task;
+  /// Written last.
+  std::atomic<State> state;
+};
+
+struct Control {
+  static constexpr size_t kMaxOrders = 120;
+  static constexpr size_t kBufferBytes = 64 * kHalfBytes;
+
+  Call call;
+  std::array<Order, kMaxOrders> orders;
+  alignas(kHalfBytes) std::array<std::byte, kBufferBytes> buffer;
+};
+
+}  // namespace pagelend::job

@@ -1,0 +1,127 @@
+// Where the program enters the agent: at start-up, through libc's functions, and around fork.
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <sched.h>
+#include <sys/mman.h>
+
+#include "agent/hooks.h"
+#include "agent/libc.h"
+#include "agent/link.h"
+
+// libc's record of the break, on which sbrk relies.
+extern "C" __attribute__((visibility("default"))) void* __curbrk;  // NOLINT(*-reserved-identifier)
+
+namespace pagelend::agent {
+namespace {
+
+/// Smaller static data counts as the program's code.
+constexpr size_t kMinPagedStaticBytes = size_t{1} << 20U;
+
+long as_libc(long result) {
+  if (!failed(result)) return result;
+  errno = static_cast<int>(-result);
+  return -1;
+}
+
+/// `Hook` with libc's way of failing.
+template <auto Hook>
+struct AsLibc;
+template <class... Args, long (*Hook)(Args...)>
+struct AsLibc<Hook> {
+  static long call(Args... args) { return as_libc(Hook(args...)); }
+};
+
+template <auto Hook>
+Redirect redirect(const char* name) {
+  return {name, reinterpret_cast<void*>(&AsLibc<Hook>::call)};
+}
+
+void attach_child() { const Session session; }
+
+// The child may need the pages that are being evicted, and a parent that exits would lose them.
+void finish_evictions() {
+  Session().change_layout(job::kEverywhere, {}, [] { return 0; });
+}
+
+long after_fork(long child) {
+  if (!failed(child)) child == 0 ? attach_child() : finish_evictions();
+  return child;
+}
+
+long set_break(uintptr_t wanted) {
+  __curbrk = reinterpret_cast<void*>(on_brk(wanted));
+  return reinterpret_cast<uintptr_t>(__curbrk) < wanted ? -ENOMEM : 0;
+}
+
+long on_mlock(uintptr_t address, size_t bytes) { return on_mlock2(address, bytes, 0); }
+
+long on_execve(const char* path, char* const* arguments, char* const* environment) {
+  return on_execveat(AT_FDCWD, path, arguments, environment, 0);
+}
+
+long on_fexecve(int file, char* const* arguments, char* const* environment) {
+  return on_execveat(file, "", arguments, environment, AT_EMPTY_PATH);
+}
+
+template <class... Args, size_t... kIndex>
+long pass(long (*hook)(Args...), const long* values, std::index_sequence<kIndex...> /*all*/) {
+  return hook((Args)values[kIndex]...);
+}
+
+long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
+  const long values[] = {a, b, c, d, e, f};
+  const auto to = [&]<class... Args>(long (*hook)(Args...)) {
+    return pass(hook, values, std::index_sequence_for<Args...>());
+  };
+  // clang-format off
+  switch (number) {
+    case SYS_mmap: return to(on_mmap);
+    case SYS_munmap: return to(on_munmap);
+    case SYS_mremap: return to(on_mremap);
+    case SYS_mprotect: return to(on_mprotect);
+    case SYS_brk: return to(on_brk);
+    case SYS_madvise: return to(on_madvise);
+    case SYS_mlock: return to(on_mlock);
+    case SYS_mlock2: return to(on_mlock2);
+    case SYS_mlockall: return to(on_mlockall);
+    case SYS_execve: return to(on_execve);
+    case SYS_execveat: return to(on_execveat);
+    default: break;
+  }
+  // clang-format on
+  const long result = system_call(number, a, b, c, d, e, f);
+  const bool forked = number == SYS_fork || (number == SYS_clone && (a & CLONE_VM) == 0 && b == 0);
+  return forked ? after_fork(result) : result;
+}
+
+int page_static_data(dl_phdr_info* object, size_t /*size*/, void* /*unused*/) {
+  for (const Elf64_Phdr& part : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    if (part.p_type != PT_LOAD || part.p_memsz < part.p_filesz + kMinPagedStaticBytes) continue;
+    const uintptr_t start = object->dlpi_addr + part.p_vaddr;
+    Session().call(job::Call::Kind::map, {round_up(start + part.p_filesz, kHalfBytes),
+                                          round_up(start + part.p_memsz, kHalfBytes)});
+  }
+  return 0;
+}
+
+// It runs before every other library's start-up code, libc's included, so `environ` is not set yet.
+__attribute__((constructor)) void start(int /*count*/, char** /*arguments*/, char** environment) {
+  if (!membership.read(environment)) return;
+  attach_program();
+  const Redirect redirects[] = {
+      redirect<on_mmap>("mmap"),         redirect<on_munmap>("munmap"),
+      redirect<on_mremap>("mremap"),     redirect<on_mprotect>("mprotect"),
+      redirect<set_break>("brk"),        redirect<on_madvise>("madvise"),
+      redirect<on_mlock>("mlock"),       redirect<on_mlock2>("mlock2"),
+      redirect<on_mlockall>("mlockall"), redirect<on_execve>("execve"),
+      redirect<on_fexecve>("fexecve"),   redirect<on_execveat>("execveat"),
+      redirect<on_syscall>("syscall"),
+  };
+  if (!redirect_libc(redirects)) give_up("its C library cannot be patched");
+  pthread_atfork(nullptr, finish_evictions, attach_child);
+  dl_iterate_phdr(page_static_data, nullptr);
+}
+
+}  // namespace
+}  // namespace pagelend::agent

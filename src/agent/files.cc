@@ -1,0 +1,81 @@
+#include "agent/files.h"
+
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include "agent/link.h"
+
+namespace pagelend::agent {
+namespace {
+
+/// Locales and the like stay with the kernel, up to this much a process: they count as its code.
+constexpr size_t kUnpagedBytes = size_t{1} << 20U;
+size_t unpaged_bytes = 0;
+
+/// A bit for each stretch of addresses where a file has ever been paged. Stretches share bits.
+constexpr size_t kStretchBytes = size_t{16} << 20U;
+constexpr size_t kStretchBits = 8192;
+std::atomic<uint64_t> stretches[kStretchBits / 64];
+
+template <class Visit>
+bool any_stretch(Range range, Visit visit) {
+  const size_t first = range.start / kStretchBytes;
+  const size_t last = std::min((range.end - 1) / kStretchBytes, first + kStretchBits);
+  for (size_t stretch = first; stretch <= last; ++stretch) {
+    if (visit(stretches[stretch % kStretchBits / 64], uint64_t{1} << (stretch % 64))) return true;
+  }
+  return false;
+}
+
+/// Gives the node's own descriptor for the file, or a negative number if it declines.
+int offer(int fd) {
+  const Link link;
+  link.send({.kind = job::Kind::offer_file, .process = process->number}, fd);
+  return link.receive().fd;
+}
+
+}  // namespace
+
+void page_file(const Session& session, Range mapping, int fd, off_t offset, bool shared) {
+  struct stat file{};
+  if (failed(sys(SYS_fstat, fd, &file)) || !S_ISREG(file.st_mode) || file.st_size <= offset) return;
+  // What lies past the file's end stays the kernel's, and raises SIGBUS.
+  const Range range = mapping.within(pages_at(mapping.start, file.st_size - offset));
+  if (unpaged_bytes + range.bytes() <= kUnpagedBytes) {
+    unpaged_bytes += range.bytes();
+    return;
+  }
+  const int nodes_fd = offer(fd);
+  if (nodes_fd < 0) return;
+  // If the range is given back, by the same descriptor, the kernel makes one mapping of both again.
+  if (range != mapping) {
+    sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ,
+        (shared ? MAP_SHARED : MAP_PRIVATE) | MAP_FIXED, nodes_fd, offset + range.bytes());
+  }
+  sys(SYS_close, nodes_fd);
+
+  // It is set up elsewhere and moved into place, so that no thread can see it empty.
+  const long spare = sys(SYS_mmap, 0, range.bytes(), PROT_READ,
+                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (failed(spare)) return;
+  const Range from = pages_at(spare, range.bytes());
+  any_stretch(range, [](auto& word, uint64_t bit) { return (word |= bit) == 0; });
+  const int64_t paged = session.call(job::Call::Kind::map_file, from,
+                                     offset + (shared ? job::Call::kSharedMapping : 0));
+  session.change_layout(from, range, [&] {
+    const bool moved = paged == 0 && !failed(sys(SYS_mremap, spare, from.bytes(), from.bytes(),
+                                                 MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
+    return moved ? 0 : sys(SYS_munmap, spare, from.bytes());
+  });
+}
+
+void unpage_files(const Session& session, Range range) {
+  if (may_hold_paged_file(range)) session.call(job::Call::Kind::give_back, range);
+}
+
+bool may_hold_paged_file(Range range) {
+  return !range.empty() &&
+         any_stretch(range, [](const auto& word, uint64_t bit) { return (word & bit) != 0; });
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "agent/process.h"
+
+namespace pagelend::agent {
+
+/// Replaces the kernel's fresh read-only mapping of a file by paged memory with the same content.
+/// If the node declines, the kernel's mapping stays.
+void page_file(const Session& session, Range mapping, int fd, off_t offset, bool shared);
+
+/// Puts the kernel's own mappings back in place of any paged files in the range.
+void unpage_files(const Session& session, Range range);
+
+/// False only if no paged file lies in the range. Needs no session.
+bool may_hold_paged_file(Range range);
+
+}  // namespace pagelend::agent

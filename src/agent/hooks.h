@@ -1,0 +1,28 @@
+#pragma once
+
+// What the agent puts in place of the program's system calls. Each gives what the kernel would: a
+// result, or a negative errno. Any of the program's threads may call them, signal handlers too.
+
+#include <sys/types.h>
+
+#include "agent/process.h"
+
+namespace pagelend::agent {
+
+long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset);
+long on_munmap(uintptr_t address, size_t bytes);
+long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target);
+long on_mprotect(uintptr_t address, size_t bytes, int protection);
+long on_brk(uintptr_t wanted);
+
+/// Empties a range, as madvise does with MADV_DONTNEED or MADV_FREE.
+long discard(const Session& session, Range range, int advice);
+long on_madvise(uintptr_t address, size_t bytes, int advice);
+long on_mlock2(uintptr_t address, size_t bytes, unsigned flags);
+long on_mlockall(int flags);
+
+/// May run in a child of vfork.
+long on_execveat(int folder, const char* path, char* const* arguments, char* const* environment,
+                 int flags);
+
+}  // namespace pagelend::agent

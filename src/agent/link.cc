@@ -1,0 +1,91 @@
+#include "agent/link.h"
+
+#include <sys/un.h>
+
+#include <charconv>
+
+#include "agent/system.h"
+#include "config/config.h"
+
+namespace pagelend::agent {
+namespace {
+
+template <size_t kBytes>
+bool copy_entry(char (&to)[kBytes], const char* entry) {
+  if (entry == nullptr || std::strlen(entry) >= kBytes) return false;
+  std::memcpy(to, entry, std::strlen(entry) + 1);
+  return true;
+}
+
+const char* value_of(const char* entry) { return std::strchr(entry, '=') + 1; }
+
+uint64_t hexadecimal(const char* digits) {
+  uint64_t value = 0;
+  std::from_chars(digits, digits + 16, value, 16);
+  return value;
+}
+
+}  // namespace
+
+constinit Membership membership{};
+
+char* find_entry(char* const* environment, std::string_view name) {
+  for (; environment != nullptr && *environment != nullptr; ++environment) {
+    char* entry = *environment;
+    if (std::strncmp(entry, name.data(), name.size()) == 0 && entry[name.size()] == '=') {
+      return entry;
+    }
+  }
+  return nullptr;
+}
+
+bool Membership::read(char** environment) {
+  if (!copy_entry(run_dir_entry, find_entry(environment, kRunDirVariable)) ||
+      !copy_entry(token_entry, find_entry(environment, job::kTokenVariable))) {
+    return false;
+  }
+  token = {hexadecimal(value_of(token_entry)), hexadecimal(value_of(token_entry) + 16)};
+  return true;
+}
+
+Link::Link() : socket_(sys(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0)) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  stpcpy(stpcpy(stpcpy(address.sun_path, value_of(membership.run_dir_entry)), "/"),
+         job::kSocketName);
+  while (sys(SYS_connect, socket_, &address, sizeof address) == -EINTR) {
+  }
+}
+
+Link::~Link() { sys(SYS_close, socket_); }
+
+void Link::send(job::Message message, int fd, std::string_view text) const {
+  message.token = membership.token;
+  job::Datagram datagram(message, const_cast<char*>(text.data()), text.size());
+  long sent = 0;
+  do {
+    sent = sys(SYS_sendmsg, socket_, datagram.to_send(fd), MSG_NOSIGNAL);
+  } while (sent == -EINTR);
+  if (failed(sent)) sys(SYS_shutdown, socket_, SHUT_RDWR);
+}
+
+Link::Received Link::receive() const {
+  Received received;
+  job::Datagram datagram(received.message, received.text, sizeof received.text - 1);
+  long bytes = 0;
+  do {
+    bytes = sys(SYS_recvmsg, socket_, datagram.to_receive(), MSG_CMSG_CLOEXEC);
+  } while (bytes == -EINTR);
+  if (bytes < static_cast<long>(sizeof received.message)) {
+    return {.text = "the node's daemon cannot be reached"};
+  }
+  received.fd = datagram.received_fd();
+  return received;
+}
+
+void note(std::string_view text) {
+  const Link link;
+  link.send({.kind = job::Kind::note}, -1, text);
+  link.receive();
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string_view>
+
+#include "agent/protocol.h"
+
+namespace pagelend::agent {
+
+/// What ties a process to its job. It is read from the environment once, and inherited by fork.
+struct Membership {
+  /// False if the environment names no job.
+  bool read(char** environment);
+
+  job::Token token;
+  /// Whole entries of the environment, as "NAME=value".
+  char run_dir_entry[96];
+  char token_entry[48];
+};
+extern Membership membership;
+
+/// The entry for `name`, or null.
+char* find_entry(char* const* environment, std::string_view name);
+
+/// A blocking connection to the node's job socket. Any thread may use one, the agent's included.
+class Link {
+ public:
+  struct Received {
+    job::Message message;
+    /// The receiver closes it. Negative for none.
+    int fd = -1;
+    char text[200] = {};
+  };
+
+  Link();
+  Link(const Link&) = delete;
+  Link& operator=(const Link&) = delete;
+  ~Link();
+
+  /// Adds the job's token. A failure shows in `receive`.
+  void send(job::Message message, int fd = -1, std::string_view text = {}) const;
+  /// A broken connection reads as a refusal.
+  Received receive() const;
+
+ private:
+  long socket_;
+};
+
+/// Puts a line into the job's report.
+void note(std::string_view text);
+
+}  // namespace pagelend::agent

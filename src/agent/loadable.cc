@@ -1,0 +1,82 @@
+#include "agent/loadable.h"
+
+#include <elf.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cstring>
+
+#include "agent/system.h"
+
+namespace pagelend::agent {
+namespace {
+
+constexpr int kMaxScriptDepth = 4;
+
+bool changes_user(long file) {
+  struct stat status{};
+  sys(SYS_fstat, file, &status);
+  return ((status.st_mode & S_ISUID) != 0 && status.st_uid != sys(SYS_getuid)) ||
+         ((status.st_mode & S_ISGID) != 0 && status.st_gid != sys(SYS_getgid)) ||
+         (sys(SYS_getuid) != 0 && sys(SYS_fgetxattr, file, "security.capability", 0, 0) > 0);
+}
+
+// The dynamic loader, run by name, has no interpreter either. Unlike a static program it has a
+// soname.
+bool has_soname(long file, const Elf64_Phdr& dynamic) {
+  Elf64_Dyn entry{};
+  return sys(SYS_pread64, file, &entry, sizeof entry, dynamic.p_offset) == sizeof entry &&
+         entry.d_tag == DT_SONAME;
+}
+
+const char* inspect_elf(long file, const Elf64_Ehdr& header) {
+  if (header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64) {
+    return "it is not an x86-64 program";
+  }
+  if (changes_user(file)) return "it gains privileges, so it ignores preloaded libraries";
+  for (size_t i = 0; i < header.e_phnum; ++i) {
+    Elf64_Phdr part{};
+    sys(SYS_pread64, file, &part, sizeof part, header.e_phoff + i * sizeof part);
+    if (part.p_type == PT_DYNAMIC && has_soname(file, part)) return nullptr;
+    if (part.p_type != PT_INTERP) continue;
+    char loader[256] = {};
+    sys(SYS_pread64, file, loader, sizeof loader - 1, part.p_offset);
+    return std::strstr(loader, "ld-musl") != nullptr ? "it does not use the GNU C library"
+                                                     : nullptr;
+  }
+  return "it is statically linked";
+}
+
+const char* inspect(long file, int depth);
+
+const char* inspect_path(int folder, const char* path, int depth) {
+  const long file = sys(SYS_openat, folder, path, O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY);
+  if (failed(file)) return nullptr;
+  const char* reason = inspect(file, depth);
+  sys(SYS_close, file);
+  return reason;
+}
+
+const char* inspect(long file, int depth) {
+  char start[256] = {};
+  if (failed(sys(SYS_pread64, file, start, sizeof start - 1, 0))) return nullptr;
+  if (std::memcmp(start, ELFMAG, SELFMAG) == 0) {
+    Elf64_Ehdr header;
+    std::memcpy(&header, start, sizeof header);
+    return inspect_elf(file, header);
+  }
+  if (std::memcmp(start, "#!", 2) != 0 || depth == kMaxScriptDepth) return nullptr;
+  char* interpreter = start + 2 + std::strspn(start + 2, " \t");
+  interpreter[std::strcspn(interpreter, " \t\n")] = '\0';
+  return inspect_path(AT_FDCWD, interpreter, depth + 1);
+}
+
+}  // namespace
+
+const char* why_not_loadable(int folder, const char* path, int flags) {
+  if ((flags & AT_EMPTY_PATH) != 0 && *path == '\0') return inspect(folder, 0);
+  if (failed(sys(SYS_faccessat, folder, path, X_OK))) return nullptr;
+  return inspect_path(folder, path, 0);
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,114 @@
+#include <sys/mman.h>
+
+#include "agent/files.h"
+#include "agent/hooks.h"
+
+namespace pagelend::agent {
+namespace {
+
+using Kind = job::Call::Kind;
+
+/// The top of a thread's stack holds its id, which the kernel clears when the thread can no longer
+/// wait for a page. So it is not paged.
+constexpr size_t kStackTopBytes = size_t{64} << 10U;
+
+/// The kernel's break moves in steps of this, to spare calls to the node.
+constexpr size_t kBreakStepBytes = size_t{1} << 20U;
+uintptr_t first_break = 0;
+uintptr_t program_break = 0;
+uintptr_t kernel_break = 0;
+
+bool is_pageable(int flags) {
+  return (flags & MAP_ANONYMOUS) != 0 && (flags & MAP_TYPE) == MAP_PRIVATE &&
+         (flags & (MAP_HUGETLB | MAP_GROWSDOWN)) == 0;
+}
+
+long page_anonymous(const Session& session, Range mapping, int flags) {
+  Range paged = mapping;
+  if ((flags & MAP_STACK) != 0) {
+    paged.end -= std::min(kStackTopBytes, mapping.bytes());
+    advise({paged.end, mapping.end}, job::kNeverPagedAdvice);
+  }
+  if (paged.empty() || session.call(Kind::map, paged) == 0) return static_cast<long>(mapping.start);
+  sys(SYS_munmap, mapping.start, mapping.bytes());
+  return -ENOMEM;
+}
+
+bool move_kernel_break(const Session& session, uintptr_t to) {
+  const Range between{std::min(to, kernel_break), std::max(to, kernel_break)};
+  if (between.empty()) return true;
+  const auto move = [&](uintptr_t address) {
+    return static_cast<uintptr_t>(
+        session.change_layout(between, {}, [&] { return sys(SYS_brk, address); }));
+  };
+  if (move(to) != to) return false;
+  if (to > kernel_break && session.call(Kind::map, between) != 0) {
+    move(kernel_break);
+    return false;
+  }
+  kernel_break = to;
+  return true;
+}
+
+}  // namespace
+
+long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset) {
+  const Session session;
+  const bool anonymous = is_pageable(flags);
+  const bool read_only_file = (flags & MAP_ANONYMOUS) == 0 && protection == PROT_READ;
+  if (anonymous || read_only_file) flags &= ~(MAP_POPULATE | MAP_LOCKED);
+  const auto map = [&] { return sys(SYS_mmap, address, bytes, protection, flags, fd, offset); };
+  const long start =
+      (flags & MAP_FIXED) != 0 ? session.change_layout(pages_at(address, bytes), {}, map) : map();
+  if (failed(start)) return start;
+  if (anonymous) return page_anonymous(session, pages_at(start, bytes), flags);
+  if (read_only_file) {
+    page_file(session, pages_at(start, bytes), fd, offset, (flags & MAP_TYPE) != MAP_PRIVATE);
+  }
+  return start;
+}
+
+long on_munmap(uintptr_t address, size_t bytes) {
+  return Session().change_layout(pages_at(address, bytes), {},
+                                 [&] { return sys(SYS_munmap, address, bytes); });
+}
+
+long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
+  const Session session;
+  const Range from = pages_at(address, bytes);
+  if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) target = 0;
+  if (flags != 0 || new_bytes > bytes) unpage_files(session, from);
+  const long start = session.change_layout(from, pages_at(target, new_bytes), [&] {
+    return sys(SYS_mremap, address, bytes, new_bytes, flags, target);
+  });
+  if (failed(start)) return start;
+  const Range added{start + from.bytes(), pages_at(start, new_bytes).end};
+  if (!added.empty()) session.call(Kind::grow, added);
+  return start;
+}
+
+long on_mprotect(uintptr_t address, size_t bytes, int protection) {
+  const Range range = pages_at(address, bytes);
+  if (protection != PROT_READ && may_hold_paged_file(range)) unpage_files(Session(), range);
+  return sys(SYS_mprotect, address, bytes, protection);
+}
+
+long on_brk(uintptr_t wanted) {
+  const Session session;
+  if (first_break == 0) {
+    first_break = program_break = sys(SYS_brk, 0);
+    kernel_break = round_up(first_break, kHalfBytes);
+  }
+  if (wanted < first_break || wanted > job::kEverywhere.end)
+    return static_cast<long>(program_break);
+  if (move_kernel_break(session, round_up(wanted, kBreakStepBytes)) ||
+      move_kernel_break(session, round_up(wanted, kHalfBytes))) {
+    const Range freed{round_up(wanted, kHalfBytes),
+                      std::min(round_up(program_break, kHalfBytes), kernel_break)};
+    if (!freed.empty()) discard(session, freed, MADV_DONTNEED);
+    program_break = wanted;
+  }
+  return static_cast<long>(program_break);
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,66 @@
+#include "agent/process.h"
+
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+
+#include "agent/protocol.h"
+#include "agent/thread.h"
+
+namespace pagelend::agent {
+namespace {
+
+// The thread is unknown to libc, so a program with one thread keeps its fast paths. It inherits the
+// caller's signal mask, in which everything is blocked.
+void start_thread() {
+  constexpr int kFlags =
+      CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM;
+  if (clone(run_agent_thread, std::end(process->stack), kFlags, nullptr) < 0) {
+    give_up("no thread can be started for it");
+  }
+  while (process->started.load() == 0) {
+    sys(SYS_futex, &process->started, FUTEX_WAIT_PRIVATE, 0, 0);
+  }
+  if (process->control == nullptr) give_up(process->failure);
+}
+
+}  // namespace
+
+Process* process;
+
+void give_up(const char* reason) {
+  say({"this process cannot be paged: ", reason});
+  for (;;) sys(SYS_exit_group, job::kFailureStatus);
+}
+
+void attach_program() {
+  const long memory =
+      sys(SYS_mmap, 0, sizeof(Process), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (failed(memory)) give_up("it has no address space left");
+  advise(pages_at(memory, sizeof(Process)), MADV_WIPEONFORK);
+  process = reinterpret_cast<Process*>(memory);
+  sys(SYS_prctl, PR_SET_THP_DISABLE, 1);
+  const SignalsBlocked signals;
+  start_thread();
+}
+
+Session::Session() : lock_(process->calls) {
+  if (process->control != nullptr) return;
+  process->number = process->doorbell[0];
+  if (process->number == 0) give_up("its node's daemon has died");
+  start_thread();
+}
+
+int64_t Session::call(job::Call::Kind kind, Range range, uint64_t value) const {
+  advise(pages_at(reinterpret_cast<uintptr_t>(process->doorbell), kHalfBytes), MADV_DONTNEED);
+  job::Call& call = process->control->call;
+  call.kind = kind;
+  call.range = range;
+  call.value = value;
+  ++call.number;
+  [[maybe_unused]] const uint64_t answered = process->doorbell[0];
+  std::atomic_thread_fence(std::memory_order_acquire);
+  return call.result;
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <mutex>
+
+#include "agent/system.h"
+
+namespace pagelend::agent {
+
+/// The agent's state for one address space. It is never paged, and fork leaves the child all zeros.
+struct Process {
+  /// Held by one of the program's threads for a whole intercepted call.
+  Lock calls;
+  /// Held while mappings change, and by the agent's thread while it carries out orders.
+  Lock layout;
+
+  /// Null until the process is attached.
+  job::Control* control;
+  uint64_t number;
+  /// The kernel has UFFDIO_MOVE.
+  bool can_move;
+  /// The agent's thread sets it once it has attached, or has said why not in `failure`.
+  std::atomic<uint32_t> started;
+  char failure[200];
+
+  /// Missing unless a call has just been answered. It then starts with `number`.
+  alignas(kHalfBytes) volatile uint64_t doorbell[kHalfBytes / sizeof(uint64_t)];
+  /// Dirty pages are moved here on their way out.
+  std::byte staging[job::Control::kBufferBytes];
+  std::byte stack[16 * kHalfBytes];
+};
+extern Process* process;
+
+/// Makes a new program part of its job, or exits with a message.
+void attach_program();
+[[noreturn]] void give_up(const char* reason);
+
+/// The time in which one of the program's threads may talk to the node. No signal handler runs
+/// meanwhile. A forked child is attached by its first session.
+class Session {
+ public:
+  Session();
+
+  int64_t call(job::Call::Kind kind, Range range, uint64_t value = 0) const;
+
+  /// Runs a system call that unmaps, replaces or moves `from` and `to`, with no eviction in
+  /// between, and cancels the orders that it has made stale.
+  template <class Change>
+  long change_layout(Range from, Range to, Change change) const {
+    const std::scoped_lock lock(process->layout);
+    const long result = change();
+    for (job::Order& order : process->control->orders) {
+      if (order.range.overlaps(from) || order.range.overlaps(to)) {
+        order.leave_posted(job::Order::State::cancelled);
+      }
+    }
+    return result;
+  }
+
+ private:
+  SignalsBlocked signals_;
+  std::scoped_lock<Lock> lock_;
+};
+
+}  // namespace pagelend::agent

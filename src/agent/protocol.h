@@ -1,0 +1,110 @@
+#pragma once
+
+// What a job and its node say to each other on the job socket. Both ends come from one build.
+
+#include <sys/socket.h>
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+
+namespace pagelend::job {
+
+inline constexpr const char* kSocketName = "jobs.sock";
+/// Holds the job's token, in hexadecimal, in the environment of each of its processes.
+inline constexpr const char* kTokenVariable = "PAGELEND_JOB";
+inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr size_t kMaxTextBytes = 32768;
+/// The exit status of a job that pagelend could not start, or had to end.
+inline constexpr int kFailureStatus = 125;
+
+/// Whoever knows it belongs to the job.
+struct Token {
+  uint64_t high = 0;
+  uint64_t low = 0;
+  auto operator<=>(const Token&) const = default;
+};
+
+enum class Kind : uint32_t {
+  // Between `pagelend run` and the node.
+  start,   ///< `number` is the job's cap in bytes, or 0. Answered by `accepted`, with the token.
+  hold,    ///< Keep this userfaultfd open, under `process`, until the job's processes are dead.
+  let_go,  ///< That process is gone.
+  finish,  ///< The command has exited. Answered by `report`.
+  report,  ///< The text is JSON.
+
+  // From an agent, each with the job's token.
+  want_device,  ///< Answered by `accepted`, with /dev/userfaultfd if there is one.
+  join,         ///< A new program: its userfaultfd, and its doorbell in `number`.
+  claim,        ///< A forked child, by the `process` that its doorbell showed.
+  offer_file,   ///< A descriptor for the process's next Call::Kind::map_file.
+  note,         ///< The text goes into the job's report.
+
+  // On the connection of `join` or `claim`, which the agent's thread keeps.
+  userfaultfd,  ///< The first answer to `claim`.
+  control,      ///< The memory that holds the Control block, and the number of the process.
+  evict,        ///< Carry out the first `number` orders. Answered by `done`.
+  give_back,    ///< Map this file where the first `number` orders say. Answered by `done`.
+  done,
+
+  accepted,
+  refused,  ///< The text says why. To `pagelend run` it means that the job has been ended.
+};
+
+/// One datagram starts with this. Text may follow it, and one descriptor may come with it.
+struct Message {
+  Kind kind = Kind::refused;
+  uint32_t version = kProtocolVersion;
+  Token token;
+  uint64_t process = 0;
+  uint64_t number = 0;
+};
+
+/// The arguments of one sendmsg or recvmsg.
+class Datagram {
+ public:
+  Datagram(Message& message, char* text, size_t text_bytes)
+      : parts_{{&message, sizeof message}, {text, text_bytes}} {
+    header_.msg_iov = parts_;
+    header_.msg_iovlen = 2;
+  }
+  Datagram(const Datagram&) = delete;
+  Datagram& operator=(const Datagram&) = delete;
+
+  /// `fd` is negative for none.
+  msghdr* to_send(int fd) {
+    if (fd < 0) return &header_;
+    cmsghdr* rights = CMSG_FIRSTHDR(to_receive());
+    rights->cmsg_len = CMSG_LEN(sizeof fd);
+    rights->cmsg_level = SOL_SOCKET;
+    rights->cmsg_type = SCM_RIGHTS;
+    std::memcpy(CMSG_DATA(rights), &fd, sizeof fd);
+    return &header_;
+  }
+
+  /// Has room for exactly one descriptor, so the kernel closes any others.
+  msghdr* to_receive() {
+    header_.msg_control = rights_;
+    header_.msg_controllen = CMSG_LEN(sizeof(int));
+    return &header_;
+  }
+
+  /// After a successful recvmsg. Negative for none.
+  int received_fd() const {
+    int fd = -1;
+    const cmsghdr* rights = CMSG_FIRSTHDR(&header_);
+    if (rights != nullptr && rights->cmsg_type == SCM_RIGHTS &&
+        rights->cmsg_len == CMSG_LEN(sizeof fd)) {
+      std::memcpy(&fd, CMSG_DATA(rights), sizeof fd);
+    }
+    return fd;
+  }
+
+ private:
+  iovec parts_[2];
+  alignas(cmsghdr) char rights_[CMSG_SPACE(sizeof(int))] = {};
+  msghdr header_{};
+};
+
+}  // namespace pagelend::job

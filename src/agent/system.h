@@ -1,0 +1,92 @@
+#pragma once
+
+// The agent makes its own system calls: libc's entry points lead back into the agent, and the
+// agent's thread has no errno.
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <atomic>
+#include <cerrno>
+#include <csignal>
+#include <cstdint>
+#include <initializer_list>
+
+#include "agent/control.h"
+
+#ifndef __x86_64__
+#error "The agent supports x86-64 only."
+#endif
+
+namespace pagelend::agent {
+
+using job::kHalfBytes;
+using job::Range;
+using job::round_down;
+using job::round_up;
+
+inline long system_call(long number, long a = 0, long b = 0, long c = 0, long d = 0, long e = 0,
+                        long f = 0) {
+  register long r10 asm("r10") = d;
+  register long r8 asm("r8") = e;
+  register long r9 asm("r9") = f;
+  asm volatile("syscall"
+               : "+a"(number)
+               : "D"(a), "S"(b), "d"(c), "r"(r10), "r"(r8), "r"(r9)
+               : "rcx", "r11", "memory");
+  return number;
+}
+
+/// Gives a negative errno on failure.
+template <class... Args>
+long sys(long number, Args... args) {
+  return system_call(number, (long)args...);
+}
+
+inline bool failed(long result) { return result < 0 && result > -4096; }
+
+inline long advise(Range range, int advice) {
+  return sys(SYS_madvise, range.start, range.bytes(), advice);
+}
+
+/// The whole pages that a system call's address and length stand for.
+inline Range pages_at(uintptr_t start, size_t bytes) {
+  return {start, start + round_up(bytes, kHalfBytes)};
+}
+
+/// Prints one line, made of `parts`, on standard error.
+void say(std::initializer_list<const char*> parts);
+
+/// All zeros is unlocked.
+class Lock {
+ public:
+  void lock() {
+    uint32_t unlocked = 0;
+    if (word_.compare_exchange_strong(unlocked, kLocked)) return;
+    while (word_.exchange(kAwaited) != 0) sys(SYS_futex, &word_, FUTEX_WAIT_PRIVATE, kAwaited, 0);
+  }
+  void unlock() {
+    if (word_.exchange(0) == kAwaited) sys(SYS_futex, &word_, FUTEX_WAKE_PRIVATE, 1);
+  }
+
+ private:
+  static constexpr uint32_t kLocked = 1;
+  static constexpr uint32_t kAwaited = 2;
+  std::atomic<uint32_t> word_;
+};
+
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    const uint64_t all = ~uint64_t{0};
+    sys(SYS_rt_sigprocmask, SIG_SETMASK, &all, &before_, sizeof all);
+  }
+  SignalsBlocked(const SignalsBlocked&) = delete;
+  SignalsBlocked& operator=(const SignalsBlocked&) = delete;
+  ~SignalsBlocked() { sys(SYS_rt_sigprocmask, SIG_SETMASK, &before_, 0, sizeof before_); }
+
+ private:
+  uint64_t before_ = 0;
+};
+
+}  // namespace pagelend::agent

@@ -1,0 +1,114 @@
+#include "agent/thread.h"
+
+#include <fcntl.h>
+#include <linux/close_range.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+
+#include <span>
+
+#include "agent/eviction.h"
+#include "agent/link.h"
+#include "agent/process.h"
+#include "agent/userfaultfd.h"
+
+namespace pagelend::agent {
+namespace {
+
+using job::Kind;
+using job::Order;
+
+bool fail(const char* reason) {
+  std::memcpy(process->failure, reason, strnlen(reason, sizeof process->failure - 1));
+  return false;
+}
+
+// Only the device lets an ordinary user's faults inside system calls be served.
+long make_userfaultfd(int device) {
+  constexpr int kFlags = O_CLOEXEC | O_NONBLOCK;
+  if (device < 0) return sys(SYS_userfaultfd, kFlags);
+  const long userfaultfd = sys(SYS_ioctl, device, USERFAULTFD_IOC_NEW, kFlags);
+  sys(SYS_close, device);
+  return userfaultfd;
+}
+
+bool introduce(const Link& link, int& userfaultfd) {
+  const bool forked = process->number != 0;
+  link.send({.kind = forked ? Kind::claim : Kind::want_device, .process = process->number});
+  const Link::Received answer = link.receive();
+  if (answer.message.kind == Kind::refused) return fail(answer.text);
+  userfaultfd = forked ? answer.fd : static_cast<int>(make_userfaultfd(answer.fd));
+  if (userfaultfd < 0) return fail("the kernel gives it no userfaultfd; see 'pagelend doctor'");
+  if (!forked) {
+    link.send({.kind = Kind::join, .number = reinterpret_cast<uintptr_t>(process->doorbell)},
+              userfaultfd);
+  }
+  return true;
+}
+
+bool attach(const Link& link, int& userfaultfd) {
+  if (!introduce(link, userfaultfd)) return false;
+  const Link::Received answer = link.receive();
+  if (answer.message.kind != Kind::control) return fail(answer.text);
+  process->number = answer.message.process;
+
+  uffdio_register special{.range = {reinterpret_cast<uintptr_t>(process->doorbell),
+                                    sizeof process->doorbell + sizeof process->staging},
+                          .mode = UFFDIO_REGISTER_MODE_MISSING};
+  if (failed(sys(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &special))) {
+    return fail("its userfaultfd does not work");
+  }
+  process->can_move = (special.ioctls & (uint64_t{1} << kMoveNumber)) != 0;
+
+  const long control =
+      sys(SYS_mmap, 0, sizeof(job::Control), PROT_READ | PROT_WRITE, MAP_SHARED, answer.fd, 0);
+  sys(SYS_close, answer.fd);
+  if (failed(control)) return fail("it has no address space or descriptor left");
+  advise(pages_at(control, sizeof(job::Control)), MADV_DONTFORK);
+  process->control = reinterpret_cast<job::Control*>(control);
+  return true;
+}
+
+void give_back(std::span<Order> orders, int file) {
+  for (Order& order : orders) {
+    if (!order.leave_posted(Order::State::claimed)) continue;
+    const int sharing = order.task == Order::Task::map_shared ? MAP_SHARED : MAP_PRIVATE;
+    const long mapped = sys(SYS_mmap, order.range.start, order.range.bytes(), PROT_READ,
+                            sharing | MAP_FIXED, file, order.offset);
+    order.state = failed(mapped) ? Order::State::kept : Order::State::evicted;
+  }
+  sys(SYS_close, file);
+}
+
+void serve(const Link& link, int userfaultfd) {
+  Eviction eviction(userfaultfd);
+  for (;;) {
+    const Link::Received request = link.receive();
+    const Kind kind = request.message.kind;
+    if (kind != Kind::evict && kind != Kind::give_back) return;
+    {
+      const std::span orders = std::span(process->control->orders).first(request.message.number);
+      const std::scoped_lock lock(process->layout);
+      kind == Kind::evict ? eviction.carry_out(orders) : give_back(orders, request.fd);
+    }
+    link.send({.kind = Kind::done});
+  }
+}
+
+}  // namespace
+
+int run_agent_thread(void* /*unused*/) {
+  sys(SYS_prctl, PR_SET_NAME, "pagelend");
+  const bool alone = !failed(sys(SYS_close_range, 0, ~0U, CLOSE_RANGE_UNSHARE));
+  const Link link;
+  int userfaultfd = -1;
+  const bool attached = alone ? attach(link, userfaultfd) : fail("close_range is not allowed");
+  process->started = 1;
+  sys(SYS_futex, &process->started, FUTEX_WAKE_PRIVATE, 1);
+  if (!attached) return 0;
+  serve(link, userfaultfd);
+  // The userfaultfd is still open, so no thread has seen zeros in place of a page.
+  return static_cast<int>(sys(SYS_kill, sys(SYS_getpid), SIGKILL));
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,10 @@
+#pragma once
+
+namespace pagelend::agent {
+
+/// The agent's own thread. It attaches the process, carries out the node's orders, and kills the
+/// process when the node goes. Its descriptors are in a table of its own, which the program can
+/// neither see nor close. It touches no paged memory, and nothing thread-local.
+int run_agent_thread(void* unused);
+
+}  // namespace pagelend::agent

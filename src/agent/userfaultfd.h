@@ -1,0 +1,24 @@
+#pragma once
+
+// UFFDIO_MOVE came with Linux 6.8, after the headers that we build with.
+
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+
+#include <cstdint>
+
+namespace pagelend::agent {
+
+struct MoveRequest {
+  uint64_t to;
+  uint64_t from;
+  uint64_t bytes;
+  uint64_t mode;
+  int64_t moved;
+};
+
+inline constexpr unsigned kMoveNumber = 5;
+inline constexpr unsigned long kMoveIoctl = _IOWR(UFFDIO, kMoveNumber, MoveRequest);
+inline constexpr uint64_t kMoveWithoutWaking = 1;
+
+}  // namespace pagelend::agent

@@ -1,0 +1,104 @@
+#include <fcntl.h>
+#include <sys/wait.h>
+
+#include <CLI/CLI.hpp>
+#include <nlohmann/json.hpp>
+
+#include "cli/run_summary.h"
+#include "cli/run_supervisor.h"
+#include "cli/target.h"
+#include "config/units.h"
+
+namespace pagelend {
+namespace {
+
+constexpr uint64_t kMinCapBytes = uint64_t{2} << 20U;
+
+struct RunOptions {
+  Target target;
+  std::string report;
+  std::string memory;
+  std::vector<std::string> command;
+};
+
+uint64_t cap_of(const RunOptions& options) {
+  const uint64_t allocated = allocated_bytes();
+  if (options.memory.empty()) return allocated;
+  const uint64_t asked = parse_size(options.memory);
+  if (asked < kMinCapBytes) throw std::invalid_argument("--memory must be at least 2M");
+  return allocated != 0 ? std::min(asked, allocated) : asked;
+}
+
+int exit_status_of(const Supervisor::Ending& ending) {
+  if (!ending.failure.empty()) return job::kFailureStatus;
+  const int status = ending.wait_status;
+  return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
+}
+
+void report(const Supervisor::Ending& ending, const Fd& file) {
+  nlohmann::json report = nlohmann::json::parse(ending.report.empty() ? "{}" : ending.report);
+  report["wall_s"] = std::chrono::duration<double>(ending.wall).count();
+  report["exit_status"] = exit_status_of(ending);
+  if (!ending.failure.empty()) {
+    report["error"] = ending.failure;
+    fmt::print(stderr, "pagelend: the job was ended: {}\n", printable(ending.failure));
+  } else if (isatty(STDERR_FILENO) != 0) {
+    fmt::print(stderr, "{}", summary_of_job(report));
+  }
+  if (!file) return;
+  const std::string text = report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  must(dprintf(file.get(), "%s\n", text.c_str()), "cannot write the report");
+}
+
+// A command that died of a signal makes us die of the same, without a core file of our own.
+void pass_on_signal(int signal) {
+  const rlimit no_core{};
+  setrlimit(RLIMIT_CORE, &no_core);
+  (void)std::signal(signal, SIG_DFL);
+  (void)raise(signal);
+}
+
+int run(const RunOptions& options) {
+  const Launch launch(options.command);
+  Supervisor supervisor(options.target.run_dir(), cap_of(options));
+  Fd file;
+  if (!options.report.empty()) {
+    file = Fd(must(open(options.report.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
+                   "cannot write {}", options.report));
+  }
+  const Supervisor::Ending ending = supervisor.run(launch);
+  report(ending, file);
+  if (ending.failure.empty() && WIFSIGNALED(ending.wait_status)) {
+    pass_on_signal(WTERMSIG(ending.wait_status));
+  }
+  return exit_status_of(ending);
+}
+
+}  // namespace
+
+void add_run_command(CLI::App& app) {
+  const auto options = std::make_shared<RunOptions>();
+  CLI::App* command =
+      app.add_subcommand("run", "Runs a command and its children within a node's memory");
+  options->target.add_options(*command);
+  command->add_option("--report", options->report, "Writes the job's figures here, as JSON")
+      ->type_name("FILE");
+  command
+      ->add_option("--memory", options->memory,
+                   "Keeps at most this much of the job resident (default: what Slurm or the "
+                   "cgroup allows, or else the node's memory)")
+      ->type_name("SIZE");
+  command->add_option("COMMAND", options->command, "The command and its arguments, after --")
+      ->required();
+  command->positionals_at_end();
+  command->callback([options] {
+    try {
+      throw CLI::RuntimeError(run(*options));
+    } catch (const RunFailure& failure) {
+      fmt::print(stderr, "pagelend: {}\n", failure.what());
+      throw CLI::RuntimeError(failure.status);
+    }
+  });
+}
+
+}  // namespace pagelend

@@ -1,0 +1,105 @@
+#include "cli/run_launch.h"
+
+#include <fcntl.h>
+#include <sys/sysinfo.h>
+
+#include <ranges>
+
+#include "agent/loadable.h"
+#include "config/config.h"
+#include "config/machine_memory.h"
+#include "os/fd.h"
+
+namespace pagelend {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kCannotRun = 126;
+constexpr int kNotFound = 127;
+
+std::string variable(const char* name, const char* otherwise = "") {
+  const char* value = std::getenv(name);
+  return value != nullptr ? value : otherwise;
+}
+
+std::string find_program(const std::string& name) {
+  if (name.find('/') != std::string::npos) return name;
+  const std::string path = variable("PATH", "/usr/local/bin:/usr/bin:/bin");
+  for (const auto folder : std::views::split(path, ':')) {
+    const fs::path file =
+        fs::path(folder.empty() ? "." : std::string(folder.begin(), folder.end())) / name;
+    std::error_code unknown;
+    if (access(file.c_str(), X_OK) == 0 && fs::is_regular_file(file, unknown)) return file;
+  }
+  throw RunFailure(kNotFound, fmt::format("{}: command not found", name));
+}
+
+std::string find_agent() {
+  const fs::path folder = fs::read_symlink("/proc/self/exe").parent_path();
+  const fs::path installed =
+      (folder / PAGELEND_AGENT_FOLDER / PAGELEND_AGENT_FILE).lexically_normal();
+  for (const fs::path& file : {folder / PAGELEND_AGENT_FILE, installed}) {
+    if (access(file.c_str(), R_OK) != 0) continue;
+    if (file.native().find_first_of(" :") == std::string::npos) return file;
+    throw RunFailure(
+        job::kFailureStatus,
+        fmt::format("{} cannot be preloaded: move it to a path without spaces or colons",
+                    file.native()));
+  }
+  throw RunFailure(job::kFailureStatus, fmt::format("cannot read {}", installed.native()));
+}
+
+uint64_t number_in(const char* name) { return std::strtoull(variable(name).c_str(), nullptr, 10); }
+
+}  // namespace
+
+Launch::Launch(std::vector<std::string> command)
+    : command_(std::move(command)), program_(find_program(command_.at(0))), agent_(find_agent()) {
+  if (const char* reason = agent::why_not_loadable(AT_FDCWD, program_.c_str(), 0)) {
+    throw RunFailure(kCannotRun, fmt::format("{} cannot be paged: {}", program_, reason));
+  }
+  sigprocmask(SIG_SETMASK, nullptr, &blocked_);
+  sigaction(SIGCHLD, nullptr, &on_child_);
+  getrlimit(RLIMIT_NOFILE, &descriptors_);
+}
+
+pid_t Launch::start(const fs::path& run_dir, const job::Token& token) const {
+  const pid_t child = must(fork(), "cannot start {}", program_);
+  if (child != 0) return child;
+
+  std::string preload = variable("LD_PRELOAD");
+  if (preload.find(agent_) == std::string::npos) {
+    preload = agent_ + (preload.empty() ? "" : ":") + preload;
+  }
+  setenv("LD_PRELOAD", preload.c_str(), 1);
+  setenv(kRunDirVariable, run_dir.c_str(), 1);
+  setenv(job::kTokenVariable, fmt::format("{:016x}{:016x}", token.high, token.low).c_str(), 1);
+  std::vector<char*> arguments;
+  arguments.reserve(command_.size() + 1);
+  for (const std::string& word : command_) arguments.push_back(const_cast<char*>(word.c_str()));
+  arguments.push_back(nullptr);
+
+  setrlimit(RLIMIT_NOFILE, &descriptors_);
+  sigaction(SIGCHLD, &on_child_, nullptr);
+  sigprocmask(SIG_SETMASK, &blocked_, nullptr);
+  execvp(program_.c_str(), arguments.data());
+  const int error = errno;
+  fmt::print(stderr, "pagelend: cannot run {}: {}\n", program_, std::strerror(error));
+  _exit(error == ENOENT ? kNotFound : kCannotRun);
+}
+
+// The allocation also has to hold what is not paged: code, stacks and the kernel's page tables.
+uint64_t allocated_bytes() {
+  constexpr uint64_t kUnpagedBytes = uint64_t{24} << 20U;
+  struct sysinfo machine{};
+  sysinfo(&machine);
+  const uint64_t all = machine.totalram * machine.mem_unit;
+  uint64_t slurm_mib = number_in("SLURM_MEM_PER_NODE");
+  if (slurm_mib == 0) slurm_mib = number_in("SLURM_MEM_PER_CPU") * number_in("SLURM_CPUS_ON_NODE");
+  const uint64_t bytes =
+      std::min(MachineMemory().read().total, slurm_mib != 0 ? slurm_mib << 20U : all);
+  return bytes >= all ? 0 : bytes - std::min(kUnpagedBytes + bytes / 32, bytes / 2);
+}
+
+}  // namespace pagelend

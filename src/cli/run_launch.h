@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/resource.h>
+
+#include <csignal>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "agent/protocol.h"
+
+namespace pagelend {
+
+/// Why `pagelend run` gives up, with the exit status that a shell would use.
+struct RunFailure : std::runtime_error {
+  RunFailure(int exit_status, const std::string& message)
+      : std::runtime_error(message), status(exit_status) {}
+  int status;
+};
+
+/// A command that can be paged, and the state of this process that it is to inherit.
+class Launch {
+ public:
+  /// Throws RunFailure if the command or the agent is not there, or the command cannot be paged.
+  explicit Launch(std::vector<std::string> command);
+
+  /// Forks and runs the command with the signal mask and limits that the constructor saw.
+  pid_t start(const std::filesystem::path& run_dir, const job::Token& token) const;
+
+ private:
+  std::vector<std::string> command_;
+  std::string program_;
+  std::string agent_;
+  sigset_t blocked_{};
+  struct sigaction on_child_{};
+  rlimit descriptors_{};
+};
+
+/// What the job may keep resident under Slurm's allocation and its cgroup's limit. Zero if neither
+/// is below the machine's memory.
+uint64_t allocated_bytes();
+
+}  // namespace pagelend

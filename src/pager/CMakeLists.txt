@@ -1,0 +1,9 @@
+pagelend_library(pagelend_pager pagelend_admin pagelend_config pagelend_store)
+add_dependencies(pagelend_pager pagelend_agent)
+
+# `pagelend run` judges its command as the agent judges the command's children.
+target_sources(pagelend_pager PRIVATE ../agent/loadable.cc)
+
+file(RELATIVE_PATH agent_folder ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR}/pagelend)
+target_compile_definitions(pagelend_pager INTERFACE PAGELEND_AGENT_FOLDER="${agent_folder}"
+                           PAGELEND_AGENT_FILE="$<TARGET_FILE_NAME:pagelend_agent>")

@@ -1,0 +1,155 @@
+#include "pager/address_space.h"
+
+#include "pager/mapped_file.h"
+
+namespace pagelend::pager {
+namespace {
+
+using State = Page::State;
+using Source = Page::Source;
+
+/// A job's page tables may take an eighth of the node's memory, or this if it is more. They take
+/// about 0.2% of the memory that the job has touched.
+constexpr size_t kMinTableLimitBytes = size_t{64} << 20U;
+constexpr size_t kMaxAreas = 262144;
+
+}  // namespace
+
+AddressSpace::AddressSpace(JobContext& job)
+    : job_(job), table_(job.table_bytes), residency_(job, table_) {}
+
+AddressSpace::~AddressSpace() { clear_and_erase(job::kEverywhere); }
+
+PageRef AddressSpace::page_at(uintptr_t address) {
+  if (const PageRef page = table_.find(address)) return page;
+  const Area* area = areas_.find(address);
+  return area != nullptr && has_room() ? table_.create(*area, address) : PageRef{};
+}
+
+AddressSpace::Stored AddressSpace::stored(PageRef page) {
+  if (page->source == Source::scratch) return {job_.scratch.pages(), page->slot};
+  return {page.chunk->file->pages(), static_cast<PageIndex>(page.chunk->file_page + page.index)};
+}
+
+void AddressSpace::make_dirty(PageRef page) {
+  page->state = State::dirty;
+  if (std::exchange(page->source, Source::zeros) == Source::scratch)
+    job_.scratch.release(page->slot);
+}
+
+void AddressSpace::map(const Area& area) {
+  clear_and_erase(area.range);
+  if (has_room()) areas_.put(area);
+}
+
+void AddressSpace::unmap(Range range) {
+  clear_and_erase(range);
+  areas_.erase(range);
+}
+
+void AddressSpace::move(Range from, uintptr_t to) {
+  if (from.overlaps({to, to + from.bytes()})) return;
+  unmap({to, to + from.bytes()});
+  for (Area area : areas_.within(from)) {
+    area.range = {area.range.start - from.start + to, area.range.end - from.start + to};
+    areas_.put(std::move(area));
+  }
+  split_at(from.start);
+  split_at(from.end);
+  for (Chunk* chunk : table_.overlapping(from)) {
+    table_.move(*chunk, chunk->range.start - from.start + to);
+  }
+}
+
+// Allocators discard the same chunks again and again, so these are split only to keep half a page.
+void AddressSpace::discard(Range range) {
+  for (const uintptr_t edge : {range.start, range.end}) {
+    const PageRef page = table_.find(edge);
+    if (page && page.range().start != edge && (page->touched || page->state != State::absent)) {
+      split_at(edge);
+    }
+  }
+  for (Chunk* chunk : table_.overlapping(range)) {
+    if (chunk->range.within(range).bytes() == chunk->range.bytes()) {
+      clear_and_erase(chunk->range);
+      continue;
+    }
+    for (PageRef page{chunk}; page; page = page.next()) {
+      if (page.range().overlaps(range)) clear(page);
+    }
+  }
+}
+
+void AddressSpace::set_fork_advice(Range range, int advice) {
+  for (Area area : areas_.within(range)) {
+    if (advice == MADV_DONTFORK || advice == MADV_DOFORK) {
+      area.omitted_on_fork = advice == MADV_DONTFORK;
+    } else {
+      area.wiped_on_fork = advice == MADV_WIPEONFORK;
+    }
+    if (has_room()) areas_.put(std::move(area));
+  }
+}
+
+void AddressSpace::copy_from(AddressSpace& parent) {
+  residency_.park();
+  for (const Area& area : parent.areas_.within(job::kEverywhere)) {
+    if (area.omitted_on_fork) continue;
+    areas_.put(area);
+    if (area.wiped_on_fork) continue;
+    for (const Chunk* model : parent.table_.overlapping(area.range)) {
+      if (!has_room()) return;
+      Chunk& chunk = table_.copy(*model, model->range.within(area.range));
+      for (PageRef page{&chunk}; page; page = page.next()) take_over(page);
+    }
+  }
+}
+
+// The pages from `address` on get new keys, so they are counted anew.
+void AddressSpace::split_at(uintptr_t address) {
+  const PageRef first = table_.find(address);
+  if (!first || first.chunk->range.start == address) return;
+  Chunk& rest = table_.copy(*first.chunk, {address, first.chunk->range.end});
+  for (PageRef page{&rest}; page; page = page.next()) take_over(page);
+  for (PageRef page = first.origin() == address ? first : first.next(); page; page = page.next()) {
+    clear(page);
+  }
+  table_.cut(*first.chunk, address);
+  has_room();
+}
+
+// Makes a copied entry a page in its own right.
+void AddressSpace::take_over(PageRef page) {
+  const Page model = *page;
+  *page = {.slot = model.slot, .source = model.source, .touched = model.touched};
+  if (model.touched) job_.add_touched(1);
+  if (model.source == Source::scratch) job_.scratch.retain(model.slot);
+  if (model.resident()) residency_.adopt(page, model.state);
+}
+
+void AddressSpace::clear(PageRef page) {
+  if (page->resident()) residency_.leave(page);
+  if (page->touched) job_.add_touched(-1);
+  const Page before = *page;
+  *page = {.source = page.chunk->file ? Source::file : Source::zeros};
+  if (before.source == Source::scratch) job_.scratch.release(before.slot);
+}
+
+void AddressSpace::clear_and_erase(Range range) {
+  split_at(range.start);
+  split_at(range.end);
+  for (Chunk* chunk : table_.overlapping(range)) {
+    for (PageRef page{chunk}; page; page = page.next()) clear(page);
+    table_.erase(*chunk);
+  }
+}
+
+bool AddressSpace::has_room() {
+  const size_t limit =
+      std::max(job_.node.cache.memory.limit() * kPageBytes / 8, kMinTableLimitBytes);
+  if (job_.table_bytes < limit && areas_.size() < kMaxAreas) return true;
+  job_.fail("it has touched more memory, or in more places, than a node of this size can track");
+  return false;
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "pager/residency.h"
+
+namespace pagelend::pager {
+
+/// What one process has mapped, and where each page's content is. It follows the kernel's mappings
+/// and makes no system call. Before a change, the caller recalls the agent's orders for every page
+/// within a chunk's length of the range.
+class AddressSpace {
+ public:
+  struct Stored {
+    PageSet& set;
+    PageIndex index;
+  };
+
+  explicit AddressSpace(JobContext& job);
+  AddressSpace(const AddressSpace&) = delete;
+  AddressSpace& operator=(const AddressSpace&) = delete;
+  ~AddressSpace();
+
+  const AreaMap& areas() const { return areas_; }
+  PageTable& table() { return table_; }
+  Residency& residency() { return residency_; }
+
+  /// Empty if the address is not paged, or the job has been ended for the size of its tables.
+  PageRef page_at(uintptr_t address);
+  /// Where a page is whose source is not zeros.
+  Stored stored(PageRef page);
+  /// The resident page is about to be written, so its stored copies are dead.
+  void make_dirty(PageRef page);
+
+  /// Replaces whatever is there with untouched pages.
+  void map(const Area& area);
+  void unmap(Range range);
+  /// The pages go to `to`. `from` stays mapped, and is untouched again.
+  void move(Range from, uintptr_t to);
+  /// The pages are untouched again.
+  void discard(Range range);
+  /// `advice` is one of madvise's that concern fork.
+  void set_fork_advice(Range range, int advice);
+  /// Makes an empty address space what fork makes of `parent`, and parks it.
+  void copy_from(AddressSpace& parent);
+
+ private:
+  void split_at(uintptr_t address);
+  void take_over(PageRef page);
+  void clear(PageRef page);
+  void clear_and_erase(Range range);
+  bool has_room();
+
+  JobContext& job_;
+  AreaMap areas_;
+  PageTable table_;
+  Residency residency_;
+};
+
+}  // namespace pagelend::pager

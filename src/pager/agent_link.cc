@@ -1,0 +1,106 @@
+#include "pager/agent_link.h"
+
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "pager/mapped_file.h"
+
+namespace pagelend::pager {
+namespace {
+
+/// Most forked children have run another program by then, so their parent evicts nothing for them.
+constexpr Duration kForkGrace = 50ms;
+constexpr Duration kMaxSilence = 1s;
+constexpr Duration kRestWhenFruitless = 1s;
+
+}  // namespace
+
+AgentLink::AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor,
+                     std::unique_ptr<Channel> channel, uint64_t process, Hooks hooks)
+    : job_(job),
+      space_(space),
+      evictor_(evictor),
+      channel_(std::move(channel)),
+      pidfd_(static_cast<int>(syscall(SYS_pidfd_open, channel_->peer().pid, 0))),
+      orders_(job.node.timers(), *channel_, process),
+      hooks_(std::move(hooks)),
+      work_(job.node.timers(), [this] { work(); }),
+      silence_(job.node.timers(), [this] { park(); }),
+      unpark_(job.node.timers(), [this] { unpark(); }) {
+  channel_->set_handler([this](const Parcel* parcel) { on_message(parcel); });
+  if (space_.residency().parked()) unpark_.start_in(kForkGrace);
+}
+
+void AgentLink::give_back(Range range, std::function<void()> done) {
+  giving_back_ = true;
+  if (done) {
+    to_give_back_ = range;
+    given_back_ = std::move(done);
+  }
+  wake();
+}
+
+void AgentLink::kill() { syscall(SYS_pidfd_send_signal, pidfd_.get(), SIGKILL, nullptr, 0); }
+
+void AgentLink::on_message(const Parcel* parcel) {
+  if (parcel == nullptr) return hooks_.ended(orders_.finish());
+  if (parcel->message.kind != job::Kind::done || !orders_.busy()) return;
+  const bool was_silent = !silence_.running();
+  silence_.cancel();
+  orders_.finish();
+  if (evictor_.is_fruitless()) {
+    park();
+    unpark_.start_in(kRestWhenFruitless);
+  } else if (was_silent) {
+    space_.residency().unpark();
+  }
+  hooks_.progressed();
+  work();
+}
+
+void AgentLink::work() {
+  if (orders_.busy()) return;
+  if (!post_give_back()) evictor_.post(orders_);
+  if (orders_.busy()) silence_.start_in(kMaxSilence);
+}
+
+// The kernel's event for the agent's mmap removes the areas.
+bool AgentLink::post_give_back() {
+  if (!giving_back_) return false;
+  std::vector<Orders::Order> batch;
+  std::shared_ptr<MappedFile> file;
+  for (const Area& area : space_.areas().within(job::kEverywhere)) {
+    if (!area.file || (file && area.file != file)) continue;
+    if (!area.file->is_wanted() && !area.range.overlaps(to_give_back_)) continue;
+    file = area.file;
+    batch.push_back({area.range, area.offset,
+                     area.shared ? job::Order::Task::map_shared : job::Order::Task::map_private});
+    if (batch.size() == job::Control::kMaxOrders) break;
+  }
+  if (batch.empty()) {
+    giving_back_ = false;
+    to_give_back_ = {};
+    if (given_back_) std::exchange(given_back_, {})();
+    return false;
+  }
+  const auto settle = [this](const Orders::Order& /*order*/, Orders::State state) {
+    if (state == Orders::State::kept) job_.fail("a mapped file could not go back to the kernel");
+  };
+  orders_.post(job::Kind::give_back, std::move(batch), settle, file->fd());
+  return true;
+}
+
+void AgentLink::park() {
+  unpark_.cancel();
+  orders_.recall(job::kEverywhere);
+  evictor_.keep_all();
+  space_.residency().park();
+}
+
+void AgentLink::unpark() {
+  space_.residency().unpark();
+  hooks_.progressed();
+}
+
+}  // namespace pagelend::pager

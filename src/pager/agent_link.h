@@ -1,0 +1,53 @@
+#pragma once
+
+#include "pager/evictor.h"
+
+namespace pagelend::pager {
+
+/// Keeps the agent's thread in one process at work: it gives files back and evicts. A process whose
+/// agent does not answer, or achieves nothing, is parked.
+class AgentLink {
+ public:
+  struct Hooks {
+    /// The agent has finished a batch, or the process has been unparked.
+    std::function<void()> progressed;
+    /// The process has exited or run another program. `whole` is false if that lost pages.
+    std::function<void(bool whole)> ended;
+  };
+
+  /// Throws std::system_error.
+  AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor,
+            std::unique_ptr<Channel> channel, uint64_t process, Hooks hooks);
+
+  Orders& orders() { return orders_; }
+  /// Looks for work at the end of this batch of events.
+  void wake() { work_.soon(); }
+
+  /// Gives back the files that writers wait for, and those that overlap `range`. Calls `done`, if
+  /// there is one, when none is left.
+  void give_back(Range range, std::function<void()> done);
+  void kill();
+
+ private:
+  void on_message(const Parcel* parcel);
+  void work();
+  bool post_give_back();
+  void park();
+  void unpark();
+
+  JobContext& job_;
+  AddressSpace& space_;
+  Evictor& evictor_;
+  std::unique_ptr<Channel> channel_;
+  Fd pidfd_;
+  Orders orders_;
+  Hooks hooks_;
+  bool giving_back_ = false;
+  Range to_give_back_;
+  std::function<void()> given_back_;
+  Timer work_;
+  Timer silence_;
+  Timer unpark_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "pager/userfault.h"
+
+namespace pagelend::pager {
+
+class MappedFile;
+
+/// A stretch of a process's addresses that is paged.
+struct Area {
+  /// The part that lies in `other`.
+  Area within(Range other) const;
+
+  Range range;
+  /// Null for anonymous memory.
+  std::shared_ptr<MappedFile> file;
+  /// Of `range.start` in the file.
+  uint64_t offset = 0;
+  bool shared = false;
+  bool wiped_on_fork = false;
+  bool omitted_on_fork = false;
+};
+
+/// Areas that do not overlap.
+class AreaMap {
+ public:
+  /// Null if the address is in none. The pointer lasts until the next change.
+  const Area* find(uintptr_t address) const;
+  /// The parts of areas that lie in the range, in order.
+  std::vector<Area> within(Range range) const;
+  size_t size() const { return areas_.size(); }
+
+  /// Replaces whatever it overlaps.
+  void put(Area area);
+  void erase(Range range);
+
+ private:
+  /// By the end of their range.
+  std::map<uintptr_t, Area> areas_;
+};
+
+}  // namespace pagelend::pager

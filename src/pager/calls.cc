@@ -1,0 +1,92 @@
+#include "pager/calls.h"
+
+#include "pager/mapped_file.h"
+#include "pager/proc_maps.h"
+
+namespace pagelend::pager {
+
+using Kind = job::Call::Kind;
+
+bool Calls::changes_pages(const Call& call) {
+  return call.kind == Kind::map || call.kind == Kind::map_file || call.kind == Kind::grow ||
+         call.kind == Kind::discard;
+}
+
+int64_t Calls::carry_out(const Call& call) {
+  const Range range = call.range;
+  if (range.empty() || range.end > job::kEverywhere.end || range.start % kHalfBytes != 0 ||
+      range.end % kHalfBytes != 0) {
+    return -EINVAL;
+  }
+  switch (call.kind) {
+    case Kind::map:
+      return map({.range = range});
+    case Kind::map_file:
+      return map_file(call);
+    case Kind::grow:
+      return grow(range);
+    case Kind::discard:
+      space_.discard(range);
+      return std::ranges::any_of(space_.areas().within(range),
+                                 [](const Area& area) { return !area.file; });
+    case Kind::on_fork:
+      space_.set_fork_advice(range, static_cast<int>(call.value));
+      return 0;
+    case Kind::lock:
+      return lock(range);
+    case Kind::will_need:
+      will_need(range);
+      return 0;
+    case Kind::page_out:
+      evictor_.page_out(range);
+      return 0;
+    default:
+      return -EINVAL;
+  }
+}
+
+int64_t Calls::map(const Area& area) {
+  if (!userfault_.watch(area.range)) return -ENOMEM;
+  space_.map(area);
+  return 0;
+}
+
+int64_t Calls::map_file(const Call& call) {
+  std::shared_ptr<MappedFile> file = std::move(offered);
+  if (!file || file->is_wanted()) return -EAGAIN;
+  const uint64_t offset = round_down(call.value, kHalfBytes);
+  const uint64_t end = round_up(file->bytes(), kHalfBytes);
+  if (offset > end || call.range.bytes() > end - offset) return -EINVAL;
+  return map({.range = call.range,
+              .file = std::move(file),
+              .offset = offset,
+              .shared = (call.value & job::Call::kSharedMapping) != 0});
+}
+
+int64_t Calls::grow(Range range) {
+  const Area* below = space_.areas().find(range.start - 1);
+  if (below == nullptr || below->file) return 0;
+  Area added = *below;
+  added.range = range;
+  return map(added);
+}
+
+// Keys and the like are locked as asked. Whatever else gets locked, eviction leaves where it is.
+int64_t Calls::lock(Range range) {
+  size_t bytes = 0;
+  for (const Area& area : space_.areas().within(range)) bytes += area.range.bytes();
+  if (bytes == 0 || locked_bytes(pid) + bytes <= job_.quota.limit() * kPageBytes / 8) return 1;
+  job_.note("mlock asked for more than an eighth of the job's memory, which stayed paged");
+  return 0;
+}
+
+void Calls::will_need(Range range) {
+  std::vector<uintptr_t> addresses;
+  for (uintptr_t at = range.start; at < range.end && addresses.size() < job_.quota.limit() / 8;
+       at += kPageBytes) {
+    addresses.push_back(at);
+  }
+  loader_.prefetch(addresses, Urgency::ahead);
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,45 @@
+#include "pager/channel.h"
+
+#include <fcntl.h>
+
+namespace pagelend::pager {
+
+Channel::Channel(EventLoop& loop, Fd socket, const ucred& peer, DescriptorBudget::Ticket ticket)
+    : socket_(std::move(socket)), peer_(peer), ticket_(std::move(ticket)) {
+  watch_.emplace(loop, socket_.get(), EPOLLIN, [this](uint32_t events) { on_ready(events); });
+}
+
+void Channel::send(const job::Message& message, std::string_view text, int fd) {
+  if (!watch_ || (unsent_.empty() && send_parcel(socket_.get(), message, text, fd))) return;
+  if (unsent_.size() == kMaxUnsent) {
+    shutdown(socket_.get(), SHUT_RDWR);
+    return;
+  }
+  unsent_.push_back({message, std::string(text), Fd(fcntl(fd, F_DUPFD_CLOEXEC, 0))});
+  watch_->set_events(EPOLLIN | EPOLLOUT);
+}
+
+void Channel::flush() {
+  for (; !unsent_.empty(); unsent_.pop_front()) {
+    const Parcel& parcel = unsent_.front();
+    if (send_parcel(socket_.get(), parcel.message, parcel.text, parcel.fd.get())) continue;
+    if (errno == EAGAIN) return;
+    shutdown(socket_.get(), SHUT_RDWR);
+  }
+  watch_->set_events(EPOLLIN);
+}
+
+void Channel::on_ready(uint32_t events) {
+  if ((events & EPOLLOUT) != 0) flush();
+  std::optional<Parcel> parcel = receive_parcel(socket_.get());
+  if (!parcel && errno == EAGAIN) return;
+  if (parcel && parcel->message.version != job::kProtocolVersion) {
+    refuse("the node runs another version of pagelend");
+    parcel.reset();
+  }
+  if (!parcel) watch_.reset();
+  const Handler handler = handler_;
+  handler(parcel ? &*parcel : nullptr);
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <deque>
+
+#include "os/event_loop.h"
+#include "pager/datagrams.h"
+#include "pager/descriptors.h"
+
+namespace pagelend::pager {
+
+/// The node's end of one connection to the job socket. It never waits for the other end.
+class Channel {
+ public:
+  /// Gets each message, and at last null when the connection has ended. It may destroy the channel,
+  /// or give it another handler.
+  using Handler = std::function<void(Parcel*)>;
+
+  Channel(EventLoop& loop, Fd socket, const ucred& peer, DescriptorBudget::Ticket ticket);
+
+  const ucred& peer() const { return peer_; }
+  void set_handler(Handler handler) { handler_ = std::move(handler); }
+
+  /// The caller keeps `fd`. A peer that leaves kMaxUnsent messages unread is cut off.
+  void send(const job::Message& message, std::string_view text = {}, int fd = -1);
+  void refuse(std::string_view reason) { send({.kind = job::Kind::refused}, reason); }
+
+ private:
+  static constexpr size_t kMaxUnsent = 256;
+
+  void on_ready(uint32_t events);
+  void flush();
+
+  Fd socket_;
+  ucred peer_;
+  DescriptorBudget::Ticket ticket_;
+  Handler handler_;
+  std::deque<Parcel> unsent_;
+  std::optional<Watch> watch_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+
+#include "core/base/types.h"
+
+namespace pagelend {
+
+/// Waits, counted in buckets that are about 3% wide.
+class WaitHistogram {
+ public:
+  static constexpr size_t kBuckets = 768;
+
+  void add(Duration wait);
+
+  uint64_t count() const { return count_; }
+  Duration sum() const { return sum_; }
+  Duration max() const { return max_; }
+  /// No less than the wait that this fraction of all waits did not pass. Zero if there are none.
+  Duration quantile(double fraction) const;
+  /// The waits in the buckets that end by `limit`.
+  uint64_t count_within(Duration limit) const;
+
+  const std::array<uint64_t, kBuckets>& buckets() const { return buckets_; }
+  /// Every wait in the bucket is shorter.
+  static Duration end_of(size_t bucket);
+
+ private:
+  std::array<uint64_t, kBuckets> buckets_{};
+  uint64_t count_ = 0;
+  Duration sum_{};
+  Duration max_{};
+};
+
+/// Kept for each job, and for the node since it started.
+struct PagingCounters {
+  /// Pages that were not resident, by where they came from, whether a fault or read-ahead asked for
+  /// them. First touches are local.
+  uint64_t local = 0;
+  uint64_t remote = 0;
+  uint64_t disk = 0;
+  /// Those of them that were fetched before a fault asked.
+  uint64_t prefetched = 0;
+  /// Those from a lender or the disk that had never been resident: no memory would have saved them.
+  uint64_t first_reads = 0;
+  /// Faults on first writes to clean pages.
+  uint64_t write_faults = 0;
+
+  uint64_t evicted_clean = 0;
+  uint64_t evicted_dirty = 0;
+  /// Dirty pages that held only zeros, and were not written.
+  uint64_t evicted_zero = 0;
+
+  /// Of faults that waited for a lender or the disk.
+  WaitHistogram waits;
+  /// Of faults that went to the disk, until their read was handed to it.
+  WaitHistogram waits_before_disk;
+};
+
+struct PagerCounters {
+  PagingCounters paging;
+  uint64_t jobs_running = 0;
+  uint64_t jobs_started = 0;
+  /// Jobs that the node had to end.
+  uint64_t jobs_failed = 0;
+};
+
+}  // namespace pagelend

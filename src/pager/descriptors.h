@@ -1,0 +1,28 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <memory>
+
+namespace pagelend::pager {
+
+/// Shares the daemon's descriptors among users, so that none can use them all up.
+class DescriptorBudget {
+ public:
+  /// The descriptors are the user's until it is destroyed, which happens before the budget is.
+  using Ticket = std::shared_ptr<void>;
+
+  /// Raises the process's limit as far as it goes.
+  DescriptorBudget();
+
+  /// Null if the user has a quarter of all descriptors already, or all users have three quarters.
+  Ticket take(uid_t user, size_t descriptors);
+
+ private:
+  size_t quarter_;
+  size_t total_ = 0;
+  std::map<uid_t, size_t> used_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,130 @@
+#include "pager/evictor.h"
+
+#include <algorithm>
+
+namespace pagelend::pager {
+namespace {
+
+using Task = job::Order::Task;
+
+bool all_zero(const std::byte* bytes, size_t size) {
+  return bytes[0] == std::byte{0} && std::memcmp(bytes, bytes + 1, size - 1) == 0;
+}
+
+}  // namespace
+
+Evictor::Evictor(JobContext& job, AddressSpace& space, std::function<void()> has_work)
+    : job_(job), space_(space) {
+  space_.residency().on_victim = [this, has_work = std::move(has_work)](PageRef page) {
+    victims_.push_back(page.key());
+    has_work();
+  };
+}
+
+void Evictor::post(Orders& orders) {
+  std::vector<Orders::Order> batch;
+  size_t copied_bytes = 0;
+  for (; !victims_.empty() && batch.size() < job::Control::kMaxOrders &&
+         copied_bytes + kPageBytes <= job::Control::kBufferBytes;
+       victims_.pop_front()) {
+    const PageRef page = space_.table().at_key(victims_.front());
+    if (!page || !page->leaving || page->ordered) continue;
+    page->ordered = true;
+    Task task = Task::take_dirty;
+    if (page->state == Page::State::clean) {
+      const auto [set, index] = space_.stored(page);
+      const bool whole = page.range().bytes() == kPageBytes;
+      task = whole && set.wants_bytes(index) ? Task::copy_and_drop : Task::drop;
+    }
+    if (task != Task::drop) copied_bytes += page.range().bytes();
+    batch.push_back({.range = page.range(), .task = task, .key = page.key()});
+  }
+  if (batch.empty()) return;
+
+  std::ranges::sort(batch, {}, [](const Orders::Order& order) { return order.range.start; });
+  uint64_t offset = 0;
+  for (Orders::Order& order : batch) {
+    if (order.task != Task::drop)
+      order.offset = std::exchange(offset, offset + order.range.bytes());
+  }
+  orders.post(job::Kind::evict, std::move(batch),
+              [this, buffer = orders.buffer()](const Orders::Order& order, Orders::State state) {
+                settle(order, state, buffer);
+              });
+}
+
+void Evictor::keep_all() {
+  for (const uint64_t key : std::exchange(victims_, {})) {
+    const PageRef page = space_.table().at_key(key);
+    if (page && !page->ordered) space_.residency().keep(page);
+  }
+}
+
+void Evictor::trim(size_t pages) {
+  Residency& residency = space_.residency();
+  const size_t goal = std::min(residency.leaving() + pages, residency.size());
+  while (residency.leaving() < goal) {
+    Chunk* chunk = space_.table().following(hand_);
+    PageRef page = chunk->range.contains(hand_) ? space_.table().find(hand_) : PageRef{chunk};
+    for (; page && residency.leaving() < goal; page = page.next()) {
+      if (page->resident()) residency.choose(page);
+      hand_ = page.range().end;
+    }
+  }
+}
+
+void Evictor::page_out(Range range) {
+  for (Chunk* chunk : space_.table().overlapping(range)) {
+    for (PageRef page{chunk}; page; page = page.next()) {
+      if (page->resident() && page.range().overlaps(range)) space_.residency().choose(page);
+    }
+  }
+}
+
+bool Evictor::is_fruitless() {
+  if (refused_in_a_row_ <= 2 * space_.residency().size() + job::Control::kMaxOrders) return false;
+  refused_in_a_row_ = 0;
+  return true;
+}
+
+void Evictor::settle(const Orders::Order& order, Orders::State state, const std::byte* buffer) {
+  const PageRef page = space_.table().at_key(order.key);
+  page->ordered = false;
+  const bool dirty = order.task == Task::take_dirty;
+  if (state != Orders::State::evicted && (dirty || state != Orders::State::evicted_without_bytes)) {
+    if (state != Orders::State::cancelled) ++refused_in_a_row_;
+    space_.residency().keep(page);
+    return;
+  }
+  refused_in_a_row_ = 0;
+  if (dirty) {
+    store_dirty(page, buffer + order.offset);
+    return;
+  }
+  const Age age = space_.residency().leave(page);
+  const bool copied = order.task == Task::copy_and_drop && state == Orders::State::evicted;
+  const auto [set, index] = space_.stored(page);
+  set.evicted(index, copied ? frame_of(page, buffer + order.offset) : Frame(), age);
+  job_.count([](PagingCounters& counters) { ++counters.evicted_clean; });
+}
+
+void Evictor::store_dirty(PageRef page, const std::byte* bytes) {
+  const Age age = space_.residency().leave(page);
+  if (all_zero(bytes, page.range().bytes())) {
+    job_.count([](PagingCounters& counters) { ++counters.evicted_zero; });
+    return;
+  }
+  page->slot = job_.scratch.store(frame_of(page, bytes), age);
+  page->source = Page::Source::scratch;
+  job_.count([](PagingCounters& counters) { ++counters.evicted_dirty; });
+}
+
+Frame Evictor::frame_of(PageRef page, const std::byte* bytes) {
+  Frame frame = job_.node.cache.memory.take_frame();
+  const Range range = page.range();
+  if (range.bytes() < kPageBytes) std::ranges::fill(frame.bytes(), std::byte{0});
+  std::memcpy(&frame.bytes()[range.start - page.origin()], bytes, range.bytes());
+  return frame;
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "pager/address_space.h"
+#include "pager/orders.h"
+
+namespace pagelend::pager {
+
+/// Turns a process's victims into orders for its agent, and passes on what comes back: dirty pages
+/// to the scratch file, clean ones to their set.
+class Evictor {
+ public:
+  /// `has_work` is called when `post` should be, and does not call it at once.
+  Evictor(JobContext& job, AddressSpace& space, std::function<void()> has_work);
+
+  /// Posts the next batch, if there are victims. The orders are not busy.
+  void post(Orders& orders);
+  /// Keeps every victim that has no order yet.
+  void keep_all();
+
+  /// Chooses victims on the job's own account: this many, round the address space.
+  void trim(size_t pages);
+  void page_out(Range range);
+
+  /// Whether the agent has lately refused more pages than the process has. Asking starts a new
+  /// count.
+  bool is_fruitless();
+
+ private:
+  void settle(const Orders::Order& order, Orders::State state, const std::byte* buffer);
+  void store_dirty(PageRef page, const std::byte* bytes);
+  Frame frame_of(PageRef page, const std::byte* bytes);
+
+  JobContext& job_;
+  AddressSpace& space_;
+  /// Keys. At most one for each resident page counts.
+  std::deque<uint64_t> victims_;
+  uintptr_t hand_ = 0;
+  size_t refused_in_a_row_ = 0;
+};
+
+}  // namespace pagelend::pager

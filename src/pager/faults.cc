@@ -1,0 +1,168 @@
+#include "pager/faults.h"
+
+namespace pagelend::pager {
+namespace {
+
+using State = Page::State;
+using Status = Userfault::Status;
+
+/// Several threads can fault on a page at once, so one fault does not show that it is missing.
+constexpr uint8_t kSurprisesToBelieve = 16;
+
+Range half_at(uintptr_t address) {
+  return {round_down(address, kHalfBytes), round_down(address, kHalfBytes) + kHalfBytes};
+}
+
+bool is_untouched(PageRef page) {
+  return page->state == State::absent && page->source == Page::Source::zeros;
+}
+
+}  // namespace
+
+Faults::Faults(JobContext& job, AddressSpace& space, Userfault& userfault, Loader& loader,
+               Hooks hooks)
+    : job_(job),
+      space_(space),
+      userfault_(userfault),
+      loader_(loader),
+      hooks_(std::move(hooks)),
+      read_ahead_(job.quota.limit()),
+      retry_(job.node.timers(), [this] { serve_held(); }) {}
+
+void Faults::serve(const Fault& fault, Charge charge) {
+  if (loader_.paused()) return hold(fault);
+  const PageRef page = space_.page_at(fault.address);
+  if (!page) return serve_unknown(fault);
+  if (page->ordered && !hooks_.recall(page.range())) return hold(fault);
+  if (fault.protection && page->source == Page::Source::file) {
+    return job_.fail(
+        "it wrote to a file mapping that it made writable behind the C library's back");
+  }
+  if (page->state == State::absent) return serve_absent(fault, page, std::move(charge));
+  if (page->state == State::loading) {
+    const uintptr_t origin = page.origin();
+    loader_.join(page, fault.write, fault.seen);
+    return read_ahead(fault, origin);
+  }
+  space_.residency().keep(page);
+  fault.protection ? make_writable(fault, page) : serve_surprise(fault, page);
+}
+
+void Faults::serve_held() {
+  if (loader_.paused()) return;
+  if (std::exchange(overflowed_, false)) userfault_.wake_all();
+  for (const Fault& fault : std::exchange(held_, {})) serve(fault);
+}
+
+void Faults::hold(const Fault& fault) {
+  held_.size() < kMaxWaiting ? held_.push_back(fault) : void(overflowed_ = true);
+}
+
+void Faults::hold_briefly(const Fault& fault) {
+  hold(fault);
+  retry_.no_later_than(job_.node.now() + kRetryDelay);
+}
+
+// Filling the page proves that the address is still ours: a raw mremap has made a mapping longer.
+void Faults::serve_unknown(const Fault& fault) {
+  const Range half = half_at(fault.address);
+  const Area* below = space_.areas().find(half.start - 1);
+  if (below != nullptr && below->file && userfault_.make_writable(half) == Status::done) {
+    return job_.fail("it grew a file mapping behind the C library's back");
+  }
+  const auto filled = userfault_.fill_with_zeros(half);
+  if (filled.status == Status::busy) return hold_briefly(fault);
+  if (filled.progress) hooks_.unknown_memory(fault.address);
+}
+
+void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
+  if (!space_.residency().may_grow()) return hold(fault);
+  if (charge.pages() == 0) {
+    const size_t pages =
+        is_untouched(page) ? first_touches_.pages_for(page.range().start, job_.quota.longest_run())
+                           : 1;
+    charge = job_.quota.try_charge(pages);
+    if (charge.pages() == 0) return wait_for_memory(fault, pages);
+  }
+  if (is_untouched(page)) return fill_with_zeros(fault, page, std::move(charge));
+  const uintptr_t origin = page.origin();
+  loader_.load(page, charge.split_off_one(), Urgency::fault, fault.write && !page.chunk->file,
+               fault.seen);
+  read_ahead(fault, origin);
+}
+
+void Faults::wait_for_memory(const Fault& fault, size_t pages) {
+  if (awaiting_memory_ == kMaxWaiting) return hold_briefly(fault);
+  ++awaiting_memory_;
+  job_.quota.charge(pages, [this, alive = std::weak_ptr(alive_), fault](Charge charge) {
+    if (alive.expired()) return;
+    --awaiting_memory_;
+    serve(fault, std::move(charge));
+  });
+}
+
+// A dirty page that turns out to be missing is zeros, so a run that was cut short still counts.
+void Faults::fill_with_zeros(const Fault& fault, PageRef first, Charge charge) {
+  const size_t due = charge.pages();
+  PageRef last = first;
+  while (last.index + 1 < first.index + due && last.next() && is_untouched(last.next())) {
+    last = last.next();
+  }
+  const Range run{first.range().start, last.range().end};
+  const auto filled = userfault_.fill_with_zeros(run);
+  if (filled.status == Status::failed) return job_.fail(kNoMemoryForPage);
+  if (filled.status == Status::busy) hold_briefly(fault);
+  if (!filled.progress && !filled.overlap) return;
+  first_touches_.record(run, due);
+  for (PageRef page = first; page && page.index <= last.index; page = page.next()) {
+    const bool demanded = page.index == first.index;
+    space_.residency().arrive(
+        page, State::dirty,
+        demanded ? Residency::Arrival::demanded : Residency::Arrival::prefetched, charge);
+  }
+  job_.count([&](PagingCounters& counters) { counters.local += last.index - first.index + 1; });
+}
+
+void Faults::make_writable(const Fault& fault, PageRef first) {
+  const size_t due = first_writes_.pages_for(first.range().start, job_.quota.longest_run());
+  space_.residency().touch(first);
+  PageRef last = first;
+  space_.make_dirty(first);
+  // Two neighbours in a row may be chance, and a wrong guess costs a write to the disk.
+  while (due > 2 && last.index + 1 < first.index + due && last.next() &&
+         last.next()->state == State::clean && !last.next()->leaving) {
+    last = last.next();
+    space_.make_dirty(last);
+  }
+  const Range run{first.range().start, last.range().end};
+  if (userfault_.make_writable(run) == Status::busy) return hold_briefly(fault);
+  first_writes_.record(run, due);
+  job_.count([](PagingCounters& counters) { ++counters.write_faults; });
+}
+
+// The page counts as resident. Either the fault is stale, or the process has dropped the page.
+void Faults::serve_surprise(const Fault& fault, PageRef page) {
+  if (page.chunk->file) {
+    if (++page->surprises == kSurprisesToBelieve) space_.residency().leave(page);
+    return userfault_.wake(page.range());
+  }
+  const auto filled = userfault_.fill_with_zeros(half_at(fault.address));
+  if (filled.status == Status::busy) hold_briefly(fault);
+  if (filled.status == Status::failed) job_.fail(kNoMemoryForPage);
+  if (filled.progress) space_.make_dirty(page);
+}
+
+void Faults::read_ahead(const Fault& fault, uintptr_t origin) {
+  const auto page = static_cast<int64_t>(origin / kPageBytes);
+  const ReadAhead::Pages ahead = read_ahead_.on_fault(page);
+  if (ahead.count == 0) return;
+  std::vector<uintptr_t> addresses(ahead.count);
+  int64_t distance = ahead.first - page;
+  for (uintptr_t& address : addresses) {
+    address = origin + static_cast<uintptr_t>(distance) * kPageBytes;
+    distance += ahead.stride;
+  }
+  loader_.prefetch(addresses, Urgency::ahead, fault.write);
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,67 @@
+#pragma once
+
+#include "core/owner/read_ahead.h"
+#include "pager/loader.h"
+#include "pager/streaks.h"
+
+namespace pagelend::pager {
+
+struct Fault {
+  uintptr_t address = 0;
+  bool write = false;
+  /// The page was present, and write-protected.
+  bool protection = false;
+  /// In the process's own pid namespace.
+  pid_t thread = 0;
+  Time seen;
+};
+
+/// Serves one process's page faults. A fault may be stale by the time that it is served: waking its
+/// thread is always right, since that faults again if it has to.
+class Faults {
+ public:
+  struct Hooks {
+    /// Cancels the agent's order for a page. False if it is too late.
+    std::function<bool(Range)> recall;
+    /// A fault has come from memory that we were not told of.
+    std::function<void(uintptr_t)> unknown_memory;
+  };
+
+  Faults(JobContext& job, AddressSpace& space, Userfault& userfault, Loader& loader, Hooks hooks);
+
+  void serve(const Fault& fault, Charge charge = {});
+  /// Call it when the agent has finished a batch, the loader has resumed or the process is
+  /// unparked.
+  void serve_held();
+
+ private:
+  /// Of faults that wait for memory, and again of those that are held.
+  static constexpr size_t kMaxWaiting = 4096;
+
+  void hold(const Fault& fault);
+  void hold_briefly(const Fault& fault);
+  void serve_unknown(const Fault& fault);
+  void serve_absent(const Fault& fault, PageRef page, Charge charge);
+  void wait_for_memory(const Fault& fault, size_t pages);
+  void fill_with_zeros(const Fault& fault, PageRef first, Charge charge);
+  void make_writable(const Fault& fault, PageRef first);
+  void serve_surprise(const Fault& fault, PageRef page);
+  void read_ahead(const Fault& fault, uintptr_t origin);
+
+  JobContext& job_;
+  AddressSpace& space_;
+  Userfault& userfault_;
+  Loader& loader_;
+  Hooks hooks_;
+  ReadAhead read_ahead_;
+  Streaks first_touches_;
+  Streaks first_writes_;
+  std::vector<Fault> held_;
+  size_t awaiting_memory_ = 0;
+  /// Some faults have been dropped, so every thread must be woken to fault again.
+  bool overflowed_ = false;
+  Timer retry_;
+  std::shared_ptr<void> alive_ = std::make_shared<char>();
+};
+
+}  // namespace pagelend::pager

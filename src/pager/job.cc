@@ -1,0 +1,173 @@
+#include "pager/job.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/random.h>
+
+#include <nlohmann/json.hpp>
+
+#include "pager/report.h"
+
+namespace pagelend::pager {
+namespace {
+
+using job::Kind;
+
+/// Its userfaultfd, and a handle to kill it by. Its connection has a ticket of its own.
+constexpr size_t kDescriptorsAProcess = 2;
+/// Far below the references that a scratch slot can have, two of which each process may hold.
+constexpr size_t kMaxProcesses = 8192;
+
+uint64_t secret_number() {
+  uint64_t number = 0;
+  must(getrandom(&number, sizeof number, 0), "getrandom");
+  return number | 1U;
+}
+
+}  // namespace
+
+Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& token,
+         size_t cap_pages, std::function<void()> over)
+    : runner_(std::move(runner)),
+      over_(std::move(over)),
+      context_{.node = node,
+               .user = runner_->peer().uid,
+               .fail = [this](const std::string& reason) { fail(reason); },
+               .quota = {node.timers(), node.cache.memory, cap_pages,
+                         [this](size_t pages) { trim(pages); }},
+               .scratch = {node.timers(), node.cache.memory, node.disk, node.cache.owner,
+                           [this](const std::string& reason) { fail(reason); }}},
+      files_(context_,
+             [this] {
+               for (const auto& [number, process] : processes_) process->give_back_wanted_files();
+             }),
+      reap_(node.timers(), [this] { reap(); }) {
+  ++node.counters.jobs_started;
+  ++node.counters.jobs_running;
+  runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
+  runner_->send({.kind = Kind::accepted, .token = token});
+}
+
+Job::~Job() { --context_.node.counters.jobs_running; }
+
+void Job::join(std::unique_ptr<Channel>& channel, Fd userfault, uintptr_t doorbell) {
+  Userfault fresh(std::move(userfault));
+  if (!fresh.enable()) {
+    return channel->refuse("the node cannot set up its userfaultfd; see 'pagelend doctor'");
+  }
+  Process* process = add_process(std::move(fresh), doorbell);
+  if (process == nullptr) return channel->refuse("its job has been ended");
+  attach(*process, std::move(channel));
+}
+
+void Job::claim(std::unique_ptr<Channel>& channel, uint64_t process) {
+  const auto found = processes_.find(process);
+  if (killed_ || found == processes_.end() || found->second->attached()) {
+    return channel->refuse("its job has been ended");
+  }
+  channel->send({.kind = Kind::userfaultfd}, {}, found->second->userfault_fd());
+  attach(*found->second, std::move(channel));
+}
+
+void Job::offer_file(Channel& channel, uint64_t process, int file) {
+  const auto found = processes_.find(process);
+  std::shared_ptr<MappedFile> mapped = found != processes_.end() ? files_.open(file) : nullptr;
+  if (!mapped) return channel.refuse("the file cannot be paged");
+  channel.send({.kind = Kind::accepted}, {}, mapped->fd());
+  found->second->offer(std::move(mapped));
+}
+
+// `pagelend run` holds each userfaultfd too, so that none closes before its process is dead.
+Process* Job::add_process(Userfault userfault, uintptr_t doorbell) {
+  const uint64_t number = secret_number();
+  if (runner_) runner_->send({.kind = Kind::hold, .process = number}, {}, userfault.fd());
+  DescriptorBudget::Ticket ticket =
+      context_.node.descriptors.take(context_.user, kDescriptorsAProcess);
+  if (!ticket || processes_.size() == kMaxProcesses) fail("it has too many processes for its node");
+  if (killed_) return nullptr;
+  ++processes_started_;
+  const Process::Hooks hooks{.forked =
+                                 [this](Process& parent, Fd forked) {
+                                   Process* child =
+                                       add_process(Userfault(std::move(forked)), parent.doorbell());
+                                   if (child != nullptr) child->space().copy_from(parent.space());
+                                 },
+                             .ended =
+                                 [this](const Process& process) {
+                                   ended_.push_back(process.number());
+                                   reap_.soon();
+                                 }};
+  auto process = std::make_unique<Process>(context_, number, std::move(userfault), doorbell,
+                                           std::move(ticket), hooks);
+  return processes_.emplace(number, std::move(process)).first->second.get();
+}
+
+void Job::attach(Process& process, std::unique_ptr<Channel> channel) {
+  try {
+    process.attach(std::move(channel));
+  } catch (const std::system_error& error) {
+    fail(fmt::format("the node cannot take another of its processes: {}", error.what()));
+  }
+}
+
+void Job::on_runner(const Parcel* parcel) {
+  if (parcel == nullptr) {
+    if (!finished_) kill_all();
+    runner_.reset();
+    reap_.soon();
+  } else if (parcel->message.kind == Kind::finish && !std::exchange(finished_, true)) {
+    send_report();
+  }
+}
+
+void Job::send_report() {
+  files_.note_unsealed();
+  nlohmann::json report = report_of(context_);
+  report["processes"] = processes_started_;
+  runner_->send({.kind = Kind::report},
+                report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+void Job::trim(size_t pages) {
+  Process* largest = nullptr;
+  size_t most = 0;
+  size_t leaving = 0;
+  for (const auto& [number, process] : processes_) {
+    const Residency& residency = process->space().residency();
+    if (residency.parked()) continue;
+    leaving += residency.leaving();
+    if (residency.size() - residency.leaving() <= most) continue;
+    most = residency.size() - residency.leaving();
+    largest = process.get();
+  }
+  if (largest != nullptr && pages > leaving) {
+    largest->evictor().trim(std::max<size_t>(pages - leaving, kRunPages));
+  }
+}
+
+void Job::fail(const std::string& reason) {
+  if (killed_) return;
+  spdlog::warn("ended a job of user {}: {:?}", context_.user, reason);
+  ++context_.node.counters.jobs_failed;
+  if (runner_) {
+    runner_->refuse(reason);
+    if (!std::exchange(finished_, true)) send_report();
+  }
+  kill_all();
+}
+
+void Job::kill_all() {
+  killed_ = true;
+  for (const auto& [number, process] : processes_) process->kill();
+  reap_.soon();
+}
+
+void Job::reap() {
+  for (const uint64_t number : std::exchange(ended_, {})) {
+    processes_.erase(number);
+    if (runner_ && !killed_) runner_->send({.kind = Kind::let_go, .process = number});
+  }
+  if (killed_) processes_.clear();
+  if (processes_.empty() && !runner_) over_();
+}
+
+}  // namespace pagelend::pager

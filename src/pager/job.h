@@ -1,0 +1,48 @@
+#pragma once
+
+#include "pager/mapped_file.h"
+#include "pager/process.h"
+
+namespace pagelend::pager {
+
+/// One `pagelend run`: a command and all its descendants. It lasts until `pagelend run` and the
+/// last of its processes have gone.
+class Job {
+ public:
+  /// `runner` leads to `pagelend run`. `over` is called from the loop, and destroys the job later.
+  Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& token,
+      size_t cap_pages, std::function<void()> over);
+  Job(const Job&) = delete;
+  Job& operator=(const Job&) = delete;
+  ~Job();
+
+  /// These answer an agent's message. The first two take the channel if they accept.
+  void join(std::unique_ptr<Channel>& channel, Fd userfault, uintptr_t doorbell);
+  void claim(std::unique_ptr<Channel>& channel, uint64_t process);
+  void offer_file(Channel& channel, uint64_t process, int file);
+  void note(std::string_view text) { context_.note(text); }
+
+ private:
+  Process* add_process(Userfault userfault, uintptr_t doorbell);
+  void attach(Process& process, std::unique_ptr<Channel> channel);
+  void on_runner(const Parcel* parcel);
+  void send_report();
+  void trim(size_t pages);
+  void fail(const std::string& reason);
+  void kill_all();
+  void reap();
+
+  std::unique_ptr<Channel> runner_;
+  std::function<void()> over_;
+  JobContext context_;
+  MappedFiles files_;
+  std::map<uint64_t, std::unique_ptr<Process>> processes_;
+  std::vector<uint64_t> ended_;
+  uint64_t processes_started_ = 0;
+  /// The command has exited, and what it has left running may go on.
+  bool finished_ = false;
+  bool killed_ = false;
+  Timer reap_;
+};
+
+}  // namespace pagelend::pager

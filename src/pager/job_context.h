@@ -1,0 +1,71 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "core/cache.h"
+#include "pager/counters.h"
+#include "pager/descriptors.h"
+#include "pager/leases.h"
+#include "pager/quota.h"
+#include "seal/opener.h"
+#include "store/file_disk.h"
+#include "store/scratch.h"
+
+namespace pagelend::pager {
+
+/// What all jobs on a node share.
+struct PagerContext {
+  EventLoop& loop;
+  Cache& cache;
+  FileDisk& disk;
+  SealOpener& seals;
+  Leases leases = Leases(loop);
+  DescriptorBudget descriptors;
+  PagerCounters counters;
+  /// Charged pages of processes that cannot evict at present.
+  size_t parked_pages = 0;
+
+  Timers& timers() const { return loop.timers(); }
+  Time now() const { return loop.timers().now(); }
+};
+
+/// What all processes of a job share.
+struct JobContext {
+  /// Applies `count` to the job's counters and to the node's.
+  template <class Count>
+  void count(Count count) {
+    count(counters);
+    count(node.counters.paging);
+  }
+
+  /// Adds a line to the report, unless it is there already or there are too many.
+  void note(std::string_view text) {
+    constexpr size_t kMaxNotes = 24;
+    constexpr size_t kMaxNoteBytes = 400;
+    if (notes.size() < kMaxNotes) notes.emplace(text.substr(0, kMaxNoteBytes));
+  }
+
+  void add_touched(ptrdiff_t pages) {
+    touched_pages += static_cast<size_t>(pages);
+    peak_touched_pages = std::max(peak_touched_pages, touched_pages);
+  }
+
+  PagerContext& node;
+  uid_t user;
+  /// Ends the job with this message. Nothing is destroyed before the caller has returned.
+  std::function<void(const std::string& reason)> fail;
+  Quota quota;
+  Scratch scratch;
+  PagingCounters counters;
+  std::set<std::string> notes;
+  /// Pages that would be resident with unlimited memory.
+  size_t touched_pages = 0;
+  size_t peak_touched_pages = 0;
+  /// The most that one of its processes was seen to have outside the pager, its code included.
+  size_t peak_unpaged_bytes = 0;
+  /// What the page tables of its processes take.
+  size_t table_bytes = 0;
+};
+
+}  // namespace pagelend::pager

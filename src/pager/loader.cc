@@ -1,0 +1,172 @@
+#include "pager/loader.h"
+
+#include "pager/mapped_file.h"
+
+namespace pagelend::pager {
+
+using State = Page::State;
+
+Loader::Loader(JobContext& job, AddressSpace& space, Userfault& userfault)
+    : job_(job),
+      space_(space),
+      userfault_(userfault),
+      retry_(job.node.timers(), [this] { install_delayed(); }) {}
+
+void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
+                  std::optional<Time> fault) {
+  auto load =
+      std::make_shared<Load>(Load{page.key(), page.range(), std::move(charge), urgency, writable});
+  if (fault) load->faults.push_back(*fault);
+  page->state = State::loading;
+  const std::weak_ptr<Load> weak = load;
+  loads_.insert_or_assign(page.key(), std::move(load));
+  const auto [set, index] = space_.stored(page);
+  set.fetch(index, urgency, [this, weak](const Fetched& fetched) {
+    if (const auto current = weak.lock()) arrived(*current, fetched);
+  });
+}
+
+void Loader::join(PageRef page, bool writable, Time fault) {
+  constexpr size_t kMaxWaiters = 256;
+  Load& load = *loads_.at(page.key());
+  load.writable |= writable;
+  if (load.faults.size() < kMaxWaiters) load.faults.push_back(fault);
+  if (load.faults.size() > 1 || load.frame) return;
+  const auto [set, index] = space_.stored(page);
+  set.hurry(index);
+}
+
+void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable) {
+  if (paused_ || space_.residency().parked()) return;
+  const size_t most = job_.quota.longest_run();
+  while (!addresses.empty() && awaiting_memory_ < job_.quota.limit() / 8) {
+    std::vector<uintptr_t> wanted;
+    for (; !addresses.empty() && wanted.size() < most; addresses = addresses.subspan(1)) {
+      if (is_worth_prefetching(addresses.front())) wanted.push_back(addresses.front());
+    }
+    if (wanted.empty()) return;
+    if (urgency == Urgency::guess) {
+      prefetch_charged(wanted, job_.quota.try_charge(wanted.size()), urgency, writable);
+      continue;
+    }
+    awaiting_memory_ += wanted.size();
+    job_.quota.charge(wanted.size(), [this, alive = std::weak_ptr(alive_), wanted, urgency,
+                                      writable](Charge charge) {
+      if (alive.expired()) return;
+      awaiting_memory_ -= wanted.size();
+      prefetch_charged(wanted, std::move(charge), urgency, writable);
+    });
+  }
+}
+
+bool Loader::is_worth_prefetching(uintptr_t address) {
+  if (const PageRef page = space_.table().find(address)) {
+    return page->state == State::absent && page->source != Page::Source::zeros;
+  }
+  const Area* area = space_.areas().find(address);
+  return area != nullptr && area->file;
+}
+
+void Loader::prefetch_charged(std::span<const uintptr_t> addresses, Charge charge, Urgency urgency,
+                              bool writable) {
+  for (const uintptr_t address : addresses) {
+    if (charge.pages() == 0 || !is_worth_prefetching(address)) continue;
+    const PageRef page = space_.page_at(address);
+    if (page) load(page, charge.split_off_one(), urgency, writable && !page.chunk->file);
+  }
+}
+
+void Loader::resume() {
+  if (std::exchange(paused_, false)) install_delayed();
+}
+
+void Loader::forget_stale() {
+  bool awaited = false;
+  for (auto at = loads_.begin(); at != loads_.end();) {
+    const PageRef page = space_.table().at_key(at->first);
+    const Load& load = *at->second;
+    const bool stale = !page || page->state != State::loading;
+    awaited |= !load.faults.empty() && (stale || page.range() != load.range);
+    at = stale ? loads_.erase(at) : std::next(at);
+  }
+  if (awaited) userfault_.wake_all();
+}
+
+void Loader::arrived(Load& load, const Fetched& fetched) {
+  if (fetched.outcome == Outcome::damaged) {
+    job_.fail("a page could not be read back: the disk failed, or returned other bytes");
+    return;
+  }
+  load.outcome = fetched.outcome;
+  if (fetched.outcome == Outcome::disk && !load.faults.empty()) {
+    job_.count(
+        [&](PagingCounters& counters) { counters.waits_before_disk.add(fetched.before_disk); });
+  }
+  if (install(load, fetched.bytes)) return;
+  load.frame = fetched.frame != nullptr ? *fetched.frame
+                                        : job_.node.cache.memory.copy_to_frame(fetched.bytes);
+  delayed_.push_back(loads_.at(load.key));
+  if (!paused_) retry_.no_later_than(job_.node.now() + kRetryDelay);
+}
+
+bool Loader::install(Load& load, Bytes bytes) {
+  const PageRef page = space_.table().at_key(load.key);
+  if (!page || page->state != State::loading || bytes.empty()) {
+    abandon(load, page);
+    return true;
+  }
+  if (paused_) return false;
+  const Range range = page.range();
+  const auto filled = userfault_.fill(range, &bytes[range.start - page.origin()], load.writable);
+  if (filled.status == Userfault::Status::busy) return false;
+  if (filled.status != Userfault::Status::done) {
+    if (filled.status == Userfault::Status::failed) job_.fail(kNoMemoryForPage);
+    abandon(load, page);
+    return true;
+  }
+  count(load, page);
+  const auto arrival =
+      load.faults.empty() ? Residency::Arrival::prefetched : Residency::Arrival::demanded;
+  space_.residency().arrive(page, State::clean, arrival, load.charge);
+  const bool dirty = load.writable || (filled.overlap && !page.chunk->file);
+  loads_.erase(uint64_t{load.key});
+  if (dirty) space_.make_dirty(page);
+  return true;
+}
+
+void Loader::count(const Load& load, PageRef page) {
+  const Time now = load.faults.empty() ? Time() : std::chrono::steady_clock::now();
+  if (load.outcome == Outcome::disk && page->source == Page::Source::file) {
+    ++page.chunk->file->disk_reads;
+  }
+  job_.count([&](PagingCounters& counters) {
+    if (load.urgency != Urgency::fault) ++counters.prefetched;
+    if (load.outcome == Outcome::local) {
+      ++counters.local;
+      return;
+    }
+    ++(load.outcome == Outcome::remote ? counters.remote : counters.disk);
+    if (!page->touched) ++counters.first_reads;
+    for (const Time fault : load.faults) counters.waits.add(now - fault);
+  });
+}
+
+// Whoever waits faults again, and finds the page as it is now.
+void Loader::abandon(const Load& load, PageRef page) {
+  if (page && page->state == State::loading) page->state = State::absent;
+  if (!load.faults.empty()) userfault_.wake_all();
+  loads_.erase(uint64_t{load.key});
+}
+
+void Loader::install_delayed() {
+  bool busy = false;
+  for (const std::weak_ptr<Load>& weak : std::exchange(delayed_, {})) {
+    const auto load = weak.lock();
+    if (!load) continue;
+    busy = busy || !install(*load, load->frame.bytes());
+    if (busy) delayed_.push_back(weak);
+  }
+  if (busy && !paused_) retry_.no_later_than(job_.node.now() + kRetryDelay);
+}
+
+}  // namespace pagelend::pager

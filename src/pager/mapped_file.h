@@ -1,0 +1,62 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <map>
+
+#include "pager/job_context.h"
+#include "store/file_backing.h"
+
+namespace pagelend::pager {
+
+/// A file that a job has mapped read-only. Nobody can write it while this exists.
+class MappedFile {
+ public:
+  /// Throws std::system_error if the file cannot be leased.
+  MappedFile(JobContext& job, int file, DescriptorBudget::Ticket ticket,
+             std::function<void()> writer_appeared);
+  ~MappedFile();
+
+  PageSet& pages() { return *pages_; }
+  uint64_t bytes() const { return bytes_; }
+  int fd() const { return lease_.fd(); }
+  /// A writer is waiting for every mapping of it to go back to the kernel.
+  bool is_wanted() const { return lease_.is_wanted(); }
+
+  /// Says in the job's report what sealing would have saved, if anything.
+  void note_if_unsealed() const;
+  uint64_t disk_reads = 0;
+
+ private:
+  void on_writer();
+
+  JobContext& job_;
+  DescriptorBudget::Ticket ticket_;
+  std::string name_;
+  uint64_t bytes_;
+  std::function<void()> writer_appeared_;
+  Timer overdue_;
+  Lease lease_;
+  std::string why_not_shared_;
+  std::optional<FileBacking> backing_;
+  std::unique_ptr<PageSet> pages_;
+};
+
+/// The files that one job has mapped, each once however often it is mapped.
+class MappedFiles {
+ public:
+  MappedFiles(JobContext& job, std::function<void()> writer_appeared)
+      : job_(job), writer_appeared_(std::move(writer_appeared)) {}
+
+  /// `file` comes from the job. Null, with a note in the job's report, if it cannot be paged.
+  std::shared_ptr<MappedFile> open(int file);
+  void note_unsealed() const;
+
+ private:
+  JobContext& job_;
+  std::function<void()> writer_appeared_;
+  std::map<std::pair<dev_t, ino_t>, std::weak_ptr<MappedFile>> files_;
+  size_t sweep_at_ = 64;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,79 @@
+#include "pager/orders.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include "core/base/check.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr Duration kKeepBuffer = 500ms;
+
+}  // namespace
+
+Orders::Orders(Timers& timers, Channel& channel, uint64_t process)
+    : channel_(channel), free_buffer_(timers, [this] {
+        if (!busy_) madvise(control_->buffer.data(), control_->buffer.size(), MADV_REMOVE);
+      }) {
+  const Fd memory(must(memfd_create("pagelend", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create"));
+  must(ftruncate(memory.get(), sizeof(job::Control)), "ftruncate");
+  // A job that could shrink it would kill the daemon with SIGBUS.
+  must(fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL), "F_ADD_SEALS");
+  void* mapped =
+      mmap(nullptr, sizeof(job::Control), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
+  must(mapped == MAP_FAILED ? -1 : 0, "mmap");
+  control_ = static_cast<job::Control*>(mapped);
+  channel_.send({.kind = job::Kind::control, .process = process}, {}, memory.get());
+}
+
+Orders::~Orders() { munmap(control_, sizeof(job::Control)); }
+
+void Orders::post(job::Kind kind, std::vector<Order> orders, Settle settle, int file) {
+  PL_CHECK(!busy_ && orders.size() <= job::Control::kMaxOrders);
+  busy_ = true;
+  orders_ = std::move(orders);
+  settle_ = std::move(settle);
+  for (size_t i = 0; i < orders_.size(); ++i) {
+    job::Order& shared = control_->orders[i];
+    shared.range = orders_[i].range;
+    shared.offset = orders_[i].offset;
+    shared.task = orders_[i].task;
+    shared.state.store(State::posted, std::memory_order_release);
+  }
+  channel_.send({.kind = kind, .number = orders_.size()}, {}, file);
+}
+
+bool Orders::recall(Range range) {
+  bool recalled = true;
+  for (size_t i = 0; i < orders_.size(); ++i) {
+    if (!orders_[i].range.overlaps(range)) continue;
+    job::Order& shared = control_->orders[i];
+    if (shared.leave_posted(State::cancelled) || shared.state == State::cancelled) {
+      settle(i, State::cancelled);
+    } else {
+      recalled = false;
+    }
+  }
+  return recalled;
+}
+
+bool Orders::finish() {
+  bool whole = true;
+  for (size_t i = 0; i < orders_.size(); ++i) {
+    if (orders_[i].range.empty()) continue;
+    const State state = control_->orders[i].state.load(std::memory_order_acquire);
+    whole &= state != State::claimed;
+    settle(i, state);
+  }
+  orders_.clear();
+  busy_ = false;
+  free_buffer_.start_in(kKeepBuffer);
+  return whole;
+}
+
+void Orders::settle(size_t index, State state) {
+  settle_(std::exchange(orders_[index], {}), state);
+}
+
+}  // namespace pagelend::pager

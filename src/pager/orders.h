@@ -1,0 +1,52 @@
+#pragma once
+
+#include "pager/channel.h"
+#include "pager/userfault.h"
+
+namespace pagelend::pager {
+
+/// The memory that the node shares with one agent, and the one batch of orders that it is working
+/// on.
+class Orders {
+ public:
+  using State = job::Order::State;
+  struct Order {
+    Range range;
+    uint64_t offset = 0;
+    job::Order::Task task{};
+    /// For the caller.
+    uint64_t key = 0;
+  };
+  /// Called once for each order. The state comes from the agent, and may be anything.
+  using Settle = std::function<void(const Order&, State)>;
+
+  /// Sends the memory on `channel`. Throws std::system_error.
+  Orders(Timers& timers, Channel& channel, uint64_t process);
+  Orders(const Orders&) = delete;
+  Orders& operator=(const Orders&) = delete;
+  ~Orders();
+
+  job::Call& call() { return control_->call; }
+  const std::byte* buffer() const { return control_->buffer.data(); }
+
+  bool busy() const { return busy_; }
+  /// At most Control::kMaxOrders, and only when not busy. `file` goes with Kind::give_back.
+  void post(job::Kind kind, std::vector<Order> orders, Settle settle, int file = -1);
+  /// Cancels the orders that overlap the range. False if the agent has begun on one of them.
+  bool recall(Range range);
+  /// The agent has finished, or died. Settles the rest; false if it was in the middle of one.
+  bool finish();
+
+ private:
+  void settle(size_t index, State state);
+
+  Channel& channel_;
+  job::Control* control_;
+  bool busy_ = false;
+  /// An order's range is emptied once it is settled.
+  std::vector<Order> orders_;
+  Settle settle_;
+  Timer free_buffer_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include "core/memory/resident_set.h"
+#include "pager/area_map.h"
+#include "store/scratch.h"
+
+namespace pagelend::pager {
+
+struct Page {
+  enum class State : uint8_t {
+    absent,
+    loading,
+    clean,  ///< Resident and write-protected.
+    dirty,  ///< Resident, and the only copy.
+  };
+  /// Where its content is, unless it is dirty.
+  enum class Source : uint8_t { zeros, scratch, file };
+
+  bool resident() const { return state == State::clean || state == State::dirty; }
+
+  PageUse use;
+  Scratch::Slot slot = 0;
+  State state = State::absent;
+  Source source = Source::zeros;
+  /// It has been resident.
+  bool touched : 1 = false;
+  /// It has been chosen for eviction.
+  bool leaving : 1 = false;
+  /// The agent has an order for it.
+  bool ordered : 1 = false;
+  /// Faults that found it missing although it counts as resident.
+  uint8_t surprises = 0;
+};
+
+/// The pages of a short stretch of one area. mmap works in half pages, so the first and the last
+/// may have only one half in `range`. The other half, if mapped, is a page of another chunk.
+struct Chunk {
+  static constexpr size_t kMaxPages = 64;
+  static constexpr size_t kMaxBytes = kMaxPages * kPageBytes;
+
+  uint64_t id = 0;
+  Range range;
+  /// Where page 0 starts: at `range.start`, or half a page before.
+  uintptr_t origin = 0;
+  std::shared_ptr<MappedFile> file;
+  /// Page 0's index in the file.
+  PageIndex file_page = 0;
+  std::vector<Page> pages;
+};
+
+/// Lasts until the table's next change of shape.
+struct PageRef {
+  explicit operator bool() const { return chunk != nullptr; }
+  Page& operator*() const { return chunk->pages[index]; }
+  Page* operator->() const { return &chunk->pages[index]; }
+
+  /// Names the page for good, wherever mremap moves it.
+  uint64_t key() const { return chunk->id * Chunk::kMaxPages + index; }
+  uintptr_t origin() const { return chunk->origin + index * kPageBytes; }
+  Range range() const { return chunk->range.within({origin(), origin() + kPageBytes}); }
+  /// Empty at the end of the chunk.
+  PageRef next() const {
+    return index + 1 < chunk->pages.size() ? PageRef{chunk, index + 1} : PageRef{};
+  }
+
+  Chunk* chunk = nullptr;
+  size_t index = 0;
+};
+
+/// A process's chunks, which exist only where it has touched its areas. This is the data structure
+/// alone: AddressSpace sees to what the pages hold.
+class PageTable {
+ public:
+  /// The table adds its size to `bytes`.
+  explicit PageTable(size_t& bytes) : bytes_(bytes) {}
+  PageTable(const PageTable&) = delete;
+  PageTable& operator=(const PageTable&) = delete;
+
+  /// These give an empty reference if there is no such page.
+  PageRef find(uintptr_t address);
+  PageRef at_key(uint64_t key);
+
+  /// The chunks that overlap the range, in order.
+  std::vector<Chunk*> overlapping(Range range);
+  /// The first chunk that ends after `address`, or else the first of all. Null if there is none.
+  Chunk* following(uintptr_t address);
+
+  /// Adds a chunk of absent pages around an address of `area` that has none.
+  PageRef create(const Area& area, uintptr_t address);
+  /// Adds a copy of the part of `model` in `range`, pages included.
+  Chunk& copy(const Chunk& model, Range range);
+  /// Makes the chunk end at `address`.
+  void cut(Chunk& chunk, uintptr_t address);
+  void move(Chunk& chunk, uintptr_t start);
+  void erase(Chunk& chunk);
+
+ private:
+  Chunk& insert(Chunk chunk);
+
+  size_t& bytes_;
+  /// By the start of their range.
+  std::map<uintptr_t, Chunk> chunks_;
+  tsl::robin_map<uint64_t, Chunk*> by_id_;
+  uint64_t last_id_ = 0;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,125 @@
+#include "pager/pager.h"
+
+#include <fcntl.h>
+#include <sys/random.h>
+
+#include "admin/unix_socket.h"
+#include "pager/job.h"
+
+namespace pagelend {
+namespace {
+
+using job::Kind;
+using pager::Channel;
+using pager::DescriptorBudget;
+using pager::Job;
+using pager::PagerContext;
+using pager::Parcel;
+using pager::send_parcel;
+
+constexpr size_t kMinCapPages = 256;
+constexpr Duration kPauseAfterAcceptFails = 100ms;
+
+}  // namespace
+
+/// Takes connections, and passes each to the job that it names.
+class Pager::Lobby {
+ public:
+  Lobby(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
+        const std::filesystem::path& run_dir)
+      : context_{.loop = loop, .cache = cache, .disk = disk, .seals = seals},
+        device_(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)),
+        listener_(listen_unix(run_dir / job::kSocketName, 0666, SOCK_SEQPACKET)),
+        watch_(loop, listener_.get(), EPOLLIN, [this](uint32_t) { accept_one(); }),
+        listen_again_(loop.timers(), [this] { watch_.set_events(EPOLLIN); }),
+        reap_(loop.timers(), [this] {
+          for (const job::Token& token : std::exchange(over_, {})) jobs_.erase(token);
+        }) {}
+
+  const PagerCounters& counters() const { return context_.counters; }
+
+ private:
+  void accept_one();
+  void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel);
+  void start_job(std::unique_ptr<Channel> runner, uint64_t cap_bytes);
+
+  PagerContext context_;
+  Fd device_;
+  Fd listener_;
+  Watch watch_;
+  Timer listen_again_;
+  std::map<const Channel*, std::unique_ptr<Channel>> visitors_;
+  std::map<job::Token, std::unique_ptr<Job>> jobs_;
+  std::vector<job::Token> over_;
+  Timer reap_;
+};
+
+void Pager::Lobby::accept_one() {
+  Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket) {
+    if (errno == EAGAIN || errno == ECONNABORTED) return;
+    watch_.set_events(0);
+    return listen_again_.start_in(kPauseAfterAcceptFails);
+  }
+  const ucred peer = peer_of(socket.get());
+  DescriptorBudget::Ticket ticket = context_.descriptors.take(peer.uid, 1);
+  if (!ticket) {
+    send_parcel(socket.get(), {.kind = Kind::refused},
+                "the user has too many processes on the node");
+    return;
+  }
+  auto channel =
+      std::make_unique<Channel>(context_.loop, std::move(socket), peer, std::move(ticket));
+  channel->set_handler([this, key = channel.get()](Parcel* parcel) {
+    std::unique_ptr<Channel>& visitor = visitors_.at(key);
+    if (parcel != nullptr) on_message(visitor, *parcel);
+    if (parcel == nullptr || !visitor || parcel->message.kind != Kind::want_device) {
+      visitors_.erase(key);
+    }
+  });
+  visitors_.emplace(channel.get(), std::move(channel));
+}
+
+void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel) {
+  const job::Message& message = parcel.message;
+  if (message.kind == Kind::start) return start_job(std::move(channel), message.number);
+  const auto found = jobs_.find(message.token);
+  if (found == jobs_.end()) return channel->refuse("its job is over");
+  Job& job = *found->second;
+  switch (message.kind) {
+    case Kind::want_device:
+      return channel->send({.kind = Kind::accepted}, {}, device_.get());
+    case Kind::join:
+      return job.join(channel, std::move(parcel.fd), message.number);
+    case Kind::claim:
+      return job.claim(channel, message.process);
+    case Kind::offer_file:
+      return job.offer_file(*channel, message.process, parcel.fd.get());
+    case Kind::note:
+      return job.note(parcel.text);
+    default:
+      return channel->refuse("the node does not know this request");
+  }
+}
+
+void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, uint64_t cap_bytes) {
+  job::Token token;
+  must(getrandom(&token, sizeof token, 0), "getrandom");
+  const size_t cap_pages =
+      std::max((cap_bytes != 0 ? cap_bytes : UINT64_MAX) / kPageBytes, kMinCapPages);
+  jobs_.emplace(token,
+                std::make_unique<Job>(context_, std::move(runner), token, cap_pages, [=, this] {
+                  over_.push_back(token);
+                  reap_.soon();
+                }));
+}
+
+Pager::Pager(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
+             const std::filesystem::path& run_dir)
+    : lobby_(std::make_unique<Lobby>(loop, cache, disk, seals, run_dir)) {}
+
+Pager::~Pager() = default;
+
+const PagerCounters& Pager::counters() const { return lobby_->counters(); }
+
+}  // namespace pagelend

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "core/cache.h"
+#include "os/event_loop.h"
+#include "pager/counters.h"
+
+namespace pagelend {
+
+class FileDisk;
+class SealOpener;
+
+/// The front door for jobs: it listens on the job socket in `run_dir`, and pages the processes that
+/// `pagelend run` starts. Destroying it ends them. The loop's thread only, and one a process, since
+/// it handles SIGIO.
+class Pager {
+ public:
+  /// Throws std::system_error if the socket cannot be made.
+  Pager(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
+        const std::filesystem::path& run_dir);
+  ~Pager();
+
+  const PagerCounters& counters() const;
+
+ private:
+  class Lobby;
+  std::unique_ptr<Lobby> lobby_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <istream>
+#include <string>
+#include <vector>
+
+#include "pager/userfault.h"
+
+namespace pagelend::pager {
+
+/// One entry of /proc/PID/maps or /proc/PID/smaps.
+struct KernelMapping {
+  Range range;
+  bool writable = false;
+  bool executable = false;
+  bool shared = false;
+  bool anonymous = false;
+  std::string name;
+  /// These are in smaps only.
+  size_t resident_bytes = 0;
+  std::string flags;
+
+  /// A two-letter code of the line VmFlags.
+  bool has_flag(std::string_view code) const { return flags.find(code) != std::string::npos; }
+};
+
+std::vector<KernelMapping> parse_mappings(std::istream& text);
+
+/// `file` is "maps" or "smaps". Empty if the process has gone.
+std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file);
+
+/// Zero if the process has gone.
+size_t resident_bytes(pid_t pid);
+size_t locked_bytes(pid_t pid);
+
+}  // namespace pagelend::pager

@@ -1,0 +1,192 @@
+#include "pager/process.h"
+
+namespace pagelend::pager {
+namespace {
+
+/// Reading stops while this many wait for the agent.
+constexpr size_t kMaxChanges = 256;
+constexpr Duration kUnattachedInterval = 500ms;
+
+Range widened(Range range) {
+  return {range.start - std::min(range.start, Chunk::kMaxBytes), range.end + Chunk::kMaxBytes};
+}
+
+}  // namespace
+
+Process::Process(JobContext& job, uint64_t number, Userfault userfault, uintptr_t doorbell,
+                 DescriptorBudget::Ticket ticket, Hooks hooks)
+    : job_(job),
+      number_(number),
+      userfault_(std::move(userfault)),
+      doorbell_(doorbell),
+      ticket_(std::move(ticket)),
+      hooks_(std::move(hooks)),
+      space_(job),
+      loader_(job, space_, userfault_),
+      evictor_(job, space_, [this] { agent_->wake(); }),
+      faults_(job, space_, userfault_, loader_,
+              {.recall = [this](Range range) { return agent_->orders().recall(range); },
+               .unknown_memory = [this](uintptr_t address) { adopt_mapping_at(address); }}),
+      calls_(job, space_, userfault_, loader_, evictor_),
+      ring_back_(job.node.timers(), [this] { ring_back(); }),
+      check_unattached_(job.node.timers(), [this] { check_unattached(); }) {
+  watch_.emplace(job.node.loop, userfault_.fd(), EPOLLIN, [this](uint32_t events) {
+    // The kernel reports an error on a userfaultfd that the job has made blocking.
+    (events & EPOLLERR) != 0 ? job_.fail("it tampered with its userfaultfd") : read_messages();
+  });
+  check_unattached_.start_in(kUnattachedInterval);
+}
+
+Process::~Process() {
+  loader_.pause();
+  if (agent_) agent_->orders().finish();
+}
+
+void Process::attach(std::unique_ptr<Channel> channel) {
+  calls_.pid = channel->peer().pid;
+  agent_.emplace(job_, space_, evictor_, std::move(channel), number_,
+                 AgentLink::Hooks{.progressed = [this] { apply_changes(); },
+                                  .ended = [this](bool whole) { end(whole); }});
+  audit_.emplace(job_, space_, pid());
+  check_unattached_.cancel();
+  give_back_wanted_files();
+}
+
+void Process::give_back_wanted_files() {
+  if (agent_) agent_->give_back({}, {});
+}
+
+void Process::kill() {
+  if (agent_) agent_->kill();
+  watch_.reset();
+}
+
+// The kernel hands out faults before events, but a thread that caused an event has moved on by now.
+void Process::read_messages() {
+  std::array<uffd_msg, 64> room;  // NOLINT(*-member-init): the kernel fills it.
+  const std::span<uffd_msg> messages = userfault_.read(room);
+  bool doorbell = false;
+  for (const uffd_msg& message : messages) {
+    const auto& about = message.arg;
+    if (message.event == UFFD_EVENT_PAGEFAULT) {
+      doorbell |= about.pagefault.address == doorbell_;
+    } else if (message.event == UFFD_EVENT_UNMAP) {
+      changes_.emplace_back(Unmapped{{about.remove.start, about.remove.end}});
+    } else if (message.event == UFFD_EVENT_REMAP) {
+      const auto& remap = about.remap;
+      changes_.emplace_back(Moved{{remap.from, remap.from + remap.len}, remap.to});
+    } else if (message.event == UFFD_EVENT_FORK) {
+      changes_.emplace_back(Forked{Fd(static_cast<int>(about.fork.ufd))});
+    }
+  }
+  if (doorbell) on_doorbell();
+  if (!changes_.empty()) apply_changes();
+  for (const uffd_msg& message : messages) {
+    const auto& fault = message.arg.pagefault;
+    if (message.event != UFFD_EVENT_PAGEFAULT || fault.address == doorbell_) continue;
+    faults_.serve({.address = fault.address,
+                   .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
+                   .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0,
+                   .thread = static_cast<pid_t>(fault.feat.ptid),
+                   .seen = job_.node.now()});
+  }
+}
+
+void Process::on_doorbell() {
+  if (!agent_) return ring_back();
+  const job::Call& call = agent_->orders().call();
+  const uint32_t number = call.number.load(std::memory_order_acquire);
+  if (std::exchange(last_call_, number) == number) return;
+  changes_.emplace_back(Call{call.kind, call.range, call.value});
+}
+
+void Process::apply_changes() {
+  while (!changes_.empty() &&
+         std::visit([this](auto& change) { return apply(change); }, changes_.front())) {
+    changes_.pop_front();
+    loader_.forget_stale();
+  }
+  if (watch_) watch_->set_events(changes_.size() < kMaxChanges ? uint32_t{EPOLLIN} : 0);
+  changes_.empty() ? loader_.resume() : loader_.pause();
+  faults_.serve_held();
+}
+
+bool Process::apply(const Unmapped& change) {
+  if (!recall_near(change.range)) return false;
+  space_.unmap(change.range);
+  return true;
+}
+
+bool Process::apply(const Moved& change) {
+  const Range to{change.to, change.to + change.from.bytes()};
+  if (!recall_near(change.from) || !recall_near(to)) return false;
+  space_.move(change.from, change.to);
+  return true;
+}
+
+bool Process::apply(Forked& change) {
+  if (!recall_near(job::kEverywhere)) return false;
+  hooks_.forked(*this, std::move(change.userfault));
+  return true;
+}
+
+bool Process::apply(const Call& call) {
+  if (call.kind == job::Call::Kind::give_back) {
+    agent_->give_back(call.range, [this] { answer(0); });
+    return true;
+  }
+  if (Calls::changes_pages(call) && !recall_near(call.range.within(job::kEverywhere))) return false;
+  answer(calls_.carry_out(call));
+  return true;
+}
+
+// A change may split a chunk, which renames all the pages after the cut.
+bool Process::recall_near(Range range) {
+  return !agent_ || agent_->orders().recall(widened(range));
+}
+
+void Process::answer(int64_t result) {
+  agent_->orders().call().result = result;
+  ring_back();
+}
+
+void Process::ring_back() {
+  std::array<uint64_t, kHalfBytes / sizeof(uint64_t)> page{number_};
+  const auto filled = userfault_.fill({doorbell_, doorbell_ + kHalfBytes},
+                                      std::as_bytes(std::span(page)).data(), true);
+  if (filled.status == Userfault::Status::busy) ring_back_.start_in(kRetryDelay);
+  if (filled.status == Userfault::Status::failed) job_.fail(kNoMemoryForPage);
+}
+
+void Process::adopt_mapping_at(uintptr_t address) {
+  Range gap = audit_ ? audit_->anonymous_mapping_at(address) : Range{};
+  for (const Area& area : space_.areas().within(gap)) {
+    if (area.range.end <= address) gap.start = area.range.end;
+    if (area.range.start > address) gap.end = std::min(gap.end, area.range.start);
+  }
+  if (gap.contains(address) && !gap.contains(doorbell_) && !space_.areas().find(address) &&
+      userfault_.watch(gap)) {
+    space_.map({.range = gap});
+  }
+}
+
+// A child that was forked behind the C library's back has no agent, and says nothing when it exits.
+void Process::check_unattached() {
+  if (userfault_.is_dead()) return end(true);
+  if (!space_.residency().may_grow()) {
+    job_.fail("a child that it forked behind the C library's back needs memory, and cannot evict");
+  }
+  check_unattached_.start_in(kUnattachedInterval);
+}
+
+void Process::end(bool whole) {
+  const auto is_fork = [](const Change& change) { return std::holds_alternative<Forked>(change); };
+  if (std::ranges::any_of(changes_, is_fork)) {
+    whole ? apply_changes()
+          : job_.fail("a process was killed while its new child needed its pages");
+  }
+  watch_.reset();
+  hooks_.ended(*this);
+}
+
+}  // namespace pagelend::pager

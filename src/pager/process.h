@@ -1,0 +1,94 @@
+#pragma once
+
+#include <variant>
+
+#include "pager/agent_link.h"
+#include "pager/audit.h"
+#include "pager/calls.h"
+#include "pager/faults.h"
+
+namespace pagelend::pager {
+
+/// One address space of a job. It reads the userfaultfd, and applies the kernel's events and the
+/// agent's calls in their order. One that touches pages which the agent is evicting waits for the
+/// agent to finish, and all faults wait behind it.
+class Process {
+ public:
+  struct Hooks {
+    /// The new userfaultfd is the child's, which must be copied from this process before returning.
+    std::function<void(Process& parent, Fd userfault)> forked;
+    /// The process may be destroyed, but not before this returns.
+    std::function<void(Process&)> ended;
+  };
+
+  /// `number` is the secret by which a forked child claims it.
+  Process(JobContext& job, uint64_t number, Userfault userfault, uintptr_t doorbell,
+          DescriptorBudget::Ticket ticket, Hooks hooks);
+  ~Process();
+
+  uint64_t number() const { return number_; }
+  uintptr_t doorbell() const { return doorbell_; }
+  int userfault_fd() const { return userfault_.fd(); }
+  /// Zero until it is attached.
+  pid_t pid() const { return calls_.pid; }
+  bool attached() const { return agent_.has_value(); }
+  AddressSpace& space() { return space_; }
+  Evictor& evictor() { return evictor_; }
+  Loader& loader() { return loader_; }
+
+  /// `channel` leads to the agent's thread. Throws std::system_error.
+  void attach(std::unique_ptr<Channel> channel);
+  void offer(std::shared_ptr<MappedFile> file) { calls_.offered = std::move(file); }
+  /// A writer waits for one of the job's files.
+  void give_back_wanted_files();
+  /// Kills it if it is attached, and serves it no more.
+  void kill();
+
+ private:
+  struct Unmapped {
+    Range range;
+  };
+  struct Moved {
+    Range from;
+    uintptr_t to;
+  };
+  struct Forked {
+    Fd userfault;
+  };
+  using Change = std::variant<Unmapped, Moved, Forked, Call>;
+
+  void read_messages();
+  void on_doorbell();
+  void apply_changes();
+  bool apply(const Unmapped& change);
+  bool apply(const Moved& change);
+  bool apply(Forked& change);
+  bool apply(const Call& call);
+  bool recall_near(Range range);
+  void answer(int64_t result);
+  void ring_back();
+  void adopt_mapping_at(uintptr_t address);
+  void check_unattached();
+  void end(bool whole);
+
+  JobContext& job_;
+  uint64_t number_;
+  Userfault userfault_;
+  uintptr_t doorbell_;
+  DescriptorBudget::Ticket ticket_;
+  Hooks hooks_;
+  AddressSpace space_;
+  Loader loader_;
+  Evictor evictor_;
+  Faults faults_;
+  Calls calls_;
+  std::optional<AgentLink> agent_;
+  std::optional<Audit> audit_;
+  std::deque<Change> changes_;
+  uint32_t last_call_ = 0;
+  Timer ring_back_;
+  Timer check_unattached_;
+  std::optional<Watch> watch_;
+};
+
+}  // namespace pagelend::pager

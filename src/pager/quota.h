@@ -1,0 +1,82 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <memory>
+
+#include "core/memory/memory.h"
+
+namespace pagelend::pager {
+
+class Quota;
+
+/// Pages charged to a job and not yet resident. What is not spent goes back.
+class Charge {
+ public:
+  Charge() = default;
+  Charge(Quota& quota, size_t pages) : quota_(&quota), pages_(pages) {}
+  Charge(Charge&& other) noexcept : quota_(other.quota_), pages_(std::exchange(other.pages_, 0)) {}
+  Charge& operator=(Charge other) noexcept {
+    std::swap(quota_, other.quota_);
+    std::swap(pages_, other.pages_);
+    return *this;
+  }
+  ~Charge();
+
+  size_t pages() const { return pages_; }
+  Charge split_off_one();
+  /// The page is now resident, and Residency releases it.
+  void spend_one();
+
+ private:
+  Quota* quota_ = nullptr;
+  size_t pages_ = 0;
+};
+
+/// One job's share of the node's memory, held under the job's own cap if it has one.
+class Quota {
+ public:
+  using Charged = std::function<void(Charge)>;
+
+  /// `trim` is asked, from the loop, to see that this many pages are on their way out.
+  Quota(Timers& timers, Memory& memory, size_t cap_pages, std::function<void(size_t)> trim);
+
+  /// The most that the job can have: its cap or the node's limit.
+  size_t limit() const { return std::min(cap_, memory_.limit()); }
+  /// The most to ask for at once.
+  size_t longest_run() const { return std::clamp<size_t>(limit() / 256, 1, kRunPages); }
+  size_t peak() const { return peak_; }
+
+  /// Empty if there is no room now.
+  Charge try_charge(size_t pages);
+  /// Calls `charged` once there is room, perhaps before returning, unless the quota is destroyed.
+  void charge(size_t pages, Charged charged);
+  void force_charge(size_t pages);
+  void release(size_t pages);
+
+ private:
+  static constexpr size_t kHeadroom = 2 * kRunPages;
+
+  struct Waiter {
+    size_t pages;
+    Charged charged;
+  };
+
+  void count(size_t pages);
+  void ask_node(size_t pages, Charged charged);
+  void balance();
+
+  Timers& timers_;
+  Memory& memory_;
+  size_t cap_;
+  std::function<void(size_t)> trim_;
+  /// Includes what has been asked of the node.
+  size_t held_ = 0;
+  size_t asked_ = 0;
+  size_t peak_ = 0;
+  std::deque<Waiter> waiters_;
+  Timer balance_;
+  std::shared_ptr<void> alive_ = std::make_shared<char>();
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "pager/job_context.h"
+#include "pager/page_table.h"
+
+namespace pagelend::pager {
+
+/// A process's resident pages, as the node's ledger and replacement policy see them.
+///
+/// A process that cannot evict is parked: a stopped one, or a forked one that has no agent yet. Its
+/// pages are then no candidates, and hold at most half of the node's memory, so other jobs go on.
+class Residency : private Residence {
+ public:
+  using Arrival = ResidentSet::Arrival;
+
+  Residency(JobContext& job, PageTable& table);
+  ~Residency() override;
+
+  size_t size() const { return size_; }
+  size_t leaving() const { return leaving_; }
+  bool parked() const { return parked_; }
+  /// False once a parked process has taken all that it may.
+  bool may_grow() const { return !parked_ || size_ < parked_limit_; }
+
+  /// Makes an absent page resident, spending one page of `charge`.
+  void arrive(PageRef page, Page::State state, Arrival arrival, Charge& charge);
+  /// The same for a page that is in memory already. While parked, it costs nothing.
+  void adopt(PageRef page, Page::State state);
+  void touch(PageRef page);
+  /// Makes it absent, and gives the time since its last use.
+  Age leave(PageRef page);
+  /// Chooses it for eviction, and passes it to `on_victim`.
+  void choose(PageRef page);
+  /// It was chosen, and stays.
+  void keep(PageRef page);
+
+  void park();
+  void unpark();
+
+  std::function<void(PageRef)> on_victim;
+
+ private:
+  PageUse* use_of(uint64_t key) override;
+  void evict(std::span<const uint64_t> keys) override;
+  template <class Visit>
+  void each_resident(Visit visit);
+  void count_parked();
+
+  JobContext& job_;
+  ResidentSet& set_;
+  PageTable& table_;
+  ResidentSet::ResidenceId id_;
+  size_t size_ = 0;
+  size_t leaving_ = 0;
+  bool parked_ = false;
+  size_t parked_limit_ = 0;
+  /// Resident pages that are not charged.
+  size_t forgiven_ = 0;
+  /// Our part of PagerContext::parked_pages.
+  size_t counted_parked_ = 0;
+};
+
+}  // namespace pagelend::pager

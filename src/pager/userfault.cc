@@ -1,0 +1,114 @@
+#include "pager/userfault.h"
+
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+
+#include <filesystem>
+
+namespace pagelend::pager {
+namespace {
+
+using Status = Userfault::Status;
+
+/// The lowest address that can be mapped, to the highest without five-level page tables.
+constexpr Range kAllMappable{0x10000, 0x7ffffffff000};
+
+Status status_of(int error) {
+  switch (error) {
+    case EAGAIN:
+      return Status::busy;
+    case ENOENT:
+      return Status::unmapped;
+    case ESRCH:
+      return Status::dead;
+    default:
+      return Status::failed;
+  }
+}
+
+uffdio_range kernel_range(Range range) { return {range.start, range.bytes()}; }
+
+}  // namespace
+
+// There is no event for madvise: every eviction would wait for one. The agent tells us instead.
+bool Userfault::enable() {
+  std::error_code unknown;
+  const auto name = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd()), unknown);
+  uffdio_api api{.api = UFFD_API,
+                 .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP |
+                             UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_THREAD_ID |
+                             UFFD_FEATURE_PAGEFAULT_FLAG_WP};
+  return name == "anon_inode:[userfaultfd]" && ioctl(fd(), UFFDIO_API, &api) == 0;
+}
+
+std::span<uffd_msg> Userfault::read(std::span<uffd_msg> room) {
+  const ssize_t bytes = ::read(fd(), room.data(), room.size_bytes());
+  return room.first(static_cast<size_t>(std::max<ssize_t>(bytes, 0)) / sizeof(uffd_msg));
+}
+
+bool Userfault::watch(Range range) {
+  uffdio_register request{.range = kernel_range(range),
+                          .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};
+  return ioctl(fd(), UFFDIO_REGISTER, &request) == 0;
+}
+
+// The kernel fills within one mapping at a time, and mprotect splits mappings without an event.
+Userfault::Filled Userfault::fill(Range range, const std::byte* bytes, bool writable) {
+  Filled filled;
+  size_t step = range.bytes();
+  for (uintptr_t at = range.start; at < range.end && filled.status == Status::done;) {
+    uffdio_copy copy{.dst = at,
+                     .src = reinterpret_cast<uintptr_t>(bytes + (at - range.start)),
+                     .len = std::min(step, range.end - at),
+                     .mode = writable ? 0 : UFFDIO_COPY_MODE_WP};
+    ioctl(fd(), UFFDIO_COPY, &copy);
+    if (copy.copy > 0) {
+      filled.progress = true;
+      at += static_cast<size_t>(copy.copy);
+      step = range.bytes();
+    } else if (errno == EEXIST) {
+      filled.overlap = true;
+      at += kHalfBytes;
+    } else if (errno == ENOENT && copy.len > kHalfBytes) {
+      step = round_up(copy.len / 2, kHalfBytes);
+    } else {
+      filled.status = status_of(errno);
+    }
+  }
+  if (filled.overlap || filled.status == Status::unmapped) wake(range);
+  return filled;
+}
+
+Userfault::Filled Userfault::fill_with_zeros(Range range) {
+  alignas(kHalfBytes) static std::byte zeros[kMaxZeroBytes];
+  return fill(range, zeros, true);
+}
+
+Status Userfault::make_writable(Range range) {
+  uffdio_writeprotect request{.range = kernel_range(range)};
+  if (ioctl(fd(), UFFDIO_WRITEPROTECT, &request) == 0) return Status::done;
+  const Status status = status_of(errno);
+  if (status != Status::unmapped) return status;
+  if (range.bytes() == kHalfBytes) {
+    wake(range);
+    return status;
+  }
+  const uintptr_t middle = round_down(range.start + range.bytes() / 2, kHalfBytes);
+  const Status first = make_writable({range.start, middle});
+  return first == Status::busy ? first : make_writable({middle, range.end});
+}
+
+void Userfault::wake(Range range) {
+  uffdio_range request = kernel_range(range);
+  ioctl(fd(), UFFDIO_WAKE, &request);
+}
+
+void Userfault::wake_all() { wake(kAllMappable); }
+
+// UFFDIO_CONTINUE does nothing to anonymous memory, but first looks whether the process is there.
+bool Userfault::is_dead() {
+  uffdio_continue probe{.range = {kAllMappable.start, kHalfBytes}};
+  return ioctl(fd(), UFFDIO_CONTINUE, &probe) != 0 && errno == ESRCH;
+}
+
+}  // namespace pagelend::pager

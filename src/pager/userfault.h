@@ -1,0 +1,60 @@
+#pragma once
+
+#include <linux/userfaultfd.h>
+
+#include <span>
+
+#include "agent/control.h"
+#include "os/fd.h"
+
+namespace pagelend::pager {
+
+using job::kHalfBytes;
+using job::Range;
+using job::round_down;
+using job::round_up;
+
+/// One process's userfaultfd. No call throws, since the process can change or die at any time.
+class Userfault {
+ public:
+  enum class Status : uint8_t {
+    done,
+    busy,      ///< The kernel has an event for us, or the process has yet to act on one. Try again.
+    unmapped,  ///< An event will say so.
+    dead,
+    failed,
+  };
+  struct Filled {
+    Status status = Status::done;
+    /// Some of the range is now present that was not.
+    bool progress = false;
+    /// Some of it was present already, and has been left as it was.
+    bool overlap = false;
+  };
+
+  explicit Userfault(Fd fd) : fd_(std::move(fd)) {}
+  int fd() const { return fd_.get(); }
+
+  /// Sets up a descriptor that a job has sent. False if it is no new userfaultfd.
+  bool enable();
+
+  /// The messages that are waiting, as many as fit.
+  std::span<uffd_msg> read(std::span<uffd_msg> room);
+
+  bool watch(Range range);
+  /// Fills what is missing, and wakes the threads that wait for it.
+  Filled fill(Range range, const std::byte* bytes, bool writable);
+  /// At most kMaxZeroBytes, writable.
+  Filled fill_with_zeros(Range range);
+  Status make_writable(Range range);
+  void wake(Range range);
+  void wake_all();
+  bool is_dead();
+
+  static constexpr size_t kMaxZeroBytes = 64 * kHalfBytes;
+
+ private:
+  Fd fd_;
+};
+
+}  // namespace pagelend::pager
