@@ -10,7 +10,10 @@ using nlohmann::json;
 
 std::unique_ptr<Policy> yardstick(const std::string& name, const Traffic& traffic,
                                   const Scheduler& clock, uint64_t seed) {
-  if (name == "exact-lru") return exact_lru(traffic, clock);
+  const size_t frames = traffic.nodes * traffic.node_pages;
+  if (name == "exact-lru") return exact_lru(traffic, clock, frames);
+  // Less what a real node keeps free for pages in transit and for evicting ahead.
+  if (name == "lru-usable") return exact_lru(traffic, clock, frames - frames / 64);
   if (name == "original") return original_policy(traffic, clock, seed);
   if (name == "random") return random_placement(traffic, clock, seed);
   return no_lending(traffic, clock);
@@ -50,8 +53,8 @@ json with_misses(json sample, const Policy& policy) {
 }  // namespace
 
 const std::vector<std::string>& policies() {
-  static const std::vector<std::string> all{"pagelend", "exact-lru", "original", "random",
-                                            "lend-off"};
+  static const std::vector<std::string> all{"pagelend", "exact-lru", "lru-usable",
+                                            "original", "random",    "lend-off"};
   return all;
 }
 

@@ -13,13 +13,14 @@ std::vector<LruLists::Page> number_pages(const Traffic& traffic) {
 
 }  // namespace
 
-ModelCluster::ModelCluster(const Traffic& traffic, const Scheduler& clock, bool pooled)
+ModelCluster::ModelCluster(const Traffic& traffic, const Scheduler& clock, size_t nodes,
+                           size_t node_pages)
     : traffic_(traffic),
       clock_(clock),
       first_page_(number_pages(traffic)),
       pages_(first_page_.back()),
       own_(pages_.size(), traffic.nodes),
-      frames_(pooled ? 1 : traffic.nodes, {traffic.node_pages * (pooled ? traffic.nodes : 1)}) {}
+      frames_(nodes, {node_pages}) {}
 
 void ModelCluster::use(size_t job, std::span<const PageIndex> pages) {
   const NodeIndex node = traffic_.jobs[job].node % nodes();

@@ -11,8 +11,10 @@ namespace pagelend::sim {
 /// gives up its oldest page, guests being made to look older. By itself it forwards nothing.
 class ModelCluster : public Policy {
  public:
-  /// With `pooled`, all frames belong to one node on which all jobs run.
-  ModelCluster(const Traffic& traffic, const Scheduler& clock, bool pooled);
+  /// With fewer nodes than the traffic has, several of those share one.
+  ModelCluster(const Traffic& traffic, const Scheduler& clock, size_t nodes, size_t node_pages);
+  ModelCluster(const Traffic& traffic, const Scheduler& clock)
+      : ModelCluster(traffic, clock, traffic.nodes, traffic.node_pages) {}
 
   void start(size_t /*job*/) override {}
   void use(size_t job, std::span<const PageIndex> pages) override;

@@ -13,7 +13,7 @@ namespace {
 class RandomPlacement final : public ModelCluster {
  public:
   RandomPlacement(const Traffic& traffic, const Scheduler& clock, uint64_t seed)
-      : ModelCluster(traffic, clock, false), random_(seed) {}
+      : ModelCluster(traffic, clock), random_(seed) {}
 
  private:
   std::optional<NodeIndex> forward(NodeIndex /*from*/, const Page& victim) override {
@@ -29,7 +29,7 @@ class RandomPlacement final : public ModelCluster {
 class OriginalPolicy final : public ModelCluster {
  public:
   OriginalPolicy(const Traffic& traffic, const Scheduler& clock, uint64_t seed)
-      : ModelCluster(traffic, clock, false),
+      : ModelCluster(traffic, clock),
         clock_(clock),
         frames_(traffic.nodes * traffic.node_pages),
         random_(seed) {}
@@ -106,8 +106,8 @@ class OriginalPolicy final : public ModelCluster {
 
 }  // namespace
 
-std::unique_ptr<Policy> exact_lru(const Traffic& traffic, const Scheduler& clock) {
-  return std::make_unique<ModelCluster>(traffic, clock, true);
+std::unique_ptr<Policy> exact_lru(const Traffic& traffic, const Scheduler& clock, size_t frames) {
+  return std::make_unique<ModelCluster>(traffic, clock, 1, frames);
 }
 
 std::unique_ptr<Policy> original_policy(const Traffic& traffic, const Scheduler& clock,
@@ -121,7 +121,7 @@ std::unique_ptr<Policy> random_placement(const Traffic& traffic, const Scheduler
 }
 
 std::unique_ptr<Policy> no_lending(const Traffic& traffic, const Scheduler& clock) {
-  return std::make_unique<ModelCluster>(traffic, clock, false);
+  return std::make_unique<ModelCluster>(traffic, clock);
 }
 
 }  // namespace pagelend::sim

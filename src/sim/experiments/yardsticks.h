@@ -10,7 +10,7 @@
 namespace pagelend::sim {
 
 /// The cluster's memory as one LRU cache. It has no remote misses.
-std::unique_ptr<Policy> exact_lru(const Traffic& traffic, const Scheduler& clock);
+std::unique_ptr<Policy> exact_lru(const Traffic& traffic, const Scheduler& clock, size_t frames);
 
 /// The Global Memory Service of Feeley and others (SOSP 1995).
 std::unique_ptr<Policy> original_policy(const Traffic& traffic, const Scheduler& clock,
