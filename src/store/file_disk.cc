@@ -126,7 +126,9 @@ class FileDisk::File : public DiskFile {
     for (const Written& written : unsynced_) {
       const uint64_t lost_of_four = all ? 4 : random() % 5;
       for (size_t at = 0; at < written.bytes; at += kSectorBytes) {
-        if (random() % 4 < lost_of_four) discard(fd_.get(), written.offset + at, kSectorBytes);
+        if (random() % 4 >= lost_of_four) continue;
+        const std::error_code error = discard(fd_.get(), written.offset + at, kSectorBytes);
+        if (error) throw std::system_error(error, "cannot simulate a power loss");
       }
     }
   }

@@ -160,7 +160,7 @@ class Scratch::Store {
     const auto [first, end] = span_of(batch);
     for (Slot slot = first; slot < end; ++slot) staging_.written(slot);
     slots_.put_back(batch.segment);
-    batches_.erase(SlotTable::Segment{batch.segment});
+    batches_.erase(batches_.find(batch.segment));
     --under_way_;
     trim_.soon();
     start_closed();

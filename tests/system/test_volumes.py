@@ -93,19 +93,31 @@ def test_any_alignment_and_size_behaves_like_an_array_of_bytes(cluster, structur
 
 @pytest.mark.parametrize("structured", [True, False])
 def test_a_request_twice_the_nodes_memory_stays_within_it(cluster, structured):
+    def peak_bytes():
+        status = Path(f"/proc/{cluster.nodes()[0]['pid']}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) * 1024
+
     data = random.Random(2).randbytes(32 * MIB)
     with connect(cluster.create_volume(0, "big", "33M"), structured) as client:
+        client.pwrite(b"warm", 0, nbd.CMD_FLAG_FUA)
+        before = peak_bytes()
         client.pwrite(data, 77)
         assert client.pread(len(data), 77) == data
-    status = Path(f"/proc/{cluster.nodes()[0]['pid']}/status").read_text()
-    assert int(status.split("VmHWM:")[1].split()[0]) * 1024 < 26 * MIB
+    assert peak_bytes() - before < (16 + 3) * MIB
 
 
 def test_fio_verifies_four_connections_and_pages_reach_lenders(cluster, work):
     uri = cluster.create_volume(0, "fio", "32M")
     options = "--rw=randrw --bsrange=512-128k --size=8M --offset_increment=8M --numjobs=4"
     checks = "--iodepth=32 --verify=crc32c --verify_fatal=1 --loops=3 --fsync=64"
-    run("fio", "--name=v", "--ioengine=nbd", f"--uri={uri}", *f"{options} {checks}".split(), cwd=work)
+    run(
+        "fio",
+        "--name=v",
+        "--ioengine=nbd",
+        f"--uri={uri}",
+        *f"{options} {checks}".split(),
+        cwd=work,
+    )
 
     def lent():
         run("nbdcopy", uri, "null:")

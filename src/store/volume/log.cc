@@ -13,7 +13,7 @@ constexpr Duration kMaxUnsaved = 1s;
 constexpr size_t kCommitFromRetired = 12;
 constexpr size_t kMaxRetired = 18;
 
-void answer_all(auto waiters, std::error_code error) {
+void answer_all(const auto& waiters, std::error_code error) {
   for (const DiskDone& done : waiters) done(error);
 }
 

@@ -104,9 +104,9 @@ struct PowerLossTest : FileDiskTest {};
 TEST_P(PowerLossTest, ForgetsExactlyWhatWasNotSynced) {
   std::ofstream(folder / "volume").flush();
   const auto file = disk.open_durable(folder / "volume");
-  perform(file, Kind::write, 0, page(1));
-  perform(file, Kind::sync);
-  perform(file, Kind::write, 1, page(2));
+  EXPECT_FALSE(perform(file, Kind::write, 0, page(1)));
+  EXPECT_FALSE(perform(file, Kind::sync));
+  EXPECT_FALSE(perform(file, Kind::write, 1, page(2)));
   disk.lose_power(0);
   std::vector<std::byte> left(2 * kPageBytes);
   const Fd fd(open((folder / "volume").c_str(), O_RDONLY));

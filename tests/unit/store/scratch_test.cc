@@ -113,8 +113,8 @@ TEST_F(ScratchTest, DamageIsNeverData) {
 
 TEST_F(ScratchTest, AFullDiskIsReportedOnceAndLosesNoPage) {
   disk.inject({.full = true});
-  std::vector<Slot> slots;
-  for (uint64_t content = 0; content < 300; ++content) slots.push_back(store(content));
+  std::vector<Slot> slots(300);
+  for (uint64_t content = 0; content < 300; ++content) slots[content] = store(content);
   run_for(1s);
   EXPECT_THAT(failures, testing::ElementsAre(testing::HasSubstr("No space left on device")));
   for (uint64_t content = 0; content < 300; ++content) {

@@ -24,7 +24,10 @@ struct Workload {
 class Life {
  public:
   Life(const Workload& workload, Crash from, uint64_t seed)
-      : workload_(workload), rig_(from.file), allowed_(std::move(from.allowed)), content_(seed << 24U) {
+      : workload_(workload),
+        rig_(from.file),
+        allowed_(std::move(from.allowed)),
+        content_(seed << 24U) {
     rig_.random.seed(seed);
   }
 

@@ -153,7 +153,9 @@ TEST_F(VolumeTest, RandomRewritesStayWithinMemoryAndSpace) {
     ASSERT_LE(rig->file->allocated_bytes(),
               2 * contents.size() * kPageBytes + Cleaner::kAllowanceBytes);
   }
-  for (PageIndex page = 0; page < contents.size(); page += 16) rig->erase(page + 1, page + 16);
+  for (PageIndex page = 0; page < contents.size(); page += 16) {
+    ASSERT_FALSE(rig->erase(page + 1, page + 16));
+  }
   expect_space_for(contents.size() / 16);
   lose_power();
   for (PageIndex page = 0; page < contents.size(); ++page) {
@@ -172,7 +174,8 @@ TEST_F(VolumeTest, PartialWritesThatWaitForOnePageAllLand) {
     rig->volume->write(0, frame, at, at + 512, [&](std::error_code error) { pending -= !error; });
   }
   ASSERT_TRUE(rig->run_until([&] { return pending == 0; }));
-  rig->volume->read(0, [&](std::error_code, const Frame& page) { pending += holds(page.bytes(), 99); });
+  rig->volume->read(
+      0, [&](std::error_code, const Frame& page) { pending += holds(page.bytes(), 99); });
   EXPECT_EQ(pending, 1);
 }
 
