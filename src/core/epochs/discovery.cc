@@ -102,12 +102,14 @@ void Discovery::join(const Peer& contact, std::span<const Peer> members) {
   }
 }
 
+void Discovery::put_forward(const Peer& peer) {
+  if (peer.address == context_.self.address || roster_.contains(peer)) return;
+  if (joiners_.size() < Roster::kMaxMembers) joiners_.push_back({peer, kPlansToJoin});
+}
+
 void Discovery::admit(const Join& join) {
   const size_t before = joiners_.size();
-  for (const Peer& peer : join.members) {
-    if (peer.address == context_.self.address || roster_.contains(peer)) continue;
-    if (joiners_.size() < Roster::kMaxMembers) joiners_.push_back({peer, kPlansToJoin});
-  }
+  for (const Peer& peer : join.members) put_forward(peer);
   if (joiners_.size() > before) listener_.joiners_wait(join.number);
 }
 

@@ -32,6 +32,8 @@ class Discovery {
 
   /// Tells a node where this one stands.
   void answer(const Peer& to);
+  /// Makes the node one of the `joiners`.
+  void put_forward(const Peer& peer);
   /// Up to `limit` of the nodes that have asked this one to bring them in, and are not in yet.
   std::vector<Peer> joiners(size_t limit) const;
 

@@ -87,13 +87,14 @@ void Gather::branch_out(const Arc& arc, size_t pieces, bool replacing) {
   }
 }
 
-// A repeated poll names no boot, so that it also finds a node that has restarted.
+// After an unanswered poll the next names no boot, so that it also finds a node that has restarted.
 void Gather::poll(Branch& branch) {
   Poll down = poll_;
   down.arc = branch.arc;
   down.elapsed_us = microseconds(context_.now() - began_);
   down.due_us = microseconds(poll_.due_us * 1us - pace_.level());
-  context_.router.send(branch.polls++ == 0 ? branch.head : Peer{branch.head.address}, down);
+  const bool unanswered = branch.polls++ > 0 && branch.state == State::polled;
+  context_.router.send(unanswered ? Peer{branch.head.address} : branch.head, down);
   branch.last_poll = context_.now();
 }
 
@@ -121,6 +122,16 @@ void Gather::receive(const Peer& from, const Report& report) {
   merged_.highest = std::max(merged_.highest, report.highest);
 }
 
+// A working head's report may be lost too. Only the last ones are asked again: when many are late,
+// they are waiting for dead nodes.
+Time Gather::next_poll(const Branch& branch) const {
+  if (branch.polls == 0) return began_;
+  if (branch.state == State::polled) return branch.last_poll + pace_.patience();
+  const bool among_last = std::ranges::count(branches_, State::working, &Branch::state) <= 2;
+  return branch.state == State::working && among_last ? branch.last_poll + 4 * pace_.patience()
+                                                      : kNever;
+}
+
 void Gather::advance() {
   const Time now = context_.now();
   if (roster_.digest() != poll_.roster) return;
@@ -129,16 +140,16 @@ void Gather::advance() {
   // Replacing a head adds branches.
   for (size_t i = 0; i < branches_.size() && now < next; ++i) {  // NOLINT(modernize-loop-convert)
     Branch& branch = branches_[i];
-    if (branch.state == State::polled &&
-        (branch.polls == 0 || now >= branch.last_poll + pace_.patience())) {
-      if (branch.polls == (size_of(branch.arc) > 0 ? kPollsOfHead : kPollsOfLeaf)) {
+    if (now >= next_poll(branch)) {
+      const int polls = size_of(branch.arc) > 0 ? kPollsOfHead : kPollsOfLeaf;
+      if (branch.state == State::polled && branch.polls == polls) {
         branch.state = State::silent;
         branch_out(std::exchange(branch.arc, {}), branch.replacing ? 2 : 1, true);
         continue;
       }
       poll(branch);
     }
-    if (branch.state == State::polled) next = std::min(next, branch.last_poll + pace_.patience());
+    next = std::min(next, next_poll(branch));
     waiting |= branch.state == State::polled || branch.state == State::working;
   }
   if (waiting) {

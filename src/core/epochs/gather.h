@@ -44,6 +44,7 @@ class Gather {
   void poll(Branch& branch);
   Branch* branch_of(const Peer& from, const Round& round);
   void receive(const Peer& from, const Report& report);
+  Time next_poll(const Branch& branch) const;
   void advance();
   void finish();
 

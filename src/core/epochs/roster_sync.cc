@@ -11,7 +11,7 @@ static_assert(kMaxParts * RosterPart::kMaxMembers >= Roster::kMaxMembers);
 
 }  // namespace
 
-RosterSync::RosterSync(Context& context, Pace pace, Roster& roster, std::function<void()> arrived)
+RosterSync::RosterSync(Context& context, Pace pace, Roster& roster, Arrived arrived)
     : context_(context),
       pace_(pace),
       roster_(roster),
@@ -63,8 +63,11 @@ void RosterSync::receive(const RosterPart& part) {
   if (std::popcount(wanted_.parts) < part.parts) return;
   retry_.cancel();
   if (members_.empty() || Roster::digest_of(members_, doubted_) != wanted_.roster) return;
+  std::vector<Peer> earlier = roster_.members();
+  std::erase_if(earlier,
+                [this](const Peer& peer) { return roster_.doubted().contains(peer.address); });
   roster_.replace(std::exchange(members_, {}), std::exchange(doubted_, {}));
-  arrived_();
+  arrived_(earlier);
 }
 
 }  // namespace pagelend

@@ -10,8 +10,11 @@ namespace pagelend {
 /// serves such copies.
 class RosterSync {
  public:
-  /// `arrived` is called when a copy has replaced the roster.
-  RosterSync(Context& context, Pace pace, Roster& roster, std::function<void()> arrived);
+  using Arrived = std::function<void(const std::vector<Peer>& earlier)>;
+
+  /// `arrived` is called when a copy has replaced the roster, with the `earlier` members that were
+  /// not doubted.
+  RosterSync(Context& context, Pace pace, Roster& roster, Arrived arrived);
 
   /// Replaces any earlier request for another digest. Gives up silently after a few tries.
   void fetch(const Peer& from, uint64_t digest);
@@ -25,7 +28,7 @@ class RosterSync {
   Context& context_;
   Pace pace_;
   Roster& roster_;
-  std::function<void()> arrived_;
+  Arrived arrived_;
   Peer source_;
   AskRoster wanted_;
   int tries_left_ = 0;

@@ -30,7 +30,7 @@ Rounds::Rounds(Context& context, Pace pace, Roster& roster, std::vector<Address>
       pace_(pace),
       roster_(roster),
       listener_(listener),
-      sync_(context, pace, roster, [this] { roster_arrived(); }),
+      sync_(context, pace, roster, [this](const auto& earlier) { roster_arrived(earlier); }),
       discovery_(context, roster, std::move(seeds), *this),
       gather_(context, pace, roster, [this](Report& report) { gathered(report); }),
       succession_(context, pace, roster, [this] { coordinate(); }),
@@ -157,6 +157,7 @@ void Rounds::receive(const Peer& from, const Plan& plan) {
 
 void Rounds::adopt(Plan plan) {
   plan_ = std::move(plan);
+  planned_ = context_.now();
   std::vector<Gather::Child> children;
   if (own_report_) children = gather_.children();
   const double step = 1.0 / static_cast<double>(children.size() + 1);
@@ -209,8 +210,15 @@ bool Rounds::catch_up(const Peer& from, uint64_t digest, const RosterChange& cha
   return false;
 }
 
-void Rounds::roster_arrived() {
+void Rounds::roster_arrived(const std::vector<Peer>& earlier) {
   ++counters_.roster_copies;
+  // Another group has claimed this node. The rest of its own would be left without polls, or the
+  // two would poll it by turns for ever.
+  if (context_.now() < planned_ + pace_.renewal()) {
+    for (const Peer& peer : earlier) {
+      if (roster_.find(peer.address) == nullptr) discovery_.put_forward(peer);
+    }
+  }
   if (auto plan = std::exchange(waiting_plan_, {})) return adopt(std::move(*plan));
   if (!std::exchange(poll_waits_, false)) return;
   succession_.round_began(poll_.round, began_);

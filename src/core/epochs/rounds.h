@@ -49,7 +49,7 @@ class Rounds final : private Discovery::Listener {
   void asked_for_plan(const Peer& from, const Round& round);
   /// False if the roster has to be fetched first.
   bool catch_up(const Peer& from, uint64_t digest, const RosterChange& change);
-  void roster_arrived();
+  void roster_arrived(const std::vector<Peer>& earlier);
   bool coordinating() const { return poll_.round.coordinator == context_.self.address; }
 
   Context& context_;
@@ -71,6 +71,7 @@ class Rounds final : private Discovery::Listener {
   std::optional<Plan> waiting_plan_;
   /// The latest plan, with the sample for all of this node's branch.
   Plan plan_;
+  Time planned_;
   RosterChange last_change_;
 
   Timer say_working_;

@@ -7,12 +7,13 @@
 namespace pagelend {
 namespace {
 
-/// The first successors have a turn each. After them each turn has twice as many as the one before,
-/// so that the small side of a partition gets a coordinator too.
-constexpr uint32_t kSingleTurns = 4;
-
-double turn_of(uint32_t rank) {
-  return rank <= kSingleTurns ? rank : kSingleTurns + 2 * std::log2(rank - kSingleTurns + 1);
+/// The first successors have a turn each. The others wait until a second round is overdue too, or
+/// all who missed one poll would take over together. Then each turn has more of them than the one
+/// before, so that the small side of a partition soon gets a coordinator.
+Duration delay_of(uint32_t rank, Pace pace) {
+  if (rank <= kFanOut) return rank * pace.stagger();
+  const auto turns = 2 * std::log2(rank - kFanOut) * pace.stagger();
+  return pace.epoch + pace.gathering() + std::chrono::duration_cast<Duration>(turns);
 }
 
 }  // namespace
@@ -56,8 +57,7 @@ uint32_t Succession::rank_in_ring() const {
 }
 
 void Succession::wait(Duration epoch) {
-  const auto delay = std::chrono::duration_cast<Duration>(pace_.stagger() * turn_of(rank_));
-  turn_.start_at(std::min(hurried_turn_, began_ + epoch + delay));
+  turn_.start_at(std::min(hurried_turn_, began_ + epoch + delay_of(rank_, pace_)));
 }
 
 // The first successors head the branches of that round's tree, so they are the first to hear of it.
