@@ -30,12 +30,12 @@ groups:
 
       - alert: PagelendDirectoryRot
         expr: >
-          sum by (job, instance) (rate(pagelend_wasted_fetches_total[5m]))
-          > 0.05 * sum by (job, instance) (rate(pagelend_fetched_remote_pages_total[5m])) + 10
+          sum by (job, instance) (rate(pagelend_directory_wasted_fetches_total[5m]))
+          > 0.01 * sum by (job, instance) (rate(pagelend_directory_fetches_total[5m])) + 10
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "Over one fetch in twenty goes to a node that lacks the page"
+          summary: "Over 1% of the fetches of shared pages go to a node that lacks the page"
 
       - alert: PagelendGoingToDisk
         expr: >

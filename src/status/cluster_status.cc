@@ -25,6 +25,27 @@ Json entry_of(size_t id, const std::string& name, Json answer) {
   return entry;
 }
 
+/// Each node reports its own part of every shared index that it knows.
+Json shared_indexes(const Json& nodes) {
+  std::map<std::string, Json> indexes;
+  for (const Json& node : nodes) {
+    for (const Json& part : node.value("shared", Json::array())) {
+      const auto [entry, is_first] = indexes.try_emplace(part.at("id"), part);
+      if (is_first) continue;
+      Json& index = entry->second;
+      for (const auto& [key, value] : part.items()) {
+        if (value.is_number() && key != "bytes") {
+          index[key] = index.value(key, uint64_t{0}) + value.get<uint64_t>();
+        }
+      }
+      if (index.value("name", "").empty()) index["name"] = part.value("name", "");
+    }
+  }
+  Json list = Json::array();
+  for (auto& [id, index] : indexes) list.push_back(std::move(index));
+  return list;
+}
+
 /// The cluster's coordinator is the one that most nodes name, and its epoch their latest.
 Json combine(Json nodes) {
   struct Following {
@@ -52,6 +73,7 @@ Json combine(Json nodes) {
     node["coordinator"] = number_of(node["follows"]);
     node.erase("follows");
   }
+  status["shared"] = shared_indexes(nodes);
   status["nodes"] = std::move(nodes);
   return status;
 }

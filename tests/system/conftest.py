@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from pagelend.cluster import Cluster
+from pagelend.site import Site
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 
@@ -65,3 +66,22 @@ def ordinary_user(work):
         return {"cwd": work}
     nobody = pwd.getpwnam("nobody")
     return {"user": nobody.pw_uid, "group": nobody.pw_gid, "extra_groups": [], "cwd": work}
+
+
+@pytest.fixture
+def make_site(program, work):
+    """make_site(nodes, **settings) gives a Site of real nodes, running unless started=False."""
+    sites = []
+
+    def make(nodes, started=True, **settings):
+        site = Site(program, work / f"site{len(sites)}", nodes, **settings)
+        sites.append(site)
+        if started:
+            for node in range(nodes):
+                site.start(node)
+            site.wait_until_joined()
+        return site
+
+    yield make
+    for site in sites:
+        site.kill()

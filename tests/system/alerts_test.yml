@@ -1,0 +1,50 @@
+# For `promtool test rules`. Node "well" is healthy throughout, and each other node has one failure.
+rule_files: [../../packaging/prometheus/alerts.yml]
+tests:
+  - interval: 15s
+    input_series:
+      - {series: 'pagelend_guest_pages_total{node="well",event="accepted"}', values: 0+900000x99}
+      - {series: 'pagelend_guest_pages_total{node="well",event="refused"}', values: 0+3000x99}
+      - {series: 'pagelend_guest_pages_total{node="herded",event="accepted"}', values: 0+9000x99}
+      - {series: 'pagelend_guest_pages_total{node="herded",event="refused"}', values: 0+3000x99}
+      - {series: 'pagelend_plans_total{node="well"}', values: 0+7x99}
+      - {series: 'pagelend_plans_total{node="stuck"}', values: 5+0x99}
+      - {series: 'pagelend_node_up{node="well"}', values: 1+0x99}
+      - {series: 'pagelend_node_up{node="alone"}', values: 1+0x99}
+      - {series: 'pagelend_node_up{node="dead"}', values: 0+0x99}
+      - {series: 'pagelend_members{node="well"}', values: 2+0x99}
+      - {series: 'pagelend_members{node="alone"}', values: 1+0x99}
+      - {series: 'pagelend_directory_fetches_total{node="well"}', values: 0+90000x99}
+      - {series: 'pagelend_directory_wasted_fetches_total{node="misled"}', values: 0+9000x99}
+      - {series: 'pagelend_faults_total{node="well",source="remote"}', values: 0+90000x99}
+      - {series: 'pagelend_faults_total{node="well",source="disk"}', values: 0+30x99}
+      - {series: 'pagelend_faults_total{node="slow",source="disk"}', values: 0+6000x99}
+      - {series: 'pagelend_memory_bytes{node="well"}', values: 100+0x99}
+      - {series: 'pagelend_free_bytes{node="well"}', values: 50+0x99}
+      - {series: 'pagelend_disk_errors_total{node="well"}', values: 3+0x99}
+      - {series: 'pagelend_disk_errors_total{node="broken"}', values: 0+1x99}
+      - {series: 'pagelend_ignored_packets_total{node="well",reason="replays"}', values: 0+1x99}
+      - {series: 'pagelend_ignored_packets_total{node="odd",reason="bad_key"}', values: 0+1x99}
+    promql_expr_test:
+      - expr: sum by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="PagelendHerding",node="herded"}', value: 1}
+          - {labels: '{alertname="PagelendNoCoordinator",node="stuck"}', value: 1}
+          - {labels: '{alertname="PagelendSplit",node="alone"}', value: 1}
+          - {labels: '{alertname="PagelendDirectoryRot"}', value: 1}
+          - {labels: '{alertname="PagelendGoingToDisk",node="slow"}', value: 1}
+          - {labels: '{alertname="PagelendNodeDown",node="dead"}', value: 1}
+          - {labels: '{alertname="PagelendDiskErrors",node="broken"}', value: 1}
+          - {labels: '{alertname="PagelendKeyOrVersionMismatch",node="odd"}', value: 1}
+
+  - name: a full cluster goes to disk by design, and a few wasted fetches are normal
+    interval: 15s
+    input_series:
+      - {series: 'pagelend_faults_total{node="slow",source="disk"}', values: 0+6000x99}
+      - {series: 'pagelend_memory_bytes{node="slow"}', values: 100+0x99}
+      - {series: 'pagelend_free_bytes{node="slow"}', values: 1+0x99}
+      - {series: 'pagelend_directory_fetches_total{node="slow"}', values: 0+90000x99}
+      - {series: 'pagelend_directory_wasted_fetches_total{node="slow"}', values: 0+600x99}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}

@@ -1,0 +1,72 @@
+"""What is installed beside the program."""
+
+import shlex
+import shutil
+import subprocess
+
+import pytest
+from heap_job import heap_command, heap_job
+
+from pagelend.cluster import Cluster
+
+
+def output(*command, **how):
+    return subprocess.check_output(command, text=True, stderr=subprocess.STDOUT, **how)
+
+
+@pytest.mark.skipif(not shutil.which("dpkg-shlibdeps"), reason="needs dpkg-dev")
+def test_the_debian_package_pages_a_job_from_wherever_it_is_unpacked(built_program, work):
+    output("cpack", "-G", "DEB", "-B", work / "cpack", cwd=built_program.parent)
+    (package,) = (work / "cpack").glob("pagelend_*.deb")
+    assert "libssl3" in output("dpkg-deb", "--field", package, "Depends")
+    output("dpkg-deb", "--extract", package, work / "root")
+    unit = (work / "root/usr/lib/systemd/system/pagelend.service").read_text()
+    assert 'ExecStart="/usr/bin/pagelend" node' in unit
+
+    program = work / "root/usr/bin/pagelend"
+    with Cluster(program, work / "cluster", 2, memory="32M", disk="none") as cluster:
+        with heap_job(cluster.job(0, heap_command(40))) as job:
+            job.check()
+        assert cluster.nodes()[0]["faults"]["remote"] > 0
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
+def test_systemd_accepts_the_units(program):
+    units = list(program.parents[1].glob("lib/systemd/system/*.service"))
+    assert len(units) == 2
+    assert "pagelend" not in output("systemd-analyze", "verify", "--man=no", *units)
+
+
+def test_the_man_pages_render_and_cover_every_setting(program, work):
+    pages = program.parents[1] / "share/man"
+    commands = output("man", "--warnings", "-l", pages / "man1/pagelend.1")
+    assert "warning" not in commands and "pagelend cluster partition" in commands
+    assert "--one-way" in commands and "--report" in commands
+
+    (work / "wrong.toml").write_text("x = 1")
+    error = subprocess.run([program, "node", "--config", work / "wrong.toml"], capture_output=True)
+    settings = error.stderr.decode().partition("The settings are:")[2].split()
+    page = output("man", "--warnings", "-l", pages / "man5/pagelend.toml.5")
+    example = (program.parents[1] / "share/pagelend/pagelend.toml").read_text()
+    assert settings and all(name in page and name in example for name in settings)
+
+
+@pytest.mark.parametrize(
+    "typed, offered",
+    [
+        (["clu"], ["cluster"]),
+        (["cluster", "re"], ["resume", "restart"]),
+        (["cluster", "up", "--dir", "d", "--n"], ["--nodes", "--net-delay"]),
+        (["cluster", "up", "--disk", "n"], ["none", "nvme"]),
+        (["run", "--", "minimap"], ["minimap2"]),
+    ],
+)
+def test_completion(program, typed, offered):
+    words = [str(program), *typed]
+    script = f"""
+        source {program.parents[1]}/share/bash-completion/completions/pagelend
+        COMP_WORDS=({shlex.join(words)}) COMP_CWORD={len(typed)}
+        _pagelend {shlex.join([words[0], words[-1], words[-2]])}
+        echo "${{COMPREPLY[@]}}"
+    """
+    assert output("bash", "-c", script).split()[: len(offered)] == offered

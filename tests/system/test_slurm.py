@@ -1,0 +1,151 @@
+"""Jobs under Debian's own Slurm and Snakemake."""
+
+import contextlib
+import json
+import os
+import random
+import shutil
+import socket
+import subprocess
+
+import pytest
+from heap_job import heap_command, heap_job
+
+from pagelend.cluster import wait_for
+
+SLURM_CONF = """
+ClusterName=test
+SlurmctldHost={host}(127.0.0.1)
+SlurmUser=root
+AuthInfo=socket={folder}/munge.sock
+StateSaveLocation={folder}/state
+SlurmdSpoolDir={folder}/spool
+SlurmctldPidFile={folder}/slurmctld.pid
+SlurmdPidFile={folder}/slurmd.pid
+MailProg=/bin/true
+MpiDefault=none
+ProctrackType=proctrack/linuxproc
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU_Memory
+SlurmdParameters=config_overrides
+JobAcctGatherType=jobacct_gather/linux
+JobAcctGatherFrequency=1
+JobAcctGatherParams=OverMemoryKill
+Prolog={folder}/prolog
+Epilog={folder}/epilog
+NodeName={host} NodeAddr=127.0.0.1 CPUs=2 RealMemory=1000
+PartitionName=all Nodes=ALL Default=YES
+"""
+
+needs_slurm = pytest.mark.skipif(
+    os.geteuid() != 0 or not shutil.which("slurmd"),
+    reason="needs root, and scripts/install-packages.sh services",
+)
+
+
+@contextlib.contextmanager
+def running(*command, **how):
+    with subprocess.Popen(command, **how) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+@pytest.fixture
+def site(make_site):
+    return make_site(2, memory="256M")
+
+
+@pytest.fixture
+def as_user(site, program, work):
+    """Starts a Slurm whose one node is the site's node 0, in a network namespace of its own.
+
+    Gives the words that run a command there as an ordinary user.
+    """
+    folder = work / "slurm"
+    folder.mkdir()
+    host = socket.gethostname().partition(".")[0]
+    (folder / "slurm.conf").write_text(SLURM_CONF.format(host=host, folder=folder))
+    for hook in ("prolog", "epilog"):
+        installed = program.parents[1] / "share/pagelend/slurm" / hook
+        (folder / hook).write_text(
+            f"#!/bin/sh\nPAGELEND_CONFIG={site.config(0)} exec {installed}\n"
+        )
+        (folder / hook).chmod(0o755)
+    subprocess.run(["mungekey", f"--keyfile={folder}/munge.key"], check=True)
+    munge_files = {"socket": "sock", "key-file": "key", "pid-file": "pid", "seed-file": "seed"}
+    munge = [f"--{option}={folder}/munge.{end}" for option, end in munge_files.items()]
+    # Slurm resolves no name on a machine whose only address is 127.0.0.1.
+    network = "ip link set lo up && ip address add 127.0.0.2/8 dev lo && echo && exec sleep 1d"
+
+    with contextlib.ExitStack() as stack:
+        holder = stack.enter_context(
+            running("unshare", "-n", "sh", "-c", network, stdout=subprocess.PIPE)
+        )
+        assert holder.stdout.readline()
+        inside = ["nsenter", "-n", f"-t{holder.pid}", "env", f"SLURM_CONF={folder}/slurm.conf"]
+        stack.enter_context(running("munged", "--foreground", "--force", *munge))
+        wait_for((folder / "munge.sock").exists, "munged")
+        stack.enter_context(running(*inside, "slurmctld", "-D"))
+        stack.enter_context(running(*inside, "slurmd", "-D"))
+        user = [*inside[:4], f"--chdir={work}", *inside[4:], f"PAGELEND_CONFIG={site.config(0)}"]
+        user += ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"]
+        wait_for(lambda: node_state(user) == "idle", "Slurm's node")
+        yield user
+
+
+def node_state(as_user):
+    sinfo = [*as_user, "sinfo", "--noheader", "--format=%T"]
+    return subprocess.run(sinfo, capture_output=True, text=True, timeout=30).stdout.strip()
+
+
+@needs_slurm
+def test_a_job_stays_within_its_allocation(as_user, program, site):
+    srun = [*as_user, "srun", "--mem=100M"]
+    with running(*srun, *heap_command(150), stdin=subprocess.PIPE, stderr=subprocess.PIPE) as plain:
+        assert plain.wait(timeout=60) != 0
+        assert b"memory limit" in plain.stderr.read()
+
+    with heap_job([*srun, program, "run", "--", *heap_command(150)]) as job:
+        polled = site.nodes()[0]["epoch"] + 8
+        while site.nodes()[0]["epoch"] < polled:
+            job.check()
+        assert site.nodes()[0]["owner"]["fetched_remote"] > 0
+    assert job.process.returncode == 0
+
+
+@needs_slurm
+def test_the_hooks_stop_lending_for_a_job_and_never_drain_the_node(as_user, program, site):
+    status = subprocess.check_output([*as_user, "srun", program, "status", "--json"], timeout=60)
+    assert json.loads(status)["nodes"][0]["weight_bytes"] == 0
+    wait_for(lambda: site.nodes()[0]["weight_bytes"] > 0, "the epilog", timeout=20)
+
+    site.kill()
+    subprocess.run([*as_user, "srun", "true"], check=True, timeout=60)
+    wait_for(lambda: node_state(as_user) == "idle", "Slurm's node to be idle again")
+
+
+def test_the_snakemake_rule_gives_the_output_of_a_plain_run(start_cluster, program, work):
+    draw = random.Random(1)
+    genome = "".join(draw.choices("ACGT", k=5_000_000))
+    (work / "genome.fa").write_text(f">genome\n{genome}\n")
+    subprocess.run(["bwa", "index", "genome.fa"], cwd=work, check=True, capture_output=True)
+    places = draw.sample(range(len(genome) - 400), 100)
+    for mate, gap in ((1, 0), (2, 300)):
+        reads = (f"@r{at}\n{genome[at + gap:][:100]}\n+\n{'I' * 100}\n" for at in places)
+        (work / f"s_{mate}.fq").write_text("".join(reads))
+
+    cluster = start_cluster(3, memory="8M", disk="none")
+    prefix = program.parents[1]
+    subprocess.run(
+        ["snakemake", "-s", prefix / "share/pagelend/Snakefile", "--cores", "2", "s.sam"]
+        + ["--config", "index=genome.fa", "pagelend=" + " ".join(cluster.target(0))],
+        env={"PATH": f"{prefix}/bin:/usr/bin", "HOME": str(work)},
+        cwd=work,
+        check=True,
+        timeout=300,
+    )
+    plain = ["bwa", "mem", "-t", "2", "-K", "10000000", "genome.fa", "s_1.fq", "s_2.fq"]
+    assert (work / "s.sam").read_bytes() == subprocess.check_output(plain, cwd=work)
+    assert json.loads((work / "s.pagelend.json").read_text())["faults"]["remote"] > 0
