@@ -3,17 +3,17 @@
 import argparse
 import sys
 import time
-from dataclasses import replace
 from pathlib import Path
 
 from pagelend.cluster import Cluster, Word
 
+from harness.cache import cached, tool
 from harness.cluster import local_cluster
 from harness.jobs import Kraken2
 from harness.running import RunningJob
 
 NODES = 6
-PIECES = 100
+PAIRS_A_PIECE = 100
 
 
 class PiecewiseKraken2(Kraken2):
@@ -22,11 +22,13 @@ class PiecewiseKraken2(Kraken2):
     program = "kraken2-piecewise"
 
     def command(self, index: Path | None) -> list[Word]:
-        options = super().command(index)[:-2]
-        pairs = (
-            replace(self, seed=seed, scale=self.scale / PIECES) for seed in range(1, PIECES + 1)
-        )
-        return [*options, *(file for pair in pairs for file in pair.reads())]
+        def split(folder: Path) -> None:
+            for mate, file in enumerate(self.reads()):
+                lines = f"--lines={4 * PAIRS_A_PIECE}"
+                tool("split", lines, f"--additional-suffix=.{mate}.fq", file, cwd=folder)
+
+        pieces = sorted(cached(f"reads/{self.name}", split).iterdir())
+        return [*super().command(index)[:-2], *pieces]
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:

@@ -3,14 +3,13 @@
 import json
 import subprocess
 from argparse import Namespace
-from bisect import bisect_left
 from collections.abc import Sequence
 from dataclasses import dataclass
-from itertools import accumulate
 
 from harness import proc
 from harness.cache import BUILD
 from harness.cluster import daemons, local_cluster
+from harness.histogram import quantile
 
 from .figure import Figures
 
@@ -77,9 +76,9 @@ def faults(options: Namespace) -> Figures:
 def latency(options: Namespace) -> Figures:
     """A remote fault as the job's own clock sees it."""
     done = paged_walk(options, "random", RANDOM_MIB)
-    below = list(accumulate(done.accesses_by_us[REMOTE_US:]))
+    waits = {us + 1: count for us, count in enumerate(done.accesses_by_us) if us >= REMOTE_US}
     for name, share in {"median": 0.5, "p99": 0.99, "p99.9": 0.999}.items():
-        yield f"{name} us", REMOTE_US + 1 + bisect_left(below, share * below[-1])
+        yield f"{name} us", quantile(waits, share)
     yield "faults/s", done.misses_a_second
 
 

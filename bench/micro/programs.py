@@ -30,7 +30,7 @@ def alone(options: Namespace, job: Job, **conditions: str) -> Outcome:
 def misses(done: Outcome) -> int:
     """Pages that came from a lender or the disk, those read ahead included."""
     faults = done.report["faults"]
-    return faults["remote"] + faults["disk"] + done.report.get("prefetched", 0)
+    return faults["remote"] + faults["disk"] + done.report["prefetched"]
 
 
 def kraken2(options: Namespace) -> Figures:

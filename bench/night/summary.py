@@ -1,15 +1,15 @@
 """Turns a night's record into its figures."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from statistics import mean, median
 from typing import Any
 
+from harness.histogram import quantile
 from harness.running import Outcome
 
 from . import mix
 from .shift import Record
 
-WAITS = ("p99", "p999", "max")
 SOURCES = ("local", "remote", "disk")
 
 
@@ -19,7 +19,9 @@ def program_figures(jobs: list[Outcome]) -> dict[str, float]:
         "wall_s": mean(done.wall_s for done in jobs),
         "plain_s": mean(done.job.plain().wall_s for done in jobs),
         "cpu_s": mean(done.cpu_s for done in jobs),
+        "waits_s": mean(done.report["wait_us"]["total"] for done in jobs) / 1e6,
         **{source: mean(done.report["faults"][source] for done in jobs) for source in SOURCES},
+        "ahead": mean(done.report["prefetched"] for done in jobs),
         "p50_us": median(done.report["wait_us"]["p50"] for done in jobs),
     }
 
@@ -31,7 +33,9 @@ def figures(record: Record) -> dict[str, Any]:
     programs = defaultdict(list)
     for done in jobs:
         programs[done.job.program].append(done)
-    waits = {name: [done.report["wait_us"][name] for done in jobs] for name in WAITS}
+    waits: Counter[int] = Counter()
+    for done in jobs:
+        waits.update(dict(done.report["wait_histogram_us"]))
     slowdowns = record.lender_slowdowns or [float("nan")]
     return {
         "jobs": len(jobs),
@@ -40,8 +44,11 @@ def figures(record: Record) -> dict[str, Any]:
         "last_finish_s": last_finish_s,
         "worst_slowdown": worst.slowdown,
         "worst_program": worst.job.program,
-        "median_job_wait_us": {name: median(values) for name, values in waits.items()},
-        "worst_job_wait_us": {name: max(values) for name, values in waits.items()},
+        "wait_us": {
+            "p99": quantile(waits, 0.99),
+            "p999": quantile(waits, 0.999),
+            "max": max(done.report["wait_us"]["max"] for done in jobs),
+        },
         "lender_jobs": len(record.lender_slowdowns),
         "lender_slowdown": {"median": median(slowdowns), "worst": max(slowdowns)},
         "deaths": record.deaths,
@@ -56,15 +63,11 @@ def text(night: dict[str, Any]) -> str:
     for name, row in night["programs"].items():
         cells = (f"{value:9.{int(column.endswith('_s'))}f}" for column, value in row.items())
         lines.append(f"{name:15}" + "".join(cells))
-    lines.append(
-        "daemons' CPU:      {workers:.0f} s on workers, {lenders:.0f} s on lenders".format(
-            **night["daemon_cpu_s"]
-        )
-    )
-    for which in ("median", "worst"):
-        waits = "p99 {p99:.0f} us, p99.9 {p999:.0f} us, maximum {max:.0f} us"
-        lines.append(f"{f'{which} job waits:':19}" + waits.format(**night[f"{which}_job_wait_us"]))
     closing = (
+        "daemons' CPU:      {daemon_cpu_s[workers]:.0f} s on workers, "
+        "{daemon_cpu_s[lenders]:.0f} s on lenders\n"
+        "page waits:        p99 {wait_us[p99]} us, p99.9 {wait_us[p999]} us, "
+        "maximum {wait_us[max]} us\n"
         "lenders' slowdown: median {lender_slowdown[median]:+.1%}, "
         "worst {lender_slowdown[worst]:+.1%} ({lender_jobs} jobs, {deaths} deaths)\n"
         "worst slowdown:    {worst_slowdown:.0f}x a plain run ({worst_program})\n"
