@@ -2,7 +2,7 @@
 PYTHON := /usr/bin/python3 -B
 NEED := scripts/install-packages.sh
 
-.PHONY: build everything demo bench test lint package clean
+.PHONY: build everything demo bench test lint package test-kernel clean
 
 build: build/build.ninja
 	cmake --build build --target pagelend
@@ -35,6 +35,10 @@ lint: build/build.ninja
 package: everything
 	@$(NEED) package
 	cd build && cpack -G DEB
+
+test-kernel: package
+	@$(NEED) kernel demo
+	tests/kernel/run.sh
 
 clean:
 	rm -rf build
