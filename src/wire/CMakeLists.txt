@@ -1,1 +1,1 @@
-pagelend_library(pagelend_wire pagelend_os OpenSSL::Crypto)
+pagelend_library(pagelend_wire pagelend_os OpenSSL::Crypto IPSec_MB)

@@ -1,6 +1,6 @@
 #pragma once
 
-// The few uses of OpenSSL. A failure inside the library is thrown as std::runtime_error.
+// Keys, hashes and encryption. A failure inside a library is thrown as std::runtime_error.
 
 #include <memory>
 #include <string_view>
@@ -8,7 +8,7 @@
 #include "core/base/cipher.h"
 #include "core/base/types.h"
 
-struct evp_cipher_ctx_st;
+struct gcm_key_data;
 
 namespace pagelend {
 
@@ -31,6 +31,8 @@ class Aead {
   };
 
   explicit Aead(const Key& key);
+  Aead(const Aead&) = delete;
+  Aead& operator=(const Aead&) = delete;
   void set_key(const Key& key);
 
   /// `out` is kTagBytes longer than `plain`. A nonce is never used for two contents under one key.
@@ -41,9 +43,7 @@ class Aead {
   [[nodiscard]] bool decrypt(Nonce nonce, Bytes associated, Bytes encrypted, MutableBytes plain);
 
  private:
-  void apply(bool encrypting, Nonce nonce, Bytes associated, Bytes in, MutableBytes out);
-
-  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;
+  std::shared_ptr<gcm_key_data> schedule_;
 };
 
 /// The daemon's PageCipher. For private pages, give it `random_key()`.
