@@ -1,6 +1,5 @@
 #include "node/node.h"
 
-#include "os/startup_code.h"
 #include "wire/key_file.h"
 
 namespace pagelend {
@@ -40,7 +39,6 @@ Node::Node(EventLoop& event_loop, Config node_config)
       volumes(loop, cache.memory, cache.resident, cache.owner, disk, admin, config.run_dir),
       pager(loop, cache, disk, seals, config.run_dir) {
   transport.deliver_to(router);
-  loop.post(release_startup_code);
 }
 
 }  // namespace pagelend

@@ -5,6 +5,7 @@
 #include "core/cache.h"
 #include "nbd/volumes.h"
 #include "os/event_loop.h"
+#include "os/footprint.h"
 #include "pager/pager.h"
 #include "seal/sealed_files.h"
 #include "store/file_disk.h"
@@ -20,6 +21,7 @@ struct Node {
 
   EventLoop& loop;
   const Config config;
+  Footprint footprint{loop.timers()};
   UdpTransport transport;
   Router router;
   Random random;

@@ -10,7 +10,7 @@
 namespace pagelend {
 namespace {
 
-constexpr size_t kMaxWarmCells = 96;
+constexpr size_t kMaxWarmCells = 64;
 constexpr size_t kCellsCooledAtOnce = 32;
 
 }  // namespace

@@ -1,14 +1,18 @@
-#include "os/startup_code.h"
+#include "os/footprint.h"
 
 #include <link.h>
+#include <malloc.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <span>
 
 namespace pagelend {
+namespace {
 
-void release_startup_code() {
+constexpr Duration kInterval = 3s;
+
+void release_code() {
   dl_iterate_phdr(
       [](dl_phdr_info* object, size_t, void*) {
         const auto page = static_cast<uintptr_t>(getpagesize());
@@ -24,6 +28,17 @@ void release_startup_code() {
         return 0;
       },
       nullptr);
+}
+
+}  // namespace
+
+Footprint::Footprint(Timers& timers)
+    : trim_(timers, [this] {
+        malloc_trim(0);
+        release_code();
+        trim_.start_in(kInterval);
+      }) {
+  trim_.start_in(20ms);
 }
 
 }  // namespace pagelend
