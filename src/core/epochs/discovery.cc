@@ -14,9 +14,17 @@ constexpr int kPlansWithSeed = 8;
 
 }  // namespace
 
-Discovery::Discovery(Context& context, Roster& roster, std::vector<Address> seeds,
+Discovery::Discovery(Context& context, Pace pace, Roster& roster, std::vector<Address> seeds,
                      Listener& listener)
-    : context_(context), roster_(roster), seeds_(std::move(seeds)), listener_(listener) {
+    : context_(context),
+      pace_(pace),
+      roster_(roster),
+      seeds_(std::move(seeds)),
+      listener_(listener),
+      ask_around_(context.timers, [this] {
+        greet(roster_.members()[context_.random() % roster_.size()]);
+        ask_around_.start_in(pace_.hurried());
+      }) {
   context.router.on<Hello>([this](const Peer& from, auto& hello, Bytes) { greeted(from, hello); });
   context.router.on<Join>([this](const Peer&, auto& join, Bytes) { admit(join); });
   roster.on_change([this](auto /*joined*/, std::span<const Peer> left) {

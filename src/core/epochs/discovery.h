@@ -4,6 +4,7 @@
 
 #include "core/base/context.h"
 #include "core/epochs/messages.h"
+#include "core/epochs/pace.h"
 
 namespace pagelend {
 
@@ -23,13 +24,17 @@ class Discovery {
     virtual void joiners_wait(uint64_t number) = 0;
   };
 
-  Discovery(Context& context, Roster& roster, std::vector<Address> seeds, Listener& listener);
+  Discovery(Context& context, Pace pace, Roster& roster, std::vector<Address> seeds,
+            Listener& listener);
 
   /// Greets a few seeds and former members that are not members now.
   void probe();
   /// Call it with each plan. It forgets the joiners that are in, and greets a seed until one is.
   void planned();
 
+  /// Call it with each poll. When the next is overdue, it asks members whether this node still is
+  /// one.
+  void polled() { ask_around_.start_in(pace_.epoch + pace_.gathering()); }
   /// Tells a node where this one stands.
   void answer(const Peer& to);
   /// Makes the node one of the `joiners`.
@@ -50,12 +55,14 @@ class Discovery {
   void admit(const Join& join);
 
   Context& context_;
+  Pace pace_;
   Roster& roster_;
   std::vector<Address> seeds_;
   Listener& listener_;
   int plans_with_seed_ = 0;
   std::deque<Address> former_;
   std::vector<Joiner> joiners_;
+  Timer ask_around_;
 };
 
 }  // namespace pagelend

@@ -31,7 +31,7 @@ Rounds::Rounds(Context& context, Pace pace, Roster& roster, std::vector<Address>
       roster_(roster),
       listener_(listener),
       sync_(context, pace, roster, [this](const auto& earlier) { roster_arrived(earlier); }),
-      discovery_(context, roster, std::move(seeds), *this),
+      discovery_(context, pace, roster, std::move(seeds), *this),
       gather_(context, pace, roster, [this](Report& report) { gathered(report); }),
       succession_(context, pace, roster, [this] { coordinate(); }),
       say_working_(context.timers, [this] { context_.router.send(parent_, Working{poll_.round}); }),
@@ -99,6 +99,7 @@ void Rounds::polled(const Peer& from, Poll poll) {
   say_working_.cancel();
   if (!coordinating()) say_working_.start_in(pace_.patience() * 3 / 4);
   ask_for_plan_.start_at(began_ + pace_.gathering() + pace_.patience() / 2);
+  discovery_.polled();
   if (!poll_waits_) gather();
 }
 

@@ -1,0 +1,111 @@
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "sim/epochs/epoch_cluster.h"
+
+namespace pagelend::sim {
+namespace {
+
+constexpr Duration kEpoch = EpochCluster::kEpoch;
+constexpr Age kYoung = 10;
+
+/// 200 nodes, of which only the first `lenders` have memory to offer.
+class Budgets : public testing::Test {
+ protected:
+  void lend(std::initializer_list<size_t> pages) {
+    for (const NodeIndex node : cluster_.running()) {
+      cluster_[node].memory.cap_hosted(node < pages.size() ? std::data(pages)[node] : 0);
+    }
+    cluster_.world.run_for(3 * kEpoch);
+  }
+
+  Placement& placement(NodeIndex node) { return cluster_[node].epochs.placement(); }
+
+  /// Spends all of a node's credit, with no reply from any lender.
+  size_t spend_all(NodeIndex node) {
+    size_t pages = 0;
+    for (; const auto lender = placement(node).draw(1, kYoung); ++pages) {
+      EXPECT_TRUE(placement(node).spend(*lender, kYoung));
+      ++sent_[node_of(lender->address)];
+    }
+    return pages;
+  }
+
+  EpochCluster cluster_{200};
+  std::map<NodeIndex, size_t> sent_;
+};
+
+TEST_F(Budgets, AllEvictorsTogetherSendEachLenderAboutItsWeight) {
+  lend({8000, 4000, 1000});
+  for (const NodeIndex node : node_range(3, 200)) spend_all(node);
+  EXPECT_EQ(sent_.size(), 3);
+  for (const auto& [lender, pages] : sent_) {
+    EXPECT_LE(pages, cluster_[lender].epochs.weight());
+    EXPECT_GE(pages, cluster_[lender].epochs.weight() * 8 / 10);
+  }
+}
+
+TEST_F(Budgets, AJobOnAQuietClusterDoesNotWaitForTheNextEpoch) {
+  lend({8000, 8000});
+  size_t round_trips = 0;
+  for (size_t placed = 0; placed < 8000 && round_trips < 1000; ++round_trips) {
+    placed += spend_all(9);
+    for (const auto& [lender, pages] : sent_) {
+      placement(9).heard(cluster_[lender].host.peer(), 8000 - pages, 0);
+    }
+  }
+  EXPECT_LT(round_trips, 200);
+}
+
+TEST_F(Budgets, DemandEarnsALargerShareOfTheNextEpoch) {
+  lend({8000, 8000});
+  const size_t before = spend_all(9);
+  for (int page = 0; page < 4000; ++page) placement(9).draw(1, kYoung);
+  cluster_.world.run_for(kEpoch);
+  EXPECT_LT(before, 100);
+  EXPECT_GT(spend_all(9), 3900);
+}
+
+TEST_F(Budgets, AFreedCopyEarnsOnePlace) {
+  lend({8000});
+  spend_all(9);
+  placement(9).freed(cluster_[0].host.peer(), 3);
+  EXPECT_EQ(spend_all(9), 3);
+}
+
+TEST_F(Budgets, ASilentLenderIsNotDrawnUntilItIsHeard) {
+  lend({8000});
+  const Peer lender = cluster_[0].host.peer();
+  placement(9).silent(lender);
+  cluster_.world.run_for(2 * kEpoch);
+  EXPECT_FALSE(placement(9).would_place(kYoung));
+  placement(9).heard(lender, 8000, 0);
+  EXPECT_EQ(placement(9).draw(1, kYoung), lender);
+}
+
+TEST_F(Budgets, MemoryIsScarceAsSoonAsRepliesSaySo) {
+  lend({8000});
+  EXPECT_FALSE(placement(9).scarce());
+  placement(9).heard(cluster_[0].host.peer(), 500, 0);
+  EXPECT_TRUE(placement(9).scarce());
+}
+
+TEST_F(Budgets, WithNoIdleMemoryEvictionsGoToDisk) {
+  lend({});
+  EXPECT_FALSE(placement(9).would_place(0));
+  EXPECT_FALSE(placement(9).would_place(kAgeBuckets - 1));
+  EXPECT_FALSE(placement(9).draw(1, kYoung));
+}
+
+TEST_F(Budgets, ANodeThatDoesNotLendIsOnlyAMember) {
+  cluster_.start(200, {.seeds = {address_of(0)}, .lend = false});
+  EXPECT_LE(cluster_.epochs_until_united(), 2);
+  EXPECT_EQ(cluster_[200].epochs.weight(), 0);
+  EXPECT_FALSE(placement(200).would_place(0));
+  placement(200).heard(cluster_[0].host.peer(), 8000, 0);
+  EXPECT_FALSE(placement(200).draw(1, kYoung));
+}
+
+}  // namespace
+}  // namespace pagelend::sim

@@ -1,0 +1,124 @@
+#include <gtest/gtest.h>
+
+#include "sim/epochs/epoch_cluster.h"
+
+namespace pagelend::sim {
+namespace {
+
+constexpr Duration kEpoch = EpochCluster::kEpoch;
+
+/// Node 0 runs a job whose pages it can evict. Node 1 has no memory to offer.
+class Offers : public testing::Test, private Residence {
+ protected:
+  Offers() {
+    cluster_[1].memory.cap_hosted(0);
+    run(3);
+  }
+
+  void run(int epochs) { cluster_.world.run_for(epochs * kEpoch); }
+
+  /// Faults in every page below `pages` that is not resident, and says how many.
+  size_t use(size_t pages) {
+    size_t faults = 0;
+    for (size_t page = 0; page < pages; ++page) {
+      if (uses_[page].resident == 1) continue;
+      node_.memory.force_charge(1);
+      node_.resident.add(residence_, page, uses_[page], ResidentSet::Arrival::demanded);
+      ++faults;
+    }
+    return faults;
+  }
+
+  /// An epoch in which node 1 wants far more memory than there is.
+  void press() {
+    for (int page = 0; page < 20'000; ++page) {
+      Placement& placement = cluster_[1].epochs.placement();
+      if (const auto lender = placement.draw(1, 10)) placement.spend(*lender, 10);
+    }
+    while (node_.memory.free() > 0) host_a_page();
+    run(1);
+  }
+
+  void host_a_page() {
+    const std::array<std::byte, EpochCluster::kSmallPageBytes + kTagBytes> page{};
+    node_.lender.pages().put({SetId{1, 1}, guests_++}, page, 0);
+  }
+
+  EpochCluster cluster_{2};
+  EpochCluster::Node& node_ = cluster_[0];
+
+ private:
+  PageUse* use_of(uint64_t key) override { return &uses_.at(key); }
+  void evict(std::span<const uint64_t> keys) override {
+    for (const uint64_t key : keys) node_.resident.remove(uses_.at(key));
+    node_.memory.release(keys.size());
+  }
+
+  std::vector<PageUse> uses_{EpochCluster::kPages};
+  ResidentSet::ResidenceId residence_ = node_.resident.attach(*this);
+  PageIndex guests_ = 0;
+};
+
+TEST_F(Offers, AnIdleNodeOffersAllOfItsMemory) {
+  EXPECT_EQ(node_.epochs.weight(), node_.memory.usable());
+}
+
+TEST_F(Offers, AGrowingJobTakesTheOfferBackAtOnceAndReturnsWhatItDoesNotUse) {
+  use(1000);
+  EXPECT_EQ(node_.lender.room(), 0);
+  run(12);
+  EXPECT_GT(node_.epochs.weight(), node_.memory.free() * 99 / 100);
+}
+
+TEST_F(Offers, MemoryThatAJobHasLeftIsOfferedSlowly) {
+  node_.memory.force_charge(node_.memory.usable());
+  run(2);
+  node_.memory.release(node_.memory.usable());
+  run(1);
+  EXPECT_LT(node_.epochs.weight(), node_.memory.usable() * 6 / 10);
+  run(4);
+  EXPECT_GT(node_.epochs.weight(), node_.memory.usable() * 9 / 10);
+}
+
+TEST_F(Offers, MemoryForAComingJobIsHeldBackForAsLongAsPromised) {
+  node_.epochs.expect_demand(5000, 4 * kEpoch);
+  run(3);
+  EXPECT_EQ(node_.lender.room(), node_.memory.usable() - 5000);
+  run(2);
+  EXPECT_EQ(node_.lender.room(), node_.memory.usable());
+}
+
+TEST_F(Offers, DrainingEmptiesALender) {
+  for (int page = 0; page < 100; ++page) host_a_page();
+  node_.epochs.drain(true);
+  EXPECT_EQ(node_.lender.room(), 0);
+  run(1);
+  EXPECT_EQ(node_.memory.hosted(), 0);
+  node_.epochs.drain(false);
+  EXPECT_EQ(node_.lender.room(), node_.memory.usable());
+}
+
+TEST_F(Offers, OwnPagesAreKeptWhileNobodyNeedsTheMemory) {
+  use(6000);
+  run(200);
+  EXPECT_EQ(node_.resident.size(), 6000);
+}
+
+TEST_F(Offers, OwnPagesThatStayUnusedAreGivenUp) {
+  use(6000);
+  for (int epoch = 0; epoch < 200; ++epoch) press();
+  EXPECT_LT(node_.resident.size(), 600);
+}
+
+TEST_F(Offers, OldPagesThatAreInUseAreHardlyTouched) {
+  use(6000);
+  size_t faults = 0;
+  for (int epoch = 0; epoch < 200; ++epoch) {
+    press();
+    faults += use(6000);
+  }
+  EXPECT_LT(faults, 10);
+}
+
+}  // namespace
+}  // namespace pagelend::sim
