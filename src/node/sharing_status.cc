@@ -5,7 +5,7 @@
 namespace pagelend {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DirectoryCounters, fetches, wasted_fetches, arrived,
-                                   arrived_indirectly, lookups, loaded, copied, served,
+                                   arrived_indirectly, from_disk, lookups, loaded, copied, served,
                                    surplus_dropped)
 
 namespace {

@@ -9,6 +9,7 @@ Holdings::Holdings(Surroundings& node, Lender& lender)
                 [this] {
                   for (const ShardId& id : std::exchange(changed_, {})) announce(id);
                 }),
+      drop_retired_(node.context().timers, [this] { drop_retired(); }),
       epoch_(node.context().timers, [this] { end_epoch(); }) {
   lender.shared_page_stored = [this](const auto& key) { stored(key); };
   lender.shared_page_served = [this](const auto& key) { served(key); };
@@ -23,10 +24,10 @@ Holdings::Holdings(Surroundings& node, Lender& lender)
     if (HeldShard* shard = find(ask.shard)) shard->told.back() = from;
     changed(ask.shard);
   });
-  router.on<DropRun>([this](const Peer&, const DropRun& message, Bytes) {
-    const HeldShard* shard = find(Layout(message.set).shard_of(message.run));
-    if (shard != nullptr && shard->runs.contains(message.run)) drop(message.set, message.run);
+  router.on<DropRun>([this](const Peer&, const DropRun& order, Bytes) {
+    if (holds(order.set, order.run)) drop(order.set, order.run);
   });
+  router.on<RetireRun>([this](const Peer&, auto& order, Bytes) { retire(order.set, order.run); });
 }
 
 void Holdings::set_keeper(const SetId& set, Keeper* keeper) {
@@ -75,6 +76,29 @@ void Holdings::add(const SetId& set, Run run) {
   overdue_.erase({set, run});
   if (sets_[set].shards[id.number].runs.try_emplace(run).second) changed(id);
   epoch_.no_later_than(node_.now() + node_.epoch);
+}
+
+bool Holdings::holds(const SetId& set, Run run) {
+  const HeldShard* shard = find(Layout(set).shard_of(run));
+  return shard != nullptr && shard->runs.contains(run);
+}
+
+void Holdings::retire(const SetId& set, Run run) {
+  if (!holds(set, run)) return;
+  const ShardId id = Layout(set).shard_of(run);
+  find(id)->runs.erase(run);
+  changed(id);
+  if (Keeper* found = keeper(set)) found->retire(run);
+  retired_.push_back({node_.now() + node_.epoch * 5 / 4, {set, run}});
+  drop_retired_.no_later_than(retired_.front().first);
+}
+
+void Holdings::drop_retired() {
+  for (; !retired_.empty() && retired_.front().first <= node_.now(); retired_.pop_front()) {
+    const auto [set, run] = retired_.front().second;
+    if (!holds(set, run)) drop(set, run);
+  }
+  if (!retired_.empty()) drop_retired_.start_at(retired_.front().first);
 }
 
 void Holdings::drop(const SetId& set, Run run) {

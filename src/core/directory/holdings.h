@@ -17,6 +17,8 @@ class Holdings {
     virtual ~Keeper() = default;
     /// The lender now has another run of the set. This must not change the lender's pages.
     virtual void hosted() = 0;
+    /// The run is still served, but is about to be dropped.
+    virtual void retire(Run run) = 0;
     virtual void drop(Run run) = 0;
     /// As Lender::find_elsewhere.
     virtual Bytes encrypted(PageIndex index) = 0;
@@ -28,7 +30,10 @@ class Holdings {
   void set_keeper(const SetId& set, Keeper* keeper);
   /// The run is now whole, with the lender or the keeper.
   void add(const SetId& set, Run run);
-  /// Removes the run from both.
+  bool holds(const SetId& set, Run run);
+  /// Takes the run out of the directory, and drops it once readers' hints have caught up.
+  void retire(const SetId& set, Run run);
+  /// Removes the run from both at once.
   void drop(const SetId& set, Run run);
   void erase_hosted(const SetId& set, Run run);
   HostedPages& hosted_pages() { return pages_; }
@@ -59,6 +64,7 @@ class Holdings {
   void served(const HostedPages::Key& key);
   void changed(const ShardId& id);
   void announce(const ShardId& id);
+  void drop_retired();
   void end_epoch();
   void end_epoch(const SetId& set, Run run, Served& served);
 
@@ -69,8 +75,10 @@ class Holdings {
   /// Runs that are still arriving, and those that already were when this epoch began.
   std::set<RunName> arriving_;
   std::set<RunName> overdue_;
+  std::deque<std::pair<Time, RunName>> retired_;
   std::set<ShardId> changed_;
   Timer announce_;
+  Timer drop_retired_;
   Timer epoch_;
 };
 

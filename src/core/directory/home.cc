@@ -44,7 +44,7 @@ void Home::sweep() {
     }
     if (balancing_ && is_first_home(id)) {
       for (const auto& [run, holder] : entries.balance(node_.now())) {
-        node_.context().router.send(holder, DropRun{id.set, run});
+        node_.context().router.send(holder, RetireRun{id.set, run});
         node_.counters.surplus_dropped += Layout(id.set).pages_in(run);
       }
     }

@@ -101,7 +101,9 @@ struct AboutRun {
 
 /// From a reader to a home: it found no place for a run that it was granted.
 using GiveUpRun = AboutRun<68>;
-/// To a holder: its copy is surplus, or fails its check.
+/// From a reader to a holder: its copy fails its check.
 using DropRun = AboutRun<69>;
+/// From a home to a holder: its copy is surplus.
+using RetireRun = AboutRun<70>;
 
 }  // namespace pagelend

@@ -17,6 +17,8 @@ struct DirectoryCounters {
   /// Shared pages that came from a holder, and those of them that took more than one round trip.
   uint64_t arrived = 0;
   uint64_t arrived_indirectly = 0;
+  /// Shared pages that came from this node's disk, for a job or to be loaded.
+  uint64_t from_disk = 0;
   uint64_t lookups = 0;
   /// Pages that this node put into the cluster's memory: from its disk, and as extra copies.
   uint64_t loaded = 0;

@@ -127,7 +127,8 @@ size_t Shard::copies_for(Run run, const Copies& copies, uint64_t fair) const {
     }
   }
   if (copies.served == 0) return 1;
-  const bool can_spare = before > 1 && heaviest + copies.served / (before * (before - 1)) < fair;
+  const bool can_spare =
+      before > 1 && heaviest + copies.served / (before * (before - 1)) < fair * 3 / 2;
   return std::max(needed, can_spare ? before - 1 : before);
 }
 
@@ -158,8 +159,8 @@ std::vector<Entries::Copy> Shard::balance(Time now) {
     std::erase_if(copies.holders, [&](const auto* holder) {
       return now - holder->second.heard > epoch_ * 5 / 4 || holder->second.asked != Time{};
     });
-    std::ranges::sort(copies.holders, {}, [run = run](const auto* holder) {
-      return std::pair(holder->second.announce.reads, mix(Hash{}(holder->first) + run));
+    std::ranges::sort(copies.holders, {}, [](const auto* holder) {
+      return std::tie(holder->second.announce.reads, holder->second.announce.load, holder->first);
     });
     for (size_t i = wanted(run); i < copies.holders.size(); ++i) {
       surplus.push_back({run, copies.holders[i]->first});

@@ -31,7 +31,7 @@ Share::Share(Surroundings& node, Holdings& holdings, const SetId& set,
 
 Share::~Share() {
   holdings_.set_keeper(layout_.set(), nullptr);
-  node_.kept_runs -= kept_.size();
+  node_.kept_runs -= kept_.size() + retired_.size();
   const Memory& memory = node_.borrowing.memory;
   for (auto& [run, frames] : kept_) {
     for (PageIndex index = run * kRunPages; Frame & frame : frames) {
@@ -47,8 +47,11 @@ Share::~Share() {
 }
 
 Frame Share::held(PageIndex index) const {
-  const auto found = kept_.find(index / kRunPages);
-  const auto* frames = found != kept_.end() ? &found->second : pushes_.frames(index / kRunPages);
+  const auto* frames = pushes_.frames(index / kRunPages);
+  for (const auto* runs : {&kept_, &retired_}) {
+    if (const auto found = runs->find(index / kRunPages); found != runs->end())
+      frames = &found->second;
+  }
   return frames != nullptr && index < layout_.pages() ? frames->at(index % kRunPages) : Frame{};
 }
 
@@ -61,11 +64,17 @@ Bytes Share::encrypted(PageIndex index) {
 }
 
 void Share::keep(Run run, std::vector<Frame> frames) {
-  if (kept_.insert_or_assign(run, std::move(frames)).second) ++node_.kept_runs;
+  drop(run);
+  kept_.emplace(run, std::move(frames));
+  ++node_.kept_runs;
   holdings_.add(layout_.set(), run);
 }
 
-void Share::drop(Run run) { node_.kept_runs -= kept_.erase(run); }
+void Share::retire(Run run) {
+  if (auto entry = kept_.extract(run)) retired_.emplace(run, std::move(entry.mapped()));
+}
+
+void Share::drop(Run run) { node_.kept_runs -= kept_.erase(run) + retired_.erase(run); }
 
 bool Share::memory_allows(size_t runs) const {
   return (node_.kept_runs + runs) * kRunPages <= node_.borrowing.memory.limit() / kMemoryParts;
@@ -93,7 +102,7 @@ void Share::pushed(Run run, std::vector<Frame> frames, bool placed) {
   if (!placed) no_place_until_ = node_.now() + kPauseAfterRefusal;
   if (moving_ == run) {
     moving_.reset();
-    if (placed) holdings_.drop(layout_.set(), run);
+    if (placed) holdings_.retire(layout_.set(), run);
     move_to_lenders();
   } else if (!placed && !kept_.contains(run) && may_keep(1)) {
     keep(run, std::move(frames));
@@ -107,9 +116,9 @@ void Share::pushed(Run run, std::vector<Frame> frames, bool placed) {
 void Share::adopt_hosted() {
   const SetId& set = layout_.set();
   for (const RunMask hosted : holdings_.hosted_pages().runs(set, layout_.runs())) {
-    if (hosted.run >= layout_.runs() || hosted.pages != layout_.mask_of(hosted.run)) continue;
+    if (!holdings_.holds(set, hosted.run)) continue;
     if (kept_.contains(hosted.run)) {
-      holdings_.erase_hosted(set, hosted.run);
+      if (hosted.pages == layout_.mask_of(hosted.run)) holdings_.erase_hosted(set, hosted.run);
     } else if (memory_allows(1) && !adopt(hosted.run)) {
       holdings_.drop(set, hosted.run);
     }

@@ -36,6 +36,7 @@ class Share : Holdings::Keeper {
 
  private:
   void hosted() override { adopt_.soon(); }
+  void retire(Run run) override;
   void drop(Run run) override;
   Bytes encrypted(PageIndex index) override;
 
@@ -56,6 +57,7 @@ class Share : Holdings::Keeper {
   std::unique_ptr<PageCipher> cipher_;
   std::string name_;
   std::map<Run, std::vector<Frame>> kept_;
+  std::map<Run, std::vector<Frame>> retired_;
   RunPushes pushes_;
   /// The kept run that is on its way to a lender.
   std::optional<Run> moving_;

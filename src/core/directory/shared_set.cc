@@ -79,6 +79,7 @@ void SharedSet::failed(PageIndex index, const Fetches::Copy& copy, Fetches::Fail
 
 void SharedSet::arrived(PageIndex index, const Fetched& fetched, Urgency /*urgency*/) {
   const size_t detoured = detours_.erase(index);
+  if (fetched.outcome == Outcome::disk) ++node_.counters.from_disk;
   if (fetched.outcome != Outcome::remote) return;
   ++node_.counters.arrived;
   node_.counters.arrived_indirectly += detoured;
