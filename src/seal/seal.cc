@@ -37,7 +37,7 @@ Fd open_seal(const std::filesystem::path& path, const struct stat& file, uid_t u
 
 }  // namespace
 
-Seal::Seal(int file, uid_t user)
+Seal::Seal(int file, uid_t user, uint64_t max_file_bytes)
     : file_path_(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file))) {
   const struct stat status = status_of(file);
   seal_ = open_seal(seal_path(file_path_), status, user);
@@ -49,19 +49,13 @@ Seal::Seal(int file, uid_t user)
           "it was sealed by another version of pagelend");
   require(header_.file == FileIdentity::of(status) && !is_in_memory(file),
           "it has changed since it was sealed");
+  require(file_bytes() <= max_file_bytes, "it is too big for a node of this size to share");
   const SealLayout layout{file_bytes()};
   require(file_bytes() > 0 && file_bytes() <= SealLayout::kMaxFileBytes &&
               layout.seal_bytes() == static_cast<uint64_t>(seal.st_size),
           kDamaged);
-  // In pieces, so that a sparse forgery of a huge seal costs neither time nor memory.
-  while (groups_.size() < layout.groups()) {
-    const size_t before = groups_.size();
-    groups_.resize(std::min<uint64_t>(before + 4096, layout.groups()));
-    require(read_all(seal_.get(), sizeof header_ + before * sizeof(Sha256),
-                     std::span(groups_).subspan(before)) &&
-                groups_.back() != Sha256{},
-            kDamaged);
-  }
+  groups_.resize(layout.groups());
+  require(read_all(seal_.get(), sizeof header_, std::span(groups_)), kDamaged);
   require(fingerprint_of(file_bytes(), groups_) == fingerprint(), kDamaged);
 }
 

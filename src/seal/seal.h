@@ -21,7 +21,7 @@ class Seal {
 
   /// Accepts a seal that root or `user` has made. Otherwise it throws an exception whose message is
   /// a clause about the file, such as "it has no seal".
-  Seal(int file, uid_t user);
+  Seal(int file, uid_t user, uint64_t max_file_bytes = SealLayout::kMaxFileBytes);
 
   /// Root's seals are shared by all users, and anybody else's by that user alone.
   uid_t maker() const { return maker_; }

@@ -9,6 +9,9 @@
 namespace pagelend {
 namespace {
 
+/// A file may be this many times the node's memory. Its seal then takes under 1% of that memory.
+constexpr uint64_t kMaxMemories = 256;
+
 /// A file whose pages are checked against its seal as they are read.
 class SealedContent final : public SharedContent {
  public:
@@ -65,7 +68,8 @@ SealedFiles::SealedFiles(EventLoop& loop, FileDisk& disk, Memory& memory, Direct
 
 SealOpener::Opened SealedFiles::open(int file, uid_t user, size_t shift) try {
   if (!lend_) return {};
-  const auto seal = std::make_shared<const Seal>(file, user);
+  const auto seal =
+      std::make_shared<const Seal>(file, user, kMaxMemories * memory_.limit() * kPageBytes);
   if (shift >= seal->file_bytes()) return {};
   std::vector<std::byte> subject;
   encode(seal->fingerprint(), subject);

@@ -1,6 +1,11 @@
 #include "core/directory/holdings.h"
 
 namespace pagelend {
+namespace {
+
+constexpr uint32_t kEpochsToUnused = 4;
+
+}  // namespace
 
 Holdings::Holdings(Surroundings& node, Lender& lender)
     : node_(node),
@@ -151,12 +156,27 @@ void Holdings::end_epoch() {
   }
   for (auto& [set, held] : sets_) {
     held.load.before = std::exchange(held.load.now, 0);
+    held.idle_epochs = held.load.before == 0 ? held.idle_epochs + 1 : 0;
+    if (held.idle_epochs >= kEpochsToUnused && node_.borrowing.placement.scarce())
+      make_way(set, held);
     for (auto& [number, shard] : held.shards) {
       for (auto& [run, served] : shard.runs) end_epoch(set, run, served);
       changed({set, number});
     }
   }
   if (!sets_.empty() || !overdue_.empty()) epoch_.start_in(node_.epoch);
+}
+
+// No lease ends a shared set, and owners load nothing in bulk while memory is scarce. So a set that
+// nobody uses gives up a quarter of its runs each epoch until that is over.
+void Holdings::make_way(const SetId& set, const HeldSet& held) {
+  if (keeper(set) != nullptr) return;
+  std::vector<Run> runs;
+  for (const auto& [number, shard] : held.shards) {
+    for (const auto& [run, served] : shard.runs) runs.push_back(run);
+  }
+  std::ranges::sort(runs);
+  for (const Run run : std::span(runs).last((runs.size() + 3) / 4)) drop(set, run);
 }
 
 // A run goes with its oldest page, so the use of one page counts for them all.

@@ -55,6 +55,7 @@ class Holdings {
   struct HeldSet {
     std::map<uint32_t, HeldShard> shards;
     Served load;
+    uint32_t idle_epochs = 0;
   };
   using RunName = std::pair<SetId, Run>;
 
@@ -65,6 +66,7 @@ class Holdings {
   void changed(const ShardId& id);
   void announce(const ShardId& id);
   void drop_retired();
+  void make_way(const SetId& set, const HeldSet& held);
   void end_epoch();
   void end_epoch(const SetId& set, Run run, Served& served);
 

@@ -28,6 +28,7 @@ Loader::Loader(Surroundings& node, const SetId& set, Hints& hints, Share& share,
 
 Loader::~Loader() {
   node_.borrowing.memory.release(charged_);
+  node_.loading_runs -= loads_.size();
   for (const auto& [run, load] : loads_) share_.give_up(run);
 }
 
@@ -101,9 +102,15 @@ void Loader::claim_more() {
 void Loader::receive(const Entries& entries) {
   std::vector<Run> runs;
   for (const Run run : entries.granted) {
-    if (run < layout_.runs() && runs.size() < Layout::kSpanRuns && loads_.try_emplace(run).second) {
-      runs.push_back(run);
+    if (run >= layout_.runs() || loads_.contains(run)) continue;
+    // Other sets' claims may have been granted meanwhile.
+    if (runs.size() == Layout::kSpanRuns || node_.loading_runs >= most_runs() + Layout::kSpanRuns) {
+      share_.give_up(run);
+      continue;
     }
+    loads_[run];
+    ++node_.loading_runs;
+    runs.push_back(run);
   }
   earned_ -= std::min(earned_, runs.size());
   if (!runs.empty()) charge(runs);
@@ -144,6 +151,7 @@ void Loader::arrived(PageIndex index, const Fetched& fetched) {
                                          : node_.borrowing.memory.copy_to_frame(fetched.bytes);
   }
   if (--load.awaited > 0) return;
+  --node_.loading_runs;
   std::vector<Frame> frames = std::move(loads_.extract(run).mapped().frames);
   if (!vouched_() || !std::ranges::all_of(frames, &Frame::operator bool)) {
     return share_.give_up(run);

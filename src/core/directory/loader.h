@@ -40,7 +40,7 @@ class Loader {
   };
 
   size_t most_runs() const;
-  bool has_capacity() const { return loads_.size() + share_.runs_in_transit() < most_runs(); }
+  bool has_capacity() const { return node_.loading_runs + share_.runs_in_transit() < most_runs(); }
   std::vector<Run> holes(uint32_t span) const;
   std::vector<Run> next_claim();
   void claim_more();

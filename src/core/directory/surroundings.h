@@ -15,6 +15,8 @@ struct Surroundings {
   DirectoryCounters counters;
   /// Runs that readers on this node keep in its own memory.
   size_t kept_runs = 0;
+  /// Runs that all its loaders have been granted, and have not read yet.
+  size_t loading_runs = 0;
 
   Context& context() const { return borrowing.context; }
   Time now() const { return borrowing.context.now(); }

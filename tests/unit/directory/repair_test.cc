@@ -87,6 +87,20 @@ TEST_F(Repair, ALenderThatNeedsItsMemoryDropsNoMoreThanItMustAndTheRunsAreLoaded
   EXPECT_EQ(memory.hosted(), 0);
 }
 
+TEST_F(Repair, ASetThatNobodyUsesStaysWhileMemoryIsFreeAndMakesWayWhenItIsNot) {
+  warm_up(1, 2);
+  nodes[0]->stop();
+  world.run_for(20 * kEpoch);
+  EXPECT_EQ(held(), kSetPages);
+  for (const size_t lender : {1, 2}) {
+    Memory& memory = nodes[lender]->cache.memory;
+    memory.cap_hosted(memory.hosted());
+  }
+  world.run_for(20 * kEpoch);
+  EXPECT_LT(held(), kSetPages * 7 / 8);
+  EXPECT_GT(held(), kSetPages / 4);
+}
+
 TEST_F(Repair, APageThatTheHoldersKernelTookIsReplaced) {
   warm_up(4, 1 + 2);
   HostedPages& pages = nodes[5]->cache.lender.pages();
