@@ -10,10 +10,10 @@ constexpr size_t kMaxSilent = 256;
 constexpr double kMaxShare = 0.5;
 /// However busy the cluster, this part of its weight is shared equally, for jobs that start.
 constexpr double kEqualPart = 1.0 / 8;
-/// This part of a lender is granted to nobody. It holds the places that evictors have earned.
-constexpr uint64_t kSlack = 64;
+/// Earned places beyond this many lapse with a new plan, which has granted them to others.
+constexpr size_t kEarnedKept = 16;
 /// Memory is scarce when less than this part of the pool is free.
-constexpr double kScarce = 1.0 / 8;
+constexpr double kScarce = 1.0 / 4;
 /// When demand exceeds the weights, all evictors together send a lender no more than this.
 constexpr double kBurstPages = 256;
 constexpr double kPagesASecond = 75'000;
@@ -41,6 +41,7 @@ void Budget::adopt(const Plan& plan) {
       real(reported_.total() - reported_.at_least(cutoff_)) + equal / std::max(totals_.nodes, 1U);
   share_ = std::min(claim / (real(totals_.demand) + equal), 1.0);
 
+  for (Account& account : accounts_) account.earned = std::min(account.earned, kEarnedKept);
   const auto gone = [this](const Peer& lender) { return !roster_.contains(lender); };
   std::erase_if(silent_, gone);
   std::erase_if(accounts_, [&](const Account& at) { return at.earned == 0 || gone(at.lender); });
@@ -52,7 +53,7 @@ void Budget::adopt(const Plan& plan) {
     if (lender == nullptr || room == 0 || std::ranges::count(silent_, *lender) > 0) continue;
     if (Account* account = open(*lender, share_ * real(pick.mass.pages()) / real(room))) {
       account->weight = account->room = room;
-      account->credit = share_of_room(*account);
+      account->credit = account->share_of(real(room));
     }
   }
 }
@@ -67,12 +68,15 @@ bool Budget::would_place(Age age) {
   return would;
 }
 
+// Earned places go first, because the next plan would grant them to others. Then come lenders that
+// can take all the pages, to keep neighbours together.
 std::optional<Peer> Budget::draw(size_t pages, Age age) {
+  pages = std::max<size_t>(pages, 1);
   const bool admitted = admits(age);
-  // Lenders that can take all the pages are preferred, to keep neighbours together.
-  for (const size_t least : {std::max<size_t>(pages, 1), size_t{1}}) {
-    const auto chances = [&](const Account& account) {
-      const size_t budget = account.earned + (admitted ? due(account) : 0);
+  for (const auto& [least, with_credit] :
+       {std::pair{pages, false}, {pages, admitted}, {1, false}, {1, admitted}}) {
+    const auto chances = [&, least = least, with_credit = with_credit](const Account& account) {
+      const size_t budget = account.earned + (with_credit ? due(account) : 0);
       return budget >= least ? budget : 0;
     };
     size_t total = 0;
@@ -110,7 +114,8 @@ void Budget::heard(const Peer& lender, size_t room, size_t refused) {
   if (account == nullptr) return;
   account->room = room;
   account->earned = refused > 0 ? 0 : std::min(account->earned, room);
-  account->credit = share_of_room(*account);
+  const uint64_t slack = totals_.pool / std::max(totals_.lenders, 1U) / kSlack;
+  account->credit = account->share_of(real(room - std::min(room, slack)));
 }
 
 void Budget::freed(const Peer& lender, size_t pages) {
@@ -146,19 +151,13 @@ Budget::Account* Budget::open(const Peer& lender, double share) {
   return account;
 }
 
-size_t Budget::share_of_room(const Account& account) const {
-  const uint64_t slack = totals_.pool / std::max(totals_.lenders, 1U) / kSlack;
-  const size_t spare = account.room - std::min(account.room, slack);
-  return static_cast<size_t>(account.share * real(spare) + account.dither);
-}
-
 // While memory is free, even the oldest page is worth a place in it.
 bool Budget::admits(Age age) const { return age < cutoff_ || !scarce(); }
 
 size_t Budget::due(const Account& account) const {
   if (!crowded()) return account.credit;
   const double pages = kBurstPages + kPagesASecond * (context_.now() - adopted_) / 1s;
-  const auto allowed = static_cast<size_t>(account.share * pages + account.dither);
+  const auto allowed = account.share_of(pages);
   return std::min(account.credit, allowed - std::min(account.spent, allowed));
 }
 

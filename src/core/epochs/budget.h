@@ -41,11 +41,13 @@ class Budget final : public Placement {
     size_t spent = 0;
     /// Pages that this node has freed there and not yet replaced.
     size_t earned = 0;
+
+    size_t share_of(double pages) const { return static_cast<size_t>(share * pages + dither); }
   };
 
   Account* find(const Peer& lender);
   Account* open(const Peer& lender, double share);
-  size_t share_of_room(const Account& account) const;
+
   bool crowded() const { return totals_.demand > totals_.weight; }
   bool admits(Age age) const;
   /// The credit that pacing lets this node spend now.

@@ -6,9 +6,7 @@ namespace pagelend {
 namespace {
 
 /// After each epoch, this much of the memory that own demand has left is still expected back.
-constexpr double kLingering = 0.5;
-/// Own demand is expected to grow for this many more epochs at its present rate.
-constexpr double kGrowthEpochs = 2;
+constexpr double kLingering = 0.25;
 
 /// Growth by this much is looked at without waiting for the epoch's end, and a node that grows with
 /// less room than this is taken to be evicting.
@@ -76,7 +74,7 @@ double Forecast::extrapolate() {
   const Duration passed = timers_.now() - std::exchange(marked_, timers_.now());
   const auto own = static_cast<double>(memory_.own());
   const double growth = own - static_cast<double>(std::exchange(own_at_mark_, memory_.own()));
-  const double coming = std::max(growth, 0.0) * kGrowthEpochs * epoch_ / std::max(passed, 1ns);
+  const double coming = std::max(growth, 0.0) * epoch_ / std::max(passed, 1ns);
   return std::min(own + coming, static_cast<double>(memory_.limit()));
 }
 

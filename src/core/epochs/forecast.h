@@ -23,7 +23,7 @@ class Forecast {
  private:
   void watch();
   void foresee(double pages);
-  /// Where the growth since the last mark leads, and a new mark.
+  /// Where the growth since the last mark leads in one more epoch. Sets a new mark.
   double extrapolate();
 
   Timers& timers_;

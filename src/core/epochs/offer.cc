@@ -6,6 +6,9 @@ namespace {
 /// What a lender takes a second at most: 400 MB, a third of a 10 Gb/s link and of a core.
 constexpr size_t kIntakePagesASecond = 50'000;
 
+/// A node with less than this part of its memory to spare is about to evict, or has just done so.
+constexpr size_t kLeastSpare = 32;
+
 size_t less(size_t pages, size_t taken) { return pages - std::min(pages, taken); }
 
 }  // namespace
@@ -46,7 +49,9 @@ void Offer::drain(bool draining) {
 
 // A node that expects to drop most of its guests does not even exchange them.
 bool Offer::open() const {
-  return lend_ && !draining_ && forecast_.more() <= less(memory_.room(), memory_.hosted() / 2);
+  const size_t spare = less(memory_.room(), forecast_.more());
+  return lend_ && !draining_ &&
+         spare >= std::max(memory_.hosted() / 2, memory_.limit() / kLeastSpare);
 }
 
 // The intake outlasts a late plan, and leaves room for pages that replace those that were freed.
@@ -54,7 +59,7 @@ void Offer::set_terms() {
   lender_.set_terms({.intake = open() ? 2 * intake_ : 0,
                      .displace_from = cutoff_,
                      .keep_free = forecast_.more()});
-  weight_ = std::min(lender_.room(), intake_);
+  weight_ = std::min(less(lender_.room(), memory_.hosted() / kSlack), intake_);
 }
 
 }  // namespace pagelend

@@ -24,6 +24,10 @@ class Amount {
   uint16_t bits_ = 0;
 };
 
+/// This part of a lender's hosted pages is left out of its weight. It holds the places that
+/// evictors have freed and are about to fill again.
+inline constexpr size_t kSlack = 64;
+
 /// An AgeHistogram as it travels.
 struct PackedAges {
   std::array<Amount, kAgeBuckets> pages;
