@@ -46,7 +46,7 @@ void Budget::adopt(const Plan& plan) {
   std::erase_if(silent_, gone);
   std::erase_if(accounts_, [&](const Account& at) { return at.earned == 0 || gone(at.lender); });
   accounts_.resize(std::min(accounts_.size(), kMaxAccounts / 2));
-  for (Account& account : accounts_) account.weight = account.credit = account.spent = 0;
+  for (Account& account : accounts_) account = {.lender = account.lender, .earned = account.earned};
   for (const Pick& pick : plan.sample) {
     const Peer* lender = roster_.find(pick.weight.lender);
     const uint64_t room = pick.weight.amount.pages();
@@ -62,7 +62,7 @@ bool Budget::would_place(Age age) {
   if (age == kAgeBuckets - 1) return free_credit() > real(bulk_);
   const bool admitted = admits(age);
   const bool would = std::ranges::any_of(accounts_, [&](const Account& account) {
-    return account.earned > 0 || (admitted && due(account) > 0);
+    return account.earned > 0 || (admitted && (due(account) > 0 || account.awaited));
   });
   if (!would) demand_.wanted(age);
   return would;
@@ -100,6 +100,7 @@ bool Budget::spend(const Peer& lender, Age age) {
   } else if (due(*account) > 0 && admits(age)) {
     --account->credit;
     ++account->spent;
+    account->awaited = !crowded();
   } else {
     return false;
   }
@@ -113,6 +114,7 @@ void Budget::heard(const Peer& lender, size_t room, size_t refused) {
   if (account == nullptr) account = open(lender, share_);
   if (account == nullptr) return;
   account->room = room;
+  account->awaited = false;
   account->earned = refused > 0 ? 0 : std::min(account->earned, room);
   const uint64_t slack = totals_.pool / std::max(totals_.lenders, 1U) / kSlack;
   account->credit = account->share_of(real(room - std::min(room, slack)));

@@ -41,6 +41,8 @@ class Budget final : public Placement {
     size_t spent = 0;
     /// Pages that this node has freed there and not yet replaced.
     size_t earned = 0;
+    /// Whether a reply is on its way that is likely to bring new credit.
+    bool awaited = false;
 
     size_t share_of(double pages) const { return static_cast<size_t>(share * pages + dither); }
   };

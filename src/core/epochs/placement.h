@@ -13,7 +13,9 @@ class Placement {
   virtual ~Placement() = default;
 
   /// Whether a page of this age has anywhere to go. Cheap, and it spends nothing. Age 0 asks
-  /// whether anything can be placed, and the last age whether some memory is truly free.
+  /// whether anything can be placed, and the last age whether some memory is truly free. It may be
+  /// true
+  /// while `draw` finds nothing, if replies to pushes are about to bring more budget.
   virtual bool would_place(Age age) = 0;
 
   /// Draws a lender for up to `pages` neighbours. None means that they stay on disk only.

@@ -75,7 +75,7 @@ TEST_F(Offers, MemoryThatAJobHasLeftIsOfferedSlowly) {
   run(2);
   node_.memory.release(node_.memory.usable());
   run(1);
-  EXPECT_LT(node_.epochs.weight(), node_.memory.usable() * 6 / 10);
+  EXPECT_LT(node_.epochs.weight(), node_.memory.usable() * 8 / 10);
   run(4);
   EXPECT_GT(node_.epochs.weight(), node_.memory.usable() * 9 / 10);
 }
