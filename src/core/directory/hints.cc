@@ -85,12 +85,6 @@ bool Hints::inquire(Run run) {
   return node_.borrowing.links.health(node_.home(layout_.shard_of(run))) == Health::answering;
 }
 
-bool Hints::confirmed(Run run, Time since, bool anew) {
-  if (known(run).answered > since) return true;
-  if (anew || node_.now() >= known(run).awaited_until) ask(run, {});
-  return node_.borrowing.links.health(node_.home(layout_.shard_of(run))) != Health::answering;
-}
-
 void Hints::claim(std::vector<Run> runs) {
   const Run first = runs.front();
   ask(first, {.claims = std::move(runs)});

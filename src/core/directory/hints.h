@@ -29,8 +29,6 @@ class Hints {
   /// For a run without a holder. Asks its home unless it has just answered. True if an answer is to
   /// be expected.
   bool inquire(Run run);
-  /// Whether the run's home has answered since then. If not, it is asked: at once if `anew`.
-  bool confirmed(Run run, Time since, bool anew);
   /// Offers to load these runs of one shard.
   void claim(std::vector<Run> runs);
   void receive(const Peer& from, Entries& entries);

@@ -38,9 +38,6 @@ void SharedSet::hurry(PageIndex index) {
 Fetches::Whereabouts SharedSet::locate(PageIndex index, Urgency urgency) {
   if (index >= layout_.pages()) return {};
   const Run run = index / kRunPages;
-  const bool anew = !detours_.contains(index);
-  if (!loader_.reading(run) && !hints_.confirmed(run, detour(index).since, anew))
-    return {.looking = true};
   if (const std::optional<Peer> holder = hints_.holder(run)) {
     hints_.used(run, *holder);
     ++node_.counters.fetches;
