@@ -24,25 +24,23 @@ void Region::fault(PageIndex index, Done done) {
     return;
   }
   waiters_.emplace(index, std::move(done));
-  if (page.state == State::charging) return;
   if (page.state == State::fetching) return set().hurry(page.slot);
-  page.state = State::charging;
-  Memory& memory = node_.cache.memory;
-  if (memory.try_charge(1)) {
-    load(index, Urgency::fault);
-    return;
-  }
-  memory.charge(1, [&memory, self = std::weak_ptr(self_), index] {
-    if (self.expired()) {
-      memory.release(1);
-    } else {
-      (*self.lock())->load(index, Urgency::fault);
-    }
-  });
+  if (page.state != State::charging) charge(index, Urgency::fault);
 }
 
 void Region::prefetch(PageIndex index, Urgency urgency) {
-  if (pages_[index].state == State::away && node_.cache.memory.try_charge(1)) load(index, urgency);
+  if (pages_[index].state == State::away) charge(index, urgency);
+}
+
+void Region::charge(PageIndex index, Urgency urgency) {
+  Memory& memory = node_.cache.memory;
+  if (memory.try_charge(1)) return load(index, urgency);
+  pages_[index].state = State::charging;
+  memory.charge(1, [&memory, self = std::weak_ptr(self_), index, urgency] {
+    if (self.expired()) return memory.release(1);
+    Region& region = **self.lock();
+    region.load(index, region.waiters_.contains(index) ? Urgency::fault : urgency);
+  });
 }
 
 void Region::load(PageIndex index, Urgency urgency) {

@@ -35,7 +35,7 @@ class Region : private Residence {
   /// Makes the page resident and calls `done`, if there is one, perhaps before returning. A page
   /// that the disk has lost fails the region instead.
   void fault(PageIndex index, Done done);
-  /// Fetches the page if it is away and memory is at hand.
+  /// Fetches the page if it is away.
   void prefetch(PageIndex index, Urgency urgency);
 
   /// Gives the resident page a content that no page has had. A mapped file ignores it.
@@ -78,6 +78,7 @@ class Region : private Residence {
  private:
   PageUse* use_of(uint64_t key) override;
   void evict(std::span<const uint64_t> keys) override;
+  void charge(PageIndex index, Urgency urgency);
   void load(PageIndex index, Urgency urgency);
   void fetched(PageIndex index, const Fetched& fetched, Urgency urgency);
   void install(PageIndex index, Urgency urgency);
