@@ -1,8 +1,5 @@
 #include "sim/experiments/replacement.h"
 
-#include <cmath>
-#include <map>
-
 #include "core/memory/resident_set.h"
 #include "sim/experiments/lru_lists.h"
 #include "sim/world/host.h"
@@ -131,112 +128,15 @@ class Queue final : public Follower {
   bool sees_hits_;
 };
 
-/// Sees hits by unmapping the oldest part of memory, whose pages then fault without a fetch. Those
-/// faults are its samples, and are given in place of the dirty evictions.
-class Sampling final : public Follower {
- public:
-  Sampling(const PageTrace& trace, size_t memory_pages, size_t part)
-      : Follower(trace),
-        order_(trace.pages, 2),
-        list_(trace.pages),
-        limit_(memory_pages),
-        mapped_limit_(memory_pages - memory_pages / part) {}
-
-  uint64_t samples = 0;
-
- private:
-  void add(PageIndex index) override {
-    if (sizes_[0] + sizes_[1] == limit_) {
-      evicted(order_.oldest(1));
-      unmap(order_.oldest(1), true);
-    }
-    put(0, index);
-    if (sizes_[0] <= mapped_limit_) return;
-    const PageIndex oldest = order_.oldest(0);
-    unmap(oldest, true);
-    put(1, oldest);
-  }
-  void hit(PageIndex index) override {
-    if (list_[index] == 0) return;
-    ++samples;
-    unmap(index, true);
-    add(index);
-  }
-  void unmap(PageIndex index, bool resident) override {
-    if (!resident) return;
-    order_.remove(index);
-    --sizes_.at(list_[index]);
-  }
-  void put(uint8_t list, PageIndex index) {
-    order_.append(list_[index] = list, index);
-    ++sizes_.at(list);
-  }
-
-  LruLists order_;
-  std::vector<uint8_t> list_;
-  std::array<size_t, 2> sizes_{};
-  size_t limit_;
-  size_t mapped_limit_;
-};
-
-/// GreedyDual: a page that came back soon gets a long lease, by a fixed rule.
-class Credit final : public Follower {
- public:
-  Credit(const PageTrace& trace, size_t memory_pages)
-      : Follower(trace), pages_(trace.pages), limit_(memory_pages) {}
-
- private:
-  struct Page {
-    uint64_t left = 0;
-    double heat = -9;
-    std::multimap<double, PageIndex>::iterator lease;
-  };
-
-  void add(PageIndex index) override {
-    if (leases_.size() == limit_) {
-      hand_ = leases_.begin()->first;
-      const PageIndex victim = leases_.extract(leases_.begin()).mapped();
-      pages_[victim].left = ++evictions_;
-      evicted(victim);
-    }
-    Page& page = pages_[index];
-    if (page.left != 0) {
-      const double heat = std::clamp(
-          std::log2(static_cast<double>(limit_) / static_cast<double>(evictions_ - page.left + 1)),
-          -1.0, 8.0);
-      page.heat = page.heat < -1 ? heat : (page.heat + heat) / 2;
-    }
-    page.lease =
-        leases_.emplace(hand_ + std::exp2(std::round(std::clamp(page.heat, 0.0, 6.0))), index);
-  }
-  void hit(PageIndex /*index*/) override {}
-  void unmap(PageIndex index, bool resident) override {
-    if (resident) leases_.erase(pages_[index].lease);
-    pages_[index] = {};
-  }
-
-  std::vector<Page> pages_;
-  std::multimap<double, PageIndex> leases_;
-  size_t limit_;
-  double hand_ = 0;
-  uint64_t evictions_ = 0;
-};
-
 }  // namespace
 
 const std::vector<std::string>& replacement_policies() {
-  static const std::vector<std::string> all{"fifo",   "lru",       "pagelend", "with-hits",
-                                            "credit", "sample/10", "sample/4"};
+  static const std::vector<std::string> all{"fifo", "lru", "pagelend", "with-hits"};
   return all;
 }
 
 Replacement replace(const std::string& policy, const PageTrace& trace, size_t memory_pages) {
   if (policy == "fifo" || policy == "lru") return Queue(trace, memory_pages, policy == "lru").run();
-  if (policy == "credit") return Credit(trace, memory_pages).run();
-  if (policy.starts_with("sample/")) {
-    Sampling sampling(trace, memory_pages, policy == "sample/4" ? 4 : 10);
-    return {sampling.run().misses, sampling.samples};
-  }
   return Pagelend(trace, memory_pages, policy == "with-hits").run();
 }
 
