@@ -51,6 +51,7 @@ struct Call {
     give_back,  ///< Return the files mapped here to the kernel.
     on_fork,    ///< `value` is MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK or MADV_KEEPONFORK.
     lock,       ///< The result is 1 if the range may be locked in memory.
+    pin,        ///< Never evict these pages: they hold a thread's id.
     will_need,
     page_out,
   };
@@ -89,6 +90,8 @@ struct Order {
   /// Where its bytes go in Control::buffer, or where they are in the file.
   uint64_t offset;
   Task task;
+  /// How often the agent has called madvise on each half, for a node that hears of such calls.
+  std::array<std::atomic<uint8_t>, 2> drops;
   /// Written last.
   std::atomic<State> state;
 };

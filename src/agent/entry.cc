@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <sys/mman.h>
 
+#include "agent/direct_io.h"
 #include "agent/hooks.h"
 #include "agent/libc.h"
 #include "agent/link.h"
@@ -35,18 +36,6 @@ struct AsLibc<Hook> {
 template <auto Hook>
 Redirect redirect(const char* name) {
   return {name, reinterpret_cast<void*>(&AsLibc<Hook>::call)};
-}
-
-void attach_child() { const Session session; }
-
-// The child may need the pages that are being evicted, and a parent that exits would lose them.
-void finish_evictions() {
-  Session().change_layout(job::kEverywhere, {}, [] { return 0; });
-}
-
-long after_fork(long child) {
-  if (!failed(child)) child == 0 ? attach_child() : finish_evictions();
-  return child;
 }
 
 long set_break(uintptr_t wanted) {
@@ -87,6 +76,8 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_mlockall: return to(on_mlockall);
     case SYS_execve: return to(on_execve);
     case SYS_execveat: return to(on_execveat);
+    case SYS_open: b = safe_file_flags(b); break;
+    case SYS_openat: c = safe_file_flags(c); break;
     default: break;
   }
   // clang-format on
@@ -119,7 +110,9 @@ __attribute__((constructor)) void start(int /*count*/, char** /*arguments*/, cha
       redirect<on_syscall>("syscall"),
   };
   if (!redirect_libc(redirects)) give_up("its C library cannot be patched");
-  pthread_atfork(nullptr, finish_evictions, attach_child);
+  const auto forked = [] { after_fork(0); };
+  pthread_atfork(nullptr, forked, forked);
+  make_inherited_files_safe();
   dl_iterate_phdr(page_static_data, nullptr);
 }
 

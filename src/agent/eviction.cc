@@ -27,12 +27,33 @@ bool is_present(Range range) {
                      [](unsigned char half) { return (half & 1U) != 0; });
 }
 
-bool drop_any_half(Range page) {
+void count_drop(Order& order, Range range) {
+  for (uintptr_t half = range.start; half < range.end; half += kHalfBytes) {
+    ++order.drops[(half - order.range.start) / kHalfBytes];
+  }
+}
+
+bool drop_half(Order& order, Range half) {
+  count_drop(order, half);
+  return !failed(advise(half, MADV_DONTNEED));
+}
+
+bool drop_any_half(Order& order) {
   bool any = false;
-  for (uintptr_t half = page.start; half < page.end; half += kHalfBytes) {
-    any |= !failed(advise(pages_at(half, kHalfBytes), MADV_DONTNEED));
+  for (uintptr_t half = order.range.start; half < order.range.end; half += kHalfBytes) {
+    any |= drop_half(order, pages_at(half, kHalfBytes));
   }
   return any;
+}
+
+// Memory that is registered with io_uring or an RDMA device.
+bool has_lasting_pins() {
+  const long file = sys(SYS_open, "/proc/thread-self/status", O_RDONLY | O_CLOEXEC);
+  char status[8192] = {};
+  sys(SYS_read, file, status, sizeof status - 1);
+  sys(SYS_close, file);
+  const char* pins = std::strstr(status, "VmPin:");
+  return pins != nullptr && pins[6 + std::strspn(pins + 6, " \t")] != '0';
 }
 
 bool follows(const Order& earlier, const Order& later) {
@@ -50,7 +71,11 @@ Eviction::Eviction(int userfaultfd)
 void Eviction::carry_out(std::span<Order> orders) {
   Order* claimed[Control::kMaxOrders];
   size_t count = 0;
+  const auto is_dirty = [](const Order& order) { return order.task == Task::take_dirty; };
+  const bool keep_dirty =
+      !can_move_pages && std::ranges::any_of(orders, is_dirty) && has_lasting_pins();
   for (Order& order : orders) {
+    if (keep_dirty && is_dirty(order)) order.leave_posted(State::kept);
     if (order.leave_posted(State::claimed)) claimed[count++] = &order;
   }
 
@@ -60,7 +85,7 @@ void Eviction::carry_out(std::span<Order> orders) {
     for (end = first + 1; end < count && follows(*claimed[end - 1], *claimed[end]);) ++end;
     const Order& head = *claimed[first];
     const Range run{head.range.start, claimed[end - 1]->range.end};
-    const bool moves = head.task == Task::take_dirty && process->can_move;
+    const bool moves = head.task == Task::take_dirty && can_move_pages;
     const long moved = moves ? move_out(run, head.offset) : 0;
     const bool copied =
         head.task == Task::drop || (!moves && (head.task == Task::copy_and_drop || protect(run)) &&
@@ -90,7 +115,7 @@ void Eviction::take_by_halves(Order& order, bool first_is_gone) {
   for (size_t done = first_is_gone ? kHalfBytes : 0; done < order.range.bytes();
        done += kHalfBytes) {
     const Range half = pages_at(order.range.start + done, kHalfBytes);
-    const Half outcome = take_half(half, order.offset + done, order.task);
+    const Half outcome = take_half(order, half);
     any_left |= outcome != Half::stays;
     all_copied &= outcome == Half::gone;
     if (outcome != Half::gone && order.task == Task::take_dirty) {
@@ -105,8 +130,10 @@ void Eviction::take_by_halves(Order& order, bool first_is_gone) {
   }
 }
 
-Eviction::Half Eviction::take_half(Range half, size_t offset, Task task) {
-  if (task == Task::take_dirty && process->can_move) {
+Eviction::Half Eviction::take_half(Order& order, Range half) {
+  const size_t offset = order.offset + (half.start - order.range.start);
+  const Task task = order.task;
+  if (task == Task::take_dirty && can_move_pages) {
     long moved = move_out(half, offset);
     // It is pinned, or it has been shared by fork. A write of its own ends only the latter.
     if (moved == -EBUSY) {
@@ -121,7 +148,7 @@ Eviction::Half Eviction::take_half(Range half, size_t offset, Task task) {
   if (task != Task::drop && !copy_out(half, offset)) {
     return is_present(half) ? Half::stays : Half::was_missing;
   }
-  return failed(advise(half, MADV_DONTNEED)) ? Half::stays : Half::gone;
+  return drop_half(order, half) ? Half::gone : Half::stays;
 }
 
 // Gives the bytes moved, which may be fewer than asked, or a negative errno.
@@ -168,7 +195,8 @@ void Eviction::drop(std::span<Order*> orders) {
   iovec runs[Control::kMaxOrders];
   size_t count = 0;
   uintptr_t end = 0;
-  for (const Order* order : orders) {
+  for (Order* order : orders) {
+    count_drop(*order, order->range);
     if (order->range.start != end) runs[count++] = {reinterpret_cast<void*>(order->range.start), 0};
     runs[count - 1].iov_len += order->range.bytes();
     end = order->range.end;
@@ -181,7 +209,7 @@ void Eviction::drop(std::span<Order*> orders) {
     dropped -= static_cast<long>(run.iov_len);
     const bool gone = dropped >= 0 || !failed(advise(range, MADV_DONTNEED));
     for (; order != orders.end() && range.contains((*order)->range.start); ++order) {
-      (*order)->state = gone || drop_any_half((*order)->range) ? State::evicted : State::kept;
+      (*order)->state = gone || drop_any_half(**order) ? State::evicted : State::kept;
     }
   }
 }

@@ -22,7 +22,7 @@ class Eviction {
   enum class Half : uint8_t { gone, was_missing, stays };
 
   void take_by_halves(job::Order& order, bool first_is_gone);
-  Half take_half(Range half, size_t offset, job::Order::Task task);
+  Half take_half(job::Order& order, Range half);
   long move_out(Range range, size_t offset);
   long make_exclusive(Range half) const;
   bool protect(Range range) const;

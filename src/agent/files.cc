@@ -63,6 +63,8 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
   const int64_t paged = session.call(job::Call::Kind::map_file, from,
                                      offset + (shared ? job::Call::kSharedMapping : 0));
   session.change_layout(from, range, [&] {
+    // A debugger that looked before the node had the range has left zeros there.
+    advise(from, MADV_DONTNEED);
     const bool moved = paged == 0 && !failed(sys(SYS_mremap, spare, from.bytes(), from.bytes(),
                                                  MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
     return moved ? 0 : sys(SYS_munmap, spare, from.bytes());

@@ -21,6 +21,11 @@ long on_madvise(uintptr_t address, size_t bytes, int advice);
 long on_mlock2(uintptr_t address, size_t bytes, unsigned flags);
 long on_mlockall(int flags);
 
+/// Call it on both sides of a fork, with its result, which it returns.
+long after_fork(long child);
+/// The program will run a thread on a stack of its own, which ends at `top`.
+void on_thread_stack(uintptr_t top);
+
 /// May run in a child of vfork.
 long on_execveat(int folder, const char* path, char* const* arguments, char* const* environment,
                  int flags);

@@ -68,6 +68,11 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
   return start;
 }
 
+void on_thread_stack(uintptr_t top) {
+  if (process == nullptr) return;
+  Session().call(Kind::pin, {round_down(top - kHalfBytes, kHalfBytes), round_up(top, kHalfBytes)});
+}
+
 long on_munmap(uintptr_t address, size_t bytes) {
   return Session().change_layout(pages_at(address, bytes), {},
                                  [&] { return sys(SYS_munmap, address, bytes); });

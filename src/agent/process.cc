@@ -4,8 +4,14 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
+#include "agent/libc.h"
 #include "agent/protocol.h"
+#include "agent/raw_calls.h"
 #include "agent/thread.h"
+
+// The linker's names for this library's zeroed data.
+extern "C" __attribute__((visibility("hidden"))) char __bss_start[],
+    _end[];  // NOLINT(*-reserved-*)
 
 namespace pagelend::agent {
 namespace {
@@ -15,7 +21,9 @@ namespace {
 void start_thread() {
   constexpr int kFlags =
       CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM;
-  if (clone(run_agent_thread, std::end(process->stack), kFlags, nullptr) < 0) {
+  const auto libc_clone = reinterpret_cast<decltype(&clone)>(find_in_libc("clone"));
+  if (libc_clone == nullptr ||
+      libc_clone(run_agent_thread, std::end(process->stack), kFlags, nullptr) < 0) {
     give_up("no thread can be started for it");
   }
   while (process->started.load() == 0) {
@@ -27,6 +35,7 @@ void start_thread() {
 }  // namespace
 
 Process* process;
+bool can_move_pages = true;
 
 void give_up(const char* reason) {
   say({"this process cannot be paged: ", reason});
@@ -39,6 +48,10 @@ void attach_program() {
   if (failed(memory)) give_up("it has no address space left");
   advise(pages_at(memory, sizeof(Process)), MADV_WIPEONFORK);
   process = reinterpret_cast<Process*>(memory);
+  process->makes_raw_calls = program_has_raw_memory_call();
+  advise({round_down(reinterpret_cast<uintptr_t>(__bss_start), kHalfBytes),
+          round_up(reinterpret_cast<uintptr_t>(_end), kHalfBytes)},
+         job::kNeverPagedAdvice);
   sys(SYS_prctl, PR_SET_THP_DISABLE, 1);
   const SignalsBlocked signals;
   start_thread();

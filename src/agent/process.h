@@ -16,8 +16,7 @@ struct Process {
   /// Null until the process is attached.
   job::Control* control;
   uint64_t number;
-  /// The kernel has UFFDIO_MOVE.
-  bool can_move;
+  bool makes_raw_calls;
   /// The agent's thread sets it once it has attached, or has said why not in `failure`.
   std::atomic<uint32_t> started;
   char failure[200];
@@ -28,7 +27,10 @@ struct Process {
   std::byte staging[job::Control::kBufferBytes];
   std::byte stack[16 * kHalfBytes];
 };
+/// Null outside a job.
 extern Process* process;
+/// False if the kernel has been found to lack UFFDIO_MOVE.
+extern bool can_move_pages;
 
 /// Makes a new program part of its job, or exits with a message.
 void attach_program();

@@ -37,6 +37,7 @@ enum class Kind : uint32_t {
   // From an agent, each with the job's token.
   want_device,  ///< Answered by `accepted`, with /dev/userfaultfd if there is one.
   join,         ///< A new program: its userfaultfd, and its doorbell in `number`.
+  join_raw,     ///< The same, for a program that makes memory system calls of its own.
   claim,        ///< A forked child, by the `process` that its doorbell showed.
   offer_file,   ///< A descriptor for the process's next Call::Kind::map_file.
   note,         ///< The text goes into the job's report.

@@ -40,7 +40,8 @@ bool introduce(const Link& link, int& userfaultfd) {
   userfaultfd = forked ? answer.fd : static_cast<int>(make_userfaultfd(answer.fd));
   if (userfaultfd < 0) return fail("the kernel gives it no userfaultfd; see 'pagelend doctor'");
   if (!forked) {
-    link.send({.kind = Kind::join, .number = reinterpret_cast<uintptr_t>(process->doorbell)},
+    link.send({.kind = process->makes_raw_calls ? Kind::join_raw : Kind::join,
+               .number = reinterpret_cast<uintptr_t>(process->doorbell)},
               userfaultfd);
   }
   return true;
@@ -58,7 +59,11 @@ bool attach(const Link& link, int& userfaultfd) {
   if (failed(sys(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &special))) {
     return fail("its userfaultfd does not work");
   }
-  process->can_move = (special.ioctls & (uint64_t{1} << kMoveNumber)) != 0;
+  // A kernel that knows the request finds nothing to move.
+  MoveRequest probe{.to = special.range.start + kHalfBytes,
+                    .from = special.range.start + 2 * kHalfBytes,
+                    .bytes = kHalfBytes};
+  can_move_pages = sys(SYS_ioctl, userfaultfd, kMoveIoctl, &probe) == -ENOENT;
 
   const long control =
       sys(SYS_mmap, 0, sizeof(job::Control), PROT_READ | PROT_WRITE, MAP_SHARED, answer.fd, 0);

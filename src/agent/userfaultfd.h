@@ -17,8 +17,7 @@ struct MoveRequest {
   int64_t moved;
 };
 
-inline constexpr unsigned kMoveNumber = 5;
-inline constexpr unsigned long kMoveIoctl = _IOWR(UFFDIO, kMoveNumber, MoveRequest);
+inline constexpr unsigned long kMoveIoctl = _IOWR(UFFDIO, 5, MoveRequest);
 inline constexpr uint64_t kMoveWithoutWaking = 1;
 
 }  // namespace pagelend::agent

@@ -50,8 +50,6 @@ std::string find_agent() {
   throw RunFailure(job::kFailureStatus, fmt::format("cannot read {}", installed.native()));
 }
 
-uint64_t number_in(const char* name) { return std::strtoull(variable(name).c_str(), nullptr, 10); }
-
 }  // namespace
 
 Launch::Launch(std::vector<std::string> command)
@@ -89,16 +87,16 @@ pid_t Launch::start(const fs::path& run_dir, const job::Token& token) const {
   _exit(error == ENOENT ? kNotFound : kCannotRun);
 }
 
+// Slurm gives a step's allocation as RLIMIT_RSS, which the kernel ignores.
 // The allocation also has to hold what is not paged: code, stacks and the kernel's page tables.
 uint64_t allocated_bytes() {
   constexpr uint64_t kUnpagedBytes = uint64_t{24} << 20U;
   struct sysinfo machine{};
   sysinfo(&machine);
   const uint64_t all = machine.totalram * machine.mem_unit;
-  uint64_t slurm_mib = number_in("SLURM_MEM_PER_NODE");
-  if (slurm_mib == 0) slurm_mib = number_in("SLURM_MEM_PER_CPU") * number_in("SLURM_CPUS_ON_NODE");
-  const uint64_t bytes =
-      std::min(MachineMemory().read().total, slurm_mib != 0 ? slurm_mib << 20U : all);
+  rlimit resident{};
+  getrlimit(RLIMIT_RSS, &resident);
+  const uint64_t bytes = std::min<uint64_t>(MachineMemory().read().total, resident.rlim_cur);
   return bytes >= all ? 0 : bytes - std::min(kUnpagedBytes + bytes / 32, bytes / 2);
 }
 

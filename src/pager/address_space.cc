@@ -121,7 +121,8 @@ void AddressSpace::split_at(uintptr_t address) {
 // Makes a copied entry a page in its own right.
 void AddressSpace::take_over(PageRef page) {
   const Page model = *page;
-  *page = {.slot = model.slot, .source = model.source, .touched = model.touched};
+  *page = {
+      .slot = model.slot, .source = model.source, .touched = model.touched, .pinned = model.pinned};
   if (model.touched) job_.add_touched(1);
   if (model.source == Source::scratch) job_.scratch.retain(model.slot);
   if (model.resident()) residency_.adopt(page, model.state);

@@ -5,13 +5,16 @@
 #include <csignal>
 
 #include "pager/mapped_file.h"
+#include "pager/proc_maps.h"
 
 namespace pagelend::pager {
 namespace {
 
 /// Most forked children have run another program by then, so their parent evicts nothing for them.
 constexpr Duration kForkGrace = 50ms;
+/// A silent agent is given this long, unless its process is seen to be stopped.
 constexpr Duration kMaxSilence = 1s;
+constexpr Duration kLookInterval = 20ms;
 constexpr Duration kRestWhenFruitless = 1s;
 
 }  // namespace
@@ -26,7 +29,7 @@ AgentLink::AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor,
       orders_(job.node.timers(), *channel_, process),
       hooks_(std::move(hooks)),
       work_(job.node.timers(), [this] { work(); }),
-      silence_(job.node.timers(), [this] { park(); }),
+      silence_(job.node.timers(), [this] { on_silence(); }),
       unpark_(job.node.timers(), [this] { unpark(); }) {
   channel_->set_handler([this](const Parcel* parcel) { on_message(parcel); });
   if (space_.residency().parked()) unpark_.start_in(kForkGrace);
@@ -49,20 +52,33 @@ void AgentLink::on_message(const Parcel* parcel) {
   const bool was_silent = !silence_.running();
   silence_.cancel();
   orders_.finish();
-  if (evictor_.is_fruitless()) {
-    park();
-    unpark_.start_in(kRestWhenFruitless);
-  } else if (was_silent) {
-    space_.residency().unpark();
-  }
+  if (was_silent) space_.residency().unpark();
   hooks_.progressed();
   work();
 }
 
 void AgentLink::work() {
   if (orders_.busy()) return;
+  if (evictor_.is_fruitless()) rest();
   if (!post_give_back()) evictor_.post(orders_);
-  if (orders_.busy()) silence_.start_in(kMaxSilence);
+  if (orders_.busy()) {
+    posted_ = job_.node.now();
+    silence_.start_in(kLookInterval);
+  }
+}
+
+void AgentLink::on_silence() {
+  const bool given_up =
+      job_.node.now() - posted_ >= kMaxSilence || is_stopped(channel_->peer().pid);
+  given_up ? park() : silence_.start_in(kLookInterval);
+}
+
+void AgentLink::rest() {
+  park();
+  unpark_.start_in(kRestWhenFruitless);
+  if (space_.residency().is_forgiven()) {
+    job_.fail("over half of the node's memory is locked or pinned, and cannot be evicted");
+  }
 }
 
 // The kernel's event for the agent's mmap removes the areas.

@@ -32,6 +32,8 @@ class AgentLink {
   void on_message(const Parcel* parcel);
   void work();
   bool post_give_back();
+  void on_silence();
+  void rest();
   void park();
   void unpark();
 
@@ -45,6 +47,7 @@ class AgentLink {
   bool giving_back_ = false;
   Range to_give_back_;
   std::function<void()> given_back_;
+  Time posted_;
   Timer work_;
   Timer silence_;
   Timer unpark_;

@@ -1,14 +1,24 @@
 #include "pager/audit.h"
 
-#include "pager/proc_maps.h"
-
 namespace pagelend::pager {
 namespace {
 
 constexpr Duration kInterval = 100ms;
+constexpr Duration kCloseInterval = 10ms;
+/// Of one mapping, for pages that are there already.
+constexpr size_t kMaxSearchedBytes = size_t{64} << 30U;
 /// What code, tables and small stacks usually take.
 constexpr size_t kUsualBytes = size_t{8} << 20U;
 constexpr size_t kWorthNotingBytes = size_t{4} << 20U;
+
+// The flags: marked with kNeverPagedAdvice, wiped or omitted on fork, locked, a growing stack.
+bool is_adoptable(const KernelMapping& mapping) {
+  constexpr size_t kMinBytes = size_t{256} << 10U;
+  return mapping.anonymous && mapping.writable && mapping.resident_bytes > 0 &&
+         mapping.range.bytes() >= kMinBytes &&
+         std::ranges::none_of(std::array{"rr", "wf", "dc", "lo", "gd"},
+                              [&](const char* code) { return mapping.has_flag(code); });
+}
 
 std::string describe(const KernelMapping& mapping) {
   if (mapping.name == "[stack]") return "the main thread's stack";
@@ -19,39 +29,84 @@ std::string describe(const KernelMapping& mapping) {
 
 }  // namespace
 
-Audit::Audit(JobContext& job, AddressSpace& space, pid_t pid)
+Audit::Audit(JobContext& job, AddressSpace& space, Userfault& userfault, const Loader& loader,
+             pid_t pid, bool adopts)
     : job_(job),
       space_(space),
+      userfault_(userfault),
+      loader_(loader),
       pid_(pid),
+      adopts_(adopts),
       explained_(kUsualBytes),
       check_(job.node.timers(), [this] { check(); }) {
-  check_.start_in(kInterval);
+  check_.start_in(adopts_ ? kCloseInterval : kInterval);
 }
 
-Range Audit::anonymous_mapping_at(uintptr_t address) const {
+void Audit::adopt_growth_at(uintptr_t address) {
   for (const KernelMapping& mapping : read_mappings(pid_, "maps")) {
-    if (mapping.anonymous && mapping.range.contains(address)) return mapping.range;
+    if (!mapping.anonymous || !mapping.range.contains(address)) continue;
+    Range gap = mapping.range;
+    for (const Area& area : space_.areas().within(gap)) {
+      if (area.range.end <= address) gap.start = area.range.end;
+      if (area.range.start > address) gap.end = std::min(gap.end, area.range.start);
+    }
+    adopt(gap);
   }
-  return {};
+}
+
+size_t Audit::bytes_outside() const {
+  const size_t resident = resident_bytes(pid_);
+  return resident - std::min(resident, space_.residency().size() * kPageBytes);
 }
 
 void Audit::check() {
-  check_.start_in(kInterval);
-  const size_t resident = resident_bytes(pid_);
-  const size_t outside = resident - std::min(resident, space_.residency().size() * kPageBytes);
+  const size_t outside = bytes_outside();
+  const size_t before = charged_;
+  charge_for(outside);
+  check_.start_in(adopts_ || charged_ > before + kRunPages ? kCloseInterval : kInterval);
   job_.peak_unpaged_bytes = std::max(job_.peak_unpaged_bytes, outside);
-  if (outside <= explained_) return;
-  explained_ = outside + std::max(outside / 2, kWorthNotingBytes);
+  if (outside <= explained_ || loader_.paused()) return;
   inspect();
+  const size_t left = std::min(outside, bytes_outside());
+  explained_ = left + std::max(left / 2, kWorthNotingBytes);
+}
+
+void Audit::charge_for(size_t outside_bytes) {
+  const auto room = [&](size_t limit, size_t charged) {
+    return 3 * limit / 8 - (charged - charged_);
+  };
+  set_charge(std::min({(outside_bytes - std::min(outside_bytes, kUsualBytes)) / kPageBytes,
+                       room(job_.quota.limit(), job_.unpaged_pages),
+                       room(job_.node.cache.memory.limit(), job_.node.unpaged_pages)}));
+}
+
+void Audit::set_charge(size_t pages) {
+  if (pages > charged_) job_.quota.force_charge(pages - charged_);
+  if (pages < charged_) job_.quota.release(charged_ - pages);
+  job_.unpaged_pages += pages - charged_;
+  job_.node.unpaged_pages += pages - charged_;
+  charged_ = pages;
 }
 
 void Audit::inspect() {
   for (const KernelMapping& mapping : read_mappings(pid_, "smaps")) {
     if (mapping.has_flag("um") || mapping.executable) continue;
+    if (adopts_ && is_adoptable(mapping) && adopt(mapping.range)) continue;
     if (mapping.resident_bytes >= kWorthNotingBytes) {
-      job_.note(fmt::format("{} was outside the node's limit", describe(mapping)));
+      job_.note(fmt::format("{} could not be paged", describe(mapping)));
     }
   }
+}
+
+// Once it is watched, no page appears in it but through us.
+bool Audit::adopt(Range range) {
+  if (!space_.areas().within(range).empty() || !userfault_.watch(range)) return false;
+  space_.map({.range = range});
+  each_populated(pid_, range.within({0, range.start + kMaxSearchedBytes}), [&](uintptr_t address) {
+    const PageRef page = space_.page_at(address);
+    if (page && !page->resident()) space_.residency().adopt(page, Page::State::dirty);
+  });
+  return true;
 }
 
 }  // namespace pagelend::pager

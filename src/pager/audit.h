@@ -1,27 +1,43 @@
 #pragma once
 
-#include "pager/address_space.h"
+#include "pager/loader.h"
+#include "pager/proc_maps.h"
 
 namespace pagelend::pager {
 
-/// Compares a process's size, as /proc gives it, with what the pager has put there, so that no
-/// memory is outside the limit without a word in the job's report.
+/// Compares a process's size, as /proc gives it, with what the pager has put there. What cannot be
+/// paged is charged to the job all the same, up to three eighths of its memory, and is named in the
+/// job's report.
 class Audit {
  public:
-  Audit(JobContext& job, AddressSpace& space, pid_t pid);
+  /// With `adopts`, anonymous memory that it finds outside the pager is paged from then on.
+  Audit(JobContext& job, AddressSpace& space, Userfault& userfault, const Loader& loader, pid_t pid,
+        bool adopts);
 
-  /// The anonymous mapping that holds the address, or an empty range.
-  Range anonymous_mapping_at(uintptr_t address) const;
+  Audit(const Audit&) = delete;
+  Audit& operator=(const Audit&) = delete;
+  ~Audit() { set_charge(0); }
+
+  /// A fault has shown that a mapping now reaches this far.
+  void adopt_growth_at(uintptr_t address);
 
  private:
+  size_t bytes_outside() const;
   void check();
+  void charge_for(size_t outside_bytes);
+  void set_charge(size_t pages);
   void inspect();
+  bool adopt(Range range);
 
   JobContext& job_;
   AddressSpace& space_;
+  Userfault& userfault_;
+  const Loader& loader_;
   pid_t pid_;
+  bool adopts_;
   /// Bytes outside the pager that call for no closer look.
   size_t explained_;
+  size_t charged_ = 0;
   Timer check_;
 };
 

@@ -9,7 +9,7 @@ using Kind = job::Call::Kind;
 
 bool Calls::changes_pages(const Call& call) {
   return call.kind == Kind::map || call.kind == Kind::map_file || call.kind == Kind::grow ||
-         call.kind == Kind::discard;
+         call.kind == Kind::discard || call.kind == Kind::pin;
 }
 
 int64_t Calls::carry_out(const Call& call) {
@@ -34,6 +34,11 @@ int64_t Calls::carry_out(const Call& call) {
       return 0;
     case Kind::lock:
       return lock(range);
+    case Kind::pin:
+      for (const uintptr_t address : {range.start, range.end - 1}) {
+        if (const PageRef page = space_.page_at(address)) page->pinned = true;
+      }
+      return 0;
     case Kind::will_need:
       will_need(range);
       return 0;

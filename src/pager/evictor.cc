@@ -29,6 +29,11 @@ void Evictor::post(Orders& orders) {
        victims_.pop_front()) {
     const PageRef page = space_.table().at_key(victims_.front());
     if (!page || !page->leaving || page->ordered) continue;
+    if (page->pinned) {
+      ++refused_in_a_row_;
+      space_.residency().keep(page);
+      continue;
+    }
     page->ordered = true;
     Task task = Task::take_dirty;
     if (page->state == Page::State::clean) {

@@ -49,12 +49,12 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
 
 Job::~Job() { --context_.node.counters.jobs_running; }
 
-void Job::join(std::unique_ptr<Channel>& channel, Fd userfault, uintptr_t doorbell) {
+void Job::join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program program) {
   Userfault fresh(std::move(userfault));
-  if (!fresh.enable()) {
+  if (!fresh.enable(program.makes_raw_calls)) {
     return channel->refuse("the node cannot set up its userfaultfd; see 'pagelend doctor'");
   }
-  Process* process = add_process(std::move(fresh), doorbell);
+  Process* process = add_process(std::move(fresh), program);
   if (process == nullptr) return channel->refuse("its job has been ended");
   attach(*process, std::move(channel));
 }
@@ -77,7 +77,7 @@ void Job::offer_file(Channel& channel, uint64_t process, int file) {
 }
 
 // `pagelend run` holds each userfaultfd too, so that none closes before its process is dead.
-Process* Job::add_process(Userfault userfault, uintptr_t doorbell) {
+Process* Job::add_process(Userfault userfault, Process::Program program) {
   const uint64_t number = secret_number();
   if (runner_) runner_->send({.kind = Kind::hold, .process = number}, {}, userfault.fd());
   DescriptorBudget::Ticket ticket =
@@ -88,7 +88,7 @@ Process* Job::add_process(Userfault userfault, uintptr_t doorbell) {
   const Process::Hooks hooks{.forked =
                                  [this](Process& parent, Fd forked) {
                                    Process* child =
-                                       add_process(Userfault(std::move(forked)), parent.doorbell());
+                                       add_process(Userfault(std::move(forked)), parent.program());
                                    if (child != nullptr) child->space().copy_from(parent.space());
                                  },
                              .ended =
@@ -96,7 +96,7 @@ Process* Job::add_process(Userfault userfault, uintptr_t doorbell) {
                                    ended_.push_back(process.number());
                                    reap_.soon();
                                  }};
-  auto process = std::make_unique<Process>(context_, number, std::move(userfault), doorbell,
+  auto process = std::make_unique<Process>(context_, number, std::move(userfault), program,
                                            std::move(ticket), hooks);
   return processes_.emplace(number, std::move(process)).first->second.get();
 }

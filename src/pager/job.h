@@ -17,13 +17,13 @@ class Job {
   ~Job();
 
   /// These answer an agent's message. The first two take the channel if they accept.
-  void join(std::unique_ptr<Channel>& channel, Fd userfault, uintptr_t doorbell);
+  void join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program program);
   void claim(std::unique_ptr<Channel>& channel, uint64_t process);
   void offer_file(Channel& channel, uint64_t process, int file);
   void note(std::string_view text) { context_.note(text); }
 
  private:
-  Process* add_process(Userfault userfault, uintptr_t doorbell);
+  Process* add_process(Userfault userfault, Process::Program program);
   void attach(Process& process, std::unique_ptr<Channel> channel);
   void on_runner(const Parcel* parcel);
   void send_report();

@@ -25,6 +25,8 @@ struct PagerContext {
   PagerCounters counters;
   /// Charged pages of processes that cannot evict at present.
   size_t parked_pages = 0;
+  /// Charged for memory that jobs have outside the pager.
+  size_t unpaged_pages = 0;
 
   Timers& timers() const { return loop.timers(); }
   Time now() const { return loop.timers().now(); }
@@ -64,6 +66,8 @@ struct JobContext {
   size_t peak_touched_pages = 0;
   /// The most that one of its processes was seen to have outside the pager, its code included.
   size_t peak_unpaged_bytes = 0;
+  /// Its part of PagerContext::unpaged_pages.
+  size_t unpaged_pages = 0;
   /// What the page tables of its processes take.
   size_t table_bytes = 0;
 };

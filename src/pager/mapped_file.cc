@@ -64,15 +64,14 @@ void MappedFile::note_if_unsealed() const {
 }
 
 void MappedFile::on_writer() {
-  job_.note(
-      fmt::format("{} went back to the kernel, outside the node's limit: it got a writer", name_));
+  job_.note(fmt::format("{} went back to the kernel: it got a writer", name_));
   overdue_.start_in(kMaxWriterWait);
   writer_appeared_();
 }
 
 std::shared_ptr<MappedFile> MappedFiles::open(int file) {
   const auto decline = [&](std::string_view reason) {
-    job_.note(fmt::format("{} was mapped outside the node's limit: {}", name_of(file), reason));
+    job_.note(fmt::format("{} could not be paged: {}", name_of(file), reason));
     return nullptr;
   };
   constexpr std::string_view kHasWriter = "it is open for writing";
@@ -80,6 +79,8 @@ std::shared_ptr<MappedFile> MappedFiles::open(int file) {
   if (!is_open_for_reading(file) || fstat(file, &status) != 0 || !S_ISREG(status.st_mode)) {
     return nullptr;
   }
+  // A memfd has writers that no lease knows of.
+  if (status.st_nlink == 0 && fcntl(file, F_GET_SEALS) >= 0) return decline(kHasWriter);
   if (files_.size() >= sweep_at_) {
     std::erase_if(files_, [](const auto& entry) { return entry.second.expired(); });
     sweep_at_ = 2 * files_.size() + 64;

@@ -16,6 +16,7 @@ class Orders {
     job::Order::Task task{};
     /// For the caller.
     uint64_t key = 0;
+    std::array<uint8_t, 2> drops_heard{};
   };
   /// Called once for each order. The state comes from the agent, and may be anything.
   using Settle = std::function<void(const Order&, State)>;
@@ -30,10 +31,13 @@ class Orders {
   const std::byte* buffer() const { return control_->buffer.data(); }
 
   bool busy() const { return busy_; }
-  /// At most Control::kMaxOrders, and only when not busy. `file` goes with Kind::give_back.
+  /// At most Control::kMaxOrders, and only when not busy. They are sorted by address. `file` goes
+  /// with Kind::give_back.
   void post(job::Kind kind, std::vector<Order> orders, Settle settle, int file = -1);
   /// Cancels the orders that overlap the range. False if the agent has begun on one of them.
   bool recall(Range range);
+  /// Call it for each madvise that the kernel reports. Gives the parts that were not the agent's.
+  std::vector<Range> without_own_drops(Range range);
   /// The agent has finished, or died. Settles the rest; false if it was in the middle of one.
   bool finish();
 

@@ -30,6 +30,8 @@ struct Page {
   bool leaving : 1 = false;
   /// The agent has an order for it.
   bool ordered : 1 = false;
+  /// It is never evicted.
+  bool pinned : 1 = false;
   /// Faults that found it missing although it counts as resident.
   uint8_t surprises = 0;
 };

@@ -4,6 +4,7 @@
 #include <sys/random.h>
 
 #include "admin/unix_socket.h"
+#include "pager/interrupter.h"
 #include "pager/job.h"
 
 namespace pagelend {
@@ -32,18 +33,18 @@ class Pager::Lobby {
         listener_(listen_unix(run_dir / job::kSocketName, 0666, SOCK_SEQPACKET)),
         watch_(loop, listener_.get(), EPOLLIN, [this](uint32_t) { accept_one(); }),
         listen_again_(loop.timers(), [this] { watch_.set_events(EPOLLIN); }),
-        reap_(loop.timers(), [this] {
-          for (const job::Token& token : std::exchange(over_, {})) jobs_.erase(token);
-        }) {}
+        reap_(loop.timers(), [this] { reap(); }) {}
 
   const PagerCounters& counters() const { return context_.counters; }
 
  private:
   void accept_one();
+  void reap();
   void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel);
   void start_job(std::unique_ptr<Channel> runner, uint64_t cap_bytes);
 
   PagerContext context_;
+  pager::Interrupter interrupter_;
   Fd device_;
   Fd listener_;
   Watch watch_;
@@ -61,6 +62,8 @@ void Pager::Lobby::accept_one() {
     watch_.set_events(0);
     return listen_again_.start_in(kPauseAfterAcceptFails);
   }
+  interrupter_.set_running(true);
+  reap_.soon();
   const ucred peer = peer_of(socket.get());
   DescriptorBudget::Ticket ticket = context_.descriptors.take(peer.uid, 1);
   if (!ticket) {
@@ -75,9 +78,15 @@ void Pager::Lobby::accept_one() {
     if (parcel != nullptr) on_message(visitor, *parcel);
     if (parcel == nullptr || !visitor || parcel->message.kind != Kind::want_device) {
       visitors_.erase(key);
+      reap_.soon();
     }
   });
   visitors_.emplace(channel.get(), std::move(channel));
+}
+
+void Pager::Lobby::reap() {
+  for (const job::Token& token : std::exchange(over_, {})) jobs_.erase(token);
+  interrupter_.set_running(!jobs_.empty() || !visitors_.empty());
 }
 
 void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel) {
@@ -90,7 +99,9 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
     case Kind::want_device:
       return channel->send({.kind = Kind::accepted}, {}, device_.get());
     case Kind::join:
-      return job.join(channel, std::move(parcel.fd), message.number);
+    case Kind::join_raw:
+      return job.join(channel, std::move(parcel.fd),
+                      {message.number, message.kind == Kind::join_raw});
     case Kind::claim:
       return job.claim(channel, message.process);
     case Kind::offer_file:

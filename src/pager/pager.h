@@ -14,7 +14,7 @@ class SealOpener;
 
 /// The front door for jobs: it listens on the job socket in `run_dir`, and pages the processes that
 /// `pagelend run` starts. Destroying it ends them. The loop's thread only, and one a process, since
-/// it handles SIGIO.
+/// it handles SIGIO and SIGURG.
 class Pager {
  public:
   /// Throws std::system_error if the socket cannot be made.

@@ -1,9 +1,22 @@
 #include "pager/proc_maps.h"
 
+#include <fcntl.h>
+
 #include <fstream>
 #include <sstream>
 
 namespace pagelend::pager {
+namespace {
+
+std::string status_line(pid_t pid, std::string_view name) {
+  std::ifstream text(fmt::format("/proc/{}/status", pid));
+  for (std::string line; std::getline(text, line);) {
+    if (line.starts_with(name)) return line.substr(name.size());
+  }
+  return {};
+}
+
+}  // namespace
 
 std::vector<KernelMapping> parse_mappings(std::istream& text) {
   std::vector<KernelMapping> mappings;
@@ -37,11 +50,27 @@ std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file) {
 }
 
 size_t locked_bytes(pid_t pid) {
-  std::ifstream text(fmt::format("/proc/{}/status", pid));
-  for (std::string line; std::getline(text, line);) {
-    if (line.starts_with("VmLck:")) return std::strtoull(&line[6], nullptr, 10) * 1024;
+  return std::strtoull(status_line(pid, "VmLck:\t").c_str(), nullptr, 10) * 1024;
+}
+
+bool is_stopped(pid_t pid) {
+  const std::string state = status_line(pid, "State:\t");
+  return state.starts_with('T') || state.starts_with('t');
+}
+
+void each_populated(pid_t pid, Range range, const std::function<void(uintptr_t)>& visit) {
+  constexpr uint64_t kPresentOrSwapped = uint64_t{3} << 62U;
+  const Fd pagemap(open(fmt::format("/proc/{}/pagemap", pid).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<uint64_t, 2048> entries{};
+  for (uintptr_t at = range.start; at < range.end;) {
+    const size_t count = std::min(entries.size(), (range.end - at) / kHalfBytes);
+    const auto bytes = static_cast<ssize_t>(count * sizeof(uint64_t));
+    const auto offset = static_cast<off_t>(at / kHalfBytes * sizeof(uint64_t));
+    if (pread(pagemap.get(), entries.data(), bytes, offset) != bytes) return;
+    for (size_t i = 0; i < count; ++i, at += kHalfBytes) {
+      if ((entries[i] & kPresentOrSwapped) != 0) visit(at);
+    }
   }
-  return 0;
 }
 
 size_t resident_bytes(pid_t pid) {

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <functional>
 #include <istream>
 #include <string>
 #include <vector>
@@ -34,5 +35,9 @@ std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file);
 /// Zero if the process has gone.
 size_t resident_bytes(pid_t pid);
 size_t locked_bytes(pid_t pid);
+bool is_stopped(pid_t pid);
+
+/// Calls `visit` with the address of each half page in the range that is in memory or swapped out.
+void each_populated(pid_t pid, Range range, const std::function<void(uintptr_t)>& visit);
 
 }  // namespace pagelend::pager

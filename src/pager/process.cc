@@ -1,10 +1,12 @@
 #include "pager/process.h"
 
+#include "pager/mapped_file.h"
+
 namespace pagelend::pager {
 namespace {
 
-/// Reading stops while this many wait for the agent.
-constexpr size_t kMaxChanges = 256;
+/// That wait for the agent. Reading cannot stop instead, since the agent may cause events too.
+constexpr size_t kMaxChanges = 65536;
 constexpr Duration kUnattachedInterval = 500ms;
 
 Range widened(Range range) {
@@ -13,12 +15,12 @@ Range widened(Range range) {
 
 }  // namespace
 
-Process::Process(JobContext& job, uint64_t number, Userfault userfault, uintptr_t doorbell,
+Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program program,
                  DescriptorBudget::Ticket ticket, Hooks hooks)
     : job_(job),
       number_(number),
       userfault_(std::move(userfault)),
-      doorbell_(doorbell),
+      program_(program),
       ticket_(std::move(ticket)),
       hooks_(std::move(hooks)),
       space_(job),
@@ -26,7 +28,10 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, uintptr_
       evictor_(job, space_, [this] { agent_->wake(); }),
       faults_(job, space_, userfault_, loader_,
               {.recall = [this](Range range) { return agent_->orders().recall(range); },
-               .unknown_memory = [this](uintptr_t address) { adopt_mapping_at(address); }}),
+               .unknown_memory =
+                   [this](uintptr_t address) {
+                     if (audit_) audit_->adopt_growth_at(address);
+                   }}),
       calls_(job, space_, userfault_, loader_, evictor_),
       ring_back_(job.node.timers(), [this] { ring_back(); }),
       check_unattached_(job.node.timers(), [this] { check_unattached(); }) {
@@ -47,12 +52,13 @@ void Process::attach(std::unique_ptr<Channel> channel) {
   agent_.emplace(job_, space_, evictor_, std::move(channel), number_,
                  AgentLink::Hooks{.progressed = [this] { apply_changes(); },
                                   .ended = [this](bool whole) { end(whole); }});
-  audit_.emplace(job_, space_, pid());
+  audit_.emplace(job_, space_, userfault_, loader_, pid(), program_.makes_raw_calls);
   check_unattached_.cancel();
   give_back_wanted_files();
 }
 
 void Process::give_back_wanted_files() {
+  if (calls_.offered && calls_.offered->is_wanted()) calls_.offered.reset();
   if (agent_) agent_->give_back({}, {});
 }
 
@@ -69,9 +75,11 @@ void Process::read_messages() {
   for (const uffd_msg& message : messages) {
     const auto& about = message.arg;
     if (message.event == UFFD_EVENT_PAGEFAULT) {
-      doorbell |= about.pagefault.address == doorbell_;
+      doorbell |= about.pagefault.address == program_.doorbell;
     } else if (message.event == UFFD_EVENT_UNMAP) {
       changes_.emplace_back(Unmapped{{about.remove.start, about.remove.end}});
+    } else if (message.event == UFFD_EVENT_REMOVE) {
+      on_madvise({about.remove.start, about.remove.end});
     } else if (message.event == UFFD_EVENT_REMAP) {
       const auto& remap = about.remap;
       changes_.emplace_back(Moved{{remap.from, remap.from + remap.len}, remap.to});
@@ -83,12 +91,19 @@ void Process::read_messages() {
   if (!changes_.empty()) apply_changes();
   for (const uffd_msg& message : messages) {
     const auto& fault = message.arg.pagefault;
-    if (message.event != UFFD_EVENT_PAGEFAULT || fault.address == doorbell_) continue;
+    if (message.event != UFFD_EVENT_PAGEFAULT || fault.address == program_.doorbell) continue;
     faults_.serve({.address = fault.address,
                    .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
                    .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0,
                    .thread = static_cast<pid_t>(fault.feat.ptid),
                    .seen = job_.node.now()});
+  }
+}
+
+void Process::on_madvise(Range range) {
+  if (changes_.empty() && space_.areas().within(range).empty()) return;
+  for (const Range part : agent_ ? agent_->orders().without_own_drops(range) : std::vector{range}) {
+    changes_.emplace_back(Discarded{part});
   }
 }
 
@@ -106,7 +121,8 @@ void Process::apply_changes() {
     changes_.pop_front();
     loader_.forget_stale();
   }
-  if (watch_) watch_->set_events(changes_.size() < kMaxChanges ? uint32_t{EPOLLIN} : 0);
+  if (changes_.size() > kMaxChanges)
+    job_.fail("its agent has stopped in the middle of an eviction");
   changes_.empty() ? loader_.resume() : loader_.pause();
   faults_.serve_held();
 }
@@ -114,6 +130,12 @@ void Process::apply_changes() {
 bool Process::apply(const Unmapped& change) {
   if (!recall_near(change.range)) return false;
   space_.unmap(change.range);
+  return true;
+}
+
+bool Process::apply(const Discarded& change) {
+  if (!recall_near(change.range)) return false;
+  space_.discard(change.range);
   return true;
 }
 
@@ -152,22 +174,10 @@ void Process::answer(int64_t result) {
 
 void Process::ring_back() {
   std::array<uint64_t, kHalfBytes / sizeof(uint64_t)> page{number_};
-  const auto filled = userfault_.fill({doorbell_, doorbell_ + kHalfBytes},
+  const auto filled = userfault_.fill({program_.doorbell, program_.doorbell + kHalfBytes},
                                       std::as_bytes(std::span(page)).data(), true);
   if (filled.status == Userfault::Status::busy) ring_back_.start_in(kRetryDelay);
   if (filled.status == Userfault::Status::failed) job_.fail(kNoMemoryForPage);
-}
-
-void Process::adopt_mapping_at(uintptr_t address) {
-  Range gap = audit_ ? audit_->anonymous_mapping_at(address) : Range{};
-  for (const Area& area : space_.areas().within(gap)) {
-    if (area.range.end <= address) gap.start = area.range.end;
-    if (area.range.start > address) gap.end = std::min(gap.end, area.range.start);
-  }
-  if (gap.contains(address) && !gap.contains(doorbell_) && !space_.areas().find(address) &&
-      userfault_.watch(gap)) {
-    space_.map({.range = gap});
-  }
 }
 
 // A child that was forked behind the C library's back has no agent, and says nothing when it exits.

@@ -21,13 +21,20 @@ class Process {
     std::function<void(Process&)> ended;
   };
 
+  /// What a forked child has in common with its parent.
+  struct Program {
+    uintptr_t doorbell = 0;
+    /// It bypasses libc, so the kernel tells us of its madvise calls, and we look for its mappings.
+    bool makes_raw_calls = false;
+  };
+
   /// `number` is the secret by which a forked child claims it.
-  Process(JobContext& job, uint64_t number, Userfault userfault, uintptr_t doorbell,
+  Process(JobContext& job, uint64_t number, Userfault userfault, Program program,
           DescriptorBudget::Ticket ticket, Hooks hooks);
   ~Process();
 
   uint64_t number() const { return number_; }
-  uintptr_t doorbell() const { return doorbell_; }
+  Program program() const { return program_; }
   int userfault_fd() const { return userfault_.fd(); }
   /// Zero until it is attached.
   pid_t pid() const { return calls_.pid; }
@@ -48,6 +55,9 @@ class Process {
   struct Unmapped {
     Range range;
   };
+  struct Discarded {
+    Range range;
+  };
   struct Moved {
     Range from;
     uintptr_t to;
@@ -55,26 +65,27 @@ class Process {
   struct Forked {
     Fd userfault;
   };
-  using Change = std::variant<Unmapped, Moved, Forked, Call>;
+  using Change = std::variant<Unmapped, Discarded, Moved, Forked, Call>;
 
   void read_messages();
+  void on_madvise(Range range);
   void on_doorbell();
   void apply_changes();
   bool apply(const Unmapped& change);
+  bool apply(const Discarded& change);
   bool apply(const Moved& change);
   bool apply(Forked& change);
   bool apply(const Call& call);
   bool recall_near(Range range);
   void answer(int64_t result);
   void ring_back();
-  void adopt_mapping_at(uintptr_t address);
   void check_unattached();
   void end(bool whole);
 
   JobContext& job_;
   uint64_t number_;
   Userfault userfault_;
-  uintptr_t doorbell_;
+  Program program_;
   DescriptorBudget::Ticket ticket_;
   Hooks hooks_;
   AddressSpace space_;

@@ -19,6 +19,8 @@ class Residency : private Residence {
   size_t size() const { return size_; }
   size_t leaving() const { return leaving_; }
   bool parked() const { return parked_; }
+  /// Some of its resident pages are not charged.
+  bool is_forgiven() const { return forgiven_ > 0; }
   /// False once a parked process has taken all that it may.
   bool may_grow() const { return !parked_ || size_ < parked_limit_; }
 

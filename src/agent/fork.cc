@@ -1,0 +1,13 @@
+#include "agent/hooks.h"
+
+namespace pagelend::agent {
+
+// A session attaches the child. The child may need the pages that the parent is evicting, so the
+// parent, which might exit next, lets that finish.
+long after_fork(long child) {
+  if (process == nullptr || child < 0) return child;
+  Session().change_layout(job::kEverywhere, {}, [] { return 0; });
+  return child;
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,9 @@
+# Programs that tests/system/test_pager*.py run, plainly and as jobs. Each checks what it reads.
+foreach(name memory_model scenarios raw_scenarios)
+  add_executable(job_${name} ${name}.cc)
+  target_link_libraries(job_${name} PRIVATE Threads::Threads)
+endforeach()
+target_sources(job_scenarios PRIVATE file_scenarios.cc process_scenarios.cc)
+add_executable(job_static static.c)
+target_link_options(job_static PRIVATE -static)
+add_executable(job_old_kernel old_kernel.cc)

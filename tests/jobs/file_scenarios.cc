@@ -1,0 +1,110 @@
+// Things that programs do with mapped files.
+
+#include <csignal>
+#include <thread>
+
+#include "kit.h"
+
+using namespace kit;  // NOLINT(google-build-using-namespace)
+
+namespace {
+
+uint64_t word_at(const char* memory, size_t offset) {
+  return *reinterpret_cast<const volatile uint64_t*>(memory + offset);
+}
+
+void overwrite(const char* name, size_t offset, uint64_t word) {
+  const int writer = open(name, O_WRONLY);
+  EXPECT(pwrite(writer, &word, 8, static_cast<off_t>(offset)) == 8 && close(writer) == 0);
+}
+
+void expect_bus_error(const char* address) {
+  const int status = status_of(start_child([&] { word_at(address, 0); }));
+  EXPECT(WIFSIGNALED(status) && WTERMSIG(status) == SIGBUS);
+}
+
+}  // namespace
+
+SCENARIO(file_twice_at_odd_places) {
+  constexpr size_t kBytes = kOverflow + 1000;
+  const int file = make_file("index", kBytes, 4);
+  const char* whole = map(kBytes + 3 * kHalf, PROT_READ, MAP_SHARED, file);
+  const char* part =
+      map(kBytes - 3 * kHalf, PROT_READ, MAP_PRIVATE | MAP_POPULATE, file, 3 * kHalf);
+  EXPECT(close(file) == 0 && unlink("index") == 0);
+  EXPECT(holds(whole, kBytes, 4) && holds(whole + kBytes, kHalf - 1000, 0));
+  EXPECT(std::memcmp(whole + 3 * kHalf, part, kBytes - 3 * kHalf) == 0);
+  EXPECT(!is_job() || resident_bytes() < 24 * kMiB);
+  expect_bus_error(whole + kOverflow + kHalf);
+}
+
+SCENARIO(files_by_the_thousand) {
+  constexpr size_t kBytes = 8 * kHalf;
+  std::vector<const char*> files;
+  for (uint64_t tag = 1; tag <= 1200; ++tag) {
+    const int file = make_file("small" + std::to_string(tag), kBytes, tag);
+    files.push_back(map(kBytes, PROT_READ, MAP_PRIVATE, file));
+    close(file);
+  }
+  for (size_t i = 0; i < 2 * files.size(); ++i) {
+    EXPECT(holds(files[i % files.size()], kBytes, i % files.size() + 1));
+  }
+  EXPECT(!is_job() || resident_bytes() < 24 * kMiB);
+}
+
+SCENARIO(another_process_writes) {
+  const char* mapped = map(kOverflow, PROT_READ, MAP_SHARED, make_file("shared", kOverflow, 4));
+  EXPECT(holds(mapped, kOverflow, 4));
+  const pid_t watcher = start_child([&] {
+    while (word_at(mapped, kOverflow - 8) != 22)
+      EXPECT(word_at(mapped, kMiB) == word_of(4, kMiB / 8));
+    EXPECT(word_at(mapped, 0) == 11);
+  });
+  in_child([] {
+    overwrite("shared", 0, 11);
+    overwrite("shared", kOverflow - 8, 22);
+  });
+  EXPECT(word_at(mapped, 0) == 11 && word_at(mapped, kOverflow - 8) == 22);
+  EXPECT(status_of(watcher) == 0);
+}
+
+SCENARIO(writer_came_first) {
+  const int reader = make_file("open", 4 * kMiB, 4);
+  char* written = map(4 * kMiB, kReadWrite, MAP_SHARED, open("open", O_RDWR));
+  const char* mapped = map(4 * kMiB, PROT_READ, MAP_SHARED, reader);
+  EXPECT(holds(mapped, 4 * kMiB, 4));
+  fill(written, 4 * kMiB, 5);
+  EXPECT(holds(mapped, 4 * kMiB, 5));
+
+  const int memory = memfd_create("shared", 0);
+  EXPECT(ftruncate(memory, 4 * kMiB) == 0);
+  const int reopened = open(("/proc/self/fd/" + std::to_string(memory)).c_str(), O_RDONLY);
+  mapped = map(4 * kMiB, PROT_READ, MAP_SHARED, reopened);
+  EXPECT(holds(mapped, 4 * kMiB, 0) && write(memory, written, 4 * kMiB) == 4 * kMiB);
+  EXPECT(holds(mapped, 4 * kMiB, 5));
+}
+
+SCENARIO(file_is_truncated) {
+  const char* mapped = map(4 * kMiB, PROT_READ, MAP_PRIVATE, make_file("cut", 4 * kMiB, 4));
+  EXPECT(holds(mapped, 4 * kMiB, 4) && truncate("cut", kMiB) == 0 && holds(mapped, kMiB, 4));
+  expect_bus_error(mapped + 2 * kMiB);
+}
+
+SCENARIO(file_mapping_changes) {
+  const int file = make_file("changing", 8 * kMiB, 4);
+  char* shared = map(4 * kMiB, PROT_READ, MAP_SHARED, file);
+  EXPECT(mprotect(shared, kMiB, kReadWrite) != 0 && errno == EACCES);
+
+  char* copy = map(4 * kMiB, PROT_READ, MAP_PRIVATE, file);
+  EXPECT(holds(copy, 4 * kMiB, 4) && mprotect(copy, kMiB, kReadWrite) == 0);
+  fill(copy, kMiB, 5);
+  churn();
+  EXPECT(holds(copy, kMiB, 5) && madvise(copy, kMiB, MADV_DONTNEED) == 0 &&
+         holds(copy, 4 * kMiB, 4));
+
+  void* grown =
+      mremap(map(2 * kMiB, PROT_READ, MAP_SHARED, file), 2 * kMiB, 8 * kMiB, MREMAP_MAYMOVE);
+  EXPECT(grown != MAP_FAILED && holds(grown, 8 * kMiB, 4));
+  grown = mremap(map(9 * kMiB, PROT_READ, MAP_SHARED, file), 9 * kMiB, 12 * kMiB, MREMAP_MAYMOVE);
+  EXPECT(grown != MAP_FAILED && holds(grown, 8 * kMiB, 4));
+}

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstddef>
+#include <cstdint>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#define EXPECT(condition) ((condition) ? (void)0 : kit::fail(#condition, __FILE__, __LINE__))
+
+/// Defines a scenario, which the program runs when its name is the first argument.
+#define SCENARIO(name)                                                           \
+  static void name();                                                            \
+  static const bool name##_known = kit::scenarios().emplace(#name, name).second; \
+  static void name()
+
+namespace kit {
+
+inline constexpr size_t kHalf = 4096;
+inline constexpr size_t kMiB = size_t{1} << 20U;
+/// Twice the memory of the nodes that these programs run on.
+inline constexpr size_t kOverflow = 32 * kMiB;
+inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;
+inline constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS;
+
+[[noreturn]] inline void fail(const char* condition, const char* file, int line) {
+  dprintf(STDERR_FILENO, "%s:%d: %s does not hold (errno %d)\n", file, line, condition, errno);
+  _exit(1);
+}
+
+/// Word `index` of the content that `tag` stands for. Tag 0 is zeros.
+inline uint64_t word_of(uint64_t tag, size_t index) {
+  const uint64_t value = tag * (2 * index + 0x9e3779b97f4a7c15ULL);
+  return value ^ (value >> 29U);
+}
+
+inline void fill(void* memory, size_t bytes, uint64_t tag) {
+  for (size_t i = 0; i < bytes / 8; ++i) static_cast<uint64_t*>(memory)[i] = word_of(tag, i);
+}
+
+inline bool holds(const void* memory, size_t bytes, uint64_t tag) {
+  uint64_t difference = 0;
+  for (size_t i = 0; i < bytes / 8; ++i) {
+    difference |= static_cast<const uint64_t*>(memory)[i] ^ word_of(tag, i);
+  }
+  return difference == 0;
+}
+
+inline char* map(size_t bytes, int protection = kReadWrite, int flags = kAnonymous, int fd = -1,
+                 off_t offset = 0) {
+  void* memory = mmap(nullptr, bytes, protection, flags, fd, offset);
+  EXPECT(memory != MAP_FAILED);
+  return static_cast<char*>(memory);
+}
+
+inline char* filled(size_t bytes, uint64_t tag) {
+  char* memory = map(bytes);
+  fill(memory, bytes, tag);
+  return memory;
+}
+
+/// Pushes everything else out of the node's memory.
+inline void churn() {
+  char* memory = filled(kOverflow, 99);
+  EXPECT(holds(memory, kOverflow, 99));
+  EXPECT(munmap(memory, kOverflow) == 0);
+}
+
+/// Gives a read-only descriptor of a new file in the working directory, which nobody has open for
+/// writing.
+inline int make_file(const std::string& name, size_t bytes, uint64_t tag) {
+  const int writer = open(name.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0644);
+  char* content = filled(bytes + 8, tag);
+  EXPECT(write(writer, content, bytes) == static_cast<ssize_t>(bytes));
+  EXPECT(munmap(content, bytes + 8) == 0 && close(writer) == 0);
+  return open(name.c_str(), O_RDONLY);
+}
+
+inline int status_of(pid_t child) {
+  int status = 0;
+  while (waitpid(child, &status, __WALL) < 0) EXPECT(errno == EINTR);
+  return status;
+}
+
+inline pid_t start_child(const std::function<void()>& body) {
+  const pid_t child = fork();
+  EXPECT(child >= 0);
+  if (child != 0) return child;
+  body();
+  _exit(0);
+}
+
+inline void in_child(const std::function<void()>& body) {
+  EXPECT(status_of(start_child(body)) == 0);
+}
+
+inline size_t resident_bytes() {
+  char text[128] = {};
+  const int file = open("/proc/self/statm", O_RDONLY);
+  EXPECT(read(file, text, sizeof text - 1) > 0 && close(file) == 0);
+  return std::strtoull(std::strchr(text, ' '), nullptr, 10) * kHalf;
+}
+
+inline bool is_job() { return std::getenv("PAGELEND_JOB") != nullptr; }
+
+inline std::map<std::string, void (*)()>& scenarios() {
+  static std::map<std::string, void (*)()> all;
+  return all;
+}
+
+inline int run_scenario(int count, char** arguments) {
+  EXPECT(count == 2);
+  scenarios().at(arguments[1])();
+  std::puts("passed");
+  return 0;
+}
+
+}  // namespace kit

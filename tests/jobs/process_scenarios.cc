@@ -1,0 +1,75 @@
+// Ways in which programs start other processes.
+
+#include <sched.h>
+#include <spawn.h>
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "kit.h"
+
+using namespace kit;  // NOLINT(google-build-using-namespace)
+
+namespace {
+
+char* inherited = nullptr;
+
+int use_inherited(void* /*unused*/) {
+  EXPECT(holds(inherited, kOverflow, 1));
+  fill(inherited, kOverflow, 2);
+  EXPECT(holds(inherited, kOverflow, 2) && (!is_job() || resident_bytes() < 24 * kMiB));
+  _exit(0);
+}
+
+}  // namespace
+
+SCENARIO(every_kind_of_fork) {
+  inherited = filled(kOverflow, 1);
+  const std::function<pid_t()> forks[] = {
+      fork, _Fork, [] { return static_cast<pid_t>(syscall(SYS_fork)); },
+      [] { return clone(use_inherited, map(kMiB) + kMiB, SIGCHLD, nullptr); }};
+  for (const auto& start : forks) {
+    const pid_t child = start();
+    if (child == 0) use_inherited(nullptr);
+    EXPECT(status_of(child) == 0);
+  }
+  EXPECT(holds(inherited, kOverflow, 1));
+}
+
+SCENARIO(parents_exit_at_once) {
+  int ends[2];
+  EXPECT(pipe(ends) == 0);
+  in_child([&] {
+    char* memory = filled(kOverflow, 1);
+    for (int generation = 0; generation < 40; ++generation) {
+      fill(memory, kMiB, 1);
+      madvise(memory, kMiB, MADV_PAGEOUT);
+      if (fork() != 0) _exit(0);
+      EXPECT(holds(memory, kMiB, 1));
+    }
+    EXPECT(holds(memory, kOverflow, 1) && write(ends[1], "!", 1) == 1);
+  });
+  char byte = 0;
+  EXPECT(close(ends[1]) == 0 && read(ends[0], &byte, 1) == 1);
+}
+
+SCENARIO(spawn_with_evicted_arguments) {
+  char* word = map(kHalf);
+  std::memcpy(word, "overflow", 9);
+  char* const arguments[] = {word, word, nullptr};
+  char* const no_environment[] = {nullptr};
+  churn();
+  pid_t child = 0;
+  EXPECT(posix_spawn(&child, "/proc/self/exe", nullptr, nullptr, arguments, no_environment) == 0);
+  EXPECT(status_of(child) == 0);
+  child = vfork();  // NOLINT(*vfork*)
+  if (child == 0) _exit(execv("/proc/self/exe", arguments));
+  EXPECT(status_of(child) == 0);
+}
+
+SCENARIO(changes_its_user) {
+  inherited = filled(kOverflow, 1);
+  EXPECT(geteuid() != 0 || setuid(65534) == 0);
+  in_child([] { use_inherited(nullptr); });
+  use_inherited(nullptr);
+}

@@ -1,0 +1,62 @@
+// A program that makes its memory system calls itself, as Go's do.
+
+#include <sys/syscall.h>
+
+#include <random>
+#include <thread>
+
+#include "agent/system.h"
+#include "kit.h"
+
+using namespace kit;  // NOLINT(google-build-using-namespace)
+using pagelend::agent::sys;
+
+SCENARIO(raw_madvise) {
+  std::vector<std::jthread> threads;
+  for (uint64_t seed = 1; seed <= 2; ++seed) {
+    threads.emplace_back([seed] {
+      std::vector<uint64_t> tags(kOverflow / 2 / kHalf);
+      char* memory = map(tags.size() * kHalf);
+      std::mt19937_64 random(seed);
+      for (int step = 0; step < 4000; ++step) {
+        const size_t count = 1 + random() % 12;
+        const size_t first = random() % (tags.size() - count);
+        const uint64_t choice = random() % 4;
+        if (choice == 0)
+          EXPECT(sys(SYS_madvise, memory + first * kHalf, count * kHalf, MADV_DONTNEED) == 0);
+        for (size_t i = first; i < first + count; ++i) {
+          if (choice == 0) tags[i] = 0;
+          EXPECT(holds(memory + i * kHalf, kHalf, tags[i]));
+          if (choice > 1) fill(memory + i * kHalf, kHalf, tags[i] = random());
+        }
+      }
+    });
+  }
+}
+
+SCENARIO(raw_mmap) {
+  char* memory =
+      reinterpret_cast<char*>(sys(SYS_mmap, 0, 2 * kOverflow, kReadWrite, kAnonymous, -1, 0));
+  fill(memory, 2 * kOverflow, 1);
+  while (is_job() && resident_bytes() > 24 * kMiB) usleep(10'000);
+  EXPECT(holds(memory, 2 * kOverflow, 1));
+  EXPECT(sys(SYS_madvise, memory, kOverflow, MADV_DONTNEED) == 0 && holds(memory, kOverflow, 0));
+}
+
+SCENARIO(raw_mremap) {
+  char* memory = reinterpret_cast<char*>(
+      sys(SYS_mremap, filled(kOverflow, 1), kOverflow, 2 * kOverflow, MREMAP_MAYMOVE));
+  EXPECT(holds(memory + kOverflow, kOverflow, 0));
+  fill(memory + kOverflow, kOverflow, 2);
+  EXPECT(holds(memory, kOverflow, 1) && holds(memory + kOverflow, kOverflow, 2));
+  EXPECT(!is_job() || resident_bytes() < 24 * kMiB);
+}
+
+SCENARIO(raw_fork) {
+  char* memory = filled(kOverflow, 1);
+  const long child = sys(SYS_fork);
+  if (child == 0) _exit(holds(memory, kMiB, 1) ? 0 : 1);
+  EXPECT(status_of(static_cast<pid_t>(child)) == 0 && holds(memory, kOverflow, 1));
+}
+
+int main(int count, char** arguments) { return run_scenario(count, arguments); }

@@ -1,0 +1,45 @@
+"""What the pager's tests share."""
+
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+TIMEOUT = int(os.environ.get("PAGER_TIMEOUT", "240"))
+MIB = 1 << 20
+
+
+def copy_job_program(built_program, folder, name):
+    """One of tests/jobs, where every user can run it."""
+    return Path(shutil.copy(built_program.parent / f"job_{name}", folder))
+
+
+def run(command, **options):
+    words = [str(word) for word in command]
+    return subprocess.run(words, capture_output=True, text=True, timeout=TIMEOUT, **options)
+
+
+def run_job(cluster, folder, command, node=0, prefix=(), **options):
+    """Gives the finished process and its report."""
+    path = folder / "report.json"
+    path.unlink(missing_ok=True)
+    done = run([*prefix, *cluster.job(node, command, path)], **{"cwd": folder, **options})
+    return done, json.loads(path.read_text()) if path.exists() else None
+
+
+def start_job(cluster, command, node=0, **options):
+    """Starts a scenario that says "ready PID", and gives the `pagelend run` process and that pid."""
+    pipe = subprocess.PIPE
+    job = subprocess.Popen(
+        cluster.job(node, command), stdin=pipe, stdout=pipe, stderr=pipe, text=True, **options
+    )
+    word, pid = job.stdout.readline().split()
+    assert word == "ready"
+    return job, int(pid)
+
+
+def was_paged(report):
+    return sum(report["evictions"].values()) > 0 and (
+        report["faults"]["remote"] + report["faults"]["disk"] > 0
+    )

@@ -1,0 +1,114 @@
+"""A job cannot tell the pager from the kernel. Everything runs plainly first, then as a job."""
+
+import os
+import random
+import re
+from pathlib import Path
+
+import pytest
+from pager_kit import MIB, copy_job_program, run, run_job, was_paged
+
+SOURCES = Path(__file__).resolve().parents[1] / "jobs"
+SCENARIOS = [
+    ("raw_scenarios" if source.name.startswith("raw") else "scenarios", name)
+    for source in sorted(SOURCES.glob("*scenarios.cc"))
+    for name in re.findall(r"^SCENARIO\((\w+)\)", source.read_text(), re.MULTILINE)
+    if name not in ("keep_checking", "wait_for_input", "overflow")
+]
+# These fit in the node, or page out too little to count on a fetch.
+NOT_OVERFLOWING = {"writer_came_first", "file_is_truncated", "own_thread_stack"}
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(4, memory="16M", disk="none", net_delay=0)
+
+
+@pytest.fixture(params=["new_kernel", "old_kernel"])
+def kernel(request, built_program, work):
+    """A prefix for the command line, which takes away what Linux 6.1 lacks."""
+    old = request.param == "old_kernel"
+    return [copy_job_program(built_program, work, "old_kernel")] if old else []
+
+
+@pytest.mark.parametrize("program_name, name", SCENARIOS, ids=[name for _, name in SCENARIOS])
+def test_scenario(cluster, built_program, work, ordinary_user, kernel, program_name, name):
+    command = [copy_job_program(built_program, work, program_name), name]
+    user = {"cwd": work} if name == "changes_its_user" else ordinary_user
+    plain = run(command, **user)
+    assert (plain.returncode, plain.stderr) == (0, "")
+    done, report = run_job(cluster, work, command, prefix=kernel, **user)
+    assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)
+    assert name in NOT_OVERFLOWING or sum(report["evictions"].values()) > 0
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("PAGER_SEEDS", "3"))))
+def test_random_memory_calls(cluster, built_program, work, ordinary_user, kernel, seed):
+    threads = [1, 2, 4][seed % 3]
+    command = [
+        copy_job_program(built_program, work, "memory_model"),
+        seed,
+        threads,
+        3000 // threads,
+    ]
+    plain = run(command, **ordinary_user)
+    assert (plain.returncode, plain.stderr) == (0, "")
+    done, report = run_job(cluster, work, command, prefix=kernel, **ordinary_user)
+    assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)
+    assert was_paged(report) and report["evictions"]["dirty"] > 1000
+
+
+PYTHON = """
+import hashlib, multiprocessing, subprocess
+table = [str(n * n).encode() * 20 for n in range(120_000)]
+def digest(part):
+    return hashlib.md5(b"".join(table[part::2])).hexdigest()
+with multiprocessing.Pool(2) as pool:
+    print(pool.map(digest, range(2)), digest(0))
+print(subprocess.check_output(["sh", "-c", "echo $((6 * 7))"], env={}))
+"""
+SQL = """
+create table t as with recursive n(i) as (select 1 union all select i + 1 from n where i < 60000)
+  select i, printf('%.500c', char(65 + i % 26)) || i as text from n;
+create index by_length on t(i * 7919 % 60013);
+select count(*), sum(length(text)), max(text) from t;
+"""
+PROGRAMS = {
+    "sort": "sort -S 64M --parallel=2 lines | md5sum",
+    "xz": "yes $(head -n 30 lines) | head -c 20M | xz -9 | tee packed | md5sum; xz -d <packed | md5sum",
+    "sqlite3": 'sqlite3 :memory: "$SQL"',
+    "python": '/usr/bin/python3 -c "$PYTHON"',
+    "perl": "perl -e 'push @a, $_ x 100 for 1..60000; $n += length for @a; print $n'",
+    "memtester": "MEMTESTER_TEST_MASK=0x3 /usr/sbin/memtester 20M 1 >log && grep -c ok log",
+}
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_real_program(cluster, work, ordinary_user, name):
+    lines = random.Random(1).randbytes(10 * MIB).hex("\n", 100)
+    (work / "lines").write_text(lines)
+    options = {"env": {**os.environ, "PYTHON": PYTHON, "SQL": SQL}, **ordinary_user}
+    command = ["sh", "-c", PROGRAMS[name]]
+    plain = run(command, **options)
+    assert plain.returncode == 0 and plain.stdout
+    done, report = run_job(cluster, work, command, **options)
+    assert (done.returncode, done.stdout) == (0, plain.stdout), done.stderr
+    assert was_paged(report)
+
+
+STRESSORS = {
+    "vm": "--vm-bytes 24M --vm-method flip --vm-ops 2000",
+    "malloc": "--malloc-bytes 256K --malloc-max 400 --malloc-touch --malloc-ops 2000",
+    "mmap": "--mmap-bytes 20M --mmap-mprotect --mmap-ops 1",
+    "mremap": "--mremap-bytes 20M --mremap-ops 20",
+    "bigheap": "--bigheap-growth 1M --bigheap-ops 40",
+    "brk": "--brk-ops 12000",
+}
+
+
+@pytest.mark.parametrize("name", STRESSORS)
+def test_stress_ng(cluster, work, ordinary_user, name):
+    command = ["stress-ng", "--verify", "--seed=1", f"--{name}=1", *STRESSORS[name].split()]
+    done, report = run_job(cluster, work, command, **ordinary_user)
+    assert done.returncode == 0 and "fail" not in done.stderr, done.stderr
+    assert sum(report["evictions"].values()) > 0

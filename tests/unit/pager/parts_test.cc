@@ -1,0 +1,125 @@
+#include <gtest/gtest.h>
+
+#include <sstream>
+
+#include "agent/raw_calls.h"
+#include "pager/counters.h"
+#include "pager/descriptors.h"
+#include "pager/page_table.h"
+#include "pager/proc_maps.h"
+#include "pager/quota.h"
+
+namespace pagelend::pager {
+namespace {
+
+TEST(WaitHistogram, QuantilesAreUpperBoundsWithinFourPercent) {
+  WaitHistogram waits;
+  EXPECT_EQ(waits.quantile(0.5), 0us);
+  for (int us = 1; us <= 100'000; ++us) waits.add(us * 1us);
+  for (const double fraction : {0.001, 0.5, 0.99, 0.999}) {
+    const double ratio = waits.quantile(fraction) / (fraction * 100ms);
+    EXPECT_GE(ratio, 1.0);
+    EXPECT_LE(ratio, 1.04);
+  }
+  waits.add(24h);
+  EXPECT_EQ(waits.quantile(1), 24h);
+  EXPECT_EQ(waits.count_within(50us), 49);
+}
+
+TEST(AreaMap, AgreesWithAnArrayOfHalves) {
+  Random random(1);
+  AreaMap areas;
+  std::array<int, 200> model{};
+  for (int step = 0; step < 5000; ++step) {
+    const size_t first = 1 + random() % 180;
+    const size_t count = 1 + random() % 15;
+    const Range range{first * kHalfBytes, (first + count) * kHalfBytes};
+    const auto kind = static_cast<int>(random() % 3);
+    kind == 0 ? areas.erase(range) : areas.put({.range = range, .wiped_on_fork = kind == 2});
+    std::fill_n(model.begin() + first, count, kind);
+    size_t runs = 0;
+    for (size_t half = 1; half < model.size(); ++half) {
+      const Area* area = areas.find(half * kHalfBytes);
+      ASSERT_EQ(area == nullptr ? 0 : 1 + area->wiped_on_fork, model[half]);
+      runs += model[half] != 0 && model[half] != model[half - 1] ? 1 : 0;
+    }
+    ASSERT_EQ(areas.size(), runs);
+  }
+}
+
+TEST(PageTable, KeysSurviveAMoveByHalfAPage) {
+  size_t bytes = 0;
+  PageTable table(bytes);
+  const Area area{.range = {0x101000, 0x106000}};
+  const PageRef first = table.create(area, 0x101000);
+  EXPECT_EQ(first.range(), (Range{0x101000, 0x102000}));
+  const uint64_t key = table.find(0x103000).key();
+  table.move(*first.chunk, 0x900000);
+  EXPECT_FALSE(table.find(0x103000));
+  EXPECT_EQ(table.at_key(key).range(), (Range{0x901000, 0x903000}));
+  table.erase(*first.chunk);
+  EXPECT_FALSE(table.at_key(key));
+  EXPECT_EQ(bytes, 0);
+}
+
+TEST(Quota, WaitsAtItsCapAndGivesBackWhatOutlivesIt) {
+  Timers timers;
+  Memory memory(timers, 1024, kPageBytes);
+  size_t to_trim = 0;
+  auto quota = std::make_unique<Quota>(timers, memory, 256, [&](size_t pages) { to_trim = pages; });
+  Charge all = quota->try_charge(256);
+  EXPECT_EQ(quota->try_charge(1).pages(), 0);
+  size_t granted = 0;
+  quota->charge(8, [&](Charge charge) { granted = charge.pages(); });
+  timers.fire_due();
+  EXPECT_EQ(granted, 0);
+  EXPECT_GE(to_trim, 8);
+  all = {};
+  timers.fire_due();
+  EXPECT_EQ(granted, 8);
+
+  memory.force_charge(1024);
+  quota->charge(8, [](Charge /*charge*/) { FAIL(); });
+  quota.reset();
+  memory.release(1024);
+  timers.fire_due();
+  EXPECT_EQ(memory.own(), 0);
+}
+
+TEST(DescriptorBudget, OneUserCannotTakeAll) {
+  DescriptorBudget budget;
+  std::vector<DescriptorBudget::Ticket> tickets;
+  while (auto ticket = budget.take(1000, 1)) tickets.push_back(ticket);
+  EXPECT_TRUE(budget.take(1001, tickets.size()));
+  tickets.pop_back();
+  EXPECT_TRUE(budget.take(1000, 1));
+}
+
+TEST(ProcMaps, ReadsSmaps) {
+  std::istringstream text(
+      "7f00a000-7f00c000 rw-p 00000000 00:00 0 \n"
+      "Rss:                   8 kB\n"
+      "VmFlags: rd wr um uw \n"
+      "7f00c000-7f00d000 r--s 00001000 fe:00 17      /a file-name (deleted)\n");
+  const auto mappings = parse_mappings(text);
+  ASSERT_EQ(mappings.size(), 2);
+  EXPECT_EQ(mappings[0].range, (Range{0x7f00a000, 0x7f00c000}));
+  EXPECT_TRUE(mappings[0].anonymous && mappings[0].writable && mappings[0].has_flag("um"));
+  EXPECT_EQ(mappings[0].resident_bytes, 8192);
+  EXPECT_TRUE(mappings[1].shared && !mappings[1].anonymous);
+  EXPECT_EQ(mappings[1].name, "/a file-name (deleted)");
+}
+
+TEST(RawCalls, FindsMadviseAtEveryAlignmentAndNotFutex) {
+  for (size_t at = 0; at < 64; ++at) {
+    std::array<unsigned char, 128> code{};
+    const std::array<unsigned char, 7> call{0xb8, 28, 0, 0, 0, 0x0f, 0x05};
+    std::ranges::copy(call, code.begin() + at);
+    EXPECT_TRUE(agent::has_raw_memory_call(code));
+    code.at(at + 1) = 202;
+    EXPECT_FALSE(agent::has_raw_memory_call(code));
+  }
+}
+
+}  // namespace
+}  // namespace pagelend::pager
