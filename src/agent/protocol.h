@@ -31,7 +31,7 @@ enum class Kind : uint32_t {
   start,   ///< `number` is the job's cap in bytes, or 0. Answered by `accepted`, with the token.
   hold,    ///< Keep this userfaultfd open, under `process`, until the job's processes are dead.
   let_go,  ///< That process is gone.
-  finish,  ///< The command has exited. Answered by `report`.
+  finish,  ///< The command has exited, leaving others if `number` is 1. Answered by `report`.
   report,  ///< The text is JSON.
 
   // From an agent, each with the job's token.

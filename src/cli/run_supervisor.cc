@@ -82,7 +82,8 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
   while (sigtimedwait(&all, nullptr, &at_once) > 0) {
   }
   if (ending_.failure.empty()) sigprocmask(SIG_UNBLOCK, &all, nullptr);
-  pager::send_parcel(node_.get(), {.kind = Kind::finish});
+  const bool others_run = waitpid(-1, nullptr, WNOHANG | __WALL) >= 0;
+  pager::send_parcel(node_.get(), {.kind = Kind::finish, .number = others_run ? 1U : 0U});
   while (node_ && ending_.report.empty()) on_node();
   if (!ending_.failure.empty()) kill_descendants();
   sigprocmask(SIG_UNBLOCK, &all, nullptr);

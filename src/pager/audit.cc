@@ -84,8 +84,7 @@ void Audit::set_charge(size_t pages) {
   if (pages > charged_) job_.quota.force_charge(pages - charged_);
   if (pages < charged_) job_.quota.release(charged_ - pages);
   job_.unpaged_pages += pages - charged_;
-  job_.node.unpaged_pages += pages - charged_;
-  charged_ = pages;
+  job_.node.set_fixed(job_.node.unpaged_pages, charged_, pages);
 }
 
 void Audit::inspect() {

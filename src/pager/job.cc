@@ -17,6 +17,9 @@ constexpr size_t kDescriptorsAProcess = 2;
 /// Far below the references that a scratch slot can have, two of which each process may hold.
 constexpr size_t kMaxProcesses = 8192;
 
+/// A process is unknown to us while it starts another program, and may be the job's last.
+constexpr Duration kLinger = 10s;
+
 uint64_t secret_number() {
   uint64_t number = 0;
   must(getrandom(&number, sizeof number, 0), "getrandom");
@@ -40,7 +43,10 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
              [this] {
                for (const auto& [number, process] : processes_) process->give_back_wanted_files();
              }),
-      reap_(node.timers(), [this] { reap(); }) {
+      reap_(node.timers(), [this] { reap(); }),
+      linger_(node.timers(), [this] {
+        if (processes_.empty()) over_();
+      }) {
   ++node.counters.jobs_started;
   ++node.counters.jobs_running;
   runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
@@ -115,6 +121,7 @@ void Job::on_runner(const Parcel* parcel) {
     runner_.reset();
     reap_.soon();
   } else if (parcel->message.kind == Kind::finish && !std::exchange(finished_, true)) {
+    left_others_ = parcel->message.number != 0;
     send_report();
   }
 }
@@ -167,7 +174,8 @@ void Job::reap() {
     if (runner_ && !killed_) runner_->send({.kind = Kind::let_go, .process = number});
   }
   if (killed_) processes_.clear();
-  if (processes_.empty() && !runner_) over_();
+  if (!processes_.empty() || runner_) return;
+  linger_.start_in(left_others_ && !killed_ ? kLinger : 0s);
 }
 
 }  // namespace pagelend::pager

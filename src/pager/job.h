@@ -41,8 +41,10 @@ class Job {
   uint64_t processes_started_ = 0;
   /// The command has exited, and what it has left running may go on.
   bool finished_ = false;
+  bool left_others_ = false;
   bool killed_ = false;
   Timer reap_;
+  Timer linger_;
 };
 
 }  // namespace pagelend::pager

@@ -28,6 +28,14 @@ struct PagerContext {
   /// Charged for memory that jobs have outside the pager.
   size_t unpaged_pages = 0;
 
+  /// Moves `mine`, a part of `total`, to `pages`. Such pages are charged, and are neither
+  /// candidates for eviction nor on their way out, so others must go in their place.
+  void set_fixed(size_t& total, size_t& mine, size_t pages) {
+    if (pages == mine) return;
+    cache.resident.add_headroom(static_cast<ptrdiff_t>(pages - mine));
+    total += pages - std::exchange(mine, pages);
+  }
+
   Timers& timers() const { return loop.timers(); }
   Time now() const { return loop.timers().now(); }
 };

@@ -101,9 +101,7 @@ void Residency::each_resident(Visit visit) {
 }
 
 void Residency::count_parked() {
-  job_.node.parked_pages -= counted_parked_;
-  counted_parked_ = parked_ ? size_ - forgiven_ : 0;
-  job_.node.parked_pages += counted_parked_;
+  job_.node.set_fixed(job_.node.parked_pages, counted_parked_, parked_ ? size_ - forgiven_ : 0);
 }
 
 }  // namespace pagelend::pager

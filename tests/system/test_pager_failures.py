@@ -82,12 +82,14 @@ def test_lenders_die_and_pause(cluster, scenarios):
     assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
 
 
-@pytest.mark.parametrize("fault", ["disk_full", "disk_corrupt_reads"])
-def test_a_bad_disk_ends_the_job(start_cluster, work, scenarios, fault):
+@pytest.mark.parametrize(
+    "fault, cause", [("disk_full", "No space"), ("corrupt_reads", "read back")]
+)
+def test_a_bad_disk_ends_the_job(start_cluster, work, scenarios, fault, cause):
     cluster = start_cluster(1, memory="16M", disk="none")
     cluster.fault(0, **{fault: True})
     done, report = run_job(cluster, work, [scenarios, "overflow"])
-    assert done.returncode == 125 and "disk" in report["error"], done.stderr
+    assert done.returncode == 125 and cause in report["error"], done.stderr
     assert done.stderr == f"pagelend: the job was ended: {report['error']}\n"
     cluster.fault(0)
     assert_node_works(cluster, work, scenarios)
