@@ -25,12 +25,17 @@ class SealedFile final : public SharedContent {
   Backing& file_;
 };
 
+SetId sealed_set(const Node& node, uint32_t id) {
+  return Layout::id_of({id + 1, 0},
+                       static_cast<PageIndex>(node.cache.memory.limit() * (id + 1) * 7 / 10));
+}
+
 std::unique_ptr<Region> map_sealed_file(Node& node, DeadlineChecker& checker, uint32_t id) {
-  const auto pages = static_cast<PageIndex>(node.cache.memory.limit() * (id + 1) * 7 / 10);
+  const SetId set = sealed_set(node, id);
+  const PageIndex pages = Layout(set).pages();
   return std::make_unique<MappedFile>(node, id, pages, MappedFile::Start::cold, [&](Backing& file) {
     return checker.watch(file, [&](Backing& watched) {
-      return node.cache.directory.open(Layout::id_of({id + 1, 0}, pages),
-                                       std::make_unique<CheapCipher>(id),
+      return node.cache.directory.open(set, std::make_unique<CheapCipher>(id),
                                        std::make_unique<SealedFile>(watched), "index");
     });
   });
@@ -127,6 +132,13 @@ bool Machine::stalled_since(Time time) const {
   return std::ranges::any_of(life_->clients, [time](const auto& client) {
     return !client->finished() && client->waiting_since() <= time;
   });
+}
+
+size_t Machine::private_pages_hosted() const {
+  const HostedPages& hosted = life_->node.cache.lender.pages();
+  size_t pages = hosted.size();
+  for (uint32_t id = 0; id < kFiles; ++id) pages -= hosted.size(sealed_set(life_->node, id));
+  return pages;
 }
 
 void Machine::check_ledger() {

@@ -37,6 +37,7 @@ class Machine {
   void look_after();
 
   size_t clients() const { return life_->clients.size(); }
+  size_t private_pages_hosted() const;
   /// Whether a client has been waiting ever since that time on the node's clock.
   bool stalled_since(Time time) const;
 

@@ -151,8 +151,7 @@ class Trial {
     expect_within(kEpochsToRecover * epoch_, Promise::leaves_nothing, [](Machine& machine) {
       const Cache& cache = machine.node()->cache;
       // Shared pages stay, for the next job.
-      size_t left = cache.memory.hosted();
-      for (const auto& [set, report] : cache.directory.report()) left -= report.hosted;
+      const size_t left = machine.private_pages_hosted();
       if (cache.memory.own() + left == 0) return std::string();
       return fmt::format("{} own and {} hosted pages are left", cache.memory.own(), left);
     });
