@@ -4,7 +4,6 @@
 #include <sys/prctl.h>
 
 namespace pagelend {
-Errands* g_errands;
 
 EventLoop::EventLoop()
     : epoll_(must(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
@@ -20,7 +19,7 @@ Time EventLoop::refresh_time() {
 void EventLoop::run() {
   prctl(PR_SET_TIMERSLACK, 1UL);  // The default of 50 µs is a third of a round trip.
   const Watch posted(*this, wake_.get(), EPOLLIN, [this](uint32_t) { run_posted(); });
-  stopped_ = false; g_errands=&errands_;
+  stopped_ = false;
   while (!stopped_) turn();
 }
 
@@ -34,8 +33,6 @@ void EventLoop::turn() {
                                  deadline == kNever ? nullptr : &timeout, nullptr);
   // A process that was stopped reads what arrived meanwhile before it lets any deadline pass.
   if (count < 0 && errno == EINTR) return;
-  if (refresh_time() - now > 5us || count == 0) last_rest_ = timers_.now();
-  errands_.set_loop_busy(timers_.now() - last_rest_ > 1ms);
   for (const epoll_event& event :
        std::span(events).first(static_cast<size_t>(must(count, "epoll_pwait2")))) {
     const auto found = handlers_.find(event.data.u64);

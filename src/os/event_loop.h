@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "core/base/timers.h"
-#include "os/errands.h"
 #include "os/fd.h"
 
 namespace pagelend {
@@ -20,7 +19,6 @@ class EventLoop {
  public:
   EventLoop();
 
-  Errands& errands() { return errands_; }
   Timers& timers() { return timers_; }
   /// Reads the clock and hands it to the core. The loop does so before each handler.
   Time refresh_time();
@@ -47,8 +45,6 @@ class EventLoop {
   std::unordered_map<uint64_t, std::shared_ptr<Handler>> handlers_;
   uint64_t last_watch_ = 0;
   Time awake_until_{};
-  Time last_rest_{};
-  Errands errands_;
   bool stopped_ = false;
   std::mutex posted_mutex_;
   std::vector<std::function<void()>> posted_;

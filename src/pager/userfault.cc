@@ -1,12 +1,10 @@
 #include "pager/userfault.h"
-#include "os/errands.h"
 
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 
 #include <filesystem>
 
-namespace pagelend {extern Errands* g_errands;}
 namespace pagelend::pager {
 namespace {
 
@@ -57,13 +55,13 @@ bool Userfault::watch(Range range) {
 
 // The kernel fills within one mapping at a time, and mprotect splits mappings without an event.
 Userfault::Filled Userfault::fill(Range range, const std::byte* bytes, bool writable) {
-  Filled filled; const bool later = g_errands->worthwhile();
+  Filled filled;
   size_t step = range.bytes();
   for (uintptr_t at = range.start; at < range.end && filled.status == Status::done;) {
     uffdio_copy copy{.dst = at,
                      .src = reinterpret_cast<uintptr_t>(bytes + (at - range.start)),
                      .len = std::min(step, range.end - at),
-                     .mode = (writable ? 0 : UFFDIO_COPY_MODE_WP)|(later?UFFDIO_COPY_MODE_DONTWAKE:0)};
+                     .mode = writable ? 0 : UFFDIO_COPY_MODE_WP};
     ioctl(fd(), UFFDIO_COPY, &copy);
     if (copy.copy > 0) {
       filled.progress = true;
@@ -78,7 +76,6 @@ Userfault::Filled Userfault::fill(Range range, const std::byte* bytes, bool writ
       filled.status = status_of(errno);
     }
   }
-  if (later) g_errands->run([fd=fd(),r=kernel_range(range)]()mutable{ioctl(fd,UFFDIO_WAKE,&r);}); else
   if (filled.overlap || filled.status == Status::unmapped) wake(range);
   return filled;
 }

@@ -5,7 +5,6 @@
 #include "core/base/check.h"
 
 namespace pagelend {
-extern Errands* g_errands;
 namespace {
 
 sockaddr_in to_socket_address(const Address& address) {
@@ -83,8 +82,6 @@ MutableBytes UdpSocket::prepare(size_t bytes) {
 
 void UdpSocket::send(const Address& to, bool /*is_reply*/) {
   const size_t bytes = out_.parts.at(queued_).iov_len;
-  static bool s=getenv("SENDS");
-  if (s && bytes<300 && g_errands && g_errands->worthwhile()) { auto*b=(char*)out_.parts.at(queued_).iov_base; g_errands->run([fd=socket_.get(),a=to_socket_address(to),d=std::string(b,bytes)]()mutable{sendto(fd,d.data(),d.size(),0,generic(a),sizeof a);}); return;}
   out_.addresses.at(queued_++) = to_socket_address(to);
   queued_bytes_ += bytes;
   ++counters_.sent;
