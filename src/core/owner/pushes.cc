@@ -41,6 +41,8 @@ bool Pushes::push_some() {
     if (next == waiting_.end()) next = waiting_.begin();
     lender = choose_lender(next);
     if (lender) break;
+    // A reply may bring new credit.
+    if (!flights_.empty() && borrowing_.placement.would_place(next->second.age)) return false;
     ++borrowing_.counters.not_placed;
     next = waiting_.erase(next);
   }
@@ -102,8 +104,8 @@ void Pushes::answered(Ticket ticket, uint8_t accepted) {
       continue;
     }
     waiting_.insert(std::move(page));
-    borrowing_.pushes.wake(*this);
   }
+  if (!waiting_.empty()) borrowing_.pushes.wake(*this);
 }
 
 }  // namespace pagelend
