@@ -17,6 +17,7 @@ QUICK = {
     "nbd": volumes.random_reads,
 }
 ON_REQUEST = {
+    "kraken2-mapped": programs.kraken2_mapped,
     "kraken2-off": programs.kraken2_without_lending,
     "nvme": programs.nvme,
     "kernel": programs.kernel_paging,

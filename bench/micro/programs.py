@@ -27,18 +27,20 @@ def alone(options: Namespace, job: Job, **conditions: str) -> Outcome:
         return RunningJob(cluster, 0, job, timeout_s=3 * 3600).finish()
 
 
-def misses(done: Outcome) -> int:
-    """Pages that came from a lender or the disk, those read ahead included."""
-    faults = done.report["faults"]
-    return faults["remote"] + faults["disk"] + done.report["prefetched"]
+def time_and_misses(options: Namespace, job: Job) -> Figures:
+    """The report's counts include the pages that were read ahead."""
+    done = alone(options, job)
+    yield "plain s", job.plain().wall_s
+    yield "misses", done.report["faults"]["remote"] + done.report["faults"]["disk"]
+    yield "s", done.wall_s
 
 
 def kraken2(options: Namespace) -> Figures:
-    for job in (Kraken2(), Kraken2Mapped()):
-        done = alone(options, job)
-        yield f"{job.program} s", done.wall_s
-        yield f"{job.program} misses", misses(done)
-    yield "plain s", Kraken2().plain().wall_s
+    yield from time_and_misses(options, Kraken2())
+
+
+def kraken2_mapped(options: Namespace) -> Figures:
+    yield from time_and_misses(options, Kraken2Mapped())
 
 
 def kraken2_without_lending(options: Namespace) -> Figures:
@@ -47,9 +49,7 @@ def kraken2_without_lending(options: Namespace) -> Figures:
 
 
 def bwa(options: Namespace) -> Figures:
-    done = alone(options, Bwa())
-    yield "s", done.wall_s
-    yield "misses", misses(done)
+    yield from time_and_misses(options, Bwa())
 
 
 def nvme(options: Namespace) -> Figures:
