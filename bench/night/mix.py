@@ -36,5 +36,5 @@ class Mix:
         return jobs
 
 
-FULL = Mix(rounds=12, scale=1.0)
+FULL = Mix(rounds=10, scale=1.0)
 SHORT = Mix(rounds=4, scale=0.02)
