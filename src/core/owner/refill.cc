@@ -6,6 +6,8 @@ namespace {
 /// A disk serves four requests at once, and one is left for faults.
 constexpr size_t kMaxReads = 3;
 constexpr Duration kBetweenTurns = 200us;
+constexpr Duration kFirstRest = 25ms;
+constexpr Duration kLongestRest = 3200ms;
 
 }  // namespace
 
@@ -29,14 +31,32 @@ void Refill::arrived(size_t pages) {
 void Refill::give_turns() {
   Placement& placement = borrowing_.placement;
   if (!placement.would_place(kAgeBuckets - 1)) waiting_.clear();
+  if (rests()) {
+    keep_headroom(false);
+    if (!waiting_.empty()) turns_.start_at(rest_until_);
+    return;
+  }
   keep_headroom(!waiting_.empty());
   if (waiting_.empty() || reading_ + read_pages_ > kMaxReads * read_pages_) return;
   if (borrowing_.memory.awaited() == 0 && borrowing_.memory.room() >= read_pages_) {
     Source* source = waiting_.front();
     waiting_.pop_front();
+    not_placed_ = borrowing_.counters.not_placed;
     if (source->refill_some(read_pages_)) wake(*source);
   }
   turns_.no_later_than(borrowing_.context.now() + kBetweenTurns);
+}
+
+// Placement's word is a guess. While pages find no lender after all, reading more is wasted.
+bool Refill::rests() {
+  const Time now = borrowing_.context.now();
+  if (not_placed_ && *not_placed_ != borrowing_.counters.not_placed) {
+    const bool again = now < rest_until_ + kLongestRest / 4;
+    rest_ = again ? std::clamp(2 * rest_, kFirstRest, kLongestRest) : kFirstRest;
+    rest_until_ = now + rest_;
+    not_placed_.reset();
+  }
+  return now < rest_until_;
 }
 
 void Refill::keep_headroom(bool wanted) {

@@ -34,6 +34,7 @@ class Refill {
 
  private:
   void give_turns();
+  bool rests();
   void keep_headroom(bool wanted);
 
   Borrowing& borrowing_;
@@ -41,6 +42,10 @@ class Refill {
   size_t read_pages_;
   size_t reading_ = 0;
   bool has_headroom_ = false;
+  /// The owner's count of pages that found no lender, as of the last read.
+  std::optional<uint64_t> not_placed_;
+  Duration rest_{};
+  Time rest_until_{};
   std::deque<Source*> waiting_;
   Timer turns_;
 };

@@ -75,6 +75,16 @@ TEST_F(Repair, WithNoIdleMemoryEvictionsGoToDisk) {
   EXPECT_EQ(disk.counters().pages_read, 1);
 }
 
+TEST_F(Repair, RefillRestsWhileItsPagesFindNoLender) {
+  for (const auto& node : lenders) node->lender.set_terms({});
+  set->on_disk(0, 10'000);
+  for (PageIndex index = 0; index < 1000; ++index) {
+    for (const Peer& lender : placement.lenders) placement.heard(lender, 1000, 0);
+    read(index * 10);
+  }
+  EXPECT_LT(disk.counters().pages_read, 6000);
+}
+
 TEST_F(Repair, AClosedSetLeavesLendersAtOnce) {
   lend(2000);
   world.run_for(100ms);
