@@ -10,8 +10,9 @@ namespace pagelend {
 /// Adds an option whose text `parse` turns into `value`, which must outlive the parsing.
 template <class Value, class Parse>
 CLI::Option* add_parsed_option(CLI::App& command, const std::string& name, Value& value,
-                               Parse parse, const std::string& help) {
-  const auto assign = [&value, parse, name](const std::string& text) {
+                               const Parse& parse, const std::string& help) {
+  const auto assign = [&value, parse = std::function<Value(const std::string&)>(parse),
+                       name](const std::string& text) {
     try {
       value = parse(text);
     } catch (const std::invalid_argument& error) {

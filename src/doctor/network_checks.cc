@@ -8,6 +8,7 @@
 #include "core/base/router.h"
 #include "doctor/checks.h"
 #include "status/cluster_status.h"
+#include "status/totals.h"
 #include "wire/udp_socket.h"
 
 namespace pagelend {
@@ -60,7 +61,7 @@ Finding check_socket_buffers() {
 
 Finding check_peers(const Config& config) {
   const Json nodes = network_status_source(config)().at("nodes");
-  const auto up = [&](size_t id) { return nodes[id]["up"] == true; };
+  const auto up = [&](size_t id) { return is_up(nodes[id]); };
   const std::string unknown =
       others_that(config, [&](size_t id) { return config.hosts[id].address.host == 0; });
   if (!unknown.empty())
@@ -74,7 +75,7 @@ Finding check_peers(const Config& config) {
         "another epoch length on {}: give all nodes one file, and restart them", out_of_step));
   }
   const std::string silent = others_that(config, std::not_fn(up));
-  if (silent.empty()) return fine(fmt::format("all {} others answer", nodes.size() - 1));
+  if (silent.empty()) return fine("every other node answers");
   const std::string text = fmt::format(
       "no answer from {}: see that the node runs there, with the same key and release, and that "
       "UDP port {} is open",
@@ -85,8 +86,8 @@ Finding check_peers(const Config& config) {
 Finding check_mtu(const Config& config) {
   const Json small = network_status_source(config)().at("nodes");
   const Json large = network_status_source(config, kLargestPayload)().at("nodes");
-  const std::string blocked = others_that(
-      config, [&](size_t id) { return small[id]["up"] == true && large[id]["up"] != true; });
+  const std::string blocked =
+      others_that(config, [&](size_t id) { return is_up(small[id]) && !is_up(large[id]); });
   if (!blocked.empty()) {
     return problem(
         fmt::format("small messages reach {}, but pages do not: set the same MTU on nodes and "
@@ -95,7 +96,7 @@ Finding check_mtu(const Config& config) {
   }
   std::optional<int> mtu;
   for (size_t id = 0; id < config.hosts.size(); ++id) {
-    if (id == config.self || large[id]["up"] != true) continue;
+    if (id == config.self || !is_up(large[id])) continue;
     mtu = std::min(mtu.value_or(INT_MAX), mtu_towards(config.hosts[id].address));
   }
   if (!mtu) return fine("not tried, since no other node answers");

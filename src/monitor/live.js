@@ -100,8 +100,8 @@ function drawChart(svg, samples, series, lowest, label) {
     shapes.push(shape("text", { x: x(time), y: PLOT.bottom + 17, "text-anchor": anchor }, clock(time)));
   }
   for (const name of series) {
-    const step = (sample, i) =>
-      sample[name] ? `${samples[i - 1]?.[name] ? "L" : "M"}${x(sample.time_s)},${y(sample[name])}h0` : "";
+    const has = (i) => (samples[i]?.[name] ?? null) !== null;
+    const step = (sample, i) => (has(i) ? `${has(i - 1) ? "L" : "M"}${x(sample.time_s)},${y(sample[name])}h0` : "");
     shapes.push(shape("path", { class: name, d: samples.map(step).join("") }));
   }
   svg.replaceChildren(...shapes);

@@ -17,7 +17,7 @@ namespace {
 constexpr Duration kAnswerTimeout = 1s;
 
 /// `answer` is the node's own status, or not an object if it gave none.
-Json entry_of(size_t id, const std::string& name, Json answer) {
+Json entry_of(size_t id, const std::string& name, const Json& answer) {
   const bool up = answer.is_object();
   Json entry{{"pid", nullptr}, {"own_bytes", 0}, {"hosted_bytes", 0}, {"state", "down"}};
   if (up) entry.update(answer);
@@ -100,10 +100,10 @@ Json local_status(const ClusterLayout& layout) {
     asked.push_back(id);
     requests.push_back({layout.run_dir(id), "status"});
   }
-  std::vector<AdminAnswer> answers = admin_call_all(requests, kAnswerTimeout);
+  const std::vector<AdminAnswer> answers = admin_call_all(requests, kAnswerTimeout);
   for (size_t i = 0; i < asked.size(); ++i) {
     if (!answers[i].error.empty()) continue;
-    nodes[asked[i]] = entry_of(asked[i], hosts[asked[i]].name, std::move(answers[i].result));
+    nodes[asked[i]] = entry_of(asked[i], hosts[asked[i]].name, answers[i].result);
   }
   return combine(std::move(nodes));
 }
@@ -143,7 +143,8 @@ class Surveyor {
 
 Json status_through_node(const Config& config) {
   try {
-    const Json survey = admin_call(config.run_dir, "survey", Json::object(), kAnswerTimeout);
+    const Json survey = admin_call(config.run_dir, "survey", Json::object(),
+                                   Survey::kLeastInterval + kAnswerTimeout);
     return combine(survey.at("names"), survey.at("statuses"));
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(

@@ -122,8 +122,8 @@ std::string metrics_text(const Json& status) {
   std::string text = heading("node_up", "Whether the node answered.", "gauge");
   std::vector<const Json*> up;
   for (const Json& node : status.at("nodes")) {
-    text += sample("node_up", node, "", node["up"] == true ? 1 : 0);
-    if (node["up"] == true) up.push_back(&node);
+    text += sample("node_up", node, "", is_up(node) ? 1 : 0);
+    if (is_up(node)) up.push_back(&node);
   }
   for (const Metric& metric : metrics()) {
     text +=

@@ -37,7 +37,7 @@ double count_of(const Json& node, const StatusView& view, const std::string& poi
 
 std::string summary(const Json& status, const StatusView& view) {
   const Json& nodes = status["nodes"];
-  const auto up = std::ranges::count_if(nodes, [](const Json& node) { return node["up"] == true; });
+  const auto up = std::ranges::count_if(nodes, is_up);
   std::string text = fmt::format("Nodes    {} of {} up; ", up, nodes.size());
   if (const Json& id = status["coordinator"]; id.is_number()) {
     text += fmt::format("epoch {}, coordinated by {}\n", status["epoch"].get<uint64_t>(),
@@ -67,11 +67,10 @@ std::string troubles(const Json& status, const StatusView& view) {
   const auto counts = [&view](const char* pointer) {
     return [&view, pointer](const Json& node) { return count_of(node, view, pointer) > 0; };
   };
+  const auto up = std::ranges::count_if(status["nodes"], is_up);
   const auto split = [&](const Json& node) {
     const auto members = static_cast<size_t>(figure(node, "/members"));
-    const auto up =
-        std::ranges::count(status["nodes"], true, [](auto& it) { return it["up"] == true; });
-    return node["up"] == true && 10 * members < 9 * static_cast<size_t>(up);
+    return is_up(node) && 10 * members < 9 * static_cast<size_t>(up);
   };
   const auto on_disk = [&](const Json& node) {
     return count_of(node, view, "/faults/disk") > count_of(node, view, "/faults/remote") &&
@@ -112,7 +111,7 @@ std::string node_table(const Json& status, const StatusView& view) {
   std::vector<const Json*> shown;
   size_t width = 4;
   for (const Json& node : status["nodes"]) {
-    if (node["up"] == true) shown.push_back(&node);
+    if (is_up(node)) shown.push_back(&node);
     width = std::max(width, node["name"].get<std::string>().size());
   }
   if (shown.empty()) return "";

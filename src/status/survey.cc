@@ -1,5 +1,6 @@
 #include "status/survey.h"
 
+#include <stdexcept>
 #include <utility>
 
 namespace pagelend {
@@ -24,16 +25,18 @@ Survey::Survey(Timers& timers, Router& router, std::vector<Host> hosts, size_t p
 }
 
 void Survey::start(Done done) {
+  if (waiting_.size() == kMaxCallers) throw std::runtime_error("too many users ask at once");
   waiting_.push_back(std::move(done));
   if (give_up_.running()) return;
   ++number_;
+  started_ = std::max(timers_.now(), started_ + kLeastInterval);
   statuses_.resize(hosts_.size());
   for (uint32_t position = 0; position < hosts_.size(); ++position) {
-    if (hosts_[position].address.host != 0) questions_.push_back({timers_.now(), position});
+    if (hosts_[position].address.host != 0) questions_.push_back({started_, position});
   }
   unanswered_ = questions_.size();
-  ask_.soon();
-  give_up_.start_in(kTimeout);
+  ask_.start_at(started_);
+  give_up_.start_at(started_ + kTimeout);
 }
 
 void Survey::ask_some() {

@@ -36,11 +36,15 @@ class Survey {
   using Done = std::function<void(const Statuses&)>;
 
   static constexpr Duration kTimeout = 700ms;
+  /// Any user can ask for a survey, which takes the daemon's time, so these bound that.
+  static constexpr Duration kLeastInterval = 400ms;
+  static constexpr size_t kMaxCallers = 8;
 
   /// Requests carry `padding` bytes more, to try whether large messages get through.
   Survey(Timers& timers, Router& router, std::vector<Host> hosts, size_t padding = 0);
 
-  /// Calls `done` once, within kTimeout. Callers share a survey that is under way.
+  /// Calls `done` once, within kTimeout of the survey's start. Callers share a survey that is under
+  /// way. Throws if it has kMaxCallers.
   void start(Done done);
 
  private:
@@ -53,6 +57,7 @@ class Survey {
   std::vector<Host> hosts_;
   std::vector<std::byte> padding_;
   uint64_t number_ = 0;
+  Time started_{};
   Statuses statuses_;
   size_t unanswered_ = 0;
   struct Question {

@@ -16,7 +16,7 @@ double total(const Json& status, const std::string& pointer) {
 }
 
 double growth(const Json& before, const Json& after, const std::string& pointer) {
-  if (before.at("up") != true || after.at("up") != true) return 0;
+  if (!is_up(before) || !is_up(after)) return 0;
   const bool restarted = before.value("boot", "") != after.value("boot", "");
   return figure(after, pointer) - (restarted ? 0 : figure(before, pointer));
 }

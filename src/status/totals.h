@@ -6,6 +6,8 @@
 
 namespace pagelend {
 
+inline bool is_up(const Json& node) { return node.at("up").get<bool>(); }
+
 /// The number at a JSON pointer such as "/faults/disk", or 0 if the node does not give one.
 double figure(const Json& node, const std::string& pointer);
 

@@ -28,7 +28,9 @@ ON_PEER = ["pagelend", "run", "--config", "/etc/pagelend/peer.toml", "--"]
 
 
 def shell(script):
-    return subprocess.check_output(["sh", "-ec", script], text=True, timeout=900)
+    return subprocess.check_output(
+        ["sh", "-ec", script], stderr=subprocess.STDOUT, text=True, timeout=900
+    )
 
 
 def nodes():
@@ -55,7 +57,7 @@ def site():
         echo 'hosts = "10.0.0.[1-2]"' | tee pagelend.toml >peer.toml
         systemctl enable --now pagelend pagelend-monitor
 
-        printf 'memory = "256M"\nrun_dir = "/run/peer"\nstore_dir = "/var/lib/peer"\n' >>peer.toml
+        printf 'memory = "64M"\nrun_dir = "/run/peer"\nstore_dir = "/var/lib/peer"\n' >>peer.toml
         systemd-run -p NetworkNamespacePath=/run/netns/peer pagelend node --config $PWD/peer.toml
         """
     )
@@ -78,12 +80,12 @@ def test_the_monitor_serves_after_a_reload():
     "where",
     [
         ON_PEER,
-        ["systemd-run", "--quiet", "--scope", "-p", "MemoryMax=150M", "pagelend", "run", "--"],
+        ["systemd-run", "--quiet", "--scope", "-p", "MemoryMax=80M", "pagelend", "run", "--"],
     ],
     ids=["over its node", "over its cgroup"],
 )
 def test_an_ordinary_user_sorts_more_than_fits(where):
-    shell("seq 6000000 | rev >/tmp/lines")
+    shell("seq 1000000 | rev >/tmp/lines")
     sort = ["sort", "--buffer-size=600M", "--parallel=2", "/tmp/lines"]
     at = where.index("pagelend")
     as_nobody = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"]
@@ -122,7 +124,7 @@ def available_megabytes():
 
 @pytest.mark.parametrize("daemon", ["running", "stopped"])
 def test_a_plain_program_gets_a_full_lenders_memory(daemon):
-    with heap_job([*ON_PEER, *heap_command(1000)]) as job:
+    with heap_job([*ON_PEER, *heap_command(900)]) as job:
         lender = nodes()[0]["pid"]
         full, empty = [], []
         for _ in range(3):
@@ -132,10 +134,13 @@ def test_a_plain_program_gets_a_full_lenders_memory(daemon):
             empty.append(seconds_to_take(nearly_all))
 
             shell("pagelend drain --undo")
-            wait_for(lambda: nodes()[0]["hosted_bytes"] > 700 * MB, "a full lender", timeout=600)
+            while nodes()[0]["hosted_bytes"] < 700 * MB:
+                job.check()
             os.kill(lender, signal.SIGSTOP if daemon == "stopped" else 0)
             full.append(seconds_to_take(nearly_all))
             os.kill(lender, signal.SIGCONT)
+            if daemon == "running":
+                assert nodes()[0]["hosted_bytes"] < 700 * MB
         job.check()
     slowdown = statistics.median(full) / statistics.median(empty) - 1
     print(f"{nearly_all} MB: {slowdown:+.1%}; seconds when empty {empty}, when full {full}")

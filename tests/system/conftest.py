@@ -42,7 +42,7 @@ def work():
 
 @pytest.fixture
 def start_cluster(program, work):
-    """start_cluster(nodes, memory="16M", disk="none", ...) gives a Cluster that ends with the test."""
+    """start_cluster(nodes, memory="16M", disk="none", ...) gives a Cluster for this test."""
     clusters = []
     numbers = itertools.count()
 

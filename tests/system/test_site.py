@@ -153,7 +153,7 @@ def test_keygen_never_overwrites(make_site):
 def test_the_doctor_finds_each_fault_and_names_its_fix(make_site):
     site = make_site(3)
     lines, passed = findings(site, 0)
-    assert passed and "all 2 others answer" in lines["peers"] and "get through" in lines["MTU"]
+    assert passed and "every other node answers" in lines["peers"] and "get through" in lines["MTU"]
 
     site.daemons[2].kill()
     lines, passed = findings(site, 0)

@@ -16,7 +16,7 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 class AdminTest : public testing::Test {
- protected:
+ public:
   AdminTest() {
     server.on("repeat", [](const Json& request, const Caller& caller) {
       return Json{{"text", std::string(request.at("times").get<size_t>(), 'x')},
