@@ -212,7 +212,6 @@ bool Rounds::catch_up(const Peer& from, uint64_t digest, const RosterChange& cha
 }
 
 void Rounds::roster_arrived(const std::vector<Peer>& earlier) {
-  ++counters_.roster_copies;
   // Another group has claimed this node. The rest of its own would be left without polls, or the
   // two would poll it by turns for ever.
   if (context_.now() < planned_ + pace_.renewal()) {

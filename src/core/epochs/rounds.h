@@ -11,7 +11,6 @@ struct RoundCounters {
   uint64_t plans = 0;        ///< Plans that came into force here.
   uint64_t coordinated = 0;  ///< Of those, plans made here.
   uint64_t takeovers = 0;    ///< Of those, plans made by a node that was not the heir.
-  uint64_t roster_copies = 0;
 };
 
 /// The protocol of an epoch: a poll goes down the tree, reports come up, and the plan goes down.
