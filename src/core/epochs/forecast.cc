@@ -19,10 +19,11 @@ Forecast::Forecast(Timers& timers, Duration epoch, Memory& memory, std::function
       epoch_(epoch),
       memory_(memory),
       rose_(std::move(rose)),
+      passed_on_(std::move(memory.demand_grew)),
       lingering_since_(timers.now()),
       marked_(timers.now()) {
-  memory.demand_grew = [this, others = std::move(memory.demand_grew)] {
-    others();
+  memory.demand_grew = [this] {
+    passed_on_();
     watch();
   };
 }

@@ -11,6 +11,10 @@ class Forecast {
   /// sets Memory::demand_grew, which it passes on to.
   Forecast(Timers& timers, Duration epoch, Memory& memory, std::function<void()> rose);
 
+  Forecast(const Forecast&) = delete;
+  Forecast& operator=(const Forecast&) = delete;
+  ~Forecast() { memory_.demand_grew = std::move(passed_on_); }
+
   /// Call it about once an epoch.
   void review();
   /// How many more pages than now own demand is expected to take.
@@ -30,6 +34,7 @@ class Forecast {
   Duration epoch_;
   Memory& memory_;
   std::function<void()> rose_;
+  std::function<void()> passed_on_;
   double foreseen_ = 0;
   Time lingering_since_;
   Time marked_;

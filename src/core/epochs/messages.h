@@ -25,6 +25,8 @@ struct Round {
 
 /// The members at consecutive positions of the ring, less some.
 struct Arc {
+  static constexpr size_t kMaxSkipped = 256;
+
   uint32_t first = 0;
   uint32_t count = 0;
   std::vector<uint32_t> skipped;

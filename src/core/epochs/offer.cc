@@ -9,6 +9,10 @@ constexpr size_t kIntakePagesASecond = 50'000;
 /// A node with less than this part of its memory to spare is about to evict, or has just done so.
 constexpr size_t kLeastSpare = 32;
 
+/// Draining goes in steps that do not hold up the node's faults, about as fast as two disks read.
+constexpr size_t kDrainedAtOnce = 512;
+constexpr Duration kBetweenDrains = 10ms;
+
 size_t less(size_t pages, size_t taken) { return pages - std::min(pages, taken); }
 
 }  // namespace
@@ -20,13 +24,17 @@ Offer::Offer(Timers& timers, Duration epoch, Memory& memory, ResidentSet& reside
       lend_(lend),
       intake_(kIntakePagesASecond * static_cast<size_t>(epoch / 1ms) / 1000),
       forecast_(timers, epoch, memory, [this] { set_terms(); }),
-      idle_(timers, resident) {}
+      idle_(timers, resident),
+      drain_(timers, [this] {
+        memory_.drop_hosted(std::min(memory_.hosted(), kDrainedAtOnce));
+        if (memory_.hosted() > 0) drain_.start_in(kBetweenDrains);
+      }) {}
 
 Summary Offer::review(Age cutoff) {
   cutoff_ = cutoff;
   forecast_.review();
   idle_.review();
-  if (draining_) memory_.drop_hosted(std::min(memory_.hosted(), intake_));
+
   set_terms();
 
   Summary summary{.nodes = 1};
@@ -44,6 +52,7 @@ void Offer::make_room(size_t pages) {
 
 void Offer::drain(bool draining) {
   draining_ = draining;
+  draining ? drain_.soon() : drain_.cancel();
   set_terms();
 }
 

@@ -37,6 +37,7 @@ class Offer {
   size_t intake_;
   Forecast forecast_;
   IdlePages idle_;
+  Timer drain_;
   bool draining_ = false;
   Age cutoff_ = kAgeBuckets;
   size_t weight_ = 0;

@@ -57,7 +57,10 @@ std::vector<Pick> resample(std::span<const Pick> picks, size_t size, double phas
   for (const Pick& pick : picks) {
     if (mass_of(pick) >= unit) {
       sample.push_back(pick);
-    } else if ((phase += mass_of(pick) / unit) >= 1) {
+      continue;
+    }
+    phase += mass_of(pick) / unit;
+    if (phase >= 1) {
       phase -= 1;
       sample.push_back({pick.weight, Amount(static_cast<uint64_t>(std::llround(unit)))});
     }

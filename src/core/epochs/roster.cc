@@ -53,7 +53,7 @@ void Roster::apply(const RosterChange& change) {
   std::vector<Peer> kept = members_;
   std::erase_if(kept, [&](const Peer& peer) { return removed.contains(peer.address); });
   std::ranges::merge(added, kept, std::back_inserter(members), {}, key_of, key_of);
-  replace(std::move(members), std::move(doubted));
+  if (!members.empty()) replace(std::move(members), std::move(doubted));
 }
 
 void Roster::replace(std::vector<Peer> members, std::set<Address> doubted) {

@@ -10,9 +10,12 @@ namespace {
 /// Joiners go on counting rounds of their own until they are polled.
 constexpr uint64_t kJoinersLead = 2;
 
+bool is_small(const RosterChange& change) {
+  return change.present.size() + change.silent.size() <= Plan::kMaxChanges;
+}
+
 RosterChange if_small(RosterChange change) {
-  const bool small = change.present.size() + change.silent.size() <= Plan::kMaxChanges;
-  return small ? std::move(change) : RosterChange{};
+  return is_small(change) ? std::move(change) : RosterChange{};
 }
 
 template <class T>
@@ -77,6 +80,7 @@ void Rounds::coordinate() {
 }
 
 void Rounds::polled(const Peer& from, Poll poll) {
+  if (!is_small(poll.change) || poll.arc.skipped.size() > Arc::kMaxSkipped) return;
   if (poll.round < poll_.round) return discovery_.answer(from);
   if (poll.round == plan_.round) return;
   if (poll.round == poll_.round && from == parent_ && poll.arc == poll_.arc) {
@@ -148,6 +152,7 @@ void Rounds::publish(const Report& report) {
 }
 
 void Rounds::receive(const Peer& from, const Plan& plan) {
+  if (!is_small(plan.change)) return;
   if (plan.round != poll_.round || plan.round == plan_.round || coordinating()) return;
   gather_.stop();
   say_working_.cancel();

@@ -96,6 +96,19 @@ TEST_P(Membership, ANodeThatCannotHearDoesNotDisturbTheOthers) {
   EXPECT_LE(cluster.epochs_until([&] { return cluster.united(node_range(1, 30)); }), 1);
 }
 
+TEST_P(Membership, APollThatIsTooLongToPassOnIsIgnored) {
+  EpochCluster cluster(30, GetParam());
+  cluster.world.run_for(3 * kEpoch);
+  Poll poll{.round = {.number = 1000},
+            .roster = Roster::digest_of(cluster[1].epochs.members(), {}),
+            .arc = {0, 29, std::vector<uint32_t>(4080, 0)},
+            .due_us = 100'000};
+  cluster[2].host.context().router.send(cluster[1].host.peer(), poll);
+  cluster.world.run_for(3 * kEpoch);
+  EXPECT_LE(cluster.epochs_until_united(), 1);
+  EXPECT_LT(cluster[1].epochs.number(), 1000);
+}
+
 TEST_P(Membership, NobodyLeavesOnALossyNetwork) {
   EpochCluster cluster(200, GetParam());
   cluster.world.network.conditions = {.one_way = 750us, .jitter = 1ms, .loss = 0.01};

@@ -89,9 +89,11 @@ TEST_F(Offers, MemoryForAComingJobIsHeldBackForAsLongAsPromised) {
 }
 
 TEST_F(Offers, DrainingEmptiesALender) {
-  for (int page = 0; page < 100; ++page) host_a_page();
+  for (int page = 0; page < 8000; ++page) host_a_page();
   node_.epochs.drain(true);
   EXPECT_EQ(node_.lender.room(), 0);
+  cluster_.world.run_for(1ms);
+  EXPECT_GT(node_.memory.hosted(), 7000);
   run(1);
   EXPECT_EQ(node_.memory.hosted(), 0);
   node_.epochs.drain(false);
