@@ -37,7 +37,8 @@ void Refill::give_turns() {
     return;
   }
   keep_headroom(!waiting_.empty());
-  if (waiting_.empty() || reading_ + read_pages_ > kMaxReads * read_pages_) return;
+  const size_t reads = recently_rested() ? 1 : kMaxReads;
+  if (waiting_.empty() || reading_ + read_pages_ > reads * read_pages_) return;
   if (borrowing_.memory.awaited() == 0 && borrowing_.memory.room() >= read_pages_) {
     Source* source = waiting_.front();
     waiting_.pop_front();
@@ -51,12 +52,15 @@ void Refill::give_turns() {
 bool Refill::rests() {
   const Time now = borrowing_.context.now();
   if (not_placed_ && *not_placed_ != borrowing_.counters.not_placed) {
-    const bool again = now < rest_until_ + kLongestRest / 4;
-    rest_ = again ? std::clamp(2 * rest_, kFirstRest, kLongestRest) : kFirstRest;
+    rest_ = recently_rested() ? std::clamp(2 * rest_, kFirstRest, kLongestRest) : kFirstRest;
     rest_until_ = now + rest_;
     not_placed_.reset();
   }
   return now < rest_until_;
+}
+
+bool Refill::recently_rested() const {
+  return rest_ > 0ms && borrowing_.context.now() < rest_until_ + 2 * rest_;
 }
 
 void Refill::keep_headroom(bool wanted) {

@@ -35,6 +35,7 @@ class Refill {
  private:
   void give_turns();
   bool rests();
+  bool recently_rested() const;
   void keep_headroom(bool wanted);
 
   Borrowing& borrowing_;
