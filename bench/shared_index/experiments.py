@@ -20,7 +20,7 @@ from .watch import Watch, total
 
 
 def show(name: str, value: str) -> None:
-    print(f"  {name:<52}{value}", flush=True)
+    print(f"  {name:<56}{value}", flush=True)
 
 
 def prepare(options: Namespace, job: Job, work: Path) -> tuple[Path, int]:
@@ -172,5 +172,6 @@ def churn(options: Namespace, work: Path) -> None:
         show("jobs finished, all with the right answer", str(sum(w.result() for w in workers)))
     dead = total(nodes, "directory", "dead_holders_named")
     show("dead boots in entries, 3 epochs after the last death", str(dead))
-    show("read from all disks, over the index", f"{watch.total('disk', 'read_bytes') / size:.2f}")
+    loaded = watch.total("directory", "loaded") * PAGE_BYTES
+    show("loaded in runs, over the index", f"{loaded / size:.2f}")
     show_fetches(watch)

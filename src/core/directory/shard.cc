@@ -96,21 +96,23 @@ size_t Shard::wanted(Run run) const {
   return found == wanted_.end() ? 1 : found->second;
 }
 
+uint64_t Shard::all_fetches() const {
+  uint64_t fetches = 0;
+  for (const auto& [peer, reader] : readers_) fetches += reader.fetches;
+  return fetches;
+}
+
 // The mean load of the set's holders, by the readers' account: this shard's own holders are a
 // biased sample. Readers that have only just begun report too little, so the sample sets a floor.
 uint64_t Shard::fair_load() const {
-  uint64_t fetches = 0;
   uint32_t holders = 1;
-  for (const auto& [peer, reader] : readers_) {
-    fetches += reader.fetches;
-    holders = std::max(holders, reader.holders);
-  }
+  for (const auto& [peer, reader] : readers_) holders = std::max(holders, reader.holders);
   std::vector<uint64_t> loads;
   for (const auto& [peer, holder] : holders_) loads.push_back(holder.announce.load);
   std::ranges::sort(loads);
   const auto in_epoch = [&](uint64_t rate) { return std::max<uint64_t>(rate * epoch_ / 1s, 1); };
-  return std::clamp(std::max(fetches / holders, loads.at(loads.size() / 4)), in_epoch(kLightLoad),
-                    in_epoch(kHeavyLoad));
+  return std::clamp(std::max(all_fetches() / holders, loads.at(loads.size() / 4)),
+                    in_epoch(kLightLoad), in_epoch(kHeavyLoad));
 }
 
 size_t Shard::copies_for(Run run, const Copies& copies, uint64_t fair) const {
@@ -127,26 +129,35 @@ size_t Shard::copies_for(Run run, const Copies& copies, uint64_t fair) const {
     }
   }
   if (copies.served == 0) return 1;
-  const bool can_spare =
-      before > 1 && heaviest + copies.served / (before * (before - 1)) < fair * 3 / 2;
+  // The margins keep a copy from coming and going with the noise in the counts.
+  const uint64_t each = before > 1 ? copies.served / (before - 1) : fair;
+  const bool can_spare = each < fair * 2 / 3 && heaviest + each / before < fair * 5 / 4;
   return std::max(needed, can_spare ? before - 1 : before);
+}
+
+// Extra copies add at most half of the set, and each shard has the part of that which it serves.
+size_t Shard::most_extra_copies(const Runs& runs) const {
+  uint64_t served = 1;
+  for (const auto& [run, copies] : runs) served += copies.served;
+  const uint64_t part = Layout(id_.set).runs() / 2 * served / std::max(served, all_fetches());
+  return std::clamp<uint64_t>(part, 2, Entries::kMaxCopies - Layout::kMaxShardRuns);
 }
 
 void Shard::set_wanted(const Runs& runs) {
   const uint64_t fair = fair_load();
-  std::vector<std::tuple<uint64_t, Run, size_t>> popular;
+  // Each extra copy, by the load that the run's copies would bear without it.
+  std::vector<std::pair<uint64_t, Run>> extras;
+  const size_t most = most_extra_copies(runs);
   for (const auto& [run, copies] : runs) {
-    const size_t count = copies_for(run, copies, fair);
-    if (count > 1) popular.emplace_back(copies.served, run, count);
+    const size_t count = std::min(copies_for(run, copies, fair), most + 1);
+    for (size_t without = 1; without < count; ++without) {
+      extras.emplace_back(copies.served / without, run);
+    }
   }
-  std::ranges::sort(popular, std::greater());
+  std::ranges::sort(extras, std::greater());
+  extras.resize(std::min(extras.size(), most));
   wanted_.clear();
-  size_t budget = std::max<size_t>(runs.size() / 2, 2);
-  for (const auto& [served, run, count] : popular) {
-    const size_t extra = std::min(count - 1, budget);
-    if (extra > 0) wanted_[run] = 1 + extra;
-    budget -= extra;
-  }
+  for (const auto& [load, run] : extras) wanted_[run] = wanted(run) + 1;
 }
 
 std::vector<Entries::Copy> Shard::balance(Time now) {

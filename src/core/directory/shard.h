@@ -52,6 +52,8 @@ class Shard {
 
   Runs by_run() const;
   size_t wanted(Run run) const;
+  uint64_t all_fetches() const;
+  size_t most_extra_copies(const Runs& runs) const;
   uint64_t fair_load() const;
   size_t copies_for(Run run, const Copies& copies, uint64_t fair) const;
   void set_wanted(const Runs& runs);

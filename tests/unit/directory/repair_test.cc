@@ -135,12 +135,15 @@ TEST_F(Repair, LostLateRepeatedAndDamagedPacketsCostLittle) {
   EXPECT_LT(held(), 1.5 * kSetPages);
 }
 
-TEST_F(Repair, PopularRunsGetCopiesUntilNoHolderServesThreeTimesTheMeanAndLoseThemAgain) {
+struct Skew : Repair, testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Lenders, Skew, testing::Values(40, 120));
+
+TEST_P(Skew, PopularRunsGetCopiesUntilNoHolderServesThreeTimesTheMeanAndLoseThemAgain) {
   const auto zipf = [](Random& random) {
     return static_cast<PageIndex>(std::pow(kSetPages, std::uniform_real_distribution()(random)));
   };
   const auto one_page = [](Random& random) { return random() % 2 == 0 ? 77 : uniform(random); };
-  warm_up(30, 40);
+  warm_up(30, GetParam());
   for (const Keys& keys : {Keys(zipf), Keys(one_page)}) {
     read_on(30, keys);
     EXPECT_GT(unevenness(kEpoch / 2), 6);
