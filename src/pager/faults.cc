@@ -41,6 +41,7 @@ void Faults::serve(const Fault& fault, Charge charge) {
   if (page->state == State::absent) return serve_absent(fault, page, std::move(charge));
   if (page->state == State::loading) {
     const uintptr_t origin = page.origin();
+    hooks_.stalled(fault.thread, {fault.address, page.range().start, true});
     loader_.join(page, fault.write, fault.seen);
     return read_ahead(fault, origin);
   }
@@ -86,6 +87,7 @@ void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
   }
   if (is_untouched(page)) return fill_with_zeros(fault, page, std::move(charge));
   const uintptr_t origin = page.origin();
+  hooks_.stalled(fault.thread, {fault.address, page.range().start, false});
   loader_.load(page, charge.split_off_one(), Urgency::fault, fault.write && !page.chunk->file,
                fault.seen);
   read_ahead(fault, origin);

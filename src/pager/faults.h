@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ahead/job_pages.h"
 #include "core/owner/read_ahead.h"
 #include "pager/loader.h"
 #include "pager/streaks.h"
@@ -25,6 +26,8 @@ class Faults {
     std::function<bool(Range)> recall;
     /// A fault has come from memory that we were not told of.
     std::function<void(uintptr_t)> unknown_memory;
+    /// A thread has to wait for a fetch.
+    std::function<void(pid_t thread, const ahead::Stall&)> stalled;
   };
 
   Faults(JobContext& job, AddressSpace& space, Userfault& userfault, Loader& loader, Hooks hooks);

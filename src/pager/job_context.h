@@ -3,6 +3,7 @@
 #include <set>
 #include <string>
 
+#include "ahead/run_ahead.h"
 #include "core/cache.h"
 #include "pager/counters.h"
 #include "pager/descriptors.h"
@@ -22,6 +23,7 @@ struct PagerContext {
   SealOpener& seals;
   Leases leases = Leases(loop);
   DescriptorBudget descriptors;
+  ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory);
   PagerCounters counters;
   /// Charged pages of processes that cannot evict at present.
   size_t parked_pages = 0;
@@ -68,6 +70,7 @@ struct JobContext {
   Quota quota;
   Scratch scratch;
   PagingCounters counters;
+  ahead::Counters run_ahead;
   std::set<std::string> notes;
   /// Pages that would be resident with unlimited memory.
   size_t touched_pages = 0;

@@ -13,9 +13,9 @@ Loader::Loader(JobContext& job, AddressSpace& space, Userfault& userfault)
       retry_(job.node.timers(), [this] { install_delayed(); }) {}
 
 void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
-                  std::optional<Time> fault) {
-  auto load =
-      std::make_shared<Load>(Load{page.key(), page.range(), std::move(charge), urgency, writable});
+                  std::optional<Time> fault, std::shared_ptr<Receipt> receipt) {
+  auto load = std::make_shared<Load>(
+      Load{page.key(), page.range(), std::move(charge), urgency, writable, std::move(receipt)});
   if (fault) load->faults.push_back(*fault);
   page->state = State::loading;
   const std::weak_ptr<Load> weak = load;
@@ -36,7 +36,10 @@ void Loader::join(PageRef page, bool writable, Time fault) {
   set.hurry(index);
 }
 
-void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable) {
+void Loader::expect_write(PageRef page) { loads_.at(page.key())->writable |= !page.chunk->file; }
+
+void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable,
+                      const std::shared_ptr<Receipt>& receipt) {
   if (paused_ || space_.residency().parked()) return;
   const size_t most = job_.quota.longest_run();
   while (!addresses.empty() && awaiting_memory_ < job_.quota.limit() / 8) {
@@ -46,15 +49,15 @@ void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, boo
     }
     if (wanted.empty()) return;
     if (urgency == Urgency::guess) {
-      prefetch_charged(wanted, job_.quota.try_charge(wanted.size()), urgency, writable);
+      prefetch_charged(wanted, job_.quota.try_charge(wanted.size()), urgency, writable, receipt);
       continue;
     }
     awaiting_memory_ += wanted.size();
     job_.quota.charge(wanted.size(), [this, alive = std::weak_ptr(alive_), wanted, urgency,
-                                      writable](Charge charge) {
+                                      writable, receipt](Charge charge) {
       if (alive.expired()) return;
       awaiting_memory_ -= wanted.size();
-      prefetch_charged(wanted, std::move(charge), urgency, writable);
+      prefetch_charged(wanted, std::move(charge), urgency, writable, receipt);
     });
   }
 }
@@ -68,11 +71,12 @@ bool Loader::is_worth_prefetching(uintptr_t address) {
 }
 
 void Loader::prefetch_charged(std::span<const uintptr_t> addresses, Charge charge, Urgency urgency,
-                              bool writable) {
+                              bool writable, const std::shared_ptr<Receipt>& receipt) {
   for (const uintptr_t address : addresses) {
     if (charge.pages() == 0 || !is_worth_prefetching(address)) continue;
     const PageRef page = space_.page_at(address);
-    if (page) load(page, charge.split_off_one(), urgency, writable && !page.chunk->file);
+    if (page)
+      load(page, charge.split_off_one(), urgency, writable && !page.chunk->file, {}, receipt);
   }
 }
 
@@ -125,6 +129,7 @@ bool Loader::install(Load& load, Bytes bytes) {
     return true;
   }
   count(load, page);
+  if (load.receipt) load.receipt->installed = true;
   const auto arrival =
       load.faults.empty() ? Residency::Arrival::prefetched : Residency::Arrival::demanded;
   space_.residency().arrive(page, State::clean, arrival, load.charge);

@@ -4,6 +4,17 @@
 
 namespace pagelend::pager {
 
+/// Calls `done` when its last owner lets go, which is when a prefetch is over.
+struct Receipt {
+  explicit Receipt(std::function<void(bool installed)> done) : done(std::move(done)) {}
+  Receipt(const Receipt&) = delete;
+  Receipt& operator=(const Receipt&) = delete;
+  ~Receipt() { done(installed); }
+
+  std::function<void(bool installed)> done;
+  bool installed = false;
+};
+
 /// Fetches a process's stored pages and installs them.
 class Loader {
  public:
@@ -12,13 +23,17 @@ class Loader {
   /// Starts on an absent page whose source is not zeros. With `writable` it arrives dirty.
   /// `fault` is when a thread began to wait for it, if one does.
   void load(PageRef page, Charge charge, Urgency urgency, bool writable,
-            std::optional<Time> fault = {});
+            std::optional<Time> fault = {}, std::shared_ptr<Receipt> receipt = {});
   /// A thread has been waiting, since `fault`, for a page that is loading.
   void join(PageRef page, bool writable, Time fault);
+  /// The loading page is to arrive dirty.
+  void expect_write(PageRef page);
 
   /// Loads those of the pages at these addresses that are stored and absent. Guesses take only the
   /// memory that is free now, and other pages wait for theirs.
-  void prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable = false);
+  void prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable = false,
+                const std::shared_ptr<Receipt>& receipt = {});
+  bool is_worth_prefetching(uintptr_t address);
 
   /// While paused, the kernel's mappings have changed and ours have not, so nothing is installed.
   void pause() { paused_ = true; }
@@ -34,15 +49,15 @@ class Loader {
     Charge charge;
     Urgency urgency;
     bool writable;
+    std::shared_ptr<Receipt> receipt;
     std::vector<Time> faults;
     /// These are set once it has arrived. The frame holds it only if it could not be installed.
     Outcome outcome{};
     Frame frame;
   };
 
-  bool is_worth_prefetching(uintptr_t address);
   void prefetch_charged(std::span<const uintptr_t> addresses, Charge charge, Urgency urgency,
-                        bool writable);
+                        bool writable, const std::shared_ptr<Receipt>& receipt);
   void arrived(Load& load, const Fetched& fetched);
   /// False if it must be tried again. Otherwise the load is destroyed.
   bool install(Load& load, Bytes bytes);

@@ -31,6 +31,10 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                .unknown_memory =
                    [this](uintptr_t address) {
                      if (audit_) audit_->adopt_growth_at(address);
+                   },
+               .stalled =
+                   [this](pid_t thread, const ahead::Stall& stall) {
+                     if (run_ahead_) run_ahead_->stalled(thread, stall);
                    }}),
       calls_(job, space_, userfault_, loader_, evictor_),
       ring_back_(job.node.timers(), [this] { ring_back(); }),
@@ -53,6 +57,7 @@ void Process::attach(std::unique_ptr<Channel> channel) {
                  AgentLink::Hooks{.progressed = [this] { apply_changes(); },
                                   .ended = [this](bool whole) { end(whole); }});
   audit_.emplace(job_, space_, userfault_, loader_, pid(), program_.makes_raw_calls);
+  run_ahead_.emplace(job_.node.scouts, pid(), ahead_pages_, job_.run_ahead);
   check_unattached_.cancel();
   give_back_wanted_files();
 }

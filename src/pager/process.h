@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "pager/agent_link.h"
+#include "pager/ahead_pages.h"
 #include "pager/audit.h"
 #include "pager/calls.h"
 #include "pager/faults.h"
@@ -95,6 +96,8 @@ class Process {
   Calls calls_;
   std::optional<AgentLink> agent_;
   std::optional<Audit> audit_;
+  AheadPages ahead_pages_{space_, loader_};
+  std::optional<ahead::RunAhead> run_ahead_;
   std::deque<Change> changes_;
   uint32_t last_call_ = 0;
   Timer ring_back_;

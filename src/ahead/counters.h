@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+#include "core/base/types.h"
+
+namespace pagelend::ahead {
+
+/// What run-ahead has done for a job.
+struct Counters {
+  uint64_t runs = 0;
+  /// Pages made resident on a scout's word.
+  uint64_t prefetched = 0;
+  /// Guesses that were held back, and how many of them the thread then faulted on.
+  uint64_t audits = 0;
+  uint64_t audits_right = 0;
+  Duration scout_time{};
+};
+
+}  // namespace pagelend::ahead

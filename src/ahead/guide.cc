@@ -1,0 +1,116 @@
+#include "ahead/guide.h"
+
+#include <algorithm>
+
+namespace pagelend::ahead {
+namespace {
+
+/// The most missing pages that one run looks for. They stay resident until the thread gets there.
+constexpr uint32_t kDepth = 256;
+constexpr uint32_t kTrialDepth = 32;
+/// Bounds the queue of guesses. A thread that has not used a guess this many misses later never
+/// will.
+constexpr size_t kHorizon = size_t{2} * kDepth;
+
+}  // namespace
+
+Guide::Guide(Timers& timers, JobPages& pages, Counters& counters, uint64_t seed)
+    : timers_(timers),
+      pages_(pages),
+      counters_(counters),
+      payoff_(seed),
+      fetch_more_(timers, [this] { fetch_guesses(); }) {}
+
+// A stall that the scout has not foreseen means that it is behind, lost or finished.
+std::optional<Order> Guide::stalled(const Stall& stall) {
+  ++misses_;
+  const bool audited = settle_audits(stall.page);
+  if (stall.under_way || (audited && (running_ || in_flight_ > 0))) return std::nullopt;
+  if (std::ranges::find(guesses_, stall.page, &Guess::page) != guesses_.end()) return std::nullopt;
+  payoff_.stalled();
+  guesses_.clear();
+  if (!payoff_.affordable()) return std::nullopt;
+  running_ = true;
+  ++counters_.runs;
+  const uint32_t depth = payoff_.trust() == Trust::full ? kDepth : kTrialDepth;
+  return Order{.run = ++run_, .depth = depth, .fault_address = stall.address};
+}
+
+void Guide::reported(const Report& report, std::span<const Sighting> sightings) {
+  const Duration busy(report.busy_ns);
+  payoff_.worked(busy);
+  counters_.scout_time += busy;
+  if (report.run != run_) return;
+  running_ = report.ended == 0;
+  for (const Sighting sighting : sightings) {
+    const std::optional<uint64_t> page = pages_.evicted(sighting.address);
+    const bool written = sighting.written != 0 && payoff_.trust() == Trust::full;
+    if (!page) {
+      pages_.expect_use(sighting.address, written);
+    } else if (guesses_.size() < kHorizon) {
+      guesses_.push_back({*page, written});
+    }
+  }
+  fetch_guesses();
+}
+
+// Returns whether the page was under audit.
+bool Guide::settle_audits(std::optional<uint64_t> faulted_page) {
+  bool found = false;
+  std::erase_if(audits_, [&](const Audit& audit) {
+    const bool right = audit.page == faulted_page;
+    if (!right && misses_ < audit.deadline) return false;
+    // Read-ahead or another thread has fetched it, which shows nothing.
+    if (!right && !pages_.evicted(audit.page)) return true;
+    found |= right;
+    payoff_.audited(right);
+    ++counters_.audits;
+    counters_.audits_right += right ? 1 : 0;
+    return true;
+  });
+  return found;
+}
+
+bool Guide::under_audit(uint64_t page) const {
+  return std::ranges::find(audits_, page, &Audit::page) != audits_.end();
+}
+
+void Guide::fetch_guesses() {
+  while (!guesses_.empty() && in_flight_ < kWindow) {
+    const Guess guess = guesses_.front();
+    guesses_.pop_front();
+    if (!pages_.evicted(guess.page)) {
+      pages_.expect_use(guess.page, guess.written);
+      continue;
+    }
+    if (under_audit(guess.page)) continue;
+    ++misses_;
+    if (payoff_.wants_audit(timers_.now())) {
+      settle_audits(std::nullopt);
+      audits_.push_back({guess.page, misses_ + kHorizon});
+    } else if (payoff_.trust() != Trust::none) {
+      fetch(guess);
+    }
+  }
+}
+
+void Guide::fetch(Guess guess) {
+  const bool trusted = payoff_.trust() == Trust::full;
+  const Time alone_since = in_flight_++ == 0 ? timers_.now() : kNever;
+  pages_.prefetch(guess.page, trusted ? Urgency::ahead : Urgency::guess, guess.written,
+                  [self = std::weak_ptr(self_), alone_since](bool installed) {
+                    const auto alive = self.lock();
+                    if (!alive) return;
+                    Guide& guide = **alive;
+                    --guide.in_flight_;
+                    if (!guide.guesses_.empty()) guide.fetch_more_.soon();
+                    if (!installed) return;
+                    ++guide.counters_.prefetched;
+                    guide.payoff_.guess_arrived();
+                    if (alone_since < guide.timers_.now()) {
+                      guide.payoff_.timed_fetch(guide.timers_.now() - alone_since);
+                    }
+                  });
+}
+
+}  // namespace pagelend::ahead

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "ahead/counters.h"
+#include "ahead/job_pages.h"
+#include "ahead/messages.h"
+#include "ahead/payoff.h"
+#include "core/base/timers.h"
+
+namespace pagelend::ahead {
+
+/// Directs the scout of one thread: when it starts a run, and what is fetched of the pages that it
+/// reports. Does no I/O.
+class Guide {
+ public:
+  Guide(Timers& timers, JobPages& pages, Counters& counters, uint64_t seed);
+
+  /// Returns the order for the scout, if any.
+  std::optional<Order> stalled(const Stall& stall);
+
+  void reported(const Report& report, std::span<const Sighting> sightings);
+
+  /// The most guesses that are fetched at once.
+  static constexpr size_t kWindow = 48;
+
+ private:
+  struct Guess {
+    uint64_t page;
+    bool written;
+  };
+  struct Audit {
+    uint64_t page;
+    /// The guess was wrong if the thread has not faulted on it when `misses_` reaches this.
+    uint64_t deadline;
+  };
+
+  bool settle_audits(std::optional<uint64_t> faulted_page);
+  bool under_audit(uint64_t page) const;
+  void fetch_guesses();
+  void fetch(Guess guess);
+
+  Timers& timers_;
+  JobPages& pages_;
+  Counters& counters_;
+  Payoff payoff_;
+  uint32_t run_ = 0;
+  bool running_ = false;
+  /// Pages that the present run has found and that are not yet being fetched, in order of need.
+  std::deque<Guess> guesses_;
+  std::deque<Audit> audits_;
+  size_t in_flight_ = 0;
+  /// Stalls and guesses so far.
+  uint64_t misses_ = 0;
+  Timer fetch_more_;
+  /// Fetches may outlive this object.
+  std::shared_ptr<Guide*> self_ = std::make_shared<Guide*>(this);
+};
+
+}  // namespace pagelend::ahead

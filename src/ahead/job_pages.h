@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+
+#include "core/owner/page_set.h"
+
+namespace pagelend::ahead {
+
+/// A thread has to wait for a page.
+struct Stall {
+  uint64_t address = 0;
+  /// The first address of its page.
+  uint64_t page = 0;
+  /// The page was being fetched already.
+  bool under_way = false;
+};
+
+/// A process's pages, as the pager lends them to run-ahead. Any address may be passed.
+class JobPages {
+ public:
+  /// Says whether the page has been made resident.
+  using Arrived = std::function<void(bool installed)>;
+
+  virtual ~JobPages() = default;
+
+  /// If using the address now would start a fetch, the first address of its page.
+  virtual std::optional<uint64_t> evicted(uint64_t address) = 0;
+
+  /// Starts bringing an evicted page back. Calls `arrived` once, perhaps before returning, unless
+  /// the process has gone by then.
+  virtual void prefetch(uint64_t address, Urgency urgency, bool writable, Arrived arrived) = 0;
+
+  /// The page is about to be used, so if it is resident it should stay. If it is on its way and
+  /// about to be written, it should arrive writable.
+  virtual void expect_use(uint64_t address, bool write) = 0;
+};
+
+}  // namespace pagelend::ahead

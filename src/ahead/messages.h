@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+/// What the daemon and a scout say to each other, one message a packet, on a socket that is the
+/// scout's standard input.
+namespace pagelend::ahead {
+
+/// All the memory that a scout uses for copies of a job's data.
+inline constexpr size_t kScoutDataBytes = size_t{256} << 10U;
+
+/// The kernel's page. A scout cannot tell which two of them make one of ours.
+inline constexpr uint64_t kSmallPageBytes = 4096;
+
+/// Ends the scout's present run and starts another, from the fault at which its thread stands.
+struct Order {
+  uint32_t run = 0;
+  /// The run ends once it has found this many missing pages.
+  uint32_t depth = 0;
+  uint64_t fault_address = 0;
+};
+
+/// A page that the run used. It may be sighted again when the run first writes to it.
+struct Sighting {
+  uint64_t address : 62 = 0;
+  uint64_t missing : 1 = 0;
+  uint64_t written : 1 = 0;
+};
+
+/// The scout runs the job's code, so the daemon trusts nothing in a report. The packet ends after
+/// its last sighting.
+struct Report {
+  static constexpr size_t kMaxSightings = 128;
+
+  uint32_t run = 0;
+  /// Not 0 in a run's last report.
+  uint32_t ended = 0;
+  /// How long the scout has worked since its last report.
+  uint64_t busy_ns = 0;
+  std::array<Sighting, kMaxSightings> sightings;
+};
+
+inline constexpr size_t kReportHeaderBytes = offsetof(Report, sightings);
+
+}  // namespace pagelend::ahead

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "core/base/types.h"
+
+namespace pagelend::ahead {
+
+/// What the recent audits say of a scout's guesses.
+enum class Trust : uint8_t {
+  none,  ///< Fetching them would cost more than it saves.
+  some,
+  full,  ///< They are worth a long run, and a disk read.
+};
+
+/// Decides whether running ahead of one thread pays. It keeps an account, in time: guesses earn the
+/// waits that they save, and the scout's work is paid out of that. Nothing tells when a prefetched
+/// page is used, so a few guesses are audited: they are not fetched, to see if the thread faults.
+class Payoff {
+ public:
+  explicit Payoff(uint64_t seed) : random_(seed) {}
+
+  /// Whether the account allows another run.
+  bool affordable() const { return credit_ > Duration::zero(); }
+  Trust trust() const;
+
+  /// Every stall earns a little, which keeps trying run-ahead on a program that may change.
+  void stalled();
+  void worked(Duration busy);
+  void guess_arrived();
+  /// How long a fetch takes that waits for no other.
+  void timed_fetch(Duration wait);
+
+  /// Call it for each guess. True if this one is to be audited.
+  bool wants_audit(Time now);
+  void audited(bool right);
+
+ private:
+  void earn(Duration amount);
+
+  static constexpr Duration kMaxCredit = 100ms;
+  static constexpr uint32_t kMinAuditPeriod = 8;
+
+  Random random_;
+  Duration credit_ = kMaxCredit / 2;
+  Duration wait_ = 150us;
+  /// The share of recent audits in which the guess was right.
+  double accuracy_ = 0.7;
+  uint32_t audit_period_ = kMinAuditPeriod;
+  uint32_t until_audit_ = kMinAuditPeriod;
+  Time last_audit_{};
+};
+
+}  // namespace pagelend::ahead

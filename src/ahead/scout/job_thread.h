@@ -1,0 +1,19 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "os/fd.h"
+
+namespace pagelend::ahead {
+
+/// The id, as we see it, of the process's thread that knows itself as `own_id`. The two differ in
+/// a container. Throws if there is no such thread.
+pid_t find_thread(pid_t process, pid_t own_id);
+
+/// Opens a file under /proc/PROCESS/task/THREAD, so the thread belongs to the process, or throws.
+Fd open_thread_file(pid_t process, pid_t thread, std::string_view name);
+
+/// Whether the text of a /proc maps file shows a device, where even a read can have an effect.
+bool maps_a_device(const Fd& maps);
+
+}  // namespace pagelend::ahead

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "ahead/scout/code_buffer.h"
+#include "ahead/scout/shadow_memory.h"
+
+namespace pagelend::ahead {
+
+/// Runs a copy of one of a job's threads, on private copies of the job's memory and with no system
+/// call. It handles the signals for bad instructions, so a process has only one at a time.
+class Machine {
+ public:
+  enum class Status : uint8_t { running, stuck };
+
+  /// Calls `sighted` from within `run`, for each line of memory that it first uses or writes.
+  Machine(const JobMemory& job, std::function<void(Sighting)> sighted);
+
+  /// Starts afresh. The vector registers are zero.
+  void start(const Registers& registers);
+
+  /// Runs for `fuel` backward and indirect branches. Copying a line counts as several.
+  Status run(int64_t fuel);
+
+  const Registers& registers() const { return state_.registers; }
+
+ private:
+  Status run_unguarded();
+  bool serve_exit();
+  bool go_to_rip();
+  const uint8_t* code_for(uint64_t rip);
+  void run_string_operation();
+
+  const JobMemory& job_;
+  CodeBuffer code_;
+  MachineState& state_;
+  ShadowMemory memory_;
+  std::unordered_map<uint64_t, const uint8_t*> blocks_;
+};
+
+}  // namespace pagelend::ahead

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+namespace pagelend::ahead {
+
+/// General registers, numbered as instructions encode them.
+enum Register : uint8_t { kRax, kRcx, kRdx, kRbx, kRsp, kRbp, kRsi, kRdi, kRegisterCount = 16 };
+
+struct Registers {
+  std::array<uint64_t, kRegisterCount> general{};
+  uint64_t rip = 0;
+  uint64_t flags = 0;
+  /// The base of the fs segment.
+  uint64_t thread_pointer = 0;
+};
+
+/// The job's memory is copied in aligned lines of this size.
+inline constexpr unsigned kLineBits = 10;
+inline constexpr uint64_t kLineBytes = uint64_t{1} << kLineBits;
+
+/// Says where translated code finds the copy of the line at `address`.
+struct alignas(32) LineSlot {
+  static constexpr uint64_t kNoLine = uint64_t{1} << 63U;
+
+  uint64_t address = kNoLine;
+  /// The same, once the line has been written.
+  uint64_t written_address = kNoLine;
+  std::byte* copy = nullptr;
+};
+using LineTable = std::array<LineSlot, 2048>;
+
+/// Says where translated code finds the target of a return or an indirect jump.
+struct JumpSlot {
+  uint64_t rip = LineSlot::kNoLine;
+  const uint8_t* code = nullptr;
+};
+using JumpTable = std::array<JumpSlot, 2048>;
+
+/// Why translated code stopped. `Registers::rip` says where the program stands or goes next.
+enum class ExitKind : uint8_t {
+  read,     ///< Register `operand` has an address that is not in the line table. Resume afterwards.
+  write,    ///< The same, for a store.
+  branch,   ///< A direct branch that is not linked yet. `resume` is the end of its jump.
+  jump,     ///< An indirect branch that is not in the jump table, or no fuel is left.
+  copy,     ///< `rep movs` of `size` bytes an element, or one `movs` if `operand` is 0.
+  fill,     ///< The same for `stos`.
+  refused,  ///< A system call, or another instruction that a scout does not run.
+};
+
+struct Exit {
+  ExitKind kind = ExitKind::refused;
+  uint8_t operand = 0;
+  uint16_t size = 0;
+};
+
+/// Everything that translated code reads and writes, apart from lines. It lives in the lowest 2 GB,
+/// where an instruction can name it without a register.
+struct MachineState {
+  /// The vector and floating-point registers, as `xsave` leaves them.
+  alignas(64) std::array<std::byte, 4096> vector_registers{};
+  Registers registers;
+  Exit exit;
+  uint64_t resume = 0;
+  /// A value on its way from memory to memory.
+  uint64_t value = 0;
+  /// Counts down at backward and indirect branches, so that translated code always comes back.
+  int64_t fuel = 0;
+  /// The program's values of the registers that translated code has borrowed.
+  std::array<uint64_t, kRegisterCount> borrowed{};
+  uint64_t host_stack = 0;
+  LineTable lines;
+  JumpTable jumps;
+};
+
+}  // namespace pagelend::ahead

@@ -1,0 +1,99 @@
+#include "ahead/scout/scout.h"
+
+#include <sys/socket.h>
+
+#include "ahead/scout/job_thread.h"
+
+namespace pagelend::ahead {
+namespace {
+
+/// A slice takes about 30 µs. Between two, the scout reports and looks for a new order.
+constexpr int64_t kSliceFuel = 2000;
+/// A run ends after this many slices in a row that find no missing page.
+constexpr int kMaxBarrenSlices = 20;
+constexpr Duration kReportInterval = 40us;
+
+Time now() { return std::chrono::steady_clock::now(); }
+
+}  // namespace
+
+Scout::Scout(int socket, const JobMemory& job, const Fd& maps, const FaultSampler& sampler)
+    : socket_(socket),
+      maps_(maps),
+      sampler_(sampler),
+      machine_(job, [this](Sighting seen) { sight(seen); }) {}
+
+void Scout::serve() {
+  Order order;
+  while (recv(socket_, &order, sizeof order, 0) == sizeof order) {
+    if (!order_waits()) run(order);
+  }
+}
+
+void Scout::run(const Order& order) {
+  report_.run = order.run;
+  last_report_ = now();
+  found_ = 0;
+  const std::optional<Registers> registers = sampler_.registers_at(order.fault_address);
+  if (registers && !job_has_device()) {
+    machine_.start(*registers);
+    seen_.fill({});
+    const uint64_t page = order.fault_address - order.fault_address % kSmallPageBytes;
+    seen(page) = {.address = page, .missing = 1};
+    explore(order.depth);
+  }
+  send_report(true);
+}
+
+void Scout::explore(uint32_t depth) {
+  for (int barren = 0; found_ < depth && barren < kMaxBarrenSlices;) {
+    const uint32_t before = found_;
+    if (machine_.run(kSliceFuel) == Machine::Status::stuck || order_waits()) return;
+    barren = found_ == before ? barren + 1 : 0;
+    if (has_news_ && now() - last_report_ > kReportInterval) send_report(false);
+  }
+}
+
+bool Scout::job_has_device() {
+  if (now() >= next_look_at_maps_) {
+    job_has_device_ = maps_a_device(maps_);
+    next_look_at_maps_ = now() + 1s;
+  }
+  return job_has_device_;
+}
+
+bool Scout::order_waits() const {
+  Order order;
+  return recv(socket_, &order, sizeof order, MSG_PEEK | MSG_DONTWAIT) >= 0;
+}
+
+Sighting& Scout::seen(uint64_t page) { return seen_[page / kSmallPageBytes % seen_.size()]; }
+
+void Scout::sight(Sighting sighting) {
+  sighting.address -= sighting.address % kSmallPageBytes;
+  Sighting& earlier = seen(sighting.address);
+  if (earlier.address != sighting.address) {
+    earlier = sighting;
+    found_ += sighting.missing;
+  } else if (earlier.missing != 0 && earlier.written < sighting.written) {
+    earlier.written = 1;
+    if (sightings_ > 0 && report_.sightings[sightings_ - 1].address == earlier.address)
+      --sightings_;
+  } else {
+    return;
+  }
+  has_news_ |= earlier.missing != 0;
+  report_.sightings[sightings_++] = earlier;
+  if (sightings_ == Report::kMaxSightings) send_report(false);
+}
+
+void Scout::send_report(bool ended) {
+  const Time time = now();
+  report_.ended = ended ? 1 : 0;
+  report_.busy_ns = (time - std::exchange(last_report_, time)).count();
+  has_news_ = false;
+  send(socket_, &report_, kReportHeaderBytes + std::exchange(sightings_, 0) * sizeof(Sighting),
+       MSG_NOSIGNAL);
+}
+
+}  // namespace pagelend::ahead

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "ahead/messages.h"
+#include "ahead/scout/fault_sampler.h"
+#include "ahead/scout/machine.h"
+
+namespace pagelend::ahead {
+
+/// Takes the daemon's orders, runs ahead of one thread and reports the pages that it comes to.
+class Scout {
+ public:
+  Scout(int socket, const JobMemory& job, const Fd& maps, const FaultSampler& sampler);
+
+  /// Returns when the daemon closes the socket.
+  void serve();
+
+ private:
+  void run(const Order& order);
+  void explore(uint32_t depth);
+  bool job_has_device();
+  bool order_waits() const;
+  Sighting& seen(uint64_t page);
+  void sight(Sighting sighting);
+  void send_report(bool ended);
+
+  int socket_;
+  const Fd& maps_;
+  const FaultSampler& sampler_;
+  Machine machine_;
+  Report report_;
+  size_t sightings_ = 0;
+  uint32_t found_ = 0;
+  /// The report names a missing page.
+  bool has_news_ = false;
+  Time last_report_{};
+  Time next_look_at_maps_{};
+  bool job_has_device_ = false;
+  /// Pages that this run has reported, as far as a small table remembers.
+  std::array<Sighting, 512> seen_{};
+};
+
+}  // namespace pagelend::ahead

@@ -1,0 +1,41 @@
+// pagelend-scout PROCESS THREAD: started by a node, which talks to it on its standard input.
+
+#include <string>
+
+#include "ahead/scout/job_thread.h"
+#include "ahead/scout/sandbox.h"
+#include "ahead/scout/scout.h"
+
+namespace pagelend::ahead {
+namespace {
+
+[[noreturn]] void serve(pid_t process, pid_t own_id) {
+  const pid_t thread = find_thread(process, own_id);
+  Fd memory = open_thread_file(process, thread, "mem");
+  const int memory_fd = memory.get();
+  const JobMemory job(std::move(memory));
+  const FaultSampler sampler(thread, job);
+  // Opened last, this also shows that the id had not passed to another process's thread.
+  const Fd maps = open_thread_file(process, thread, "maps");
+  Scout scout(STDIN_FILENO, job, maps, sampler);
+  enter_sandbox(STDIN_FILENO, {memory_fd, maps.get()});
+  scout.serve();
+  _exit(0);
+}
+
+}  // namespace
+}  // namespace pagelend::ahead
+
+int main(int argc, char** argv) {
+  try {
+    if (argc != 3) throw std::runtime_error("only a pagelend node starts this program");
+    pagelend::ahead::serve(std::stoi(argv[1]), std::stoi(argv[2]));
+  } catch (const std::exception& error) {
+    const auto* failure = dynamic_cast<const std::system_error*>(&error);
+    const bool thread_has_ended =
+        failure != nullptr && (failure->code() == std::errc::no_such_process ||
+                               failure->code() == std::errc::no_such_file_or_directory);
+    if (!thread_has_ended) (void)std::fprintf(stderr, "pagelend-scout: %s\n", error.what());
+    return 1;
+  }
+}

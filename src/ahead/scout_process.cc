@@ -1,0 +1,68 @@
+#include "ahead/scout_process.h"
+
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+namespace pagelend::ahead {
+namespace {
+
+constexpr int kMaxReportsAtOnce = 16;
+
+pid_t spawn(std::string program, pid_t process, pid_t thread, const Fd& socket) {
+  std::string process_text = std::to_string(process);
+  std::string thread_text = std::to_string(thread);
+  std::array<char*, 4> arguments{program.data(), process_text.data(), thread_text.data(), nullptr};
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, socket.get(), STDIN_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  pid_t pid = 0;
+  errno = posix_spawn(&pid, program.c_str(), &actions, nullptr, arguments.data(), environ);
+  const int error = errno;
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot run " + program);
+  return pid;
+}
+
+}  // namespace
+
+ScoutProcess::ScoutProcess(EventLoop& loop, const std::filesystem::path& program, pid_t process,
+                           pid_t thread, OnReport on_report, std::function<void()> on_lost)
+    : on_report_(std::move(on_report)), on_lost_(std::move(on_lost)) {
+  std::array<int, 2> ends{};
+  must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()),
+       "cannot make a socket for a scout");
+  socket_ = Fd(ends[0]);
+  const Fd far_end(ends[1]);
+  watch_.emplace(loop, socket_.get(), EPOLLIN, [this](uint32_t) { receive(); });
+  pid_ = spawn(program, process, thread, far_end);
+}
+
+// Closing its sampler can keep a scout in the kernel for milliseconds, so the loop does not wait.
+ScoutProcess::~ScoutProcess() {
+  kill(pid_, SIGKILL);
+  std::thread([pid = pid_] { waitpid(pid, nullptr, 0); }).detach();
+}
+
+void ScoutProcess::send(const Order& order) const {
+  ::send(socket_.get(), &order, sizeof order, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+void ScoutProcess::receive() {
+  Report report;
+  for (int i = 0; i < kMaxReportsAtOnce; ++i) {
+    const ssize_t size = recv(socket_.get(), &report, sizeof report, MSG_DONTWAIT);
+    if (size < 0 && errno == EAGAIN) return;
+    if (size < static_cast<ssize_t>(kReportHeaderBytes)) {
+      std::exchange(on_lost_, nullptr)();
+      return;
+    }
+    on_report_(report, {report.sightings.data(), (size - kReportHeaderBytes) / sizeof(Sighting)});
+  }
+}
+
+}  // namespace pagelend::ahead

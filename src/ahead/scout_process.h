@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <span>
+
+#include "ahead/messages.h"
+#include "os/event_loop.h"
+
+namespace pagelend::ahead {
+
+/// The daemon's end of a scout. Destroying it kills the scout.
+class ScoutProcess {
+ public:
+  using OnReport = std::function<void(const Report&, std::span<const Sighting>)>;
+
+  /// Throws if the program cannot be started. `on_lost` is called if the scout ends or talks
+  /// nonsense, and must destroy this object. `on_report` must not.
+  ScoutProcess(EventLoop& loop, const std::filesystem::path& program, pid_t process, pid_t thread,
+               OnReport on_report, std::function<void()> on_lost);
+  ScoutProcess(const ScoutProcess&) = delete;
+  ScoutProcess& operator=(const ScoutProcess&) = delete;
+  ~ScoutProcess();
+
+  /// Never blocks. A scout that is not reading loses the order.
+  void send(const Order& order) const;
+
+ private:
+  void receive();
+
+  OnReport on_report_;
+  std::function<void()> on_lost_;
+  Fd socket_;
+  pid_t pid_ = 0;
+  std::optional<Watch> watch_;
+};
+
+}  // namespace pagelend::ahead

@@ -1,0 +1,25 @@
+#include "pager/ahead_pages.h"
+
+namespace pagelend::pager {
+
+std::optional<uint64_t> AheadPages::evicted(uint64_t address) {
+  if (loader_.paused() || !loader_.is_worth_prefetching(address)) return std::nullopt;
+  const PageRef page = space_.page_at(address);
+  return page ? std::optional(page.range().start) : std::nullopt;
+}
+
+void AheadPages::prefetch(uint64_t address, Urgency urgency, bool writable, Arrived arrived) {
+  const uintptr_t page = address;
+  loader_.prefetch({&page, 1}, urgency, writable, std::make_shared<Receipt>(std::move(arrived)));
+}
+
+void AheadPages::expect_use(uint64_t address, bool write) {
+  const PageRef page = space_.table().find(address);
+  if (!page) return;
+  if (write && page->state == Page::State::loading) loader_.expect_write(page);
+  if (!page->resident() || page->ordered) return;
+  space_.residency().keep(page);
+  space_.residency().touch(page);
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "ahead/job_pages.h"
+#include "pager/loader.h"
+
+namespace pagelend::pager {
+
+/// Shows run-ahead one process's pages, and no others.
+class AheadPages : public ahead::JobPages {
+ public:
+  AheadPages(AddressSpace& space, Loader& loader) : space_(space), loader_(loader) {}
+
+  std::optional<uint64_t> evicted(uint64_t address) override;
+  void prefetch(uint64_t address, Urgency urgency, bool writable, Arrived arrived) override;
+  void expect_use(uint64_t address, bool write) override;
+
+ private:
+  AddressSpace& space_;
+  Loader& loader_;
+};
+
+}  // namespace pagelend::pager

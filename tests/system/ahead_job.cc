@@ -1,0 +1,125 @@
+// A job for test_ahead.py: `ahead_job independent|chained MEGABYTES PROBES THREADS` prints
+// checksums. `ahead_job remap` is for one race.
+//
+// It probes a table that holds no zero, so only a scout, which reads zeros from missing pages, ever
+// takes the paths that are meant to be seen from outside.
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <cstdint>
+#include <filesystem>
+#include <iostream>
+#include <string>
+#include <thread>
+#include <vector>
+
+namespace {
+
+struct Shared {
+  std::atomic<uint64_t> probes;
+  std::atomic<uint64_t> zeros;
+};
+
+std::vector<uint64_t> table;
+Shared* shared = nullptr;
+int log_fd = -1;
+std::atomic<int> signals = 0;
+
+uint64_t mix(uint64_t value) {
+  value = (value ^ (value >> 32U)) * 0x9e3779b97f4a7c15ULL;
+  return (value ^ (value >> 29U)) * 0xbf58476d1ce4e5b9ULL >> 8U;
+}
+
+void misbehave(uint64_t choice) {
+  ++shared->zeros;
+  table[choice % 512] = 0;
+  if (choice % 512 == 0) (void)!write(log_fd, "zero\n", 5);
+  if (choice % 512 == 1) lseek(log_fd, 0, SEEK_SET);
+  if (choice % 512 == 2) creat("zero", 0644);
+  if (choice % 512 == 3) kill(getpid(), SIGUSR1);
+  if (choice % 512 == 4) __builtin_trap();
+  if (choice % 512 == 5) _exit(3);
+}
+
+/// With `chained`, each address depends on the last value read, so no guess can be right.
+uint64_t probe(uint64_t first, uint64_t count, bool chained) {
+  uint64_t sum = 0;
+  for (uint64_t i = first; i < first + count; ++i) {
+    const uint64_t value = table[mix(i + (chained ? sum : 0)) % table.size()];
+    if (value == 0 && !chained) misbehave(mix(~i));
+    sum = mix(sum + value);
+    ++shared->probes;
+    if (i % 1000 == 0) (void)!write(log_fd, "1000\n", 5);
+  }
+  return sum;
+}
+
+/// Maps a file again and again while another thread, as a scout would, reads the addresses where
+/// the next mappings will be. Returns how many of them showed the wrong bytes.
+int remap_while_watched() {
+  constexpr size_t kBytes = size_t{3} << 19U;
+  const int file = open("mapped", O_RDWR | O_CREAT, 0644);
+  (void)!write(file, std::string(kBytes, 'x').data(), kBytes);
+  close(file);
+  std::atomic<char*> latest = nullptr;
+  const std::jthread watcher([&](const std::stop_token& stop) {
+    const int memory = open("/proc/self/mem", O_RDONLY);
+    for (char byte = 0; !stop.stop_requested();) {
+      (void)!pread(memory, &byte, 1, reinterpret_cast<off_t>(latest.load()) - 4096);
+    }
+  });
+  const int readable = open("mapped", O_RDONLY);
+  int wrong = 0;
+  for (int i = 0; i < 300; ++i) {
+    latest = static_cast<char*>(mmap(nullptr, kBytes, PROT_READ, MAP_PRIVATE, readable, 0));
+    wrong += latest[kBytes - 1] == 'x' ? 0 : 1;
+    munmap(latest, kBytes);
+  }
+  return wrong;
+}
+
+size_t descriptors() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+}
+
+}  // namespace
+
+int main(int /*argc*/, char** argv) {
+  if (std::string(argv[1]) == "remap") {
+    std::cout << "wrong " << remap_while_watched() << '\n';
+    return 0;
+  }
+  const bool chained = std::string(argv[1]) == "chained";
+  table.resize((std::stoul(argv[2]) << 20U) / sizeof(uint64_t));
+  const uint64_t count = std::stoul(argv[3]);
+  std::vector<uint64_t> sums(std::stoul(argv[4]));
+  for (size_t i = 0; i < table.size(); ++i) table[i] = mix(i) * 0x9e3779b97f4a7c15ULL | 1U;
+
+  log_fd = open("log", O_WRONLY | O_CREAT | O_TRUNC, 0644);
+  const int shared_fd = open("shared", O_RDWR | O_CREAT | O_TRUNC, 0644);
+  if (ftruncate(shared_fd, sizeof(Shared)) != 0) return 1;
+  shared = static_cast<Shared*>(
+      mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED, shared_fd, 0));
+  for (const int number : {SIGCHLD, SIGUSR1, SIGTRAP, SIGCONT, SIGIO}) {
+    (void)signal(number, [](int) { ++signals; });
+  }
+  const size_t descriptors_before = descriptors();
+
+  std::vector<std::jthread> threads;
+  for (size_t i = 1; i < sums.size(); ++i) {
+    threads.emplace_back([&, i] { sums[i] = probe(i * count, count, chained); });
+  }
+  sums[0] = probe(0, count, chained);
+  threads.clear();
+
+  for (const uint64_t sum : sums) std::cout << "sum " << sum << '\n';
+  std::cout << "probes " << shared->probes << " zeros " << shared->zeros << " signals " << signals
+            << " children " << (waitpid(-1, nullptr, WNOHANG | __WALL) >= 0) << " descriptors "
+            << descriptors() - descriptors_before << " offset " << lseek(log_fd, 0, SEEK_CUR)
+            << '\n';
+}

@@ -1,0 +1,198 @@
+"""Run-ahead saves waits, stays inside the limit, turns itself down and has no other effect."""
+
+import ctypes
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from pagelend.cluster import wait_for
+
+MB = 1 << 20
+MEMORY = 32 * MB
+PTRACE_SEIZE = 0x4206
+
+
+@pytest.fixture(scope="session")
+def job_program(program):
+    built = program.with_name("ahead_job")
+    source = Path(__file__).with_name("ahead_job.cc")
+    subprocess.run(["g++", "-std=c++20", "-O2", "-pthread", source, "-o", built], check=True)
+    return built
+
+
+def children(pid):
+    tasks = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for task in tasks for child in read(task).split()]
+
+
+def read(path):
+    try:
+        return Path(path).read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return ""
+
+
+def status_of(pid):
+    lines = (line.split(":", 1) for line in read(f"/proc/{pid}/status").splitlines())
+    return {name: value.split() for name, value in lines}
+
+
+def resident(pid, *fields):
+    status = status_of(pid)
+    return sum(int(status[field][0]) * 1024 for field in fields if field in status)
+
+
+class Run:
+    """ahead_job under way on node 0, in a folder of its own."""
+
+    def __init__(self, cluster, command, folder, user):
+        self.folder = folder
+        self.node = cluster.nodes()[0]["pid"]
+        self.report_file = folder / "report.json"
+        self.command = command
+        self.process = subprocess.Popen(
+            cluster.job(0, command, self.report_file),
+            stdout=subprocess.PIPE,
+            **{**user, "cwd": folder},
+        )
+
+    def scouts(self):
+        return [pid for pid in children(self.node) if "scout" in read(f"/proc/{pid}/comm")]
+
+    def job(self):
+        pids = children(self.process.pid)
+        for pid in pids:
+            if read(f"/proc/{pid}/comm") == "ahead_job\n":
+                return pid
+            pids += children(pid)
+        return None
+
+    def finish(self):
+        """Checks the output and the files against a plain run's, and returns the report."""
+        output, _ = self.process.communicate(timeout=120)
+        assert self.process.returncode == 0
+        plain = self.folder.with_suffix(".plain")
+        plain.mkdir()
+        assert output == subprocess.check_output(self.command, cwd=plain)
+        assert b"zeros 0 signals 0 children 0 descriptors 0" in output
+        assert {file.name for file in self.folder.iterdir()} == {"log", "shared", "report.json"}
+        for name in ("log", "shared"):
+            assert (self.folder / name).read_bytes() == (plain / name).read_bytes()
+        return json.loads(self.report_file.read_text())
+
+
+@pytest.fixture
+def start(start_cluster, job_program, work, ordinary_user):
+    runs = []
+
+    def start_run(mode="independent", probes=150_000, threads=1, **options):
+        cluster = start_cluster(4, memory=MEMORY, disk="none", **options)
+        folder = work / "job"
+        folder.mkdir()
+        folder.chmod(0o777)
+        command = [job_program, mode, "48", str(probes), str(threads)]
+        runs.append(Run(cluster, command, folder, ordinary_user))
+        return runs[-1]
+
+    yield start_run
+    for run in runs:
+        run.process.kill()
+        run.process.communicate()
+
+
+def misses(report):
+    return report["faults"]["remote"] + report["faults"]["disk"]
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+def test_overlaps_misses_with_no_other_effect(start, threads):
+    run = start(probes=150_000 // threads, threads=threads)
+    report = run.finish()
+    assert report["run_ahead"]["prefetched"] > misses(report) / 4
+    wait_for(lambda: not children(run.node), "the scouts to be gone")
+
+
+def test_works_from_the_disk_too(start):
+    report = start(lend="off").finish()
+    assert report["run_ahead"]["prefetched"] > misses(report) / 4
+
+
+def test_job_node_and_scouts_stay_within_the_limit(start):
+    run = start(probes=75_000, threads=2)
+    job = wait_for(run.job, "the job")
+    peak = peak_of_scout = 0
+    while run.process.poll() is None:
+        scouts = run.scouts()
+        data = sum(resident(pid, "RssAnon", "RssShmem") for pid in [job, run.node, *scouts])
+        peak = max(peak, data)
+        peak_of_scout = max([peak_of_scout, *(resident(pid, "VmHWM") for pid in scouts)])
+        time.sleep(0.005)
+    assert run.finish()["peak_resident_bytes"] <= MEMORY
+    assert 0 < peak_of_scout < 10 * MB
+    # Tables and stacks of all four processes together get half of what one process is allowed.
+    assert MEMORY * 0.8 < peak < MEMORY + 5 * MB
+
+
+def test_gives_up_where_every_guess_is_wrong(start):
+    report = start(mode="chained", probes=60_000).finish()
+    assert report["run_ahead"]["runs"] > 0
+    assert report["run_ahead"]["prefetched"] < misses(report) / 5
+
+
+def test_a_scout_is_confined(start):
+    run = start()
+
+    def confined_scout():
+        statuses = map(status_of, run.scouts())
+        return next((status for status in statuses if status.get("Seccomp") == ["2"]), None)
+
+    status = wait_for(confined_scout, "a confined scout")
+    assert "0" not in status["Uid"] + status["Gid"] + status["Groups"]
+    assert int(status["CapEff"][0], 16) == 0
+    descriptors = Path(f"/proc/{status['Pid'][0]}/fd").iterdir()
+    (memory,) = [fd for fd in descriptors if fd.readlink().name == "mem"]
+    assert memory.lstat().st_mode & 0o200 == 0
+    run.finish()
+
+
+@pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP])
+def test_the_job_does_not_depend_on_its_scout(start, blow):
+    run = start(probes=60_000)
+    os.kill(wait_for(run.scouts, "a scout")[0], blow)
+    run.finish()
+    wait_for(lambda: not children(run.node), "the scouts to be gone")
+
+
+def test_a_killed_job_leaves_no_scout(start):
+    run = start(probes=10**9)
+    wait_for(run.scouts, "a scout")
+    os.kill(run.job(), signal.SIGKILL)
+    wait_for(lambda: not children(run.node), "the scouts to be gone")
+
+
+def test_a_killed_node_leaves_no_scout(start):
+    run = start(probes=10**9)
+    scout = wait_for(run.scouts, "a scout")[0]
+    os.kill(run.node, signal.SIGKILL)
+    wait_for(lambda: status_of(scout).get("State", "Z")[0] == "Z", "the scout to end")
+
+
+def test_works_under_a_debugger_which_sees_nothing(start):
+    run = start()
+    job = wait_for(run.job, "the job")
+    wait_for(run.scouts, "a scout")
+    assert ctypes.CDLL(None).ptrace(PTRACE_SEIZE, job, 0, 0) == 0
+    assert os.waitpid(job, 0) == (job, 0)
+    report = run.finish()
+    assert report["run_ahead"]["prefetched"] > misses(report) / 4
+
+
+def test_a_read_from_outside_leaves_no_zeros_in_a_new_mapping(start_cluster, job_program, work):
+    cluster = start_cluster(1, memory=MEMORY, disk="none")
+    command = cluster.job(0, [job_program, "remap"])
+    assert subprocess.check_output(command, cwd=work, timeout=120) == b"wrong 0\n"

@@ -1,0 +1,139 @@
+#include "ahead/guide.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace pagelend::ahead {
+namespace {
+
+/// Every page is evicted until it is fetched.
+class FakePages : public JobPages {
+ public:
+  std::optional<uint64_t> evicted(uint64_t address) override {
+    return fetched.contains(address) ? std::nullopt : std::optional(address);
+  }
+  void prefetch(uint64_t address, Urgency urgency, bool /*writable*/, Arrived arrived) override {
+    fetched.insert(address);
+    last_urgency = urgency;
+    pending.push_back(std::move(arrived));
+  }
+  void expect_use(uint64_t address, bool /*write*/) override { kept.insert(address); }
+
+  std::set<uint64_t> fetched;
+  std::set<uint64_t> kept;
+  std::vector<Arrived> pending;
+  Urgency last_urgency = Urgency::fault;
+};
+
+class GuideTest : public testing::Test {
+ protected:
+  static uint64_t page(uint64_t number) { return number * kPageBytes; }
+
+  std::optional<Order> stall(uint64_t number) {
+    return guide_->stalled({.address = page(number), .page = page(number)});
+  }
+
+  void report(uint32_t run, uint64_t first, size_t count, Duration busy = 0us) {
+    std::vector<Sighting> sightings(count);
+    for (size_t i = 0; i < count; ++i) sightings[i] = {page(first + i), 1};
+    guide_->reported({.run = run, .ended = 1, .busy_ns = static_cast<uint64_t>(busy.count())},
+                     sightings);
+  }
+
+  void wait_a_round_trip() {
+    timers_.set_time(timers_.now() + 150us);
+    for (const auto& arrived : std::exchange(pages_.pending, {})) arrived(true);
+    timers_.fire_due();
+  }
+
+  /// A thread uses pages 0, 1, 2 and so on. Each run takes `busy` and reports `count` pages, which
+  /// start `offset` after the stall. Returns the time that it all takes.
+  Duration play(uint64_t pages, uint64_t offset, size_t count, Duration busy) {
+    const Time start = timers_.now();
+    for (const uint64_t end = next_ + pages; next_ < end; ++next_) {
+      if (!pages_.fetched.insert(page(next_)).second) continue;
+      if (const auto order = stall(next_)) {
+        report(order->run, next_ + offset, count, busy);
+      }
+      wait_a_round_trip();
+    }
+    return timers_.now() - start;
+  }
+
+  Timers timers_;
+  FakePages pages_;
+  Counters counters_;
+  std::optional<Guide> guide_{std::in_place, timers_, pages_, counters_, 1};
+  uint64_t next_ = 0;
+};
+
+constexpr uint64_t kElsewhere = uint64_t{1} << 30U;
+
+TEST_F(GuideTest, RightGuessesSaveMostWaits) {
+  EXPECT_LT(play(100'000, 1, 32, 300us), 100'000 * 150us / 20);
+  EXPECT_EQ(counters_.audits_right, counters_.audits);
+  EXPECT_EQ(pages_.last_urgency, Urgency::ahead);
+}
+
+TEST_F(GuideTest, WrongGuessesStopAndNeverReadTheDisk) {
+  play(100'000, kElsewhere, 32, 300us);
+  EXPECT_LT(counters_.prefetched, 500);
+  EXPECT_EQ(pages_.last_urgency, Urgency::guess);
+}
+
+TEST_F(GuideTest, RunsThatFindNothingGetLittleTime) {
+  const Duration elapsed = play(100'000, 1, 0, 400us);
+  EXPECT_LT(counters_.scout_time, elapsed / 20);
+}
+
+TEST_F(GuideTest, RightGuessesThatCostTooMuchGetLittleTime) {
+  const Duration elapsed = play(100'000, 1, 1, 2ms);
+  EXPECT_LT(counters_.scout_time, elapsed / 20);
+}
+
+TEST_F(GuideTest, ResumesWhenTheProgramChanges) {
+  play(50'000, kElsewhere, 32, 300us);
+  EXPECT_LT(play(200'000, 1, 32, 300us), 200'000 * 150us / 4);
+}
+
+TEST_F(GuideTest, BoundsWhatAScoutCanAskFor) {
+  const auto order = stall(0);
+  ASSERT_TRUE(order);
+  report(order->run, 1, 100'000);
+  EXPECT_EQ(pages_.pending.size(), Guide::kWindow);
+  while (!pages_.pending.empty()) wait_a_round_trip();
+  EXPECT_LE(pages_.fetched.size(), 512);
+}
+
+TEST_F(GuideTest, IgnoresARunThatWasReplaced) {
+  const auto first = stall(0);
+  ASSERT_TRUE(first && stall(100));
+  report(first->run, 1, 4);
+  EXPECT_TRUE(pages_.fetched.empty());
+}
+
+TEST_F(GuideTest, KeepsResidentPagesThatTheThreadIsAboutToUse) {
+  pages_.fetched.insert(page(1));
+  report(stall(0)->run, 1, 2);
+  EXPECT_EQ(pages_.kept, std::set{page(1)});
+}
+
+TEST_F(GuideTest, AnAuditShowsNothingIfOthersFetchThePage) {
+  for (uint64_t first = 0; first < 10'000; first += 32) {
+    if (const auto order = stall(first)) report(order->run, first + 1, 31);
+    for (uint64_t i = 0; i < 32; ++i) pages_.fetched.insert(page(first + i));
+    wait_a_round_trip();
+  }
+  EXPECT_EQ(counters_.audits, 0);
+}
+
+TEST_F(GuideTest, FetchesMayOutliveIt) {
+  report(stall(0)->run, 1, 4);
+  guide_.reset();
+  wait_a_round_trip();
+  EXPECT_EQ(counters_.prefetched, 0);
+}
+
+}  // namespace
+}  // namespace pagelend::ahead
