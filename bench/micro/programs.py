@@ -1,6 +1,5 @@
 """Rows that run real programs."""
 
-import os
 import tempfile
 import time
 from argparse import Namespace
@@ -8,7 +7,6 @@ from collections.abc import Sequence
 from pathlib import Path
 from statistics import median
 
-from harness.cache import BUILD
 from harness.cluster import local_cluster
 from harness.jobs import Bwa, FittingJob, Job, Kraken2, Kraken2Mapped, Minimap2
 from harness.running import Outcome, RunningJob
@@ -16,8 +14,6 @@ from harness.sealing import sealed_copy
 
 from .figure import Figures
 from .timing import seconds
-
-NODE_BYTES = 64 << 20
 
 
 def alone(options: Namespace, job: Job, **conditions: str) -> Outcome:
@@ -77,32 +73,6 @@ def fitting(options: Namespace) -> Figures:
         yield "% slower than plain", 100 * (paged_s / plain_s - 1)
         plain_s, paged_s = alternately([["true"], cluster.job(0, ["true"])], repeats=101)
         yield "start-up ms", 1000 * (paged_s - plain_s)
-
-
-def kernel_paging(options: Namespace) -> Figures:
-    """kraken2 on a mapped index in a 64 MiB cgroup, from this machine's real disk."""
-    if not options.cgroup:
-        raise RuntimeError("the kernel row needs --cgroup")
-    job = Kraken2Mapped()
-    expected = job.plain().digest
-    with open(job.index() / "hash.k2d") as table:
-        os.fsync(table.fileno())
-        os.posix_fadvise(table.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-    group = Path(tempfile.mkdtemp(prefix="pagelend-bench-", dir=options.cgroup))
-    try:
-        v2 = group / "memory.max"
-        (v2 if v2.exists() else group / "memory.limit_in_bytes").write_text(str(NODE_BYTES))
-        enter = ["sh", "-c", 'echo $$ >"$0" && exec "$@"', group / "cgroup.procs"]
-        advise = ["env", f"LD_PRELOAD={BUILD / 'libadvise-random.so'}"]
-        with tempfile.TemporaryDirectory() as work:
-            wall_s = seconds(*enter, *advise, *job.command(job.index()), cwd=Path(work))
-            if job.digest(Path(work)) != expected:
-                raise RuntimeError("kraken2 gave a wrong answer in the cgroup")
-        counters = dict(line.split() for line in (group / "memory.stat").read_text().splitlines())
-    finally:
-        group.rmdir()
-    yield "s", wall_s
-    yield "misses", int(counters["pgmajfault"])
 
 
 def sharing(options: Namespace) -> Figures:
