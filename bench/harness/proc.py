@@ -33,6 +33,6 @@ def page_data_bytes(pids: Iterable[int]) -> int:
 
 
 def cpu_s(pids: Iterable[int]) -> float:
-    """User and system time so far, of those processes that still live."""
+    """User and system time so far, of those that still live and the children that they reaped."""
     stats = (read(Path(f"/proc/{pid}/stat")).rpartition(")")[2].split() for pid in pids)
-    return sum(int(f[11]) + int(f[12]) for f in stats if f) / os.sysconf("SC_CLK_TCK")
+    return sum(int(ticks) for fields in stats for ticks in fields[11:15]) / os.sysconf("SC_CLK_TCK")
