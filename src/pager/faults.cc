@@ -46,7 +46,10 @@ void Faults::serve(const Fault& fault, Charge charge) {
     return read_ahead(fault, origin);
   }
   space_.residency().keep(page);
-  fault.protection ? make_writable(fault, page) : serve_surprise(fault, page);
+  if (fault.protection) return make_writable(fault, page);
+  const uintptr_t origin = page.origin();
+  serve_surprise(fault, page);
+  read_ahead(fault, origin);
 }
 
 void Faults::serve_held() {

@@ -121,7 +121,10 @@ bool Loader::install(Load& load, Bytes bytes) {
   }
   if (paused_) return false;
   const Range range = page.range();
-  const auto filled = userfault_.fill(range, &bytes[range.start - page.origin()], load.writable);
+  // A thread that has caught up with its read-ahead would be woken for each page. Unless we know
+  // that it waits, its fault is still unread, and is served when this batch of pages is in.
+  const auto filled = userfault_.fill(range, &bytes[range.start - page.origin()], load.writable,
+                                      !load.faults.empty());
   if (filled.status == Userfault::Status::busy) return false;
   if (filled.status != Userfault::Status::done) {
     if (filled.status == Userfault::Status::failed) job_.fail(kNoMemoryForPage);

@@ -54,14 +54,15 @@ bool Userfault::watch(Range range) {
 }
 
 // The kernel fills within one mapping at a time, and mprotect splits mappings without an event.
-Userfault::Filled Userfault::fill(Range range, const std::byte* bytes, bool writable) {
+Userfault::Filled Userfault::fill(Range range, const std::byte* bytes, bool writable, bool wakes) {
   Filled filled;
   size_t step = range.bytes();
   for (uintptr_t at = range.start; at < range.end && filled.status == Status::done;) {
-    uffdio_copy copy{.dst = at,
-                     .src = reinterpret_cast<uintptr_t>(bytes + (at - range.start)),
-                     .len = std::min(step, range.end - at),
-                     .mode = writable ? 0 : UFFDIO_COPY_MODE_WP};
+    uffdio_copy copy{
+        .dst = at,
+        .src = reinterpret_cast<uintptr_t>(bytes + (at - range.start)),
+        .len = std::min(step, range.end - at),
+        .mode = (writable ? 0 : UFFDIO_COPY_MODE_WP) | (wakes ? 0 : UFFDIO_COPY_MODE_DONTWAKE)};
     ioctl(fd(), UFFDIO_COPY, &copy);
     if (copy.copy > 0) {
       filled.progress = true;

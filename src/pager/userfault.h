@@ -43,7 +43,8 @@ class Userfault {
 
   bool watch(Range range);
   /// Fills what is missing, and wakes the threads that wait for it.
-  Filled fill(Range range, const std::byte* bytes, bool writable);
+  /// Without `wakes`, that is left to the caller.
+  Filled fill(Range range, const std::byte* bytes, bool writable, bool wakes = true);
   /// At most kMaxZeroBytes, writable.
   Filled fill_with_zeros(Range range);
   Status make_writable(Range range);
