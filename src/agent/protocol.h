@@ -48,6 +48,7 @@ enum class Kind : uint32_t {
   evict,        ///< Carry out the first `number` orders. Answered by `done`.
   give_back,    ///< Map this file where the first `number` orders say. Answered by `done`.
   done,
+  unsupervised,  ///< `pagelend run` has exited, so the agent itself must say why it kills.
 
   accepted,
   refused,  ///< The text says why. To `pagelend run` it means that the job has been ended.

@@ -1,13 +1,12 @@
 #include "agent/system.h"
 
 #include <sys/uio.h>
-#include <unistd.h>
 
 #include <cstring>
 
 namespace pagelend::agent {
 
-void say(std::initializer_list<const char*> parts) {
+void say(std::initializer_list<const char*> parts, long fd) {
   iovec line[12];
   size_t count = 0;
   const auto add = [&](const char* text) {
@@ -16,7 +15,7 @@ void say(std::initializer_list<const char*> parts) {
   add("pagelend: ");
   for (const char* part : parts) add(part);
   add("\n");
-  sys(SYS_writev, STDERR_FILENO, line, count);
+  sys(SYS_writev, fd, line, count);
 }
 
 }  // namespace pagelend::agent

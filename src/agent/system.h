@@ -54,8 +54,8 @@ inline Range pages_at(uintptr_t start, size_t bytes) {
   return {start, start + round_up(bytes, kHalfBytes)};
 }
 
-/// Prints one line, made of `parts`, on standard error.
-void say(std::initializer_list<const char*> parts);
+/// Prints one line, made of `parts`, by default on standard error.
+void say(std::initializer_list<const char*> parts, long fd = 2);
 
 /// All zeros is unlocked.
 class Lock {

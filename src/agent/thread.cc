@@ -4,6 +4,7 @@
 #include <linux/close_range.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <span>
 
@@ -85,12 +86,24 @@ void give_back(std::span<Order> orders, int file) {
   sys(SYS_close, file);
 }
 
+void say_why_killed() {
+  const long self = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
+  say({"a process was ended: its node's daemon has stopped, or has ended its job"},
+      sys(SYS_pidfd_getfd, self, STDERR_FILENO, 0));
+}
+
 void serve(const Link& link, int userfaultfd) {
   Eviction eviction(userfaultfd);
+  bool supervised = true;
   for (;;) {
     const Link::Received request = link.receive();
     const Kind kind = request.message.kind;
-    if (kind != Kind::evict && kind != Kind::give_back) return;
+    if (kind == Kind::unsupervised) {
+      supervised = false;
+      continue;
+    }
+    if (kind != Kind::evict && kind != Kind::give_back)
+      return supervised ? void() : say_why_killed();
     {
       const std::span orders = std::span(process->control->orders).first(request.message.number);
       const std::scoped_lock lock(process->layout);

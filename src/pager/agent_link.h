@@ -26,6 +26,7 @@ class AgentLink {
   /// Gives back the files that writers wait for, and those that overlap `range`. Calls `done`, if
   /// there is one, when none is left.
   void give_back(Range range, std::function<void()> done);
+  void tell_unsupervised() { channel_->send({.kind = job::Kind::unsupervised}); }
   void kill();
 
  private:

@@ -7,16 +7,19 @@ constexpr Duration kInterval = 100ms;
 constexpr Duration kCloseInterval = 10ms;
 /// Of one mapping, for pages that are there already.
 constexpr size_t kMaxSearchedBytes = size_t{64} << 30U;
+/// Of one mapping, to see whether it is worth a note.
+constexpr size_t kMaxSampledBytes = size_t{256} << 20U;
 /// What code, tables and small stacks usually take.
 constexpr size_t kUsualBytes = size_t{8} << 20U;
 constexpr size_t kWorthNotingBytes = size_t{4} << 20U;
 
-// The flags: marked with kNeverPagedAdvice, wiped or omitted on fork, locked, a growing stack.
+// The flags: watched, marked with kNeverPagedAdvice, wiped or omitted on fork, locked, a growing
+// stack.
 bool is_adoptable(const KernelMapping& mapping) {
   constexpr size_t kMinBytes = size_t{256} << 10U;
   return mapping.anonymous && mapping.writable && mapping.resident_bytes > 0 &&
          mapping.range.bytes() >= kMinBytes &&
-         std::ranges::none_of(std::array{"rr", "wf", "dc", "lo", "gd"},
+         std::ranges::none_of(std::array{"um", "rr", "wf", "dc", "lo", "gd"},
                               [&](const char* code) { return mapping.has_flag(code); });
 }
 
@@ -87,11 +90,18 @@ void Audit::set_charge(size_t pages) {
   job_.node.set_fixed(job_.node.unpaged_pages, charged_, pages);
 }
 
+// smaps walks all page tables, which takes long in a large process, so only adoption reads it.
 void Audit::inspect() {
-  for (const KernelMapping& mapping : read_mappings(pid_, "smaps")) {
-    if (mapping.has_flag("um") || mapping.executable) continue;
+  if (!belongs_to(pid_, job_.user)) return;
+  for (const KernelMapping& mapping : read_mappings(pid_, adopts_ ? "smaps" : "maps")) {
+    if (mapping.executable || !space_.areas().within(mapping.range).empty()) continue;
     if (adopts_ && is_adoptable(mapping) && adopt(mapping.range)) continue;
-    if (mapping.resident_bytes >= kWorthNotingBytes) {
+    if (mapping.range.bytes() < kWorthNotingBytes) continue;
+    size_t resident = 0;
+    each_populated(pid_, mapping.range.within({0, mapping.range.start + kMaxSampledBytes}),
+                   [&](uintptr_t /*address*/) { resident += kHalfBytes; });
+    const bool sampled = mapping.range.bytes() > kMaxSampledBytes && !mapping.anonymous;
+    if (sampled || resident >= kWorthNotingBytes) {
       job_.note(fmt::format("{} could not be paged", describe(mapping)));
     }
   }

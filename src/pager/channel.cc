@@ -19,6 +19,12 @@ void Channel::send(const job::Message& message, std::string_view text, int fd) {
   watch_->set_events(EPOLLIN | EPOLLOUT);
 }
 
+bool Channel::withdraw(job::Kind kind, uint64_t process) {
+  return std::erase_if(unsent_, [&](const Parcel& parcel) {
+           return parcel.message.kind == kind && parcel.message.process == process;
+         }) > 0;
+}
+
 void Channel::flush() {
   for (; !unsent_.empty(); unsent_.pop_front()) {
     const Parcel& parcel = unsent_.front();

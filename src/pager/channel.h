@@ -20,14 +20,18 @@ class Channel {
   Channel(EventLoop& loop, Fd socket, const ucred& peer, DescriptorBudget::Ticket ticket);
 
   const ucred& peer() const { return peer_; }
+  bool has_unsent() const { return !unsent_.empty(); }
   void set_handler(Handler handler) { handler_ = std::move(handler); }
 
   /// The caller keeps `fd`. A peer that leaves kMaxUnsent messages unread is cut off.
   void send(const job::Message& message, std::string_view text = {}, int fd = -1);
+  /// Takes back a message about the process. False if it has been sent.
+  bool withdraw(job::Kind kind, uint64_t process);
   void refuse(std::string_view reason) { send({.kind = job::Kind::refused}, reason); }
 
  private:
-  static constexpr size_t kMaxUnsent = 256;
+  /// A message for each process of a job, and one more for each that has ended.
+  static constexpr size_t kMaxUnsent = 16384;
 
   void on_ready(uint32_t events);
   void flush();

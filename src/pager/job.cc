@@ -12,8 +12,8 @@ namespace {
 
 using job::Kind;
 
-/// Its userfaultfd, and a handle to kill it by. Its connection has a ticket of its own.
-constexpr size_t kDescriptorsAProcess = 2;
+/// Its userfaultfd, a copy on its way to `pagelend run`, and a handle to kill it by.
+constexpr size_t kDescriptorsAProcess = 3;
 /// Far below the references that a scratch slot can have, two of which each process may hold.
 constexpr size_t kMaxProcesses = 8192;
 
@@ -110,6 +110,7 @@ Process* Job::add_process(Userfault userfault, Process::Program program) {
 void Job::attach(Process& process, std::unique_ptr<Channel> channel) {
   try {
     process.attach(std::move(channel));
+    if (!runner_) process.tell_unsupervised();
   } catch (const std::system_error& error) {
     fail(fmt::format("the node cannot take another of its processes: {}", error.what()));
   }
@@ -118,6 +119,7 @@ void Job::attach(Process& process, std::unique_ptr<Channel> channel) {
 void Job::on_runner(const Parcel* parcel) {
   if (parcel == nullptr) {
     if (!finished_) kill_all();
+    for (const auto& [number, process] : processes_) process->tell_unsupervised();
     runner_.reset();
     reap_.soon();
   } else if (parcel->message.kind == Kind::finish && !std::exchange(finished_, true)) {
@@ -171,7 +173,8 @@ void Job::kill_all() {
 void Job::reap() {
   for (const uint64_t number : std::exchange(ended_, {})) {
     processes_.erase(number);
-    if (runner_ && !killed_) runner_->send({.kind = Kind::let_go, .process = number});
+    if (!runner_ || killed_ || runner_->withdraw(Kind::hold, number)) continue;
+    runner_->send({.kind = Kind::let_go, .process = number});
   }
   if (killed_) processes_.clear();
   if (!processes_.empty() || runner_) return;

@@ -76,7 +76,8 @@ void Pager::Lobby::accept_one() {
   channel->set_handler([this, key = channel.get()](Parcel* parcel) {
     std::unique_ptr<Channel>& visitor = visitors_.at(key);
     if (parcel != nullptr) on_message(visitor, *parcel);
-    if (parcel == nullptr || !visitor || parcel->message.kind != Kind::want_device) {
+    if (parcel == nullptr || !visitor || parcel->message.kind != Kind::want_device ||
+        visitor->has_unsent()) {
       visitors_.erase(key);
       reap_.soon();
     }

@@ -1,6 +1,7 @@
 #include "pager/proc_maps.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <sstream>
@@ -51,6 +52,12 @@ std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file) {
 
 size_t locked_bytes(pid_t pid) {
   return std::strtoull(status_line(pid, "VmLck:\t").c_str(), nullptr, 10) * 1024;
+}
+
+bool belongs_to(pid_t pid, uid_t user) {
+  struct stat status{};
+  return user == 0 ||
+         (stat(fmt::format("/proc/{}/mem", pid).c_str(), &status) == 0 && status.st_uid == user);
 }
 
 bool is_stopped(pid_t pid) {

@@ -35,6 +35,8 @@ std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file);
 /// Zero if the process has gone.
 size_t resident_bytes(pid_t pid);
 size_t locked_bytes(pid_t pid);
+/// Whether `user` may look into the process. A pid can pass to another user, by reuse or by setuid.
+bool belongs_to(pid_t pid, uid_t user);
 bool is_stopped(pid_t pid);
 
 /// Calls `visit` with the address of each half page in the range that is in memory or swapped out.

@@ -67,6 +67,10 @@ void Process::give_back_wanted_files() {
   if (agent_) agent_->give_back({}, {});
 }
 
+void Process::tell_unsupervised() {
+  if (agent_) agent_->tell_unsupervised();
+}
+
 void Process::kill() {
   if (agent_) agent_->kill();
   watch_.reset();

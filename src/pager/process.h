@@ -49,6 +49,8 @@ class Process {
   void offer(std::shared_ptr<MappedFile> file) { calls_.offered = std::move(file); }
   /// A writer waits for one of the job's files.
   void give_back_wanted_files();
+  /// `pagelend run` has exited, and the process goes on.
+  void tell_unsupervised();
   /// Kills it if it is attached, and serves it no more.
   void kill();
 

@@ -58,6 +58,24 @@ def test_the_daemon_dies_while_pagelend_run_is_stopped(cluster, scenarios):
     assert job.wait(TIMEOUT) == 125 and "does not hold" not in job.stderr.read()
 
 
+def test_the_daemon_dies_after_pagelend_run_has_exited(cluster, scenarios):
+    script = f"exec 3<&0; {scenarios} wait_for_input <&3 &"
+    job, _ = start_job(cluster, ["sh", "-c", script])
+    assert job.wait(TIMEOUT) == 0
+    os.kill(cluster.nodes()[0]["pid"], signal.SIGKILL)
+    assert "daemon has stopped" in job.stderr.read() and job.stdout.read() == ""
+
+
+def test_a_job_forks_on_while_pagelend_run_is_stopped(cluster):
+    script = "echo ready $$; read go; for n in $(seq 800); do (:); done; echo forked"
+    job, _ = start_job(cluster, ["sh", "-c", script])
+    job.send_signal(signal.SIGSTOP)
+    print("go", file=job.stdin, flush=True)
+    assert job.stdout.readline() == "forked\n"
+    job.send_signal(signal.SIGCONT)
+    assert job.wait(TIMEOUT) == 0
+
+
 @pytest.mark.parametrize("victim", ["pagelend run", "command"])
 def test_a_killed_job_leaves_nothing(cluster, scenarios, victim):
     daemon = cluster.nodes()[0]["pid"]
