@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "store/batch_size.h"
+#include "store/recall.h"
 #include "store/scratch_file.h"
 #include "store/slot_table.h"
 #include "store/staging.h"
@@ -18,8 +19,8 @@ constexpr Duration kMaxBatchAge = 500ms;
 
 }  // namespace
 
-// A batch fills the free slots of one segment. Live pages between them are read and written again
-// where they are, which makes the batch one request and leaves every slot its number.
+// A batch fills the free slots of one segment. Live pages between them are fetched and written
+// again where they are, which makes the batch one request and leaves every slot its number.
 class Scratch::Store {
  public:
   Store(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed)
@@ -28,6 +29,7 @@ class Scratch::Store {
         slots_(batch_pages(memory), kAllowanceBytes / kPageBytes),
         file_(disk, memory.page_bytes()),
         staging_(opener.open(file_)),
+        recall_(timers, memory, staging_, file_),
         check_open_(timers, [this] { check_open_batch(); }),
         trim_(timers, [this] { trim(); }),
         report_(timers, [this, failed = std::move(failed)] { failed(std::string(failure_)); }) {}
@@ -114,13 +116,8 @@ class Scratch::Store {
         write(batch, {});
         continue;
       }
-      std::vector<PageRead> pages;
-      pages.reserve(between.size());
-      for (const Slot slot : between) pages.push_back({slot, memory_.take_frame()});
-      file_.read(std::move(pages), nullptr,
-                 lifetime_.guard([this, &batch](std::vector<PageRead> read) {
-                   write(batch, std::move(read));
-                 }));
+      recall_.start(between,
+                    [this, &batch](std::vector<PageRead> read) { write(batch, std::move(read)); });
     }
   }
 
@@ -196,6 +193,7 @@ class Scratch::Store {
   SlotTable slots_;
   ScratchFile file_;
   Staging staging_;
+  Recall recall_;
   std::map<SlotTable::Segment, Batch> batches_;
   Batch* open_ = nullptr;
   std::deque<Batch*> closed_;
@@ -206,7 +204,6 @@ class Scratch::Store {
   Timer check_open_;
   Timer trim_;
   Timer report_;
-  Lifetime lifetime_;
 };
 
 Scratch::Scratch(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed)

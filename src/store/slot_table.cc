@@ -20,8 +20,8 @@ void SlotTable::release(PageIndex slot) {
   --live_;
 }
 
-// An empty segment costs one write. One with live pages costs a read too, so the file grows first.
-// It stops short of the limit, which would otherwise be crossed by every release.
+// An empty segment costs one write. One with live pages has to fetch them first, so the file grows
+// first. It stops short of the limit, which would otherwise be crossed by every release.
 SlotTable::Segment SlotTable::take_for_writing() {
   const auto emptiest = std::ranges::min_element(
       segments_, {}, [](const Usage& usage) { return usage.taken ? UINT8_MAX : usage.live; });

@@ -9,23 +9,32 @@
 
 namespace pagelend {
 
-/// An owner without lenders, which insists on the order of calls that the real one relies on.
-class DiskOnlyOwner : public SetOpener {
+/// An owner that insists on the order of calls that the real one relies on. Only guesses go to its
+/// lender, which has every page that was evicted with its bytes.
+class FakeOwner : public SetOpener {
  public:
-  explicit DiskOnlyOwner(Memory& memory) : memory_(memory) {}
+  explicit FakeOwner(Memory& memory) : memory_(memory) {}
   std::unique_ptr<PrivateSet> open(Backing& backing) override {
     return std::make_unique<Set>(*this, backing);
   }
 
   size_t pages_offered = 0;
+  enum class Lender : uint8_t { absent, answering, silent } lender = Lender::absent;
 
  private:
   class Set : public PrivateSet {
    public:
-    Set(DiskOnlyOwner& owner, Backing& backing) : owner_(owner), backing_(backing) {}
+    Set(FakeOwner& owner, Backing& backing) : owner_(owner), backing_(backing) {}
 
     void fetch(PageIndex index, Urgency urgency, FetchDone done) override {
       PL_CHECK(known_.contains(index));
+      if (urgency == Urgency::guess) {
+        const auto copy = lent_.find(index);
+        if (owner_.lender == Lender::silent) return;
+        done(copy == lent_.end() ? Fetched{Outcome::skipped}
+                                 : Fetched{Outcome::remote, copy->second});
+        return;
+      }
       const uint64_t id = ++last_id_;
       pending_[{index, id}] = std::move(done);
       backing_.read({{index, owner_.memory_.take_frame()}},
@@ -41,6 +50,9 @@ class DiskOnlyOwner : public SetOpener {
     bool wants_bytes(PageIndex /*index*/) override { return true; }
     void evicted(PageIndex index, Frame frame, Age /*age*/) override {
       known_.insert(index);
+      if (frame && owner_.lender == Lender::answering) {
+        lent_.try_emplace(index, frame.bytes().begin(), frame.bytes().end());
+      }
       owner_.pages_offered += frame ? 1U : 0U;
     }
     void on_disk(PageIndex first, PageIndex count) override {
@@ -48,6 +60,7 @@ class DiskOnlyOwner : public SetOpener {
     }
     void forget(PageIndex index) override {
       known_.erase(index);
+      lent_.erase(index);
       for (auto next = pending_.lower_bound({index, 0});
            next != pending_.end() && next->first.first == index;
            next = pending_.lower_bound({index, 0})) {
@@ -56,9 +69,10 @@ class DiskOnlyOwner : public SetOpener {
     }
 
    private:
-    DiskOnlyOwner& owner_;
+    FakeOwner& owner_;
     Backing& backing_;
     std::set<PageIndex> known_;
+    std::map<PageIndex, std::vector<std::byte>> lent_;
     std::map<std::pair<PageIndex, uint64_t>, FetchDone> pending_;
     uint64_t last_id_ = 0;
     Lifetime lifetime_;
@@ -91,7 +105,7 @@ struct Rig {
   Timers timers;
   Memory memory;
   MemoryDisk disk;
-  DiskOnlyOwner owner{memory};
+  FakeOwner owner{memory};
 };
 
 /// Bytes that depend on `content` alone, and cannot be compressed.

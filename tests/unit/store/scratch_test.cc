@@ -76,7 +76,13 @@ TEST_F(ScratchTest, MemoryNeverWaitsLongForAHalfFullBatch) {
   EXPECT_TRUE(run_until([&] { return charged; }, 15ms));
 }
 
-TEST_F(ScratchTest, RandomRewritesAndFreesKeepEveryPageWithinTheSpaceLimit) {
+struct RandomRewriteTest : ScratchTest, testing::WithParamInterface<FakeOwner::Lender> {};
+INSTANTIATE_TEST_SUITE_P(Lenders, RandomRewriteTest,
+                         testing::Values(FakeOwner::Lender::absent, FakeOwner::Lender::answering,
+                                         FakeOwner::Lender::silent));
+
+TEST_P(RandomRewriteTest, KeepsEveryPageWithinTheSpaceLimit) {
+  owner.lender = GetParam();
   Random random(7);
   std::vector<std::pair<Slot, uint64_t>> pages;
   uint64_t content = 0;
@@ -88,6 +94,8 @@ TEST_F(ScratchTest, RandomRewritesAndFreesKeepEveryPageWithinTheSpaceLimit) {
     page = {store(content), content};
   }
   expect_space_within_limit();
+  EXPECT_EQ(disk.counters().reads == disk.counters().urgent_reads,
+            owner.lender == FakeOwner::Lender::answering);
   std::ranges::shuffle(pages, random);
   for (; pages.size() > 1000; pages.pop_back()) scratch->release(pages.back().first);
   expect_space_within_limit();
