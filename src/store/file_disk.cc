@@ -173,6 +173,14 @@ FileDisk::FileDisk(EventLoop& loop, std::filesystem::path folder, const DiskMode
   if (std::filesystem::create_directories(folder_)) {
     std::filesystem::permissions(folder_, std::filesystem::perms::owner_all);
   }
+  // A file system that cannot hold a job's heap is found now, and not hours into the first job.
+  // One that is merely full must not keep the node from serving its volumes and lending.
+  try {
+    open_temporary();
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::invalid_argument || error.code() == std::errc::not_supported)
+      throw;
+  }
 }
 
 FileDisk::~FileDisk() { workers_->stop(); }
@@ -183,12 +191,14 @@ std::shared_ptr<FileDisk::File> FileDisk::wrap(Fd file, bool drop_from_cache) {
   return std::make_shared<File>(*this, std::move(file), drop_from_cache);
 }
 
-std::shared_ptr<DiskFile> FileDisk::create_temporary() {
+Fd FileDisk::open_temporary() const {
   const int flags = O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC | direct_flag();
-  return wrap(Fd(must(open(folder_.c_str(), flags, S_IRUSR | S_IWUSR),
-                      "cannot create a file for direct I/O in {}", folder_.string())),
-              false);
+  return Fd(must(open(folder_.c_str(), flags, S_IRUSR | S_IWUSR),
+                 "the backing store {} needs O_TMPFILE and direct I/O, as on ext4 or XFS",
+                 folder_.string()));
 }
+
+std::shared_ptr<DiskFile> FileDisk::create_temporary() { return wrap(open_temporary(), false); }
 
 // Users keep files where root cannot open them again, and on file systems without direct I/O.
 std::shared_ptr<DiskFile> FileDisk::open_for_reading(Fd file) {

@@ -36,6 +36,7 @@ class FileDisk : public Disk {
   class File;
 
   std::shared_ptr<File> wrap(Fd file, bool drop_from_cache);
+  Fd open_temporary() const;
   int direct_flag() const;
 
   EventLoop& loop_;
