@@ -1,5 +1,7 @@
 #include "pager/faults.h"
 
+#include "pager/mapped_file.h"
+
 namespace pagelend::pager {
 namespace {
 
@@ -90,10 +92,28 @@ void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
   }
   if (is_untouched(page)) return fill_with_zeros(fault, page, std::move(charge));
   const uintptr_t origin = page.origin();
+  const bool cold = page.chunk->file && !page.chunk->file->is_sealed() && !page->touched;
   hooks_.stalled(fault.thread, {fault.address, page.range().start, false});
   loader_.load(page, charge.split_off_one(), Urgency::fault, fault.write && !page.chunk->file,
                fault.seen);
+  read_ahead_.missed(static_cast<int64_t>(origin / kPageBytes));
   read_ahead(fault, origin);
+  if (cold) read_on(origin + kPageBytes);
+}
+
+// The disk takes little longer for a megabyte than for a page. Only pages that the process has
+// never had are taken, so at worst the file is read once in vain.
+void Faults::read_on(uintptr_t from) {
+  const Area* area = space_.areas().find(from - 1);
+  if (area == nullptr) return;
+  const size_t pages = std::min<size_t>(2 * Backing::kMaxReadPages, job_.quota.limit() / 32);
+  const uintptr_t end = std::min(area->range.end, from + (pages - 1) * kPageBytes);
+  std::vector<uintptr_t> addresses;
+  for (uintptr_t next = from; next < end; next += kPageBytes) {
+    const PageRef page = space_.table().find(next);
+    if (!page || !page->touched) addresses.push_back(next);
+  }
+  loader_.prefetch(addresses, Urgency::ahead, false);
 }
 
 void Faults::wait_for_memory(const Fault& fault, size_t pages) {

@@ -49,6 +49,7 @@ class Faults {
   void fill_with_zeros(const Fault& fault, PageRef first, Charge charge);
   void make_writable(const Fault& fault, PageRef first);
   void serve_surprise(const Fault& fault, PageRef page);
+  void read_on(uintptr_t from);
   void read_ahead(const Fault& fault, uintptr_t origin);
 
   JobContext& job_;

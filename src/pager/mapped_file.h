@@ -19,6 +19,7 @@ class MappedFile {
 
   PageSet& pages() { return *pages_; }
   uint64_t bytes() const { return bytes_; }
+  bool is_sealed() const { return !backing_; }
   int fd() const { return lease_.fd(); }
   /// A writer is waiting for every mapping of it to go back to the kernel.
   bool is_wanted() const { return lease_.is_wanted(); }

@@ -46,6 +46,14 @@ ReadAhead::Pages ReadAhead::on_fault(int64_t page) {
   return {};
 }
 
+void ReadAhead::missed(int64_t page) {
+  for (Stream& stream : streams_) {
+    if (stream.fetched == 0 || (page - stream.last) % stream.stride != 0) continue;
+    const int64_t strides = (page - stream.last) / stream.stride;
+    if (strides > 0 && strides <= stream.fetched) stream.fetched = strides;
+  }
+}
+
 // The window is topped up once half of it is used, so that requests stay long.
 ReadAhead::Pages ReadAhead::advance(Stream& stream, int64_t page) {
   stream.fetched = std::max<int64_t>(stream.fetched - (page - stream.last) / stream.stride, 0);

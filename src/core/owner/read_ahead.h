@@ -25,6 +25,10 @@ class ReadAhead {
   /// Fetch the result with Urgency::ahead.
   Pages on_fault(int64_t page);
 
+  /// Call it before `on_fault` if the page is not being fetched. What was fetched ahead around it
+  /// has then been evicted or unmapped, or was never fetched for lack of memory.
+  void missed(int64_t page);
+
  private:
   struct Stream {
     int64_t last = 0;

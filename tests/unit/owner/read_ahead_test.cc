@@ -12,12 +12,16 @@ namespace {
 class Reader {
  public:
   void touch(int64_t page) {
-    unforeseen += fetched_.insert(page).second ? 1 : 0;
+    if (fetched_.insert(page).second) {
+      ++unforeseen;
+      read_ahead_.missed(page);
+    }
     const ReadAhead::Pages ahead = read_ahead_.on_fault(page);
     for (size_t i = 0; i < ahead.count; ++i, ++fetched_ahead) {
       fetched_.insert(ahead.first + static_cast<int64_t>(i) * ahead.stride);
     }
   }
+  void lose_all() { fetched_.clear(); }
   size_t unforeseen = 0;
   size_t fetched_ahead = 0;
 
@@ -35,6 +39,15 @@ TEST(ReadAhead, FollowsInterleavedStrides) {
   }
   EXPECT_LE(reader.unforeseen, 9);
   EXPECT_LE(reader.fetched_ahead, 3 * (2000 + 256));
+}
+
+TEST(ReadAhead, FetchesAgainWhatWasLostBeforeItsUse) {
+  Reader reader;
+  for (int64_t i = 0; i < 2000; ++i) {
+    if (i == 1000) reader.lose_all();
+    reader.touch(i);
+  }
+  EXPECT_LE(reader.unforeseen, 4);
 }
 
 TEST(ReadAhead, FetchesNextToNothingForRandomFaults) {

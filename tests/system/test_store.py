@@ -1,0 +1,32 @@
+"""What jobs ask of a node's disk."""
+
+import random
+import subprocess
+import sys
+import zlib
+
+MIB = 1 << 20
+
+SUM_FILES = """
+import mmap, sys, zlib
+for path in sys.argv[1:]:
+    with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapped:
+        print(zlib.crc32(mapped))
+"""
+
+
+def test_a_small_mapped_file_is_read_in_a_request_or_two(start_cluster, work):
+    cluster = start_cluster(1, memory="64M")
+    contents = [random.Random(seed).randbytes(MIB - 5000) for seed in range(20)]
+    paths = [work / f"part{number}" for number in range(len(contents))]
+    for path, content in zip(paths, contents):
+        path.write_bytes(content)
+
+    def reads_for(files):
+        before = cluster.nodes()[0]["disk"]["reads"]
+        command = cluster.job(0, [sys.executable, "-c", SUM_FILES, *files])
+        output = subprocess.run(command, check=True, stdout=subprocess.PIPE, timeout=60).stdout
+        assert list(map(int, output.split())) == list(map(zlib.crc32, contents[: len(files)]))
+        return cluster.nodes()[0]["disk"]["reads"] - before
+
+    assert len(paths) <= reads_for(paths) - reads_for([]) <= 2 * len(paths)
