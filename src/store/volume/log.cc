@@ -170,6 +170,10 @@ void Log::admit(DiskDone done) {
   }
 }
 
+void Log::admit_erasure(DiskDone done) {
+  read_only().empty() && has_buffer_room() && !writer_.behind() ? done({}) : admit(std::move(done));
+}
+
 void Log::flush(DiskDone done) {
   if (writer_.sync_failed()) {
     done(make_error_code(std::errc::io_error));

@@ -46,6 +46,8 @@ class Log : Backing {
 
   /// Waits until the log can take a change. An error means that it cannot.
   void admit(DiskDone done);
+  /// The same for erasing, which need not wait for space in the file.
+  void admit_erasure(DiskDone done);
   /// Whether the node's tables have room for data at this page.
   bool has_room_for(PageIndex page) const;
   /// The caller keeps the page until it calls `evicted`.

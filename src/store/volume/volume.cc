@@ -124,7 +124,7 @@ void Volume::put(PageIndex page, Frame frame) {
 }
 
 void Volume::erase(PageIndex first, PageIndex end, DiskDone done) {
-  log_.admit([this, first, end, done = std::move(done)](std::error_code error) {
+  log_.admit_erasure([this, first, end, done = std::move(done)](std::error_code error) {
     for (PageIndex page = first; page < end && !error; ++page) {
       if (resident_frame(page)) take_out(page);
       log_.erase(page);

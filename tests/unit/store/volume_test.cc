@@ -163,6 +163,17 @@ TEST_F(VolumeTest, RandomRewritesStayWithinMemoryAndSpace) {
   }
 }
 
+TEST_F(VolumeTest, ErasingWaitsForNoCommit) {
+  for (PageIndex page = 0; page < 10 * kFanout; ++page) ASSERT_FALSE(rig->write(page, 1));
+  ASSERT_FALSE(rig->flush());
+  const Time start = rig->timers.now();
+  for (PageIndex page = 0; page < 10 * kFanout; page += kFanout) {
+    ASSERT_FALSE(rig->erase(page, page + kFanout));
+  }
+  EXPECT_EQ(rig->timers.now(), start);
+  expect_space_for(0);
+}
+
 TEST_F(VolumeTest, PartialWritesThatWaitForOnePageAllLand) {
   save(0, 1);
   lose_power();
