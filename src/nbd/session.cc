@@ -7,7 +7,8 @@ namespace {
 
 constexpr size_t kMaxQueuedPieces = 512;
 constexpr uint64_t kMaxReadAheadBytes = uint64_t{3} << 20U;
-constexpr uint64_t kLeafBytes = volume::kFanout * kPageBytes;
+/// Erased in one step, during which the loop serves nobody else.
+constexpr uint64_t kEraseBytes = uint64_t{1} << 20U;
 
 PageIndex page_at(uint64_t offset) { return static_cast<PageIndex>(offset / kPageBytes); }
 PageIndex page_after(uint64_t offset) { return page_at(offset + kPageBytes - 1); }
@@ -148,7 +149,7 @@ bool Session::write_part(Place request) {
 bool Session::erase_part(Place request) {
   const volume::Log& log = terms_.volume->log();
   const uint64_t from = request->next();
-  uint32_t bytes = bytes_to_boundary(*request, kLeafBytes);
+  uint32_t bytes = bytes_to_boundary(*request, kEraseBytes);
   if (from + bytes < log.size_bytes()) bytes -= bytes % kPageBytes;
   const bool no_hole = (request->flags & kNoHole) != 0;
   if (no_hole || from % kPageBytes != 0 || bytes == 0) {

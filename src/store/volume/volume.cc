@@ -125,7 +125,8 @@ void Volume::put(PageIndex page, Frame frame) {
 
 void Volume::erase(PageIndex first, PageIndex end, DiskDone done) {
   log_.admit_erasure([this, first, end, done = std::move(done)](std::error_code error) {
-    for (PageIndex page = first; page < end && !error; ++page) {
+    const PageIndex data = log_.is_hole(first) ? log_.end_of_extent(first, end) : first;
+    for (PageIndex page = data; page < end && !error; ++page) {
       if (resident_frame(page)) take_out(page);
       log_.erase(page);
     }

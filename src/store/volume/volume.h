@@ -29,7 +29,7 @@ class Volume : Residence {
   void begin_write(PageIndex page, ReadDone done);
   /// Takes bytes [from, to) of the page from the frame. Reads see them from when `done` is called.
   void write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone done);
-  /// Makes holes of [first, end), which lie within one multiple of kFanout and the next.
+  /// Makes holes of [first, end). It takes time for each page, so keep the range short.
   void erase(PageIndex first, PageIndex end, DiskDone done);
   /// Saves every write and erasure that is done.
   void flush(DiskDone done) { log_.flush(std::move(done)); }
