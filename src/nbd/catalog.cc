@@ -167,6 +167,7 @@ void Catalog::create(const std::string& name, uint64_t size_bytes, uid_t owner, 
                        lifetime_.guard([this, name, unfinished, finish](std::error_code error) {
                          if (!error) fs::rename(unfinished, path_of(name), error);
                          error ? finish(error) : sync_folder(finish);
+                         // NOLINTNEXTLINE(*NewDeleteLeaks): the analyzer loses track of it.
                        }));
 }
 

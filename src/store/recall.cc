@@ -7,7 +7,7 @@ namespace pagelend {
 void Recall::start(const std::vector<PageIndex>& slots, Backing::ReadDone done) {
   const auto place = tasks_.emplace(tasks_.end());
   const auto task = *place = std::make_shared<Task>(timers_, [this, place] {
-    const std::shared_ptr<Task> due = *place;
+    const std::shared_ptr<Task> due = std::move(*place);
     tasks_.erase(place);
     read_the_rest(*due);
   });

@@ -14,7 +14,7 @@ void LogFile::write(Slot first, std::vector<Frame> frames, DiskDone done) {
   for (const Frame& frame : frames) transfer.add(frame.bytes());
   submit(std::move(transfer), [frames = std::move(frames),
                                done = std::move(done)](std::error_code error) { done(error); });
-}
+}  // NOLINT(*NewDeleteLeaks): the analyzer loses track of the std::function.
 
 void LogFile::discard(Slot first, Slot count, DiskDone done) {
   Transfer transfer{Transfer::Kind::discard, first * kPageBytes};
