@@ -26,7 +26,7 @@ machine with other work. At 1 GiB the file had only just reached its limit.
 
 The last row ran later, at about half the machine's load, so only its distance from the first two is
 sure. The first and third were changes of a dozen lines, made for the measurement. The second was the
-first version, and HASH replaced it.
+first version, and 173aef7 replaced it.
 
 Two more were not built for the heap:
 
