@@ -54,6 +54,7 @@ struct Call {
     pin,        ///< Never evict these pages: they hold a thread's id.
     will_need,
     page_out,
+    import,  ///< Read the offered file into this, from byte `value`. Gives an ImportResult.
   };
   /// Added to the offset of `map_file`.
   static constexpr uint64_t kSharedMapping = 1;
@@ -65,6 +66,18 @@ struct Call {
   uint64_t value;
   /// A negative errno for a failure.
   int64_t result;
+};
+
+/// What part of its range an `import` has filled, in half pages.
+struct ImportResult {
+  /// Shorter reads are left to the kernel, and longer ones are cut short as it cuts them.
+  static constexpr size_t kMinBytes = size_t{1} << 20U;
+  static constexpr size_t kMaxBytes = 0x7ffff000;
+
+  uint64_t skipped : 20;
+  uint64_t imported : 20;
+  /// How much of that can be resident without an eviction.
+  uint64_t fitting : 24;
 };
 
 /// One page to evict, or one mapping to give back.

@@ -9,6 +9,7 @@
 #include "agent/hooks.h"
 #include "agent/libc.h"
 #include "agent/link.h"
+#include "agent/reads.h"
 
 // libc's record of the break, on which sbrk relies.
 extern "C" __attribute__((visibility("default"))) void* __curbrk;  // NOLINT(*-reserved-identifier)
@@ -107,7 +108,7 @@ __attribute__((constructor)) void start(int /*count*/, char** /*arguments*/, cha
       redirect<on_mlock>("mlock"),       redirect<on_mlock2>("mlock2"),
       redirect<on_mlockall>("mlockall"), redirect<on_execve>("execve"),
       redirect<on_fexecve>("fexecve"),   redirect<on_execveat>("execveat"),
-      redirect<on_syscall>("syscall"),
+      redirect<on_syscall>("syscall"),   {"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)},
   };
   if (!redirect_libc(redirects)) give_up("its C library cannot be patched");
   const auto forked = [] { after_fork(0); };

@@ -35,12 +35,13 @@ enum class Kind : uint32_t {
   report,  ///< The text is JSON.
 
   // From an agent, each with the job's token.
-  want_device,  ///< Answered by `accepted`, with /dev/userfaultfd if there is one.
-  join,         ///< A new program: its userfaultfd, and its doorbell in `number`.
-  join_raw,     ///< The same, for a program that makes memory system calls of its own.
-  claim,        ///< A forked child, by the `process` that its doorbell showed.
-  offer_file,   ///< A descriptor for the process's next Call::Kind::map_file.
-  note,         ///< The text goes into the job's report.
+  want_device,   ///< Answered by `accepted`, with /dev/userfaultfd if there is one.
+  join,          ///< A new program: its userfaultfd, and its doorbell in `number`.
+  join_raw,      ///< The same, for a program that makes memory system calls of its own.
+  claim,         ///< A forked child, by the `process` that its doorbell showed.
+  offer_file,    ///< A descriptor for the process's next Call::Kind::map_file.
+  offer_import,  ///< The same for Call::Kind::import, whose offset is `number` past a half page.
+  note,          ///< The text goes into the job's report.
 
   // On the connection of `join` or `claim`, which the agent's thread keeps.
   userfaultfd,  ///< The first answer to `claim`.

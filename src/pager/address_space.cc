@@ -26,15 +26,14 @@ PageRef AddressSpace::page_at(uintptr_t address) {
   return area != nullptr && has_room() ? table_.create(*area, address) : PageRef{};
 }
 
-AddressSpace::Stored AddressSpace::stored(PageRef page) {
-  if (page->source == Source::scratch) return {job_.scratch.pages(), page->slot};
+Stored AddressSpace::stored(PageRef page) {
+  if (page->source == Source::scratch) return job_.slots.stored(page->slot);
   return {page.chunk->file->pages(), static_cast<PageIndex>(page.chunk->file_page + page.index)};
 }
 
 void AddressSpace::make_dirty(PageRef page) {
   page->state = State::dirty;
-  if (std::exchange(page->source, Source::zeros) == Source::scratch)
-    job_.scratch.release(page->slot);
+  if (std::exchange(page->source, Source::zeros) == Source::scratch) job_.slots.release(page->slot);
 }
 
 void AddressSpace::map(const Area& area) {
@@ -77,6 +76,18 @@ void AddressSpace::discard(Range range) {
     for (PageRef page{chunk}; page; page = page.next()) {
       if (page.range().overlaps(range)) clear(page);
     }
+  }
+}
+
+void AddressSpace::refer_to_slots(Range range, uintptr_t origin, Scratch::Slot first) {
+  clear_and_erase(range);
+  for (Chunk model{.origin = origin}; model.origin < range.end && has_room();
+       model.origin += Chunk::kMaxBytes) {
+    model.pages.assign(Chunk::kMaxPages, {.source = Source::scratch, .touched = true});
+    for (Page& page : model.pages) page.slot = first++;
+    Chunk& chunk =
+        table_.copy(model, range.within({model.origin, model.origin + Chunk::kMaxBytes}));
+    for (PageRef page{&chunk}; page; page = page.next()) take_over(page);
   }
 }
 
@@ -124,7 +135,7 @@ void AddressSpace::take_over(PageRef page) {
   *page = {
       .slot = model.slot, .source = model.source, .touched = model.touched, .pinned = model.pinned};
   if (model.touched) job_.add_touched(1);
-  if (model.source == Source::scratch) job_.scratch.retain(model.slot);
+  if (model.source == Source::scratch) job_.slots.retain(model.slot);
   if (model.resident()) residency_.adopt(page, model.state);
 }
 
@@ -133,7 +144,7 @@ void AddressSpace::clear(PageRef page) {
   if (page->touched) job_.add_touched(-1);
   const Page before = *page;
   *page = {.source = page.chunk->file ? Source::file : Source::zeros};
-  if (before.source == Source::scratch) job_.scratch.release(before.slot);
+  if (before.source == Source::scratch) job_.slots.release(before.slot);
 }
 
 void AddressSpace::clear_and_erase(Range range) {

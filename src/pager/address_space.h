@@ -9,11 +9,6 @@ namespace pagelend::pager {
 /// within a chunk's length of the range.
 class AddressSpace {
  public:
-  struct Stored {
-    PageSet& set;
-    PageIndex index;
-  };
-
   explicit AddressSpace(JobContext& job);
   AddressSpace(const AddressSpace&) = delete;
   AddressSpace& operator=(const AddressSpace&) = delete;
@@ -37,6 +32,9 @@ class AddressSpace {
   void move(Range from, uintptr_t to);
   /// The pages are untouched again.
   void discard(Range range);
+  /// Makes anonymous memory absent pages that refer to consecutive slots. The first starts at
+  /// `origin`.
+  void refer_to_slots(Range range, uintptr_t origin, Scratch::Slot first);
   /// `advice` is one of madvise's that concern fork.
   void set_fork_advice(Range range, int advice);
   /// Makes an empty address space what fork makes of `parent`, and parks it.

@@ -1,5 +1,6 @@
 #include "pager/calls.h"
 
+#include "pager/importing.h"
 #include "pager/mapped_file.h"
 #include "pager/proc_maps.h"
 
@@ -9,7 +10,7 @@ using Kind = job::Call::Kind;
 
 bool Calls::changes_pages(const Call& call) {
   return call.kind == Kind::map || call.kind == Kind::map_file || call.kind == Kind::grow ||
-         call.kind == Kind::discard || call.kind == Kind::pin;
+         call.kind == Kind::discard || call.kind == Kind::pin || call.kind == Kind::import;
 }
 
 int64_t Calls::carry_out(const Call& call) {
@@ -23,6 +24,8 @@ int64_t Calls::carry_out(const Call& call) {
       return map({.range = range});
     case Kind::map_file:
       return map_file(call);
+    case Kind::import:
+      return import(call);
     case Kind::grow:
       return grow(range);
     case Kind::discard:
@@ -66,6 +69,12 @@ int64_t Calls::map_file(const Call& call) {
               .file = std::move(file),
               .offset = offset,
               .shared = (call.value & job::Call::kSharedMapping) != 0});
+}
+
+int64_t Calls::import(const Call& call) {
+  const auto file = std::move(offered_import);
+  return file ? std::bit_cast<int64_t>(import_into(job_, space_, *file, call.range, call.value))
+              : 0;
 }
 
 int64_t Calls::grow(Range range) {

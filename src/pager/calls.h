@@ -26,11 +26,14 @@ class Calls {
 
   /// The file for the next `map_file`.
   std::shared_ptr<MappedFile> offered;
+  /// The file for the next `import`.
+  std::shared_ptr<Slots::Imported> offered_import;
   pid_t pid = 0;
 
  private:
   int64_t map(const Area& area);
   int64_t map_file(const Call& call);
+  int64_t import(const Call& call);
   int64_t grow(Range range);
   int64_t lock(Range range);
   void will_need(Range range);

@@ -82,6 +82,14 @@ void Job::offer_file(Channel& channel, uint64_t process, int file) {
   found->second->offer(std::move(mapped));
 }
 
+void Job::offer_import(Channel& channel, uint64_t process, int file, size_t shift) {
+  const auto found = processes_.find(process);
+  auto imported = found != processes_.end() ? context_.slots.import(file, shift) : nullptr;
+  if (!imported) return channel.refuse("the file cannot be shared");
+  channel.send({.kind = Kind::accepted});
+  found->second->offer(std::move(imported));
+}
+
 // `pagelend run` holds each userfaultfd too, so that none closes before its process is dead.
 Process* Job::add_process(Userfault userfault, Process::Program program) {
   const uint64_t number = secret_number();
@@ -130,6 +138,7 @@ void Job::on_runner(const Parcel* parcel) {
 
 void Job::send_report() {
   files_.note_unsealed();
+  context_.slots.note_unsealed();
   nlohmann::json report = report_of(context_);
   report["processes"] = processes_started_;
   runner_->send({.kind = Kind::report},

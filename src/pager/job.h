@@ -20,6 +20,7 @@ class Job {
   void join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program program);
   void claim(std::unique_ptr<Channel>& channel, uint64_t process);
   void offer_file(Channel& channel, uint64_t process, int file);
+  void offer_import(Channel& channel, uint64_t process, int file, size_t shift);
   void note(std::string_view text) { context_.note(text); }
 
  private:

@@ -9,6 +9,7 @@
 #include "pager/descriptors.h"
 #include "pager/leases.h"
 #include "pager/quota.h"
+#include "pager/slots.h"
 #include "seal/opener.h"
 #include "store/file_disk.h"
 #include "store/scratch.h"
@@ -69,6 +70,7 @@ struct JobContext {
   std::function<void(const std::string& reason)> fail;
   Quota quota;
   Scratch scratch;
+  Slots slots{*this, node.timers()};
   PagingCounters counters;
   ahead::Counters run_ahead;
   std::set<std::string> notes;

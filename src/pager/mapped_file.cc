@@ -11,20 +11,25 @@ namespace {
 constexpr Duration kMaxWriterWait = 20s;
 constexpr uint64_t kMaxFileBytes = uint64_t{4} << 40U;
 constexpr size_t kDescriptorsAFile = 3;
-constexpr uint64_t kWorthSealingBytes = uint64_t{8} << 20U;
 
 std::string name_of(int file) {
   std::error_code unknown;
   return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file), unknown);
 }
 
-bool is_open_for_reading(int file) {
+}  // namespace
+
+bool is_readable_file(int file, struct stat& status) {
   const int flags = fcntl(file, F_GETFL);
   return flags >= 0 && (flags & O_PATH) == 0 &&
-         ((flags & O_ACCMODE) == O_RDONLY || (flags & O_ACCMODE) == O_RDWR);
+         ((flags & O_ACCMODE) == O_RDONLY || (flags & O_ACCMODE) == O_RDWR) &&
+         fstat(file, &status) == 0 && S_ISREG(status.st_mode);
 }
 
-}  // namespace
+std::string sealing_advice(int file, uint64_t bytes, std::string_view why_not) {
+  return fmt::format("'pagelend seal' would let nodes share {} ({}): {}", name_of(file),
+                     format_size(bytes), why_not);
+}
 
 MappedFile::MappedFile(JobContext& job, int file, DescriptorBudget::Ticket ticket,
                        std::function<void()> writer_appeared)
@@ -59,8 +64,7 @@ MappedFile::~MappedFile() { note_if_unsealed(); }
 
 void MappedFile::note_if_unsealed() const {
   if (!backing_ || bytes_ < kWorthSealingBytes || disk_reads * kPageBytes < bytes_ / 8) return;
-  job_.note(fmt::format("'pagelend seal' would let nodes share {} ({}): {}", name_,
-                        format_size(bytes_), why_not_shared_));
+  job_.note(sealing_advice(fd(), bytes_, why_not_shared_));
 }
 
 void MappedFile::on_writer() {
@@ -76,9 +80,7 @@ std::shared_ptr<MappedFile> MappedFiles::open(int file) {
   };
   constexpr std::string_view kHasWriter = "it is open for writing";
   struct stat status{};
-  if (!is_open_for_reading(file) || fstat(file, &status) != 0 || !S_ISREG(status.st_mode)) {
-    return nullptr;
-  }
+  if (!is_readable_file(file, status)) return nullptr;
   // A memfd has writers that no lease knows of.
   if (status.st_nlink == 0 && fcntl(file, F_GET_SEALS) >= 0) return decline(kHasWriter);
   if (files_.size() >= sweep_at_) {

@@ -9,6 +9,12 @@
 
 namespace pagelend::pager {
 
+inline constexpr uint64_t kWorthSealingBytes = uint64_t{8} << 20U;
+
+/// Whether a descriptor from a job shows that its user may read a regular file.
+bool is_readable_file(int file, struct stat& status);
+std::string sealing_advice(int file, uint64_t bytes, std::string_view why_not);
+
 /// A file that a job has mapped read-only. Nobody can write it while this exists.
 class MappedFile {
  public:

@@ -107,6 +107,8 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
       return job.claim(channel, message.process);
     case Kind::offer_file:
       return job.offer_file(*channel, message.process, parcel.fd.get());
+    case Kind::offer_import:
+      return job.offer_import(*channel, message.process, parcel.fd.get(), message.number);
     case Kind::note:
       return job.note(parcel.text);
     default:

@@ -1,0 +1,137 @@
+// A long read of a sealed file copies nothing: the node puts the file's shared pages in its place.
+
+#include "agent/reads.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <bit>
+#include <optional>
+
+#include "agent/libc.h"
+#include "agent/link.h"
+#include "agent/process.h"
+
+namespace pagelend::agent {
+namespace {
+
+using Result = job::ImportResult;
+
+/// The last file that the node declined, so that streaming it costs one question.
+std::atomic<uint64_t> declined;
+
+template <class Function>
+Function* in_libc(std::atomic<void*>& found, const char* name) {
+  if (found.load(std::memory_order_relaxed) == nullptr) found = find_in_libc(name);
+  return reinterpret_cast<Function*>(found.load(std::memory_order_relaxed));
+}
+
+/// The part of a read that the node has taken over, and the start of it that fits in memory.
+struct Imported {
+  Range range;
+  uintptr_t fits_until = 0;
+};
+
+bool read_fully(int fd, Range range, off_t offset) {
+  return sys(SYS_pread64, fd, range.start, range.bytes(), offset) ==
+         static_cast<long>(range.bytes());
+}
+
+// The first and the last byte are read by the kernel first, which so checks the buffer.
+Imported import(int fd, const struct stat& file, Range buffer, off_t offset) {
+  const Range whole{round_up(buffer.start + 1, kHalfBytes), round_down(buffer.end - 1, kHalfBytes)};
+  const uint64_t position = offset + (whole.start - buffer.start);
+  const uint64_t identity = file.st_ino ^ (file.st_dev << 40U) ^ (file.st_ctim.tv_nsec << 20U);
+  if (declined == identity || !read_fully(fd, {buffer.start, buffer.start + 1}, offset) ||
+      !read_fully(fd, {buffer.end - 1, buffer.end},
+                  static_cast<off_t>(offset + buffer.bytes() - 1))) {
+    return {};
+  }
+  const Session session;
+  {
+    const Link link;
+    link.send({.kind = job::Kind::offer_import,
+               .process = process->number,
+               .number = position % kHalfBytes},
+              fd);
+    if (link.receive().message.kind != job::Kind::accepted) {
+      declined = identity;
+      return {};
+    }
+  }
+  const int64_t answer = session.call(job::Call::Kind::import, whole, position);
+  if (answer <= 0) return {};
+  const auto result = std::bit_cast<Result>(answer);
+  const uintptr_t start = whole.start + result.skipped * kHalfBytes;
+  return {{start, start + result.imported * kHalfBytes}, start + result.fitting * kHalfBytes};
+}
+
+/// The count of bytes read, or nothing if the whole read is the kernel's to do.
+std::optional<ssize_t> pread_shared(int fd, void* data, size_t bytes, off_t offset) {
+  struct stat file{};
+  if (failed(sys(SYS_fstat, fd, &file)) || !S_ISREG(file.st_mode) || offset < 0 ||
+      file.st_size - offset < static_cast<off_t>(Result::kMinBytes)) {
+    return std::nullopt;
+  }
+  bytes = std::min({bytes, static_cast<size_t>(file.st_size - offset), Result::kMaxBytes});
+  const auto start = reinterpret_cast<uintptr_t>(data);
+  const Range buffer{start, start + bytes};
+  const auto [shared, fits_until] = import(fd, file, buffer, offset);
+  if (shared.empty() || !read_fully(fd, {buffer.start, shared.start}, offset) ||
+      !read_fully(fd, {shared.end, buffer.end}, static_cast<off_t>(offset + shared.end - start))) {
+    return std::nullopt;
+  }
+  // In order, pages come at the link's speed. The program's own first touches would each wait.
+  for (uintptr_t at = shared.start; at < fits_until; at += kHalfBytes) {
+    *reinterpret_cast<const volatile char*>(at);
+  }
+  return bytes;
+}
+
+bool is_worth_sharing(size_t bytes) { return bytes >= Result::kMinBytes && process != nullptr; }
+
+std::optional<ssize_t> read_shared(int fd, void* data, size_t bytes) {
+  if (!is_worth_sharing(bytes)) return std::nullopt;
+  const off_t offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
+  const std::optional<ssize_t> count = pread_shared(fd, data, bytes, offset);
+  if (!count) return std::nullopt;
+  // If another reader has moved the position meanwhile, this one gets the bytes that it skips now.
+  const off_t end = sys(SYS_lseek, fd, *count, SEEK_CUR);
+  return end == offset + *count ? count : pread(fd, data, *count, end - *count);
+}
+
+}  // namespace
+
+ssize_t on_stdio_read(FILE* stream, void* buffer, ssize_t bytes) {
+  constexpr int kNotCancellable = 2;
+  if ((stream->_flags2 & kNotCancellable) != 0) {
+    return syscall(SYS_read, stream->_fileno, buffer, bytes);
+  }
+  return read(stream->_fileno, buffer, bytes);
+}
+
+}  // namespace pagelend::agent
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+#pragma GCC visibility push(default)
+
+extern "C" ssize_t read(int fd, void* data, size_t bytes) {
+  using namespace pagelend::agent;
+  static std::atomic<void*> real;
+  if (const auto count = read_shared(fd, data, bytes)) return *count;
+  return in_libc<decltype(read)>(real, "read")(fd, data, bytes);
+}
+
+extern "C" ssize_t pread(int fd, void* data, size_t bytes, off_t offset) {
+  using namespace pagelend::agent;
+  static std::atomic<void*> real;
+  if (is_worth_sharing(bytes)) {
+    if (const auto count = pread_shared(fd, data, bytes, offset)) return *count;
+  }
+  return in_libc<decltype(pread)>(real, "pread64")(fd, data, bytes, offset);
+}
+
+extern "C" ssize_t pread64(int, void*, size_t, off_t) __attribute__((alias("pread")));
+
+#pragma GCC visibility pop
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

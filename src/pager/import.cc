@@ -1,0 +1,116 @@
+#include "pager/import.h"
+
+#include "pager/job_context.h"
+#include "seal/format.h"
+
+namespace pagelend::pager {
+namespace {
+
+/// The lease, the file and its seal.
+constexpr size_t kDescriptors = 3;
+/// Within the 45 s after which the kernel lets a writer in.
+constexpr Duration kMaxWriterWait = 40s;
+constexpr size_t kMaxRescuing = 3 * size_t{Backing::kMaxReadPages};
+
+}  // namespace
+
+Import::Import(JobContext& job, int file, size_t shift)
+    : job_(job),
+      ticket_(job.node.descriptors.take(job.user, kDescriptors)),
+      shift_(shift),
+      rescue_(job.node.timers(), [this] { rescue(); }),
+      overdue_(job.node.timers(), [this] {
+        job_.fail("a sealed file that it had read is about to be written, and is too big to copy");
+      }) {
+  if (!ticket_) throw std::runtime_error("the user has too many files open on this node");
+  // The seal comes first, so that no writer of an unsealed file ever meets a lease.
+  must(fstat(file, &file_), "the node cannot read it");
+  SealOpener::Opened sealed = job.node.seals.open(file, job.user, shift);
+  if (!sealed.pages) throw std::runtime_error(sealed.why_not);
+  lease_.emplace(job.node.leases, file, [this] { on_writer(); });
+  struct stat leased{};
+  must(fstat(file, &leased), "the node cannot read it");
+  if (FileIdentity::of(leased) != FileIdentity::of(file_))
+    throw std::runtime_error("it has just changed");
+  shared_ = std::move(sealed.pages);
+  used_.resize((file_bytes() - shift + kPageBytes - 1) / kPageBytes);
+}
+
+Import::~Import() {
+  job_.node.cache.memory.release(charged_);
+  for (const auto& slot : rescued_) {
+    if (slot) job_.scratch.release(*slot);
+  }
+}
+
+bool Import::serves(const struct stat& file, size_t shift) const {
+  return is_open() && file.st_dev == file_.st_dev && file.st_ino == file_.st_ino && shift == shift_;
+}
+
+void Import::use(PageIndex first, PageIndex count) {
+  std::fill_n(used_.begin() + first, count, true);
+}
+
+Stored Import::stored(PageIndex index) {
+  const std::optional<Scratch::Slot> slot = rescued_.empty() ? std::nullopt : rescued_[index];
+  return slot ? Stored{job_.scratch.pages(), *slot} : Stored{*this, index};
+}
+
+void Import::fetch(PageIndex index, Urgency urgency, FetchDone done) {
+  ++fetching_;
+  shared_->fetch(index, urgency, [this, done = std::move(done)](const Fetched& fetched) {
+    --fetching_;
+    if (!rescued_.empty()) rescue_.soon();
+    done(fetched);
+  });
+}
+
+void Import::on_writer() {
+  rescued_.resize(used_.size());
+  overdue_.start_in(kMaxWriterWait);
+  rescue_.soon();
+}
+
+void Import::rescue() {
+  Memory& memory = job_.node.cache.memory;
+  const size_t most = std::clamp<size_t>(memory.limit() / 16, kRunPages, kMaxRescuing);
+  while (rescuing_ + kRunPages <= most) {
+    while (next_ < pages() && !used_[next_]) ++next_;
+    if (next_ >= pages()) break;
+    rescuing_ += kRunPages;
+    const PageIndex first = std::exchange(next_, next_ + kRunPages);
+    memory.charge(kRunPages, [this, &memory, first, alive = std::weak_ptr(alive_)] {
+      alive.expired() ? memory.release(kRunPages) : rescue_run(first);
+    });
+  }
+  if (rescuing_ > 0 || fetching_ > 0) return;
+  overdue_.cancel();
+  shared_.reset();
+  lease_.reset();
+}
+
+void Import::rescue_run(PageIndex first) {
+  Memory& memory = job_.node.cache.memory;
+  const auto finish = [this, &memory] {
+    --rescuing_;
+    --charged_;
+    memory.release(1);
+    rescue_.soon();
+  };
+  charged_ += kRunPages;
+  for (PageIndex index = first; index < first + kRunPages; ++index) {
+    if (index >= pages() || !used_[index]) {
+      finish();
+      continue;
+    }
+    shared_->fetch(index, Urgency::ahead, [this, &memory, index, finish](const Fetched& page) {
+      if (page.bytes.empty())
+        return job_.fail("a sealed file that it had read could not be copied");
+      finish();
+      rescued_[index] = job_.scratch.store(
+          page.frame != nullptr ? *page.frame : memory.copy_to_frame(page.bytes), 0);
+    });
+  }
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include "pager/descriptors.h"
+#include "pager/leases.h"
+#include "store/scratch.h"
+
+namespace pagelend::pager {
+
+struct JobContext;
+
+/// A page's place in a set.
+struct Stored {
+  PageSet& set;
+  PageIndex index;
+};
+
+/// A sealed file that a job has read into its heap, where the file's shared pages stand in for the
+/// copy. The heap must not change with the file, so a writer waits until they are in the scratch.
+class Import : private PageSet {
+ public:
+  /// Page i starts at byte `shift` + i × the page size. Throws an exception whose message says why
+  /// the file cannot be shared.
+  Import(JobContext& job, int file, size_t shift);
+  ~Import() override;
+
+  /// Whether it can stand in for more reads of that file.
+  bool serves(const struct stat& file, size_t shift) const;
+  bool is_open() const { return lease_ && !lease_->is_wanted(); }
+  uint64_t file_bytes() const { return static_cast<uint64_t>(file_.st_size); }
+  size_t shift() const { return shift_; }
+  PageIndex pages() const { return static_cast<PageIndex>(used_.size()); }
+
+  /// The heap refers to these pages from now on.
+  void use(PageIndex first, PageIndex count);
+  Stored stored(PageIndex index);
+
+ private:
+  void fetch(PageIndex index, Urgency urgency, FetchDone done) override;
+  void hurry(PageIndex index) override { shared_->hurry(index); }
+  bool wants_bytes(PageIndex /*index*/) override { return false; }
+  void evicted(PageIndex /*index*/, Frame /*frame*/, Age /*age*/) override {}
+
+  void on_writer();
+  void rescue();
+  void rescue_run(PageIndex first);
+
+  JobContext& job_;
+  DescriptorBudget::Ticket ticket_;
+  size_t shift_;
+  struct stat file_{};
+  std::optional<Lease> lease_;
+  std::unique_ptr<PageSet> shared_;
+  size_t fetching_ = 0;
+  std::vector<bool> used_;
+
+  /// Once a writer has appeared: where each page is in the scratch, the first that has not been
+  /// asked for, and how many are charged and on their way.
+  std::vector<std::optional<Scratch::Slot>> rescued_;
+  PageIndex next_ = 0;
+  size_t rescuing_ = 0;
+  size_t charged_ = 0;
+  Timer rescue_;
+  Timer overdue_;
+  std::shared_ptr<void> alive_ = std::make_shared<char>();
+};
+
+}  // namespace pagelend::pager

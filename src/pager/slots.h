@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+
+#include "pager/import.h"
+
+namespace pagelend::pager {
+
+/// What a slot in a job's page tables refers to: a page of its scratch or, from kFirstImported on,
+/// of a file that it has imported. Both kinds hold one content for as long as they are referred to.
+class Slots {
+ public:
+  using Slot = Scratch::Slot;
+
+  /// An import and the slot of its page 0. It lasts at least as long as this pointer.
+  struct Imported {
+    Imported(JobContext& job, int file, size_t shift, Slot slot)
+        : import(job, file, shift), first(slot) {}
+    Import import;
+    Slot first;
+    size_t references = 0;
+  };
+
+  Slots(JobContext& job, Timers& timers);
+
+  Stored stored(Slot slot);
+  void retain(Slot slot);
+  void release(Slot slot);
+
+  /// `file` comes from the job. Null if it cannot be imported.
+  std::shared_ptr<Imported> import(int file, size_t shift);
+  /// Says in the job's report which of the files that it read would have been worth sealing.
+  void note_unsealed();
+
+ private:
+  static constexpr Slot kFirstImported = Slot{1} << 31U;
+
+  Imported& imported_at(Slot slot) { return *std::prev(imports_.upper_bound(slot))->second; }
+  void sweep();
+
+  JobContext& job_;
+  std::map<Slot, std::shared_ptr<Imported>> imports_;
+  std::set<std::string> unsealed_;
+  Timer sweep_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,150 @@
+"""A sealed file that a job reads into its heap is shared, and behaves as the copy that it stands for."""
+
+import json
+import random
+import subprocess
+import sys
+
+import pytest
+
+SIZE = 40 * 2**20 + 1234
+
+# `heap` is fresh memory, and `expected(start, end)` is what the file holds.
+PRELUDE = """
+import ctypes, mmap, os, sys
+path, copy = sys.argv[1:]
+size = os.path.getsize(path)
+heap = mmap.mmap(-1, size + 2**20, flags=mmap.MAP_PRIVATE)
+view = memoryview(heap)
+fd, model = os.open(path, os.O_RDONLY), os.open(copy, os.O_RDONLY)
+
+def check(at, offset, count):
+    for step in range(0, count, 2**16):
+        length = min(2**16, count - step)
+        assert heap[at + step : at + step + length] == os.pread(model, length, offset + step), step
+"""
+
+
+@pytest.fixture
+def run(start_cluster, work):
+    """Runs a script after the prelude, and returns its report."""
+    cluster = start_cluster(5, memory="24M", disk="nvme")
+    for name in ("index", "copy"):
+        (work / name).write_bytes(random.Random(1).randbytes(SIZE))
+    cluster.call("seal", work / "index")
+
+    def run_script(script, node=0, **user):
+        command = [sys.executable, "-c", PRELUDE + script, work / "index", work / "copy"]
+        report = work / f"report{node}"
+        subprocess.run(cluster.job(node, command, report), check=True, timeout=120, **user)
+        return json.loads(report.read_text())
+
+    run_script.cluster = cluster
+    return run_script
+
+
+def is_shared(report):
+    """Had the file been copied into the heap, most of it would have been written to the scratch."""
+    return report["evictions"]["dirty"] * 8192 < SIZE / 4 < report["evictions"]["clean"] * 8192
+
+
+@pytest.mark.parametrize("at, offset", [(0, 0), (16, 40), (4096 + 16, 40), (7, 2**20 + 4099)])
+def test_read_at_any_alignment_fills_exactly_its_buffer(run, at, offset):
+    report = run(
+        f"""
+heap[:{at}] = b"x" * {at}
+os.lseek(fd, {offset}, os.SEEK_SET)
+count = os.fdopen(fd, "rb", 0, closefd=False).readinto(view[{at}:])
+assert count == size - {offset} and os.lseek(fd, 0, os.SEEK_CUR) == size
+check({at}, {offset}, count)
+assert heap[:{at}] == b"x" * {at} and not any(heap[{at} + count :][:20000])
+"""
+    )
+    assert is_shared(report)
+
+
+def test_fread_and_pread_share_one_copy_between_nodes_and_users(run, ordinary_user):
+    script = """
+libc = ctypes.CDLL(None)
+libc.fdopen.restype = ctypes.c_void_p
+base = ctypes.addressof(ctypes.c_char.from_buffer(heap))
+"""
+    fread = """
+stream = ctypes.c_void_p(libc.fdopen(fd, b"r"))
+assert libc.fread(ctypes.c_void_p(base), 1, 40, stream) == 40
+assert libc.fread(ctypes.c_void_p(base + 16), 1, size, stream) == size - 40
+check(16, 40, size - 40)
+"""
+    pread = """
+assert libc.pread(fd, ctypes.c_void_p(base + 4112), size, ctypes.c_long(40)) == size - 40
+assert os.lseek(fd, 0, os.SEEK_CUR) == 0
+check(4112, 40, size - 40)
+"""
+    assert is_shared(run(script + fread))
+    assert is_shared(run(script + pread, node=1, **ordinary_user))
+    nodes = run.cluster.nodes()
+    assert len({index["id"] for node in nodes for index in node["shared"]}) == 1
+    assert nodes[1]["directory"]["arrived"] * 8192 > SIZE / 2
+
+
+READ_ALL = 'assert os.fdopen(fd, "rb", 0, closefd=False).readinto(view[16:]) == size\n'
+
+
+def test_writes_forks_and_discards_change_this_heap_alone(run):
+    run(
+        READ_ALL
+        + """
+marks = range(2**20, size, 3 * 8192 + 4096)
+if os.fork() == 0:
+    for at in marks:
+        heap[at] ^= 0xFF
+    for at in marks:
+        assert heap[at] ^ 0xFF == os.pread(model, 1, at - 16)[0]
+    os._exit(0)
+assert os.wait()[1] == 0
+check(16, 0, size)
+hole = 30 * 2**20 + 4096
+heap.madvise(mmap.MADV_DONTNEED, hole, 8192)
+view.release()
+heap.resize(3 * size)
+assert not any(heap[hole : hole + 8192])
+check(16, 0, hole - 16)
+check(hole + 8192, hole + 8192 - 16, 2**20)
+"""
+    )
+    assert is_shared(run(READ_ALL + "check(16, 0, size)", node=1))
+
+
+@pytest.mark.parametrize("change", ["os.truncate(path, 0)", "open(path, 'r+b').write(bytes(size))"])
+def test_the_heap_keeps_what_it_read_when_the_file_changes(run, change):
+    run(READ_ALL + f"{change}\ncheck(16, 0, size)\ncheck(16, 0, size)")
+    assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
+
+
+def test_a_buffer_that_is_used_again_gets_each_part_of_the_file(run):
+    run(
+        """
+file = os.fdopen(fd, "rb", 0)
+for offset in range(0, size, 3 * 2**20 + 5):
+    check(0, offset, file.readinto(view[: 3 * 2**20 + 5]))
+assert file.tell() == size
+"""
+    )
+
+
+def test_a_read_into_memory_that_cannot_be_written_fails(run):
+    run(
+        """
+libc = ctypes.CDLL(None, use_errno=True)
+base = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(heap)))
+assert libc.mprotect(base, size, mmap.PROT_READ) == 0
+assert libc.read(fd, base, size) == -1 and ctypes.get_errno() == 14
+assert os.lseek(fd, 0, os.SEEK_CUR) == 0 and not any(heap[2**20 : 2**21])
+"""
+    )
+
+
+def test_the_report_says_when_sealing_a_file_that_was_read_would_have_helped(run):
+    report = run("fd = os.open(copy, os.O_RDONLY)\n" + READ_ALL + "check(16, 0, size)")
+    assert not is_shared(report)
+    assert any("seal" in note and "/copy" in note for note in report["notes"])
