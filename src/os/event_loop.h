@@ -10,6 +10,7 @@
 
 #include "core/base/timers.h"
 #include "os/fd.h"
+#include "os/polling.h"
 
 namespace pagelend {
 
@@ -31,6 +32,7 @@ class EventLoop {
 
   /// Polls instead of sleeping until then. For a reply that is due sooner than a core can wake.
   void stay_awake_until(Time time) { awake_until_ = std::max(awake_until_, time); }
+  Polling& polling() { return polling_; }
 
  private:
   friend class Watch;
@@ -45,6 +47,7 @@ class EventLoop {
   std::unordered_map<uint64_t, std::shared_ptr<Handler>> handlers_;
   uint64_t last_watch_ = 0;
   Time awake_until_{};
+  Polling polling_;
   bool stopped_ = false;
   std::mutex posted_mutex_;
   std::vector<std::function<void()>> posted_;

@@ -101,6 +101,7 @@ void Process::read_messages() {
   for (const uffd_msg& message : messages) {
     const auto& fault = message.arg.pagefault;
     if (message.event != UFFD_EVENT_PAGEFAULT || fault.address == program_.doorbell) continue;
+    job_.node.loop.polling().faulted(job_.node.now());
     faults_.serve({.address = fault.address,
                    .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
                    .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0,
