@@ -25,7 +25,8 @@ void EventLoop::run() {
 
 void EventLoop::turn() {
   const Time now = refresh_time();
-  const Time deadline = now < std::max(awake_until_, polling_.until()) ? now : std::max(now, timers_.next_deadline());
+  const Time deadline =
+      now < std::max(awake_until_, polling_.until()) ? now : std::max(now, timers_.next_deadline());
   const Duration wait = deadline - now;
   const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
   std::array<epoll_event, 64> events;  // NOLINT(*-member-init): the kernel fills it.

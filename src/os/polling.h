@@ -11,7 +11,6 @@ class Polling {
  public:
   /// A job has faulted, and waits.
   void faulted(Time now);
-  void resumed(Time now);
   /// When polling should end. It may lie in the past.
   Time until() const { return until_; }
 

@@ -132,7 +132,6 @@ bool Loader::install(Load& load, Bytes bytes) {
     return true;
   }
   count(load, page);
-  if (!load.faults.empty()) job_.node.loop.polling().resumed(job_.node.loop.refresh_time());
   if (load.receipt) load.receipt->installed = true;
   const auto arrival =
       load.faults.empty() ? Residency::Arrival::prefetched : Residency::Arrival::demanded;
