@@ -74,10 +74,10 @@ void Discovery::answer(const Peer& to) {
   context_.router.send(to, answer);
 }
 
-std::vector<Peer> Discovery::joiners(size_t limit) const {
+std::vector<Peer> Discovery::joiners() const {
   std::vector<Peer> peers;
   for (const Joiner& joiner : joiners_) {
-    if (peers.size() < limit && !roster_.contains(joiner.peer)) peers.push_back(joiner.peer);
+    if (!roster_.contains(joiner.peer)) peers.push_back(joiner.peer);
   }
   return peers;
 }

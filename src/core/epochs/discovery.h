@@ -39,8 +39,8 @@ class Discovery {
   void answer(const Peer& to);
   /// Makes the node one of the `joiners`.
   void put_forward(const Peer& peer);
-  /// Up to `limit` of the nodes that have asked this one to bring them in, and are not in yet.
-  std::vector<Peer> joiners(size_t limit) const;
+  /// The nodes that have asked this one to bring them in, and are not in yet.
+  std::vector<Peer> joiners() const;
 
  private:
   struct Joiner {

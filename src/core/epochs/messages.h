@@ -11,16 +11,20 @@ namespace pagelend {
 /// Names one attempt at an epoch. Nodes follow the greatest that they have seen.
 struct Round {
   uint64_t number = 0;
+  /// Of two rounds with one number, the one that brings more nodes together wins.
+  uint32_t members = 0;
   /// The coordinator's place in the line of succession.
   uint32_t rank = 0;
   Address coordinator;
 
   bool operator==(const Round&) const = default;
   std::strong_ordering operator<=>(const Round& other) const {
-    return std::tie(number, other.rank, coordinator) <=>
-           std::tie(other.number, rank, other.coordinator);
+    return std::tie(number, members, other.rank, coordinator) <=>
+           std::tie(other.number, other.members, rank, other.coordinator);
   }
-  static auto fields(auto& self) { return std::tie(self.number, self.rank, self.coordinator); }
+  static auto fields(auto& self) {
+    return std::tie(self.number, self.members, self.rank, self.coordinator);
+  }
 };
 
 /// The members at consecutive positions of the ring, less some.

@@ -60,7 +60,7 @@ void Rounds::joiners_wait(uint64_t number) {
 }
 
 void Rounds::coordinate() {
-  RosterChange change{roster_.digest(), discovery_.joiners(Roster::kMaxMembers)};
+  RosterChange change{roster_.digest(), discovery_.joiners()};
   if (!roster_.contains(context_.self)) change.present.push_back(context_.self);
   roster_.apply(change);
   if (!change.present.empty()) last_change_ = if_small(std::move(change));
@@ -117,8 +117,9 @@ Report Rounds::own_report() {
   const auto [summary, weight] = listener_.report(poll_.cutoff);
   Report report{.round = poll_.round,
                 .summary = summary,
-                .present = discovery_.joiners(Report::kMaxPresent),
+                .present = discovery_.joiners(),
                 .highest = succession_.highest()};
+  keep_some(report.present, Report::kMaxPresent, context_.random);
   if (weight > 0) report.weights.push_back({self.address, Amount(weight)});
   if (!roster_.contains(self) || roster_.doubted().contains(self.address)) {
     report.present.push_back(self);
@@ -178,7 +179,7 @@ void Rounds::adopt(Plan plan) {
   ++counters_.plans;
   discovery_.planned();
   succession_.planned(plan_);
-  if (!discovery_.joiners(1).empty() && !plan_.hurry) succession_.hurry();
+  if (!discovery_.joiners().empty()) succession_.hurry();
   listener_.planned(plan_for(1, phase));
 }
 

@@ -43,10 +43,11 @@ void Succession::planned(const Plan& plan) {
 }
 
 void Succession::hurry() {
-  // Nodes that return together find different contacts, of which one is enough.
+  // Nodes that return together find different contacts, of which one is enough. It goes
+  // before a hurried heir, which knows fewer of them.
   const auto delay = static_cast<int64_t>(context_.random() % 1024) * pace_.patience() / 1024;
-  hurried_turn_ =
-      std::min(hurried_turn_, std::max(began_ + pace_.hurried(), context_.now()) + delay);
+  hurried_turn_ = std::min(
+      hurried_turn_, std::max(began_ + pace_.hurried() - pace_.patience(), context_.now()) + delay);
   turn_.no_later_than(hurried_turn_);
 }
 

@@ -14,7 +14,9 @@ class Succession {
   Succession(Context& context, Pace pace, const Roster& roster, std::function<void()> take_over);
 
   /// The round that this node would start now.
-  Round next_round() const { return {next_number_, rank_, context_.self.address}; }
+  Round next_round() const {
+    return {next_number_, static_cast<uint32_t>(roster_.size()), rank_, context_.self.address};
+  }
   uint64_t highest() const { return next_number_ - 1; }
   /// The next round must have a higher number than this.
   void pass(uint64_t number) { next_number_ = std::max(next_number_, number + 1); }
