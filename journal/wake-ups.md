@@ -1,0 +1,63 @@
+# Wake-ups on the fault path
+
+## Problem
+
+The node saw a remote fault take 176 µs, and the job saw it take 245 µs. The rest was two sleeping
+cores: the node's, woken by the fault, and the job's, woken by the page. With 16 threads and no delay
+the node served 40,000 faults a second, and its profile had 43% in waking faulting threads and 22% in
+waking lenders. On these virtual machines one wake-up costs its caller about 10 µs, and the sleeper
+30 to 40 µs more.
+
+## One thread: who stays awake
+
+`pagelend-access random 90 1` under the test conditions, on four otherwise idle 8-core VMs. The
+median wait as the job sees it, one figure for each VM.
+
+| Option | Median, µs | Extra CPU |
+|---|---|---|
+| Everybody sleeps | 234, 245, 246, 251 | |
+| The node polls | 199, 202, 212, 203 | up to one core |
+| An idle-priority thread keeps the job's core awake | 234, 234, 239, 244 | one core, idle priority |
+| Both | 197, 188, 199, 202 | two cores |
+| Idle-priority threads on both cores, and no polling | 223, 219, 235, 232 | two cores, idle priority |
+
+Then when to poll (commit 58549a3), in accesses a second over all jobs, two runs each. That build
+also sampled registers for run-ahead, and the VMs with four and six jobs were visibly disturbed by
+their neighbours.
+
+| Option | 1 job | 2 jobs | 4 jobs | 6 jobs |
+|---|---|---|---|---|
+| Never | 11,497; 12,128 | 22,652; 22,753 | 31,920; 22,592 | 37,478; 47,095 |
+| For 400 µs after each fault | 14,729; 15,639 | 29,711; 30,287 | 28,097; 59,379 | 41,449; 43,901 |
+| The same, unless it is being preempted | 14,697; 15,437 | 29,698; 29,486 | 27,724; 49,414 | 43,395; 43,090 |
+| For 80 µs after each install | 13,083; 13,838 | 26,066; 25,873 | 35,322; 48,578 | 51,132; 48,908 |
+
+The third is kept. It gains 28% where there is a core to spare, and it also covers the wait for the
+reply, which on a real network nobody can time. On a crowded machine the runs do not separate the
+options. There, with a load of 70 on 32 cores, polling without the guard took p99 from 330 µs to
+1,150 µs, because a poller uses up its share and is then made to wait.
+
+Serving the fault on the faulting thread's own core measures best in isolation, but the scheduler
+moves a woken thread away from a core on which its waker still runs. Only pinning the job prevents
+that, and programs can see their affinity, so it was not built.
+
+## Many threads: more hands
+
+Commit fc862f7 installs pages without waking, and hands the wake-ups and the small sends to up to six
+polling threads. 16 threads, no delay, 8 s, one run each at a load of 20.
+
+| Option | Remote faults | Node's CPU |
+|---|---|---|
+| One thread | 248,000 | 7.3 s |
+| Wake-ups on 5 threads | 272,000 | 16.2 s |
+| Wake-ups and sends on 3 threads | 276,000 | 13.4 s |
+| Wake-ups and sends on 6 threads | 275,000 | 13.8 s |
+
+A tenth more for twice the CPU, so it was removed. The loop's reads of the userfaultfd grew from 1.5%
+to 8% of the profile: the kernel wakes a thread while it holds that descriptor's lock, so more hands
+mostly queue. Sharding needs a userfaultfd for each range of addresses, with fork and remap events
+arriving on several in no order, and was not built.
+
+## Wrong guess
+
+Keeping the job's core awake was expected to gain as much as keeping the node's. It gains 0 to 11 µs.
