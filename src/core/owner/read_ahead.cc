@@ -12,6 +12,8 @@ constexpr int64_t kFirstWindow = 4;
 constexpr uint8_t kStepsToTrust = 2;
 /// Pages that were resident do not fault, so a trusted stream may skip this many.
 constexpr int64_t kMaxSkipped = 8;
+/// A loop finds long stretches still resident. Only a long stream that has the faults to itself may skip those.
+constexpr int64_t kMaxSkippedWindows = 8;
 
 }  // namespace
 
@@ -33,7 +35,9 @@ ReadAhead::Pages ReadAhead::on_fault(int64_t page) {
     if (distance == 0) return {};
     if (stream.stride != 0 && distance % stream.stride == 0) {
       const int64_t strides = distance / stream.stride;
-      const int64_t reach = stream.window == 0 ? 1 : stream.fetched + 1 + kMaxSkipped;
+      const bool alone = stream.window == max_window_ && stream.used + 1 == faults_;
+      const int64_t skipped = alone ? kMaxSkippedWindows * max_window_ : kMaxSkipped;
+      const int64_t reach = stream.window == 0 ? 1 : stream.fetched + 1 + skipped;
       if (strides > 0 && strides <= reach) return advance(stream, page);
     }
     if (stream.window == 0 && std::abs(distance) <= kMaxStride) near = &stream;
