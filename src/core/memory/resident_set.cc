@@ -9,12 +9,15 @@ namespace {
 constexpr size_t kMaxStagedPages = 8192;
 /// Far longer than a write takes to free its pages.
 constexpr Duration kLongestBlock = 100ms;
+/// Newcomers have this part of the resident pages, which is more than a stream reads ahead.
+constexpr size_t kNewcomersPart = 20;
 
 }  // namespace
 
 ResidentSet::ResidentSet(Context& context, Memory& memory)
     : context_(context),
       memory_(memory),
+      classes_(memory.limit()),
       batch_(std::clamp<size_t>(memory.limit() / 256, 1, 64)),
       headroom_(2 * batch_),
       evict_(context.timers, [this] { evict_ahead(); }),
@@ -42,8 +45,9 @@ void ResidentSet::detach(ResidenceId residence) { residences_[residence] = nullp
 void ResidentSet::add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arrival) {
   PL_CHECK(use.resident == 0);
   unblock_.cancel();
-  if (use.stamp != 0 && arrival == Arrival::demanded) ++reuse_.pages.at(age(use));
-  use.resident = 1;
+  if (use.stamp != 0 && arrival == Arrival::demanded) count_reuse(use);
+  if (use.evicted == 1) classes_.returned(use);
+use.resident = 1;
   stamp(use);
   ++size_;
   enqueue(residence, key, use);
@@ -51,10 +55,10 @@ void ResidentSet::add(ResidenceId residence, uint64_t key, PageUse& use, Arrival
 }
 
 void ResidentSet::touch(PageUse& use) {
-  ++reuse_.pages.at(age(use));
+  count_reuse(use);
   ages_.remove(use.stamp, context_.now());
   stamp(use);
-  use.credit = 1;
+  use.touched = 1;
 }
 
 void ResidentSet::remove(PageUse& use) {
@@ -62,7 +66,8 @@ void ResidentSet::remove(PageUse& use) {
   leaving_ -= use.leaving;
   --size_;
   ages_.remove(use.stamp, context_.now());
-  use.resident = use.leaving = use.credit = 0;
+  if (use.leaving == 1) classes_.evicted(use, context_.now());
+  use.resident = use.leaving = use.touched = 0;
   memory_.demand_grew();
 }
 
@@ -74,7 +79,15 @@ void ResidentSet::keep(ResidenceId residence, uint64_t key, PageUse& use) {
   evict_.no_later_than(context_.now() + 1ms);
 }
 
-Age ResidentSet::age(const PageUse& use) const { return age_of(since(use.stamp, context_.now())); }
+// A page that has been resident for long may have been in use all the while.
+Age ResidentSet::age(const PageUse& use) const {
+  const Duration unseen = since(use.stamp, context_.now());
+  return age_of(use.heat == 0 ? unseen : std::min(unseen, classes_.usual_absence(use)));
+}
+
+void ResidentSet::count_reuse(const PageUse& use) {
+  ++reuse_.pages.at(age_of(since(use.stamp, context_.now())));
+}
 
 void ResidentSet::shed(size_t pages) {
   to_shed_ = pages;
@@ -91,24 +104,66 @@ void ResidentSet::stamp(PageUse& use) {
   ages_.add(use.stamp, context_.now());
 }
 
-// Entries of removed pages stay queued until they reach the front or outnumber the others. A page
-// that returns meanwhile gets a second entry, and `queued` lets only one of the two count.
 void ResidentSet::enqueue(ResidenceId residence, uint64_t key, PageUse& use) {
-  use.queued = 1;
-  queue_.push_back({key, residence});
-  if (queue_.size() < 2 * size_ + 1024) return;
-  std::erase_if(queue_, [this](Entry entry) {
-    PageUse* live = use_of(entry);
-    if (live != nullptr) live->queued = 0;
-    return live == nullptr;
-  });
-  for (const Entry entry : queue_) residences_[entry.residence]->use_of(entry.key)->queued = 1;
+  use.mark = ++last_ticket_ & PageUse::kMarkMask;
+  newcomers_.push({key, residence, use.mark});
+  ++entries_;
+  for (int moved = 0; moved < 2 && newcomers_.size() > size_ / kNewcomersPart + 1; ++moved) {
+    const Entry entry = newcomers_.pop_oldest();
+    if (const PageUse* settled = use_of(entry)) {
+      queues_.at(PageClasses::class_of(*settled)).push(entry);
+    } else {
+      --entries_;
+    }
+  }
+  if (entries_ > size_ + size_ / 4 + batch_) sweep();
 }
 
 PageUse* ResidentSet::use_of(Entry entry) const {
   Residence* residence = residences_[entry.residence];
   PageUse* use = residence != nullptr ? residence->use_of(entry.key) : nullptr;
-  return use != nullptr && use->resident == 1 && use->queued == 1 ? use : nullptr;
+  const bool queued = use != nullptr && use->resident == 1 && use->leaving == 0;
+  return queued && use->mark == entry.ticket ? use : nullptr;
+}
+
+// At least one entry in five is stale, so eight steps clear more than a new page adds.
+void ResidentSet::sweep() {
+  constexpr int kSteps = 8;
+  for (PageQueue& queue : queues_) {
+    entries_ -= queue.size();
+    for (int step = 0; step < kSteps; ++step) {
+      queue.sweep([this](Entry entry) { return use_of(entry) != nullptr; });
+    }
+    entries_ += queue.size();
+  }
+}
+
+std::optional<ResidentSet::Entry> ResidentSet::next_victim(bool oldest) {
+  while (entries_ > 0) {
+    PageClasses::Each<size_t> sizes{};
+    std::ranges::transform(queues_, sizes.begin(), &PageQueue::size);
+    const bool settled = entries_ > newcomers_.size();
+    auto source = settled ? classes_.choose(sizes) : PageClasses::Source{};
+source.newest &= !oldest;
+    PageQueue& queue = settled ? queues_.at(source.page_class) : newcomers_;
+    while (queue.size() > 0) {
+      const Entry entry = source.newest ? queue.pop_newest() : queue.pop_oldest();
+      PageUse* use = use_of(entry);
+      if (use != nullptr && use->touched == 1) {
+        use->touched = 0;
+        PageClasses::promote(*use);
+        queues_.at(PageClasses::class_of(*use)).push(entry);
+        continue;
+      }
+      --entries_;
+      if (use == nullptr) continue;
+      use->leaving = 1;
+      use->was_newest = source.newest ? 1 : 0;
+      ++leaving_;
+      return entry;
+    }
+  }
+  return std::nullopt;
 }
 
 // A dirty victim frees nothing until it is written, so evicting goes on until a sixteenth of memory
@@ -131,23 +186,13 @@ void ResidentSet::unblock() {
 
 void ResidentSet::evict_ahead() {
   const size_t missing = shortfall();
-  size_t wanted = (missing == 0 ? 0 : std::max(missing, batch_)) + std::exchange(to_shed_, 0);
+  const size_t shed = std::exchange(to_shed_, 0);
+size_t wanted = (missing == 0 ? 0 : std::max(missing, batch_)) + shed;
   std::map<ResidenceId, std::vector<uint64_t>> victims;
-  while (wanted > 0 && !queue_.empty()) {
-    const Entry entry = queue_.front();
-    queue_.pop_front();
-    PageUse* use = use_of(entry);
-    if (use == nullptr) continue;
-    if (use->credit > 0) {
-      --use->credit;
-      queue_.push_back(entry);
-      continue;
-    }
-    use->queued = 0;
-    use->leaving = 1;
-    ++leaving_;
-    --wanted;
-    victims[static_cast<ResidenceId>(entry.residence)].push_back(uint64_t{entry.key});
+  for (; wanted > 0; --wanted) {
+    const std::optional<Entry> victim = next_victim(wanted <= shed);
+    if (!victim) break;
+    victims[static_cast<ResidenceId>(victim->residence)].push_back(uint64_t{victim->key});
   }
   for (const auto& [residence, keys] : victims) residences_[residence]->evict(keys);
 }

@@ -1,23 +1,15 @@
 #pragma once
 
-#include <deque>
+#include <optional>
 #include <vector>
 
 #include "core/base/age_counter.h"
 #include "core/base/context.h"
 #include "core/memory/memory.h"
+#include "core/memory/page_classes.h"
+#include "core/memory/page_queue.h"
 
 namespace pagelend {
-
-/// What the replacement policy remembers of a page. A front door keeps one beside each page,
-/// resident or not, starts it zeroed and leaves its content to ResidentSet.
-struct PageUse {
-  uint32_t stamp : 24 = 0;
-  uint32_t credit : 5 = 0;
-  uint32_t queued : 1 = 0;
-  uint32_t resident : 1 = 0;
-  uint32_t leaving : 1 = 0;
-};
 
 /// Somewhere that pages are resident: a job's address space or a volume's cache. It names its pages
 /// by keys of at most 48 bits.
@@ -53,7 +45,7 @@ class ResidentSet {
   void remove(PageUse& use);
   /// The victim could not be evicted, and stays.
   void keep(ResidenceId residence, uint64_t key, PageUse& use);
-  /// The time since the page was last known to be used.
+  /// The time since the page was last used, as far as faults tell.
   Age age(const PageUse& use) const;
 
   size_t size() const { return size_; }
@@ -69,14 +61,14 @@ class ResidentSet {
   void add_headroom(ptrdiff_t pages);
 
  private:
-  struct Entry {
-    uint64_t key : 48;
-    uint64_t residence : 16;
-  };
+  using Entry = PageQueue::Entry;
 
+  void count_reuse(const PageUse& use);
   void stamp(PageUse& use);
   void enqueue(ResidenceId residence, uint64_t key, PageUse& use);
   PageUse* use_of(Entry entry) const;
+  void sweep();
+  std::optional<Entry> next_victim(bool oldest);
   size_t shortfall() const;
   void unblock();
   void evict_ahead();
@@ -84,7 +76,12 @@ class ResidentSet {
   Context& context_;
   Memory& memory_;
   std::vector<Residence*> residences_;
-  std::deque<Entry> queue_;
+  /// Every page waits here first, so that it is used before it can be evicted.
+  PageQueue newcomers_;
+  PageClasses classes_;
+  PageClasses::Each<PageQueue> queues_;
+  size_t entries_ = 0;
+  uint32_t last_ticket_ = 0;
   AgeCounter ages_;
   AgeHistogram reuse_;
   size_t size_ = 0;

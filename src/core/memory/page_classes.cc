@@ -1,0 +1,130 @@
+#include "core/memory/page_classes.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <optional>
+#include <utility>
+
+namespace pagelend {
+namespace {
+
+// Absences are in memories: 1 is as many evictions as the node has frames.
+constexpr double kFirstAbsence = 1.0 / 10;
+constexpr double kLongestAbsence = 2;
+/// The weight of a page's latest absence in its mean.
+constexpr double kLatest = 0.15;
+/// A victim that stays away for much longer than this is as good as one that never returns.
+constexpr double kHorizon = 0.25;
+/// What happened much longer ago than this is forgotten.
+constexpr double kRecall = 0.25;
+/// A class without evidence counts as having seen this many returns, at the rate that its name
+/// says.
+constexpr double kPriorReturns = 0.5;
+/// Other things being equal, a newer page is likelier to be in use.
+constexpr double kNewestWeight = 0.5;
+constexpr double kLeastWeight = 1.0 / 4096;
+constexpr size_t kReviewsInMemory = 256;
+
+// Heat is the logarithm of the mean absence: 1 at the longest, and this much more for each halving.
+constexpr unsigned kHeatInClass = 16;
+constexpr unsigned kMaxHeat = 255;
+
+double absence_of(unsigned heat) {
+  return heat == 0 ? kFirstAbsence : kLongestAbsence * std::exp2((1.0 - heat) / kHeatInClass);
+}
+
+uint8_t heat_of(double absence) {
+  const double heat = 1.5 + kHeatInClass * std::log2(kLongestAbsence / absence);
+  return static_cast<uint8_t>(std::clamp<double>(heat, 1, kMaxHeat));
+}
+
+}  // namespace
+
+PageClasses::PageClasses(size_t memory_pages)
+    : memory_(static_cast<double>(memory_pages)),
+      mark_shift_(static_cast<unsigned>(std::bit_width(memory_pages >> 14U))),
+      evictions_in_review_(std::max<size_t>(memory_pages / kReviewsInMemory, 1)),
+      victims_in_turn_(std::clamp<size_t>(memory_pages / 256, 1, kRunPages)) {}
+
+size_t PageClasses::class_of(const PageUse& use) {
+  if (use.heat == 0) return 0;
+  return std::clamp<size_t>((use.heat - 1U) / kHeatInClass, 1, kCount - 1);
+}
+
+PageClasses::Source PageClasses::choose(const Each<size_t>& pages) {
+  if (turn_left_ == 0 || pages[turn_ / 2] == 0) {
+    turn_ = next_turn(pages);
+    turn_left_ = victims_in_turn_;
+  }
+  --turn_left_;
+  return {turn_ / 2, turn_ % 2 == 1};
+}
+
+size_t PageClasses::next_turn(const Each<size_t>& pages) {
+  double heaviest = 0;
+  for (size_t i = 0; i < records_.size(); ++i) {
+    if (pages[i / 2] > 0) heaviest = std::max(heaviest, records_[i].weight);
+  }
+  const auto share = [&](size_t i) {
+    return static_cast<double>(pages[i / 2]) *
+           std::max(records_[i].weight, heaviest * kLeastWeight);
+  };
+  double total = 0;
+  for (size_t i = 0; i < records_.size(); ++i) total += share(i);
+  std::optional<size_t> chosen;
+  for (size_t i = 0; i < records_.size(); ++i) {
+    records_[i].owed = pages[i / 2] == 0 ? 0 : records_[i].owed + share(i) / total;
+    if (pages[i / 2] > 0 && (!chosen || records_[i].owed > records_[*chosen].owed)) chosen = i;
+  }
+  records_[*chosen].owed -= 1;
+  return *chosen;
+}
+
+void PageClasses::evicted(PageUse& use, Time now) {
+  if (evictions_ % evictions_in_review_ == 0) review(now);
+  use.evicted = 1;
+  use.mark = (++evictions_ >> mark_shift_) & PageUse::kMarkMask;
+  records_[source_of(use)].away += 1;
+}
+
+void PageClasses::returned(PageUse& use) {
+  const uint64_t marks = ((evictions_ >> mark_shift_) - use.mark) & PageUse::kMarkMask;
+  const double absence = static_cast<double>((marks << mark_shift_) + 1) / memory_;
+  const double counts_for = std::exp(-absence / kHorizon);
+  Record& record = records_[source_of(use)];
+  record.away -= counts_for;
+  record.returns += counts_for;
+  use.evicted = 0;
+  use.heat = heat_of(std::lerp(absence_of(use.heat), std::min(absence, kLongestAbsence), kLatest));
+}
+
+void PageClasses::promote(PageUse& use) {
+  use.heat = heat_of(use.heat == 0 ? 1.0 / 3 : absence_of(use.heat) / 2);
+}
+
+Duration PageClasses::usual_absence(const PageUse& use) const {
+  const double seconds = seconds_an_eviction_ * memory_ / records_[source_of(use)].rate;
+  return Duration(static_cast<int64_t>(std::min(seconds, 1e6) * 1e9));
+}
+
+void PageClasses::review(Time now) {
+  const double step = static_cast<double>(evictions_in_review_) / memory_;
+  const double recalled = std::exp(-step / kRecall);
+  const double in_sight = std::exp(-step / kHorizon);
+  for (size_t i = 0; i < records_.size(); ++i) {
+    Record& record = records_[i];
+    record.time_away = record.time_away * recalled + step * std::max(record.away, 0.0);
+    record.returns *= recalled;
+    record.away *= in_sight;
+    record.rate =
+        (record.returns + kPriorReturns) / (record.time_away + kPriorReturns / (1U << i / 2));
+    record.weight = (i % 2 == 0 ? 1 : kNewestWeight) / (record.rate * record.rate);
+  }
+  if (const Time last = std::exchange(reviewed_, now); last != kNever) {
+    const double seconds = std::chrono::duration<double>(now - last).count() / (step * memory_);
+    seconds_an_eviction_ = std::lerp(seconds, seconds_an_eviction_, recalled);
+  }
+}
+
+}  // namespace pagelend

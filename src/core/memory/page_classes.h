@@ -1,0 +1,76 @@
+#pragma once
+
+#include <array>
+
+#include "core/base/types.h"
+#include "core/memory/page_use.h"
+
+namespace pagelend {
+
+/// Learns which pages to keep from faults alone, since the pager sees no hits.
+///
+/// Pages fall into classes by how soon they came back after their evictions. A class has two
+/// sources of victims: its oldest pages, and its newest, which is what suits a loop. Each source has
+/// a measured rate at which its victims return, and gives victims in inverse proportion to the square
+/// of that rate. Every source gives a few, so one whose pages have gone cold is found out. Time is
+/// counted in evictions.
+class PageClasses {
+ public:
+  /// Class 0 has the pages that never came back, and each class after 1 returns twice as soon.
+  static constexpr size_t kCount = 8;
+  template <class T>
+  using Each = std::array<T, kCount>;
+
+  explicit PageClasses(size_t memory_pages);
+
+  static size_t class_of(const PageUse& use);
+
+  struct Source {
+    size_t page_class = 0;
+    bool newest = false;
+  };
+  /// Where the next victim comes from, given how many pages each class has. Not all have none.
+  Source choose(const Each<size_t>& pages);
+
+  void evicted(PageUse& use, Time now);
+  /// An evicted page is resident again.
+  void returned(PageUse& use);
+  /// The page was seen in use before its turn came, which raises it a class.
+  static void promote(PageUse& use);
+
+  /// How long victims like this page have lately stayed away.
+  Duration usual_absence(const PageUse& use) const;
+
+ private:
+  /// Each sum fades, and a victim counts for less the longer it is away.
+  struct Record {
+    double away = 0;
+    double time_away = 0;
+    double returns = 0;
+    /// Returns for each victim and unit of time.
+    double rate = 1;
+    double weight = 1;
+    /// Victims that it owes.
+    double owed = 0;
+  };
+
+  static size_t source_of(const PageUse& use) { return 2 * class_of(use) + use.was_newest; }
+  size_t next_turn(const Each<size_t>& pages);
+  void review(Time now);
+
+  double memory_;
+  /// PageUse::mark counts evictions in units of two to this power.
+  unsigned mark_shift_;
+  uint64_t evictions_in_review_;
+  /// A source gives several victims in a row, which keeps neighbours together.
+  size_t victims_in_turn_;
+  size_t turn_ = 0;
+  size_t turn_left_ = 0;
+  uint64_t evictions_ = 0;
+  Time reviewed_ = kNever;
+  double seconds_an_eviction_ = 0;
+  /// For the oldest and the newest end of each class, in turn.
+  std::array<Record, 2 * kCount> records_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstdint>
+
+namespace pagelend {
+
+/// What the replacement policy remembers of a page. A front door keeps one beside each page,
+/// resident or not, starts it zeroed and leaves its content to ResidentSet.
+struct PageUse {
+  static constexpr uint32_t kMarkMask = (1U << 24U) - 1;
+
+  uint32_t stamp : 24 = 0;
+  uint32_t resident : 1 = 0;
+  uint32_t leaving : 1 = 0;
+  uint32_t touched : 1 = 0;
+  /// It left as a victim, and has not been back since.
+  uint32_t evicted : 1 = 0;
+  /// It was taken from the newest end of its class.
+  uint32_t was_newest : 1 = 0;
+  /// While it is queued, the ticket of its entry. From its eviction on, when that was.
+  uint32_t mark : 24 = 0;
+  /// How soon it has come back after its evictions. Zero if it never has.
+  uint32_t heat : 8 = 0;
+};
+
+}  // namespace pagelend

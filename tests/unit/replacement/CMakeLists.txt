@@ -1,0 +1,1 @@
+pagelend_test(replacement_test pagelend_sim_experiments)

@@ -1,0 +1,81 @@
+#include "core/memory/resident_set.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/world/host.h"
+
+namespace pagelend {
+namespace {
+
+class ResidentSetTest : public testing::Test, public Residence {
+ protected:
+  static constexpr size_t kLimit = 1024;
+
+  void add(uint64_t key) {
+    memory.force_charge(1);
+    set.add(id, key, uses[key], ResidentSet::Arrival::demanded);
+    world.run_for(100us);
+  }
+  void remove(uint64_t key) {
+    set.remove(uses[key]);
+    memory.release(1);
+  }
+  PageUse* use_of(uint64_t key) override {
+    ++lookups;
+    return &uses.at(key);
+  }
+  void evict(std::span<const uint64_t> keys) override {
+    for (const uint64_t key : keys) remove(key);
+    victims.insert(victims.end(), keys.begin(), keys.end());
+  }
+
+  sim::World world{1};
+  sim::Host host{world, 0};
+  Memory memory{host.context().timers, kLimit, 32};
+  ResidentSet set{host.context(), memory};
+  ResidentSet::ResidenceId id = set.attach(*this);
+  std::vector<PageUse> uses{4 * kLimit};
+  std::vector<uint64_t> victims;
+  size_t lookups = 0;
+};
+
+TEST_F(ResidentSetTest, AWaitingChargeIsServedWhateverElseHoldsMemory) {
+  memory.force_charge(kLimit / 2);
+  for (uint64_t key = 0; key < kLimit / 2 - 16; ++key) add(key);
+  bool charged = false;
+  memory.charge(kRunPages, [&] { charged = true; });
+  EXPECT_TRUE(world.run_until([&] { return charged; }, 200ms));
+}
+
+TEST_F(ResidentSetTest, APageStaysUntilOthersHaveArrivedAfterIt) {
+  Random random(1);
+  std::vector<size_t> arrived(uses.size());
+  for (size_t arrivals = 0; arrivals < 50 * kLimit; victims.clear()) {
+    const uint64_t key = random() % (random() % 8 == 0 ? uses.size() : kLimit * 9 / 10);
+    if (uses[key].resident == 1) continue;
+    arrived[key] = ++arrivals;
+    add(key);
+    for (const uint64_t victim : victims) ASSERT_GE(arrivals - arrived[victim], kLimit / 40);
+  }
+}
+
+TEST_F(ResidentSetTest, UnmappedPagesLeaveNothingToWadeThrough) {
+  for (uint64_t key = 0; key < kLimit / 2; ++key) add(key);
+  for (uint64_t round = 0; round < 100'000; ++round) {
+    const uint64_t key = 100 + round % 200;
+    remove(key);
+    uses[key] = {};
+    lookups = 0;
+    add(key);
+    ASSERT_LT(lookups, 100);
+  }
+  lookups = 0;
+  set.shed(kLimit);
+  world.run_for(1ms);
+  EXPECT_LT(lookups, kLimit);
+  ASSERT_EQ(victims.size(), kLimit / 2);
+  EXPECT_EQ(victims.front(), 0);
+}
+
+}  // namespace
+}  // namespace pagelend
