@@ -104,7 +104,8 @@ void PageClasses::promote(PageUse& use) {
 }
 
 Duration PageClasses::usual_absence(const PageUse& use) const {
-  const double seconds = seconds_an_eviction_ * memory_ / records_[source_of(use)].rate;
+  const double absence = std::min(1 / records_[source_of(use)].rate, kLongestAbsence);
+  const double seconds = seconds_an_eviction_ * memory_ * absence;
   return Duration(static_cast<int64_t>(std::min(seconds, 1e6) * 1e9));
 }
 

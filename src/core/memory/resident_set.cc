@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxStagedPages = 8192;
 /// Far longer than a write takes to free its pages.
 constexpr Duration kLongestBlock = 100ms;
+/// A few round trips.
+constexpr Duration kSettling = 1ms;
 /// Newcomers have this part of the resident pages, which is more than a stream reads ahead.
 constexpr size_t kNewcomersPart = 20;
 
@@ -23,7 +25,7 @@ ResidentSet::ResidentSet(Context& context, Memory& memory)
       evict_(context.timers, [this] { evict_ahead(); }),
       unblock_(context.timers, [this] { unblock(); }) {
   memory_.demand_grew = [this] {
-    if (shortfall() > 0) evict_.soon();
+    if (shortfall() > 0) evict_.no_later_than(pressed() ? context_.now() : evicted_at_ + kSettling);
     if (memory_.awaited() == 0) {
       unblock_.cancel();
     } else {
@@ -47,9 +49,10 @@ void ResidentSet::add(ResidenceId residence, uint64_t key, PageUse& use, Arrival
   unblock_.cancel();
   if (use.stamp != 0 && arrival == Arrival::demanded) count_reuse(use);
   if (use.evicted == 1) classes_.returned(use);
-use.resident = 1;
+  use.resident = 1;
   stamp(use);
   ++size_;
+  ++arrivals_;
   enqueue(residence, key, use);
   memory_.demand_grew();
 }
@@ -79,10 +82,10 @@ void ResidentSet::keep(ResidenceId residence, uint64_t key, PageUse& use) {
   evict_.no_later_than(context_.now() + 1ms);
 }
 
-// A page that has been resident for long may have been in use all the while.
+// A page may have been in use all the while that it was resident. How long it will go unused is
+// as good a measure, and is known.
 Age ResidentSet::age(const PageUse& use) const {
-  const Duration unseen = since(use.stamp, context_.now());
-  return age_of(use.heat == 0 ? unseen : std::min(unseen, classes_.usual_absence(use)));
+  return age_of(use.heat == 0 ? since(use.stamp, context_.now()) : classes_.usual_absence(use));
 }
 
 void ResidentSet::count_reuse(const PageUse& use) {
@@ -144,7 +147,7 @@ std::optional<ResidentSet::Entry> ResidentSet::next_victim(bool oldest) {
     std::ranges::transform(queues_, sizes.begin(), &PageQueue::size);
     const bool settled = entries_ > newcomers_.size();
     auto source = settled ? classes_.choose(sizes) : PageClasses::Source{};
-source.newest &= !oldest;
+    source.newest &= !oldest;
     PageQueue& queue = settled ? queues_.at(source.page_class) : newcomers_;
     while (queue.size() > 0) {
       const Entry entry = source.newest ? queue.pop_newest() : queue.pop_oldest();
@@ -177,6 +180,12 @@ size_t ResidentSet::shortfall() const {
   return std::min(wanted, kept) - room;
 }
 
+// Otherwise the last victims are given time to reach their lender, or each batch would call for
+// another until the most pages are in transit, and that much memory would then lie unused.
+bool ResidentSet::pressed() const {
+  return 2 * arrivals_ >= batch_ || memory_.awaited() > 0 || 2 * memory_.room() < batch_;
+}
+
 // Charges have waited and no page has arrived, so what looked like pages in transit is staying.
 void ResidentSet::unblock() {
   if (memory_.awaited() == 0) return;
@@ -187,7 +196,10 @@ void ResidentSet::unblock() {
 void ResidentSet::evict_ahead() {
   const size_t missing = shortfall();
   const size_t shed = std::exchange(to_shed_, 0);
-size_t wanted = (missing == 0 ? 0 : std::max(missing, batch_)) + shed;
+  size_t wanted = (missing == 0 ? 0 : std::max(missing, batch_)) + shed;
+  if (wanted == 0) return;
+  evicted_at_ = context_.now();
+  arrivals_ = 0;
   std::map<ResidenceId, std::vector<uint64_t>> victims;
   for (; wanted > 0; --wanted) {
     const std::optional<Entry> victim = next_victim(wanted <= shed);

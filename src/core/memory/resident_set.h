@@ -45,7 +45,7 @@ class ResidentSet {
   void remove(PageUse& use);
   /// The victim could not be evicted, and stays.
   void keep(ResidenceId residence, uint64_t key, PageUse& use);
-  /// The time since the page was last used, as far as faults tell.
+  /// The time since the page was last used, estimated from what faults tell.
   Age age(const PageUse& use) const;
 
   size_t size() const { return size_; }
@@ -70,6 +70,7 @@ class ResidentSet {
   void sweep();
   std::optional<Entry> next_victim(bool oldest);
   size_t shortfall() const;
+  bool pressed() const;
   void unblock();
   void evict_ahead();
 
@@ -85,6 +86,9 @@ class ResidentSet {
   AgeCounter ages_;
   AgeHistogram reuse_;
   size_t size_ = 0;
+  /// The last eviction, and the pages that have arrived since.
+  Time evicted_at_{};
+  size_t arrivals_ = 0;
   size_t to_shed_ = 0;
   size_t leaving_ = 0;
   size_t batch_;
