@@ -35,7 +35,7 @@ struct PagerContext {
   /// candidates for eviction nor on their way out, so others must go in their place.
   void set_fixed(size_t& total, size_t& mine, size_t pages) {
     if (pages == mine) return;
-    cache.resident.add_headroom(static_cast<ptrdiff_t>(pages - mine));
+    cache.resident.add_fixed(static_cast<ptrdiff_t>(pages - mine));
     total += pages - std::exchange(mine, pages);
   }
 

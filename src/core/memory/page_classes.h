@@ -10,10 +10,10 @@ namespace pagelend {
 /// Learns which pages to keep from faults alone, since the pager sees no hits.
 ///
 /// Pages fall into classes by how soon they came back after their evictions. A class has two
-/// sources of victims: its oldest pages, and its newest, which is what suits a loop. Each source has
-/// a measured rate at which its victims return, and gives victims in inverse proportion to the square
-/// of that rate. Every source gives a few, so one whose pages have gone cold is found out. Time is
-/// counted in evictions.
+/// sources of victims: its oldest pages, and its newest, which is what suits a loop. Each source
+/// has a measured rate at which its victims return, and gives victims in inverse proportion to the
+/// square of that rate. Every source gives a few, so one whose pages have gone cold is found out.
+/// Time is counted in evictions.
 class PageClasses {
  public:
   /// Class 0 has the pages that never came back, and each class after 1 returns twice as soon.

@@ -102,6 +102,11 @@ void ResidentSet::add_headroom(ptrdiff_t pages) {
   memory_.demand_grew();
 }
 
+void ResidentSet::add_fixed(ptrdiff_t pages) {
+  fixed_ += static_cast<size_t>(pages);
+  memory_.demand_grew();
+}
+
 void ResidentSet::stamp(PageUse& use) {
   use.stamp = stamp_of(context_.now()) & kStampMask;
   ages_.add(use.stamp, context_.now());
@@ -174,7 +179,7 @@ std::optional<ResidentSet::Entry> ResidentSet::next_victim(bool oldest) {
 size_t ResidentSet::shortfall() const {
   const size_t room = memory_.usable() + leaving_;
   const size_t wanted = memory_.own() + memory_.awaited() + headroom_;
-  const size_t kept = size_ + headroom_ + std::min<size_t>(memory_.awaited(), kRunPages) +
+  const size_t kept = size_ + fixed_ + headroom_ + std::min<size_t>(memory_.awaited(), kRunPages) +
                       std::min(memory_.limit() / 16, kMaxStagedPages);
   if (wanted <= room || kept <= room) return 0;
   return std::min(wanted, kept) - room;

@@ -59,6 +59,9 @@ class ResidentSet {
 
   /// Keeps this much more room than usual, for bulk reads. Negative to undo.
   void add_headroom(ptrdiff_t pages);
+  /// This many more charged pages are neither in this set nor on their way out, so that others must
+  /// go in their place. Negative to undo.
+  void add_fixed(ptrdiff_t pages);
 
  private:
   using Entry = PageQueue::Entry;
@@ -91,6 +94,7 @@ class ResidentSet {
   size_t arrivals_ = 0;
   size_t to_shed_ = 0;
   size_t leaving_ = 0;
+  size_t fixed_ = 0;
   size_t batch_;
   size_t headroom_;
   Timer evict_;

@@ -30,7 +30,7 @@ class Heap final : public Region {
   void create(PageIndex /*index*/, Page& page) override {
     page.content = node_.cache.context.random();
   }
-  void write_back(Page& page, Frame frame, Age age) override {
+  void write_back(Page& page, Frame&& frame, Age age) override {
     page.slot = scratch_.store(std::move(frame), age);
   }
   void release_slot(Page& page) {

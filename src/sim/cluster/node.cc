@@ -20,9 +20,8 @@ Node::Node(World& world, Verdict& verdict, NodeIndex index, const NodeOptions& o
       disk(host.context().timers, scaled(options.disk, world.page_bytes())) {}
 
 std::vector<Address> seeds_for(size_t nodes) {
-  std::vector<Address> seeds;
-  for (NodeIndex node = 0; node < std::min(nodes, kSeeds); ++node)
-    seeds.push_back(address_of(node));
+  std::vector<Address> seeds(std::min(nodes, kSeeds));
+  for (NodeIndex node = 0; node < seeds.size(); ++node) seeds[node] = address_of(node);
   return seeds;
 }
 

@@ -67,7 +67,7 @@ class Region : private Residence {
   /// Gives an untouched page its first content.
   virtual void create(PageIndex index, Page& page) = 0;
   /// Stores an evicted page that has no slot.
-  virtual void write_back(Page& /*page*/, Frame /*frame*/, Age /*age*/) {}
+  virtual void write_back(Page& /*page*/, Frame&& /*frame*/, Age /*age*/) {}
 
   void drop(Page& page);
   void fail(std::string_view reason);

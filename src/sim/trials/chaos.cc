@@ -56,7 +56,7 @@ void Chaos::tell(std::string_view fault, NodeIndex node, Duration lasting) {
 }
 
 void Chaos::for_a_while(std::string_view fault, NodeIndex node, std::function<void()> undo) {
-  const Duration longest = one_of<Duration>(world_.random, {10ms, 100ms, epoch_, 6 * epoch_});
+  const auto longest = one_of<Duration>(world_.random, {10ms, 100ms, epoch_, 6 * epoch_});
   const Duration lasting = between(world_.random, 0ns, longest);
   tell(fault, node, lasting);
   world_.scheduler.in(lasting, [&pending = undos_.emplace_back(std::move(undo))] {

@@ -8,6 +8,7 @@ namespace pagelend::sim {
 namespace {
 
 constexpr PageIndex kMemory = 2048;
+constexpr PageIndex kUsable = kMemory * 63 / 64;
 
 PageTrace trace_of(size_t uses, const std::function<uint64_t(size_t, Random&)>& page) {
   Random random(1);
@@ -24,7 +25,7 @@ PageTrace trace_of(size_t uses, const std::function<uint64_t(size_t, Random&)>& 
 double misses_against(const std::string& yardstick, const PageTrace& trace,
                       const std::string& policy = "pagelend") {
   return static_cast<double>(replace(policy, trace, kMemory).misses) /
-         static_cast<double>(replace(yardstick, trace, kMemory * 63 / 64).misses);
+         static_cast<double>(replace(yardstick, trace, kUsable).misses);
 }
 
 TEST(Replacement, FindsAHotSetWithoutSeeingHits) {

@@ -25,7 +25,12 @@ class ResidentSetTest : public testing::Test, public Residence {
     return &uses.at(key);
   }
   void evict(std::span<const uint64_t> keys) override {
-    for (const uint64_t key : keys) remove(key);
+    for (const uint64_t key : keys) {
+      remove(key);
+      if (!lends) continue;
+      in_transit.push_back(memory.take_frame());
+      lends();
+    }
     victims.insert(victims.end(), keys.begin(), keys.end());
   }
 
@@ -37,6 +42,9 @@ class ResidentSetTest : public testing::Test, public Residence {
   std::vector<PageUse> uses{4 * kLimit};
   std::vector<uint64_t> victims;
   size_t lookups = 0;
+  /// If set, a victim keeps a frame, and this is called.
+  std::function<void()> lends;
+  std::vector<Frame> in_transit;
 };
 
 TEST_F(ResidentSetTest, AWaitingChargeIsServedWhateverElseHoldsMemory) {
@@ -45,6 +53,24 @@ TEST_F(ResidentSetTest, AWaitingChargeIsServedWhateverElseHoldsMemory) {
   bool charged = false;
   memory.charge(kRunPages, [&] { charged = true; });
   EXPECT_TRUE(world.run_until([&] { return charged; }, 200ms));
+}
+
+TEST_F(ResidentSetTest, FixedPagesTakeTheirOwnRoomAndNoMore) {
+  memory.force_charge(kLimit / 4);
+  set.add_fixed(kLimit / 4);
+  for (uint64_t key = 0; key < 2 * kLimit; ++key) add(key);
+  EXPECT_GT(memory.room(), 0);
+  EXPECT_LT(memory.room(), kLimit / 64);
+}
+
+TEST_F(ResidentSetTest, VictimsInTransitDoNotCallForMore) {
+  Timer lender_answers(host.context().timers, [this] { in_transit.clear(); });
+  lends = [&] { lender_answers.no_later_than(host.context().now() + 150us); };
+  for (uint64_t key = 0; key < 2 * kLimit; ++key) {
+    add(key);
+    world.run_for(400us);
+    ASSERT_TRUE(key < kLimit || memory.room() < kLimit / 64) << key;
+  }
 }
 
 TEST_F(ResidentSetTest, APageStaysUntilOthersHaveArrivedAfterIt) {
