@@ -21,6 +21,7 @@ enum {
   kPages = 1 << 24,  // Valgrind keeps its client below 128 GB.
   kWindowPages = 1024,
   kAccessesInTick = 1 << 20,
+  kBufferRecords = 1 << 16,
   kMadvDontNeed = 4,
 };
 
@@ -28,7 +29,7 @@ static UInt last_seen[kPages];  // The window's number, plus one once written. Z
 static UInt window = 2;
 static UInt pages_in_window;
 static ULong accesses;
-static UInt records[1 << 16];
+static UInt records[kBufferRecords];
 static UInt buffered;
 static Int file = -1;
 
@@ -43,7 +44,7 @@ static void flush(void) {
 
 static void record(UWord page, enum Kind kind) {
   records[buffered++] = (UInt)(page << 2) | kind;
-  if (buffered == sizeof records / sizeof *records) flush();
+  if (buffered == kBufferRecords) flush();
 }
 
 static VG_REGPARM(2) void use(Addr address, UWord kind) {
@@ -58,6 +59,7 @@ static VG_REGPARM(2) void use(Addr address, UWord kind) {
   record(page, (enum Kind)kind);
 }
 
+// NOLINTBEGIN(misc-unused-parameters): Valgrind sets these signatures.
 static void kernel_wrote(CorePart part, ThreadId thread, Addr start, SizeT bytes) {
   for (Addr at = start; at < start + bytes; at += 1 << (kPageShift - 1)) use(at, kWrite);
 }
@@ -109,6 +111,7 @@ static void finish(Int status) {
   freed(0, (SizeT)kPages << kPageShift);
   flush();
 }
+// NOLINTEND(misc-unused-parameters)
 
 static void set_up(void) {
   VG_(details_name)("pagetrace");

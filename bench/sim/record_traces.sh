@@ -1,6 +1,6 @@
 #!/bin/bash
-# Records the page traces of the five programs, for `pagelend-sim replace`. Takes about ten minutes.
-# Usage: record_traces.sh GENOMES OUT      Needs: valgrind pkg-config
+# Records the page traces of the five programs, for `pagelend-sim replace`. Takes about five minutes.
+# Usage: record_traces.sh GENOMES OUT      Needs: valgrind
 set -euo pipefail
 genomes=$(realpath "${1:?name the folder of genomes}")
 mkdir -p "${2:?name a folder for the traces}"
@@ -9,11 +9,9 @@ work=$(mktemp -d -p "$out")
 trap 'rm -rf "$work"' EXIT
 
 ln -s /usr/libexec/valgrind/{vgpreload_core-amd64-linux.so,default.supp} "$work"
-read -ra flags < <(pkg-config --cflags --libs valgrind)
-gcc -O2 -fno-builtin -fno-stack-protector -fno-pie -static -nodefaultlibs -nostartfiles -u _start \
-  -DVGA_amd64=1 -DVGO_linux=1 -DVGP_amd64_linux=1 -DVGPV_amd64_linux_vanilla=1 \
-  -Wl,-Ttext-segment="$(pkg-config --variable=valt_load_address valgrind)" \
-  -o "$work/pagetrace-amd64-linux" "$(dirname "$0")/page_trace.c" "${flags[@]}" -lgcc-sup-amd64-linux
+build=$(realpath "$(dirname "$0")/../../build")
+cmake --build "$build" --target pagetrace-amd64-linux
+cp "$build/pagetrace-amd64-linux" "$work"
 
 # Joins the traces of a job's processes in the order in which they ran.
 record() {
