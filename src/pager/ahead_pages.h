@@ -8,7 +8,8 @@ namespace pagelend::pager {
 /// Shows run-ahead one process's pages, and no others.
 class AheadPages : public ahead::JobPages {
  public:
-  AheadPages(AddressSpace& space, Loader& loader) : space_(space), loader_(loader) {}
+  AheadPages(AddressSpace& space, Loader& loader, Placement& placement)
+      : space_(space), loader_(loader), placement_(placement) {}
 
   std::optional<uint64_t> evicted(uint64_t address) override;
   void prefetch(uint64_t address, Urgency urgency, bool writable, Arrived arrived) override;
@@ -17,6 +18,7 @@ class AheadPages : public ahead::JobPages {
  private:
   AddressSpace& space_;
   Loader& loader_;
+  Placement& placement_;
 };
 
 }  // namespace pagelend::pager

@@ -48,10 +48,6 @@ void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, boo
       if (is_worth_prefetching(addresses.front())) wanted.push_back(addresses.front());
     }
     if (wanted.empty()) return;
-    if (urgency == Urgency::guess) {
-      prefetch_charged(wanted, job_.quota.try_charge(wanted.size()), urgency, writable, receipt);
-      continue;
-    }
     awaiting_memory_ += wanted.size();
     job_.quota.charge(wanted.size(), [this, alive = std::weak_ptr(alive_), wanted, urgency,
                                       writable, receipt](Charge charge) {

@@ -29,8 +29,8 @@ class Loader {
   /// The loading page is to arrive dirty.
   void expect_write(PageRef page);
 
-  /// Loads those of the pages at these addresses that are stored and absent. Guesses take only the
-  /// memory that is free now, and other pages wait for theirs.
+  /// Loads those of the pages at these addresses that are stored and absent, once there is
+  /// memory for them.
   void prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable = false,
                 const std::shared_ptr<Receipt>& receipt = {});
   bool is_worth_prefetching(uintptr_t address);

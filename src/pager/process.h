@@ -99,7 +99,7 @@ class Process {
   Calls calls_;
   std::optional<AgentLink> agent_;
   std::optional<Audit> audit_;
-  AheadPages ahead_pages_{space_, loader_};
+  AheadPages ahead_pages_{space_, loader_, job_.node.cache.epochs.placement()};
   std::optional<ahead::RunAhead> run_ahead_;
   std::deque<Change> changes_;
   uint32_t last_call_ = 0;

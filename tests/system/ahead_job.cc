@@ -1,5 +1,5 @@
 // A job for test_ahead.py: `ahead_job independent|chained MEGABYTES PROBES THREADS` prints
-// checksums. `ahead_job remap` is for one race.
+// checksums, as does `ahead_job mapped FILE PROBES`. `ahead_job remap` is for one race.
 //
 // It probes a table that holds no zero, so only a scout, which reads zeros from missing pages, ever
 // takes the paths that are meant to be seen from outside.
@@ -83,6 +83,15 @@ int remap_while_watched() {
   return wrong;
 }
 
+uint64_t probe_file(const char* path, uint64_t count) {
+  const size_t bytes = std::filesystem::file_size(path);
+  const auto* words =
+      static_cast<uint64_t*>(mmap(nullptr, bytes, PROT_READ, MAP_PRIVATE, open(path, O_RDONLY), 0));
+  uint64_t sum = 0;
+  for (uint64_t i = 0; i < count; ++i) sum += words[mix(i) % (bytes / sizeof(uint64_t))];
+  return sum;
+}
+
 size_t descriptors() {
   return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
 }
@@ -92,6 +101,10 @@ size_t descriptors() {
 int main(int /*argc*/, char** argv) {
   if (std::string(argv[1]) == "remap") {
     std::cout << "wrong " << remap_while_watched() << '\n';
+    return 0;
+  }
+  if (std::string(argv[1]) == "mapped") {
+    std::cout << "sum " << probe_file(argv[2], std::stoul(argv[3])) << '\n';
     return 0;
   }
   const bool chained = std::string(argv[1]) == "chained";

@@ -3,6 +3,7 @@
 import ctypes
 import json
 import os
+import random
 import signal
 import subprocess
 import time
@@ -120,6 +121,18 @@ def test_overlaps_misses_with_no_other_effect(start, threads):
 def test_works_from_the_disk_too(start):
     report = start(lend="off").finish()
     assert report["run_ahead"]["prefetched"] > misses(report) / 4
+
+
+def test_leaves_a_cold_file_to_long_reads(start_cluster, job_program, work):
+    cluster = start_cluster(4, memory="256M", disk="hdd")
+    index, report_file = work / "index", work / "report.json"
+    index.write_bytes(random.Random(1).randbytes(MB) * 350)
+    command = [job_program, "mapped", index, "200000"]
+    output = subprocess.check_output(cluster.job(0, command, report_file), timeout=120)
+    assert output == subprocess.check_output(command)
+    report = json.loads(report_file.read_text())
+    assert report["run_ahead"]["prefetched"] > misses(report) / 4
+    assert report["faults"]["disk"] < 1000
 
 
 def test_job_node_and_scouts_stay_within_the_limit(start):
