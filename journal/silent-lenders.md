@@ -34,3 +34,17 @@ Placement learnt of silence from the link, and of recovery only from replies tha
 room. A lease's reply carries none, yet it ended the probing, so a lender that came back that way was
 never used again. Five of the simulator's first 2,000 seeds found it, in the check that a cluster
 recovers after its faults. Such a peer is now probed until it has told its room.
+
+## When everybody is late
+
+With 100 kraken2 jobs on 120 nodes and 32 shared cores, daemons often waited over 9 ms for a core.
+The disks then read 3.7 times the shared index, of which 1.0 was its one load: nearly all the rest
+was hedges for lenders that answered a moment later.
+
+Stretching the interval after each false alarm would let one stuttering lender slow the notice of
+every other's death. So a node waits for late answers from four different peers within 3 s, and then
+probes every 13 ms for as long as that goes on. Answers count as late by the calm interval, so the
+stretch does not hide its own cause. The same run then read 1.25 times the index, though run-ahead,
+which arrived in between, also made it shorter. In the simulator, with eight lenders stopping in turn
+for 20 ms, no fault reaches the disk, and with three of them doing so a death is still seen in under
+15 ms.

@@ -112,18 +112,21 @@ ssize_t on_stdio_read(FILE* stream, void* buffer, ssize_t bytes) {
 
 }  // namespace pagelend::agent
 
+using pagelend::agent::in_libc;
+using pagelend::agent::is_worth_sharing;
+using pagelend::agent::pread_shared;
+using pagelend::agent::read_shared;
+
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 #pragma GCC visibility push(default)
 
 extern "C" ssize_t read(int fd, void* data, size_t bytes) {
-  using namespace pagelend::agent;
   static std::atomic<void*> real;
   if (const auto count = read_shared(fd, data, bytes)) return *count;
   return in_libc<decltype(read)>(real, "read")(fd, data, bytes);
 }
 
 extern "C" ssize_t pread(int fd, void* data, size_t bytes, off_t offset) {
-  using namespace pagelend::agent;
   static std::atomic<void*> real;
   if (is_worth_sharing(bytes)) {
     if (const auto count = pread_shared(fd, data, bytes, offset)) return *count;

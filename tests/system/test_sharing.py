@@ -126,7 +126,7 @@ def test_a_damaged_seal_costs_only_the_sharing(cluster, work):
 
 
 def test_a_file_that_differs_from_its_seal_ends_the_job_and_reaches_nobody(cluster, work):
-    """The header of one file's seal on the digests of another's is what silent damage looks like."""
+    """One file's header on another's digests is what silent damage looks like."""
     good, bad = write_index(work / "good", 1), write_index(work / "bad", 2)
     cluster.call("seal", good, bad)
     seal_of(bad).write_bytes(seal_of(bad).read_bytes()[:48] + seal_of(good).read_bytes()[48:])

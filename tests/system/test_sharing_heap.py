@@ -1,4 +1,4 @@
-"""A sealed file that a job reads into its heap is shared, and behaves as the copy that it stands for."""
+"""A sealed file that a job reads into its heap is shared, and behaves as a copy."""
 
 import json
 import random

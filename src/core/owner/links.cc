@@ -10,6 +10,11 @@ constexpr Duration kMaxInterval = 13ms;  // Three of them fit in a fault's deadl
 constexpr uint8_t kProbesToSilent = 3;
 constexpr uint8_t kProbesToLost = 7;
 constexpr uint8_t kProbesToBackOff = 11;
+/// When this many peers answer late within kCongestedFor, the network or this machine is congested,
+/// and taking them for silent would only flood the disk. An answer after kLongestDelay was a pause.
+constexpr size_t kSlowPeers = 4;
+constexpr Duration kCongestedFor = 3s;
+constexpr Duration kLongestDelay = 100ms;
 constexpr Duration kForgetAfter = 30s;
 
 }  // namespace
@@ -28,6 +33,7 @@ void Links::asked(const Peer& peer) {
   Link& link = links_[peer];
   link.last_asked = context_.now();
   if (link.next_probe != kNever) return;
+  link.waiting_since = context_.now();
   link.next_probe = context_.now() + probe_interval(link);
   if (!std::exchange(link.watched, true)) watched_.push_back(peer);
   probe_.no_later_than(link.next_probe);
@@ -38,6 +44,7 @@ void Links::heard(const Peer& peer) {
   const auto found = links_.find(peer);
   if (found == links_.end()) return;
   Link& link = found.value();
+  if (link.next_probe != kNever) note_wait(peer, link);
   link.probes = 0;
   link.next_probe = kNever;
   if (link.shunned) asked(peer);  // Leads to a probe, whose answer tells its room.
@@ -77,9 +84,23 @@ Health Links::health(const Link& link) {
 
 // Silence is judged by the path's shortest round trip: a queue delays answers, but lets some
 // through.
-Duration Links::probe_interval(const Link& link) {
+Duration Links::calm_interval(const Link& link) {
   const Duration path = link.shortest == Duration::max() ? 0ms : link.shortest;
-  const Duration interval = std::clamp(2 * path + 1ms, kMinInterval, kMaxInterval);
+  return std::clamp(2 * path + 1ms, kMinInterval, kMaxInterval);
+}
+
+void Links::note_wait(const Peer& peer, const Link& link) {
+  const Time now = context_.now();
+  const Duration waited = now - link.waiting_since;
+  if (waited < kProbesToSilent * calm_interval(link) || waited > kLongestDelay) return;
+  std::erase_if(slow_, [&](const auto& slow) { return slow.first == peer; });
+  slow_.emplace_back(peer, now);
+  if (slow_.size() > kSlowPeers) slow_.erase(slow_.begin());
+  if (slow_.size() == kSlowPeers) congested_until_ = slow_.front().second + kCongestedFor;
+}
+
+Duration Links::probe_interval(const Link& link) const {
+  const Duration interval = context_.now() < congested_until_ ? kMaxInterval : calm_interval(link);
   return interval * (1U << static_cast<unsigned>(std::max(link.probes - kProbesToSilent, 0)));
 }
 

@@ -11,7 +11,8 @@ namespace pagelend {
 /// Whether a peer that was asked something is answering. Any answer makes it `answering` again.
 enum class Health : uint8_t {
   answering,
-  /// Nothing for three probes, about 9 ms on a fast network: faults do not wait for it.
+  /// Nothing for three probes, about 9 ms on a fast network, or 39 ms while many peers answer
+  /// late: faults do not wait for it.
   silent,
   /// Nothing for about 50 ms: it is asked for no page, and what it held is put elsewhere.
   lost,
@@ -45,6 +46,7 @@ class Links {
     Duration smoothed{};
     Duration deviation{};
     Time last_asked;
+    Time waiting_since;
     Time next_probe = kNever;
     uint8_t probes = 0;
     bool watched = false;
@@ -53,7 +55,9 @@ class Links {
   };
 
   static Health health(const Link& link);
-  static Duration probe_interval(const Link& link);
+  static Duration calm_interval(const Link& link);
+  Duration probe_interval(const Link& link) const;
+  void note_wait(const Peer& peer, const Link& link);
   void probe_due();
   void forget_unused();
 
@@ -62,6 +66,9 @@ class Links {
   OwnerCounters& counters_;
   tsl::robin_map<Peer, Link, Hash> links_;
   std::vector<Peer> watched_;
+  /// The last few peers that answered, but so late that they could be taken for silent.
+  std::vector<std::pair<Peer, Time>> slow_;
+  Time congested_until_{};
   Timer probe_;
   Timer forget_;
 };

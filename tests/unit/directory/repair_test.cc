@@ -142,7 +142,7 @@ TEST_P(Skew, PopularRunsGetCopiesUntilNoHolderServesThreeTimesTheMeanAndLoseThem
   const auto zipf = [](Random& random) {
     return static_cast<PageIndex>(std::pow(kSetPages, std::uniform_real_distribution()(random)));
   };
-  const auto one_page = [](Random& random) { return random() % 2 == 0 ? 77 : uniform(random); };
+  const auto one_page = [](Random& random) { return random() % 2 == 0 ? 7777 : uniform(random); };
   warm_up(30, GetParam());
   for (const Keys& keys : {Keys(zipf), Keys(one_page)}) {
     read_on(30, keys);
