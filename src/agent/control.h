@@ -103,8 +103,6 @@ struct Order {
   /// Where its bytes go in Control::buffer, or where they are in the file.
   uint64_t offset;
   Task task;
-  /// How often the agent has called madvise on each half, for a node that hears of such calls.
-  std::array<std::atomic<uint8_t>, 2> drops;
   /// Written last.
   std::atomic<State> state;
 };
@@ -113,6 +111,8 @@ struct Control {
   static constexpr size_t kMaxOrders = 120;
   static constexpr size_t kBufferBytes = 64 * kHalfBytes;
 
+  /// Set by the agent: the kernel has UFFDIO_MOVE.
+  std::atomic<bool> can_move;
   Call call;
   std::array<Order, kMaxOrders> orders;
   alignas(kHalfBytes) std::array<std::byte, kBufferBytes> buffer;

@@ -97,22 +97,28 @@ int page_static_data(dl_phdr_info* object, size_t /*size*/, void* /*unused*/) {
   return 0;
 }
 
+void patch(std::initializer_list<Redirect> redirects) {
+  if (!redirect_libc(redirects)) give_up("its C library cannot be patched");
+}
+
 // It runs before every other library's start-up code, libc's included, so `environ` is not set yet.
-__attribute__((constructor)) void start(int /*count*/, char** /*arguments*/, char** environment) {
+__attribute__((constructor)) void start(int count, char** arguments, char** environment) {
   if (!membership.read(environment)) return;
   attach_program();
-  const Redirect redirects[] = {
-      redirect<on_mmap>("mmap"),         redirect<on_munmap>("munmap"),
-      redirect<on_mremap>("mremap"),     redirect<on_mprotect>("mprotect"),
-      redirect<set_break>("brk"),        redirect<on_madvise>("madvise"),
-      redirect<on_mlock>("mlock"),       redirect<on_mlock2>("mlock2"),
-      redirect<on_mlockall>("mlockall"), redirect<on_execve>("execve"),
-      redirect<on_fexecve>("fexecve"),   redirect<on_execveat>("execveat"),
-      redirect<on_syscall>("syscall"),   {"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)},
-  };
-  if (!redirect_libc(redirects)) give_up("its C library cannot be patched");
   const auto forked = [] { after_fork(0); };
   pthread_atfork(nullptr, forked, forked);
+  patch({redirect<on_execve>("execve"), redirect<on_fexecve>("fexecve"),
+         redirect<on_execveat>("execveat")});
+  if (makes_raw_calls && !can_move_pages) {
+    return warn_unpaged(count > 0 ? arguments[0] : "a program",
+                        "it makes its own memory system calls, which needs Linux 6.8");
+  }
+  patch({redirect<on_mmap>("mmap"), redirect<on_munmap>("munmap"), redirect<on_mremap>("mremap"),
+         redirect<on_mprotect>("mprotect"), redirect<set_break>("brk"),
+         redirect<on_madvise>("madvise"), redirect<on_mlock>("mlock"),
+         redirect<on_mlock2>("mlock2"), redirect<on_mlockall>("mlockall"),
+         redirect<on_syscall>("syscall"),
+         Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)}});
   make_inherited_files_safe();
   dl_iterate_phdr(page_static_data, nullptr);
 }

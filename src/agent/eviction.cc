@@ -27,21 +27,10 @@ bool is_present(Range range) {
                      [](unsigned char half) { return (half & 1U) != 0; });
 }
 
-void count_drop(Order& order, Range range) {
-  for (uintptr_t half = range.start; half < range.end; half += kHalfBytes) {
-    ++order.drops[(half - order.range.start) / kHalfBytes];
-  }
-}
-
-bool drop_half(Order& order, Range half) {
-  count_drop(order, half);
-  return !failed(advise(half, MADV_DONTNEED));
-}
-
-bool drop_any_half(Order& order) {
+bool drop_any_half(Range page) {
   bool any = false;
-  for (uintptr_t half = order.range.start; half < order.range.end; half += kHalfBytes) {
-    any |= drop_half(order, pages_at(half, kHalfBytes));
+  for (uintptr_t half = page.start; half < page.end; half += kHalfBytes) {
+    any |= !failed(advise(pages_at(half, kHalfBytes), MADV_DONTNEED));
   }
   return any;
 }
@@ -85,8 +74,8 @@ void Eviction::carry_out(std::span<Order> orders) {
     for (end = first + 1; end < count && follows(*claimed[end - 1], *claimed[end]);) ++end;
     const Order& head = *claimed[first];
     const Range run{head.range.start, claimed[end - 1]->range.end};
-    const bool moves = head.task == Task::take_dirty && can_move_pages;
-    const long moved = moves ? move_out(run, head.offset) : 0;
+    const bool moves = is_moved(head);
+    const long moved = moves ? move(run, head.offset) : 0;
     const bool copied =
         head.task == Task::drop || (!moves && (head.task == Task::copy_and_drop || protect(run)) &&
                                     copy_out(run, head.offset));
@@ -102,57 +91,77 @@ void Eviction::carry_out(std::span<Order> orders) {
     }
   }
   drop({to_drop, drops});
-  if (std::exchange(staged_, false)) {
-    advise(pages_at(reinterpret_cast<uintptr_t>(process->staging), sizeof process->staging),
-           MADV_DONTNEED);
-  }
+  if (std::exchange(staged_, false)) empty_staging();
+}
+
+void Eviction::move_out(std::span<Order> orders) {
+  moves_only_ = true;
+  carry_out(orders);
+  moves_only_ = false;
+}
+
+bool Eviction::is_moved(const Order& order) const {
+  return moves_only_ || (order.task == Task::take_dirty && can_move_pages);
+}
+
+void Eviction::empty_staging() const {
+  uffdio_register staging{
+      .range = {reinterpret_cast<uintptr_t>(process->staging), sizeof process->staging},
+      .mode = UFFDIO_REGISTER_MODE_MISSING};
+  if (moves_only_) sys(SYS_ioctl, userfaultfd_, UFFDIO_UNREGISTER, &staging.range);
+  advise(pages_at(staging.range.start, staging.range.len), MADV_DONTNEED);
+  if (moves_only_) sys(SYS_ioctl, userfaultfd_, UFFDIO_REGISTER, &staging);
 }
 
 // A page's halves may lie in different mappings, and one may be missing, locked or pinned.
 void Eviction::take_by_halves(Order& order, bool first_is_gone) {
   bool any_left = first_is_gone;
   bool all_copied = true;
+  bool busy = false;
   for (size_t done = first_is_gone ? kHalfBytes : 0; done < order.range.bytes();
        done += kHalfBytes) {
     const Range half = pages_at(order.range.start + done, kHalfBytes);
     const Half outcome = take_half(order, half);
-    any_left |= outcome != Half::stays;
+    any_left |= outcome == Half::gone || outcome == Half::was_missing;
+    busy |= outcome == Half::busy;
     all_copied &= outcome == Half::gone;
     if (outcome != Half::gone && order.task == Task::take_dirty) {
       std::memset(buffer_at(order.offset + done), 0, kHalfBytes);
     }
   }
   if (!any_left) {
-    order.state = State::kept;
+    order.state = busy ? State::cancelled : State::kept;
   } else {
     const bool has_bytes = all_copied || order.task == Task::take_dirty;
     order.state = has_bytes ? State::evicted : State::evicted_without_bytes;
   }
 }
 
-Eviction::Half Eviction::take_half(Order& order, Range half) {
+Eviction::Half Eviction::take_half(const Order& order, Range half) {
   const size_t offset = order.offset + (half.start - order.range.start);
   const Task task = order.task;
-  if (task == Task::take_dirty && can_move_pages) {
-    long moved = move_out(half, offset);
+  if (is_moved(order)) {
+    long moved = move(half, offset);
     // It is pinned, or it has been shared by fork. A write of its own ends only the latter.
     if (moved == -EBUSY) {
-      if (failed(make_exclusive(half))) return Half::stays;
-      moved = move_out(half, offset);
+      const long made = make_exclusive(half);
+      if (failed(made)) return made == -EAGAIN ? Half::busy : Half::stays;
+      moved = move(half, offset);
     }
     if (moved > 0) return Half::gone;
+    if (moved == -EAGAIN) return Half::busy;
     if (moved == -ENOENT) return Half::was_missing;
-    if (moved != -EINVAL) return Half::stays;
+    if (moved != -EINVAL || moves_only_) return Half::stays;
   }
   if (task == Task::take_dirty && !protect(half)) return Half::stays;
   if (task != Task::drop && !copy_out(half, offset)) {
     return is_present(half) ? Half::stays : Half::was_missing;
   }
-  return drop_half(order, half) ? Half::gone : Half::stays;
+  return failed(advise(half, MADV_DONTNEED)) ? Half::stays : Half::gone;
 }
 
 // Gives the bytes moved, which may be fewer than asked, or a negative errno.
-long Eviction::move_out(Range range, size_t offset) {
+long Eviction::move(Range range, size_t offset) {
   MoveRequest request{.to = reinterpret_cast<uintptr_t>(&process->staging[offset]),
                       .from = range.start,
                       .bytes = range.bytes(),
@@ -195,8 +204,7 @@ void Eviction::drop(std::span<Order*> orders) {
   iovec runs[Control::kMaxOrders];
   size_t count = 0;
   uintptr_t end = 0;
-  for (Order* order : orders) {
-    count_drop(*order, order->range);
+  for (const Order* order : orders) {
     if (order->range.start != end) runs[count++] = {reinterpret_cast<void*>(order->range.start), 0};
     runs[count - 1].iov_len += order->range.bytes();
     end = order->range.end;
@@ -209,7 +217,7 @@ void Eviction::drop(std::span<Order*> orders) {
     dropped -= static_cast<long>(run.iov_len);
     const bool gone = dropped >= 0 || !failed(advise(range, MADV_DONTNEED));
     for (; order != orders.end() && range.contains((*order)->range.start); ++order) {
-      (*order)->state = gone || drop_any_half(**order) ? State::evicted : State::kept;
+      (*order)->state = gone || drop_any_half((*order)->range) ? State::evicted : State::kept;
     }
   }
 }

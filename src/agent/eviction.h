@@ -17,14 +17,18 @@ class Eviction {
 
   /// The orders are sorted by address.
   void carry_out(std::span<job::Order> orders);
+  /// Causes no event, and needs no lock. A page that cannot be moved is kept.
+  void move_out(std::span<job::Order> orders);
 
  private:
-  enum class Half : uint8_t { gone, was_missing, stays };
+  enum class Half : uint8_t { gone, was_missing, stays, busy };
 
   void take_by_halves(job::Order& order, bool first_is_gone);
-  Half take_half(job::Order& order, Range half);
-  long move_out(Range range, size_t offset);
+  Half take_half(const job::Order& order, Range half);
+  long move(Range range, size_t offset);
   long make_exclusive(Range half) const;
+  bool is_moved(const job::Order& order) const;
+  void empty_staging() const;
   bool protect(Range range) const;
   bool copy_out(Range range, size_t offset) const;
   void drop(std::span<job::Order*> orders);
@@ -33,6 +37,7 @@ class Eviction {
   long memory_;
   long pidfd_;
   bool staged_ = false;
+  bool moves_only_ = false;
 };
 
 }  // namespace pagelend::agent

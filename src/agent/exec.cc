@@ -15,14 +15,6 @@ constexpr const char* kPreload = "LD_PRELOAD";
 /// posix_spawn runs this on a small stack.
 constexpr size_t kMaxStackBytes = 8192;
 
-void warn(const char* path, const char* reason) {
-  constexpr const char* kOutside = " runs outside the node's memory limit: ";
-  say({path, kOutside, reason});
-  char text[512];
-  stpcpy(stpcpy(static_cast<char*>(mempcpy(text, path, strnlen(path, 256))), kOutside), reason);
-  note(text);
-}
-
 long execute(int folder, const char* path, char* const* arguments, char* const* environment,
              int flags) {
   if (folder == AT_FDCWD && flags == 0) return sys(SYS_execve, path, arguments, environment);
@@ -34,7 +26,7 @@ long execute(int folder, const char* path, char* const* arguments, char* const* 
 // A program may empty or replace its child's environment. The child stays in the job all the same.
 long on_execveat(int folder, const char* path, char* const* arguments, char* const* environment,
                  int flags) {
-  if (const char* reason = why_not_loadable(folder, path, flags)) warn(path, reason);
+  if (const char* reason = why_not_loadable(folder, path, flags)) warn_unpaged(path, reason);
   const char* preload = find_entry(environment, kPreload);
   const bool preloaded = preload != nullptr && std::strstr(preload, agent_path()) != nullptr;
   const char* run_dir = find_entry(environment, kRunDirVariable);

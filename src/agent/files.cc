@@ -55,7 +55,9 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
   sys(SYS_close, nodes_fd);
 
   // It is set up elsewhere and moved into place, so that no thread can see it empty.
-  const long spare = sys(SYS_mmap, 0, range.bytes(), PROT_READ,
+  // Only writable memory can be moved out. Its pages are write-protected all the same.
+  const int protection = makes_raw_calls ? PROT_READ | PROT_WRITE : PROT_READ;
+  const long spare = sys(SYS_mmap, 0, range.bytes(), protection,
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (failed(spare)) return;
   const Range from = pages_at(spare, range.bytes());

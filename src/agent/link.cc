@@ -82,6 +82,14 @@ Link::Received Link::receive() const {
   return received;
 }
 
+void warn_unpaged(const char* path, const char* reason) {
+  constexpr const char* kOutside = " runs outside the node's memory limit: ";
+  say({path, kOutside, reason});
+  char text[512];
+  stpcpy(stpcpy(static_cast<char*>(mempcpy(text, path, strnlen(path, 256))), kOutside), reason);
+  note(text);
+}
+
 void note(std::string_view text) {
   const Link link;
   link.send({.kind = job::Kind::note}, -1, text);

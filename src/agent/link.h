@@ -47,5 +47,7 @@ class Link {
 
 /// Puts a line into the job's report.
 void note(std::string_view text);
+/// Says on standard error, and in the report, that the program is not paged.
+void warn_unpaged(const char* path, const char* reason);
 
 }  // namespace pagelend::agent

@@ -36,6 +36,7 @@ void start_thread() {
 
 Process* process;
 bool can_move_pages = true;
+bool makes_raw_calls = false;
 
 void give_up(const char* reason) {
   say({"this process cannot be paged: ", reason});
@@ -48,7 +49,7 @@ void attach_program() {
   if (failed(memory)) give_up("it has no address space left");
   advise(pages_at(memory, sizeof(Process)), MADV_WIPEONFORK);
   process = reinterpret_cast<Process*>(memory);
-  process->makes_raw_calls = program_has_raw_memory_call();
+  makes_raw_calls = program_has_raw_memory_call();
   advise({round_down(reinterpret_cast<uintptr_t>(__bss_start), kHalfBytes),
           round_up(reinterpret_cast<uintptr_t>(_end), kHalfBytes)},
          job::kNeverPagedAdvice);

@@ -16,7 +16,6 @@ struct Process {
   /// Null until the process is attached.
   job::Control* control;
   uint64_t number;
-  bool makes_raw_calls;
   /// The agent's thread sets it once it has attached, or has said why not in `failure`.
   std::atomic<uint32_t> started;
   char failure[200];
@@ -31,6 +30,8 @@ struct Process {
 extern Process* process;
 /// False if the kernel has been found to lack UFFDIO_MOVE.
 extern bool can_move_pages;
+/// The program makes memory system calls of its own, so its pages can only be evicted by moves.
+extern bool makes_raw_calls;
 
 /// Makes a new program part of its job, or exits with a message.
 void attach_program();

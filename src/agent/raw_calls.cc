@@ -3,6 +3,7 @@
 #include <elf.h>
 #include <emmintrin.h>
 #include <fcntl.h>
+#include <sys/auxv.h>
 
 #include <bit>
 #include <cstring>
@@ -61,8 +62,10 @@ bool has_raw_memory_call(std::span<const unsigned char> code) {
 
 // Reading the file leaves the process no larger, as reading its mapping would.
 bool program_has_raw_memory_call() {
+  // The dynamic loader, run by name, is not the program.
+  if (getauxval(AT_BASE) == 0) return false;
   const long file = sys(SYS_open, "/proc/self/exe", O_RDONLY | O_CLOEXEC);
-  if (failed(file)) return true;
+  if (failed(file)) return false;
   Elf64_Ehdr header{};
   sys(SYS_pread64, file, &header, sizeof header, 0);
   bool found = false;

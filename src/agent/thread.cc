@@ -41,7 +41,7 @@ bool introduce(const Link& link, int& userfaultfd) {
   userfaultfd = forked ? answer.fd : static_cast<int>(make_userfaultfd(answer.fd));
   if (userfaultfd < 0) return fail("the kernel gives it no userfaultfd; see 'pagelend doctor'");
   if (!forked) {
-    link.send({.kind = process->makes_raw_calls ? Kind::join_raw : Kind::join,
+    link.send({.kind = makes_raw_calls ? Kind::join_raw : Kind::join,
                .number = reinterpret_cast<uintptr_t>(process->doorbell)},
               userfaultfd);
   }
@@ -72,6 +72,7 @@ bool attach(const Link& link, int& userfaultfd) {
   if (failed(control)) return fail("it has no address space or descriptor left");
   advise(pages_at(control, sizeof(job::Control)), MADV_DONTFORK);
   process->control = reinterpret_cast<job::Control*>(control);
+  process->control->can_move = can_move_pages;
   return true;
 }
 
@@ -102,12 +103,14 @@ void serve(const Link& link, int userfaultfd) {
       supervised = false;
       continue;
     }
-    if (kind != Kind::evict && kind != Kind::give_back)
-      return supervised ? void() : say_why_killed();
-    {
-      const std::span orders = std::span(process->control->orders).first(request.message.number);
+    const std::span orders = std::span(process->control->orders).first(request.message.number);
+    if (kind == Kind::move_out) {
+      eviction.move_out(orders);
+    } else if (kind == Kind::evict || kind == Kind::give_back) {
       const std::scoped_lock lock(process->layout);
       kind == Kind::evict ? eviction.carry_out(orders) : give_back(orders, request.fd);
+    } else {
+      return supervised ? void() : say_why_killed();
     }
     link.send({.kind = Kind::done});
   }

@@ -70,7 +70,9 @@ void AgentLink::work() {
 void AgentLink::on_silence() {
   const bool given_up =
       job_.node.now() - posted_ >= kMaxSilence || is_stopped(channel_->peer().pid);
-  given_up ? park() : silence_.start_in(kLookInterval);
+  if (!given_up) return silence_.start_in(kLookInterval);
+  park();
+  hooks_.progressed();
 }
 
 void AgentLink::rest() {

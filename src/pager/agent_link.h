@@ -9,7 +9,7 @@ namespace pagelend::pager {
 class AgentLink {
  public:
   struct Hooks {
-    /// The agent has finished a batch, or the process has been unparked.
+    /// The agent has finished a batch, or the process has been parked or unparked.
     std::function<void()> progressed;
     /// The process has exited or run another program. `whole` is false if that lost pages.
     std::function<void(bool whole)> ended;

@@ -33,16 +33,16 @@ std::string describe(const KernelMapping& mapping) {
 }  // namespace
 
 Audit::Audit(JobContext& job, AddressSpace& space, Userfault& userfault, const Loader& loader,
-             pid_t pid, bool adopts)
+             pid_t pid, std::function<bool()> adopts)
     : job_(job),
       space_(space),
       userfault_(userfault),
       loader_(loader),
       pid_(pid),
-      adopts_(adopts),
+      adopts_(std::move(adopts)),
       explained_(kUsualBytes),
       check_(job.node.timers(), [this] { check(); }) {
-  check_.start_in(adopts_ ? kCloseInterval : kInterval);
+  check_.start_in(kCloseInterval);
 }
 
 void Audit::adopt_growth_at(uintptr_t address) {
@@ -66,7 +66,7 @@ void Audit::check() {
   const size_t outside = bytes_outside();
   const size_t before = charged_;
   charge_for(outside);
-  check_.start_in(adopts_ || charged_ > before + kRunPages ? kCloseInterval : kInterval);
+  check_.start_in(adopts_() || charged_ > before + kRunPages ? kCloseInterval : kInterval);
   job_.peak_unpaged_bytes = std::max(job_.peak_unpaged_bytes, outside);
   if (outside <= explained_ || loader_.paused()) return;
   inspect();
@@ -93,9 +93,9 @@ void Audit::set_charge(size_t pages) {
 // smaps walks all page tables, which takes long in a large process, so only adoption reads it.
 void Audit::inspect() {
   if (!belongs_to(pid_, job_.user)) return;
-  for (const KernelMapping& mapping : read_mappings(pid_, adopts_ ? "smaps" : "maps")) {
+  for (const KernelMapping& mapping : read_mappings(pid_, adopts_() ? "smaps" : "maps")) {
     if (mapping.executable || !space_.areas().within(mapping.range).empty()) continue;
-    if (adopts_ && is_adoptable(mapping) && adopt(mapping.range)) continue;
+    if (adopts_() && is_adoptable(mapping) && adopt(mapping.range)) continue;
     if (mapping.range.bytes() < kWorthNotingBytes) continue;
     size_t resident = 0;
     each_populated(pid_, mapping.range.within({0, mapping.range.start + kMaxSampledBytes}),

@@ -10,9 +10,9 @@ namespace pagelend::pager {
 /// job's report.
 class Audit {
  public:
-  /// With `adopts`, anonymous memory that it finds outside the pager is paged from then on.
+  /// While `adopts`, anonymous memory that it finds outside the pager is paged from then on.
   Audit(JobContext& job, AddressSpace& space, Userfault& userfault, const Loader& loader, pid_t pid,
-        bool adopts);
+        std::function<bool()> adopts);
 
   Audit(const Audit&) = delete;
   Audit& operator=(const Audit&) = delete;
@@ -34,7 +34,7 @@ class Audit {
   Userfault& userfault_;
   const Loader& loader_;
   pid_t pid_;
-  bool adopts_;
+  std::function<bool()> adopts_;
   /// Bytes outside the pager that call for no closer look.
   size_t explained_;
   size_t charged_ = 0;

@@ -13,14 +13,17 @@ bool all_zero(const std::byte* bytes, size_t size) {
 
 }  // namespace
 
-Evictor::Evictor(JobContext& job, AddressSpace& space, std::function<void()> has_work)
-    : job_(job), space_(space) {
+Evictor::Evictor(JobContext& job, AddressSpace& space, bool makes_raw_calls,
+                 std::function<void()> has_work)
+    : job_(job), space_(space), makes_raw_calls_(makes_raw_calls) {
   space_.residency().on_victim = [this, has_work = std::move(has_work)](PageRef page) {
     victims_.push_back(page.key());
     has_work();
   };
 }
 
+// Raw system calls take no lock, so only moving is safe from them. Moving a page that fork has
+// shared lifts its write protection, so it counts as dirty.
 void Evictor::post(Orders& orders) {
   std::vector<Orders::Order> batch;
   size_t copied_bytes = 0;
@@ -34,12 +37,14 @@ void Evictor::post(Orders& orders) {
       space_.residency().keep(page);
       continue;
     }
+    if (makes_raw_calls_ && !page.chunk->file) space_.make_dirty(page);
     page->ordered = true;
     Task task = Task::take_dirty;
     if (page->state == Page::State::clean) {
       const auto [set, index] = space_.stored(page);
       const bool whole = page.range().bytes() == kPageBytes;
-      task = whole && set.wants_bytes(index) ? Task::copy_and_drop : Task::drop;
+      task =
+          makes_raw_calls_ || (whole && set.wants_bytes(index)) ? Task::copy_and_drop : Task::drop;
     }
     if (task != Task::drop) copied_bytes += page.range().bytes();
     batch.push_back({.range = page.range(), .task = task, .key = page.key()});
@@ -52,7 +57,7 @@ void Evictor::post(Orders& orders) {
     if (order.task != Task::drop)
       order.offset = std::exchange(offset, offset + order.range.bytes());
   }
-  orders.post(job::Kind::evict, std::move(batch),
+  orders.post(makes_raw_calls_ ? job::Kind::move_out : job::Kind::evict, std::move(batch),
               [this, buffer = orders.buffer()](const Orders::Order& order, Orders::State state) {
                 settle(order, state, buffer);
               });
@@ -107,9 +112,12 @@ void Evictor::settle(const Orders::Order& order, Orders::State state, const std:
     return;
   }
   const Age age = space_.residency().leave(page);
-  const bool copied = order.task == Task::copy_and_drop && state == Orders::State::evicted;
+  const bool copied = order.task == Task::copy_and_drop && state == Orders::State::evicted &&
+                      order.range.bytes() == kPageBytes;
   const auto [set, index] = space_.stored(page);
-  set.evicted(index, copied ? frame_of(page, buffer + order.offset) : Frame(), age);
+  set.evicted(index,
+              copied && set.wants_bytes(index) ? frame_of(page, buffer + order.offset) : Frame(),
+              age);
   job_.count([](PagingCounters& counters) { ++counters.evicted_clean; });
 }
 

@@ -10,7 +10,8 @@ namespace pagelend::pager {
 class Evictor {
  public:
   /// `has_work` is called when `post` should be, and does not call it at once.
-  Evictor(JobContext& job, AddressSpace& space, std::function<void()> has_work);
+  Evictor(JobContext& job, AddressSpace& space, bool makes_raw_calls,
+          std::function<void()> has_work);
 
   /// Posts the next batch, if there are victims. The orders are not busy.
   void post(Orders& orders);
@@ -32,6 +33,7 @@ class Evictor {
 
   JobContext& job_;
   AddressSpace& space_;
+  bool makes_raw_calls_;
   /// Keys. At most one for each resident page counts.
   std::deque<uint64_t> victims_;
   uintptr_t hand_ = 0;

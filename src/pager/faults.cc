@@ -37,8 +37,7 @@ void Faults::serve(const Fault& fault, Charge charge) {
   if (!page) return serve_unknown(fault);
   if (page->ordered && !hooks_.recall(page.range())) return hold(fault);
   if (fault.protection && page->source == Page::Source::file) {
-    return job_.fail(
-        "it wrote to a file mapping that it made writable behind the C library's back");
+    return job_.fail("it wrote to a read-only mapping of a file");
   }
   if (page->state == State::absent) return serve_absent(fault, page, std::move(charge));
   if (page->state == State::loading) {

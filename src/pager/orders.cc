@@ -32,18 +32,32 @@ Orders::~Orders() { munmap(control_, sizeof(job::Control)); }
 void Orders::post(job::Kind kind, std::vector<Order> orders, Settle settle, int file) {
   PL_CHECK(!busy_ && orders.size() <= job::Control::kMaxOrders);
   busy_ = true;
+  kind_ = kind;
   orders_ = std::move(orders);
   settle_ = std::move(settle);
   for (size_t i = 0; i < orders_.size(); ++i) {
     job::Order& shared = control_->orders[i];
     shared.range = orders_[i].range;
     shared.offset = orders_[i].offset;
-    shared.drops[0].store(0, std::memory_order_relaxed);
-    shared.drops[1].store(0, std::memory_order_relaxed);
     shared.task = orders_[i].task;
     shared.state.store(State::posted, std::memory_order_release);
   }
   channel_.send({.kind = kind, .number = orders_.size()}, {}, file);
+}
+
+bool Orders::forbids_reading() const {
+  return kind_ == job::Kind::move_out &&
+         std::ranges::any_of(orders_, [](const Order& order) { return !order.range.empty(); });
+}
+
+std::vector<Range> Orders::being_dropped(Range range) const {
+  std::vector<Range> parts;
+  for (size_t i = 0; i < orders_.size() && kind_ == job::Kind::evict; ++i) {
+    if (orders_[i].range.overlaps(range) && control_->orders[i].state == State::claimed) {
+      parts.push_back(orders_[i].range.within(range));
+    }
+  }
+  return parts;
 }
 
 bool Orders::recall(Range range) {
@@ -58,26 +72,6 @@ bool Orders::recall(Range range) {
     }
   }
   return recalled;
-}
-
-// An event does not say whose call it was. Counting gives the same result in either order.
-std::vector<Range> Orders::without_own_drops(Range range) {
-  std::vector<Range> rest;
-  for (size_t i = 0; i < orders_.size(); ++i) {
-    Order& order = orders_[i];
-    for (size_t half = 0; half < order.drops_heard.size(); ++half) {
-      const uintptr_t start = order.range.start + half * kHalfBytes;
-      if (!order.range.contains(start) || !range.contains(start) ||
-          order.drops_heard[half] == control_->orders[i].drops[half]) {
-        continue;
-      }
-      ++order.drops_heard[half];
-      if (start > range.start) rest.push_back({range.start, start});
-      range.start = start + kHalfBytes;
-    }
-  }
-  if (!range.empty()) rest.push_back(range);
-  return rest;
 }
 
 bool Orders::finish() {

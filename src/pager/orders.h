@@ -16,7 +16,6 @@ class Orders {
     job::Order::Task task{};
     /// For the caller.
     uint64_t key = 0;
-    std::array<uint8_t, 2> drops_heard{};
   };
   /// Called once for each order. The state comes from the agent, and may be anything.
   using Settle = std::function<void(const Order&, State)>;
@@ -30,14 +29,17 @@ class Orders {
   job::Call& call() { return control_->call; }
   const std::byte* buffer() const { return control_->buffer.data(); }
 
+  bool can_move() const { return control_->can_move; }
   bool busy() const { return busy_; }
+  /// The kernel's events must stay unread for now.
+  bool forbids_reading() const;
+  /// Those parts of the range that the agent is dropping at this moment.
+  std::vector<Range> being_dropped(Range range) const;
   /// At most Control::kMaxOrders, and only when not busy. They are sorted by address. `file` goes
   /// with Kind::give_back.
   void post(job::Kind kind, std::vector<Order> orders, Settle settle, int file = -1);
   /// Cancels the orders that overlap the range. False if the agent has begun on one of them.
   bool recall(Range range);
-  /// Call it for each madvise that the kernel reports. Gives the parts that were not the agent's.
-  std::vector<Range> without_own_drops(Range range);
   /// The agent has finished, or died. Settles the rest; false if it was in the middle of one.
   bool finish();
 
@@ -47,6 +49,7 @@ class Orders {
   Channel& channel_;
   job::Control* control_;
   bool busy_ = false;
+  job::Kind kind_{};
   /// An order's range is emptied once it is settled.
   std::vector<Order> orders_;
   Settle settle_;

@@ -50,6 +50,12 @@ std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file) {
   return parse_mappings(text);
 }
 
+bool is_any_mapped(pid_t pid, std::span<const Range> ranges) {
+  return std::ranges::any_of(read_mappings(pid, "maps"), [&](const KernelMapping& mapping) {
+    return std::ranges::any_of(ranges, [&](Range range) { return range.overlaps(mapping.range); });
+  });
+}
+
 size_t locked_bytes(pid_t pid) {
   return std::strtoull(status_line(pid, "VmLck:\t").c_str(), nullptr, 10) * 1024;
 }

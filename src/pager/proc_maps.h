@@ -32,6 +32,8 @@ std::vector<KernelMapping> parse_mappings(std::istream& text);
 /// `file` is "maps" or "smaps". Empty if the process has gone.
 std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file);
 
+bool is_any_mapped(pid_t pid, std::span<const Range> ranges);
+
 /// Zero if the process has gone.
 size_t resident_bytes(pid_t pid);
 size_t locked_bytes(pid_t pid);

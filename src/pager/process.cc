@@ -25,7 +25,7 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
       hooks_(std::move(hooks)),
       space_(job),
       loader_(job, space_, userfault_),
-      evictor_(job, space_, [this] { agent_->wake(); }),
+      evictor_(job, space_, program.makes_raw_calls, [this] { agent_->wake(); }),
       faults_(job, space_, userfault_, loader_,
               {.recall = [this](Range range) { return agent_->orders().recall(range); },
                .unknown_memory =
@@ -56,7 +56,8 @@ void Process::attach(std::unique_ptr<Channel> channel) {
   agent_.emplace(job_, space_, evictor_, std::move(channel), number_,
                  AgentLink::Hooks{.progressed = [this] { apply_changes(); },
                                   .ended = [this](bool whole) { end(whole); }});
-  audit_.emplace(job_, space_, userfault_, loader_, pid(), program_.makes_raw_calls);
+  audit_.emplace(job_, space_, userfault_, loader_, pid(),
+                 [this] { return program_.makes_raw_calls && agent_->orders().can_move(); });
   run_ahead_.emplace(job_.node.scouts, pid(), ahead_pages_, job_.run_ahead);
   check_unattached_.cancel();
   give_back_wanted_files();
@@ -78,6 +79,7 @@ void Process::kill() {
 
 // The kernel hands out faults before events, but a thread that caused an event has moved on by now.
 void Process::read_messages() {
+  if (agent_ && agent_->orders().forbids_reading()) return watch_->set_events(0);
   std::array<uffd_msg, 64> room;  // NOLINT(*-member-init): the kernel fills it.
   const std::span<uffd_msg> messages = userfault_.read(room);
   bool doorbell = false;
@@ -86,9 +88,11 @@ void Process::read_messages() {
     if (message.event == UFFD_EVENT_PAGEFAULT) {
       doorbell |= about.pagefault.address == program_.doorbell;
     } else if (message.event == UFFD_EVENT_UNMAP) {
-      changes_.emplace_back(Unmapped{{about.remove.start, about.remove.end}});
+      const Range range{about.remove.start, about.remove.end};
+      changes_.emplace_back(
+          Unmapped{range, agent_ ? agent_->orders().being_dropped(range) : std::vector<Range>()});
     } else if (message.event == UFFD_EVENT_REMOVE) {
-      on_madvise({about.remove.start, about.remove.end});
+      changes_.emplace_back(Discarded{{about.remove.start, about.remove.end}});
     } else if (message.event == UFFD_EVENT_REMAP) {
       const auto& remap = about.remap;
       changes_.emplace_back(Moved{{remap.from, remap.from + remap.len}, remap.to});
@@ -110,13 +114,6 @@ void Process::read_messages() {
   }
 }
 
-void Process::on_madvise(Range range) {
-  if (changes_.empty() && space_.areas().within(range).empty()) return;
-  for (const Range part : agent_ ? agent_->orders().without_own_drops(range) : std::vector{range}) {
-    changes_.emplace_back(Discarded{part});
-  }
-}
-
 void Process::on_doorbell() {
   if (!agent_) return ring_back();
   const job::Call& call = agent_->orders().call();
@@ -126,19 +123,25 @@ void Process::on_doorbell() {
 }
 
 void Process::apply_changes() {
+  if (watch_) watch_->set_events(EPOLLIN);
   while (!changes_.empty() &&
          std::visit([this](auto& change) { return apply(change); }, changes_.front())) {
     changes_.pop_front();
     loader_.forget_stale();
   }
-  if (changes_.size() > kMaxChanges)
+  if (changes_.size() > kMaxChanges) {
     job_.fail("its agent has stopped in the middle of an eviction");
+  }
   changes_.empty() ? loader_.resume() : loader_.pause();
   faults_.serve_held();
 }
 
 bool Process::apply(const Unmapped& change) {
   if (!recall_near(change.range)) return false;
+  if (!change.dropped_late.empty() && is_any_mapped(pid(), change.dropped_late)) {
+    job_.fail(
+        "a raw system call replaced memory that was being evicted, which may have damaged it");
+  }
   space_.unmap(change.range);
   return true;
 }

@@ -58,6 +58,8 @@ class Process {
  private:
   struct Unmapped {
     Range range;
+    /// The call took no lock, so the agent may go on to drop whatever is mapped here next.
+    std::vector<Range> dropped_late;
   };
   struct Discarded {
     Range range;
@@ -72,7 +74,6 @@ class Process {
   using Change = std::variant<Unmapped, Discarded, Moved, Forked, Call>;
 
   void read_messages();
-  void on_madvise(Range range);
   void on_doorbell();
   void apply_changes();
   bool apply(const Unmapped& change);

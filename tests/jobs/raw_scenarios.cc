@@ -11,6 +11,24 @@
 using namespace kit;  // NOLINT(google-build-using-namespace)
 using pagelend::agent::sys;
 
+namespace {
+
+// On an old kernel such a program is not paged.
+bool is_paged() {
+  char* page = filled(kHalf, 1);
+  madvise(page, kHalf, MADV_FREE);
+  return holds(page, kHalf, 0);
+}
+
+}  // namespace
+
+SCENARIO(raw_program_maps_a_file) {
+  const char* mapped = map(kOverflow, PROT_READ, MAP_SHARED, make_file("index", kOverflow, 4));
+  EXPECT(holds(mapped, kOverflow, 4));
+  in_child([&] { EXPECT(holds(mapped, kOverflow, 4)); });
+  EXPECT(holds(mapped, kOverflow, 4) && (!is_paged() || resident_bytes() < 24 * kMiB));
+}
+
 SCENARIO(raw_madvise) {
   std::vector<std::jthread> threads;
   for (uint64_t seed = 1; seed <= 2; ++seed) {
@@ -38,7 +56,7 @@ SCENARIO(raw_mmap) {
   char* memory =
       reinterpret_cast<char*>(sys(SYS_mmap, 0, 2 * kOverflow, kReadWrite, kAnonymous, -1, 0));
   fill(memory, 2 * kOverflow, 1);
-  while (is_job() && resident_bytes() > 24 * kMiB) usleep(10'000);
+  while (is_paged() && resident_bytes() > 24 * kMiB) usleep(10'000);
   EXPECT(holds(memory, 2 * kOverflow, 1));
   EXPECT(sys(SYS_madvise, memory, kOverflow, MADV_DONTNEED) == 0 && holds(memory, kOverflow, 0));
 }
@@ -49,7 +67,22 @@ SCENARIO(raw_mremap) {
   EXPECT(holds(memory + kOverflow, kOverflow, 0));
   fill(memory + kOverflow, kOverflow, 2);
   EXPECT(holds(memory, kOverflow, 1) && holds(memory + kOverflow, kOverflow, 2));
-  EXPECT(!is_job() || resident_bytes() < 24 * kMiB);
+  EXPECT(!is_paged() || resident_bytes() < 24 * kMiB);
+}
+
+SCENARIO(raw_mmap_races_eviction) {
+  constexpr size_t kBytes = 64 * kHalf;
+  char* memory = map(kBytes);
+  for (uint64_t round = 1; round <= 600; ++round) {
+    EXPECT(mmap(memory, kBytes, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == memory);
+    fill(memory, kBytes, round);
+    madvise(memory, kBytes, MADV_PAGEOUT);
+    for (uint64_t spin = 0; spin < round % 20; ++spin) std::ignore = resident_bytes();
+    sys(SYS_mmap, memory, kBytes, kReadWrite, kAnonymous | MAP_FIXED, -1, 0);
+    fill(memory, kBytes, ~round);
+    usleep(300);
+    EXPECT(holds(memory, kBytes, ~round));
+  }
 }
 
 SCENARIO(raw_fork) {

@@ -15,6 +15,7 @@ SCENARIOS = [
     for name in re.findall(r"^SCENARIO\((\w+)\)", source.read_text(), re.MULTILINE)
     if name not in ("keep_checking", "wait_for_input", "overflow")
 ]
+CAN_MOVE = [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]] >= [6, 8]
 # These fit in the node, or page out too little to count on a fetch.
 NOT_OVERFLOWING = {"writer_came_first", "file_is_truncated", "own_thread_stack"}
 
@@ -38,6 +39,10 @@ def test_scenario(cluster, built_program, work, ordinary_user, kernel, program_n
     plain = run(command, **user)
     assert (plain.returncode, plain.stderr) == (0, "")
     done, report = run_job(cluster, work, command, prefix=kernel, **user)
+    if program_name == "raw_scenarios" and (kernel or not CAN_MOVE):
+        assert (done.returncode, done.stdout) == (0, plain.stdout), done.stderr
+        assert "outside the node's memory limit" in done.stderr and "6.8" in report["notes"][0]
+        return
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)
     assert name in NOT_OVERFLOWING or sum(report["evictions"].values()) > 0
 
