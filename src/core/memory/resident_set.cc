@@ -160,7 +160,8 @@ std::optional<ResidentSet::Entry> ResidentSet::next_victim(bool oldest) {
       if (use != nullptr && use->touched == 1) {
         use->touched = 0;
         PageClasses::promote(*use);
-        queues_.at(PageClasses::class_of(*use)).push(entry);
+        --entries_;
+        enqueue(static_cast<ResidenceId>(entry.residence), entry.key, *use);
         continue;
       }
       --entries_;
