@@ -1,0 +1,87 @@
+"""Replays each job's accesses on a model of its memory, and judges how the job ended."""
+
+import signal
+import struct
+
+from ..schedule import DEATHS, DISKS
+from .verdict import CLEAR_END, MEMORY, NEWEST, ONLY_SPEED, OWN_DEMAND
+
+ENTRY = struct.Struct("<QQIIIHBx")
+READ, WRITE, DISCARD, FORK, DONE = range(5)
+NAMES = {0: "zeros", 2**64 - 1: "garbled bytes"}
+ENDED = 125
+KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
+
+
+def name_of(job):
+    return f"job {job.get('number', job['command'][0])} on node {job['node']}"
+
+
+def entries(path):
+    """Each is began_us, stamp, cell, wait_us, process, region and act."""
+    data = path.read_bytes() if path.exists() else b""
+    return ENTRY.iter_unpack(data[: len(data) - len(data) % ENTRY.size])
+
+
+def replay(job, accesses, verdict):
+    """Returns whether all of the job's processes got to their end."""
+    stamps = job["stamps"]
+    heaps = {0: {}}
+    reads = 0
+    for _, stamp, cell, _, process, region, act in accesses:
+        heap = heaps[process]
+        if act == READ:
+            reads += 1
+            expected = stamps[region] if region else heap.get(cell, stamps[0])
+            if stamp != expected:
+                place = f"job {job['number']}, process {process}, region {region}, cell {cell}"
+                got, wanted = (NAMES.get(x, x) for x in (stamp, expected))
+                verdict.violation(NEWEST, f"{place}: read {got}, not {wanted}")
+        elif act == WRITE:
+            heap[cell] = stamp
+        elif act == DISCARD:
+            heap.update(dict.fromkeys(range(cell, cell + stamp), 0))
+        elif act == FORK:
+            heaps[stamp] = dict(heap)
+            verdict.counts["forks"] += 1
+        else:
+            del heaps[process]
+    verdict.counts["job reads"] += reads
+    return not heaps
+
+
+def check_failure(job, excuses, verdict):
+    kinds = excuses.kinds(job["node"], job["began"], job["t"])
+    what = f"{name_of(job)} ended with {job['status']}: {job['said']!r}"
+    told = job["status"] == ENDED and "pagelend: " in job["said"]
+    with_machine = job["status"] in KILLED and kinds & (set(DEATHS) - {"kill-daemon"})
+    verdict.counts["jobs ended by their own node's fault"] += 1
+    if kinds & {*DEATHS, *DISKS}:
+        verdict.require(told or with_machine, CLEAR_END, f"{what} after {kinds}")
+    else:
+        verdict.violation(ONLY_SPEED, what)
+
+
+def check_report(job, verdict):
+    report, who = job["report"], name_of(job)
+    peak, limit = report["peak_resident_bytes"], report["limit_bytes"]
+    verdict.require(peak <= limit, MEMORY, f"{who} had {peak} bytes resident, of {limit}")
+    if job.get("fits"):
+        misses = report["faults"]["remote"] + report["faults"]["disk"]
+        verdict.require(misses == 0, OWN_DEMAND, f"{who} fits, but missed {misses} pages")
+
+
+def check_job(record, job, excuses, verdict):
+    complete = "number" not in job or replay(
+        job, entries(record.jobs / str(job["number"])), verdict
+    )
+    if job["status"] != 0:
+        check_failure(job, excuses, verdict)
+        return
+    verdict.counts["jobs finished"] += 1
+    verdict.require(complete, CLEAR_END, f"{name_of(job)} gave status 0 before its end")
+    if "plain_digest" in job:
+        verdict.counts["genomics answers"] += 1
+        verdict.require(job["digest"] == job["plain_digest"], NEWEST, f"answer of {job['command']}")
+    if "faults" in job["report"]:
+        check_report(job, verdict)

@@ -1,0 +1,70 @@
+"""What the checker found, and what the faults of a record excuse."""
+
+from collections import Counter, defaultdict
+
+from ..schedule import DEATHS, DISKS
+
+SHOWN = 5
+RETRY_S = 2  # A volume refuses writes until it has tried its disk again.
+
+# The promises, by the names that docs/promises.md uses.
+SAVED = "saved"
+NEWEST = "newest"
+ONLY_SPEED = "only-speed"
+OWN_DEMAND = "own-demand"
+CLEAR_END = "clear-end"
+MEMORY = "memory"
+RECOVERY = "recovery"
+EVIDENCE = "evidence"  # The run itself was sound, and exercised what it is meant to.
+
+
+class Verdict:
+    def __init__(self):
+        self.broken = defaultdict(list)
+        self.counts = Counter()
+
+    def require(self, condition, promise, what):
+        if not condition:
+            self.broken[promise].append(what)
+
+    def violation(self, promise, what):
+        self.require(False, promise, what)
+
+    def add(self, other):
+        self.counts.update(other.counts)
+        for promise, cases in other.broken.items():
+            self.broken[promise] += cases
+
+    def __str__(self):
+        lines = [", ".join(f"{name} {count:,}" for name, count in sorted(self.counts.items()))]
+        for promise, cases in self.broken.items():
+            lines += [f"BROKEN {promise}: {case}" for case in cases[:SHOWN]]
+            lines += [f"BROKEN {promise}: {len(cases) - SHOWN} more"] * (len(cases) > SHOWN)
+        return "\n".join(lines)
+
+
+class Excuses:
+    """Only a fault of a client's own node excuses anything, and never a wrong byte."""
+
+    def __init__(self, faults):
+        self.faults = faults
+
+    def kinds(self, node, began, ended):
+        return {
+            fault["kind"]
+            for fault in self.faults
+            if node in fault["nodes"] and fault["began"] <= ended and began <= fault["t"]
+        }
+
+    def volume_error(self, node, op, began, ended):
+        if self.kinds(node, began, ended) & {*DEATHS, *DISKS}:
+            return True
+        if op in ("read", "connect"):
+            return False
+        deaths = [f for f in self.faults if node in f["nodes"] and f["kind"] in DEATHS]
+        boot = max((fault["t"] for fault in deaths if fault["t"] <= began), default=0)
+        lately = self.kinds(node, began - RETRY_S, ended)
+        return "fail-syncs" in self.kinds(node, boot, ended) or lately & {
+            "disk-full",
+            "fail-writes",
+        }

@@ -1,0 +1,141 @@
+"""Replays a volume's requests on a model of what each cell may hold, now and after a crash.
+
+A value is the id of the request that wrote it, negated if that wrote zeros. Each cell has one
+writer, with one request at a time. A request that failed may or may not have taken effect.
+"""
+
+from collections import defaultdict
+
+from .verdict import NEWEST, ONLY_SPEED, SAVED
+
+CELLS_IN_PAGE = 4
+BLANK = frozenset({0})
+
+
+def cells(request):
+    return range(request["first"], request["first"] + request["count"])
+
+
+def value_of(request):
+    return request["id"] if request["op"] == "write" else -request["id"]
+
+
+def matching(values, stamp):
+    if stamp < 0:
+        return frozenset()
+    return frozenset(value for value in values if max(value, 0) == stamp)
+
+
+def blank():
+    return defaultdict(lambda: BLANK)
+
+
+class VolumeModel:
+    def __init__(self, node, excuses, verdict):
+        self.node = node
+        self.excuses = excuses
+        self.verdict = verdict
+        self.now = blank()  # What a read may give.
+        self.lasting = blank()  # What a crash may leave.
+        self.unsaved = set()
+        self.recovered = set()  # Cells not changed since a crash.
+        self.pending = {}
+        self.writes = {}
+        self.copy = None
+
+    def take(self, line):
+        if "disk" in line:
+            self.disk_changed(line["disk"])
+        elif "op" in line:
+            self.sent(line)
+        elif "error" in line:
+            self.failed(self.pending.pop(line["id"]), line)
+        else:
+            self.answered(self.pending.pop(line["id"]), line["got"])
+
+    def disk_changed(self, how):
+        self.verdict.counts["volume crashes"] += how == "crash"
+        if how == "wipe":
+            self.lasting = blank()
+        elif how == "copy":
+            self.copy = self.lasting.copy()
+        elif how == "restore":
+            self.lasting = self.copy
+        self.now = self.lasting.copy()
+        self.unsaved = {cell for cell, values in self.lasting.items() if len(values) > 1}
+        self.recovered = set(self.lasting)
+        self.pending.clear()
+
+    def under_way(self, *ops):
+        return [request for request in self.pending.values() if request["op"] in ops]
+
+    def sent(self, request):
+        if request["op"] == "read":
+            request["may"] = {cell: self.now[cell] for cell in cells(request)}
+            request["raced"] = {
+                cell for other in self.under_way("write", "trim", "zero") for cell in cells(other)
+            }
+        elif request["op"] == "flush":
+            request["replaces"] = {c: self.lasting[c] - self.now[c] for c in self.unsaved}
+        elif request["op"] != "connect":
+            self.change_sent(request)
+        self.pending[request["id"]] = request
+
+    def change_sent(self, request):
+        value = {value_of(request)}
+        self.writes[request["id"]] = cells(request)
+        reads = self.under_way("read")
+        for cell in cells(request):
+            self.now[cell] |= value
+            self.lasting[cell] |= value
+            for read in reads:
+                if cell in read["may"]:
+                    read["may"][cell] |= value
+                    read["raced"].add(cell)
+        self.unsaved.update(cells(request))
+        self.recovered.difference_update(cells(request))
+
+    def failed(self, request, reply):
+        self.verdict.counts["volume errors"] += 1
+        excused = self.excuses.volume_error(self.node, request["op"], request["t"], reply["t"])
+        what = f"volume {self.node}, {request['op']} {request['id']}: {reply['error']}"
+        self.verdict.require(excused, ONLY_SPEED, what)
+
+    def answered(self, request, got):
+        if request["op"] == "read":
+            self.verdict.counts["volume reads"] += 1
+            self.read(request, dict(zip(cells(request), got, strict=True)))
+        elif request["op"] == "flush":
+            self.verdict.counts["flushes"] += 1
+            for cell, replaced in request["replaces"].items():
+                self.lasting[cell] -= replaced
+            self.unsaved = {cell for cell in self.unsaved if len(self.lasting[cell]) > 1}
+        elif request["op"] != "connect":
+            self.verdict.counts["volume writes"] += 1
+            self.verdict.counts["FUA writes"] += request["fua"]
+            written = dict.fromkeys(cells(request), frozenset({value_of(request)}))
+            self.now.update(written)
+            self.lasting.update(written if request["fua"] else {})
+
+    def read(self, request, got):
+        for cell, stamp in got.items():
+            may = request["may"][cell]
+            seen = matching(may, stamp)
+            if not seen:
+                promise = SAVED if cell in self.recovered else NEWEST
+                self.report(promise, request, cell, f"{stamp}, not one of {sorted(may)}")
+            elif cell not in request["raced"]:
+                self.now[cell] = seen
+                if cell in self.recovered and self.torn(cell, got):
+                    self.report(SAVED, request, cell, f"{stamp}, in a page that lacks part of it")
+
+    def torn(self, cell, got):
+        first = cell - cell % CELLS_IN_PAGE
+        return any(
+            0 < got.get(other, 0) < got[cell] and other in self.writes[got[cell]]
+            for other in range(first, first + CELLS_IN_PAGE)
+        )
+
+    def report(self, promise, request, cell, what):
+        place = f"volume {self.node}, read {request['id']}, cell {cell}"
+        self.verdict.violation(promise, f"{place}: got {what}")

@@ -1,0 +1,1 @@
+"""Real clients. They record what they send and get, and judge nothing."""

@@ -1,0 +1,225 @@
+// A job that writes and reads stamped cells, and records every access. It does not know what a
+// read should give.
+
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <random>
+#include <span>
+#include <thread>
+#include <vector>
+
+#include "job_record.h"
+
+namespace promises {
+namespace {
+
+constexpr uint32_t kCellsInMib = (1 << 20) / sizeof(Cell);
+constexpr uint32_t kCellsInPage = 8192 / sizeof(Cell);
+constexpr uint32_t kRoundAccesses = 500;
+constexpr uint64_t kHot = 64 * uint64_t{kCellsInPage};
+
+struct Options {
+  std::string record;
+  uint64_t seed = 1;
+  uint32_t heap_mib = 24;
+  uint32_t threads = 1;
+  uint32_t write_percent = 0;
+  uint32_t rounds = UINT32_MAX;
+  double seconds = 3600;
+  bool reshape = false;
+  std::string load;
+  std::vector<std::string> map;
+};
+
+std::span<Cell> map_cells(void* at, size_t cells, int protection, int flags, int fd) {
+  void* start = mmap(at, cells * sizeof(Cell), protection, flags, fd, 0);
+  require(start != MAP_FAILED, "mmap");
+  return {static_cast<Cell*>(start), cells};
+}
+
+std::span<Cell> map_zeros(void* at, size_t cells) {
+  const int flags = MAP_PRIVATE | MAP_ANONYMOUS | (at != nullptr ? MAP_FIXED : 0);
+  return map_cells(at, cells, PROT_READ | PROT_WRITE, flags, -1);
+}
+
+class Job {
+ public:
+  explicit Job(const Options& options)
+      : options_(options), record_(options.record), random_(options.seed) {
+    regions_.push_back(map_zeros(nullptr, size_t{options.heap_mib} * kCellsInMib));
+    for (const auto& path : options.map) {
+      const int fd = open(path.c_str(), O_RDONLY);
+      const size_t cells = std::filesystem::file_size(path) / sizeof(Cell);
+      const int flags = random_() % 2 == 0 ? MAP_SHARED : MAP_PRIVATE;
+      regions_.push_back(map_cells(nullptr, cells, PROT_READ, flags, fd));
+      close(fd);
+    }
+  }
+
+  void run() {
+    fill();
+    const uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
+    for (uint32_t round = 0; round < options_.rounds && now_us() < end; ++round) {
+      scatter();
+      if (!options_.reshape) continue;
+      discard();
+      if (round % 4 == 0) fork_child();
+    }
+    finish();
+  }
+
+ private:
+  std::span<Cell> heap() const { return regions_[0]; }
+
+  void note(Entry entry) const {
+    entry.process = process_;
+    record_.append(entry);
+  }
+
+  void read(uint16_t region, uint32_t cell) const {
+    const uint64_t began = now_us();
+    const Cell seen = regions_[region][cell];
+    const auto wait = static_cast<uint32_t>(now_us() - began);
+    note({began, stamp_of(seen, cell), cell, wait, 0, region, Act::read});
+  }
+
+  void write(uint32_t cell, uint64_t stamp) const {
+    const Cell content = stamped(stamp, cell);
+    const uint64_t began = now_us();
+    heap()[cell] = content;
+    note({began, stamp, cell, static_cast<uint32_t>(now_us() - began), 0, 0, Act::write});
+  }
+
+  void fill() {
+    if (options_.load.empty()) {
+      for (uint32_t cell = 0; cell < heap().size(); ++cell) write(cell, random_());
+      return;
+    }
+    const int fd = open(options_.load.c_str(), O_RDONLY);
+    const auto bytes = static_cast<ssize_t>(heap().size_bytes());
+    require(pread(fd, heap().data(), bytes, 0) == bytes, "load");
+    close(fd);
+  }
+
+  // Thread t has the cells t, t + threads, and so on. A quarter of the accesses go to a few pages.
+  void scatter_as(uint32_t thread, uint64_t seed) const {
+    std::mt19937_64 random(seed);
+    for (uint32_t access = 0; access < kRoundAccesses; ++access) {
+      const auto region = static_cast<uint16_t>(random() % 2 == 0 ? 0 : random() % regions_.size());
+      const uint64_t range = random() % 4 == 0 ? kHot : regions_[region].size();
+      const uint32_t cell = random() % (range / options_.threads) * options_.threads + thread;
+      if (region == 0 && random() % 100 < options_.write_percent) {
+        write(cell, random());
+      } else {
+        read(region, cell);
+      }
+    }
+  }
+
+  void scatter() {
+    std::vector<std::jthread> threads;
+    for (uint32_t thread = 0; thread < options_.threads; ++thread) {
+      threads.emplace_back([this, thread, seed = random_()] { scatter_as(thread, seed); });
+    }
+  }
+
+  // Makes addresses recur. The range may start or end in the middle of an 8 KB page.
+  void discard() {
+    const uint32_t cells = 2 * (1 + random_() % 64);
+    const uint32_t first = 2 * (random_() % ((heap().size() - cells) / 2));
+    if (random_() % 2 == 0) {
+      map_zeros(&heap()[first], cells);
+    } else {
+      require(madvise(&heap()[first], cells * sizeof(Cell), MADV_DONTNEED) == 0, "madvise");
+    }
+    note({.stamp = cells, .cell = first, .act = Act::discard});
+  }
+
+  // The child works on its copy of the heap while the parent changes the original.
+  void fork_child() {
+    wait_for_child();
+    const uint64_t seed = random_();
+    note({.stamp = ++children_, .act = Act::fork});
+    child_ = fork();
+    require(child_ >= 0, "fork");
+    if (child_ > 0) return;
+    process_ = children_;
+    random_.seed(seed);
+    scatter();
+    discard();
+    scatter();
+    note({.act = Act::done});
+    _exit(0);
+  }
+
+  void wait_for_child() {
+    int status = 0;
+    if (child_ > 0) require(waitpid(child_, &status, 0) == child_, "waitpid");
+    if (status != 0) _exit(WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status));
+    child_ = 0;
+  }
+
+  void finish() {
+    wait_for_child();
+    for (uint32_t cell = 0; cell < heap().size(); ++cell) read(0, cell);
+    note({.act = Act::done});
+  }
+
+  const Options& options_;
+  Record record_;
+  std::mt19937_64 random_;
+  std::vector<std::span<Cell>> regions_;
+  uint32_t process_ = 0;
+  uint32_t children_ = 0;
+  pid_t child_ = 0;
+};
+
+// An existing file keeps its inode.
+void stamp_file(const std::string& path, uint32_t mib, uint64_t stamp) {
+  const int fd = open(path.c_str(), O_WRONLY | O_CREAT, 0644);
+  for (uint32_t number = 0; number < mib * kCellsInMib; ++number) {
+    const Cell cell = stamped(stamp, number);
+    require(write(fd, &cell, sizeof cell) == sizeof cell, path.c_str());
+  }
+  close(fd);
+}
+
+}  // namespace
+}  // namespace promises
+
+int main(int argc, char** argv) try {
+  promises::Options options;
+  CLI::App app;
+  app.require_subcommand(1);
+
+  auto* run = app.add_subcommand("run", "Fill the heap, use it at random, then read all of it");
+  run->add_option("--record", options.record)->required();
+  run->add_option("--seed", options.seed);
+  run->add_option("--heap-mib", options.heap_mib);
+  run->add_option("--threads", options.threads);
+  run->add_option("--write-percent", options.write_percent);
+  run->add_option("--rounds", options.rounds, "Of 500 accesses a thread");
+  run->add_option("--seconds", options.seconds, "Start no round after this");
+  run->add_flag("--reshape", options.reshape, "Fork, and unmap or discard parts of the heap");
+  run->add_option("--load", options.load, "Fill the heap by reading this file");
+  run->add_option("--map", options.map, "Read these files through mappings too");
+  run->callback([&] { promises::Job(options).run(); });
+
+  std::string path;
+  uint32_t mib = 0;
+  uint64_t stamp = 0;
+  auto* file = app.add_subcommand("stamp", "Fill a file with cells of one stamp");
+  file->add_option("FILE", path)->required();
+  file->add_option("MIB", mib)->required();
+  file->add_option("STAMP", stamp)->required();
+  file->callback([&] { promises::stamp_file(path, mib, stamp); });
+
+  CLI11_PARSE(app, argc, argv);
+  return 0;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 3;
+}

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <cstdio>
+#include <cstdlib>
+#include <string>
+
+namespace promises {
+
+inline void require(bool condition, const char* what) {
+  if (!condition) {
+    std::perror(what);
+    _exit(3);
+  }
+}
+
+// A quarter of a page, so that several threads can write to one page.
+using Cell = std::array<uint64_t, 256>;
+
+constexpr uint64_t kZeros = 0;
+constexpr uint64_t kGarbled = UINT64_MAX;
+
+// Content that cannot be compressed, and that names both its write and its place.
+inline Cell stamped(uint64_t stamp, uint32_t number) {
+  Cell cell{stamp};
+  uint64_t state = stamp ^ (number * 0x9e3779b97f4a7c15);
+  for (size_t word = 1; word < cell.size(); ++word) {
+    state = state * 6364136223846793005 + 1442695040888963407;
+    cell[word] = state ^ (state >> 29);
+  }
+  return cell;
+}
+
+inline uint64_t stamp_of(const Cell& cell, uint32_t number) {
+  if (cell[0] == kZeros) return cell == Cell{} ? kZeros : kGarbled;
+  return cell == stamped(cell[0], number) ? cell[0] : kGarbled;
+}
+
+inline uint64_t now_us() {
+  const auto time = std::chrono::steady_clock::now().time_since_epoch();
+  return std::chrono::duration_cast<std::chrono::microseconds>(time).count();
+}
+
+enum class Act : uint8_t { read, write, discard, fork, done };
+
+// checker/jobs.py reads this layout.
+struct Entry {
+  uint64_t began_us = 0;
+  uint64_t stamp = 0;  // For discard, the number of cells. For fork, the child's number.
+  uint32_t cell = 0;
+  uint32_t wait_us = 0;
+  uint32_t process = 0;
+  uint16_t region = 0;  // 0 is the heap, and the mapped files follow.
+  Act act = Act::read;
+  uint8_t unused = 0;
+};
+
+// Any thread or child may append. Nothing is buffered, so a killed job loses no entry.
+class Record {
+ public:
+  explicit Record(const std::string& path)
+      : fd_(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644)) {
+    require(fd_ >= 0, path.c_str());
+  }
+
+  void append(const Entry& entry) const {
+    require(write(fd_, &entry, sizeof entry) == sizeof entry, "record");
+  }
+
+ private:
+  int fd_;
+};
+
+}  // namespace promises

@@ -1,0 +1,94 @@
+"""A plain program takes nearly all memory of a machine whose node hosts as much as it will.
+
+It needs a machine of its own. The owner is a second real node there, with little memory.
+"""
+
+import os
+import re
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from harness import proc
+from pagelend.cluster import wait_for
+from pagelend.site import Site
+
+from .checker.jobs import ENTRY, entries, replay
+from .checker.verdict import EVIDENCE, ONLY_SPEED, OWN_DEMAND
+from .rounds import PROGRAM
+from .timing import CELLS_IN_MIB
+
+TAKEN = 0.95  # Of the memory that is available while the node hosts nothing.
+SLOWDOWN = 0.10
+OWNER, LENDER = 0, 1
+
+
+def available():
+    return int(re.findall(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())[0]) << 10
+
+
+def is_client(pid):
+    return proc.read(Path(f"/proc/{pid}/comm")).strip() == "promise_job"
+
+
+def take(size, verdict):
+    """Returns how long a program takes to allocate and fill that much."""
+    code = f"import time; t = time.monotonic(); b = b'x' * {size}; print(time.monotonic() - t)"
+    done = subprocess.run([sys.executable, "-c", code], stdout=subprocess.PIPE)
+    verdict.require(done.returncode == 0, OWN_DEMAND, f"the program ended with {done.returncode}")
+    return float(done.stdout or "inf")
+
+
+def take_from_full(site, size, stopped, verdict):
+    """A job fills the lender, stands still meanwhile, and must then read the right bytes."""
+    mib = site.nodes()[LENDER]["memory_bytes"] >> 20
+    accesses = site.dir / "accesses"
+    work = ["run", "--record", accesses, "--heap-mib", mib, "--seconds", 2]
+    job = subprocess.Popen(site.job(OWNER, [PROGRAM.parent / "promise_job", *work]))
+    filled = mib * CELLS_IN_MIB * ENTRY.size
+    wait_for(lambda: accesses.exists() and accesses.stat().st_size > filled, "the job", 600)
+    (client,) = (pid for pid in proc.family(job.pid) if is_client(pid))
+    os.kill(client, signal.SIGSTOP)
+    time.sleep(3)
+    hosted = site.nodes()[LENDER]["hosted_bytes"]
+    verdict.require(hosted > 0.75 * size, EVIDENCE, f"the lender hosted only {hosted} bytes")
+    site.daemons[LENDER].send_signal(signal.SIGSTOP if stopped else signal.SIGCONT)
+    seconds = take(size, verdict)
+    print(f"{hosted >> 20} MiB hosted, stopped={stopped}: {seconds:.2f} s", flush=True)
+    site.daemons[LENDER].send_signal(signal.SIGCONT)
+    os.kill(client, signal.SIGCONT)
+    verdict.require(job.wait() == 0, ONLY_SPEED, f"the job ended with {job.returncode}")
+    verdict.require(site.daemons[LENDER].poll() is None, OWN_DEMAND, "the lender was killed")
+    replay({"number": 0, "stamps": [0]}, entries(accesses), verdict)
+    accesses.unlink()
+    wait_for(lambda: site.nodes()[LENDER]["hosted_bytes"] == 0, "an empty lender", 60)
+    return seconds
+
+
+def measure_demand(verdict, repeats):
+    times = {"empty": [], "full": [], "full and stopped": []}
+    with tempfile.TemporaryDirectory(prefix="promises-") as folder:
+        site = Site(PROGRAM, Path(folder) / "site", 2, memory="85%", epoch="2s")
+        site.configure(OWNER, memory="64M")
+        try:
+            site.start(OWNER)
+            site.start(LENDER)
+            site.wait_until_joined()
+            size = int(available() * TAKEN)
+            take(size, verdict)  # A virtual machine's memory is slow the first time.
+            for _ in range(repeats):
+                times["empty"] += [take(size, verdict) for _ in range(2)]
+                print(f"{size >> 20} MiB, none hosted: {times['empty'][-1]:.2f} s", flush=True)
+                times["full"].append(take_from_full(site, size, False, verdict))
+                times["full and stopped"].append(take_from_full(site, size, True, verdict))
+        finally:
+            site.kill()
+    for name, runs in times.items():
+        slowdown = statistics.median(runs) / statistics.median(times["empty"]) - 1
+        what = f"{name}: {', '.join(f'{seconds:.2f}' for seconds in runs)} s, {slowdown:+.1%}"
+        print(what)
+        verdict.require(slowdown <= SLOWDOWN, OWN_DEMAND, what)

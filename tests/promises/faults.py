@@ -1,0 +1,110 @@
+"""Carries out a schedule of faults on a cluster."""
+
+import os
+import signal
+import subprocess
+import time
+
+from .loads import HANG_S, in_thread
+from .schedule import DEATHS, PARTITIONS
+
+
+class Injector:
+    def __init__(self, cluster, record, jobs, volumes):
+        self.cluster = cluster
+        self.record = record
+        self.jobs = jobs
+        self.volumes = volumes
+
+    def run(self, faults):
+        """On a slow machine, a fault waits for those before it that hold what it needs."""
+        start = time.monotonic()
+        holders = {}
+        for fault in faults:
+            time.sleep(max(0, start + fault.at_s - time.monotonic()))
+            for part in fault.holds() & holders.keys():
+                holders[part].join()
+            start = time.monotonic() - fault.at_s
+            thread = in_thread(self.record, self.inject, fault)
+            holders.update(dict.fromkeys(fault.holds(), thread))
+        for thread in holders.values():
+            thread.join()
+
+    def inject(self, fault):
+        began = time.monotonic()
+        try:
+            self.method(fault.kind)(fault)
+        finally:
+            self.record.note("fault", began=began, **vars(fault))
+
+    def method(self, kind):
+        if kind in DEATHS:
+            return self.death
+        if kind in PARTITIONS:
+            return self.partition
+        return getattr(self, kind.removeprefix("long-"), self.conditions)
+
+    def death(self, fault):
+        volumes = [self.volumes[node] for node in fault.nodes if node in self.volumes]
+        if fault.kind == "kill-daemon":
+            self.kill_daemons(fault.nodes)
+        if fault.kind == "power-loss":
+            self.cluster.power_loss(*fault.nodes, **fault.options)
+        else:
+            self.cluster.kill(*fault.nodes)
+        if fault.kind == "empty-disk":
+            self.cluster.wipe(*fault.nodes)
+        for volume in volumes:
+            volume.crashed()
+            if fault.kind == "empty-disk":
+                volume.wiped()
+            if fault.kind == "older-disk":
+                volume.roll_back()
+        time.sleep(fault.for_s)
+        self.cluster.restart(*fault.nodes)
+        for volume in volumes:
+            volume.connect()
+
+    def kill_daemons(self, nodes):
+        """Spares the jobs, which must end by themselves."""
+        status = self.cluster.nodes()
+        for node in nodes:
+            os.kill(status[node]["pid"], signal.SIGKILL)
+            for job in self.jobs.on(node):
+                try:
+                    job.wait(HANG_S)
+                except subprocess.TimeoutExpired:
+                    self.record.note("hang", what=f"a job whose daemon {node} was killed")
+
+    def pause(self, fault, for_s=None):
+        self.cluster.pause(*fault.nodes)
+        time.sleep(for_s or fault.for_s)
+        self.cluster.resume(*fault.nodes)
+
+    def stutter(self, fault):
+        end = time.monotonic() + fault.for_s
+        while time.monotonic() < end:
+            self.pause(fault, 0.02)
+            time.sleep(0.01)
+
+    def partition(self, fault):
+        others = [node for node in range(self.cluster.size) if node not in fault.nodes]
+        self.cluster.partition(fault.nodes, others, one_way=fault.kind == "one-way")
+        time.sleep(fault.for_s)
+        self.cluster.heal()
+
+    def conditions(self, fault):
+        self.cluster.fault(*fault.nodes, **fault.options)
+        time.sleep(fault.for_s)
+        self.cluster.fault(*fault.nodes)
+
+    def demand(self, fault):
+        """A lender gets a job of its own, which needs three quarters of its memory."""
+        mib = int(self.cluster.options["memory"].removesuffix("M")) * 3 // 4
+        options = ["--heap-mib", mib, "--write-percent", 30, "--seconds", fault.for_s]
+        self.jobs.run_stamped(fault.nodes[0], *options, fits=True)
+
+    def drain(self, fault):
+        self.cluster.call("drain", *self.cluster.target(fault.nodes[0]))
+        time.sleep(fault.for_s)
+        self.cluster.call("drain", "--undo", *self.cluster.target(fault.nodes[0]))

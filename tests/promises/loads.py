@@ -1,0 +1,179 @@
+"""Keeps clients at work on a cluster's nodes, and records how each one ends."""
+
+import itertools
+import json
+import os
+import random
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+from .record import append
+
+HANG_S = 120  # A client that is this late, once its node is well, hangs.
+FILE_MIB = 24
+VOLUME_MIB = 28
+
+
+class Jobs:
+    """Runs one job at a time for each caller. Any thread may call."""
+
+    def __init__(self, cluster, record):
+        self.cluster = cluster
+        self.record = record
+        self.client = cluster.program.parent / "promise_job"
+        self.numbers = itertools.count()
+        self.running = {}
+
+    def stamp(self, path, mib, stamp):
+        self.call(self.client, "stamp", path, mib, stamp)
+        return {"path": str(path), "stamp": stamp}
+
+    def call(self, *words):
+        subprocess.run(list(map(str, words)), check=True, capture_output=True, timeout=HANG_S)
+
+    def run(self, node, command, answer=None, **facts):
+        """`answer` gives the digest of the output, from the job's folder."""
+        with tempfile.TemporaryDirectory(dir=self.record.folder) as name:
+            folder = Path(name)
+            report = folder / "report.json"
+            began = time.monotonic()
+            with open(folder / "log", "w") as log:
+                paged = self.cluster.job(node, command, report)
+                job = subprocess.Popen(paged, cwd=folder, stdout=log, stderr=log)
+            self.running[job] = node
+            try:
+                status = job.wait(2 * HANG_S)
+            except subprocess.TimeoutExpired:
+                job.kill()
+                job.wait()
+                status = "hung"
+            del self.running[job]
+            if answer and status == 0:
+                facts["digest"] = answer(folder)
+            self.record.note(
+                "job",
+                node=node,
+                began=began,
+                command=list(map(str, command)),
+                status=status,
+                said=(folder / "log").read_text(errors="replace")[-2000:],
+                report=json.loads(report.exists() and report.read_text() or "{}"),
+                **facts,
+            )
+            return status
+
+    def run_stamped(self, node, *options, load=None, maps=(), fits=False):
+        number = next(self.numbers)
+        command = [self.client, "run", "--record", self.record.jobs / str(number), *options]
+        command += ["--load", load["path"]] if load else []
+        command += [word for file in maps for word in ("--map", file["path"])]
+        stamps = [file["stamp"] if file else 0 for file in (load, *maps)]
+        return self.run(node, command, number=number, stamps=stamps, fits=fits)
+
+    def run_genomics(self, node, job):
+        command = job.command(job.index())
+        return self.run(node, command, job.digest, plain_digest=job.plain().digest)
+
+    def on(self, node):
+        return [job for job, where in list(self.running.items()) if where == node]
+
+
+class StampedJobs:
+    """One node's jobs. They use a sealed file that all nodes share, and a file of their own that
+    is rewritten in place between jobs, with its size and time kept, and at times an old seal."""
+
+    def __init__(self, jobs, node, shared, seed):
+        self.jobs = jobs
+        self.node = node
+        self.shared = shared
+        self.draw = random.Random(f"{seed}/jobs/{node}")
+        self.path = Path(shared["path"]).with_name(f"file{node}")
+
+    def rewrite(self):
+        own = self.jobs.stamp(self.path, 8, self.draw.getrandbits(62) + 1)
+        os.utime(self.path, (1_000_000_000, 1_000_000_000))
+        if self.draw.random() < 0.5:
+            self.jobs.call(self.jobs.cluster.program, "seal", self.path)
+        return own
+
+    def __call__(self):
+        draw = self.draw
+        options = ["--seed", draw.getrandbits(62), "--threads", draw.choice((1, 2, 4))]
+        options += ["--write-percent", draw.choice((5, 30, 60)), "--seconds", draw.uniform(1, 5)]
+        options += ["--heap-mib", FILE_MIB, *(["--reshape"] if draw.random() < 0.7 else [])]
+        load = self.shared if draw.random() < 0.4 else None
+        maps = draw.sample([self.shared, self.rewrite()], draw.randrange(3))
+        return self.jobs.run_stamped(self.node, *options, load=load, maps=maps)
+
+
+def repeat(job, stop):
+    """Runs job() until `stop` is set, and then once more, so that one job meets no fault."""
+    while not stop.is_set():
+        if job() != 0:
+            time.sleep(0.2)
+    job()
+
+
+class Volume:
+    """A node's volume and its client, which ends when the node does."""
+
+    def __init__(self, cluster, record, node, seed):
+        self.cluster = cluster
+        self.node = node
+        self.record = record
+        self.log = record.volumes / str(node)
+        self.file = cluster.store_dir(node) / "checked.volume"
+        self.copy = cluster.dir / f"copy{node}"
+        self.first_ids = itertools.count((seed % 1000 + 1) << 40, 1 << 28)
+        self.uri = None
+        self.client = None
+        self.seconds = 3600  # Of work, for the next client.
+
+    def connect(self):
+        self.uri = self.uri or self.cluster.create_volume(self.node, "checked", f"{VOLUME_MIB}M")
+        script = Path(__file__).parent / "clients" / "volume.py"
+        words = [sys.executable, script, self.uri, self.log, next(self.first_ids), self.seconds]
+        self.client = subprocess.Popen(list(map(str, words)))
+
+    def wait(self):
+        try:
+            self.client.wait(HANG_S)
+        except subprocess.TimeoutExpired:
+            self.client.kill()
+            self.record.note("hang", what=f"the client of node {self.node}'s volume")
+
+    def crashed(self):
+        self.wait()
+        append(self.log, disk="crash")
+
+    def wiped(self):
+        self.uri = None
+        append(self.log, disk="wipe")
+
+    def roll_back(self):
+        """Puts back the disk of an earlier crash, so that lenders hold newer pages than it."""
+        if self.copy.exists():
+            shutil.move(self.copy, self.file)
+            append(self.log, disk="restore")
+        else:
+            shutil.copy(self.file, self.copy)
+            append(self.log, disk="copy")
+
+
+def in_thread(record, work, *arguments):
+    """An exception goes into the record, where the checker finds it."""
+
+    def guarded():
+        try:
+            work(*arguments)
+        except Exception as error:
+            record.note("error", what=f"{error!r} {getattr(error, 'stderr', '')}")
+
+    thread = threading.Thread(target=guarded, daemon=True)
+    thread.start()
+    return thread

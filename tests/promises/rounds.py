@@ -1,0 +1,122 @@
+"""A round is a fresh cluster, a load and a schedule of faults. It leaves a record."""
+
+import contextlib
+import functools
+import os
+import threading
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness.jobs import Bwa, Kraken2, Kraken2Mapped, Minimap2
+from pagelend.cluster import Cluster, wait_for
+
+from . import schedule
+from .checker.cluster import united
+from .faults import Injector
+from .loads import FILE_MIB, Jobs, StampedJobs, Volume, in_thread, repeat
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+PROGRAM = Path(os.environ.get("PAGELEND", REPOSITORY / "build" / "pagelend")).resolve()
+SETTLE_S = 30
+
+
+@dataclass(frozen=True)
+class Round:
+    lenders: int
+    job_nodes: tuple[int, ...] = ()
+    volume_nodes: tuple[int, ...] = ()
+    genomics: tuple = ()  # One job a node, from node 0 on.
+    memory: str = "16M"
+    disk: str = "nvme"
+    kinds: tuple[str, ...] = schedule.KINDS
+    spare_owners: bool = False  # Faults of the process and the disk then hit only lenders.
+
+    def owners(self):
+        return sorted({*self.job_nodes, *self.volume_nodes, *range(len(self.genomics))})
+
+
+def without(*kinds):
+    return tuple(kind for kind in schedule.KINDS if kind not in kinds)
+
+
+ROUNDS = {
+    "mixed": Round(8, job_nodes=(0, 1, 2), volume_nodes=(2, 3)),
+    "hdd": Round(8, job_nodes=(0, 1, 2), volume_nodes=(2, 3), disk="hdd"),
+    "full": Round(0, job_nodes=(0, 1, 2), volume_nodes=(3,), kinds=without(*schedule.CLAIMS)),
+    "crashes": Round(2, volume_nodes=(0, 1), kinds=(*schedule.DEATHS, "power-loss", "late")),
+    # With few lenders, a page often returns to the one that has an older version of it.
+    "stale": Round(
+        2,
+        job_nodes=(0,),
+        volume_nodes=(1,),
+        memory="20M",
+        kinds=(*schedule.PACKETS, *schedule.PARTITIONS, "stutter"),
+        spare_owners=True,
+    ),
+    "genomics": Round(
+        6,
+        genomics=(
+            Kraken2(scale=0.1),
+            Kraken2Mapped(scale=0.1),
+            Bwa(scale=0.2),
+            Minimap2(scale=0.2),
+        ),
+        memory="64M",
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+    ),
+}
+
+
+def watch(cluster, record, stop):
+    while not stop.wait(0.5):
+        record.note("status", status=cluster.status())
+
+
+def settle(cluster, record, event, condition):
+    with contextlib.suppress(TimeoutError):
+        wait_for(lambda: condition(cluster.status()), event, SETTLE_S)
+    record.note(event, status=cluster.status())
+
+
+def job_loads(plan, jobs, seed):
+    loads = [functools.partial(jobs.run_genomics, *pair) for pair in enumerate(plan.genomics)]
+    if plan.job_nodes:
+        shared = jobs.stamp(jobs.cluster.dir / "shared", FILE_MIB, seed + 1)
+        jobs.cluster.call("seal", shared["path"])
+        loads += [StampedJobs(jobs, node, shared, seed) for node in plan.job_nodes]
+    return loads
+
+
+def audit(injector, volumes):
+    """Reads all of each volume from its disk, once its node has lost power."""
+    for node, volume in volumes.items():
+        volume.seconds = 0.5
+        injector.inject(schedule.Fault("power-loss", 0, 0, [node]))
+        volume.wait()
+
+
+def play(plan, record, seed, faults):
+    owners = plan.owners()
+    lenders = list(range(len(owners), len(owners) + plan.lenders))
+    drawn = schedule.draw_schedule(seed, faults, owners, lenders, plan.kinds, plan.spare_owners)
+    for job in plan.genomics:
+        job.plain()
+    size = len(owners) + len(lenders)
+    options = {"memory": plan.memory, "disk": plan.disk}
+    with Cluster(PROGRAM, record.folder / "cluster", size, **options) as cluster:
+        record.note("round", seed=seed, lenders=plan.lenders, **options)
+        jobs = Jobs(cluster, record)
+        volumes = {node: Volume(cluster, record, node, seed) for node in plan.volume_nodes}
+        for volume in volumes.values():
+            volume.connect()
+        stop = threading.Event()
+        threads = [in_thread(record, repeat, load, stop) for load in job_loads(plan, jobs, seed)]
+        threads.append(in_thread(record, watch, cluster, record, stop))
+        injector = Injector(cluster, record, jobs, volumes)
+        injector.run(drawn)
+        audit(injector, volumes)
+        stop.set()
+        for thread in threads:
+            thread.join()
+        settle(cluster, record, "healed", united)

@@ -1,0 +1,73 @@
+"""Draws a schedule of overlapping faults from a seed."""
+
+import random
+from dataclasses import dataclass, field
+
+MEAN_GAP_S = 0.2
+DEATHS = ("kill", "kill-daemon", "power-loss", "empty-disk", "older-disk")
+STALLS = ("pause", "long-pause", "stutter")
+PARTITIONS = ("partition", "one-way")
+PACKETS = ("loss", "late", "repeat", "reorder", "damage", "bad-network")
+DISKS = ("disk-full", "fail-reads", "fail-writes", "fail-syncs", "corrupt-reads")
+CLAIMS = ("demand", "drain")
+KINDS = DEATHS + STALLS + PARTITIONS + PACKETS + DISKS + CLAIMS
+
+
+@dataclass
+class Fault:
+    kind: str
+    at_s: float
+    for_s: float
+    nodes: list[int]
+    options: dict = field(default_factory=dict)
+
+    def holds(self):
+        """What no other fault may use meanwhile."""
+        if self.kind in PARTITIONS:
+            return {"network"}
+        parts = ["conditions"] if self.kind in PACKETS else ["process"]
+        parts += ["conditions"] if self.kind in DISKS + DEATHS else []
+        return {(part, node) for part in parts for node in self.nodes}
+
+
+def options_of(kind, draw):
+    share = draw.choice((0.02, 0.1, 0.3, 0.6))
+    late = {"delay": f"{draw.choice((1, 5, 40, 200))}ms", "jitter": f"{draw.choice((2, 300))}ms"}
+    if kind == "power-loss":
+        return {"seed": draw.choice((0, draw.randrange(1, 1 << 30)))}
+    if kind in DISKS:
+        return {kind: True}
+    if kind not in PACKETS:
+        return {}
+    mixture = {"loss": 0.05, "repeat": 0.2, "reorder": 0.3, "damage": 0.05, "jitter": "20ms"}
+    options = {"late": late, "bad-network": mixture}.get(kind, {kind: share})
+    return {**options, "seed": draw.randrange(1 << 30)}
+
+
+def nodes_of(kind, draw, owners, lenders, spare_owners):
+    everyone = owners + lenders
+    if kind in PARTITIONS + PACKETS:
+        return draw.sample(everyone, draw.randint(1, len(everyone) // 2))
+    hits_owner = kind not in CLAIMS and not spare_owners and draw.random() < 0.5
+    if hits_owner or kind in DISKS or not lenders:
+        return [draw.choice(owners)]
+    return draw.sample(lenders, 1 if kind in CLAIMS else draw.choice((1, 1, 1, 2)))
+
+
+def draw_schedule(seed, count, owners, lenders, kinds, spare_owners):
+    """Deals the kinds from a shuffled deck, so that a short schedule has them all too."""
+    draw = random.Random(f"{seed}/faults")
+    faults, deck, busy_until, now = [], [], {}, 2.0
+    while len(faults) < count:
+        deck = deck or draw.sample(kinds, len(kinds))
+        kind = deck[-1]
+        for_s = draw.uniform(2, 4) if kind == "long-pause" else draw.uniform(0.05, 1.2)
+        fault = Fault(kind, now, for_s, nodes_of(kind, draw, owners, lenders, spare_owners))
+        if any(busy_until.get(part, -1) >= now for part in fault.holds()):
+            now += MEAN_GAP_S / 10
+            continue
+        fault.options = options_of(deck.pop(), draw)
+        busy_until.update(dict.fromkeys(fault.holds(), now + for_s))
+        faults.append(fault)
+        now += draw.expovariate(1 / MEAN_GAP_S)
+    return faults

@@ -1,0 +1,84 @@
+"""The checker accepts what the promises allow, and nothing else."""
+
+import pytest
+
+from .checker.jobs import DISCARD, DONE, FORK, READ, WRITE, check_failure, replay
+from .checker.verdict import CLEAR_END, NEWEST, ONLY_SPEED, SAVED, Excuses, Verdict
+from .checker.volumes import VolumeModel
+
+CRASH = [{"disk": "crash"}]
+
+
+def write(stamp, fua=False):
+    return [{"id": stamp, "op": "write", "first": 0, "count": 2, "fua": fua}, reply(stamp)]
+
+
+def read(*stamps):
+    return [{"id": 90, "op": "read", "first": 0, "count": len(stamps)}, reply(90, stamps)]
+
+
+def reply(number, got=None):
+    return {"id": number, "got": got}
+
+
+FLUSH = [{"id": 80, "op": "flush"}, reply(80)]
+VOLUME_HISTORIES = {
+    "newest": (write(1) + write(2) + read(2), None),
+    "stale": (write(1) + write(2) + read(1), NEWEST),
+    "garbled": (read(-1), NEWEST),
+    "racing read": (write(1) + read(1)[:1] + write(2) + read(1)[1:], None),
+    "unsaved write lost": (write(1) + FLUSH + write(2) + CRASH + read(1), None),
+    "flushed write lost": (write(1) + write(2) + FLUSH + CRASH + read(1), SAVED),
+    "FUA write lost": (write(1, fua=True) + CRASH + read(0), SAVED),
+    "write during a flush": (write(1) + FLUSH[:1] + write(2) + FLUSH[1:] + CRASH + read(1), None),
+    "lost write returns": (write(1) + write(2) + CRASH + read(1) + read(2), SAVED),
+    "torn page": (write(1) + write(2) + CRASH + read(2, 1), SAVED),
+    "survives a wipe": (write(1) + FLUSH + [{"disk": "wipe"}] + read(1), NEWEST),
+    "error with no fault": (FLUSH[:1] + [{"id": 80, "error": "EIO"}], ONLY_SPEED),
+}
+
+
+@pytest.mark.parametrize("name", VOLUME_HISTORIES)
+def test_volume_history(name):
+    history, broken = VOLUME_HISTORIES[name]
+    verdict = Verdict()
+    model = VolumeModel(0, Excuses([]), verdict)
+    for line in history:
+        model.take({"t": 0, **line})
+    assert list(verdict.broken) == [broken] * bool(broken)
+
+
+@pytest.mark.parametrize(
+    ("parent", "child", "broken"), [(0, 7, []), (7, 7, [NEWEST]), (0, 0, [NEWEST])]
+)
+def test_a_child_has_its_own_copy(parent, child, broken):
+    acts = [(WRITE, 0, 7), (FORK, 0, 1), (DISCARD, 0, 1), (READ, 0, parent), (READ, 1, child)]
+    accesses = [(0, stamp, 0, 0, process, 0, act) for act, process, stamp in [*acts, (DONE, 1, 0)]]
+    verdict = Verdict()
+    assert not replay({"number": 0, "stamps": [0]}, accesses, verdict)
+    assert list(verdict.broken) == broken
+
+
+@pytest.mark.parametrize(
+    ("kind", "node", "status", "broken"),
+    [
+        ("kill", 0, -9, []),
+        ("kill-daemon", 0, 125, []),
+        ("kill-daemon", 0, -9, [CLEAR_END]),
+        ("disk-full", 0, -11, [CLEAR_END]),
+        ("pause", 0, 125, [ONLY_SPEED]),
+        ("kill", 1, 125, [ONLY_SPEED]),
+    ],
+)
+def test_only_its_own_node_may_end_a_job(kind, node, status, broken):
+    job = {
+        "node": 0,
+        "began": 1,
+        "t": 3,
+        "command": ["x"],
+        "status": status,
+        "said": "pagelend: why",
+    }
+    verdict = Verdict()
+    check_failure(job, Excuses([{"kind": kind, "nodes": [node], "began": 2, "t": 4}]), verdict)
+    assert list(verdict.broken) == broken

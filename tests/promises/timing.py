@@ -1,0 +1,126 @@
+"""What lost lenders cost a job, under the test conditions. The figures need a quiet machine."""
+
+import contextlib
+import statistics
+import tempfile
+import time
+from dataclasses import astuple, dataclass, fields
+
+from harness.jobs import Kraken2
+from pagelend.cluster import Cluster, wait_for
+
+from .checker.jobs import ENTRY, check_job, entries
+from .checker.verdict import EVIDENCE, ONLY_SPEED, Excuses
+from .loads import Jobs, in_thread
+from .record import Record
+from .rounds import PROGRAM
+
+LENDERS = tuple(range(1, 9))
+CELLS_IN_MIB = 512
+DEADLINE_MS = 50
+BEFORE_DISK_P999_MS = 15
+DISK_MS = 8 + 1024 / 200  # One request of 1 MiB.
+LOSS_COST = 0.10
+
+SILENCES = {
+    "kill": lambda cluster, nodes: cluster.kill(*nodes),
+    "pause": lambda cluster, nodes: cluster.pause(*nodes),
+    "cut off": lambda cluster, nodes: cluster.partition(nodes),
+    "replies cut": lambda cluster, nodes: cluster.partition(nodes, [0], one_way=True),
+}
+
+
+@dataclass(frozen=True)
+class Waits:
+    """In milliseconds. The first is by the job's own clock, and the rest by its node's."""
+
+    longest: float
+    before_disk_p999: float
+    before_disk_max: float
+    queue_mean: float
+    queue_max: float
+    disk_faults: int
+
+
+@contextlib.contextmanager
+def checked_jobs(verdict, **options):
+    with tempfile.TemporaryDirectory(prefix="promises-") as folder:
+        record = Record(folder)
+        with Cluster(PROGRAM, record.folder / "cluster", 1 + len(LENDERS), **options) as cluster:
+            wait_for(lambda: all(node["weight_bytes"] for node in cluster.nodes()), "offers")
+            yield Jobs(cluster, record)
+        for job in record.events("job"):
+            check_job(record, job, Excuses([]), verdict)
+
+
+def silence_fullest(cluster, how, count, verdict):
+    hosted = {node["id"]: node["hosted_bytes"] for node in cluster.nodes()[1:]}
+    victims = sorted(hosted, key=hosted.get)[-count:]
+    verdict.require(hosted[victims[-1]], EVIDENCE, "nothing was lent")
+    SILENCES[how](cluster, victims)
+
+
+def outage(verdict, how, count, threads, heap_mib=90, **options):
+    """Silences lenders for good, while a job reads its heap at random."""
+    with checked_jobs(verdict, **options) as jobs:
+        accesses = jobs.record.jobs / "0"
+        warm = (heap_mib * CELLS_IN_MIB + 2000) * ENTRY.size
+        work = ("--heap-mib", heap_mib, "--threads", threads, "--seconds", 3)
+        job = in_thread(jobs.record, jobs.run_stamped, 0, *work)
+        wait_for(lambda: accesses.exists() and accesses.stat().st_size > warm, "the job", 120)
+        began_us = time.monotonic() * 1e6
+        silence_fullest(jobs.cluster, how, count, verdict)
+        job.join()
+        longest = max(entry[3] for entry in entries(accesses) if entry[0] + entry[3] > began_us)
+        before_disk = jobs.record.events("job")[0]["report"]["wait_before_disk_us"]
+        disk = jobs.cluster.nodes()[0]["disk"]
+    return Waits(
+        longest=longest / 1000,
+        before_disk_p999=before_disk["p999"] / 1000,
+        before_disk_max=before_disk["max"] / 1000,
+        queue_mean=disk["urgent_queue_wait_s"] * 1000 / max(1, disk["urgent_reads"]),
+        queue_max=disk["max_urgent_queue_wait_s"] * 1000,
+        disk_faults=before_disk["count"],
+    )
+
+
+def measure_waits(verdict):
+    print("fault", "lenders", "threads", *(field.name for field in fields(Waits)), sep=" | ")
+    for count, threads in ((1, 1), (1, 8), (len(LENDERS), 1)):
+        for how in SILENCES:
+            waits = outage(verdict, how, count, threads)
+            figures = (round(figure, 1) for figure in astuple(waits))
+            print(how, count, threads, *figures, sep=" | ", flush=True)
+            what = f"{how}, {count} lenders, {threads} threads: {waits}"
+            in_time = waits.longest <= DEADLINE_MS + waits.queue_max + DISK_MS
+            verdict.require(in_time and waits.before_disk_max <= DEADLINE_MS, ONLY_SPEED, what)
+            verdict.require(waits.before_disk_p999 < BEFORE_DISK_P999_MS, ONLY_SPEED, what)
+
+
+def job_time(verdict, job, kill_after_s=None):
+    with checked_jobs(verdict) as jobs:
+        running = in_thread(jobs.record, job, jobs)
+        if kill_after_s:
+            time.sleep(kill_after_s)
+            silence_fullest(jobs.cluster, "kill", 1, verdict)
+        running.join()
+        return jobs.record.events("job")[0]["report"]["wall_s"]
+
+
+def measure_loss(verdict, repeats=3):
+    """Kills the fullest lender of eight halfway through a job."""
+    Kraken2().plain()
+    loads = {
+        "kraken2": lambda jobs: jobs.run_genomics(0, Kraken2()),
+        "random reads": lambda jobs: jobs.run_stamped(0, "--heap-mib", 90, "--rounds", 400),
+    }
+    for name, job in loads.items():
+        whole, hit = [], []
+        for _ in range(repeats):
+            whole.append(job_time(verdict, job))
+            hit.append(job_time(verdict, job, whole[-1] / 2))
+        cost = statistics.median(hit) / statistics.median(whole) - 1
+        times = [", ".join(f"{seconds:.2f}" for seconds in runs) for runs in (whole, hit)]
+        what = f"{name}: {times[0]} s, and {times[1]} s with a lender lost: {cost:+.1%}"
+        print(what, flush=True)
+        verdict.require(cost < LOSS_COST, ONLY_SPEED, what)
