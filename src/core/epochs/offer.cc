@@ -9,9 +9,10 @@ constexpr size_t kIntakePagesASecond = 50'000;
 /// A node with less than this part of its memory to spare is about to evict, or has just done so.
 constexpr size_t kLeastSpare = 32;
 
-/// Draining goes in steps that do not hold up the node's faults, about as fast as two disks read.
-constexpr size_t kDrainedAtOnce = 512;
-constexpr Duration kBetweenDrains = 10ms;
+/// Draining goes in steps that do not hold up the node's faults, and slowly enough for every
+/// page to go back to its owner.
+constexpr size_t kDrainedAtOnce = Returns::kBurstPages;
+constexpr Duration kBetweenDrains = 3ms;
 
 size_t less(size_t pages, size_t taken) { return pages - std::min(pages, taken); }
 

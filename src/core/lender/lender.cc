@@ -7,7 +7,8 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
       memory_(memory),
       pages_(context.timers, memory),
       leases_(context, pages_, epoch),
-      notices_(context, 1ms) {
+      notices_(context, 1ms),
+      returns_(context) {
   Router& router = context.router;
   router.on<FetchPages>([this](const Peer& from, auto& fetch, Bytes) { serve(from, fetch); });
   router.on<PushPages>(
@@ -20,7 +21,7 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
     const size_t before = pages_.size();
     for (auto oldest = pages_.oldest(); oldest && before - pages_.size() < pages;
          oldest = pages_.oldest()) {
-      drop(oldest->first);
+      reclaim(oldest->first, oldest->second);
     }
     counters_.reclaimed += before - pages_.size();
   };
@@ -127,6 +128,15 @@ bool Lender::make_room(Age newcomer) {
   }
   --terms_.intake;
   return true;
+}
+
+// The notice follows all the same, in case the page is lost on its way or not wanted.
+void Lender::reclaim(const HostedPages::Key& key, Age age) {
+  if (const Peer* owner = leases_.owner_of(key.set)) {
+    const auto page = pages_.get(key);
+    if (page && returns_.send(*owner, {key.set, key.index, age}, *page)) ++counters_.returned;
+  }
+  drop(key);
 }
 
 void Lender::drop(const HostedPages::Key& key) {

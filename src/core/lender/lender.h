@@ -4,6 +4,7 @@
 #include "core/lender/hosted_pages.h"
 #include "core/lender/leases.h"
 #include "core/lender/page_lists.h"
+#include "core/lender/returns.h"
 #include "core/memory/memory.h"
 
 namespace pagelend {
@@ -26,6 +27,7 @@ struct LenderCounters {
   uint64_t released = 0;   ///< Dropped at their owner's word.
   uint64_t displaced = 0;  ///< Dropped for another guest.
   uint64_t reclaimed = 0;  ///< Dropped for this node's own demand.
+  uint64_t returned = 0;   ///< Of those, sent back to their owner.
   uint64_t abandoned = 0;  ///< Dropped because their owner fell silent.
 };
 
@@ -59,6 +61,7 @@ class Lender {
   void release(const Peer& from, const ReleasePages& release);
   size_t spare() const;
   bool make_room(Age newcomer);
+  void reclaim(const HostedPages::Key& key, Age age);
   void drop(const HostedPages::Key& key);
   uint32_t room_to_tell() const;
 
@@ -71,6 +74,7 @@ class Lender {
   HostedPages pages_;
   Leases leases_;
   PageLists<DroppedPages> notices_;
+  Returns returns_;
   LenderCounters counters_;
 };
 

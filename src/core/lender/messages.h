@@ -117,6 +117,17 @@ struct LeaseRenewed {
   static auto fields(auto& self) { return std::tie(self.set, self.pages, self.inventory); }
 };
 
+/// A page that the lender gives up for its own demand. The payload has it, encrypted.
+struct ReturnedPage {
+  static constexpr uint8_t kType = 11;
+  static constexpr bool kIsReply = false;
+
+  SetId set;
+  PageIndex index = 0;
+  Age age = 0;
+  static auto fields(auto& self) { return std::tie(self.set, self.index, self.age); }
+};
+
 /// Asks a lender that has fallen quiet for a sign of life.
 struct Probe {
   static constexpr uint8_t kType = 9;

@@ -17,6 +17,7 @@ struct OwnerCounters {
   uint64_t refused = 0;         ///< Refused by a lender, or never answered.
   uint64_t not_placed = 0;      ///< Evicted to the disk only.
   uint64_t dropped = 0;         ///< Given up by their lender.
+  uint64_t moved = 0;           ///< Sent back by a lender that needed the memory, and pushed again.
   uint64_t refilled = 0;        ///< Read from disk in bulk, for lenders.
   uint64_t lenders_lost = 0;    ///< Not pages: how often a lender was given up on.
 };

@@ -18,6 +18,10 @@ Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement&
     const auto set = sets_.find(notice.set);
     if (set != sets_.end()) set->second->dropped(from, notice.pages);
   });
+  context.router.on<ReturnedPage>([this](const Peer& from, const ReturnedPage& page, Bytes bytes) {
+    const auto set = sets_.find(page.set);
+    if (set != sets_.end()) set->second->returned(from, page, bytes);
+  });
   context.router.on<LeaseRenewed>([this](const Peer& from, const LeaseRenewed& reply, Bytes) {
     borrowing_.links.heard(from);
     const auto set = sets_.find(reply.set);
