@@ -60,10 +60,12 @@ void Budget::adopt(const Plan& plan) {
 
 bool Budget::would_place(Age age) {
   if (age == kAgeBuckets - 1) return free_credit() > real(bulk_);
+  // Even in an earned place, a page that is this old would be the next to be displaced.
   const bool admitted = admits(age);
-  const bool would = std::ranges::any_of(accounts_, [&](const Account& account) {
-    return account.earned > 0 || (admitted && (due(account) > 0 || account.awaited));
-  });
+  const bool would =
+      (admitted || age == cutoff_) && std::ranges::any_of(accounts_, [&](const Account& account) {
+        return account.earned > 0 || (admitted && (due(account) > 0 || account.awaited));
+      });
   if (!would) demand_.wanted(age);
   return would;
 }

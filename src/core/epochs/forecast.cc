@@ -14,11 +14,12 @@ size_t notable(const Memory& memory) { return std::min<size_t>(memory.limit() / 
 
 }  // namespace
 
-Forecast::Forecast(Timers& timers, Duration epoch, Memory& memory, std::function<void()> rose)
+Forecast::Forecast(Timers& timers, Duration epoch, Memory& memory,
+                   std::function<void(bool rose)> grew)
     : timers_(timers),
       epoch_(epoch),
       memory_(memory),
-      rose_(std::move(rose)),
+      grew_(std::move(grew)),
       passed_on_(std::move(memory.demand_grew)),
       lingering_since_(timers.now()),
       marked_(timers.now()) {
@@ -45,7 +46,7 @@ void Forecast::promise(size_t pages, Duration within) {
   if (timers_.now() >= promised_until_) promised_ = 0;
   promised_ = std::max(promised_, memory_.own() + std::min(pages, memory_.limit()));
   promised_until_ = std::max(promised_until_, timers_.now() + within);
-  rose_();
+  grew_(true);
 }
 
 void Forecast::gave_up(size_t pages) {
@@ -56,19 +57,14 @@ void Forecast::gave_up(size_t pages) {
 void Forecast::watch() {
   const size_t own = memory_.own();
   if (own <= std::exchange(own_last_seen_, own)) return;
+  double coming = -1;
   if (memory_.room() < notable(memory_)) {
-    foresee(static_cast<double>(memory_.limit()));
+    coming = static_cast<double>(memory_.limit());
   } else if (own > own_at_mark_ + notable(memory_)) {
-    foresee(extrapolate());
+    coming = extrapolate();
   }
-}
-
-void Forecast::foresee(double pages) {
-  if (pages < foreseen_) return;
-  lingering_since_ = timers_.now();
-  if (pages == foreseen_) return;
-  foreseen_ = pages;
-  rose_();
+  if (coming >= foreseen_) lingering_since_ = timers_.now();
+  grew_(std::exchange(foreseen_, std::max(foreseen_, coming)) < coming);
 }
 
 double Forecast::extrapolate() {

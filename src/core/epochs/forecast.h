@@ -7,9 +7,9 @@ namespace pagelend {
 /// Foresees a node's own demand: what it has used lately, is growing into or has been promised.
 class Forecast {
  public:
-  /// `rose` is called when the forecast jumps between two reviews. Construct this after whoever
-  /// sets Memory::demand_grew, which it passes on to.
-  Forecast(Timers& timers, Duration epoch, Memory& memory, std::function<void()> rose);
+  /// `grew` is called when own demand grows or is promised, and told if the forecast rose.
+  /// Construct this after whoever sets Memory::demand_grew, which it passes on to.
+  Forecast(Timers& timers, Duration epoch, Memory& memory, std::function<void(bool rose)> grew);
 
   Forecast(const Forecast&) = delete;
   Forecast& operator=(const Forecast&) = delete;
@@ -26,14 +26,14 @@ class Forecast {
 
  private:
   void watch();
-  void foresee(double pages);
+
   /// Where the growth since the last mark leads in one more epoch. Sets a new mark.
   double extrapolate();
 
   Timers& timers_;
   Duration epoch_;
   Memory& memory_;
-  std::function<void()> rose_;
+  std::function<void(bool rose)> grew_;
   std::function<void()> passed_on_;
   double foreseen_ = 0;
   Time lingering_since_;

@@ -9,10 +9,10 @@ constexpr size_t kIntakePagesASecond = 50'000;
 /// A node with less than this part of its memory to spare is about to evict, or has just done so.
 constexpr size_t kLeastSpare = 32;
 
-/// Draining goes in steps that do not hold up the node's faults, and slowly enough for every
-/// page to go back to its owner.
-constexpr size_t kDrainedAtOnce = Returns::kBurstPages;
-constexpr Duration kBetweenDrains = 3ms;
+/// Pages go back to their owners in steps so small that a fault hardly waits behind one, and at
+/// under half of a 10 Gb/s link.
+constexpr size_t kGivenBackAtOnce = 4;
+constexpr Duration kBetweenGivingBack = 64us;
 
 size_t less(size_t pages, size_t taken) { return pages - std::min(pages, taken); }
 
@@ -24,17 +24,15 @@ Offer::Offer(Timers& timers, Duration epoch, Memory& memory, ResidentSet& reside
       lender_(lender),
       lend_(lend),
       intake_(kIntakePagesASecond * static_cast<size_t>(epoch / 1ms) / 1000),
-      forecast_(timers, epoch, memory, [this] { set_terms(); }),
+      forecast_(timers, epoch, memory, [this](bool rose) { demand_grew(rose); }),
       idle_(timers, resident),
-      drain_(timers, [this] {
-        memory_.drop_hosted(std::min(memory_.hosted(), kDrainedAtOnce));
-        if (memory_.hosted() > 0) drain_.start_in(kBetweenDrains);
-      }) {}
+      give_back_(timers, [this] { give_back(); }) {}
 
 Summary Offer::review(Age cutoff) {
   cutoff_ = cutoff;
   forecast_.review();
   idle_.review();
+  reclaimed_at_review_ = lender_.counters().reclaimed;
 
   set_terms();
 
@@ -53,8 +51,34 @@ void Offer::make_room(size_t pages) {
 
 void Offer::drain(bool draining) {
   draining_ = draining;
-  draining ? drain_.soon() : drain_.cancel();
+  give_back_.soon();
   set_terms();
+}
+
+// Demand that outruns the giving back is only slowed by it, and leaves holes to be read anyway.
+void Offer::demand_grew(bool rose) {
+  if (rose) set_terms();
+  if (draining_ || in_the_way() == 0) return;
+  if (lender_.counters().reclaimed > reclaimed_at_review_ + 2 * lead()) {
+    give_back_.cancel();
+  } else if (!give_back_.running()) {
+    give_back_.soon();
+  }
+}
+
+size_t Offer::lead() const { return std::min<size_t>(memory_.limit() / kLeastSpare, 2048); }
+
+// The forecast overshoots, so guests leave only a little ahead of own demand.
+size_t Offer::in_the_way() const {
+  const size_t ahead = std::min(forecast_.more(), lead());
+  return draining_ ? memory_.hosted()
+                   : std::min(less(ahead, memory_.room_to_host()), memory_.hosted());
+}
+
+void Offer::give_back() {
+  const size_t pages = std::min(in_the_way(), kGivenBackAtOnce);
+  lender_.give_back(pages);
+  if (pages > 0) give_back_.start_in(kBetweenGivingBack);
 }
 
 // A node that expects to drop most of its guests does not even exchange them.

@@ -27,6 +27,12 @@ class Offer {
   bool draining() const { return draining_; }
 
  private:
+  void demand_grew(bool rose);
+  /// The hosted pages that should leave now.
+  size_t in_the_way() const;
+  /// How far they leave ahead of own demand, in pages.
+  size_t lead() const;
+  void give_back();
   bool open() const;
   void set_terms();
 
@@ -37,10 +43,11 @@ class Offer {
   size_t intake_;
   Forecast forecast_;
   IdlePages idle_;
-  Timer drain_;
+  Timer give_back_;
   bool draining_ = false;
   Age cutoff_ = kAgeBuckets;
   size_t weight_ = 0;
+  uint64_t reclaimed_at_review_ = 0;
 };
 
 }  // namespace pagelend

@@ -41,8 +41,11 @@ Age choose_cutoff(const Summary& cluster, Duration epoch) {
   const auto supply = [&](Age cutoff) { return cluster.free + held.at_least(cutoff); };
   const auto wanted = [&](Age cutoff) { return demand.total() - demand.at_least(cutoff); };
   if (cluster.free > cluster.pool() / kStillFree) return kAgeBuckets;
-  // Replacing pages that are younger than an epoch would only churn the lenders.
-  const Age youngest = age_of(epoch) + 1;
+  // Replacing pages younger than an epoch, or than twice the usual victim, would only churn the
+  // lenders. In a loop it would even drop the pages that are needed next.
+  Age usual = 0;
+  while (2 * wanted(usual + 1) < demand.total()) ++usual;
+  const int youngest = std::max(age_of(epoch) + 1, usual + 2);
   Age cutoff = kAgeBuckets;
   while (cutoff > youngest && supply(cutoff) < wanted(cutoff)) --cutoff;
   // When most victims are in the bucket where supply meets demand, shutting them all out would

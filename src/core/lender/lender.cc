@@ -7,8 +7,7 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
       memory_(memory),
       pages_(context.timers, memory),
       leases_(context, pages_, epoch),
-      notices_(context, 1ms),
-      returns_(context) {
+      notices_(context, 1ms) {
   Router& router = context.router;
   router.on<FetchPages>([this](const Peer& from, auto& fetch, Bytes) { serve(from, fetch); });
   router.on<PushPages>(
@@ -21,7 +20,7 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
     const size_t before = pages_.size();
     for (auto oldest = pages_.oldest(); oldest && before - pages_.size() < pages;
          oldest = pages_.oldest()) {
-      reclaim(oldest->first, oldest->second);
+      drop(oldest->first);
     }
     counters_.reclaimed += before - pages_.size();
   };
@@ -30,6 +29,19 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
 void Lender::set_terms(Terms terms) {
   terms_ = terms;
   displaceable_ = ages().at_least(terms.displace_from);
+}
+
+// The notice follows all the same, in case the page is lost on its way or not wanted.
+void Lender::give_back(size_t pages) {
+  for (auto oldest = pages_.oldest(); oldest && pages > 0; oldest = pages_.oldest(), --pages) {
+    const auto& [key, age] = *oldest;
+    const Peer* owner = leases_.owner_of(key.set);
+    if (const auto page = pages_.get(key); page && owner != nullptr) {
+      context_.router.send(*owner, ReturnedPage{key.set, key.index, age}, *page);
+    }
+    drop(key);
+    ++counters_.returned;
+  }
 }
 
 size_t Lender::room() const {
@@ -128,15 +140,6 @@ bool Lender::make_room(Age newcomer) {
   }
   --terms_.intake;
   return true;
-}
-
-// The notice follows all the same, in case the page is lost on its way or not wanted.
-void Lender::reclaim(const HostedPages::Key& key, Age age) {
-  if (const Peer* owner = leases_.owner_of(key.set)) {
-    const auto page = pages_.get(key);
-    if (page && returns_.send(*owner, {key.set, key.index, age}, *page)) ++counters_.returned;
-  }
-  drop(key);
 }
 
 void Lender::drop(const HostedPages::Key& key) {

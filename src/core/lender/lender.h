@@ -4,7 +4,6 @@
 #include "core/lender/hosted_pages.h"
 #include "core/lender/leases.h"
 #include "core/lender/page_lists.h"
-#include "core/lender/returns.h"
 #include "core/memory/memory.h"
 
 namespace pagelend {
@@ -27,7 +26,7 @@ struct LenderCounters {
   uint64_t released = 0;   ///< Dropped at their owner's word.
   uint64_t displaced = 0;  ///< Dropped for another guest.
   uint64_t reclaimed = 0;  ///< Dropped for this node's own demand.
-  uint64_t returned = 0;   ///< Of those, sent back to their owner.
+  uint64_t returned = 0;   ///< Given back ahead of this node's own demand, or to drain it.
   uint64_t abandoned = 0;  ///< Dropped because their owner fell silent.
 };
 
@@ -39,6 +38,9 @@ class Lender {
 
   /// Nothing is accepted before the first call.
   void set_terms(Terms terms);
+  /// Drops the oldest pages, and sends the private ones to their owners, who can place them
+  /// elsewhere without a disk read. That takes time, so own demand never waits for it.
+  void give_back(size_t pages);
   /// How many more pages it takes now.
   size_t room() const;
   /// Hosted pages by the time since their last use. Costs no scan.
@@ -61,7 +63,6 @@ class Lender {
   void release(const Peer& from, const ReleasePages& release);
   size_t spare() const;
   bool make_room(Age newcomer);
-  void reclaim(const HostedPages::Key& key, Age age);
   void drop(const HostedPages::Key& key);
   uint32_t room_to_tell() const;
 
@@ -74,7 +75,6 @@ class Lender {
   HostedPages pages_;
   Leases leases_;
   PageLists<DroppedPages> notices_;
-  Returns returns_;
   LenderCounters counters_;
 };
 

@@ -117,7 +117,7 @@ struct LeaseRenewed {
   static auto fields(auto& self) { return std::tie(self.set, self.pages, self.inventory); }
 };
 
-/// A page that the lender gives up for its own demand. The payload has it, encrypted.
+/// A page that the lender gives up ahead of its own demand. The payload has it, encrypted.
 struct ReturnedPage {
   static constexpr uint8_t kType = 11;
   static constexpr bool kIsReply = false;

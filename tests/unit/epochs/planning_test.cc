@@ -39,13 +39,18 @@ TEST(Cutoff, DisplacesNothingWhileMemoryIsFree) {
 
 TEST(Cutoff, GivesUpTheOldestPagesThatDemandNeeds) {
   const Summary cluster{.held = ages({{25, 5000}, {30, 2000}, {40, 1000}}),
-                        .demand = ages({{20, 2500}, {35, 9000}})};
+                        .demand = ages({{20, 2500}, {35, 900}})};
   EXPECT_EQ(choose_cutoff(cluster, kEpoch), 30);
 }
 
 TEST(Cutoff, SparesPagesThatAreYoungerThanAnEpoch) {
   const Summary cluster{.held = ages({{age_of(kEpoch / 2), 5000}}), .demand = ages({{5, 90000}})};
   EXPECT_GT(start_of(choose_cutoff(cluster, kEpoch)), kEpoch);
+}
+
+TEST(Cutoff, SparesPagesThatAreHardlyOlderThanTheVictims) {
+  const Summary cluster{.held = ages({{30, 5000}, {31, 5000}}), .demand = ages({{30, 2000}})};
+  EXPECT_GT(choose_cutoff(cluster, kEpoch), 31);
 }
 
 TEST(Resample, KeepsEachLendersExpectedMass) {

@@ -44,21 +44,15 @@ TEST_F(Repair, OwnDemandDropsGuestsAtOnceAndTheyMoveElsewhere) {
   EXPECT_EQ(owner.counters().wasted_fetches, 0);
 }
 
-TEST_F(Repair, PagesThatALenderReclaimsGraduallyMoveWithoutTheDisk) {
+TEST_F(Repair, PagesThatALenderGivesBackMoveWithoutTheDisk) {
   lend(900);
-  Memory& reclaiming = lenders[0]->memory;
-  const size_t guests = reclaiming.hosted();
-  while (reclaiming.try_charge(std::clamp<size_t>(reclaiming.room(), 1, 16))) world.run_for(1ms);
+  const size_t guests = lenders[0]->memory.hosted();
+  lenders[0]->lender.set_terms({});
+  lenders[0]->lender.give_back(guests);
   world.run_for(20ms);
   EXPECT_EQ(owner.counters().moved, guests);
   EXPECT_EQ(disk.counters().reads, 0);
   for (PageIndex index = 0; index < 900; ++index) EXPECT_EQ(read(index), Outcome::remote);
-}
-
-TEST_F(Repair, ALenderThatReclaimsAtOnceReturnsOnlyABurst) {
-  lend(900);
-  ASSERT_TRUE(lenders[0]->memory.try_charge(lenders[0]->memory.usable()));
-  EXPECT_EQ(lenders[0]->lender.counters().returned, Returns::kBurstPages);
 }
 
 TEST_F(Repair, AReturnedPageThatIsOldOrDamagedIsNotUsed) {
@@ -66,10 +60,10 @@ TEST_F(Repair, AReturnedPageThatIsOldOrDamagedIsNotUsed) {
   lend(2);
   world.network.filter = [](const sim::Packet& packet) { return !packet.as<ReleasePages>(); };
   set->forget(0);
-  lenders[0]->memory.drop_hosted(1);
+  lenders[0]->lender.give_back(1);
   world.run_for(1ms);
   world.network.conditions.damage = 1;
-  lenders[0]->memory.drop_hosted(1);
+  lenders[0]->lender.give_back(1);
   world.run_for(1ms);
   world.network.conditions.damage = 0;
   EXPECT_EQ(lenders[0]->lender.counters().returned, 2);
