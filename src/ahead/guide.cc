@@ -5,18 +5,17 @@
 namespace pagelend::ahead {
 namespace {
 
-/// The most missing pages that one run looks for. They stay resident until the thread gets there.
-constexpr uint32_t kDepth = 256;
-constexpr uint32_t kTrialDepth = 32;
 /// Bounds the queue of guesses. A thread that has not used a guess this many misses later never
 /// will.
-constexpr size_t kHorizon = size_t{2} * kDepth;
+constexpr size_t kHorizon = size_t{2} * Allowance::kMaxDepth;
 
 }  // namespace
 
-Guide::Guide(Timers& timers, JobPages& pages, Counters& counters, uint64_t seed)
+Guide::Guide(Timers& timers, JobPages& pages, const Allowance& allowance, Counters& counters,
+             uint64_t seed)
     : timers_(timers),
       pages_(pages),
+      allowance_(allowance),
       counters_(counters),
       payoff_(seed),
       fetch_more_(timers, [this] { fetch_guesses(); }) {}
@@ -32,13 +31,13 @@ std::optional<Order> Guide::stalled(const Stall& stall) {
   if (!payoff_.affordable()) return std::nullopt;
   running_ = true;
   ++counters_.runs;
-  const uint32_t depth = payoff_.trust() == Trust::full ? kDepth : kTrialDepth;
+  const uint32_t depth = payoff_.trust() == Trust::full ? allowance_.depth : Allowance::kMinDepth;
   return Order{.run = ++run_, .depth = depth, .fault_address = stall.address};
 }
 
 void Guide::reported(const Report& report, std::span<const Sighting> sightings) {
   const Duration busy(report.busy_ns);
-  payoff_.worked(busy);
+  payoff_.worked(busy, Duration(report.delayed_ns));
   counters_.scout_time += busy;
   if (report.run != run_) return;
   running_ = report.ended == 0;
@@ -76,7 +75,7 @@ bool Guide::under_audit(uint64_t page) const {
 }
 
 void Guide::fetch_guesses() {
-  while (!guesses_.empty() && in_flight_ < kWindow) {
+  while (!guesses_.empty() && in_flight_ < allowance_.window) {
     const Guess guess = guesses_.front();
     guesses_.pop_front();
     if (!pages_.evicted(guess.page)) {

@@ -12,19 +12,30 @@
 
 namespace pagelend::ahead {
 
+/// What one scout may ask of the node. It changes as scouts come and go.
+struct Allowance {
+  /// The most missing pages that a run looks for. They must stay until the thread gets there.
+  uint32_t depth = kMaxDepth;
+  /// The most guesses that are fetched at once. A fault waits behind them on the link.
+  size_t window = kMaxWindow;
+
+  static constexpr uint32_t kMinDepth = 32;
+  static constexpr uint32_t kMaxDepth = 256;
+  static constexpr size_t kMinWindow = 8;
+  static constexpr size_t kMaxWindow = 48;
+};
+
 /// Directs the scout of one thread: when it starts a run, and what is fetched of the pages that it
 /// reports. Does no I/O.
 class Guide {
  public:
-  Guide(Timers& timers, JobPages& pages, Counters& counters, uint64_t seed);
+  Guide(Timers& timers, JobPages& pages, const Allowance& allowance, Counters& counters,
+        uint64_t seed);
 
   /// Returns the order for the scout, if any.
   std::optional<Order> stalled(const Stall& stall);
 
   void reported(const Report& report, std::span<const Sighting> sightings);
-
-  /// The most guesses that are fetched at once.
-  static constexpr size_t kWindow = 48;
 
  private:
   struct Guess {
@@ -44,6 +55,7 @@ class Guide {
 
   Timers& timers_;
   JobPages& pages_;
+  const Allowance& allowance_;
   Counters& counters_;
   Payoff payoff_;
   uint32_t run_ = 0;

@@ -37,8 +37,9 @@ struct Report {
   uint32_t run = 0;
   /// Not 0 in a run's last report.
   uint32_t ended = 0;
-  /// How long the scout has worked since its last report.
-  uint64_t busy_ns = 0;
+  /// How long the scout has worked since its last report, and how long it has waited for a core.
+  uint32_t busy_ns = 0;
+  uint32_t delayed_ns = 0;
   std::array<Sighting, kMaxSightings> sightings;
 };
 

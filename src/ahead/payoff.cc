@@ -9,6 +9,8 @@ namespace {
 /// A second that the job does not wait is worth this many of the scout's. The scout works mostly
 /// while the job's own core stands idle.
 constexpr double kWorthOfWaiting = 2;
+/// A scout that has to wait for a core is taking one from others, so that time counts for more.
+constexpr int kCostOfDelay = 4;
 /// A wrong guess costs this part of a wait: the link, the daemon's time and the page it displaces.
 constexpr double kCostOfWrongGuess = 0.5;
 constexpr double kLeastAccuracy = 0.45;
@@ -30,7 +32,7 @@ Trust Payoff::trust() const {
 
 void Payoff::stalled() { earn(wait_ / kTrialDivisor); }
 
-void Payoff::worked(Duration busy) { earn(-std::clamp(busy, Duration::zero(), kMaxCredit)); }
+void Payoff::worked(Duration busy, Duration delayed) { earn(-busy - kCostOfDelay * delayed); }
 
 void Payoff::guess_arrived() {
   const double saved = accuracy_ - (1 - accuracy_) * kCostOfWrongGuess;

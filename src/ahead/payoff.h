@@ -24,7 +24,8 @@ class Payoff {
 
   /// Every stall earns a little, which keeps trying run-ahead on a program that may change.
   void stalled();
-  void worked(Duration busy);
+  /// `delayed` is how long the scout waited for a core meanwhile.
+  void worked(Duration busy, Duration delayed);
   void guess_arrived();
   /// How long a fetch takes that waits for no other.
   void timed_fetch(Duration wait);

@@ -2,15 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
-#include <thread>
+#include "ahead/scout_process.h"
 
 namespace pagelend::ahead {
 namespace {
 
-constexpr size_t kScoutPages = kScoutDataBytes / kPageBytes;
-/// Scouts and the pages that are on their way for them take at most this part of a node's memory.
-constexpr size_t kMemoryDivisor = 16;
 /// A thread gets a scout when it has stalled this often since the last review, and loses it at a
 /// review if it has not stalled since the one before.
 constexpr uint32_t kStallsForScout = 32;
@@ -18,30 +14,19 @@ constexpr Duration kReviewPeriod = 1s;
 
 }  // namespace
 
-ScoutPool::ScoutPool(EventLoop& loop, Memory& memory)
-    : loop(loop),
-      memory(memory),
-      program(std::filesystem::read_symlink("/proc/self/exe").replace_filename("pagelend-scout")),
-      vacancies(std::min<size_t>(memory.limit() / kMemoryDivisor / (kScoutPages + Guide::kWindow),
-                                 std::thread::hardware_concurrency() / 2)) {}
-
 /// A scout, its guide, and their share of the node.
 class RunAhead::Escort {
  public:
   Escort(RunAhead& parent, pid_t thread, std::function<void()> lost)
       : pool_(parent.pool_),
-        guide_(pool_.loop.timers(), parent.pages_, parent.counters_, thread),
-        scout_(pool_.loop, pool_.program, parent.process_, thread,
+        guide_(pool_.loop().timers(), parent.pages_, pool_.allowance(), parent.counters_, thread),
+        scout_(pool_.loop(), pool_.program(), parent.process_, thread,
                std::bind_front(&Guide::reported, &guide_), std::move(lost)) {
-    --pool_.vacancies;
-    pool_.memory.force_charge(kScoutPages);
+    pool_.admit();
   }
   Escort(const Escort&) = delete;
   Escort& operator=(const Escort&) = delete;
-  ~Escort() {
-    pool_.memory.release(kScoutPages);
-    ++pool_.vacancies;
-  }
+  ~Escort() { pool_.dismiss(); }
 
   void stalled(const Stall& stall) {
     if (const std::optional<Order> order = guide_.stalled(stall)) scout_.send(*order);
@@ -58,7 +43,7 @@ RunAhead::RunAhead(ScoutPool& pool, pid_t process, JobPages& pages, Counters& co
       process_(process),
       pages_(pages),
       counters_(counters),
-      review_(pool.loop.timers(), [this] { review(); }) {}
+      review_(pool.loop().timers(), [this] { review(); }) {}
 
 RunAhead::~RunAhead() = default;
 
@@ -70,7 +55,7 @@ void RunAhead::stalled(pid_t thread, const Stall& stall) {
 }
 
 void RunAhead::start_scout(pid_t id, Thread& thread) {
-  if (thread.scout_failed || pool_.vacancies == 0) return;
+  if (thread.scout_failed || pool_.full()) return;
   try {
     thread.escort = std::make_unique<Escort>(*this, id, [&thread] {
       thread.scout_failed = true;

@@ -1,25 +1,10 @@
 #pragma once
 
-#include <filesystem>
 #include <map>
 
-#include "ahead/guide.h"
-#include "ahead/scout_process.h"
-#include "core/memory/memory.h"
+#include "ahead/scout_pool.h"
 
 namespace pagelend::ahead {
-
-/// What the scouts of one node share. It outlives them.
-struct ScoutPool {
-  ScoutPool(EventLoop& loop, Memory& memory);
-
-  EventLoop& loop;
-  Memory& memory;
-  /// It lies beside the running program.
-  std::filesystem::path program;
-  /// How many more may be started.
-  size_t vacancies;
-};
 
 /// Overlaps the misses of one process's threads. A thread that stalls often gets a scout, which
 /// runs on from the stall to learn which pages come next. Nothing that goes wrong here harms the

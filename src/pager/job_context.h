@@ -24,7 +24,7 @@ struct PagerContext {
   SealOpener& seals;
   Leases leases = Leases(loop);
   DescriptorBudget descriptors;
-  ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory);
+  ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);
   PagerCounters counters;
   /// Charged pages of processes that cannot evict at present.
   size_t parked_pages = 0;

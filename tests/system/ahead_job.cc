@@ -1,4 +1,4 @@
-// A job for test_ahead.py: `ahead_job independent|chained MEGABYTES PROBES THREADS` prints
+// A job for test_ahead.py: `ahead_job independent|chained|checked MEGABYTES PROBES THREADS` prints
 // checksums, as does `ahead_job mapped FILE PROBES`. `ahead_job remap` is for one race.
 //
 // It probes a table that holds no zero, so only a scout, which reads zeros from missing pages, ever
@@ -46,11 +46,18 @@ void misbehave(uint64_t choice) {
   if (choice % 512 == 5) _exit(3);
 }
 
-/// With `chained`, each address depends on the last value read, so no guess can be right.
-uint64_t probe(uint64_t first, uint64_t count, bool chained) {
+uint64_t content(size_t index) { return mix(index) * 0x9e3779b97f4a7c15ULL | 1U; }
+
+/// `chained` makes each address depend on the last value read, so that no guess can be right.
+/// `checked` aborts on a wrong value.
+uint64_t probe(uint64_t first, uint64_t count, const std::string& mode) {
+  const bool chained = mode == "chained";
+  const bool checked = mode == "checked";
   uint64_t sum = 0;
   for (uint64_t i = first; i < first + count; ++i) {
-    const uint64_t value = table[mix(i + (chained ? sum : 0)) % table.size()];
+    const size_t index = mix(i + (chained ? sum : 0)) % table.size();
+    const uint64_t value = table[index];
+    if (checked && value != content(index)) std::abort();
     if (value == 0 && !chained) misbehave(mix(~i));
     sum = mix(sum + value);
     ++shared->probes;
@@ -99,19 +106,19 @@ size_t descriptors() {
 }  // namespace
 
 int main(int /*argc*/, char** argv) {
-  if (std::string(argv[1]) == "remap") {
+  const std::string mode = argv[1];
+  if (mode == "remap") {
     std::cout << "wrong " << remap_while_watched() << '\n';
     return 0;
   }
-  if (std::string(argv[1]) == "mapped") {
+  if (mode == "mapped") {
     std::cout << "sum " << probe_file(argv[2], std::stoul(argv[3])) << '\n';
     return 0;
   }
-  const bool chained = std::string(argv[1]) == "chained";
   table.resize((std::stoul(argv[2]) << 20U) / sizeof(uint64_t));
   const uint64_t count = std::stoul(argv[3]);
   std::vector<uint64_t> sums(std::stoul(argv[4]));
-  for (size_t i = 0; i < table.size(); ++i) table[i] = mix(i) * 0x9e3779b97f4a7c15ULL | 1U;
+  for (size_t i = 0; i < table.size(); ++i) table[i] = content(i);
 
   log_fd = open("log", O_WRONLY | O_CREAT | O_TRUNC, 0644);
   const int shared_fd = open("shared", O_RDWR | O_CREAT | O_TRUNC, 0644);
@@ -125,9 +132,9 @@ int main(int /*argc*/, char** argv) {
 
   std::vector<std::jthread> threads;
   for (size_t i = 1; i < sums.size(); ++i) {
-    threads.emplace_back([&, i] { sums[i] = probe(i * count, count, chained); });
+    threads.emplace_back([&, i] { sums[i] = probe(i * count, count, mode); });
   }
-  sums[0] = probe(0, count, chained);
+  sums[0] = probe(0, count, mode);
   threads.clear();
 
   for (const uint64_t sum : sums) std::cout << "sum " << sum << '\n';

@@ -118,6 +118,11 @@ def test_overlaps_misses_with_no_other_effect(start, threads):
     wait_for(lambda: not children(run.node), "the scouts to be gone")
 
 
+def test_gets_past_a_program_that_checks_what_it_reads(start):
+    report = start(mode="checked").finish()
+    assert report["run_ahead"]["prefetched"] > misses(report) / 4
+
+
 def test_works_from_the_disk_too(start):
     report = start(lend="off").finish()
     assert report["run_ahead"]["prefetched"] > misses(report) / 4
@@ -132,7 +137,7 @@ def test_leaves_a_cold_file_to_long_reads(start_cluster, job_program, work):
     assert output == subprocess.check_output(command)
     report = json.loads(report_file.read_text())
     assert report["run_ahead"]["prefetched"] > misses(report) / 4
-    assert report["faults"]["disk"] < 1000
+    assert cluster.nodes()[0]["disk"]["reads"] < 1000
 
 
 def test_job_node_and_scouts_stay_within_the_limit(start):

@@ -46,6 +46,7 @@ Machine::Machine(const JobMemory& job, std::function<void(Sighting)> sighted)
       state_(code_.state()),
       memory_(job, state_.lines, [this, sighted = std::move(sighted)](Sighting sighting) {
         if (sighting.written == 0) state_.fuel -= kFuelForCopy;
+        if (sighting.missing != 0) detours_.read_zeros();
         sighted(sighting);
       }) {
   catch_traps();
@@ -53,6 +54,7 @@ Machine::Machine(const JobMemory& job, std::function<void(Sighting)> sighted)
 
 void Machine::start(const Registers& registers) {
   memory_.clear();
+  detours_.start_run();
   state_.registers = registers;
   state_.registers.flags &= kInheritedFlags;
   state_.vector_registers.fill(std::byte{0});
@@ -63,7 +65,10 @@ void Machine::start(const Registers& registers) {
 
 Machine::Status Machine::run(int64_t fuel) {
   state_.fuel = fuel;
-  if (sigsetjmp(trapped, 0) == 0) return run_unguarded();
+  if (sigsetjmp(trapped, 0) == 0) {
+    if (run_unguarded() == Status::running) return Status::running;
+  }
+  detours_.run_died();
   in_translated_code = 0;
   state_.exit = {ExitKind::refused};
   return Status::stuck;
@@ -73,9 +78,11 @@ Machine::Status Machine::run_unguarded() {
   do {
     if (!serve_exit()) return Status::stuck;
     state_.fuel = std::max<int64_t>(state_.fuel - kFuelForExit, 1);
+    const int64_t fuel = state_.fuel;
     in_translated_code = 1;
     code_.enter();
     in_translated_code = 0;
+    detours_.burned(fuel - state_.fuel);
   } while (state_.fuel > 1);
   return Status::running;
 }
@@ -96,6 +103,7 @@ bool Machine::serve_exit() {
       run_string_operation();
       return go_to_rip();
     case ExitKind::branch:
+      return serve_branch();
     case ExitKind::jump:
       return go_to_rip();
     case ExitKind::refused:
@@ -104,16 +112,26 @@ bool Machine::serve_exit() {
   return false;
 }
 
-bool Machine::go_to_rip() {
-  bool linkable = state_.exit.kind == ExitKind::branch;
+bool Machine::serve_branch() {
+  const uint64_t other_way = state_.value;
+  const Detours::Choice choice =
+      other_way == 0
+          ? Detours::Choice::link
+          : detours_.choose(mix(state_.registers.rip) + other_way, blocks_.contains(other_way));
+  if (choice == Detours::Choice::avoid) state_.registers.rip = other_way;
+  return go_to_rip(choice == Detours::Choice::link);
+}
+
+bool Machine::go_to_rip(bool link) {
   if (!code_.has_room()) {
     code_.clear();
     blocks_.clear();
-    linkable = false;
+    detours_.forget();
+    link = false;
   }
   const uint8_t* code = code_for(state_.registers.rip);
   if (code == nullptr) return false;
-  if (linkable) {
+  if (link) {
     code_.link(state_.resume, code);
   } else {
     code_.remember_jump(state_.registers.rip, code);

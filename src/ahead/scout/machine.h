@@ -3,6 +3,7 @@
 #include <unordered_map>
 
 #include "ahead/scout/code_buffer.h"
+#include "ahead/scout/detours.h"
 #include "ahead/scout/shadow_memory.h"
 
 namespace pagelend::ahead {
@@ -27,13 +28,15 @@ class Machine {
  private:
   Status run_unguarded();
   bool serve_exit();
-  bool go_to_rip();
+  bool serve_branch();
+  bool go_to_rip(bool link = false);
   const uint8_t* code_for(uint64_t rip);
   void run_string_operation();
 
   const JobMemory& job_;
   CodeBuffer code_;
   MachineState& state_;
+  Detours detours_;
   ShadowMemory memory_;
   std::unordered_map<uint64_t, const uint8_t*> blocks_;
 };

@@ -41,12 +41,13 @@ using JumpTable = std::array<JumpSlot, 2048>;
 
 /// Why translated code stopped. `Registers::rip` says where the program stands or goes next.
 enum class ExitKind : uint8_t {
-  read,     ///< Register `operand` has an address that is not in the line table. Resume afterwards.
-  write,    ///< The same, for a store.
-  branch,   ///< A direct branch that is not linked yet. `resume` is the end of its jump.
-  jump,     ///< An indirect branch that is not in the jump table, or no fuel is left.
-  copy,     ///< `rep movs` of `size` bytes an element, or one `movs` if `operand` is 0.
-  fill,     ///< The same for `stos`.
+  read,    ///< Register `operand` has an address that is not in the line table. Resume afterwards.
+  write,   ///< The same, for a store.
+  branch,  ///< A direct branch that is not linked yet. `resume` is the end of its jump, and `value`
+           ///< is its other way or 0.
+  jump,    ///< An indirect branch that is not in the jump table, or no fuel is left.
+  copy,    ///< `rep movs` of `size` bytes an element, or one `movs` if `operand` is 0.
+  fill,    ///< The same for `stos`.
   refused,  ///< A system call, or another instruction that a scout does not run.
 };
 
@@ -64,7 +65,7 @@ struct MachineState {
   Registers registers;
   Exit exit;
   uint64_t resume = 0;
-  /// A value on its way from memory to memory.
+  /// A value on its way from memory to memory, or a detail of an exit.
   uint64_t value = 0;
   /// Counts down at backward and indirect branches, so that translated code always comes back.
   int64_t fuel = 0;

@@ -51,6 +51,7 @@ void enter_sandbox(int socket, std::initializer_list<int> files) {
   allow_if(SCMP_SYS(sendto), 0, socket);
   allow_if(SCMP_SYS(mmap), 3, MAP_PRIVATE | MAP_ANONYMOUS);
   allow_if(SCMP_SYS(clock_gettime), 0, CLOCK_MONOTONIC);
+  allow_if(SCMP_SYS(clock_gettime), 0, CLOCK_THREAD_CPUTIME_ID);
   for (const int call : {SCMP_SYS(brk), SCMP_SYS(munmap), SCMP_SYS(exit_group)}) {
     must_filter(seccomp_rule_add_array(filter.get(), SCMP_ACT_ALLOW, call, 0, nullptr));
   }

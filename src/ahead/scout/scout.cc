@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
+
 #include "ahead/scout/job_thread.h"
 
 namespace pagelend::ahead {
@@ -14,6 +16,14 @@ constexpr int kMaxBarrenSlices = 20;
 constexpr Duration kReportInterval = 40us;
 
 Time now() { return std::chrono::steady_clock::now(); }
+
+Duration work_so_far() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+uint32_t as_nanoseconds(Duration time) { return std::clamp<Duration>(time, 0s, 1s).count(); }
 
 }  // namespace
 
@@ -90,7 +100,10 @@ void Scout::sight(Sighting sighting) {
 void Scout::send_report(bool ended) {
   const Time time = now();
   report_.ended = ended ? 1 : 0;
-  report_.busy_ns = (time - std::exchange(last_report_, time)).count();
+  const Duration work = work_so_far();
+  const Duration busy = work - std::exchange(work_at_last_report_, work);
+  report_.busy_ns = as_nanoseconds(busy);
+  report_.delayed_ns = as_nanoseconds(time - std::exchange(last_report_, time) - busy);
   has_news_ = false;
   send(socket_, &report_, kReportHeaderBytes + std::exchange(sightings_, 0) * sizeof(Sighting),
        MSG_NOSIGNAL);

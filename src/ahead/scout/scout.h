@@ -33,6 +33,7 @@ class Scout {
   /// The report names a missing page.
   bool has_news_ = false;
   Time last_report_{};
+  Duration work_at_last_report_{};
   Time next_look_at_maps_{};
   bool job_has_device_ = false;
   /// Pages that this run has reported, as far as a small table remembers.

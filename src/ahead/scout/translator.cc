@@ -35,6 +35,7 @@ class BlockWriter {
     for (Link& link : links_) {
       code_.L(link.start);
       code_.mov(qword[code_.at(&state_.resume)], reinterpret_cast<size_t>(link.end_of_jump));
+      code_.store(state_.value, link.other_way);
       exit_at(link.target, {ExitKind::branch});
     }
   }
@@ -44,6 +45,7 @@ class BlockWriter {
     Xbyak::Label start;
     const uint8_t* end_of_jump = nullptr;
     uint64_t target = 0;
+    uint64_t other_way = 0;
   };
 
   // This and the others that return a bool return false for an instruction that a scout does not
@@ -183,8 +185,7 @@ class BlockWriter {
       return true;
     }
     const uint64_t destination = instruction.absolute(target);
-    if (destination <= instruction.address) burn_fuel(destination);
-    go_to(destination);
+    destination > instruction.address ? go_to(destination) : go_back_to(destination);
     return true;
   }
 
@@ -195,51 +196,51 @@ class BlockWriter {
     const unsigned condition = instruction.info.opcode & 0x0fU;
     access_.give_back();
     if (destination > instruction.address) {
-      go_to_if(condition, destination);
-      go_to(instruction.next());
+      go_to_if(condition, destination, instruction.next());
+      go_to(instruction.next(), destination);
     } else {
-      go_to_if(condition ^ 1U, instruction.next());
-      burn_fuel(destination);
-      go_to(destination);
+      go_to_if(condition ^ 1U, instruction.next(), destination);
+      go_back_to(destination, instruction.next());
     }
     return true;
   }
 
-  // Leaves the flags alone.
-  void burn_fuel(uint64_t destination) {
+  // Burns fuel on the way, leaving the flags alone. With none left it exits as if it were not
+  // linked.
+  void go_back_to(uint64_t target, uint64_t other_way = 0) {
     access_.give_back();
     const Xbyak::Address saved = qword[code_.at(&state_.borrowed[kRcx])];
     const Xbyak::Address fuel = qword[code_.at(&state_.fuel)];
-    Xbyak::Label fuel_left;
+    Xbyak::Label empty;
     code_.mov(saved, rcx);
     code_.mov(rcx, fuel);
     code_.lea(rcx, ptr[rcx - 1]);
     code_.mov(fuel, rcx);
-    Xbyak::Label empty;
     code_.jrcxz(empty);
-    code_.jmp(fuel_left);
+    code_.mov(rcx, saved);
+    go_to(target, other_way);
     code_.L(empty);
     code_.mov(rcx, saved);
-    exit_at(destination, {ExitKind::jump});
-    code_.L(fuel_left);
-    code_.mov(rcx, saved);
+    code_.jmp(links_.back().start, CodeBuffer::T_NEAR);
   }
 
-  void go_to(uint64_t target) {
+  void go_to(uint64_t target, uint64_t other_way = 0) {
     access_.give_back();
     Link& link = links_.emplace_back();
     code_.jmp(link.start, CodeBuffer::T_NEAR);
     link.end_of_jump = code_.getCurr();
     link.target = target;
+    link.other_way = other_way;
   }
 
-  void go_to_if(unsigned condition, uint64_t target) {
+  void go_to_if(unsigned condition, uint64_t target, uint64_t other_way) {
     Link& link = links_.emplace_back();
     code_.jo(link.start, CodeBuffer::T_NEAR);
     // The condition is the low half of the opcode, before the displacement, and is 0 for jo.
     code_.rewrite(code_.getSize() - sizeof(uint32_t) - 1, 0x80U | condition, 1);
     link.end_of_jump = code_.getCurr();
     link.target = target;
+    link.other_way = other_way;
   }
 
   void go_to_value() {

@@ -37,7 +37,10 @@ class GuideTest : public testing::Test {
   void report(uint32_t run, uint64_t first, size_t count, Duration busy = 0us) {
     std::vector<Sighting> sightings(count);
     for (size_t i = 0; i < count; ++i) sightings[i] = {page(first + i), 1};
-    guide_->reported({.run = run, .ended = 1, .busy_ns = static_cast<uint64_t>(busy.count())},
+    guide_->reported({.run = run,
+                      .ended = 1,
+                      .busy_ns = static_cast<uint32_t>(busy.count()),
+                      .delayed_ns = static_cast<uint32_t>((busy * delay_).count())},
                      sightings);
   }
 
@@ -63,9 +66,12 @@ class GuideTest : public testing::Test {
 
   Timers timers_;
   FakePages pages_;
+  Allowance allowance_;
   Counters counters_;
-  std::optional<Guide> guide_{std::in_place, timers_, pages_, counters_, 1};
+  std::optional<Guide> guide_{std::in_place, timers_, pages_, allowance_, counters_, 1};
   uint64_t next_ = 0;
+  /// The scout waits for a core this many times as long as it works.
+  int delay_ = 0;
 };
 
 constexpr uint64_t kElsewhere = uint64_t{1} << 30U;
@@ -92,6 +98,13 @@ TEST_F(GuideTest, RightGuessesThatCostTooMuchGetLittleTime) {
   EXPECT_LT(counters_.scout_time, elapsed / 20);
 }
 
+TEST_F(GuideTest, ASmallGainIsGivenUpWhenCoresAreScarce) {
+  EXPECT_LT(play(50'000, 1, 2, 400us), 50'000 * 150us / 2);
+  delay_ = 1;
+  EXPECT_GT(play(50'000, 1, 2, 400us), 50'000 * 150us * 0.9);
+  EXPECT_LT(play(50'000, 1, 32, 400us), 50'000 * 150us / 4);
+}
+
 TEST_F(GuideTest, ResumesWhenTheProgramChanges) {
   play(50'000, kElsewhere, 32, 300us);
   EXPECT_LT(play(200'000, 1, 32, 300us), 200'000 * 150us / 4);
@@ -101,7 +114,7 @@ TEST_F(GuideTest, BoundsWhatAScoutCanAskFor) {
   const auto order = stall(0);
   ASSERT_TRUE(order);
   report(order->run, 1, 100'000);
-  EXPECT_EQ(pages_.pending.size(), Guide::kWindow);
+  EXPECT_EQ(pages_.pending.size(), allowance_.window);
   while (!pages_.pending.empty()) wait_a_round_trip();
   EXPECT_LE(pages_.fetched.size(), 512);
 }

@@ -145,6 +145,20 @@ TEST_F(MachineTest, ReportsAStoreThatFollowsALoad) {
   EXPECT_THAT(written_, testing::Not(testing::Contains(missing_.at(1))));
 }
 
+TEST_F(MachineTest, LearnsToPassACheckOfMissingData) {
+  constexpr uint64_t kUnmapped = uint64_t{1} << 40U;
+  const Function verify = [](uint64_t base) {
+    for (uint64_t page = 1; page <= 100; ++page) {
+      if (*reinterpret_cast<volatile uint64_t*>(base + page * kPageBytes) != page) std::abort();
+    }
+    return base;
+  };
+  EXPECT_EQ(scout(verify, kUnmapped), std::nullopt);
+  missing_.clear();
+  EXPECT_EQ(scout(verify, kUnmapped), kUnmapped);
+  EXPECT_EQ(missing_.size(), 100);
+}
+
 TEST_F(MachineTest, StopsBeforeASystemCall) {
   std::array<int, 2> ends{};
   ASSERT_EQ(pipe2(ends.data(), O_NONBLOCK), 0);

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <filesystem>
+
+#include "ahead/guide.h"
+#include "core/memory/resident_set.h"
+#include "os/event_loop.h"
+
+namespace pagelend::ahead {
+
+/// Shares a node's memory and link among its scouts. It outlives them.
+class ScoutPool {
+ public:
+  ScoutPool(EventLoop& loop, Memory& memory, ResidentSet& resident);
+
+  EventLoop& loop() const { return loop_; }
+  /// It lies beside the running program.
+  const std::filesystem::path& program() const { return program_; }
+  const Allowance& allowance() const { return allowance_; }
+
+  bool full() const { return scouts_ >= max_scouts_; }
+  /// Charges one more scout to the node, until `dismiss`.
+  void admit();
+  void dismiss();
+
+ private:
+  void share_out();
+
+  EventLoop& loop_;
+  Memory& memory_;
+  ResidentSet& resident_;
+  std::filesystem::path program_;
+  size_t max_scouts_;
+  size_t scouts_ = 0;
+  Allowance allowance_;
+};
+
+}  // namespace pagelend::ahead
