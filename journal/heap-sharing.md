@@ -1,0 +1,35 @@
+# Sharing an index that is read into the heap
+
+kraken2 by default, and bwa always, read their index into allocated memory. Each job then wrote 80
+to 90 MB to its scratch file and lent the same again. Only the third option was built.
+
+| Option | Why not, or why |
+|---|---|
+| Name evicted pages by a hash of their content | The heap is shifted against the file, so pages match only other heaps. It needs an entry for each page, tells users what others hold, and every job still writes its scratch file. |
+| Keep one shared set, and compose each heap page from two of its pages | Two pages on the wire for each fault |
+| A shared set for each shift, which stands in for the read | One page a fault, nothing written, and the seal still vouches for every byte |
+
+The shift is the same in every run of a program, but only modulo 4 KiB: the kernel may place the
+buffer on either half of an 8 KB page. So the heap's pages are aligned to the file and not to their
+addresses, or there would be two copies.
+
+The pager needed no new kind of page. A scratch slot already means "one content, reference-counted,
+private on the first write", which is right for fork, discard and mremap too. Imported pages are
+slots from a range of their own. When a writer appears, only the table behind those slots changes.
+
+A wholly lazy read would turn each first touch into a round trip: about 1.2 s for the 7,000 pages
+that fit, by calculation, against some 50 ms in order. So the call fetches what fits before it returns.
+
+One job with a tenth of its reads and five idle nodes, on a busy machine, in this order:
+
+| | kraken2 | Written | bwa | Written |
+|---|---|---|---|---|
+| Unsealed | 2.45, 2.56, 2.54 s | 90 MB | 4.57, 5.43, 4.64 s | 80 MB |
+| Sealed, cold | 2.56 s | 5 MB | 4.46 s | under 1 MB |
+| Sealed, warm | 2.18, 2.04 s | 5 MB | 3.60, 3.31 s | under 1 MB |
+
+40 bwa jobs hold at most 1.4 times the index. With their private pages it is 3.6 times, because each
+also lends about 5 MB of its own heap. Evicting shared pages first would bring that under 2, but bwa's
+misses rise steeply as its index loses room, so it was not tried.
+
+minimap2 gains nothing: it reads its index in small pieces and builds hash tables from them.
