@@ -4,6 +4,7 @@
 
 #include "sim/cluster/heap.h"
 #include "sim/cluster/mapped_file.h"
+#include "sim/cluster/rewritten_file.h"
 #include "sim/world/dice.h"
 
 namespace pagelend::sim {
@@ -94,6 +95,8 @@ void Machine::start_job(PageIndex pages, bool sealed) {
     std::unique_ptr<Region> region;
     if (sealed) {
       region = map_sealed_file(node, life_->opener, below(random, kFiles));
+    } else if (chance(random, 0.33)) {
+      region = std::make_unique<RewrittenFile>(node, pages, life_->opener);
     } else if (chance(random, 0.5)) {
       region = std::make_unique<Heap>(node, pages, life_->opener);
     } else {

@@ -6,7 +6,7 @@
 
 namespace pagelend::sim {
 
-FakeDisk::FakeDisk(Context& context, DiskModel model)
+FakeDisk::FakeDisk(Context& context, FakeDiskModel model)
     : model(model), context_(context), finish_(context.timers, [this] { finish_request(); }) {}
 
 void FakeDisk::read(size_t pages, std::shared_ptr<const Precedence> precedence, Done done) {

@@ -11,17 +11,17 @@
 namespace pagelend::sim {
 
 /// The defaults are the `hdd` of the test conditions.
-struct DiskModel {
+struct FakeDiskModel {
   Duration latency = 8ms;
   size_t at_once = 4;
   double bytes_a_second = 200e6;
   /// The probability that a request fails.
   double failure = 0;
 
-  static DiskModel nvme() { return {.latency = 100us, .at_once = 64, .bytes_a_second = 2e9}; }
+  static FakeDiskModel nvme() { return {.latency = 100us, .at_once = 64, .bytes_a_second = 2e9}; }
 };
 
-struct DiskCounters {
+struct FakeDiskCounters {
   uint64_t reads = 0;
   uint64_t pages_read = 0;
   uint64_t writes = 0;
@@ -35,16 +35,16 @@ class FakeDisk {
  public:
   using Done = std::function<void(bool succeeded)>;
 
-  explicit FakeDisk(Context& context, DiskModel model = {});
+  explicit FakeDisk(Context& context, FakeDiskModel model = {});
 
   /// A request that spans this many pages of full size.
   void read(size_t pages, std::shared_ptr<const Precedence> precedence, Done done);
   void write(size_t pages, Done done);
 
   size_t pending() const { return waiting_.size() + in_service_.size(); }
-  const DiskCounters& counters() const { return counters_; }
+  const FakeDiskCounters& counters() const { return counters_; }
 
-  DiskModel model;
+  FakeDiskModel model;
 
  private:
   struct Request {
@@ -60,7 +60,7 @@ class FakeDisk {
   std::deque<Request> waiting_;
   std::multimap<Time, Done> in_service_;
   Time transfer_ends_{};
-  DiskCounters counters_;
+  FakeDiskCounters counters_;
   Timer finish_;
 };
 
