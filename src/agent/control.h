@@ -52,6 +52,7 @@ struct Call {
     on_fork,    ///< `value` is MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK or MADV_KEEPONFORK.
     lock,       ///< The result is 1 if the range may be locked in memory.
     pin,        ///< Never evict these pages: they hold a thread's id.
+    fork,       ///< Make room for a child.
     will_need,
     page_out,
     import,  ///< Read the offered file into this, from byte `value`. Gives an ImportResult.

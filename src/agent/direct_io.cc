@@ -15,7 +15,7 @@ long safe_file_flags(long flags) { return can_move_pages ? flags : flags & ~O_DI
 void make_inherited_files_safe() {
   if (can_move_pages) return;
   const long folder = sys(SYS_open, "/proc/self/fd", O_RDONLY | O_CLOEXEC);
-  alignas(dirent64) char entries[2048];
+  alignas(dirent64) char entries[2048] = {};
   for (long bytes = 0; (bytes = sys(SYS_getdents64, folder, entries, sizeof entries)) > 0;) {
     for (long at = 0; at < bytes;) {
       const auto& entry = *reinterpret_cast<const dirent64*>(entries + at);

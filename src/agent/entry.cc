@@ -82,9 +82,10 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     default: break;
   }
   // clang-format on
+  const bool forks = number == SYS_fork || (number == SYS_clone && (a & CLONE_VM) == 0 && b == 0);
+  if (forks) before_fork();
   const long result = system_call(number, a, b, c, d, e, f);
-  const bool forked = number == SYS_fork || (number == SYS_clone && (a & CLONE_VM) == 0 && b == 0);
-  return forked ? after_fork(result) : result;
+  return forks ? after_fork(result) : result;
 }
 
 int page_static_data(dl_phdr_info* object, size_t /*size*/, void* /*unused*/) {
@@ -106,7 +107,7 @@ __attribute__((constructor)) void start(int count, char** arguments, char** envi
   if (!membership.read(environment)) return;
   attach_program();
   const auto forked = [] { after_fork(0); };
-  pthread_atfork(nullptr, forked, forked);
+  pthread_atfork(before_fork, forked, forked);
   patch({redirect<on_execve>("execve"), redirect<on_fexecve>("fexecve"),
          redirect<on_execveat>("execveat")});
   if (makes_raw_calls && !can_move_pages) {

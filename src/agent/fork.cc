@@ -2,6 +2,10 @@
 
 namespace pagelend::agent {
 
+void before_fork() {
+  if (process != nullptr) Session().call(job::Call::Kind::fork, {});
+}
+
 // A session attaches the child. The child may need the pages that the parent is evicting, so the
 // parent, which might exit next, lets that finish.
 long after_fork(long child) {

@@ -21,6 +21,8 @@ long on_madvise(uintptr_t address, size_t bytes, int advice);
 long on_mlock2(uintptr_t address, size_t bytes, unsigned flags);
 long on_mlockall(int flags);
 
+/// Returns once the node has room for a copy of the process.
+void before_fork();
 /// Call it on both sides of a fork, with its result, which it returns.
 long after_fork(long child);
 /// The program will run a thread on a stack of its own, which ends at `top`.

@@ -10,8 +10,8 @@
 #include "agent/thread.h"
 
 // The linker's names for this library's zeroed data.
-extern "C" __attribute__((visibility("hidden"))) char __bss_start[],
-    _end[];  // NOLINT(*-reserved-*)
+// NOLINTNEXTLINE(bugprone-reserved-identifier)
+extern "C" __attribute__((visibility("hidden"))) char __bss_start[], _end[];
 
 namespace pagelend::agent {
 namespace {
@@ -34,9 +34,9 @@ void start_thread() {
 
 }  // namespace
 
-Process* process;
-bool can_move_pages = true;
-bool makes_raw_calls = false;
+constinit Process* process = nullptr;
+constinit bool can_move_pages = true;
+constinit bool makes_raw_calls = false;
 
 void give_up(const char* reason) {
   say({"this process cannot be paged: ", reason});

@@ -71,8 +71,9 @@ struct Message {
 /// The arguments of one sendmsg or recvmsg.
 class Datagram {
  public:
-  Datagram(Message& message, char* text, size_t text_bytes)
-      : parts_{{&message, sizeof message}, {text, text_bytes}} {
+  Datagram(Message& message, char* text, size_t text_bytes) {
+    parts_[0] = {&message, sizeof message};
+    parts_[1] = {text, text_bytes};
     header_.msg_iov = parts_;
     header_.msg_iovlen = 2;
   }
@@ -109,7 +110,7 @@ class Datagram {
   }
 
  private:
-  iovec parts_[2];
+  iovec parts_[2] = {};
   alignas(cmsghdr) char rights_[CMSG_SPACE(sizeof(int))] = {};
   msghdr header_{};
 };

@@ -35,7 +35,8 @@ int start_clone(void* start) {
 
 using namespace pagelend::agent;  // NOLINT(google-build-using-namespace)
 
-// NOLINTBEGIN(bugprone-reserved-identifier, bugprone-macro-parentheses)
+// NOLINTBEGIN(bugprone-reserved-identifier, bugprone-macro-parentheses,
+// misc-use-anonymous-namespace)
 
 /// Defines `symbol` without declaring a function of that name.
 #define WRAPPER(symbol, parameters)                                                     \
@@ -68,11 +69,15 @@ WRAP_OPENAT(__openat64_2)
 WRAP_FCNTL(fcntl)
 WRAP_FCNTL(fcntl64)
 
-WRAPPER(_Fork, ()) { return static_cast<int>(after_fork(NEXT(_Fork, 0))); }
+WRAPPER(_Fork, ()) {
+  before_fork();
+  return static_cast<int>(after_fork(NEXT(_Fork, 0)));
+}
 
 WRAPPER(clone, (int (*function)(void*), long stack, int flags, void* argument, long parent_id,
                 long tls, long child_id)) {
   const bool forks = (flags & CLONE_VM) == 0 && function != nullptr;
+  if (forks) before_fork();
   CloneStart start{function, argument};
   const int child =
       NEXT(clone, reinterpret_cast<long>(forks ? start_clone : function), stack, flags,
@@ -86,4 +91,4 @@ WRAPPER(pthread_attr_setstack, (long attributes, long stack, long bytes)) {
   return error;
 }
 
-// NOLINTEND(bugprone-reserved-identifier, bugprone-macro-parentheses)
+// NOLINTEND(bugprone-reserved-identifier, bugprone-macro-parentheses, misc-use-anonymous-namespace)

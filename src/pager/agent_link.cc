@@ -10,8 +10,6 @@
 namespace pagelend::pager {
 namespace {
 
-/// Most forked children have run another program by then, so their parent evicts nothing for them.
-constexpr Duration kForkGrace = 50ms;
 /// A silent agent is given this long, unless its process is seen to be stopped.
 constexpr Duration kMaxSilence = 1s;
 constexpr Duration kLookInterval = 20ms;
@@ -32,7 +30,7 @@ AgentLink::AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor,
       silence_(job.node.timers(), [this] { on_silence(); }),
       unpark_(job.node.timers(), [this] { unpark(); }) {
   channel_->set_handler([this](const Parcel* parcel) { on_message(parcel); });
-  if (space_.residency().parked()) unpark_.start_in(kForkGrace);
+  if (space_.residency().parked()) unpark_.soon();
 }
 
 void AgentLink::give_back(Range range, std::function<void()> done) {

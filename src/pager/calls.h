@@ -12,7 +12,7 @@ struct Call {
   uint64_t value = 0;
 };
 
-/// Carries out the calls that one process's threads make, but for `give_back`.
+/// Carries out the calls that one process's threads make, but for `give_back` and `fork`.
 class Calls {
  public:
   Calls(JobContext& job, AddressSpace& space, Userfault& userfault, Loader& loader,

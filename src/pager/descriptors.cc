@@ -28,7 +28,8 @@ DescriptorBudget::Ticket DescriptorBudget::take(uid_t user, size_t descriptors) 
   used_[user] += descriptors;
   return {this, [this, user, descriptors](void* /*self*/) {
             total_ -= descriptors;
-            if ((used_[user] -= descriptors) == 0) used_.erase(user);
+            used_[user] -= descriptors;
+            if (used_[user] == 0) used_.erase(user);
           }};
 }
 

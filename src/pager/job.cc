@@ -103,7 +103,7 @@ Process* Job::add_process(Userfault userfault, Process::Program program) {
                                  [this](Process& parent, Fd forked) {
                                    Process* child =
                                        add_process(Userfault(std::move(forked)), parent.program());
-                                   if (child != nullptr) child->space().copy_from(parent.space());
+                                   if (child != nullptr) child->inherit(parent);
                                  },
                              .ended =
                                  [this](const Process& process) {

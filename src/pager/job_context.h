@@ -28,6 +28,8 @@ struct PagerContext {
   PagerCounters counters;
   /// Charged pages of processes that cannot evict at present.
   size_t parked_pages = 0;
+  /// Charged for children that are about to be forked.
+  size_t fork_pages = 0;
   /// Charged for memory that jobs have outside the pager.
   size_t unpaged_pages = 0;
 

@@ -133,7 +133,7 @@ bool Loader::install(Load& load, Bytes bytes) {
       load.faults.empty() ? Residency::Arrival::prefetched : Residency::Arrival::demanded;
   space_.residency().arrive(page, State::clean, arrival, load.charge);
   const bool dirty = load.writable || (filled.overlap && !page.chunk->file);
-  loads_.erase(uint64_t{load.key});
+  loads_.erase(loads_.find(load.key));
   if (dirty) space_.make_dirty(page);
   return true;
 }
@@ -159,7 +159,7 @@ void Loader::count(const Load& load, PageRef page) {
 void Loader::abandon(const Load& load, PageRef page) {
   if (page && page->state == State::loading) page->state = State::absent;
   if (!load.faults.empty()) userfault_.wake_all();
-  loads_.erase(uint64_t{load.key});
+  loads_.erase(loads_.find(load.key));
 }
 
 void Loader::install_delayed() {

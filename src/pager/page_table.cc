@@ -26,7 +26,9 @@ Chunk part_of(const Chunk& model, Range range, size_t& skipped) {
 
 PageRef PageTable::find(uintptr_t address) {
   auto found = chunks_.upper_bound(address);
-  if (found == chunks_.begin() || !(--found)->second.range.contains(address)) return {};
+  if (found == chunks_.begin()) return {};
+  --found;
+  if (!found->second.range.contains(address)) return {};
   return {&found->second, (address - found->second.origin) / kPageBytes};
 }
 
@@ -105,7 +107,7 @@ void PageTable::move(Chunk& chunk, uintptr_t start) {
 void PageTable::erase(Chunk& chunk) {
   bytes_ -= bytes_of(chunk);
   by_id_.erase(chunk.id);
-  chunks_.erase(uintptr_t{chunk.range.start});
+  chunks_.erase(chunks_.find(chunk.range.start));
 }
 
 Chunk& PageTable::insert(Chunk chunk) {

@@ -37,6 +37,7 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                      if (run_ahead_) run_ahead_->stalled(thread, stall);
                    }}),
       calls_(job, space_, userfault_, loader_, evictor_),
+      fork_room_(job, space_.residency()),
       ring_back_(job.node.timers(), [this] { ring_back(); }),
       check_unattached_(job.node.timers(), [this] { check_unattached(); }) {
   watch_.emplace(job.node.loop, userfault_.fd(), EPOLLIN, [this](uint32_t events) {
@@ -49,6 +50,11 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
 Process::~Process() {
   loader_.pause();
   if (agent_) agent_->orders().finish();
+}
+
+void Process::inherit(Process& parent) {
+  space_.copy_from(parent.space_);
+  if (parent.fork_room_.use()) space_.residency().charge_forgiven();
 }
 
 void Process::attach(std::unique_ptr<Channel> channel) {
@@ -166,6 +172,10 @@ bool Process::apply(Forked& change) {
 }
 
 bool Process::apply(const Call& call) {
+  if (call.kind == job::Call::Kind::fork) {
+    fork_room_.make([this] { answer(0); });
+    return true;
+  }
   if (call.kind == job::Call::Kind::give_back) {
     agent_->give_back(call.range, [this] { answer(0); });
     return true;

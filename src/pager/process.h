@@ -7,6 +7,7 @@
 #include "pager/audit.h"
 #include "pager/calls.h"
 #include "pager/faults.h"
+#include "pager/fork_room.h"
 
 namespace pagelend::pager {
 
@@ -44,6 +45,8 @@ class Process {
   Evictor& evictor() { return evictor_; }
   Loader& loader() { return loader_; }
 
+  /// Makes a new process what fork makes of `parent`.
+  void inherit(Process& parent);
   /// `channel` leads to the agent's thread. Throws std::system_error.
   void attach(std::unique_ptr<Channel> channel);
   void offer(std::shared_ptr<MappedFile> file) { calls_.offered = std::move(file); }
@@ -98,6 +101,7 @@ class Process {
   Evictor evictor_;
   Faults faults_;
   Calls calls_;
+  ForkRoom fork_room_;
   std::optional<AgentLink> agent_;
   std::optional<Audit> audit_;
   AheadPages ahead_pages_{space_, loader_, job_.node.cache.epochs.placement()};

@@ -75,10 +75,14 @@ void Residency::park() {
   count_parked();
 }
 
-void Residency::unpark() {
-  if (!std::exchange(parked_, false)) return;
+void Residency::charge_forgiven() {
   job_.quota.force_charge(std::exchange(forgiven_, 0));
   count_parked();
+}
+
+void Residency::unpark() {
+  if (!std::exchange(parked_, false)) return;
+  charge_forgiven();
   each_resident([&](PageRef page) { set_.add(id_, page.key(), page->use, Arrival::prefetched); });
 }
 

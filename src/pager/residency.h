@@ -37,6 +37,7 @@ class Residency : private Residence {
   void keep(PageRef page);
 
   void park();
+  void charge_forgiven();
   void unpark();
 
   std::function<void(PageRef)> on_victim;

@@ -20,10 +20,10 @@
 #define EXPECT(condition) ((condition) ? (void)0 : kit::fail(#condition, __FILE__, __LINE__))
 
 /// Defines a scenario, which the program runs when its name is the first argument.
-#define SCENARIO(name)                                                           \
-  static void name();                                                            \
-  static const bool name##_known = kit::scenarios().emplace(#name, name).second; \
-  static void name()
+#define SCENARIO(name)                                                    \
+  void name();                                                            \
+  const bool name##_known = kit::scenarios().emplace(#name, name).second; \
+  void name()
 
 namespace kit {
 

@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <deque>
 #include <random>
 #include <span>
 #include <thread>
@@ -255,7 +256,7 @@ int main(int count, char** arguments) {
   const int file = make_file(seed);
   keep_interrupting();
   {
-    std::vector<std::jthread> threads;
+    std::deque<std::jthread> threads;
     for (size_t i = 0; i < digests.size(); ++i) {
       threads.emplace_back(
           [&, i] { digests[i] = Arena(i, kAllHalves / digests.size(), seed, file).run(steps, 2); });

@@ -36,6 +36,17 @@ SCENARIO(every_kind_of_fork) {
   EXPECT(holds(inherited, kOverflow, 1));
 }
 
+SCENARIO(fork_and_write_everything) {
+  char* memory = filled(kOverflow, 1);
+  const pid_t child = start_child([&] {
+    EXPECT(!is_job() || resident_bytes() < 12 * kMiB);
+    fill(memory, kOverflow, 2);
+    EXPECT(holds(memory, kOverflow, 2));
+  });
+  fill(memory, kOverflow, 3);
+  EXPECT(status_of(child) == 0 && holds(memory, kOverflow, 3));
+}
+
 SCENARIO(parents_exit_at_once) {
   int ends[2];
   EXPECT(pipe(ends) == 0);
@@ -62,7 +73,7 @@ SCENARIO(spawn_with_evicted_arguments) {
   pid_t child = 0;
   EXPECT(posix_spawn(&child, "/proc/self/exe", nullptr, nullptr, arguments, no_environment) == 0);
   EXPECT(status_of(child) == 0);
-  child = vfork();  // NOLINT(*vfork*)
+  child = vfork();  // NOLINT(*vfork*, bugprone-unsafe-functions)
   if (child == 0) _exit(execv("/proc/self/exe", arguments));
   EXPECT(status_of(child) == 0);
 }

@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 
+#include <deque>
 #include <random>
 #include <thread>
 
@@ -30,7 +31,7 @@ SCENARIO(raw_program_maps_a_file) {
 }
 
 SCENARIO(raw_madvise) {
-  std::vector<std::jthread> threads;
+  std::deque<std::jthread> threads;
   for (uint64_t seed = 1; seed <= 2; ++seed) {
     threads.emplace_back([seed] {
       std::vector<uint64_t> tags(kOverflow / 2 / kHalf);

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 
 #include <atomic>
+#include <deque>
 #include <random>
 #include <thread>
 
@@ -38,7 +39,7 @@ SCENARIO(writes_race_evictions) {
   constexpr size_t kCounters = 2 * kMiB / 8;
   auto* counters = reinterpret_cast<std::atomic<uint64_t>*>(map(kCounters * 8));
   std::atomic<size_t> running = kThreads;
-  std::vector<std::jthread> threads;
+  std::deque<std::jthread> threads;
   for (size_t i = 0; i < kThreads; ++i) {
     threads.emplace_back([&] {
       for (size_t n = 0; n < kRounds * 512 * 8; ++n) ++counters[n / 8 % 512 * 512];
@@ -75,7 +76,7 @@ SCENARIO(direct_io) {
 }
 
 SCENARIO(small_allocations) {
-  std::vector<std::jthread> threads;
+  std::deque<std::jthread> threads;
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     threads.emplace_back([seed] {
       std::vector<void*> blocks(12000);

@@ -52,6 +52,11 @@ def test_report(cluster, work, scenarios):
     assert report["peak_touched_bytes"] >= 32 * MIB and report["wall_s"] > 0
 
 
+def test_a_fork_stays_within_the_limit(cluster, work, scenarios):
+    done, report = run_job(cluster, work, [scenarios, "fork_and_write_everything"])
+    assert done.returncode == 0 and report["peak_resident_bytes"] <= report["limit_bytes"]
+
+
 def test_summary_on_a_terminal(cluster, scenarios):
     ours, theirs = pty.openpty()
     command = cluster.job(0, [scenarios, "overflow"])

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "pager/residency.h"
+
+namespace pagelend::pager {
+
+/// Makes room for a child before a process forks. Either may then write every page that they share,
+/// and the kernel copies it without a fault that we could hold.
+class ForkRoom {
+ public:
+  ForkRoom(JobContext& job, const Residency& parent);
+  ForkRoom(const ForkRoom&) = delete;
+  ForkRoom& operator=(const ForkRoom&) = delete;
+  ~ForkRoom();
+
+  /// Calls `ready` once as many pages are charged as the process still has resident.
+  void make(std::function<void()> ready);
+  /// A fork has happened. Gives up its room, for the child to take, and says whether it had any.
+  bool use();
+
+ private:
+  void gather();
+  void take(Charge charge);
+  void set_pages(size_t pages);
+
+  JobContext& job_;
+  const Residency& parent_;
+  /// Threads that are about to fork.
+  size_t forks_ = 0;
+  size_t pages_ = 0;
+  bool asking_ = false;
+  std::function<void()> ready_;
+  Time progressed_;
+  Timer gather_;
+  Timer expire_;
+  std::shared_ptr<void> alive_ = std::make_shared<char>();
+};
+
+}  // namespace pagelend::pager
