@@ -1,0 +1,94 @@
+"""Half of many nodes fetch pages at a steady rate. Then a twentieth of the nodes die at once."""
+
+import subprocess
+import time
+from argparse import Namespace
+from array import array
+from dataclasses import dataclass
+from pathlib import Path
+from statistics import median, quantiles
+
+from harness import proc
+from harness.cache import BUILD
+from harness.cluster import daemons, local_cluster
+from pagelend.cluster import Cluster, wait_for
+
+FILE_MIB = 80
+MISSED = 0.21  # Of reads, with about 63 MiB resident.
+SETTLE_S = 10
+
+
+@dataclass
+class Reader:
+    process: "subprocess.Popen[bytes]"
+    log: Path
+
+    def seconds(self) -> list[list[int]]:
+        """For each second so far, its reads and then its waits."""
+        return [list(map(int, line.split())) for line in self.log.read_text().split("\n")[:-1]]
+
+
+def start_reader(cluster: Cluster, node: int, file: Path, rate: int) -> Reader:
+    log = file.with_name(f"reader{node}")
+    command = cluster.job(node, [BUILD / "pagelend-paced", file, int(rate / MISSED)])
+    with open(log, "w") as output:
+        return Reader(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output), log)
+
+
+def totals(cluster: Cluster) -> dict[str, int]:
+    nodes = [node["owner"] for node in cluster.nodes() if node["up"]]
+    return {name: sum(node[name] for node in nodes) for name in nodes[0]}
+
+
+def phase(cluster: Cluster, readers: list[Reader], seconds: int, name: str) -> list[int]:
+    """Prints its figures, and returns all readers' reads in each of its seconds."""
+    pids = sum(daemons(cluster), [])
+    starts = [len(reader.seconds()) for reader in readers]
+    before, cpu_s, began = totals(cluster), proc.cpu_s(pids), time.monotonic()
+    time.sleep(seconds + 1)
+    after, cpu_s, took = totals(cluster), proc.cpu_s(pids) - cpu_s, time.monotonic() - began
+    done = {name: after[name] - before[name] for name in after}
+    rows = [reader.seconds()[start:][:seconds] for reader, start in zip(readers, starts)]
+    waits = [wait for row in rows for second in row for wait in second[1:]]
+    reads = [sum(row[i][0] for row in rows if i < len(row)) for i in range(seconds)]
+    print(
+        f"  {name}: {sum(reads) / seconds / len(readers):.0f} reads and"
+        f" {done['fetched_remote'] / took / len(readers):.0f} fetches a second a job;"
+        f" wait median {median(waits):.0f} us, p99 {quantiles(waits, n=100)[-1]:.0f} us;"
+        f" {1e6 * cpu_s / done['fetched_remote']:.0f} us of nodes' CPU a fetch;"
+        f" {done['pushed']} pages pushed, {done['refused']} refused, {done['fetched_disk']} read",
+        flush=True,
+    )
+    return reads
+
+
+def run(options: Namespace, nodes: int) -> list[int]:
+    began = time.monotonic()
+    with local_cluster(options.pagelend, nodes) as cluster:
+        print(f"{nodes} nodes, up in {time.monotonic() - began:.1f} s", flush=True)
+        file = cluster.dir.parent / "offsets"
+        file.write_bytes(array("Q", range(0, FILE_MIB << 20, 8)).tobytes())
+        readers = [start_reader(cluster, node, file, options.rate) for node in range(0, nodes, 2)]
+        wait_for(lambda: all(each.log.stat().st_size for each in readers), "the jobs", 300)
+        time.sleep(SETTLE_S)
+        reads = phase(cluster, readers, options.seconds, "steady")
+        rack = range(max(nodes // 20, 2))
+        cluster.kill(*rack)
+        survivors = readers[len(rack[::2]) :]
+        after = phase(cluster, survivors, options.seconds, f"after {len(rack)} deaths")
+        for reader in readers:
+            reader.process.communicate()
+        if any(reader.process.returncode != 0 for reader in survivors):
+            raise RuntimeError("a job on a live node failed")
+    return [count // len(readers) for count in reads] + [count // len(survivors) for count in after]
+
+
+def main(options: Namespace) -> None:
+    import matplotlib.pyplot as plt  # The demo shares bench/run, and does not install it.
+
+    for nodes in options.nodes:
+        plt.plot(run(options, nodes), label=f"{nodes} nodes")
+    plt.axvline(options.seconds - 0.5, color="grey", linestyle=":", label="a twentieth die")
+    plt.gca().set(xlabel="seconds", ylabel="reads a second of a job", ylim=(0, None))
+    plt.legend()
+    plt.savefig(options.plot)
