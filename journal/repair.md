@@ -38,3 +38,17 @@ Runs of 32 go to one lender, and one mechanism refills holes of any origin.
   if it answers, so a lender that was paused for 100 ms costs only what was refilled meanwhile.
 - A push holds its frame until a lender accepts it, and tries three lenders. Sending and forgetting
   would free memory 150 µs sooner, and turn every refusal into an 8 ms read.
+
+## Large nodes
+
+With runs of 32, a lost lender of an 8 GB node was refilled at 47 MB/s, against a disk of 200. The
+guess was that 256 KB requests were too short, so a large node now keeps up to 8 MB together. That gave
+99 MB/s at 8 GB, but only 25 MB/s at 1 GB, where 2,274 pages had found no lender though three had room.
+
+The cause was elsewhere. Each refilled page released its copy at the dead lender, which earned the
+owner budget there, and the draws then went to the dead. The refill saw pages that were not placed
+and rested, as it should. Without that credit the 1 GB node refills at 111 MB/s.
+
+The rest itself came from real VMs that were short of room. Placement said that memory was free, the
+pushes failed, and one job read its index from disk six times over. In the test of that case the
+refill reads 207,000 pages without the rest, and under 6,000 with it.

@@ -48,3 +48,8 @@ stretch does not hide its own cause. The same run then read 1.25 times the index
 which arrived in between, also made it shorter. In the simulator, with eight lenders stopping in turn
 for 20 ms, no fault reaches the disk, and with three of them doing so a death is still seen in under
 15 ms.
+
+That rule was too eager. On 100 real VMs, where a node hedged about once in three seconds and its disk
+was idle, it held most of the time: the median job's p99 wait before the disk was 39 ms. Four peers
+must now be late within half a second, which is the rate at which hedges begin to cost a disk
+something, and the stretch lasts one second.

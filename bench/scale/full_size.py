@@ -47,6 +47,7 @@ def epoch_cost(cluster: Cluster, job: int, memory: int) -> None:
     time.sleep(MEASURED_S)
     spent = [busy_us(pid) - us for pid, us in zip(pids, before)]
     epochs = cluster.status()["epoch"] - status["epoch"]
+    print(f"  {epochs} epochs in {MEASURED_S} s")
     print(f"  an epoch: owner {spent[0] / epochs:.0f} us, lenders {max(spent[1:]) / epochs:.0f} us")
     owner = anonymous_bytes(pids[0])
     print(f"  owner's tables: {owner / 1e6:.1f} MB, {owner / memory:.2%} of its memory")

@@ -19,6 +19,10 @@ struct Borrowing {
   Context& context;
   Memory& memory;
   Placement& placement;
+  /// A large node keeps several runs together, so that a lost lender is refilled at the disk's
+  /// speed.
+  const PageIndex extent_pages = std::clamp<PageIndex>(
+      std::bit_floor(static_cast<PageIndex>(memory.limit() / 256)), kRunPages, 32 * kRunPages);
   OwnerCounters counters;
   Links links;
   FetchClient fetches;

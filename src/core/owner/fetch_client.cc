@@ -16,6 +16,7 @@ FetchClient::FetchClient(Context& context, Links& links, size_t page_bytes, Owne
       counters_(counters),
       send_(context.timers, [this] { send_ready(); }),
       ask_again_(context.timers, [this] { ask_again(); }) {
+  requests_.min_load_factor(0.05F);  // Looking for late requests visits every bucket.
   context.router.on<FetchedPages>(
       [this](const Peer& from, auto& reply, Bytes payload) { receive(from, reply, payload); });
   links.listeners.emplace_back([this](const Peer& peer, Health now) { health_fell(peer, now); });
@@ -137,6 +138,7 @@ std::optional<FetchClient::Request> FetchClient::finish(Ticket ticket) {
   requests_.erase(found);
   if (request.tries > 0) window_.finished(1);
   if (!held_back_.empty()) send_.soon();
+  if (requests_.empty()) ask_again_.cancel();
   return request;
 }
 

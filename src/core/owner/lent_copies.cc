@@ -21,6 +21,9 @@ std::optional<Peer> LentCopies::lender_of_run(PageIndex index) const {
   for (PageIndex step = 1; step < kRunPages; ++step) {
     if (const auto copy = usable(index ^ step)) return copy->lender;
   }
+  for (PageIndex step = kRunPages; step < borrowing_.extent_pages; step += kRunPages) {
+    if (const auto copy = usable(index ^ step)) return copy->lender;
+  }
   return std::nullopt;
 }
 
@@ -65,7 +68,7 @@ void LentCopies::release(PageIndex index) {
   if (id == 0) return;
   if (!holders_[id].written_off) {
     borrowing_.pushes.release(holders_[id].lender, set_, index);
-    borrowing_.placement.freed(holders_[id].lender, 1);
+    if (!lost(holders_[id])) borrowing_.placement.freed(holders_[id].lender, 1);
   }
   erase(index);
 }

@@ -10,10 +10,11 @@ constexpr Duration kMaxInterval = 13ms;  // Three of them fit in a fault's deadl
 constexpr uint8_t kProbesToSilent = 3;
 constexpr uint8_t kProbesToLost = 7;
 constexpr uint8_t kProbesToBackOff = 11;
-/// When this many peers answer late within kCongestedFor, the network or this machine is congested,
+/// When this many peers answer late within kSlowWithin, the network or this machine is congested,
 /// and taking them for silent would only flood the disk. An answer after kLongestDelay was a pause.
 constexpr size_t kSlowPeers = 4;
-constexpr Duration kCongestedFor = 3s;
+constexpr Duration kSlowWithin = 500ms;
+constexpr Duration kCongestedFor = 1s;
 constexpr Duration kLongestDelay = 100ms;
 constexpr Duration kForgetAfter = 30s;
 
@@ -47,7 +48,13 @@ void Links::heard(const Peer& peer) {
   if (link.next_probe != kNever) note_wait(peer, link);
   link.probes = 0;
   link.next_probe = kNever;
-  if (link.shunned) asked(peer);  // Leads to a probe, whose answer tells its room.
+  if (link.shunned) {
+    asked(peer);  // Leads to a probe, whose answer tells its room.
+  } else if (watched_.size() == 1 && watched_.front() == peer) {
+    link.watched = false;  // Saves a node that seldom asks from waking for nothing.
+    watched_.clear();
+    probe_.cancel();
+  }
 }
 
 void Links::heard(const Peer& peer, size_t room, size_t refused) {
@@ -96,7 +103,9 @@ void Links::note_wait(const Peer& peer, const Link& link) {
   std::erase_if(slow_, [&](const auto& slow) { return slow.first == peer; });
   slow_.emplace_back(peer, now);
   if (slow_.size() > kSlowPeers) slow_.erase(slow_.begin());
-  if (slow_.size() == kSlowPeers) congested_until_ = slow_.front().second + kCongestedFor;
+  if (slow_.size() == kSlowPeers && now - slow_.front().second < kSlowWithin) {
+    congested_until_ = now + kCongestedFor;
+  }
 }
 
 Duration Links::probe_interval(const Link& link) const {

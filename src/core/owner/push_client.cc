@@ -5,6 +5,8 @@ namespace {
 
 /// A push is not sent again on suspicion, so it is given longer than a fetch.
 constexpr int kPatiences = 3;
+/// Most releases leave sooner, with the next push to their lender, and then wake nobody.
+constexpr Duration kReleaseDelay = 100ms;
 /// Faults are read between bursts of pushes.
 constexpr size_t kMaxPushesInTurn = 8;
 
@@ -13,7 +15,7 @@ constexpr size_t kMaxPushesInTurn = 8;
 PushClient::PushClient(Context& context, Links& links)
     : context_(context),
       links_(links),
-      releases_(context, 4ms),
+      releases_(context, kReleaseDelay),
       turns_(context.timers, [this] { give_turns(); }),
       expire_(context.timers, [this] {
         give_up([this](const Push& push) {
@@ -94,6 +96,7 @@ void PushClient::finish(Pushes::iterator push, uint8_t accepted) {
   window_.finished(finished.mapped().pages);
   if (Pusher* pusher = finished.mapped().pusher) pusher->answered(finished.key(), accepted);
   if (!waiting_.empty()) turns_.soon();
+  if (pushes_.empty()) expire_.cancel();
 }
 
 }  // namespace pagelend

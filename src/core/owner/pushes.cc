@@ -47,7 +47,7 @@ bool Pushes::push_some() {
     next = waiting_.erase(next);
   }
   const PageIndex run = next->first / kRunPages;
-  last_run_ = {run, *lender};
+  last_extent_ = {next->first / borrowing_.extent_pages, *lender};
   const size_t each = borrowing_.memory.page_bytes() + kTagBytes;
   PushPages message{.set = set_, .shared = shared_};
   do {
@@ -68,9 +68,9 @@ bool Pushes::push_some() {
 
 std::optional<Peer> Pushes::choose_lender(Pages::iterator first) {
   const auto& [index, page] = *first;
-  const PageIndex run = index / kRunPages;
-  if (last_run_ && last_run_->first == run && spend(last_run_->second, page.age)) {
-    return last_run_->second;
+  if (last_extent_ && last_extent_->first == index / borrowing_.extent_pages &&
+      spend(last_extent_->second, page.age)) {
+    return last_extent_->second;
   }
   std::optional<Peer> lender = listener_.lender_of_run(index);
   if (lender && spend(*lender, page.age)) return lender;

@@ -64,8 +64,8 @@ class Pushes : PushClient::Pusher {
   std::map<Ticket, Flight> flights_;
   /// Waiting pages leave in order of index, from here, wrapping around.
   PageIndex cursor_ = 0;
-  /// The run that was last pushed and its lender, which the listener does not know of yet.
-  std::optional<std::pair<PageIndex, Peer>> last_run_;
+  /// The extent that was last pushed and its lender, which the listener does not know of yet.
+  std::optional<std::pair<PageIndex, Peer>> last_extent_;
 };
 
 }  // namespace pagelend

@@ -12,7 +12,8 @@ constexpr int64_t kFirstWindow = 4;
 constexpr uint8_t kStepsToTrust = 2;
 /// Pages that were resident do not fault, so a trusted stream may skip this many.
 constexpr int64_t kMaxSkipped = 8;
-/// A loop finds long stretches still resident. Only a long stream that has the faults to itself may skip those.
+/// A loop finds long stretches still resident. Only a long stream that has the faults to itself may
+/// skip those.
 constexpr int64_t kMaxSkippedWindows = 8;
 
 }  // namespace

@@ -51,7 +51,7 @@ void Refill::give_turns() {
 // Placement's word is a guess. While pages find no lender after all, reading more is wasted.
 bool Refill::rests() {
   const Time now = borrowing_.context.now();
-  if (not_placed_ && *not_placed_ != borrowing_.counters.not_placed) {
+  if (not_placed_ && borrowing_.counters.not_placed - *not_placed_ > read_pages_ / 4) {
     rest_ = recently_rested() ? std::clamp(2 * rest_, kFirstRest, kLongestRest) : kFirstRest;
     rest_until_ = now + rest_;
     not_placed_.reset();

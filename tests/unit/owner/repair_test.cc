@@ -33,6 +33,7 @@ TEST_F(Repair, ALostLendersPagesReturnInLongReads) {
   world.run_for(2s);
   EXPECT_EQ(hosted(), 3072);
   EXPECT_LE(disk.counters().reads, 1024 / kRunPages);
+  EXPECT_TRUE(placement.freed_at.empty()) << "room at a dead lender would draw pages to it";
 }
 
 TEST_F(Repair, OwnDemandDropsGuestsAtOnceAndTheyMoveElsewhere) {

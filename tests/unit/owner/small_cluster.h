@@ -33,9 +33,11 @@ class InTurn : public Placement {
     if (room == 0) unusable_.insert(lender);
   }
   void silent(const Peer& lender) override { unusable_.insert(lender); }
+  void freed(const Peer& lender, size_t pages) override { freed_at[lender] += pages; }
   bool scarce() const override { return is_scarce; }
 
   std::vector<Peer> lenders;
+  std::map<Peer, size_t> freed_at;
   bool is_scarce = false;
 
  private:
