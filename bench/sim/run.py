@@ -41,6 +41,7 @@ def compare(args: argparse.Namespace, runs: dict[str, list[str]]) -> dict[str, R
     extra = [
         "refused",
         "dropped within an epoch",
+        "of which handed back",
         "idle memory live",
         "lenders' misses",
         "overruns",
@@ -50,7 +51,8 @@ def compare(args: argparse.Namespace, runs: dict[str, list[str]]) -> dict[str, R
     for name, result in results.items():
         ours = result["pagelend"]["measured"]
         pushes = max(ours["accepted"] + ours["refused"], 1)
-        shares = [ours["refused"] / pushes, ours["dropped_within_epoch"] / pushes]
+        fates = ("refused", "dropped_within_epoch", "returned_within_epoch")
+        shares = [ours[fate] / pushes for fate in fates]
         cells = [f"{result[policy]['measured']['disk']:,.0f}" for policy in POLICIES]
         cells += [f"{share:.2%}" for share in shares] + [f"{ours['live'] / ours['idle']:.0%}"]
         cells += [f"{ours[count]:,.0f}" for count in ("lenders_misses", "overruns")]

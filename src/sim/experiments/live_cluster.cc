@@ -70,6 +70,9 @@ void LiveCluster::watch(const Packet& packet) {
     set.job = job_on_node_[node_of(packet.from.address)];
     set.pushed_ms.resize(traffic_.jobs[set.job].pattern.pages);
     for (const auto& page : push->pages) set.pushed_ms[page.index] = now;
+  } else if (const auto returned = packet.as<ReturnedPage>()) {
+    const uint32_t pushed = sets_.at(returned->set).pushed_ms.at(returned->index);
+    returned_within_epoch_ += (now - pushed) * 1ms < epoch_ ? 1 : 0;
   } else if (const auto dropped = packet.as<DroppedPages>()) {
     const std::vector<uint32_t>& times = sets_.at(dropped->set).pushed_ms;
     for (const PageIndex page : dropped->pages) {
@@ -98,7 +101,8 @@ size_t LiveCluster::live_pages() {
 }
 
 nlohmann::json LiveCluster::details() {
-  std::map<std::string, uint64_t> totals{{"dropped_within_epoch", dropped_within_epoch_}};
+  std::map<std::string, uint64_t> totals{{"dropped_within_epoch", dropped_within_epoch_},
+                                         {"returned_within_epoch", returned_within_epoch_}};
   std::map<std::string, uint64_t> levels;
   for (Node& node : nodes_) {
     const OwnerCounters& owner = node.cache.owner.counters();

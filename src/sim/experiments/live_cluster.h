@@ -46,6 +46,8 @@ class LiveCluster final : public Policy {
   std::vector<size_t> job_on_node_;
   tsl::robin_map<SetId, LentSet, Hash> sets_;
   uint64_t dropped_within_epoch_ = 0;
+  /// Those of them that went back to their owner, to be placed again.
+  uint64_t returned_within_epoch_ = 0;
 };
 
 }  // namespace pagelend::sim
