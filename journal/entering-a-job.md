@@ -56,6 +56,6 @@ Holding the agent's lock across `fork` deadlocks, because glibc takes `malloc`'s
 SPAdes maps 20 MB of a file that it still has open for writing, so no lease is to be had. At first that
 was only noted in the report, and the job was 20 MB over its limit. It is now charged.
 
-Charging it hung seven tests. Eviction took whatever was charged and not in its queue to be on its way to
+Charging it hung eight tests. Eviction took whatever was charged and not in its queue to be on its way to
 the disk, and waited for it. A stopped job's pages had the same effect, so one Ctrl-Z would have stopped
 the node. Such pages are now declared as fixed, and others are evicted in their place.

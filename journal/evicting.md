@@ -19,7 +19,7 @@ Eight threads read 90 MB at random on a 64 MB node, with no injected delay:
 
 | Option | Faults a second | The job's CPU a fault |
 |---|---|---|
-| Events on, the agent's own counted off (commit ee37b03, for every program) | 6,550; 11,640 | 63; 31 µs |
+| Events on, the agent's own counted off (commit ee37b03, with the scan below forced to yes) | 6,550; 11,640 | 63; 31 µs |
 | Events off, libc's `madvise` patched | 19,550; 17,290 | 19; 26 µs |
 
 The hook won. It is blind to a `syscall` instruction in the program, so the agent scans the program's
@@ -66,7 +66,7 @@ hit it in every run.
 
 | Attempt | Result |
 |---|---|
-| End the job when an unmap event overlaps an order in progress | Ended four jobs of five with a message, and the fifth read zeros first. Kept only as a last resort, for raw calls in libraries. |
+| End the job when an unmap event overlaps an order in progress | Of five jobs, three were ended in time and two read zeros. Kept only as a last resort, for raw calls in libraries. |
 | Evict by moves alone, and read no event until the batch is done | No failure. The kernel refuses a move while an event is unread, so there is no window. |
 
 So since commit c52904d such programs are evicted by moves alone, every anonymous victim counts as

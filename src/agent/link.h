@@ -16,7 +16,7 @@ struct Membership {
   char run_dir_entry[96];
   char token_entry[48];
 };
-extern constinit Membership membership;
+extern constinit Membership membership;  // NOLINT(*-dynamic-static-initializers)
 
 /// The entry for `name`, or null.
 char* find_entry(char* const* environment, std::string_view name);

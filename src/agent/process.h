@@ -27,11 +27,11 @@ struct Process {
   std::byte stack[16 * kHalfBytes];
 };
 /// Null outside a job.
-extern constinit Process* process;
+extern constinit Process* process;  // NOLINT(*-dynamic-static-initializers)
 /// False if the kernel has been found to lack UFFDIO_MOVE.
-extern constinit bool can_move_pages;
+extern constinit bool can_move_pages;  // NOLINT(*-dynamic-static-initializers)
 /// The program makes memory system calls of its own, so its pages can only be evicted by moves.
-extern constinit bool makes_raw_calls;
+extern constinit bool makes_raw_calls;  // NOLINT(*-dynamic-static-initializers)
 
 /// Makes a new program part of its job, or exits with a message.
 void attach_program();

@@ -35,8 +35,7 @@ int start_clone(void* start) {
 
 using namespace pagelend::agent;  // NOLINT(google-build-using-namespace)
 
-// NOLINTBEGIN(bugprone-reserved-identifier, bugprone-macro-parentheses,
-// misc-use-anonymous-namespace)
+// NOLINTBEGIN(*-reserved-identifier, *-macro-parentheses, *-use-anonymous-namespace)
 
 /// Defines `symbol` without declaring a function of that name.
 #define WRAPPER(symbol, parameters)                                                     \
@@ -91,4 +90,4 @@ WRAPPER(pthread_attr_setstack, (long attributes, long stack, long bytes)) {
   return error;
 }
 
-// NOLINTEND(bugprone-reserved-identifier, bugprone-macro-parentheses, misc-use-anonymous-namespace)
+// NOLINTEND(*-reserved-identifier, *-macro-parentheses, *-use-anonymous-namespace)

@@ -29,7 +29,7 @@ def run_job(cluster, folder, command, node=0, prefix=(), **options):
 
 
 def start_job(cluster, command, node=0, **options):
-    """Starts a scenario that says "ready PID", and gives the `pagelend run` process and that pid."""
+    """Starts a scenario that says "ready PID", and gives `pagelend run` and that pid."""
     pipe = subprocess.PIPE
     job = subprocess.Popen(
         cluster.job(node, command), stdin=pipe, stdout=pipe, stderr=pipe, text=True, **options

@@ -80,7 +80,7 @@ select count(*), sum(length(text)), max(text) from t;
 """
 PROGRAMS = {
     "sort": "sort -S 64M --parallel=2 lines | md5sum",
-    "xz": "yes $(head -n 30 lines) | head -c 20M | xz -9 | tee packed | md5sum; xz -d <packed | md5sum",
+    "xz": "yes $(head -n 30 lines) | head -c 20M | xz -9 | tee xz | md5sum; xz -d <xz | md5sum",
     "sqlite3": 'sqlite3 :memory: "$SQL"',
     "python": '/usr/bin/python3 -c "$PYTHON"',
     "perl": "perl -e 'push @a, $_ x 100 for 1..60000; $n += length for @a; print $n'",
