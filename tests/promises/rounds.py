@@ -25,6 +25,7 @@ class Round:
     lenders: int
     job_nodes: tuple[int, ...] = ()
     volume_nodes: tuple[int, ...] = ()
+    page_out_nodes: tuple[int, ...] = ()
     genomics: tuple = ()  # One job a node, from node 0 on.
     memory: str = "16M"
     disk: str = "nvme"
@@ -32,7 +33,13 @@ class Round:
     spare_owners: bool = False  # Faults of the process and the disk then hit only lenders.
 
     def owners(self):
-        return sorted({*self.job_nodes, *self.volume_nodes, *range(len(self.genomics))})
+        clients = (
+            self.job_nodes,
+            self.volume_nodes,
+            self.page_out_nodes,
+            range(len(self.genomics)),
+        )
+        return sorted(set().union(*clients))
 
 
 def without(*kinds):
@@ -44,8 +51,8 @@ ROUNDS = {
     "hdd": Round(8, job_nodes=(0, 1, 2), volume_nodes=(2, 3), disk="hdd"),
     "full": Round(0, job_nodes=(0, 1, 2), volume_nodes=(3,), kinds=without(*schedule.CLAIMS)),
     "crashes": Round(2, volume_nodes=(0, 1), kinds=(*schedule.DEATHS, "power-loss", "late")),
-    # With few lenders, a page often returns to the one that has an older version of it.
-    "stale": Round(
+    "stale": Round(1, page_out_nodes=(0,), disk="none", kinds=("spike",)),
+    "network": Round(
         2,
         job_nodes=(0,),
         volume_nodes=(1,),
@@ -81,6 +88,9 @@ def settle(cluster, record, event, condition):
 
 def job_loads(plan, jobs, seed):
     loads = [functools.partial(jobs.run_genomics, *pair) for pair in enumerate(plan.genomics)]
+    for node in plan.page_out_nodes:
+        options = ("--page-out", "--heap-mib", 1, "--seconds", 2, "--seed", seed)
+        loads.append(functools.partial(jobs.run_stamped, node, *options))
     if plan.job_nodes:
         shared = jobs.stamp(jobs.cluster.dir / "shared", FILE_MIB, seed + 1)
         jobs.cluster.call("seal", shared["path"])

@@ -7,10 +7,11 @@ MEAN_GAP_S = 0.2
 DEATHS = ("kill", "kill-daemon", "power-loss", "empty-disk", "older-disk")
 STALLS = ("pause", "long-pause", "stutter")
 PARTITIONS = ("partition", "one-way")
-PACKETS = ("loss", "late", "repeat", "reorder", "damage", "bad-network")
+PACKETS = ("loss", "late", "spike", "repeat", "reorder", "damage", "bad-network")
 DISKS = ("disk-full", "fail-reads", "fail-writes", "fail-syncs", "corrupt-reads")
 CLAIMS = ("demand", "drain")
 KINDS = DEATHS + STALLS + PARTITIONS + PACKETS + DISKS + CLAIMS
+LENGTHS_S = {"long-pause": (2, 4), "spike": (0.02, 0.06)}
 
 
 @dataclass
@@ -40,7 +41,8 @@ def options_of(kind, draw):
     if kind not in PACKETS:
         return {}
     mixture = {"loss": 0.05, "repeat": 0.2, "reorder": 0.3, "damage": 0.05, "jitter": "20ms"}
-    options = {"late": late, "bad-network": mixture}.get(kind, {kind: share})
+    spike = {"delay": f"{draw.randrange(50, 200)}ms"}  # What is sent after it overtakes.
+    options = {"late": late, "spike": spike, "bad-network": mixture}.get(kind, {kind: share})
     return {**options, "seed": draw.randrange(1 << 30)}
 
 
@@ -61,7 +63,7 @@ def draw_schedule(seed, count, owners, lenders, kinds, spare_owners):
     while len(faults) < count:
         deck = deck or draw.sample(kinds, len(kinds))
         kind = deck[-1]
-        for_s = draw.uniform(2, 4) if kind == "long-pause" else draw.uniform(0.05, 1.2)
+        for_s = draw.uniform(*LENGTHS_S.get(kind, (0.05, 1.2)))
         fault = Fault(kind, now, for_s, nodes_of(kind, draw, owners, lenders, spare_owners))
         if any(busy_until.get(part, -1) >= now for part in fault.holds()):
             now += MEAN_GAP_S / 10

@@ -21,6 +21,8 @@ DEADLINE_MS = 50
 BEFORE_DISK_P999_MS = 15
 DISK_MS = 8 + 1024 / 200  # One request of 1 MiB.
 LOSS_COST = 0.10
+OUTAGE_S = 20
+LOADED_MACHINE_MS = 2000
 
 SILENCES = {
     "kill": lambda cluster, nodes: cluster.kill(*nodes),
@@ -61,7 +63,7 @@ def silence_fullest(cluster, how, count, verdict):
 
 
 def outage(verdict, how, count, threads, heap_mib=90, **options):
-    """Silences lenders for good, while a job reads its heap at random."""
+    """Silences lenders for longer than a job needs, while it reads its heap at random."""
     with checked_jobs(verdict, **options) as jobs:
         accesses = jobs.record.jobs / "0"
         warm = (heap_mib * CELLS_IN_MIB + 2000) * ENTRY.size
@@ -70,6 +72,9 @@ def outage(verdict, how, count, threads, heap_mib=90, **options):
         wait_for(lambda: accesses.exists() and accesses.stat().st_size > warm, "the job", 120)
         began_us = time.monotonic() * 1e6
         silence_fullest(jobs.cluster, how, count, verdict)
+        job.join(OUTAGE_S)
+        jobs.cluster.heal()
+        jobs.cluster.resume(*(n["id"] for n in jobs.cluster.nodes() if n["state"] != "down"))
         job.join()
         longest = max(entry[3] for entry in entries(accesses) if entry[0] + entry[3] > began_us)
         before_disk = jobs.record.events("job")[0]["report"]["wait_before_disk_us"]
@@ -95,6 +100,15 @@ def measure_waits(verdict):
             in_time = waits.longest <= DEADLINE_MS + waits.queue_max + DISK_MS
             verdict.require(in_time and waits.before_disk_max <= DEADLINE_MS, ONLY_SPEED, what)
             verdict.require(waits.before_disk_p999 < BEFORE_DISK_P999_MS, ONLY_SPEED, what)
+
+
+def check_silence(verdict):
+    """Holds on a busy machine too. Membership needs several of these epochs to notice a loss."""
+    options = {"heap_mib": 24, "memory": "16M", "disk": "nvme", "epoch": "5s"}
+    for how in ("pause", "replies cut"):
+        waits = outage(verdict, how, len(LENDERS), threads=2, **options)
+        verdict.require(waits.longest < LOADED_MACHINE_MS, ONLY_SPEED, f"{how}: {waits}")
+        verdict.require(waits.disk_faults > 100, EVIDENCE, f"{how}: {waits}")
 
 
 def job_time(verdict, job, kill_after_s=None):

@@ -99,7 +99,8 @@ class VolumeModel:
         self.verdict.counts["volume errors"] += 1
         excused = self.excuses.volume_error(self.node, request["op"], request["t"], reply["t"])
         what = f"volume {self.node}, {request['op']} {request['id']}: {reply['error']}"
-        self.verdict.require(excused, ONLY_SPEED, what)
+        unreadable = request["op"] in ("read", "connect")
+        self.verdict.require(excused, SAVED if unreadable else ONLY_SPEED, what)
 
     def answered(self, request, got):
         if request["op"] == "read":

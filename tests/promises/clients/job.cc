@@ -30,6 +30,7 @@ struct Options {
   uint32_t rounds = UINT32_MAX;
   double seconds = 3600;
   bool reshape = false;
+  bool page_out = false;
   std::string load;
   std::vector<std::string> map;
 };
@@ -63,7 +64,7 @@ class Job {
     fill();
     const uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
     for (uint32_t round = 0; round < options_.rounds && now_us() < end; ++round) {
-      scatter();
+      options_.page_out ? page_out() : scatter();
       if (!options_.reshape) continue;
       discard();
       if (round % 4 == 0) fork_child();
@@ -93,9 +94,17 @@ class Job {
     note({began, stamp, cell, static_cast<uint32_t>(now_us() - began), 0, 0, Act::write});
   }
 
+  void write_all() {
+    for (uint32_t cell = 0; cell < heap().size(); ++cell) write(cell, random_());
+  }
+
+  void read_all() const {
+    for (uint32_t cell = 0; cell < heap().size(); ++cell) read(0, cell);
+  }
+
   void fill() {
     if (options_.load.empty()) {
-      for (uint32_t cell = 0; cell < heap().size(); ++cell) write(cell, random_());
+      write_all();
       return;
     }
     const int fd = open(options_.load.c_str(), O_RDONLY);
@@ -124,6 +133,14 @@ class Job {
     for (uint32_t thread = 0; thread < options_.threads; ++thread) {
       threads.emplace_back([this, thread, seed = random_()] { scatter_as(thread, seed); });
     }
+  }
+
+  // Lends version after version of the same pages, so that a late packet can carry an old one.
+  void page_out() {
+    write_all();
+    require(madvise(heap().data(), heap().size_bytes(), MADV_PAGEOUT) == 0, "madvise");
+    std::this_thread::sleep_for(std::chrono::milliseconds(40));
+    read_all();
   }
 
   // Makes addresses recur. The range may start or end in the middle of an 8 KB page.
@@ -164,7 +181,7 @@ class Job {
 
   void finish() {
     wait_for_child();
-    for (uint32_t cell = 0; cell < heap().size(); ++cell) read(0, cell);
+    read_all();
     note({.act = Act::done});
   }
 
@@ -204,6 +221,7 @@ int main(int argc, char** argv) try {
   run->add_option("--rounds", options.rounds, "Of 500 accesses a thread");
   run->add_option("--seconds", options.seconds, "Start no round after this");
   run->add_flag("--reshape", options.reshape, "Fork, and unmap or discard parts of the heap");
+  run->add_flag("--page-out", options.page_out, "In each round, write, evict and read all");
   run->add_option("--load", options.load, "Fill the heap by reading this file");
   run->add_option("--map", options.map, "Read these files through mappings too");
   run->callback([&] { promises::Job(options).run(); });
