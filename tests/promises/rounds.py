@@ -4,6 +4,7 @@ import contextlib
 import functools
 import os
 import threading
+import time
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -11,7 +12,6 @@ from harness.jobs import Bwa, Kraken2, Kraken2Mapped, Minimap2
 from pagelend.cluster import Cluster, wait_for
 
 from . import schedule
-from .checker.cluster import united
 from .faults import Injector
 from .loads import FILE_MIB, Jobs, StampedJobs, Volume, in_thread, repeat
 
@@ -80,10 +80,18 @@ def watch(cluster, record, stop):
         record.note("status", status=cluster.status())
 
 
-def settle(cluster, record, event, condition):
+def united(status):
+    """All nodes are up, know each other and follow one coordinator."""
+    nodes = status["nodes"]
+    views = {(node.get("members"), node.get("coordinator")) for node in nodes}
+    return status["coordinator"] is not None and views == {(len(nodes), status["coordinator"])}
+
+
+def settle(cluster, record):
+    began = time.monotonic()
     with contextlib.suppress(TimeoutError):
-        wait_for(lambda: condition(cluster.status()), event, SETTLE_S)
-    record.note(event, status=cluster.status())
+        wait_for(lambda: united(cluster.status()), "one cluster", SETTLE_S)
+    record.note("united", began=began)
 
 
 def job_loads(plan, jobs, seed):
@@ -103,6 +111,7 @@ def audit(injector, volumes):
     for node, volume in volumes.items():
         volume.seconds = 0.5
         injector.inject(schedule.Fault("power-loss", 0, 0, [node]))
+        settle(injector.cluster, injector.record)
         volume.wait()
 
 
@@ -125,8 +134,9 @@ def play(plan, record, seed, faults):
         threads.append(in_thread(record, watch, cluster, record, stop))
         injector = Injector(cluster, record, jobs, volumes)
         injector.run(drawn)
+        settle(cluster, record)
         audit(injector, volumes)
         stop.set()
         for thread in threads:
             thread.join()
-        settle(cluster, record, "healed", united)
+        record.note("status", status=cluster.status())
