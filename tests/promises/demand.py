@@ -24,6 +24,8 @@ from .timing import CELLS_IN_MIB
 
 TAKEN = 0.95  # Of the memory that is available while the node hosts nothing.
 SLOWDOWN = 0.10
+FULL = 0.9  # Of the node's memory.
+FILL_S = 25
 OWNER, LENDER = 0, 1
 
 
@@ -33,6 +35,10 @@ def available():
 
 def is_client(pid):
     return proc.read(Path(f"/proc/{pid}/comm")).strip() == "promise_job"
+
+
+def hosted_mib(site):
+    return site.nodes()[LENDER]["hosted_bytes"] >> 20
 
 
 def take(size, verdict):
@@ -47,25 +53,26 @@ def take_from_full(site, size, stopped, verdict):
     """A job fills the lender, stands still meanwhile, and must then read the right bytes."""
     mib = site.nodes()[LENDER]["memory_bytes"] >> 20
     accesses = site.dir / "accesses"
-    work = ["run", "--record", accesses, "--heap-mib", mib, "--seconds", 2]
+    work = ["run", "--record", accesses, "--heap-mib", mib, "--seconds", FILL_S]
     job = subprocess.Popen(site.job(OWNER, [PROGRAM.parent / "promise_job", *work]))
     filled = mib * CELLS_IN_MIB * ENTRY.size
     wait_for(lambda: accesses.exists() and accesses.stat().st_size > filled, "the job", 600)
+    wait_for(lambda: hosted_mib(site) >= FULL * mib, "a full lender", FILL_S)
     (client,) = (pid for pid in proc.family(job.pid) if is_client(pid))
     os.kill(client, signal.SIGSTOP)
-    time.sleep(3)
-    hosted = site.nodes()[LENDER]["hosted_bytes"]
-    verdict.require(hosted > 0.75 * size, EVIDENCE, f"the lender hosted only {hosted} bytes")
+    time.sleep(2)
+    hosted = hosted_mib(site)
+    verdict.require(hosted >= FULL * mib, EVIDENCE, f"the lender kept only {hosted} MiB")
     site.daemons[LENDER].send_signal(signal.SIGSTOP if stopped else signal.SIGCONT)
     seconds = take(size, verdict)
-    print(f"{hosted >> 20} MiB hosted, stopped={stopped}: {seconds:.2f} s", flush=True)
+    print(f"{hosted} MiB hosted, stopped={stopped}: {seconds:.2f} s", flush=True)
     site.daemons[LENDER].send_signal(signal.SIGCONT)
     os.kill(client, signal.SIGCONT)
     verdict.require(job.wait() == 0, ONLY_SPEED, f"the job ended with {job.returncode}")
     verdict.require(site.daemons[LENDER].poll() is None, OWN_DEMAND, "the lender was killed")
     replay({"number": 0, "stamps": [0]}, entries(accesses), verdict)
     accesses.unlink()
-    wait_for(lambda: site.nodes()[LENDER]["hosted_bytes"] == 0, "an empty lender", 60)
+    wait_for(lambda: hosted_mib(site) == 0, "an empty lender", 60)
     return seconds
 
 

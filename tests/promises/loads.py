@@ -31,7 +31,11 @@ class Jobs:
 
     def stamp(self, path, mib, stamp):
         self.call(self.client, "stamp", path, mib, stamp)
-        return {"path": str(path), "stamp": stamp}
+        return {"path": str(path), "stamp": stamp, "sealed": False}
+
+    def seal(self, file):
+        self.call(self.cluster.program, "seal", file["path"])
+        return {**file, "sealed": True}
 
     def call(self, *words):
         subprocess.run(list(map(str, words)), check=True, capture_output=True, timeout=HANG_S)
@@ -73,7 +77,8 @@ class Jobs:
         command += ["--load", load["path"]] if load else []
         command += [word for file in maps for word in ("--map", file["path"])]
         stamps = [file["stamp"] if file else 0 for file in (load, *maps)]
-        return self.run(node, command, number=number, stamps=stamps, fits=fits)
+        unsealed = [region for region, file in enumerate(maps, 1) if not file["sealed"]]
+        return self.run(node, command, number=number, stamps=stamps, unsealed=unsealed, fits=fits)
 
     def run_genomics(self, node, job):
         command = job.command(job.index())
@@ -97,9 +102,7 @@ class StampedJobs:
     def rewrite(self):
         own = self.jobs.stamp(self.path, 8, self.draw.getrandbits(62) + 1)
         os.utime(self.path, (1_000_000_000, 1_000_000_000))
-        if self.draw.random() < 0.5:
-            self.jobs.call(self.jobs.cluster.program, "seal", self.path)
-        return own
+        return self.jobs.seal(own) if self.draw.random() < 0.5 else own
 
     def __call__(self):
         draw = self.draw

@@ -100,8 +100,7 @@ def job_loads(plan, jobs, seed):
         options = ("--page-out", "--heap-mib", 1, "--seconds", 2, "--seed", seed)
         loads.append(functools.partial(jobs.run_stamped, node, *options))
     if plan.job_nodes:
-        shared = jobs.stamp(jobs.cluster.dir / "shared", FILE_MIB, seed + 1)
-        jobs.cluster.call("seal", shared["path"])
+        shared = jobs.seal(jobs.stamp(jobs.cluster.dir / "shared", FILE_MIB, seed + 1))
         loads += [StampedJobs(jobs, node, shared, seed) for node in plan.job_nodes]
     return loads
 

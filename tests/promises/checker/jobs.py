@@ -8,7 +8,8 @@ from .verdict import CLEAR_END, MEMORY, NEWEST, ONLY_SPEED, OWN_DEMAND
 
 ENTRY = struct.Struct("<QQIIIHBx")
 READ, WRITE, DISCARD, FORK, DONE = range(5)
-NAMES = {0: "zeros", 2**64 - 1: "garbled bytes"}
+GARBLED = 2**64 - 1
+NAMES = {0: "zeros", GARBLED: "garbled bytes"}
 ENDED = 125
 KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
 
@@ -23,7 +24,14 @@ def entries(path):
     return ENTRY.iter_unpack(data[: len(data) - len(data) % ENTRY.size])
 
 
-def replay(job, accesses, verdict):
+def uncheckable(job, excuses):
+    """The regions in which a disk's wrong bits cannot be known: only a seal says what a file
+    should hold. This is a stated limit, and covers neither old content nor zeros."""
+    lied = "corrupt-reads" in excuses.kinds(job["node"], job["began"], job["t"])
+    return job["unsealed"] if lied else ()
+
+
+def replay(job, accesses, verdict, unchecked=()):
     """Returns whether all of the job's processes got to their end."""
     stamps = job["stamps"]
     heaps = {0: {}}
@@ -33,7 +41,9 @@ def replay(job, accesses, verdict):
         if act == READ:
             reads += 1
             expected = stamps[region] if region else heap.get(cell, stamps[0])
-            if stamp != expected:
+            if stamp == GARBLED and region in unchecked:
+                verdict.counts["WRONG reads of unsealed files from a corrupting disk"] += 1
+            elif stamp != expected:
                 place = f"job {job['number']}, process {process}, region {region}, cell {cell}"
                 got, wanted = (NAMES.get(x, x) for x in (stamp, expected))
                 verdict.violation(NEWEST, f"{place}: read {got}, not {wanted}")
@@ -72,9 +82,10 @@ def check_report(job, verdict):
 
 
 def check_job(record, job, excuses, verdict):
-    complete = "number" not in job or replay(
-        job, entries(record.jobs / str(job["number"])), verdict
-    )
+    complete = True
+    if "number" in job:
+        accesses = entries(record.jobs / str(job["number"]))
+        complete = replay(job, accesses, verdict, uncheckable(job, excuses))
     if job["status"] != 0:
         check_failure(job, excuses, verdict)
         return

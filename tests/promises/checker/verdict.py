@@ -44,7 +44,7 @@ class Verdict:
 
 
 class Excuses:
-    """Only a fault of a client's own node excuses anything, and never a wrong byte."""
+    """Only a fault of a client's own node excuses anything."""
 
     def __init__(self, faults):
         self.faults = faults
