@@ -11,6 +11,7 @@ namespace {
 /// review if it has not stalled since the one before.
 constexpr uint32_t kStallsForScout = 32;
 constexpr Duration kReviewPeriod = 1s;
+constexpr uint32_t kMaxPause = 1024;
 
 }  // namespace
 
@@ -55,21 +56,26 @@ void RunAhead::stalled(pid_t thread, const Stall& stall) {
 }
 
 void RunAhead::start_scout(pid_t id, Thread& thread) {
-  if (thread.scout_failed || pool_.full()) return;
+  if (thread.pause > 0 || pool_.full()) return;
   try {
-    thread.escort = std::make_unique<Escort>(*this, id, [&thread] {
-      thread.scout_failed = true;
-      thread.escort.reset();
-    });
+    thread.escort = std::make_unique<Escort>(*this, id, [&thread] { thread.lose_scout(); });
   } catch (const std::system_error& error) {
-    thread.scout_failed = true;
+    thread.lose_scout();
     spdlog::warn("no run-ahead for process {}: {}", process_, error.what());
   }
 }
 
+void RunAhead::Thread::lose_scout() {
+  pause = std::exchange(next_pause, std::min(4 * next_pause, kMaxPause));
+  escort.reset();
+}
+
 void RunAhead::review() {
   std::erase_if(threads_, [](const auto& entry) { return entry.second.stalls == 0; });
-  for (auto& [id, thread] : threads_) thread.stalls = 0;
+  for (auto& [id, thread] : threads_) {
+    thread.stalls = 0;
+    if (thread.pause > 0) --thread.pause;
+  }
   if (!threads_.empty()) review_.start_in(kReviewPeriod);
 }
 

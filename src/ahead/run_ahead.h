@@ -20,9 +20,13 @@ class RunAhead {
  private:
   class Escort;
   struct Thread {
+    void lose_scout();
+
     /// Since the last review.
     uint32_t stalls = 0;
-    bool scout_failed = false;
+    /// Reviews to pass before another scout is tried, and how many the next loss will cost.
+    uint32_t pause = 0;
+    uint32_t next_pause = 1;
     std::unique_ptr<Escort> escort;
   };
 

@@ -186,6 +186,13 @@ def test_the_job_does_not_depend_on_its_scout(start, blow):
     wait_for(lambda: not children(run.node), "the scouts to be gone")
 
 
+def test_a_lost_scout_is_replaced(start):
+    run = start(probes=10**9)
+    first = wait_for(run.scouts, "a scout")[0]
+    os.kill(first, signal.SIGKILL)
+    wait_for(lambda: set(run.scouts()) - {first}, "another scout")
+
+
 def test_a_killed_job_leaves_no_scout(start):
     run = start(probes=10**9)
     wait_for(run.scouts, "a scout")

@@ -1,0 +1,138 @@
+# Overlapping one thread's misses
+
+## Problem
+
+The kraken2 job misses 423,000 times. At 150 µs each that is 63 s, for a program that needs 0.65 s,
+and no tuning of the fault path gets below it. Its probes do not depend on each other, so the misses
+could overlap if the node knew them in advance.
+
+The first experiments ran on a throw-away userfaultfd pager (7,900 pages, first-in first-out with a
+second chance, 150 µs and 10 Gb/s, a spinning handler) with the real programs. Its figures are marked
+"toy". All figures here are single runs on a 32-core machine that others were using: load was under 15
+for the toy's, and 20 to 140 for those on real nodes. So counts are firmer than times.
+
+## History does not predict these misses
+
+Replaying the toy's miss traces, a guess counted as right if it was among the next eight misses.
+
+| Predictor | kraken2 | minimap2 | bwa |
+|---|---|---|---|
+| The next page: misses covered | 0.6% | 27% | 0.4% |
+| What followed this page last time: covered, guesses right | 0.3%, 0.3% | 18%, 20% | 2.2%, 2.3% |
+| Its last four followers: covered, guesses right | 0.7%, 0.2% | 20%, 7% | 4.3%, 1.2% |
+
+minimap2's share is its sequential passes over the index, which read-ahead has already. I had expected
+history to work for bwa, whose walks through the index repeat. A page holds 16,000 rows of it, so the
+page says nothing about the next step. History was dropped.
+
+## How to make the copy
+
+Only the last row was built whole. The others were timed as micro-benchmarks, which was enough to rule
+them out: minimap2 and bwa need a new run every 3 to 12 misses, and most of what a run
+touches is resident.
+
+| Option | To start a run | A page or line touched | Other trouble |
+|---|---|---|---|
+| `fork` the job | 3.5 ms at 64 MB, 29 ms at 512 MB, 170 ms at 4 GB (fork and exit) | about 1 µs for each page that the parent then writes | Seconds on a 64 GB node. The copy keeps evicted pages alive, and is a child of the job. |
+| Run in place and undo | | | Other threads and shared mappings would see the writes. Not tried. |
+| An empty process that pulls pages in on SIGBUS | re-pulling its hot pages | 7.8 µs | 4 KB of the node for each probe. A null pointer ends the run. |
+| Translate the code, copy 1 KB lines from `/proc/PID/mem` | about 10 µs, and re-pulling its hot lines | 1.1 to 1.4 µs; 0.9 µs if missing | x86-64 only; 1,800 lines of code. |
+
+What decided it besides speed is that a read of `/proc/PID/mem` fails on a page that awaits its
+userfaultfd, without blocking and without a message. The scout thus learns what is missing with no
+shared table, and its only handle on the job is read-only. "No effect" then rests on the kernel, not on
+the translator being right. An interpreter would have needed the meaning of every instruction; the
+translator only replaces the memory operand and lets the processor do the rest.
+
+The price is speed. More than half of a scout's time is in `pread` (56% for kraken2, 64% for bwa), and
+it needs 4.9 s for what kraken2 does in 0.65 s. A scout inside the job's address space could read directly,
+but one wrong translation could then change an answer. I did not build it.
+
+## How to get the registers
+
+| Option | Cost | Trouble |
+|---|---|---|
+| `ptrace`: seize, interrupt, read, detach | 78 to 115 µs a run | Excludes a debugger, and a late interrupt can cut a system call short. |
+| A signal to the thread | not timed | The same, and programs block or use signals. |
+| A `perf` sample at each page fault | 1.0 µs a fault | No vector registers and no fs base. |
+
+Samples won, since the thread is never touched. The fs base is found from the robust futex list. Zeros
+in the vector registers have not shown up as wrong guesses: audits are 85% to 100% right in the steady
+phases of all five programs.
+
+My first sampler wrote its ring backwards, so that the head is the latest sample. That cost 13 µs a
+fault: the kernel's watermark test then passes for every sample, and each raises an interrupt. Written
+forwards it costs 1 µs. Opening the machine's first event takes 30 ms, so the scout opens it, not the node.
+
+## What it gave, and what tuning did not
+
+Toy, seconds. "Stalls" are faults on pages that nobody had asked for.
+
+| Variant | kraken2 | minimap2 | bwa |
+|---|---|---|---|
+| No run-ahead | 85.8 | 31.1 | 70.3 |
+| Run-ahead | 6.5 | 6.7 | 13.1 |
+| its stalls; all pages fetched (without it) | 3,273; 446,000 (451,000) | 11,980; 142,000 (160,000) | 29,768; 100,000 (335,000) |
+| Resident pages that the scout used do not count as used | 8.9 | 8.7 | 41.9 |
+| Restart only at the 2nd; the 4th unforeseen stall | 6.7; 7.2 | 6.5; 7.0 | 13.1; 15.2 |
+| Also restart on a stall for a page in flight | 7.3 | 8.2 | 14.0 |
+| Give up after 5; 100 barren slices, not 20 | 7.0; 6.9 | 7.5; 6.4 | 15.4; lost to a bug of the toy |
+| Force the run out of a loop that finds nothing | 8.4 | 7.1 | 15.6 |
+| Lines of 512 B; 1 KB; 2 KB (a busier hour) | 8.0; 7.9; 7.2 | 7.9; 7.7; 6.9 | 16.4; 20.4; 16.6 |
+
+- The surprise was bwa. Most of its gain was not overlap but ages: the scout sees the hits that a pager
+  cannot, and turned first-in first-out into nearly exact LRU. The replacement policy has since learned
+  that from faults alone, and what is left is the overlap, a third of bwa's time.
+- I expected zeros to lead a run astray at once. They rarely do: what is computed from zeros lands on
+  the same few pages, which stay resident. The exception is bwa's first two seconds, when most of the
+  index is missing and two guesses in three are wrong.
+- On real nodes, 96 guesses in flight, runs of 512 pages and extra headroom changed nothing beyond noise.
+- Fetching a page writable when the scout stored to it cut MEGAHIT's write faults from 41,000 to 13,700.
+
+## Knowing when it pays
+
+No access bit says whether a prefetched page was used, and a wrong guess looks like a right one: no
+fault. So one guess in 8 to 4,096 is held back, and the thread either faults on it or does not. These
+audits cost under 2% of the time, and a wrong one is free.
+
+- With only an account of time, a program whose every guess is wrong still had 6,992 pages fetched for
+  28,401 misses: on a small node a random page is soon needed by chance. Hence the three levels of trust,
+  at the lowest of which nothing is fetched.
+- Audits of pages that read-ahead then fetched counted as wrong, which cost minimap2 its trust. They now
+  count as nothing.
+- If a second of the scout is worth a second of waiting, bwa's scout turns itself off (toy: 46 s against
+  20 s), since it spends about 200 µs for each page. It is worth half, because the job's core is idle then.
+- On a crowded machine that is untrue. At load 125, bwa took 33 s with 18 s of scouting. Charging the
+  scout four times for waiting on a core made that 29.5 s with 7 s.
+
+## Programs that check what they read
+
+A loop of independent probes that aborts on a wrong value ended every run at its first missing page: 16
+pages prefetched of 60,673. Following which values are poisoned would have slowed every instruction. But
+an error path is a branch that real data never takes, so the translator has not linked it, and each use
+already comes back to the scout's own code. After a death the scout blames such a branch, and takes its
+other side from then on. That job went from 16 s to 2.6 s, with 59,711 pages prefetched.
+
+It took two corrections. The error path lies at a lower address, so it ran out of fuel like a loop and
+slipped through. And zeros read for a second time pass for real data, which linked the path for good.
+
+## Two faults found on the way
+
+- **A read could put zeros into a job's file mapping.** The agent maps fresh memory and the node then
+  registers it. A read of `/proc/PID/mem` in between maps the zero page, which is never missing again. I
+  found it by reading the code. A test that provokes it saw wrong bytes in 204 of 300 mappings. The agent
+  now drops the range after it is registered. A debugger could have done the same.
+- **Scouts starved the cold start.** It did not show at 64 MB. On a 1 GB node with a cold 1.4 GB file,
+  right guesses filled the disk's queue with 8 ms reads ahead of the refill's long ones, and the first
+  tenth of the job took 48 s, against 25 s with no scout. Guesses now stay off the disk while any node has
+  idle memory: 9 s.
+
+## Where it does not help
+
+| Program, not tuned to | Without | With | Scout's time | Why |
+|---|---|---|---|---|
+| GNU sort, 60 MB | 3.5 s | 2.2 s | 0.3 s | |
+| Python, look-ups in a large dict | 14.6 s | 15.3 s | 1.0 s | It calls through the missing object's type. |
+| sqlite3, look-ups in memory | 74.5 s | 77.4 s | 1.4 s | A B-tree descent is one chain. |
+
+The 4% lost there is the scout's 32 pages, its samples and noise; I could not separate them.
