@@ -42,7 +42,7 @@ def totals(cluster: Cluster) -> dict[str, int]:
 
 def phase(cluster: Cluster, readers: list[Reader], seconds: int, name: str) -> list[int]:
     """Prints its figures, and returns all readers' reads in each of its seconds."""
-    pids = sum(daemons(cluster), [])
+    pids: list[int] = sum(daemons(cluster), [])
     starts = [len(reader.seconds()) for reader in readers]
     before, cpu_s, began = totals(cluster), proc.cpu_s(pids), time.monotonic()
     time.sleep(seconds + 1)

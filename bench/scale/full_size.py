@@ -10,7 +10,7 @@ from pathlib import Path
 from harness import proc
 from harness.cache import BUILD
 from harness.cluster import daemons, local_cluster
-from pagelend.cluster import Cluster
+from pagelend.cluster import Cluster, Word
 
 NODES = 5
 MEASURED_S = 10
@@ -26,7 +26,7 @@ def anonymous_bytes(pid: int) -> int:
 
 
 def fault_cost(cluster: Cluster) -> None:
-    pids = sum(daemons(cluster), [])
+    pids: list[int] = sum(daemons(cluster), [])
     before, cpu_s = cluster.nodes()[0], proc.cpu_s(pids)
     time.sleep(MEASURED_S)
     after, cpu_s = cluster.nodes()[0], proc.cpu_s(pids) - cpu_s
@@ -75,8 +75,8 @@ def refill(cluster: Cluster) -> None:
     refilled = 8192 * (now["owner"]["refilled"] - before[0]["owner"]["refilled"]) / 1e6
     read = (now["disk"]["read_bytes"] - before[0]["disk"]["read_bytes"]) / 1e6
     print(
-        f"  lost {victim['hosted_bytes'] / 1e6:.0f} MB; refilled the {refilled:.0f} MB that were not"
-        f" resident in {seconds:.1f} s ({refilled / seconds:.0f} MB/s), reading {read:.0f} MB"
+        f"  lost {victim['hosted_bytes'] / 1e6:.0f} MB; refilled the {refilled:.0f} MB that were"
+        f" not resident in {seconds:.1f} s ({refilled / seconds:.0f} MB/s), reading {read:.0f} MB"
     )
 
 
@@ -84,7 +84,7 @@ def main(options: Namespace) -> None:
     for mib in options.mib:
         print(f"{NODES} nodes of {mib} MiB", flush=True)
         with local_cluster(options.pagelend, NODES, memory=f"{mib}M") as cluster:
-            walk = [BUILD / "pagelend-access", "random", int(1.4 * mib), 1, 3600]
+            walk: list[Word] = [BUILD / "pagelend-access", "random", int(1.4 * mib), 1, 3600]
             with subprocess.Popen(cluster.job(0, walk), stdout=subprocess.PIPE) as run:
                 assert run.stdout
                 run.stdout.readline()
