@@ -9,9 +9,8 @@ constexpr size_t kIntakePagesASecond = 50'000;
 /// A node with less than this part of its memory to spare is about to evict, or has just done so.
 constexpr size_t kLeastSpare = 32;
 
-/// Pages go back to their owners in steps so small that a fault hardly waits behind one, and at
+/// Pages go back to their owners one message at a time, so that a fault hardly waits, and at
 /// under half of a 10 Gb/s link.
-constexpr size_t kGivenBackAtOnce = 4;
 constexpr Duration kBetweenGivingBack = 64us;
 
 size_t less(size_t pages, size_t taken) { return pages - std::min(pages, taken); }
@@ -58,7 +57,7 @@ void Offer::drain(bool draining) {
 // Demand that outruns the giving back is only slowed by it, and leaves holes to be read anyway.
 void Offer::demand_grew(bool rose) {
   if (rose) set_terms();
-  if (draining_ || in_the_way() == 0) return;
+  if (draining_ || !in_the_way()) return;
   if (lender_.counters().reclaimed > reclaimed_at_review_ + 2 * lead()) {
     give_back_.cancel();
   } else if (!give_back_.running()) {
@@ -69,16 +68,15 @@ void Offer::demand_grew(bool rose) {
 size_t Offer::lead() const { return std::min<size_t>(memory_.limit() / kLeastSpare, 2048); }
 
 // The forecast overshoots, so guests leave only a little ahead of own demand.
-size_t Offer::in_the_way() const {
-  const size_t ahead = std::min(forecast_.more(), lead());
-  return draining_ ? memory_.hosted()
-                   : std::min(less(ahead, memory_.room_to_host()), memory_.hosted());
+bool Offer::in_the_way() const {
+  return memory_.hosted() > 0 &&
+         (draining_ || memory_.room_to_host() < std::min(forecast_.more(), lead()));
 }
 
 void Offer::give_back() {
-  const size_t pages = std::min(in_the_way(), kGivenBackAtOnce);
-  lender_.give_back(pages);
-  if (pages > 0) give_back_.start_in(kBetweenGivingBack);
+  if (!in_the_way()) return;
+  lender_.give_back();
+  give_back_.start_in(kBetweenGivingBack);
 }
 
 // A node that expects to drop most of its guests does not even exchange them.

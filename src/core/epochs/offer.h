@@ -28,8 +28,8 @@ class Offer {
 
  private:
   void demand_grew(bool rose);
-  /// The hosted pages that should leave now.
-  size_t in_the_way() const;
+  /// Whether hosted pages should leave now.
+  bool in_the_way() const;
   /// How far they leave ahead of own demand, in pages.
   size_t lead() const;
   void give_back();

@@ -31,17 +31,26 @@ void Lender::set_terms(Terms terms) {
   displaceable_ = ages().at_least(terms.displace_from);
 }
 
-// The notice follows all the same, in case the page is lost on its way or not wanted.
-void Lender::give_back(size_t pages) {
-  for (auto oldest = pages_.oldest(); oldest && pages > 0; oldest = pages_.oldest(), --pages) {
+// The notices follow all the same, in case the pages are lost on their way or not wanted.
+void Lender::give_back() {
+  ReturnedPages message;
+  std::vector<Bytes> payload;
+  while (message.pages.size() < std::min(kMaxPagesInMessage, pages_.size())) {
+    const auto oldest = pages_.oldest();
+    if (!oldest || (!message.pages.empty() && oldest->first.set != message.set)) break;
     const auto& [key, age] = *oldest;
-    const Peer* owner = leases_.owner_of(key.set);
-    if (const auto page = pages_.get(key); page && owner != nullptr) {
-      context_.router.send(*owner, ReturnedPage{key.set, key.index, age}, *page);
-    }
-    drop(key);
-    ++counters_.returned;
+    // Getting a page makes it the youngest, so the next oldest is another, unless all are as young.
+    if (std::ranges::count(message.pages, key.index, &PushPages::Page::index) > 0) break;
+    const auto page = pages_.get(key);
+    if (!page) break;
+    message.set = key.set;
+    message.pages.push_back({key.index, age});
+    payload.insert(payload.end(), page->begin(), page->end());
   }
+  if (const Peer* owner = leases_.owner_of(message.set))
+    context_.router.send(*owner, message, payload);
+  for (const auto& page : message.pages) drop({message.set, page.index});
+  counters_.returned += message.pages.size();
 }
 
 size_t Lender::room() const {

@@ -38,9 +38,10 @@ class Lender {
 
   /// Nothing is accepted before the first call.
   void set_terms(Terms terms);
-  /// Drops the oldest pages, and sends the private ones to their owners, who can place them
+  /// Drops a message's worth of the oldest pages. Private ones go to their owner, who can place
+  /// them
   /// elsewhere without a disk read. That takes time, so own demand never waits for it.
-  void give_back(size_t pages);
+  void give_back();
   /// How many more pages it takes now.
   size_t room() const;
   /// Hosted pages by the time since their last use. Costs no scan.

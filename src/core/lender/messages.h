@@ -117,15 +117,14 @@ struct LeaseRenewed {
   static auto fields(auto& self) { return std::tie(self.set, self.pages, self.inventory); }
 };
 
-/// A page that the lender gives up ahead of its own demand. The payload has it, encrypted.
-struct ReturnedPage {
+/// Pages that the lender gives up ahead of its own demand. The payload has them, encrypted.
+struct ReturnedPages {
   static constexpr uint8_t kType = 11;
   static constexpr bool kIsReply = false;
 
   SetId set;
-  PageIndex index = 0;
-  Age age = 0;
-  static auto fields(auto& self) { return std::tie(self.set, self.index, self.age); }
+  std::vector<PushPages::Page> pages;
+  static auto fields(auto& self) { return std::tie(self.set, self.pages); }
 };
 
 /// Asks a lender that has fallen quiet for a sign of life.

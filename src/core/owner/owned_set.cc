@@ -68,11 +68,11 @@ void OwnedSet::dropped(const Peer& lender, std::span<const PageIndex> pages) {
   }
 }
 
-void OwnedSet::returned(const Peer& lender, const ReturnedPage& page, Bytes encrypted) {
+void OwnedSet::returned(const Peer& lender, const PushPages::Page& page, Bytes encrypted) {
   const auto copy = copies_.usable(page.index);
   if (!copy || copy->lender != lender || !away(page.index) || fetches_.pending(page.index)) return;
   Memory& memory = borrowing_.memory;
-  if (encrypted.size() != memory.page_bytes() + kTagBytes) return;
+
   if (memory.room() == 0 || !borrowing_.placement.would_place(page.age)) return;
   Frame frame = memory.take_frame();
   if (!owner_.cipher_.decrypt({id_, page.index, copy->version}, encrypted, frame.bytes())) return;

@@ -23,7 +23,7 @@ class OwnedSet : public PrivateSet, Fetches::Locator, Pushes::Listener, Refill::
   void forget(PageIndex index) override;
 
   /// News from lenders.
-  void returned(const Peer& lender, const ReturnedPage& page, Bytes encrypted);
+  void returned(const Peer& lender, const PushPages::Page& page, Bytes encrypted);
   void dropped(const Peer& lender, std::span<const PageIndex> pages);
   void renewed(const Peer& lender, const LeaseRenewed& reply);
   void lender_lost(const Peer& lender) { earn(copies_.count_at(lender)); }

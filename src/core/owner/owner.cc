@@ -18,10 +18,15 @@ Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement&
     const auto set = sets_.find(notice.set);
     if (set != sets_.end()) set->second->dropped(from, notice.pages);
   });
-  context.router.on<ReturnedPage>([this](const Peer& from, const ReturnedPage& page, Bytes bytes) {
-    const auto set = sets_.find(page.set);
-    if (set != sets_.end()) set->second->returned(from, page, bytes);
-  });
+  context.router.on<ReturnedPages>(
+      [this](const Peer& from, const ReturnedPages& back, Bytes bytes) {
+        const auto set = sets_.find(back.set);
+        const size_t each = borrowing_.memory.page_bytes() + kTagBytes;
+        if (set == sets_.end() || bytes.size() != back.pages.size() * each) return;
+        for (size_t i = 0; i < back.pages.size(); ++i) {
+          set->second->returned(from, back.pages[i], bytes.subspan(i * each, each));
+        }
+      });
   context.router.on<LeaseRenewed>([this](const Peer& from, const LeaseRenewed& reply, Bytes) {
     borrowing_.links.heard(from);
     const auto set = sets_.find(reply.set);

@@ -70,9 +70,11 @@ void LiveCluster::watch(const Packet& packet) {
     set.job = job_on_node_[node_of(packet.from.address)];
     set.pushed_ms.resize(traffic_.jobs[set.job].pattern.pages);
     for (const auto& page : push->pages) set.pushed_ms[page.index] = now;
-  } else if (const auto returned = packet.as<ReturnedPage>()) {
-    const uint32_t pushed = sets_.at(returned->set).pushed_ms.at(returned->index);
-    returned_within_epoch_ += (now - pushed) * 1ms < epoch_ ? 1 : 0;
+  } else if (const auto returned = packet.as<ReturnedPages>()) {
+    for (const auto& page : returned->pages) {
+      const uint32_t pushed = sets_.at(returned->set).pushed_ms.at(page.index);
+      returned_within_epoch_ += (now - pushed) * 1ms < epoch_ ? 1 : 0;
+    }
   } else if (const auto dropped = packet.as<DroppedPages>()) {
     const std::vector<uint32_t>& times = sets_.at(dropped->set).pushed_ms;
     for (const PageIndex page : dropped->pages) {

@@ -95,7 +95,7 @@ TEST_F(Offers, GuestsLeaveJustAheadOfAGrowingJob) {
     cluster_.world.run_for(1ms);
   }
   EXPECT_LT(node_.lender.counters().reclaimed, 400);
-  EXPECT_LE(node_.memory.free(), 256);
+  EXPECT_LE(node_.memory.free(), 256 + kMaxPagesInMessage);
 }
 
 TEST_F(Offers, AJobThatGrowsTooFastIsNotSlowedByGivingBack) {
