@@ -1,0 +1,53 @@
+# Coordinator succession
+
+## Problem
+
+In the original design the node with the largest weight coordinates next, and nothing happens if it
+is dead. A new plan must be in force within two epochs, also when the coordinator dies with three
+successors or with its rack, and no node may handle more than 64 messages an epoch meanwhile.
+
+## Options
+
+Simulator, 800 nodes. Each cell is the worst of 40 or more trials (five steps of a round, kill and
+pause): epochs until the last node has a new plan, and the most messages at one node in an epoch.
+
+| Who takes over, and when | Coordinator lost | With three successors | With its rack |
+|---|---|---|---|
+| Nobody, as in the original | never | never | never |
+| Anybody, after a random delay of up to an epoch | 1.26; 60 | 1.52; 237 | 1.60; 287 |
+| By rank, later ranks sharing turns (removed in 1064898) | 1.44; 46 | 1.86; 162 | 1.52; 74 |
+| Ten ranks a quarter of an epoch apart | 2.14; 50 | 2.32; 54 | 2.32; 58 |
+| **Ten ranks a sixteenth apart** | 1.44; 46 | 1.82; 49 | 1.58; 60 |
+| Ten ranks a 64th apart | 1.26; 47 | 1.38; 48 | 1.48; 64 |
+
+Random delays are as quick and need no ranks, but with 800 candidates several always start before
+the first one's poll reaches them, and all poll the same ten heads.
+
+A 64th is better in the simulator, whose timers are exact. It is 8 ms, and a process on a busy
+machine is often later than that. With a sixteenth, 800 real processes had no needless takeover in
+40 epochs at a load of 40.
+
+## Choice
+
+The heir is the largest weight, as in the original: it is the node with least to do. Successors are
+not ranked by weight, because one idle rack would hold them all. They are the heads of the next
+round's ten branches, which every node works out from the ring. So they are scattered, and each hears
+directly from whoever starts first.
+
+Timers run from the last poll, not from the last plan. A coordinator that dies while gathering then
+costs the same as one that dies before it starts, and a slow one is simply overtaken.
+
+## Wrong guesses
+
+- The coordinator left itself out before cutting the ring. That moved some cuts by one, so successors
+  were no longer heads and several took over: 169 messages (1e6af3e).
+- Giving every rank a turn within 1.4 epochs looked safe. When the coordinator died halfway through
+  its polls, half the cluster had missed one, and hundreds started rounds. Ranks beyond ten now wait
+  2.5 epochs. The price is paid by the small side of a partition, which often has none of the ten.
+- That wait made a node that had been dropped during a short partition return after 3.7 epochs. It now
+  asks a random member when a poll is half an epoch late: 1.7 (fc63008).
+
+## What still misses
+
+With 1% loss on top of the faults, the last of 800 nodes took up to 2.36 epochs, and a node handled
+up to 69 messages. Asking for a lost plan sooner would trade the one for the other.
