@@ -50,7 +50,11 @@ def figures(record: Record) -> dict[str, Any]:
             "max": max(done.report["wait_us"]["max"] for done in jobs),
         },
         "lender_jobs": len(record.lender_slowdowns),
-        "lender_slowdown": {"median": median(slowdowns), "worst": max(slowdowns)},
+        "lender_slowdown": {
+            "median": median(slowdowns),
+            "worst": max(slowdowns),
+            "best": min(slowdowns),
+        },
         "deaths": record.deaths,
         "daemon_cpu_s": {"workers": record.worker_cpu_s, "lenders": record.lender_cpu_s},
         "programs": {name: program_figures(group) for name, group in sorted(programs.items())},
@@ -69,7 +73,8 @@ def text(night: dict[str, Any]) -> str:
         "page waits:        p99 {wait_us[p99]} us, p99.9 {wait_us[p999]} us, "
         "maximum {wait_us[max]} us\n"
         "lenders' slowdown: median {lender_slowdown[median]:+.1%}, "
-        "worst {lender_slowdown[worst]:+.1%} ({lender_jobs} jobs, {deaths} deaths)\n"
+        "worst {lender_slowdown[worst]:+.1%}, best {lender_slowdown[best]:+.1%} "
+        "({lender_jobs} jobs, {deaths} deaths)\n"
         "worst slowdown:    {worst_slowdown:.0f}x a plain run ({worst_program})\n"
         "last finish:       {last_finish_s:.1f} s ({jobs} jobs, every answer right)\n"
         "while all busy:    {jobs_an_hour_while_busy:.0f} an hour\n"
