@@ -10,6 +10,7 @@ namespace pagelend::ahead {
 namespace {
 
 [[noreturn]] void serve(pid_t process, pid_t own_id) {
+  closefrom(STDERR_FILENO + 1);
   const pid_t thread = find_thread(process, own_id);
   Fd memory = open_thread_file(process, thread, "mem");
   const int memory_fd = memory.get();

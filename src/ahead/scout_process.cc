@@ -12,6 +12,8 @@ namespace {
 
 constexpr int kMaxReportsAtOnce = 16;
 
+// The scout closes other descriptors itself. Here the loop would wait for that, and closing a job's
+// file can hang.
 pid_t spawn(std::string program, pid_t process, pid_t thread, const Fd& socket) {
   std::string process_text = std::to_string(process);
   std::string thread_text = std::to_string(thread);
@@ -19,7 +21,6 @@ pid_t spawn(std::string program, pid_t process, pid_t thread, const Fd& socket) 
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, socket.get(), STDIN_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   pid_t pid = 0;
   errno = posix_spawn(&pid, program.c_str(), &actions, nullptr, arguments.data(), environ);
   const int error = errno;
