@@ -22,8 +22,6 @@ Loader::Loader(Surroundings& node, const SetId& set, Hints& hints, Share& share,
       share_(share),
       fetches_(fetches),
       vouched_(std::move(vouched)),
-      release_(node.context().timers,
-               [this] { node_.borrowing.memory.release(std::exchange(charged_, 0)); }),
       claim_(node.context().timers, [this] { claim_more(); }) {}
 
 Loader::~Loader() {
@@ -127,14 +125,14 @@ void Loader::charge(const std::vector<Run>& runs) {
       if (left > 1) return;
       if (alive.expired()) return memory.release(runs.size() * kRunPages);
       for (const Run run : runs) read(run);
-      charged_ += runs.size() * kRunPages;
-      release_.start_in(1ns);
     });
   }
 }
 
 void Loader::read(Run run) {
   const PageIndex pages = layout_.pages_in(run);
+  node_.borrowing.memory.release(kRunPages - pages);
+  charged_ += pages;
   loads_.at(run) = {.frames = std::vector<Frame>(pages), .awaited = pages};
   for (PageIndex index = run * kRunPages; index < run * kRunPages + pages; ++index) {
     fetches_.fetch(index, Urgency::ahead, [this, index](auto& page) { arrived(index, page); });
@@ -145,6 +143,8 @@ void Loader::read(Run run) {
 void Loader::arrived(PageIndex index, const Fetched& fetched) {
   const Run run = index / kRunPages;
   Load& load = loads_.at(run);
+  --charged_;
+  node_.borrowing.memory.release(1);
   if (!fetched.bytes.empty()) {
     load.frames[index % kRunPages] = fetched.frame != nullptr
                                          ? *fetched.frame

@@ -63,9 +63,8 @@ class Loader {
   uint32_t unsearched_ = 0;
   /// One claim is under way at a time.
   Time claiming_until_{};
-  /// Pages charged for reads whose frames are about to be taken.
+  /// Pages charged for reads that have not arrived.
   size_t charged_ = 0;
-  Timer release_;
   Timer claim_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();
 };

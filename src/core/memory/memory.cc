@@ -14,13 +14,13 @@ constexpr size_t kSpareFrames = 8192;
 }  // namespace
 
 Frame::Frame(const Frame& other) : memory_(other.memory_), cell_(other.cell_) {
-  if (memory_ != nullptr) PL_CHECK(++memory_->frame_copies_[cell_] != 0);
+  if (memory_ != nullptr) PL_CHECK(++memory_->frame_uses_[cell_].copies != 0);
 }
 
 Frame::~Frame() {
-  if (memory_ == nullptr || --memory_->frame_copies_[cell_] != 0) return;
+  if (memory_ == nullptr || --memory_->frame_uses_[cell_].copies != 0) return;
   memory_->frames_.give_back(cell_);
-  memory_->release(1);
+  if (memory_->frame_uses_[cell_].charged) memory_->release(1);
 }
 
 Memory::Memory(Timers& timers, size_t limit_pages, size_t page_bytes)
@@ -60,11 +60,20 @@ void Memory::release(size_t pages) {
 }
 
 Frame Memory::take_frame() {
-  force_charge(1);
+  Frame frame = take_prepaid_frame();
+  charge_frame(frame);
+  return frame;
+}
+
+Frame Memory::take_prepaid_frame() {
   const Arena::Cell cell = frames_.take();
-  if (cell == frame_copies_.size()) frame_copies_.push_back(0);
-  frame_copies_[cell] = 1;
+  if (cell == frame_uses_.size()) frame_uses_.emplace_back();
+  frame_uses_[cell] = {.copies = 1};
   return {*this, cell};
+}
+
+void Memory::charge_frame(const Frame& frame) {
+  if (!std::exchange(frame_uses_[frame.cell_].charged, true)) force_charge(1);
 }
 
 Frame Memory::copy_to_frame(Bytes page) {

@@ -72,6 +72,9 @@ class Memory {
   /// Never fails or waits. Use it in exchange for a charge, or for a few dozen pages in transit.
   Frame take_frame();
   Frame copy_to_frame(Bytes page);
+  /// A frame to read a page into that is charged already. It costs nothing until `charge_frame`.
+  Frame take_prepaid_frame();
+  void charge_frame(const Frame& frame);
 
   /// Keeps hosted pages to at most this many, for the sake of memory users outside the node.
   void cap_hosted(size_t pages);
@@ -94,6 +97,11 @@ class Memory {
     std::function<void()> charged;
   };
 
+  struct FrameUse {
+    uint16_t copies = 0;
+    bool charged = false;
+  };
+
   void drop_surplus_hosted();
   void serve_waiters();
 
@@ -107,7 +115,7 @@ class Memory {
   std::deque<Waiter> waiters_;
   Timer wake_waiters_;
   Arena frames_;
-  std::vector<uint16_t> frame_copies_;
+  std::vector<FrameUse> frame_uses_;
 };
 
 inline MutableBytes Frame::bytes() const { return memory_->frames_.bytes(cell_); }

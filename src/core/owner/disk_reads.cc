@@ -44,7 +44,7 @@ void DiskReads::start_request(std::span<const PageIndex> indexes) {
     Wanted& wanted = wanted_.at(index);
     wanted.request = request;
     request->urgent |= wanted.urgent;
-    pages.push_back({.index = index, .frame = memory_.take_frame()});
+    pages.push_back({.index = index, .frame = memory_.take_prepaid_frame()});
   }
   backing_.read(std::move(pages), request,
                 [request, alive = std::weak_ptr(self_)](std::vector<PageRead> read) {
@@ -55,6 +55,7 @@ void DiskReads::start_request(std::span<const PageIndex> indexes) {
                     if (found == self.wanted_.end() || found->second.request != request) continue;
                     self.wanted_.erase(found);
                     const Frame frame = std::move(page.frame);
+                    self.memory_.charge_frame(frame);
                     self.done_(page.index, page.intact ? frame : Frame{});
                   }
                 });

@@ -16,6 +16,7 @@ class DiskReads {
   DiskReads(Timers& timers, Memory& memory, Backing& backing, Done done);
 
   /// Starts reading at the end of this batch of events. Asking again only raises the urgency.
+  /// The caller has charged memory for the page.
   void read(PageIndex index, bool urgent);
   /// No read that has begun is reported for this page.
   void cancel(PageIndex index) { wanted_.erase(index); }

@@ -22,7 +22,13 @@ void Refill::wake(Source& source) {
   turns_.no_later_than(borrowing_.context.now() + kBetweenTurns);
 }
 
+void Refill::took(size_t pages) {
+  reading_ += pages;
+  borrowing_.memory.force_charge(pages);
+}
+
 void Refill::arrived(size_t pages) {
+  borrowing_.memory.release(pages);
   reading_ -= pages;
   turns_.no_later_than(borrowing_.context.now() + kBetweenTurns);
 }

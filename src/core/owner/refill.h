@@ -29,7 +29,7 @@ class Refill {
   /// Gives the source turns until it has nothing more to do, or no memory is free anywhere.
   void wake(Source& source);
   void leave(Source& source) { std::erase(waiting_, &source); }
-  void took(size_t pages) { reading_ += pages; }
+  void took(size_t pages);
   void arrived(size_t pages);
 
  private:

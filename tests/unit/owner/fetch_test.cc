@@ -101,6 +101,17 @@ TEST_F(Fetch, ASlowNetworkDoesNotReachTheDisk) {
   EXPECT_EQ(disk.counters().reads, 0);
 }
 
+TEST_F(Fetch, PagesBeingReadAreChargedOnce) {
+  set->on_disk(0, 500);
+  ASSERT_TRUE(memory.try_charge(500));
+  for (PageIndex index = 0; index < 500; ++index) set->fetch(index, Urgency::ahead, [](auto&) {});
+  world.run_for(1ms);
+  EXPECT_GT(disk.pending(), 0);
+  EXPECT_EQ(memory.own(), 500);
+  world.run_for(1s);
+  EXPECT_EQ(memory.own(), 500);
+}
+
 TEST_F(Fetch, AGuessNeverReadsTheDisk) {
   set->on_disk(0, 1);
   EXPECT_EQ(fetch(0, Urgency::guess).outcome, Outcome::skipped);
