@@ -130,6 +130,7 @@ class Job {
 
   void scatter() {
     std::vector<std::jthread> threads;
+    threads.reserve(options_.threads);
     for (uint32_t thread = 0; thread < options_.threads; ++thread) {
       threads.emplace_back([this, thread, seed = random_()] { scatter_as(thread, seed); });
     }

@@ -1,0 +1,46 @@
+# Checking the promises from outside
+
+The checker in `tests/promises` was written from the brief and the manual, before its author had read
+any of `src/`. The code was read only afterwards, to write the mutants.
+
+## Who knows the right answer
+
+A client could check its own reads. But a paged job keeps its expectations in paged memory, and a
+crash takes them with it. So clients only stamp and record, with one unbuffered `write` an access.
+That costs a few microseconds beside a fault of 150 or more, and a job that reads zeros just before it
+is killed cannot hide it. The price is that run-ahead stops at each system call, so only the genomics
+round exercises it.
+
+Each 2 KiB cell has one writer. The model is then a set of possible values for each cell, with no
+search over orders, while four threads still write to one page and reads race writes.
+
+## What the mutants taught
+
+The first version caught one mutant of four.
+
+| Mutant | Why it got through | Change |
+|---|---|---|
+| `version` | 100 random network faults never left a lender with an old version that its owner took for the new one. That needs a push to be overtaken by the same page's next push, within the 512 messages of the replay window. The hundreds of rejected pages in those runs were damaged packets. | The round `stale`: a 1 MiB heap rewritten and paged out in a loop, with delays of 50 to 200 ms that last 20 to 60 ms. In 60 faults the product rejected 132 pages, and the mutant gave 1,710 wrong reads. |
+| `boot-id` | The guess was that it would give stale pages. It does not: the owner's table of copies dies with it. Instead a restarted node is ignored until its sequence numbers catch up, 15 s in one run, and the check allowed 30. | Recovery is bounded at ten epochs, and a boot id may not recur. |
+| `sync` | It was seen, but as a failed request rather than as lost data. | A volume that cannot be opened or read breaks `saved`. |
+
+## What it found
+
+| Finding | How | Outcome |
+|---|---|---|
+| After `fork`, a job was charged twice its node's memory: 30.9 MiB of 16. | Every forking job | Fixed: a fork waits for room. |
+| A volume that opened while its disk failed writes stayed read-only. | Twice in 4,200 faults | Open. |
+| A node's own pages passed its limit by 1 to 112 pages. | 13 answers of `status` in 4,200 faults | Open. |
+| `cluster partition` and `heal` fail if a node dies meanwhile. | About once in 2,500 faults | Open. |
+| With `--corrupt-reads`, a job reads wrong bits from an unsealed mapped file. | 3 jobs in 4,200 faults | A stated limit, since a first read has nothing to be checked against. The checker counts exactly this case apart. |
+
+## Timing
+
+On a machine with a load of 160, a job's longest wait was 650 ms with no rule broken, so no bound of
+50 ms can be a test there. `make test` instead sets epochs of 5 s and allows 2 s, which still tells a
+timeout from waiting for membership. The 50 ms is checked by `run waits` on a quiet machine.
+
+The first own-demand runs began when the job had filled its heap, with only 4.0 to 6.2 GiB of 6.6 hosted.
+They gave -4% to +35% with the daemon running and +6% to +13% with it stopped. The run now waits for a
+lender that is 90% full. The running daemon is no better than the stopped one, which suggests that
+dropping pages and refilling them takes a core from the program. That was not profiled.
