@@ -94,13 +94,19 @@ void Memory::drop_surplus_hosted() {
 }
 
 void Memory::serve_waiters() {
-  while (!waiters_.empty() && waiters_.front().pages <= room()) {
-    const Waiter waiter = std::move(waiters_.front());
-    waiters_.pop_front();
-    awaited_ -= waiter.pages;
-    force_charge(waiter.pages);
-    waiter.charged();
-  }
+  while (!waiters_.empty() && waiters_.front().pages <= room()) serve_first_waiter();
+}
+
+void Memory::admit_first_waiter() {
+  if (!waiters_.empty() && own_ <= limit_) serve_first_waiter();
+}
+
+void Memory::serve_first_waiter() {
+  const Waiter waiter = std::move(waiters_.front());
+  waiters_.pop_front();
+  awaited_ -= waiter.pages;
+  force_charge(waiter.pages);
+  waiter.charged();
 }
 
 }  // namespace pagelend

@@ -65,6 +65,10 @@ class Memory {
   /// `charged`, perhaps before returning. Ask for at most kRunPages at a time.
   void charge(size_t pages, std::function<void()> charged);
 
+  /// Serves the first caller of `charge` although there is no room, unless the limit has been
+  /// passed already. For when nothing is left to evict.
+  void admit_first_waiter();
+
   /// Charges pages that are resident already, such as a forked child's. May pass the limit.
   void force_charge(size_t pages);
   void release(size_t pages);
@@ -104,6 +108,7 @@ class Memory {
 
   void drop_surplus_hosted();
   void serve_waiters();
+  void serve_first_waiter();
 
   size_t page_bytes_;
   size_t limit_;

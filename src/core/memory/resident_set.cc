@@ -196,6 +196,7 @@ bool ResidentSet::pressed() const {
 void ResidentSet::unblock() {
   if (memory_.awaited() == 0) return;
   shed(memory_.awaited());
+  if (size_ == 0) memory_.admit_first_waiter();
   unblock_.start_in(kLongestBlock);
 }
 

@@ -55,6 +55,15 @@ TEST_F(ResidentSetTest, AWaitingChargeIsServedWhateverElseHoldsMemory) {
   EXPECT_TRUE(world.run_until([&] { return charged; }, 200ms));
 }
 
+TEST_F(ResidentSetTest, ALargeChargeThatCanNeverFitDoesNotBlockTheOthers) {
+  memory.force_charge(memory.usable() - 20);
+  int charged = 0;
+  memory.charge(kRunPages, [this] { memory.release(kRunPages); });
+  memory.charge(1, [&] { ++charged; });
+  world.run_for(200ms);
+  EXPECT_EQ(charged, 1);
+}
+
 TEST_F(ResidentSetTest, FixedPagesTakeTheirOwnRoomAndNoMore) {
   memory.force_charge(kLimit / 4);
   set.add_fixed(kLimit / 4);
