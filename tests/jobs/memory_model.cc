@@ -228,6 +228,13 @@ int make_file(uint64_t seed) {
   return reader;
 }
 
+// Not periodic, since on an emulated machine the handler would then leave no time for anything
+// else.
+void interrupt_soon() {
+  const itimerval once{.it_value = {0, 20'000}};
+  setitimer(ITIMER_REAL, &once, nullptr);
+}
+
 // A handler that faults, and maps memory, at any point of any thread.
 void keep_interrupting() {
   static const char* table = kit::filled(2 * kit::kMiB, 7);
@@ -239,11 +246,11 @@ void keep_interrupting() {
     const size_t index = ++calls * 7919 * 512 % (2 * kit::kMiB / 8);
     EXPECT(reinterpret_cast<const uint64_t*>(table)[index] == kit::word_of(7, index));
     EXPECT(munmap(kit::filled(kHalf, 1), kHalf) == 0);
+    interrupt_soon();
     errno = error;
   };
   sigaction(SIGALRM, &action, nullptr);
-  const itimerval often{{0, 20'000}, {0, 20'000}};
-  setitimer(ITIMER_REAL, &often, nullptr);
+  interrupt_soon();
 }
 
 }  // namespace
