@@ -89,3 +89,16 @@ read-ahead and faulted on every page. Pages that nobody is known to wait for are
 wake-up (commit f97d4da). The daemon's CPU a page fell from 10.5 and 11.5 µs to 8.6 and 9.5. A third of
 what is left is the kernel allocating and charging pages inside `UFFDIO_COPY`. The link's speed needs
 6.6 µs, so the next step is to install on a second thread.
+
+## Victims of a job with its own cap
+
+Under Slurm every job has a cap below the node's memory, so the node never has to evict for it. The first
+version swept the job's addresses instead. bwa with `--memory 63M`:
+
+| Victims | Misses |
+|---|---|
+| A sweep of addresses | 291,000 |
+| The node's policy, passing over other jobs' pages | 104,000 on a 256 MB node; 108,000 on a 70 MB one |
+| The same, two such jobs on one node | 105,000 and 116,000 |
+
+The sweep remains for a job that has too few pages among the node's next victims.

@@ -149,17 +149,20 @@ void Job::trim(size_t pages) {
   Process* largest = nullptr;
   size_t most = 0;
   size_t leaving = 0;
+  std::vector<ResidentSet::ResidenceId> residences;
   for (const auto& [number, process] : processes_) {
     const Residency& residency = process->space().residency();
     if (residency.parked()) continue;
     leaving += residency.leaving();
+    residences.push_back(residency.id());
     if (residency.size() - residency.leaving() <= most) continue;
     most = residency.size() - residency.leaving();
     largest = process.get();
   }
-  if (largest != nullptr && pages > leaving) {
-    largest->evictor().trim(std::max<size_t>(pages - leaving, kRunPages));
-  }
+  if (largest == nullptr || pages <= leaving) return;
+  const size_t wanted = std::max<size_t>(pages - leaving, kRunPages);
+  // A job with a small part of the node's pages has too few among the next victims.
+  largest->evictor().trim(wanted - context_.node.cache.resident.evict_among(residences, wanted));
 }
 
 void Job::fail(const std::string& reason) {

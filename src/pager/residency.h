@@ -16,6 +16,7 @@ class Residency : private Residence {
   Residency(JobContext& job, PageTable& table);
   ~Residency() override;
 
+  ResidentSet::ResidenceId id() const { return id_; }
   size_t size() const { return size_; }
   size_t leaving() const { return leaving_; }
   bool parked() const { return parked_; }

@@ -97,6 +97,28 @@ void ResidentSet::shed(size_t pages) {
   evict_.soon();
 }
 
+size_t ResidentSet::evict_among(std::span<const ResidenceId> residences, size_t pages) {
+  constexpr size_t kMaxPassedOverForEach = 16;
+  std::map<ResidenceId, std::vector<uint64_t>> victims;
+  size_t found = 0;
+  for (size_t left = pages * kMaxPassedOverForEach; left > 0 && found < pages; --left) {
+    const std::optional<Entry> victim = next_victim(false);
+    if (!victim) break;
+    const auto residence = static_cast<ResidenceId>(victim->residence);
+    if (std::ranges::find(residences, residence) != residences.end()) {
+      victims[residence].push_back(uint64_t{victim->key});
+      ++found;
+      continue;
+    }
+    PageUse& use = *residences_[residence]->use_of(victim->key);
+    use.leaving = 0;
+    --leaving_;
+    enqueue(residence, victim->key, use);
+  }
+  for (const auto& [residence, keys] : victims) residences_[residence]->evict(keys);
+  return found;
+}
+
 void ResidentSet::add_headroom(ptrdiff_t pages) {
   headroom_ += static_cast<size_t>(pages);
   memory_.demand_grew();

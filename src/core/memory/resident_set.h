@@ -57,6 +57,10 @@ class ResidentSet {
   /// Evicts about this many more pages than own demand calls for, to make room for guests.
   void shed(size_t pages);
 
+  /// Evicts up to this many pages, at once, of those residences alone. Gives how many it found
+  /// among the next few victims. For a job that has a cap of its own.
+  size_t evict_among(std::span<const ResidenceId> residences, size_t pages);
+
   /// Keeps this much more room than usual, for bulk reads. Negative to undo.
   void add_headroom(ptrdiff_t pages);
   /// This many more charged pages are neither in this set nor on their way out, so that others must
