@@ -31,7 +31,7 @@ void Loader::join(PageRef page, bool writable, Time fault) {
   Load& load = *loads_.at(page.key());
   load.writable |= writable;
   if (load.faults.size() < kMaxWaiters) load.faults.push_back(fault);
-  if (load.faults.size() > 1 || load.frame) return;
+  if (load.faults.size() > 1 || load.held) return;
   const auto [set, index] = space_.stored(page);
   set.hurry(index);
 }
@@ -103,8 +103,7 @@ void Loader::arrived(Load& load, const Fetched& fetched) {
         [&](PagingCounters& counters) { counters.waits_before_disk.add(fetched.before_disk); });
   }
   if (install(load, fetched.bytes)) return;
-  load.frame = fetched.frame != nullptr ? *fetched.frame
-                                        : job_.node.cache.memory.copy_to_frame(fetched.bytes);
+  load.held = std::make_unique<HeldPage>(job_.node.cache.memory, fetched.bytes);
   delayed_.push_back(loads_.at(load.key));
   if (!paused_) retry_.no_later_than(job_.node.now() + kRetryDelay);
 }
@@ -167,7 +166,7 @@ void Loader::install_delayed() {
   for (const std::weak_ptr<Load>& weak : std::exchange(delayed_, {})) {
     const auto load = weak.lock();
     if (!load) continue;
-    busy = busy || !install(*load, load->frame.bytes());
+    busy = busy || !install(*load, load->held->bytes());
     if (busy) delayed_.push_back(weak);
   }
   if (busy && !paused_) retry_.no_later_than(job_.node.now() + kRetryDelay);

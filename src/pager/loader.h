@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pager/address_space.h"
+#include "pager/held_page.h"
 
 namespace pagelend::pager {
 
@@ -51,9 +52,9 @@ class Loader {
     bool writable;
     std::shared_ptr<Receipt> receipt;
     std::vector<Time> faults;
-    /// These are set once it has arrived. The frame holds it only if it could not be installed.
+    /// These are set once it has arrived. It is held only if it could not be installed.
     Outcome outcome{};
-    Frame frame;
+    std::unique_ptr<HeldPage> held;
   };
 
   void prefetch_charged(std::span<const uintptr_t> addresses, Charge charge, Urgency urgency,
