@@ -15,26 +15,19 @@ constexpr uint32_t kMaxPause = 1024;
 
 }  // namespace
 
-/// A scout, its guide, and their share of the node.
+/// A scout and its guide.
 class RunAhead::Escort {
  public:
-  Escort(RunAhead& parent, pid_t thread, std::function<void()> lost)
-      : pool_(parent.pool_),
-        guide_(pool_.loop().timers(), parent.pages_, pool_.allowance(), parent.counters_, thread),
-        scout_(pool_.loop(), pool_.program(), parent.process_, thread,
-               std::bind_front(&Guide::reported, &guide_), std::move(lost)) {
-    pool_.admit();
-  }
-  Escort(const Escort&) = delete;
-  Escort& operator=(const Escort&) = delete;
-  ~Escort() { pool_.dismiss(); }
+  Escort(RunAhead& parent, const ScoutPool& pool, pid_t thread, std::function<void()> lost)
+      : guide_(pool.loop().timers(), parent.pages_, pool.allowance(), parent.counters_, thread),
+        scout_(pool.loop(), pool.program(), parent.process_, thread,
+               std::bind_front(&Guide::reported, &guide_), std::move(lost)) {}
 
   void stalled(const Stall& stall) {
     if (const std::optional<Order> order = guide_.stalled(stall)) scout_.send(*order);
   }
 
  private:
-  ScoutPool& pool_;
   Guide guide_;
   ScoutProcess scout_;
 };
@@ -56,9 +49,10 @@ void RunAhead::stalled(pid_t thread, const Stall& stall) {
 }
 
 void RunAhead::start_scout(pid_t id, Thread& thread) {
-  if (thread.pause > 0 || pool_.full()) return;
+  if (!thread.seat && thread.pause == 0 && !pool_.full()) thread.seat.emplace(pool_);
+  if (!thread.seat || !thread.seat->ready()) return;
   try {
-    thread.escort = std::make_unique<Escort>(*this, id, [&thread] { thread.lose_scout(); });
+    thread.escort = std::make_unique<Escort>(*this, pool_, id, [&thread] { thread.lose_scout(); });
   } catch (const std::system_error& error) {
     thread.lose_scout();
     spdlog::warn("no run-ahead for process {}: {}", process_, error.what());
@@ -68,6 +62,7 @@ void RunAhead::start_scout(pid_t id, Thread& thread) {
 void RunAhead::Thread::lose_scout() {
   pause = std::exchange(next_pause, std::min(4 * next_pause, kMaxPause));
   escort.reset();
+  seat.reset();
 }
 
 void RunAhead::review() {

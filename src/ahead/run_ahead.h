@@ -27,6 +27,7 @@ class RunAhead {
     /// Reviews to pass before another scout is tried, and how many the next loss will cost.
     uint32_t pause = 0;
     uint32_t next_pause = 1;
+    std::optional<ScoutPool::Seat> seat;
     std::unique_ptr<Escort> escort;
   };
 

@@ -22,18 +22,21 @@ ScoutPool::ScoutPool(EventLoop& loop, Memory& memory, ResidentSet& resident)
       max_scouts_(std::min<size_t>(memory.limit() / kPagesPerScout,
                                    std::thread::hardware_concurrency() / 2)) {}
 
-void ScoutPool::admit() {
-  ++scouts_;
-  resident_.add_fixed(kScoutPages);
-  memory_.force_charge(kScoutPages);
-  share_out();
+ScoutPool::Seat::Seat(ScoutPool& pool) : pool_(pool) {
+  ++pool_.scouts_;
+  pool_.share_out();
+  pool_.resident_.add_fixed(kScoutPages);
+  pool_.memory_.charge(kScoutPages, [&memory = pool_.memory_, weak = std::weak_ptr(charged_)] {
+    const auto charged = weak.lock();
+    charged ? void(*charged = true) : memory.release(kScoutPages);
+  });
 }
 
-void ScoutPool::dismiss() {
-  --scouts_;
-  resident_.add_fixed(-kScoutPages);
-  memory_.release(kScoutPages);
-  share_out();
+ScoutPool::Seat::~Seat() {
+  --pool_.scouts_;
+  pool_.share_out();
+  pool_.resident_.add_fixed(-kScoutPages);
+  if (ready()) pool_.memory_.release(kScoutPages);
 }
 
 void ScoutPool::share_out() {

@@ -19,9 +19,22 @@ class ScoutPool {
   const Allowance& allowance() const { return allowance_; }
 
   bool full() const { return scouts_ >= max_scouts_; }
-  /// Charges one more scout to the node, until `dismiss`.
-  void admit();
-  void dismiss();
+
+  /// One scout's share, for as long as this exists.
+  class Seat {
+   public:
+    explicit Seat(ScoutPool& pool);
+    Seat(const Seat&) = delete;
+    Seat& operator=(const Seat&) = delete;
+    ~Seat();
+
+    /// The node has made room for the scout's memory.
+    bool ready() const { return *charged_; }
+
+   private:
+    ScoutPool& pool_;
+    std::shared_ptr<bool> charged_ = std::make_shared<bool>(false);
+  };
 
  private:
   void share_out();

@@ -1,1 +1,1 @@
-pagelend_test(ahead_test pagelend_ahead pagelend_scout)
+pagelend_test(ahead_test pagelend_ahead pagelend_scout pagelend_sim_world)

@@ -1,0 +1,45 @@
+#include "ahead/scout_pool.h"
+
+#include <gtest/gtest.h>
+
+#include "sim/world/host.h"
+
+namespace pagelend::ahead {
+namespace {
+
+class ScoutPoolTest : public testing::Test {
+ protected:
+  ScoutPoolTest() { PL_CHECK(memory_.try_charge(memory_.usable())); }
+
+  void make_room() {
+    memory_.release(100);
+    world_.run_for(1ms);
+  }
+
+  sim::World world_{1, kPageBytes};
+  sim::Host host_{world_, 0};
+  Memory memory_{host_.context().timers, 8192, kPageBytes};
+  ResidentSet resident_{host_.context(), memory_};
+  EventLoop loop_;
+  ScoutPool pool_{loop_, memory_, resident_};
+};
+
+TEST_F(ScoutPoolTest, AScoutWaitsForRoomOnAFullNode) {
+  const ScoutPool::Seat seat(pool_);
+  EXPECT_FALSE(seat.ready());
+  EXPECT_EQ(memory_.own(), memory_.usable());
+  make_room();
+  EXPECT_TRUE(seat.ready());
+  EXPECT_EQ(memory_.room(), 100 - kScoutDataBytes / kPageBytes);
+}
+
+TEST_F(ScoutPoolTest, ASeatThatIsGivenUpWhileItWaitsLeavesNoCharge) {
+  {
+    const ScoutPool::Seat seat(pool_);
+  }
+  make_room();
+  EXPECT_EQ(memory_.room(), 100);
+}
+
+}  // namespace
+}  // namespace pagelend::ahead
