@@ -136,3 +136,18 @@ slipped through. And zeros read for a second time pass for real data, which link
 | sqlite3, look-ups in memory | 74.5 s | 77.4 s | 1.4 s | A B-tree descent is one chain. |
 
 The 4% lost there is the scout's 32 pages, its samples and noise; I could not separate them.
+
+With four threads the misses overlap already. kraken2 still went from 60.6 to 16.1 s, but minimap2
+(10.1, 9.9 s) and bwa (13.8, 15.4 s) gained nothing for 20 s of scouting. That was at load 55, and is
+what led to charging for a scarce core. I have not repeated it since.
+
+Most of MEGAHIT's remaining misses have too much computing between them. On the toy, with no account,
+its scout took 25 s to find 62,000 pages; with the account, 3 s for 42,000.
+
+## On the night benchmark
+
+Three pairs on a quiet machine gave 520 jobs an hour at the baseline and 953 at `7e4ba18`, which has
+the first version of run-ahead (`42f59eb`) and other changes of that hour. Mean times: kraken2 147 to
+20 s, bwa 116 to 37 s, minimap2 39 to 14 s, MEGAHIT 117 to 100 s. SPAdes got worse, 44 to 53 s, with
+disk faults up from 5,000 to 19,000, as guesses read its cold files piecemeal. Since guesses stay off the
+disk, it runs alike with and without a scout.
