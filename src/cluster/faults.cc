@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "admin/client.h"
 #include "cluster/processes.h"
 #include "config/text_file.h"
@@ -24,6 +26,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskFaults, full, fail_reads, fail_writes, fa
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeFaults, network, disk)
 
 namespace {
+
+constexpr Duration kAnnounceTimeout = 30s;
 
 void save_faults(const ClusterLayout& layout, size_t node, const NodeFaults& faults) {
   replace_text_file(layout.faults_file(node), to_text(faults), 0644);
@@ -85,22 +89,25 @@ void partition(const ClusterLayout& layout, const std::vector<std::vector<size_t
   announce_faults(layout, nodes);
 }
 
-void announce_faults(const ClusterLayout& layout, const std::vector<size_t>& nodes) {
-  const auto is_running = [&](size_t node) {
+void announce_faults(const ClusterLayout& layout, std::vector<size_t> nodes) {
+  const auto is_away = [&](size_t node) {
     const auto pid = layout.pid(node);
-    return pid && !is_stopped(*pid);
+    return !pid || is_stopped(*pid);
   };
-  std::vector<size_t> running;
-  std::vector<AdminRequest> requests;
-  for (const size_t node : nodes) {
-    if (!is_running(node)) continue;
-    running.push_back(node);
-    requests.push_back({layout.run_dir(node), kLoadFaultsVerb});
-  }
-  const std::vector<AdminAnswer> answers = admin_call_all(requests, 10s);
-  for (size_t i = 0; i < running.size(); ++i) {
-    if (answers[i].error.empty() || !is_running(running[i])) continue;
-    throw std::runtime_error(fmt::format("node {}: {}", running[i], answers[i].error));
+  // A daemon that is starting or dying has its lock but no socket, so a failure is tried again.
+  const Time deadline = Time::clock::now() + kAnnounceTimeout;
+  for (std::erase_if(nodes, is_away); !nodes.empty(); std::erase_if(nodes, is_away)) {
+    const auto answers = admin_call_all(layout.requests(nodes, kLoadFaultsVerb), 1s);
+    std::vector<size_t> failed;
+    for (size_t i = 0; i < nodes.size(); ++i) {
+      if (answers[i].error.empty()) continue;
+      if (Time::clock::now() > deadline) {
+        throw std::runtime_error(fmt::format("node {}: {}", nodes[i], answers[i].error));
+      }
+      failed.push_back(nodes[i]);
+    }
+    nodes = std::move(failed);
+    if (!nodes.empty()) std::this_thread::sleep_for(5ms);
   }
 }
 

@@ -30,6 +30,6 @@ void partition(const ClusterLayout& layout, const std::vector<std::vector<size_t
                bool one_way);
 
 /// For nodes that were paused during a change.
-void announce_faults(const ClusterLayout& layout, const std::vector<size_t>& nodes);
+void announce_faults(const ClusterLayout& layout, std::vector<size_t> nodes);
 
 }  // namespace pagelend

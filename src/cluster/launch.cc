@@ -62,10 +62,7 @@ void await(const ClusterLayout& layout, std::vector<size_t> nodes, std::string_v
            const std::function<bool(const Json&)>& ready, const std::function<void()>& between) {
   const Time deadline = Time::clock::now() + kStartTimeout;
   while (true) {
-    std::vector<AdminRequest> requests;
-    requests.reserve(nodes.size());
-    for (const size_t node : nodes) requests.push_back({layout.run_dir(node), "status"});
-    const std::vector<AdminAnswer> answers = admin_call_all(requests, 1s);
+    const auto answers = admin_call_all(layout.requests(nodes, "status"), 1s);
     std::vector<size_t> late;
     for (size_t i = 0; i < nodes.size(); ++i) {
       if (!answers[i].error.empty() || !ready(answers[i].result)) late.push_back(nodes[i]);

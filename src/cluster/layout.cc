@@ -159,6 +159,15 @@ fs::path ClusterLayout::run_dir(size_t node) const {
   return short_dir_ / node_dir(node).filename() / "run";
 }
 
+std::vector<AdminRequest> ClusterLayout::requests(const std::vector<size_t>& nodes,
+                                                  const std::string& verb,
+                                                  const Json& arguments) const {
+  std::vector<AdminRequest> all;
+  all.reserve(nodes.size());
+  for (const size_t node : nodes) all.push_back({run_dir(node), verb, arguments});
+  return all;
+}
+
 std::optional<pid_t> ClusterLayout::pid(size_t node) const {
   return claimant_of(node_dir(node) / "run");
 }

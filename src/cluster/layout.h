@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admin/client.h"
 #include "config/config.h"
 
 namespace pagelend {
@@ -40,6 +41,10 @@ class ClusterLayout {
   std::filesystem::path store_dir(size_t node) const { return node_dir(node) / "disk"; }
   std::filesystem::path log_file(size_t node) const { return node_dir(node) / "log"; }
   std::filesystem::path faults_file(size_t node) const { return node_dir(node) / "faults.json"; }
+
+  /// The same request for each of the nodes.
+  std::vector<AdminRequest> requests(const std::vector<size_t>& nodes, const std::string& verb,
+                                     const Json& arguments = Json::object()) const;
 
   /// The daemon's process, if it is running or paused.
   std::optional<pid_t> pid(size_t node) const;

@@ -50,12 +50,7 @@ void resume_nodes(const ClusterLayout& layout, const std::vector<size_t>& nodes)
 void cut_power(const ClusterLayout& layout, const std::vector<size_t>& nodes, uint64_t seed) {
   // Only the daemon knows what it has not synced. It dies without an answer.
   continue_processes(layout, nodes);
-  std::vector<AdminRequest> requests;
-  requests.reserve(nodes.size());
-  for (const size_t node : nodes) {
-    requests.push_back({layout.run_dir(node), kPowerLossVerb, {{"seed", seed}}});
-  }
-  admin_call_all(requests, 10s);
+  admin_call_all(layout.requests(nodes, kPowerLossVerb, {{"seed", seed}}), 10s);
   kill_processes(layout, nodes);
 }
 

@@ -90,7 +90,6 @@ Json local_status(const ClusterLayout& layout) {
   const std::vector<Host> hosts = layout.config(0).hosts;
   Json nodes = Json::array();
   std::vector<size_t> asked;
-  std::vector<AdminRequest> requests;
   for (const size_t id : layout.all_nodes()) {
     Json& entry = nodes.emplace_back(entry_of(id, hosts[id].name, {}));
     if (const auto pid = layout.pid(id)) {
@@ -98,9 +97,9 @@ Json local_status(const ClusterLayout& layout) {
     }
     if (entry["state"] == "paused") continue;
     asked.push_back(id);
-    requests.push_back({layout.run_dir(id), "status"});
   }
-  const std::vector<AdminAnswer> answers = admin_call_all(requests, kAnswerTimeout);
+  const std::vector<AdminAnswer> answers =
+      admin_call_all(layout.requests(asked, "status"), kAnswerTimeout);
   for (size_t i = 0; i < asked.size(); ++i) {
     if (!answers[i].error.empty()) continue;
     nodes[asked[i]] = entry_of(asked[i], hosts[asked[i]].name, answers[i].result);

@@ -124,23 +124,21 @@ def available_megabytes():
 
 @pytest.mark.parametrize("daemon", ["running", "stopped"])
 def test_a_plain_program_gets_a_full_lenders_memory(daemon):
-    with heap_job([*ON_PEER, *heap_command(900)]) as job:
-        lender = nodes()[0]["pid"]
-        full, empty = [], []
-        for _ in range(3):
-            shell("pagelend drain; sync; echo 1 >/proc/sys/vm/drop_caches")
-            nearly_all = available_megabytes() * 95 // 100
-            seconds_to_take(nearly_all)
-            empty.append(seconds_to_take(nearly_all))
-
-            shell("pagelend drain --undo")
-            while nodes()[0]["hosted_bytes"] < 700 * MB:
-                job.check()
-            os.kill(lender, signal.SIGSTOP if daemon == "stopped" else 0)
-            full.append(seconds_to_take(nearly_all))
-            os.kill(lender, signal.SIGCONT)
-            if daemon == "running":
-                assert nodes()[0]["hosted_bytes"] < 700 * MB
+    """Emulation distorts the times, so they are shown and not judged."""
+    shell("sync; echo 1 >/proc/sys/vm/drop_caches")
+    nearly_all = available_megabytes() - 150
+    when_empty = statistics.median(seconds_to_take(nearly_all) for _ in range(3))
+    with heap_job([*ON_PEER, *heap_command(400)]) as job:
+        lender = nodes()[0]
+        assert lender["hosted_bytes"] > 300 * MB
+        if daemon == "stopped":
+            os.kill(lender["pid"], signal.SIGSTOP)
+        when_full = seconds_to_take(nearly_all)
+        if daemon == "stopped":
+            os.kill(lender["pid"], signal.SIGCONT)
+        else:
+            assert nodes()[0]["lender"]["reclaimed"] > lender["lender"]["reclaimed"]
         job.check()
-    slowdown = statistics.median(full) / statistics.median(empty) - 1
-    print(f"{nearly_all} MB: {slowdown:+.1%}; seconds when empty {empty}, when full {full}")
+        rejected = nodes()[1]["owner"]["rejected"]
+    print(f"{nearly_all} MB took {when_empty:.1f} s when empty, and {when_full:.1f} s when full")
+    print(f"hosted: {lender['hosted_bytes'] // MB} MB; zeroed pages rejected so far: {rejected}")

@@ -41,7 +41,7 @@ mkfs.ext4 -q "$run/disk"
 
 share() { echo "local,path=$1,mount_tag=$2,security_model=none,multidevs=remap"; }
 timeout --foreground 3000 qemu-system-x86_64 -nodefaults -display none -no-reboot -serial stdio \
-  -accel tcg -cpu max -smp "$(($(nproc) < 4 ? $(nproc) : 4))" -m 1536M \
+  -accel tcg -cpu max -smp "$(($(nproc) < 4 ? $(nproc) : 4))" -m 900M \
   -kernel "$kernel/boot/vmlinuz-$version" -initrd "$run/initrd.cpio" \
   -append "console=ttyS0 quiet panic=-1" \
   -drive "file=$run/disk,format=raw,if=virtio,cache=unsafe" \

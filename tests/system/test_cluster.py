@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -108,6 +109,23 @@ def test_a_one_way_partition_lets_the_other_way_through(start_cluster):
     before = [node["wire"]["received"] for node in cluster.nodes()]
     wait_for(lambda: cluster.nodes()[0]["wire"]["received"] > before[0], "node 0 to hear node 1")
     assert cluster.nodes()[1]["wire"]["received"] == before[1]
+
+
+def test_the_network_can_be_changed_while_nodes_come_and_go(start_cluster):
+    cluster = start_cluster(3)
+
+    def churn():
+        for _ in range(15):
+            cluster.kill(1)
+            cluster.restart(1)
+
+    with ThreadPoolExecutor() as threads:
+        churning = threads.submit(churn)
+        while not churning.done():
+            cluster.partition([0])
+            cluster.heal()
+        churning.result()
+    wait_for_members(cluster, [3] * 3)
 
 
 def test_faults_begin_and_end(start_cluster):
