@@ -29,7 +29,7 @@ The first version caught one mutant of four.
 | Finding | How | Outcome |
 |---|---|---|
 | After `fork`, a job was charged twice its node's memory: 30.9 MiB of 16. | Every forking job | Fixed: a fork waits for room. |
-| A volume that opened while its disk failed writes stayed read-only. | Twice in 4,200 faults | Open. |
+| A volume that opened while its disk failed writes stayed read-only while it had clients. It was first reported as lasting until a restart, from the log alone; a direct test corrected that. | Twice in 4,200 faults | Open. |
 | A node's own pages passed its limit by 1 to 112 pages. | 13 answers of `status` in 4,200 faults | Open. |
 | `cluster partition` and `heal` fail if a node dies meanwhile. | About once in 2,500 faults | Open. |
 | With `--corrupt-reads`, a job reads wrong bits from an unsealed mapped file. | 3 jobs in 4,200 faults | A stated limit, since a first read has nothing to be checked against. The checker counts exactly this case apart. |

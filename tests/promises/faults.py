@@ -6,7 +6,7 @@ import subprocess
 import time
 
 from .loads import HANG_S, in_thread
-from .schedule import DEATHS, PARTITIONS
+from .schedule import DEATHS, PARTITIONS, RETRY_S
 
 
 class Injector:
@@ -60,10 +60,22 @@ class Injector:
                 volume.wiped()
             if fault.kind == "older-disk":
                 volume.roll_back()
-        time.sleep(fault.for_s)
-        self.cluster.restart(*fault.nodes)
+        if fault.kind == "bad-start":
+            self.restart_on_failing_disk(fault, volumes)
+        else:
+            time.sleep(fault.for_s)
+            self.cluster.restart(*fault.nodes)
         for volume in volumes:
             volume.connect()
+
+    def restart_on_failing_disk(self, fault, volumes):
+        self.cluster.fault(*fault.nodes, **fault.options)
+        self.cluster.restart(*fault.nodes)
+        for volume in volumes:
+            volume.knock()
+        time.sleep(fault.for_s)
+        self.cluster.fault(*fault.nodes)
+        time.sleep(RETRY_S)
 
     def kill_daemons(self, nodes):
         """Spares the jobs, which must end by themselves."""

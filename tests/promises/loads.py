@@ -143,6 +143,10 @@ class Volume:
         words = [sys.executable, script, self.uri, self.log, next(self.first_ids), self.seconds]
         self.client = subprocess.Popen(list(map(str, words)))
 
+    def knock(self):
+        """Makes the node open the volume, whether or not it can."""
+        subprocess.run(["nbdinfo", "--size", self.uri], capture_output=True, timeout=HANG_S)
+
     def wait(self):
         try:
             self.client.wait(HANG_S)

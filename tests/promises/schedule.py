@@ -4,7 +4,8 @@ import random
 from dataclasses import dataclass, field
 
 MEAN_GAP_S = 0.2
-DEATHS = ("kill", "kill-daemon", "power-loss", "empty-disk", "older-disk")
+RETRY_S = 2  # A volume may refuse requests until it has tried its disk again.
+DEATHS = ("kill", "kill-daemon", "power-loss", "empty-disk", "older-disk", "bad-start")
 STALLS = ("pause", "long-pause", "stutter")
 PARTITIONS = ("partition", "one-way")
 PACKETS = ("loss", "late", "spike", "repeat", "reorder", "damage", "bad-network")
@@ -38,6 +39,8 @@ def options_of(kind, draw):
         return {"seed": draw.choice((0, draw.randrange(1, 1 << 30)))}
     if kind in DISKS:
         return {kind: True}
+    if kind == "bad-start":
+        return {draw.choice(("disk-full", "fail-reads", "fail-writes")): True}
     if kind not in PACKETS:
         return {}
     mixture = {"loss": 0.05, "repeat": 0.2, "reorder": 0.3, "damage": 0.05, "jitter": "20ms"}

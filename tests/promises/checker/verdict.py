@@ -2,10 +2,9 @@
 
 from collections import Counter, defaultdict
 
-from ..schedule import DEATHS, DISKS
+from ..schedule import DEATHS, DISKS, RETRY_S
 
 SHOWN = 5
-RETRY_S = 2  # A volume refuses writes until it has tried its disk again.
 
 # The promises, by the names that docs/promises.md uses.
 SAVED = "saved"
