@@ -36,7 +36,7 @@ void EventLoop::turn() {
   if (count < 0 && errno == EINTR) return;
   for (const epoll_event& event :
        std::span(events).first(static_cast<size_t>(must(count, "epoll_pwait2")))) {
-    const auto found = handlers_.find(event.data.u64);
+    const auto found = handlers_.find(uint64_t{event.data.u64});
     if (found == handlers_.end()) continue;
     const std::shared_ptr<Handler> handler = found->second;
     refresh_time();
