@@ -139,7 +139,8 @@ The 4% lost there is the scout's 32 pages, its samples and noise; I could not se
 
 With four threads the misses overlap already. kraken2 still went from 60.6 to 16.1 s, but minimap2
 (10.1, 9.9 s) and bwa (13.8, 15.4 s) gained nothing for 20 s of scouting. That was at load 55, and is
-what led to charging for a scarce core. I have not repeated it since.
+what led to charging for a scarce core. With that, at the same load, minimap2 went from 9.4 to 5.9 s and
+bwa from 10.6 to 8.7 s, each for 8 s of scouting.
 
 Most of MEGAHIT's remaining misses have too much computing between them. On the toy, with no account,
 its scout took 25 s to find 62,000 pages; with the account, 3 s for 42,000.
