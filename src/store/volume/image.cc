@@ -4,12 +4,14 @@
 
 #include <algorithm>
 
-#include "store/volume/log_file.h"
-
 namespace pagelend::volume {
 namespace {
 
 constexpr size_t kMaxNodeReads = 16;
+
+std::string failed_sync(std::error_code error) {
+  return fmt::format("a sync failed: {}", error.message());
+}
 
 class Loader : public std::enable_shared_from_this<Loader> {
  public:
@@ -67,16 +69,32 @@ class Loader : public std::enable_shared_from_this<Loader> {
                  });
     }
     if (reading_ > 0) return;
+    if (!unreadable_.empty()) return read_again();
     image_->segments.finish_loading();
     if (image_->map.complete()) {
       settle_roots();
     } else {
-      finish("part of its map is damaged or cannot be read");
+      image_->read_only = "part of its map is damaged or cannot be read";
+      finish();
     }
   }
 
+  // A node is lost to a read error only if the rest of the disk works.
+  void read_again() {
+    file_.read({{kMainRootSlot, memory_.take_frame()}}, nullptr,
+               [self = shared_from_this()](const std::vector<PageRead>& root) {
+                 if (!root.front().intact) return self->done_(nullptr, "the disk cannot be read");
+                 self->second_try_ = true;
+                 self->unread_ = std::exchange(self->unreadable_, {});
+                 self->read_nodes();
+               });
+  }
+
   void take_node(Name name, const PageRead& read) {
-    if (read.intact && checksum_of(name, read.frame.bytes()) == image_->map.get(name).checksum) {
+    if (!read.intact && !second_try_) {
+      unreadable_.push_back(name);
+    } else if (read.intact &&
+               checksum_of(name, read.frame.bytes()) == image_->map.get(name).checksum) {
       std::array<Pointer, kFanout> pointers;
       std::memcpy(pointers.data(), read.frame.bytes().data(), kPageBytes);
       for (uint32_t i = 0; i < kFanout; ++i) {
@@ -97,25 +115,16 @@ class Loader : public std::enable_shared_from_this<Loader> {
     const auto stale = std::ranges::find_if(roots_, [&](const PageRead& copy) {
       return !std::ranges::equal(copy.frame.bytes(), root.bytes());
     });
-    if (stale == roots_.end()) {
-      file_.sync(then([this] { finish(""); }));
-      return;
-    }
-    file_.sync(then([this, root, slot = stale->index] {
-      file_.write(slot, {root}, then([this] { file_.sync(then([this] { finish(""); })); }));
-    }));
+    if (stale != roots_.end()) image_->stale_root = stale->index;
+    file_.sync([self = shared_from_this()](std::error_code error) {
+      Image& image = *self->image_;
+      if (error) image.read_only = failed_sync(error);
+      if (error || !image.stale_root) return self->finish();
+      mend_root(self->memory_, self->file_, image, [self](std::error_code) { self->finish(); });
+    });
   }
 
-  DiskDone then(std::function<void()> next) {
-    return [self = shared_from_this(), next = std::move(next)](std::error_code error) {
-      error ? self->finish(fmt::format("cannot write to it: {}", error.message())) : next();
-    };
-  }
-
-  void finish(std::string read_only) {
-    image_->read_only = std::move(read_only);
-    done_(std::move(image_), "");
-  }
+  void finish() { done_(std::move(image_), ""); }
 
   Memory& memory_;
   LogFile file_;
@@ -124,6 +133,8 @@ class Loader : public std::enable_shared_from_this<Loader> {
   ImageLoaded done_;
   std::vector<PageRead> roots_;
   std::vector<Name> unread_;
+  std::vector<Name> unreadable_;
+  bool second_try_ = false;
   size_t reading_ = 0;
 };
 
@@ -141,6 +152,20 @@ void create_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& f
               [&disk, file, frame, done = std::move(done)](std::error_code error) {
                 error ? done(error) : disk.submit(file, {Transfer::Kind::sync}, nullptr, done);
               });
+}
+
+void mend_root(Memory& memory, LogFile& file, Image& image, DiskDone done) {
+  const Frame root = memory.take_frame();
+  encode_root(image.root, root.bytes());
+  const auto synced = [&image, done](std::error_code error) {
+    if (error) image.read_only = failed_sync(error);
+    image.stale_root.reset();
+    done(error);
+  };
+  file.write(image.stale_root.value(), {root},
+             [&file, synced, done = std::move(done)](std::error_code error) {
+               error ? done(error) : file.sync(synced);
+             });
 }
 
 void load_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file,

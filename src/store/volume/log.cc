@@ -161,6 +161,11 @@ void Log::admit(DiskDone done) {
   if (!read_only().empty()) {
     done(make_error_code(writer_.sync_failed() ? std::errc::io_error
                                                : std::errc::operation_not_permitted));
+  } else if (image_->stale_root) {
+    awaiting_admission_.push_back(std::move(done));
+    if (awaiting_admission_.size() > 1) return;
+    mend_root(resources_.memory, file_, *image_,
+              [this](std::error_code error) { error ? failed(error) : advance_.soon(); });
   } else if (awaiting_admission_.empty() && admits()) {
     done({});
   } else {
@@ -171,7 +176,7 @@ void Log::admit(DiskDone done) {
 }
 
 void Log::admit_erasure(DiskDone done) {
-  read_only().empty() && has_buffer_room() && !writer_.behind() ? done({}) : admit(std::move(done));
+  is_writable() && has_buffer_room() && !writer_.behind() ? done({}) : admit(std::move(done));
 }
 
 void Log::flush(DiskDone done) {
@@ -190,7 +195,7 @@ void Log::flush(DiskDone done) {
 
 void Log::advance() {
   account();
-  if (!read_only().empty()) return;
+  if (!is_writable()) return;
   if (!writer_.committing() && commit_due_ != kNever) {
     const bool nodes_crowd_out_pages =
         charged_ >= batch_pages(resources_.memory) || (!has_buffer_room() && charged_ >= kRunPages);

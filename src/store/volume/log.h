@@ -70,6 +70,7 @@ class Log : Backing {
   bool move(Name name, Frame frame);
   void changed();
   void account();
+  bool is_writable() const { return read_only().empty() && !image_->stale_root; }
   bool has_buffer_room() const;
   bool admits() const;
   void advance();

@@ -92,6 +92,40 @@ TEST_F(VolumeTest, TwoDamagedRootsOrALaterFormatAreRefused) {
   EXPECT_THAT(rig->open_error, HasSubstr("damaged"));
 }
 
+TEST_F(VolumeTest, ARootThatCannotBeMendedAtTheStartIsMendedByALaterWrite) {
+  save(0, 1);
+  const auto file = rig->file;
+  file->byte_at(kMainRootSlot * kPageBytes + 20) ^= std::byte{1};
+  rig.emplace(file).disk.inject({.full = true});
+  ASSERT_TRUE(rig->open());
+  EXPECT_EQ(rig->volume->log().read_only(), "");
+  EXPECT_EQ(rig->read(0), 1);
+  EXPECT_EQ(rig->write(0, 2), std::errc::no_space_on_device);
+  EXPECT_EQ(rig->erase(0, 1), std::errc::no_space_on_device);
+  rig->disk.inject({});
+  ASSERT_FALSE(rig->write(1, 3));
+  file->byte_at(kSpareRootSlot * kPageBytes + 20) ^= std::byte{1};
+  lose_power();
+  EXPECT_EQ(rig->read(0), 1);
+  save(1, 3);
+}
+
+TEST_F(VolumeTest, AReadErrorThatPassesIsNotTakenForDamage) {
+  save(0, 1);
+  const auto file = rig->file;
+  for (const uint64_t errors : {1, 2}) {
+    rig.emplace(file).start_opening();
+    rig->disk.inject({.fail_reads = true});
+    ASSERT_TRUE(rig->run_until([&] { return rig->disk.counters().reads == 1 + errors; }));
+    rig->disk.inject({});
+    rig->run_for(1s);
+    EXPECT_EQ(rig->open_error, errors == 1 ? "" : "the disk cannot be read");
+    ASSERT_TRUE(rig->volume || (rig.emplace(file), rig->open()));
+    EXPECT_EQ(rig->read(0), 1);
+    save(1, errors);
+  }
+}
+
 TEST_F(VolumeTest, AFailedSyncIsNeverReportedAsSaved) {
   save(0, 1);
   rig->disk.inject({.fail_syncs = true});
