@@ -182,14 +182,32 @@ void Catalog::remove(const std::string& name, uid_t user, DiskDone done) {
   sync_folder(std::move(done));
 }
 
+void Catalog::flush_all(std::function<void()> done) {
+  const auto left = std::make_shared<size_t>(entries_.size() + 1);
+  const auto finish = [left, done = std::move(done)] {
+    if (--*left == 0) done();
+  };
+  for (const auto& [name, entry] : entries_) {
+    if (!entry.volume) {
+      finish();
+      continue;
+    }
+    entry.volume->flush([finish, volume = name](std::error_code error) {
+      if (error) spdlog::error("volume {} has unsaved writes: {}", volume, error.message());
+      finish();
+    });
+  }
+  finish();
+}
+
 void Catalog::sync_folder(DiskDone done) {
   Fd folder(::open(disk_.folder().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!folder) {
     done({errno, std::generic_category()});
     return;
   }
-  disk_.submit(disk_.open_for_reading(std::move(folder)), {Transfer::Kind::sync}, nullptr,
-               lifetime_.guard(std::move(done)));
+  disk_.submit(disk_.open_for_reading(std::make_shared<Fd>(std::move(folder))),
+               {Transfer::Kind::sync}, nullptr, lifetime_.guard(std::move(done)));
 }
 
 }  // namespace pagelend::nbd

@@ -38,6 +38,9 @@ class Catalog : public Exports {
   void create(const std::string& name, uint64_t size_bytes, uid_t owner, DiskDone done);
   void remove(const std::string& name, uid_t user, DiskDone done);
 
+  /// Flushes every open volume, and calls `done` when each has been saved or has failed.
+  void flush_all(std::function<void()> done);
+
   /// The space that the volume's file takes.
   uint64_t stored_bytes(const std::string& name) const;
 

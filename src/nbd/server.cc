@@ -98,6 +98,11 @@ size_t Server::clients_of(const volume::Volume& volume) const {
   }));
 }
 
+void Server::close() {
+  max_connections_ = 0;
+  connections_.clear();
+}
+
 void Server::disconnect_from(const volume::Volume& volume) {
   connections_.remove_if([&](const Connection& each) { return each.uses(volume); });
 }

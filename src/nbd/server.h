@@ -22,6 +22,8 @@ class Server {
   /// The clients that are using the volume, not counting those that have closed their end.
   size_t clients_of(const volume::Volume& volume) const;
   void disconnect_from(const volume::Volume& volume);
+  /// Ends every connection, and takes no more.
+  void close();
 
  private:
   class Connection;

@@ -27,7 +27,8 @@ Volumes::Volumes(EventLoop& loop, Memory& memory, ResidentSet& resident, SetOpen
                  FileDisk& disk, AdminServer& admin, const std::filesystem::path& run_dir)
     : socket_(run_dir / kSocket),
       catalog_(loop.timers(), memory, resident, opener, disk),
-      server_(loop, memory, catalog_, socket_) {
+      server_(loop, memory, catalog_, socket_),
+      finish_(loop.timers(), [this] { done_(); }) {
   admin.on_slow("volume_create", std::bind_front(&Volumes::create, this));
   admin.on_slow("volume_delete", std::bind_front(&Volumes::remove, this));
   admin.on("volume_list", [this](const Json&, const Caller& caller) {
@@ -37,6 +38,13 @@ Volumes::Volumes(EventLoop& loop, Memory& memory, ResidentSet& resident, SetOpen
     }
     return list;
   });
+}
+
+void Volumes::shut_down(std::function<void()> done) {
+  done_ = std::move(done);
+  finish_.start_in(kMaxShutDown);
+  server_.close();
+  catalog_.flush_all([this] { finish_.soon(); });
 }
 
 void Volumes::create(const Json& request, const Caller& caller, const AdminServer::Reply& reply) {

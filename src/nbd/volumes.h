@@ -14,7 +14,13 @@ class Volumes {
   Volumes(EventLoop& loop, Memory& memory, ResidentSet& resident, SetOpener& opener, FileDisk& disk,
           AdminServer& admin, const std::filesystem::path& run_dir);
 
+  /// Disconnects all clients, and saves every write that was answered. Calls `done` later, once
+  /// that has succeeded or failed, or after kMaxShutDown.
+  void shut_down(std::function<void()> done);
+
  private:
+  static constexpr Duration kMaxShutDown = 10s;
+
   void create(const Json& request, const Caller& caller, const AdminServer::Reply& reply);
   void remove(const Json& request, const Caller& caller, const AdminServer::Reply& reply);
   Json describe(const std::string& name, uid_t user) const;
@@ -22,6 +28,8 @@ class Volumes {
   std::filesystem::path socket_;
   nbd::Catalog catalog_;
   nbd::Server server_;
+  std::function<void()> done_;
+  Timer finish_;
 };
 
 }  // namespace pagelend

@@ -48,7 +48,10 @@ struct Daemon {
         store_claim(claim_folder(config.store_dir, 0700)),
         node(loop, config),
         controls(node),
-        end_on_signal(loop, signals.get(), EPOLLIN, [this](uint32_t) { loop.stop(); }) {}
+        end_on_signal(loop, signals.get(), EPOLLIN, [this](uint32_t) {
+          end_on_signal.set_events(0);
+          node.volumes.shut_down([this] { loop.stop(); });
+        }) {}
 
   void run() {
     const Config& config = node.config;

@@ -224,6 +224,22 @@ def test_what_was_flushed_survives_power_loss(start_cluster):
     assert sum(stamps != [0] for stamps in allowed) > 300
 
 
+def test_a_node_that_is_told_to_stop_saves_what_was_not_flushed(make_site):
+    site = make_site(1)
+    uri = run(site.program, "volume", "create", "--config", site.config(0), "kept", "4M")
+    uri = uri.decode().strip()
+    data = random.Random(1).randbytes(MIB)
+    client = nbd.NBD()
+    client.connect_uri(uri)
+    client.pwrite(data, 100)
+    site.daemons[0].terminate()
+    assert site.daemons[0].wait(30) == 0
+    site.start(0)
+    site.wait_until_joined()
+    with connect(uri) as client:
+        assert client.pread(len(data), 100) == data
+
+
 def test_a_full_disk_is_an_error_until_there_is_room_again(cluster):
     uri = cluster.create_volume(0, "v", "32M")
     with connect(uri) as client:
