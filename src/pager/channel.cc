@@ -4,8 +4,9 @@
 
 namespace pagelend::pager {
 
-Channel::Channel(EventLoop& loop, Fd socket, const ucred& peer, DescriptorBudget::Ticket ticket)
-    : socket_(std::move(socket)), peer_(peer), ticket_(std::move(ticket)) {
+Channel::Channel(EventLoop& loop, Errands& errands, Fd socket, const ucred& peer,
+                 DescriptorBudget::Ticket ticket)
+    : errands_(errands), socket_(std::move(socket)), peer_(peer), ticket_(std::move(ticket)) {
   watch_.emplace(loop, socket_.get(), EPOLLIN, [this](uint32_t events) { on_ready(events); });
 }
 
@@ -15,20 +16,22 @@ void Channel::send(const job::Message& message, std::string_view text, int fd) {
     shutdown(socket_.get(), SHUT_RDWR);
     return;
   }
-  unsent_.push_back({message, std::string(text), Fd(fcntl(fd, F_DUPFD_CLOEXEC, 0))});
+  unsent_.push_back({message, std::string(text),
+                     fd < 0 ? std::make_shared<Fd>()
+                            : errands_.keep(peer_.uid, Fd(fcntl(fd, F_DUPFD_CLOEXEC, 0)))});
   watch_->set_events(EPOLLIN | EPOLLOUT);
 }
 
 bool Channel::withdraw(job::Kind kind, uint64_t process) {
-  return std::erase_if(unsent_, [&](const Parcel& parcel) {
+  return std::erase_if(unsent_, [&](const Unsent& parcel) {
            return parcel.message.kind == kind && parcel.message.process == process;
          }) > 0;
 }
 
 void Channel::flush() {
   for (; !unsent_.empty(); unsent_.pop_front()) {
-    const Parcel& parcel = unsent_.front();
-    if (send_parcel(socket_.get(), parcel.message, parcel.text, parcel.fd.get())) continue;
+    const Unsent& parcel = unsent_.front();
+    if (send_parcel(socket_.get(), parcel.message, parcel.text, parcel.fd->get())) continue;
     if (errno == EAGAIN) return;
     shutdown(socket_.get(), SHUT_RDWR);
   }
@@ -37,15 +40,19 @@ void Channel::flush() {
 
 void Channel::on_ready(uint32_t events) {
   if ((events & EPOLLOUT) != 0) flush();
-  std::optional<Parcel> parcel = receive_parcel(socket_.get());
+  const uid_t user = peer_.uid;
+  Errands& errands = errands_;
+  std::optional<Parcel> parcel = receive_parcel(socket_.get(), errands.has_room(user));
   if (!parcel && errno == EAGAIN) return;
   if (parcel && parcel->message.version != job::kProtocolVersion) {
     refuse("the node runs another version of pagelend");
+    errands.close(user, std::move(parcel->fd));
     parcel.reset();
   }
   if (!parcel) watch_.reset();
   const Handler handler = handler_;
   handler(parcel ? &*parcel : nullptr);
+  if (parcel) errands.close(user, std::move(parcel->fd));
 }
 
 }  // namespace pagelend::pager

@@ -6,7 +6,7 @@
 
 #include "os/event_loop.h"
 #include "pager/datagrams.h"
-#include "pager/descriptors.h"
+#include "pager/errands.h"
 
 namespace pagelend::pager {
 
@@ -14,10 +14,11 @@ namespace pagelend::pager {
 class Channel {
  public:
   /// Gets each message, and at last null when the connection has ended. It may destroy the channel,
-  /// or give it another handler.
+  /// or give it another handler. A descriptor that it leaves in the parcel is closed by an errand.
   using Handler = std::function<void(Parcel*)>;
 
-  Channel(EventLoop& loop, Fd socket, const ucred& peer, DescriptorBudget::Ticket ticket);
+  Channel(EventLoop& loop, Errands& errands, Fd socket, const ucred& peer,
+          DescriptorBudget::Ticket ticket);
 
   const ucred& peer() const { return peer_; }
   bool has_unsent() const { return !unsent_.empty(); }
@@ -33,14 +34,21 @@ class Channel {
   /// A message for each process of a job, and one more for each that has ended.
   static constexpr size_t kMaxUnsent = 16384;
 
+  struct Unsent {
+    job::Message message;
+    std::string text;
+    std::shared_ptr<Fd> fd;
+  };
+
   void on_ready(uint32_t events);
   void flush();
 
+  Errands& errands_;
   Fd socket_;
   ucred peer_;
   DescriptorBudget::Ticket ticket_;
   Handler handler_;
-  std::deque<Parcel> unsent_;
+  std::deque<Unsent> unsent_;
   std::optional<Watch> watch_;
 };
 

@@ -17,6 +17,7 @@ struct Parcel {
 
 /// Neither of these waits. They set errno on failure, to EAGAIN if it is worth trying again.
 bool send_parcel(int socket, job::Message message, std::string_view text = {}, int fd = -1);
-std::optional<Parcel> receive_parcel(int socket);
+/// Without `takes_fd`, the kernel drops any descriptor, which unlike closing it waits for nobody.
+std::optional<Parcel> receive_parcel(int socket, bool takes_fd = true);
 
 }  // namespace pagelend::pager

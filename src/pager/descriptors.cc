@@ -22,8 +22,12 @@ size_t raise_limit() {
 
 DescriptorBudget::DescriptorBudget() : quarter_(raise_limit() / 4) {}
 
-DescriptorBudget::Ticket DescriptorBudget::take(uid_t user, size_t descriptors) {
-  if (total_ + descriptors > 3 * quarter_ || used_[user] + descriptors > quarter_) return nullptr;
+bool DescriptorBudget::has_room(uid_t user, size_t descriptors) const {
+  const size_t used = used_.contains(user) ? used_.at(user) : 0;
+  return total_ + descriptors <= 3 * quarter_ && used + descriptors <= quarter_;
+}
+
+DescriptorBudget::Ticket DescriptorBudget::overdraw(uid_t user, size_t descriptors) {
   total_ += descriptors;
   used_[user] += descriptors;
   return {this, [this, user, descriptors](void* /*self*/) {

@@ -17,7 +17,12 @@ class DescriptorBudget {
   DescriptorBudget();
 
   /// Null if the user has a quarter of all descriptors already, or all users have three quarters.
-  Ticket take(uid_t user, size_t descriptors);
+  Ticket take(uid_t user, size_t descriptors) {
+    return has_room(user, descriptors) ? overdraw(user, descriptors) : nullptr;
+  }
+  bool has_room(uid_t user, size_t descriptors) const;
+  /// For descriptors that are open already.
+  Ticket overdraw(uid_t user, size_t descriptors);
 
  private:
   size_t quarter_;

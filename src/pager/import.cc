@@ -1,7 +1,6 @@
 #include "pager/import.h"
 
-#include "pager/job_context.h"
-#include "seal/format.h"
+#include "pager/offers.h"
 
 namespace pagelend::pager {
 namespace {
@@ -14,25 +13,18 @@ constexpr size_t kMaxRescuing = 3 * size_t{Backing::kMaxReadPages};
 
 }  // namespace
 
-Import::Import(JobContext& job, int file, size_t shift)
+Import::Import(JobContext& job, std::shared_ptr<OfferedFile> file, size_t shift)
     : job_(job),
       ticket_(job.node.descriptors.take(job.user, kDescriptors)),
       shift_(shift),
+      file_(std::move(file)),
       rescue_(job.node.timers(), [this] { rescue(); }),
       overdue_(job.node.timers(), [this] {
         job_.fail("a sealed file that it had read is about to be written, and is too big to copy");
       }) {
   if (!ticket_) throw std::runtime_error("the user has too many files open on this node");
-  // The seal comes first, so that no writer of an unsealed file ever meets a lease.
-  must(fstat(file, &file_), "the node cannot read it");
-  SealOpener::Opened sealed = job.node.seals.open(file, job.user, shift);
-  if (!sealed.pages) throw std::runtime_error(sealed.why_not);
-  lease_.emplace(job.node.leases, file, [this] { on_writer(); });
-  struct stat leased{};
-  must(fstat(file, &leased), "the node cannot read it");
-  if (FileIdentity::of(leased) != FileIdentity::of(file_))
-    throw std::runtime_error("it has just changed");
-  shared_ = std::move(sealed.pages);
+  lease_.emplace(job.node.leases, file_->leased.get(), [this] { on_writer(); });
+  shared_ = open_shared(job, file_, shift);
   used_.resize((file_bytes() - shift + kPageBytes - 1) / kPageBytes);
 }
 
@@ -41,10 +33,6 @@ Import::~Import() {
   for (const auto& slot : rescued_) {
     if (slot) job_.scratch.release(*slot);
   }
-}
-
-bool Import::serves(const struct stat& file, size_t shift) const {
-  return is_open() && file.st_dev == file_.st_dev && file.st_ino == file_.st_ino && shift == shift_;
 }
 
 void Import::use(PageIndex first, PageIndex count) {

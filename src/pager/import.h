@@ -1,9 +1,8 @@
 #pragma once
 
-#include <sys/stat.h>
-
 #include "pager/descriptors.h"
 #include "pager/leases.h"
+#include "pager/offered_file.h"
 #include "store/scratch.h"
 
 namespace pagelend::pager {
@@ -20,15 +19,15 @@ struct Stored {
 /// copy. The heap must not change with the file, so a writer waits until they are in the scratch.
 class Import : private PageSet {
  public:
-  /// Page i starts at byte `shift` + i × the page size. Throws an exception whose message says why
-  /// the file cannot be shared.
-  Import(JobContext& job, int file, size_t shift);
+  /// `file` is sealed and leased. Page i starts at byte `shift` + i × the page size. Throws
+  /// std::runtime_error if it cannot be shared after all.
+  Import(JobContext& job, std::shared_ptr<OfferedFile> file, size_t shift);
   ~Import() override;
 
-  /// Whether it can stand in for more reads of that file.
-  bool serves(const struct stat& file, size_t shift) const;
+  OfferedFile::Id file_id() const { return file_->id(); }
+  /// Whether it can stand in for more reads.
   bool is_open() const { return lease_ && !lease_->is_wanted(); }
-  uint64_t file_bytes() const { return static_cast<uint64_t>(file_.st_size); }
+  uint64_t file_bytes() const { return file_->bytes(); }
   size_t shift() const { return shift_; }
   PageIndex pages() const { return static_cast<PageIndex>(used_.size()); }
 
@@ -49,7 +48,7 @@ class Import : private PageSet {
   JobContext& job_;
   DescriptorBudget::Ticket ticket_;
   size_t shift_;
-  struct stat file_{};
+  std::shared_ptr<OfferedFile> file_;
   std::optional<Lease> lease_;
   std::unique_ptr<PageSet> shared_;
   size_t fetching_ = 0;

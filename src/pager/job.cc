@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "pager/offers.h"
 #include "pager/report.h"
 
 namespace pagelend::pager {
@@ -74,20 +75,29 @@ void Job::claim(std::unique_ptr<Channel>& channel, uint64_t process) {
   attach(*found->second, std::move(channel));
 }
 
-void Job::offer_file(Channel& channel, uint64_t process, int file) {
-  const auto found = processes_.find(process);
-  std::shared_ptr<MappedFile> mapped = found != processes_.end() ? files_.open(file) : nullptr;
-  if (!mapped) return channel.refuse("the file cannot be paged");
-  channel.send({.kind = Kind::accepted}, {}, mapped->fd());
-  found->second->offer(std::move(mapped));
+void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file) {
+  channel->set_handler([](const Parcel*) {});
+  auto answer = [this, channel = std::move(channel), process](const auto& prepared) {
+    const auto found = processes_.find(process);
+    auto mapped = found != processes_.end() ? files_.open(prepared) : nullptr;
+    if (!mapped) return channel->refuse("the file cannot be paged");
+    channel->send({.kind = Kind::accepted}, {}, mapped->fd());
+    found->second->offer(std::move(mapped));
+  };
+  prepare_for_mapping(context_, std::move(file), lifetime_.guard(std::move(answer)));
 }
 
-void Job::offer_import(Channel& channel, uint64_t process, int file, size_t shift) {
-  const auto found = processes_.find(process);
-  auto imported = found != processes_.end() ? context_.slots.import(file, shift) : nullptr;
-  if (!imported) return channel.refuse("the file cannot be shared");
-  channel.send({.kind = Kind::accepted});
-  found->second->offer(std::move(imported));
+void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift) {
+  channel->set_handler([](const Parcel*) {});
+  auto answer = [this, channel = std::move(channel), process, shift](const auto& prepared) {
+    const auto found = processes_.find(process);
+    auto imported = found != processes_.end() ? context_.slots.import(prepared, shift) : nullptr;
+    if (!imported) return channel->refuse("the file cannot be shared");
+    channel->send({.kind = Kind::accepted});
+    found->second->offer(std::move(imported));
+  };
+  prepare_for_import(context_, std::move(file), context_.slots.imported_files(shift),
+                     lifetime_.guard(std::move(answer)));
 }
 
 // `pagelend run` holds each userfaultfd too, so that none closes before its process is dead.

@@ -2,6 +2,7 @@
 
 #include "pager/mapped_file.h"
 #include "pager/process.h"
+#include "store/lifetime.h"
 
 namespace pagelend::pager {
 
@@ -16,11 +17,12 @@ class Job {
   Job& operator=(const Job&) = delete;
   ~Job();
 
-  /// These answer an agent's message. The first two take the channel if they accept.
+  /// These answer an agent's message. The first two take the channel if they accept, and offers are
+  /// answered later.
   void join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program program);
   void claim(std::unique_ptr<Channel>& channel, uint64_t process);
-  void offer_file(Channel& channel, uint64_t process, int file);
-  void offer_import(Channel& channel, uint64_t process, int file, size_t shift);
+  void offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file);
+  void offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift);
   void note(std::string_view text) { context_.note(text); }
 
  private:
@@ -46,6 +48,7 @@ class Job {
   bool killed_ = false;
   Timer reap_;
   Timer linger_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

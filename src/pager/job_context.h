@@ -6,7 +6,7 @@
 #include "ahead/run_ahead.h"
 #include "core/cache.h"
 #include "pager/counters.h"
-#include "pager/descriptors.h"
+#include "pager/errands.h"
 #include "pager/leases.h"
 #include "pager/quota.h"
 #include "pager/slots.h"
@@ -24,6 +24,7 @@ struct PagerContext {
   SealOpener& seals;
   Leases leases = Leases(loop);
   DescriptorBudget descriptors;
+  Errands errands{loop, descriptors};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);
   PagerCounters counters;
   /// Charged pages of processes that cannot evict at present.

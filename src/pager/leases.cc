@@ -44,12 +44,8 @@ void Leases::check_all() {
 }
 
 Lease::Lease(Leases& leases, int file, std::function<void()> wanted)
-    : leases_(leases),
-      fd_(must(
-          open(fmt::format("/proc/self/fd/{}", file).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK),
-          "the node cannot open it")),
-      wanted_(std::move(wanted)) {
-  must(fcntl(fd(), F_SETLEASE, F_RDLCK), "its file system gives no read lease");
+    : leases_(leases), fd_(file), wanted_(std::move(wanted)) {
+  if (fcntl(fd(), F_GETLEASE) != F_RDLCK) throw std::system_error(EAGAIN, std::generic_category());
   leases_.leases_.insert(this);
 }
 

@@ -28,21 +28,22 @@ class Leases {
 /// A read lease: whoever opens the file for writing, or truncates it, waits until it is destroyed.
 class Lease {
  public:
-  /// Opens `file` anew. Throws std::system_error if the file is open for writing, or cannot be
-  /// leased. `wanted` is called from the loop when a writer appears, and must not destroy a lease.
+  /// Takes over the lease of `file`, which outlives it. Throws std::system_error if a writer has
+  /// appeared already. `wanted` is called from the loop when one does, and must not destroy a
+  /// lease.
   Lease(Leases& leases, int file, std::function<void()> wanted);
   Lease(const Lease&) = delete;
   Lease& operator=(const Lease&) = delete;
   ~Lease();
 
-  int fd() const { return fd_.get(); }
+  int fd() const { return fd_; }
   bool is_wanted() const { return is_wanted_; }
 
  private:
   friend class Leases;
 
   Leases& leases_;
-  Fd fd_;
+  int fd_;
   std::function<void()> wanted_;
   bool is_wanted_ = false;
 };

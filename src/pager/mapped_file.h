@@ -1,30 +1,27 @@
 #pragma once
 
-#include <sys/stat.h>
-
 #include <map>
 
 #include "pager/job_context.h"
+#include "pager/offered_file.h"
 #include "store/file_backing.h"
 
 namespace pagelend::pager {
 
 inline constexpr uint64_t kWorthSealingBytes = uint64_t{8} << 20U;
 
-/// Whether a descriptor from a job shows that its user may read a regular file.
-bool is_readable_file(int file, struct stat& status);
-std::string sealing_advice(int file, uint64_t bytes, std::string_view why_not);
+std::string sealing_advice(const OfferedFile& file);
 
 /// A file that a job has mapped read-only. Nobody can write it while this exists.
 class MappedFile {
  public:
-  /// Throws std::system_error if the file cannot be leased.
-  MappedFile(JobContext& job, int file, DescriptorBudget::Ticket ticket,
+  /// Throws std::system_error if a writer has appeared.
+  MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file, DescriptorBudget::Ticket ticket,
              std::function<void()> writer_appeared);
   ~MappedFile();
 
   PageSet& pages() { return *pages_; }
-  uint64_t bytes() const { return bytes_; }
+  uint64_t bytes() const { return file_->bytes(); }
   bool is_sealed() const { return !backing_; }
   int fd() const { return lease_.fd(); }
   /// A writer is waiting for every mapping of it to go back to the kernel.
@@ -39,12 +36,10 @@ class MappedFile {
 
   JobContext& job_;
   DescriptorBudget::Ticket ticket_;
-  std::string name_;
-  uint64_t bytes_;
+  std::shared_ptr<OfferedFile> file_;
   std::function<void()> writer_appeared_;
   Timer overdue_;
   Lease lease_;
-  std::string why_not_shared_;
   std::optional<FileBacking> backing_;
   std::unique_ptr<PageSet> pages_;
 };
@@ -55,14 +50,14 @@ class MappedFiles {
   MappedFiles(JobContext& job, std::function<void()> writer_appeared)
       : job_(job), writer_appeared_(std::move(writer_appeared)) {}
 
-  /// `file` comes from the job. Null, with a note in the job's report, if it cannot be paged.
-  std::shared_ptr<MappedFile> open(int file);
+  /// `file` has been prepared. Null, with a note in the job's report, if it cannot be paged.
+  std::shared_ptr<MappedFile> open(const std::shared_ptr<OfferedFile>& file);
   void note_unsealed() const;
 
  private:
   JobContext& job_;
   std::function<void()> writer_appeared_;
-  std::map<std::pair<dev_t, ino_t>, std::weak_ptr<MappedFile>> files_;
+  std::map<OfferedFile::Id, std::weak_ptr<MappedFile>> files_;
   size_t sweep_at_ = 64;
 };
 

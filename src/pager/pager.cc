@@ -71,8 +71,8 @@ void Pager::Lobby::accept_one() {
                 "the user has too many processes on the node");
     return;
   }
-  auto channel =
-      std::make_unique<Channel>(context_.loop, std::move(socket), peer, std::move(ticket));
+  auto channel = std::make_unique<Channel>(context_.loop, context_.errands, std::move(socket), peer,
+                                           std::move(ticket));
   channel->set_handler([this, key = channel.get()](Parcel* parcel) {
     std::unique_ptr<Channel>& visitor = visitors_.at(key);
     if (parcel != nullptr) on_message(visitor, *parcel);
@@ -101,14 +101,17 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
       return channel->send({.kind = Kind::accepted}, {}, device_.get());
     case Kind::join:
     case Kind::join_raw:
+      if (!pager::is_userfaultfd(parcel.fd.get()))
+        return channel->refuse("no userfaultfd reached the node");
       return job.join(channel, std::move(parcel.fd),
                       {message.number, message.kind == Kind::join_raw});
     case Kind::claim:
       return job.claim(channel, message.process);
     case Kind::offer_file:
-      return job.offer_file(*channel, message.process, parcel.fd.get());
+      return job.offer_file(std::move(channel), message.process, std::move(parcel.fd));
     case Kind::offer_import:
-      return job.offer_import(*channel, message.process, parcel.fd.get(), message.number);
+      return job.offer_import(std::move(channel), message.process, std::move(parcel.fd),
+                              message.number);
     case Kind::note:
       return job.note(parcel.text);
     default:

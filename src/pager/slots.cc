@@ -31,25 +31,36 @@ void Slots::release(Slot slot) {
   if (--imported_at(slot).references == 0) sweep_.no_later_than(job_.node.now() + kLinger);
 }
 
-std::shared_ptr<Slots::Imported> Slots::import(int file, size_t shift) {
-  struct stat status{};
-  if (shift >= kPageBytes || !is_readable_file(file, status)) return nullptr;
+std::set<OfferedFile::Id> Slots::imported_files(size_t shift) const {
+  std::set<OfferedFile::Id> files;
   for (const auto& [first, imported] : imports_) {
-    if (imported->import.serves(status, shift)) return imported;
+    const Import& import = imported->import;
+    if (import.is_open() && import.shift() == shift) files.insert(import.file_id());
   }
+  return files;
+}
+
+std::shared_ptr<Slots::Imported> Slots::import(const std::shared_ptr<OfferedFile>& file,
+                                               size_t shift) {
+  if (!file->why_not.empty() || shift >= std::min(kPageBytes, file->bytes())) return nullptr;
+  for (const auto& [first, imported] : imports_) {
+    const Import& import = imported->import;
+    if (import.is_open() && import.shift() == shift && import.file_id() == file->id())
+      return imported;
+  }
+  if (!file->why_unsealed.empty() && file->bytes() >= kWorthSealingBytes &&
+      unsealed_.size() < kMaxUnsealed) {
+    unsealed_.insert(sealing_advice(*file));
+  }
+  if (!file->seal || imports_.size() == kMaxImports) return nullptr;
   const Imported* last = imports_.empty() ? nullptr : imports_.rbegin()->second.get();
   const Slot first = last != nullptr ? last->first + last->import.pages() : kFirstImported;
-  const auto bytes = static_cast<uint64_t>(status.st_size);
-  if (imports_.size() == kMaxImports) return nullptr;
   sweep_.no_later_than(job_.node.now() + kLinger);
   try {
     auto imported = std::make_shared<Imported>(job_, file, shift, first);
     if (imported->import.pages() > std::numeric_limits<Slot>::max() - first) return nullptr;
     return imports_[first] = std::move(imported);
-  } catch (const std::runtime_error& error) {
-    if (*error.what() != '\0' && bytes >= kWorthSealingBytes && unsealed_.size() < kMaxUnsealed) {
-      unsealed_.insert(sealing_advice(file, bytes, error.what()));
-    }
+  } catch (const std::runtime_error&) {
     return nullptr;
   }
 }

@@ -14,7 +14,7 @@ class Slots {
 
   /// An import and the slot of its page 0. It lasts at least as long as this pointer.
   struct Imported {
-    Imported(JobContext& job, int file, size_t shift, Slot slot)
+    Imported(JobContext& job, const std::shared_ptr<OfferedFile>& file, size_t shift, Slot slot)
         : import(job, file, shift), first(slot) {}
     Import import;
     Slot first;
@@ -27,8 +27,10 @@ class Slots {
   void retain(Slot slot);
   void release(Slot slot);
 
-  /// `file` comes from the job. Null if it cannot be imported.
-  std::shared_ptr<Imported> import(int file, size_t shift);
+  /// `file` has been prepared. Null if it cannot be imported.
+  std::shared_ptr<Imported> import(const std::shared_ptr<OfferedFile>& file, size_t shift);
+  /// Those for which `import` needs no seal and no lease at present.
+  std::set<OfferedFile::Id> imported_files(size_t shift) const;
   /// Says in the job's report which of the files that it read would have been worth sealing.
   void note_unsealed();
 

@@ -30,16 +30,20 @@ uffdio_range kernel_range(Range range) { return {range.start, range.bytes()}; }
 
 }  // namespace
 
+bool is_userfaultfd(int fd) {
+  std::error_code unknown;
+  return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), unknown) ==
+         "anon_inode:[userfaultfd]";
+}
+
 // Evictions wait for madvise's events too, so most programs do without: their agent tells us.
 bool Userfault::enable(bool hear_of_madvise) {
-  std::error_code unknown;
-  const auto name = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd()), unknown);
   uffdio_api api{.api = UFFD_API,
                  .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP |
                              UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_THREAD_ID |
                              UFFD_FEATURE_PAGEFAULT_FLAG_WP};
   if (hear_of_madvise) api.features |= UFFD_FEATURE_EVENT_REMOVE;
-  return name == "anon_inode:[userfaultfd]" && ioctl(fd(), UFFDIO_API, &api) == 0;
+  return ioctl(fd(), UFFDIO_API, &api) == 0;
 }
 
 std::span<uffd_msg> Userfault::read(std::span<uffd_msg> room) {

@@ -58,4 +58,6 @@ class Userfault {
   Fd fd_;
 };
 
+bool is_userfaultfd(int fd);
+
 }  // namespace pagelend::pager

@@ -1,7 +1,10 @@
 #include "seal/format.h"
 
 #include <linux/magic.h>
+#include <sys/statvfs.h>
 #include <sys/vfs.h>
+
+#include <algorithm>
 
 #include "core/base/codec.h"
 #include "os/fd.h"
@@ -10,6 +13,16 @@ namespace pagelend {
 namespace {
 
 constexpr std::string_view kSuffix = ".pagelend-seal";
+
+/// NFS, Ceph, Lustre, GPFS and BeeGFS.
+constexpr std::array<int64_t, 5> kFileServers{NFS_SUPER_MAGIC, CEPH_SUPER_MAGIC, 0x0bd00bd0,
+                                              0x47504653, 0x19830326};
+
+struct statfs file_system_of(int file) {
+  struct statfs system{};
+  must(fstatfs(file, &system), "cannot examine its file system");
+  return system;
+}
 
 int64_t nanoseconds(const timespec& time) {
   return static_cast<int64_t>(static_cast<uint64_t>(time.tv_sec) * std::nano::den + time.tv_nsec);
@@ -39,10 +52,15 @@ bool is_seal_path(const std::filesystem::path& path) {
 }
 
 bool is_in_memory(int file) {
-  struct statfs system{};
-  must(fstatfs(file, &system), "cannot examine its file system");
-  return system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC ||
-         system.f_type == HUGETLBFS_MAGIC;
+  const auto type = file_system_of(file).f_type;
+  return type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC;
+}
+
+bool is_served_by_program(int file) { return file_system_of(file).f_type == FUSE_SUPER_MAGIC; }
+
+bool has_true_owners(int file) {
+  const struct statfs system = file_system_of(file);
+  return (system.f_flags & ST_NOSUID) == 0 || std::ranges::count(kFileServers, system.f_type) > 0;
 }
 
 size_t read_at(int file, uint64_t offset, MutableBytes out) {

@@ -67,6 +67,11 @@ bool is_seal_path(const std::filesystem::path& path);
 /// Whether the file's system keeps files in memory. Writing to one through a mapping can leave its
 /// ctime as it was, so it is never sealed.
 bool is_in_memory(int file);
+/// Whether it is on FUSE, whose server makes up owners, times and content as it likes.
+bool is_served_by_program(int file);
+/// Whether a file that claims to be root's is. Whatever a user may mount, such as a disk image, is
+/// mounted nosuid, since it can claim anything. A file server's word is taken all the same.
+bool has_true_owners(int file);
 
 /// Reads until `out` is full or the file ends. Throws std::system_error.
 size_t read_at(int file, uint64_t offset, MutableBytes out);

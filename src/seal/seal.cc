@@ -1,6 +1,8 @@
 #include "seal/seal.h"
 
 #include <fcntl.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
 
 namespace pagelend {
 namespace {
@@ -23,8 +25,11 @@ void require(bool condition, const char* otherwise) {
 }
 
 // Anybody may have put anything under the seal's name, so it is examined before it is opened.
+// A link on the way could lead through /proc to file systems that a user has mounted for
+// themselves.
 Fd open_seal(const std::filesystem::path& path, const struct stat& file, uid_t user) {
-  const Fd named(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+  const Fd named(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
   require(static_cast<bool>(named), "it has no seal");
   const struct stat seal = status_of(named.get());
   require(S_ISREG(seal.st_mode) && seal.st_dev == file.st_dev, "it has no seal");
@@ -39,10 +44,15 @@ Fd open_seal(const std::filesystem::path& path, const struct stat& file, uid_t u
 
 Seal::Seal(int file, uid_t user, uint64_t max_file_bytes)
     : file_path_(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file))) {
+  require(!is_served_by_program(file), "it is on FUSE, where no seal counts");
   const struct stat status = status_of(file);
   seal_ = open_seal(seal_path(file_path_), status, user);
   const struct stat seal = status_of(seal_.get());
   maker_ = seal.st_uid;
+  // The daemon or the job may have a view of its own, in which every mount is nosuid.
+  if (maker_ == 0 && !has_true_owners(seal_.get()) && !has_true_owners(file)) {
+    maker_ = user != 0 ? user : kRootAlone;
+  }
   require(read_all(seal_.get(), 0, std::span(&header_, 1)) && header_.magic == SealHeader::kMagic,
           kDamaged);
   require(header_.version == SealHeader::kVersion && header_.page_bytes == kPageBytes,

@@ -23,7 +23,9 @@ class Seal {
   /// a clause about the file, such as "it has no seal".
   Seal(int file, uid_t user, uint64_t max_file_bytes = SealLayout::kMaxFileBytes);
 
-  /// Root's seals are shared by all users, and anybody else's by that user alone.
+  /// Root's seals are shared by all users, and anybody else's by that user alone. One that only
+  /// claims to be root's counts as `user`'s own, or as kRootAlone's if that is root.
+  static constexpr uid_t kRootAlone = UINT32_MAX;
   uid_t maker() const { return maker_; }
   const Sha256& fingerprint() const { return header_.fingerprint; }
   uint64_t file_bytes() const { return header_.file.size; }

@@ -1,6 +1,5 @@
 #include "seal/sealed_files.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
 #include "seal/shifted_content.h"
@@ -15,9 +14,9 @@ constexpr uint64_t kMaxMemories = 256;
 /// A file whose pages are checked against its seal as they are read.
 class SealedContent final : public SharedContent {
  public:
-  SealedContent(FileDisk& disk, Fd file, std::shared_ptr<const Seal> seal,
+  SealedContent(Disk& disk, std::shared_ptr<DiskFile> file, std::shared_ptr<const Seal> seal,
                 const std::shared_ptr<Checker>& checker)
-      : file_(disk, disk.open_for_reading(std::move(file))),
+      : file_(disk, std::move(file)),
         state_(std::make_shared<State>(State{std::move(seal), checker})) {}
 
   bool vouched() const override { return state_->vouched; }
@@ -66,11 +65,12 @@ SealedFiles::SealedFiles(EventLoop& loop, FileDisk& disk, Memory& memory, Direct
       lend_(lend),
       checker_(std::make_shared<Checker>(loop)) {}
 
-SealOpener::Opened SealedFiles::open(int file, uid_t user, size_t shift) try {
-  if (!lend_) return {};
-  const auto seal =
-      std::make_shared<const Seal>(file, user, kMaxMemories * memory_.limit() * kPageBytes);
-  if (shift >= seal->file_bytes()) return {};
+uint64_t SealedFiles::max_file_bytes() const {
+  return lend_ ? kMaxMemories * memory_.limit() * kPageBytes : 0;
+}
+
+std::unique_ptr<PageSet> SealedFiles::open(std::shared_ptr<const Seal> seal,
+                                           std::shared_ptr<DiskFile> file, size_t shift) {
   std::vector<std::byte> subject;
   encode(seal->fingerprint(), subject);
   encode(seal->maker(), subject);
@@ -79,14 +79,11 @@ SealOpener::Opened SealedFiles::open(int file, uid_t user, size_t shift) try {
   const SetId name = std::bit_cast<std::array<SetId, 2>>(derive_key(key, "set id")).front();
   const auto pages = static_cast<PageIndex>(SealLayout{seal->file_bytes() - shift}.pages());
 
-  Fd own(must(fcntl(file, F_DUPFD_CLOEXEC, 0), "the node cannot open more files"));
   std::unique_ptr<SharedContent> content =
-      std::make_unique<SealedContent>(disk_, std::move(own), seal, checker_);
+      std::make_unique<SealedContent>(disk_, std::move(file), seal, checker_);
   if (shift != 0) content = std::make_unique<ShiftedContent>(memory_, std::move(content), shift);
-  return {.pages = directory_.open(Layout::id_of(name, pages), std::make_unique<AesPageCipher>(key),
-                                   std::move(content), seal->file_path().filename())};
-} catch (const std::runtime_error& error) {
-  return {.why_not = error.what()};
+  return directory_.open(Layout::id_of(name, pages), std::make_unique<AesPageCipher>(key),
+                         std::move(content), seal->file_path().filename());
 }
 
 }  // namespace pagelend

@@ -16,7 +16,9 @@ class SealedFiles final : public SealOpener {
   SealedFiles(EventLoop& loop, FileDisk& disk, Memory& memory, Directory& directory,
               std::function<Key()> cluster_key, bool lend);
 
-  Opened open(int file, uid_t user, size_t shift) override;
+  uint64_t max_file_bytes() const override;
+  std::unique_ptr<PageSet> open(std::shared_ptr<const Seal> seal, std::shared_ptr<DiskFile> file,
+                                size_t shift) override;
 
  private:
   FileDisk& disk_;

@@ -39,6 +39,7 @@ class Source {
     if (is_in_memory(fd())) {
       throw std::runtime_error("it is on a file system in memory, where a change can go unnoticed");
     }
+    if (is_served_by_program(fd())) throw std::runtime_error("it is on FUSE, where no seal counts");
     if (fcntl(fd(), F_SETLEASE, F_RDLCK) == 0) return;
     if (errno == EAGAIN) throw std::runtime_error("some process has it open for writing");
     if (errno == EACCES) throw std::runtime_error("only its owner or root can seal it");

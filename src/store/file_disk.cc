@@ -91,27 +91,18 @@ std::error_code perform(int fd, const Transfer& transfer) {
 
 class FileDisk::File : public DiskFile {
  public:
-  File(FileDisk& disk, Fd fd, bool drop_from_cache)
+  File(FileDisk& disk, std::shared_ptr<const Fd> fd, bool drop_from_cache)
       : loop_(disk.loop_),
         workers_(disk.workers_),
         fd_(std::move(fd)),
         drop_from_cache_(drop_from_cache) {}
-  File(const File&) = delete;
-  File& operator=(const File&) = delete;
-
-  // The last close of a large unlinked file takes as long as deleting it.
-  ~File() override {
-    if (const auto workers = workers_.lock()) {
-      workers->run([fd = std::make_shared<Fd>(std::move(fd_))] {});
-    }
-  }
 
   void start(const Transfer& transfer, DiskDone done) override {
     if (tracks_unsynced_) done = track(transfer, std::move(done));
     workers_.lock()->run([this, &transfer, done = std::move(done)] {
-      const std::error_code error = perform(fd_.get(), transfer);
+      const std::error_code error = perform(fd_->get(), transfer);
       if (drop_from_cache_) {
-        posix_fadvise(fd_.get(), static_cast<off_t>(transfer.offset),
+        posix_fadvise(fd_->get(), static_cast<off_t>(transfer.offset),
                       static_cast<off_t>(transfer.bytes()), POSIX_FADV_DONTNEED);
       }
       loop_.post([workers = workers_, done, error] {
@@ -127,7 +118,7 @@ class FileDisk::File : public DiskFile {
       const uint64_t lost_of_four = all ? 4 : random() % 5;
       for (size_t at = 0; at < written.bytes; at += kSectorBytes) {
         if (random() % 4 >= lost_of_four) continue;
-        const std::error_code error = discard(fd_.get(), written.offset + at, kSectorBytes);
+        const std::error_code error = discard(fd_->get(), written.offset + at, kSectorBytes);
         if (error) throw std::system_error(error, "cannot simulate a power loss");
       }
     }
@@ -158,7 +149,7 @@ class FileDisk::File : public DiskFile {
 
   EventLoop& loop_;
   std::weak_ptr<Workers> workers_;
-  Fd fd_;
+  std::shared_ptr<const Fd> fd_;
   bool drop_from_cache_;
   bool tracks_unsynced_ = false;
   uint64_t syncs_started_ = 0;
@@ -187,8 +178,14 @@ FileDisk::~FileDisk() { workers_->stop(); }
 
 int FileDisk::direct_flag() const { return model().simulated ? 0 : O_DIRECT; }
 
-std::shared_ptr<FileDisk::File> FileDisk::wrap(Fd file, bool drop_from_cache) {
-  return std::make_shared<File>(*this, std::move(file), drop_from_cache);
+// The last close of a large unlinked file takes as long as deleting it.
+std::shared_ptr<FileDisk::File> FileDisk::wrap(Fd file) {
+  const auto close_later = [weak = std::weak_ptr(workers_)](const Fd* fd) {
+    std::shared_ptr<const Fd> last(fd);
+    if (const auto workers = weak.lock()) workers->run([last = std::move(last)] {});
+  };
+  return std::make_shared<File>(
+      *this, std::shared_ptr<const Fd>(new Fd(std::move(file)), close_later), false);
 }
 
 Fd FileDisk::open_temporary() const {
@@ -198,19 +195,23 @@ Fd FileDisk::open_temporary() const {
                  folder_.string()));
 }
 
-std::shared_ptr<DiskFile> FileDisk::create_temporary() { return wrap(open_temporary(), false); }
+std::shared_ptr<DiskFile> FileDisk::create_temporary() { return wrap(open_temporary()); }
 
 // Users keep files where root cannot open them again, and on file systems without direct I/O.
-std::shared_ptr<DiskFile> FileDisk::open_for_reading(Fd file) {
-  if (model().simulated) return wrap(std::move(file), false);
-  Fd direct(
-      open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDONLY | O_DIRECT | O_CLOEXEC));
-  return direct ? wrap(std::move(direct), false) : wrap(std::move(file), true);
+Fd FileDisk::reopen(int file) const {
+  Fd own(open(fmt::format("/proc/self/fd/{}", file).c_str(),
+              O_RDONLY | O_CLOEXEC | O_NONBLOCK | direct_flag()));
+  return own ? std::move(own) : Fd(must(fcntl(file, F_DUPFD_CLOEXEC, 0), "cannot keep it open"));
+}
+
+std::shared_ptr<DiskFile> FileDisk::open_for_reading(std::shared_ptr<const Fd> file) {
+  const bool cached = (fcntl(file->get(), F_GETFL) & direct_flag()) != direct_flag();
+  return std::make_shared<File>(*this, std::move(file), cached);
 }
 
 std::shared_ptr<DiskFile> FileDisk::open_durable(const std::filesystem::path& path) {
   const int flags = O_RDWR | O_NOFOLLOW | O_CLOEXEC | direct_flag();
-  auto file = wrap(Fd(must(open(path.c_str(), flags), "cannot open {}", path.string())), false);
+  auto file = wrap(Fd(must(open(path.c_str(), flags), "cannot open {}", path.string())));
   if (model().simulated) {
     file->track_unsynced();
     std::erase_if(durable_files_, [](const auto& each) { return each.expired(); });

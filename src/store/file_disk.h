@@ -21,9 +21,11 @@ class FileDisk : public Disk {
 
   std::shared_ptr<DiskFile> create_temporary() override;
 
-  /// Reads somebody else's file. The descriptor's flags and position are left alone, so it may be
-  /// one that a job still uses. Throws std::system_error.
-  std::shared_ptr<DiskFile> open_for_reading(Fd file);
+  /// Opens somebody else's file again, for `open_for_reading`. It waits for the file's server, and
+  /// any thread may call it. Throws std::system_error.
+  Fd reopen(int file) const;
+  /// Leaves the descriptor's flags and position alone. The pointer is dropped on the loop's thread.
+  std::shared_ptr<DiskFile> open_for_reading(std::shared_ptr<const Fd> file);
 
   /// Reads, writes and syncs an existing file in `folder()`. Throws std::system_error.
   std::shared_ptr<DiskFile> open_durable(const std::filesystem::path& path);
@@ -35,7 +37,7 @@ class FileDisk : public Disk {
  private:
   class File;
 
-  std::shared_ptr<File> wrap(Fd file, bool drop_from_cache);
+  std::shared_ptr<File> wrap(Fd file);
   Fd open_temporary() const;
   int direct_flag() const;
 

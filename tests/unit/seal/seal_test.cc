@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/mount.h>
 
 #include <fstream>
 
@@ -60,6 +61,34 @@ class SealTest : public testing::Test {
   Timers timers;
   Memory memory{timers, 64, kPageBytes};
 };
+
+TEST_F(SealTest, OnAMountThatAUserCouldHaveMadeNoSealCountsAsRoots) {
+  if (unshare(CLONE_NEWNS) != 0) GTEST_SKIP() << "needs the right to mount";
+  ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+  ASSERT_EQ(mount(folder.c_str(), folder.c_str(), nullptr, MS_BIND, nullptr), 0);
+  const auto maker_for = [this](uid_t user) {
+    return Seal(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC)).get(), user).maker();
+  };
+  ASSERT_EQ(mount(nullptr, folder.c_str(), nullptr, MS_BIND | MS_REMOUNT, nullptr), 0);
+  EXPECT_EQ(maker_for(1000), 0);
+  ASSERT_EQ(mount(nullptr, folder.c_str(), nullptr, MS_BIND | MS_REMOUNT | MS_NOSUID, nullptr), 0);
+  EXPECT_EQ(maker_for(1000), 1000);
+  EXPECT_EQ(maker_for(0), Seal::kRootAlone);
+  umount(folder.c_str());
+}
+
+// The path of a file in a user's own mount namespace can lead back there by a link into /proc.
+TEST_F(SealTest, ASealIsNotLookedForBehindALink) {
+  if (unshare(CLONE_NEWNS) != 0) GTEST_SKIP() << "needs the right to mount";
+  ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
+  const Fd real(open(folder.c_str(), O_PATH | O_CLOEXEC));
+  const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(mount("none", folder.parent_path().c_str(), "tmpfs", 0, nullptr), 0);
+  fs::create_symlink(fmt::format("/proc/self/fd/{}", real.get()), folder);
+  EXPECT_TRUE(fs::exists(seal_path(path)));
+  EXPECT_THROW(Seal(file.get(), geteuid()), std::runtime_error);
+  umount(folder.parent_path().c_str());
+}
 
 TEST_F(SealTest, TheFingerprintDependsOnTheContentAlone) {
   const Sealed again = seal(path);

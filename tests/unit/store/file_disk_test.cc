@@ -76,7 +76,8 @@ TEST_P(FileDiskTest, AFileOfOddLengthEndsInZerosAndKeepsItsFlags) {
   std::ofstream(folder / "odd") << std::string(kPageBytes + 5, 'x');
   const Fd jobs(open((folder / "odd").c_str(), O_RDONLY));
   const int flags = fcntl(jobs.get(), F_GETFL);
-  const auto pages = read(disk.open_for_reading(Fd(dup(jobs.get()))), {1, 2});
+  const auto pages =
+      read(disk.open_for_reading(std::make_shared<Fd>(disk.reopen(jobs.get()))), {1, 2});
   EXPECT_TRUE(pages[0].intact && pages[1].intact);
   EXPECT_EQ(pages[0].frame.bytes()[4], std::byte{'x'});
   EXPECT_TRUE(all_zero(pages[0].frame.bytes().subspan(5)));

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "os/event_loop.h"
+#include "pager/descriptors.h"
+#include "store/workers.h"
+
+namespace pagelend::pager {
+
+/// Makes the system calls on users' files that the loop must not. Even `fstat` and `close` wait for
+/// ever if the file's server hangs. Each user has threads of their own, and holds up nobody else.
+/// The loop's thread calls all members. Destruction waits for the errands that have started.
+class Errands {
+ public:
+  /// Each errand counts as this many of its user's descriptors, which bounds their number.
+  static constexpr size_t kDescriptorsEach = 4;
+
+  Errands(EventLoop& loop, DescriptorBudget& descriptors)
+      : loop_(loop), descriptors_(descriptors) {}
+
+  bool has_room(uid_t user) const { return descriptors_.has_room(user, kDescriptorsEach); }
+
+  /// Runs `work` on another thread, and then `done` on the loop's.
+  void run(uid_t user, std::function<void()> work, std::function<void()> done = {});
+
+  /// The object is destroyed by an errand. Drop its pointers on the loop's thread.
+  template <class T>
+  std::shared_ptr<T> keep(uid_t user, T object) {
+    return {new T(std::move(object)), [this, user, alive = std::weak_ptr(alive_)](T* kept) {
+              alive.expired() ? delete kept : run(user, [kept] { delete kept; });
+            }};
+  }
+  void close(uid_t user, Fd file) {
+    if (file) keep(user, std::move(file));
+  }
+
+ private:
+  static constexpr size_t kThreadsOfUser = 16;
+
+  struct Unfinished {
+    DescriptorBudget::Ticket ticket;
+    std::function<void()> done;
+  };
+  struct Lane {
+    std::list<Unfinished> unfinished;
+    Workers workers{kThreadsOfUser};
+  };
+
+  EventLoop& loop_;
+  DescriptorBudget& descriptors_;
+  std::map<uid_t, Lane> lanes_;
+  std::shared_ptr<void> alive_ = std::make_shared<char>();
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "pager/job_context.h"
+#include "pager/offered_file.h"
+
+namespace pagelend::pager {
+
+/// Gets the file ready, or sets its `why_not`. It is called later, even if the job has gone.
+using Prepared = std::function<void(const std::shared_ptr<OfferedFile>&)>;
+
+void prepare_for_mapping(JobContext& job, Fd file, Prepared done);
+/// It is leased only if it has a seal, and is none of the `known` files.
+void prepare_for_import(JobContext& job, Fd file, std::set<OfferedFile::Id> known, Prepared done);
+
+/// The pages of a prepared file that has a seal, from byte `shift` on.
+std::unique_ptr<PageSet> open_shared(JobContext& job, const std::shared_ptr<OfferedFile>& file,
+                                     size_t shift);
+std::shared_ptr<DiskFile> open_content(JobContext& job, const std::shared_ptr<OfferedFile>& file);
+
+}  // namespace pagelend::pager

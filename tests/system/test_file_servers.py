@@ -1,0 +1,77 @@
+"""Files whose server may say anything, or nothing."""
+
+import os
+import random
+import subprocess
+import sys
+import zlib
+from pathlib import Path
+
+import pytest
+from pager_kit import run, run_job
+
+pytestmark = pytest.mark.skipif(
+    os.geteuid() != 0 or not os.access("/dev/fuse", os.R_OK), reason="needs root and FUSE"
+)
+
+CONTENT = random.Random(1).randbytes(10 * 2**20)
+SUM = f"{zlib.crc32(CONTENT)}\n"
+OPEN = "import mmap, sys, zlib; file = open(sys.argv[1], 'rb', 0); "
+WAYS = {
+    "map": OPEN + "print(zlib.crc32(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)))",
+    "read": OPEN + "print(zlib.crc32(file.read()))",
+}
+
+
+@pytest.fixture
+def cluster(start_cluster, work):
+    cluster = start_cluster(2, memory="32M", disk="none")
+    (work / "index").write_bytes(CONTENT)
+    cluster.call("seal", work / "index")
+    return cluster
+
+
+@pytest.fixture
+def mirror(cluster, work):
+    """mirror(*hangs) gives a server of `work`, in a mount namespace of its own, and its index."""
+    servers = []
+
+    def start(*hangs):
+        (work / "mount").mkdir()
+        script = Path(__file__).parent / "mirror_fs.py"
+        command = ["unshare", "--mount", sys.executable, script, work, work / "mount", *hangs]
+        server = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
+        servers.append(server)
+        if server.stdout.readline() != "ready\n":
+            pytest.skip("this machine lets nobody mount")
+        return server, f"/proc/{server.pid}/root{work}/mount/index"
+
+    yield start
+    for server in servers:
+        server.kill()
+        server.wait()
+
+
+def test_nothing_on_fuse_is_sealed_or_paged(cluster, mirror, program, work):
+    _, index = mirror()
+    assert "FUSE" in run([program, "seal", index]).stderr
+    done, report = run_job(cluster, work, [sys.executable, "-c", WAYS["map"], index])
+    assert done.stdout == SUM
+    assert any("index could not be paged: it is on FUSE" in note for note in report["notes"])
+    assert run_job(cluster, work, [sys.executable, "-c", WAYS["read"], index])[0].stdout == SUM
+    assert cluster.nodes()[0]["shared"] == []
+
+
+@pytest.mark.parametrize("way, operation", [("map", "statfs"), ("map", "flush"), ("read", "flush")])
+def test_a_hung_server_holds_up_no_other_job(cluster, mirror, work, ordinary_user, way, operation):
+    server, index = mirror(operation)
+    victim = subprocess.Popen(cluster.job(0, [sys.executable, "-c", WAYS[way], index]))
+    try:
+        assert server.stdout.readline() == "hung\n"
+        assert cluster.nodes()[0]["up"]
+        for user in ({}, ordinary_user):
+            job = cluster.job(0, [sys.executable, "-c", WAYS[way], work / "index"])
+            assert run(job, **user).stdout == SUM
+    finally:
+        server.kill()
+        victim.wait(60)

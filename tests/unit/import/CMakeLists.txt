@@ -1,0 +1,1 @@
+pagelend_test(import_test pagelend_node)
