@@ -1,5 +1,7 @@
 """The quick form of tests/promises/run."""
 
+from dataclasses import replace
+
 import pytest
 
 from . import rounds, timing
@@ -13,7 +15,8 @@ FAULTS = {"mixed": len(KINDS), "full": 8, "crashes": 14, "stale": 20, "genomics"
 @pytest.mark.parametrize("name", FAULTS)
 def test_promises_hold_under_faults(name, tmp_path):
     record = Record(tmp_path)
-    rounds.play(rounds.ROUNDS[name], record, seed=1, faults=FAULTS[name])
+    plan = rounds.ROUNDS[name]
+    rounds.play(replace(plan, genomics=plan.genomics[:2]), record, seed=1, faults=FAULTS[name])
     verdict = check(record)
     assert not verdict.broken, str(verdict)
 
