@@ -29,7 +29,8 @@ class Errands {
   template <class T>
   std::shared_ptr<T> keep(uid_t user, T object) {
     return {new T(std::move(object)), [this, user, alive = std::weak_ptr(alive_)](T* kept) {
-              alive.expired() ? delete kept : run(user, [kept] { delete kept; });
+              std::shared_ptr<T> last(kept);
+              if (!alive.expired()) run(user, [last = std::move(last)]() mutable { last.reset(); });
             }};
   }
   void close(uid_t user, Fd file) {
