@@ -2,7 +2,7 @@
 PYTHON := /usr/bin/python3 -B
 NEED := scripts/install-packages.sh
 
-.PHONY: build everything demo bench test lint package test-kernel clean
+.PHONY: build everything demo bench test fuzz lint package test-kernel clean
 
 build: build/build.ninja
 	cmake --build build --target pagelend
@@ -27,6 +27,10 @@ test: everything
 	ctest --test-dir build --parallel $$(nproc) --output-on-failure --output-junit ctest.xml
 	$(PYTHON) -m pytest --numprocesses $$(( ($$(nproc) + 3) / 4 )) --durations 10 \
 	    --junitxml build/pytest.xml
+
+fuzz:
+	@$(NEED) build fuzz
+	tests/fuzz/run $(or $(SECONDS_EACH),60) $(TARGETS)
 
 lint: build/build.ninja
 	@$(NEED) lint

@@ -1,0 +1,25 @@
+# With PAGELEND_FUZZ, libFuzzer drives each target. Otherwise it is a test on a fixed set of inputs.
+add_custom_target(fuzzers)
+
+function(pagelend_fuzzer name seeded_inputs)
+  add_executable(fuzz_${name} ${name}.cc)
+  target_include_directories(fuzz_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(fuzz_${name} PRIVATE ${ARGN})
+  add_dependencies(fuzzers fuzz_${name})
+  if(PAGELEND_FUZZ)
+    target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    target_sources(fuzz_${name} PRIVATE replay.cc)
+    add_test(NAME fuzz_${name}
+             COMMAND fuzz_${name} ${seeded_inputs} ${CMAKE_CURRENT_SOURCE_DIR}/inputs/${name})
+  endif()
+endfunction()
+
+pagelend_fuzzer(admin 500 pagelend_node)
+pagelend_fuzzer(config 5000 pagelend_config pagelend_wire)
+pagelend_fuzzer(datagrams 1000 pagelend_wire)
+pagelend_fuzzer(jobs 60 pagelend_node)
+pagelend_fuzzer(messages 300 pagelend_sim_world)
+pagelend_fuzzer(nbd 500 pagelend_nbd)
+pagelend_fuzzer(seal 1000 pagelend_seal)
+pagelend_fuzzer(volume 300 pagelend_store GTest::gtest)
