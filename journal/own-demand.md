@@ -1,0 +1,42 @@
+# Giving way to programs that pagelend did not start
+
+Hosted pages are `MADV_FREE`, so the kernel can always take them, and nobody is killed. But a page
+taken that way turns to zeros silently: its owner wastes a round trip on it, and the lender goes on
+offering memory that it has not got. So a real node also watches the machine and drops pages itself.
+
+## What to watch
+
+- `MemFree` is near zero on any machine that has read files, so a node would never lend.
+- Pressure stall information reports harm that has already been done.
+- `MemAvailable` less `Mapped` is what I chose. Lazily freed pages count as available, so the figure
+  does not move as guests come and go, and there is no loop to tune. In Linux 6.1 it stayed between
+  562 and 582 MB while the hosted pages grew from 81 to 364 MB. Mapped files are taken off because a
+  plain `kraken2 --memory-mapping` has all its demand there.
+
+The same sum is made for each cgroup limit above the daemon. The interval is the margin divided by
+8 GB/s, from 20 ms to 1 s. An idle node, with this watch, uses 0.05% of a core.
+
+## What it does
+
+`tests/kernel/in_guest.py`, on Debian's 6.1 in an emulated guest of 900 MB, on the shared machine at
+a load of 40 to 100. The lender hosts about 350 MB, and a plain program touches all but 150 MB of
+what was available. Stopping the daemon gives the design without a watch.
+
+| Huge pages | Daemon | Empty lender (3 runs) | Full lender | Zeroed pages fetched |
+|---|---|---|---|---|
+| never | running | 4.3 to 8.7 s | 4.3 s | 0 |
+| never | stopped | 4.9 to 8.4 s | 4.9 s | 16,127 |
+| always | running | 2.7 to 5.5 s | **21.1 s**, and 23.9 s in another guest | 0 |
+| always | stopped | 3.0 to 4.6 s | 3.6 s, and 4.3 s in another guest | 14,736 |
+
+The program was never killed, and the owner's heap was right each time. The watch does its job: the
+kernel reclaimed nothing, and no fetch was wasted.
+
+## Open: the third row
+
+I blamed the loss of huge pages, since guests are dropped 8 KB at a time. That is wrong, or not all:
+70 of 263 huge faults fell back with the daemon running, but 144 did with it stopped, which was fast.
+There was no compaction stall, major fault or reclaim. The time is the program's own CPU, mostly in
+its last third. It may be the emulator, which is very slow to write to memory that once held code,
+but I have not shown that. KVM did not boot a guest on this machine. The target of 10% has to be
+measured on a real VM with huge pages on, and is not yet met by any figure here.
