@@ -29,7 +29,8 @@ what was available. Stopping the daemon gives the design without a watch.
 | always | running | 2.7 to 5.5 s | **21.1 s**, and 23.9 s in another guest | 0 |
 | always | stopped | 3.0 to 4.6 s | 3.6 s, and 4.3 s in another guest | 14,736 |
 
-The program was never killed, and the owner's heap was right each time. The watch does its job: the
+The program was never killed. The owner's heap was right in the five guests that got as far as
+checking it; the 3.6 s one ran out of time first. The watch does its job: the
 kernel reclaimed nothing, and no fetch was wasted.
 
 ## Open: the third row
