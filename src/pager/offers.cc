@@ -44,7 +44,7 @@ std::unique_ptr<PageSet> open_shared(JobContext& job, const std::shared_ptr<Offe
 }
 
 std::shared_ptr<DiskFile> open_content(JobContext& job, const std::shared_ptr<OfferedFile>& file) {
-  return job.node.disk.open_for_reading({file, &file->content});
+  return job.node.disk.open_for_reading({file, &file->content}, file->status.st_dev);
 }
 
 }  // namespace pagelend::pager

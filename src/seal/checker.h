@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "os/event_loop.h"
 #include "seal/seal.h"
@@ -26,7 +27,8 @@ class Checker {
       tasks_.erase(task);
       finished.done(std::move(finished.pages), std::move(finished.verdicts));
     });
-    workers_.run([this, &each = *task, finish] {
+    Workers& workers = workers_.try_emplace(task->seal->device(), kThreads).first->second;
+    workers.run([this, &each = *task, finish] {
       each.verdicts = each.seal->check(each.pages);
       loop_.post(finish);
     });
@@ -46,7 +48,8 @@ class Checker {
   EventLoop& loop_;
   std::list<Task> tasks_;
   Lifetime lifetime_;
-  Workers workers_{kThreads};
+  /// For each of the daemon's mounts that has seals, since a file server may hang.
+  std::map<dev_t, Workers> workers_;
 };
 
 }  // namespace pagelend

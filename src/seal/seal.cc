@@ -48,6 +48,7 @@ Seal::Seal(int file, uid_t user, uint64_t max_file_bytes)
   const struct stat status = status_of(file);
   seal_ = open_seal(seal_path(file_path_), status, user);
   const struct stat seal = status_of(seal_.get());
+  device_ = seal.st_dev;
   maker_ = seal.st_uid;
   // The daemon or the job may have a view of its own, in which every mount is nosuid.
   if (maker_ == 0 && !has_true_owners(seal_.get()) && !has_true_owners(file)) {

@@ -28,6 +28,7 @@ class Seal {
   static constexpr uid_t kRootAlone = UINT32_MAX;
   uid_t maker() const { return maker_; }
   const Sha256& fingerprint() const { return header_.fingerprint; }
+  dev_t device() const { return device_; }
   uint64_t file_bytes() const { return header_.file.size; }
   const std::filesystem::path& file_path() const { return file_path_; }
 
@@ -42,6 +43,7 @@ class Seal {
   std::filesystem::path file_path_;
   Fd seal_;
   uid_t maker_ = 0;
+  dev_t device_ = 0;
   SealHeader header_;
   std::vector<Sha256> groups_;
 };

@@ -55,10 +55,11 @@ Disk::Disk(Timers& timers, const DiskModel& model)
 void Disk::submit(std::shared_ptr<DiskFile> file, Transfer transfer,
                   std::shared_ptr<const Precedence> precedence, DiskDone done) {
   PL_CHECK(transfer.pieces.size() <= Transfer::kMaxPieces);
+  Disk& disk = file->elsewhere != nullptr ? *file->elsewhere : *this;
   Request request{std::move(file), std::move(transfer), std::move(precedence), std::move(done),
                   timers_.now()};
-  (request.urgent_read() ? faults_waiting_ : waiting_).push_back(std::move(request));
-  start_waiting();
+  (request.urgent_read() ? disk.faults_waiting_ : disk.waiting_).push_back(std::move(request));
+  disk.start_waiting();
 }
 
 void Disk::start_waiting() {

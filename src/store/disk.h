@@ -51,6 +51,9 @@ class DiskFile {
 
   /// Calls `done` once on the core's thread, perhaps before returning. `transfer` lasts until then.
   virtual void start(const Transfer& transfer, DiskDone done) = 0;
+
+  /// The queue for its requests, if it is not on the disk that they are submitted to.
+  class Disk* elsewhere = nullptr;
 };
 
 /// What a request costs on top of what the machine takes. The default is a real disk.

@@ -164,6 +164,9 @@ FileDisk::FileDisk(EventLoop& loop, std::filesystem::path folder, const DiskMode
   if (std::filesystem::create_directories(folder_)) {
     std::filesystem::permissions(folder_, std::filesystem::perms::owner_all);
   }
+  struct stat status{};
+  must(stat(folder_.c_str(), &status), "cannot examine {}", folder_.string());
+  device_ = status.st_dev;
   // A file system that cannot hold a job's heap is found now, and not hours into the first job.
   // One that is merely full must not keep the node from serving its volumes and lending.
   try {
@@ -172,6 +175,16 @@ FileDisk::FileDisk(EventLoop& loop, std::filesystem::path folder, const DiskMode
     if (error.code() == std::errc::invalid_argument || error.code() == std::errc::not_supported)
       throw;
   }
+}
+
+FileDisk::FileDisk(EventLoop& loop)
+    : Disk(loop.timers(), {}), loop_(loop), workers_(std::make_shared<Workers>(kMaxThreads)) {}
+
+FileDisk& FileDisk::disk_of(dev_t device) {
+  if (model().simulated || device == device_) return *this;
+  auto& other = others_[others_.contains(device) || others_.size() < kMaxOtherDevices ? device : 0];
+  if (!other) other.reset(new FileDisk(loop_));
+  return *other;
 }
 
 FileDisk::~FileDisk() { workers_->stop(); }
@@ -204,9 +217,13 @@ Fd FileDisk::reopen(int file) const {
   return own ? std::move(own) : Fd(must(fcntl(file, F_DUPFD_CLOEXEC, 0), "cannot keep it open"));
 }
 
-std::shared_ptr<DiskFile> FileDisk::open_for_reading(std::shared_ptr<const Fd> file) {
+std::shared_ptr<DiskFile> FileDisk::open_for_reading(std::shared_ptr<const Fd> file,
+                                                     std::optional<dev_t> device) {
   const bool cached = (fcntl(file->get(), F_GETFL) & direct_flag()) != direct_flag();
-  return std::make_shared<File>(*this, std::move(file), cached);
+  FileDisk& disk = disk_of(device.value_or(device_));
+  auto opened = std::make_shared<File>(disk, std::move(file), cached);
+  opened->elsewhere = &disk;
+  return opened;
 }
 
 std::shared_ptr<DiskFile> FileDisk::open_durable(const std::filesystem::path& path) {

@@ -25,7 +25,10 @@ class FileDisk : public Disk {
   /// any thread may call it. Throws std::system_error.
   Fd reopen(int file) const;
   /// Leaves the descriptor's flags and position alone. The pointer is dropped on the loop's thread.
-  std::shared_ptr<DiskFile> open_for_reading(std::shared_ptr<const Fd> file);
+  /// On a real disk, each other `device` has its own queue and threads, so that a file server that
+  /// hangs holds up its readers alone.
+  std::shared_ptr<DiskFile> open_for_reading(std::shared_ptr<const Fd> file,
+                                             std::optional<dev_t> device = {});
 
   /// Reads, writes and syncs an existing file in `folder()`. Throws std::system_error.
   std::shared_ptr<DiskFile> open_durable(const std::filesystem::path& path);
@@ -37,12 +40,20 @@ class FileDisk : public Disk {
  private:
   class File;
 
+  /// Further devices share one queue.
+  static constexpr size_t kMaxOtherDevices = 32;
+
+  explicit FileDisk(EventLoop& loop);
+  FileDisk& disk_of(dev_t device);
+
   std::shared_ptr<File> wrap(Fd file);
   Fd open_temporary() const;
   int direct_flag() const;
 
   EventLoop& loop_;
   std::filesystem::path folder_;
+  dev_t device_ = 0;
+  std::map<dev_t, std::unique_ptr<FileDisk>> others_;
   std::vector<std::weak_ptr<File>> durable_files_;
   /// Expires with the disk. Files and posted results may outlive it.
   std::shared_ptr<Workers> workers_;

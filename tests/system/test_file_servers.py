@@ -75,3 +75,34 @@ def test_a_hung_server_holds_up_no_other_job(cluster, mirror, work, ordinary_use
     finally:
         server.kill()
         victim.wait(60)
+
+
+def test_reads_that_hang_leave_a_real_nodes_disk_to_the_others(make_site, mirror, work):
+    """An overlay hides that its layer is on FUSE, so its files are paged, as on NFS."""
+    site = make_site(1, memory="512M")
+    with open(work / "big", "wb") as file:
+        file.truncate(2**30)
+    server, _ = mirror("read")
+    for name in ("empty", "overlay"):
+        (work / name).mkdir()
+    layers = f"lowerdir={work}/mount:{work}/empty"
+    mount = ["mount", "-t", "overlay", "-o", layers, "none", work / "overlay"]
+    assert run(["nsenter", "--mount", "--target", server.pid, *mount]).returncode == 0
+    script = """
+import ctypes, mmap, sys, threading
+file = open(sys.argv[1], "rb")
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+start = libc.mmap(None, 2**30, mmap.PROT_READ, mmap.MAP_PRIVATE, file.fileno(), ctypes.c_long(0))
+for at in range(start, start + 2**30, 2**24):
+    threading.Thread(target=libc.strlen, args=[ctypes.c_void_p(at)]).start()
+"""
+    big = f"/proc/{server.pid}/root{work}/overlay/big"
+    victim = subprocess.Popen(site.job(0, [sys.executable, "-c", script, big]))
+    try:
+        assert server.stdout.readline().startswith("hung")
+        job = site.job(0, [sys.executable, "-c", WAYS["map"], work / "index"])
+        assert run(job).stdout == SUM
+    finally:
+        server.kill()
+        victim.wait(60)
