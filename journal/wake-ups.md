@@ -61,3 +61,22 @@ arriving on several in no order, and was not built.
 ## Wrong guess
 
 Keeping the job's core awake was expected to gain as much as keeping the node's. It gains 0 to 11 µs.
+
+## A sequential pass
+
+With its window full, the owner asked for four more pages each time that four arrived, and woke a
+lender for each request. Passes over 300 MiB on three 8-core VMs, in MB/s that the job saw. Runs of
+one setting differ by up to a fifth, so only the larger steps mean something.
+
+| Option | MB/s |
+|---|---|
+| As it was | 889, 943, 965, 943, 810, 872 |
+| Ask once 32 pages fit | 1,053, 1,135, 785 |
+| And a window of 256 | 930, 1,062, 829 |
+| Ask once 32 fit, and read 372 pages ahead instead of 256 | 1,080, 792, 859 |
+| All three | 1,104, 1,050, 1,044 |
+| The second and fourth, with mimalloc | 1,150, 1,135, 1,190 |
+
+The owner now asks once a quarter of its window is free, and reads ahead a 24th of its memory.
+mimalloc was the clearest gain, and was rejected: it added 2 to 3.5 MB to a busy node, which took it
+over the 10 MB that code and tables may have.

@@ -48,7 +48,9 @@ void FetchClient::make_ready(Ticket ticket, Request& request) {
 }
 
 void FetchClient::send_ready() {
-  for (; window_.open() && !held_back_.empty(); held_back_.pop_front()) hurry(held_back_.front());
+  if (window_.wide_open(held_back_.size())) {
+    for (; window_.open() && !held_back_.empty(); held_back_.pop_front()) hurry(held_back_.front());
+  }
   send_.cancel();
   while (!ready_.empty()) {
     // Each pass takes the first request and those that can share its message.

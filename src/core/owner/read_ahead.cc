@@ -19,7 +19,7 @@ constexpr int64_t kMaxSkippedWindows = 8;
 }  // namespace
 
 ReadAhead::ReadAhead(size_t memory_pages)
-    : max_window_(std::clamp<int64_t>(static_cast<int64_t>(memory_pages / 32), 1, 256)) {}
+    : max_window_(std::clamp<int64_t>(static_cast<int64_t>(memory_pages / 24), 1, 512)) {}
 
 ReadAhead::Pages ReadAhead::on_fault(int64_t page) {
   ++faults_;

@@ -11,6 +11,8 @@ namespace pagelend {
 class Window {
  public:
   bool open() const { return in_flight_ < size_; }
+  /// Whether it has room for these pages, or for enough of them to be worth a message.
+  bool wide_open(size_t pages) const { return in_flight_ + std::min(pages, size_ / 4) <= size_; }
   void sent(size_t pages) { in_flight_ += pages; }
   void finished(size_t pages) { in_flight_ -= pages; }
 

@@ -38,7 +38,7 @@ TEST(ReadAhead, FollowsInterleavedStrides) {
     reader.touch(200'000 + 5 * i);
   }
   EXPECT_LE(reader.unforeseen, 9);
-  EXPECT_LE(reader.fetched_ahead, 3 * (2000 + 256));
+  EXPECT_LE(reader.fetched_ahead, 3 * (2000 + 8192 / 24));
 }
 
 TEST(ReadAhead, FetchesAgainWhatWasLostBeforeItsUse) {
