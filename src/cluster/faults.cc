@@ -1,12 +1,15 @@
 #include "cluster/faults.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 
 #include <thread>
 
 #include "admin/client.h"
 #include "cluster/processes.h"
 #include "config/text_file.h"
+#include "os/fd.h"
 
 template <>
 struct nlohmann::adl_serializer<pagelend::Duration> {
@@ -28,6 +31,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeFaults, network, disk)
 namespace {
 
 constexpr Duration kAnnounceTimeout = 30s;
+
+/// Two commands that each change a part of a node's faults must not undo each other.
+Fd lock_faults(const ClusterLayout& layout) {
+  const std::string& dir = layout.dir().native();
+  Fd folder(must(open(dir.c_str(), O_RDONLY | O_CLOEXEC), "cannot open {}", dir));
+  must(flock(folder.get(), LOCK_EX), "cannot lock {}", dir);
+  return folder;
+}
 
 void save_faults(const ClusterLayout& layout, size_t node, const NodeFaults& faults) {
   replace_text_file(layout.faults_file(node), to_text(faults), 0644);
@@ -58,7 +69,7 @@ NodeFaults load_faults(const ClusterLayout& layout, size_t node) {
 
 void set_faults(const ClusterLayout& layout, const std::vector<size_t>& nodes, NodeFaults faults) {
   const uint64_t seed = faults.network.seed;
-  for (const size_t node : nodes) {
+  for (const Fd lock = lock_faults(layout); const size_t node : nodes) {
     const NetworkFaults old = load_faults(layout, node).network;
     faults.network.cut_to = old.cut_to;
     faults.network.cut_from = old.cut_from;
@@ -76,7 +87,7 @@ void partition(const ClusterLayout& layout, const std::vector<std::vector<size_t
     return one_way ? side_of[from] < side_of[to] : side_of[from] != side_of[to];
   };
   const std::vector<size_t> nodes = layout.all_nodes();
-  for (const size_t node : nodes) {
+  for (const Fd lock = lock_faults(layout); const size_t node : nodes) {
     NodeFaults faults = load_faults(layout, node);
     faults.network.cut_to.clear();
     faults.network.cut_from.clear();

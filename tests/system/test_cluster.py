@@ -137,6 +137,18 @@ def test_faults_begin_and_end(start_cluster):
     wait_for_members(cluster, [2, 2])
 
 
+def test_a_heal_does_not_undo_a_fault_that_is_set_meanwhile(start_cluster):
+    cluster = start_cluster(2)
+    with ThreadPoolExecutor(4) as pool:
+        for failing in [True, False] * 60:
+            healing = [pool.submit(cluster.heal) for _ in range(4)]
+            cluster.fault(0, fail_writes=failing)
+            for heal in healing:
+                heal.result()
+            faults = json.loads((cluster.dir / "node0" / "faults.json").read_text())
+            assert faults["disk"]["fail_writes"] == failing
+
+
 def test_a_disk_lasts_until_it_is_wiped_however_long_the_path(start_cluster, work):
     cluster = start_cluster(1, folder=work / ("long " * 30) / ("ü" * 60), disk="none")
     uri = cluster.create_volume(0, "kept", "1M")
