@@ -29,10 +29,15 @@ The first version caught one mutant of four.
 | Finding | How | Outcome |
 |---|---|---|
 | After `fork`, a job was charged twice its node's memory: 30.9 MiB of 16. | Every forking job | Fixed: a fork waits for room. |
-| A volume that opened while its disk failed writes stayed read-only while it had clients. It was first reported as lasting until a restart, from the log alone; a direct test corrected that. | Twice in 4,200 faults | Open. |
-| A node's own pages passed its limit by 1 to 112 pages. | 13 answers of `status` in 4,200 faults | Open. |
-| `cluster partition` and `heal` fail if a node dies meanwhile. | About once in 2,500 faults | Open. |
+| A volume that opened while its disk failed writes stayed read-only while it had clients. It was first reported as lasting until a restart, from the log alone; a direct test corrected that. | Twice in 4,200 faults | Fixed, and the fault `bad-start` added. |
+| A node's own pages passed its limit by 1 to 112 pages. | 13 answers of `status` in 4,200 faults | Three causes fixed: two double charges, and scouts started without room. Not seen in the next 2,200 faults. |
+| `cluster partition` and `heal` fail if a node dies meanwhile. | About once in 2,500 faults | Fixed. |
+| A `heal` brought back a disk fault that `cluster fault` ended in the same millisecond. | 15 jobs ended with no fault on record | Fixed with a lock. |
 | With `--corrupt-reads`, a job reads wrong bits from an unsealed mapped file. | 3 jobs in 4,200 faults | A stated limit, since a first read has nothing to be checked against. The checker counts exactly this case apart. |
+
+The counts above are from three seeds on three 8-core machines, whose time of day jumped 290 times
+meanwhile. Those runs had 31.9 million job reads, 2.6 million volume reads and 376 deaths of a volume's
+owner, and no old version or lost write.
 
 ## Timing
 
