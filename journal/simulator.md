@@ -35,10 +35,12 @@ catch it. That is still rare, since an old push must arrive after a newer one at
 |---|---|
 | Every miss goes to disk in an idle cluster (5 seeds of 2,000) | A lender that had been silent was never used again, if its first answer was to a lease, or if its link was forgotten first. |
 | A client stalls (half the seeds, once sealed files came in) | Eviction paused when a sixteenth of memory was neither resident nor free, taking it to be on its way to disk. A bulk read's charges are not. |
-| A client stalls (1 seed in 20,000) | A volume with a failed sync pinned pages, a bulk read's charge no longer fit, and all faults queued behind it. |
+| A client stalls (7 seeds of 100,000) | A volume with a failed sync pinned pages, a bulk read's charge no longer fit, and all faults queued behind it. |
 | A new job's misses go to disk for eight epochs | Pages of a sealed file that nobody read any more made memory count as scarce. Unused sets now make way. |
 
-No seed has given a wrong byte, a lost write or a missed deadline.
+Seeds 1 to 100,000 ran at commit b95c063. None gave a wrong byte, a lost write or a missed deadline.
+Seven stalled as above. They pass since 813373b, and a unit test keeps the case. The whole set was
+not run again.
 
 ## Where the checkers were wrong
 

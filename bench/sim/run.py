@@ -21,6 +21,7 @@ POLICIES = {
     "lend-off": "tab:red",
 }
 DEMANDS = [50, 80, 100, 120]
+STARTING_S = 3  # Until then jobs are starting, and nodes that will be full still lend.
 Result = dict[str, Any]
 
 
@@ -80,8 +81,8 @@ def herding(args: argparse.Namespace) -> None:
     _, (bars, fill, waste) = plt.subplots(1, 3, figsize=(13, 4))
     draw_bars(bars, results)
     for name, result in results.items():
-        seconds = result["pagelend"]["seconds"]
-        times = range(1, len(seconds) + 1)
+        seconds = result["pagelend"]["seconds"][STARTING_S:]
+        times = range(STARTING_S + 1, STARTING_S + len(seconds) + 1)
         fill.plot(times, [100 * each["live"] / each["idle"] for each in seconds], label=name)
         wasted = [each["refused"] + each["dropped_within_epoch"] for each in seconds]
         pushed = [max(each["refused"] + each["accepted"], 1) for each in seconds]
