@@ -69,7 +69,7 @@ NodeFaults load_faults(const ClusterLayout& layout, size_t node) {
 
 void set_faults(const ClusterLayout& layout, const std::vector<size_t>& nodes, NodeFaults faults) {
   const uint64_t seed = faults.network.seed;
-  for (const Fd lock = lock_faults(layout); const size_t node : nodes) {
+  for ([[maybe_unused]] const Fd lock = lock_faults(layout); const size_t node : nodes) {
     const NetworkFaults old = load_faults(layout, node).network;
     faults.network.cut_to = old.cut_to;
     faults.network.cut_from = old.cut_from;
@@ -87,7 +87,7 @@ void partition(const ClusterLayout& layout, const std::vector<std::vector<size_t
     return one_way ? side_of[from] < side_of[to] : side_of[from] != side_of[to];
   };
   const std::vector<size_t> nodes = layout.all_nodes();
-  for (const Fd lock = lock_faults(layout); const size_t node : nodes) {
+  for ([[maybe_unused]] const Fd lock = lock_faults(layout); const size_t node : nodes) {
     NodeFaults faults = load_faults(layout, node);
     faults.network.cut_to.clear();
     faults.network.cut_from.clear();
