@@ -17,10 +17,17 @@ constexpr size_t kMaxThreads = 32;
 // The kernel's cache answers at once, so more threads would only cost memory.
 constexpr size_t kMaxSimulatedThreads = 4;
 
-// Where gaps are read to and written from. Both stay untouched, and so cost nothing, until needed.
 constexpr size_t kGapBytes = size_t{64} << 10U;
-alignas(kSectorBytes) std::array<std::byte, kGapBytes> junk;   // NOLINT(*-non-const-global-*)
-alignas(kSectorBytes) std::array<std::byte, kGapBytes> zeros;  // NOLINT(*-non-const-global-*)
+struct alignas(kSectorBytes) Gap {
+  std::array<std::byte, kGapBytes> bytes;
+};
+
+/// Where gaps are read to or written from. It stays untouched, and so costs nothing, until needed.
+std::byte* gap_for(Kind kind) {
+  static Gap zeros;
+  thread_local const auto junk = std::make_unique_for_overwrite<Gap>();
+  return (kind == Kind::read ? *junk : zeros).bytes.data();
+}
 
 std::error_code error_of(int64_t result) {
   return {result < 0 ? errno : 0, std::generic_category()};
@@ -28,7 +35,7 @@ std::error_code error_of(int64_t result) {
 
 std::vector<iovec> vectors_of(const Transfer& transfer) {
   std::vector<iovec> vectors;
-  std::byte* gap = transfer.kind == Kind::read ? junk.data() : zeros.data();
+  std::byte* gap = gap_for(transfer.kind);
   for (const Transfer::Piece& piece : transfer.pieces) {
     if (piece.data != nullptr) {
       vectors.push_back({piece.data, piece.bytes});
