@@ -69,6 +69,11 @@ struct Node {
     own->evicted(index, cache.memory.copy_to_frame(page), 0);
   }
 
+  void demand(size_t pages) {
+    cache.memory.release(std::exchange(demanded, pages));
+    cache.memory.force_charge(pages);
+  }
+
   sim::Host host;
   sim::CheapCipher cipher{host.peer().boot.low};
   Cache cache{host.context(),
@@ -85,6 +90,7 @@ struct Node {
                                                      std::make_unique<sim::CheapCipher>(9),
                                                      std::make_unique<SharedFile>(disk), "index");
   size_t faults = 0;
+  size_t demanded = 0;
   std::optional<PageIndex> to_evict;
   Timer next{host.context().timers, [this] {
                if (const auto index = std::exchange(to_evict, {})) evict(*index);
@@ -103,11 +109,13 @@ class Cluster {
     };
     for (sim::NodeIndex node = 0; node < kNodes; ++node) restart(node);
     world_.run_for(3 * kEpoch);
+    PL_CHECK(nodes_[0]->cache.owner.counters().pushed > 0 && latest_.contains(Announce::kType));
   }
 
   void step(Input& input) {
     if (input.one_in(32)) restart(input.below(kNodes));
     if (input.one_in(32)) nodes_[input.below(kNodes)]->cache.epochs.drain(input.one_in(2));
+    if (input.one_in(16)) nodes_[input.below(kNodes)]->demand(input.one_of({0, 700, 850, 900}));
     if (input.one_in(4)) world_.run_for(static_cast<int>(input.below(256)) * 1ms);
     size_t which = input.below(std::tuple_size_v<AllMessages>);
     std::apply([&](auto... message) { ((which-- == 0 ? forge(message, input) : void()), ...); },
@@ -140,6 +148,9 @@ class Cluster {
     }
     if constexpr (requires { message.set; }) {
       if (!message.set || input.one_in(8)) message.set = a_set(input);
+    }
+    if constexpr (requires { message.shard; }) {
+      if (!message.shard.set) message.shard.set = a_set(input);
     }
     distort(message, input, peers_);
     confine(message);
