@@ -47,4 +47,4 @@ not run again.
 - The deadline was judged in the middle of the turn in which a paused node caught up.
 - A volume's read may see a write that is not yet answered. That is allowed, since they overlap.
 - The last job assumed an empty cluster, but shared pages rightly outlive their readers. They are
-  dropped before it now, so the trials do not check how fast they make way.
+  dropped before it now. That is weaker, so `tests/unit/directory/repair_test.cc` checks that they make way.
