@@ -4,12 +4,27 @@
 #include "agent/link.h"
 
 namespace pagelend::agent {
+namespace {
 
 using Kind = job::Call::Kind;
+
+// With this flag alone, msync does nothing else.
+bool has_locked_page(Range range) {
+  return sys(SYS_msync, range.start, range.bytes(), MS_INVALIDATE) == -EBUSY;
+}
+
+}  // namespace
 
 // The node forgets the content first, and nothing is evicted until the kernel has too. Paged memory
 // is freed at once, since the node would not hear when the kernel took it.
 long discard(const Session& session, Range range, int advice) {
+  // The kernel stops at the first locked page, so the node must not forget what lies after it.
+  if (advice != MADV_DONTNEED_LOCKED && has_locked_page(range)) {
+    if (range.bytes() == kHalfBytes) return -EINVAL;
+    const uintptr_t middle = round_down(range.start + range.bytes() / 2, kHalfBytes);
+    const long low = discard(session, {range.start, middle}, advice);
+    return low == -EINVAL ? low : discard(session, {middle, range.end}, advice);
+  }
   return session.change_layout(range, {}, [&] {
     const bool paged = session.call(Kind::discard, range) == 1;
     return advise(range, paged && advice == MADV_FREE ? MADV_DONTNEED : advice);

@@ -1,5 +1,6 @@
 #include "agent/files.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -27,11 +28,15 @@ bool any_stretch(Range range, Visit visit) {
   return false;
 }
 
-/// Gives the node's own descriptor for the file, or a negative number if it declines.
-int offer(int fd) {
+bool is_locked(int fd) {
+  struct flock lock{.l_type = F_WRLCK};
+  return !failed(sys(SYS_fcntl, fd, F_OFD_GETLK, &lock)) && lock.l_type != F_UNLCK;
+}
+
+Link::Received offer(int fd, bool takes_nodes_fd) {
   const Link link;
   link.send({.kind = job::Kind::offer_file, .process = process->number}, fd);
-  return link.receive().fd;
+  return link.receive(takes_nodes_fd);
 }
 
 }  // namespace
@@ -45,14 +50,19 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
     unpaged_bytes += range.bytes();
     return;
   }
-  const int nodes_fd = offer(fd);
-  if (nodes_fd < 0) return;
-  // If the range is given back, by the same descriptor, the kernel makes one mapping of both again.
-  if (range != mapping) {
-    sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ,
-        (shared ? MAP_SHARED : MAP_PRIVATE) | MAP_FIXED, nodes_fd, offset + range.bytes());
+  // That tail is mapped by the descriptor that would give the range back, so that the kernel then
+  // makes one mapping of both again. Closing it ends the program's record locks on the file.
+  const bool has_tail = range != mapping;
+  if (has_tail && is_locked(fd)) {
+    return note("a locked file that is mapped past its end could not be paged");
   }
-  sys(SYS_close, nodes_fd);
+  const Link::Received answer = offer(fd, has_tail);
+  if (answer.message.kind != job::Kind::accepted) return;
+  if (has_tail) {
+    sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ,
+        (shared ? MAP_SHARED : MAP_PRIVATE) | MAP_FIXED, answer.fd, offset + range.bytes());
+    sys(SYS_close, answer.fd);
+  }
 
   // It is set up elsewhere and moved into place, so that no thread can see it empty.
   // Only writable memory can be moved out. Its pages are write-protected all the same.

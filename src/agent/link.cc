@@ -68,12 +68,12 @@ void Link::send(job::Message message, int fd, std::string_view text) const {
   if (failed(sent)) sys(SYS_shutdown, socket_, SHUT_RDWR);
 }
 
-Link::Received Link::receive() const {
+Link::Received Link::receive(bool takes_fd) const {
   Received received;
   job::Datagram datagram(received.message, received.text, sizeof received.text - 1);
   long bytes = 0;
   do {
-    bytes = sys(SYS_recvmsg, socket_, datagram.to_receive(), MSG_CMSG_CLOEXEC);
+    bytes = sys(SYS_recvmsg, socket_, datagram.to_receive(takes_fd), MSG_CMSG_CLOEXEC);
   } while (bytes == -EINTR);
   if (bytes < static_cast<long>(sizeof received.message)) {
     return {.text = "the node's daemon cannot be reached"};

@@ -38,8 +38,8 @@ class Link {
 
   /// Adds the job's token. A failure shows in `receive`.
   void send(job::Message message, int fd = -1, std::string_view text = {}) const;
-  /// A broken connection reads as a refusal.
-  Received receive() const;
+  /// A broken connection reads as a refusal. Without `takes_fd`, the kernel drops any descriptor.
+  Received receive(bool takes_fd = true) const;
 
  private:
   long socket_;

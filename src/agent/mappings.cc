@@ -111,7 +111,7 @@ long on_brk(uintptr_t wanted) {
       move_kernel_break(session, round_up(wanted, kHalfBytes))) {
     const Range freed{round_up(wanted, kHalfBytes),
                       std::min(round_up(program_break, kHalfBytes), kernel_break)};
-    if (!freed.empty()) discard(session, freed, MADV_DONTNEED);
+    if (!freed.empty()) discard(session, freed, MADV_DONTNEED_LOCKED);
     program_break = wanted;
   }
   return static_cast<long>(program_break);

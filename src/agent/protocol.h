@@ -91,10 +91,10 @@ class Datagram {
     return &header_;
   }
 
-  /// Has room for exactly one descriptor, so the kernel closes any others.
-  msghdr* to_receive() {
+  /// Has room for exactly one descriptor, or for none, so the kernel drops any others.
+  msghdr* to_receive(bool takes_fd = true) {
     header_.msg_control = rights_;
-    header_.msg_controllen = CMSG_LEN(sizeof(int));
+    header_.msg_controllen = takes_fd ? CMSG_LEN(sizeof(int)) : 0;
     return &header_;
   }
 

@@ -84,6 +84,18 @@ SCENARIO(writer_came_first) {
   EXPECT(holds(mapped, 4 * kMiB, 5));
 }
 
+SCENARIO(locks_outlast_a_mapping) {
+  for (const size_t past_the_end : {size_t{0}, 2 * kHalf}) {
+    const int file = make_file("locked" + std::to_string(past_the_end), kOverflow, 4);
+    struct flock lock{.l_type = F_RDLCK};
+    EXPECT(fcntl(file, F_SETLK, &lock) == 0);
+    EXPECT(holds(map(kOverflow + past_the_end, PROT_READ, MAP_SHARED, file), kOverflow, 4));
+    EXPECT(!is_job() || past_the_end > 0 || resident_bytes() < 24 * kMiB);
+    lock.l_type = F_WRLCK;
+    EXPECT(fcntl(file, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_RDLCK);
+  }
+}
+
 SCENARIO(file_is_truncated) {
   const char* mapped = map(4 * kMiB, PROT_READ, MAP_PRIVATE, make_file("cut", 4 * kMiB, 4));
   EXPECT(holds(mapped, 4 * kMiB, 4) && truncate("cut", kMiB) == 0 && holds(mapped, kMiB, 4));

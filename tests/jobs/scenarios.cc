@@ -211,6 +211,36 @@ SCENARIO(wait_for_input) {
   EXPECT(read(STDIN_FILENO, &byte, 1) == 0 && holds(memory, kOverflow, 1));
 }
 
+SCENARIO(refused_madvise_discards_nothing) {
+  char* memory = filled(4 * kMiB, 1);
+  EXPECT(mlock(memory + kMiB, 2 * kHalf) == 0);
+  churn();
+  EXPECT(madvise(memory, 4 * kMiB, MADV_DONTNEED) != 0 && errno == EINVAL);
+  EXPECT(holds(memory, kMiB, 0));
+  churn();
+  for (size_t i = kMiB / 8; i < 4 * kMiB / 8; ++i) {
+    EXPECT(reinterpret_cast<const uint64_t*>(memory)[i] == word_of(1, i));
+  }
+}
+
+SCENARIO(wait_with_dirty_pages) {
+  const char* memory = filled(7 * kMiB, 1);
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  char byte = 0;
+  EXPECT(read(STDIN_FILENO, &byte, 1) == 0 && holds(memory, 7 * kMiB, 1));
+}
+
+SCENARIO(keep_failing_to_fork) {
+  const char* memory = filled(kMiB / 4, 1);
+  const rlimit none{};
+  EXPECT(setrlimit(RLIMIT_NPROC, &none) == 0);
+  for (int forks = 0; forks < 40; ++forks) EXPECT(fork() < 0);
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  fcntl(STDIN_FILENO, F_SETFL, O_NONBLOCK);
+  for (char byte = 0; read(STDIN_FILENO, &byte, 1) != 0; usleep(100'000)) EXPECT(fork() < 0);
+  EXPECT(holds(memory, kMiB / 4, 1));
+}
+
 SCENARIO(shared_memory) {
   char* shared = map(14 * kMiB, kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
   in_child([&] { fill(shared, 14 * kMiB, 1); });

@@ -13,7 +13,7 @@ SCENARIOS = [
     ("raw_scenarios" if source.name.startswith("raw") else "scenarios", name)
     for source in sorted(SOURCES.glob("*scenarios.cc"))
     for name in re.findall(r"^SCENARIO\((\w+)\)", source.read_text(), re.MULTILINE)
-    if name not in ("keep_checking", "wait_for_input", "overflow")
+    if not name.startswith(("keep_", "wait_", "overflow"))
 ]
 CAN_MOVE = [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]] >= [6, 8]
 # These fit in the node, or page out too little to count on a fetch.
