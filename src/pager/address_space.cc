@@ -8,9 +8,6 @@ namespace {
 using State = Page::State;
 using Source = Page::Source;
 
-/// A job's page tables may take an eighth of the node's memory, or this if it is more. They take
-/// about 0.2% of the memory that the job has touched.
-constexpr size_t kMinTableLimitBytes = size_t{64} << 20U;
 constexpr size_t kMaxAreas = 262144;
 
 }  // namespace
@@ -157,9 +154,7 @@ void AddressSpace::clear_and_erase(Range range) {
 }
 
 bool AddressSpace::has_room() {
-  const size_t limit =
-      std::max(job_.node.cache.memory.limit() * kPageBytes / 8, kMinTableLimitBytes);
-  if (job_.table_bytes < limit && areas_.size() < kMaxAreas) return true;
+  if (job_.table_bytes < job_.node.table_limit() && areas_.size() < kMaxAreas) return true;
   job_.fail("it has touched more memory, or in more places, than a node of this size can track");
   return false;
 }

@@ -42,7 +42,12 @@ void AgentLink::give_back(Range range, std::function<void()> done) {
   wake();
 }
 
-void AgentLink::kill() { syscall(SYS_pidfd_send_signal, pidfd_.get(), SIGKILL, nullptr, 0); }
+// The pid is that of whoever connected, which may have been long ago. A process that is spared
+// here is killed by its agent, once the channel closes.
+void AgentLink::kill() {
+  if (!belongs_to(channel_->peer().pid, job_.user)) return;
+  syscall(SYS_pidfd_send_signal, pidfd_.get(), SIGKILL, nullptr, 0);
+}
 
 void AgentLink::on_message(const Parcel* parcel) {
   if (parcel == nullptr) return hooks_.ended(orders_.finish());
@@ -58,7 +63,10 @@ void AgentLink::on_message(const Parcel* parcel) {
 void AgentLink::work() {
   if (orders_.busy()) return;
   if (evictor_.is_fruitless()) rest();
-  if (!post_give_back()) evictor_.post(orders_);
+  if (!post_give_back()) {
+    if (job_.node.cache.memory.frames_are_short()) return work_.start_in(kLookInterval);
+    evictor_.post(orders_);
+  }
   if (orders_.busy()) {
     posted_ = job_.node.now();
     silence_.start_in(kLookInterval);

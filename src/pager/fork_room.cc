@@ -9,6 +9,8 @@ constexpr Duration kLookInterval = 1ms;
 constexpr Duration kMaxStall = 10s;
 /// After that the fork is taken to have failed.
 constexpr Duration kKeepRoom = 2s;
+/// Nothing tells of a fork that failed, so more than this many at once are taken to have.
+constexpr size_t kMaxForks = 4;
 
 }  // namespace
 
@@ -24,7 +26,7 @@ ForkRoom::ForkRoom(JobContext& job, const Residency& parent)
 ForkRoom::~ForkRoom() { set_pages(0); }
 
 void ForkRoom::make(std::function<void()> ready) {
-  ++forks_;
+  forks_ = std::min(forks_ + 1, kMaxForks);
   ready_ = std::move(ready);
   expire_.cancel();
   progressed_ = job_.node.now();
@@ -43,18 +45,19 @@ void ForkRoom::gather() {
   const size_t wanted = forks_ * parent_.size();
   if (pages_ < wanted) take(job_.quota.try_charge(wanted - pages_));
   if (pages_ >= wanted || parent_.parked() || job_.node.now() - progressed_ > kMaxStall) {
+    set_pages(std::min(pages_, wanted));
     expire_.start_in(kKeepRoom);
     return std::exchange(ready_, {})();
   }
   gather_.start_in(kLookInterval);
   if (std::exchange(asking_, true)) return;
-  job_.quota.charge(job_.quota.longest_run(), [this, alive = std::weak_ptr(alive_)](Charge charge) {
-    if (alive.expired()) return;
+  const auto charged = [this](Charge charge) {
     asking_ = false;
     progressed_ = job_.node.now();
     if (ready_) take(std::move(charge));
     gather_.soon();
-  });
+  };
+  job_.quota.charge(job_.quota.longest_run(), lifetime_.guard(charged));
 }
 
 void ForkRoom::take(Charge charge) {

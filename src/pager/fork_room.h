@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pager/residency.h"
+#include "store/lifetime.h"
 
 namespace pagelend::pager {
 
@@ -33,7 +34,7 @@ class ForkRoom {
   Time progressed_;
   Timer gather_;
   Timer expire_;
-  std::shared_ptr<void> alive_ = std::make_shared<char>();
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

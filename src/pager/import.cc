@@ -5,8 +5,8 @@
 namespace pagelend::pager {
 namespace {
 
-/// The lease, the file and its seal.
-constexpr size_t kDescriptors = 3;
+/// Those of an OfferedFile, and its seal.
+constexpr size_t kDescriptors = 4;
 /// Within the 45 s after which the kernel lets a writer in.
 constexpr Duration kMaxWriterWait = 40s;
 constexpr size_t kMaxRescuing = 3 * size_t{Backing::kMaxReadPages};

@@ -42,6 +42,12 @@ struct PagerContext {
     total += pages - std::exchange(mine, pages);
   }
 
+  /// The bytes that one job's tables may take. They take about 0.2% of the memory that it has
+  /// touched, and 0.1% of the unsealed files that it has mapped.
+  size_t table_limit() const {
+    return std::max(cache.memory.limit() * kPageBytes / 8, size_t{64} << 20U);
+  }
+
   Timers& timers() const { return loop.timers(); }
   Time now() const { return loop.timers().now(); }
 };
@@ -84,7 +90,7 @@ struct JobContext {
   size_t peak_unpaged_bytes = 0;
   /// Its part of PagerContext::unpaged_pages.
   size_t unpaged_pages = 0;
-  /// What the page tables of its processes take.
+  /// What the tables of its processes and mapped files take.
   size_t table_bytes = 0;
 };
 

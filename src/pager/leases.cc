@@ -49,7 +49,7 @@ Lease::Lease(Leases& leases, int file, std::function<void()> wanted)
   leases_.leases_.insert(this);
 }
 
-// Mappings that were given back keep the descriptor's file open, so closing it is not enough.
+// The descriptor is closed only later, by an errand, and a writer may be waiting.
 Lease::~Lease() {
   fcntl(fd(), F_SETLEASE, F_UNLCK);
   leases_.leases_.erase(this);

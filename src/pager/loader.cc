@@ -49,12 +49,11 @@ void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, boo
     }
     if (wanted.empty()) return;
     awaiting_memory_ += wanted.size();
-    job_.quota.charge(wanted.size(), [this, alive = std::weak_ptr(alive_), wanted, urgency,
-                                      writable, receipt](Charge charge) {
-      if (alive.expired()) return;
+    const auto charged = [this, wanted, urgency, writable, receipt](Charge charge) {
       awaiting_memory_ -= wanted.size();
       prefetch_charged(wanted, std::move(charge), urgency, writable, receipt);
-    });
+    };
+    job_.quota.charge(wanted.size(), lifetime_.guard(charged));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "pager/address_space.h"
 #include "pager/held_page.h"
+#include "store/lifetime.h"
 
 namespace pagelend::pager {
 
@@ -75,7 +76,7 @@ class Loader {
   size_t awaiting_memory_ = 0;
   bool paused_ = false;
   Timer retry_;
-  std::shared_ptr<void> alive_ = std::make_shared<char>();
+  Lifetime lifetime_;
 };
 
 /// How soon to try again when the kernel is busy with an event.

@@ -8,7 +8,10 @@ namespace {
 
 /// Well within the 45 s after which the kernel lets a writer in.
 constexpr Duration kMaxWriterWait = 20s;
-constexpr size_t kDescriptorsAFile = 3;
+constexpr size_t kDescriptorsAFile = 4;
+
+/// The most that the owner keeps about the file: the lender and the version of each page.
+size_t table_bytes_of(const OfferedFile& file) { return file.seal ? 0 : file.bytes() / 1000; }
 
 }  // namespace
 
@@ -22,7 +25,7 @@ MappedFile::MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file,
     : job_(job),
       ticket_(std::move(ticket)),
       file_(std::move(file)),
-      writer_appeared_(std::move(writer_appeared)),
+      writer_appeared_(job.node.timers(), std::move(writer_appeared)),
       overdue_(job.node.timers(),
                [this] {
                  job_.fail(fmt::format(
@@ -38,9 +41,13 @@ MappedFile::MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file,
   std::unique_ptr<PrivateSet> pages = job.node.cache.owner.open(*backing_);
   pages->on_disk(0, static_cast<PageIndex>((bytes() + kPageBytes - 1) / kPageBytes));
   pages_ = std::move(pages);
+  job.table_bytes += table_bytes_of(*file_);
 }
 
-MappedFile::~MappedFile() { note_if_unsealed(); }
+MappedFile::~MappedFile() {
+  job_.table_bytes -= table_bytes_of(*file_);
+  note_if_unsealed();
+}
 
 void MappedFile::note_if_unsealed() const {
   if (!backing_ || bytes() < kWorthSealingBytes || disk_reads * kPageBytes < bytes() / 8) return;
@@ -50,7 +57,7 @@ void MappedFile::note_if_unsealed() const {
 void MappedFile::on_writer() {
   job_.note(fmt::format("{} went back to the kernel: it got a writer", file_->name));
   overdue_.start_in(kMaxWriterWait);
-  writer_appeared_();
+  writer_appeared_.soon();
 }
 
 std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>& file) {
@@ -68,6 +75,9 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
   if (auto mapped = known.lock())
     return mapped->is_wanted() ? decline(OfferedFile::kHasWriter) : mapped;
 
+  if (job_.table_bytes + table_bytes_of(*file) > job_.node.table_limit() * 3 / 4) {
+    return decline("the job has mapped more than a node of this size can track");
+  }
   DescriptorBudget::Ticket ticket = job_.node.descriptors.take(job_.user, kDescriptorsAFile);
   if (!ticket) return decline("the user has too many files mapped on this node");
   try {

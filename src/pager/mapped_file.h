@@ -23,7 +23,8 @@ class MappedFile {
   PageSet& pages() { return *pages_; }
   uint64_t bytes() const { return file_->bytes(); }
   bool is_sealed() const { return !backing_; }
-  int fd() const { return lease_.fd(); }
+  /// The only descriptor of the file that the job may be given.
+  int fd() const { return file_->for_job.get(); }
   /// A writer is waiting for every mapping of it to go back to the kernel.
   bool is_wanted() const { return lease_.is_wanted(); }
 
@@ -37,7 +38,8 @@ class MappedFile {
   JobContext& job_;
   DescriptorBudget::Ticket ticket_;
   std::shared_ptr<OfferedFile> file_;
-  std::function<void()> writer_appeared_;
+  /// Its action may destroy this file, which a lease's own callback must not.
+  Timer writer_appeared_;
   Timer overdue_;
   Lease lease_;
   std::optional<FileBacking> backing_;

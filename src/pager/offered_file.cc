@@ -15,6 +15,11 @@ void require(bool condition, const char* otherwise) {
 
 std::string path_of(const Fd& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
 
+Fd open_anew(const Fd& file) {
+  return Fd(must(open(path_of(file).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK),
+                 "the node cannot open it"));
+}
+
 }  // namespace
 
 void OfferedFile::examine() {
@@ -28,6 +33,8 @@ void OfferedFile::examine() {
   require(bytes() <= kMaxFileBytes, "it is over 4 TiB");
   // A memfd has writers that no lease knows of.
   require(status.st_nlink > 0 || fcntl(shown.get(), F_GET_SEALS) < 0, kHasWriter);
+  // The files in /proc have no size, and what they show depends on who opened them.
+  require(bytes() > 0, "it is empty");
 }
 
 void OfferedFile::find_seal(uid_t user, uint64_t max_file_bytes) try {
@@ -37,8 +44,7 @@ void OfferedFile::find_seal(uid_t user, uint64_t max_file_bytes) try {
 }
 
 void OfferedFile::take_lease(const FileDisk& disk) {
-  Fd file(open(path_of(shown).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  must(file.get(), "the node cannot open it");
+  Fd file = open_anew(shown);
   // The signal would otherwise be meant for this thread, and get lost.
   must(fcntl(file.get(), F_SETOWN, getpid()), "the node cannot lease it");
   const int result = fcntl(file.get(), F_SETLEASE, F_RDLCK);
@@ -49,6 +55,7 @@ void OfferedFile::take_lease(const FileDisk& disk) {
   must(fstat(file.get(), &status), "the node cannot read it");
   require(FileIdentity::of(status) == before, "it has just changed");
   content = disk.reopen(file.get());
+  for_job = open_anew(file);
   leased = std::move(file);
   shown = {};
 }

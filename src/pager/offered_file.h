@@ -31,9 +31,11 @@ struct OfferedFile {
   /// Set by `examine`.
   std::string name;
   struct stat status{};
-  /// Set by `take_lease`: the file opened anew with a read lease, and once more for the disk.
+  /// Set by `take_lease`: the file opened anew with a read lease, once more for the disk, and once
+  /// for the job, which could otherwise choose the signal that the lease sends to the daemon.
   Fd leased;
   Fd content;
+  Fd for_job;
   std::optional<Seal> seal;
   /// The first such message, if any, and why it has no seal that counts.
   std::string why_not;

@@ -21,6 +21,7 @@ class Arena {
   /// earlier one is free.
   Cell take();
   void give_back(Cell cell);
+  size_t taken() const { return never_used_ - warm_.size() - cold_.size(); }
   MutableBytes bytes(Cell cell) const { return {base_ + cell * cell_bytes_, cell_bytes_}; }
 
   /// Lets the kernel take these cells when it needs memory, even while this process is stopped.

@@ -8,8 +8,8 @@ namespace pagelend {
 namespace {
 
 constexpr size_t kMaxReservePages = 1024;
-// Address space only: frames in transit may briefly be charged beside the pages that they become.
-constexpr size_t kSpareFrames = 8192;
+// Address space only: for the evictions that are under way when frames become short.
+constexpr size_t kSpareFrames = 65536;
 
 }  // namespace
 

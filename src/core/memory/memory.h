@@ -79,6 +79,9 @@ class Memory {
   /// A frame to read a page into that is charged already. It costs nothing until `charge_frame`.
   Frame take_prepaid_frame();
   void charge_frame(const Frame& frame);
+  /// Pages charged by force may pass the limit many times over, but frames may not. While this
+  /// holds, no more such pages are to be moved into frames.
+  bool frames_are_short() const { return frames_.taken() > limit_ + limit_ / 2; }
 
   /// Keeps hosted pages to at most this many, for the sake of memory users outside the node.
   void cap_hosted(size_t pages);

@@ -1,0 +1,146 @@
+"""Whatever an ordinary user's job does, the daemon and everybody else go on."""
+
+import ctypes
+import fcntl
+import os
+import pwd
+import signal
+import socket
+import struct
+import sys
+from pathlib import Path
+
+import pytest
+from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, start_job
+
+START, JOIN, OFFER_FILE, CONTROL, ACCEPTED = 0, 6, 9, 13, 19
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(4, memory="16M", disk="none", net_delay=0)
+
+
+@pytest.fixture
+def scenarios(built_program, work):
+    return copy_job_program(built_program, work, "scenarios")
+
+
+class Agent:
+    """Starts a job and joins it, speaking the job socket's protocol by hand."""
+
+    def __init__(self, cluster, user=None):
+        self.path = str(cluster.dir / "node0" / "run" / "jobs.sock")
+        self.user = os.geteuid() if user is None else user
+        self.token, self.process = bytes(16), 0
+        self.runner, _, self.token, _, _ = self.ask(START)
+        self.link, kind, _, self.process, _ = self.ask(JOIN, [self.new_userfaultfd()])
+        assert kind == CONTROL
+
+    @staticmethod
+    def new_userfaultfd():
+        userfaultfd, user_mode_only = 323, 1
+        return ctypes.CDLL(None).syscall(userfaultfd, os.O_NONBLOCK | user_mode_only)
+
+    def ask(self, kind, files=()):
+        connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        connection.settimeout(TIMEOUT)
+        before = os.geteuid()
+        os.seteuid(self.user)
+        try:
+            connection.connect(self.path)
+        finally:
+            os.seteuid(before)
+        message = struct.pack("II16sQQ", kind, 1, self.token, self.process, 0)
+        socket.send_fds(connection, [message], files)
+        answer, received, _, _ = socket.recv_fds(connection, 4096, 1)
+        kind, _, token, process, _ = struct.unpack_from("II16sQQ", answer)
+        return connection, kind, token, process, received
+
+
+def in_child(body):
+    """The status of a child that runs `body`, which the daemon may kill."""
+    if (child := os.fork()) == 0:
+        status = 1
+        try:
+            body()
+            status = 0
+        finally:
+            os._exit(status)
+    return os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+
+
+def peak_bytes(pid):
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) * 1024
+
+
+@pytest.mark.parametrize("chosen", [0, signal.SIGKILL])
+def test_a_writer_of_an_offered_file_ends_no_daemon(cluster, work, chosen):
+    """The file is not mapped yet, and the job has chosen a signal for its descriptor."""
+
+    def offer_and_write():
+        (work / "index").write_bytes(os.urandom(MIB))
+        agent = Agent(cluster)
+        _, kind, _, _, received = agent.ask(OFFER_FILE, [os.open(work / "index", os.O_RDONLY)])
+        assert kind == ACCEPTED
+        fcntl.fcntl(received[0], fcntl.F_SETSIG, chosen)
+        os.open(work / "index", os.O_WRONLY)
+
+    assert in_child(offer_and_write) == 0
+    assert cluster.nodes()[0]["up"]
+
+
+@needs_root
+def test_ending_a_job_kills_no_process_of_another_user(cluster):
+    # The child connects as one user and then is another, as if its pid had been used again.
+    def join_and_end_the_job():
+        agent = Agent(cluster, pwd.getpwnam("nobody").pw_uid)
+        agent.runner.close()
+        while agent.link.recv(4096):
+            pass
+
+    assert in_child(join_and_end_the_job) == 0
+
+
+def test_stopped_jobs_continue_together(start_cluster, scenarios):
+    cluster = start_cluster(1, memory="16M", disk="hdd")
+    jobs = []
+    for _ in range(48):
+        jobs.append(start_job(cluster, [scenarios, "wait_with_dirty_pages"]))
+        os.kill(jobs[-1][1], signal.SIGSTOP)
+    for _, pid in jobs:
+        os.kill(pid, signal.SIGCONT)
+    for job, _ in jobs:
+        assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
+
+
+def test_failing_forks_take_no_memory_from_others(cluster, work, scenarios, ordinary_user):
+    job, _ = start_job(cluster, [scenarios, "keep_failing_to_fork"], **ordinary_user)
+    own_bytes = cluster.nodes()[0]["own_bytes"]
+    assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
+    assert own_bytes < 4 * MIB
+
+
+SPARSE_READER = """
+import mmap, os
+files, data = [], os.urandom(2 << 20)
+for size in [4 << 40, 4 << 40, 40 << 30, 40 << 30]:
+    with open(f"sparse{len(files)}", "wb") as file:
+        file.seek(size - len(data))
+        file.write(data)
+    with open(file.name, "rb") as file:
+        end = mmap.mmap(file.fileno(), len(data), prot=mmap.PROT_READ, offset=size - len(data))
+    assert end[:] == data
+    files.append(end)
+heap = os.urandom(32 << 20)
+assert all(end[:] == data for end in files)
+"""
+
+
+def test_huge_sparse_files_cost_the_daemon_little(cluster, work, ordinary_user):
+    done, report = run_job(cluster, work, [sys.executable, "-c", SPARSE_READER], **ordinary_user)
+    assert (done.returncode, done.stderr) == (0, "")
+    assert sum("can track" in note for note in report["notes"]) == 3
+    assert peak_bytes(cluster.nodes()[0]["pid"]) < 96 * MIB
