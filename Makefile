@@ -36,11 +36,11 @@ lint: build/build.ninja
 	@$(NEED) lint
 	scripts/lint.sh
 
-package: everything
+package: build
 	@$(NEED) package
 	cd build && cpack -G DEB
 
-test-kernel: package
+test-kernel: everything package
 	@$(NEED) kernel demo
 	tests/kernel/run.sh
 
