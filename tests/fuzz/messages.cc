@@ -118,8 +118,9 @@ class Cluster {
     if (input.one_in(16)) nodes_[input.below(kNodes)]->demand(input.one_of({0, 700, 850, 900}));
     if (input.one_in(4)) world_.run_for(static_cast<int>(input.below(256)) * 1ms);
     size_t which = input.below(std::tuple_size_v<AllMessages>);
-    std::apply([&](auto... message) { ((which-- == 0 ? forge(message, input) : void()), ...); },
-               AllMessages());
+    std::apply(
+        [&](auto... message) { ((which-- == 0 ? forge(std::move(message), input) : void()), ...); },
+        AllMessages());
   }
 
   void check_progress() {

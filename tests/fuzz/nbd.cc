@@ -77,7 +77,7 @@ void append_option(Message& out, nbd::Option option, Input& input) {
 void append_request(Message& out, Input& input) {
   const auto command = static_cast<nbd::Command>(input.usually(input.one_of({0, 1, 3, 4, 6, 7})));
   const uint64_t offset = input.usually(input.below(kVolumeBytes));
-  const uint64_t most = input.one_of<uint64_t>({1, 2 * kPageBytes, 40 * kPageBytes, kVolumeBytes});
+  const auto most = input.one_of<uint64_t>({1, 2 * kPageBytes, 40 * kPageBytes, kVolumeBytes});
   const auto length = static_cast<uint32_t>(
       input.usually(std::min<uint64_t>(input.below(most), kVolumeBytes - offset)));
   append(out, static_cast<uint32_t>(input.one_in(64) ? input.number() : nbd::kRequestMagic));

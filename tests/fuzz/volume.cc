@@ -63,8 +63,8 @@ class Forger {
   volume::Slot next_ = volume::kFirstSlot;
 };
 
-std::error_code read(VolumeRig& rig, PageIndex page) {
-  return rig.await([&](const DiskDone& done) {
+void try_reading(VolumeRig& rig, PageIndex page) {
+  std::ignore = rig.await([&](const DiskDone& done) {
     rig.volume->read(page, [done](std::error_code error, const Frame&) { done(error); });
   });
 }
@@ -81,7 +81,7 @@ void run(Input& input) {
     if (!rig.open()) return PL_CHECK(!rig.open_error.empty());
     const volume::Log& log = rig.volume->log();
     const auto end = static_cast<PageIndex>((log.size_bytes() + kPageBytes - 1) / kPageBytes);
-    for (const PageIndex page : forged.pages) read(rig, page % end);
+    for (const PageIndex page : forged.pages) try_reading(rig, page % end);
     PL_CHECK(log.end_of_extent(0, std::min(end, 5000U)) > 0);
     for (uint64_t content = 1; !input.empty() && content < 40; ++content) {
       const PageIndex page = input.usually(forged.pages[input.below(forged.pages.size())]) % end;
