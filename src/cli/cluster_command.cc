@@ -1,7 +1,11 @@
+#include <fmt/core.h>
+#include <unistd.h>
+
 #include "cli/options.h"
 #include "cluster/faults.h"
 #include "cluster/processes.h"
 #include "cluster/verbs.h"
+#include "doctor/checks.h"
 #include "node/daemon.h"
 
 namespace pagelend {
@@ -15,7 +19,14 @@ struct Arguments {
   uint64_t seed = 0;
   NodeFaults faults;
 
-  ClusterLayout layout() const { return ClusterLayout::open(dir); }
+  /// To another user the nodes would look dead, so that `kill` would succeed and do nothing.
+  ClusterLayout layout() const {
+    ClusterLayout opened = ClusterLayout::open(dir);
+    if (access(opened.log_file(0).parent_path().c_str(), W_OK) != 0 && errno == EACCES) {
+      throw std::runtime_error("only root or the user who started this cluster may do that");
+    }
+    return opened;
+  }
 };
 using Shared = std::shared_ptr<Arguments>;
 using NodeVerb = std::function<void(const ClusterLayout&, const std::vector<size_t>&)>;
@@ -56,7 +67,13 @@ void add_up(CLI::App& cluster, const Shared& arguments) {
   add_parsed_option(up, "--epoch", options.epoch, parse_epoch,
                     "The longest epoch (default: by the nodes' memory)")
       ->type_name("TIME");
-  up.callback([arguments] { cluster_up(arguments->dir, arguments->up); });
+  up.callback([arguments] {
+    cluster_up(arguments->dir, arguments->up);
+    if (check_permissions().level == Finding::Level::fine) return;
+    fmt::print(stderr,
+               "pagelend: this user cannot open /dev/userfaultfd, which jobs need. "
+               "Volumes work. For jobs, end this cluster and start it as root.\n");
+  });
 }
 
 void add_partition(CLI::App& cluster, const Shared& arguments) {

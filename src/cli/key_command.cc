@@ -25,7 +25,10 @@ void add_keygen(CLI::App& app) {
       change_key_file(file, *step);
       fmt::print("Changed {}. Copy it to every node, and run 'pagelend reload' on each.\n", file);
     } else {
-      create_directories(std::filesystem::absolute(file).parent_path());
+      const std::filesystem::path folder = std::filesystem::absolute(file).parent_path();
+      std::error_code error;
+      create_directories(folder, error);
+      if (error) throw std::system_error(error, "cannot create " + folder.native());
       generate_key_file(file);
       fmt::print("Wrote {}. Copy it to every node, readable by root only.\n", file);
     }

@@ -31,11 +31,16 @@ int run_command_line(int argc, char** argv) {
     return status.get_exit_code();
   } catch (const CLI::ParseError& error) {
     std::string command = "pagelend";
-    for (const CLI::App* at = &app; !at->get_subcommands().empty();) {
+    const CLI::App* at = &app;
+    while (!at->get_subcommands().empty()) {
       at = at->get_subcommands().front();
       command += " " + at->get_name();
     }
-    fmt::print(stderr, "pagelend: {}\nSee '{} --help'.\n", error.what(), command);
+    const bool misspelt = at->get_require_subcommand_min() > 0 && !at->remaining().empty();
+    fmt::print(
+        stderr, "pagelend: {}\nSee '{} --help'.\n",
+        misspelt ? fmt::format("'{}' is not a command", at->remaining().front()) : error.what(),
+        command);
     return kUsageError;
   }
 }

@@ -11,6 +11,7 @@ void Target::add_options(CLI::App& command) {
   auto* number = command.add_option("--node", node, "The node's number in that cluster");
   in_dir->needs(number);
   number->needs(in_dir)->type_name("NODE");
+  number->check(CLI::Range(size_t{0}, ClusterOptions::kMaxNodes - 1).description(""));
   add_config_option(command, config_file);
 }
 

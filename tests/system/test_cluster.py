@@ -205,6 +205,18 @@ def test_mistakes_are_refused_and_change_nothing(start_cluster, work):
     ]:
         with pytest.raises(RuntimeError, match=f"pagelend: .*{message}"):
             cluster.verb(*words)
+    with pytest.raises(RuntimeError, match="'kil' is not a command"):
+        cluster.verb("kil", 0)
     with pytest.raises(RuntimeError, match="holds other files"):
         Cluster(cluster.program, work, 1).up()
     assert [node["pid"] for node in cluster.nodes() if node["up"]] == pids
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs a second user")
+@pytest.mark.parametrize("words", [["kill", "0"], ["pause", "0"], ["down"]])
+def test_another_users_verbs_are_refused(start_cluster, ordinary_user, words):
+    cluster = start_cluster(1)
+    command = [cluster.program, "cluster", *words, "--dir", cluster.dir]
+    done = subprocess.run(command, capture_output=True, text=True, **ordinary_user)
+    assert done.returncode == 1 and "only root or the user who started" in done.stderr
+    assert cluster.nodes()[0]["up"]
