@@ -34,6 +34,7 @@ bool examine(const Arguments& arguments) {
 
   check("kernel", check_kernel);
   check("permissions", check_permissions);
+  check("run-ahead", check_run_ahead);
   check("socket buffers", check_socket_buffers);
   Config config;
   const bool configured = check("configuration", [&] {

@@ -4,8 +4,10 @@
 #include <sys/vfs.h>
 
 #include <sstream>
+#include <thread>
 
 #include "admin/client.h"
+#include "ahead/scout/fault_sampler.h"
 #include "config/units.h"
 #include "doctor/checks.h"
 #include "store/file_disk.h"
@@ -50,6 +52,25 @@ Finding check_permissions() {
                                kFaultDevice));
   }
   return fine(fmt::format("this user can open {}", kFaultDevice));
+}
+
+Finding check_run_ahead() {
+  const auto off = [](const std::string& reason) {
+    return warning("off, so jobs wait for one page at a time: " + reason);
+  };
+  const auto scout =
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename("pagelend-scout");
+  if (access(scout.c_str(), X_OK) != 0) return off(fmt::format("install {}", scout.native()));
+  if (std::thread::hardware_concurrency() < 2) return off("give the machine a second core");
+  try {
+    const ahead::JobMemory memory(
+        Fd(must(open("/proc/self/mem", O_RDONLY | O_CLOEXEC), "cannot open /proc/self/mem")));
+    const ahead::FaultSampler sampler(gettid(), memory);
+  } catch (const std::system_error& error) {
+    return off(fmt::format("{}. Run this as root, and allow perf_event_open in a container",
+                           error.what()));
+  }
+  return fine("the scout is installed, and the kernel lets it watch page faults");
 }
 
 Finding check_key(const Config& config) {

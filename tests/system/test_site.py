@@ -1,6 +1,8 @@
 """Real nodes, and what an administrator does with them."""
 
 import os
+import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -149,11 +151,17 @@ def test_keygen_never_overwrites(make_site):
     assert site.key.read_bytes() == key and site.key.stat().st_mode & 0o077 == 0
 
 
+def test_the_doctor_misses_the_scout(program, work):
+    report = outcome([shutil.copy(program, work), "doctor"]).stdout
+    assert re.search(f"WARNING +run-ahead .*install {work}/pagelend-scout", report)
+
+
 @as_root
 def test_the_doctor_finds_each_fault_and_names_its_fix(make_site):
     site = make_site(3)
     lines, passed = findings(site, 0)
     assert passed and "every other node answers" in lines["peers"] and "get through" in lines["MTU"]
+    assert lines["run-ahead"].startswith("ok")
 
     site.daemons[2].kill()
     lines, passed = findings(site, 0)
