@@ -29,8 +29,8 @@ install_template(man/pagelend.toml.5 ${CMAKE_INSTALL_MANDIR}/man5 ${readable})
 install(FILES pagelend.toml prometheus/alerts.yml snakemake/Snakefile DESTINATION ${shared})
 install(FILES completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions
   RENAME pagelend)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
-install(FILES ${PROJECT_SOURCE_DIR}/README.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "cluster-wide page cache")
 set(CPACK_PACKAGE_DESCRIPTION "Runs unmodified programs that overflow their node's memory

@@ -22,6 +22,7 @@ def test_the_debian_package_pages_a_job_from_wherever_it_is_unpacked(built_progr
     output("dpkg-deb", "--extract", package, work / "root")
     unit = (work / "root/usr/lib/systemd/system/pagelend.service").read_text()
     assert 'ExecStart="/usr/bin/pagelend" node' in unit
+    assert (work / "root/usr/share/doc/pagelend/docs/site.md").exists(), "where the README links"
 
     program = work / "root/usr/bin/pagelend"
     with Cluster(program, work / "cluster", 2, memory="32M", disk="none") as cluster:
