@@ -41,3 +41,22 @@ There was no compaction stall, major fault or reclaim. The time is the program's
 its last third. It may be the emulator, which is very slow to write to memory that once held code,
 but I have not shown that. KVM did not boot a guest on this machine. The target of 10% has to be
 measured on a real VM with huge pages on, and is not yet met by any figure here.
+
+## On real VMs
+
+VMs of 2 cores and 8 GB with Linux 7.3, one run on each. The lender hosts 3.7 to 5.1 GiB, and a plain
+program touches 6.3 GiB that it has marked `MADV_HUGEPAGE`.
+
+| Lender | Time (3 VMs) | Compaction stalls | Pages migrated |
+|---|---|---|---|
+| Empty, straight after another such run | 0.4 to 0.6 s | 0 | 0 |
+| Empty, 35 s after another such run | 12.0 to 13.5 s | 0 | 0 |
+| Full, daemon running | 7.7 to 9.5 s | 1,378 to 2,086 | 650,000 to 940,000 |
+| Full, daemon stopped | 7.3 to 8.4 s | 1,510 to 2,230 | 700,000 to 1,050,000 |
+
+A first trial lacked the second row, and seemed to show a program slowed 20 times. But the host takes
+back memory that a guest leaves free, and touching it again costs about 2 s a GiB, which hides the
+cost that was sought. Two things do show. The emulator's sixfold gap between a running and a stopped
+daemon is not there. And on a full lender about half of the huge pages have to be compacted first,
+which cannot be free: against 0.5 s, the 10% is probably missed. With small pages, 4 VMs took 4.3 to
+8.4 s when empty and 6.9 to 8.5 s when full, with the same doubt. It needs bare metal.
