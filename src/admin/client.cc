@@ -1,11 +1,10 @@
 #include "admin/client.h"
 
-#include <sys/resource.h>
-
 #include <list>
 #include <optional>
 
 #include "admin/unix_socket.h"
+#include "os/descriptor_limit.h"
 #include "os/event_loop.h"
 
 namespace pagelend {
@@ -61,18 +60,11 @@ class Call {
   std::optional<Watch> watch_;
 };
 
-void allow_descriptors(size_t count) {
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur >= 2 * count) return;
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 }  // namespace
 
 std::vector<AdminAnswer> admin_call_all(const std::vector<AdminRequest>& requests,
                                         Duration timeout) {
-  allow_descriptors(requests.size());
+  raise_descriptor_limit();
   EventLoop loop;
   Timer deadline(loop.timers(), [&] { loop.stop(); });
   deadline.start_at(loop.refresh_time() + timeout);

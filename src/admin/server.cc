@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <optional>
 
-#include "admin/unix_socket.h"
-
 namespace pagelend {
 namespace {
 
@@ -40,12 +38,12 @@ struct AdminServer::Connection {
 
 AdminServer::AdminServer(EventLoop& loop, const std::filesystem::path& run_dir)
     : loop_(loop),
-      path_(run_dir / kAdminSocket),
-      listener_(listen_unix(path_, 0666)),
-      accepting_(loop, listener_.get(), EPOLLIN, [this](uint32_t) { accept_client(); }),
-      accept_again_(loop.timers(), [this] { accepting_.set_events(EPOLLIN); }) {}
-
-AdminServer::~AdminServer() { unlink(path_.c_str()); }
+      listener_(loop, run_dir / kAdminSocket, SOCK_STREAM,
+                {.accepted =
+                     [this](Fd socket, const ucred& peer) {
+                       accept_client(std::move(socket), {peer.pid, peer.uid, peer.gid});
+                     },
+                 .has_clients = [this] { return !connections_.empty(); }}) {}
 
 void AdminServer::on(const std::string& verb, Handler handler) {
   on_slow(verb, [handler = std::move(handler)](const Json& request, const Caller& caller,
@@ -65,17 +63,8 @@ bool AdminServer::has_room_for(const Caller& caller) const {
   return of_user < kMaxConnectionsOfUser && connections_.size() < kMaxConnections;
 }
 
-void AdminServer::accept_client() {
-  Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (!socket) {
-    // Out of descriptors, the listener would stay ready and the loop would spin.
-    accepting_.set_events(0);
-    accept_again_.start_in(100ms);
-    return;
-  }
+void AdminServer::accept_client(Fd socket, const Caller& caller) {
   const int fd = socket.get();
-  const ucred peer = peer_of(fd);
-  const Caller caller{peer.pid, peer.uid, peer.gid};
   if (!has_room_for(caller)) {
     const std::string refusal = to_text({{"error", "too many requests at once: try again"}});
     send(fd, refusal.data(), refusal.size(), MSG_NOSIGNAL);

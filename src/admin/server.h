@@ -5,8 +5,8 @@
 #include <filesystem>
 #include <map>
 
+#include "admin/listener.h"
 #include "admin/protocol.h"
-#include "os/event_loop.h"
 
 namespace pagelend {
 
@@ -53,7 +53,6 @@ class AdminServer {
   AdminServer(EventLoop& loop, const std::filesystem::path& run_dir);
   AdminServer(const AdminServer&) = delete;
   AdminServer& operator=(const AdminServer&) = delete;
-  ~AdminServer();
 
   void on(const std::string& verb, Handler handler);
   /// For a verb that is answered later.
@@ -62,17 +61,14 @@ class AdminServer {
  private:
   struct Connection;
 
-  void accept_client();
+  void accept_client(Fd socket, const Caller& caller);
   bool has_room_for(const Caller& caller) const;
   void receive(const std::shared_ptr<Connection>& connection);
   void dispatch(const std::shared_ptr<Connection>& connection);
   void transmit(Connection& connection);
 
   EventLoop& loop_;
-  std::filesystem::path path_;
-  Fd listener_;
-  Watch accepting_;
-  Timer accept_again_;
+  Listener listener_;
   std::map<std::string, SlowHandler> handlers_;
   std::map<int, std::shared_ptr<Connection>> connections_;
 };

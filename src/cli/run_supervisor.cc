@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "admin/unix_socket.h"
+#include "os/descriptor_limit.h"
 
 namespace pagelend {
 namespace {
@@ -56,10 +57,7 @@ Supervisor::Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes)
 }
 
 Supervisor::Ending Supervisor::run(const Launch& launch) {
-  rlimit descriptors{};
-  getrlimit(RLIMIT_NOFILE, &descriptors);
-  descriptors.rlim_cur = descriptors.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &descriptors);
+  raise_descriptor_limit();
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   (void)std::signal(SIGCHLD, SIG_DFL);
   sigset_t all;

@@ -1,7 +1,5 @@
 #include "nbd/server.h"
 
-#include "admin/unix_socket.h"
-
 namespace pagelend::nbd {
 namespace {
 
@@ -68,23 +66,17 @@ Server::Server(EventLoop& loop, const Memory& memory, Exports& exports,
                std::filesystem::path socket)
     : loop_(loop),
       exports_(exports),
-      path_(std::move(socket)),
       max_connections_(std::min<size_t>(memory.limit() / 4 / Session::kChunkPages, 1024)),
       window_{.limit = memory.limit() / 16},
-      listener_(listen_unix(path_, 0666)),
-      accepting_(loop, listener_.get(), EPOLLIN, [this](uint32_t) { accept_client(); }),
-      accept_again_(loop.timers(), [this] { accepting_.set_events(EPOLLIN); }) {}
+      listener_(
+          loop, std::move(socket), SOCK_STREAM,
+          {.accepted = [this](Fd client,
+                              const ucred& peer) { accept_client(std::move(client), peer.uid); },
+           .has_clients = [this] { return !connections_.empty(); }}) {}
 
-Server::~Server() { unlink(path_.c_str()); }
+Server::~Server() = default;
 
-void Server::accept_client() {
-  Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (!socket) {
-    accepting_.set_events(0);
-    accept_again_.start_in(100ms);
-    return;
-  }
-  const uid_t user = peer_of(socket.get()).uid;
+void Server::accept_client(Fd socket, uid_t user) {
   const auto of_user =
       static_cast<size_t>(std::ranges::count(connections_, user, &Connection::user));
   if (of_user < kMaxConnectionsOfUser && connections_.size() < max_connections_) {

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <list>
 
+#include "admin/listener.h"
 #include "nbd/session.h"
 
 namespace pagelend::nbd {
@@ -28,16 +29,13 @@ class Server {
  private:
   class Connection;
 
-  void accept_client();
+  void accept_client(Fd socket, uid_t user);
 
   EventLoop& loop_;
   Exports& exports_;
-  std::filesystem::path path_;
   size_t max_connections_;
   Window window_;
-  Fd listener_;
-  Watch accepting_;
-  Timer accept_again_;
+  Listener listener_;
   std::list<Connection> connections_;
 };
 

@@ -2,7 +2,6 @@
 
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 #include <sys/signalfd.h>
 
 #include <csignal>
@@ -14,6 +13,7 @@
 #include "node/controls.h"
 #include "node/headroom.h"
 #include "node/service_manager.h"
+#include "os/descriptor_limit.h"
 
 namespace pagelend {
 namespace {
@@ -25,11 +25,7 @@ Fd prepare_process() {
   spdlog::set_default_logger(spdlog::stderr_logger_mt("node"));
   spdlog::set_pattern("%Y-%m-%d %T.%e %l: %v");
 
-  rlimit files{};
-  must(getrlimit(RLIMIT_NOFILE, &files), "getrlimit");
-  files.rlim_cur = files.rlim_max;
-  must(setrlimit(RLIMIT_NOFILE, &files), "setrlimit");
-
+  raise_descriptor_limit();
   (void)std::signal(SIGPIPE, SIG_IGN);
   (void)std::signal(SIGHUP, SIG_IGN);
   (void)std::signal(SIGXFSZ, SIG_IGN);

@@ -1,8 +1,8 @@
 #include "pager/descriptors.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
+
+#include "os/descriptor_limit.h"
 
 namespace pagelend::pager {
 namespace {
@@ -10,17 +10,10 @@ namespace {
 /// Keeps the number of processes within what a ResidenceId can count.
 constexpr size_t kMaxDescriptors = 131072;
 
-size_t raise_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-  return std::min<size_t>(limit.rlim_cur, kMaxDescriptors);
-}
-
 }  // namespace
 
-DescriptorBudget::DescriptorBudget() : quarter_(raise_limit() / 4) {}
+DescriptorBudget::DescriptorBudget()
+    : quarter_(std::min(raise_descriptor_limit(), kMaxDescriptors) / 4) {}
 
 bool DescriptorBudget::has_room(uid_t user, size_t descriptors) const {
   const size_t used = used_.contains(user) ? used_.at(user) : 0;

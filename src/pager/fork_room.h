@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/base/lifetime.h"
 #include "pager/residency.h"
-#include "store/lifetime.h"
 
 namespace pagelend::pager {
 

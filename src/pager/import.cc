@@ -67,9 +67,8 @@ void Import::rescue() {
     if (next_ >= pages()) break;
     rescuing_ += kRunPages;
     const PageIndex first = std::exchange(next_, next_ + kRunPages);
-    memory.charge(kRunPages, [this, &memory, first, alive = std::weak_ptr(alive_)] {
-      alive.expired() ? memory.release(kRunPages) : rescue_run(first);
-    });
+    memory.charge(kRunPages, lifetime_.guard([this, first] { rescue_run(first); },
+                                             [&memory] { memory.release(kRunPages); }));
   }
   if (rescuing_ > 0 || fetching_ > 0) return;
   overdue_.cancel();

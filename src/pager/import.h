@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/lifetime.h"
 #include "pager/descriptors.h"
 #include "pager/leases.h"
 #include "pager/offered_file.h"
@@ -62,7 +63,7 @@ class Import : private PageSet {
   size_t charged_ = 0;
   Timer rescue_;
   Timer overdue_;
-  std::shared_ptr<void> alive_ = std::make_shared<char>();
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

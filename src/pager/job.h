@@ -1,8 +1,8 @@
 #pragma once
 
+#include "core/base/lifetime.h"
 #include "pager/mapped_file.h"
 #include "pager/process.h"
-#include "store/lifetime.h"
 
 namespace pagelend::pager {
 

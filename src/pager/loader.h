@@ -1,8 +1,8 @@
 #pragma once
 
+#include "core/base/lifetime.h"
 #include "pager/address_space.h"
 #include "pager/held_page.h"
-#include "store/lifetime.h"
 
 namespace pagelend::pager {
 

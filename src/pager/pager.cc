@@ -3,8 +3,7 @@
 #include <fcntl.h>
 #include <sys/random.h>
 
-#include "admin/unix_socket.h"
-#include "pager/interrupter.h"
+#include "admin/listener.h"
 #include "pager/job.h"
 
 namespace pagelend {
@@ -19,7 +18,6 @@ using pager::Parcel;
 using pager::send_parcel;
 
 constexpr size_t kMinCapPages = 256;
-constexpr Duration kPauseAfterAcceptFails = 100ms;
 
 }  // namespace
 
@@ -30,41 +28,30 @@ class Pager::Lobby {
         const std::filesystem::path& run_dir)
       : context_{.loop = loop, .cache = cache, .disk = disk, .seals = seals},
         device_(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)),
-        listener_(listen_unix(run_dir / job::kSocketName, 0666, SOCK_SEQPACKET)),
-        watch_(loop, listener_.get(), EPOLLIN, [this](uint32_t) { accept_one(); }),
-        listen_again_(loop.timers(), [this] { watch_.set_events(EPOLLIN); }),
+        listener_(
+            loop, run_dir / job::kSocketName, SOCK_SEQPACKET,
+            {.accepted = [this](Fd socket, const ucred& peer) { admit(std::move(socket), peer); },
+             .has_clients = [this] { return !jobs_.empty() || !visitors_.empty(); }}),
         reap_(loop.timers(), [this] { reap(); }) {}
 
   const PagerCounters& counters() const { return context_.counters; }
 
  private:
-  void accept_one();
+  void admit(Fd socket, const ucred& peer);
   void reap();
   void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel);
   void start_job(std::unique_ptr<Channel> runner, uint64_t cap_bytes);
 
   PagerContext context_;
-  pager::Interrupter interrupter_;
   Fd device_;
-  Fd listener_;
-  Watch watch_;
-  Timer listen_again_;
+  Listener listener_;
   std::map<const Channel*, std::unique_ptr<Channel>> visitors_;
   std::map<job::Token, std::unique_ptr<Job>> jobs_;
   std::vector<job::Token> over_;
   Timer reap_;
 };
 
-void Pager::Lobby::accept_one() {
-  Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (!socket) {
-    if (errno == EAGAIN || errno == ECONNABORTED) return;
-    watch_.set_events(0);
-    return listen_again_.start_in(kPauseAfterAcceptFails);
-  }
-  interrupter_.set_running(true);
-  reap_.soon();
-  const ucred peer = peer_of(socket.get());
+void Pager::Lobby::admit(Fd socket, const ucred& peer) {
   DescriptorBudget::Ticket ticket = context_.descriptors.take(peer.uid, 1);
   if (!ticket) {
     send_parcel(socket.get(), {.kind = Kind::refused},
@@ -79,7 +66,6 @@ void Pager::Lobby::accept_one() {
     if (parcel == nullptr || !visitor || parcel->message.kind != Kind::want_device ||
         visitor->has_unsent()) {
       visitors_.erase(key);
-      reap_.soon();
     }
   });
   visitors_.emplace(channel.get(), std::move(channel));
@@ -87,7 +73,6 @@ void Pager::Lobby::accept_one() {
 
 void Pager::Lobby::reap() {
   for (const job::Token& token : std::exchange(over_, {})) jobs_.erase(token);
-  interrupter_.set_running(!jobs_.empty() || !visitors_.empty());
 }
 
 void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel) {

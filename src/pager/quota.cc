@@ -60,16 +60,13 @@ void Quota::count(size_t pages) {
 void Quota::ask_node(size_t pages, Charged charged) {
   asked_ += pages;
   count(pages);
-  memory_.charge(pages, [this, &memory = memory_, alive = std::weak_ptr(alive_), pages,
-                         charged = std::move(charged)] {
-    if (alive.expired()) {
-      memory.release(pages);
-      return;
-    }
+  auto granted = [this, pages, charged = std::move(charged)] {
     asked_ -= pages;
     count(0);
     charged({*this, pages});
-  });
+  };
+  memory_.charge(pages, lifetime_.guard(std::move(granted),
+                                        [&memory = memory_, pages] { memory.release(pages); }));
 }
 
 void Quota::balance() {

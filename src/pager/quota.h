@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 
+#include "core/base/lifetime.h"
 #include "core/memory/memory.h"
 
 namespace pagelend::pager {
@@ -76,7 +77,7 @@ class Quota {
   size_t peak_ = 0;
   std::deque<Waiter> waiters_;
   Timer balance_;
-  std::shared_ptr<void> alive_ = std::make_shared<char>();
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

@@ -3,9 +3,9 @@
 #include <list>
 #include <map>
 
+#include "core/base/lifetime.h"
 #include "os/event_loop.h"
 #include "seal/seal.h"
-#include "store/lifetime.h"
 #include "store/workers.h"
 
 namespace pagelend {

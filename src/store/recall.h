@@ -2,9 +2,9 @@
 
 #include <list>
 
+#include "core/base/lifetime.h"
 #include "core/owner/backing.h"
 #include "core/owner/page_set.h"
-#include "store/lifetime.h"
 
 namespace pagelend {
 

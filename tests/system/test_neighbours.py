@@ -13,6 +13,8 @@ from pathlib import Path
 import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, start_job
 
+from pagelend.cluster import wait_for
+
 START, JOIN, OFFER_FILE, CONTROL, ACCEPTED = 0, 6, 9, 13, 19
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
 
@@ -144,3 +146,18 @@ def test_huge_sparse_files_cost_the_daemon_little(cluster, work, ordinary_user):
     assert (done.returncode, done.stderr) == (0, "")
     assert sum("can track" in note for note in report["notes"]) == 3
     assert peak_bytes(cluster.nodes()[0]["pid"]) < 96 * MIB
+
+
+@pytest.mark.parametrize("name", ["admin.sock", "nbd.sock"])
+def test_a_descriptor_that_is_slow_to_close_stalls_no_daemon(cluster, name):
+    with socket.create_server(("127.0.0.1", 0)) as deaf, socket.socket(socket.AF_UNIX) as client:
+        cluster.pause(0)
+        with socket.create_connection(deaf.getsockname()) as lingering:
+            lingering.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 600))
+            lingering.setblocking(False)
+            assert lingering.send(bytes(64 * MIB)) < 64 * MIB
+            client.connect(str(cluster.dir / "node0" / "run" / name))
+            socket.send_fds(client, [b"x"], [lingering.fileno()])
+        cluster.resume(0)
+        for _ in range(3):
+            wait_for(lambda: cluster.nodes()[0]["up"], "the node to answer", 10)

@@ -28,9 +28,6 @@ class Backing {
 
   virtual ~Backing() = default;
 
-  /// The page, if it is still in memory on its way to the disk.
-  virtual Frame buffered(PageIndex /*index*/) { return {}; }
-
   /// Fills the frames with one disk request that spans them all. `pages` is sorted and spans at
   /// most kMaxReadPages. Calls `done` once, later, on the core's thread, even if the backing store
   /// has been destroyed by then. A page that changes meanwhile may come back in any state.

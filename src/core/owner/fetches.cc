@@ -7,7 +7,6 @@ Fetches::Fetches(Borrowing& borrowing, const SetId& set, PageCipher& cipher, Bac
     : borrowing_(borrowing),
       set_(set),
       cipher_(cipher),
-      backing_(backing),
       locator_(locator),
       deadline_(borrowing.context.timers, [this] { meet_deadlines(); }),
       disk_(borrowing.context.timers, borrowing.memory, backing,
@@ -73,9 +72,7 @@ void Fetches::raise(PageIndex index, Pending& pending, Urgency urgency) {
 
 void Fetches::look(PageIndex index, Pending& pending) {
   pending.looking = false;
-  Frame frame = locator_.held(index);
-  if (!frame) frame = backing_.buffered(index);
-  if (frame) {
+  if (const Frame frame = locator_.held(index)) {
     deliver(index, {.outcome = Outcome::local, .bytes = frame.bytes(), .frame = &frame});
     return;
   }

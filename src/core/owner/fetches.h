@@ -88,7 +88,6 @@ class Fetches : FetchClient::Asker {
   Borrowing& borrowing_;
   SetId set_;
   PageCipher& cipher_;
-  Backing& backing_;
   Locator& locator_;
   std::unordered_map<PageIndex, Pending> pending_;
   uint64_t last_serial_ = 0;

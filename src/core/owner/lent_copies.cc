@@ -9,7 +9,7 @@ LentCopies::~LentCopies() {
 std::optional<Fetches::Copy> LentCopies::usable(PageIndex index) const {
   const HolderId id = holder_of(index);
   if (id == 0 || lost(holders_[id])) return std::nullopt;
-  return Fetches::Copy{holders_[id].lender, entries_[index].version};
+  return Fetches::Copy{holders_[id].lender, entries_.find(index)->version};
 }
 
 bool LentCopies::is_at(PageIndex index, const Peer& lender) const {
@@ -49,7 +49,6 @@ void LentCopies::record(PageIndex index, const Peer& lender, uint64_t version) {
     free_holders_.pop_back();
     holders_[id->second] = {.lender = lender};
   }
-  if (index >= entries_.size()) entries_.resize(size_t{index} + 1);
   entries_[index] = {.version = version, .holder = id->second};
   ++holders_[id->second].pages;
   ++size_;

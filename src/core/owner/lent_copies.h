@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "core/base/sparse_array.h"
 #include "core/owner/fetches.h"
 
 namespace pagelend {
@@ -49,13 +48,14 @@ class LentCopies {
   };
 
   HolderId holder_of(PageIndex index) const {
-    return index < entries_.size() ? static_cast<HolderId>(entries_[index].holder) : 0;
+    const Entry* entry = entries_.find(index);
+    return entry != nullptr ? static_cast<HolderId>(entry->holder) : 0;
   }
   bool lost(const Holder& holder) const;
 
   Borrowing& borrowing_;
   SetId set_;
-  std::deque<Entry> entries_;
+  SparseArray<Entry> entries_;
   std::vector<Holder> holders_{1};
   std::vector<HolderId> free_holders_;
   /// Holders that are not written off. One that has no pages left is dropped at the next renewal.

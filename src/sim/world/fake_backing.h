@@ -37,14 +37,9 @@ class FakeBacking final : public Backing {
 
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override;
-  Frame buffered(PageIndex index) override {
-    return find_buffered ? find_buffered(index) : Frame();
-  }
 
   FakeFile& file() { return *file_; }
 
-  /// Set by a front door that buffers writes.
-  std::function<Frame(PageIndex)> find_buffered;
   /// Sees each read as it is handed to the disk.
   std::function<void(std::span<const PageRead>, const Precedence&)> on_read;
 

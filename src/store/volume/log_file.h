@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/base/lifetime.h"
 #include "store/disk.h"
-#include "store/lifetime.h"
 #include "store/volume/format.h"
 
 namespace pagelend::volume {

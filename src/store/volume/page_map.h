@@ -3,8 +3,8 @@
 #include <functional>
 #include <set>
 
+#include "core/base/sparse_array.h"
 #include "store/volume/format.h"
-#include "store/volume/sparse_array.h"
 
 namespace pagelend::volume {
 

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "core/base/check.h"
+#include "core/base/lifetime.h"
 #include "core/owner/page_set.h"
-#include "store/lifetime.h"
 #include "store/memory_disk.h"
 
 namespace pagelend {

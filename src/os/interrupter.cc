@@ -1,10 +1,10 @@
-#include "pager/interrupter.h"
+#include "os/interrupter.h"
 
 #include <csignal>
 
 #include "os/fd.h"
 
-namespace pagelend::pager {
+namespace pagelend {
 
 Interrupter::Interrupter() {
   struct sigaction action{};
@@ -24,4 +24,4 @@ void Interrupter::set_running(bool running) {
   timer_settime(timer_, 0, &setting, nullptr);
 }
 
-}  // namespace pagelend::pager
+}  // namespace pagelend

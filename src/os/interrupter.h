@@ -2,10 +2,10 @@
 
 #include <ctime>
 
-namespace pagelend::pager {
+namespace pagelend {
 
-/// Interrupts the thread that made it ten times a second, with SIGURG. A job shares its descriptors
-/// with the daemon, and could otherwise make a read or a close of one wait for ever.
+/// Interrupts the thread that made it ten times a second, with SIGURG. A user who shares a
+/// descriptor with the daemon could otherwise make a read or a close of one wait for ever.
 class Interrupter {
  public:
   Interrupter();
@@ -20,4 +20,4 @@ class Interrupter {
   bool running_ = false;
 };
 
-}  // namespace pagelend::pager
+}  // namespace pagelend

@@ -20,6 +20,13 @@ class Lifetime {
     };
   }
 
+  /// The same, but once the object is gone it calls `instead`.
+  template <class Action, class Instead>
+  auto guard(Action action, Instead instead) const {
+    return [alive = std::weak_ptr(token_), action = std::move(action),
+            instead = std::move(instead)] { alive.expired() ? instead() : action(); };
+  }
+
  private:
   std::shared_ptr<bool> token_ = std::make_shared<bool>();
 };

@@ -1,0 +1,43 @@
+#include "admin/listener.h"
+
+#include "admin/unix_socket.h"
+
+namespace pagelend {
+namespace {
+
+/// Out of descriptors, the socket would stay ready and the loop would spin.
+constexpr Duration kPauseAfterFailure = 100ms;
+constexpr Duration kCheckInterval = 1s;
+/// Most clients have gone by then, which is before the first interruption.
+constexpr Duration kFirstCheck = 50ms;
+
+}  // namespace
+
+Listener::Listener(EventLoop& loop, std::filesystem::path path, int type, Hooks hooks)
+    : path_(std::move(path)),
+      hooks_(std::move(hooks)),
+      socket_(listen_unix(path_, 0666, type)),
+      watch_(loop, socket_.get(), EPOLLIN, [this](uint32_t) { accept_client(); }),
+      accept_again_(loop.timers(), [this] { watch_.set_events(EPOLLIN); }),
+      check_clients_(loop.timers(), [this] {
+        hooks_.has_clients() ? check_clients_.start_in(kCheckInterval)
+                             : interrupter_->set_running(false);
+      }) {}
+
+Listener::~Listener() { unlink(path_.c_str()); }
+
+void Listener::accept_client() {
+  Fd socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket) {
+    if (errno == EAGAIN || errno == ECONNABORTED) return;
+    watch_.set_events(0);
+    return accept_again_.start_in(kPauseAfterFailure);
+  }
+  if (!interrupter_) interrupter_.emplace();
+  interrupter_->set_running(true);
+  check_clients_.start_in(kFirstCheck);
+  const ucred peer = peer_of(socket.get());
+  hooks_.accepted(std::move(socket), peer);
+}
+
+}  // namespace pagelend
