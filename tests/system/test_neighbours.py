@@ -89,6 +89,7 @@ def test_a_writer_of_an_offered_file_ends_no_daemon(cluster, work, chosen):
         assert kind == ACCEPTED
         fcntl.fcntl(received[0], fcntl.F_SETSIG, chosen)
         os.open(work / "index", os.O_WRONLY)
+        os._exit(0)  # Returning would drop the job, and the daemon would then kill us.
 
     assert in_child(offer_and_write) == 0
     assert cluster.nodes()[0]["up"]
