@@ -7,13 +7,15 @@ namespace pagelend {
 namespace {
 
 Json parse_request(const std::string& text) {
-  const auto shallow = [](int depth, Json::parse_event_t, Json&) {
+  const auto check = [](int depth, Json::parse_event_t, Json& value) {
+    // Reading one as an integer is undefined if it does not fit, and no request has any.
+    if (value.is_number_float()) throw std::runtime_error("numbers must be whole, and fit 64 bits");
     if (std::cmp_greater(depth, AdminServer::kMaxRequestDepth)) {
       throw std::runtime_error("the request is nested too deeply");
     }
     return true;
   };
-  return Json::parse(text, shallow);
+  return Json::parse(text, check);
 }
 
 }  // namespace

@@ -77,6 +77,7 @@ TEST_F(AdminTest, BadRequestsGetAnError) {
   EXPECT_THAT(answer_to("[1]\n"), HasSubstr("malformed request"));
   EXPECT_THAT(answer_to("{\"verb\":\"repeat\"}\n"), HasSubstr("malformed request"));
   EXPECT_THAT(answer_to("{\"verb\":\"other\"}\n"), HasSubstr("does not know"));
+  EXPECT_THAT(answer_to("{\"verb\":\"repeat\",\"n\":[1e281]}\n"), HasSubstr("must be whole"));
   EXPECT_THAT(answer_to(std::string(100'000, '[') + "\n"), HasSubstr("nested too deeply"));
   EXPECT_THAT(answer_to(std::string(AdminServer::kMaxRequestBytes + 1, ' ')),
               HasSubstr("too long"));
