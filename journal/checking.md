@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-The checker in `tests/promises` was written from the brief and the manual, before its author had read
+The checker in `tests/promises` was written from the promises and the manual, before its author had read
 any of `src/`. The code was read only afterwards, to write the mutants.
 
 ## Who knows the right answer

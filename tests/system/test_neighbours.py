@@ -88,6 +88,7 @@ def test_a_writer_of_an_offered_file_ends_no_daemon(cluster, work, chosen):
         _, kind, _, _, received = agent.ask(OFFER_FILE, [os.open(work / "index", os.O_RDONLY)])
         assert kind == ACCEPTED
         fcntl.fcntl(received[0], fcntl.F_SETSIG, chosen)
+        os.close(received[0])
         os.open(work / "index", os.O_WRONLY)
         os._exit(0)  # Returning would drop the job, and the daemon would then kill us.
 

@@ -33,7 +33,6 @@ void Epochs::planned(const Plan& plan) {
   if (plan.totals.demand > plan.totals.free)
     offer_.make_room(plan.totals.demand - plan.totals.free);
   renew_.start_in(pace_.renewal());
-  for (const auto& listener : listeners_) listener();
 }
 
 void Epochs::renew() {

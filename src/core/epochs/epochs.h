@@ -42,8 +42,6 @@ class Epochs final : private Rounds::Listener {
   /// The pages that this node offered to take in this epoch.
   size_t weight() const { return offer_.weight(); }
   EpochCounters counters() const { return {rounds_.counters(), renewals_}; }
-  /// The listener is called whenever a new plan comes into force.
-  void on_plan(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
 
   /// The live nodes, sorted by Hash()(address), and the same on all nodes but for moments. A dead
   /// node leaves within three epochs.
@@ -71,7 +69,6 @@ class Epochs final : private Rounds::Listener {
   Plan plan_;
   Timer renew_;
   uint64_t renewals_ = 0;
-  std::vector<std::function<void()>> listeners_;
 };
 
 }  // namespace pagelend

@@ -39,8 +39,7 @@ class Lender {
   /// Nothing is accepted before the first call.
   void set_terms(Terms terms);
   /// Drops a message's worth of the oldest pages. Private ones go to their owner, who can place
-  /// them
-  /// elsewhere without a disk read. That takes time, so own demand never waits for it.
+  /// them elsewhere without a disk read. That takes time, so own demand never waits for it.
   void give_back();
   /// How many more pages it takes now.
   size_t room() const;

@@ -21,7 +21,6 @@ bool Scheduler::step(Duration end) {
   const Event event = events_.top();
   events_.pop();
   now_ = event.when;
-  ++events_run_;
   const auto action = std::move(actions_[event.action]);
   free_actions_.push_back(event.action);
   action();

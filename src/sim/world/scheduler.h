@@ -14,7 +14,6 @@ class Scheduler {
  public:
   /// Counts from zero. No node sees this clock.
   Duration now() const { return now_; }
-  uint64_t events_run() const { return events_run_; }
 
   void at(Duration when, std::function<void()> action);
   void in(Duration delay, std::function<void()> action) { at(now_ + delay, std::move(action)); }
@@ -36,7 +35,6 @@ class Scheduler {
 
   Duration now_{};
   uint64_t events_added_ = 0;
-  uint64_t events_run_ = 0;
   std::priority_queue<Event> events_;
   std::vector<std::function<void()>> actions_;
   std::vector<uint32_t> free_actions_;
