@@ -26,7 +26,10 @@ int main(int argc, char** argv) try {
   void* mapped = mmap(nullptr, bytes, PROT_READ, MAP_PRIVATE, open(argv[1], O_RDONLY), 0);
   if (mapped == MAP_FAILED) throw std::runtime_error("cannot map the file");
   const std::span words(static_cast<const volatile uint64_t*>(mapped), bytes / sizeof(uint64_t));
-  for (size_t word = 0; word < words.size(); word += 512) (void)words[word];
+  const auto check = [&](size_t word) {
+    if (words[word] != word * sizeof(uint64_t)) throw std::runtime_error("wrong data");
+  };
+  for (size_t word = 0; word < words.size(); word += 512) check(word);
 
   std::mt19937_64 random(std::random_device{}());
   const auto gap = std::chrono::nanoseconds(1s) / std::stol(argv[2]);
@@ -40,7 +43,7 @@ int main(int argc, char** argv) try {
       if (reads % 10 == 0) std::this_thread::sleep_until(start + static_cast<long>(reads) * gap);
       const size_t word = random() % words.size();
       const auto before = Clock::now();
-      if (words[word] != word * sizeof(uint64_t)) throw std::runtime_error("wrong data");
+      check(word);
       now = Clock::now();
       if (now - before > 100us) waits += ' ' + std::to_string((now - before) / 1us);
     }

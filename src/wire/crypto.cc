@@ -13,12 +13,8 @@
 namespace pagelend {
 namespace {
 
-// NOLINTBEGIN(*-reinterpret-cast): OpenSSL's type for bytes is unsigned char.
-const unsigned char* raw(const std::byte* bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes);
-}
+// NOLINTNEXTLINE(*-reinterpret-cast): OpenSSL's type for bytes is unsigned char.
 unsigned char* raw(std::byte* bytes) { return reinterpret_cast<unsigned char*>(bytes); }
-// NOLINTEND(*-reinterpret-cast)
 
 void require(bool succeeded) {
   if (!succeeded) throw std::runtime_error("OpenSSL lacks SHA-256");
