@@ -152,3 +152,11 @@ the first version of run-ahead (`42f59eb`) and other changes of that hour. Mean 
 20 s, bwa 116 to 37 s, minimap2 39 to 14 s, MEGAHIT 117 to 100 s. SPAdes got worse, 44 to 53 s, with
 disk faults up from 5,000 to 19,000, as guesses read its cold files piecemeal. Since guesses stay off the
 disk, it runs alike with and without a scout.
+
+## Sending a useless scout away
+
+On a chain of pointers with 16 threads, a node without scouts served 145,000 faults where one with
+them served 117,000, in one run each at a load of 80. So a scout that delivered under a page for eight
+stalls was ended, and tried again after 1 to 8 s. Side by side at a load of 55, two runs each, 16
+threads made 22,851 and 21,896 faults a second with that rule, and 22,779 and 24,148 without it. bwa
+took 29.1 and 26.4 s against 25.1 and 23.5. It was not kept.

@@ -80,3 +80,10 @@ one setting differ by up to a fifth, so only the larger steps mean something.
 The owner now asks once a quarter of its window is free, and reads ahead a 24th of its memory.
 mimalloc was the clearest gain, and was rejected: it added 2 to 3.5 MB to a busy node, which took it
 over the 10 MB that code and tables may have.
+
+## The scheduler
+
+On a machine at a load of 57, the node's thread was given a slice of 0.2 or 1 ms, or a nice value of
+-10, so that it would get a core sooner. With one thread all four settings made 13,900 to 14,500
+accesses a second in one round and 16,200 to 16,700 in the next. With 16 they made 104,000 to 108,000,
+and then 69,000 to 94,000. The rounds differ more than the settings, so nothing was changed.
