@@ -8,6 +8,9 @@ namespace {
 
 using Kind = job::Call::Kind;
 
+/// MADV_GUARD_INSTALL, of Linux 6.13. It empties memory, and causes no event.
+constexpr int kInstallGuard = 102;
+
 // With this flag alone, msync does nothing else.
 bool has_locked_page(Range range) {
   return sys(SYS_msync, range.start, range.bytes(), MS_INVALIDATE) == -EBUSY;
@@ -15,19 +18,24 @@ bool has_locked_page(Range range) {
 
 }  // namespace
 
-// The node forgets the content first, and nothing is evicted until the kernel has too. Paged memory
-// is freed at once, since the node would not hear when the kernel took it.
+// Nothing is evicted between the node's forgetting the content and the kernel's. Paged memory is
+// freed at once, since the node would not hear when the kernel took it.
 long discard(const Session& session, Range range, int advice) {
   // The kernel stops at the first locked page, so the node must not forget what lies after it.
-  if (advice != MADV_DONTNEED_LOCKED && has_locked_page(range)) {
+  if ((advice == MADV_FREE || advice == kInstallGuard) && has_locked_page(range)) {
     if (range.bytes() == kHalfBytes) return -EINVAL;
     const uintptr_t middle = round_down(range.start + range.bytes() / 2, kHalfBytes);
     const long low = discard(session, {range.start, middle}, advice);
     return low == -EINVAL ? low : discard(session, {middle, range.end}, advice);
   }
   return session.change_layout(range, {}, [&] {
-    const bool paged = session.call(Kind::discard, range) == 1;
-    return advise(range, paged && advice == MADV_FREE ? MADV_DONTNEED : advice);
+    if (advice == kInstallGuard) {
+      const long result = advise(range, advice);
+      if (result != -EINVAL) session.call(Kind::discard, range);
+      return result;
+    }
+    const bool at_once = advice == MADV_FREE && session.call(Kind::discard, range) == 1;
+    return advise(range, at_once ? MADV_DONTNEED : advice);
   });
 }
 
@@ -45,6 +53,7 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
     case MADV_DONTNEED:
     case MADV_DONTNEED_LOCKED:
     case MADV_FREE:
+    case kInstallGuard:
       return discard(Session(), range, advice);
     case MADV_DONTFORK:
     case MADV_DOFORK:

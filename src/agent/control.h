@@ -91,8 +91,11 @@ struct Order {
     /// At least one half has gone. A half that stays is newer than any copy of it.
     evicted,
     evicted_without_bytes,
+    unmovable,  ///< It is still there, and can only be dropped.
   };
   enum class Task : uint8_t { drop, copy_and_drop, take_dirty, map_private, map_shared };
+
+  std::atomic<uint8_t>& own_drops_at(uintptr_t half) { return own_drops[half / kHalfBytes % 2]; }
 
   /// Both sides cancel: the agent under the lock that eviction takes, the node when it hears of it.
   bool leave_posted(State next) {
@@ -104,6 +107,9 @@ struct Order {
   /// Where its bytes go in Control::buffer, or where they are in the file.
   uint64_t offset;
   Task task;
+  /// For each half, the drops that the agent has announced. The node counts off the kernel's
+  /// events, which it would otherwise take for discards by the program.
+  std::array<std::atomic<uint8_t>, 2> own_drops;
   /// Written last.
   std::atomic<State> state;
 };
@@ -111,6 +117,16 @@ struct Order {
 struct Control {
   static constexpr size_t kMaxOrders = 120;
   static constexpr size_t kBufferBytes = 64 * kHalfBytes;
+
+  /// A thread that unmaps memory waits until the node has read the event, and the kernel moves no
+  /// page meanwhile. So as long as reading and moving take turns, and the node cancels orders in
+  /// its turn, no system call can put other memory in a victim's place.
+  enum class Turn : uint8_t { nobody, reading, moving };
+  bool take_turn(Turn wanted) {
+    Turn expected = Turn::nobody;
+    return turn.compare_exchange_strong(expected, wanted);
+  }
+  std::atomic<Turn> turn;
 
   /// Set by the agent: the kernel has UFFDIO_MOVE.
   std::atomic<bool> can_move;

@@ -27,12 +27,54 @@ bool is_present(Range range) {
                      [](unsigned char half) { return (half & 1U) != 0; });
 }
 
-bool drop_any_half(Range page) {
+// The node's turn is one system call long, unless the node has died or been stopped.
+template <class Condition>
+bool wait_for_node(Condition is_over) {
+  constexpr int kMaxTries = 1000;
+  for (int tries = 0; tries < kMaxTries; ++tries) {
+    if (is_over(*process->control)) return true;
+    sys(SYS_sched_yield);
+  }
+  return false;
+}
+
+template <class Change>
+void change_own_drops(std::span<Order*> orders, Range range, Change change) {
+  for (Order* order : orders) {
+    const Range part = order->range.within(range);
+    for (uintptr_t at = part.start; at < part.end; at += kHalfBytes)
+      change(order->own_drops_at(at));
+  }
+}
+
+// The kernel reports it to the node, and waits until the node has read that. After a failure some
+// events never come, and those that did are counted off by the end of the node's turn.
+bool drop(std::span<Order*> orders, Range range) {
+  change_own_drops(orders, range, [](auto& drops) { ++drops; });
+  if (!failed(advise(range, MADV_DONTNEED))) return true;
+  if (wait_for_node([](Control& control) { return control.turn != Control::Turn::reading; })) {
+    change_own_drops(orders, range, [](auto& drops) { drops = 0; });
+  }
+  return false;
+}
+
+bool drop_half(Order* order, uintptr_t half) {
+  return drop({&order, 1}, pages_at(half, kHalfBytes));
+}
+
+bool drop_any_half(Order* order) {
   bool any = false;
-  for (uintptr_t half = page.start; half < page.end; half += kHalfBytes) {
-    any |= !failed(advise(pages_at(half, kHalfBytes), MADV_DONTNEED));
+  for (uintptr_t half = order->range.start; half < order->range.end; half += kHalfBytes) {
+    any |= drop_half(order, half);
   }
   return any;
+}
+
+void drop_run(std::span<Order*> run) {
+  const bool gone = drop(run, {run.front()->range.start, run.back()->range.end});
+  for (Order* order : run) {
+    order->state = gone || drop_any_half(order) ? State::evicted : State::kept;
+  }
 }
 
 // Memory that is registered with io_uring or an RDMA device.
@@ -47,15 +89,14 @@ bool has_lasting_pins() {
 
 bool follows(const Order& earlier, const Order& later) {
   return later.task == earlier.task && later.range.start == earlier.range.end &&
-         later.offset == earlier.offset + earlier.range.bytes();
+         (later.task == Task::drop || later.offset == earlier.offset + earlier.range.bytes());
 }
 
 }  // namespace
 
 Eviction::Eviction(int userfaultfd)
     : userfaultfd_(userfaultfd),
-      memory_(sys(SYS_open, "/proc/thread-self/mem", O_RDONLY | O_CLOEXEC)),
-      pidfd_(sys(SYS_pidfd_open, sys(SYS_getpid), 0)) {}
+      memory_(sys(SYS_open, "/proc/thread-self/mem", O_RDONLY | O_CLOEXEC)) {}
 
 void Eviction::carry_out(std::span<Order> orders) {
   Order* claimed[Control::kMaxOrders];
@@ -68,33 +109,35 @@ void Eviction::carry_out(std::span<Order> orders) {
     if (order.leave_posted(State::claimed)) claimed[count++] = &order;
   }
 
-  Order* to_drop[Control::kMaxOrders];
-  size_t drops = 0;
   for (size_t first = 0, end = 0; first < count; first = end) {
     for (end = first + 1; end < count && follows(*claimed[end - 1], *claimed[end]);) ++end;
     const Order& head = *claimed[first];
     const Range run{head.range.start, claimed[end - 1]->range.end};
     const bool moves = is_moved(head);
-    const long moved = moves ? move(run, head.offset) : 0;
-    const bool copied =
-        head.task == Task::drop || (!moves && (head.task == Task::copy_and_drop || protect(run)) &&
-                                    copy_out(run, head.offset));
+    const long moved = moves ? move(run, head.task, head.offset) : 0;
+    if (!moves && (head.task == Task::drop || ((head.task == Task::copy_and_drop || protect(run)) &&
+                                               copy_out(run, head.offset)))) {
+      drop_run({claimed + first, end - first});
+      continue;
+    }
     for (Order* order : std::span(claimed + first, end - first)) {
       const long ahead = moved - static_cast<long>(order->range.start - run.start);
-      if (copied) {
-        to_drop[drops++] = order;
-      } else if (ahead >= static_cast<long>(order->range.bytes())) {
+      if (ahead >= static_cast<long>(order->range.bytes())) {
         order->state = State::evicted;
       } else {
         take_by_halves(*order, ahead > 0);
       }
     }
   }
-  drop({to_drop, drops});
-  if (std::exchange(staged_, false)) empty_staging();
+  if (moves_only_) process->control->turn = Control::Turn::nobody;
+  if (std::exchange(staged_bytes_, 0) > 0) empty_staging();
 }
 
 void Eviction::move_out(std::span<Order> orders) {
+  if (!wait_for_node([](Control& control) { return control.take_turn(Control::Turn::moving); })) {
+    for (Order& order : orders) order.leave_posted(State::cancelled);
+    return;
+  }
   moves_only_ = true;
   carry_out(orders);
   moves_only_ = false;
@@ -104,72 +147,77 @@ bool Eviction::is_moved(const Order& order) const {
   return moves_only_ || (order.task == Task::take_dirty && can_move_pages);
 }
 
+// Memory that is not registered causes no event.
 void Eviction::empty_staging() const {
   uffdio_register staging{
       .range = {reinterpret_cast<uintptr_t>(process->staging), sizeof process->staging},
       .mode = UFFDIO_REGISTER_MODE_MISSING};
-  if (moves_only_) sys(SYS_ioctl, userfaultfd_, UFFDIO_UNREGISTER, &staging.range);
+  sys(SYS_ioctl, userfaultfd_, UFFDIO_UNREGISTER, &staging.range);
   advise(pages_at(staging.range.start, staging.range.len), MADV_DONTNEED);
-  if (moves_only_) sys(SYS_ioctl, userfaultfd_, UFFDIO_REGISTER, &staging);
+  sys(SYS_ioctl, userfaultfd_, UFFDIO_REGISTER, &staging);
 }
 
 // A page's halves may lie in different mappings, and one may be missing, locked or pinned.
 void Eviction::take_by_halves(Order& order, bool first_is_gone) {
   bool any_left = first_is_gone;
   bool all_copied = true;
-  bool busy = false;
+  State otherwise = State::kept;
   for (size_t done = first_is_gone ? kHalfBytes : 0; done < order.range.bytes();
        done += kHalfBytes) {
     const Range half = pages_at(order.range.start + done, kHalfBytes);
     const Half outcome = take_half(order, half);
     any_left |= outcome == Half::gone || outcome == Half::was_missing;
-    busy |= outcome == Half::busy;
+    if (outcome == Half::busy) otherwise = State::cancelled;
+    if (outcome == Half::unmovable) otherwise = State::unmovable;
     all_copied &= outcome == Half::gone;
     if (outcome != Half::gone && order.task == Task::take_dirty) {
       std::memset(buffer_at(order.offset + done), 0, kHalfBytes);
     }
   }
   if (!any_left) {
-    order.state = busy ? State::cancelled : State::kept;
+    order.state = otherwise;
   } else {
     const bool has_bytes = all_copied || order.task == Task::take_dirty;
     order.state = has_bytes ? State::evicted : State::evicted_without_bytes;
   }
 }
 
-Eviction::Half Eviction::take_half(const Order& order, Range half) {
+Eviction::Half Eviction::take_half(Order& order, Range half) {
   const size_t offset = order.offset + (half.start - order.range.start);
   const Task task = order.task;
   if (is_moved(order)) {
-    long moved = move(half, offset);
+    long moved = move(half, task, offset);
     // It is pinned, or it has been shared by fork. A write of its own ends only the latter.
     if (moved == -EBUSY) {
+      if (task != Task::take_dirty) return Half::unmovable;
       const long made = make_exclusive(half);
       if (failed(made)) return made == -EAGAIN ? Half::busy : Half::stays;
-      moved = move(half, offset);
+      moved = move(half, task, offset);
     }
     if (moved > 0) return Half::gone;
     if (moved == -EAGAIN) return Half::busy;
     if (moved == -ENOENT) return Half::was_missing;
-    if (moved != -EINVAL || moves_only_) return Half::stays;
+    if (moved != -EINVAL) return Half::stays;
+    if (moves_only_) return Half::unmovable;
   }
   if (task == Task::take_dirty && !protect(half)) return Half::stays;
   if (task != Task::drop && !copy_out(half, offset)) {
     return is_present(half) ? Half::stays : Half::was_missing;
   }
-  return failed(advise(half, MADV_DONTNEED)) ? Half::stays : Half::gone;
+  return drop_half(&order, half.start) ? Half::gone : Half::stays;
 }
 
 // Gives the bytes moved, which may be fewer than asked, or a negative errno.
-long Eviction::move(Range range, size_t offset) {
-  MoveRequest request{.to = reinterpret_cast<uintptr_t>(&process->staging[offset]),
+long Eviction::move(Range range, Task task, size_t offset) {
+  std::byte* staging = &process->staging[staged_bytes_];
+  MoveRequest request{.to = reinterpret_cast<uintptr_t>(staging),
                       .from = range.start,
                       .bytes = range.bytes(),
                       .mode = kMoveWithoutWaking};
   const long result = sys(SYS_ioctl, userfaultfd_, kMoveIoctl, &request);
   if (request.moved <= 0) return result;
-  std::memcpy(buffer_at(offset), &process->staging[offset], request.moved);
-  staged_ = true;
+  if (task != Task::drop) std::memcpy(buffer_at(offset), staging, request.moved);
+  staged_bytes_ += request.moved;
   return request.moved;
 }
 
@@ -197,29 +245,6 @@ bool Eviction::copy_out(Range range, size_t offset) const {
   const iovec from{reinterpret_cast<void*>(range.start), range.bytes()};
   return is_present(range) &&
          sys(SYS_process_vm_readv, sys(SYS_gettid), &to, 1, &from, 1, 0) == bytes;
-}
-
-// One call drops them all since Linux 6.13. Before that, each run of pages costs one.
-void Eviction::drop(std::span<Order*> orders) {
-  iovec runs[Control::kMaxOrders];
-  size_t count = 0;
-  uintptr_t end = 0;
-  for (const Order* order : orders) {
-    if (order->range.start != end) runs[count++] = {reinterpret_cast<void*>(order->range.start), 0};
-    runs[count - 1].iov_len += order->range.bytes();
-    end = order->range.end;
-  }
-  if (count == 0) return;
-  long dropped = sys(SYS_process_madvise, pidfd_, runs, count, MADV_DONTNEED, 0);
-  auto order = orders.begin();
-  for (const iovec& run : std::span(runs, count)) {
-    const Range range = pages_at(reinterpret_cast<uintptr_t>(run.iov_base), run.iov_len);
-    dropped -= static_cast<long>(run.iov_len);
-    const bool gone = dropped >= 0 || !failed(advise(range, MADV_DONTNEED));
-    for (; order != orders.end() && range.contains((*order)->range.start); ++order) {
-      (*order)->state = gone || drop_any_half((*order)->range) ? State::evicted : State::kept;
-    }
-  }
 }
 
 }  // namespace pagelend::agent

@@ -66,7 +66,7 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
 
   // It is set up elsewhere and moved into place, so that no thread can see it empty.
   // Only writable memory can be moved out. Its pages are write-protected all the same.
-  const int protection = makes_raw_calls ? PROT_READ | PROT_WRITE : PROT_READ;
+  const int protection = can_move_pages ? PROT_READ | PROT_WRITE : PROT_READ;
   const long spare = sys(SYS_mmap, 0, range.bytes(), protection,
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (failed(spare)) return;

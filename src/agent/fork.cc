@@ -1,9 +1,13 @@
+#include "agent/fork_advice.h"
 #include "agent/hooks.h"
 
 namespace pagelend::agent {
 
 void before_fork() {
-  if (process != nullptr) Session().call(job::Call::Kind::fork, {});
+  if (process == nullptr) return;
+  const Session session;
+  tell_fork_advice(session);
+  session.call(job::Call::Kind::fork, {});
 }
 
 // A session attaches the child. The child may need the pages that the parent is evicting, so the

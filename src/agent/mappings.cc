@@ -94,8 +94,7 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
 
 long on_mprotect(uintptr_t address, size_t bytes, int protection) {
   const Range range = pages_at(address, bytes);
-  const bool changes = protection != PROT_READ || makes_raw_calls;
-  if (changes && may_hold_paged_file(range)) unpage_files(Session(), range);
+  if (protection != PROT_READ && may_hold_paged_file(range)) unpage_files(Session(), range);
   return sys(SYS_mprotect, address, bytes, protection);
 }
 

@@ -22,15 +22,15 @@ struct Process {
 
   /// Missing unless a call has just been answered. It then starts with `number`.
   alignas(kHalfBytes) volatile uint64_t doorbell[kHalfBytes / sizeof(uint64_t)];
-  /// Dirty pages are moved here on their way out.
-  std::byte staging[job::Control::kBufferBytes];
+  /// Pages are moved here on their way out.
+  std::byte staging[job::Control::kMaxOrders * 2 * kHalfBytes];
   std::byte stack[16 * kHalfBytes];
 };
 /// Null outside a job.
 extern constinit Process* process;  // NOLINT(*-dynamic-static-initializers)
 /// False if the kernel has been found to lack UFFDIO_MOVE.
 extern constinit bool can_move_pages;  // NOLINT(*-dynamic-static-initializers)
-/// The program makes memory system calls of its own, so its pages can only be evicted by moves.
+/// The program makes memory system calls of its own, so the node must look for its mappings.
 extern constinit bool makes_raw_calls;  // NOLINT(*-dynamic-static-initializers)
 
 /// Makes a new program part of its job, or exits with a message.

@@ -47,9 +47,7 @@ enum class Kind : uint32_t {
   userfaultfd,  ///< The first answer to `claim`.
   control,      ///< The memory that holds the Control block, and the number of the process.
   evict,        ///< Carry out the first `number` orders. Answered by `done`.
-  /// The same by moves alone and without the lock that the agent's hooks take. The
-  /// node reads no event until it is done, and the kernel moves nothing while one is unread, so not
-  /// even a raw system call can put other memory in a victim's place.
+  /// The same by moves alone, in a Control::Turn.
   move_out,
   give_back,  ///< Map this file where the first `number` orders say. Answered by `done`.
   done,

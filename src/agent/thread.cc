@@ -104,13 +104,14 @@ void serve(const Link& link, int userfaultfd) {
       continue;
     }
     const std::span orders = std::span(process->control->orders).first(request.message.number);
-    if (kind == Kind::move_out) {
-      eviction.move_out(orders);
-    } else if (kind == Kind::evict || kind == Kind::give_back) {
-      const std::scoped_lock lock(process->layout);
-      kind == Kind::evict ? eviction.carry_out(orders) : give_back(orders, request.fd);
-    } else {
+    if (kind != Kind::move_out && kind != Kind::evict && kind != Kind::give_back) {
       return supervised ? void() : say_why_killed();
+    }
+    {
+      const std::scoped_lock lock(process->layout);
+      if (kind == Kind::move_out) eviction.move_out(orders);
+      if (kind == Kind::evict) eviction.carry_out(orders);
+      if (kind == Kind::give_back) give_back(orders, request.fd);
     }
     link.send({.kind = Kind::done});
   }

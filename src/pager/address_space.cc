@@ -90,12 +90,10 @@ void AddressSpace::refer_to_slots(Range range, uintptr_t origin, Scratch::Slot f
 
 void AddressSpace::set_fork_advice(Range range, int advice) {
   for (Area area : areas_.within(range)) {
-    if (advice == MADV_DONTFORK || advice == MADV_DOFORK) {
-      area.omitted_on_fork = advice == MADV_DONTFORK;
-    } else {
-      area.wiped_on_fork = advice == MADV_WIPEONFORK;
-    }
-    if (has_room()) areas_.put(std::move(area));
+    const bool omits = advice == MADV_DONTFORK || advice == MADV_DOFORK;
+    const bool given = advice == MADV_DONTFORK || advice == MADV_WIPEONFORK;
+    bool& flag = omits ? area.omitted_on_fork : area.wiped_on_fork;
+    if (std::exchange(flag, given) != given && has_room()) areas_.put(std::move(area));
   }
 }
 

@@ -42,6 +42,11 @@ void AgentLink::give_back(Range range, std::function<void()> done) {
   wake();
 }
 
+void AgentLink::give_back_written(uintptr_t address) {
+  written_ = address;
+  give_back({}, {});
+}
+
 // The pid is that of whoever connected, which may have been long ago. A process that is spared
 // here is killed by its agent, once the channel closes.
 void AgentLink::kill() {
@@ -96,7 +101,9 @@ bool AgentLink::post_give_back() {
   std::shared_ptr<MappedFile> file;
   for (const Area& area : space_.areas().within(job::kEverywhere)) {
     if (!area.file || (file && area.file != file)) continue;
-    if (!area.file->is_wanted() && !area.range.overlaps(to_give_back_)) continue;
+    if (!area.file->is_wanted() && !area.range.overlaps(to_give_back_) &&
+        !area.range.contains(written_))
+      continue;
     file = area.file;
     batch.push_back({area.range, area.offset,
                      area.shared ? job::Order::Task::map_shared : job::Order::Task::map_private});
@@ -105,6 +112,7 @@ bool AgentLink::post_give_back() {
   if (batch.empty()) {
     giving_back_ = false;
     to_give_back_ = {};
+    written_ = 0;
     if (given_back_) std::exchange(given_back_, {})();
     return false;
   }

@@ -26,6 +26,8 @@ class AgentLink {
   /// Gives back the files that writers wait for, and those that overlap `range`. Calls `done`, if
   /// there is one, when none is left.
   void give_back(Range range, std::function<void()> done);
+  /// The same for the file that is mapped at this address.
+  void give_back_written(uintptr_t address);
   void tell_unsupervised() { channel_->send({.kind = job::Kind::unsupervised}); }
   void kill();
 
@@ -47,6 +49,7 @@ class AgentLink {
   Hooks hooks_;
   bool giving_back_ = false;
   Range to_give_back_;
+  uintptr_t written_ = 0;
   std::function<void()> given_back_;
   Time posted_;
   Timer work_;

@@ -13,38 +13,39 @@ bool all_zero(const std::byte* bytes, size_t size) {
 
 }  // namespace
 
-Evictor::Evictor(JobContext& job, AddressSpace& space, bool makes_raw_calls,
-                 std::function<void()> has_work)
-    : job_(job), space_(space), makes_raw_calls_(makes_raw_calls) {
+Evictor::Evictor(JobContext& job, AddressSpace& space, std::function<void()> has_work)
+    : job_(job), space_(space) {
   space_.residency().on_victim = [this, has_work = std::move(has_work)](PageRef page) {
     victims_.push_back(page.key());
     has_work();
   };
 }
 
-// Raw system calls take no lock, so only moving is safe from them. Moving a page that fork has
-// shared lifts its write protection, so it counts as dirty.
 void Evictor::post(Orders& orders) {
+  post(orders, job::Kind::evict, unmovable_);
+  if (!orders.busy())
+    post(orders, orders.can_move() ? job::Kind::move_out : job::Kind::evict, victims_);
+}
+
+void Evictor::post(Orders& orders, job::Kind kind, std::deque<uint64_t>& keys) {
   std::vector<Orders::Order> batch;
   size_t copied_bytes = 0;
-  for (; !victims_.empty() && batch.size() < job::Control::kMaxOrders &&
+  for (; !keys.empty() && batch.size() < job::Control::kMaxOrders &&
          copied_bytes + kPageBytes <= job::Control::kBufferBytes;
-       victims_.pop_front()) {
-    const PageRef page = space_.table().at_key(victims_.front());
+       keys.pop_front()) {
+    const PageRef page = space_.table().at_key(keys.front());
     if (!page || !page->leaving || page->ordered) continue;
     if (page->pinned) {
       ++refused_in_a_row_;
       space_.residency().keep(page);
       continue;
     }
-    if (makes_raw_calls_ && !page.chunk->file) space_.make_dirty(page);
     page->ordered = true;
     Task task = Task::take_dirty;
     if (page->state == Page::State::clean) {
       const auto [set, index] = space_.stored(page);
       const bool whole = page.range().bytes() == kPageBytes;
-      task =
-          makes_raw_calls_ || (whole && set.wants_bytes(index)) ? Task::copy_and_drop : Task::drop;
+      task = whole && set.wants_bytes(index) ? Task::copy_and_drop : Task::drop;
     }
     if (task != Task::drop) copied_bytes += page.range().bytes();
     batch.push_back({.range = page.range(), .task = task, .key = page.key()});
@@ -57,13 +58,19 @@ void Evictor::post(Orders& orders) {
     if (order.task != Task::drop)
       order.offset = std::exchange(offset, offset + order.range.bytes());
   }
-  orders.post(makes_raw_calls_ ? job::Kind::move_out : job::Kind::evict, std::move(batch),
-              [this, buffer = orders.buffer()](const Orders::Order& order, Orders::State state) {
-                settle(order, state, buffer);
-              });
+  orders.post(
+      kind, std::move(batch),
+      [this, kind, buffer = orders.buffer()](const Orders::Order& order, Orders::State state) {
+        if (state == Orders::State::unmovable && kind == job::Kind::move_out) {
+          space_.table().at_key(order.key)->ordered = false;
+          return unmovable_.push_back(order.key);
+        }
+        settle(order, state, buffer);
+      });
 }
 
 void Evictor::keep_all() {
+  for (const uint64_t key : std::exchange(unmovable_, {})) victims_.push_back(key);
   for (const uint64_t key : std::exchange(victims_, {})) {
     const PageRef page = space_.table().at_key(key);
     if (page && !page->ordered) space_.residency().keep(page);

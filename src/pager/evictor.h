@@ -10,8 +10,7 @@ namespace pagelend::pager {
 class Evictor {
  public:
   /// `has_work` is called when `post` should be, and does not call it at once.
-  Evictor(JobContext& job, AddressSpace& space, bool makes_raw_calls,
-          std::function<void()> has_work);
+  Evictor(JobContext& job, AddressSpace& space, std::function<void()> has_work);
 
   /// Posts the next batch, if there are victims. The orders are not busy.
   void post(Orders& orders);
@@ -27,15 +26,17 @@ class Evictor {
   bool is_fruitless();
 
  private:
+  void post(Orders& orders, job::Kind kind, std::deque<uint64_t>& keys);
   void settle(const Orders::Order& order, Orders::State state, const std::byte* buffer);
   void store_dirty(PageRef page, const std::byte* bytes);
   Frame frame_of(PageRef page, const std::byte* bytes);
 
   JobContext& job_;
   AddressSpace& space_;
-  bool makes_raw_calls_;
   /// Keys. At most one for each resident page counts.
   std::deque<uint64_t> victims_;
+  /// Victims that the agent has tried to move, and must drop.
+  std::deque<uint64_t> unmovable_;
   uintptr_t hand_ = 0;
   size_t refused_in_a_row_ = 0;
 };

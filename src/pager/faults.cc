@@ -37,7 +37,8 @@ void Faults::serve(const Fault& fault, Charge charge) {
   if (!page) return serve_unknown(fault);
   if (page->ordered && !hooks_.recall(page.range())) return hold(fault);
   if (fault.protection && page->source == Page::Source::file) {
-    return job_.fail("it wrote to a read-only mapping of a file");
+    hooks_.wrote_to_file(fault.address);
+    return hold(fault);
   }
   if (page->state == State::absent) return serve_absent(fault, page, std::move(charge));
   if (page->state == State::loading) {

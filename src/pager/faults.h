@@ -26,6 +26,8 @@ class Faults {
     std::function<bool(Range)> recall;
     /// A fault has come from memory that we were not told of.
     std::function<void(uintptr_t)> unknown_memory;
+    /// The mapping must go back to the kernel, which then refuses the write in its usual way.
+    std::function<void(uintptr_t address)> wrote_to_file;
     /// A thread has to wait for a fetch.
     std::function<void(pid_t thread, const ahead::Stall&)> stalled;
   };

@@ -58,7 +58,7 @@ Job::~Job() { --context_.node.counters.jobs_running; }
 
 void Job::join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program program) {
   Userfault fresh(std::move(userfault));
-  if (!fresh.enable(program.makes_raw_calls)) {
+  if (!fresh.enable()) {
     return channel->refuse("the node cannot set up its userfaultfd; see 'pagelend doctor'");
   }
   Process* process = add_process(std::move(fresh), program);

@@ -40,23 +40,53 @@ void Orders::post(job::Kind kind, std::vector<Order> orders, Settle settle, int 
     shared.range = orders_[i].range;
     shared.offset = orders_[i].offset;
     shared.task = orders_[i].task;
+    for (auto& drops : shared.own_drops) drops = 0;
     shared.state.store(State::posted, std::memory_order_release);
   }
   channel_.send({.kind = kind, .number = orders_.size()}, {}, file);
 }
 
-bool Orders::forbids_reading() const {
-  return kind_ == job::Kind::move_out &&
-         std::ranges::any_of(orders_, [](const Order& order) { return !order.range.empty(); });
+bool Orders::begin_reading() {
+  undropped_.reset();
+  for (size_t i = 0; i < orders_.size() && kind_ == job::Kind::evict; ++i) {
+    const State state = control_->orders[i].state;
+    undropped_[i] = state == State::posted || state == State::claimed;
+  }
+  reading_ = control_->take_turn(job::Control::Turn::reading);
+  // An agent that has been stopped, and whose orders have all been recalled, moves nothing.
+  return reading_ || std::ranges::all_of(orders_, &Range::empty, &Order::range);
 }
 
-std::vector<Range> Orders::being_dropped(Range range) const {
+void Orders::end_reading() {
+  if (std::exchange(reading_, false)) control_->turn = job::Control::Turn::nobody;
+}
+
+bool Orders::keep_off(Range range) {
+  bool safe = true;
+  for (size_t i = 0; i < orders_.size(); ++i) {
+    if (!orders_[i].range.overlaps(range)) continue;
+    job::Order& shared = control_->orders[i];
+    shared.leave_posted(State::cancelled);
+    safe &= !undropped_[i] || shared.state == State::cancelled;
+  }
+  return safe;
+}
+
+// If the program discards a half that the agent is dropping, either event stands for the discard.
+std::vector<Range> Orders::without_own_drops(Range range) {
   std::vector<Range> parts;
   for (size_t i = 0; i < orders_.size() && kind_ == job::Kind::evict; ++i) {
-    if (orders_[i].range.overlaps(range) && control_->orders[i].state == State::claimed) {
-      parts.push_back(orders_[i].range.within(range));
+    job::Order& shared = control_->orders[i];
+    const Range both = orders_[i].range.within(range);
+    for (uintptr_t half = both.start; half < both.end; half += kHalfBytes) {
+      auto& drops = shared.own_drops_at(half);
+      if (drops == 0) continue;
+      --drops;
+      if (range.start < half) parts.push_back({range.start, half});
+      range.start = half + kHalfBytes;
     }
   }
+  if (!range.empty()) parts.push_back(range);
   return parts;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "pager/channel.h"
 #include "pager/userfault.h"
 
@@ -31,10 +33,15 @@ class Orders {
 
   bool can_move() const { return control_->can_move; }
   bool busy() const { return busy_; }
-  /// The kernel's events must stay unread for now.
-  bool forbids_reading() const;
-  /// Those parts of the range that the agent is dropping at this moment.
-  std::vector<Range> being_dropped(Range range) const;
+  /// Events are read only between these two. False if the agent is moving pages: try again once it
+  /// has finished.
+  bool begin_reading();
+  void end_reading();
+  /// While reading: other memory may now be in the range. Cancels the orders there, and is false if
+  /// the agent may drop, or has dropped, what has taken their place.
+  bool keep_off(Range range);
+  /// While reading: those parts of a discarded range that the agent did not drop itself.
+  std::vector<Range> without_own_drops(Range range);
   /// At most Control::kMaxOrders, and only when not busy. They are sorted by address. `file` goes
   /// with Kind::give_back.
   void post(job::Kind kind, std::vector<Order> orders, Settle settle, int file = -1);
@@ -52,6 +59,9 @@ class Orders {
   job::Kind kind_{};
   /// An order's range is emptied once it is settled.
   std::vector<Order> orders_;
+  /// Those that the agent had yet to drop when reading began.
+  std::bitset<job::Control::kMaxOrders> undropped_;
+  bool reading_ = false;
   Settle settle_;
   Timer free_buffer_;
 };

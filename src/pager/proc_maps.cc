@@ -28,14 +28,13 @@ std::vector<KernelMapping> parse_mappings(std::istream& text) {
       char dash = 0;
       std::string access;
       std::string skipped;
-      uint64_t inode = 0;
       fields >> std::hex >> mapping.range.start >> dash >> mapping.range.end >> std::dec >>
-          access >> skipped >> skipped >> inode >> std::ws;
+          access >> skipped >> mapping.file.first >> mapping.file.second >> std::ws;
       std::getline(fields, mapping.name);
       mapping.writable = access.find('w') != std::string::npos;
       mapping.executable = access.find('x') != std::string::npos;
       mapping.shared = access.find('s') != std::string::npos;
-      mapping.anonymous = inode == 0 && !mapping.shared;
+      mapping.anonymous = mapping.file.second == 0 && !mapping.shared;
     } else if (!mappings.empty() && line.starts_with("Rss:")) {
       mappings.back().resident_bytes = std::strtoull(&line[4], nullptr, 10) * 1024;
     } else if (!mappings.empty() && line.starts_with("VmFlags:")) {
@@ -48,12 +47,6 @@ std::vector<KernelMapping> parse_mappings(std::istream& text) {
 std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file) {
   std::ifstream text(fmt::format("/proc/{}/{}", pid, file));
   return parse_mappings(text);
-}
-
-bool is_any_mapped(pid_t pid, std::span<const Range> ranges) {
-  return std::ranges::any_of(read_mappings(pid, "maps"), [&](const KernelMapping& mapping) {
-    return std::ranges::any_of(ranges, [&](Range range) { return range.overlaps(mapping.range); });
-  });
 }
 
 size_t locked_bytes(pid_t pid) {

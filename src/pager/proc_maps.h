@@ -13,7 +13,11 @@ namespace pagelend::pager {
 
 /// One entry of /proc/PID/maps or /proc/PID/smaps.
 struct KernelMapping {
+  /// Its device, as /proc spells it, and its inode.
+  using File = std::pair<std::string, uint64_t>;
+
   Range range;
+  File file;
   bool writable = false;
   bool executable = false;
   bool shared = false;
@@ -31,8 +35,6 @@ std::vector<KernelMapping> parse_mappings(std::istream& text);
 
 /// `file` is "maps" or "smaps". Empty if the process has gone.
 std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file);
-
-bool is_any_mapped(pid_t pid, std::span<const Range> ranges);
 
 /// Zero if the process has gone.
 size_t resident_bytes(pid_t pid);

@@ -25,12 +25,17 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
       hooks_(std::move(hooks)),
       space_(job),
       loader_(job, space_, userfault_),
-      evictor_(job, space_, program.makes_raw_calls, [this] { agent_->wake(); }),
+      evictor_(job, space_, [this] { agent_->wake(); }),
       faults_(job, space_, userfault_, loader_,
               {.recall = [this](Range range) { return agent_->orders().recall(range); },
                .unknown_memory =
                    [this](uintptr_t address) {
                      if (audit_) audit_->adopt_growth_at(address);
+                   },
+               .wrote_to_file =
+                   [this](uintptr_t address) {
+                     agent_ ? agent_->give_back_written(address)
+                            : job_.fail("it wrote to a read-only mapping of a file");
                    },
                .stalled =
                    [this](pid_t thread, const ahead::Stall& stall) {
@@ -85,7 +90,7 @@ void Process::kill() {
 
 // The kernel hands out faults before events, but a thread that caused an event has moved on by now.
 void Process::read_messages() {
-  if (agent_ && agent_->orders().forbids_reading()) return watch_->set_events(0);
+  if (agent_ && !agent_->orders().begin_reading()) return watch_->set_events(0);
   std::array<uffd_msg, 64> room;  // NOLINT(*-member-init): the kernel fills it.
   const std::span<uffd_msg> messages = userfault_.read(room);
   bool doorbell = false;
@@ -95,17 +100,19 @@ void Process::read_messages() {
       doorbell |= about.pagefault.address == program_.doorbell;
     } else if (message.event == UFFD_EVENT_UNMAP) {
       const Range range{about.remove.start, about.remove.end};
-      changes_.emplace_back(
-          Unmapped{range, agent_ ? agent_->orders().being_dropped(range) : std::vector<Range>()});
+      keep_agent_off(range);
+      changes_.emplace_back(Unmapped{range});
     } else if (message.event == UFFD_EVENT_REMOVE) {
-      changes_.emplace_back(Discarded{{about.remove.start, about.remove.end}});
+      on_discard({about.remove.start, about.remove.end});
     } else if (message.event == UFFD_EVENT_REMAP) {
       const auto& remap = about.remap;
+      keep_agent_off({remap.from, remap.from + remap.len});
       changes_.emplace_back(Moved{{remap.from, remap.from + remap.len}, remap.to});
     } else if (message.event == UFFD_EVENT_FORK) {
       changes_.emplace_back(Forked{Fd(static_cast<int>(about.fork.ufd))});
     }
   }
+  if (agent_) agent_->orders().end_reading();
   if (doorbell) on_doorbell();
   if (!changes_.empty()) apply_changes();
   for (const uffd_msg& message : messages) {
@@ -117,6 +124,21 @@ void Process::read_messages() {
                    .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0,
                    .thread = static_cast<pid_t>(fault.feat.ptid),
                    .seen = job_.node.now()});
+  }
+}
+
+// The C library's calls wait for the agent's batch, and moves are always safe. That leaves a raw
+// call that meets the drop of a page which cannot be moved.
+void Process::keep_agent_off(Range range) {
+  if (!agent_ || agent_->orders().keep_off(range)) return;
+  agent_->kill();
+  job_.fail("a raw system call unmapped memory that was being evicted, which may have damaged it");
+}
+
+void Process::on_discard(Range range) {
+  if (range.start == program_.doorbell) return;
+  for (const Range part : agent_ ? agent_->orders().without_own_drops(range) : std::vector{range}) {
+    changes_.emplace_back(Discarded{part});
   }
 }
 
@@ -144,10 +166,6 @@ void Process::apply_changes() {
 
 bool Process::apply(const Unmapped& change) {
   if (!recall_near(change.range)) return false;
-  if (!change.dropped_late.empty() && is_any_mapped(pid(), change.dropped_late)) {
-    job_.fail(
-        "a raw system call replaced memory that was being evicted, which may have damaged it");
-  }
   space_.unmap(change.range);
   return true;
 }

@@ -26,7 +26,7 @@ class Process {
   /// What a forked child has in common with its parent.
   struct Program {
     uintptr_t doorbell = 0;
-    /// It bypasses libc, so the kernel tells us of its madvise calls, and we look for its mappings.
+    /// It bypasses libc, so we look for its mappings.
     bool makes_raw_calls = false;
   };
 
@@ -61,8 +61,6 @@ class Process {
  private:
   struct Unmapped {
     Range range;
-    /// The call took no lock, so the agent may go on to drop whatever is mapped here next.
-    std::vector<Range> dropped_late;
   };
   struct Discarded {
     Range range;
@@ -77,6 +75,8 @@ class Process {
   using Change = std::variant<Unmapped, Discarded, Moved, Forked, Call>;
 
   void read_messages();
+  void keep_agent_off(Range range);
+  void on_discard(Range range);
   void on_doorbell();
   void apply_changes();
   bool apply(const Unmapped& change);

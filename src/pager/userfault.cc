@@ -36,13 +36,11 @@ bool is_userfaultfd(int fd) {
          "anon_inode:[userfaultfd]";
 }
 
-// Evictions wait for madvise's events too, so most programs do without: their agent tells us.
-bool Userfault::enable(bool hear_of_madvise) {
+bool Userfault::enable() {
   uffdio_api api{.api = UFFD_API,
                  .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP |
-                             UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_THREAD_ID |
-                             UFFD_FEATURE_PAGEFAULT_FLAG_WP};
-  if (hear_of_madvise) api.features |= UFFD_FEATURE_EVENT_REMOVE;
+                             UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_EVENT_REMOVE |
+                             UFFD_FEATURE_THREAD_ID | UFFD_FEATURE_PAGEFAULT_FLAG_WP};
   return ioctl(fd(), UFFDIO_API, &api) == 0;
 }
 

@@ -36,7 +36,7 @@ class Userfault {
   int fd() const { return fd_.get(); }
 
   /// Sets up a descriptor that a job has sent. False if it is no new userfaultfd.
-  bool enable(bool hear_of_madvise);
+  bool enable();
 
   /// The messages that are waiting, as many as fit.
   std::span<uffd_msg> read(std::span<uffd_msg> room);

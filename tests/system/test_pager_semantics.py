@@ -35,6 +35,7 @@ def kernel(request, built_program, work):
 @pytest.mark.parametrize("program_name, name", SCENARIOS, ids=[name for _, name in SCENARIOS])
 def test_scenario(cluster, built_program, work, ordinary_user, kernel, program_name, name):
     command = [copy_job_program(built_program, work, program_name), name]
+    copy_job_program(built_program, work, "raw_library")
     user = {"cwd": work} if name == "changes_its_user" else ordinary_user
     plain = run(command, **user)
     assert (plain.returncode, plain.stderr) == (0, "")
@@ -42,6 +43,10 @@ def test_scenario(cluster, built_program, work, ordinary_user, kernel, program_n
     if program_name == "raw_scenarios" and (kernel or not CAN_MOVE):
         assert (done.returncode, done.stdout) == (0, plain.stdout), done.stderr
         assert "outside the node's memory limit" in done.stderr and "6.8" in report["notes"][0]
+        return
+    if name == "library_replaces_during_eviction" and (kernel or not CAN_MOVE) and done.returncode:
+        assert (done.returncode, done.stdout) == (125, "") and "raw system call" in report["error"]
+        assert "does not hold" not in done.stderr
         return
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)
     assert name in NOT_OVERFLOWING or sum(report["evictions"].values()) > 0

@@ -1,0 +1,150 @@
+// An ordinary program's memory is changed by calls that neither libc nor a scan of its file sees.
+
+#include <dlfcn.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <csignal>
+#include <deque>
+#include <random>
+#include <thread>
+
+#include "kit.h"
+
+using namespace kit;  // NOLINT(google-build-using-namespace)
+
+namespace {
+
+using SystemCall = long (*)(long number, void* address, size_t bytes, long c, long d, long e);
+using Discard = std::function<void(char* memory, size_t bytes)>;
+
+SystemCall from_library() {
+  void* library = dlopen("./job_raw_library", RTLD_NOW);
+  EXPECT(library != nullptr);
+  return reinterpret_cast<SystemCall>(dlsym(library, "raw_call"));
+}
+
+// The library's function again, in memory that belongs to no file.
+SystemCall generated() {
+  char* code = map(kHalf);
+  std::memcpy(code, reinterpret_cast<void*>(from_library()), 64);
+  EXPECT(mprotect(code, kHalf, PROT_READ | PROT_EXEC) == 0);
+  return reinterpret_cast<SystemCall>(code);
+}
+
+Discard advising(SystemCall call, int advice) {
+  return [=](char* memory, size_t bytes) {
+    EXPECT(call(SYS_madvise, memory, bytes, advice, 0, 0) == 0);
+  };
+}
+
+void expect_zeros_after(const Discard& discard) {
+  char* memory = filled(kOverflow, 1);
+  churn();
+  discard(memory + kHalf, kOverflow - kHalf);
+  EXPECT(holds(memory, kHalf, 1) && holds(memory + kHalf, kOverflow - kHalf, 0));
+}
+
+// Pages are discarded while they are being evicted. Read-only ones cannot be moved.
+void discard_at_random(int protection, uint64_t seed) {
+  const Discard discard = advising(from_library(), MADV_DONTNEED);
+  std::vector<uint64_t> tags(64);
+  char* memory = map(tags.size() * kHalf);
+  std::mt19937_64 random(seed);
+  for (int round = 0; round < 300; ++round) {
+    EXPECT(mprotect(memory, tags.size() * kHalf, kReadWrite) == 0);
+    for (size_t i = 0; i < tags.size(); ++i) {
+      EXPECT(holds(memory + i * kHalf, kHalf, tags[i]));
+      if (random() % 2 == 0) fill(memory + i * kHalf, kHalf, tags[i] = random());
+    }
+    EXPECT(mprotect(memory, tags.size() * kHalf, protection) == 0);
+    madvise(memory, tags.size() * kHalf, MADV_PAGEOUT);
+    for (int step = 0; step < 6; ++step) {
+      const size_t count = 1 + random() % 5;
+      const size_t first = random() % (tags.size() - count);
+      discard(memory + first * kHalf, count * kHalf);
+      std::fill_n(&tags[first], count, 0);
+    }
+    usleep(random() % 300);
+  }
+}
+
+}  // namespace
+
+SCENARIO(library_discards) { expect_zeros_after(advising(from_library(), MADV_DONTNEED)); }
+
+SCENARIO(generated_code_discards) { expect_zeros_after(advising(generated(), MADV_DONTNEED)); }
+
+// Freed memory may keep its content or lose it, but what is written afterwards stays.
+SCENARIO(library_frees) {
+  char* memory = filled(kOverflow, 1);
+  EXPECT(holds(memory, kOverflow, 1));
+  advising(from_library(), MADV_FREE)(memory, kOverflow);
+  fill(memory, kOverflow, 2);
+  churn();
+  EXPECT(holds(memory, kOverflow, 2));
+}
+
+// Older kernels refuse the calls in these two.
+SCENARIO(process_madvise_discards) {
+  expect_zeros_after([](char* memory, size_t bytes) {
+    const iovec range{memory, bytes};
+    const long self = syscall(SYS_pidfd_open, getpid(), 0);
+    if (syscall(SYS_process_madvise, self, &range, 1, MADV_DONTNEED, 0) < 0) {
+      std::memset(memory, 0, bytes);
+    }
+  });
+}
+
+SCENARIO(guard_discards) {
+  expect_zeros_after([](char* memory, size_t bytes) {
+    constexpr int kInstallGuard = 102;
+    constexpr int kRemoveGuard = 103;
+    if (madvise(memory, bytes, kInstallGuard) != 0) std::memset(memory, 0, bytes);
+    madvise(memory, bytes, kRemoveGuard);
+  });
+}
+
+SCENARIO(library_discards_during_eviction) {
+  std::deque<std::jthread> threads;
+  threads.emplace_back(discard_at_random, kReadWrite, 1);
+  threads.emplace_back(discard_at_random, PROT_READ, 2);
+}
+
+// Without moves this may end the job, as test_pager_semantics.py allows.
+SCENARIO(library_replaces_during_eviction) {
+  const SystemCall call = from_library();
+  constexpr size_t kBytes = 64 * kHalf;
+  char* memory = map(kBytes);
+  for (uint64_t round = 1; round <= 600; ++round) {
+    EXPECT(mmap(memory, kBytes, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == memory);
+    fill(memory, kBytes, round);
+    madvise(memory, kBytes, MADV_PAGEOUT);
+    for (uint64_t spin = 0; spin < round % 20; ++spin) std::ignore = resident_bytes();
+    call(SYS_mmap, memory, kBytes, kReadWrite, kAnonymous | MAP_FIXED, -1);
+    fill(memory, kBytes, ~round);
+    usleep(300);
+    EXPECT(holds(memory, kBytes, ~round));
+  }
+}
+
+SCENARIO(write_to_read_only_file_mapping) {
+  const int file = make_file("index", kOverflow, 4);
+  char* mapped = map(kOverflow, PROT_READ, MAP_PRIVATE, file);
+  EXPECT(holds(mapped, kOverflow, 4));
+  const int status = status_of(start_child([&] { *static_cast<volatile char*>(mapped) = 1; }));
+  EXPECT(WIFSIGNALED(status) && WTERMSIG(status) == SIGSEGV);
+  EXPECT(read(file, mapped + kOverflow - kHalf, 8) == -1 && errno == EFAULT);
+  EXPECT(holds(mapped, kOverflow, 4));
+}
+
+SCENARIO(library_wipes_on_fork) {
+  char* wiped = filled(kMiB, 1);
+  char* kept = filled(kMiB, 2);
+  advising(from_library(), MADV_WIPEONFORK)(wiped, kMiB);
+  EXPECT(madvise(kept, kMiB, MADV_WIPEONFORK) == 0);
+  advising(from_library(), MADV_KEEPONFORK)(kept, kMiB);
+  churn();
+  in_child([&] { EXPECT(holds(wiped, kMiB, 0) && holds(kept, kMiB, 2)); });
+  EXPECT(holds(wiped, kMiB, 1));
+}

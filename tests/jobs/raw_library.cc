@@ -1,0 +1,9 @@
+// A shared library with a system call wrapper of its own.
+
+#include "agent/system.h"
+
+extern "C" __attribute__((visibility("default"), flatten)) long raw_call(long number, long a,
+                                                                         long b, long c, long d,
+                                                                         long e) {
+  return pagelend::agent::system_call(number, a, b, c, d, e);
+}
