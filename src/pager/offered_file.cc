@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include "pager/overlay.h"
 #include "store/file_disk.h"
 
 namespace pagelend::pager {
@@ -50,6 +51,8 @@ void OfferedFile::take_lease(const FileDisk& disk) {
   const int result = fcntl(file.get(), F_SETLEASE, F_RDLCK);
   require(result == 0 || errno != EAGAIN, kHasWriter);
   must(result, "its file system gives no read lease");
+  require(!may_have_hidden_writer(file.get()),
+          "it is on overlayfs, and another mapping may write to it");
 
   const FileIdentity before = FileIdentity::of(status);
   must(fstat(file.get(), &status), "the node cannot read it");
