@@ -119,8 +119,8 @@ struct Control {
   static constexpr size_t kBufferBytes = 64 * kHalfBytes;
 
   /// A thread that unmaps memory waits until the node has read the event, and the kernel moves no
-  /// page meanwhile. So as long as reading and moving take turns, and the node cancels orders in
-  /// its turn, no system call can put other memory in a victim's place.
+  /// page meanwhile. So as long as reading events and moving take turns, and the node cancels
+  /// orders in its turn, no system call can put other memory in a victim's place.
   enum class Turn : uint8_t { nobody, reading, moving };
   bool take_turn(Turn wanted) {
     Turn expected = Turn::nobody;

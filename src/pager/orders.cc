@@ -47,12 +47,13 @@ void Orders::post(job::Kind kind, std::vector<Order> orders, Settle settle, int 
 }
 
 bool Orders::begin_reading() {
-  undropped_.reset();
-  for (size_t i = 0; i < orders_.size() && kind_ == job::Kind::evict; ++i) {
-    const State state = control_->orders[i].state;
-    undropped_[i] = state == State::posted || state == State::claimed;
-  }
   reading_ = control_->take_turn(job::Control::Turn::reading);
+  exposed_.reset();
+  const bool exposed = kind_ == job::Kind::evict || (kind_ == job::Kind::move_out && !reading_);
+  for (size_t i = 0; i < orders_.size() && exposed; ++i) {
+    const State state = control_->orders[i].state;
+    exposed_[i] = state == State::posted || state == State::claimed;
+  }
   // An agent that has been stopped, and whose orders have all been recalled, moves nothing.
   return reading_ || std::ranges::all_of(orders_, &Range::empty, &Order::range);
 }
@@ -67,7 +68,7 @@ bool Orders::keep_off(Range range) {
     if (!orders_[i].range.overlaps(range)) continue;
     job::Order& shared = control_->orders[i];
     shared.leave_posted(State::cancelled);
-    safe &= !undropped_[i] || shared.state == State::cancelled;
+    safe &= !exposed_[i] || shared.state == State::cancelled;
   }
   return safe;
 }

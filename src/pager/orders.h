@@ -33,8 +33,8 @@ class Orders {
 
   bool can_move() const { return control_->can_move; }
   bool busy() const { return busy_; }
-  /// Events are read only between these two. False if the agent is moving pages: try again once it
-  /// has finished.
+  /// The userfaultfd is read only between these two. False if the agent is moving pages, so that
+  /// events should stay unread until it has finished.
   bool begin_reading();
   void end_reading();
   /// While reading: other memory may now be in the range. Cancels the orders there, and is false if
@@ -59,8 +59,8 @@ class Orders {
   job::Kind kind_{};
   /// An order's range is emptied once it is settled.
   std::vector<Order> orders_;
-  /// Those that the agent had yet to drop when reading began.
-  std::bitset<job::Control::kMaxOrders> undropped_;
+  /// Those that the agent could take, whatever is mapped there, when reading began.
+  std::bitset<job::Control::kMaxOrders> exposed_;
   bool reading_ = false;
   Settle settle_;
   Timer free_buffer_;

@@ -90,9 +90,15 @@ void Process::kill() {
 
 // The kernel hands out faults before events, but a thread that caused an event has moved on by now.
 void Process::read_messages() {
-  if (agent_ && !agent_->orders().begin_reading()) return watch_->set_events(0);
   std::array<uffd_msg, 64> room;  // NOLINT(*-member-init): the kernel fills it.
-  const std::span<uffd_msg> messages = userfault_.read(room);
+  size_t most = room.size();
+  if (agent_ && !agent_->orders().begin_reading()) {
+    const Userfault::Next next = userfault_.next();
+    if (next == Userfault::Next::event) watch_->set_events(0);
+    if (next != Userfault::Next::fault) return;
+    most = 1;
+  }
+  const std::span<uffd_msg> messages = userfault_.read(std::span(room).first(most));
   bool doorbell = false;
   for (const uffd_msg& message : messages) {
     const auto& about = message.arg;

@@ -1,5 +1,6 @@
 #include "pager/userfault.h"
 
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 
@@ -27,6 +28,13 @@ Status status_of(int error) {
 }
 
 uffdio_range kernel_range(Range range) { return {range.start, range.bytes()}; }
+
+// UFFDIO_CONTINUE does nothing to anonymous memory, but first looks whether an event is on its way,
+// and whether the process is there.
+Status probe(int userfaultfd) {
+  uffdio_continue request{.range = {kAllMappable.start, kHalfBytes}};
+  return ioctl(userfaultfd, UFFDIO_CONTINUE, &request) == 0 ? Status::done : status_of(errno);
+}
 
 }  // namespace
 
@@ -109,10 +117,13 @@ void Userfault::wake(Range range) {
 
 void Userfault::wake_all() { wake(kAllMappable); }
 
-// UFFDIO_CONTINUE does nothing to anonymous memory, but first looks whether the process is there.
-bool Userfault::is_dead() {
-  uffdio_continue probe{.range = {kAllMappable.start, kHalfBytes}};
-  return ioctl(fd(), UFFDIO_CONTINUE, &probe) != 0 && errno == ESRCH;
+bool Userfault::is_dead() { return probe(fd()) == Status::dead; }
+
+// An event stays until it is read. So if there is none after the poll, the poll saw a fault.
+Userfault::Next Userfault::next() {
+  pollfd readable{.fd = fd(), .events = POLLIN};
+  if (poll(&readable, 1, 0) != 1) return Next::nothing;
+  return probe(fd()) == Status::busy ? Next::event : Next::fault;
 }
 
 }  // namespace pagelend::pager
