@@ -129,7 +129,7 @@ struct Control {
   std::atomic<Turn> turn;
 
   /// Set by the agent: the kernel has UFFDIO_MOVE.
-  std::atomic<bool> can_move;
+  std::atomic<uint8_t> can_move;
   Call call;
   std::array<Order, kMaxOrders> orders;
   alignas(kHalfBytes) std::array<std::byte, kBufferBytes> buffer;

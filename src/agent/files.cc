@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include "agent/link.h"
@@ -39,6 +40,14 @@ Link::Received offer(int fd, bool takes_nodes_fd) {
   return link.receive(takes_nodes_fd);
 }
 
+// Only writable memory can be moved out. Its pages are write-protected all the same, but it would
+// count against a limit on the program's data.
+int stand_in_protection() {
+  rlimit data{};
+  sys(SYS_getrlimit, RLIMIT_DATA, &data);
+  return can_move_pages && data.rlim_cur == RLIM_INFINITY ? PROT_READ | PROT_WRITE : PROT_READ;
+}
+
 }  // namespace
 
 void page_file(const Session& session, Range mapping, int fd, off_t offset, bool shared) {
@@ -65,9 +74,7 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
   }
 
   // It is set up elsewhere and moved into place, so that no thread can see it empty.
-  // Only writable memory can be moved out. Its pages are write-protected all the same.
-  const int protection = can_move_pages ? PROT_READ | PROT_WRITE : PROT_READ;
-  const long spare = sys(SYS_mmap, 0, range.bytes(), protection,
+  const long spare = sys(SYS_mmap, 0, range.bytes(), stand_in_protection(),
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (failed(spare)) return;
   const Range from = pages_at(spare, range.bytes());

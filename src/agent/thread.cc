@@ -72,7 +72,7 @@ bool attach(const Link& link, int& userfaultfd) {
   if (failed(control)) return fail("it has no address space or descriptor left");
   advise(pages_at(control, sizeof(job::Control)), MADV_DONTFORK);
   process->control = reinterpret_cast<job::Control*>(control);
-  process->control->can_move = can_move_pages;
+  process->control->can_move = can_move_pages ? 1 : 0;
   return true;
 }
 

@@ -37,6 +37,7 @@ void Faults::serve(const Fault& fault, Charge charge) {
   if (!page) return serve_unknown(fault);
   if (page->ordered && !hooks_.recall(page.range())) return hold(fault);
   if (fault.protection && page->source == Page::Source::file) {
+    job_.note("it wrote to a file that it had mapped read-only, which the kernel then refused");
     hooks_.wrote_to_file(fault.address);
     return hold(fault);
   }

@@ -31,7 +31,7 @@ class Orders {
   job::Call& call() { return control_->call; }
   const std::byte* buffer() const { return control_->buffer.data(); }
 
-  bool can_move() const { return control_->can_move; }
+  bool can_move() const { return control_->can_move != 0; }
   bool busy() const { return busy_; }
   /// The userfaultfd is read only between these two. False if the agent is moving pages, so that
   /// events should stay unread until it has finished.

@@ -133,8 +133,8 @@ void Process::read_messages() {
   }
 }
 
-// The C library's calls wait for the agent's batch, and moves are always safe. That leaves a raw
-// call that meets the drop of a page which cannot be moved.
+// The C library's calls wait for the agent's batch, and events wait for its moves. That leaves a
+// raw call that meets the drop of a page which cannot be moved.
 void Process::keep_agent_off(Range range) {
   if (!agent_ || agent_->orders().keep_off(range)) return;
   agent_->kill();
