@@ -20,6 +20,62 @@ program's allocator before the patches are in.
 The first bug was here. The job's token had an initialiser, which ran after the agent's constructor and
 zeroed it, so every forked child was told that its job was over. The agent's globals are now `constinit`.
 
+## Calls that pass the hooks
+
+The hooks and a scan of the program's file left a hole, which we had written down as a limit. A test
+with a library's own `syscall` instruction discarded evicted pages and read their old content. So did
+the same code copied into anonymous memory, and two calls that nobody had thought of, both made through
+libc: `process_madvise` and `MADV_GUARD_INSTALL`. A raw `MADV_WIPEONFORK` gave the child its parent's data.
+
+| Option | Result |
+|---|---|
+| Scan libraries too | Not built. It cannot see generated code or `process_madvise`, and a userfaultfd's features are fixed before `dlopen` shows the need. |
+| A seccomp filter | Not built. An ordinary user needs `no_new_privs` for it, which breaks setuid children. |
+| Syscall user dispatch | Not built. libgomp calls `futex` directly, and the signal kills a thread that blocks it. |
+| The kernel's remove event, evicting by `MADV_DONTNEED` | An event for each victim: kraken2 takes 37.7 s against 17.2. It is what kernels before 6.8 get. |
+| The event, evicting by `UFFDIO_MOVE`, and reading nothing during a batch (commit V1HASH) | 16 threads make 11,100 to 26,300 faults a second, median 19,200. |
+| **The same, reading faults during a batch** | Chosen. 15,300 to 28,000, median 21,100; 18,300 without the event. |
+
+It is not free. Pairs of runs side by side, on the shared machine at a load of 45 to 80:
+
+| Against hooks alone | Pairs | Median | Range |
+|---|---|---|---|
+| kraken2 | 7 | +10% | -2% to +31% |
+| kraken2, mapped index | 7 | +8% | +2% to +17% |
+| MEGAHIT | 1 | +7% | |
+| Starting `true` | 100 | 15.7 ms against 15.8 | |
+| A shell's `fork` | 7 of 100 each | 7.1 ms against 6.1 | |
+
+We guessed that kraken2 lost its time while faults went unread. Reading them won none of it back. A profile
+points to the flush instead: a move interrupts the program's cores for every page, where one
+`process_madvise` did so once for a batch. We pay that for the right bytes.
+
+Three things follow from moving everything:
+
+- Only writable memory moves, so a paged file is mapped writable and write-protected. A write gives the
+  file back to the kernel, which raises the usual SIGSEGV or EFAULT. Before, it ended the job.
+- A page that is read-only, or clean and shared by `fork`, is still dropped, and the daemon counts the
+  agent's own events off, half page by half page. The first version withdrew its announcement as soon as
+  `madvise` returned. The daemon had read the event but not yet counted it, and 35 tests failed.
+- No event reports fork advice, so the agent reads it from `smaps` before each `fork`.
+
+A raw `MADV_GUARD_INSTALL` raises no event and leaves no trace once the guard is removed. It remains open.
+
+## Writers that a lease misses
+
+On overlayfs a mapping holds the layer's file, and a lease counts the writers of the overlay's. A test
+mapped a file, closed it and wrote later: the lease was granted, and the job read the old bytes.
+
+| Option | Why not |
+|---|---|
+| Lease the layer's file | We found no way to its descriptor from inside a container. |
+| Watch the file's ctime | The job would read old bytes until the next look. |
+| Page no file on overlayfs | An index in a container's image would never be paged. |
+| **Take the lease, then look through `/proc` for a mapping that can write** | Chosen. New writers must open the file, and meet the lease. |
+
+A process that cannot be inspected counts as a writer if its user could be one. The exception is an
+init that is closed even to root, as on our test machine, where no overlay would otherwise be paged.
+
 ## Talking to the daemon without a descriptor
 
 Programs close descriptors that they do not know, and use them all up. The agent's thread has a table of

@@ -22,14 +22,15 @@ Eight threads read 90 MB at random on a 64 MB node, with no injected delay:
 | Events on, the agent's own counted off (commit ee37b03, with the scan below forced to yes) | 6,550; 11,640 | 63; 31 µs |
 | Events off, libc's `madvise` patched | 19,550; 17,290 | 19; 26 µs |
 
-The hook won. It is blind to a `syscall` instruction in the program, so the agent scans the program's
+The hook won at first. It is blind to a `syscall` instruction in the program, so the agent scans the program's
 file for one that loads the number of `mmap` or `madvise`, and such a program gets the events. The scan
 takes 3 ms for SPAdes's 7 MB of code. Of 1,157 programs on the machine it picked 15: those in Go or
 Pascal, a static one, the dynamic loader, and LLVM's `yaml2obj` under two names. With the scan's answer
 forced to no, the scenario `raw_madvise` read old data in three runs of three.
 
-Not built: a seccomp filter would see every call, but an ordinary user must then give up setuid
-programs for the whole job.
+The scan could not be made complete, so every process now has the events, and evicts by moves, which
+raise none: see [Calls that pass the hooks](entering-a-job.md#calls-that-pass-the-hooks). The scan only
+picks the programs whose own mappings are adopted.
 
 ## Dirty pages: protect, copy and drop, or move
 
@@ -66,12 +67,11 @@ hit it in every run.
 
 | Attempt | Result |
 |---|---|
-| End the job when an unmap event overlaps an order in progress | Of five jobs, three were ended in time and two read zeros. Kept only as a last resort, for raw calls in libraries. |
+| End the job when an unmap event overlaps an order in progress | Of five jobs, three were ended in time and two read zeros. Kept only as a last resort, for pages that cannot be moved. |
 | Evict by moves alone, and read no event until the batch is done | No failure. The kernel refuses a move while an event is unread, so there is no window. |
 
-So since commit c52904d such programs are evicted by moves alone, every anonymous victim counts as
-dirty, and on a kernel without moves they run unpaged, with a warning. That also removed the counting of
-the agent's own events. One more failure followed: a program that calls `madvise` all the time made
+So from commit c52904d such programs were evicted by moves alone, as all programs are now. On a kernel
+without moves they run unpaged, with a warning. One more failure followed: a program that calls `madvise` all the time made
 most moves fail with EAGAIN, and was ended as unevictable. A busy kernel now cancels an order rather
 than refusing it.
 

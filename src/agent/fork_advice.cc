@@ -27,7 +27,7 @@ struct Advice {
 template <class Visit>
 bool each_line(const char* path, Visit visit) {
   const long file = sys(SYS_open, path, O_RDONLY | O_CLOEXEC);
-  char block[2048];
+  char block[2048] = {};
   char line[256];
   size_t length = 0;
   long bytes = 0;
