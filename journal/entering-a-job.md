@@ -33,7 +33,7 @@ libc: `process_madvise` and `MADV_GUARD_INSTALL`. A raw `MADV_WIPEONFORK` gave t
 | A seccomp filter | Not built. An ordinary user needs `no_new_privs` for it, which breaks setuid children. |
 | Syscall user dispatch | Not built. libgomp calls `futex` directly, and the signal kills a thread that blocks it. |
 | The kernel's remove event, evicting by `MADV_DONTNEED` | An event for each victim: kraken2 takes 37.7 s against 17.2. It is what kernels before 6.8 get. |
-| The event, evicting by `UFFDIO_MOVE`, and reading nothing during a batch (commit V1HASH) | 16 threads make 11,100 to 26,300 faults a second, median 19,200. |
+| The event, evicting by `UFFDIO_MOVE`, and reading nothing during a batch (commit b909a4b) | 16 threads make 11,100 to 26,300 faults a second, median 19,200. |
 | **The same, reading faults during a batch** | Chosen. 15,300 to 28,000, median 21,100; 18,300 without the event. |
 
 It is not free. Pairs of runs side by side, on the shared machine at a load of 45 to 80:
@@ -106,6 +106,10 @@ The grace period was a wrong guess: it was made for speed, and its bound was onl
 
 Holding the agent's lock across `fork` deadlocks, because glibc takes `malloc`'s locks after the
 `pthread_atfork` handlers. The daemon instead applies a fork event only when the agent's batch is done.
+
+Fork and exit walk the process's page table on the daemon's thread. With 8 GiB resident, another job's
+`mmap` waited 35 and then 73 ms around a fork, and 40 and 34 ms at the two exits (one run, on the shared
+machine, where it otherwise waited up to 19 ms). The walks are not yet done in slices.
 
 ## Memory that is charged and cannot be evicted
 
