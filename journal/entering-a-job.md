@@ -50,13 +50,15 @@ We guessed that kraken2 lost its time while faults went unread. Reading them won
 points to the flush instead: a move interrupts the program's cores for every page, where one
 `process_madvise` did so once for a batch. We pay that for the right bytes.
 
-Three things follow from moving everything:
+Four things follow from moving everything:
 
 - Only writable memory moves, so a paged file is mapped writable and write-protected. A write gives the
   file back to the kernel, which raises the usual SIGSEGV or EFAULT. Before, it ended the job.
 - A page that is read-only, or clean and shared by `fork`, is still dropped, and the daemon counts the
   agent's own events off, half page by half page. The first version withdrew its announcement as soon as
   `madvise` returned. The daemon had read the event but not yet counted it, and 35 tests failed.
+- An unmap event that meets such a drop ends the job. At first the daemon blamed libc's own `munmap`
+  too, if the batch ended between its look at the orders and its read. The hooks now mark their calls.
 - No event reports fork advice, so the agent reads it from `smaps` before each `fork`.
 
 A raw `MADV_GUARD_INSTALL` raises no event and leaves no trace once the guard is removed. It remains open.

@@ -110,6 +110,8 @@ struct Order {
   /// For each half, the drops that the agent has announced. The node counts off the kernel's
   /// events, which it would otherwise take for discards by the program.
   std::array<std::atomic<uint8_t>, 2> own_drops;
+  /// Set if one of the agent's hooks changes the mappings here, which it does only between batches.
+  std::atomic<uint8_t> changed_safely;
   /// Written last.
   std::atomic<State> state;
 };

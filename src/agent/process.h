@@ -50,12 +50,14 @@ class Session {
   template <class Change>
   long change_layout(Range from, Range to, Change change) const {
     const std::scoped_lock lock(process->layout);
-    const long result = change();
-    for (job::Order& order : process->control->orders) {
-      if (order.range.overlaps(from) || order.range.overlaps(to)) {
-        order.leave_posted(job::Order::State::cancelled);
+    const auto each_overlapping = [&](auto visit) {
+      for (job::Order& order : process->control->orders) {
+        if (order.range.overlaps(from) || order.range.overlaps(to)) visit(order);
       }
-    }
+    };
+    each_overlapping([](job::Order& order) { order.changed_safely = 1; });
+    const long result = change();
+    each_overlapping([](job::Order& order) { order.leave_posted(job::Order::State::cancelled); });
     return result;
   }
 

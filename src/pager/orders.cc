@@ -40,6 +40,7 @@ void Orders::post(job::Kind kind, std::vector<Order> orders, Settle settle, int 
     shared.range = orders_[i].range;
     shared.offset = orders_[i].offset;
     shared.task = orders_[i].task;
+    shared.changed_safely = 0;
     for (auto& drops : shared.own_drops) drops = 0;
     shared.state.store(State::posted, std::memory_order_release);
   }
@@ -68,7 +69,7 @@ bool Orders::keep_off(Range range) {
     if (!orders_[i].range.overlaps(range)) continue;
     job::Order& shared = control_->orders[i];
     shared.leave_posted(State::cancelled);
-    safe &= !exposed_[i] || shared.state == State::cancelled;
+    safe &= !exposed_[i] || shared.state == State::cancelled || shared.changed_safely != 0;
   }
   return safe;
 }
