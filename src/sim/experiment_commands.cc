@@ -31,7 +31,7 @@ void add_duration(CLI::App& command, const std::string& name, Duration& value,
 void add_cluster_options(CLI::App& command, size_t& nodes, size_t& pages, Duration& epoch,
                          uint64_t& seed) {
   command.add_option("--nodes", nodes)->check(CLI::Range(2, 20'000));
-  command.add_option("--pages", pages, "Of each node's memory")->check(CLI::Range(64, 1 << 16));
+  command.add_option("--pages", pages, "Of each node's memory")->check(CLI::Range(64, 1 << 18));
   add_duration<std::chrono::milliseconds>(command, "--epoch-ms", epoch, "The length of an epoch");
   command.add_option("--seed", seed);
 }

@@ -117,8 +117,10 @@ void Budget::heard(const Peer& lender, size_t room, size_t refused) {
   if (account == nullptr) return;
   account->room = room;
   account->awaited = false;
+  account->closed = room == 0;
   account->earned = refused > 0 ? 0 : std::min(account->earned, room);
-  const uint64_t slack = totals_.pool / std::max(totals_.lenders, 1U) / kSlack;
+  const uint64_t slack =
+      std::max<size_t>(slack_for(totals_.pool / std::max(totals_.lenders, 1U)), 1);
   account->credit = account->share_of(real(room - std::min(room, slack)));
 }
 
@@ -127,7 +129,7 @@ void Budget::freed(const Peer& lender, size_t pages) {
   if (std::ranges::count(silent_, lender) > 0) return;
   Account* account = find(lender);
   if (account == nullptr) account = open(lender, share_);
-  if (account != nullptr) account->earned += pages;
+  if (account != nullptr && !account->closed) account->earned += pages;
 }
 
 void Budget::silent(const Peer& lender) {
@@ -159,15 +161,21 @@ Budget::Account* Budget::open(const Peer& lender, double share) {
 bool Budget::admits(Age age) const { return age < cutoff_ || !scarce(); }
 
 size_t Budget::due(const Account& account) const {
-  if (!crowded()) return account.credit;
+  return crowded() ? paced(account) : account.credit;
+}
+
+size_t Budget::paced(const Account& account) const {
   const double pages = kBurstPages + kPagesASecond * (context_.now() - adopted_) / 1s;
   const auto allowed = account.share_of(pages);
   return std::min(account.credit, allowed - std::min(account.spent, allowed));
 }
 
+// Refills are in nobody's reported demand. When memory is scarce, every node has one waiting, and
+// unpaced they would all start on the lender that a new plan brings.
 double Budget::free_credit() const {
+  const bool contested = scarce();
   size_t credit = 0;
-  for (const Account& account : accounts_) credit += due(account);
+  for (const Account& account : accounts_) credit += contested ? paced(account) : due(account);
   const double free = free_pages();
   const double displaceable = real(totals_.weight - std::min(totals_.free, totals_.weight));
   return free > 0 ? real(credit) * free / (free + displaceable) : 0;

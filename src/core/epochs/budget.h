@@ -43,6 +43,8 @@ class Budget final : public Placement {
     size_t earned = 0;
     /// Whether a reply is on its way that is likely to bring new credit.
     bool awaited = false;
+    /// Whether it has said since the plan that it takes nothing.
+    bool closed = false;
 
     size_t share_of(double pages) const { return static_cast<size_t>(share * pages + dither); }
   };
@@ -54,6 +56,8 @@ class Budget final : public Placement {
   bool admits(Age age) const;
   /// The credit that pacing lets this node spend now.
   size_t due(const Account& account) const;
+  /// The same if all nodes are taken to be sending at once.
+  size_t paced(const Account& account) const;
   double free_pages() const;
   double free_credit() const;
 

@@ -91,7 +91,7 @@ void Offer::set_terms() {
   lender_.set_terms({.intake = open() ? 2 * intake_ : 0,
                      .displace_from = cutoff_,
                      .keep_free = forecast_.more()});
-  weight_ = std::min(less(lender_.room(), memory_.hosted() / kSlack), intake_);
+  weight_ = std::min(less(lender_.room(), slack_for(memory_.hosted())), intake_);
 }
 
 }  // namespace pagelend

@@ -14,8 +14,7 @@ class Placement {
 
   /// Whether a page of this age has anywhere to go. Cheap, and it spends nothing. Age 0 asks
   /// whether anything can be placed, and the last age whether some memory is truly free. It may be
-  /// true
-  /// while `draw` finds nothing, if replies to pushes are about to bring more budget.
+  /// true while `draw` finds nothing, if replies to pushes are about to bring more budget.
   virtual bool would_place(Age age) = 0;
 
   /// Draws a lender for up to `pages` neighbours. None means that they stay on disk only.
@@ -26,6 +25,7 @@ class Placement {
   virtual bool spend(const Peer& lender, Age age) = 0;
 
   /// A lender's reply said how many more pages it takes now, and how many it just refused.
+  /// With no room at all, it does not even take pages in place of those that are freed.
   virtual void heard(const Peer& lender, size_t room, size_t refused) = 0;
 
   /// The owner has freed copies on this lender, which earns it the budget to put as many back.

@@ -1,5 +1,7 @@
 #include "core/epochs/summary.h"
 
+#include <cmath>
+
 namespace pagelend {
 namespace {
 
@@ -14,6 +16,10 @@ PackedAges sum(const PackedAges& one, const PackedAges& other) {
 }
 
 }  // namespace
+
+size_t slack_for(size_t hosted) {
+  return std::max(hosted / 64, std::min<size_t>(static_cast<size_t>(std::sqrt(hosted)), 16));
+}
 
 PackedAges PackedAges::of(const AgeHistogram& ages) {
   PackedAges packed;

@@ -24,9 +24,9 @@ class Amount {
   uint16_t bits_ = 0;
 };
 
-/// This part of a lender's hosted pages is left out of its weight. It holds the places that
-/// evictors have freed and are about to fill again.
-inline constexpr size_t kSlack = 64;
+/// The room that a lender with this many hosted pages leaves out of its weight. It holds the places
+/// that evictors have freed and are about to fill again, and the chance error of rounded shares.
+size_t slack_for(size_t hosted);
 
 /// An AgeHistogram as it travels.
 struct PackedAges {

@@ -57,7 +57,12 @@ size_t Lender::room() const {
   return std::min(terms_.intake, spare() + std::min(displaceable_, pages_.size()));
 }
 
-uint32_t Lender::room_to_tell() const { return static_cast<uint32_t>(room()); }
+// A full lender says one, because it still takes a page in place of each that is freed.
+uint32_t Lender::room_to_tell() const {
+  const bool exchanges =
+      terms_.intake > 0 && pages_.size() > 0 && terms_.keep_free <= memory_.room_to_host();
+  return static_cast<uint32_t>(std::max<size_t>(room(), exchanges ? 1 : 0));
+}
 
 LenderCounters Lender::counters() const {
   LenderCounters counters = counters_;

@@ -23,6 +23,7 @@ Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement&
         const auto set = sets_.find(back.set);
         const size_t each = borrowing_.memory.page_bytes() + kTagBytes;
         if (set == sets_.end() || bytes.size() != back.pages.size() * each) return;
+        borrowing_.placement.heard(from, 0, 0);  // Or the pages would go straight back there.
         for (size_t i = 0; i < back.pages.size(); ++i) {
           set->second->returned(from, back.pages[i], bytes.subspan(i * each, each));
         }

@@ -74,6 +74,17 @@ TEST_F(Budgets, AFreedCopyEarnsOnePlace) {
   EXPECT_EQ(spend_all(9), 3);
 }
 
+TEST_F(Budgets, AFreedCopyEarnsAPlaceAtAFullLenderButNotAtAClosedOne) {
+  lend({8000});
+  const Peer lender = cluster_[0].host.peer();
+  placement(9).heard(lender, 0, 0);
+  placement(9).freed(lender, 3);
+  EXPECT_EQ(spend_all(9), 0);
+  placement(9).heard(lender, 1, 0);
+  placement(9).freed(lender, 3);
+  EXPECT_EQ(spend_all(9), 3);
+}
+
 TEST_F(Budgets, ASilentLenderIsNotDrawnUntilItIsHeard) {
   lend({8000});
   const Peer lender = cluster_[0].host.peer();

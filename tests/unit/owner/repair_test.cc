@@ -52,6 +52,7 @@ TEST_F(Repair, PagesThatALenderGivesBackMoveWithoutTheDisk) {
   while (lenders[0]->memory.hosted() > 0) lenders[0]->lender.give_back();
   world.run_for(20ms);
   EXPECT_EQ(owner.counters().moved, guests);
+  EXPECT_EQ(owner.counters().refused, 0) << "none is offered to the lender that gave it back";
   EXPECT_EQ(disk.counters().reads, 0);
   for (PageIndex index = 0; index < 900; ++index) EXPECT_EQ(read(index), Outcome::remote);
 }
