@@ -89,7 +89,7 @@ void Memory::cap_hosted(size_t pages) {
 }
 
 void Memory::drop_surplus_hosted() {
-  const size_t allowed = std::min(room(), hosted_cap_);
+  const size_t allowed = std::min(lendable(), hosted_cap_);
   if (hosted_ > allowed) drop_hosted(hosted_ - allowed);
 }
 

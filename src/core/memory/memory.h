@@ -54,7 +54,7 @@ class Memory {
   /// What own demand can have without an eviction.
   size_t room() const { return usable() - std::min(own_, usable()); }
   /// What neither own nor hosted pages use.
-  size_t free() const { return room() - std::min(hosted_, room()); }
+  size_t free() const { return lendable() - std::min(hosted_, lendable()); }
   /// What the callers of `charge` are waiting for.
   size_t awaited() const { return awaited_; }
 
@@ -109,6 +109,9 @@ class Memory {
     bool charged = false;
   };
 
+  /// Hosted pages give way to a frame at once, so they may fill the reserve too, until own demand
+  /// comes near it.
+  size_t lendable() const { return room() + std::min(room(), reserve_); }
   void drop_surplus_hosted();
   void serve_waiters();
   void serve_first_waiter();

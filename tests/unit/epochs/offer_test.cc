@@ -60,7 +60,7 @@ class Offers : public testing::Test, private Residence {
 };
 
 TEST_F(Offers, AnIdleNodeOffersAllOfItsMemory) {
-  EXPECT_EQ(node_.epochs.weight(), node_.memory.usable());
+  EXPECT_EQ(node_.epochs.weight(), node_.memory.limit());
 }
 
 TEST_F(Offers, AGrowingJobTakesTheOfferBackAtOnceAndReturnsWhatItDoesNotUse) {
@@ -83,9 +83,9 @@ TEST_F(Offers, MemoryThatAJobHasLeftIsOfferedSlowly) {
 TEST_F(Offers, MemoryForAComingJobIsHeldBackForAsLongAsPromised) {
   node_.epochs.expect_demand(5000, 4 * kEpoch);
   run(3);
-  EXPECT_EQ(node_.lender.room(), node_.memory.usable() - 5000);
+  EXPECT_EQ(node_.lender.room(), node_.memory.limit() - 5000);
   run(2);
-  EXPECT_EQ(node_.lender.room(), node_.memory.usable());
+  EXPECT_EQ(node_.lender.room(), node_.memory.limit());
 }
 
 TEST_F(Offers, GuestsLeaveJustAheadOfAGrowingJob) {
@@ -116,7 +116,7 @@ TEST_F(Offers, DrainingEmptiesALender) {
   run(1);
   EXPECT_EQ(node_.memory.hosted(), 0);
   node_.epochs.drain(false);
-  EXPECT_EQ(node_.lender.room(), node_.memory.usable());
+  EXPECT_EQ(node_.lender.room(), node_.memory.limit());
 }
 
 TEST_F(Offers, OwnPagesAreKeptWhileNobodyNeedsTheMemory) {
