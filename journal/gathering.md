@@ -7,7 +7,7 @@ is 64. A tree fixes that, but its inner nodes die too, and nodes would have to a
 
 ## Options
 
-Simulator, 800 nodes, `bench/sim/coordinator/run.py`. The losers were changes of a line or two, made
+Simulator, 800 nodes, `bench/sim/coordinator/faults.py`. The losers were changes of a line or two, made
 for the measurement. "Rack" is 40 trials in which the coordinator's rack of 40 is lost.
 
 | Children | Most messages, quiet | Largest message | Rack: most messages | Rack: worst new plan, epochs |
