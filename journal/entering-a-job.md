@@ -32,7 +32,7 @@ libc: `process_madvise` and `MADV_GUARD_INSTALL`. A raw `MADV_WIPEONFORK` gave t
 | Scan libraries too | Not built. It cannot see generated code or `process_madvise`, and a userfaultfd's features are fixed before `dlopen` shows the need. |
 | A seccomp filter | Not built. An ordinary user needs `no_new_privs` for it, which breaks setuid children. |
 | Syscall user dispatch | Not built. libgomp calls `futex` directly, and the signal kills a thread that blocks it. |
-| The kernel's remove event, evicting by `MADV_DONTNEED` | An event for each victim: kraken2 takes 37.7 s against 17.2. It is what kernels before 6.8 get. |
+| The kernel's remove event, evicting by `MADV_DONTNEED` | An event for each victim: kraken2 takes 37.7 s against 17.2, measured before drops went by halves. It is what kernels before 6.8 get. |
 | The event, evicting by `UFFDIO_MOVE`, and reading nothing during a batch (commit b909a4b) | 16 threads make 11,100 to 26,300 faults a second, median 19,200. |
 | **The same, reading faults during a batch** | Chosen. 15,300 to 28,000, median 21,100; 18,300 without the event. |
 
@@ -50,15 +50,17 @@ We guessed that kraken2 lost its time while faults went unread. Reading them won
 points to the flush instead: a move interrupts the program's cores for every page, where one
 `process_madvise` did so once for a batch. We pay that for the right bytes.
 
-Four things follow from moving everything:
+Five things follow from moving everything:
 
 - Only writable memory moves, so a paged file is mapped writable and write-protected. A write gives the
   file back to the kernel, which raises the usual SIGSEGV or EFAULT. Before, it ended the job.
 - A page that is read-only, or clean and shared by `fork`, is still dropped, and the daemon counts the
   agent's own events off, half page by half page. The first version withdrew its announcement as soon as
   `madvise` returned. The daemon had read the event but not yet counted it, and 35 tests failed.
-- An unmap event that meets such a drop ends the job. At first the daemon blamed libc's own `munmap`
-  too, if the batch ended between its look at the orders and its read. The hooks now mark their calls.
+- An unmap event that meets such a drop ends the job. The hooks mark their own calls, which could
+  otherwise be blamed if a batch ended just before the daemon's read. No test has shown that race.
+- Dropping runs of pages gave a wrong byte in 4 of 246 runs of one seed of the property test. The kernel
+  repeats part of an event if `mprotect` splits the range meanwhile, so each half now goes by itself.
 - No event reports fork advice, so the agent reads it from `smaps` before each `fork`.
 
 A raw `MADV_GUARD_INSTALL` raises no event and leaves no trace once the guard is removed. It remains open.

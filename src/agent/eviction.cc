@@ -38,28 +38,14 @@ bool wait_for_node(Condition is_over) {
   return false;
 }
 
-template <class Change>
-void change_own_drops(std::span<Order*> orders, Range range, Change change) {
-  for (Order* order : orders) {
-    const Range part = order->range.within(range);
-    for (uintptr_t at = part.start; at < part.end; at += kHalfBytes)
-      change(order->own_drops_at(at));
-  }
-}
-
-// The kernel reports it to the node, and waits until the node has read that. After a failure some
-// events never come, and those that did are counted off by the end of the node's turn.
-bool drop(std::span<Order*> orders, Range range) {
-  change_own_drops(orders, range, [](auto& drops) { ++drops; });
-  if (!failed(advise(range, MADV_DONTNEED))) return true;
-  if (wait_for_node([](Control& control) { return control.turn != Control::Turn::reading; })) {
-    change_own_drops(orders, range, [](auto& drops) { drops = 0; });
-  }
-  return false;
-}
-
+// The kernel reports it to the node, and waits until the node has read that. A longer range would
+// be reported twice in part if mprotect split it meanwhile, and the second event taken for a
+// discard.
 bool drop_half(Order* order, uintptr_t half) {
-  return drop({&order, 1}, pages_at(half, kHalfBytes));
+  ++order->own_drops_at(half);
+  if (!failed(advise(pages_at(half, kHalfBytes), MADV_DONTNEED))) return true;
+  order->own_drops_at(half) = 0;
+  return false;
 }
 
 bool drop_any_half(Order* order) {
@@ -71,10 +57,7 @@ bool drop_any_half(Order* order) {
 }
 
 void drop_run(std::span<Order*> run) {
-  const bool gone = drop(run, {run.front()->range.start, run.back()->range.end});
-  for (Order* order : run) {
-    order->state = gone || drop_any_half(order) ? State::evicted : State::kept;
-  }
+  for (Order* order : run) order->state = drop_any_half(order) ? State::evicted : State::kept;
 }
 
 // Memory that is registered with io_uring or an RDMA device.
