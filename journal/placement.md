@@ -44,6 +44,88 @@ of pushes dropped within their epoch.
 This is a real trade: staying under 1% of wasted pushes costs uneven keys 16% more reads, and saves
 loops 19%.
 
+## Where the frames go at 120%
+
+`uniform 1.2` made 1.5 times the reads of exact LRU. Demand exceeds memory by only 22,700 of the
+819,200 frames, and 11,800 frames held nothing of use: (22,700 + 11,800) / 22,700 is 1.52.
+
+| Frames, mean of 12 s, before f805f92 | 50 lenders | 50 full nodes |
+|---|---|---|
+| Reserve for pages in transit, 64 a node | 3,200 | 3,200 |
+| Headroom for evicting ahead, 64 a node | | 3,200 |
+| The rest of an eviction batch | | 950 |
+| Duplicates, and pages whose release is on its way | 960 | |
+| Slack and held-back memory | 270 | |
+
+The first two rows are constants, and the others what remains of measured totals. So placement
+wastes a tenth of the loss. To reach 1.1 times, a node could leave only 23 frames unused.
+
+| Option; thousands of reads, seed 1 | uniform 1.2 | uneven 1.2 |
+|---|---|---|
+| Exact LRU | 175 | 46 |
+| Before | 264 | 91 |
+| **Hosted pages fill the lender's reserve** (f805f92) | 240 | 83 |
+| A quarter of the batch and headroom | 240 | not run |
+| That, and an eighth of the reserve | 199 | 69 |
+
+The last two were rejected without a run on real nodes. They leave 16 pages of headroom, less than one
+run of 32, so faults would wait for evictions, and this simulator's traffic does not wait. Even they
+miss the target. The chosen one saved 8% on both traffics with seeds 21 and 22.
+
+We guessed that the miss was an effect of 64 MB nodes. It is not only that: the reserve is a 128th of
+a node up to 1 GB. With uneven keys most of the miss outlasts the lost frames. The cutoff's trade
+above, and seeing only faults, are the suspects; they were not separated.
+
+| Nodes, before f805f92 | Frames unused | uniform 1.2 | uneven 1.2 |
+|---|---|---|---|
+| 100 of 64 MB | 1.4% | 1.51x | 1.95x |
+| 24 of 512 MB | 0.9% | 1.41x | 1.96x |
+| 8 of 2 GB | 0.5% | 1.25x | 1.77x |
+
+## Refusals
+
+With moving idleness, five refusals in six came from lenders that had closed for a job. Owners kept
+sending: a returned page went back to its neighbours' lender, and a fetch earned a place there,
+because "full" and "closed" were both a room of zero. Seed 1; the losers were a few lines each.
+
+| Option, in `moving 1.2` | Reads | Refused | Overruns |
+|---|---|---|---|
+| Before | 87 | 3.2% | 171 |
+| A: returned pages close their lender's account | 85 | 2.7% | 382 |
+| B: A, and a closed lender earns no places | 87 | 1.8% | 454 |
+| B, and a closing lender tells every owner | 86 | 1.2% | 427 |
+| B, telling them whenever its room falls to zero | 85 | 1.2% | 308 |
+| B, pacing all pushes always | 87 | 1.7% | 0 |
+| B, pacing all pushes while scarce | 88 | 1.8% | 0 |
+| B, pacing the start of refills always | 86 | 1.7% | 0 |
+| **B, pacing the start of refills while scarce** (0b56390) | 87 | 1.7% | 0 |
+
+Telling every owner still misses 1%, and sends up to a datagram a node on the path of the job that
+has just started. Pacing pushes sends a burst's victims to disk, and pacing every refill would
+interrupt the repair of a roomy cluster. Each owner still learns of a closing by one refused burst.
+
+Nodes of 256 pages refuse for another reason: a 64th of their pages is too little slack for shares
+that are rounded at random. This is `herd` on 1,000 such nodes, 100 of them idle.
+
+| Slack | Refused, seeds 1 to 3 | Seeds 11 to 13 |
+|---|---|---|
+| A 64th of the hosted pages | 2.5 to 2.6% | 1.9 to 2.3% |
+| That and the root of the room | 1.6 to 2.0% | |
+| That and twice the root | 1.7% (seed 1) | |
+| At least the root of the hosted pages, with B | 0.9 to 1.2% | 0.9 to 1.1% |
+| **The same, but the root counts up to 16** | | 0.9 to 1.3% |
+
+Fewer refusals do not save reads, since a refused page is offered elsewhere. They cost a few. These
+are 14 runs of `moving 1.2` and `ambush 1.0` with seeds 21 to 27; only the bound of 16 was chosen
+after seeing them.
+
+| Version | Reads | Refused, mean | Runs with overruns |
+|---|---|---|---|
+| Before | 917 | 3.5% | 3 |
+| B, paced refills, slack of the whole root | 933 | 2.2% | 0 |
+| The root up to 16 (0b56390) | 927 | 2.2% | 0 |
+| **And the reserve** (f805f92) | 853 | 2.3% | 0 |
+
 ## Wrong guesses
 
 The first design is 32119d4; c79e8e3 removed these parts of it.
