@@ -1,5 +1,6 @@
 """What /proc says of processes: the view from outside, which trusts no report."""
 
+import ctypes
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -25,9 +26,24 @@ def family(pid: int) -> list[int]:
     return [pid, *(member for child in children.split() for member in family(int(child)))]
 
 
+def share_memory(one: int, other: int) -> bool:
+    """True of a vfork child and its parent, until the child starts a program. Never of a fork."""
+    sys_kcmp, kcmp_vm = 312, 1
+    return bool(ctypes.CDLL(None).syscall(sys_kcmp, one, other, kcmp_vm, 0, 0) == 0)
+
+
+def address_spaces(pids: Iterable[int]) -> list[int]:
+    """One process for each address space. List parents first, since it is the child that leaves."""
+    kept: list[int] = []
+    for pid in dict.fromkeys(pids):
+        if not any(share_memory(earlier, pid) for earlier in kept):
+            kept.append(pid)
+    return kept
+
+
 def page_data_bytes(pids: Iterable[int]) -> int:
     """What the processes have resident, beyond each one's allowance for code and tables."""
-    sizes = (read(Path(f"/proc/{pid}/statm")).split() for pid in set(pids))
+    sizes = (read(Path(f"/proc/{pid}/statm")).split() for pid in address_spaces(pids))
     resident = (int(fields[1]) * os.sysconf("SC_PAGE_SIZE") for fields in sizes if fields)
     return sum(max(0, size - CODE_AND_TABLES) for size in resident)
 
