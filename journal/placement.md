@@ -115,6 +115,8 @@ that are rounded at random. This is `herd` on 1,000 such nodes, 100 of them idle
 | At least the root of the hosted pages, with B | 0.9 to 1.2% | 0.9 to 1.1% |
 | **The same, but the root counts up to 16** | | 0.9 to 1.3% |
 
+At 10,000 nodes, the share refused fell from 3.3% to 2.0%.
+
 Fewer refusals do not save reads, since a refused page is offered elsewhere. They cost a few. These
 are 14 runs of `moving 1.2` and `ambush 1.0` with seeds 21 to 27; only the bound of 16 was chosen
 after seeing them.
