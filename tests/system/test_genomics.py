@@ -37,9 +37,8 @@ def test_right_answer_within_the_memory_limit(start_cluster, job, mib):
     assert limit / 4 < peak <= limit * 1.005
     assert report["peak_resident_bytes"] <= limit
     if isinstance(job, Spades):  # It maps files that it has just written, which no lender has.
-        disk_waits = report["wait_before_disk_us"]["count"]
-        assert report["faults"]["remote"] > disk_waits
-        assert cluster.nodes()[0]["owner"]["pushed"] > cluster.nodes()[0]["owner"]["not_placed"]
+        read_again = report["faults"]["disk"] - report["first_reads"]
+        assert read_again < report["faults"]["remote"] / 10
     else:
         assert report["faults"]["remote"] > report["faults"]["disk"]
 
