@@ -13,26 +13,35 @@ namespace {
 constexpr size_t kMaxWarmCells = 64;
 constexpr size_t kCellsCooledAtOnce = 32;
 
-}  // namespace
-
-Arena::Arena(size_t cells, size_t cell_bytes)
-    : cells_(cells),
-      cell_bytes_(cell_bytes),
-      base_(static_cast<std::byte*>(mmap(nullptr, cells * cell_bytes, PROT_READ | PROT_WRITE,
-                                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))) {
-  if (base_ == MAP_FAILED) throw std::bad_alloc();
+std::byte* reserve(size_t bytes) {
+  void* block = mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (block == MAP_FAILED) throw std::bad_alloc();
   // A huge page would stay resident for the sake of one cell, and a core dump would hold users'
   // data.
-  madvise(base_, cells * cell_bytes, MADV_NOHUGEPAGE);
-  madvise(base_, cells * cell_bytes, MADV_DONTDUMP);
+  madvise(block, bytes, MADV_NOHUGEPAGE);
+  madvise(block, bytes, MADV_DONTDUMP);
+  return static_cast<std::byte*>(block);
 }
 
-Arena::~Arena() { munmap(base_, cells_ * cell_bytes_); }
+}  // namespace
+
+Arena::Arena(size_t block_cells, size_t cell_bytes)
+    : block_cells_(static_cast<Cell>(block_cells)),
+      cell_bytes_(cell_bytes),
+      blocks_{reserve(block_cells * cell_bytes)} {}
+
+Arena::~Arena() {
+  for (std::byte* block : blocks_) {
+    if (block != nullptr) munmap(block, block_cells_ * cell_bytes_);
+  }
+}
 
 Arena::Cell Arena::take() {
   auto& free = warm_.empty() ? cold_ : warm_;
   if (free.empty()) {
-    PL_CHECK(never_used_ < cells_);
+    std::byte*& block = blocks_.at(never_used_ / block_cells_);
+    if (block == nullptr) block = reserve(block_cells_ * cell_bytes_);
     return never_used_++;
   }
   const Cell cell = free.back();
@@ -53,7 +62,8 @@ void Arena::advise(std::span<Cell> cells, Advice advice) const {
   if (cell_bytes_ != kPageBytes) return;  // A simulation's cells share the kernel's pages.
   std::sort(cells.begin(), cells.end());
   for (size_t first = 0, end = 1; first < cells.size(); first = end++) {
-    while (end < cells.size() && cells[end] == cells[end - 1] + 1) ++end;
+    while (end < cells.size() && cells[end] == cells[end - 1] + 1 && cells[end] % block_cells_ != 0)
+      ++end;
     madvise(bytes(cells[first]).data(), (end - first) * cell_bytes_,
             advice == Advice::now ? MADV_DONTNEED : MADV_FREE);
   }

@@ -6,13 +6,13 @@
 
 namespace pagelend {
 
-/// Page-sized cells in one reservation of address space. A cell that is given back returns to the
-/// kernel, except for a few that are kept warm.
+/// Page-sized cells in blocks of address space, which are reserved as needed. A cell that is given
+/// back returns to the kernel, except for a few that are kept warm.
 class Arena {
  public:
   using Cell = uint32_t;
 
-  Arena(size_t cells, size_t cell_bytes);
+  Arena(size_t block_cells, size_t cell_bytes);
   Arena(const Arena&) = delete;
   Arena& operator=(const Arena&) = delete;
   ~Arena();
@@ -22,7 +22,9 @@ class Arena {
   Cell take();
   void give_back(Cell cell);
   size_t taken() const { return never_used_ - warm_.size() - cold_.size(); }
-  MutableBytes bytes(Cell cell) const { return {base_ + cell * cell_bytes_, cell_bytes_}; }
+  MutableBytes bytes(Cell cell) const {
+    return {blocks_[cell / block_cells_] + cell % block_cells_ * cell_bytes_, cell_bytes_};
+  }
 
   /// Lets the kernel take these cells when it needs memory, even while this process is stopped.
   /// They then read as zeros. Writing to a cell ends that. Reorders `cells`.
@@ -32,9 +34,10 @@ class Arena {
   enum class Advice : uint8_t { now, when_needed };
   void advise(std::span<Cell> cells, Advice advice) const;
 
-  size_t cells_;
+  Cell block_cells_;
   size_t cell_bytes_;
-  std::byte* base_;
+  /// Not a vector, since other threads look up their cells.
+  std::array<std::byte*, 256> blocks_{};
   Cell never_used_ = 0;
   std::vector<Cell> warm_;
   std::vector<Cell> cold_;

@@ -8,7 +8,8 @@ namespace pagelend {
 namespace {
 
 constexpr size_t kMaxReservePages = 1024;
-// Address space only: for the evictions that are under way when frames become short.
+// Address space only: for the evictions that are under way when frames become short. Each process
+// may have 32, and the arena's further blocks hold those of half a million.
 constexpr size_t kSpareFrames = 65536;
 
 }  // namespace
