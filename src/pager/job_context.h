@@ -43,9 +43,9 @@ struct PagerContext {
   }
 
   /// The bytes that one job's tables may take. They take about 0.2% of the memory that it has
-  /// touched, and 0.1% of the unsealed files that it has mapped.
+  /// touched, and 0.15% of the unsealed files that it has mapped.
   size_t table_limit() const {
-    return std::max(cache.memory.limit() * kPageBytes / 8, size_t{64} << 20U);
+    return std::max(cache.memory.limit() * kPageBytes * 3 / 16, size_t{96} << 20U);
   }
 
   Timers& timers() const { return loop.timers(); }

@@ -10,8 +10,8 @@ namespace {
 constexpr Duration kMaxWriterWait = 20s;
 constexpr size_t kDescriptorsAFile = 4;
 
-/// The most that the owner keeps about the file: the lender and the version of each page.
-size_t table_bytes_of(const OfferedFile& file) { return file.seal ? 0 : file.bytes() / 1000; }
+/// The most that is kept about the file: the lender, the version and the checksum of each page.
+size_t table_bytes_of(const OfferedFile& file) { return file.seal ? 0 : file.bytes() / 680; }
 
 }  // namespace
 

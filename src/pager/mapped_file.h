@@ -4,7 +4,7 @@
 
 #include "pager/job_context.h"
 #include "pager/offered_file.h"
-#include "store/file_backing.h"
+#include "store/unsealed_file.h"
 
 namespace pagelend::pager {
 
@@ -42,7 +42,7 @@ class MappedFile {
   Timer writer_appeared_;
   Timer overdue_;
   Lease lease_;
-  std::optional<FileBacking> backing_;
+  std::optional<UnsealedFile> backing_;
   std::unique_ptr<PageSet> pages_;
 };
 

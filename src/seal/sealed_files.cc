@@ -3,7 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "seal/shifted_content.h"
-#include "store/file_backing.h"
+#include "store/unsealed_file.h"
 
 namespace pagelend {
 namespace {
@@ -14,21 +14,20 @@ constexpr uint64_t kMaxMemories = 256;
 /// A file whose pages are checked against its seal as they are read.
 class SealedContent final : public SharedContent {
  public:
-  SealedContent(Disk& disk, std::shared_ptr<DiskFile> file, std::shared_ptr<const Seal> seal,
+  SealedContent(Disk& disk, const std::shared_ptr<DiskFile>& file, std::shared_ptr<const Seal> seal,
                 const std::shared_ptr<Checker>& checker)
-      : file_(disk, std::move(file)),
-        state_(std::make_shared<State>(State{std::move(seal), checker})) {}
+      : file_(disk, file),
+        state_(std::make_shared<State>(State{std::move(seal), checker, {disk, file}})) {}
 
   bool vouched() const override { return state_->vouched; }
 
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override {
-    file_.read(std::move(pages), std::move(precedence), [state = state_, done](auto read) {
+    file_.read(std::move(pages), precedence, [state = state_, precedence, done](auto read) {
       const std::shared_ptr<Checker> checker = state->checker.lock();
       if (!checker) return;
-      checker->check(state->seal, std::move(read), [state, done](auto checked, auto verdicts) {
-        for (size_t i = 0; i < checked.size(); ++i) state->judge(checked[i], verdicts[i]);
-        done(std::move(checked));
+      checker->check(state->seal, std::move(read), [=](auto checked, const auto& verdicts) {
+        state->judge(std::move(checked), verdicts, precedence, done);
       });
     });
   }
@@ -38,15 +37,30 @@ class SealedContent final : public SharedContent {
   struct State {
     std::shared_ptr<const Seal> seal;
     std::weak_ptr<Checker> checker;
+    UnsealedFile unsealed;
     bool vouched = true;
 
     // A damaged seal says nothing against the file, which is then read as an unsealed one is.
-    void judge(PageRead& page, Seal::Verdict verdict) {
-      if (!page.intact || verdict == Seal::Verdict::matches) return;
-      page.intact = verdict == Seal::Verdict::unknown;
-      if (!std::exchange(vouched, false)) return;
-      spdlog::warn("{:?} {}", seal->file_path().string(),
-                   page.intact ? "has a damaged seal: seal it again" : "does not match its seal");
+    void judge(std::vector<PageRead> pages, std::span<const Seal::Verdict> verdicts,
+               const std::shared_ptr<const Precedence>& precedence, const ReadDone& done) {
+      std::vector<PageRead> unknown;
+      for (size_t i = 0; i < pages.size(); ++i) {
+        if (!pages[i].intact || verdicts[i] == Seal::Verdict::matches) continue;
+        pages[i].intact = false;
+        if (verdicts[i] == Seal::Verdict::unknown) unknown.push_back(pages[i]);
+        if (!std::exchange(vouched, false)) continue;
+        spdlog::warn(
+            "{:?} {}", seal->file_path().string(),
+            unknown.empty() ? "does not match its seal" : "has a damaged seal: seal it again");
+      }
+      if (unknown.empty()) return done(std::move(pages));
+      auto merge = [pages = std::move(pages), done](std::vector<PageRead> read) mutable {
+        for (const PageRead& page : std::exchange(read, {})) {
+          std::ranges::find(pages, page.index, &PageRead::index)->intact = page.intact;
+        }
+        done(std::move(pages));
+      };
+      unsealed.read(std::move(unknown), precedence, std::move(merge));
     }
   };
 
@@ -80,7 +94,7 @@ std::unique_ptr<PageSet> SealedFiles::open(std::shared_ptr<const Seal> seal,
   const auto pages = static_cast<PageIndex>(SealLayout{seal->file_bytes() - shift}.pages());
 
   std::unique_ptr<SharedContent> content =
-      std::make_unique<SealedContent>(disk_, std::move(file), seal, checker_);
+      std::make_unique<SealedContent>(disk_, file, seal, checker_);
   if (shift != 0) content = std::make_unique<ShiftedContent>(memory_, std::move(content), shift);
   return directory_.open(Layout::id_of(name, pages), std::make_unique<AesPageCipher>(key),
                          std::move(content), seal->file_path().filename());

@@ -10,7 +10,13 @@ namespace pagelend {
 ///     FileBacking backing(disk, disk.open_for_reading(std::move(fd)));
 class FileBacking : public Backing {
  public:
-  FileBacking(Disk& disk, std::shared_ptr<DiskFile> file) : disk_(disk), file_(std::move(file)) {}
+  /// Where the two halves of a page go in its frame.
+  enum class Halves : uint8_t { in_order, swapped };
+  /// The page's first half, and its second.
+  static std::array<MutableBytes, 2> halves_of(const Frame& frame, Halves halves);
+
+  FileBacking(Disk& disk, std::shared_ptr<DiskFile> file, Halves halves = Halves::in_order)
+      : disk_(disk), file_(std::move(file)), halves_(halves) {}
 
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override;
@@ -18,6 +24,7 @@ class FileBacking : public Backing {
  private:
   Disk& disk_;
   std::shared_ptr<DiskFile> file_;
+  Halves halves_;
 };
 
 }  // namespace pagelend

@@ -31,11 +31,11 @@ class Jobs:
 
     def stamp(self, path, mib, stamp):
         self.call(self.client, "stamp", path, mib, stamp)
-        return {"path": str(path), "stamp": stamp, "sealed": False}
+        return {"path": str(path), "stamp": stamp}
 
     def seal(self, file):
         self.call(self.cluster.program, "seal", file["path"])
-        return {**file, "sealed": True}
+        return file
 
     def call(self, *words):
         subprocess.run(list(map(str, words)), check=True, capture_output=True, timeout=HANG_S)
@@ -77,8 +77,7 @@ class Jobs:
         command += ["--load", load["path"]] if load else []
         command += [word for file in maps for word in ("--map", file["path"])]
         stamps = [file["stamp"] if file else 0 for file in (load, *maps)]
-        unsealed = [region for region, file in enumerate(maps, 1) if not file["sealed"]]
-        return self.run(node, command, number=number, stamps=stamps, unsealed=unsealed, fits=fits)
+        return self.run(node, command, number=number, stamps=stamps, fits=fits)
 
     def run_genomics(self, node, job):
         command = job.command(job.index())

@@ -125,6 +125,23 @@ def test_a_damaged_seal_costs_only_the_sharing(cluster, work):
     assert "damaged seal" in cluster.log(0)
 
 
+@pytest.mark.parametrize("seal", ["none", "damaged", "good"])
+def test_wrong_bits_at_a_files_first_read_end_the_job(start_cluster, work, seal):
+    cluster = start_cluster(1, memory="64M", disk="none")
+    path = write_index(work / "index", 1)
+    if seal != "none":
+        cluster.call("seal", path)
+    if seal == "damaged":
+        overwrite(seal_of(path), 1000, bytes(seal_of(path).stat().st_size - 1000))
+    cluster.fault(0, corrupt_reads=True)
+    command = cluster.job(0, [sys.executable, "-c", MAP_AND_HASH, path])
+    done = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert (done.returncode, done.stdout) == (125, "") and "other bytes" in done.stderr
+    assert ("damaged seal" in cluster.log(0)) == (seal == "damaged")
+    cluster.fault(0)
+    read_on(cluster, 0, path)
+
+
 def test_a_file_that_differs_from_its_seal_ends_the_job_and_reaches_nobody(cluster, work):
     """One file's header on another's digests is what silent damage looks like."""
     good, bad = write_index(work / "good", 1), write_index(work / "bad", 2)

@@ -24,14 +24,7 @@ def entries(path):
     return ENTRY.iter_unpack(data[: len(data) - len(data) % ENTRY.size])
 
 
-def uncheckable(job, excuses):
-    """The regions in which a disk's wrong bits cannot be known: only a seal says what a file
-    should hold. This is a stated limit, and covers neither old content nor zeros."""
-    lied = "corrupt-reads" in excuses.kinds(job["node"], job["began"], job["t"])
-    return job["unsealed"] if lied else ()
-
-
-def replay(job, accesses, verdict, unchecked=()):
+def replay(job, accesses, verdict):
     """Returns whether all of the job's processes got to their end."""
     stamps = job["stamps"]
     heaps = {0: {}}
@@ -41,9 +34,7 @@ def replay(job, accesses, verdict, unchecked=()):
         if act == READ:
             reads += 1
             expected = stamps[region] if region else heap.get(cell, stamps[0])
-            if stamp == GARBLED and region in unchecked:
-                verdict.counts["WRONG reads of unsealed files from a corrupting disk"] += 1
-            elif stamp != expected:
+            if stamp != expected:
                 place = f"job {job['number']}, process {process}, region {region}, cell {cell}"
                 got, wanted = (NAMES.get(x, x) for x in (stamp, expected))
                 verdict.violation(NEWEST, f"{place}: read {got}, not {wanted}")
@@ -85,7 +76,7 @@ def check_job(record, job, excuses, verdict):
     complete = True
     if "number" in job:
         accesses = entries(record.jobs / str(job["number"]))
-        complete = replay(job, accesses, verdict, uncheckable(job, excuses))
+        complete = replay(job, accesses, verdict)
     if job["status"] != 0:
         check_failure(job, excuses, verdict)
         return
