@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxFormerMembers = 1024;
 constexpr size_t kRandomProbes = 2;
+/// A new node's greeting, the answer or its request to join may be lost.
+constexpr int kEarlyProbes = 3;
 /// A joiner is put forward for this many plans. If none has it, it will ask again.
 constexpr int kPlansToJoin = 3;
 /// Groups that merge at the same time can tear a node from its seed again.
@@ -21,10 +23,13 @@ Discovery::Discovery(Context& context, Pace pace, Roster& roster, std::vector<Ad
       roster_(roster),
       seeds_(std::move(seeds)),
       listener_(listener),
-      ask_around_(context.timers, [this] {
-        greet(roster_.members()[context_.random() % roster_.size()]);
-        ask_around_.start_in(pace_.hurried());
-      }) {
+      ask_around_(context.timers,
+                  [this] {
+                    greet(roster_.members()[context_.random() % roster_.size()]);
+                    ask_around_.start_in(pace_.hurried());
+                  }),
+      probe_early_(context.timers, [this] { probe_early(); }) {
+  probe_early_.start_in(pace_.hurried());
   context.router.on<Hello>([this](const Peer& from, auto& hello, Bytes) { greeted(from, hello); });
   context.router.on<Join>([this](const Peer&, auto& join, Bytes) { admit(join); });
   roster.on_change([this](auto /*joined*/, std::span<const Peer> left) {
@@ -51,6 +56,12 @@ void Discovery::probe() {
   if (next != absent.end()) chosen.insert(*next);
   if (next != absent.begin()) chosen.insert(*std::prev(next));
   for (const Address& address : chosen) greet({.address = address});
+}
+
+void Discovery::probe_early() {
+  if (roster_.size() > 1) return;
+  probe();
+  if (++early_probes_ < kEarlyProbes) probe_early_.start_in(pace_.hurried());
 }
 
 void Discovery::planned() {
@@ -96,7 +107,7 @@ void Discovery::greeted(const Peer& from, const Hello& hello) {
   } else if (known) {
     const bool left_behind = !hello.knows_you && hello.round > listener_.round();
     if (left_behind) join(from, std::span(&context_.self, 1));
-    listener_.heard_of(hello.round);
+    listener_.heard_of(from, hello);
   } else if (!hello.knows_you && hello.members >= roster_.size()) {
     join(from, roster_.members());
   }

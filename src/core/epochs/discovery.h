@@ -18,8 +18,8 @@ class Discovery {
     virtual ~Listener() = default;
     /// The round that this node follows.
     virtual Round round() const = 0;
-    /// A member follows this round.
-    virtual void heard_of(const Round& round) = 0;
+    /// A member has said where it stands.
+    virtual void heard_of(const Peer& from, const Hello& answer) = 0;
     /// There are new `joiners`, which have got as far as this round's number.
     virtual void joiners_wait(uint64_t number) = 0;
   };
@@ -48,6 +48,7 @@ class Discovery {
     int plans_left;
   };
 
+  void probe_early();
   Hello hello() const;
   void greet(const Peer& peer) { context_.router.send(peer, hello()); }
   void greeted(const Peer& from, const Hello& hello);
@@ -63,6 +64,8 @@ class Discovery {
   std::deque<Address> former_;
   std::vector<Joiner> joiners_;
   Timer ask_around_;
+  int early_probes_ = 0;
+  Timer probe_early_;
 };
 
 }  // namespace pagelend

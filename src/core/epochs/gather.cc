@@ -6,9 +6,7 @@
 namespace pagelend {
 namespace {
 
-/// A head is replaced after two polls. A leaf holds nobody up, and gets one more.
-constexpr int kPollsOfHead = 2;
-constexpr int kPollsOfLeaf = 3;
+constexpr int kPolls = 3;
 
 size_t size_of(const Arc& arc) { return arc.count - arc.skipped.size(); }
 
@@ -79,8 +77,10 @@ void Gather::branch_out(const Arc& arc, size_t pieces, bool replacing) {
     Arc below{first, (last + ring - first) % ring + 1};
     std::ranges::copy_if(arc.skipped, std::back_inserter(below.skipped),
                          [&](uint32_t at) { return (at + ring - first) % ring < below.count; });
-    const std::vector<uint32_t> some = positions(below);
+    std::vector<uint32_t> some = positions(below);
     if (some.empty()) continue;
+    // The silent head may have polled its members. The first then heads some already.
+    if (replacing) std::ranges::reverse(some);
     const uint32_t head = *std::ranges::min_element(some, {}, doubted);
     below.skipped.push_back(head);
     branches_.push_back({.head = members[head], .arc = std::move(below), .replacing = replacing});
@@ -126,7 +126,10 @@ void Gather::receive(const Peer& from, const Report& report) {
 // they are waiting for dead nodes.
 Time Gather::next_poll(const Branch& branch) const {
   if (branch.polls == 0) return began_;
-  if (branch.state == State::polled) return branch.last_poll + pace_.patience();
+  if (branch.state == State::polled) {
+    const bool holds_others_up = branch.polls > 1 && size_of(branch.arc) > 0;
+    return branch.last_poll + pace_.patience() / (holds_others_up ? 2 : 1);
+  }
   const bool among_last = std::ranges::count(branches_, State::working, &Branch::state) <= 2;
   return branch.state == State::working && among_last ? branch.last_poll + 4 * pace_.patience()
                                                       : kNever;
@@ -141,8 +144,7 @@ void Gather::advance() {
   for (size_t i = 0; i < branches_.size() && now < next; ++i) {  // NOLINT(modernize-loop-convert)
     Branch& branch = branches_[i];
     if (now >= next_poll(branch)) {
-      const int polls = size_of(branch.arc) > 0 ? kPollsOfHead : kPollsOfLeaf;
-      if (branch.state == State::polled && branch.polls == polls) {
+      if (branch.state == State::polled && branch.polls == kPolls) {
         branch.state = State::silent;
         branch_out(std::exchange(branch.arc, {}), branch.replacing ? 2 : 1, true);
         continue;

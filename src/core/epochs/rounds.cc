@@ -9,6 +9,10 @@ namespace {
 
 /// Joiners go on counting rounds of their own until they are polled.
 constexpr uint64_t kJoinersLead = 2;
+/// Whom a node asks for an overdue plan, in turn: the members this many eighths further round the
+/// ring. They are in other branches, and each is asked by one node. A parent would be asked by all
+/// its children, and mostly when it has no plan either.
+constexpr std::array<size_t, 5> kEighthsToAsk{4, 2, 6, 3, 5};
 
 bool is_small(const RosterChange& change) {
   return change.present.size() + change.silent.size() <= Plan::kMaxChanges;
@@ -46,8 +50,14 @@ Rounds::Rounds(Context& context, Pace pace, Roster& roster, std::vector<Address>
   context.router.on<Plan>([this](const Peer& from, auto& plan, Bytes) { receive(from, plan); });
 }
 
-void Rounds::heard_of(const Round& round) {
+void Rounds::heard_of(const Peer& from, const Hello& answer) {
+  const Round& round = answer.round;
   if (round <= poll_.round) return;
+  if (!answer.knows_you) {
+    ask_for_plan_.cancel();
+  } else if (context_.now() >= began_ + pace_.epoch + pace_.gathering()) {
+    context_.router.send(from, AskPlan{round});
+  }
   succession_.pass(round.number);
   if (!coordinating() || !gather_.running()) return;
   gather_.stop();
@@ -83,15 +93,23 @@ void Rounds::polled(const Peer& from, Poll poll) {
   if (!is_small(poll.change) || poll.arc.skipped.size() > Arc::kMaxSkipped) return;
   if (poll.round < poll_.round) return discovery_.answer(from);
   if (poll.round == plan_.round) return;
-  if (poll.round == poll_.round && from == parent_ && poll.arc == poll_.arc) {
+  if (poll.round == poll_.round && poll.arc == poll_.arc && !coordinating()) {
+    parent_ = from;
     if (sent_report_) return context_.router.send(parent_, *sent_report_);
     return say_working_.soon();
   }
   if (poll.round != poll_.round) {
     own_report_.reset();
+    former_parent_.reset();
     began_ = context_.now() - std::min<Duration>(poll.elapsed_us * 1us, pace_.gathering());
   } else if (coordinating()) {
     return;
+  } else if (from == former_parent_) {
+    // It has been replaced and does not know. Serving both by turns would poll each child each
+    // time.
+    return context_.router.send(from, Working{poll_.round});
+  } else if (from != parent_) {
+    former_parent_ = parent_;
   }
   poll_ = std::move(poll);
   parent_ = from;
@@ -102,7 +120,8 @@ void Rounds::polled(const Peer& from, Poll poll) {
   succession_.round_began(poll_.round, began_);
   say_working_.cancel();
   if (!coordinating()) say_working_.start_in(pace_.patience() * 3 / 4);
-  ask_for_plan_.start_at(began_ + pace_.gathering() + pace_.patience() / 2);
+  asks_ = 0;
+  ask_for_plan_.start_at(began_ + pace_.gathering() + pace_.patience() / 4);
   discovery_.polled();
   if (!poll_waits_) gather();
 }
@@ -154,7 +173,16 @@ void Rounds::publish(const Report& report) {
 
 void Rounds::receive(const Peer& from, const Plan& plan) {
   if (!is_small(plan.change)) return;
+  if (plan.round > poll_.round) {
+    // Every poll of this round was lost.
+    poll_ = {.round = plan.round};
+    began_ = context_.now();
+    succession_.round_began(plan.round, began_);
+    own_report_.reset();
+  }
   if (plan.round != poll_.round || plan.round == plan_.round || coordinating()) return;
+  // Another branch's sample is too small to pass on, and the children are asking too.
+  if (from != parent_) own_report_.reset();
   gather_.stop();
   say_working_.cancel();
   poll_waits_ = false;
@@ -191,15 +219,19 @@ Plan Rounds::plan_for(size_t nodes, double phase) const {
 
 void Rounds::ask_for_plan() {
   if (coordinating()) return;
-  context_.router.send(parent_, AskPlan{poll_.round});
-  const Time again = context_.now() + 2 * pace_.patience();
-  if (again < began_ + pace_.gathering() + 3 * pace_.patience()) ask_for_plan_.start_at(again);
+  const size_t ring = roster_.size();
+  const size_t ahead = std::max<size_t>(ring * kEighthsToAsk.at(asks_) / 8, 1);
+  const auto position = roster_.position(context_.self.address);
+  const bool in_ring = position && ring > 1 && !poll_waits_;
+  context_.router.send(in_ring ? roster_.members()[(*position + ahead) % ring] : parent_,
+                       AskPlan{poll_.round});
+  if (++asks_ < kEighthsToAsk.size()) ask_for_plan_.start_in(pace_.patience() / 2);
 }
 
-// A node that asks about an old round may have been dropped while it was paused.
+// The asker may have been dropped while it was paused.
 void Rounds::asked_for_plan(const Peer& from, const Round& round) {
-  if (round < poll_.round || !roster_.contains(from)) return discovery_.answer(from);
-  if (round != plan_.round) return;
+  if (!roster_.contains(from)) return discovery_.answer(from);
+  if (plan_.round < round) return;
   size_t nodes = 1;
   for (const Gather::Child& child : gather_.children()) {
     if (child.peer == from) nodes = child.nodes;

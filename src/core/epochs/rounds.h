@@ -32,7 +32,7 @@ class Rounds final : private Discovery::Listener {
 
  private:
   Round round() const override { return poll_.round; }
-  void heard_of(const Round& round) override;
+  void heard_of(const Peer& from, const Hello& answer) override;
   void joiners_wait(uint64_t number) override;
 
   void coordinate();
@@ -63,6 +63,7 @@ class Rounds final : private Discovery::Listener {
   /// The round that this node follows, and how far it has got.
   Poll poll_;
   Peer parent_;
+  std::optional<Peer> former_parent_;
   Time began_;
   bool poll_waits_ = false;
   std::optional<Report> own_report_;
@@ -75,6 +76,7 @@ class Rounds final : private Discovery::Listener {
 
   Timer say_working_;
   Timer ask_for_plan_;
+  size_t asks_ = 0;
   RoundCounters counters_;
 };
 

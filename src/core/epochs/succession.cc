@@ -7,11 +7,13 @@
 namespace pagelend {
 namespace {
 
-/// The first successors have a turn each. The others wait until a second round is overdue too, or
-/// all who missed one poll would take over together. Then each turn has more of them than the one
-/// before, so that the small side of a partition soon gets a coordinator.
+/// The first successors have a turn each, but none before a lost poll has been repeated. The others
+/// wait until a second round is overdue too, or all who missed one poll would take over together.
+/// Then each turn has more of them than the one before, so that the small side of a partition soon
+/// gets a coordinator.
 Duration delay_of(uint32_t rank, Pace pace) {
-  if (rank <= kFanOut) return rank * pace.stagger();
+  if (rank == 0) return {};
+  if (rank <= kFanOut) return std::max(rank * pace.stagger(), pace.patience() * 5 / 4);
   const auto turns = 2 * std::log2(rank - kFanOut) * pace.stagger();
   return pace.epoch + pace.gathering() + std::chrono::duration_cast<Duration>(turns);
 }
@@ -33,7 +35,9 @@ void Succession::round_began(const Round& round, Time began) {
   began_ = began;
   hurried_turn_ = kNever;
   rank_ = rank_in_ring();
-  wait(pace_.epoch);
+  // A successor began late. If it makes no plan either, that time is not lost twice.
+  const Duration late = round.rank <= kFanOut ? delay_of(round.rank, pace_) : Duration{};
+  wait(std::max(pace_.epoch - late, pace_.gathering() + 2 * pace_.patience()));
 }
 
 void Succession::planned(const Plan& plan) {

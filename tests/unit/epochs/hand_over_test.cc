@@ -100,6 +100,42 @@ TEST_F(HandOver, TheLastPlanStaysInUseWhileNoOtherComes) {
   EXPECT_TRUE(placement.draw(1, 1));
 }
 
+TEST_F(HandOver, ALostPlanIsFetchedFromAnotherMember) {
+  const uint64_t number = cluster_[5].epochs.number();
+  cluster_.world.network.filter = [](const Packet& packet) {
+    return packet.type() != Plan::kType || node_of(packet.from.address) != 0 ||
+           node_of(packet.to.address) != 5;
+  };
+  run(1.7);
+  EXPECT_EQ(cluster_[5].epochs.number(), number + 1);
+}
+
+TEST(Loss, ANodeThatMissesEveryPollOfARoundStillGetsItsPlan) {
+  EpochCluster cluster(200);
+  cluster.world.run_for(3 * kEpoch);
+  const uint64_t number = cluster[0].epochs.number();
+  std::optional<Peer> leaf;
+  cluster.world.network.filter = [&](const Packet& packet) {
+    const auto poll = packet.as<Poll>();
+    if (poll && !leaf && poll->arc.count == 1) leaf = packet.to;
+    return !poll || !leaf || packet.to.address != leaf->address;
+  };
+  cluster.world.run_until([&] { return leaf.has_value(); }, 2 * kEpoch);
+  cluster.world.run_for(kEpoch * 9 / 10);
+  EXPECT_EQ(cluster[node_of(leaf.value().address)].epochs.number(), number + 1);
+}
+
+TEST(Loss, ANodeJoinsInTimeAlthoughItsFirstTwoGreetingsAreLost) {
+  EpochCluster cluster(20);
+  cluster.world.run_for(3 * kEpoch);
+  int greetings = 0;
+  cluster.world.network.filter = [&](const Packet& packet) {
+    return node_of(packet.from.address) != 20 || ++greetings > 2;
+  };
+  cluster.start(20);
+  EXPECT_LE(cluster.epochs_until_united(), 1);
+}
+
 TEST_F(HandOver, AnHeirThatWakesUpLateGivesWayAndJoinsAgain) {
   cluster_[0].host.pause();
   run(3.5);
@@ -119,6 +155,17 @@ INSTANTIATE_TEST_SUITE_P(
                      testing::Values(Victims::coordinator, Victims::and_three_successors,
                                      Victims::inner_node, Victims::rack),
                      testing::Values(Harm::kill, Harm::pause)));
+
+TEST_P(Strikes, ANewPlanIsInForceWithinTwoEpochsWhenOnePacketInAHundredIsLost) {
+  EpochCluster cluster(800);
+  cluster.world.run_for(3 * kEpoch);
+  cluster.world.network.conditions = {.one_way = 750us, .jitter = 1ms, .loss = 0.01};
+  const auto [step, victims, harm] = GetParam();
+  const Aftermath aftermath = strike(cluster, step, victims, harm);
+  EXPECT_LE(aftermath.new_plan, 2);
+  EXPECT_LE(aftermath.most_messages, 64);
+  EXPECT_TRUE(aftermath.kept_evicting);
+}
 
 TEST_P(Strikes, ANewPlanIsInForceWithinTwoEpochs) {
   EpochCluster cluster(800);
