@@ -8,7 +8,6 @@
 #include "cluster/processes.h"
 #include "config/config_file.h"
 #include "config/resolve.h"
-#include "status/survey.h"
 #include "wire/udp_transport.h"
 
 namespace pagelend {
@@ -16,11 +15,43 @@ namespace {
 
 constexpr Duration kAnswerTimeout = 1s;
 
+bool is_plain_text(const Json& value) {
+  return value.is_string() &&
+         std::ranges::none_of(value.get_ref<const std::string&>(),
+                              [](uint8_t letter) { return std::iscntrl(letter) != 0; });
+}
+
+bool is_shared_part(const Json& part) {
+  if (!part.is_object() || !part.contains("id")) return false;
+  for (const auto& [key, value] : part.items()) {
+    if (!(key == "id" || key == "name" ? is_plain_text(value) : value.is_number_unsigned()))
+      return false;
+  }
+  return true;
+}
+
+/// Leaves out what the readers of a status would stumble over. They take any figure as it comes.
+Json conform(Json answer) {
+  if (!answer["state"].is_string()) answer["state"] = "up";
+  if (!answer["boot"].is_string()) answer.erase("boot");
+  if (!answer["epoch"].is_number_unsigned()) answer.erase("epoch");
+  Json parts = Json::array();
+  std::ranges::copy_if(answer["shared"], std::back_inserter(parts), is_shared_part);
+  answer["shared"] = std::move(parts);
+  return answer;
+}
+
+Json parse_answer(const std::string& text) {
+  constexpr int kMaxDepth = 8;
+  return Json::parse(
+      text, [](int depth, Json::parse_event_t, Json&) { return depth <= kMaxDepth; }, false);
+}
+
 /// `answer` is the node's own status, or not an object if it gave none.
 Json entry_of(size_t id, const std::string& name, const Json& answer) {
   const bool up = answer.is_object();
   Json entry{{"pid", nullptr}, {"own_bytes", 0}, {"hosted_bytes", 0}, {"state", "down"}};
-  if (up) entry.update(answer);
+  if (up) entry.update(conform(answer));
   entry.update({{"id", id}, {"name", name}, {"up", up}});
   return entry;
 }
@@ -78,14 +109,6 @@ Json combine(Json nodes) {
   return status;
 }
 
-Json combine(const std::vector<std::string>& names, const Survey::Statuses& statuses) {
-  Json nodes = Json::array();
-  for (size_t id = 0; id < names.size(); ++id) {
-    nodes.push_back(entry_of(id, names[id], Json::parse(statuses.at(id), nullptr, false)));
-  }
-  return combine(std::move(nodes));
-}
-
 Json local_status(const ClusterLayout& layout) {
   const std::vector<Host> hosts = layout.config(0).hosts;
   Json nodes = Json::array();
@@ -124,7 +147,7 @@ class Surveyor {
     Json status;
     loop_.refresh_time();
     survey_.start([&](const Survey::Statuses& statuses) {
-      status = combine(names_, statuses);
+      status = combine_statuses(names_, statuses);
       loop_.stop();
     });
     loop_.run();
@@ -144,7 +167,7 @@ Json status_through_node(const Config& config) {
   try {
     const Json survey = admin_call(config.run_dir, "survey", Json::object(),
                                    Survey::kLeastInterval + kAnswerTimeout);
-    return combine(survey.at("names"), survey.at("statuses"));
+    return combine_statuses(survey.at("names"), survey.at("statuses"));
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
         fmt::format("{}. Without it, only a user who can read {} can ask the cluster", error.what(),
@@ -153,6 +176,14 @@ Json status_through_node(const Config& config) {
 }
 
 }  // namespace
+
+Json combine_statuses(const std::vector<std::string>& names, const Survey::Statuses& statuses) {
+  Json nodes = Json::array();
+  for (size_t id = 0; id < names.size(); ++id) {
+    nodes.push_back(entry_of(id, names[id], parse_answer(statuses.at(id))));
+  }
+  return combine(std::move(nodes));
+}
 
 StatusSource local_status_source(const std::filesystem::path& dir) {
   return [dir] { return local_status(ClusterLayout::open(dir)); };

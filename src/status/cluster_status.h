@@ -3,13 +3,16 @@
 #include <functional>
 
 #include "admin/protocol.h"
-#include "config/config.h"
+#include "status/survey.h"
 
 namespace pagelend {
 
 /// Gives the status of a whole cluster, as docs/monitoring.md describes it. A call blocks for about
 /// a second at most, whichever nodes are down. One thread at a time.
 using StatusSource = std::function<Json()>;
+
+/// The same from what these nodes answered. No answer, however strange, spoils another's.
+Json combine_statuses(const std::vector<std::string>& names, const Survey::Statuses& statuses);
 
 /// Asks each node on its admin socket, which a partition does not cut.
 StatusSource local_status_source(const std::filesystem::path& dir);

@@ -12,7 +12,9 @@
 namespace pagelend {
 namespace {
 
-std::string size_text(double bytes) { return format_size(static_cast<uint64_t>(bytes)); }
+uint64_t whole(double number) { return static_cast<uint64_t>(std::clamp(number, 0.0, 0x1p60)); }
+
+std::string size_text(double bytes) { return format_size(whole(bytes)); }
 
 /// A line that lists the nodes of which `holds` is true, if there are any.
 std::string note(const Json& status, std::string_view text,
@@ -69,7 +71,7 @@ std::string troubles(const Json& status, const StatusView& view) {
   };
   const auto up = std::ranges::count_if(status["nodes"], is_up);
   const auto split = [&](const Json& node) {
-    const auto members = static_cast<size_t>(figure(node, "/members"));
+    const auto members = whole(figure(node, "/members"));
     return is_up(node) && 10 * members < 9 * static_cast<size_t>(up);
   };
   const auto on_disk = [&](const Json& node) {
@@ -130,9 +132,7 @@ std::string node_table(const Json& status, const StatusView& view) {
       "\n" + line("NODE", "NAME", "JOBS", "OWN", "LENT OUT", "HOSTED", "WEIGHT", "REMOTE", "DISK");
   for (const Json* node : shown) {
     const auto size = [&](const char* pointer) { return size_text(figure(*node, pointer)); };
-    const auto count = [&](const char* pointer) {
-      return static_cast<uint64_t>(count_of(*node, view, pointer));
-    };
+    const auto count = [&](const char* pointer) { return whole(count_of(*node, view, pointer)); };
     text += line(node->at("id").get<size_t>(), node->at("name"), figure(*node, "/jobs"),
                  size("/own_bytes"), size("/lent_bytes"), size("/hosted_bytes"),
                  size("/weight_bytes"), count("/faults/remote"), count("/faults/disk"));

@@ -1,32 +1,9 @@
 // Any request on the admin socket gets one answer, which is a result or an error.
-#include "fuzz/input.h"
+#include "fuzz/any_json.h"
 #include "fuzz/live_node.h"
 
 namespace pagelend::fuzz {
 namespace {
-
-Json any_value(Input& input, int depth = 0) {
-  switch (input.below(depth < 20 ? 8 : 6)) {
-    case 0:
-      return input.number();
-    case 1:
-      return static_cast<int64_t>(input.number());
-    case 2:
-      return input.any<double>();
-    case 3:
-      return input.one_in(2);
-    case 4:
-      return input.text(input.below(80));
-    case 5:
-      return nullptr;
-    case 6: {
-      const size_t count = depth < 2 ? input.one_of<size_t>({0, 1, 2, 3, 32}) : 1;
-      return Json::array_t(count, any_value(input, depth + 1));
-    }
-    default:
-      return {{"name", any_value(input, depth + 1)}};
-  }
-}
 
 std::string any_request(Input& input) {
   if (input.one_in(8)) return std::string(input.text(input.below(256)));
