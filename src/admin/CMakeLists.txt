@@ -1,1 +1,1 @@
-pagelend_library(pagelend_admin pagelend_os nlohmann_json::nlohmann_json)
+pagelend_library(pagelend_admin pagelend_store nlohmann_json::nlohmann_json)

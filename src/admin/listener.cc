@@ -7,6 +7,8 @@ namespace {
 
 /// Out of descriptors, the socket would stay ready and the loop would spin.
 constexpr Duration kPauseAfterFailure = 100ms;
+constexpr Duration kPauseForCloser = 1ms;
+constexpr Duration kInterruptInterval = 100ms;
 constexpr Duration kCheckInterval = 1s;
 /// Most clients have gone by then, which is before the first interruption.
 constexpr Duration kFirstCheck = 50ms;
@@ -27,17 +29,22 @@ Listener::Listener(EventLoop& loop, std::filesystem::path path, int type, Hooks 
 Listener::~Listener() { unlink(path_.c_str()); }
 
 void Listener::accept_client() {
+  if (closer_->is_behind()) return pause(kPauseForCloser);
   Fd socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
   if (!socket) {
-    if (errno == EAGAIN || errno == ECONNABORTED) return;
-    watch_.set_events(0);
-    return accept_again_.start_in(kPauseAfterFailure);
+    if (errno != EAGAIN && errno != ECONNABORTED) pause(kPauseAfterFailure);
+    return;
   }
-  if (!interrupter_) interrupter_.emplace();
+  if (!interrupter_) interrupter_.emplace(kInterruptInterval);
   interrupter_->set_running(true);
   check_clients_.start_in(kFirstCheck);
   const ucred peer = peer_of(socket.get());
-  hooks_.accepted(std::move(socket), peer);
+  hooks_.accepted({std::move(socket), closer_}, peer);
+}
+
+void Listener::pause(Duration time) {
+  watch_.set_events(0);
+  accept_again_.start_in(time);
 }
 
 }  // namespace pagelend

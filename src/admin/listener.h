@@ -5,18 +5,18 @@
 #include <filesystem>
 #include <optional>
 
+#include "admin/client_socket.h"
 #include "os/event_loop.h"
 #include "os/interrupter.h"
 
 namespace pagelend {
 
 /// A unix socket to which every user may connect. While it has clients the loop is interrupted,
-/// since one can send a descriptor that takes for ever to drop. The loop's thread only.
+/// since one can make a descriptor that it shares with us block. The loop's thread only.
 class Listener {
  public:
   struct Hooks {
-    /// Gets each new connection, which does not block.
-    std::function<void(Fd socket, const ucred& peer)> accepted;
+    std::function<void(ClientSocket socket, const ucred& peer)> accepted;
     std::function<bool()> has_clients;
   };
 
@@ -28,9 +28,11 @@ class Listener {
 
  private:
   void accept_client();
+  void pause(Duration time);
 
   std::filesystem::path path_;
   Hooks hooks_;
+  std::shared_ptr<Closer> closer_ = std::make_shared<Closer>();
   Fd socket_;
   Watch watch_;
   Timer accept_again_;

@@ -29,7 +29,9 @@ void Caller::require_admin() const {
 struct AdminServer::Connection {
   enum class State : uint8_t { receiving, handling, transmitting };
 
-  Fd socket;
+  Connection(ClientSocket client, const Caller& who) : socket(std::move(client)), caller(who) {}
+
+  ClientSocket socket;
   Caller caller;
   State state = State::receiving;
   /// The request so far, and later what is left of the answer.
@@ -42,7 +44,7 @@ AdminServer::AdminServer(EventLoop& loop, const std::filesystem::path& run_dir)
     : loop_(loop),
       listener_(loop, run_dir / kAdminSocket, SOCK_STREAM,
                 {.accepted =
-                     [this](Fd socket, const ucred& peer) {
+                     [this](ClientSocket socket, const ucred& peer) {
                        accept_client(std::move(socket), {peer.pid, peer.uid, peer.gid});
                      },
                  .has_clients = [this] { return !connections_.empty(); }}) {}
@@ -65,16 +67,15 @@ bool AdminServer::has_room_for(const Caller& caller) const {
   return of_user < kMaxConnectionsOfUser && connections_.size() < kMaxConnections;
 }
 
-void AdminServer::accept_client(Fd socket, const Caller& caller) {
+void AdminServer::accept_client(ClientSocket socket, const Caller& caller) {
   const int fd = socket.get();
   if (!has_room_for(caller)) {
     const std::string refusal = to_text({{"error", "too many requests at once: try again"}});
     send(fd, refusal.data(), refusal.size(), MSG_NOSIGNAL);
     return;
   }
-  const auto connection = connections_[fd] = std::make_shared<Connection>();
-  connection->socket = std::move(socket);
-  connection->caller = caller;
+  const auto connection = connections_[fd] =
+      std::make_shared<Connection>(std::move(socket), caller);
   // Hanging up on itself wakes the watch, which is where a connection ends.
   connection->timeout.emplace(loop_.timers(), [fd] { shutdown(fd, SHUT_RDWR); });
   connection->timeout->start_in(kClientTimeout);
@@ -92,8 +93,11 @@ void AdminServer::accept_client(Fd socket, const Caller& caller) {
 
 void AdminServer::receive(const std::shared_ptr<Connection>& connection) {
   std::array<char, 16384> buffer{};
-  const ssize_t size = read(connection->socket.get(), buffer.data(), buffer.size());
-  if (size < 0) return;
+  const ssize_t size = connection->socket.receive(std::as_writable_bytes(std::span(buffer)));
+  if (size < 0) {
+    if (errno != EAGAIN) connections_.erase(connection->socket.get());
+    return;
+  }
   const std::string_view part(buffer.data(), size);
   connection->text += part;
   if (part.empty() || part.find('\n') != std::string_view::npos ||

@@ -61,7 +61,7 @@ class AdminServer {
  private:
   struct Connection;
 
-  void accept_client(Fd socket, const Caller& caller);
+  void accept_client(ClientSocket socket, const Caller& caller);
   bool has_room_for(const Caller& caller) const;
   void receive(const std::shared_ptr<Connection>& connection);
   void dispatch(const std::shared_ptr<Connection>& connection);

@@ -10,7 +10,7 @@ constexpr size_t kMaxStepsInTurn = 96;
 
 class Server::Connection {
  public:
-  Connection(Server& server, Fd socket, uid_t user)
+  Connection(Server& server, ClientSocket socket, uid_t user)
       : server_(server),
         user_(user),
         work_(server.loop_.timers(), [this] { work(); }),
@@ -70,13 +70,13 @@ Server::Server(EventLoop& loop, const Memory& memory, Exports& exports,
       window_{.limit = memory.limit() / 16},
       listener_(
           loop, std::move(socket), SOCK_STREAM,
-          {.accepted = [this](Fd client,
+          {.accepted = [this](ClientSocket client,
                               const ucred& peer) { accept_client(std::move(client), peer.uid); },
            .has_clients = [this] { return !connections_.empty(); }}) {}
 
 Server::~Server() = default;
 
-void Server::accept_client(Fd socket, uid_t user) {
+void Server::accept_client(ClientSocket socket, uid_t user) {
   const auto of_user =
       static_cast<size_t>(std::ranges::count(connections_, user, &Connection::user));
   if (of_user < kMaxConnectionsOfUser && connections_.size() < max_connections_) {

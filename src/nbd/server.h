@@ -29,7 +29,7 @@ class Server {
  private:
   class Connection;
 
-  void accept_client(Fd socket, uid_t user);
+  void accept_client(ClientSocket socket, uid_t user);
 
   EventLoop& loop_;
   Exports& exports_;

@@ -11,7 +11,7 @@ constexpr std::array<std::byte, kPageBytes> kZeros{};
 
 }  // namespace
 
-Stream::Stream(EventLoop& loop, Fd socket, std::function<void()> ready)
+Stream::Stream(EventLoop& loop, ClientSocket socket, std::function<void()> ready)
     : socket_(std::move(socket)),
       input_(std::make_unique_for_overwrite<std::array<std::byte, kInputBytes>>()) {
   watch_.emplace(loop, socket_.get(), EPOLLIN, [this, ready = std::move(ready)](uint32_t events) {
@@ -33,7 +33,7 @@ void Stream::receive() {
   readable_ = false;
   std::memmove(input_->data(), input_->data() + first_, end_ - first_);
   end_ -= std::exchange(first_, 0);
-  const ssize_t got = recv(socket_.get(), input_->data() + end_, kInputBytes - end_, 0);
+  const ssize_t got = socket_.receive(MutableBytes(*input_).subspan(end_));
   if (got > 0) end_ += static_cast<size_t>(got);
   ended_ = got == 0 || (got < 0 && errno != EAGAIN);
 }

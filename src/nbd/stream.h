@@ -3,6 +3,7 @@
 #include <deque>
 #include <optional>
 
+#include "admin/client_socket.h"
 #include "core/memory/memory.h"
 #include "nbd/protocol.h"
 #include "os/event_loop.h"
@@ -16,7 +17,7 @@ class Stream {
   static constexpr size_t kInputBytes = size_t{40} << 10U;
 
   /// Calls `ready` when there is something new to take, or room to send.
-  Stream(EventLoop& loop, Fd socket, std::function<void()> ready);
+  Stream(EventLoop& loop, ClientSocket socket, std::function<void()> ready);
 
   /// The next `bytes` of input, at most kInputBytes, or nothing until they have all come.
   std::optional<Bytes> peek(size_t bytes);
@@ -44,7 +45,7 @@ class Stream {
   void receive();
   void drop_output(size_t bytes);
 
-  Fd socket_;
+  ClientSocket socket_;
   std::unique_ptr<std::array<std::byte, kInputBytes>> input_;
   size_t first_ = 0;
   size_t end_ = 0;

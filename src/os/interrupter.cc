@@ -6,7 +6,7 @@
 
 namespace pagelend {
 
-Interrupter::Interrupter() {
+Interrupter::Interrupter(std::chrono::nanoseconds period) : period_(period) {
   struct sigaction action{};
   action.sa_handler = [](int /*signal*/) {};
   sigaction(SIGURG, &action, nullptr);
@@ -19,7 +19,7 @@ Interrupter::Interrupter() {
 
 void Interrupter::set_running(bool running) {
   if (std::exchange(running_, running) == running) return;
-  const timespec period{.tv_nsec = running ? 100'000'000 : 0};
+  const timespec period{.tv_nsec = running ? period_.count() : 0};
   const itimerspec setting{period, period};
   timer_settime(timer_, 0, &setting, nullptr);
 }

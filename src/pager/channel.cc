@@ -4,7 +4,7 @@
 
 namespace pagelend::pager {
 
-Channel::Channel(EventLoop& loop, Errands& errands, Fd socket, const ucred& peer,
+Channel::Channel(EventLoop& loop, Errands& errands, ClientSocket socket, const ucred& peer,
                  DescriptorBudget::Ticket ticket)
     : errands_(errands), socket_(std::move(socket)), peer_(peer), ticket_(std::move(ticket)) {
   watch_.emplace(loop, socket_.get(), EPOLLIN, [this](uint32_t events) { on_ready(events); });
@@ -42,10 +42,11 @@ void Channel::on_ready(uint32_t events) {
   if ((events & EPOLLOUT) != 0) flush();
   const uid_t user = peer_.uid;
   Errands& errands = errands_;
-  std::optional<Parcel> parcel = receive_parcel(socket_.get(), errands.has_room(user));
+  std::optional<Parcel> parcel = receive_parcel(socket_, errands.has_room(user));
   if (!parcel && errno == EAGAIN) return;
-  if (parcel && parcel->message.version != job::kProtocolVersion) {
-    refuse("the node runs another version of pagelend");
+  if (parcel && (parcel->has_excess || parcel->message.version != job::kProtocolVersion)) {
+    refuse(parcel->has_excess ? "the node can take no more of the user's descriptors"
+                              : "the node runs another version of pagelend");
     errands.close(user, std::move(parcel->fd));
     parcel.reset();
   }

@@ -17,7 +17,7 @@ class Channel {
   /// or give it another handler. A descriptor that it leaves in the parcel is closed by an errand.
   using Handler = std::function<void(Parcel*)>;
 
-  Channel(EventLoop& loop, Errands& errands, Fd socket, const ucred& peer,
+  Channel(EventLoop& loop, Errands& errands, ClientSocket socket, const ucred& peer,
           DescriptorBudget::Ticket ticket);
 
   const ucred& peer() const { return peer_; }
@@ -44,7 +44,7 @@ class Channel {
   void flush();
 
   Errands& errands_;
-  Fd socket_;
+  ClientSocket socket_;
   ucred peer_;
   DescriptorBudget::Ticket ticket_;
   Handler handler_;

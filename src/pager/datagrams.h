@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
+#include "admin/client_socket.h"
 #include "agent/protocol.h"
-#include "os/fd.h"
 
 namespace pagelend::pager {
 
@@ -13,11 +13,13 @@ struct Parcel {
   job::Message message;
   std::string text;
   Fd fd;
+  /// It came with too many descriptors, and nothing more can be read from its socket.
+  bool has_excess = false;
 };
 
-/// Neither of these waits. They set errno on failure, to EAGAIN if it is worth trying again.
+/// None of these waits. They set errno on failure, to EAGAIN if it is worth trying again.
 bool send_parcel(int socket, job::Message message, std::string_view text = {}, int fd = -1);
-/// Without `takes_fd`, the kernel drops any descriptor, which unlike closing it waits for nobody.
-std::optional<Parcel> receive_parcel(int socket, bool takes_fd = true);
+std::optional<Parcel> receive_parcel(int socket);
+std::optional<Parcel> receive_parcel(ClientSocket& socket, bool takes_fd);
 
 }  // namespace pagelend::pager

@@ -28,16 +28,16 @@ class Pager::Lobby {
         const std::filesystem::path& run_dir)
       : context_{.loop = loop, .cache = cache, .disk = disk, .seals = seals},
         device_(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)),
-        listener_(
-            loop, run_dir / job::kSocketName, SOCK_SEQPACKET,
-            {.accepted = [this](Fd socket, const ucred& peer) { admit(std::move(socket), peer); },
-             .has_clients = [this] { return !jobs_.empty() || !visitors_.empty(); }}),
+        listener_(loop, run_dir / job::kSocketName, SOCK_SEQPACKET,
+                  {.accepted = [this](ClientSocket socket,
+                                      const ucred& peer) { admit(std::move(socket), peer); },
+                   .has_clients = [this] { return !jobs_.empty() || !visitors_.empty(); }}),
         reap_(loop.timers(), [this] { reap(); }) {}
 
   const PagerCounters& counters() const { return context_.counters; }
 
  private:
-  void admit(Fd socket, const ucred& peer);
+  void admit(ClientSocket socket, const ucred& peer);
   void reap();
   void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel);
   void start_job(std::unique_ptr<Channel> runner, uint64_t cap_bytes);
@@ -51,7 +51,7 @@ class Pager::Lobby {
   Timer reap_;
 };
 
-void Pager::Lobby::admit(Fd socket, const ucred& peer) {
+void Pager::Lobby::admit(ClientSocket socket, const ucred& peer) {
   DescriptorBudget::Ticket ticket = context_.descriptors.take(peer.uid, 1);
   if (!ticket) {
     send_parcel(socket.get(), {.kind = Kind::refused},

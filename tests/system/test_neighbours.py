@@ -1,13 +1,16 @@
 """Whatever an ordinary user's job does, the daemon and everybody else go on."""
 
+import array
 import ctypes
 import fcntl
+import itertools
 import os
 import pwd
 import signal
 import socket
 import struct
 import sys
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
@@ -150,16 +153,43 @@ def test_huge_sparse_files_cost_the_daemon_little(cluster, work, ordinary_user):
     assert peak_bytes(cluster.nodes()[0]["pid"]) < 96 * MIB
 
 
-@pytest.mark.parametrize("name", ["admin.sock", "nbd.sock"])
-def test_a_descriptor_that_is_slow_to_close_stalls_no_daemon(cluster, name):
-    with socket.create_server(("127.0.0.1", 0)) as deaf, socket.socket(socket.AF_UNIX) as client:
+def lingering_socket(deaf):
+    """Its last close waits ten minutes for `deaf`, a server, to read."""
+    lingering = socket.socket()
+    lingering.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+    lingering.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 600))
+    lingering.connect(deaf.getsockname())
+    lingering.setblocking(False)
+    with pytest.raises(BlockingIOError):
+        while True:
+            lingering.send(bytes(65536))
+    return lingering
+
+
+@pytest.mark.parametrize(
+    "name, before, flags",
+    [
+        *itertools.product(["admin.sock", "nbd.sock", "jobs.sock"], [b"", b"nonsense\n"], [0]),
+        ("admin.sock", b"", socket.MSG_OOB),
+    ],
+)
+def test_descriptors_that_are_slow_to_close_stall_no_daemon(cluster, name, before, flags):
+    """After nonsense, they are unread when the daemon hangs up. It must keep none of them."""
+    kind = socket.SOCK_SEQPACKET if name == "jobs.sock" else socket.SOCK_STREAM
+    daemon = cluster.nodes()[0]["pid"]
+    open_files = Path(f"/proc/{daemon}/fd")
+    usual = len(os.listdir(open_files))
+    with ExitStack() as held, socket.create_server(("127.0.0.1", 0), backlog=1000) as deaf:
+        deaf.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
         cluster.pause(0)
-        with socket.create_connection(deaf.getsockname()) as lingering:
-            lingering.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 600))
-            lingering.setblocking(False)
-            assert lingering.send(bytes(64 * MIB)) < 64 * MIB
+        for _ in range(100):
+            client = held.enter_context(socket.socket(socket.AF_UNIX, kind))
             client.connect(str(cluster.dir / "node0" / "run" / name))
-            socket.send_fds(client, [b"x"], [lingering.fileno()])
-        cluster.resume(0)
-        for _ in range(3):
-            wait_for(lambda: cluster.nodes()[0]["up"], "the node to answer", 10)
+            if before:
+                client.send(before)
+            with lingering_socket(deaf) as lingering, open(os.devnull) as harmless:
+                files = array.array("i", [harmless.fileno(), lingering.fileno()])
+                client.sendmsg([b"x"], [(socket.SOL_SOCKET, socket.SCM_RIGHTS, files)], flags)
+        os.kill(daemon, signal.SIGCONT)
+        assert cluster.nodes()[0]["up"]
+        wait_for(lambda: len(os.listdir(open_files)) <= usual, "the daemon to close them", 5)
