@@ -1,5 +1,6 @@
 #include <sys/mman.h>
 
+#include "agent/guards.h"
 #include "agent/hooks.h"
 #include "agent/link.h"
 
@@ -7,9 +8,6 @@ namespace pagelend::agent {
 namespace {
 
 using Kind = job::Call::Kind;
-
-/// MADV_GUARD_INSTALL, of Linux 6.13. It empties memory, and causes no event.
-constexpr int kInstallGuard = 102;
 
 // With this flag alone, msync does nothing else.
 bool has_locked_page(Range range) {
@@ -30,7 +28,7 @@ long discard(const Session& session, Range range, int advice) {
   }
   return session.change_layout(range, {}, [&] {
     if (advice == kInstallGuard) {
-      const long result = advise(range, advice);
+      const long result = install_guard(range);
       if (result != -EINVAL) session.call(Kind::discard, range);
       return result;
     }
@@ -42,6 +40,7 @@ long discard(const Session& session, Range range, int advice) {
 long on_madvise(uintptr_t address, size_t bytes, int advice) {
   const auto pass_on = [&] { return sys(SYS_madvise, address, bytes, advice); };
   const Range range = pages_at(address, bytes);
+  if (advice == kInstallGuard && bytes == 0) return install_guard(range);
   if (address % kHalfBytes != 0 || range.empty()) return pass_on();
   const auto pass_on_and_tell = [&](Kind kind) {
     const Session session;

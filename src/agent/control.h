@@ -132,6 +132,8 @@ struct Control {
 
   /// Set by the agent: the kernel has UFFDIO_MOVE.
   std::atomic<uint8_t> can_move;
+  /// Set by the agent: its first eviction will leave the process unable to gain privileges.
+  std::atomic<uint8_t> needs_filter;
   Call call;
   std::array<Order, kMaxOrders> orders;
   alignas(kHalfBytes) std::array<std::byte, kBufferBytes> buffer;

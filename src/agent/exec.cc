@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include "agent/guards.h"
 #include "agent/hooks.h"
 #include "agent/libc.h"
 #include "agent/link.h"
@@ -26,7 +27,12 @@ long execute(int folder, const char* path, char* const* arguments, char* const* 
 // A program may empty or replace its child's environment. The child stays in the job all the same.
 long on_execveat(int folder, const char* path, char* const* arguments, char* const* environment,
                  int flags) {
-  if (const char* reason = why_not_loadable(folder, path, flags)) warn_unpaged(path, reason);
+  const char* reason = why_not_loadable(folder, path, flags);
+  if (reason == kGainsPrivileges && has_paid_for_filter()) {
+    say({path, " gains no privileges: a process that has been paged out has started it"});
+  } else if (reason != nullptr) {
+    warn_unpaged(path, reason);
+  }
   const char* preload = find_entry(environment, kPreload);
   const bool preloaded = preload != nullptr && std::strstr(preload, agent_path()) != nullptr;
   const char* run_dir = find_entry(environment, kRunDirVariable);

@@ -1,13 +1,10 @@
-#include "agent/fork_advice.h"
 #include "agent/hooks.h"
 
 namespace pagelend::agent {
 
 void before_fork() {
   if (process == nullptr) return;
-  const Session session;
-  tell_fork_advice(session);
-  session.call(job::Call::Kind::fork, {});
+  Session().call(job::Call::Kind::fork, {});
 }
 
 // A session attaches the child. The child may need the pages that the parent is evicting, so the

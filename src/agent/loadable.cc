@@ -33,7 +33,7 @@ const char* inspect_elf(long file, const Elf64_Ehdr& header) {
   if (header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64) {
     return "it is not an x86-64 program";
   }
-  if (changes_user(file)) return "it gains privileges, so it ignores preloaded libraries";
+  if (changes_user(file)) return kGainsPrivileges;
   for (size_t i = 0; i < header.e_phnum; ++i) {
     Elf64_Phdr part{};
     sys(SYS_pread64, file, &part, sizeof part, header.e_phoff + i * sizeof part);

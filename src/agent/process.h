@@ -12,6 +12,8 @@ struct Process {
   Lock calls;
   /// Held while mappings change, and by the agent's thread while it carries out orders.
   Lock layout;
+  /// Held while the process gets its seccomp filter.
+  Lock filter;
 
   /// Null until the process is attached.
   job::Control* control;
@@ -24,6 +26,8 @@ struct Process {
   alignas(kHalfBytes) volatile uint64_t doorbell[kHalfBytes / sizeof(uint64_t)];
   /// Pages are moved here on their way out.
   std::byte staging[job::Control::kMaxOrders * 2 * kHalfBytes];
+  /// Never touched. The node watches it with a second userfaultfd, which so hears of every fork.
+  std::byte fork_gate[kHalfBytes];
   std::byte stack[16 * kHalfBytes];
 };
 /// Null outside a job.

@@ -14,7 +14,7 @@ namespace pagelend::job {
 inline constexpr const char* kSocketName = "jobs.sock";
 /// Holds the job's token, in hexadecimal, in the environment of each of its processes.
 inline constexpr const char* kTokenVariable = "PAGELEND_JOB";
-inline constexpr uint32_t kProtocolVersion = 1;
+inline constexpr uint32_t kProtocolVersion = 2;
 inline constexpr size_t kMaxTextBytes = 32768;
 /// The exit status of a job that pagelend could not start, or had to end.
 inline constexpr int kFailureStatus = 125;
@@ -55,6 +55,9 @@ enum class Kind : uint32_t {
 
   accepted,
   refused,  ///< The text says why. To `pagelend run` it means that the job has been ended.
+
+  /// From an agent's thread: a new userfaultfd for the page at `number`. Answered by `accepted`.
+  fork_gate,
 };
 
 /// One datagram starts with this. Text may follow it, and one descriptor may come with it.

@@ -8,6 +8,7 @@
 #include <bit>
 #include <optional>
 
+#include "agent/guards.h"
 #include "agent/libc.h"
 #include "agent/link.h"
 #include "agent/process.h"
@@ -37,6 +38,22 @@ bool read_fully(int fd, Range range, off_t offset) {
          static_cast<long>(range.bytes());
 }
 
+// The node does not know of all memory that is present, such as what a raw MADV_FREE has left.
+bool read_into_present(int fd, Range range, off_t offset) {
+  unsigned char present[1024];
+  for (uintptr_t at = range.start; at < range.end;) {
+    const size_t count = std::min(sizeof present, (range.end - at) / kHalfBytes);
+    if (failed(sys(SYS_mincore, at, count * kHalfBytes, present))) return false;
+    for (size_t i = 0; i < count; ++i, at += kHalfBytes) {
+      const auto position = static_cast<off_t>(offset + (at - range.start));
+      if ((present[i] & 1U) != 0 && !read_fully(fd, pages_at(at, kHalfBytes), position)) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
 // The first and the last byte are read by the kernel first, which so checks the buffer.
 Imported import(int fd, const struct stat& file, Range buffer, off_t offset) {
   const Range whole{round_up(buffer.start + 1, kHalfBytes), round_down(buffer.end - 1, kHalfBytes)};
@@ -59,6 +76,7 @@ Imported import(int fd, const struct stat& file, Range buffer, off_t offset) {
       return {};
     }
   }
+  if (!refuse_raw_guards()) return {};
   const int64_t answer = session.call(job::Call::Kind::import, whole, position);
   if (answer <= 0) return {};
   const auto result = std::bit_cast<Result>(answer);
@@ -77,7 +95,9 @@ std::optional<ssize_t> pread_shared(int fd, void* data, size_t bytes, off_t offs
   const auto start = reinterpret_cast<uintptr_t>(data);
   const Range buffer{start, start + bytes};
   const auto [shared, fits_until] = import(fd, file, buffer, offset);
-  if (shared.empty() || !read_fully(fd, {buffer.start, shared.start}, offset) ||
+  if (shared.empty() ||
+      !read_into_present(fd, shared, static_cast<off_t>(offset + shared.start - start)) ||
+      !read_fully(fd, {buffer.start, shared.start}, offset) ||
       !read_fully(fd, {shared.end, buffer.end}, static_cast<off_t>(offset + shared.end - start))) {
     return std::nullopt;
   }

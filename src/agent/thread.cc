@@ -9,6 +9,7 @@
 #include <span>
 
 #include "agent/eviction.h"
+#include "agent/guards.h"
 #include "agent/link.h"
 #include "agent/process.h"
 #include "agent/userfaultfd.h"
@@ -24,32 +25,45 @@ bool fail(const char* reason) {
   return false;
 }
 
+/// The agent's thread keeps them open until the process is dead.
+struct Userfaultfds {
+  int pages = -1;
+  int fork_gate = -1;
+};
+
 // Only the device lets an ordinary user's faults inside system calls be served.
-long make_userfaultfd(int device) {
+int make_userfaultfd(int device) {
   constexpr int kFlags = O_CLOEXEC | O_NONBLOCK;
-  if (device < 0) return sys(SYS_userfaultfd, kFlags);
-  const long userfaultfd = sys(SYS_ioctl, device, USERFAULTFD_IOC_NEW, kFlags);
-  sys(SYS_close, device);
-  return userfaultfd;
+  return static_cast<int>(device < 0 ? sys(SYS_userfaultfd, kFlags)
+                                     : sys(SYS_ioctl, device, USERFAULTFD_IOC_NEW, kFlags));
 }
 
-bool introduce(const Link& link, int& userfaultfd) {
+bool introduce(const Link& link, Userfaultfds& fds) {
   const bool forked = process->number != 0;
-  link.send({.kind = forked ? Kind::claim : Kind::want_device, .process = process->number});
-  const Link::Received answer = link.receive();
-  if (answer.message.kind == Kind::refused) return fail(answer.text);
-  userfaultfd = forked ? answer.fd : static_cast<int>(make_userfaultfd(answer.fd));
-  if (userfaultfd < 0) return fail("the kernel gives it no userfaultfd; see 'pagelend doctor'");
+  link.send({.kind = Kind::want_device});
+  if (forked) link.send({.kind = Kind::claim, .process = process->number});
+  const Link::Received device = link.receive();
+  if (device.message.kind == Kind::refused) return fail(device.text);
+  const Link::Received claimed = forked ? link.receive() : device;
+  if (claimed.message.kind == Kind::refused) return fail(claimed.text);
+  fds = {forked ? claimed.fd : make_userfaultfd(device.fd), make_userfaultfd(device.fd)};
+  sys(SYS_close, device.fd);
+  if (fds.pages < 0 || fds.fork_gate < 0) {
+    return fail("the kernel gives it no userfaultfd; see 'pagelend doctor'");
+  }
   if (!forked) {
     link.send({.kind = makes_raw_calls ? Kind::join_raw : Kind::join,
                .number = reinterpret_cast<uintptr_t>(process->doorbell)},
-              userfaultfd);
+              fds.pages);
   }
+  link.send({.kind = Kind::fork_gate, .number = reinterpret_cast<uintptr_t>(process->fork_gate)},
+            fds.fork_gate);
   return true;
 }
 
-bool attach(const Link& link, int& userfaultfd) {
-  if (!introduce(link, userfaultfd)) return false;
+bool attach(const Link& link, Userfaultfds& fds) {
+  if (!introduce(link, fds)) return false;
+  const int userfaultfd = fds.pages;
   const Link::Received answer = link.receive();
   if (answer.message.kind != Kind::control) return fail(answer.text);
   process->number = answer.message.process;
@@ -73,11 +87,25 @@ bool attach(const Link& link, int& userfaultfd) {
   advise(pages_at(control, sizeof(job::Control)), MADV_DONTFORK);
   process->control = reinterpret_cast<job::Control*>(control);
   process->control->can_move = can_move_pages ? 1 : 0;
+  process->control->needs_filter = try_to_refuse_raw_guards() ? 0 : 1;
   return true;
 }
 
-void give_back(std::span<Order> orders, int file) {
+void let_program_start() {
+  process->started = 1;
+  sys(SYS_futex, &process->started, FUTEX_WAKE_PRIVATE, 1);
+}
+
+// The kernel looks for one before it looks at the request.
+bool has_unread_event(int userfaultfd) {
+  uffdio_writeprotect nothing{};
+  return sys(SYS_ioctl, userfaultfd, UFFDIO_WRITEPROTECT, &nothing) == -EAGAIN;
+}
+
+// An unread event may be of a raw call that has put other memory there. The node asks again.
+void give_back(std::span<Order> orders, int file, int userfaultfd) {
   for (Order& order : orders) {
+    if (has_unread_event(userfaultfd)) order.leave_posted(Order::State::cancelled);
     if (!order.leave_posted(Order::State::claimed)) continue;
     const int sharing = order.task == Order::Task::map_shared ? MAP_SHARED : MAP_PRIVATE;
     const long mapped = sys(SYS_mmap, order.range.start, order.range.bytes(), PROT_READ,
@@ -87,10 +115,9 @@ void give_back(std::span<Order> orders, int file) {
   sys(SYS_close, file);
 }
 
-void say_why_killed() {
+void say_why_killed(const char* reason) {
   const long self = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
-  say({"a process was ended: its node's daemon has stopped, or has ended its job"},
-      sys(SYS_pidfd_getfd, self, STDERR_FILENO, 0));
+  say({"a process was ended: ", reason}, sys(SYS_pidfd_getfd, self, STDERR_FILENO, 0));
 }
 
 void serve(const Link& link, int userfaultfd) {
@@ -99,19 +126,23 @@ void serve(const Link& link, int userfaultfd) {
   for (;;) {
     const Link::Received request = link.receive();
     const Kind kind = request.message.kind;
-    if (kind == Kind::unsupervised) {
-      supervised = false;
+    if (kind == Kind::unsupervised || kind == Kind::accepted) {
+      kind == Kind::accepted ? let_program_start() : void(supervised = false);
       continue;
     }
     const std::span orders = std::span(process->control->orders).first(request.message.number);
     if (kind != Kind::move_out && kind != Kind::evict && kind != Kind::give_back) {
-      return supervised ? void() : say_why_killed();
+      if (!supervised) say_why_killed("its node's daemon has stopped, or has ended its job");
+      return;
+    }
+    if (kind != Kind::give_back && !refuse_raw_guards()) {
+      return say_why_killed("it must be paged out, and the kernel gives it no seccomp filter");
     }
     {
       const std::scoped_lock lock(process->layout);
       if (kind == Kind::move_out) eviction.move_out(orders);
       if (kind == Kind::evict) eviction.carry_out(orders);
-      if (kind == Kind::give_back) give_back(orders, request.fd);
+      if (kind == Kind::give_back) give_back(orders, request.fd, userfaultfd);
     }
     link.send({.kind = Kind::done});
   }
@@ -123,12 +154,12 @@ int run_agent_thread(void* /*unused*/) {
   sys(SYS_prctl, PR_SET_NAME, "pagelend");
   const bool alone = !failed(sys(SYS_close_range, 0, ~0U, CLOSE_RANGE_UNSHARE));
   const Link link;
-  int userfaultfd = -1;
-  const bool attached = alone ? attach(link, userfaultfd) : fail("close_range is not allowed");
-  process->started = 1;
-  sys(SYS_futex, &process->started, FUTEX_WAKE_PRIVATE, 1);
-  if (!attached) return 0;
-  serve(link, userfaultfd);
+  Userfaultfds fds;
+  if (!(alone ? attach(link, fds) : fail("close_range is not allowed"))) {
+    let_program_start();
+    return 0;
+  }
+  serve(link, fds.pages);
   // The userfaultfd is still open, so no thread has seen zeros in place of a page.
   return static_cast<int>(sys(SYS_kill, sys(SYS_getpid), SIGKILL));
 }

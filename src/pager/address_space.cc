@@ -100,15 +100,26 @@ void AddressSpace::set_fork_advice(Range range, int advice) {
 void AddressSpace::copy_from(AddressSpace& parent) {
   residency_.park();
   for (const Area& area : parent.areas_.within(job::kEverywhere)) {
-    if (area.omitted_on_fork) continue;
     areas_.put(area);
-    if (area.wiped_on_fork) continue;
     for (const Chunk* model : parent.table_.overlapping(area.range)) {
       if (!has_room()) return;
       Chunk& chunk = table_.copy(*model, model->range.within(area.range));
       for (PageRef page{&chunk}; page; page = page.next()) take_over(page);
     }
   }
+}
+
+void AddressSpace::follow_fork_advice() {
+  for (const Area& area : areas_.within(job::kEverywhere)) {
+    if (area.omitted_on_fork) unmap(area.range);
+    if (area.wiped_on_fork) discard(area.range);
+  }
+}
+
+bool AddressSpace::has_scratch_pages() {
+  return std::ranges::any_of(table_.overlapping(job::kEverywhere), [](const Chunk* chunk) {
+    return std::ranges::count(chunk->pages, Source::scratch, &Page::source) > 0;
+  });
 }
 
 // The pages from `address` on get new keys, so they are counted anew.

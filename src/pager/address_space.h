@@ -37,8 +37,11 @@ class AddressSpace {
   void refer_to_slots(Range range, uintptr_t origin, Scratch::Slot first);
   /// `advice` is one of madvise's that concern fork.
   void set_fork_advice(Range range, int advice);
-  /// Makes an empty address space what fork makes of `parent`, and parks it.
+  /// Makes an empty address space a copy of `parent`, and parks it.
   void copy_from(AddressSpace& parent);
+  /// Takes from such a copy what fork has wiped or omitted.
+  void follow_fork_advice();
+  bool has_scratch_pages();
 
  private:
   void split_at(uintptr_t address);

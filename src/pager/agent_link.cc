@@ -14,6 +14,13 @@ namespace {
 constexpr Duration kMaxSilence = 1s;
 constexpr Duration kLookInterval = 20ms;
 constexpr Duration kRestWhenFruitless = 1s;
+constexpr Duration kRestWhenSpared = 100ms;
+constexpr size_t kMaxSparedPages = (size_t{64} << 20U) / kPageBytes;
+
+uintptr_t random_cut(Range range) {
+  const size_t places = std::max<size_t>(range.bytes() / kHalfBytes - 1, 1);
+  return range.start + (1 + arc4random() % places) * kHalfBytes;
+}
 
 }  // namespace
 
@@ -29,7 +36,7 @@ AgentLink::AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor,
       work_(job.node.timers(), [this] { work(); }),
       silence_(job.node.timers(), [this] { on_silence(); }),
       unpark_(job.node.timers(), [this] { unpark(); }) {
-  channel_->set_handler([this](const Parcel* parcel) { on_message(parcel); });
+  channel_->set_handler([this](Parcel* parcel) { on_message(parcel); });
   if (space_.residency().parked()) unpark_.soon();
 }
 
@@ -54,11 +61,24 @@ void AgentLink::kill() {
   syscall(SYS_pidfd_send_signal, pidfd_.get(), SIGKILL, nullptr, 0);
 }
 
-void AgentLink::on_message(const Parcel* parcel) {
+void AgentLink::end_damaged_job() {
+  kill();
+  job_.fail(
+      "a raw system call unmapped memory that was being evicted or given back to the kernel, "
+      "which may have damaged it");
+}
+
+void AgentLink::on_message(Parcel* parcel) {
   if (parcel == nullptr) return hooks_.ended(orders_.finish());
+  if (parcel->message.kind == job::Kind::fork_gate) {
+    if (!is_userfaultfd(parcel->fd.get())) return job_.fail("no userfaultfd reached the node");
+    hooks_.fork_gate(std::move(parcel->fd), parcel->message.number);
+    return channel_->send({.kind = job::Kind::accepted});
+  }
   if (parcel->message.kind != job::Kind::done || !orders_.busy()) return;
   const bool was_silent = !silence_.running();
   silence_.cancel();
+  if (orders_.gave_back_other_memory()) end_damaged_job();
   orders_.finish();
   if (was_silent) space_.residency().unpark();
   hooks_.progressed();
@@ -69,6 +89,10 @@ void AgentLink::work() {
   if (orders_.busy()) return;
   if (evictor_.is_fruitless()) rest();
   if (!post_give_back()) {
+    if (is_spared()) {
+      park();
+      return unpark_.start_in(kRestWhenSpared);
+    }
     if (job_.node.cache.memory.frames_are_short()) return work_.start_in(kLookInterval);
     evictor_.post(orders_);
   }
@@ -76,6 +100,13 @@ void AgentLink::work() {
     posted_ = job_.node.now();
     silence_.start_in(kLookInterval);
   }
+}
+
+// Shells and the like stay able to start setuid programs.
+bool AgentLink::is_spared() const {
+  if (!orders_.needs_filter() || !evictor_.has_victims_unasked()) return false;
+  const size_t pages = space_.residency().size();
+  return pages <= kMaxSparedPages && job_.node.parked_pages + pages <= job_.quota.limit() / 16;
 }
 
 void AgentLink::on_silence() {
@@ -94,7 +125,8 @@ void AgentLink::rest() {
   }
 }
 
-// The kernel's event for the agent's mmap removes the areas.
+// The kernel's event for the agent's mmap removes the areas. A raw munmap of the same range would
+// give the same event, so each area goes in two parts, cut where the program cannot know.
 bool AgentLink::post_give_back() {
   if (!giving_back_) return false;
   std::vector<Orders::Order> batch;
@@ -105,9 +137,12 @@ bool AgentLink::post_give_back() {
         !area.range.contains(written_))
       continue;
     file = area.file;
-    batch.push_back({area.range, area.offset,
-                     area.shared ? job::Order::Task::map_shared : job::Order::Task::map_private});
-    if (batch.size() == job::Control::kMaxOrders) break;
+    const auto task = area.shared ? job::Order::Task::map_shared : job::Order::Task::map_private;
+    const uintptr_t cut = random_cut(area.range);
+    for (const Area& part : {area.within({0, cut}), area.within({cut, area.range.end})}) {
+      if (!part.range.empty()) batch.push_back({part.range, part.offset, task});
+    }
+    if (batch.size() + 2 > job::Control::kMaxOrders) break;
   }
   if (batch.empty()) {
     giving_back_ = false;

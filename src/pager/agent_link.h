@@ -13,6 +13,7 @@ class AgentLink {
     std::function<void()> progressed;
     /// The process has exited or run another program. `whole` is false if that lost pages.
     std::function<void(bool whole)> ended;
+    std::function<void(Fd userfault, uintptr_t page)> fork_gate;
   };
 
   /// Throws std::system_error.
@@ -30,11 +31,14 @@ class AgentLink {
   void give_back_written(uintptr_t address);
   void tell_unsupervised() { channel_->send({.kind = job::Kind::unsupervised}); }
   void kill();
+  /// The agent may have replaced or dropped what a raw system call had just put in its way.
+  void end_damaged_job();
 
  private:
-  void on_message(const Parcel* parcel);
+  void on_message(Parcel* parcel);
   void work();
   bool post_give_back();
+  bool is_spared() const;
   void on_silence();
   void rest();
   void park();

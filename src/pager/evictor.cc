@@ -91,6 +91,7 @@ void Evictor::trim(size_t pages) {
 }
 
 void Evictor::page_out(Range range) {
+  asked_ = true;
   for (Chunk* chunk : space_.table().overlapping(range)) {
     for (PageRef page{chunk}; page; page = page.next()) {
       if (page->resident() && page.range().overlaps(range)) space_.residency().choose(page);

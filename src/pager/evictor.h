@@ -14,6 +14,8 @@ class Evictor {
 
   /// Posts the next batch, if there are victims. The orders are not busy.
   void post(Orders& orders);
+  /// There are victims, and the program has never asked for an eviction itself.
+  bool has_victims_unasked() const { return !victims_.empty() && !asked_; }
   /// Keeps every victim that has no order yet.
   void keep_all();
 
@@ -37,6 +39,7 @@ class Evictor {
   std::deque<uint64_t> victims_;
   /// Victims that the agent has tried to move, and must drop.
   std::deque<uint64_t> unmovable_;
+  bool asked_ = false;
   uintptr_t hand_ = 0;
   size_t refused_in_a_row_ = 0;
 };

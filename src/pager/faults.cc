@@ -41,6 +41,10 @@ void Faults::serve(const Fault& fault, Charge charge) {
     hooks_.wrote_to_file(fault.address);
     return hold(fault);
   }
+  if (fault.protection && is_untouched(page)) {
+    if (userfault_.make_writable(page.range()) == Status::busy) hold_briefly(fault);
+    return;
+  }
   if (page->state == State::absent) return serve_absent(fault, page, std::move(charge));
   if (page->state == State::loading) {
     const uintptr_t origin = page.origin();
@@ -127,20 +131,25 @@ void Faults::wait_for_memory(const Fault& fault, size_t pages) {
   });
 }
 
-// A dirty page that turns out to be missing is zeros, so a run that was cut short still counts.
+// The kernel reports a discard before it empties the memory, and does not say when it has. So only
+// pages that we have filled whole count as resident: evicting another could save what is to vanish.
 void Faults::fill_with_zeros(const Fault& fault, PageRef first, Charge charge) {
   const size_t due = charge.pages();
   PageRef last = first;
-  while (last.index + 1 < first.index + due && last.next() && is_untouched(last.next())) {
-    last = last.next();
+  for (PageRef next = first.next(); next && next.index < first.index + due && is_untouched(next);
+       next = next.next()) {
+    last = next;
   }
   const Range run{first.range().start, last.range().end};
   const auto filled = userfault_.fill_with_zeros(run);
   if (filled.status == Status::failed) return job_.fail(kNoMemoryForPage);
   if (filled.status == Status::busy) hold_briefly(fault);
-  if (!filled.progress && !filled.overlap) return;
+  if (!filled.progress) return;
   first_touches_.record(run, due);
   for (PageRef page = first; page && page.index <= last.index; page = page.next()) {
+    const uint64_t halves = page.range().bytes() == kPageBytes ? 3 : 1;
+    const size_t half = (page.range().start - run.start) / kHalfBytes;
+    if ((filled.halves >> half & halves) != halves) continue;
     const bool demanded = page.index == first.index;
     space_.residency().arrive(
         page, State::dirty,

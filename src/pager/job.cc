@@ -13,8 +13,8 @@ namespace {
 
 using job::Kind;
 
-/// Its userfaultfd, a copy on its way to `pagelend run`, and a handle to kill it by.
-constexpr size_t kDescriptorsAProcess = 3;
+/// Its two userfaultfds, a copy on its way to `pagelend run`, and a handle to kill it by.
+constexpr size_t kDescriptorsAProcess = 4;
 /// Far below the references that a scratch slot can have, two of which each process may hold.
 constexpr size_t kMaxProcesses = 8192;
 

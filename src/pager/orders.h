@@ -32,6 +32,7 @@ class Orders {
   const std::byte* buffer() const { return control_->buffer.data(); }
 
   bool can_move() const { return control_->can_move != 0; }
+  bool needs_filter() const { return control_->needs_filter != 0; }
   bool busy() const { return busy_; }
   /// The userfaultfd is read only between these two. False if the agent is moving pages, so that
   /// events should stay unread until it has finished.
@@ -40,6 +41,8 @@ class Orders {
   /// While reading: other memory may now be in the range. Cancels the orders there, and is false if
   /// the agent may drop, or has dropped, what has taken their place.
   bool keep_off(Range range);
+  /// Once the agent is done: it has mapped a file where the kernel reported no paged memory.
+  bool gave_back_other_memory() const;
   /// While reading: those parts of a discarded range that the agent did not drop itself.
   std::vector<Range> without_own_drops(Range range);
   /// At most Control::kMaxOrders, and only when not busy. They are sorted by address. `file` goes
@@ -61,6 +64,8 @@ class Orders {
   std::vector<Order> orders_;
   /// Those that the agent could take, whatever is mapped there, when reading began.
   std::bitset<job::Control::kMaxOrders> exposed_;
+  /// Those to give back for which the kernel's event has come.
+  std::bitset<job::Control::kMaxOrders> unmapped_by_agent_;
   bool reading_ = false;
   Settle settle_;
   Timer free_buffer_;

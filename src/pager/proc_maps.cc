@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 
@@ -44,9 +45,15 @@ std::vector<KernelMapping> parse_mappings(std::istream& text) {
   return mappings;
 }
 
+// The first thread may have exited, and then shows none.
 std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file) {
-  std::ifstream text(fmt::format("/proc/{}/{}", pid, file));
-  return parse_mappings(text);
+  std::error_code gone;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), gone), end;
+       thread != end; thread.increment(gone)) {
+    std::ifstream text(thread->path() / file);
+    if (auto mappings = parse_mappings(text); !mappings.empty()) return mappings;
+  }
+  return {};
 }
 
 size_t locked_bytes(pid_t pid) {

@@ -47,7 +47,7 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
       check_unattached_(job.node.timers(), [this] { check_unattached(); }) {
   watch_.emplace(job.node.loop, userfault_.fd(), EPOLLIN, [this](uint32_t events) {
     // The kernel reports an error on a userfaultfd that the job has made blocking.
-    (events & EPOLLERR) != 0 ? job_.fail("it tampered with its userfaultfd") : read_messages();
+    (events & EPOLLERR) != 0 ? job_.fail(kTampered) : read_messages();
   });
   check_unattached_.start_in(kUnattachedInterval);
 }
@@ -60,13 +60,40 @@ Process::~Process() {
 void Process::inherit(Process& parent) {
   space_.copy_from(parent.space_);
   if (parent.fork_room_.use()) space_.residency().charge_forgiven();
+  if (!parent.fork_gate_) return follow_fork({});
+  parent.fork_gate_->inspect(
+      lifetime_.guard([this](const std::vector<KernelMapping>& all) { follow_fork(all); }));
+}
+
+// Without the parent's mappings, all that is safe is to leave what the child has with the kernel.
+void Process::follow_fork(const std::vector<KernelMapping>& parents) {
+  if (parents.empty()) {
+    if (userfault_.is_dead()) return;
+    if (space_.has_scratch_pages()) {
+      job_.fail("it forked with pages evicted, and the node could not see the parent's mappings");
+    }
+    return space_.discard(job::kEverywhere);
+  }
+  for (const KernelMapping& mapping : parents) {
+    const Range range = mapping.range;
+    space_.set_fork_advice(range, mapping.has_flag("wf") ? MADV_WIPEONFORK : MADV_KEEPONFORK);
+    space_.set_fork_advice(range, mapping.has_flag("dc") ? MADV_DONTFORK : MADV_DOFORK);
+  }
+  space_.follow_fork_advice();
+}
+
+void Process::open_fork_gate(Fd userfault, uintptr_t page) try {
+  if (!fork_gate_) fork_gate_.emplace(job_, pid(), std::move(userfault), page);
+} catch (const std::system_error& error) {
+  job_.fail(error.what());
 }
 
 void Process::attach(std::unique_ptr<Channel> channel) {
   calls_.pid = channel->peer().pid;
   agent_.emplace(job_, space_, evictor_, std::move(channel), number_,
                  AgentLink::Hooks{.progressed = [this] { apply_changes(); },
-                                  .ended = [this](bool whole) { end(whole); }});
+                                  .ended = [this](bool whole) { end(whole); },
+                                  .fork_gate = std::bind_front(&Process::open_fork_gate, this)});
   audit_.emplace(job_, space_, userfault_, loader_, pid(),
                  [this] { return program_.makes_raw_calls && agent_->orders().can_move(); });
   run_ahead_.emplace(job_.node.scouts, pid(), ahead_pages_, job_.run_ahead);
@@ -115,6 +142,7 @@ void Process::read_messages() {
       keep_agent_off({remap.from, remap.from + remap.len});
       changes_.emplace_back(Moved{{remap.from, remap.from + remap.len}, remap.to});
     } else if (message.event == UFFD_EVENT_FORK) {
+      if (fork_gate_) fork_gate_->hold();
       changes_.emplace_back(Forked{Fd(static_cast<int>(about.fork.ufd))});
     }
   }
@@ -136,9 +164,7 @@ void Process::read_messages() {
 // The C library's calls wait for the agent's batch, and events wait for its moves. That leaves a
 // raw call that meets the drop of a page which cannot be moved.
 void Process::keep_agent_off(Range range) {
-  if (!agent_ || agent_->orders().keep_off(range)) return;
-  agent_->kill();
-  job_.fail("a raw system call unmapped memory that was being evicted, which may have damaged it");
+  if (agent_ && !agent_->orders().keep_off(range)) agent_->end_damaged_job();
 }
 
 void Process::on_discard(Range range) {

@@ -7,6 +7,7 @@
 #include "pager/audit.h"
 #include "pager/calls.h"
 #include "pager/faults.h"
+#include "pager/fork_gate.h"
 #include "pager/fork_room.h"
 
 namespace pagelend::pager {
@@ -74,6 +75,8 @@ class Process {
   };
   using Change = std::variant<Unmapped, Discarded, Moved, Forked, Call>;
 
+  void open_fork_gate(Fd userfault, uintptr_t page);
+  void follow_fork(const std::vector<KernelMapping>& parents);
   void read_messages();
   void keep_agent_off(Range range);
   void on_discard(Range range);
@@ -103,6 +106,7 @@ class Process {
   Calls calls_;
   ForkRoom fork_room_;
   std::optional<AgentLink> agent_;
+  std::optional<ForkGate> fork_gate_;
   std::optional<Audit> audit_;
   AheadPages ahead_pages_{space_, loader_, job_.node.cache.epochs.placement()};
   std::optional<ahead::RunAhead> run_ahead_;
@@ -111,6 +115,7 @@ class Process {
   Timer ring_back_;
   Timer check_unattached_;
   std::optional<Watch> watch_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

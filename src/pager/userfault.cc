@@ -63,6 +63,11 @@ bool Userfault::watch(Range range) {
   return ioctl(fd(), UFFDIO_REGISTER, &request) == 0;
 }
 
+void Userfault::unwatch(Range range) {
+  uffdio_range request = kernel_range(range);
+  ioctl(fd(), UFFDIO_UNREGISTER, &request);
+}
+
 // The kernel fills within one mapping at a time, and mprotect splits mappings without an event.
 Userfault::Filled Userfault::fill(Range range, const std::byte* bytes, bool writable, bool wakes) {
   Filled filled;
@@ -76,7 +81,10 @@ Userfault::Filled Userfault::fill(Range range, const std::byte* bytes, bool writ
     ioctl(fd(), UFFDIO_COPY, &copy);
     if (copy.copy > 0) {
       filled.progress = true;
-      at += static_cast<size_t>(copy.copy);
+      for (const uintptr_t end = at + static_cast<size_t>(copy.copy); at < end; at += kHalfBytes) {
+        const size_t half = (at - range.start) / kHalfBytes;
+        if (half < 64) filled.halves |= uint64_t{1} << half;
+      }
       step = range.bytes();
     } else if (errno == EEXIST) {
       filled.overlap = true;

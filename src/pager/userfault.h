@@ -14,6 +14,8 @@ using job::Range;
 using job::round_down;
 using job::round_up;
 
+inline constexpr const char* kTampered = "it tampered with its userfaultfd";
+
 /// One process's userfaultfd. No call throws, since the process can change or die at any time.
 class Userfault {
  public:
@@ -30,6 +32,8 @@ class Userfault {
     bool progress = false;
     /// Some of it was present already, and has been left as it was.
     bool overlap = false;
+    /// A bit for each of the range's first 64 halves that this call has filled.
+    uint64_t halves = 0;
   };
 
   explicit Userfault(Fd fd) : fd_(std::move(fd)) {}
@@ -46,6 +50,7 @@ class Userfault {
   std::span<uffd_msg> read(std::span<uffd_msg> room);
 
   bool watch(Range range);
+  void unwatch(Range range);
   /// Fills what is missing, and wakes the threads that wait for it.
   /// Without `wakes`, that is left to the caller.
   Filled fill(Range range, const std::byte* bytes, bool writable, bool wakes = true);

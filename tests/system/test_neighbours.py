@@ -57,7 +57,7 @@ class Agent:
             connection.connect(self.path)
         finally:
             os.seteuid(before)
-        message = struct.pack("II16sQQ", kind, 1, self.token, self.process, 0)
+        message = struct.pack("II16sQQ", kind, 2, self.token, self.process, 0)
         socket.send_fds(connection, [message], files)
         answer, received, _, _ = socket.recv_fds(connection, 4096, 1)
         kind, _, token, process, _ = struct.unpack_from("II16sQQ", answer)

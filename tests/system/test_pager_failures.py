@@ -141,7 +141,7 @@ def connect(cluster):
 
 
 def test_bad_messages_on_the_job_socket(cluster, work, scenarios):
-    def message(kind, token=bytes(16), version=1, process=0, number=0):
+    def message(kind, token=bytes(16), version=2, process=0, number=0):
         return struct.pack("II16sQQ", kind, version, token, process, number)
 
     silent = [connect(cluster) for _ in range(20)]
@@ -154,7 +154,7 @@ def test_bad_messages_on_the_job_socket(cluster, work, scenarios):
             good = message(
                 dice.randrange(20),
                 dice.choice([token, dice.randbytes(16)]),
-                dice.choice([1, 1, 1, 2]),
+                dice.choice([2, 2, 2, 1]),
                 dice.getrandbits(64),
                 dice.getrandbits(dice.choice([12, 64])),
             )

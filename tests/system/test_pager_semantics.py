@@ -44,7 +44,10 @@ def test_scenario(cluster, built_program, work, ordinary_user, kernel, program_n
         assert (done.returncode, done.stdout) == (0, plain.stdout), done.stderr
         assert "outside the node's memory limit" in done.stderr and "6.8" in report["notes"][0]
         return
-    if name == "library_replaces_during_eviction" and (kernel or not CAN_MOVE) and done.returncode:
+    may_be_ended = name == "library_replaces_a_file_that_goes_back" or (
+        name == "library_replaces_during_eviction" and (kernel or not CAN_MOVE)
+    )
+    if may_be_ended and done.returncode:
         assert (done.returncode, done.stdout) == (125, "") and "raw system call" in report["error"]
         assert "does not hold" not in done.stderr
         return

@@ -148,3 +148,17 @@ def test_the_report_says_when_sealing_a_file_that_was_read_would_have_helped(run
     report = run("fd = os.open(copy, os.O_RDONLY)\n" + READ_ALL + "check(16, 0, size)")
     assert not is_shared(report)
     assert any("seal" in note and "/copy" in note for note in report["notes"])
+
+
+def test_a_read_replaces_what_a_raw_call_has_freed(run, built_program):
+    report = run(
+        f"""
+raw_call = ctypes.CDLL("{built_program.parent}/job_raw_library").raw_call
+base = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(heap)))
+heap[: 2**21] = b"x" * 2**21
+assert raw_call(28, base, 2**22, mmap.MADV_FREE) == 0
+assert os.fdopen(fd, "rb", 0, closefd=False).readinto(view) == size
+check(0, 0, size)
+"""
+    )
+    assert is_shared(report)

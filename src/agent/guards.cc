@@ -1,0 +1,129 @@
+#include "agent/guards.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <linux/audit.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+
+#include <charconv>
+#include <cstring>
+
+#include "agent/process.h"
+
+namespace pagelend::agent {
+namespace {
+
+/// In an argument that madvise does not have.
+constexpr uint32_t kPassword = 0x706c6e64;
+/// madvise, as `int $0x80` calls it.
+constexpr uint32_t kMadviseOf32Bits = 219;
+
+bool kernel_takes_raw_guards() { return advise({}, kInstallGuard) == 0; }
+
+constexpr sock_filter load(size_t offset) {
+  return BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<uint32_t>(offset));
+}
+
+constexpr sock_filter skip(uint32_t value, uint8_t if_equal, uint8_t otherwise) {
+  return BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, if_equal, otherwise);
+}
+
+// The kernel remembers which calls pass on their number alone, and does not run it for those.
+bool install_filter() {
+  sock_filter filter[] = {
+      load(offsetof(seccomp_data, arch)),
+      skip(AUDIT_ARCH_I386, 0, 2),
+      load(offsetof(seccomp_data, nr)),
+      skip(kMadviseOf32Bits, 5, 2),
+      load(offsetof(seccomp_data, nr)),
+      skip(SYS_madvise, 3, 0),
+      skip(SYS_process_madvise, 0, 7),
+      load(offsetof(seccomp_data, args[3])),
+      skip(kInstallGuard, 4, 5),
+      load(offsetof(seccomp_data, args[3])),
+      skip(kPassword, 3, 0),
+      load(offsetof(seccomp_data, args[2])),
+      skip(kInstallGuard, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EINVAL),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  };
+  const sock_fprog program{std::size(filter), filter};
+  return sys(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+             SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program) == 0;
+}
+
+/// Negative if the thread has gone.
+long user_time_of(pid_t thread) {
+  constexpr unsigned kUserTimeOfThread = 5;
+  timespec time{};
+  const auto clock =
+      static_cast<clockid_t>(~static_cast<unsigned>(thread) << 3U | kUserTimeOfThread);
+  if (failed(sys(SYS_clock_gettime, clock, &time))) return -1;
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+// The file has "running", or the number and the arguments of the call in which the thread sleeps.
+bool sleeps_in_another_call(long threads, const char* name) {
+  char path[32];
+  stpcpy(stpcpy(path, name), "/syscall");
+  const long file = sys(SYS_openat, threads, path, O_RDONLY | O_CLOEXEC);
+  char text[256] = {};
+  const bool known = sys(SYS_read, file, text, sizeof text - 1) > 0 && *text != 'r';
+  sys(SYS_close, file);
+  const bool advises = std::strncmp(text, "28 ", 3) == 0 || std::strncmp(text, "440 ", 4) == 0;
+  return known && !(advises && std::strstr(text, " 0x66 ") != nullptr);
+}
+
+// Some threads never leave the kernel, so it gives up after a second.
+void wait_for_thread(long threads, const char* name) {
+  constexpr timespec kPause{.tv_nsec = 250'000};
+  constexpr int kMaxPauses = 4000;
+  pid_t thread = 0;
+  std::from_chars(name, name + std::strlen(name), thread);
+  if (thread == 0 || thread == sys(SYS_gettid)) return;
+  const long before = user_time_of(thread);
+  for (int pauses = 0; pauses < kMaxPauses && before >= 0; ++pauses) {
+    if (sleeps_in_another_call(threads, name) || user_time_of(thread) != before) return;
+    sys(SYS_nanosleep, &kPause, nullptr);
+  }
+}
+
+// A thread may have entered the call just before the filter came.
+void wait_for_threads() {
+  const long threads = sys(SYS_open, "/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  alignas(dirent64) char entries[1024] = {};
+  for (long bytes = 0; (bytes = sys(SYS_getdents64, threads, entries, sizeof entries)) > 0;) {
+    for (long at = 0; at < bytes;) {
+      const auto* entry = reinterpret_cast<const dirent64*>(entries + at);
+      wait_for_thread(threads, entry->d_name);
+      at += entry->d_reclen;
+    }
+  }
+  sys(SYS_close, threads);
+}
+
+}  // namespace
+
+long install_guard(Range range) {
+  return sys(SYS_madvise, range.start, range.bytes(), kInstallGuard, kPassword);
+}
+
+bool try_to_refuse_raw_guards() { return !kernel_takes_raw_guards() || install_filter(); }
+
+bool refuse_raw_guards() {
+  const std::scoped_lock lock(process->filter);
+  if (process->control->needs_filter == 0) return true;
+  sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1);
+  if (!install_filter()) return false;
+  wait_for_threads();
+  process->control->needs_filter = 0;
+  return true;
+}
+
+bool has_paid_for_filter() {
+  return sys(SYS_prctl, PR_GET_NO_NEW_PRIVS) == 1 && install_guard({}) == 0;
+}
+
+}  // namespace pagelend::agent
