@@ -11,7 +11,8 @@ def add_options(parser: ArgumentParser) -> None:
     parser.add_argument("experiment", choices=EXPERIMENTS)
     parser.add_argument("--nodes", type=int, nargs="+", default=[50, 800], help="for crowd")
     parser.add_argument("--rate", type=int, default=500, help="for crowd: fetches a second a job")
-    parser.add_argument("--seconds", type=int, default=20, help="for crowd: of each phase")
+    parser.add_argument("--seconds", type=int, default=20, help="for crowd: before the deaths")
+    parser.add_argument("--after", type=int, default=60, help="for crowd: seconds; 0 for no deaths")
     parser.add_argument("--plot", default="crowd.png", help="for crowd: the file to draw")
     parser.add_argument("--mib", type=int, nargs="+", default=[64, 1024, 8192], help="of a node")
 

@@ -6,7 +6,7 @@ from argparse import Namespace
 from array import array
 from dataclasses import dataclass
 from pathlib import Path
-from statistics import median, quantiles
+from statistics import mean, median, quantiles
 
 from harness import proc
 from harness.cache import BUILD
@@ -43,19 +43,24 @@ def totals(cluster: Cluster) -> dict[str, int]:
 def phase(cluster: Cluster, readers: list[Reader], seconds: int, name: str) -> list[int]:
     """Prints its figures, and returns all readers' reads in each of its seconds."""
     pids: list[int] = sum(daemons(cluster), [])
+    jobs = [pid for reader in readers for pid in proc.family(reader.process.pid)]
     starts = [len(reader.seconds()) for reader in readers]
-    before, cpu_s, began = totals(cluster), proc.cpu_s(pids), time.monotonic()
+    before, began = totals(cluster), time.monotonic()
+    cpu_s, jobs_s = proc.cpu_s(pids), proc.cpu_s(jobs)
     time.sleep(seconds + 1)
-    after, cpu_s, took = totals(cluster), proc.cpu_s(pids) - cpu_s, time.monotonic() - began
+    after, took = totals(cluster), time.monotonic() - began
+    cpu_s, jobs_s = proc.cpu_s(pids) - cpu_s, proc.cpu_s(jobs) - jobs_s
     done = {name: after[name] - before[name] for name in after}
+    fetches = done["fetched_remote"]
     rows = [reader.seconds()[start:][:seconds] for reader, start in zip(readers, starts)]
     waits = [wait for row in rows for second in row for wait in second[1:]]
     reads = [sum(row[i][0] for row in rows if i < len(row)) for i in range(seconds)]
     print(
         f"  {name}: {sum(reads) / seconds / len(readers):.0f} reads and"
-        f" {done['fetched_remote'] / took / len(readers):.0f} fetches a second a job;"
+        f" {fetches / took / len(readers):.0f} fetches a second a job,"
+        f" {fetches / took:.0f} in all;"
         f" wait median {median(waits):.0f} us, p99 {quantiles(waits, n=100)[-1]:.0f} us;"
-        f" {1e6 * cpu_s / done['fetched_remote']:.0f} us of nodes' CPU a fetch;"
+        f" CPU a fetch {1e6 * cpu_s / fetches:.0f} us in nodes, {1e6 * jobs_s / fetches:.0f} in jobs;"
         f" {done['pushed']} pages pushed, {done['refused']} refused, {done['fetched_disk']} read",
         flush=True,
     )
@@ -72,15 +77,20 @@ def run(options: Namespace, nodes: int) -> list[int]:
         wait_for(lambda: all(each.log.stat().st_size for each in readers), "the jobs", 300)
         time.sleep(SETTLE_S)
         reads = phase(cluster, readers, options.seconds, "steady")
-        rack = range(max(nodes // 20, 2))
-        cluster.kill(*rack)
+        reads = [count // len(readers) for count in reads]
+        rack = range(max(nodes // 20, 2) if options.after else 0)
         survivors = readers[len(rack[::2]) :]
-        after = phase(cluster, survivors, options.seconds, f"after {len(rack)} deaths")
+        if rack:
+            cluster.kill(*rack)
+            after = phase(cluster, survivors, options.after, f"after {len(rack)} deaths")
+            after = [count // len(survivors) for count in after]
+            print(f"  survivors keep {mean(after) / mean(reads):.1%} of their reads", flush=True)
+            reads += after
         for reader in readers:
             reader.process.communicate()
         if any(reader.process.returncode != 0 for reader in survivors):
             raise RuntimeError("a job on a live node failed")
-    return [count // len(readers) for count in reads] + [count // len(survivors) for count in after]
+    return reads
 
 
 def main(options: Namespace) -> None:

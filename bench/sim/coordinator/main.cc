@@ -23,6 +23,21 @@ void settle(EpochCluster& cluster) {
   cluster.world.run_for(2 * kEpoch + cluster.world.random() % 100 * kEpoch / 100);
 }
 
+/// Runs until the cluster is united, and on to the end of that epoch.
+json unite(EpochCluster& cluster, const char* trial) {
+  MessageMeter meter(cluster);
+  uint64_t most = 0;
+  double epochs = 0;
+  for (bool united = false; !united && epochs < 20;) {
+    const auto done = [&] { return united = cluster.united(cluster.running()); };
+    const Duration end = cluster.world.now() + kEpoch;
+    epochs += cluster.epochs_until(done, 1);
+    cluster.world.run_for(end - cluster.world.now());
+    most = std::max(most, meter.most());
+  }
+  return {{"trial", trial}, {"epochs", epochs}, {"most_messages", most}};
+}
+
 void steady(EpochCluster& cluster) {
   constexpr int kEpochs = 20;
   uint64_t messages = 0;
@@ -110,7 +125,8 @@ void partitions(EpochCluster& cluster) {
           [&] { return cluster.united(one) && cluster.united(other); }, settled ? 40 : 2);
       cluster.world.run_for(cluster.world.random() % 100 * kEpoch / 100);
       cluster.world.network.heal();
-      json row{{"trial", "heal"}, {"side", small}, {"epochs", cluster.epochs_until_united()}};
+      json row = unite(cluster, "heal");
+      row["side"] = small;
       if (settled) row["sides_settled"] = apart;
       print(cluster, row);
     }
@@ -122,10 +138,10 @@ void join(EpochCluster& cluster) {
     settle(cluster);
     const auto node = static_cast<NodeIndex>(1 + cluster.world.random() % (cluster.size() - 1));
     cluster.kill(node);
-    print(cluster, {{"trial", "leave"}, {"epochs", cluster.epochs_until_united()}});
+    print(cluster, unite(cluster, "leave"));
     settle(cluster);
     cluster.start(node, {.seeds = {address_of(node - 1)}});
-    print(cluster, {{"trial", "join"}, {"epochs", cluster.epochs_until_united()}});
+    print(cluster, unite(cluster, "join"));
   }
 }
 
@@ -152,7 +168,7 @@ int run(int argc, char** argv) {
 
   EpochCluster cluster(nodes, seed);
   if (rough) cluster.world.network.conditions = {.one_way = 750us, .jitter = 1ms, .loss = 0.01};
-  print(cluster, {{"trial", "start"}, {"epochs", cluster.epochs_until_united()}});
+  print(cluster, unite(cluster, "start"));
   settle(cluster);
   trials.at(trial)(cluster);
   return 0;
