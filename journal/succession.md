@@ -47,7 +47,32 @@ costs the same as one that dies before it starts, and a slow one is simply overt
 - That wait made a node that had been dropped during a short partition return after 3.7 epochs. It now
   asks a random member when a poll is half an epoch late: 1.7 (fc63008).
 
-## What still misses
+## With lost packets
 
 With 1% loss on top of the faults, the last of 800 nodes took up to 2.36 epochs, and a node handled
-up to 69 messages. Asking for a lost plan sooner would trade the one for the other.
+up to 69 messages. The guess was that asking for a lost plan sooner could only trade the one for the
+other. A log of the last node's and the busiest node's messages in each bad trial showed five causes
+instead, and none needed that trade (74d5a5f).
+
+| Cause | Remedy |
+|---|---|
+| A head lost both polls, which happens in one round in a hundred, and then had no plan for a whole epoch | Three polls in the time of two. A node that was never polled takes a plan too, from a member that it greets. |
+| After a coordinator's death, ten children asked each parent twice for a plan that it lacked too | Each node asks members at fixed distances round the ring, so each is asked by one. That pays for five tries. |
+| A takeover that lost to the dead coordinator's half-sent round restarted everybody's timers | Turns count from when the round should have begun. |
+| A head's replacement was the first of its members, which headed a piece already | It is the last, a leaf. A node with two parents serves only the later. |
+| Rank 1's turn fell on the instant at which its lost poll was repeated | It comes a little later. |
+
+| Worst of the four kinds of loss; trials | New plan, epochs | Messages | Steady messages | Join |
+|---|---|---|---|---|
+| Before; 4,000 | 2.68 | 101 | 66 | 2.62 |
+| The first three remedies, plans also sent to silent children; 1,200 | 1.90 | 83 | 58 | |
+| And the last two, without the rule on two parents; 2,000 | 2.16 | 77 | 50 | 2.62 |
+| All, no plans to silent children, and a new node greets four times; 4,000 | 2.04 | 69 | 50 | 1.78 |
+
+Sending plans to silent children lost because a node next to a dead rack has up to six of them.
+No number of tries makes a bound certain under random loss. What is left needs a dead rack and
+several losses at one node.
+
+Wrong guess: asking whoever tells of a newer round for its plan looked harmless. A node that had been
+dropped got a greeting in answer, which told of a newer round, and so on without end. A transcript
+test showed it as a second request to join.
