@@ -65,20 +65,29 @@ void LiveCluster::count(size_t job, Misses& misses) const {
 
 void LiveCluster::watch(const Packet& packet) {
   const auto now = static_cast<uint32_t>(world_.now() / 1ms);
+  const auto is_recent = [&](const LentSet& set, PageIndex page) {
+    return (now - set.pushed_ms.at(page)) * 1ms < epoch_;
+  };
   if (const auto push = packet.as<PushPages>()) {
     LentSet& set = sets_[push->set];
     set.job = job_on_node_[node_of(packet.from.address)];
     set.pushed_ms.resize(traffic_.jobs[set.job].pattern.pages);
+    set.notices_due.resize(set.pushed_ms.size());
     for (const auto& page : push->pages) set.pushed_ms[page.index] = now;
   } else if (const auto returned = packet.as<ReturnedPages>()) {
+    LentSet& set = sets_.at(returned->set);
     for (const auto& page : returned->pages) {
-      const uint32_t pushed = sets_.at(returned->set).pushed_ms.at(page.index);
-      returned_within_epoch_ += (now - pushed) * 1ms < epoch_ ? 1 : 0;
+      ++set.notices_due.at(page.index);
+      returned_within_epoch_ += is_recent(set, page.index) ? 1 : 0;
     }
   } else if (const auto dropped = packet.as<DroppedPages>()) {
-    const std::vector<uint32_t>& times = sets_.at(dropped->set).pushed_ms;
+    LentSet& set = sets_.at(dropped->set);
     for (const PageIndex page : dropped->pages) {
-      dropped_within_epoch_ += (now - times.at(page)) * 1ms < epoch_ ? 1 : 0;
+      if (set.notices_due.at(page) > 0) {
+        --set.notices_due[page];
+      } else if (is_recent(set, page)) {
+        ++dropped_within_epoch_;
+      }
     }
   }
 }
@@ -103,8 +112,9 @@ size_t LiveCluster::live_pages() {
 }
 
 nlohmann::json LiveCluster::details() {
-  std::map<std::string, uint64_t> totals{{"dropped_within_epoch", dropped_within_epoch_},
-                                         {"returned_within_epoch", returned_within_epoch_}};
+  std::map<std::string, uint64_t> totals{
+      {"dropped_within_epoch", dropped_within_epoch_ + returned_within_epoch_},
+      {"returned_within_epoch", returned_within_epoch_}};
   std::map<std::string, uint64_t> levels;
   for (Node& node : nodes_) {
     const OwnerCounters& owner = node.cache.owner.counters();
