@@ -83,9 +83,10 @@ void ResidentSet::keep(ResidenceId residence, uint64_t key, PageUse& use) {
 }
 
 // A page may have been in use all the while that it was resident. How long it will go unused is
-// as good a measure, and is known.
+// as good a measure, and is known, except of pages that a node with room gives up as idle.
 Age ResidentSet::age(const PageUse& use) const {
-  return age_of(use.heat == 0 ? since(use.stamp, context_.now()) : classes_.usual_absence(use));
+  const bool idle = use.heat == 0 && memory_.room() > memory_.limit() / 8;
+  return age_of(idle ? since(use.stamp, context_.now()) : classes_.usual_absence(use));
 }
 
 void ResidentSet::count_reuse(const PageUse& use) {
