@@ -16,9 +16,9 @@ namespace {
 
 using AllMessages =
     std::tuple<FetchPages, FetchedPages, PushPages, PushedPages, ReleasePages, DroppedPages,
-               RenewLease, LeaseRenewed, ReturnedPages, Probe, Probed, Poll, Working, Report, Plan,
-               AskPlan, AskRoster, RosterPart, Hello, Join, Announce, AskHolder, LookUp, Entries,
-               GiveUpRun, DropRun, RetireRun>;
+               RenewLease, LeaseRenewed, ReturnedPages, Probe, Probed, AskRoom, RoomGranted, Poll,
+               Working, Report, Plan, AskPlan, AskRoster, RosterPart, Hello, Join, Announce,
+               AskHolder, LookUp, Entries, GiveUpRun, DropRun, RetireRun>;
 
 constexpr size_t kBytes = 32;
 constexpr size_t kNodes = 4;

@@ -17,6 +17,8 @@ constexpr double kScarce = 1.0 / 4;
 /// When demand exceeds the weights, all evictors together send a lender no more than this.
 constexpr double kBurstPages = 256;
 constexpr double kPagesASecond = 75'000;
+/// A grant is spent within this, and a lender that granted nothing is left alone for as long.
+constexpr Duration kGrantHolds = 2ms;
 
 double real(uint64_t pages) { return static_cast<double>(pages); }
 
@@ -35,6 +37,7 @@ void Budget::adopt(const Plan& plan) {
   totals_ = plan.totals;
   cutoff_ = plan.cutoff;
   adopted_ = context_.now();
+  slack_ = std::max<size_t>(slack_for(totals_.pool / std::max(totals_.lenders, 1U)), 1);
   const double weight = real(totals_.weight);
   const double equal = std::max({weight - real(totals_.demand), weight * kEqualPart, 1.0});
   const double claim =
@@ -64,7 +67,7 @@ bool Budget::would_place(Age age) {
   const bool admitted = admits(age);
   const bool would =
       (admitted || age == cutoff_) && std::ranges::any_of(accounts_, [&](const Account& account) {
-        return account.earned > 0 || (admitted && (due(account) > 0 || account.awaited));
+        return assured(account) > 0 || (admitted && (due(account) > 0 || obtainable(account) > 0));
       });
   if (!would) demand_.wanted(age);
   return would;
@@ -78,31 +81,60 @@ std::optional<Peer> Budget::draw(size_t pages, Age age) {
   for (const auto& [least, with_credit] :
        {std::pair{pages, false}, {pages, admitted}, {1, false}, {1, admitted}}) {
     const auto chances = [&, least = least, with_credit = with_credit](const Account& account) {
-      const size_t budget = account.earned + (with_credit ? due(account) : 0);
+      const size_t budget = assured(account) + (with_credit ? due(account) : 0);
       return budget >= least ? budget : 0;
     };
-    size_t total = 0;
-    for (const Account& account : accounts_) total += chances(account);
-    if (total == 0) continue;
-    size_t ticket = context_.random() % total;
-    for (const Account& account : accounts_) {
-      if (ticket < chances(account)) return account.lender;
-      ticket -= chances(account);
-    }
+    if (const auto lender = draw_by(chances)) return lender;
   }
   if (age > 0) demand_.wanted(age);
   return std::nullopt;
 }
 
+std::optional<Peer> Budget::draw_to_ask(Age age) {
+  if (!admits(age)) return std::nullopt;
+  return draw_by([this](const Account& account) { return obtainable(account); });
+}
+
+void Budget::granted(const Peer& lender, size_t pages) {
+  Account* account = find(lender);
+  if (account == nullptr) return;
+  account->granted = pages;
+  account->granted_until = context_.now() + kGrantHolds;
+  account->pause = pages > 0 ? 0ms : std::max(2 * account->pause, kGrantHolds);
+  account->ask_after = context_.now() + account->pause;
+}
+
+template <class Chances>
+std::optional<Peer> Budget::draw_by(Chances chances) {
+  size_t total = 0;
+  for (const Account& account : accounts_) total += chances(account);
+  if (total == 0) return std::nullopt;
+  size_t ticket = context_.random() % total;
+  for (const Account& account : accounts_) {
+    if (ticket < chances(account)) return account.lender;
+    ticket -= chances(account);
+  }
+  return std::nullopt;
+}
+
+size_t Budget::assured(const Account& account) const {
+  return account.earned + (context_.now() < account.granted_until ? account.granted : 0);
+}
+
+size_t Budget::obtainable(const Account& account) const {
+  return context_.now() < account.ask_after ? 0 : account.room - std::min(account.room, slack_);
+}
+
 bool Budget::spend(const Peer& lender, Age age) {
   Account* account = find(lender);
   if (account == nullptr) return false;
-  if (account->earned > 0) {
+  if (assured(*account) > account->earned) {
+    --account->granted;
+  } else if (account->earned > 0) {
     --account->earned;
   } else if (due(*account) > 0 && admits(age)) {
     --account->credit;
     ++account->spent;
-    account->awaited = !crowded();
   } else {
     return false;
   }
@@ -116,12 +148,9 @@ void Budget::heard(const Peer& lender, size_t room, size_t refused) {
   if (account == nullptr) account = open(lender, share_);
   if (account == nullptr) return;
   account->room = room;
-  account->awaited = false;
   account->closed = room == 0;
   account->earned = refused > 0 ? 0 : std::min(account->earned, room);
-  const uint64_t slack =
-      std::max<size_t>(slack_for(totals_.pool / std::max(totals_.lenders, 1U)), 1);
-  account->credit = account->share_of(real(room - std::min(room, slack)));
+  account->credit = account->share_of(real(room - std::min(room, slack_)));
 }
 
 void Budget::freed(const Peer& lender, size_t pages) {
@@ -140,6 +169,8 @@ void Budget::silent(const Peer& lender) {
 
 bool Budget::scarce() const { return free_pages() < kScarce * real(totals_.pool); }
 
+bool Budget::full() const { return free_pages() <= real(totals_.pool / kStillFree); }
+
 Budget::Account* Budget::find(const Peer& lender) {
   const auto found = std::ranges::find(accounts_, lender, &Account::lender);
   return found == accounts_.end() ? nullptr : &*found;
@@ -153,7 +184,6 @@ Budget::Account* Budget::open(const Peer& lender, double share) {
     account = &accounts_.emplace_back(Account{.lender = lender});
   }
   account->share = std::min(share, kMaxShare);
-  account->dither = std::uniform_real_distribution()(context_.random);
   return account;
 }
 

@@ -10,7 +10,8 @@ namespace pagelend {
 /// The evictor's side of a plan. The node has a share of each sampled lender's room, and all nodes'
 /// shares add up to one, so together they cannot overrun it. Each reply says what room is left, and
 /// the share of that is the new credit: what others leave unused is not lost, and nobody waits for
-/// the next epoch.
+/// the next epoch. Shares follow the last epoch's demand, so a node that has used up its credit
+/// asks a lender, which grants room to one node at a time.
 class Budget final : public Placement {
  public:
   Budget(Context& context, Duration epoch, size_t node_pages, const Roster& roster);
@@ -22,10 +23,13 @@ class Budget final : public Placement {
   bool would_place(Age age) override;
   std::optional<Peer> draw(size_t pages, Age age) override;
   bool spend(const Peer& lender, Age age) override;
+  std::optional<Peer> draw_to_ask(Age age) override;
+  void granted(const Peer& lender, size_t pages) override;
   void heard(const Peer& lender, size_t room, size_t refused) override;
   void freed(const Peer& lender, size_t pages) override;
   void silent(const Peer& lender) override;
   bool scarce() const override;
+  bool full() const override;
 
  private:
   struct Account {
@@ -35,24 +39,32 @@ class Budget final : public Placement {
     size_t room = 0;
 
     double share = 0;
-    /// Rounds shares of less than a page up for some evictors, and down for the others.
-    double dither = 0;
     size_t credit = 0;
     size_t spent = 0;
     /// Pages that this node has freed there and not yet replaced.
     size_t earned = 0;
-    /// Whether a reply is on its way that is likely to bring new credit.
-    bool awaited = false;
+    /// What it granted when it was last asked, and until when that holds.
+    size_t granted = 0;
+    Time granted_until{};
+    /// After granting nothing, it is left alone for longer each time.
+    Duration pause{};
+    Time ask_after{};
     /// Whether it has said since the plan that it takes nothing.
     bool closed = false;
 
-    size_t share_of(double pages) const { return static_cast<size_t>(share * pages + dither); }
+    size_t share_of(double pages) const { return static_cast<size_t>(share * pages); }
   };
 
   Account* find(const Peer& lender);
   Account* open(const Peer& lender, double share);
 
   bool crowded() const { return totals_.demand > totals_.weight; }
+  template <class Chances>
+  std::optional<Peer> draw_by(Chances chances);
+  /// The places there that no other node counts on: earned or granted.
+  size_t assured(const Account& account) const;
+  /// The room that asking there may bring.
+  size_t obtainable(const Account& account) const;
   bool admits(Age age) const;
   /// The credit that pacing lets this node spend now.
   size_t due(const Account& account) const;
@@ -71,6 +83,7 @@ class Budget final : public Placement {
   Totals totals_;
   Age cutoff_ = kAgeBuckets;
   double share_ = 0;
+  size_t slack_ = 1;
   Time adopted_;
 
   std::vector<Account> accounts_;

@@ -29,6 +29,7 @@ std::pair<Summary, size_t> Epochs::report(Age cutoff) {
 
 void Epochs::planned(const Plan& plan) {
   plan_ = plan;
+  offer_.set_shortage(plan.totals.shortage);
   if (lend_) budget_.adopt(plan_);
   if (plan.totals.demand > plan.totals.free)
     offer_.make_room(plan.totals.demand - plan.totals.free);

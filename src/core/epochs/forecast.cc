@@ -7,6 +7,8 @@ namespace {
 
 /// After each epoch, this much of the memory that own demand has left is still expected back.
 constexpr double kLingering = 0.25;
+/// When own demand halves, a job has ended. For this long the next is expected, of any size.
+constexpr int kEpochsVacated = 3;
 
 /// Growth by this much is looked at without waiting for the epoch's end, and a node that grows with
 /// less room than this is taken to be evicting.
@@ -38,8 +40,15 @@ void Forecast::review() {
 }
 
 size_t Forecast::more() const {
-  const size_t promised = timers_.now() < promised_until_ ? promised_ : 0;
-  return std::max({static_cast<size_t>(foreseen_), promised, memory_.own()}) - memory_.own();
+  const bool vacated = timers_.now() < vacated_until_;
+  const size_t foreseen = vacated ? memory_.limit() : static_cast<size_t>(foreseen_);
+  return std::max(foreseen - std::min(foreseen, memory_.own()), promised());
+}
+
+size_t Forecast::imminent() const { return timers_.now() < growing_until_ ? more() : promised(); }
+
+size_t Forecast::promised() const {
+  return timers_.now() < promised_until_ ? promised_ - std::min(promised_, memory_.own()) : 0;
 }
 
 void Forecast::promise(size_t pages, Duration within) {
@@ -56,15 +65,22 @@ void Forecast::gave_up(size_t pages) {
 
 void Forecast::watch() {
   const size_t own = memory_.own();
-  if (own <= std::exchange(own_last_seen_, own)) return;
-  double coming = -1;
-  if (memory_.room() < notable(memory_)) {
-    coming = static_cast<double>(memory_.limit());
-  } else if (own > own_at_mark_ + notable(memory_)) {
-    coming = extrapolate();
+  if (own + std::max(own, notable(memory_)) < own_at_mark_) {
+    own_at_mark_ = own;
+    marked_ = growing_until_ = timers_.now();
+    vacated_until_ = timers_.now() + kEpochsVacated * epoch_;
+    grew_(true);
   }
+  if (own <= std::exchange(own_last_seen_, own)) return;
+  const bool evicts = memory_.room() < notable(memory_);
+  if (!evicts && own <= own_at_mark_ + notable(memory_)) return grew_(false);
+  const double coming = evicts ? static_cast<double>(memory_.limit()) : extrapolate();
+  const bool rose = coming > foreseen_ || growing_until_ <= timers_.now();
   if (coming >= foreseen_) lingering_since_ = timers_.now();
-  grew_(std::exchange(foreseen_, std::max(foreseen_, coming)) < coming);
+  foreseen_ = std::max(foreseen_, coming);
+  // Between its batches, a node that evicts may have room for a long while.
+  growing_until_ = std::max(growing_until_, timers_.now() + (evicts ? 2 * epoch_ : epoch_ / 16));
+  grew_(rose);
 }
 
 double Forecast::extrapolate() {

@@ -19,6 +19,9 @@ class Forecast {
   void review();
   /// How many more pages than now own demand is expected to take.
   size_t more() const;
+  /// Those of them that it is growing into right now, or has been promised.
+  size_t imminent() const;
+  size_t promised() const;
 
   void promise(size_t pages, Duration within);
   /// Own demand falls by this much on purpose, and is not expected back.
@@ -37,6 +40,8 @@ class Forecast {
   std::function<void()> passed_on_;
   double foreseen_ = 0;
   Time lingering_since_;
+  Time growing_until_{};
+  Time vacated_until_{};
   Time marked_;
   size_t own_at_mark_ = 0;
   size_t own_last_seen_ = 0;

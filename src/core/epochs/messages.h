@@ -116,9 +116,12 @@ struct Totals {
   uint64_t demand = 0;
   uint64_t free = 0;
   uint64_t pool = 0;
+  /// Memory that is expected to stay idle is running out, so any that is free is to be offered.
+  bool shortage = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.nodes, self.lenders, self.weight, self.demand, self.free, self.pool);
+    return std::tie(self.nodes, self.lenders, self.weight, self.demand, self.free, self.pool,
+                    self.shortage);
   }
 };
 

@@ -36,8 +36,13 @@ Summary Offer::review(Age cutoff) {
   set_terms();
 
   Summary summary{.nodes = 1};
+  if (!lends()) return summary;
+  // What a node that evicts has free is its headroom.
+  if (memory_.room() > 2 * lead())
+    summary.passing = std::min({forecast_.more(), memory_.room(), memory_.hosted_cap()});
   if (!open()) return summary;
-  summary.free = less(memory_.room_to_host(), forecast_.more());
+  summary.free = less(memory_.room_to_host(), held_back());
+  summary.lasting = less(memory_.room_to_host(), forecast_.more());
   AgeHistogram held = lender_.ages();
   held += idle_.ages();
   summary.held = PackedAges::of(held);
@@ -70,7 +75,7 @@ size_t Offer::lead() const { return std::min<size_t>(memory_.limit() / kLeastSpa
 // The forecast overshoots, so guests leave only a little ahead of own demand.
 bool Offer::in_the_way() const {
   return memory_.hosted() > 0 &&
-         (draining_ || memory_.room_to_host() < std::min(forecast_.more(), lead()));
+         (draining_ || memory_.room_to_host() < std::min(held_back(), lead()));
 }
 
 void Offer::give_back() {
@@ -79,19 +84,25 @@ void Offer::give_back() {
   give_back_.start_in(kBetweenGivingBack);
 }
 
+// A guest that soon has to move on costs a push, but a page that finds no place costs a disk read.
+size_t Offer::held_back() const { return shortage_ ? forecast_.imminent() : forecast_.more(); }
+
 // A node that expects to drop most of its guests does not even exchange them.
 bool Offer::open() const {
-  const size_t spare = less(memory_.room(), forecast_.more());
-  return lend_ && !draining_ &&
-         spare >= std::max(memory_.hosted() / 2, memory_.limit() / kLeastSpare);
+  const size_t spare = less(memory_.room(), held_back());
+  return lends() && spare >= std::max(memory_.hosted() / 2, memory_.limit() / kLeastSpare);
 }
 
 // The intake outlasts a late plan, and leaves room for pages that replace those that were freed.
 void Offer::set_terms() {
-  lender_.set_terms({.intake = open() ? 2 * intake_ : 0,
-                     .displace_from = cutoff_,
-                     .keep_free = forecast_.more()});
-  weight_ = std::min(less(lender_.room(), slack_for(memory_.hosted())), intake_);
+  const size_t slack = slack_for(memory_.hosted());
+  lender_.set_terms(
+      {.intake = open() ? 2 * intake_ : 0,
+       .displace_from = cutoff_,
+       .keep_free = held_back(),
+       .latecomers_above = lends() ? forecast_.promised() + 2 * lead() : memory_.limit(),
+       .slack = slack});
+  weight_ = std::min(less(lender_.room(), slack), intake_);
 }
 
 }  // namespace pagelend

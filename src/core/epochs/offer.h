@@ -17,6 +17,8 @@ class Offer {
 
   /// Looks at the node again, and renews the lender's terms. Leaves the summary's demand empty.
   Summary review(Age cutoff);
+  /// In a shortage, it also offers memory that own demand has just left or may soon want.
+  void set_shortage(bool shortage) { shortage_ = shortage; }
   /// The pages that it takes in this epoch.
   size_t weight() const { return weight_; }
   /// Gives up some of its idle own pages, because the cluster is short of this many.
@@ -33,6 +35,8 @@ class Offer {
   /// How far they leave ahead of own demand, in pages.
   size_t lead() const;
   void give_back();
+  size_t held_back() const;
+  bool lends() const { return lend_ && !draining_; }
   bool open() const;
   void set_terms();
 
@@ -45,6 +49,7 @@ class Offer {
   IdlePages idle_;
   Timer give_back_;
   bool draining_ = false;
+  bool shortage_ = false;
   Age cutoff_ = kAgeBuckets;
   size_t weight_ = 0;
   uint64_t reclaimed_at_review_ = 0;

@@ -14,7 +14,7 @@ class Placement {
 
   /// Whether a page of this age has anywhere to go. Cheap, and it spends nothing. Age 0 asks
   /// whether anything can be placed, and the last age whether some memory is truly free. It may be
-  /// true while `draw` finds nothing, if replies to pushes are about to bring more budget.
+  /// true while `draw` finds nothing, if asking a lender may bring more budget.
   virtual bool would_place(Age age) = 0;
 
   /// Draws a lender for up to `pages` neighbours. None means that they stay on disk only.
@@ -23,6 +23,11 @@ class Placement {
   /// Spends budget on one page for a lender that was drawn for it or its neighbours. False if that
   /// lender should get no more.
   virtual bool spend(const Peer& lender, Age age) = 0;
+
+  /// Draws a lender to ask for room, for when `draw` finds none.
+  virtual std::optional<Peer> draw_to_ask(Age /*age*/) { return std::nullopt; }
+  /// The lender's answer, or zero if none came. The budget lapses unless it is spent at once.
+  virtual void granted(const Peer& /*lender*/, size_t /*pages*/) {}
 
   /// A lender's reply said how many more pages it takes now, and how many it just refused.
   /// With no room at all, it does not even take pages in place of those that are freed.
@@ -36,6 +41,8 @@ class Placement {
 
   /// Whether idle memory is short, so that a fetch should free the lender's copy.
   virtual bool scarce() const = 0;
+  /// Whether all idle memory is taken, so that one more page there means one fewer of another.
+  virtual bool full() const { return false; }
 };
 
 }  // namespace pagelend

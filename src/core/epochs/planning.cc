@@ -7,6 +7,17 @@ namespace {
 
 /// What one evictor gets.
 constexpr size_t kLeastPicks = 24;
+/// There is a shortage when no more than this part of the pool is free and expected to stay so.
+constexpr uint64_t kShortage = 8;
+
+/// Whether much memory is wanted while there is some to be found, free or from the first cutoff. A
+/// cluster that is simply full gains nothing from an early plan.
+bool next_plan_is_urgent(const Plan& plan, const Summary& cluster) {
+  const uint64_t pool = plan.totals.pool;
+  return plan.totals.shortage && plan.totals.demand > pool / 16 &&
+         (cluster.lasting + cluster.passing > pool / kStillFree ||
+          (plan.cutoff == kAgeBuckets && plan.next_cutoff < kAgeBuckets));
+}
 
 double mass_of(const Pick& pick) { return static_cast<double>(pick.mass.pages()); }
 
@@ -37,12 +48,14 @@ Plan make_plan(const Report& cluster, Age cutoff, Duration epoch, Random& random
                  .lenders = static_cast<uint32_t>(weights.size()),
                  .demand = demand.total() - demand.at_least(cutoff),
                  .free = cluster.summary.free,
-                 .pool = cluster.summary.pool()};
+                 .pool = cluster.summary.pool(),
+                 .shortage = cluster.summary.lasting <= cluster.summary.pool() / kShortage};
   for (const Weight& weight : weights) {
     plan.totals.weight += weight.amount.pages();
     plan.sample.push_back({weight, weight.amount});
   }
   plan.next_cutoff = choose_cutoff(cluster.summary, epoch);
+  plan.hurry = next_plan_is_urgent(plan, cluster.summary);
   return plan;
 }
 

@@ -158,8 +158,8 @@ void Rounds::gathered(Report& report) {
 
 void Rounds::publish(const Report& report) {
   Plan plan = make_plan(report, poll_.cutoff, pace_.epoch, context_.random);
-  plan.hurry = std::ranges::any_of(report.present,
-                                   [this](const Peer& peer) { return !roster_.contains(peer); });
+  plan.hurry |= std::ranges::any_of(report.present,
+                                    [this](const Peer& peer) { return !roster_.contains(peer); });
   const RosterChange change{roster_.digest(), report.present, report.silent};
   roster_.apply(change);
   plan.roster = roster_.digest();

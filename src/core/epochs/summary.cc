@@ -5,10 +5,6 @@
 namespace pagelend {
 namespace {
 
-/// No page is displaced while this part of the pool is free. Demand comes in bursts, so the last
-/// epoch's is no proof that the free memory will run out.
-constexpr uint64_t kStillFree = 32;
-
 PackedAges sum(const PackedAges& one, const PackedAges& other) {
   AgeHistogram ages = one.unpack();
   ages += other.unpack();
@@ -36,6 +32,8 @@ AgeHistogram PackedAges::unpack() const {
 Summary& Summary::operator+=(const Summary& other) {
   nodes += other.nodes;
   free += other.free;
+  lasting += other.lasting;
+  passing += other.passing;
   held = sum(held, other.held);
   demand = sum(demand, other.demand);
   return *this;

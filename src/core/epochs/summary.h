@@ -25,7 +25,7 @@ class Amount {
 };
 
 /// The room that a lender with this many hosted pages leaves out of its weight. It holds the places
-/// that evictors have freed and are about to fill again, and the chance error of rounded shares.
+/// that evictors have freed and are about to fill again, and what shares of a stale room bring.
 size_t slack_for(size_t hosted);
 
 /// An AgeHistogram as it travels.
@@ -42,6 +42,10 @@ struct Summary {
   uint32_t nodes = 0;
   /// Pages on offer that hold nothing.
   uint64_t free = 0;
+  /// Free pages that are expected to stay idle, and those that own demand has just left or is
+  /// expected to take. The latter are on offer only in a shortage.
+  uint64_t lasting = 0;
+  uint64_t passing = 0;
   /// Pages on offer that hold something: hosted pages, and own pages that seem idle.
   PackedAges held;
   /// Evictions an epoch that want more lent memory than their owners free, by the victim's age.
@@ -50,8 +54,14 @@ struct Summary {
   /// All memory that is on offer.
   uint64_t pool() const { return free + held.unpack().total(); }
   Summary& operator+=(const Summary& other);
-  static auto fields(auto& self) { return std::tie(self.nodes, self.free, self.held, self.demand); }
+  static auto fields(auto& self) {
+    return std::tie(self.nodes, self.free, self.lasting, self.passing, self.held, self.demand);
+  }
 };
+
+/// All idle memory counts as taken once less than this part of the pool is free. Until then no page
+/// is displaced: demand comes in bursts, so the last epoch's is no proof that memory will run out.
+inline constexpr uint64_t kStillFree = 32;
 
 /// The age that divides the cluster's pages for an epoch: victims below it are placed, in free
 /// memory or in place of pages at or above it. kAgeBuckets if free memory is enough.

@@ -13,6 +13,7 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
   router.on<PushPages>(
       [this](const Peer& from, auto& push, Bytes pages) { host(from, push, pages); });
   router.on<ReleasePages>([this](const Peer& from, auto& pages, Bytes) { release(from, pages); });
+  router.on<AskRoom>([this](const Peer& from, auto& ask, Bytes) { grant(from, ask); });
   router.on<Probe>([this](const Peer& from, Probe&, Bytes) {
     context_.router.send(from, Probed{room_to_tell()});
   });
@@ -122,9 +123,16 @@ void Lender::host(const Peer& from, const PushPages& push, Bytes payload) {
     ++counters_.accepted;
     if (push.shared && shared_page_stored) shared_page_stored(key);
   }
+  reservations_.used(from, push.pages.size());
   // A notice of a page's earlier life must not arrive after the news of this one.
   notices_.flush(from, push.set);
   context_.router.send(from, PushedPages{push.ticket, room_to_tell(), accepted});
+}
+
+void Lender::grant(const Peer& from, const AskRoom& ask) {
+  const size_t pages = reservations_.grant(from, std::min<size_t>(ask.pages, AskRoom::kMaxPages),
+                                           room() - std::min(room(), terms_.slack), context_.now());
+  context_.router.send(from, RoomGranted{ask.ticket, room_to_tell(), static_cast<uint8_t>(pages)});
 }
 
 void Lender::release(const Peer& from, const ReleasePages& release) {
@@ -140,6 +148,8 @@ size_t Lender::spare() const {
 }
 
 bool Lender::make_room(Age newcomer) {
+  const bool is_late = terms_.intake == 0 || spare() == 0;
+  if (is_late && memory_.room_to_host() > terms_.latecomers_above) return true;
   if (terms_.intake == 0 || memory_.awaited() > 0) return false;
   if (spare() == 0) {
     const auto oldest = pages_.oldest();

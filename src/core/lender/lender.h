@@ -4,6 +4,7 @@
 #include "core/lender/hosted_pages.h"
 #include "core/lender/leases.h"
 #include "core/lender/page_lists.h"
+#include "core/lender/reservations.h"
 #include "core/memory/memory.h"
 
 namespace pagelend {
@@ -16,6 +17,11 @@ struct Terms {
   Age displace_from = kAgeBuckets;
   /// Free pages that are held back for own demand that is expected.
   size_t keep_free = 0;
+  /// Pages that were sent before their owner knew these terms are still taken, while more than
+  /// this many are free.
+  size_t latecomers_above = ~size_t{0};
+  /// Room that is granted to nobody who asks: see slack_for.
+  size_t slack = 0;
 };
 
 struct LenderCounters {
@@ -60,6 +66,7 @@ class Lender {
  private:
   void serve(const Peer& from, const FetchPages& fetch);
   void host(const Peer& from, const PushPages& push, Bytes payload);
+  void grant(const Peer& from, const AskRoom& ask);
   void release(const Peer& from, const ReleasePages& release);
   size_t spare() const;
   bool make_room(Age newcomer);
@@ -74,6 +81,7 @@ class Lender {
   size_t displaceable_ = 0;
   HostedPages pages_;
   Leases leases_;
+  Reservations reservations_;
   PageLists<DroppedPages> notices_;
   LenderCounters counters_;
 };

@@ -69,6 +69,28 @@ struct PushedPages {
   static auto fields(auto& self) { return std::tie(self.ticket, self.room, self.accepted); }
 };
 
+/// Asks for room for pages that wait to be pushed, beyond the sender's share.
+struct AskRoom {
+  static constexpr uint8_t kType = 12;
+  static constexpr bool kIsReply = false;
+  static constexpr size_t kMaxPages = 64;
+
+  Ticket ticket = 0;
+  uint8_t pages = 0;
+  static auto fields(auto& self) { return std::tie(self.ticket, self.pages); }
+};
+
+struct RoomGranted {
+  static constexpr uint8_t kType = 13;
+  static constexpr bool kIsReply = true;
+
+  Ticket ticket = 0;
+  uint32_t room = 0;
+  /// Of that room, this much is promised to nobody else for a few milliseconds.
+  uint8_t pages = 0;
+  static auto fields(auto& self) { return std::tie(self.ticket, self.room, self.pages); }
+};
+
 /// Some pages of one set.
 template <uint8_t Type>
 struct PageList {

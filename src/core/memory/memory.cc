@@ -51,6 +51,7 @@ void Memory::charge(size_t pages, std::function<void()> charged) {
 void Memory::force_charge(size_t pages) {
   own_ += pages;
   drop_surplus_hosted();
+  if (filled) filled();
   if (demand_grew) demand_grew();
 }
 

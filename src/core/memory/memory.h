@@ -55,6 +55,8 @@ class Memory {
   size_t room() const { return usable() - std::min(own_, usable()); }
   /// What neither own nor hosted pages use.
   size_t free() const { return lendable() - std::min(hosted_, lendable()); }
+  /// The same with all of the reserve.
+  size_t unused() const { return limit_ - std::min(own_ + hosted_, limit_); }
   /// What the callers of `charge` are waiting for.
   size_t awaited() const { return awaited_; }
 
@@ -90,10 +92,14 @@ class Memory {
   size_t room_to_host() const {
     return std::min(free(), hosted_cap_ - std::min(hosted_, hosted_cap_));
   }
-  void set_hosted(size_t pages) { hosted_ = pages; }
+  void set_hosted(size_t pages) {
+    if (std::exchange(hosted_, pages) < pages && filled) filled();
+  }
 
   /// Set by the lender: drops at least that many hosted pages before it returns.
   std::function<void(size_t pages)> drop_hosted;
+  /// Set by the owner, whose leftovers lie in unused frames: called whenever those become fewer.
+  std::function<void()> filled;
   /// Set by the resident set: called whenever own demand grows.
   std::function<void()> demand_grew;
 

@@ -24,6 +24,7 @@ OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
 OwnedSet::~OwnedSet() {
   owner_.refill().leave(*this);
   owner_.refill().arrived(refilling_);
+  owner_.leftovers_.erase(id_);
   owner_.sets_.erase(id_);
 }
 
@@ -34,12 +35,18 @@ void OwnedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
 }
 
 bool OwnedSet::wants_bytes(PageIndex index) {
-  return !copies_.usable(index) && !pushes_.holds(index) && borrowing_.placement.would_place(0);
+  return !has_place(index) && (borrowing_.placement.full() || borrowing_.placement.would_place(0));
 }
 
 void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
   on_disk(index, 1);
-  if (copies_.usable(index) || pushes_.holds(index)) return;
+  if (has_place(index)) return;
+  if (frame && borrowing_.placement.full())
+    return owner_.leftovers_.keep(id_, index, frame.bytes(), age);
+  place(index, std::move(frame), age);
+}
+
+void OwnedSet::place(PageIndex index, Frame frame, Age age) {
   if (frame && borrowing_.placement.would_place(age)) {
     pushes_.push(index, std::move(frame), age);
   } else {
@@ -56,6 +63,7 @@ void OwnedSet::forget(PageIndex index) {
   if (away(index)) away_[index] = false;
   copies_.release(index);
   pushes_.cancel(index);
+  owner_.leftovers_.erase(id_, index);
   fetches_.supersede(index);
 }
 
@@ -107,6 +115,11 @@ void OwnedSet::maintain() {
   copies_.renew_leases(pushes_.in_flight());
 }
 
+Frame OwnedSet::held(PageIndex index) {
+  const Frame frame = pushes_.held(index);
+  return frame ? frame : owner_.leftovers_.take(id_, index);
+}
+
 Fetches::Whereabouts OwnedSet::locate(PageIndex index, Urgency /*urgency*/) {
   return {.copy = copies_.usable(index)};
 }
@@ -139,8 +152,12 @@ void OwnedSet::earn(size_t pages) {
   owner_.refill().wake(*this);
 }
 
+bool OwnedSet::has_place(PageIndex index) const {
+  return copies_.usable(index) || pushes_.holds(index) || owner_.leftovers_.holds(id_, index);
+}
+
 bool OwnedSet::is_hole(PageIndex index) const {
-  return away(index) && !copies_.usable(index) && !pushes_.holds(index) && !fetches_.pending(index);
+  return away(index) && !has_place(index) && !fetches_.pending(index);
 }
 
 bool OwnedSet::refill_some(size_t pages) {

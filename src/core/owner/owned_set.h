@@ -9,7 +9,7 @@ namespace pagelend {
 class Owner;
 
 /// A private set. A page is away from its eviction until it is next fetched, and a hole while it is
-/// away and no lender has it.
+/// away and on disk only.
 class OwnedSet : public PrivateSet, Fetches::Locator, Pushes::Listener, Refill::Source {
  public:
   OwnedSet(Owner& owner, const SetId& id, Backing& backing);
@@ -22,6 +22,9 @@ class OwnedSet : public PrivateSet, Fetches::Locator, Pushes::Listener, Refill::
   void on_disk(PageIndex first, PageIndex count) override;
   void forget(PageIndex index) override;
 
+  /// Pushes a page that is away, unless no lender would take it.
+  void place(PageIndex index, Frame frame, Age age);
+
   /// News from lenders.
   void returned(const Peer& lender, const PushPages::Page& page, Bytes encrypted);
   void dropped(const Peer& lender, std::span<const PageIndex> pages);
@@ -33,7 +36,7 @@ class OwnedSet : public PrivateSet, Fetches::Locator, Pushes::Listener, Refill::
   size_t lent_pages() const { return copies_.size(); }
 
  private:
-  Frame held(PageIndex index) override { return pushes_.held(index); }
+  Frame held(PageIndex index) override;
   Fetches::Whereabouts locate(PageIndex index, Urgency urgency) override;
   void failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) override;
   void arrived(PageIndex index, const Fetched& fetched, Urgency urgency) override;
@@ -51,6 +54,7 @@ class OwnedSet : public PrivateSet, Fetches::Locator, Pushes::Listener, Refill::
   void earn(size_t pages);
 
   bool away(PageIndex index) const { return index < away_.size() && away_[index]; }
+  bool has_place(PageIndex index) const;
   bool is_hole(PageIndex index) const;
 
   Owner& owner_;

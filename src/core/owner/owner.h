@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/owner/leftovers.h"
 #include "core/owner/page_set.h"
 #include "core/owner/refill.h"
 
@@ -32,6 +33,7 @@ class Owner : public SetOpener {
 
   Borrowing borrowing_;
   Refill refill_;
+  Leftovers leftovers_;
   PageCipher& cipher_;
   Duration epoch_;
   std::map<SetId, OwnedSet*> sets_;

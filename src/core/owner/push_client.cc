@@ -26,6 +26,8 @@ PushClient::PushClient(Context& context, Links& links)
       }) {
   context.router.on<PushedPages>(
       [this](const Peer& from, const PushedPages& reply, Bytes) { receive(from, reply); });
+  context.router.on<RoomGranted>(
+      [this](const Peer& from, const RoomGranted& reply, Bytes) { receive(from, reply); });
   links.listeners.emplace_back([this](const Peer& lender, Health) {
     give_up([&](const Push& push) { return push.lender == lender; });
   });
@@ -44,15 +46,27 @@ void PushClient::leave(Pusher& pusher) {
 }
 
 Ticket PushClient::send(Pusher& pusher, const Peer& lender, PushPages& push, Bytes encrypted) {
-  if (++last_ticket_ == 0) ++last_ticket_;
-  push.ticket = last_ticket_;
-  pushes_[push.ticket] = {&pusher, lender, push.pages.size(), context_.now()};
-  window_.sent(push.pages.size());
+  push.ticket = begin(pusher, lender, push.pages.size());
   releases_.flush(lender, push.set);
   context_.router.send(lender, push, std::span(&encrypted, 1));
+  return push.ticket;
+}
+
+Ticket PushClient::ask(Pusher& pusher, const Peer& lender, size_t pages) {
+  const AskRoom ask{begin(pusher, lender, 0),
+                    static_cast<uint8_t>(std::min(pages, AskRoom::kMaxPages))};
+  context_.router.send(lender, ask);
+  return ask.ticket;
+}
+
+Ticket PushClient::begin(Pusher& pusher, const Peer& lender, size_t pages) {
+  if (++last_ticket_ == 0) ++last_ticket_;
+  pushes_[last_ticket_] = {&pusher, lender, pages, context_.now()};
+  window_.sent(pages);
+  pages_in_flight_ += pages;
   links_.asked(lender);
   expire_.no_later_than(context_.now() + kPatiences * links_.patience(lender));
-  return push.ticket;
+  return last_ticket_;
 }
 
 void PushClient::give_turns() {
@@ -82,6 +96,13 @@ void PushClient::receive(const Peer& from, const PushedPages& reply) {
   finish(push, accepted);
 }
 
+void PushClient::receive(const Peer& from, const RoomGranted& reply) {
+  links_.heard(from, reply.room, 0);
+  const auto ask = pushes_.find(reply.ticket);
+  if (ask == pushes_.end() || ask->second.lender != from || ask->second.pages > 0) return;
+  finish(ask, reply.pages);
+}
+
 void PushClient::give_up(const std::function<bool(const Push&)>& hopeless) {
   for (auto push = pushes_.begin(); push != pushes_.end();) {
     const auto each = push++;
@@ -94,6 +115,7 @@ void PushClient::give_up(const std::function<bool(const Push&)>& hopeless) {
 void PushClient::finish(Pushes::iterator push, uint8_t accepted) {
   const auto finished = pushes_.extract(push);
   window_.finished(finished.mapped().pages);
+  pages_in_flight_ -= finished.mapped().pages;
   if (Pusher* pusher = finished.mapped().pusher) pusher->answered(finished.key(), accepted);
   if (!waiting_.empty()) turns_.soon();
   if (pushes_.empty()) expire_.cancel();

@@ -31,6 +31,9 @@ class PushClient {
   /// The pusher hears nothing more.
   void leave(Pusher& pusher);
   Ticket send(Pusher& pusher, const Peer& lender, PushPages& push, Bytes encrypted);
+  /// Asks for room. It is answered like a push, but `accepted` counts the pages granted.
+  Ticket ask(Pusher& pusher, const Peer& lender, size_t pages);
+  size_t pages_in_flight() const { return pages_in_flight_; }
 
   /// Tells the lender, soon, that its copy is of no more use. It never overtakes a later push.
   void release(const Peer& lender, const SetId& set, PageIndex index) {
@@ -47,8 +50,10 @@ class PushClient {
   };
   using Pushes = std::map<Ticket, Push>;
 
+  Ticket begin(Pusher& pusher, const Peer& lender, size_t pages);
   void give_turns();
   void receive(const Peer& from, const PushedPages& reply);
+  void receive(const Peer& from, const RoomGranted& reply);
   void give_up(const std::function<bool(const Push&)>& hopeless);
   void finish(Pushes::iterator push, uint8_t accepted);
 
@@ -56,6 +61,7 @@ class PushClient {
   Links& links_;
   Window window_;
   Pushes pushes_;
+  size_t pages_in_flight_ = 0;
   Ticket last_ticket_ = 0;
   std::deque<Pusher*> waiting_;
   PageLists<ReleasePages> releases_;

@@ -37,15 +37,18 @@ bool Pushes::push_some() {
   std::optional<Peer> lender;
   auto next = waiting_.lower_bound(cursor_);
   while (!lender) {
-    if (waiting_.empty()) return false;
+    if (waiting_.empty()) {
+      questions_ = 0;
+      return false;
+    }
     if (next == waiting_.end()) next = waiting_.begin();
     lender = choose_lender(next);
     if (lender) break;
-    // A reply may bring new credit.
-    if (!flights_.empty() && borrowing_.placement.would_place(next->second.age)) return false;
+    if (ask_for_room(next->second.age)) return false;
     ++borrowing_.counters.not_placed;
     next = waiting_.erase(next);
   }
+  questions_ = 0;
   const PageIndex run = next->first / kRunPages;
   last_extent_ = {next->first / borrowing_.extent_pages, *lender};
   const size_t each = borrowing_.memory.page_bytes() + kTagBytes;
@@ -72,7 +75,9 @@ std::optional<Peer> Pushes::choose_lender(Pages::iterator first) {
       spend(last_extent_->second, page.age)) {
     return last_extent_->second;
   }
-  std::optional<Peer> lender = listener_.lender_of_run(index);
+  // In a full cluster, following neighbours would displace pages while earned places lie empty.
+  std::optional<Peer> lender;
+  if (!borrowing_.placement.full()) lender = listener_.lender_of_run(index);
   if (lender && spend(*lender, page.age)) return lender;
   const auto neighbours = std::distance(first, waiting_.upper_bound(index | (kRunPages - 1)));
   for (uint8_t draws = 0; draws < kMaxTries; ++draws) {
@@ -82,12 +87,26 @@ std::optional<Peer> Pushes::choose_lender(Pages::iterator first) {
   return std::nullopt;
 }
 
+bool Pushes::ask_for_room(Age age) {
+  if (question_) return true;
+  const auto lender = questions_ < kMaxTries ? borrowing_.placement.draw_to_ask(age) : std::nullopt;
+  if (!lender) return false;
+  ++questions_;
+  question_ = {borrowing_.pushes.ask(*this, *lender, waiting_.size()), *lender};
+  return true;
+}
+
 bool Pushes::spend(const Peer& lender, Age age) {
   return borrowing_.links.health(lender) == Health::answering &&
          borrowing_.placement.spend(lender, age);
 }
 
 void Pushes::answered(Ticket ticket, uint8_t accepted) {
+  if (question_ && question_->first == ticket) {
+    borrowing_.placement.granted(question_->second, accepted);
+    question_.reset();
+    return borrowing_.pushes.wake(*this);
+  }
   const Flight flight = std::move(flights_.extract(ticket).mapped());
   for (size_t i = 0; i < flight.pages.size(); ++i) {
     const auto found = sent_.find(flight.pages[i].index);

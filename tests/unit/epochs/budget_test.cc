@@ -67,6 +67,20 @@ TEST_F(Budgets, DemandEarnsALargerShareOfTheNextEpoch) {
   EXPECT_GT(spend_all(9), 3900);
 }
 
+TEST_F(Budgets, ANodeWithoutCreditAsksAndMaySpendItsGrantAtOnceOnly) {
+  lend({8000});
+  const Peer lender = cluster_[0].host.peer();
+  spend_all(9);
+  EXPECT_EQ(placement(9).draw_to_ask(kYoung), lender);
+  placement(9).granted(lender, 30);
+  EXPECT_EQ(spend_all(9), 30);
+  placement(9).granted(lender, 30);
+  cluster_.world.run_for(5ms);
+  cluster_[9].host.turn([&] { EXPECT_EQ(spend_all(9), 0); });
+  placement(9).granted(lender, 0);
+  EXPECT_FALSE(placement(9).draw_to_ask(kYoung));
+}
+
 TEST_F(Budgets, AFreedCopyEarnsOnePlace) {
   lend({8000});
   spend_all(9);

@@ -142,8 +142,8 @@ TEST_F(HandOver, AnHeirThatWakesUpLateGivesWayAndJoinsAgain) {
   cluster_[0].host.resume();
   EXPECT_EQ(run(1), R"(
 4.0 node 0 asks to join
-4.1 node 2 polls as the heir
-4.1 node 2 plans for 6 nodes, heir 0
+4.0 node 2 polls as the heir
+4.0 node 2 plans for 6 nodes, heir 0
 )");
 }
 

@@ -29,14 +29,26 @@ class Offers : public testing::Test, private Residence {
     return faults;
   }
 
-  /// An epoch in which node 1 wants far more memory than there is.
-  void press() {
-    for (int page = 0; page < 20'000; ++page) {
+  void want(int pages) {
+    for (int page = 0; page < pages; ++page) {
       Placement& placement = cluster_[1].epochs.placement();
       if (const auto lender = placement.draw(1, 10)) placement.spend(*lender, 10);
     }
+  }
+
+  /// An epoch in which node 1 wants far more memory than there is.
+  void press() {
+    want(20'000);
     while (node_.memory.free() > 0) host_a_page();
     run(1);
+  }
+
+  void end_job() {
+    node_.host.turn([this] {
+      for (uint64_t key = 0; key < uses_.size(); ++key) {
+        if (uses_[key].resident == 1) evict({&key, 1});
+      }
+    });
   }
 
   void host_a_page() {
@@ -71,13 +83,44 @@ TEST_F(Offers, AGrowingJobTakesTheOfferBackAtOnceAndReturnsWhatItDoesNotUse) {
 }
 
 TEST_F(Offers, MemoryThatAJobHasLeftIsOfferedSlowly) {
-  node_.memory.force_charge(node_.memory.usable());
+  cluster_[1].memory.cap_hosted(EpochCluster::kPages);
+  use(4000);
+  run(8);
+  EXPECT_GT(node_.lender.room(), 4000);
+  end_job();
+  EXPECT_EQ(node_.lender.room(), 0);
   run(2);
-  node_.memory.release(node_.memory.usable());
-  run(1);
-  EXPECT_LT(node_.epochs.weight(), node_.memory.usable() * 8 / 10);
-  run(4);
+  EXPECT_EQ(node_.epochs.weight(), 0);
+  run(3);
   EXPECT_GT(node_.epochs.weight(), node_.memory.usable() * 9 / 10);
+}
+
+TEST_F(Offers, InAShortageItIsOfferedAtOnceUntilTheNextJobGrows) {
+  use(8000);
+  run(3);
+  end_job();
+  run(1);
+  EXPECT_EQ(node_.epochs.weight(), node_.memory.limit());
+  use(1000);
+  EXPECT_EQ(node_.lender.room(), 0);
+}
+
+TEST_F(Offers, EpochsAreCutShortWhileWantedMemoryIsInFluxButNotWhenItIsSimplyTaken) {
+  const auto plans_in_press = [this] {
+    const uint64_t before = node_.epochs.counters().plans;
+    for (int step = 0; step < 16; ++step) {
+      want(1000);
+      cluster_.world.run_for(kEpoch / 8);
+    }
+    return node_.epochs.counters().plans - before;
+  };
+  use(4000);
+  while (node_.memory.free() > 0) host_a_page();
+  run(8);
+  plans_in_press();  // Brings the first cutoff.
+  EXPECT_EQ(plans_in_press(), 2);
+  end_job();
+  EXPECT_GE(plans_in_press(), 4);
 }
 
 TEST_F(Offers, MemoryForAComingJobIsHeldBackForAsLongAsPromised) {

@@ -35,10 +35,12 @@ class InTurn : public Placement {
   void silent(const Peer& lender) override { unusable_.insert(lender); }
   void freed(const Peer& lender, size_t pages) override { freed_at[lender] += pages; }
   bool scarce() const override { return is_scarce; }
+  bool full() const override { return is_full; }
 
   std::vector<Peer> lenders;
   std::map<Peer, size_t> freed_at;
   bool is_scarce = false;
+  bool is_full = false;
 
  private:
   std::set<Peer> unusable_;

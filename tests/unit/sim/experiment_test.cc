@@ -25,6 +25,19 @@ TEST(Placement, BeatsRandomWhereIdlenessIsSkewed) {
   EXPECT_LT(disk_reads("pagelend", traffic), disk_reads("random", traffic) / 5);
 }
 
+TEST(Placement, IsWithinATenthOfExactLruWhenDemandExceedsIdleMemory) {
+  const Traffic traffic = make_traffic("uniform", {.nodes = 10, .demand = 1.2});
+  EXPECT_LT(disk_reads("pagelend", traffic), 1.1 * disk_reads("exact-lru", traffic));
+}
+
+TEST(Placement, WastesFewPushesWhereIdlenessMovesAndIsEnough) {
+  const Traffic traffic = make_traffic("moving", {.nodes = 60, .node_pages = 2048, .demand = 0.4});
+  const nlohmann::json counts = measure("pagelend", traffic, 500ms, 1)["measured"];
+  const double wasted =
+      counts["refused"].get<double>() + counts["dropped_within_epoch"].get<double>();
+  EXPECT_LT(wasted, 0.02 * counts["accepted"].get<double>());
+}
+
 TEST(Placement, BeatsExactLruOnALoop) {
   const Traffic traffic = make_traffic("loop", {.nodes = 20, .node_pages = 1024, .demand = 2});
   EXPECT_LT(disk_reads("pagelend", traffic), 0.8 * disk_reads("exact-lru", traffic));

@@ -1,0 +1,39 @@
+#include "small_cluster.h"
+
+namespace pagelend::test {
+namespace {
+
+using Room = SmallCluster;
+
+TEST(Reservations, TogetherNeverExceedTheRoomAndLapse) {
+  const auto owner = [](sim::NodeIndex node) { return Peer{sim::address_of(node)}; };
+  Reservations reservations;
+  const Time now{};
+  EXPECT_EQ(reservations.grant(owner(1), 64, 100, now), 64);
+  EXPECT_EQ(reservations.grant(owner(2), 64, 100, now), 36);
+  EXPECT_EQ(reservations.grant(owner(3), 64, 100, now), 0);
+  reservations.used(owner(1), 60);
+  EXPECT_EQ(reservations.grant(owner(3), 64, 50, now), 10);
+  EXPECT_EQ(reservations.grant(owner(4), 64, 50, now + 10ms), 50);
+}
+
+TEST(Reservations, FitALinksQueueHoweverManyAsk) {
+  Reservations reservations;
+  size_t granted = 0;
+  for (sim::NodeIndex node = 0; node < 800; ++node) {
+    granted += reservations.grant(Peer{sim::address_of(node)}, 64, 1'000'000, Time{});
+  }
+  EXPECT_GT(granted, 64);
+  EXPECT_LT(granted * kPageBytes, sim::NetworkConditions().queue_bytes / 2);
+}
+
+TEST_F(Room, AClosedLenderStillTakesWhatWasSentButAsksForNoMore) {
+  placement.lenders.resize(1);
+  lenders[0]->lender.set_terms({.intake = 0, .latecomers_above = kPages - 10});
+  lend(16);
+  EXPECT_EQ(hosted(), 10);
+  EXPECT_FALSE(placement.would_place(0));
+}
+
+}  // namespace
+}  // namespace pagelend::test
