@@ -1,10 +1,13 @@
 #include "agent/files.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
+#include "agent/anchors.h"
 #include "agent/link.h"
 
 namespace pagelend::agent {
@@ -65,8 +68,12 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
   if (has_tail && is_locked(fd)) {
     return note("a locked file that is mapped past its end could not be paged");
   }
+  if (is_on_untrusted_overlay(fd)) {
+    return note("a mapped file on overlayfs could not be paged without PAGELEND_TRUST_OVERLAYS=1");
+  }
+  if (!anchor(mapping, fd)) return note("a process has mapped too many files to page them all");
   const Link::Received answer = offer(fd, has_tail);
-  if (answer.message.kind != job::Kind::accepted) return;
+  if (answer.message.kind != job::Kind::accepted) return release_anchors(mapping);
   if (has_tail) {
     sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ,
         (shared ? MAP_SHARED : MAP_PRIVATE) | MAP_FIXED, answer.fd, offset + range.bytes());
@@ -88,6 +95,12 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
                                                  MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
     return moved ? 0 : sys(SYS_munmap, spare, from.bytes());
   });
+}
+
+bool is_on_untrusted_overlay(int fd) {
+  struct statfs system{};
+  return !membership.trusts_overlays &&
+         (failed(sys(SYS_fstatfs, fd, &system)) || system.f_type == OVERLAYFS_SUPER_MAGIC);
 }
 
 void unpage_files(const Session& session, Range range) {

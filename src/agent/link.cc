@@ -45,6 +45,8 @@ bool Membership::read(char** environment) {
     return false;
   }
   token = {hexadecimal(value_of(token_entry)), hexadecimal(value_of(token_entry) + 16)};
+  const char* trust = find_entry(environment, "PAGELEND_TRUST_OVERLAYS");
+  trusts_overlays = trust != nullptr && std::strcmp(value_of(trust), "1") == 0;
   return true;
 }
 

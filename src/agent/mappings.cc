@@ -1,5 +1,6 @@
 #include <sys/mman.h>
 
+#include "agent/anchors.h"
 #include "agent/files.h"
 #include "agent/hooks.h"
 
@@ -61,6 +62,7 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
   const long start =
       (flags & MAP_FIXED) != 0 ? session.change_layout(pages_at(address, bytes), {}, map) : map();
   if (failed(start)) return start;
+  release_anchors(pages_at(start, bytes));
   if (anonymous) return page_anonymous(session, pages_at(start, bytes), flags);
   if (read_only_file) {
     page_file(session, pages_at(start, bytes), fd, offset, (flags & MAP_TYPE) != MAP_PRIVATE);
@@ -74,8 +76,12 @@ void on_thread_stack(uintptr_t top) {
 }
 
 long on_munmap(uintptr_t address, size_t bytes) {
-  return Session().change_layout(pages_at(address, bytes), {},
-                                 [&] { return sys(SYS_munmap, address, bytes); });
+  const Session session;
+  const Range range = pages_at(address, bytes);
+  const long result =
+      session.change_layout(range, {}, [&] { return sys(SYS_munmap, address, bytes); });
+  if (!failed(result)) release_anchors(range);
+  return result;
 }
 
 long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
@@ -87,6 +93,7 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
     return sys(SYS_mremap, address, bytes, new_bytes, flags, target);
   });
   if (failed(start)) return start;
+  move_anchor(from, pages_at(start, new_bytes), (flags & MREMAP_DONTUNMAP) != 0);
   const Range added{start + from.bytes(), pages_at(start, new_bytes).end};
   if (!added.empty()) session.call(Kind::grow, added);
   return start;

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
+#include "agent/anchors.h"
 #include "agent/libc.h"
 #include "agent/protocol.h"
 #include "agent/raw_calls.h"
@@ -49,6 +50,7 @@ void attach_program() {
   if (failed(memory)) give_up("it has no address space left");
   advise(pages_at(memory, sizeof(Process)), MADV_WIPEONFORK);
   process = reinterpret_cast<Process*>(memory);
+  reserve_anchors();
   makes_raw_calls = program_has_raw_memory_call();
   advise({round_down(reinterpret_cast<uintptr_t>(__bss_start), kHalfBytes),
           round_up(reinterpret_cast<uintptr_t>(_end), kHalfBytes)},

@@ -8,6 +8,7 @@
 #include <bit>
 #include <optional>
 
+#include "agent/files.h"
 #include "agent/guards.h"
 #include "agent/libc.h"
 #include "agent/link.h"
@@ -59,7 +60,8 @@ Imported import(int fd, const struct stat& file, Range buffer, off_t offset) {
   const Range whole{round_up(buffer.start + 1, kHalfBytes), round_down(buffer.end - 1, kHalfBytes)};
   const uint64_t position = offset + (whole.start - buffer.start);
   const uint64_t identity = file.st_ino ^ (file.st_dev << 40U) ^ (file.st_ctim.tv_nsec << 20U);
-  if (declined == identity || !read_fully(fd, {buffer.start, buffer.start + 1}, offset) ||
+  if (declined == identity || is_on_untrusted_overlay(fd) ||
+      !read_fully(fd, {buffer.start, buffer.start + 1}, offset) ||
       !read_fully(fd, {buffer.end - 1, buffer.end},
                   static_cast<off_t>(offset + buffer.bytes() - 1))) {
     return {};

@@ -1,5 +1,7 @@
 // Things that programs do with mapped files.
 
+#include <sys/file.h>
+
 #include <csignal>
 #include <thread>
 
@@ -94,6 +96,34 @@ SCENARIO(locks_outlast_a_mapping) {
     lock.l_type = F_WRLCK;
     EXPECT(fcntl(file, F_OFD_GETLK, &lock) == 0 && lock.l_type == F_RDLCK);
   }
+}
+
+SCENARIO(a_mapping_keeps_its_flock) {
+  close(make_file("locked", kOverflow, 4));
+  const auto is_locked = [] {
+    const int other = open("locked", O_RDONLY);
+    const bool refused = flock(other, LOCK_EX | LOCK_NB) != 0;
+    close(other);
+    return refused;
+  };
+  const auto map_locked = [](bool locks_first) {
+    const int file = open("locked", O_RDONLY);
+    EXPECT(!locks_first || flock(file, LOCK_SH) == 0);
+    char* mapped = map(kOverflow, PROT_READ, MAP_SHARED, file);
+    EXPECT(flock(file, LOCK_SH) == 0 && close(file) == 0);
+    return mapped;
+  };
+  char* mapped = map_locked(true);
+  EXPECT(holds(mapped, kOverflow, 4) && (!is_job() || resident_bytes() < 24 * kMiB) && is_locked());
+  EXPECT(munmap(mapped + kMiB, kMiB) == 0 && munmap(mapped, kMiB) == 0 && is_locked());
+  EXPECT(munmap(mapped + 2 * kMiB, kOverflow - 2 * kMiB) == 0 && !is_locked());
+
+  mapped = map_locked(false);
+  void* moved = mremap(mapped, kOverflow, 2 * kOverflow, MREMAP_MAYMOVE);
+  EXPECT(moved != MAP_FAILED && is_locked());
+  const pid_t child = start_child(pause);
+  EXPECT(mmap(moved, 2 * kOverflow, PROT_NONE, kAnonymous | MAP_FIXED, -1, 0) == moved);
+  EXPECT(is_locked() && kill(child, SIGKILL) == 0 && status_of(child) != 0 && !is_locked());
 }
 
 SCENARIO(file_is_truncated) {

@@ -98,7 +98,8 @@ for at in range(start, start + 2**30, 2**24):
     threading.Thread(target=libc.strlen, args=[ctypes.c_void_p(at)]).start()
 """
     big = f"/proc/{server.pid}/root{work}/overlay/big"
-    victim = subprocess.Popen(site.job(0, [sys.executable, "-c", script, big]))
+    trusting = {**os.environ, "PAGELEND_TRUST_OVERLAYS": "1"}
+    victim = subprocess.Popen(site.job(0, [sys.executable, "-c", script, big]), env=trusting)
     try:
         assert server.stdout.readline().startswith("hung")
         job = site.job(0, [sys.executable, "-c", WAYS["map"], work / "index"])
