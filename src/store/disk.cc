@@ -99,6 +99,12 @@ bool Disk::has_room_for_bulk() const {
 // Requests wait out their latency side by side, and then move their bytes one after another.
 void Disk::start(Queue& from, Queue::iterator request) {
   running_.splice(running_.end(), from, request);
+  if (request->precedence && request->precedence->withdrawn) {
+    request->transferred = true;
+    request->error = std::make_error_code(std::errc::operation_canceled);
+    finish_.soon();
+    return;
+  }
   count(*request);
   request->bulk = !request->urgent_read();
   if (request->bulk) {
@@ -170,7 +176,7 @@ void Disk::finish_due() {
       --bulk_requests_;
       bulk_bytes_ -= request->payload();
     }
-    if (request->error) ++counters_.errors;
+    if (request->error && request->error != std::errc::operation_canceled) ++counters_.errors;
     finished.splice(finished.end(), running_, request);
   }
   start_waiting();

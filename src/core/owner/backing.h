@@ -12,6 +12,8 @@ namespace pagelend {
 /// looks at this each time it picks one, so a fault can promote a read that it finds queued.
 struct Precedence {
   bool urgent = false;
+  /// Nobody wants this read any more. Unless it has started, it may fail and cost nothing.
+  bool withdrawn = false;
 };
 
 struct PageRead {

@@ -20,6 +20,12 @@ void DiskReads::read(PageIndex index, bool urgent) {
   start_.soon();
 }
 
+void DiskReads::cancel(PageIndex index) {
+  const auto page = wanted_.extract(index);
+  if (page.empty()) return;
+  if (Request* request = page.mapped().request.get()) request->withdrawn = --request->wanted == 0;
+}
+
 void DiskReads::start_requests() {
   std::vector<PageIndex> fresh = std::exchange(fresh_, {});
   std::ranges::sort(fresh);
@@ -38,7 +44,8 @@ void DiskReads::start_requests() {
 }
 
 void DiskReads::start_request(std::span<const PageIndex> indexes) {
-  const auto request = std::make_shared<Precedence>();
+  const auto request = std::make_shared<Request>();
+  request->wanted = indexes.size();
   std::vector<PageRead> pages;
   for (const PageIndex index : indexes) {
     Wanted& wanted = wanted_.at(index);

@@ -19,13 +19,16 @@ class DiskReads {
   /// The caller has charged memory for the page.
   void read(PageIndex index, bool urgent);
   /// No read that has begun is reported for this page.
-  void cancel(PageIndex index) { wanted_.erase(index); }
+  void cancel(PageIndex index);
 
  private:
+  struct Request : Precedence {
+    size_t wanted = 0;
+  };
   struct Wanted {
     bool urgent = false;
     /// Null until the page is part of a request.
-    std::shared_ptr<Precedence> request;
+    std::shared_ptr<Request> request;
   };
 
   void start_requests();

@@ -13,7 +13,8 @@ namespace pagelend {
 /// at the latest; whichever answers first wins.
 class Fetches : FetchClient::Asker {
  public:
-  static constexpr Duration kDeadline = 40ms;
+  /// A read that turns out needless is withdrawn, so the disk gets no more than it has room for.
+  static constexpr Duration kDeadline = 13ms;
 
   /// An encrypted copy on a lender.
   struct Copy {

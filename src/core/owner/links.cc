@@ -6,12 +6,13 @@ namespace pagelend {
 namespace {
 
 constexpr Duration kMinInterval = 3ms;
-constexpr Duration kMaxInterval = 13ms;  // Three of them fit in a fault's deadline.
+constexpr Duration kMaxInterval = 13ms;
 constexpr uint8_t kProbesToSilent = 3;
 constexpr uint8_t kProbesToLost = 7;
 constexpr uint8_t kProbesToBackOff = 11;
 /// When this many peers answer late within kSlowWithin, the network or this machine is congested,
-/// and taking them for silent would only flood the disk. An answer after kLongestDelay was a pause.
+/// and taking them for silent would send every fault to the disk, not only the late ones. An answer
+/// after kLongestDelay was a pause.
 constexpr size_t kSlowPeers = 4;
 constexpr Duration kSlowWithin = 500ms;
 constexpr Duration kCongestedFor = 1s;

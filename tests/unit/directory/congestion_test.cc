@@ -29,14 +29,16 @@ class Congestion : public ReadingCluster {
   }
 };
 
-TEST_F(Congestion, ManyLateLendersDoNotFloodTheDiskAndDeathsAreSeenQuicklyAgainAfterwards) {
+TEST_F(Congestion, ManyLateLendersCostOneReadForEachLateFaultAndDoNotDelayTheDiskAfterADeath) {
   stutter(8, 16);
   const uint64_t before = pages_read();
+  const uint64_t late_before = tally.waited_long;
   stutter(8, 200);
-  EXPECT_EQ(pages_read(), before);
-  EXPECT_LE(wait_for_dead(1), 41ms);
+  EXPECT_EQ(pages_read() - before, tally.waited_long - late_before);
+  EXPECT_LE(pages_read() - before, 200);
+  EXPECT_LT(wait_for_dead(1), 15ms);
   world.run_for(3s);
-  EXPECT_LT(wait_for_dead(2), 15ms);
+  EXPECT_LT(wait_for_dead(2), 10ms);
 }
 
 TEST_F(Congestion, AFewLendersThatStutterDoNotSlowTheNoticeOfADeath) {

@@ -35,6 +35,7 @@ class FakeContent final : public SharedContent {
 struct Tally {
   uint64_t faults = 0;
   uint64_t from_disk = 0;
+  uint64_t waited_long = 0;
   Duration longest_before_disk{};
 };
 
@@ -62,11 +63,13 @@ struct Node {
     next.soon();
   }
   void fetch(PageIndex index, Urgency urgency, std::function<void()> then) {
-    set->fetch(index, urgency, [this, index, then = std::move(then)](const Fetched& page) {
+    const Time late = host.context().now() + 13ms;
+    set->fetch(index, urgency, [this, index, late, then = std::move(then)](const Fetched& page) {
       ASSERT_FALSE(page.bytes.empty());
       ASSERT_EQ(sim::content_of(page.bytes), sim::FakeFile(1).at(index));
       ++tally.faults;
       tally.from_disk += page.outcome == Outcome::disk ? 1 : 0;
+      tally.waited_long += host.context().now() >= late ? 1 : 0;
       tally.longest_before_disk = std::max(tally.longest_before_disk, page.before_disk);
       then();
     });

@@ -78,7 +78,22 @@ TEST_F(Fetch, ALenderThatAnswersOnlyProbesCostsTheDeadline) {
   world.network.filter = [](const sim::Packet& packet) { return !packet.as<FetchedPages>(); };
   const Result result = fetch(0);
   EXPECT_EQ(result.outcome, Outcome::disk);
-  EXPECT_LE(result.before_disk, 40ms);
+  EXPECT_LT(result.before_disk, 15ms);
+}
+
+TEST_F(Fetch, AReadIsWithdrawnOnceLendersHaveSentAllItsPages) {
+  lend(2);
+  const Precedence* read = nullptr;
+  backing.on_read = [&](auto, const Precedence& precedence) { read = &precedence; };
+  holder()->host.pause();
+  for (const PageIndex index : {0U, 1U}) set->fetch(index, Urgency::fault, [](auto&) {});
+  world.run_for(10ms);
+  ASSERT_NE(read, nullptr);
+  set->forget(0);
+  EXPECT_FALSE(read->withdrawn);
+  holder()->host.resume();
+  world.run_for(1ms);
+  EXPECT_TRUE(read->withdrawn);
 }
 
 TEST_F(Fetch, OneLostPacketDoesNotReachTheDisk) {

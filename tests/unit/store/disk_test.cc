@@ -47,6 +47,14 @@ TEST_F(DiskTest, BackgroundBatchesReachTheSequentialSpeedAndNoMore) {
   EXPECT_LE(took, 1020ms);
 }
 
+TEST_F(DiskTest, WithdrawnReadsThatHaveNotStartedCostNothing) {
+  for (int i = 0; i < 100; ++i) submit(Kind::read, kPageBytes, urgent);
+  urgent->withdrawn = true;
+  EXPECT_LT(drain(), 9ms);
+  EXPECT_EQ(disk.counters().reads, 4);
+  EXPECT_EQ(disk.counters().errors, 0);
+}
+
 TEST_F(DiskTest, ASyncIsARequest) {
   submit(Kind::sync, 0, nullptr);
   EXPECT_EQ(drain(), 8ms);
