@@ -14,6 +14,7 @@
 #include "node/headroom.h"
 #include "node/service_manager.h"
 #include "os/descriptor_limit.h"
+#include "os/time_slice.h"
 
 namespace pagelend {
 namespace {
@@ -26,6 +27,7 @@ Fd prepare_process() {
   spdlog::set_pattern("%Y-%m-%d %T.%e %l: %v");
 
   raise_descriptor_limit();
+  ask_for_short_time_slices();
   (void)std::signal(SIGPIPE, SIG_IGN);
   (void)std::signal(SIGHUP, SIG_IGN);
   (void)std::signal(SIGXFSZ, SIG_IGN);
