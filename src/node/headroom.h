@@ -15,9 +15,14 @@ class Headroom {
  private:
   void look();
 
+  Timers& timers_;
   Memory& memory_;
   MachineMemory machine_;
   uint64_t keep_free_bytes_;
+  /// While a program's demand rises quickly.
+  Time hurry_until_{};
+  /// Hosted pages whose memory has been freed.
+  size_t doomed_ = 0;
   Timer look_;
 };
 

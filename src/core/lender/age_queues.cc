@@ -25,6 +25,11 @@ void AgeQueues::remove(Arena::Cell cell, Time now) {
   counter_.remove(link.stamp, now);
 }
 
+void AgeQueues::move(Arena::Cell from, Arena::Cell to) {
+  const Link link = links_[kAgeBuckets + to] = links_[kAgeBuckets + from];
+  links_[link.previous].next = links_[link.next].previous = kAgeBuckets + to;
+}
+
 std::optional<Arena::Cell> AgeQueues::oldest(Time now) const {
   std::optional<Arena::Cell> cell;
   Duration longest = -1ns;

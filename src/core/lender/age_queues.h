@@ -16,6 +16,8 @@ class AgeQueues {
 
   void add(Arena::Cell cell, Age age, Time now);
   void remove(Arena::Cell cell, Time now);
+  /// `to` has been removed, and takes the place of `from`.
+  void move(Arena::Cell from, Arena::Cell to);
 
   std::optional<Arena::Cell> oldest(Time now) const;
   Age age(Arena::Cell cell, Time now) const {

@@ -3,21 +3,12 @@
 #include "core/base/check.h"
 
 namespace pagelend {
-namespace {
-
-constexpr size_t kOfferedAtOnce = 256;
-constexpr Duration kOfferDelay = 20ms;
-
-}  // namespace
 
 HostedPages::HostedPages(Timers& timers, Memory& memory)
     : timers_(timers),
       memory_(memory),
-      arena_(memory.limit(), memory.page_bytes()),
-      offer_to_kernel_(timers, [this] {
-        arena_.let_kernel_take(written_);
-        written_.clear();
-      }) {}
+      arena_(timers, memory.limit(), memory.page_bytes(),
+             [this](Arena::Cell from, Arena::Cell to) { moved(from, to); }) {}
 
 void HostedPages::put(const Key& key, Bytes encrypted, Age age) {
   PL_CHECK(encrypted.size() == memory_.page_bytes() + kTagBytes);
@@ -25,11 +16,8 @@ void HostedPages::put(const Key& key, Bytes encrypted, Age age) {
   if (old) queues_.remove(*old, timers_.now());
   const Arena::Cell cell = old ? *old : add(key);
   queues_.add(cell, age, timers_.now());
-  std::memcpy(arena_.bytes(cell).data(), encrypted.data(), memory_.page_bytes());
+  arena_.write(cell, encrypted);
   std::memcpy(pages_[cell].tag.data(), encrypted.last(kTagBytes).data(), kTagBytes);
-  written_.push_back(cell);
-  offer_to_kernel_.no_later_than(timers_.now() +
-                                 (written_.size() < kOfferedAtOnce ? kOfferDelay : 0ms));
 }
 
 std::optional<HostedPages::Encrypted> HostedPages::get(const Key& key) {
@@ -61,10 +49,18 @@ bool HostedPages::erase_some(const SetId& set, size_t pages) {
 std::optional<std::pair<HostedPages::Key, Age>> HostedPages::oldest() const {
   const std::optional<Arena::Cell> cell = queues_.oldest(timers_.now());
   if (!cell) return std::nullopt;
-  const Page& page = pages_[*cell];
+  return std::pair(key_of(*cell), queues_.age(*cell, timers_.now()));
+}
+
+std::optional<HostedPages::Key> HostedPages::outermost() {
+  const std::optional<Arena::Cell> cell = arena_.last();
+  return cell ? std::optional(key_of(*cell)) : std::nullopt;
+}
+
+HostedPages::Key HostedPages::key_of(Arena::Cell cell) const {
+  const Page& page = pages_[cell];
   const Run& run = runs_[page.run];
-  return std::pair(Key{run.set->first, run.mask.run * kRunPages + page.position},
-                   queues_.age(*cell, timers_.now()));
+  return {run.set->first, run.mask.run * kRunPages + page.position};
 }
 
 size_t HostedPages::size(const SetId& set) const {
@@ -142,6 +138,12 @@ void HostedPages::erase(Arena::Cell cell) {
   queues_.remove(cell, timers_.now());
   arena_.give_back(cell);
   memory_.set_hosted(--size_);
+}
+
+void HostedPages::moved(Arena::Cell from, Arena::Cell to) {
+  const Page& page = pages_[to] = pages_[from];
+  runs_[page.run].cells.at(page.position) = to;
+  queues_.move(from, to);
 }
 
 }  // namespace pagelend

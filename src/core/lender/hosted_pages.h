@@ -7,6 +7,7 @@
 #include "core/base/cipher.h"
 #include "core/lender/age_queues.h"
 #include "core/lender/messages.h"
+#include "core/memory/dense_arena.h"
 #include "core/memory/memory.h"
 
 namespace pagelend {
@@ -35,6 +36,10 @@ class HostedPages {
 
   /// The page that has gone unused for longest, and for how long.
   std::optional<std::pair<Key, Age>> oldest() const;
+  /// The page whose memory is the quickest to return to the machine.
+  std::optional<Key> outermost();
+  /// Does to that many outermost pages what the kernel may do to any.
+  void wipe_outermost(size_t pages) { arena_.wipe_last(pages); }
 
   size_t size() const { return size_; }
   size_t size(const SetId& set) const;
@@ -66,18 +71,18 @@ class HostedPages {
   std::optional<Arena::Cell> find(const Key& key) const;
   Arena::Cell add(const Key& key);
   void erase(Arena::Cell cell);
+  void moved(Arena::Cell from, Arena::Cell to);
+  Key key_of(Arena::Cell cell) const;
 
   Timers& timers_;
   Memory& memory_;
-  Arena arena_;
+  DenseArena arena_;
   Sets sets_;
   std::deque<Run> runs_;
   std::vector<RunId> free_runs_;
   std::deque<Page> pages_;
   AgeQueues queues_;
   size_t size_ = 0;
-  std::vector<Arena::Cell> written_;
-  Timer offer_to_kernel_;
 };
 
 }  // namespace pagelend

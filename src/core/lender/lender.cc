@@ -25,6 +25,13 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
     }
     counters_.reclaimed += before - pages_.size();
   };
+  memory.shed_hosted = [this](size_t pages, size_t doomed) {
+    pages_.wipe_outermost(doomed);
+    for (auto key = pages_.outermost(); key && pages-- > 0; key = pages_.outermost()) {
+      drop(*key);
+      ++counters_.reclaimed;
+    }
+  };
 }
 
 void Lender::set_terms(Terms terms) {

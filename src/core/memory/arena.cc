@@ -13,7 +13,9 @@ namespace {
 constexpr size_t kMaxWarmCells = 64;
 constexpr size_t kCellsCooledAtOnce = 32;
 
-std::byte* reserve(size_t bytes) {
+}  // namespace
+
+std::span<std::byte> reserve_cells(size_t bytes) {
   void* block = mmap(nullptr, bytes, PROT_READ | PROT_WRITE,
                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (block == MAP_FAILED) throw std::bad_alloc();
@@ -21,15 +23,13 @@ std::byte* reserve(size_t bytes) {
   // data.
   madvise(block, bytes, MADV_NOHUGEPAGE);
   madvise(block, bytes, MADV_DONTDUMP);
-  return static_cast<std::byte*>(block);
+  return {static_cast<std::byte*>(block), bytes};
 }
-
-}  // namespace
 
 Arena::Arena(size_t block_cells, size_t cell_bytes)
     : block_cells_(static_cast<Cell>(block_cells)),
       cell_bytes_(cell_bytes),
-      blocks_{reserve(block_cells * cell_bytes)} {}
+      blocks_{reserve_cells(block_cells * cell_bytes).data()} {}
 
 Arena::~Arena() {
   for (std::byte* block : blocks_) {
@@ -41,7 +41,7 @@ Arena::Cell Arena::take() {
   auto& free = warm_.empty() ? cold_ : warm_;
   if (free.empty()) {
     std::byte*& block = blocks_.at(never_used_ / block_cells_);
-    if (block == nullptr) block = reserve(block_cells_ * cell_bytes_);
+    if (block == nullptr) block = reserve_cells(block_cells_ * cell_bytes_).data();
     return never_used_++;
   }
   const Cell cell = free.back();
@@ -53,19 +53,18 @@ void Arena::give_back(Cell cell) {
   warm_.push_back(cell);
   if (warm_.size() <= kMaxWarmCells) return;
   const auto oldest = std::span(warm_).first(kCellsCooledAtOnce);
-  advise(oldest, Advice::now);
+  return_to_kernel(oldest);
   cold_.insert(cold_.end(), oldest.rbegin(), oldest.rend());
   warm_.erase(warm_.begin(), warm_.begin() + kCellsCooledAtOnce);
 }
 
-void Arena::advise(std::span<Cell> cells, Advice advice) const {
+void Arena::return_to_kernel(std::span<Cell> cells) const {
   if (cell_bytes_ != kPageBytes) return;  // A simulation's cells share the kernel's pages.
   std::sort(cells.begin(), cells.end());
   for (size_t first = 0, end = 1; first < cells.size(); first = end++) {
     while (end < cells.size() && cells[end] == cells[end - 1] + 1 && cells[end] % block_cells_ != 0)
       ++end;
-    madvise(bytes(cells[first]).data(), (end - first) * cell_bytes_,
-            advice == Advice::now ? MADV_DONTNEED : MADV_FREE);
+    madvise(bytes(cells[first]).data(), (end - first) * cell_bytes_, MADV_DONTNEED);
   }
 }
 

@@ -6,6 +6,9 @@
 
 namespace pagelend {
 
+/// Address space for users' pages, which the caller unmaps. Throws std::bad_alloc.
+std::span<std::byte> reserve_cells(size_t bytes);
+
 /// Page-sized cells in blocks of address space, which are reserved as needed. A cell that is given
 /// back returns to the kernel, except for a few that are kept warm.
 class Arena {
@@ -26,13 +29,8 @@ class Arena {
     return {blocks_[cell / block_cells_] + cell % block_cells_ * cell_bytes_, cell_bytes_};
   }
 
-  /// Lets the kernel take these cells when it needs memory, even while this process is stopped.
-  /// They then read as zeros. Writing to a cell ends that. Reorders `cells`.
-  void let_kernel_take(std::span<Cell> cells) const { advise(cells, Advice::when_needed); }
-
  private:
-  enum class Advice : uint8_t { now, when_needed };
-  void advise(std::span<Cell> cells, Advice advice) const;
+  void return_to_kernel(std::span<Cell> cells) const;
 
   Cell block_cells_;
   size_t cell_bytes_;

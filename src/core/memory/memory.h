@@ -100,6 +100,9 @@ class Memory {
   std::function<void(size_t pages)> drop_hosted;
   /// Set by the owner, whose leftovers lie in unused frames: called whenever those become fewer.
   std::function<void()> filled;
+  /// The same for an emergency: it drops those that are the quickest to go, whatever their age. It
+  /// also frees the memory of the first `doomed`, all of which the caller must shed before long.
+  std::function<void(size_t pages, size_t doomed)> shed_hosted;
   /// Set by the resident set: called whenever own demand grows.
   std::function<void()> demand_grew;
 

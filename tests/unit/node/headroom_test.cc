@@ -14,6 +14,11 @@ class HeadroomTest : public testing::Test {
       largest_drop = std::max(largest_drop, pages);
       memory.set_hosted(memory.hosted() - pages);
     };
+    memory.shed_hosted = [this](size_t pages, size_t doomed) {
+      freed = std::max(freed, shed + doomed);
+      shed += pages;
+      memory.drop_hosted(pages);
+    };
     machine.set_available(500);
     headroom.emplace(timers, memory, MachineMemory(machine.path()), 100 * kMiB);
   }
@@ -32,6 +37,8 @@ class HeadroomTest : public testing::Test {
   Timers timers;
   Memory memory{timers, 800 * kPagesInMiB, kPageBytes};
   size_t largest_drop = 0;
+  size_t shed = 0;
+  size_t freed = 0;
   std::optional<Headroom> headroom;
 };
 
@@ -46,12 +53,26 @@ TEST_F(HeadroomTest, GivesWayAtOnceButInSteps) {
   run_for(1s);
   machine.set_available(150);
   run_for(25ms);
+  EXPECT_EQ(freed, 350 * kPagesInMiB);
+  run_for(50ms);
   EXPECT_EQ(memory.hosted(), 50 * kPagesInMiB);
   EXPECT_LE(largest_drop, 16 * kPagesInMiB);
 
   machine.set_available(500);
   run_for(1s);
   EXPECT_EQ(memory.room_to_host(), 350 * kPagesInMiB);
+}
+
+TEST_F(HeadroomTest, DropsTheOldestPagesUnlessDemandRisesQuickly) {
+  memory.set_hosted(400 * kPagesInMiB);
+  run_for(1s);
+  machine.set_available(490);
+  run_for(25ms);
+  EXPECT_EQ(memory.hosted(), 390 * kPagesInMiB);
+  EXPECT_EQ(shed, 0);
+  machine.set_available(400);
+  run_for(50ms);
+  EXPECT_EQ(shed, 90 * kPagesInMiB);
 }
 
 }  // namespace
