@@ -27,6 +27,7 @@ class Site:
             "memory": "32M",
             "epoch": "500ms",
             "key_file": str(self.key),
+            "always_borrow": True,  # Or a quick disk would leave the lenders idle.
             **settings,
         }
         folder.mkdir()

@@ -58,6 +58,8 @@ void add_up(CLI::App& cluster, const Shared& arguments) {
   add_size_option(up, "--memory", options.memory_bytes, "Page data on each node (default 64M)");
   add_choice_option(up, "--lend", options.lend, {{"on", true}, {"off", false}},
                     "Off sends evictions to disk only (default on)");
+  up.add_flag("--always-borrow", options.always_borrow,
+              "Use lenders even if the disk is quicker (implied by --disk none)");
   add_time_option(up, "--net-delay", options.injected.net_delay,
                   "The shortest round trip (default 150us); 0 also lifts the 10 Gb/s limit");
   using enum Injected::Disk;

@@ -82,6 +82,7 @@ ClusterLayout ClusterLayout::create(const fs::path& dir, const ClusterOptions& o
   const Json description{{"nodes", options.nodes},
                          {"memory_bytes", options.memory_bytes},
                          {"lend", options.lend},
+                         {"always_borrow", options.always_borrow},
                          {"epoch_ns", options.epoch.count()},
                          {"net_delay_ns", options.injected.net_delay.count()},
                          {"disk", options.injected.disk},
@@ -109,6 +110,7 @@ ClusterLayout ClusterLayout::open(const fs::path& dir) {
             {.nodes = description.at("nodes"),
              .memory_bytes = description.at("memory_bytes"),
              .lend = description.at("lend"),
+             .always_borrow = description.value("always_borrow", false),
              .epoch = time("epoch_ns"),
              .injected = {.net_delay = time("net_delay_ns"), .disk = description.at("disk")}},
             {.host = description.at("first_host"), .port = description.at("port")}};
@@ -140,6 +142,8 @@ Config ClusterLayout::config(size_t node) const {
       .self = node,
       .memory_bytes = options_.memory_bytes,
       .lend = options_.lend,
+      // This model is for taking the disk out of a test of lending.
+      .always_borrow = options_.always_borrow || options_.injected.disk == Injected::Disk::none,
       .epoch = options_.epoch > 0s ? options_.epoch : default_epoch(options_.memory_bytes),
       .run_dir = run_dir(node),
       .store_dir = store_dir(node),

@@ -12,6 +12,7 @@ struct ClusterOptions {
   size_t nodes = 0;
   uint64_t memory_bytes = uint64_t{64} << 20U;
   bool lend = true;
+  bool always_borrow = false;
   /// Zero stands for the default for that much memory.
   Duration epoch{};
   Injected injected;

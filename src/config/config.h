@@ -52,6 +52,8 @@ struct Config {
   uint64_t keep_free_bytes = 0;
   /// False: evictions go to disk only, and nothing is hosted.
   bool lend = true;
+  /// True: pages go to lenders even if the node's own disk is quicker.
+  bool always_borrow = false;
   /// The longest that an epoch lasts. The same on all nodes.
   Duration epoch{};
 

@@ -124,6 +124,7 @@ Config read_config_file(const std::filesystem::path& file, uint64_t machine_byte
       {"memory", [&](Value value) { config.memory_bytes = memory_of(value, machine_bytes); }},
       {"keep_free", [&](Value value) { config.keep_free_bytes = size_of(value, machine_bytes); }},
       {"lend", [&](Value value) { config.lend = switch_of(value); }},
+      {"always_borrow", [&](Value value) { config.always_borrow = switch_of(value); }},
       {"epoch", [&](Value value) { config.epoch = parse_epoch(text_of(value, "5s")); }},
       {"run_dir", [&](Value value) { config.run_dir = run_dir_of(value); }},
       {"store_dir", [&](Value value) { config.store_dir = path_of(value, kDefaultStoreDir); }},

@@ -12,6 +12,8 @@ struct CacheOptions {
   size_t memory_pages = 0;
   size_t page_bytes = kPageBytes;
   EpochOptions epochs;
+  /// As Borrowing::always.
+  bool always_borrow = true;
 };
 
 /// One node's core, put together the same way for the daemon and the simulator. It outlives every
@@ -26,6 +28,7 @@ struct Cache {
         epochs(context, memory, resident, lender, options.epochs),
         owner(context, memory, resident, epochs.placement(), cipher, options.epochs.epoch),
         directory(owner.borrowing(), lender, epochs.members(), options.epochs.epoch) {
+    owner.borrowing().always = options.always_borrow;
     epochs.on_members_changed([this](auto, auto) { directory.members_changed(); });
   }
 

@@ -30,7 +30,8 @@ Node::Node(EventLoop& event_loop, Config node_config)
       cipher(random_key()),
       cache(context, cipher,
             {.memory_pages = config.memory_bytes / kPageBytes,
-             .epochs = {.seeds = config.addresses(), .epoch = config.epoch, .lend = config.lend}}),
+             .epochs = {.seeds = config.addresses(), .epoch = config.epoch, .lend = config.lend},
+             .always_borrow = config.always_borrow}),
       disk(loop, config.store_dir, disk_model(config)),
       seals(
           loop, disk, cache.memory, cache.directory, [this] { return transport.key(); },

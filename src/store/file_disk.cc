@@ -106,17 +106,17 @@ class FileDisk::File : public DiskFile {
 
   void start(const Transfer& transfer, DiskDone done) override {
     if (tracks_unsynced_) done = track(transfer, std::move(done));
-    workers_.lock()->run([this, &transfer, done = std::move(done)] {
-      const std::error_code error = perform(fd_->get(), transfer);
-      if (drop_from_cache_) {
-        posix_fadvise(fd_->get(), static_cast<off_t>(transfer.offset),
-                      static_cast<off_t>(transfer.bytes()), POSIX_FADV_DONTNEED);
-      }
-      loop_.post([workers = workers_, done, error] {
-        if (!workers.expired()) done(error);
-      });
-    });
+    if (short_reads_ == nullptr || !ShortReads::suits(transfer)) {
+      return start_on_worker(transfer, std::move(done));
+    }
+    if (!*short_reads_) short_reads_->emplace(loop_);
+    (*short_reads_)
+        ->start(fd_->get(), transfer, [this, &transfer, done = std::move(done)](bool whole) {
+          whole ? done({}) : start_on_worker(transfer, done);
+        });
   }
+
+  void use(std::optional<ShortReads>& short_reads) { short_reads_ = &short_reads; }
 
   void track_unsynced() { tracks_unsynced_ = true; }
 
@@ -139,6 +139,19 @@ class FileDisk::File : public DiskFile {
     uint64_t sync = UINT64_MAX;
   };
 
+  void start_on_worker(const Transfer& transfer, DiskDone done) {
+    workers_.lock()->run([this, &transfer, done = std::move(done)] {
+      const std::error_code error = perform(fd_->get(), transfer);
+      if (drop_from_cache_) {
+        posix_fadvise(fd_->get(), static_cast<off_t>(transfer.offset),
+                      static_cast<off_t>(transfer.bytes()), POSIX_FADV_DONTNEED);
+      }
+      loop_.post([workers = workers_, done, error] {
+        if (!workers.expired()) done(error);
+      });
+    });
+  }
+
   DiskDone track(const Transfer& transfer, DiskDone done) {
     if (transfer.kind == Kind::write) {
       const auto written = unsynced_.insert(unsynced_.end(), {transfer.offset, transfer.bytes()});
@@ -157,6 +170,7 @@ class FileDisk::File : public DiskFile {
   EventLoop& loop_;
   std::weak_ptr<Workers> workers_;
   std::shared_ptr<const Fd> fd_;
+  std::optional<ShortReads>* short_reads_ = nullptr;
   bool drop_from_cache_;
   bool tracks_unsynced_ = false;
   uint64_t syncs_started_ = 0;
@@ -204,8 +218,10 @@ std::shared_ptr<FileDisk::File> FileDisk::wrap(Fd file) {
     std::shared_ptr<const Fd> last(fd);
     if (const auto workers = weak.lock()) workers->run([last = std::move(last)] {});
   };
-  return std::make_shared<File>(
+  auto wrapped = std::make_shared<File>(
       *this, std::shared_ptr<const Fd>(new Fd(std::move(file)), close_later), false);
+  wrapped->use(short_reads_);
+  return wrapped;
 }
 
 Fd FileDisk::open_temporary() const {
@@ -230,6 +246,7 @@ std::shared_ptr<DiskFile> FileDisk::open_for_reading(std::shared_ptr<const Fd> f
   FileDisk& disk = disk_of(device.value_or(device_));
   auto opened = std::make_shared<File>(disk, std::move(file), cached);
   opened->elsewhere = &disk;
+  if (device == device_ && !cached) opened->use(short_reads_);
   return opened;
 }
 

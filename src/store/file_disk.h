@@ -4,13 +4,15 @@
 
 #include "os/event_loop.h"
 #include "store/disk.h"
+#include "store/short_reads.h"
 #include "store/workers.h"
 
 namespace pagelend {
 
-/// The daemon's disk: real files, read and written on worker threads. A real disk bypasses the
-/// kernel's page cache, which would hold a second copy outside the node's limit. Under a simulated
-/// one that cache is left on, so that hundreds of nodes do not queue for the machine's one disk.
+/// The daemon's disk: real files, read and written on worker threads, but for short reads on the
+/// backing store's device. A real disk bypasses the kernel's page cache, which would hold a second
+/// copy outside the node's limit. Under a simulated one that cache is left on, so that hundreds of
+/// nodes do not queue for the machine's one disk.
 class FileDisk : public Disk {
  public:
   /// Creates `folder`, for the daemon's user alone. Throws std::system_error.
@@ -57,6 +59,8 @@ class FileDisk : public Disk {
   std::vector<std::weak_ptr<File>> durable_files_;
   /// Expires with the disk. Files and posted results may outlive it.
   std::shared_ptr<Workers> workers_;
+  /// Made at the first such read.
+  std::optional<ShortReads> short_reads_;
 };
 
 }  // namespace pagelend

@@ -29,6 +29,7 @@ class Round:
     genomics: tuple = ()  # One job a node, from node 0 on.
     memory: str = "16M"
     disk: str = "nvme"
+    always_borrow: bool = True  # Or so quick a disk would leave the lenders idle.
     kinds: tuple[str, ...] = schedule.KINDS
     spare_owners: bool = False  # Faults of the process and the disk then hit only lenders.
 
@@ -48,7 +49,8 @@ def without(*kinds):
 
 ROUNDS = {
     "mixed": Round(8, job_nodes=(0, 1, 2), volume_nodes=(2, 3)),
-    "hdd": Round(8, job_nodes=(0, 1, 2), volume_nodes=(2, 3), disk="hdd"),
+    "hdd": Round(8, job_nodes=(0, 1, 2), volume_nodes=(2, 3), disk="hdd", always_borrow=False),
+    "quick": Round(3, job_nodes=(0, 1), volume_nodes=(1, 2), always_borrow=False),
     "full": Round(0, job_nodes=(0, 1, 2), volume_nodes=(3,), kinds=without(*schedule.CLAIMS)),
     "crashes": Round(2, volume_nodes=(0, 1), kinds=(*schedule.DEATHS, "power-loss", "late")),
     "stale": Round(1, page_out_nodes=(0,), disk="none", kinds=("spike",)),
@@ -121,7 +123,7 @@ def play(plan, record, seed, faults):
     for job in plan.genomics:
         job.plain()
     size = len(owners) + len(lenders)
-    options = {"memory": plan.memory, "disk": plan.disk}
+    options = {"memory": plan.memory, "disk": plan.disk, "always_borrow": plan.always_borrow}
     with Cluster(PROGRAM, record.folder / "cluster", size, **options) as cluster:
         record.note("round", seed=seed, lenders=plan.lenders, **options)
         jobs = Jobs(cluster, record)

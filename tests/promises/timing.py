@@ -105,6 +105,7 @@ def measure_waits(verdict):
 def check_silence(verdict):
     """Holds on a busy machine too. Membership needs several of these epochs to notice a loss."""
     options = {"heap_mib": 24, "memory": "16M", "disk": "nvme", "epoch": "5s"}
+    options["always_borrow"] = True
     for how in ("pause", "replies cut"):
         waits = outage(verdict, how, len(LENDERS), threads=2, **options)
         verdict.require(waits.longest < LOADED_MACHINE_MS, ONLY_SPEED, f"{how}: {waits}")

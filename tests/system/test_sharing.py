@@ -59,7 +59,7 @@ def read_on(cluster, node, path, **user):
 
 @pytest.fixture
 def cluster(start_cluster):
-    return start_cluster(6, memory="24M", disk="nvme")
+    return start_cluster(6, memory="24M", disk="nvme", always_borrow=True)
 
 
 @pytest.fixture

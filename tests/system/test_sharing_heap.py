@@ -28,7 +28,7 @@ def check(at, offset, count):
 @pytest.fixture
 def run(start_cluster, work):
     """Runs a script after the prelude, and returns its report."""
-    cluster = start_cluster(5, memory="24M", disk="nvme")
+    cluster = start_cluster(5, memory="24M", disk="nvme", always_borrow=True)
     for name in ("index", "copy"):
         (work / name).write_bytes(random.Random(1).randbytes(SIZE))
     cluster.call("seal", work / "index")

@@ -194,7 +194,7 @@ def test_a_client_that_reads_no_replies_holds_up_nobody(cluster):
 
 
 def test_what_was_flushed_survives_power_loss(start_cluster):
-    cluster = start_cluster(2, memory="8M", disk="nvme")
+    cluster = start_cluster(2, memory="8M", disk="nvme", always_borrow=True)
     uri = cluster.create_volume(0, "log", "16M")
     rng = random.Random(5)
     allowed = [[0] for _ in range(16 * MIB // PAGE)]

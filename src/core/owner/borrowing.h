@@ -23,6 +23,9 @@ struct Borrowing {
   /// speed.
   const PageIndex extent_pages = std::clamp<PageIndex>(
       std::bit_floor(static_cast<PageIndex>(memory.limit() / 256)), kRunPages, 32 * kRunPages);
+  /// False lets each set use its disk instead, as far as that is quicker: see SourceChoice.
+  bool always = true;
+  Time next_disk_sample{};
   OwnerCounters counters;
   Links links;
   FetchClient fetches;

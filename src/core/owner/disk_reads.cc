@@ -4,9 +4,12 @@
 
 namespace pagelend {
 
-DiskReads::DiskReads(Timers& timers, Memory& memory, Backing& backing, Done done)
-    : memory_(memory),
+DiskReads::DiskReads(Timers& timers, Memory& memory, Backing& backing, SourceChoice& choice,
+                     Done done)
+    : timers_(timers),
+      memory_(memory),
       backing_(backing),
+      choice_(choice),
       done_(std::move(done)),
       start_(timers, [this] { start_requests(); }) {}
 
@@ -31,11 +34,11 @@ void DiskReads::start_requests() {
   std::ranges::sort(fresh);
   fresh.erase(std::unique(fresh.begin(), fresh.end()), fresh.end());
   std::erase_if(fresh, [this](PageIndex index) { return !wanted_.contains(index); });
+  // Reading over a gap of a run costs a slow disk less than a request does.
+  const PageIndex step = choice_.disk_is_quick() ? 1 : kRunPages;
   for (auto first = fresh.begin(); first != fresh.end();) {
     auto end = first + 1;
-    // Reading over a gap of a run costs a disk less than a request does.
-    while (end != fresh.end() && *end - *first < Backing::kMaxReadPages &&
-           *end - end[-1] <= kRunPages) {
+    while (end != fresh.end() && *end - *first < Backing::kMaxReadPages && *end - end[-1] <= step) {
       ++end;
     }
     start_request({first, end});
@@ -53,19 +56,37 @@ void DiskReads::start_request(std::span<const PageIndex> indexes) {
     request->urgent |= wanted.urgent;
     pages.push_back({.index = index, .frame = memory_.take_prepaid_frame()});
   }
+  auto time = lifetime_.guard([this, request, backlog = reading_ += pages.size(),
+                               start = timers_.now()](const std::vector<PageRead>& read) {
+    reading_ -= read.size();
+    if (!request->withdrawn) choice_.timed(read.size(), backlog, time_since(start, read));
+  });
+  auto report = lifetime_.guard([this, request](PageRead& page) {
+    const auto found = wanted_.find(page.index);
+    if (found == wanted_.end() || found->second.request != request) return;
+    wanted_.erase(found);
+    const Frame frame = std::move(page.frame);
+    memory_.charge_frame(frame);
+    done_(page.index, page.intact ? frame : Frame{});
+  });
   backing_.read(std::move(pages), request,
-                [request, alive = std::weak_ptr(self_)](std::vector<PageRead> read) {
-                  for (PageRead& page : read) {
-                    if (alive.expired()) return;
-                    DiskReads& self = **alive.lock();
-                    const auto found = self.wanted_.find(page.index);
-                    if (found == self.wanted_.end() || found->second.request != request) continue;
-                    self.wanted_.erase(found);
-                    const Frame frame = std::move(page.frame);
-                    self.memory_.charge_frame(frame);
-                    self.done_(page.index, page.intact ? frame : Frame{});
-                  }
+                [time = std::move(time), report = std::move(report)](auto read) mutable {
+                  time(read);
+                  for (PageRead& page : read) report(page);
                 });
+}
+
+void DiskReads::sample(PageIndex index) {
+  backing_.read({{.index = index, .frame = memory_.take_frame()}},
+                std::make_shared<Precedence>(Precedence{.urgent = true}),
+                lifetime_.guard([this, start = timers_.now()](const std::vector<PageRead>& read) {
+                  choice_.sampled(time_since(start, read));
+                }));
+}
+
+// A disk is not quick for failing quickly.
+Duration DiskReads::time_since(Time start, const std::vector<PageRead>& read) const {
+  return std::ranges::any_of(read, &PageRead::intact) ? timers_.now() - start : Duration::max();
 }
 
 }  // namespace pagelend

@@ -2,24 +2,28 @@
 
 #include <map>
 
-#include "core/base/timers.h"
+#include "core/base/lifetime.h"
 #include "core/owner/backing.h"
+#include "core/owner/source_choice.h"
 
 namespace pagelend {
 
-/// Reads one set's pages from its backing store, neighbours together.
+/// Reads one set's pages from its backing store, neighbours together, and times the reads.
 class DiskReads {
  public:
   /// The frame is empty if the page could not be read.
   using Done = std::function<void(PageIndex, const Frame&)>;
 
-  DiskReads(Timers& timers, Memory& memory, Backing& backing, Done done);
+  DiskReads(Timers& timers, Memory& memory, Backing& backing, SourceChoice& choice, Done done);
 
   /// Starts reading at the end of this batch of events. Asking again only raises the urgency.
   /// The caller has charged memory for the page.
   void read(PageIndex index, bool urgent);
   /// No read that has begun is reported for this page.
   void cancel(PageIndex index);
+  /// Reads a page that is on the disk, for its time alone. See SourceChoice::start_sample.
+  void sample(PageIndex index);
+  size_t pages() const { return wanted_.size(); }
 
  private:
   struct Request : Precedence {
@@ -33,15 +37,19 @@ class DiskReads {
 
   void start_requests();
   void start_request(std::span<const PageIndex> indexes);
+  Duration time_since(Time start, const std::vector<PageRead>& read) const;
 
+  Timers& timers_;
   Memory& memory_;
   Backing& backing_;
+  SourceChoice& choice_;
   Done done_;
   std::map<PageIndex, Wanted> wanted_;
   std::vector<PageIndex> fresh_;
+  /// Pages of requests that the backing store has.
+  size_t reading_ = 0;
   Timer start_;
-  /// Lets a read that outlives the set find that out.
-  std::shared_ptr<DiskReads*> self_ = std::make_shared<DiskReads*>(this);
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend

@@ -9,7 +9,7 @@ Fetches::Fetches(Borrowing& borrowing, const SetId& set, PageCipher& cipher, Bac
       cipher_(cipher),
       locator_(locator),
       deadline_(borrowing.context.timers, [this] { meet_deadlines(); }),
-      disk_(borrowing.context.timers, borrowing.memory, backing,
+      disk_(borrowing.context.timers, borrowing.memory, backing, choice_,
             [this](PageIndex index, const Frame& frame) {
               deliver(index, {.outcome = frame ? Outcome::disk : Outcome::damaged,
                               .bytes = frame ? frame.bytes() : Bytes{},
@@ -76,15 +76,17 @@ void Fetches::look(PageIndex index, Pending& pending) {
     deliver(index, {.outcome = Outcome::local, .bytes = frame.bytes(), .frame = &frame});
     return;
   }
+  if (choice_.choose_disk(disk_.pages())) return turn_to_disk(index, pending);
   const Whereabouts where = locator_.locate(index, pending.urgency);
   if (where.copy) {
     pending.copy = *where.copy;
     pending.ticket = borrowing_.fetches.ask(*this, pending.copy.lender, set_, index,
                                             pending.urgency == Urgency::fault);
     if (borrowing_.links.health(pending.copy.lender) != Health::answering) overdue(index);
+    if (choice_.start_sample()) disk_.sample(index);
   } else if (where.looking) {
     pending.looking = true;
-  } else if (pending.urgency == Urgency::guess) {
+  } else if (pending.urgency == Urgency::guess && !choice_.disk_is_quick()) {
     deliver(index, {.outcome = Outcome::skipped});
   } else {
     turn_to_disk(index, pending);

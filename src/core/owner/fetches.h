@@ -9,8 +9,8 @@
 namespace pagelend {
 
 /// One set's pending fetches. Each tries this node's memory, then the lenders that the set names,
-/// and then the disk. A fault turns to the disk when its lender falls silent, and after kDeadline
-/// at the latest; whichever answers first wins.
+/// and then the disk, unless that is the quicker. A fault turns to the disk when its lender falls
+/// silent, and after kDeadline at the latest; whichever answers first wins.
 class Fetches : FetchClient::Asker {
  public:
   /// A read that turns out needless is withdrawn, so the disk gets no more than it has room for.
@@ -54,6 +54,10 @@ class Fetches : FetchClient::Asker {
   void look_again(PageIndex index);
   bool pending(PageIndex index) const { return pending_.contains(index); }
 
+  SourceChoice& choice() { return choice_; }
+  /// As DiskReads::sample.
+  void sample_disk(PageIndex index) { disk_.sample(index); }
+
  private:
   struct Pending {
     uint64_t serial = 0;
@@ -94,6 +98,7 @@ class Fetches : FetchClient::Asker {
   uint64_t last_serial_ = 0;
   std::deque<Deadline> deadlines_;
   Timer deadline_;
+  SourceChoice choice_{borrowing_};
   DiskReads disk_;
 };
 

@@ -18,6 +18,7 @@ constexpr Duration kSlowWithin = 500ms;
 constexpr Duration kCongestedFor = 1s;
 constexpr Duration kLongestDelay = 100ms;
 constexpr Duration kForgetAfter = 30s;
+constexpr Duration kTimingLasts = 20ms;
 
 }  // namespace
 
@@ -27,8 +28,12 @@ Links::Links(Context& context, Placement& placement, OwnerCounters& counters)
       counters_(counters),
       probe_(context.timers, [this] { probe_due(); }),
       forget_(context.timers, [this] { forget_unused(); }) {
-  context.router.on<Probed>(
-      [this](const Peer& from, const Probed& reply, Bytes) { heard(from, reply.room, 0); });
+  context.router.on<Probed>([this](const Peer& from, const Probed& reply, Bytes) {
+    if (timing_ && timing_->first == from) {
+      note_round_trip(context_.now() - std::exchange(timing_, std::nullopt)->second);
+    }
+    heard(from, reply.room, 0);
+  });
 }
 
 void Links::asked(const Peer& peer) {
@@ -71,6 +76,20 @@ Duration Links::timed(const Peer& peer, Duration round_trip) {
   link.deviation += (std::chrono::abs(round_trip - link.smoothed) - link.deviation) / 4;
   link.smoothed += (round_trip - link.smoothed) / 8;
   return round_trip - link.shortest;
+}
+
+// A probe can queue behind pages, so short times count for more.
+void Links::note_round_trip(Duration round_trip) {
+  round_trip_ += std::min((round_trip - round_trip_) / 2, round_trip_ / 4);
+}
+
+void Links::keep_timed() {
+  if (context_.now() < timed_until_) return;
+  timed_until_ = context_.now() + kTimingLasts;
+  if (const std::optional<Peer> lender = placement_.draw(1, 0)) {
+    timing_ = {*lender, context_.now()};
+    context_.router.send(*lender, Probe{});
+  }
 }
 
 Health Links::health(const Peer& peer) const {

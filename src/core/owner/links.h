@@ -33,6 +33,11 @@ class Links {
   /// Records a round trip. Returns by how much it exceeds the shortest.
   Duration timed(const Peer& peer, Duration round_trip);
 
+  /// What a probe of a lender has taken lately.
+  Duration round_trip() const { return round_trip_; }
+  /// Times a probe of some lender, unless `round_trip` is up to date.
+  void keep_timed();
+
   Health health(const Peer& peer) const;
   /// How long to wait for an answer before asking again.
   Duration patience(const Peer& peer) const;
@@ -57,6 +62,7 @@ class Links {
   static Health health(const Link& link);
   static Duration calm_interval(const Link& link);
   Duration probe_interval(const Link& link) const;
+  void note_round_trip(Duration round_trip);
   void note_wait(const Peer& peer, const Link& link);
   void probe_due();
   void forget_unused();
@@ -69,6 +75,10 @@ class Links {
   /// The last few peers that answered, but so late that they could be taken for silent.
   std::vector<std::pair<Peer, Time>> slow_;
   Time congested_until_{};
+  Duration round_trip_ = 150us;
+  Time timed_until_{};
+  /// The probe that is being timed.
+  std::optional<std::pair<Peer, Time>> timing_;
   Timer probe_;
   Timer forget_;
 };

@@ -35,12 +35,21 @@ void OwnedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
 }
 
 bool OwnedSet::wants_bytes(PageIndex index) {
-  return !has_place(index) && (borrowing_.placement.full() || borrowing_.placement.would_place(0));
+  return fetches_.choice().worth_pushing() && !has_place(index) &&
+         (borrowing_.placement.full() || borrowing_.placement.would_place(0));
 }
 
 void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
   on_disk(index, 1);
   if (has_place(index)) return;
+  SourceChoice& choice = fetches_.choice();
+  if (choice.start_sample()) {
+    // A page that has just been written may still be in the drive's cache.
+    const auto other = static_cast<PageIndex>(borrowing_.context.random() % away_.size());
+    fetches_.sample_disk(away(other) ? other : index);
+  }
+  if (!choice.worth_pushing()) return;
+  if (frame) choice.pushed();
   if (frame && borrowing_.placement.full())
     return owner_.leftovers_.keep(id_, index, frame.bytes(), age);
   place(index, std::move(frame), age);
@@ -146,7 +155,7 @@ void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency)
 uint64_t OwnedSet::next_version() { return owner_.next_version(); }
 
 void OwnedSet::earn(size_t pages) {
-  if (pages == 0) return;
+  if (pages == 0 || !fetches_.choice().worth_refilling()) return;
   earned_ = std::min(earned_ + pages, away_.size());
   unsearched_ = away_.size();
   owner_.refill().wake(*this);
@@ -174,7 +183,7 @@ bool OwnedSet::refill_some(size_t pages) {
     }
     break;
   }
-  if (unsearched_ == 0) earned_ = 0;
+  if (unsearched_ == 0 || fetches_.choice().disk_is_quick()) earned_ = 0;
   return earned_ > 0;
 }
 

@@ -16,7 +16,8 @@ Node::Node(World& world, Verdict& verdict, NodeIndex index, const NodeOptions& o
     : verdict(verdict),
       host(world, index),
       cipher(world.random(), options.audit),
-      cache(host.context(), cipher, {options.pages, world.page_bytes(), options.epochs}),
+      cache(host.context(), cipher,
+            {options.pages, world.page_bytes(), options.epochs, options.always_borrow}),
       disk(host.context().timers, scaled(options.disk, world.page_bytes())) {}
 
 std::vector<Address> seeds_for(size_t nodes) {

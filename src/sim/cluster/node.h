@@ -13,6 +13,7 @@ struct NodeOptions {
   EpochOptions epochs;
   /// For pages of full size.
   DiskModel disk = *DiskModel::named("hdd");
+  bool always_borrow = true;
   CheapCipher::Audit audit = CheapCipher::Audit::nonces;
 };
 

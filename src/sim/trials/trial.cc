@@ -53,10 +53,11 @@ class Trial {
     world_.network.conditions.one_way = one_of<Duration>(random, {75us, 75us, 750us});
     jobs_in_epoch_ = one_of(random, {0.7, 2.0, 5.0});
     sealed_share_ = one_of(random, {0.0, 0.3, 0.9});
-    const NodeOptions options{.pages = one_of<size_t>(random, {64, 128, 256, 512}),
-                              .epochs = {.seeds = seeds_for(nodes), .epoch = epoch_},
-                              .disk = *DiskModel::named(one_of(random, {"hdd", "hdd", "nvme"}))};
+    NodeOptions options{.pages = one_of<size_t>(random, {64, 128, 256, 512}),
+                        .epochs = {.seeds = seeds_for(nodes), .epoch = epoch_},
+                        .disk = *DiskModel::named(one_of(random, {"hdd", "hdd", "nvme"}))};
     for (NodeIndex node = 0; node < nodes; ++node) {
+      options.always_borrow = node % 2 == 0;
       Machine& machine = machines_.emplace_back(world_, verdict_, node, options);
       if (world_.page_bytes() == kPageBytes && node < 2)
         machine.add_volume(static_cast<PageIndex>(options.pages * 3 / 2));
@@ -166,6 +167,7 @@ class Trial {
     world_.run_for(kEpochsToRecover * epoch_);
     Machine& machine = machines_[below(world_.random, machines_.size())];
     Node& node = *machine.node();
+    node.cache.owner.borrowing().always = true;  // Or a quick disk would rightly be preferred.
     const auto pages = static_cast<PageIndex>(node.cache.memory.limit() * 5 / 4);
     narrate_(fmt::format("the last job starts on node {}", node.host.node()));
     const Job& job = machine.start_job(

@@ -72,6 +72,28 @@ TEST_P(FileDiskTest, ATemporaryFileHasNoNameAndReadsAcrossGaps) {
   EXPECT_EQ(fs::status(folder).permissions(), fs::perms::owner_all);
 }
 
+TEST_P(FileDiskTest, ShortReadsComeBackRightAlsoPastTheEnd) {
+  const auto file = disk.create_temporary();
+  for (PageIndex index = 0; index < 4; ++index) {
+    EXPECT_FALSE(perform(file, Kind::write, index, page(index)));
+  }
+  size_t pending = 0;
+  for (PageIndex turn = 0; turn < 100; ++turn, ++pending) {
+    const PageIndex first = turn % 5;
+    FileBacking(disk, file)
+        .read({{first, page(999)}, {first + 1, page(999)}},
+              std::make_shared<Precedence>(Precedence{true}), [&](const auto& pages) {
+                for (const PageRead& each : pages) {
+                  const Bytes bytes = each.frame.bytes();
+                  EXPECT_TRUE(each.intact &&
+                              (each.index < 4 ? holds(bytes, each.index) : all_zero(bytes)));
+                }
+                if (--pending == 0) loop.stop();
+              });
+  }
+  loop.run();
+}
+
 TEST_P(FileDiskTest, AFileOfOddLengthEndsInZerosAndKeepsItsFlags) {
   std::ofstream(folder / "odd") << std::string(kPageBytes + 5, 'x');
   const Fd jobs(open((folder / "odd").c_str(), O_RDONLY));

@@ -1,0 +1,108 @@
+#include "unit/owner/small_cluster.h"
+
+namespace pagelend::test {
+namespace {
+
+class Choice : public SmallCluster {
+ protected:
+  static constexpr PageIndex kSet = 4000;
+
+  Choice() { owner.borrowing().always = false; }
+
+  /// Threads fault on one page after another, and evict each at once. Returns how many came.
+  uint64_t fault_for(Duration time, PageIndex threads = 1) {
+    set->on_disk(0, kSet);
+    uint64_t arrived = 0;
+    PageIndex running = threads;
+    const Duration end = world.now() + time;
+    const std::function<void(PageIndex)> fault = [&](PageIndex thread) {
+      const PageIndex index = world.random() % (kSet / threads) * threads + thread;
+      set->fetch(index, Urgency::fault, [&, index, thread](const Fetched& page) {
+        EXPECT_EQ(sim::content_of(page.bytes), backing.file().at(index));
+        ++arrived;
+        world.scheduler.in(1us, [&, index, thread] {
+          host.turn([&] {
+            evict(index);
+            world.now() < end ? fault(thread) : void(--running);
+          });
+        });
+      });
+    };
+    for (PageIndex thread = 0; thread < threads; ++thread) fault(thread);
+    EXPECT_TRUE(world.run_until([&] { return running == 0; }, time + 1s));
+    return arrived;
+  }
+  /// The part of the faults of the next while that lenders serve.
+  double remote_part(Duration time, PageIndex threads = 1) {
+    const uint64_t before = owner.counters().fetched_remote;
+    const uint64_t faults = fault_for(time, threads);
+    return 1.0 * (owner.counters().fetched_remote - before) / faults;
+  }
+};
+
+TEST_F(Choice, AQuickDiskServesEveryFaultAndNothingIsPushed) {
+  disk.model = sim::FakeDiskModel::nvme();
+  fault_for(10ms);
+  const uint64_t pushed = owner.counters().pushed;
+  EXPECT_EQ(remote_part(1s, 8), 0);
+  EXPECT_EQ(owner.counters().pushed, pushed);
+  EXPECT_FALSE(set->wants_bytes(kSet - 1));
+  EXPECT_EQ(fetch(kSet - 1, Urgency::guess).outcome, Outcome::disk);
+}
+
+TEST_F(Choice, ASetThatIsOnlyWrittenSoonStopsPushingToo) {
+  disk.model = sim::FakeDiskModel::nvme();
+  for (PageIndex index = 0; index < kSet; ++index) {
+    evict(index);
+    world.run_for(100us);
+  }
+  EXPECT_LT(owner.counters().pushed, 100);
+}
+
+TEST_F(Choice, ASlowDiskServesNoFaultAndIsTimedOnceInTwoSeconds) {
+  lend(kSet);
+  world.run_for(100ms);
+  EXPECT_GT(remote_part(5s), 0.999);
+  EXPECT_EQ(owner.counters().fetched_disk, 0);
+  EXPECT_EQ(disk.counters().reads, 3);
+}
+
+TEST_F(Choice, TheSameDiskLosesToNearLendersAndBeatsFarOnes) {
+  disk.model = {.latency = 500us, .at_once = 64, .bytes_a_second = 2e9};
+  fault_for(200ms);
+  EXPECT_GT(remote_part(200ms), 0.99);
+  world.network.conditions.one_way = 750us;
+  fault_for(200ms);
+  EXPECT_EQ(remote_part(200ms), 0);
+  world.network.conditions.one_way = 75us;
+  fault_for(2s);
+  EXPECT_GT(remote_part(200ms), 0.99);
+}
+
+TEST_F(Choice, ASaturatedDiskSharesItsLoad) {
+  disk.model = {.latency = 100us, .at_once = 2, .bytes_a_second = 2e9};
+  fault_for(100ms);
+  EXPECT_EQ(remote_part(100ms), 0);
+  fault_for(500ms, 16);
+  const double remote = remote_part(200ms, 16);
+  EXPECT_GT(remote, 0.5);
+  EXPECT_LT(remote, 0.9);
+}
+
+TEST_F(Choice, ADiskThatTurnsSlowIsLeft) {
+  disk.model = sim::FakeDiskModel::nvme();
+  fault_for(200ms);
+  disk.model = {};
+  fault_for(2s);
+  EXPECT_GT(remote_part(200ms), 0.99);
+}
+
+TEST_F(Choice, ADiskThatFailsAtOnceIsNotPreferred) {
+  disk.model = {.latency = 1us, .at_once = 64, .bytes_a_second = 2e9, .failure = 1};
+  lend(kSet);
+  world.run_for(100ms);
+  EXPECT_GT(remote_part(5s), 0.999);
+}
+
+}  // namespace
+}  // namespace pagelend::test
