@@ -5,6 +5,7 @@
 #include <bit>
 #include <new>
 #include <ranges>
+#include <utility>
 
 #include "os/fd.h"
 
@@ -14,8 +15,6 @@ namespace {
 constexpr size_t kCodeBytes = size_t{2} << 20U;
 constexpr size_t kMaxBlockCodeBytes = size_t{64} << 10U;
 constexpr size_t kMappingBytes = kCodeBytes + sizeof(MachineState);
-/// The x87, SSE, AVX and AVX-512 registers.
-constexpr uint32_t kVectorComponents = 0xe7;
 constexpr std::array kCalleeSaved{3, 5, 12, 13, 14, 15};
 constexpr uint32_t kJumpSlots = std::tuple_size_v<JumpTable>;
 
@@ -54,7 +53,8 @@ void CodeBuffer::link(uint64_t end, const uint8_t* code) {
 }
 
 void CodeBuffer::remember_jump(uint64_t target, const uint8_t* code) {
-  state_->jumps[target % kJumpSlots] = {target, code};
+  auto& [newer, older] = state_->jumps[target % kJumpSlots];
+  if (newer.rip != target) older = std::exchange(newer, {target, code});
 }
 
 void CodeBuffer::store(uint64_t& field, uint64_t value) {
@@ -67,14 +67,34 @@ void CodeBuffer::exit(Exit exit) {
   jmp(leave_, T_NEAR);
 }
 
+// xsave and xrstor would take a quarter as long as copying a line does.
+void CodeBuffer::emit_vector_moves(bool loading) {
+  using Xbyak::Operand;
+  VectorRegisters& vectors = state_->vectors;
+  const bool wide = __builtin_cpu_supports("avx512bw");
+  const bool avx = __builtin_cpu_supports("avx");
+  for (int i = 0; i < (wide ? 32 : 16); ++i) {
+    const Xbyak::Address place = ptr[at(vectors.data[i].data())];
+    const Xbyak::Xmm vector(wide ? Operand::ZMM : avx ? Operand::YMM : Operand::XMM, i);
+    if (avx) {
+      loading ? vmovaps(vector, place) : vmovaps(place, vector);
+    } else {
+      loading ? movaps(vector, place) : movaps(place, vector);
+    }
+  }
+  for (int i = 0; wide && i < std::ssize(vectors.masks); ++i) {
+    const Xbyak::Address place = ptr[at(&vectors.masks[i])];
+    loading ? kmovq(Xbyak::Opmask(i), place) : kmovq(place, Xbyak::Opmask(i));
+  }
+  loading ? ldmxcsr(ptr[at(&vectors.control)]) : stmxcsr(ptr[at(&vectors.control)]);
+  if (avx && !loading) vzeroupper();
+}
+
 void CodeBuffer::emit_enter() {
   enter_ = getCurr<void (*)()>();
   for (const int saved : kCalleeSaved) push(Xbyak::Reg64(saved));
   mov(qword[at(&state_->host_stack)], rsp);
-  mov(eax, kVectorComponents);
-  xor_(edx, edx);
-  mov(rcx, reinterpret_cast<size_t>(state_->vector_registers.data()));
-  db(0x29ae0f, 3);  // xrstor [rcx]
+  emit_vector_moves(true);
   push(qword[at(&state_->registers.flags)]);
   popf();
   for (int i = 0; i < kRegisterCount; ++i) {
@@ -91,10 +111,7 @@ void CodeBuffer::emit_leave() {
   mov(rsp, qword[at(&state_->host_stack)]);
   pushf();
   pop(qword[at(&state_->registers.flags)]);
-  mov(eax, kVectorComponents);
-  xor_(edx, edx);
-  mov(rcx, reinterpret_cast<size_t>(state_->vector_registers.data()));
-  db(0x31ae0f, 3);  // xsaveopt [rcx]
+  emit_vector_moves(false);
   cld();
   for (const int saved : std::views::reverse(kCalleeSaved)) pop(Xbyak::Reg64(saved));
   ret();
@@ -106,6 +123,7 @@ void CodeBuffer::emit_jump_indirect() {
     mov(rax, qword[at(&state_->borrowed[kRax])]);
     mov(rcx, qword[at(&state_->borrowed[kRcx])]);
   };
+  Xbyak::Label known;
   Xbyak::Label unknown;
   mov(qword[at(&state_->borrowed[kRax])], rax);
   mov(qword[at(&state_->borrowed[kRcx])], rcx);
@@ -114,10 +132,15 @@ void CodeBuffer::emit_jump_indirect() {
   jle(unknown);
   mov(ecx, eax);
   and_(ecx, kJumpSlots - 1);
-  shl(ecx, std::countr_zero(sizeof(JumpSlot)));
-  cmp(rax, qword[rcx + at(&state_->jumps[0].rip)]);
+  shl(ecx, std::countr_zero(sizeof state_->jumps[0]));
+  const JumpSlot& first = state_->jumps[0][0];
+  cmp(rax, qword[rcx + at(&first.rip)]);
+  je(known);
+  add(ecx, sizeof first);
+  cmp(rax, qword[rcx + at(&first.rip)]);
   jne(unknown);
-  mov(rax, qword[rcx + at(&state_->jumps[0].code)]);
+  L(known);
+  mov(rax, qword[rcx + at(&first.code)]);
   mov(qword[at(&state_->resume)], rax);
   give_back();
   jmp(qword[at(&state_->resume)]);

@@ -41,6 +41,7 @@ class CodeBuffer : public Xbyak::CodeGenerator {
 
  private:
   explicit CodeBuffer(uint8_t* mapping);
+  void emit_vector_moves(bool loading);
   void emit_enter();
   void emit_leave();
   void emit_jump_indirect();

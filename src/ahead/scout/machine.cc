@@ -13,8 +13,6 @@ constexpr int64_t kFuelForCopy = 64;
 constexpr int64_t kFuelForExit = 8;
 /// The status flags. A run never inherits single-stepping or alignment checks.
 constexpr uint64_t kInheritedFlags = 0x8d5;
-constexpr size_t kControlWordOffset = 24;
-constexpr uint32_t kDefaultControlWord = 0x1f80;
 /// A run skips the rest of a longer `rep movs` or `rep stos`, which the pager's read-ahead serves.
 constexpr uint64_t kMaxStringBytes = kScoutDataBytes / 8;
 
@@ -57,9 +55,9 @@ void Machine::start(const Registers& registers) {
   detours_.start_run();
   state_.registers = registers;
   state_.registers.flags &= kInheritedFlags;
-  state_.vector_registers.fill(std::byte{0});
-  std::memcpy(&state_.vector_registers[kControlWordOffset], &kDefaultControlWord,
-              sizeof kDefaultControlWord);
+  state_.vectors = {};
+  // The x87 registers stay in the processor between exits, since the scout itself never uses them.
+  asm volatile("fninit");
   state_.exit = {ExitKind::jump};
 }
 

@@ -17,6 +17,13 @@ struct Registers {
   uint64_t thread_pointer = 0;
 };
 
+/// As many of these are used, and as much of each, as the processor has.
+struct VectorRegisters {
+  std::array<std::array<std::byte, 64>, 32> data{};
+  std::array<uint64_t, 8> masks{};
+  uint32_t control = 0x1f80;
+};
+
 /// The job's memory is copied in aligned lines of this size.
 inline constexpr unsigned kLineBits = 10;
 inline constexpr uint64_t kLineBytes = uint64_t{1} << kLineBits;
@@ -32,12 +39,13 @@ struct alignas(32) LineSlot {
 };
 using LineTable = std::array<LineSlot, 2048>;
 
-/// Says where translated code finds the target of a return or an indirect jump.
+/// Says where translated code finds the target of a return or an indirect jump. Two share a place
+/// in the table, or a loop with two such targets would leave translated code each time round.
 struct JumpSlot {
   uint64_t rip = LineSlot::kNoLine;
   const uint8_t* code = nullptr;
 };
-using JumpTable = std::array<JumpSlot, 2048>;
+using JumpTable = std::array<std::array<JumpSlot, 2>, 2048>;
 
 /// Why translated code stopped. `Registers::rip` says where the program stands or goes next.
 enum class ExitKind : uint8_t {
@@ -60,8 +68,7 @@ struct Exit {
 /// Everything that translated code reads and writes, apart from lines. It lives in the lowest 2 GB,
 /// where an instruction can name it without a register.
 struct MachineState {
-  /// The vector and floating-point registers, as `xsave` leaves them.
-  alignas(64) std::array<std::byte, 4096> vector_registers{};
+  alignas(64) VectorRegisters vectors;
   Registers registers;
   Exit exit;
   uint64_t resume = 0;
