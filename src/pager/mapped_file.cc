@@ -10,9 +10,6 @@ namespace {
 constexpr Duration kMaxWriterWait = 20s;
 constexpr size_t kDescriptorsAFile = 4;
 
-/// The most that is kept about the file: the lender, the version and the checksum of each page.
-size_t table_bytes_of(const OfferedFile& file) { return file.seal ? 0 : file.bytes() / 680; }
-
 }  // namespace
 
 std::string sealing_advice(const OfferedFile& file) {
@@ -21,7 +18,8 @@ std::string sealing_advice(const OfferedFile& file) {
 }
 
 MappedFile::MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file,
-                       DescriptorBudget::Ticket ticket, std::function<void()> writer_appeared)
+                       DescriptorBudget::Ticket ticket, RecentFiles& recent,
+                       std::function<void()> writer_appeared)
     : job_(job),
       ticket_(std::move(ticket)),
       file_(std::move(file)),
@@ -32,25 +30,22 @@ MappedFile::MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file,
                      "{} is about to be written, and a stopped process of the job has it mapped",
                      file_->name));
                }),
-      lease_(job.node.leases, file_->leased.get(), [this] { on_writer(); }) {
+      lease_(job.node.leases, file_->leased.get(), [this] { on_writer(); }),
+      recent_(recent) {
   if (file_->seal) {
-    pages_ = open_shared(job, file_, 0);
-    return;
+    sealed_ = open_shared(job, file_, 0);
+  } else {
+    unsealed_ = recent.open(file_);
   }
-  backing_.emplace(job.node.disk, open_content(job, file_));
-  std::unique_ptr<PrivateSet> pages = job.node.cache.owner.open(*backing_);
-  pages->on_disk(0, static_cast<PageIndex>((bytes() + kPageBytes - 1) / kPageBytes));
-  pages_ = std::move(pages);
-  job.table_bytes += table_bytes_of(*file_);
 }
 
 MappedFile::~MappedFile() {
-  job_.table_bytes -= table_bytes_of(*file_);
   note_if_unsealed();
+  if (unsealed_ && !is_wanted()) recent_.close(std::move(unsealed_), *file_);
 }
 
 void MappedFile::note_if_unsealed() const {
-  if (!backing_ || bytes() < kWorthSealingBytes || disk_reads * kPageBytes < bytes() / 8) return;
+  if (is_sealed() || bytes() < kWorthSealingBytes || disk_reads * kPageBytes < bytes() / 8) return;
   job_.note(sealing_advice(*file_));
 }
 
@@ -75,13 +70,16 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
   if (auto mapped = known.lock())
     return mapped->is_wanted() ? decline(OfferedFile::kHasWriter) : mapped;
 
-  if (job_.table_bytes + table_bytes_of(*file) > job_.node.table_limit() * 3 / 4) {
+  const size_t table_bytes = file->seal ? 0 : UnsealedPages::table_bytes_for(file->bytes());
+  if (job_.table_bytes + table_bytes > job_.node.table_limit() / 2) recent_.clear();
+  if (job_.table_bytes + table_bytes > job_.node.table_limit() * 3 / 4) {
     return decline("the job has mapped more than a node of this size can track");
   }
   DescriptorBudget::Ticket ticket = job_.node.descriptors.take(job_.user, kDescriptorsAFile);
   if (!ticket) return decline("the user has too many files mapped on this node");
   try {
-    auto mapped = std::make_shared<MappedFile>(job_, file, std::move(ticket), writer_appeared_);
+    auto mapped =
+        std::make_shared<MappedFile>(job_, file, std::move(ticket), recent_, writer_appeared_);
     known = mapped;
     return mapped;
   } catch (const std::system_error&) {

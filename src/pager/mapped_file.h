@@ -4,7 +4,7 @@
 
 #include "pager/job_context.h"
 #include "pager/offered_file.h"
-#include "store/unsealed_file.h"
+#include "pager/unsealed_pages.h"
 
 namespace pagelend::pager {
 
@@ -17,12 +17,12 @@ class MappedFile {
  public:
   /// Throws std::system_error if a writer has appeared.
   MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file, DescriptorBudget::Ticket ticket,
-             std::function<void()> writer_appeared);
+             RecentFiles& recent, std::function<void()> writer_appeared);
   ~MappedFile();
 
-  PageSet& pages() { return *pages_; }
+  PageSet& pages() { return is_sealed() ? *sealed_ : *unsealed_; }
   uint64_t bytes() const { return file_->bytes(); }
-  bool is_sealed() const { return !backing_; }
+  bool is_sealed() const { return !unsealed_; }
   /// The only descriptor of the file that the job may be given.
   int fd() const { return file_->for_job.get(); }
   /// A writer is waiting for every mapping of it to go back to the kernel.
@@ -42,15 +42,17 @@ class MappedFile {
   Timer writer_appeared_;
   Timer overdue_;
   Lease lease_;
-  std::optional<UnsealedFile> backing_;
-  std::unique_ptr<PageSet> pages_;
+  RecentFiles& recent_;
+  /// One of these is set.
+  std::unique_ptr<PageSet> sealed_;
+  std::unique_ptr<UnsealedPages> unsealed_;
 };
 
 /// The files that one job has mapped, each once however often it is mapped.
 class MappedFiles {
  public:
   MappedFiles(JobContext& job, std::function<void()> writer_appeared)
-      : job_(job), writer_appeared_(std::move(writer_appeared)) {}
+      : job_(job), writer_appeared_(std::move(writer_appeared)), recent_(job) {}
 
   /// `file` has been prepared. Null, with a note in the job's report, if it cannot be paged.
   std::shared_ptr<MappedFile> open(const std::shared_ptr<OfferedFile>& file);
@@ -59,6 +61,7 @@ class MappedFiles {
  private:
   JobContext& job_;
   std::function<void()> writer_appeared_;
+  RecentFiles recent_;
   std::map<OfferedFile::Id, std::weak_ptr<MappedFile>> files_;
   size_t sweep_at_ = 64;
 };

@@ -57,6 +57,7 @@ void OfferedFile::take_lease(const FileDisk& disk) {
   const FileIdentity before = FileIdentity::of(status);
   must(fstat(file.get(), &status), "the node cannot read it");
   require(FileIdentity::of(status) == before, "it has just changed");
+  has_true_ctime = pagelend::has_true_ctime(file.get());
   content = disk.reopen(file.get());
   for_job = open_anew(file);
   leased = std::move(file);

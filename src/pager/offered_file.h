@@ -36,6 +36,7 @@ struct OfferedFile {
   Fd leased;
   Fd content;
   Fd for_job;
+  bool has_true_ctime = false;
   std::optional<Seal> seal;
   /// The first such message, if any, and why it has no seal that counts.
   std::string why_not;

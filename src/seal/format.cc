@@ -35,6 +35,12 @@ FileIdentity FileIdentity::of(const struct stat& status) {
           nanoseconds(status.st_mtim)};
 }
 
+Duration FileIdentity::rest_of_tick() const {
+  const Duration tick = ctime_ns % std::nano::den == 0 ? Duration(2s) : Duration(20ms);
+  const Duration age = std::chrono::system_clock::now().time_since_epoch() - Duration(ctime_ns);
+  return std::min(tick - age, tick);
+}
+
 Sha256 fingerprint_of(uint64_t file_bytes, std::span<const Sha256> groups) {
   std::vector<std::byte> input;
   encode(SealHeader::kVersion, input);
@@ -54,6 +60,11 @@ bool is_seal_path(const std::filesystem::path& path) {
 bool is_in_memory(int file) {
   const auto type = file_system_of(file).f_type;
   return type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC;
+}
+
+bool has_true_ctime(int file) {
+  const auto type = file_system_of(file).f_type;
+  return type == EXT4_SUPER_MAGIC || type == XFS_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC;
 }
 
 bool is_served_by_program(int file) { return file_system_of(file).f_type == FUSE_SUPER_MAGIC; }

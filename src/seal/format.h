@@ -20,6 +20,8 @@ struct FileIdentity {
   int64_t mtime_ns = 0;
 
   static FileIdentity of(const struct stat& status);
+  /// For this much longer, a change could get the same ctime. Negative once it cannot.
+  Duration rest_of_tick() const;
   bool operator==(const FileIdentity&) const = default;
 };
 
@@ -67,6 +69,9 @@ bool is_seal_path(const std::filesystem::path& path);
 /// Whether the file's system keeps files in memory. Writing to one through a mapping can leave its
 /// ctime as it was, so it is never sealed.
 bool is_in_memory(int file);
+/// Whether its file system is known to give it a new ctime, by this machine's clock, before any
+/// change.
+bool has_true_ctime(int file);
 /// Whether it is on FUSE, whose server makes up owners, times and content as it likes.
 bool is_served_by_program(int file);
 /// Whether a file that claims to be root's is. Whatever a user may mount, such as a disk image, is

@@ -58,14 +58,6 @@ class Source {
     }
   }
 
-  /// A change within the same tick of the file system's clock would get the same ctime.
-  void outlast_tick() const {
-    const Duration tick = status_.st_ctim.tv_nsec == 0 ? Duration(2s) : Duration(20ms);
-    const Duration age =
-        std::chrono::system_clock::now().time_since_epoch() - Duration(identity().ctime_ns);
-    std::this_thread::sleep_for(std::min(tick - age, tick));
-  }
-
  private:
   Fd file_;
   struct stat status_{};
@@ -155,7 +147,7 @@ Sealed seal_file(const fs::path& path, size_t threads,
                           .fingerprint = fingerprint_of(source.identity().size, groups)};
   write_at(draft.fd(), 0, std::as_bytes(std::span(&header, 1)));
   write_at(draft.fd(), sizeof header, std::as_bytes(std::span(groups)));
-  source.outlast_tick();
+  std::this_thread::sleep_for(source.identity().rest_of_tick());
   source.check_unchanged();
   draft.publish(source.is_public());
   return {header.fingerprint};
