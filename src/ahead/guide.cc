@@ -8,6 +8,8 @@ namespace {
 /// Bounds the queue of guesses. A thread that has not used a guess this many misses later never
 /// will.
 constexpr size_t kHorizon = size_t{2} * Allowance::kMaxDepth;
+/// About one batch of evictions.
+constexpr size_t kMaxLate = 32;
 
 }  // namespace
 
@@ -20,34 +22,61 @@ Guide::Guide(Timers& timers, JobPages& pages, const Allowance& allowance, Counte
       payoff_(seed),
       fetch_more_(timers, [this] { fetch_guesses(); }) {}
 
-// A stall that the scout has not foreseen means that it is behind, lost or finished.
+// A stall that the scout has not foreseen means that it is behind, lost or finished. One that it
+// has shows how far the thread has come.
 std::optional<Order> Guide::stalled(const Stall& stall) {
   ++misses_;
   const bool audited = settle_audits(stall.page);
-  if (stall.under_way || (audited && (running_ || in_flight_ > 0))) return std::nullopt;
-  if (std::ranges::find(guesses_, stall.page, &Guess::page) != guesses_.end()) return std::nullopt;
+  const bool on_path = pass_to(stall.page);
+  if (stall.under_way || (audited ? running_ || in_flight_ > 0 : on_path)) return go_deeper();
   payoff_.stalled();
   guesses_.clear();
-  if (!payoff_.affordable()) return std::nullopt;
-  running_ = true;
+  path_.clear();
+  late_.clear();
+  found_ = 0;
+  running_ = payoff_.affordable();
+  if (!running_) return std::nullopt;
   ++counters_.runs;
-  const uint32_t depth = payoff_.trust() == Trust::full ? allowance_.depth : Allowance::kMinDepth;
-  return Order{.run = ++run_, .depth = depth, .fault_address = stall.address};
+  order_ = {.run = order_.run + 1, .depth = lead(), .fault_address = stall.address};
+  return order_;
+}
+
+uint32_t Guide::lead() const {
+  return payoff_.trust() == Trust::full ? allowance_.depth : Allowance::kMinDepth;
+}
+
+// Returns whether the page lay on the run's path.
+bool Guide::pass_to(uint64_t page) {
+  const auto found = std::ranges::find(path_, page);
+  if (found == path_.end()) return false;
+  path_.erase(path_.begin(), found + 1);
+  return true;
+}
+
+// A new run would leave the link idle for some round trips, and go over old ground.
+std::optional<Order> Guide::go_deeper() {
+  const uint32_t depth = found_ - std::min<uint32_t>(found_, path_.size()) + lead();
+  if (!running_ || !payoff_.affordable() || depth < order_.depth + lead() / 4) return std::nullopt;
+  order_.depth = depth;
+  return order_;
 }
 
 void Guide::reported(const Report& report, std::span<const Sighting> sightings) {
   const Duration busy(report.busy_ns);
   payoff_.worked(busy, Duration(report.delayed_ns));
   counters_.scout_time += busy;
-  if (report.run != run_) return;
-  running_ = report.ended == 0;
+  if (report.run != order_.run) return;
+  running_ &= report.ended == 0;
+  found_ = report.found;
   for (const Sighting sighting : sightings) {
     const std::optional<uint64_t> page = pages_.evicted(sighting.address);
     const bool written = sighting.written != 0 && payoff_.trust() == Trust::full;
-    if (!page) {
-      pages_.expect_use(sighting.address, written);
-    } else if (guesses_.size() < kHorizon) {
+    if (page && guesses_.size() < kHorizon) {
       guesses_.push_back({*page, written});
+      if (path_.size() < kHorizon) path_.push_back(*page);
+    } else if (!page && payoff_.trust() != Trust::none &&
+               !pages_.expect_use(sighting.address, written) && late_.size() < kMaxLate) {
+      late_.push_back({sighting.address, written});
     }
   }
   fetch_guesses();
@@ -75,6 +104,11 @@ bool Guide::under_audit(uint64_t page) const {
 }
 
 void Guide::fetch_guesses() {
+  std::erase_if(late_, [this](Guess late) {
+    const std::optional<uint64_t> page = pages_.evicted(late.page);
+    if (page) guesses_.push_front({*page, late.written});
+    return page || pages_.expect_use(late.page, late.written);
+  });
   while (!guesses_.empty() && in_flight_ < allowance_.window) {
     const Guess guess = guesses_.front();
     guesses_.pop_front();
@@ -102,7 +136,7 @@ void Guide::fetch(Guess guess) {
                     if (!alive) return;
                     Guide& guide = **alive;
                     --guide.in_flight_;
-                    if (!guide.guesses_.empty()) guide.fetch_more_.soon();
+                    if (!guide.guesses_.empty() || !guide.late_.empty()) guide.fetch_more_.soon();
                     if (!installed) return;
                     ++guide.counters_.prefetched;
                     guide.payoff_.guess_arrived();

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "ahead/counters.h"
 #include "ahead/job_pages.h"
@@ -14,7 +15,7 @@ namespace pagelend::ahead {
 
 /// What one scout may ask of the node. It changes as scouts come and go.
 struct Allowance {
-  /// The most missing pages that a run looks for. They must stay until the thread gets there.
+  /// The most missing pages by which a run leads. They must stay until the thread gets there.
   uint32_t depth = kMaxDepth;
   /// The most guesses that are fetched at once. A fault waits behind them on the link.
   size_t window = kMaxWindow;
@@ -48,6 +49,9 @@ class Guide {
     uint64_t deadline;
   };
 
+  uint32_t lead() const;
+  bool pass_to(uint64_t page);
+  std::optional<Order> go_deeper();
   bool settle_audits(std::optional<uint64_t> faulted_page);
   bool under_audit(uint64_t page) const;
   void fetch_guesses();
@@ -58,10 +62,17 @@ class Guide {
   const Allowance& allowance_;
   Counters& counters_;
   Payoff payoff_;
-  uint32_t run_ = 0;
+  /// The latest.
+  Order order_;
+  /// The run can go deeper.
   bool running_ = false;
   /// Pages that the present run has found and that are not yet being fetched, in order of need.
   std::deque<Guess> guesses_;
+  /// Its guesses that the thread is not known to have reached, and how many pages it has found.
+  std::deque<uint64_t> path_;
+  uint32_t found_ = 0;
+  /// Pages that the run used just as they were being evicted.
+  std::vector<Guess> late_;
   std::deque<Audit> audits_;
   size_t in_flight_ = 0;
   /// Stalls and guesses so far.

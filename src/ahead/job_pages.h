@@ -13,7 +13,7 @@ struct Stall {
   uint64_t address = 0;
   /// The first address of its page.
   uint64_t page = 0;
-  /// The page was being fetched already.
+  /// The page was being fetched already, or has just come.
   bool under_way = false;
 };
 
@@ -32,9 +32,9 @@ class JobPages {
   /// the process has gone by then.
   virtual void prefetch(uint64_t address, Urgency urgency, bool writable, Arrived arrived) = 0;
 
-  /// The page is about to be used, so if it is resident it should stay. If it is on its way and
-  /// about to be written, it should arrive writable.
-  virtual void expect_use(uint64_t address, bool write) = 0;
+  /// The page is about to be used, so if it is resident it should stay. If it is about to be
+  /// written, it should be writable by then. False if it is too late to stop its eviction.
+  virtual bool expect_use(uint64_t address, bool write) = 0;
 };
 
 }  // namespace pagelend::ahead

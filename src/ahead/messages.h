@@ -15,9 +15,10 @@ inline constexpr size_t kScoutDataBytes = size_t{256} << 10U;
 inline constexpr uint64_t kSmallPageBytes = 4096;
 
 /// Ends the scout's present run and starts another, from the fault at which its thread stands.
+/// With the present run's number, it lets that run go deeper.
 struct Order {
   uint32_t run = 0;
-  /// The run ends once it has found this many missing pages.
+  /// The run pauses once it has found this many missing pages.
   uint32_t depth = 0;
   uint64_t fault_address = 0;
 };
@@ -35,8 +36,10 @@ struct Report {
   static constexpr size_t kMaxSightings = 128;
 
   uint32_t run = 0;
-  /// Not 0 in a run's last report.
+  /// Not 0 if the run cannot go deeper.
   uint32_t ended = 0;
+  /// The missing pages that it has found so far, which is what an order's depth counts.
+  uint32_t found = 0;
   /// How long the scout has worked since its last report, and how long it has waited for a core.
   uint32_t busy_ns = 0;
   uint32_t delayed_ns = 0;

@@ -15,13 +15,19 @@ void AheadPages::prefetch(uint64_t address, Urgency urgency, bool writable, Arri
   loader_.prefetch({&page, 1}, urgency, writable, std::make_shared<Receipt>(std::move(arrived)));
 }
 
-void AheadPages::expect_use(uint64_t address, bool write) {
+bool AheadPages::expect_use(uint64_t address, bool write) {
   const PageRef page = space_.table().find(address);
-  if (!page) return;
+  if (!page) return true;
   if (write && page->state == Page::State::loading) loader_.expect_write(page);
-  if (!page->resident() || page->ordered) return;
+  if (!page->resident() || page->ordered) return !page->ordered;
   space_.residency().keep(page);
   space_.residency().touch(page);
+  if (write && page->state == Page::State::clean && !page.chunk->file && !loader_.paused()) {
+    // If that fails, the write faults after all.
+    space_.make_dirty(page);
+    userfault_.make_writable(page.range());
+  }
+  return true;
 }
 
 }  // namespace pagelend::pager

@@ -108,7 +108,7 @@ class Process {
   std::optional<AgentLink> agent_;
   std::optional<ForkGate> fork_gate_;
   std::optional<Audit> audit_;
-  AheadPages ahead_pages_{space_, loader_, job_.node.cache.epochs.placement()};
+  AheadPages ahead_pages_{space_, userfault_, loader_, job_.node.cache.epochs.placement()};
   std::optional<ahead::RunAhead> run_ahead_;
   std::deque<Change> changes_;
   uint32_t last_call_ = 0;

@@ -20,7 +20,7 @@ struct Pages : JobPages {
     answers_at_once ? arrived(true) : pending.push_back(std::move(arrived));
     PL_CHECK(pending.size() <= Allowance::kMaxWindow);
   }
-  void expect_use(uint64_t /*address*/, bool /*write*/) override {}
+  bool expect_use(uint64_t address, bool /*write*/) override { return address % 3 != 0; }
 
   std::set<uint64_t> present;
   std::vector<Arrived> pending;
@@ -30,6 +30,7 @@ struct Pages : JobPages {
 void report(Guide& guide, Input& input, uint32_t run) {
   Report report{.run = static_cast<uint32_t>(input.usually(run)),
                 .ended = input.any<uint8_t>() % 2U,
+                .found = static_cast<uint32_t>(input.usually(0)),
                 .busy_ns = static_cast<uint32_t>(input.usually(0)),
                 .delayed_ns = static_cast<uint32_t>(input.usually(0))};
   const auto sightings = std::span(report.sightings).first(input.below(Report::kMaxSightings + 1));
@@ -52,7 +53,8 @@ void run(Input& input) {
       case 0: {
         const uint64_t page = input.number() * kPageBytes;
         const auto order = guide->stalled({page, page, input.one_in(4)});
-        PL_CHECK(!order || (order->run == ++run && order->depth <= Allowance::kMaxDepth));
+        if (!order || order->run == run) break;
+        PL_CHECK(order->run == ++run && order->depth <= Allowance::kMaxDepth);
         break;
       }
       case 1:

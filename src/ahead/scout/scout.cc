@@ -36,33 +36,36 @@ Scout::Scout(int socket, const JobMemory& job, const Fd& maps, const FaultSample
 void Scout::serve() {
   Order order;
   while (recv(socket_, &order, sizeof order, 0) == sizeof order) {
-    if (!order_waits()) run(order);
+    if (order_waits()) continue;
+    last_report_ = now();
+    if (std::exchange(report_.run, order.run) != order.run) start(order.fault_address);
+    explore(order.depth);
+    send_report();
   }
 }
 
-void Scout::run(const Order& order) {
-  report_.run = order.run;
-  last_report_ = now();
+void Scout::start(uint64_t fault_address) {
   found_ = 0;
-  const std::optional<Registers> registers = sampler_.registers_at(order.fault_address);
-  if (registers && !job_has_device()) {
-    machine_.start(*registers);
-    seen_.fill({});
-    const uint64_t page = order.fault_address - order.fault_address % kSmallPageBytes;
-    seen(page) = {.address = page, .missing = 1};
-    explore(order.depth);
-  }
-  send_report(true);
+  const std::optional<Registers> registers = sampler_.registers_at(fault_address);
+  barren_ = registers && !job_has_device() ? 0 : kMaxBarrenSlices;
+  if (has_ended()) return;
+  machine_.start(*registers);
+  seen_.fill({});
+  const uint64_t page = fault_address - fault_address % kSmallPageBytes;
+  seen(page) = {.address = page, .missing = 1};
 }
 
 void Scout::explore(uint32_t depth) {
-  for (int barren = 0; found_ < depth && barren < kMaxBarrenSlices;) {
+  while (found_ < depth && !has_ended()) {
     const uint32_t before = found_;
-    if (machine_.run(kSliceFuel) == Machine::Status::stuck || order_waits()) return;
-    barren = found_ == before ? barren + 1 : 0;
-    if (has_news_ && now() - last_report_ > kReportInterval) send_report(false);
+    const bool stuck = machine_.run(kSliceFuel) == Machine::Status::stuck;
+    barren_ = stuck ? kMaxBarrenSlices : found_ == before ? barren_ + 1 : 0;
+    if (stuck || order_waits()) return;
+    if (has_news_ && now() - last_report_ > kReportInterval) send_report();
   }
 }
+
+bool Scout::has_ended() const { return barren_ >= kMaxBarrenSlices; }
 
 bool Scout::job_has_device() {
   if (now() >= next_look_at_maps_) {
@@ -85,7 +88,7 @@ void Scout::sight(Sighting sighting) {
   if (earlier.address != sighting.address) {
     earlier = sighting;
     found_ += sighting.missing;
-  } else if (earlier.missing != 0 && earlier.written < sighting.written) {
+  } else if (earlier.written < sighting.written) {
     earlier.written = 1;
     if (sightings_ > 0 && report_.sightings[sightings_ - 1].address == earlier.address)
       --sightings_;
@@ -94,12 +97,13 @@ void Scout::sight(Sighting sighting) {
   }
   has_news_ |= earlier.missing != 0;
   report_.sightings[sightings_++] = earlier;
-  if (sightings_ == Report::kMaxSightings) send_report(false);
+  if (sightings_ == Report::kMaxSightings) send_report();
 }
 
-void Scout::send_report(bool ended) {
+void Scout::send_report() {
   const Time time = now();
-  report_.ended = ended ? 1 : 0;
+  report_.ended = has_ended() ? 1 : 0;
+  report_.found = found_;
   const Duration work = work_so_far();
   const Duration busy = work - std::exchange(work_at_last_report_, work);
   report_.busy_ns = as_nanoseconds(busy);

@@ -15,13 +15,14 @@ class Scout {
   void serve();
 
  private:
-  void run(const Order& order);
+  void start(uint64_t fault_address);
   void explore(uint32_t depth);
+  bool has_ended() const;
   bool job_has_device();
   bool order_waits() const;
   Sighting& seen(uint64_t page);
   void sight(Sighting sighting);
-  void send_report(bool ended);
+  void send_report();
 
   int socket_;
   const Fd& maps_;
@@ -30,6 +31,8 @@ class Scout {
   Report report_;
   size_t sightings_ = 0;
   uint32_t found_ = 0;
+  /// Slices in a row that have found nothing.
+  int barren_ = 0;
   /// The report names a missing page.
   bool has_news_ = false;
   Time last_report_{};

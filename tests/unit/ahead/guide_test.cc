@@ -18,10 +18,14 @@ class FakePages : public JobPages {
     last_urgency = urgency;
     pending.push_back(std::move(arrived));
   }
-  void expect_use(uint64_t address, bool /*write*/) override { kept.insert(address); }
+  bool expect_use(uint64_t address, bool /*write*/) override {
+    if (!leaving.contains(address)) kept.insert(address);
+    return !leaving.contains(address);
+  }
 
   std::set<uint64_t> fetched;
   std::set<uint64_t> kept;
+  std::set<uint64_t> leaving;
   std::vector<Arrived> pending;
   Urgency last_urgency = Urgency::fault;
 };
@@ -38,7 +42,8 @@ class GuideTest : public testing::Test {
     std::vector<Sighting> sightings(count);
     for (size_t i = 0; i < count; ++i) sightings[i] = {page(first + i), 1};
     guide_->reported({.run = run,
-                      .ended = 1,
+                      .ended = ends_ ? 1U : 0U,
+                      .found = static_cast<uint32_t>(count),
                       .busy_ns = static_cast<uint32_t>(busy.count()),
                       .delayed_ns = static_cast<uint32_t>((busy * delay_).count())},
                      sightings);
@@ -72,6 +77,7 @@ class GuideTest : public testing::Test {
   uint64_t next_ = 0;
   /// The scout waits for a core this many times as long as it works.
   int delay_ = 0;
+  bool ends_ = true;
 };
 
 constexpr uint64_t kElsewhere = uint64_t{1} << 30U;
@@ -130,6 +136,28 @@ TEST_F(GuideTest, KeepsResidentPagesThatTheThreadIsAboutToUse) {
   pages_.fetched.insert(page(1));
   report(stall(0)->run, 1, 2);
   EXPECT_EQ(pages_.kept, std::set{page(1)});
+}
+
+TEST_F(GuideTest, FetchesBackAPageThatWasTooLateToKeep) {
+  pages_.fetched = pages_.leaving = {page(1)};
+  report(stall(0)->run, 1, 2);
+  pages_.fetched.erase(page(1));
+  wait_a_round_trip();
+  EXPECT_TRUE(pages_.fetched.contains(page(1)));
+}
+
+TEST_F(GuideTest, ARunGoesDeeperAsTheThreadFollowsIt) {
+  ends_ = false;
+  const Order first = *stall(0);
+  report(first.run, 1, first.depth);
+  const auto catch_up = [&](uint64_t number) {
+    return guide_->stalled({.address = page(number), .page = page(number), .under_way = true});
+  };
+  EXPECT_FALSE(catch_up(1));
+  const auto deeper = catch_up(20);
+  ASSERT_TRUE(deeper);
+  EXPECT_EQ(deeper->run, first.run);
+  EXPECT_EQ(deeper->depth, first.depth + 20);
 }
 
 TEST_F(GuideTest, AnAuditShowsNothingIfOthersFetchThePage) {
