@@ -28,7 +28,7 @@ Faults::Faults(JobContext& job, AddressSpace& space, Userfault& userfault, Loade
       userfault_(userfault),
       loader_(loader),
       hooks_(std::move(hooks)),
-      read_ahead_(job.quota.limit()),
+      streams_(job.quota, space, loader),
       retry_(job.node.timers(), [this] { serve_held(); }) {}
 
 void Faults::serve(const Fault& fault, Charge charge) {
@@ -50,13 +50,14 @@ void Faults::serve(const Fault& fault, Charge charge) {
     const uintptr_t origin = page.origin();
     hooks_.stalled(fault.thread, {fault.address, page.range().start, true});
     loader_.join(page, fault.write, fault.seen);
-    return read_ahead(fault, origin);
+    return streams_.met(fault.address, origin, fault.write);
   }
   space_.residency().keep(page);
   if (fault.protection) return make_writable(fault, page);
   const uintptr_t origin = page.origin();
+  hooks_.stalled(fault.thread, {fault.address, page.range().start, true});
   serve_surprise(fault, page);
-  read_ahead(fault, origin);
+  streams_.met(fault.address, origin, fault.write);
 }
 
 void Faults::serve_held() {
@@ -90,8 +91,7 @@ void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
   if (!space_.residency().may_grow()) return hold(fault);
   if (charge.pages() == 0) {
     const size_t pages =
-        is_untouched(page) ? first_touches_.pages_for(page.range().start, job_.quota.longest_run())
-                           : 1;
+        is_untouched(page) ? first_touches_.due(page.range(), job_.quota.longest_run()).pages : 1;
     charge = job_.quota.try_charge(pages);
     if (charge.pages() == 0) return wait_for_memory(fault, pages);
   }
@@ -99,26 +99,10 @@ void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
   const uintptr_t origin = page.origin();
   const bool cold = page.chunk->file && !page.chunk->file->is_sealed() && !page->touched;
   hooks_.stalled(fault.thread, {fault.address, page.range().start, false});
-  loader_.load(page, charge.split_off_one(), Urgency::fault, fault.write && !page.chunk->file,
-               fault.seen);
-  read_ahead_.missed(static_cast<int64_t>(origin / kPageBytes));
-  read_ahead(fault, origin);
-  if (cold) read_on(origin + kPageBytes);
-}
-
-// The disk takes little longer for a megabyte than for a page. Only pages that the process has
-// never had are taken, so at worst the file is read once in vain.
-void Faults::read_on(uintptr_t from) {
-  const Area* area = space_.areas().find(from - 1);
-  if (area == nullptr) return;
-  const size_t pages = std::min<size_t>(2 * Backing::kMaxReadPages, job_.quota.limit() / 32);
-  const uintptr_t end = std::min(area->range.end, from + (pages - 1) * kPageBytes);
-  std::vector<uintptr_t> addresses;
-  for (uintptr_t next = from; next < end; next += kPageBytes) {
-    const PageRef page = space_.table().find(next);
-    if (!page || !page->touched) addresses.push_back(next);
-  }
-  loader_.prefetch(addresses, Urgency::ahead, false);
+  const bool writable = !page.chunk->file && (fault.write || write_habit_.expects_write(origin));
+  loader_.load(page, charge.split_off_one(), Urgency::fault, writable, fault.seen);
+  streams_.missed(fault.address, origin, fault.write);
+  if (cold) streams_.read_on(origin);
 }
 
 void Faults::wait_for_memory(const Fault& fault, size_t pages) {
@@ -133,45 +117,43 @@ void Faults::wait_for_memory(const Fault& fault, size_t pages) {
 
 // The kernel reports a discard before it empties the memory, and does not say when it has. So only
 // pages that we have filled whole count as resident: evicting another could save what is to vanish.
-void Faults::fill_with_zeros(const Fault& fault, PageRef first, Charge charge) {
-  const size_t due = charge.pages();
-  PageRef last = first;
-  for (PageRef next = first.next(); next && next.index < first.index + due && is_untouched(next);
-       next = next.next()) {
-    last = next;
-  }
-  const Range run{first.range().start, last.range().end};
+void Faults::fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge) {
+  const Streaks::Due due{charge.pages(), first_touches_.due(faulted.range(), 1).down};
+  const Streaks::Run pages = Streaks::run_from(faulted, due, is_untouched);
+  const Range run = pages.range();
   const auto filled = userfault_.fill_with_zeros(run);
   if (filled.status == Status::failed) return job_.fail(kNoMemoryForPage);
   if (filled.status == Status::busy) hold_briefly(fault);
   if (!filled.progress) return;
-  first_touches_.record(run, due);
-  for (PageRef page = first; page && page.index <= last.index; page = page.next()) {
+  first_touches_.record(run, due.pages);
+  for (PageRef page = pages.first; page && page.index <= pages.last.index; page = page.next()) {
     const uint64_t halves = page.range().bytes() == kPageBytes ? 3 : 1;
     const size_t half = (page.range().start - run.start) / kHalfBytes;
     if ((filled.halves >> half & halves) != halves) continue;
-    const bool demanded = page.index == first.index;
+    const bool demanded = page.index == faulted.index;
     space_.residency().arrive(
         page, State::dirty,
         demanded ? Residency::Arrival::demanded : Residency::Arrival::prefetched, charge);
   }
-  job_.count([&](PagingCounters& counters) { counters.local += last.index - first.index + 1; });
+  job_.count([&](PagingCounters& counters) {
+    counters.local += pages.last.index - pages.first.index + 1;
+  });
 }
 
-void Faults::make_writable(const Fault& fault, PageRef first) {
-  const size_t due = first_writes_.pages_for(first.range().start, job_.quota.longest_run());
-  space_.residency().touch(first);
-  PageRef last = first;
-  space_.make_dirty(first);
+void Faults::make_writable(const Fault& fault, PageRef faulted) {
+  const Streaks::Due due = first_writes_.due(faulted.range(), job_.quota.longest_run());
+  space_.residency().touch(faulted);
+  write_habit_.wrote(faulted.origin());
   // Two neighbours in a row may be chance, and a wrong guess costs a write to the disk.
-  while (due > 2 && last.index + 1 < first.index + due && last.next() &&
-         last.next()->state == State::clean && !last.next()->leaving) {
-    last = last.next();
-    space_.make_dirty(last);
+  const Streaks::Run pages =
+      Streaks::run_from(faulted, due.pages > 2 ? due : Streaks::Due{},
+                        [](PageRef page) { return page->state == State::clean && !page->leaving; });
+  for (PageRef page = pages.first; page && page.index <= pages.last.index; page = page.next()) {
+    space_.make_dirty(page);
   }
-  const Range run{first.range().start, last.range().end};
+  const Range run = pages.range();
   if (userfault_.make_writable(run) == Status::busy) return hold_briefly(fault);
-  first_writes_.record(run, due);
+  first_writes_.record(run, due.pages);
   job_.count([](PagingCounters& counters) { ++counters.write_faults; });
 }
 
@@ -185,19 +167,6 @@ void Faults::serve_surprise(const Fault& fault, PageRef page) {
   if (filled.status == Status::busy) hold_briefly(fault);
   if (filled.status == Status::failed) job_.fail(kNoMemoryForPage);
   if (filled.progress) space_.make_dirty(page);
-}
-
-void Faults::read_ahead(const Fault& fault, uintptr_t origin) {
-  const auto page = static_cast<int64_t>(origin / kPageBytes);
-  const ReadAhead::Pages ahead = read_ahead_.on_fault(page);
-  if (ahead.count == 0) return;
-  std::vector<uintptr_t> addresses(ahead.count);
-  int64_t distance = ahead.first - page;
-  for (uintptr_t& address : addresses) {
-    address = origin + static_cast<uintptr_t>(distance) * kPageBytes;
-    distance += ahead.stride;
-  }
-  loader_.prefetch(addresses, Urgency::ahead, fault.write);
 }
 
 }  // namespace pagelend::pager

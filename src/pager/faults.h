@@ -1,9 +1,10 @@
 #pragma once
 
 #include "ahead/job_pages.h"
-#include "core/owner/read_ahead.h"
 #include "pager/loader.h"
 #include "pager/streaks.h"
+#include "pager/streams.h"
+#include "pager/write_habit.h"
 
 namespace pagelend::pager {
 
@@ -48,18 +49,17 @@ class Faults {
   void serve_unknown(const Fault& fault);
   void serve_absent(const Fault& fault, PageRef page, Charge charge);
   void wait_for_memory(const Fault& fault, size_t pages);
-  void fill_with_zeros(const Fault& fault, PageRef first, Charge charge);
-  void make_writable(const Fault& fault, PageRef first);
+  void fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge);
+  void make_writable(const Fault& fault, PageRef faulted);
   void serve_surprise(const Fault& fault, PageRef page);
-  void read_on(uintptr_t from);
-  void read_ahead(const Fault& fault, uintptr_t origin);
 
   JobContext& job_;
   AddressSpace& space_;
   Userfault& userfault_;
   Loader& loader_;
   Hooks hooks_;
-  ReadAhead read_ahead_;
+  Streams streams_;
+  WriteHabit write_habit_;
   Streaks first_touches_;
   Streaks first_writes_;
   std::vector<Fault> held_;

@@ -48,7 +48,8 @@ bool Userfault::enable() {
   uffdio_api api{.api = UFFD_API,
                  .features = UFFD_FEATURE_EVENT_FORK | UFFD_FEATURE_EVENT_REMAP |
                              UFFD_FEATURE_EVENT_UNMAP | UFFD_FEATURE_EVENT_REMOVE |
-                             UFFD_FEATURE_THREAD_ID | UFFD_FEATURE_PAGEFAULT_FLAG_WP};
+                             UFFD_FEATURE_THREAD_ID | UFFD_FEATURE_EXACT_ADDRESS |
+                             UFFD_FEATURE_PAGEFAULT_FLAG_WP};
   return ioctl(fd(), UFFDIO_API, &api) == 0;
 }
 

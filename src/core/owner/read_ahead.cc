@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <utility>
 
 namespace pagelend {
 namespace {
@@ -15,13 +16,22 @@ constexpr int64_t kMaxSkipped = 8;
 /// A loop finds long stretches still resident. Only a long stream that has the faults to itself may
 /// skip those.
 constexpr int64_t kMaxSkippedWindows = 8;
+/// A stream that other faults outnumber by this much is slow.
+constexpr uint64_t kSlowStrays = 16;
+constexpr int64_t kSlowWindow = 16;
+
+// A longer window would save a slow stream few waits, and take memory from those other faults.
+int64_t next_window(int64_t window, uint64_t strays) {
+  if (strays < kSlowStrays || window < kSlowWindow) return std::max(2 * window, kFirstWindow);
+  return strays < 4 * kSlowStrays ? window : std::max(window / 2, kSlowWindow);
+}
 
 }  // namespace
 
 ReadAhead::ReadAhead(size_t memory_pages)
     : max_window_(std::clamp<int64_t>(static_cast<int64_t>(memory_pages / 24), 1, 512)) {}
 
-ReadAhead::Pages ReadAhead::on_fault(int64_t page) {
+ReadAhead::Pages ReadAhead::on_fault(int64_t page, int64_t walked) {
   ++faults_;
   Stream* near = nullptr;
   Stream* stalest = streams_.data();
@@ -34,17 +44,18 @@ ReadAhead::Pages ReadAhead::on_fault(int64_t page) {
     if (worth(stream) < worth(*stalest)) stalest = &stream;
     if (stream.used == 0) continue;
     if (distance == 0) return {};
-    if (stream.stride != 0 && distance % stream.stride == 0) {
-      const int64_t strides = distance / stream.stride;
-      const bool alone = stream.window == max_window_ && stream.used + 1 == faults_;
-      const int64_t skipped = alone ? kMaxSkippedWindows * max_window_ : kMaxSkipped;
-      const int64_t reach = stream.window == 0 ? 1 : stream.fetched + 1 + skipped;
-      if (strides > 0 && strides <= reach) return advance(stream, page);
+    if (has_strided(stream, distance)) return advance(stream, page);
+    if (has_walked(stream, distance, walked)) {
+      const int64_t step = distance > 0 ? 1 : -1;
+      if (std::exchange(stream.stride, step) != step) stream.steps = 0;
+      return advance(stream, page);
     }
     if (stream.window == 0 && std::abs(distance) <= kMaxStride) near = &stream;
   }
+  ++strays_;
   if (near != nullptr) {
-    *near = {.last = page, .stride = page - near->last, .used = faults_, .steps = 1};
+    *near = {
+        .last = page, .stride = page - near->last, .used = faults_, .strays = strays_, .steps = 1};
   } else {
     *stalest = {.last = page, .used = faults_};
   }
@@ -59,14 +70,30 @@ void ReadAhead::missed(int64_t page) {
   }
 }
 
+bool ReadAhead::has_strided(const Stream& stream, int64_t distance) const {
+  if (stream.stride == 0 || distance % stream.stride != 0) return false;
+  const int64_t strides = distance / stream.stride;
+  const bool alone = stream.window == max_window_ && stream.used + 1 == faults_;
+  const int64_t skipped = alone ? kMaxSkippedWindows * max_window_ : kMaxSkipped;
+  return strides > 0 && strides <= (stream.window == 0 ? 1 : stream.fetched + 1 + skipped);
+}
+
+bool ReadAhead::has_walked(const Stream& stream, int64_t distance, int64_t walked) {
+  const int64_t step = walked > 0 ? 1 : -1;
+  return walked != 0 && (stream.window == 0 || stream.stride == step) && distance * step > 0 &&
+         distance * step <= stream.fetched + 1 + std::abs(walked);
+}
+
 // The window is topped up once half of it is used, so that requests stay long.
 ReadAhead::Pages ReadAhead::advance(Stream& stream, int64_t page) {
   stream.fetched = std::max<int64_t>(stream.fetched - (page - stream.last) / stream.stride, 0);
   stream.last = page;
   stream.used = faults_;
+  const uint64_t strays = strays_ - std::exchange(stream.strays, strays_);
   if (stream.steps < kStepsToTrust) ++stream.steps;
   if (stream.steps < kStepsToTrust || 2 * stream.fetched > stream.window) return {};
-  stream.window = std::min(std::max(2 * stream.window, kFirstWindow), max_window_);
+  stream.window = std::min(next_window(stream.window, strays), max_window_);
+  if (stream.window <= stream.fetched) return {};
   const Pages pages{.first = page + (stream.fetched + 1) * stream.stride,
                     .stride = stream.stride,
                     .count = static_cast<size_t>(stream.window - stream.fetched)};

@@ -50,6 +50,35 @@ TEST(ReadAhead, FetchesAgainWhatWasLostBeforeItsUse) {
   EXPECT_LE(reader.unforeseen, 4);
 }
 
+TEST(ReadAhead, FollowsAWalkAcrossResidentPages) {
+  for (const int64_t step : {1, -1}) {
+    ReadAhead read_ahead(8192);
+    read_ahead.on_fault(1000);
+    read_ahead.on_fault(1000 + 30 * step, 29 * step);
+    const ReadAhead::Pages ahead = read_ahead.on_fault(1000 + 37 * step, 36 * step);
+    EXPECT_EQ(ahead.first, 1000 + 38 * step);
+    EXPECT_EQ(ahead.stride, step);
+    EXPECT_GT(ahead.count, 0);
+  }
+}
+
+TEST(ReadAhead, KeepsTheWindowOfASlowStreamShort) {
+  const auto last_window = [](int strays_a_step) {
+    ReadAhead read_ahead(8192);
+    std::mt19937_64 random(1);
+    size_t window = 0;
+    for (int64_t page = 0; page < 5000; page += static_cast<int64_t>(window) + 1) {
+      window = read_ahead.on_fault(page).count;
+      for (int i = 0; i < strays_a_step; ++i) {
+        read_ahead.on_fault(static_cast<int64_t>(random() >> 16U));
+      }
+    }
+    return window;
+  };
+  EXPECT_EQ(last_window(2), 8192 / 24);
+  EXPECT_EQ(last_window(20), 16);
+}
+
 TEST(ReadAhead, FetchesNextToNothingForRandomFaults) {
   Reader reader;
   std::mt19937_64 random(1);

@@ -8,6 +8,8 @@
 #include "pager/page_table.h"
 #include "pager/proc_maps.h"
 #include "pager/quota.h"
+#include "pager/streaks.h"
+#include "pager/write_habit.h"
 
 namespace pagelend::pager {
 namespace {
@@ -24,6 +26,44 @@ TEST(WaitHistogram, QuantilesAreUpperBoundsWithinFourPercent) {
   waits.add(24h);
   EXPECT_EQ(waits.quantile(1), 24h);
   EXPECT_EQ(waits.count_within(50us), 49);
+}
+
+TEST(Streaks, DoubleInEitherDirection) {
+  Streaks streaks;
+  const auto pages = [](size_t first, size_t end) {
+    return Range{first * kPageBytes, end * kPageBytes};
+  };
+  EXPECT_EQ(streaks.due(pages(100, 101), 32).pages, 1);
+  streaks.record(pages(100, 101), 1);
+  EXPECT_FALSE(streaks.due(pages(101, 102), 32).down);
+  streaks.record(pages(98, 100), 2);
+  EXPECT_TRUE(streaks.due(pages(97, 98), 32).down);
+  EXPECT_EQ(streaks.due(pages(97, 98), 32).pages, 4);
+  EXPECT_EQ(streaks.due(pages(96, 97), 32).pages, 1);
+
+  Chunk chunk{.range = pages(95, 103), .origin = 95 * kPageBytes, .pages = std::vector<Page>(8)};
+  const auto any = [](PageRef) { return true; };
+  EXPECT_EQ(Streaks::run_from({&chunk, 2}, {4, true}, any).range(), pages(95, 98));
+  EXPECT_EQ(Streaks::run_from({&chunk, 2}, {4, false}, any).range(), pages(97, 101));
+}
+
+TEST(WriteHabit, FollowsWhatTheProcessDoes) {
+  WriteHabit habit;
+  uintptr_t page = 0;
+  const auto expected_of_1000 = [&](int one_written_in) {
+    int expected = 0;
+    for (int i = 1; i <= 1000; ++i) {
+      page += kPageBytes;
+      const bool writable = habit.expects_write(page);
+      if (!writable && page / kPageBytes % one_written_in == 0) habit.wrote(page);
+      expected += writable ? 1 : 0;
+    }
+    return expected;
+  };
+  EXPECT_EQ(expected_of_1000(3), 0);
+  EXPECT_GT(expected_of_1000(1), 880);
+  EXPECT_LT(expected_of_1000(100'000), 400);
+  EXPECT_EQ(expected_of_1000(100'000), 0);
 }
 
 TEST(AreaMap, AgreesWithAnArrayOfHalves) {
