@@ -87,6 +87,7 @@ void add_rack(CLI::App& app) {
       *app.add_subcommand("rack", "Lose a rack under load, and print the result as JSON");
   add_cluster_options(command, options->nodes, options->node_pages, options->epoch, options->seed);
   command.add_option("--rack", options->rack, "How many nodes die");
+  command.add_option("--threads", options->threads, "Up to 16 are used. The result is the same");
   add_duration<std::chrono::seconds>(command, "--before", options->before,
                                      "Seconds before the loss");
   add_duration<std::chrono::seconds>(command, "--after", options->after, "Seconds after it");

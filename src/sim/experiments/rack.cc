@@ -3,6 +3,7 @@
 #include "sim/cluster/job.h"
 #include "sim/cluster/mapped_file.h"
 #include "sim/experiments/comparison.h"
+#include "sim/world/lockstep.h"
 
 namespace pagelend::sim {
 namespace {
@@ -12,8 +13,8 @@ constexpr Duration kCompared = 4s;
 constexpr Duration kThink = 100us;
 
 struct Member {
-  Member(World& world, Verdict& verdict, NodeIndex index, const NodeOptions& options)
-      : node(world, verdict, index, options) {}
+  Member(World& world, NodeIndex index, const NodeOptions& options)
+      : verdict(world), node(world, verdict, index, options) {}
 
   void start_job() {
     const auto pages = static_cast<PageIndex>(node.cache.memory.limit() * 14 / 10);
@@ -23,6 +24,7 @@ struct Member {
         Behaviour{.pattern = {Pattern::Shape::uniform, pages}, .think = kThink});
   }
 
+  Verdict verdict;
   Node node;
   std::optional<Job> job;
 };
@@ -33,15 +35,14 @@ nlohmann::json lose_a_rack(const RackOptions& options) {
   if (options.rack + 2 > options.nodes || options.before < kCompared) {
     throw std::runtime_error("it takes two survivors, and four seconds before the loss");
   }
-  World world(options.seed, kPageBytesInExperiment);
-  Verdict verdict(world);
+  Lockstep world(options.seed, kPageBytesInExperiment, options.threads);
   const NodeOptions node_options{
       .pages = options.node_pages,
       .epochs = {.seeds = seeds_for(options.nodes), .epoch = options.epoch},
       .audit = CheapCipher::Audit::none};
   std::deque<Member> members;
   for (NodeIndex node = 0; node < options.nodes; ++node) {
-    members.emplace_back(world, verdict, node, node_options);
+    members.emplace_back(world.world_of(node), node, node_options);
   }
   world.run_for(2 * options.epoch);
   for (size_t node = 0; node < options.nodes; node += 2) members[node].start_job();
@@ -55,6 +56,9 @@ nlohmann::json lose_a_rack(const RackOptions& options) {
       members.back().node.host.cut_off();
     }
     world.run_for(1s);
+    for (const Member& member : members) {
+      if (!member.verdict.failure().empty()) throw std::runtime_error(member.verdict.failure());
+    }
     std::map<std::string, uint64_t> now;
     for (size_t node = 0; node + options.rack < options.nodes; node += 2) {
       const Member& member = members[node];
@@ -69,7 +73,6 @@ nlohmann::json lose_a_rack(const RackOptions& options) {
     uses_so_far.push_back(now["uses"]);
     before = now;
   }
-  if (!verdict.failure().empty()) throw std::runtime_error(verdict.failure());
 
   const auto rate = [&](Duration from, Duration lasting) {
     return static_cast<double>(uses_so_far[(from + lasting) / 1s] - uses_so_far[from / 1s]) /

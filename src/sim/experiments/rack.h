@@ -1,6 +1,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "core/epochs/epochs.h"
 
@@ -14,6 +15,7 @@ struct RackOptions {
   Duration before = 14s;
   Duration after = 60s;
   uint64_t seed = 1;
+  size_t threads = std::thread::hardware_concurrency();
 };
 
 /// Every other node runs a job of 1.4 times its memory, which waits for its pages and has an `hdd`.

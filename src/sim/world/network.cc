@@ -50,6 +50,13 @@ void Network::send(const Peer& from, const Peer& to, const Outgoing& message) {
   launch(index, *wait);
 }
 
+void Network::admit(const Packet& packet, Duration arrival) {
+  PL_CHECK(arrival >= scheduler_.now());
+  const PacketIndex index = allocate();
+  packets_[index] = packet;
+  scheduler_.at(arrival, [this, index] { arrive(index); });
+}
+
 void Network::isolate(std::span<const NodeIndex> side) {
   ++sides_;
   for (const NodeIndex node : side) port(node).side = sides_;
@@ -103,6 +110,10 @@ void Network::launch(PacketIndex index, Duration delay) {
   delay += conditions.one_way;
   if (conditions.jitter > 0ns) delay += between(random_, 0ns, conditions.jitter);
   if (chance(random_, conditions.late)) delay += between(random_, 0ns, conditions.lateness);
+  if (divert && divert(packets_[index], scheduler_.now() + delay)) {
+    free_packets_.push_back(index);
+    return;
+  }
   scheduler_.in(delay, [this, index] { arrive(index); });
 }
 

@@ -76,6 +76,8 @@ class Network {
   Network(Scheduler& scheduler, uint64_t seed, size_t page_bytes, Receive receive);
 
   void send(const Peer& from, const Peer& to, const Outgoing& message);
+  /// A packet from another world reaches its receiver's link at that time.
+  void admit(const Packet& packet, Duration arrival);
 
   /// Loses what `from` sends to `to`, but not the reverse.
   void cut(NodeIndex from, NodeIndex to) { cuts_.emplace(from, to); }
@@ -95,6 +97,8 @@ class Network {
   /// Sees each packet as it is sent, and loses it by returning false. It runs inside the sender, so
   /// it leaves killing a node to an event of the scheduler.
   std::function<bool(const Packet&)> filter;
+  /// Takes a packet that is bound for another world's network by returning true. See Lockstep.
+  std::function<bool(const Packet&, Duration arrival)> divert;
 
  private:
   struct Link {

@@ -3,6 +3,7 @@
 #include "sim/world/cheap_cipher.h"
 #include "sim/world/fake_backing.h"
 #include "sim/world/host.h"
+#include "sim/world/lockstep.h"
 
 namespace pagelend::sim {
 namespace {
@@ -46,6 +47,23 @@ TEST(World, ACutLosesOneDirectionUntilItHeals) {
   EXPECT_EQ(a.heard, Numbers{2});
   EXPECT_EQ(a.last_heard, 75us);
   EXPECT_EQ(b.heard, Numbers{3});
+}
+
+TEST(Lockstep, PacketsTakeAsLongBetweenWorldsAsWithinOneOnAnyNumberOfThreads) {
+  for (const size_t threads : {1, 3}) {
+    Lockstep worlds(1, kPageBytes, threads);
+    Listener a(worlds.world_of(0), 0);
+    Listener b(worlds.world_of(2), 2);
+    ASSERT_NE(&a.host.world(), &b.host.world());
+    for (uint32_t number = 0; number < 10; ++number) {
+      a.host.world().scheduler.at(number * 31us, [&, number] { a.tell(b.host.peer(), number); });
+    }
+    worlds.run_for(100us);
+    EXPECT_EQ(b.heard, Numbers{0});
+    worlds.run_for(1ms);
+    EXPECT_EQ(b.heard, (Numbers{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}));
+    EXPECT_EQ(b.last_heard, 9 * 31us + 75us);
+  }
 }
 
 TEST(World, ARestartedNodeGetsNothingMeantForItsLastBoot) {
