@@ -5,9 +5,8 @@
 namespace pagelend {
 namespace {
 
-/// Bounds on the pages that one turn looks at.
+/// A bound on the pages that one turn looks at.
 constexpr size_t kMaxSearchedForHoles = 8192;
-constexpr size_t kMaxSearchedForDuplicates = 65536;
 
 }  // namespace
 
@@ -16,6 +15,10 @@ OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
       borrowing_(owner.borrowing()),
       id_(id),
       copies_(borrowing_, id),
+      duplicates_(borrowing_.context.timers,
+                  [this](PageIndex index) {
+                    if (!away(index) && !fetches_.pending(index)) copies_.release(index);
+                  }),
       pushes_(borrowing_, id, false, owner.cipher_, *this),
       fetches_(borrowing_, id, owner.cipher_, backing, *this) {
   owner_.sets_.emplace(id, this);
@@ -113,14 +116,7 @@ void OwnedSet::renewed(const Peer& lender, const LeaseRenewed& reply) {
 }
 
 void OwnedSet::maintain() {
-  if (copies_.size() > 0 && borrowing_.placement.scarce()) {
-    for (size_t left = std::min(away_.size(), kMaxSearchedForDuplicates); left > 0; --left) {
-      duplicate_cursor_ = static_cast<PageIndex>((duplicate_cursor_ + size_t{1}) % away_.size());
-      if (!away(duplicate_cursor_) && !fetches_.pending(duplicate_cursor_)) {
-        copies_.release(duplicate_cursor_);
-      }
-    }
-  }
+  if (borrowing_.placement.scarce()) duplicates_.sweep();
   copies_.renew_leases(pushes_.in_flight());
 }
 
@@ -145,11 +141,20 @@ void OwnedSet::failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failu
 
 void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency) {
   if (urgency == Urgency::guess && away(index)) away_[index] = false;
-  if (fetched.outcome == Outcome::remote && borrowing_.placement.scarce()) copies_.release(index);
+  if (fetched.outcome == Outcome::remote && borrowing_.placement.scarce()) {
+    copies_.release(index);
+  } else {
+    duplicates_.suspect(index);
+  }
   if (fetched.outcome == Outcome::disk && urgency == Urgency::fault) {
     if (earned_ == 0) refill_cursor_ = index;
     earn(Refill::kEarnedByFault);
   }
+}
+
+void OwnedSet::placed(PageIndex index, const Peer& lender, uint64_t version) {
+  copies_.record(index, lender, version);
+  if (!away(index)) duplicates_.suspect(index);
 }
 
 uint64_t OwnedSet::next_version() { return owner_.next_version(); }

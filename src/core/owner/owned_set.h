@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/owner/duplicates.h"
 #include "core/owner/lent_copies.h"
 #include "core/owner/pushes.h"
 #include "core/owner/refill.h"
@@ -45,9 +46,7 @@ class OwnedSet : public PrivateSet, Fetches::Locator, Pushes::Listener, Refill::
   std::optional<Peer> lender_of_run(PageIndex index) override {
     return copies_.lender_of_run(index);
   }
-  void placed(PageIndex index, const Peer& lender, uint64_t version) override {
-    copies_.record(index, lender, version);
-  }
+  void placed(PageIndex index, const Peer& lender, uint64_t version) override;
 
   bool refill_some(size_t pages) override;
   void refill(PageIndex index);
@@ -62,6 +61,7 @@ class OwnedSet : public PrivateSet, Fetches::Locator, Pushes::Listener, Refill::
   SetId id_;
   std::vector<bool> away_;
   LentCopies copies_;
+  Duplicates duplicates_;
   Pushes pushes_;
   Fetches fetches_;
 
@@ -70,7 +70,6 @@ class OwnedSet : public PrivateSet, Fetches::Locator, Pushes::Listener, Refill::
   PageIndex refill_cursor_ = 0;
   size_t unsearched_ = 0;
   size_t refilling_ = 0;
-  PageIndex duplicate_cursor_ = 0;
 };
 
 }  // namespace pagelend

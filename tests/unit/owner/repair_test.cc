@@ -161,6 +161,17 @@ TEST_F(Repair, CopiesOfResidentPagesGoWhenMemoryIsShort) {
   EXPECT_EQ(hosted(), 69);
 }
 
+TEST_F(Repair, SuchCopiesGoWithinThreeEpochsFromAFullSizeSetToo) {
+  constexpr PageIndex kApart = 4000;  // 3,000 such steps span 90 GB.
+  for (PageIndex step = 0; step < 3000; ++step) evict(step * kApart);
+  world.run_for(kEpoch);
+  for (PageIndex step = 0; step < 3000; step += 2) read(step * kApart);
+  EXPECT_EQ(hosted(), 3000);
+  placement.is_scarce = true;
+  world.run_for(3 * kEpoch);
+  EXPECT_EQ(hosted(), 1500);
+}
+
 TEST_F(Repair, AFullLenderGivesUpItsOldestGuestForAYoungerOne) {
   placement.lenders.resize(1);
   LenderNode& node = *lenders[0];
