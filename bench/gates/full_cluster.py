@@ -6,7 +6,7 @@ from argparse import Namespace
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from statistics import mean, median
+from statistics import geometric_mean, median
 
 from harness.cache import BUILD
 from harness.cluster import local_cluster
@@ -14,6 +14,8 @@ from harness.running import RunningJob
 from micro.patterns import walk
 from night import mix, prepare
 from pagelend.cluster import Cluster
+
+from .spread import spread
 
 REPEATS = 3
 NODES = 5
@@ -66,12 +68,12 @@ ROWS: dict[str, Callable[[Cluster, Namespace], list[float]]] = {
 
 
 def main(options: Namespace, rows: list[str], repeats: int) -> None:
-    def run(row: str, lend: str) -> list[float]:
+    def run(row: str, lend: str) -> float:
         with local_cluster(options.pagelend, NODES, lend=lend) as cluster:
-            return ROWS[row](cluster, options)
+            return geometric_mean(ROWS[row](cluster, options))
 
     for row in rows:
-        pairs = [zip(run(row, "on"), run(row, "off")) for _ in range(repeats)]
-        slowdowns = [mean(on / off - 1 for on, off in pair) for pair in pairs]
-        each = ", ".join(f"{slowdown:+.1%}" for slowdown in slowdowns)
-        print(f"{row}: lending takes {median(slowdowns):+.1%} of the time ({each})", flush=True)
+        on, off = zip(*((run(row, "on"), run(row, "off")) for _ in range(repeats)))
+        print(f"{row}: time against the median without lending")
+        for name, times in {"lending:   ": on, "--lend off:": off}.items():
+            print(f"  {name} {spread(times, [median(off)] * repeats)}", flush=True)

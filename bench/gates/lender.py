@@ -22,6 +22,8 @@ from harness.jobs import FittingJob, Job
 from harness.running import RunningJob
 from pagelend.cluster import Cluster, Word, wait_for
 
+from .spread import spread
+
 
 class SmallJob(FittingJob):
     """Needs about 12 MB, so most hosted pages stay."""
@@ -114,11 +116,6 @@ class Bench:
         wall_s = running.finish().wall_s
         pin(daemon[:1], self._others)
         return wall_s
-
-
-def spread(times: list[float], controls: list[float]) -> str:
-    slowdowns = [one / control - 1 for one, control in zip(times, controls)]
-    return f"median {median(slowdowns):+.1%}, from {min(slowdowns):+.1%} to {max(slowdowns):+.1%}"
 
 
 def main(options: Namespace, rows: list[str], repeats: int) -> None:

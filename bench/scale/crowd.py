@@ -35,6 +35,14 @@ def start_reader(cluster: Cluster, node: int, file: Path, rate: int) -> Reader:
         return Reader(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output), log)
 
 
+def stop(readers: list[Reader]) -> None:
+    for reader in readers:  # All at once, since each finishes its second.
+        assert reader.process.stdin
+        reader.process.stdin.close()
+    for reader in readers:
+        reader.process.wait()
+
+
 def totals(cluster: Cluster) -> dict[str, int]:
     nodes = [node["owner"] for node in cluster.nodes() if node["up"]]
     return {name: sum(node[name] for node in nodes) for name in nodes[0]}
@@ -86,8 +94,7 @@ def run(options: Namespace, nodes: int) -> list[int]:
             after = [count // len(survivors) for count in after]
             print(f"  survivors keep {mean(after) / mean(reads):.1%} of their reads", flush=True)
             reads += after
-        for reader in readers:
-            reader.process.communicate()
+        stop(readers)
         if any(reader.process.returncode != 0 for reader in survivors):
             raise RuntimeError("a job on a live node failed")
     return reads
