@@ -6,6 +6,7 @@ namespace pagelend {
 namespace {
 
 constexpr size_t kMaxAccounts = 96;
+constexpr size_t kRegulars = 24;
 constexpr size_t kMaxSilent = 256;
 constexpr double kMaxShare = 0.5;
 /// However busy the cluster, this part of its weight is shared equally, for jobs that start.
@@ -44,21 +45,40 @@ void Budget::adopt(const Plan& plan) {
       real(reported_.total() - reported_.at_least(cutoff_)) + equal / std::max(totals_.nodes, 1U);
   share_ = std::min(claim / (real(totals_.demand) + equal), 1.0);
 
-  for (Account& account : accounts_) account.earned = std::min(account.earned, kEarnedKept);
-  const auto gone = [this](const Peer& lender) { return !roster_.contains(lender); };
-  std::erase_if(silent_, gone);
-  std::erase_if(accounts_, [&](const Account& at) { return at.earned == 0 || gone(at.lender); });
-  accounts_.resize(std::min(accounts_.size(), kMaxAccounts / 2));
-  for (Account& account : accounts_) account = {.lender = account.lender, .earned = account.earned};
+  carry_over();
+  auto regulars = static_cast<size_t>(std::ranges::count(accounts_, true, &Account::regular));
   for (const Pick& pick : plan.sample) {
     const Peer* lender = roster_.find(pick.weight.lender);
     const uint64_t room = pick.weight.amount.pages();
     if (lender == nullptr || room == 0 || std::ranges::count(silent_, *lender) > 0) continue;
-    if (Account* account = open(*lender, share_ * real(pick.mass.pages()) / real(room))) {
+    const double stands_for = real(pick.mass.pages()) / real(room);
+    if (Account* account = open(*lender, share_ * stands_for)) {
       account->weight = account->room = room;
       account->credit = account->share_of(real(room));
+      account->stands_for = stands_for;
+      if (regulars < kRegulars && !std::exchange(account->regular, true)) ++regulars;
     }
   }
+}
+
+// A regular that the new sample lacks has no new credit until its next reply.
+void Budget::carry_over() {
+  const auto gone = [this](const Peer& lender) { return !roster_.contains(lender); };
+  std::erase_if(silent_, gone);
+  for (Account& account : accounts_) {
+    const Account old = std::exchange(
+        account, {.lender = account.lender, .earned = std::min(account.earned, kEarnedKept)});
+    if (!old.regular || !old.heard) continue;
+    account.regular = true;
+    account.stands_for = old.stands_for;
+    account.share = std::min(share_ * old.stands_for, kMaxShare);
+    account.credit = std::min(old.credit, account.share_of(real(old.room)));
+  }
+  std::erase_if(accounts_, [&](const Account& at) {
+    return (at.earned == 0 && !at.regular) || gone(at.lender);
+  });
+  std::ranges::stable_partition(accounts_, &Account::regular);
+  accounts_.resize(std::min(accounts_.size(), kMaxAccounts / 2));
 }
 
 bool Budget::would_place(Age age) {
@@ -84,6 +104,8 @@ std::optional<Peer> Budget::draw(size_t pages, Age age) {
       const size_t budget = assured(account) + (with_credit ? due(account) : 0);
       return budget >= least ? budget : 0;
     };
+    const auto of_regulars = [&](const Account& at) { return at.regular ? chances(at) : 0; };
+    if (const auto lender = draw_by(of_regulars)) return lender;
     if (const auto lender = draw_by(chances)) return lender;
   }
   if (age > 0) demand_.wanted(age);
@@ -149,6 +171,7 @@ void Budget::heard(const Peer& lender, size_t room, size_t refused) {
   if (account == nullptr) return;
   account->room = room;
   account->closed = room == 0;
+  account->heard = room > 0;
   account->earned = refused > 0 ? 0 : std::min(account->earned, room);
   account->credit = account->share_of(real(room - std::min(room, slack_)));
 }

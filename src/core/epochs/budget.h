@@ -12,6 +12,9 @@ namespace pagelend {
 /// the share of that is the new credit: what others leave unused is not lost, and nobody waits for
 /// the next epoch. Shares follow the last epoch's demand, so a node that has used up its credit
 /// asks a lender, which grants room to one node at a time.
+///
+/// Each plan samples other lenders. So that a node's pages do not spread over the whole cluster,
+/// it keeps some as regulars for as long as it deals with them, and draws among those first.
 class Budget final : public Placement {
  public:
   Budget(Context& context, Duration epoch, size_t node_pages, const Roster& roster);
@@ -51,10 +54,17 @@ class Budget final : public Placement {
     Time ask_after{};
     /// Whether it has said since the plan that it takes nothing.
     bool closed = false;
+    /// Whether it has said since the plan that it has room.
+    bool heard = false;
+    bool regular = false;
+    /// How many lenders like it it stood for in the sample.
+    double stands_for = 1;
 
     size_t share_of(double pages) const { return static_cast<size_t>(share * pages); }
   };
 
+  /// Leaves what outlasts a plan: regulars and earned places.
+  void carry_over();
   Account* find(const Peer& lender);
   Account* open(const Peer& lender, double share);
 

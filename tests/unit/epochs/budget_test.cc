@@ -81,6 +81,27 @@ TEST_F(Budgets, ANodeWithoutCreditAsksAndMaySpendItsGrantAtOnceOnly) {
   EXPECT_FALSE(placement(9).draw_to_ask(kYoung));
 }
 
+TEST_F(Budgets, AnOwnerKeepsToAFewLendersWhileTheyHaveRoom) {
+  cluster_.world.run_for(3 * kEpoch);
+  std::set<Peer> used;
+  const auto push_for = [&](int epochs) {
+    for (int page = 0; page < 200 * epochs; ++page) {
+      const Peer lender = placement(9).draw(1, kYoung).value();
+      placement(9).spend(lender, kYoung);
+      placement(9).heard(lender, 8000, 0);
+      used.insert(lender);
+      if (page % 200 == 199) cluster_.world.run_for(kEpoch);
+    }
+  };
+  push_for(10);
+  EXPECT_EQ(used.size(), 24);
+
+  for (const Peer& lender : used) placement(9).heard(lender, 0, 0);
+  cluster_.world.run_for(kEpoch);
+  push_for(10);
+  EXPECT_GT(used.size(), 40);
+}
+
 TEST_F(Budgets, AFreedCopyEarnsOnePlace) {
   lend({8000});
   spend_all(9);
