@@ -214,7 +214,7 @@ Budget::Account* Budget::open(const Peer& lender, double share) {
 bool Budget::admits(Age age) const { return age < cutoff_ || !scarce(); }
 
 size_t Budget::due(const Account& account) const {
-  return crowded() ? paced(account) : account.credit;
+  return crowded() || totals_.shortage ? paced(account) : account.credit;
 }
 
 size_t Budget::paced(const Account& account) const {
