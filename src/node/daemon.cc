@@ -12,6 +12,7 @@
 #include "config/units.h"
 #include "node/controls.h"
 #include "node/headroom.h"
+#include "node/own_cores.h"
 #include "node/service_manager.h"
 #include "os/descriptor_limit.h"
 #include "os/time_slice.h"
@@ -66,6 +67,7 @@ struct Daemon {
   EventLoop loop;
   Node node;
   Controls controls;
+  OwnCores own_cores{node};
   Watch end_on_signal;
 };
 

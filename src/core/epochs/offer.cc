@@ -38,7 +38,7 @@ Summary Offer::review(Age cutoff) {
   Summary summary{.nodes = 1};
   if (!lends()) return summary;
   // What a node that evicts has free is its headroom.
-  if (memory_.room() > 2 * lead())
+  if (memory_.room() > 2 * lead() && !limit_)
     summary.passing = std::min({forecast_.more(), memory_.room(), memory_.hosted_cap()});
   if (!open()) return summary;
   summary.free = less(memory_.room_to_host(), held_back());
@@ -59,6 +59,11 @@ void Offer::drain(bool draining) {
   set_terms();
 }
 
+void Offer::limit_hosted(std::optional<size_t> pages) {
+  if (std::exchange(limit_, pages) != pages) set_terms();
+  if (limit_ && !give_back_.running()) give_back_.soon();
+}
+
 // Demand that outruns the giving back is only slowed by it, and leaves holes to be read anyway.
 void Offer::demand_grew(bool rose) {
   if (rose) set_terms();
@@ -74,6 +79,7 @@ size_t Offer::lead() const { return std::min<size_t>(memory_.limit() / kLeastSpa
 
 // The forecast overshoots, so guests leave only a little ahead of own demand.
 bool Offer::in_the_way() const {
+  if (limit_ && memory_.hosted() > *limit_) return true;
   return memory_.hosted() > 0 &&
          (draining_ || memory_.room_to_host() < std::min(held_back(), lead()));
 }
@@ -85,7 +91,11 @@ void Offer::give_back() {
 }
 
 // A guest that soon has to move on costs a push, but a page that finds no place costs a disk read.
-size_t Offer::held_back() const { return shortage_ ? forecast_.imminent() : forecast_.more(); }
+size_t Offer::held_back() const {
+  const size_t for_demand = shortage_ ? forecast_.imminent() : forecast_.more();
+  if (!limit_) return for_demand;
+  return std::max(for_demand, less(memory_.room_to_host() + memory_.hosted(), *limit_));
+}
 
 // A node that expects to drop most of its guests does not even exchange them.
 bool Offer::open() const {
@@ -100,7 +110,7 @@ void Offer::set_terms() {
       {.intake = open() ? 2 * intake_ : 0,
        .displace_from = cutoff_,
        .keep_free = held_back(),
-       .latecomers_above = lends() ? forecast_.promised() + 2 * lead() : memory_.limit(),
+       .latecomers_above = lends() && !limit_ ? forecast_.promised() + 2 * lead() : memory_.limit(),
        .slack = slack});
   weight_ = std::min(less(lender_.room(), slack), intake_);
 }

@@ -26,6 +26,8 @@ class Offer {
 
   void expect_demand(size_t pages, Duration within) { forecast_.promise(pages, within); }
   void drain(bool draining);
+  /// Gives hosted pages beyond the limit back, and offers no more than it.
+  void limit_hosted(std::optional<size_t> pages);
   bool draining() const { return draining_; }
 
  private:
@@ -50,6 +52,7 @@ class Offer {
   Timer give_back_;
   bool draining_ = false;
   bool shortage_ = false;
+  std::optional<size_t> limit_;
   Age cutoff_ = kAgeBuckets;
   size_t weight_ = 0;
   uint64_t reclaimed_at_review_ = 0;

@@ -75,6 +75,18 @@ TEST_F(Offers, AnIdleNodeOffersAllOfItsMemory) {
   EXPECT_EQ(node_.epochs.weight(), node_.memory.limit());
 }
 
+TEST_F(Offers, ALimitSendsHostedPagesBackAndBoundsTheOffer) {
+  for (int page = 0; page < 4000; ++page) host_a_page();
+  node_.epochs.limit_hosted(1000);
+  run(1);
+  EXPECT_EQ(node_.memory.hosted(), 1000);
+  EXPECT_EQ(node_.lender.room(), 0);
+  node_.epochs.limit_hosted(1500);
+  EXPECT_EQ(node_.lender.room(), 500);
+  node_.epochs.limit_hosted(std::nullopt);
+  EXPECT_EQ(node_.lender.room(), node_.memory.limit() - 1000);
+}
+
 TEST_F(Offers, AGrowingJobTakesTheOfferBackAtOnceAndReturnsWhatItDoesNotUse) {
   use(1000);
   EXPECT_EQ(node_.lender.room(), 0);

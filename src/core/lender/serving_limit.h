@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "core/base/timers.h"
+
+namespace pagelend {
+
+/// Own demand wins for cores too. While a node's own work leaves none idle, it hosts only as many
+/// pages as it can serve with about 3% of them. With 32 cores, that is all that a daemon can serve.
+class ServingLimit {
+ public:
+  class Node {
+   public:
+    virtual ~Node() = default;
+    /// Pages served and accepted so far.
+    virtual uint64_t served() const = 0;
+    virtual size_t hosted() const = 0;
+    /// The cores that the daemon may run on.
+    virtual size_t cores() const = 0;
+    /// Whether there is own work, and those cores have hardly been idle since the last call.
+    virtual bool busy() = 0;
+    virtual void limit_hosted(std::optional<size_t> pages) = 0;
+  };
+
+  ServingLimit(Timers& timers, Node& node, size_t memory_pages);
+
+ private:
+  void look();
+
+  Timers& timers_;
+  Node& node_;
+  size_t memory_pages_;
+  std::optional<size_t> limit_;
+  uint64_t served_ = 0;
+  Time looked_;
+  bool watching_ = false;
+  Timer look_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "core/base/types.h"
+
+namespace pagelend {
+
+/// How many cores the calling thread may run on.
+size_t usable_cores();
+
+/// How long those cores have been idle, added up. It grows in steps of 10 ms.
+Duration idle_time_of_usable_cores();
+
+}  // namespace pagelend

@@ -1,0 +1,75 @@
+#include "core/lender/serving_limit.h"
+
+#include <gtest/gtest.h>
+
+namespace pagelend {
+namespace {
+
+constexpr size_t kPages = 8000;
+
+/// A full lender with two cores. Each hosted page is fetched four times a second.
+class ServingLimits : public testing::Test, private ServingLimit::Node {
+ protected:
+  /// Returns how often the limit looked.
+  int run_for(Duration time) {
+    int looks = 0;
+    for (const Time end = timers_.now() + time; timers_.next_deadline() <= end; ++looks) {
+      served_ += hosted_ * fetches_of_page_ * (timers_.next_deadline() - timers_.now()) / 1s;
+      timers_.set_time(timers_.next_deadline());
+      timers_.fire_due();
+    }
+    return looks;
+  }
+
+  size_t hosted_ = kPages;
+  size_t fetches_of_page_ = 4;
+  size_t cores_ = 2;
+  bool busy_ = false;
+
+ private:
+  uint64_t served() const override { return served_; }
+  size_t hosted() const override { return hosted_; }
+  size_t cores() const override { return cores_; }
+  bool busy() override { return busy_; }
+  void limit_hosted(std::optional<size_t> pages) override { hosted_ = pages.value_or(kPages); }
+
+  uint64_t served_ = 0;
+  Timers timers_;
+  ServingLimit limit_{timers_, *this, kPages};
+};
+
+TEST_F(ServingLimits, ANodeWithAnIdleCoreHostsAllThatItCan) {
+  run_for(10s);
+  EXPECT_EQ(hosted_, kPages);
+}
+
+TEST_F(ServingLimits, SoDoesABusyOneWithManyCores) {
+  cores_ = 32;
+  busy_ = true;
+  run_for(10s);
+  EXPECT_EQ(hosted_, kPages);
+}
+
+TEST_F(ServingLimits, SoDoesABusyOneWhosePagesAreSeldomFetchedAndItHardlyWakes) {
+  fetches_of_page_ = 0;
+  busy_ = true;
+  EXPECT_EQ(run_for(10s), 10);
+  EXPECT_EQ(hosted_, kPages);
+}
+
+TEST_F(ServingLimits, ABusyNodeServesWithinItsShareOfTheCoresUntilItsWorkEnds) {
+  run_for(2s);
+  busy_ = true;
+  run_for(100ms);
+  for (int second = 0; second < 10; ++second) {
+    EXPECT_LE(hosted_ * fetches_of_page_, 3000);
+    EXPECT_GE(hosted_ * fetches_of_page_, 1500);
+    run_for(1s);
+  }
+  busy_ = false;
+  run_for(1s);
+  EXPECT_EQ(hosted_, kPages);
+}
+
+}  // namespace
+}  // namespace pagelend
