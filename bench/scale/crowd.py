@@ -68,7 +68,8 @@ def phase(cluster: Cluster, readers: list[Reader], seconds: int, name: str) -> l
         f" {fetches / took / len(readers):.0f} fetches a second a job,"
         f" {fetches / took:.0f} in all;"
         f" wait median {median(waits):.0f} us, p99 {quantiles(waits, n=100)[-1]:.0f} us;"
-        f" CPU a fetch {1e6 * cpu_s / fetches:.0f} us in nodes, {1e6 * jobs_s / fetches:.0f} in jobs;"
+        f" CPU a fetch {1e6 * cpu_s / fetches:.0f} us in nodes,"
+        f" {1e6 * jobs_s / fetches:.0f} in jobs;"
         f" {done['pushed']} pages pushed, {done['refused']} refused, {done['fetched_disk']} read",
         flush=True,
     )
