@@ -9,31 +9,30 @@ namespace {
 
 using Kind = job::Call::Kind;
 
-// With this flag alone, msync does nothing else.
-bool has_locked_page(Range range) {
-  return sys(SYS_msync, range.start, range.bytes(), MS_INVALIDATE) == -EBUSY;
+// The kernel stops at the first mapping that refuses, so the node must not forget what lies after
+// it. The discard tells the node, and takes away what that has put in the guard's place meanwhile.
+long guard(Range range) {
+  const long result = install_guard(range);
+  if (result == 0 || result == -ENOMEM) {
+    advise(range, MADV_DONTNEED);
+    return install_guard(range);
+  }
+  if (range.bytes() == kHalfBytes) return result;
+  const uintptr_t middle = round_down(range.start + range.bytes() / 2, kHalfBytes);
+  const long low = guard({range.start, middle});
+  return low == 0 || low == -ENOMEM ? guard({middle, range.end}) : low;
 }
 
 }  // namespace
 
-// Nothing is evicted between the node's forgetting the content and the kernel's. Paged memory is
-// freed at once, since the node would not hear when the kernel took it.
+// Nothing is evicted between the node's forgetting the content and the kernel's. What the kernel
+// has agreed to free is emptied at once, since the node would not hear when the kernel took it.
 long discard(const Session& session, Range range, int advice) {
-  // The kernel stops at the first locked page, so the node must not forget what lies after it.
-  if ((advice == MADV_FREE || advice == kInstallGuard) && has_locked_page(range)) {
-    if (range.bytes() == kHalfBytes) return -EINVAL;
-    const uintptr_t middle = round_down(range.start + range.bytes() / 2, kHalfBytes);
-    const long low = discard(session, {range.start, middle}, advice);
-    return low == -EINVAL ? low : discard(session, {middle, range.end}, advice);
-  }
   return session.change_layout(range, {}, [&] {
-    if (advice == kInstallGuard) {
-      const long result = install_guard(range);
-      if (result != -EINVAL) session.call(Kind::discard, range);
-      return result;
-    }
-    const bool at_once = advice == MADV_FREE && session.call(Kind::discard, range) == 1;
-    return advise(range, at_once ? MADV_DONTNEED : advice);
+    if (advice == kInstallGuard) return guard(range);
+    const long result = advise(range, advice);
+    if (advice == MADV_FREE && result == 0) advise(range, MADV_DONTNEED);
+    return result;
   });
 }
 
@@ -59,6 +58,9 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
     case MADV_WIPEONFORK:
     case MADV_KEEPONFORK:
       return pass_on_and_tell(Kind::on_fork);
+    // Some kernels forget that a page is write-protected when they merge it with its like.
+    case MADV_MERGEABLE:
+      return 0;
     case MADV_WILLNEED:
       return pass_on_and_tell(Kind::will_need);
     case MADV_PAGEOUT:

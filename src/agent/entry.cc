@@ -70,6 +70,7 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_munmap: return to(on_munmap);
     case SYS_mremap: return to(on_mremap);
     case SYS_mprotect: return to(on_mprotect);
+    case SYS_pkey_mprotect: return to(on_pkey_mprotect);
     case SYS_brk: return to(on_brk);
     case SYS_madvise: return to(on_madvise);
     case SYS_mlock: return to(on_mlock);
@@ -115,8 +116,8 @@ __attribute__((constructor)) void start(int count, char** arguments, char** envi
                         "it makes its own memory system calls, which needs Linux 6.8");
   }
   patch({redirect<on_mmap>("mmap"), redirect<on_munmap>("munmap"), redirect<on_mremap>("mremap"),
-         redirect<on_mprotect>("mprotect"), redirect<set_break>("brk"),
-         redirect<on_madvise>("madvise"), redirect<on_mlock>("mlock"),
+         redirect<on_mprotect>("mprotect"), redirect<on_pkey_mprotect>("pkey_mprotect"),
+         redirect<set_break>("brk"), redirect<on_madvise>("madvise"), redirect<on_mlock>("mlock"),
          redirect<on_mlock2>("mlock2"), redirect<on_mlockall>("mlockall"),
          redirect<on_syscall>("syscall"),
          Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)}});

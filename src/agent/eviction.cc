@@ -97,9 +97,11 @@ void Eviction::carry_out(std::span<Order> orders) {
     const Order& head = *claimed[first];
     const Range run{head.range.start, claimed[end - 1]->range.end};
     const bool moves = is_moved(head);
-    const long moved = moves ? move(run, head.task, head.offset) : 0;
-    if (!moves && (head.task == Task::drop || ((head.task == Task::copy_and_drop || protect(run)) &&
-                                               copy_out(run, head.offset)))) {
+    const bool whole = is_paged(run);
+    const long moved = whole && moves ? move(run, head.task, head.offset) : 0;
+    if (whole && !moves &&
+        (head.task == Task::drop ||
+         ((head.task == Task::copy_and_drop || protect(run)) && copy_out(run, head.offset)))) {
       drop_run({claimed + first, end - first});
       continue;
     }
@@ -168,6 +170,7 @@ void Eviction::take_by_halves(Order& order, bool first_is_gone) {
 Eviction::Half Eviction::take_half(Order& order, Range half) {
   const size_t offset = order.offset + (half.start - order.range.start);
   const Task task = order.task;
+  if (!is_paged(half)) return Half::was_missing;
   if (is_moved(order)) {
     long moved = move(half, task, offset);
     // It is pinned, or it has been shared by fork. A write of its own ends only the latter.
@@ -188,6 +191,14 @@ Eviction::Half Eviction::take_half(Order& order, Range half) {
     return is_present(half) ? Half::stays : Half::was_missing;
   }
   return drop_half(&order, half.start) ? Half::gone : Half::stays;
+}
+
+// The kernel does not report all that it unmaps, shmat's SHM_REMAP for one, so other memory may be
+// in a victim's place. The request does nothing, and says ENOENT unless one watched mapping has it
+// all.
+bool Eviction::is_paged(Range range) const {
+  uffdio_continue nothing{.range = {range.start, range.bytes()}};
+  return sys(SYS_ioctl, userfaultfd_, UFFDIO_CONTINUE, &nothing) != -ENOENT;
 }
 
 // Gives the bytes moved, which may be fewer than asked, or a negative errno.

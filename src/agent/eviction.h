@@ -29,6 +29,7 @@ class Eviction {
   long make_exclusive(Range half) const;
   bool is_moved(const job::Order& order) const;
   void empty_staging() const;
+  bool is_paged(Range range) const;
   bool protect(Range range) const;
   bool copy_out(Range range, size_t offset) const;
 

@@ -13,6 +13,7 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
 long on_munmap(uintptr_t address, size_t bytes);
 long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target);
 long on_mprotect(uintptr_t address, size_t bytes, int protection);
+long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key);
 long on_brk(uintptr_t wanted);
 
 /// Empties a range, as madvise does with MADV_DONTNEED or MADV_FREE.

@@ -88,7 +88,8 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   const Session session;
   const Range from = pages_at(address, bytes);
   if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) target = 0;
-  if (flags != 0 || new_bytes > bytes) unpage_files(session, from);
+  if (flags != 0 || new_bytes > bytes)
+    unpage_files(session, bytes == 0 ? pages_at(address, new_bytes) : from);
   const long start = session.change_layout(from, pages_at(target, new_bytes), [&] {
     return sys(SYS_mremap, address, bytes, new_bytes, flags, target);
   });
@@ -99,10 +100,16 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   return start;
 }
 
-long on_mprotect(uintptr_t address, size_t bytes, int protection) {
+long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) {
   const Range range = pages_at(address, bytes);
-  if (protection != PROT_READ && may_hold_paged_file(range)) unpage_files(Session(), range);
-  return sys(SYS_mprotect, address, bytes, protection);
+  if ((protection != PROT_READ || key != -1) && may_hold_paged_file(range)) {
+    unpage_files(Session(), range);
+  }
+  return sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, address, bytes, protection, key);
+}
+
+long on_mprotect(uintptr_t address, size_t bytes, int protection) {
+  return on_pkey_mprotect(address, bytes, protection, -1);
 }
 
 long on_brk(uintptr_t wanted) {
