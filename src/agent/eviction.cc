@@ -150,7 +150,7 @@ void Eviction::take_by_halves(Order& order, bool first_is_gone) {
   for (size_t done = first_is_gone ? kHalfBytes : 0; done < order.range.bytes();
        done += kHalfBytes) {
     const Range half = pages_at(order.range.start + done, kHalfBytes);
-    const Half outcome = take_half(order, half);
+    const Half outcome = is_paged(half) ? take_half(order, half) : Half::was_missing;
     any_left |= outcome == Half::gone || outcome == Half::was_missing;
     if (outcome == Half::busy) otherwise = State::cancelled;
     if (outcome == Half::unmovable) otherwise = State::unmovable;
@@ -170,7 +170,6 @@ void Eviction::take_by_halves(Order& order, bool first_is_gone) {
 Eviction::Half Eviction::take_half(Order& order, Range half) {
   const size_t offset = order.offset + (half.start - order.range.start);
   const Task task = order.task;
-  if (!is_paged(half)) return Half::was_missing;
   if (is_moved(order)) {
     long moved = move(half, task, offset);
     // It is pinned, or it has been shared by fork. A write of its own ends only the latter.
