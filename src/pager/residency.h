@@ -46,6 +46,8 @@ class Residency : private Residence {
  private:
   PageUse* use_of(uint64_t key) override;
   void evict(std::span<const uint64_t> keys) override;
+  /// Each run of victims costs an interrupt on every core that the process is using.
+  size_t longest_run() const override { return kRunPages; }
   template <class Visit>
   void each_resident(Visit visit);
   void count_parked();

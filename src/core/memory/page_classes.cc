@@ -19,10 +19,12 @@ constexpr double kHorizon = 0.25;
 /// What happened much longer ago than this is forgotten.
 constexpr double kRecall = 0.25;
 /// A class without evidence counts as having seen this many returns, at the rate that its name
-/// says.
+/// says. Its neighbours start from the rate of its oldest pages.
 constexpr double kPriorReturns = 0.5;
 /// Other things being equal, a newer page is likelier to be in use.
 constexpr double kNewestWeight = 0.5;
+/// Neighbours may return this much sooner than chosen victims, which is about the rates' noise.
+constexpr double kNeighboursRate = 1.25;
 constexpr double kLeastWeight = 1.0 / 4096;
 constexpr size_t kReviewsInMemory = 256;
 
@@ -58,12 +60,12 @@ PageClasses::Source PageClasses::choose(const Each<size_t>& pages) {
     turn_left_ = victims_in_turn_;
   }
   --turn_left_;
-  return {turn_ / 2, turn_ % 2 == 1};
+  return {turn_ / 2, turn_ % 2 == 1 ? newest : oldest};
 }
 
 size_t PageClasses::next_turn(const Each<size_t>& pages) {
   double heaviest = 0;
-  for (size_t i = 0; i < records_.size(); ++i) {
+  for (size_t i = 0; i < kChosen; ++i) {
     if (pages[i / 2] > 0) heaviest = std::max(heaviest, records_[i].weight);
   }
   const auto share = [&](size_t i) {
@@ -71,14 +73,18 @@ size_t PageClasses::next_turn(const Each<size_t>& pages) {
            std::max(records_[i].weight, heaviest * kLeastWeight);
   };
   double total = 0;
-  for (size_t i = 0; i < records_.size(); ++i) total += share(i);
+  for (size_t i = 0; i < kChosen; ++i) total += share(i);
   std::optional<size_t> chosen;
-  for (size_t i = 0; i < records_.size(); ++i) {
+  for (size_t i = 0; i < kChosen; ++i) {
     records_[i].owed = pages[i / 2] == 0 ? 0 : records_[i].owed + share(i) / total;
     if (pages[i / 2] > 0 && (!chosen || records_[i].owed > records_[*chosen].owed)) chosen = i;
   }
   records_[*chosen].owed -= 1;
   return *chosen;
+}
+
+bool PageClasses::may_go_along(const PageUse& use) const {
+  return records_[kChosen + class_of(use)].rate <= kNeighboursRate * usual_rate_;
 }
 
 void PageClasses::evicted(PageUse& use, Time now) {
@@ -104,8 +110,11 @@ void PageClasses::promote(PageUse& use) {
 }
 
 Duration PageClasses::usual_absence(const PageUse& use) const {
-  const double absence = std::min(1 / records_[source_of(use)].rate, kLongestAbsence);
-  const double seconds = seconds_an_eviction_ * memory_ * absence;
+  return time_for(std::min(1 / records_[source_of(use)].rate, kLongestAbsence));
+}
+
+Duration PageClasses::time_for(double memories) const {
+  const double seconds = seconds_an_eviction_ * memory_ * memories;
   return Duration(static_cast<int64_t>(std::min(seconds, 1e6) * 1e9));
 }
 
@@ -113,15 +122,21 @@ void PageClasses::review(Time now) {
   const double step = static_cast<double>(evictions_in_review_) / memory_;
   const double recalled = std::exp(-step / kRecall);
   const double in_sight = std::exp(-step / kHorizon);
+  double returns = 0;
+  double time_away = 0;
   for (size_t i = 0; i < records_.size(); ++i) {
     Record& record = records_[i];
     record.time_away = record.time_away * recalled + step * std::max(record.away, 0.0);
     record.returns *= recalled;
     record.away *= in_sight;
-    record.rate =
-        (record.returns + kPriorReturns) / (record.time_away + kPriorReturns / (1U << i / 2));
+    const double prior = i < kChosen ? 1U << i / 2 : records_[2 * (i - kChosen)].rate;
+    record.rate = (record.returns + kPriorReturns) / (record.time_away + kPriorReturns / prior);
+    if (i >= kChosen) continue;
+    returns += record.returns;
+    time_away += record.time_away;
     record.weight = (i % 2 == 0 ? 1 : kNewestWeight) / (record.rate * record.rate);
   }
+  usual_rate_ = time_away > 0 ? returns / time_away : 0;
   if (const Time last = std::exchange(reviewed_, now); last != kNever) {
     const double seconds = std::chrono::duration<double>(now - last).count() / (step * memory_);
     seconds_an_eviction_ = std::lerp(seconds, seconds_an_eviction_, recalled);

@@ -13,7 +13,8 @@ namespace pagelend {
 /// sources of victims: its oldest pages, and its newest, which is what suits a loop. Each source
 /// has a measured rate at which its victims return, and gives victims in inverse proportion to the
 /// square of that rate. Every source gives a few, so one whose pages have gone cold is found out.
-/// Time is counted in evictions.
+/// A victim's neighbours are a third source, which is used for as long as it is no worse than the
+/// others. Time is counted in evictions.
 class PageClasses {
  public:
   /// Class 0 has the pages that never came back, and each class after 1 returns twice as soon.
@@ -25,12 +26,17 @@ class PageClasses {
 
   static size_t class_of(const PageUse& use);
 
+  enum Way : uint8_t { oldest, newest, neighbour };
   struct Source {
     size_t page_class = 0;
-    bool newest = false;
+    Way way = oldest;
   };
   /// Where the next victim comes from, given how many pages each class has. Not all have none.
   Source choose(const Each<size_t>& pages);
+
+  /// Whether pages like this one, taken because their neighbour was, stay away about as long as the
+  /// victims that are chosen.
+  bool may_go_along(const PageUse& use) const;
 
   void evicted(PageUse& use, Time now);
   /// An evicted page is resident again.
@@ -40,6 +46,8 @@ class PageClasses {
 
   /// How long victims like this page have lately stayed away.
   Duration usual_absence(const PageUse& use) const;
+  /// How long it has lately taken to evict this part of memory.
+  Duration time_for(double memories) const;
 
  private:
   /// Each sum fades, and a victim counts for less the longer it is away.
@@ -54,7 +62,11 @@ class PageClasses {
     double owed = 0;
   };
 
-  static size_t source_of(const PageUse& use) { return 2 * class_of(use) + use.was_newest; }
+  static constexpr size_t kChosen = 2 * kCount;
+
+  static size_t source_of(const PageUse& use) {
+    return use.way == neighbour ? kChosen + class_of(use) : 2 * class_of(use) + use.way;
+  }
   size_t next_turn(const Each<size_t>& pages);
   void review(Time now);
 
@@ -69,8 +81,10 @@ class PageClasses {
   uint64_t evictions_ = 0;
   Time reviewed_ = kNever;
   double seconds_an_eviction_ = 0;
-  /// For the oldest and the newest end of each class, in turn.
-  std::array<Record, 2 * kCount> records_;
+  /// For the oldest and the newest end of each class, in turn, and then for its neighbours.
+  std::array<Record, kChosen + kCount> records_;
+  /// Of all chosen victims together.
+  double usual_rate_ = 0;
 };
 
 }  // namespace pagelend

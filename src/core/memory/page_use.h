@@ -15,8 +15,8 @@ struct PageUse {
   uint32_t touched : 1 = 0;
   /// It left as a victim, and has not been back since.
   uint32_t evicted : 1 = 0;
-  /// It was taken from the newest end of its class.
-  uint32_t was_newest : 1 = 0;
+  /// How it was taken from its class: a PageClasses::Way.
+  uint32_t way : 2 = 0;
   /// While it is queued, the ticket of its entry. From its eviction on, when that was.
   uint32_t mark : 24 = 0;
   /// How soon it has come back after its evictions. Zero if it never has.

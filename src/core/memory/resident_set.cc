@@ -1,7 +1,6 @@
 #include "core/memory/resident_set.h"
 
 #include <algorithm>
-#include <map>
 
 namespace pagelend {
 namespace {
@@ -100,15 +99,14 @@ void ResidentSet::shed(size_t pages) {
 
 size_t ResidentSet::evict_among(std::span<const ResidenceId> residences, size_t pages) {
   constexpr size_t kMaxPassedOverForEach = 16;
-  std::map<ResidenceId, std::vector<uint64_t>> victims;
+  Victims victims;
   size_t found = 0;
   for (size_t left = pages * kMaxPassedOverForEach; left > 0 && found < pages; --left) {
     const std::optional<Entry> victim = next_victim(false);
     if (!victim) break;
     const auto residence = static_cast<ResidenceId>(victim->residence);
     if (std::ranges::find(residences, residence) != residences.end()) {
-      victims[residence].push_back(uint64_t{victim->key});
-      ++found;
+      found += take_run(*victim, pages - found, victims);
       continue;
     }
     PageUse& use = *residences_[residence]->use_of(victim->key);
@@ -175,10 +173,11 @@ std::optional<ResidentSet::Entry> ResidentSet::next_victim(bool oldest) {
     std::ranges::transform(queues_, sizes.begin(), &PageQueue::size);
     const bool settled = entries_ > newcomers_.size();
     auto source = settled ? classes_.choose(sizes) : PageClasses::Source{};
-    source.newest &= !oldest;
+    if (oldest) source.way = PageClasses::oldest;
     PageQueue& queue = settled ? queues_.at(source.page_class) : newcomers_;
     while (queue.size() > 0) {
-      const Entry entry = source.newest ? queue.pop_newest() : queue.pop_oldest();
+      const Entry entry =
+          source.way == PageClasses::newest ? queue.pop_newest() : queue.pop_oldest();
       PageUse* use = use_of(entry);
       if (use != nullptr && use->touched == 1) {
         use->touched = 0;
@@ -190,12 +189,44 @@ std::optional<ResidentSet::Entry> ResidentSet::next_victim(bool oldest) {
       --entries_;
       if (use == nullptr) continue;
       use->leaving = 1;
-      use->was_newest = source.newest ? 1 : 0;
+      use->way = source.way;
       ++leaving_;
       return entry;
     }
   }
   return std::nullopt;
+}
+
+size_t ResidentSet::take_run(Entry victim, size_t most, Victims& victims) {
+  Residence& residence = *residences_[victim.residence];
+  std::vector<uint64_t>& keys = victims[static_cast<ResidenceId>(victim.residence)];
+  keys.push_back(uint64_t{victim.key});
+  most = std::min(most, residence.longest_run());
+  size_t taken = 1;
+  for (const uint64_t step : {uint64_t{1}, ~uint64_t{0}}) {
+    for (uint64_t key = victim.key + step; taken < most && take_along(residence.use_of(key));
+         key += step, ++taken) {
+      keys.push_back(key);
+    }
+  }
+  return taken;
+}
+
+// A page that has just come, or has just been seen in use, is about to be used.
+bool ResidentSet::take_along(PageUse* use) {
+  if (use == nullptr || use->resident == 0 || use->leaving == 1) return false;
+  if (((last_ticket_ - use->mark) & PageUse::kMarkMask) <= size_ / kNewcomersPart) return false;
+  PageUse going = *use;
+  if (going.touched == 1) {
+    if (since(going.stamp, context_.now()) <= classes_.time_for(1.0 / kNewcomersPart)) return false;
+    PageClasses::promote(going);
+  }
+  if (!classes_.may_go_along(going)) return false;
+  going.leaving = 1;
+  going.way = PageClasses::neighbour;
+  *use = going;
+  ++leaving_;
+  return true;
 }
 
 // A dirty victim frees nothing until it is written, so evicting goes on until a sixteenth of memory
@@ -230,11 +261,11 @@ void ResidentSet::evict_ahead() {
   if (wanted == 0) return;
   evicted_at_ = context_.now();
   arrivals_ = 0;
-  std::map<ResidenceId, std::vector<uint64_t>> victims;
-  for (; wanted > 0; --wanted) {
+  Victims victims;
+  while (wanted > 0) {
     const std::optional<Entry> victim = next_victim(wanted <= shed);
     if (!victim) break;
-    victims[static_cast<ResidenceId>(victim->residence)].push_back(uint64_t{victim->key});
+    wanted -= take_run(*victim, wanted > shed ? wanted - shed : 1, victims);
   }
   for (const auto& [residence, keys] : victims) residences_[residence]->evict(keys);
 }

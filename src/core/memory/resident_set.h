@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -22,6 +23,10 @@ class Residence {
 
   /// Starts evicting. Each page is answered, now or later, by ResidentSet::remove or ::keep.
   virtual void evict(std::span<const uint64_t> keys) = 0;
+
+  /// Up to this many pages with consecutive keys cost little more to evict than one. If it is
+  /// over one, `use_of` is asked for keys that never were.
+  virtual size_t longest_run() const { return 1; }
 };
 
 /// The ages of a node's own resident pages, and the choice of victims. It evicts a little ahead of
@@ -69,6 +74,7 @@ class ResidentSet {
 
  private:
   using Entry = PageQueue::Entry;
+  using Victims = std::map<ResidenceId, std::vector<uint64_t>>;
 
   void count_reuse(const PageUse& use);
   void stamp(PageUse& use);
@@ -76,6 +82,9 @@ class ResidentSet {
   PageUse* use_of(Entry entry) const;
   void sweep();
   std::optional<Entry> next_victim(bool oldest);
+  /// Adds the victim and those of its neighbours that may go too. Gives how many that is.
+  size_t take_run(Entry victim, size_t most, Victims& victims);
+  bool take_along(PageUse* use);
   size_t shortfall() const;
   bool pressed() const;
   void unblock();

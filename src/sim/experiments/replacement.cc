@@ -76,7 +76,8 @@ class Pagelend final : public Follower, private Residence {
     if (resident) remove(index);
     uses_[index] = {};
   }
-  PageUse* use_of(uint64_t key) override { return &uses_[key]; }
+  PageUse* use_of(uint64_t key) override { return key < uses_.size() ? &uses_[key] : nullptr; }
+  size_t longest_run() const override { return sees_hits_ ? 1 : kRunPages; }
   void evict(std::span<const uint64_t> keys) override {
     for (const uint64_t key : keys) {
       remove(key);

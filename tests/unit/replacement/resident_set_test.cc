@@ -22,8 +22,9 @@ class ResidentSetTest : public testing::Test, public Residence {
   }
   PageUse* use_of(uint64_t key) override {
     ++lookups;
-    return &uses.at(key);
+    return key < uses.size() ? &uses[key] : nullptr;
   }
+  size_t longest_run() const override { return run; }
   void evict(std::span<const uint64_t> keys) override {
     for (const uint64_t key : keys) {
       remove(key);
@@ -34,6 +35,30 @@ class ResidentSetTest : public testing::Test, public Residence {
     victims.insert(victims.end(), keys.begin(), keys.end());
   }
 
+  struct Outcome {
+    size_t misses = 0;
+    double pages_a_run = 0;
+  };
+  /// Of 200,000 accesses, after as many to learn from.
+  Outcome access(const std::function<uint64_t()>& next_key) {
+    for (int round = 0; round < 2; ++round) {
+      victims.clear();
+      for (int i = 0; i < 200'000; ++i) {
+        if (const uint64_t key = next_key(); uses[key].resident == 0) add(key);
+      }
+    }
+    size_t runs = 1;
+    for (size_t i = 1, start = 0; i < victims.size(); ++i) {
+      if (victims[i] == victims[i - 1] + 1 || victims[i] + 1 == victims[i - 1] ||
+          victims[i] + 1 == victims[start]) {
+        continue;
+      }
+      start = i;
+      ++runs;
+    }
+    return {victims.size(), static_cast<double>(victims.size()) / static_cast<double>(runs)};
+  }
+
   sim::World world{1};
   sim::Host host{world, 0};
   Memory memory{host.context().timers, kLimit, 32};
@@ -42,6 +67,7 @@ class ResidentSetTest : public testing::Test, public Residence {
   std::vector<PageUse> uses{4 * kLimit};
   std::vector<uint64_t> victims;
   size_t lookups = 0;
+  size_t run = 1;
   /// If set, a victim keeps a frame, and this is called.
   std::function<void()> lends;
   std::vector<Frame> in_transit;
@@ -83,6 +109,7 @@ TEST_F(ResidentSetTest, VictimsInTransitDoNotCallForMore) {
 }
 
 TEST_F(ResidentSetTest, APageStaysUntilOthersHaveArrivedAfterIt) {
+  run = kRunPages;
   Random random(1);
   std::vector<size_t> arrived(uses.size());
   for (size_t arrivals = 0; arrivals < 50 * kLimit; victims.clear()) {
@@ -92,6 +119,27 @@ TEST_F(ResidentSetTest, APageStaysUntilOthersHaveArrivedAfterIt) {
     add(key);
     for (const uint64_t victim : victims) ASSERT_GE(arrivals - arrived[victim], kLimit / 40);
   }
+}
+
+TEST_F(ResidentSetTest, VictimsGoInRunsWhereAnyPageIsAsGoodAsAnother) {
+  Random random(1);
+  const auto uniform = [&] { return random() % (kLimit * 14 / 10); };
+  const Outcome single = access(uniform);
+  run = kRunPages;
+  const Outcome in_runs = access(uniform);
+  EXPECT_LT(single.pages_a_run, 1.1);
+  EXPECT_GT(in_runs.pages_a_run, 2);
+  EXPECT_LT(in_runs.misses, single.misses * 103 / 100);
+}
+
+TEST_F(ResidentSetTest, AHotPageDoesNotGoWithItsColdNeighbours) {
+  Random random(1);
+  const auto every_fourth_is_hot = [&] {
+    return random() % 8 == 0 ? random() % (2 * kLimit) : random() % (kLimit / 2) * 4;
+  };
+  const Outcome single = access(every_fourth_is_hot);
+  run = kRunPages;
+  EXPECT_LT(access(every_fourth_is_hot).misses, single.misses * 110 / 100);
 }
 
 TEST_F(ResidentSetTest, UnmappedPagesLeaveNothingToWadeThrough) {
