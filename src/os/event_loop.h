@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/base/timers.h"
+#include "os/deputy.h"
 #include "os/fd.h"
 #include "os/polling.h"
 
@@ -33,6 +34,8 @@ class EventLoop {
   /// Polls instead of sleeping until then. For a reply that is due sooner than a core can wake.
   void stay_awake_until(Time time) { awake_until_ = std::max(awake_until_, time); }
   Polling& polling() { return polling_; }
+  Deputy& sender() { return sender_; }
+  Deputy& deputy() { return deputy_; }
 
  private:
   friend class Watch;
@@ -48,6 +51,8 @@ class EventLoop {
   uint64_t last_watch_ = 0;
   Time awake_until_{};
   Polling polling_;
+  Deputy deputy_;
+  Deputy sender_;
   bool stopped_ = false;
   std::mutex posted_mutex_;
   std::vector<std::function<void()>> posted_;

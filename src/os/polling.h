@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/base/types.h"
+#include "os/crowding.h"
 
 namespace pagelend {
 
@@ -15,14 +15,10 @@ class Polling {
   Time until() const { return until_; }
 
  private:
-  bool crowded(Time now);
-
   Time last_fault_{};
   Duration usual_gap_ = 1ms;
   Time until_{};
-  Time next_look_{};
-  long preemptions_ = 0;
-  bool crowded_ = false;
+  Crowding crowding_;
 };
 
 }  // namespace pagelend

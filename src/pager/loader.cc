@@ -115,15 +115,19 @@ bool Loader::install(Load& load, Bytes bytes) {
   }
   if (paused_) return false;
   const Range range = page.range();
-  // A thread that has caught up with its read-ahead would be woken for each page. Unless we know
-  // that it waits, its fault is still unread, and is served when this batch of pages is in.
-  const auto filled = userfault_.fill(range, &bytes[range.start - page.origin()], load.writable,
-                                      !load.faults.empty());
+  const auto filled =
+      userfault_.fill(range, &bytes[range.start - page.origin()], load.writable, false);
   if (filled.status == Userfault::Status::busy) return false;
   if (filled.status != Userfault::Status::done) {
     if (filled.status == Userfault::Status::failed) job_.fail(kNoMemoryForPage);
     abandon(load, page);
     return true;
+  }
+  // A thread that has caught up with its read-ahead would be woken for each page. Unless we know
+  // that it waits, its fault is still unread, and is served when this batch of pages is in.
+  if (!load.faults.empty()) {
+    job_.node.loop.deputy().delegate(
+        [userfault = userfault_, range]() mutable { userfault.wake(range); });
   }
   count(load, page);
   if (load.receipt) load.receipt->installed = true;

@@ -2,6 +2,7 @@
 
 #include <linux/userfaultfd.h>
 
+#include <memory>
 #include <span>
 
 #include "agent/control.h"
@@ -36,8 +37,8 @@ class Userfault {
     uint64_t halves = 0;
   };
 
-  explicit Userfault(Fd fd) : fd_(std::move(fd)) {}
-  int fd() const { return fd_.get(); }
+  explicit Userfault(Fd fd) : fd_(std::make_shared<Fd>(std::move(fd))) {}
+  int fd() const { return fd_->get(); }
 
   /// Sets up a descriptor that a job has sent. False if it is no new userfaultfd.
   bool enable();
@@ -64,7 +65,7 @@ class Userfault {
   static constexpr size_t kMaxZeroBytes = 64 * kHalfBytes;
 
  private:
-  Fd fd_;
+  std::shared_ptr<Fd> fd_;
 };
 
 bool is_userfaultfd(int fd);

@@ -18,7 +18,28 @@ LocalNetwork::LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shap
       shape_(shape),
       receiver_(std::move(receiver)),
       due_(loop.timers(), [this] { deliver_due(); }),
-      early_(loop.timers(), [this] { woke_early(); }) {}
+      early_(loop.timers(), [this] { woke_early(); }) {
+  socket_.on_leaving = restamp;
+}
+
+// A request's round trip begins when it really leaves, however long it waited for the deputy.
+void LocalNetwork::restamp(MutableBytes datagram) {
+  Stamps stamps = stamps_of(datagram);
+  const Duration late = std::max<Duration>(std::chrono::steady_clock::now() - stamps.left, 0ns);
+  stamps.left += late;
+  stamps.through += late;
+  put(stamps, datagram);
+}
+
+LocalNetwork::Stamps LocalNetwork::stamps_of(Bytes datagram) {
+  Stamps stamps{};
+  std::memcpy(static_cast<void*>(&stamps), datagram.last(sizeof stamps).data(), sizeof stamps);
+  return stamps;
+}
+
+void LocalNetwork::put(const Stamps& stamps, MutableBytes datagram) {
+  std::memcpy(datagram.last(sizeof stamps).data(), &stamps, sizeof stamps);
+}
 
 void LocalNetwork::set_faults(NetworkFaults faults) {
   faults_ = std::move(faults);
@@ -54,16 +75,15 @@ void LocalNetwork::send(const Address& to, bool is_reply) {
       stamps.due = (answers ? delivering_->left : stamps.left) + shape_.round_trip;
     }
   }
-  std::memcpy(prepared_.last(sizeof stamps).data(), &stamps, sizeof stamps);
+  put(stamps, prepared_);
   socket_.send(to, is_reply);
   // Time spent in a batch would count as time on the network.
   if (shape_.round_trip > 0ns) socket_.flush();
 }
 
 void LocalNetwork::arrived(const Address& from, MutableBytes datagram) {
-  Stamps stamps{};
-  if (datagram.size() <= sizeof stamps) return;
-  std::memcpy(static_cast<void*>(&stamps), datagram.last(sizeof stamps).data(), sizeof stamps);
+  if (datagram.size() <= sizeof(Stamps)) return;
+  const Stamps stamps = stamps_of(datagram);
   const Duration on_link = time_on_link(datagram.size());
   datagram = datagram.first(datagram.size() - sizeof stamps);
   const Origin origin{from, stamps.left};

@@ -70,6 +70,10 @@ class LocalNetwork final : public Link {
     std::vector<std::byte> datagram;
   };
 
+  static Stamps stamps_of(Bytes datagram);
+  static void put(const Stamps& stamps, MutableBytes datagram);
+  static void restamp(MutableBytes datagram);
+
   Duration time_on_link(size_t bytes) const;
   bool happens(double probability);
   Duration up_to(Duration most);

@@ -57,9 +57,10 @@ UdpSocket::Batch<kCount, kBytes>::Batch()
 UdpSocket::UdpSocket(EventLoop& loop, Address address, WireCounters& counters, Receiver receiver)
     : counters_(counters),
       receiver_(std::move(receiver)),
-      socket_(bind_socket(address)),
+      deputy_(loop.sender()),
+      shared_(std::make_shared<Shared>(bind_socket(address))),
       flush_(loop.timers(), [this] { flush(); }),
-      readable_(loop, socket_.get(), EPOLLIN, [this](uint32_t) { receive(); }) {
+      readable_(loop, fd(), EPOLLIN, [this](uint32_t) { receive(); }) {
   for (size_t i = 0; i < kReceiveBatch; ++i) {
     in_.parts.at(i) = {&in_.buffer->at(i * kMaxDatagramBytes), kMaxDatagramBytes};
   }
@@ -68,7 +69,7 @@ UdpSocket::UdpSocket(EventLoop& loop, Address address, WireCounters& counters, R
 Address UdpSocket::address() const {
   sockaddr_in local{};
   socklen_t size = sizeof local;
-  must(getsockname(socket_.get(), generic(local), &size), "getsockname");
+  must(getsockname(fd(), generic(local), &size), "getsockname");
   return to_address(local);
 }
 
@@ -80,18 +81,34 @@ MutableBytes UdpSocket::prepare(size_t bytes) {
   return space;
 }
 
-void UdpSocket::send(const Address& to, bool /*is_reply*/) {
-  const size_t bytes = out_.parts.at(queued_).iov_len;
-  out_.addresses.at(queued_++) = to_socket_address(to);
-  queued_bytes_ += bytes;
+void UdpSocket::send(const Address& to, bool is_reply) {
+  const auto [start, bytes] = out_.parts.at(queued_);
   ++counters_.sent;
   counters_.sent_bytes += bytes;
+  if (!is_reply && bytes <= kShortBytes) {
+    flush();
+    return delegate(to, {static_cast<std::byte*>(start), bytes});
+  }
+  out_.addresses.at(queued_++) = to_socket_address(to);
+  queued_bytes_ += bytes;
   flush_.no_later_than(Time{});
+}
+
+void UdpSocket::delegate(const Address& to, Bytes datagram) {
+  deputy_.delegate([shared = shared_, on_leaving = on_leaving, address = to_socket_address(to),
+                    bytes = std::vector(datagram.begin(), datagram.end())]() mutable {
+    if (on_leaving != nullptr) on_leaving(bytes);
+    const int fd = shared->fd.get();
+    if (sendto(fd, bytes.data(), bytes.size(), 0, generic(address), sizeof address) < 0) {
+      ++shared->unsent;
+    }
+  });
+  if (shared_->unsent > 0) counters_.unsent += shared_->unsent.exchange(0);
 }
 
 void UdpSocket::flush() {
   for (size_t next = 0; next < queued_;) {
-    const int sent = sendmmsg(socket_.get(), &out_.messages.at(next), queued_ - next, 0);
+    const int sent = sendmmsg(fd(), &out_.messages.at(next), queued_ - next, 0);
     if (sent <= 0) ++counters_.unsent;
     next += std::max(sent, 1);
   }
@@ -102,7 +119,7 @@ void UdpSocket::flush() {
 
 void UdpSocket::receive() {
   for (int round = 0; round < kReceiveRounds; ++round) {
-    const int count = recvmmsg(socket_.get(), in_.messages.data(), kReceiveBatch, 0, nullptr);
+    const int count = recvmmsg(fd(), in_.messages.data(), kReceiveBatch, 0, nullptr);
     for (int i = 0; i < count; ++i) {
       const size_t bytes = in_.messages.at(i).msg_len;
       ++counters_.received;

@@ -25,11 +25,17 @@ class UdpSocket final : public Link {
   Address address() const;
 
   MutableBytes prepare(size_t bytes) override;
-  /// Leaves at the end of the present batch of events, ahead of other deferred work.
+  /// A short request goes to the loop's deputy. Anything else leaves at the end of the present
+  /// batch of events, ahead of other deferred work.
   void send(const Address& to, bool is_reply) override;
   void flush();
 
+  /// If set, it may change a short request just before that leaves, on any thread.
+  void (*on_leaving)(MutableBytes datagram) = nullptr;
+
  private:
+  /// Too short to hold a page.
+  static constexpr size_t kShortBytes = 1024;
   static constexpr size_t kSendBatch = 32;
   static constexpr size_t kSendBytes = 2 * kMaxDatagramBytes;
   static constexpr size_t kReceiveBatch = 8;
@@ -46,11 +52,20 @@ class UdpSocket final : public Link {
     std::unique_ptr<std::array<std::byte, kBytes>> buffer;
   };
 
+  /// What the deputy's tasks share with the socket, and may outlive it with.
+  struct Shared {
+    Fd fd;
+    std::atomic<uint64_t> unsent = 0;
+  };
+
+  int fd() const { return shared_->fd.get(); }
+  void delegate(const Address& to, Bytes datagram);
   void receive();
 
   WireCounters& counters_;
   Receiver receiver_;
-  Fd socket_;
+  Deputy& deputy_;
+  std::shared_ptr<Shared> shared_;
   Batch<kSendBatch, kSendBytes> out_;
   size_t queued_ = 0;
   size_t queued_bytes_ = 0;

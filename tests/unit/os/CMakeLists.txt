@@ -1,0 +1,1 @@
+pagelend_test(os_test pagelend_os)
