@@ -27,10 +27,7 @@ void EventLoop::turn() {
   const Time now = refresh_time();
   const Time deadline =
       now < std::max(awake_until_, polling_.until()) ? now : std::max(now, timers_.next_deadline());
-  if (deadline > now) {
-    deputy_.finish();
-    sender_.finish();
-  }
+  if (deadline > now || !deputy_.on_duty()) deputy_.finish();
   const Duration wait = deadline - now;
   const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
   std::array<epoll_event, 64> events;  // NOLINT(*-member-init): the kernel fills it.
@@ -38,7 +35,7 @@ void EventLoop::turn() {
                                  deadline == kNever ? nullptr : &timeout, nullptr);
   // A process that was stopped reads what arrived meanwhile before it lets any deadline pass.
   if (count < 0 && errno == EINTR) return;
-  if (count == 0 && !sender_.help()) deputy_.help();
+  if (count == 0) deputy_.help();
   for (const epoll_event& event :
        std::span(events).first(static_cast<size_t>(must(count, "epoll_pwait2")))) {
     const auto found = handlers_.find(uint64_t{event.data.u64});

@@ -34,7 +34,6 @@ class EventLoop {
   /// Polls instead of sleeping until then. For a reply that is due sooner than a core can wake.
   void stay_awake_until(Time time) { awake_until_ = std::max(awake_until_, time); }
   Polling& polling() { return polling_; }
-  Deputy& sender() { return sender_; }
   Deputy& deputy() { return deputy_; }
 
  private:
@@ -52,7 +51,6 @@ class EventLoop {
   Time awake_until_{};
   Polling polling_;
   Deputy deputy_;
-  Deputy sender_;
   bool stopped_ = false;
   std::mutex posted_mutex_;
   std::vector<std::function<void()>> posted_;

@@ -57,7 +57,7 @@ UdpSocket::Batch<kCount, kBytes>::Batch()
 UdpSocket::UdpSocket(EventLoop& loop, Address address, WireCounters& counters, Receiver receiver)
     : counters_(counters),
       receiver_(std::move(receiver)),
-      deputy_(loop.sender()),
+      deputy_(loop.deputy()),
       shared_(std::make_shared<Shared>(bind_socket(address))),
       flush_(loop.timers(), [this] { flush(); }),
       readable_(loop, fd(), EPOLLIN, [this](uint32_t) { receive(); }) {
