@@ -4,7 +4,7 @@ import argparse
 import json
 from pathlib import Path
 
-from . import commands, kernel, patterns, programs, volumes
+from . import commands, ethernet, kernel, patterns, programs, volumes
 
 QUICK = {
     "faults": patterns.faults,
@@ -20,6 +20,7 @@ ON_REQUEST = {
     "kraken2-mapped": programs.kraken2_mapped,
     "kraken2-off": programs.kraken2_without_lending,
     "nvme": programs.nvme,
+    "ethernet": ethernet.losses,
     "kernel": kernel.paging,
     "sharing": programs.sharing,
     "commands": commands.every_command,

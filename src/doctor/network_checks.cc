@@ -9,6 +9,7 @@
 #include "doctor/checks.h"
 #include "status/cluster_status.h"
 #include "status/totals.h"
+#include "wire/paths.h"
 #include "wire/udp_socket.h"
 
 namespace pagelend {
@@ -28,18 +29,6 @@ std::string others_that(const Config& config, const std::function<bool(size_t)>&
   names.resize(names.size() - left_out);
   return fmt::format("{}{}", fmt::join(names, ", "),
                      left_out > 0 ? fmt::format(" and {} more", left_out) : "");
-}
-
-/// By this machine's routes. Sends nothing.
-int mtu_towards(Address peer) {
-  const Fd probe(must(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "cannot open a socket"));
-  const sockaddr_in address{AF_INET, htons(peer.port), {htonl(peer.host)}};
-  must(connect(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
-       "no route");
-  int mtu = 0;
-  socklen_t size = sizeof mtu;
-  must(getsockopt(probe.get(), IPPROTO_IP, IP_MTU, &mtu, &size), "cannot read the MTU");
-  return mtu;
 }
 
 }  // namespace
@@ -91,7 +80,7 @@ Finding check_mtu(const Config& config) {
   if (!blocked.empty()) {
     return problem(
         fmt::format("small messages reach {}, but pages do not: set the same MTU on nodes and "
-                    "switches, and let IP fragments through",
+                    "switches",
                     blocked));
   }
   std::optional<int> mtu;
@@ -101,7 +90,7 @@ Finding check_mtu(const Config& config) {
   }
   if (!mtu) return fine("not tried, since no other node answers");
   return fine(fmt::format("{}, and pages get through{}", *mtu,
-                          *mtu < kJumboMtu ? " in fragments; 9000 would cost less CPU" : ""));
+                          *mtu < kJumboMtu ? " in pieces; 9000 would cost less CPU" : ""));
 }
 
 }  // namespace pagelend

@@ -13,7 +13,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LenderCounters, accepted, refused, served, mi
                                    displaced, reclaimed, returned, abandoned)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochCounters, plans, coordinated, takeovers, renewals)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WireCounters, sent, sent_bytes, received, received_bytes, unsent,
-                                   other_version, bad_key, damaged, replays, other_boot, malformed)
+                                   incomplete, other_version, bad_key, damaged, replays, other_boot,
+                                   malformed)
 
 namespace {
 

@@ -79,7 +79,7 @@ const std::vector<Metric>& metrics() {
        "Packets that were received and ignored.",
        "/wire",
        "reason",
-       {"other_version", "bad_key", "damaged", "replays", "other_boot", "malformed"}},
+       {"incomplete", "other_version", "bad_key", "damaged", "replays", "other_boot", "malformed"}},
   };
   return all;
 }

@@ -14,6 +14,8 @@ struct WireCounters {
   uint64_t unsent = 0;
 
   // Received and ignored.
+  /// Not all of its pieces came.
+  uint64_t incomplete = 0;
   uint64_t other_version = 0;
   /// Made with a key that this node does not have.
   uint64_t bad_key = 0;

@@ -1,24 +1,16 @@
 #include "wire/udp_socket.h"
 
 #include <arpa/inet.h>
+#include <netinet/udp.h>
 
 #include "core/base/check.h"
+#include "wire/socket_address.h"
 
 namespace pagelend {
 namespace {
 
-sockaddr_in to_socket_address(const Address& address) {
-  return {
-      .sin_family = AF_INET, .sin_port = htons(address.port), .sin_addr = {htonl(address.host)}};
-}
-
-Address to_address(const sockaddr_in& address) {
-  return {ntohl(address.sin_addr.s_addr), ntohs(address.sin_port)};
-}
-
-sockaddr* generic(sockaddr_in& address) {
-  return reinterpret_cast<sockaddr*>(&address);  // NOLINT(*-reinterpret-cast)
-}
+/// Room for a control message with one number.
+struct alignas(cmsghdr) Control : std::array<std::byte, CMSG_SPACE(sizeof(int))> {};
 
 bool set_option(const Fd& socket, int level, int option, int value) {
   return setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
@@ -33,12 +25,21 @@ Fd bind_socket(const Address& address) {
     }
   }
   set_option(fd, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+  set_option(fd, SOL_UDP, UDP_GRO, 1);
   sockaddr_in local = to_socket_address(address);
   std::array<char, INET_ADDRSTRLEN> host{};
   inet_ntop(AF_INET, &local.sin_addr, host.data(), host.size());
   must(bind(fd.get(), generic(local), sizeof local), "cannot listen on UDP {}:{}", host.data(),
        address.port);
   return fd;
+}
+
+/// The kernel may hand over several packets of one sender at once. All but the last are this long.
+size_t packet_bytes(const mmsghdr& message) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&message.msg_hdr);
+  int bytes = static_cast<int>(message.msg_len);
+  if (control != nullptr) std::memcpy(&bytes, CMSG_DATA(control), sizeof bytes);
+  return static_cast<size_t>(bytes);
 }
 
 }  // namespace
@@ -55,14 +56,15 @@ UdpSocket::Batch<kCount, kBytes>::Batch()
 }
 
 UdpSocket::UdpSocket(EventLoop& loop, Address address, WireCounters& counters, Receiver receiver)
-    : counters_(counters),
+    : timers_(loop.timers()),
+      counters_(counters),
       receiver_(std::move(receiver)),
       deputy_(loop.deputy()),
       shared_(std::make_shared<Shared>(bind_socket(address))),
       flush_(loop.timers(), [this] { flush(); }),
       readable_(loop, fd(), EPOLLIN, [this](uint32_t) { receive(); }) {
   for (size_t i = 0; i < kReceiveBatch; ++i) {
-    in_.parts.at(i) = {&in_.buffer->at(i * kMaxDatagramBytes), kMaxDatagramBytes};
+    in_.parts.at(i) = {&in_.buffer->at(i * kReceiveBytes), kReceiveBytes};
   }
 }
 
@@ -83,11 +85,18 @@ MutableBytes UdpSocket::prepare(size_t bytes) {
 
 void UdpSocket::send(const Address& to, bool is_reply) {
   const auto [start, bytes] = out_.parts.at(queued_);
+  const Bytes datagram(static_cast<std::byte*>(start), bytes);
   ++counters_.sent;
   counters_.sent_bytes += bytes;
   if (!is_reply && bytes <= kShortBytes) {
     flush();
-    return delegate(to, {static_cast<std::byte*>(start), bytes});
+    return delegate(to, datagram);
+  }
+  if (bytes > kShortBytes) {
+    if (const size_t room = paths_.room_towards(to, timers_.now()); bytes > room) {
+      flush();
+      return send_pieces(to, cut(datagram, room, ++last_cut_));
+    }
   }
   out_.addresses.at(queued_++) = to_socket_address(to);
   queued_bytes_ += bytes;
@@ -106,6 +115,30 @@ void UdpSocket::delegate(const Address& to, Bytes datagram) {
   if (shared_->unsent > 0) counters_.unsent += shared_->unsent.exchange(0);
 }
 
+// The kernel or the network card makes packets of one call, unless the route is through IPsec or,
+// before Linux 6.11, through a card that makes no checksums.
+void UdpSocket::send_pieces(const Address& to, std::vector<Piece> pieces) {
+  std::vector<iovec> parts;
+  for (auto& [header, part] : pieces) {
+    parts.push_back({&header, sizeof header});
+    parts.push_back({const_cast<std::byte*>(part.data()), part.size()});  // NOLINT(*-const-cast)
+  }
+  sockaddr_in address = to_socket_address(to);
+  Control control{};
+  const msghdr all{&address, sizeof address, parts.data(), parts.size(), &control, sizeof control};
+  const auto each = static_cast<uint16_t>(sizeof(PieceHeader) + pieces.front().header.step);
+  cmsghdr* segment = CMSG_FIRSTHDR(&all);
+  segment->cmsg_len = CMSG_LEN(sizeof each);
+  segment->cmsg_level = SOL_UDP;
+  segment->cmsg_type = UDP_SEGMENT;
+  std::memcpy(CMSG_DATA(segment), &each, sizeof each);
+  if (sendmsg(fd(), &all, 0) >= 0) return;
+  for (size_t first = 0; first < parts.size(); first += 2) {
+    const msghdr one{&address, sizeof address, &parts[first], 2};
+    if (sendmsg(fd(), &one, 0) < 0) return void(++counters_.unsent);
+  }
+}
+
 void UdpSocket::flush() {
   for (size_t next = 0; next < queued_;) {
     const int sent = sendmmsg(fd(), &out_.messages.at(next), queued_ - next, 0);
@@ -119,16 +152,38 @@ void UdpSocket::flush() {
 
 void UdpSocket::receive() {
   for (int round = 0; round < kReceiveRounds; ++round) {
+    std::array<Control, kReceiveBatch> controls{};
+    for (size_t i = 0; i < kReceiveBatch; ++i) {
+      in_.messages.at(i).msg_hdr.msg_control = &controls.at(i);
+      in_.messages.at(i).msg_hdr.msg_controllen = sizeof controls.at(i);
+    }
     const int count = recvmmsg(fd(), in_.messages.data(), kReceiveBatch, 0, nullptr);
     for (int i = 0; i < count; ++i) {
-      const size_t bytes = in_.messages.at(i).msg_len;
-      ++counters_.received;
-      counters_.received_bytes += bytes;
-      receiver_(to_address(in_.addresses.at(i)),
-                {static_cast<std::byte*>(in_.parts.at(i).iov_base), bytes});
+      const mmsghdr& message = in_.messages.at(i);
+      const size_t each = packet_bytes(message);
+      MutableBytes rest(static_cast<std::byte*>(in_.parts.at(i).iov_base), message.msg_len);
+      while (!rest.empty()) {
+        const MutableBytes packet = rest.first(std::min(each, rest.size()));
+        rest = rest.subspan(packet.size());
+        take(to_address(in_.addresses.at(i)), packet);
+      }
     }
-    if (count < static_cast<int>(kReceiveBatch)) return;
+    if (count < static_cast<int>(kReceiveBatch)) break;
   }
+  joiner_.expire(timers_.now());
+  counters_.incomplete = joiner_.lost();
+}
+
+void UdpSocket::take(const Address& from, MutableBytes packet) {
+  std::optional<std::vector<std::byte>> joined;
+  if (is_piece(packet)) {
+    joined = joiner_.add(from, packet, timers_.now());
+    if (!joined) return;
+    packet = *joined;
+  }
+  ++counters_.received;
+  counters_.received_bytes += packet.size();
+  receiver_(from, packet);
 }
 
 }  // namespace pagelend

@@ -6,11 +6,13 @@
 #include "os/event_loop.h"
 #include "wire/counters.h"
 #include "wire/link.h"
+#include "wire/paths.h"
+#include "wire/pieces.h"
 
 namespace pagelend {
 
 /// A UDP socket that sends and receives in batches. It is never connected, so it hears nothing of a
-/// peer's death. The kernel fragments what exceeds the MTU.
+/// peer's death. What exceeds the MTU goes in pieces.
 class UdpSocket final : public Link {
  public:
   /// Asked for in each direction. Root gets it all; others at most net.core.rmem_max and wmem_max.
@@ -39,6 +41,7 @@ class UdpSocket final : public Link {
   static constexpr size_t kSendBatch = 32;
   static constexpr size_t kSendBytes = 2 * kMaxDatagramBytes;
   static constexpr size_t kReceiveBatch = 8;
+  static constexpr size_t kReceiveBytes = 65536;
   /// Batches read in one turn, so that a flood does not starve faults.
   static constexpr int kReceiveRounds = 8;
 
@@ -60,8 +63,11 @@ class UdpSocket final : public Link {
 
   int fd() const { return shared_->fd.get(); }
   void delegate(const Address& to, Bytes datagram);
+  void send_pieces(const Address& to, std::vector<Piece> pieces);
   void receive();
+  void take(const Address& from, MutableBytes packet);
 
+  Timers& timers_;
   WireCounters& counters_;
   Receiver receiver_;
   Deputy& deputy_;
@@ -69,7 +75,11 @@ class UdpSocket final : public Link {
   Batch<kSendBatch, kSendBytes> out_;
   size_t queued_ = 0;
   size_t queued_bytes_ = 0;
-  Batch<kReceiveBatch, kReceiveBatch * kMaxDatagramBytes> in_;
+  Batch<kReceiveBatch, kReceiveBatch * kReceiveBytes> in_;
+  Paths paths_;
+  /// A restarted node does not begin with its last life's numbers.
+  uint32_t last_cut_ = std::random_device()();
+  Joiner joiner_{kMaxDatagramBytes};
   Timer flush_;
   Watch readable_;
 };

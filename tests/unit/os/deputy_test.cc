@@ -6,15 +6,12 @@
 #include <deque>
 
 #include "os/event_loop.h"
+#include "unit/os/stuck_deputy.h"
 
 namespace pagelend {
 namespace {
 
 Time now() { return std::chrono::steady_clock::now(); }
-
-void spend(Duration time) {
-  for (const Time end = now() + time; now() < end;) continue;
-}
 
 TEST(Deputy, RunsARareTaskAtOnceOnTheCallersThread) {
   Deputy deputy;
@@ -46,28 +43,16 @@ TEST(Deputy, SharesAFloodRunsEachTaskOnceAndThenRests) {
   EXPECT_TRUE(std::ranges::all_of(runs, [](const auto& count) { return count == 1; }));
 }
 
-// Its thread is held inside one task, as if it had lost its core.
 TEST(Deputy, TheLoopDoesWhatAStuckDeputyHasNotTaken) {
-  std::atomic<bool> stuck = false;
-  std::atomic<bool> released = false;
-  std::atomic<bool> ran = false;
+  bool ran = false;
   EventLoop loop;
-  for (const Time end = now() + 20s; !stuck && now() < end;) {
-    loop.deputy().delegate([&, me = std::this_thread::get_id()] {
-      spend(10us);
-      if (std::this_thread::get_id() == me) return;
-      stuck = true;
-      released.wait(false);
-    });
-  }
+  const StuckDeputy stuck(loop.deputy());
   loop.deputy().delegate([&] { ran = true; });
+  EXPECT_FALSE(ran);
   Timer stop(loop.timers(), [&] { loop.stop(); });
   stop.start_at(loop.refresh_time() + 200ms);
   loop.run();
-  EXPECT_TRUE(stuck);
   EXPECT_TRUE(ran);
-  released = true;
-  released.notify_one();
 }
 
 }  // namespace

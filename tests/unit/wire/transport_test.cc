@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "unit/os/stuck_deputy.h"
 #include "wire/udp_transport.h"
 
 namespace pagelend {
@@ -58,6 +59,17 @@ struct TransportTest : testing::Test {
   std::vector<std::byte> page = std::vector<std::byte>(kPageBytes + kTagBytes);
   std::vector<Bytes> pages = std::vector<Bytes>(kMaxPagesInMessage, page);
 };
+
+TEST_F(TransportTest, WaitingForTheDeputyIsNoPartOfARoundTrip) {
+  Node x(loop, key, NetworkShape{.round_trip = 20ms});
+  Node y(loop, key, NetworkShape{.round_trip = 20ms});
+  const StuckDeputy stuck(loop.deputy());
+  x.router.send(y.transport.self(), Ping{1});
+  std::this_thread::sleep_for(30ms);
+  const Time left = clock_now();
+  run_until([&] { return !x.pongs.empty(); });
+  EXPECT_GE(x.pongs.at(1) - left, 20ms);
+}
 
 TEST_F(TransportTest, ARealNodeCarriesFullMessagesInBatches) {
   Node x(loop, key, {});

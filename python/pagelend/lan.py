@@ -1,0 +1,74 @@
+"""Real nodes in network namespaces of their own, joined by a switch that can lose packets."""
+
+import subprocess
+import uuid
+from pathlib import Path
+
+from pagelend.cluster import Word
+from pagelend.site import Site
+
+
+def ip(namespace: str, *commands: str) -> None:
+    script = "\n".join(commands)
+    subprocess.run(["ip", "-n", namespace, "-batch", "-"], input=script, text=True, check=True)
+
+
+class Lan(Site):
+    """`with Lan(program, folder, nodes=4) as lan:` starts and ends one. It needs root.
+
+    Every packet crosses the switch by itself, as on a wire, whatever a sender hands to its kernel.
+    """
+
+    def __init__(
+        self, program: Path, folder: Path, nodes: int, mtu: int = 1500, **settings: object
+    ) -> None:
+        super().__init__(program, folder, nodes, hosts=f"192.0.2.[1-{nodes}]", **settings)
+        self.hosts = [f"192.0.2.{node + 1}" for node in range(nodes)]
+        self.mtu = mtu
+        self.switch = f"pagelend-{uuid.uuid4().hex[:8]}"
+        self.namespaces = [f"{self.switch}-{node}" for node in range(nodes)]
+
+    def __enter__(self) -> "Lan":
+        try:
+            for namespace in (self.switch, *self.namespaces):
+                subprocess.run(["ip", "netns", "add", namespace], check=True)
+            ip(self.switch, "link add switch up type bridge")
+            for node in range(len(self.hosts)):
+                self.plug_in(node)
+                self.start(node, stderr=subprocess.DEVNULL)
+            self.wait_until_joined()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.kill()
+        for namespace in (self.switch, *self.namespaces):
+            subprocess.run(["ip", "netns", "delete", namespace])
+
+    def plug_in(self, node: int) -> None:
+        peer = f"peer name wire mtu {self.mtu} netns {self.namespaces[node]}"
+        ip(self.switch, f"link add port{node} up mtu {self.mtu} master switch type veth {peer}")
+        ip(
+            self.namespaces[node],
+            f"address add {self.hosts[node]}/24 dev wire",
+            "link set wire up gso_max_segs 1",
+            "link set lo up",
+        )
+
+    def command(self, node: int, verb: str, *words: Word) -> list[str]:
+        enter = ["nsenter", f"--net=/run/netns/{self.namespaces[node]}"]
+        return enter + super().command(node, verb, *words)
+
+    def lose(self, share: float) -> None:
+        """From now on the switch drops this share of all packets, at random."""
+        rules = f"""flush ruleset
+            table bridge faults {{
+              chain lose {{
+                type filter hook forward priority 0
+                numgen random mod 1000000 < {round(share * 1e6)} drop
+              }}
+            }}"""
+        command = ["ip", "netns", "exec", self.switch, "nft", "--file", "-"]
+        subprocess.run(command, input=rules, text=True, check=True)

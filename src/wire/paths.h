@@ -1,0 +1,22 @@
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include "core/base/types.h"
+
+namespace pagelend {
+
+/// By this machine's routes, or Ethernet's if there is none. Sends nothing.
+int mtu_towards(const Address& peer);
+
+/// Remembers for some seconds how long a UDP packet to each host may be.
+class Paths {
+ public:
+  size_t room_towards(const Address& peer, Time now);
+
+ private:
+  tsl::robin_map<uint32_t, int> mtus_;
+  Time expires_{};
+};
+
+}  // namespace pagelend
