@@ -53,7 +53,10 @@ Catalog::Entry inspect(const fs::path& path) {
 
 Catalog::Catalog(Timers& timers, Memory& memory, ResidentSet& resident, SetOpener& opener,
                  FileDisk& disk)
-    : resident_(resident), disk_(disk), resources_{timers, memory, disk, opener} {
+    : resident_(resident),
+      disk_(disk),
+      resources_{timers, memory, disk, opener, [this] { return free_disk_bytes(); }},
+      dismantle_(timers, [this] { dismantle(); }) {
   for (const fs::path& path : fs::directory_iterator(disk.folder())) {
     if (path.extension() == kUnfinished) fs::remove(path);
     if (path.extension() == kExtension && is_valid_name(path.stem().string())) {
@@ -86,6 +89,16 @@ uint64_t Catalog::stored_bytes(const std::string& name) const {
   struct stat status{};
   if (stat(path_of(name).c_str(), &status) != 0) return 0;
   return static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE;
+}
+
+uint64_t Catalog::free_disk_bytes() {
+  if (resources_.timers.now() >= free_disk_known_until_ ||
+      free_disk_bytes_ < volume::Resources::kReserveBytes) {
+    free_disk_known_until_ = resources_.timers.now() + 1ms;
+    std::error_code unknown;  // Then it is the largest number.
+    free_disk_bytes_ = fs::space(disk_.folder(), unknown).available;
+  }
+  return free_disk_bytes_;
 }
 
 void Catalog::open(const std::string& name, uid_t user, Opened done) {
@@ -178,8 +191,16 @@ void Catalog::remove(const std::string& name, uid_t user, DiskDone done) {
   // With the file still open, its space is freed by a worker's close and not by the unlink.
   const auto file = disk_.open_durable(path_of(name));
   fs::remove(path_of(name));
-  entries_.erase(name);
+  if (auto volume = std::move(entries_.extract(name).mapped().volume)) {
+    deleted_.push_back(std::move(volume));
+    dismantle_.soon();
+  }
   sync_folder(std::move(done));
+}
+
+void Catalog::dismantle() {
+  if (!deleted_.front()->dismantle_some()) deleted_.pop_front();
+  if (!deleted_.empty()) dismantle_.start_in(50us);
 }
 
 void Catalog::flush_all(std::function<void()> done) {

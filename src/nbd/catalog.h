@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "nbd/handshake.h"
@@ -48,11 +49,17 @@ class Catalog : public Exports {
   std::filesystem::path path_of(const std::string& name) const;
   void load(const std::string& name);
   void sync_folder(DiskDone done);
+  uint64_t free_disk_bytes();
+  void dismantle();
 
   ResidentSet& resident_;
   FileDisk& disk_;
   volume::Resources resources_;
   std::map<std::string, Entry> entries_;
+  std::deque<std::shared_ptr<volume::Volume>> deleted_;
+  Timer dismantle_;
+  uint64_t free_disk_bytes_ = 0;
+  Time free_disk_known_until_{};
   Lifetime lifetime_;
 };
 

@@ -10,7 +10,7 @@ namespace {
 // In segments beyond twice the live data. The rest of the allowance is for those that have retired.
 constexpr ptrdiff_t kCleanFrom = 16;
 constexpr ptrdiff_t kHoldWritesFrom = 24;
-constexpr size_t kAllowanceSegments = Cleaner::kAllowanceBytes / kPageBytes / Segments::kSlots;
+constexpr ptrdiff_t kAllowanceSegments = Cleaner::kAllowanceBytes / kPageBytes / Segments::kSlots;
 constexpr size_t kMaxSegmentsAtOnce = 2;
 
 }  // namespace
@@ -26,9 +26,9 @@ Cleaner::Cleaner(Memory& memory, LogFile& file, Segments& segments, PageSet& slo
 
 bool Cleaner::is_behind() const { return cleaning_ > 0 && segments_.excess() >= kHoldWritesFrom; }
 
-void Cleaner::run() {
-  discard_next();
-  if (cleaning_ == kMaxSegmentsAtOnce || segments_.excess() < kCleanFrom) return;
+void Cleaner::run(bool thoroughly) {
+  discard_next(thoroughly);
+  if (cleaning_ == kMaxSegmentsAtOnce || (!thoroughly && segments_.excess() < kCleanFrom)) return;
   if (const auto segment = segments_.take_for_cleaning()) {
     clean(*segment);
     progressed_();
@@ -66,15 +66,16 @@ void Cleaner::move_page(Slot slot, Name name, const std::shared_ptr<size_t>& lef
   }));
 }
 
-void Cleaner::discard_next() {
-  const auto segment =
-      discarding_ ? std::nullopt : segments_.take_for_discarding(kAllowanceSegments);
+void Cleaner::discard_next(bool thoroughly) {
+  if (discarding_ || (!thoroughly && segments_.excess_on_disk() <= kAllowanceSegments)) return;
+  const auto segment = segments_.take_for_discarding();
   if (!segment) return;
   discarding_ = true;
   file_.discard(*segment * Segments::kSlots, Segments::kSlots, [this, segment](std::error_code) {
     segments_.discarded(*segment);
     discarding_ = false;
-    discard_next();
+    discard_next(false);
+    progressed_();
   });
 }
 

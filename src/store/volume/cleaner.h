@@ -21,14 +21,17 @@ class Cleaner {
   Cleaner(Memory& memory, LogFile& file, Segments& segments, PageSet& slots, Move move,
           std::function<void()> progressed);
 
-  void run();
+  /// `thoroughly` gives back all the space that it can, for a disk that is nearly full.
+  void run(bool thoroughly);
+  /// Whether running thoroughly will give back more.
+  bool has_work() const { return cleaning_ > 0 || discarding_ || segments_.has_waste(); }
   /// Whether new writes should wait for it.
   bool is_behind() const;
 
  private:
   void clean(Segments::Segment segment);
   void move_page(Slot slot, Name name, const std::shared_ptr<size_t>& left);
-  void discard_next();
+  void discard_next(bool thoroughly);
 
   Memory& memory_;
   LogFile& file_;

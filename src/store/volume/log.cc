@@ -12,6 +12,7 @@ constexpr Duration kMaxUnsaved = 1s;
 /// Retired segments that start a commit, and that make writes wait for one.
 constexpr size_t kCommitFromRetired = 12;
 constexpr size_t kMaxRetired = 18;
+constexpr Slot kAnnouncedInTurn = 16384;
 
 void answer_all(const auto& waiters, std::error_code error) {
   for (const DiskDone& done : waiters) done(error);
@@ -19,11 +20,11 @@ void answer_all(const auto& waiters, std::error_code error) {
 
 }  // namespace
 
-Log::Log(Resources& resources, std::string name, std::unique_ptr<Image> image, Resident resident)
+Log::Log(Resources& resources, std::string name, std::unique_ptr<Image> image, User user)
     : resources_(resources),
       name_(std::move(name)),
       image_(std::move(image)),
-      resident_(std::move(resident)),
+      user_(std::move(user)),
       file_(resources.disk, image_->file),
       slots_(resources.opener.open(*this)),
       writer_(resources.timers, file_, batch_pages(resources.memory),
@@ -38,11 +39,24 @@ Log::Log(Resources& resources, std::string name, std::unique_ptr<Image> image, R
           resources.memory, file_, image_->segments, slots_,
           [this](Name moved, Frame frame) { return move(moved, std::move(frame)); },
           [this] { advance_.soon(); }),
-      advance_(resources.timers, [this] { advance(); }) {
-  image_->map.for_each([this](Name found, Pointer pointer) {
-    if (found.level == 0) slots_.on_disk(pointer.slot);
-  });
-  advance_.soon();
+      unannounced_(image_->segments.end()),
+      advance_(resources.timers, [this] { advance(); }),
+      announce_(resources.timers, [this] { announce_some(); }) {
+  announce_.soon();
+}
+
+void Log::announce_some() {
+  for (Slot left = std::min(unannounced_, kAnnouncedInTurn); left > 0; --left) {
+    announce(--unannounced_);
+  }
+  unannounced_ > 0 ? announce_.start_in(200us) : advance_.soon();
+}
+
+void Log::announce(Slot slot) {
+  const std::optional<Name> name = image_->segments.name_of(slot);
+  if (name && name->level == 0 && !slots_.holds(slot) && !user_.resident(name->index)) {
+    slots_.on_disk(slot);
+  }
 }
 
 Log::~Log() {
@@ -62,12 +76,14 @@ PageIndex Log::end_of_extent(PageIndex page, PageIndex end) const {
 }
 
 bool Log::has_room_for(PageIndex page) const {
+  if (resources_.free_disk_bytes() < Resources::kReserveBytes / (is_hole(page) ? 1 : 2)) return false;
   return image_->map.has_leaf_for(page) ||
          resources_.leaves * kFanout < Resources::kMaxDataPerMemory * resources_.memory.limit();
 }
 
 void Log::fetch(PageIndex page, Urgency urgency, FetchDone done) {
   const Slot slot = slot_of(page);
+  if (slot < unannounced_) announce(slot);
   slot == 0 ? done({Outcome::damaged}) : slots_.fetch(slot, urgency, std::move(done));
 }
 
@@ -117,7 +133,7 @@ bool Log::move(Name name, Frame frame) {
   if (name.level > 0) {
     image_->map.mark_changed(name);
     changed();
-  } else if (Frame resident = resident_(name.index)) {
+  } else if (Frame resident = user_.resident(name.index)) {
     store(name, std::move(resident));
   } else if (frame) {
     store(name, std::move(frame));
@@ -153,8 +169,10 @@ bool Log::has_buffer_room() const {
 }
 
 bool Log::admits() const {
-  return has_buffer_room() && !writer_.behind() && !cleaner_.is_behind() &&
-         image_->segments.retired() < kMaxRetired;
+  const size_t retired = image_->segments.retired();
+  const bool freeing = retired > 0 || !freed_by_commit_.empty() || cleaner_.has_work();
+  return has_buffer_room() && !writer_.behind() && !cleaner_.is_behind() && retired < kMaxRetired &&
+         !(freeing && disk_is_tight());
 }
 
 void Log::admit(DiskDone done) {
@@ -196,17 +214,18 @@ void Log::flush(DiskDone done) {
 void Log::advance() {
   account();
   if (!is_writable()) return;
+  const bool tight = disk_is_tight();
   if (!writer_.committing() && commit_due_ != kNever) {
     const bool nodes_crowd_out_pages =
         charged_ >= batch_pages(resources_.memory) || (!has_buffer_room() && charged_ >= kRunPages);
     if (!awaiting_next_commit_.empty() || commit_due_ <= resources_.timers.now() ||
-        image_->segments.retired() >= kCommitFromRetired || nodes_crowd_out_pages) {
+        image_->segments.retired() >= (tight ? 1 : kCommitFromRetired) || nodes_crowd_out_pages) {
       commit();
     } else {
       advance_.no_later_than(commit_due_);
     }
   }
-  if (!writer_.behind() && has_buffer_room()) cleaner_.run();
+  if (!writer_.behind() && has_buffer_room() && unannounced_ == 0) cleaner_.run(tight);
   while (!awaiting_admission_.empty() && admits()) {
     const DiskDone done = std::move(awaiting_admission_.front());
     awaiting_admission_.pop_front();
@@ -218,6 +237,7 @@ void Log::commit() {
   image_->map.save(
       [this](Name node, Bytes content) {
         store(node, content.empty() ? Frame() : resources_.memory.copy_to_frame(content));
+        if (content.empty() && node.level == 1) user_.emptied(node.index);
       },
       image_->root);
   Frame root = resources_.memory.take_frame();
@@ -231,7 +251,7 @@ void Log::commit() {
 
 void Log::committed() {
   if (std::exchange(failing_, false)) spdlog::info("volume {} is being saved again", name_);
-  image_->segments.free(freed_by_commit_);
+  image_->segments.free(std::exchange(freed_by_commit_, {}));
   file_.set_urgent(!awaiting_next_commit_.empty());
   advance_.soon();
   answer_all(std::exchange(awaiting_this_commit_, {}), {});

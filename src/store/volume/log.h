@@ -13,13 +13,19 @@ namespace pagelend::volume {
 struct Resources {
   /// Bounds the tables of volumes: they have data in at most this many times the node's memory.
   static constexpr size_t kMaxDataPerMemory = 128;
+  /// Of the disk's free space, new data leaves this much and other writes half of it. Erasing takes
+  /// space before it gives any back, so a disk that a volume had filled would stay full.
+  static constexpr uint64_t kReserveBytes = uint64_t{64} << 20U;
 
   Timers& timers;
   Memory& memory;
   Disk& disk;
   SetOpener& opener;
+  std::function<uint64_t()> free_disk_bytes = [] { return UINT64_MAX; };
   size_t unwritten_pages = 0;
   size_t leaves = 0;
+  /// The memory that is charged for those leaves.
+  size_t table_pages = 0;
 };
 
 /// A volume's backing store: nothing saved is written over, and a commit switches from one complete
@@ -28,10 +34,14 @@ struct Resources {
 /// dropped on destruction, and must not destroy the log.
 class Log : Backing {
  public:
-  /// Gives the page if the log's user has it in memory, and else an empty frame.
-  using Resident = std::function<Frame(PageIndex)>;
+  struct User {
+    /// Gives the page if the user has it in memory, and else an empty frame.
+    std::function<Frame(PageIndex)> resident;
+    /// The kFanout pages of this leaf are all holes, and the leaf has gone.
+    std::function<void(uint32_t leaf)> emptied;
+  };
 
-  Log(Resources& resources, std::string name, std::unique_ptr<Image> image, Resident resident);
+  Log(Resources& resources, std::string name, std::unique_ptr<Image> image, User user);
   ~Log() override;
 
   uint64_t size_bytes() const { return image_->root.size_bytes; }
@@ -39,6 +49,7 @@ class Log : Backing {
   const std::string& read_only() const { return image_->read_only; }
   /// It has been read-only from the start, so the file has all that it knows.
   bool loaded_read_only() const { return !read_only().empty() && !writer_.sync_failed(); }
+  size_t leaves() const { return image_->map.leaves(); }
   /// Whether it is sure to hold zeros and takes no space.
   bool is_hole(PageIndex page) const;
   /// Where the run of holes, or of other pages, that starts at `page` ends; `end` at the latest.
@@ -48,7 +59,7 @@ class Log : Backing {
   void admit(DiskDone done);
   /// The same for erasing, which need not wait for space in the file.
   void admit_erasure(DiskDone done);
-  /// Whether the node's tables have room for data at this page.
+  /// Whether the node's disk and tables have room for data at this page.
   bool has_room_for(PageIndex page) const;
   /// The caller keeps the page until it calls `evicted`.
   void put(PageIndex page, Frame frame) { store(Name::of(0, page), std::move(frame)); }
@@ -66,12 +77,15 @@ class Log : Backing {
             ReadDone done) override;
 
   Slot slot_of(PageIndex page) const { return image_->map.get(Name::of(0, page)).slot; }
+  void announce_some();
+  void announce(Slot slot);
   void store(Name name, Frame frame);
   bool move(Name name, Frame frame);
   void changed();
   void account();
   bool is_writable() const { return read_only().empty() && !image_->stale_root; }
   bool has_buffer_room() const;
+  bool disk_is_tight() const { return resources_.free_disk_bytes() < Resources::kReserveBytes; }
   bool admits() const;
   void advance();
   void commit();
@@ -81,7 +95,7 @@ class Log : Backing {
   Resources& resources_;
   std::string name_;
   std::unique_ptr<Image> image_;
-  Resident resident_;
+  User user_;
   LogFile file_;
   Staging slots_;
   LogWriter writer_;
@@ -94,11 +108,14 @@ class Log : Backing {
   /// When the oldest change that no commit covers must get one.
   Time commit_due_ = kNever;
   bool failing_ = false;
+  /// The owner has yet to be told of the pages that were found in the slots before this.
+  Slot unannounced_;
   /// Its part of `resources_`, and the memory that it has charged for nodes that it will write.
   size_t unwritten_pages_ = 0;
   size_t leaves_ = 0;
   size_t charged_ = 0;
   Timer advance_;
+  Timer announce_;
 };
 
 }  // namespace pagelend::volume

@@ -35,12 +35,4 @@ void PageMap::save(const std::function<void(Name, Bytes)>& store, Root& root) {
   for (uint32_t i = 0; i < kRootPointers; ++i) root.top.at(i) = get(Name::of(kTopLevel, i));
 }
 
-void PageMap::for_each(const std::function<void(Name, Pointer)>& visit) const {
-  for (uint32_t level = 0; level <= kTopLevel; ++level) {
-    levels_.at(level).for_each([&](uint32_t index, Pointer pointer) {
-      if (pointer) visit(Name::of(level, index), pointer);
-    });
-  }
-}
-
 }  // namespace pagelend::volume

@@ -33,9 +33,6 @@ class PageMap {
   /// The bytes are empty for a node that points to nothing. Then fills in the root's pointers.
   void save(const std::function<void(Name, Bytes)>& store, Root& root);
 
-  /// Calls `visit(name, pointer)` for everything that has a slot.
-  void for_each(const std::function<void(Name, Pointer)>& visit) const;
-
  private:
   static_assert(SparseArray<Pointer>::kChunk == kFanout);
 

@@ -4,23 +4,27 @@
 
 namespace pagelend::volume {
 
-Segments::Segments(Slot file_slots) : usage_(std::max(1U, (file_slots + kSlots - 1) / kSlots)) {
-  names_.resize(usage_.size() * kSlots, kUnused);
-}
+Segments::Segments(Slot file_slots) : usage_(std::max(1U, (file_slots + kSlots - 1) / kSlots)) {}
 
 void Segments::load(Slot slot, Name name) {
-  PL_CHECK(slot >= kFirstSlot && names_.at(slot) == kUnused);
-  names_[slot] = name;
-  ++usage_[slot / kSlots].live;
+  PL_CHECK(slot >= kFirstSlot && !name_of(slot));
+  Usage& usage = usage_.at(slot / kSlots);
+  if (!usage.names) {
+    usage.names = std::make_unique<std::array<Name, kSlots>>();
+    usage.names->fill(kUnused);
+  }
+  usage.names->at(slot % kSlots) = name;
+  ++usage.live;
   ++live_;
 }
 
 void Segments::finish_loading() {
   for (Segment segment = 1; segment < usage_.size(); ++segment) {
     if (usage_[segment].live == 0) {
-      free_.insert(segment);
+      free_.insert(free_.end(), segment);
     } else {
       ++in_use_;
+      list_if_sparse(segment);
     }
   }
 }
@@ -29,7 +33,7 @@ Slot Segments::allocate(Name name) {
   if (open_ == 0) open_segment();
   const Slot slot = next_++;
   load(slot, name);
-  if (next_ % kSlots == 0) open_ = 0;
+  if (next_ % kSlots == 0) list_if_sparse(std::exchange(open_, 0));
   return slot;
 }
 
@@ -38,7 +42,6 @@ void Segments::open_segment() {
   if (unused.empty()) {
     open_ = static_cast<Segment>(usage_.size());
     usage_.emplace_back();
-    names_.resize(names_.size() + kSlots, kUnused);
   } else {
     open_ = unused.extract(unused.begin()).value();
   }
@@ -47,11 +50,18 @@ void Segments::open_segment() {
 }
 
 void Segments::release(Slot slot) {
-  PL_CHECK(names_.at(slot) != kUnused);
-  names_[slot] = kUnused;
-  --live_;
+  PL_CHECK(name_of(slot).has_value());
   const Segment segment = slot / kSlots;
-  if (--usage_[segment].live == 0 && segment != open_) retire(segment);
+  Usage& usage = usage_[segment];
+  usage.names->at(slot % kSlots) = kUnused;
+  --live_;
+  sparse_.erase({usage.live--, segment});
+  if (segment != open_) usage.live == 0 ? retire(segment) : list_if_sparse(segment);
+}
+
+void Segments::list_if_sparse(Segment segment) {
+  const Usage& usage = usage_[segment];
+  if (usage.live <= kSlots / 2 && !usage.cleaned) sparse_.emplace(usage.live, segment);
 }
 
 void Segments::retire(Segment segment) {
@@ -61,8 +71,9 @@ void Segments::retire(Segment segment) {
 }
 
 std::optional<Name> Segments::name_of(Slot slot) const {
-  if (slot >= names_.size() || names_[slot] == kUnused) return std::nullopt;
-  return names_[slot];
+  if (slot >= end() || !usage_[slot / kSlots].names) return std::nullopt;
+  const Name name = usage_[slot / kSlots].names->at(slot % kSlots);
+  return name == kUnused ? std::nullopt : std::optional(name);
 }
 
 void Segments::free(const std::vector<Segment>& segments) {
@@ -74,21 +85,18 @@ ptrdiff_t Segments::excess() const {
 }
 
 std::optional<Segments::Segment> Segments::take_for_cleaning() {
-  std::optional<Segment> best;
-  Slot least = kSlots / 2 + 1;
-  for (Segment segment = 1; segment < usage_.size(); ++segment) {
-    const Usage& usage = usage_[segment];
-    if (usage.live == 0 || usage.live >= least || usage.cleaned || segment == open_) continue;
-    best = segment;
-    least = usage.live;
-  }
-  if (best) usage_[*best].cleaned = true;
-  return best;
+  if (sparse_.empty()) return std::nullopt;
+  const Segment segment = sparse_.extract(sparse_.begin()).value().second;
+  usage_[segment].cleaned = true;
+  return segment;
 }
 
-std::optional<Segments::Segment> Segments::take_for_discarding(size_t allowance) {
-  const size_t footprint = usage_.size() - holes_.size();
-  if (free_.empty() || footprint <= 2 * live_ / kSlots + allowance) return std::nullopt;
+ptrdiff_t Segments::excess_on_disk() const {
+  return excess() + static_cast<ptrdiff_t>(usage_.size() - holes_.size() - in_use_);
+}
+
+std::optional<Segments::Segment> Segments::take_for_discarding() {
+  if (free_.empty()) return std::nullopt;
   return free_.extract(std::prev(free_.end())).value();
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <memory>
 #include <set>
 #include <utility>
 #include <vector>
@@ -26,6 +26,8 @@ class Segments {
   void release(Slot slot);
   /// Nothing if the slot is not in use.
   std::optional<Name> name_of(Slot slot) const;
+  /// No slot from here on is in use.
+  Slot end() const { return static_cast<Slot>(usage_.size()) * kSlots; }
 
   /// A commit takes these as it starts, and frees them when it is on disk.
   std::vector<Segment> take_retired() { return std::exchange(retired_, {}); }
@@ -37,13 +39,18 @@ class Segments {
   /// The emptiest segment that is at most half full. Each is named once in its life.
   std::optional<Segment> take_for_cleaning();
 
-  /// A free segment whose space should go back to the file system, if the file takes more than
-  /// twice its live slots plus `allowance` segments. Call `discarded` when that is done.
-  std::optional<Segment> take_for_discarding(size_t allowance);
+  /// The same with those that are retired or free, and still take space on disk.
+  ptrdiff_t excess_on_disk() const;
+  /// A free segment, whose space goes back to the file system. Call `discarded` when that is done.
+  std::optional<Segment> take_for_discarding();
   void discarded(Segment segment) { holes_.insert(segment); }
+  /// Whether any segment can be cleaned or discarded.
+  bool has_waste() const { return !sparse_.empty() || !free_.empty(); }
 
  private:
   struct Usage {
+    /// Null unless it is in use.
+    std::unique_ptr<std::array<Name, kSlots>> names;
     uint8_t live = 0;
     bool cleaned = false;
   };
@@ -51,9 +58,11 @@ class Segments {
 
   void open_segment();
   void retire(Segment segment);
+  void list_if_sparse(Segment segment);
 
-  std::deque<Name> names_;
   std::vector<Usage> usage_;
+  /// What `take_for_cleaning` chooses from, by live slots.
+  std::set<std::pair<uint8_t, Segment>> sparse_;
   /// Free segments that take space on disk, and those that do not.
   std::set<Segment> free_;
   std::set<Segment> holes_;

@@ -9,19 +9,62 @@ namespace pagelend::volume {
 
 using Arrival = ResidentSet::Arrival;
 
+/// A leaf's pointers, and the frames and uses of its pages.
+constexpr size_t kTablePagesOfLeaf =
+    kFanout * (sizeof(Pointer) + sizeof(Frame) + sizeof(PageUse)) / kPageBytes;
+
 Volume::Volume(Resources& resources, ResidentSet& resident, std::string name,
                std::unique_ptr<Image> image)
-    : memory_(resources.memory),
+    : resources_(resources),
+      memory_(resources.memory),
       resident_(resident),
       id_(resident.attach(*this)),
       log_(resources, std::move(name), std::move(image),
-           [this](PageIndex page) { return resident_frame(page); }) {}
+           {.resident = [this](PageIndex page) { return resident_frame(page); },
+            .emptied =
+                [this](uint32_t leaf) {
+                  drop_tables(leaf);
+                  charge_tables(log_.leaves());
+                }}) {
+  charge_tables(log_.leaves());
+}
 
 Volume::~Volume() {
   frames_.for_each([this](PageIndex page, const Frame& frame) {
     if (frame) resident_.remove(uses_[page]);
   });
   resident_.detach(id_);
+  charge_tables(0);
+}
+
+bool Volume::dismantle_some() {
+  const uint64_t leaves = log_.size_bytes() / kPageBytes / kFanout + 1;
+  for (size_t left = 4096; left > 0 && dismantled_leaves_ < leaves; --left) {
+    const bool used = frames_.chunk(dismantled_leaves_) != nullptr;
+    drop_tables(dismantled_leaves_++);
+    if (used) break;
+  }
+  return dismantled_leaves_ < leaves;
+}
+
+void Volume::drop_tables(uint32_t leaf) {
+  if (frames_.chunk(leaf) == nullptr) return;
+  for (PageIndex page = leaf * kFanout; page / kFanout == leaf; ++page) {
+    if (resident_frame(page)) take_out(page);
+  }
+  frames_.drop_chunk(leaf);
+  uses_.drop_chunk(leaf);
+}
+
+// Only volumes that were written on a larger node can have tables of over half its memory.
+void Volume::charge_tables(size_t leaves) {
+  const size_t others = resources_.table_pages - table_pages_;
+  const size_t pages = std::min(leaves * kTablePagesOfLeaf, memory_.limit() / 2 - others);
+  const size_t before = std::exchange(table_pages_, pages);
+  if (pages == before) return;
+  resources_.table_pages = others + pages;
+  pages > before ? memory_.force_charge(pages - before) : memory_.release(before - pages);
+  resident_.add_fixed(static_cast<ptrdiff_t>(pages - before));
 }
 
 Frame Volume::resident_frame(PageIndex page) const {
@@ -121,6 +164,7 @@ void Volume::write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone
 void Volume::put(PageIndex page, Frame frame) {
   install(page, frame, Arrival::demanded);
   log_.put(page, std::move(frame));
+  charge_tables(log_.leaves());
 }
 
 void Volume::erase(PageIndex first, PageIndex end, DiskDone done) {

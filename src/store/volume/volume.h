@@ -34,6 +34,10 @@ class Volume : Residence {
   /// Saves every write and erasure that is done.
   void flush(DiskDone done) { log_.flush(std::move(done)); }
 
+  /// Frees a little of its memory, so that destroying a large volume stalls nobody. False once
+  /// nothing is left.
+  bool dismantle_some();
+
  private:
   struct Load {
     Urgency urgency = Urgency::ahead;
@@ -51,7 +55,10 @@ class Volume : Residence {
   void install(PageIndex page, Frame frame, ResidentSet::Arrival arrival);
   void put(PageIndex page, Frame frame);
   Frame take_out(PageIndex page);
+  void drop_tables(uint32_t leaf);
+  void charge_tables(size_t leaves);
 
+  Resources& resources_;
   Memory& memory_;
   ResidentSet& resident_;
   ResidentSet::ResidenceId id_;
@@ -59,6 +66,8 @@ class Volume : Residence {
   SparseArray<Frame> frames_;
   SparseArray<PageUse> uses_;
   std::unordered_map<PageIndex, Load> loads_;
+  size_t table_pages_ = 0;
+  uint32_t dismantled_leaves_ = 0;
   Lifetime lifetime_;
 };
 

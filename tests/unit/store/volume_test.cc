@@ -244,6 +244,19 @@ TEST_F(VolumeTest, TablesAreBoundedAndErasingFreesThem) {
   EXPECT_FALSE(rig->write(leaves * kFanout, 1));
 }
 
+TEST_F(VolumeTest, ALargeFileIsUsableWhileTheOwnerIsStillBeingToldOfIt) {
+  constexpr PageIndex kPages = 20'000;
+  for (PageIndex page = 0; page < kPages; ++page) ASSERT_FALSE(rig->write(page, page + 1));
+  ASSERT_FALSE(rig->flush());
+  lose_power();
+  bool right = false;
+  rig->volume->read(0, [&](std::error_code error, const Frame&) { right = !error; });
+  ASSERT_FALSE(rig->write(1, 99));
+  for (PageIndex page = 2; page < kPages; page += 97) ASSERT_EQ(rig->read(page), page + 1);
+  EXPECT_TRUE(right);
+  EXPECT_EQ(rig->read(1), 99);
+}
+
 TEST_F(VolumeTest, LeavesNoMemoryChargedWhenDestroyedAtWork) {
   for (PageIndex page = 0; page < 3000; ++page) ASSERT_FALSE(rig->write(page * 7, 1));
   rig->volume->read_ahead(0, 1000);

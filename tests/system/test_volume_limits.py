@@ -1,0 +1,73 @@
+"""Volumes that meet the end of the node's disk and of its memory."""
+
+import errno
+import random
+import subprocess
+
+import nbd
+import pytest
+from test_neighbours import peak_bytes
+from test_volumes import MIB, PAGE, connect, error_of, restart
+
+from pagelend.cluster import wait_for
+
+
+@pytest.fixture
+def small_disk(work):
+    folder = work / "small"
+    folder.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160M", "none", folder]).returncode != 0:
+        pytest.skip("this machine lets nobody mount")
+    yield folder
+    subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@pytest.mark.parametrize("piece", [PAGE, 4 * MIB])
+def test_a_volume_that_has_filled_the_disk_can_be_rewritten_and_trimmed(
+    small_disk, start_cluster, piece
+):
+    cluster = start_cluster(2, folder=small_disk / "cluster", memory="16M", disk="none")
+    uri = cluster.create_volume(0, "v", "1G")
+    rng = random.Random(1)
+    model = bytearray()
+    with connect(uri) as client:
+        with pytest.raises(nbd.Error, match="ENOSPC"):
+            while True:
+                client.pwrite(data := rng.randbytes(MIB), len(model))
+                model += data
+        client.flush()
+    assert len(model) > 90 * MIB
+    restart(cluster)
+    with connect(uri) as client:
+        model[:] = rng.randbytes(len(model))
+        for at in range(0, len(model), MIB):
+            client.pwrite(model[at : at + MIB], at)
+        assert error_of(client.pwrite, b"x" * 16 * MIB, 512 * MIB) == errno.ENOSPC
+        for at in range(0, 88 * MIB, 2 * piece):
+            client.trim(piece, at)
+            model[at : at + piece] = bytes(piece)
+        client.flush()
+        client.pwrite(b"more" * 4 * MIB, 600 * MIB, nbd.CMD_FLAG_FUA)
+        assert client.pread(16 * MIB, 600 * MIB) == b"more" * 4 * MIB
+        assert all(
+            client.pread(MIB, at) == model[at : at + MIB] for at in range(0, len(model), MIB)
+        )
+
+
+def test_writing_and_trimming_all_over_a_volume_leaves_no_tables(start_cluster):
+    cluster = start_cluster(1, memory="16M", disk="none")
+    with connect(cluster.create_volume(0, "ring", "4T")) as client:
+        for region in range(4000):
+            client.pwrite(b"x", region * 8 * MIB)
+            client.trim(PAGE, region * 8 * MIB, nbd.CMD_FLAG_FUA if region % 100 == 0 else 0)
+    assert peak_bytes(cluster.nodes()[0]["pid"]) < (16 + 16) * MIB
+
+
+def test_tables_count_as_the_nodes_memory_until_the_volume_is_deleted(start_cluster):
+    cluster = start_cluster(1, memory="64M", disk="none")
+    with connect(cluster.create_volume(0, "wide", "8G")) as client:
+        for region in range(1024):
+            client.pwrite(b"x" * 16 * PAGE, region * 8 * MIB)
+    assert peak_bytes(cluster.nodes()[0]["pid"]) < (64 + 16) * MIB
+    cluster.call("volume", "delete", *cluster.target(0), "wide")
+    wait_for(lambda: cluster.nodes()[0]["own_bytes"] == 0, "the volume's memory")
