@@ -1,6 +1,8 @@
-"""The row that drives a volume with fio."""
+"""The rows that drive a volume with fio and nbdcopy."""
 
 import json
+import os
+import time
 from argparse import Namespace
 from typing import Any
 
@@ -10,6 +12,27 @@ from harness.cluster import local_cluster
 from .figure import Figures
 
 SIZE = "90M"  # 1.4 times the node.
+LARGER_MIB = 256
+LOADS = {
+    "1 MiB writes, depth 1": "--rw=write --bs=1M --iodepth=1",
+    "1 MiB writes, depth 32": "--rw=write --bs=1M",
+    "1 MiB reads, depth 1": "--rw=read --bs=1M --iodepth=1",
+    "1 MiB reads, depth 32": "--rw=read --bs=1M",
+    "1 MiB random reads, depth 1": "--rw=randread --bs=1M --iodepth=1",
+    "4 KiB reads, depth 1": "--rw=randread --bs=4k --iodepth=1",
+    "4 KiB reads, depth 32": "--rw=randread --bs=4k",
+    "4 KiB reads, 4 connections": "--rw=randread --bs=4k --numjobs=4",
+    "4 KiB reads, Zipf": "--rw=randread --bs=4k --random_distribution=zipf:0.9",
+    "4 KiB writes in order, depth 1": "--rw=write --bs=4k --iodepth=1",
+    "4 KiB writes, depth 1": "--rw=randwrite --bs=4k --iodepth=1",
+    "4 KiB writes, depth 32": "--rw=randwrite --bs=4k",
+    "4 KiB writes, 4 connections": "--rw=randwrite --bs=4k --numjobs=4",
+    "4 KiB writes, Zipf": "--rw=randwrite --bs=4k --random_distribution=zipf:0.9",
+    "4 KiB, 70% reads, depth 32": "--rw=randrw --rwmixread=70 --bs=4k",
+    "4 KiB writes, each flushed": "--rw=randwrite --bs=4k --iodepth=1 --fsync=1",
+    "the same, 16 connections": "--rw=randwrite --bs=4k --iodepth=1 --fsync=1 --numjobs=16",
+    "1 MiB reads after all that": "--rw=read --bs=1M --iodepth=1",
+}
 
 
 def fio(uri: str, *options: str) -> dict[str, Any]:
@@ -31,3 +54,27 @@ def random_reads(options: Namespace) -> Figures:
             fio(uri, "--rw=read", *checksums)
         yield f"reads/s, lend {lend}", rates[lend]
     yield "times --lend off", rates["on"] / rates["off"]
+
+
+def loads(options: Namespace) -> Figures:
+    """Each 4 KiB block names its place and has a checksum, and all are checked after each load."""
+    size = f"--size={LARGER_MIB}M"
+    blocks = [size, "--verify=crc32c", "--verify_interval=4k", "--verify_state_save=0"]
+    timed = ["--time_based", "--ramp_time=1", f"--runtime={options.seconds:.0f}", "--norandommap"]
+    with local_cluster(options.pagelend, 9) as cluster:
+        uri = cluster.create_volume(0, "loads", f"{LARGER_MIB}M")
+        source, copy = cluster.dir / "source", cluster.dir / "copy"
+        source.write_bytes(os.urandom(LARGER_MIB << 20))
+        for name, ends in {"in": (source, uri), "out": (uri, copy)}.items():
+            started = time.monotonic()
+            tool("nbdcopy", *(["--flush"] if name == "in" else []), *ends)
+            yield f"nbdcopy {name}, MB/s", (LARGER_MIB << 20) / 1e6 / (time.monotonic() - started)
+        tool("cmp", source, copy)
+
+        fio(uri, "--rw=write", "--bs=1M", *blocks, "--do_verify=0")
+        for name, load in LOADS.items():
+            stamped = [size] if "read " in load else [*blocks, "--do_verify=0"]
+            job = fio(uri, *load.split(), *stamped, *timed, "--group_reporting")
+            rate = job["read"]["iops"] + job["write"]["iops"]
+            yield (f"{name}, MB/s", rate * 1.048576) if "=1M" in load else (f"{name}, a second", rate)
+            fio(uri, "--rw=read", "--bs=1M", *blocks)
