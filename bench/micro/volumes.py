@@ -76,5 +76,8 @@ def loads(options: Namespace) -> Figures:
             stamped = [size] if "read " in load else [*blocks, "--do_verify=0"]
             job = fio(uri, *load.split(), *stamped, *timed, "--group_reporting")
             rate = job["read"]["iops"] + job["write"]["iops"]
-            yield (f"{name}, MB/s", rate * 1.048576) if "=1M" in load else (f"{name}, a second", rate)
+            yield (f"{name}, MB/s", rate * 1.048576) if "=1M" in load else (
+                f"{name}, a second",
+                rate,
+            )
             fio(uri, "--rw=read", "--bs=1M", *blocks)

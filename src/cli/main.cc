@@ -2,6 +2,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "os/fd.h"
+
 namespace pagelend {
 
 #define PAGELEND_COMMAND(add) void add(CLI::App& app);
@@ -24,6 +26,7 @@ int run_command_line(int argc, char** argv) {
 
   try {
     app.parse(argc, argv);
+    must(std::fflush(stdout), "cannot write to standard output");
     return 0;
   } catch (const CLI::Success& request) {
     return app.exit(request);

@@ -46,6 +46,24 @@ CLI::Option* add_choice_option(CLI::App& command, const std::string& name, Value
   return add_parsed_option(command, name, value, parse, help)->type_name(words);
 }
 
+/// Adds a positional that takes one or more words exactly as they are, and returns what gives them
+/// after the parsing. CLI11 would split "[a,b]" in two, and only a validator sees it before that.
+inline auto add_words_option(CLI::App& command, const std::string& name, const std::string& help) {
+  const auto seen = std::make_shared<std::vector<std::string>>();
+  const CLI::Option* option =
+      command.validate_positionals()
+          ->add_option(name, help)
+          ->type_name("TEXT")
+          ->expected(1, -1)
+          ->allow_extra_args()
+          ->required()
+          ->each([seen](std::string word) { seen->push_back(std::move(word)); });
+  return [&command, option, seen] {
+    return std::vector(seen->begin(),
+                       seen->begin() + std::ranges::count(command.parse_order(), option));
+  };
+}
+
 /// Adds --config, and sets `file` to its default.
 inline void add_config_option(CLI::App& command, std::string& file) {
   file = kDefaultConfigFile;

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "cli/options.h"
 #include "cli/run_summary.h"
 #include "cli/run_supervisor.h"
 #include "cli/target.h"
@@ -88,16 +89,20 @@ void add_run_command(CLI::App& app) {
                    "Keeps at most this much of the job resident (default: what Slurm or the "
                    "cgroup allows, or else the node's memory)")
       ->type_name("SIZE");
-  command->add_option("COMMAND", options->command, "The command and its arguments, after --")
-      ->required();
+  const auto words =
+      add_words_option(*command, "COMMAND", "The command and its arguments, after --");
   command->positionals_at_end();
-  command->callback([options] {
+  command->callback([options, words] {
+    options->command = words();
+    int status = 0;
     try {
-      throw CLI::RuntimeError(run(*options));
-    } catch (const RunFailure& failure) {
-      fmt::print(stderr, "pagelend: {}\n", failure.what());
-      throw CLI::RuntimeError(failure.status);
+      status = run(*options);
+    } catch (const std::exception& error) {
+      fmt::print(stderr, "pagelend: {}\n", error.what());
+      const auto* failure = dynamic_cast<const RunFailure*>(&error);
+      status = failure != nullptr ? failure->status : job::kFailureStatus;
     }
+    throw CLI::RuntimeError(status);
   });
 }
 

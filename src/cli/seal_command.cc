@@ -2,10 +2,11 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <atomic>
 #include <csignal>
 #include <thread>
 
-#include "config/units.h"
+#include "cli/options.h"
 #include "seal/sealer.h"
 
 namespace pagelend {
@@ -16,6 +17,21 @@ namespace fs = std::filesystem;
 /// In a folder, files under one run are left alone: a disk reads one as fast as a page of it.
 constexpr uint64_t kSmallestWorthSharing = kRunPages * kPageBytes;
 constexpr size_t kMaxThreads = 16;
+
+/// The signal that has asked the command to end. It first removes the seal that it was writing.
+std::atomic<int> ending = 0;
+
+void defer_signals() {
+  (void)std::signal(SIGIO, SIG_IGN);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) {
+    struct sigaction action{};
+    sigaction(signal, nullptr, &action);
+    if (action.sa_handler == SIG_IGN) continue;
+    action.sa_handler = [](int number) { ending = number; };
+    action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
+    sigaction(signal, &action, nullptr);
+  }
+}
 
 /// One line on a terminal's stderr, redrawn ten times a second.
 class Progress {
@@ -50,40 +66,51 @@ uint64_t size_of(const fs::path& file) {
 }
 
 // Links inside a folder are not followed, so root seals nothing that a user has pointed it to.
-std::vector<fs::path> files_in(const fs::path& folder) {
-  std::vector<fs::path> files;
-  for (const auto& entry : fs::recursive_directory_iterator(folder)) {
-    if (!entry.is_symlink() && entry.is_regular_file() && !is_seal_path(entry) &&
-        entry.file_size() >= kSmallestWorthSharing) {
-      files.push_back(entry);
+bool find_files(const fs::path& folder, std::vector<fs::path>& files) {
+  bool complete = true;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); entry != end(entry); entry.increment(error)) {
+    std::error_code gone;
+    const fs::file_status status = entry->symlink_status(gone);
+    if (is_directory(status)) complete &= find_files(*entry, files);
+    if (is_regular_file(status) && !is_seal_path(*entry) &&
+        size_of(*entry) >= kSmallestWorthSharing) {
+      files.push_back(*entry);
     }
   }
-  if (files.empty()) {
-    fmt::print(stderr, "pagelend: {} has no file of {} or more to seal\n", folder.string(),
-               format_size(kSmallestWorthSharing));
-  }
-  std::ranges::sort(files);
-  return files;
+  if (error) fmt::print(stderr, "pagelend: cannot read {}: {}\n", folder.string(), error.message());
+  return complete && !error;
 }
 
 void seal_all(const std::vector<std::string>& arguments) {
+  bool failed = false;
   std::vector<fs::path> files;
   for (const fs::path argument : arguments) {
     std::error_code ignored;
-    std::ranges::copy(
-        fs::is_directory(argument, ignored) ? files_in(argument) : std::vector{argument},
-        std::back_inserter(files));
+    std::vector<fs::path> found;
+    if (!fs::is_directory(argument, ignored)) {
+      found.push_back(argument);
+    } else if (!find_files(argument, found)) {
+      failed = true;
+    } else if (found.empty()) {
+      fmt::print(stderr, "pagelend: {} has no file of {} or more to seal\n", argument.string(),
+                 format_size(kSmallestWorthSharing));
+    }
+    std::ranges::sort(found);
+    std::ranges::move(found, std::back_inserter(files));
   }
   uint64_t total = 0;
   for (const fs::path& file : files) total += size_of(file);
   Progress progress(total);
   const size_t threads = std::clamp<size_t>(std::thread::hardware_concurrency(), 2, kMaxThreads);
-  (void)std::signal(SIGIO, SIG_IGN);
-  bool failed = false;
+  const auto advance = [&](uint64_t bytes) {
+    if (ending != 0) throw std::runtime_error("the command was interrupted");
+    progress.advance(bytes);
+  };
+  defer_signals();
   for (const fs::path& file : files) {
     try {
-      const Sealed sealed =
-          seal_file(file, threads, [&](uint64_t bytes) { progress.advance(bytes); });
+      const Sealed sealed = seal_file(file, threads, advance);
       progress.clear();
       fmt::print("{:02x}  {}{}\n", fmt::join(std::span(sealed.fingerprint).first(8), ""),
                  file.string(), sealed.already ? " (sealed already)" : "");
@@ -93,6 +120,7 @@ void seal_all(const std::vector<std::string>& arguments) {
       fmt::print(stderr, "pagelend: cannot seal {}: {}\n", file.string(), error.what());
       failed = true;
     }
+    if (ending != 0) (void)raise(ending);
   }
   if (failed) throw CLI::RuntimeError(1);
 }
@@ -100,14 +128,14 @@ void seal_all(const std::vector<std::string>& arguments) {
 }  // namespace
 
 void add_seal_command(CLI::App& app) {
-  const auto paths = std::make_shared<std::vector<std::string>>();
   CLI::App* command =
       app.add_subcommand("seal", "Fingerprint read-only files, so that nodes share their pages");
-  command->add_option("FILE", *paths, "A file, or a folder for all its large files")->required();
+  const auto paths =
+      add_words_option(*command, "FILE", "A file, or a folder for all its large files");
   command->footer(
       "Each seal is a hidden file beside the one that it seals. Root's seals are shared by all\n"
       "users, and anybody else's by that user's own jobs. A file that changes loses its seal.");
-  command->callback([paths] { seal_all(*paths); });
+  command->callback([paths] { seal_all(paths()); });
 }
 
 }  // namespace pagelend

@@ -76,7 +76,8 @@ PageIndex Log::end_of_extent(PageIndex page, PageIndex end) const {
 }
 
 bool Log::has_room_for(PageIndex page) const {
-  if (resources_.free_disk_bytes() < Resources::kReserveBytes / (is_hole(page) ? 1 : 2)) return false;
+  if (resources_.free_disk_bytes() < Resources::kReserveBytes / (is_hole(page) ? 1 : 2))
+    return false;
   return image_->map.has_leaf_for(page) ||
          resources_.leaves * kFanout < Resources::kMaxDataPerMemory * resources_.memory.limit();
 }
