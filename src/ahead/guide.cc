@@ -130,20 +130,16 @@ void Guide::fetch_guesses() {
 void Guide::fetch(Guess guess) {
   const bool trusted = payoff_.trust() == Trust::full;
   const Time alone_since = in_flight_++ == 0 ? timers_.now() : kNever;
+  const auto arrived = [this, alone_since](bool installed) {
+    --in_flight_;
+    if (!guesses_.empty() || !late_.empty()) fetch_more_.soon();
+    if (!installed) return;
+    ++counters_.prefetched;
+    payoff_.guess_arrived();
+    if (alone_since < timers_.now()) payoff_.timed_fetch(timers_.now() - alone_since);
+  };
   pages_.prefetch(guess.page, trusted ? Urgency::ahead : Urgency::guess, guess.written,
-                  [self = std::weak_ptr(self_), alone_since](bool installed) {
-                    const auto alive = self.lock();
-                    if (!alive) return;
-                    Guide& guide = **alive;
-                    --guide.in_flight_;
-                    if (!guide.guesses_.empty() || !guide.late_.empty()) guide.fetch_more_.soon();
-                    if (!installed) return;
-                    ++guide.counters_.prefetched;
-                    guide.payoff_.guess_arrived();
-                    if (alone_since < guide.timers_.now()) {
-                      guide.payoff_.timed_fetch(guide.timers_.now() - alone_since);
-                    }
-                  });
+                  lifetime_.guard(arrived));
 }
 
 }  // namespace pagelend::ahead

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <memory>
 #include <optional>
 #include <vector>
 
@@ -9,6 +8,7 @@
 #include "ahead/job_pages.h"
 #include "ahead/messages.h"
 #include "ahead/payoff.h"
+#include "core/base/lifetime.h"
 #include "core/base/timers.h"
 
 namespace pagelend::ahead {
@@ -78,8 +78,7 @@ class Guide {
   /// Stalls and guesses so far.
   uint64_t misses_ = 0;
   Timer fetch_more_;
-  /// Fetches may outlive this object.
-  std::shared_ptr<Guide*> self_ = std::make_shared<Guide*>(this);
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::ahead

@@ -52,6 +52,11 @@ uint16_t port_of(std::optional<int64_t> number) {
   return static_cast<uint16_t>(*number);
 }
 
+uint16_t port_of(const toml::node& value) {
+  if (value.is_string()) reject("write the number without quotes");
+  return port_of(value.value_exact<int64_t>());
+}
+
 std::filesystem::path path_of(const toml::node& value, std::string_view example) {
   const std::filesystem::path path = text_of(value, example);
   if (!path.is_absolute()) reject("write an absolute path, like \"{}\"", example);
@@ -120,7 +125,7 @@ Config read_config_file(const std::filesystem::path& file, uint64_t machine_byte
   using Value = const toml::node&;
   const std::map<std::string_view, std::function<void(Value)>> settings{
       {"hosts", [&](Value value) { config.hosts = hosts_of(value); }},
-      {"port", [&](Value value) { port = port_of(value.value_exact<int64_t>()); }},
+      {"port", [&](Value value) { port = port_of(value); }},
       {"memory", [&](Value value) { config.memory_bytes = memory_of(value, machine_bytes); }},
       {"keep_free", [&](Value value) { config.keep_free_bytes = size_of(value, machine_bytes); }},
       {"lend", [&](Value value) { config.lend = switch_of(value); }},

@@ -6,12 +6,11 @@ void Errands::run(uid_t user, std::function<void()> work, std::function<void()> 
   Lane& lane = lanes_[user];
   const auto errand = lane.unfinished.insert(
       lane.unfinished.end(), {descriptors_.overdraw(user, kDescriptorsEach), std::move(done)});
-  const auto finish = [this, user, &lane, errand, alive = std::weak_ptr(alive_)] {
-    if (alive.expired()) return;
+  const auto finish = lifetime_.guard([this, user, &lane, errand] {
     if (const auto then = std::exchange(errand->done, {})) then();
     lane.unfinished.erase(errand);
     if (lane.unfinished.empty()) lanes_.erase(user);
-  };
+  });
   lane.workers.run([&loop = loop_, work = std::move(work), finish] {
     work();
     loop.post(finish);

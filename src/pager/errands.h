@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 
+#include "core/base/lifetime.h"
 #include "os/event_loop.h"
 #include "pager/descriptors.h"
 #include "store/workers.h"
@@ -28,10 +29,10 @@ class Errands {
   /// The object is destroyed by an errand. Drop its pointers on the loop's thread.
   template <class T>
   std::shared_ptr<T> keep(uid_t user, T object) {
-    return {new T(std::move(object)), [this, user, alive = std::weak_ptr(alive_)](T* kept) {
-              std::shared_ptr<T> last(kept);
-              if (!alive.expired()) run(user, [last = std::move(last)]() mutable { last.reset(); });
-            }};
+    T* kept = new T(std::move(object));
+    const auto destroy = [kept] { delete kept; };
+    const auto by_errand = [this, user, destroy] { run(user, destroy); };
+    return {kept, [drop = lifetime_.guard(by_errand, destroy)](T* /*kept*/) { drop(); }};
   }
   void close(uid_t user, Fd file) {
     if (file) keep(user, std::move(file));
@@ -52,7 +53,7 @@ class Errands {
   EventLoop& loop_;
   DescriptorBudget& descriptors_;
   std::map<uid_t, Lane> lanes_;
-  std::shared_ptr<void> alive_ = std::make_shared<char>();
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

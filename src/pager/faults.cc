@@ -108,11 +108,10 @@ void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
 void Faults::wait_for_memory(const Fault& fault, size_t pages) {
   if (awaiting_memory_ == kMaxWaiting) return hold_briefly(fault);
   ++awaiting_memory_;
-  job_.quota.charge(pages, [this, alive = std::weak_ptr(alive_), fault](Charge charge) {
-    if (alive.expired()) return;
+  job_.quota.charge(pages, lifetime_.guard([this, fault](Charge charge) {
     --awaiting_memory_;
     serve(fault, std::move(charge));
-  });
+  }));
 }
 
 // The kernel reports a discard before it empties the memory, and does not say when it has. So only

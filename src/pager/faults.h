@@ -67,7 +67,7 @@ class Faults {
   /// Some faults have been dropped, so every thread must be woken to fault again.
   bool overflowed_ = false;
   Timer retry_;
-  std::shared_ptr<void> alive_ = std::make_shared<char>();
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

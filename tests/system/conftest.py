@@ -9,6 +9,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from pager_kit import copy_job_program
 
 from pagelend.cluster import Cluster
 from pagelend.site import Site
@@ -57,6 +58,16 @@ def start_cluster(program, work):
         cluster.down()
         for node in range(min(cluster.size, 16)):
             print(f"--- log of node {node}\n{cluster.log(node)}", end="")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(4, memory="16M", disk="none", net_delay=0)
+
+
+@pytest.fixture
+def scenarios(built_program, work):
+    return copy_job_program(built_program, work, "scenarios")
 
 
 @pytest.fixture

@@ -14,22 +14,12 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, start_job
+from pager_kit import MIB, TIMEOUT, run_job, start_job
 
 from pagelend.cluster import wait_for
 
 START, JOIN, OFFER_FILE, CONTROL, ACCEPTED = 0, 6, 9, 13, 19
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
-
-
-@pytest.fixture
-def cluster(start_cluster):
-    return start_cluster(4, memory="16M", disk="none", net_delay=0)
-
-
-@pytest.fixture
-def scenarios(built_program, work):
-    return copy_job_program(built_program, work, "scenarios")
 
 
 class Agent:

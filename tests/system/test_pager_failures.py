@@ -8,7 +8,7 @@ import struct
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, start_job
+from pager_kit import MIB, TIMEOUT, run_job, start_job
 
 from pagelend.cluster import wait_for
 
@@ -16,11 +16,6 @@ from pagelend.cluster import wait_for
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster(6, memory="16M", disk="none", net_delay=0)
-
-
-@pytest.fixture
-def scenarios(built_program, work):
-    return copy_job_program(built_program, work, "scenarios")
 
 
 def is_gone(pid):

@@ -11,16 +11,6 @@ import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, run, run_job, start_job
 
 
-@pytest.fixture
-def cluster(start_cluster):
-    return start_cluster(4, memory="16M", disk="none", net_delay=0)
-
-
-@pytest.fixture
-def scenarios(built_program, work):
-    return copy_job_program(built_program, work, "scenarios")
-
-
 def test_streams_and_exit_status(cluster, work):
     done, report = run_job(cluster, work, ["sh", "-c", "cat; echo err >&2; exit 7"], input="in")
     assert (done.returncode, done.stdout, done.stderr) == (7, "in", "err\n")

@@ -20,11 +20,6 @@ CAN_MOVE = [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]] >=
 NOT_OVERFLOWING = {"writer_came_first", "file_is_truncated", "own_thread_stack"}
 
 
-@pytest.fixture
-def cluster(start_cluster):
-    return start_cluster(4, memory="16M", disk="none", net_delay=0)
-
-
 @pytest.fixture(params=["new_kernel", "old_kernel"])
 def kernel(request, built_program, work):
     """A prefix for the command line, which takes away what Linux 6.1 lacks."""

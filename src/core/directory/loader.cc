@@ -120,13 +120,12 @@ void Loader::receive(const Entries& entries) {
 // The runs wait for memory one by one, and are then read together.
 void Loader::charge(const std::vector<Run>& runs) {
   Memory& memory = node_.borrowing.memory;
-  for (size_t left = runs.size(); left > 0; --left) {
-    memory.charge(kRunPages, [this, &memory, runs, left, alive = std::weak_ptr(alive_)] {
-      if (left > 1) return;
-      if (alive.expired()) return memory.release(runs.size() * kRunPages);
-      for (const Run run : runs) read(run);
-    });
-  }
+  const auto read_all = [this, runs] {
+    for (const Run run : runs) read(run);
+  };
+  const auto give_back = [&memory, pages = runs.size() * kRunPages] { memory.release(pages); };
+  for (size_t left = runs.size(); left > 1; --left) memory.charge(kRunPages, [] {});
+  memory.charge(kRunPages, lifetime_.guard(read_all, give_back));
 }
 
 void Loader::read(Run run) {

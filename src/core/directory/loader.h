@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "core/base/lifetime.h"
 #include "core/directory/hints.h"
 #include "core/directory/share.h"
 #include "core/owner/fetches.h"
@@ -66,7 +67,7 @@ class Loader {
   /// Pages charged for reads that have not arrived.
   size_t charged_ = 0;
   Timer claim_;
-  std::shared_ptr<bool> alive_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend

@@ -54,7 +54,7 @@ bool RunPushes::draw_lender(Run run, Transit& transit) {
 }
 
 void RunPushes::send(Run run, Transit& transit) {
-  const size_t each = borrowing_.memory.page_bytes() + kTagBytes;
+  const size_t each = borrowing_.memory.encrypted_page_bytes();
   PushPages message{.set = set_, .shared = true};
   Flight flight{run, *transit.lender, {}};
   for (; transit.unsent != 0 && message.pages.size() < kMaxPagesInMessage;

@@ -58,7 +58,8 @@ Frame Share::held(PageIndex index) const {
 Bytes Share::encrypted(PageIndex index) {
   const Frame frame = held(index);
   if (!frame) return {};
-  const auto out = std::span(node_.borrowing.encrypted).first(frame.bytes().size() + kTagBytes);
+  const auto out =
+      std::span(node_.borrowing.encrypted).first(node_.borrowing.memory.encrypted_page_bytes());
   cipher_->encrypt({layout_.set(), index}, frame.bytes(), out);
   return out;
 }

@@ -11,7 +11,7 @@ HostedPages::HostedPages(Timers& timers, Memory& memory)
              [this](Arena::Cell from, Arena::Cell to) { moved(from, to); }) {}
 
 void HostedPages::put(const Key& key, Bytes encrypted, Age age) {
-  PL_CHECK(encrypted.size() == memory_.page_bytes() + kTagBytes);
+  PL_CHECK(encrypted.size() == memory_.encrypted_page_bytes());
   const std::optional<Arena::Cell> old = find(key);
   if (old) queues_.remove(*old, timers_.now());
   const Arena::Cell cell = old ? *old : add(key);

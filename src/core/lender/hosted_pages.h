@@ -30,6 +30,7 @@ class HostedPages {
   void put(const Key& key, Bytes encrypted, Age age);
   /// Counts as a use.
   std::optional<Encrypted> get(const Key& key);
+  bool contains(const Key& key) const { return find(key).has_value(); }
   bool erase(const Key& key);
   /// Erases whole runs of the set until `pages` are gone. True if none is left.
   bool erase_some(const SetId& set, size_t pages);

@@ -112,16 +112,14 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
 }
 
 void Lender::host(const Peer& from, const PushPages& push, Bytes payload) {
-  const size_t each = memory_.page_bytes() + kTagBytes;
+  const size_t each = memory_.encrypted_page_bytes();
   if (push.pages.size() > kMaxPagesInMessage || payload.size() != push.pages.size() * each) return;
   if (push.shared ? leases_.owner_of(push.set) != nullptr : !leases_.extend(push.set, from)) return;
   uint8_t accepted = 0;
   for (size_t i = 0; i < push.pages.size(); ++i) {
     const HostedPages::Key key{push.set, push.pages[i].index};
     // An older version that is still here is of no use, and a shared page is the same for ever.
-    const bool replaces =
-        (pages_.mask(key.set, key.index / kRunPages) >> key.index % kRunPages & 1U) != 0;
-    if (!replaces && !make_room(push.pages[i].age)) {
+    if (!pages_.contains(key) && !make_room(push.pages[i].age)) {
       ++counters_.refused;
       continue;
     }

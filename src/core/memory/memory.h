@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "core/base/cipher.h"
 #include "core/base/timers.h"
 #include "core/memory/arena.h"
 
@@ -45,6 +46,7 @@ class Memory {
   Memory(Timers& timers, size_t limit_pages, size_t page_bytes);
 
   size_t page_bytes() const { return page_bytes_; }
+  size_t encrypted_page_bytes() const { return page_bytes_ + kTagBytes; }
   size_t limit() const { return limit_; }
   size_t own() const { return own_; }
   size_t hosted() const { return hosted_; }

@@ -13,7 +13,7 @@ struct Borrowing {
         memory(node_memory),
         placement(node_placement),
         links(context, placement, counters),
-        fetches(context, links, memory.page_bytes(), counters),
+        fetches(context, links, memory.encrypted_page_bytes(), counters),
         pushes(context, links) {}
 
   Context& context;
@@ -34,7 +34,7 @@ struct Borrowing {
   /// call.
   std::vector<std::byte> plain = std::vector<std::byte>(memory.page_bytes());
   std::vector<std::byte> encrypted =
-      std::vector<std::byte>(kMaxPagesInMessage * (memory.page_bytes() + kTagBytes));
+      std::vector<std::byte>(kMaxPagesInMessage * memory.encrypted_page_bytes());
 };
 
 }  // namespace pagelend

@@ -1,7 +1,5 @@
 #include "core/owner/fetch_client.h"
 
-#include "core/base/cipher.h"
-
 namespace pagelend {
 namespace {
 
@@ -9,10 +7,11 @@ constexpr uint8_t kMaxTries = 5;
 
 }  // namespace
 
-FetchClient::FetchClient(Context& context, Links& links, size_t page_bytes, OwnerCounters& counters)
+FetchClient::FetchClient(Context& context, Links& links, size_t encrypted_page_bytes,
+                         OwnerCounters& counters)
     : context_(context),
       links_(links),
-      encrypted_bytes_(page_bytes + kTagBytes),
+      encrypted_bytes_(encrypted_page_bytes),
       counters_(counters),
       send_(context.timers, [this] { send_ready(); }),
       ask_again_(context.timers, [this] { ask_again(); }) {

@@ -23,7 +23,7 @@ class FetchClient {
     virtual void overdue(PageIndex index) = 0;
   };
 
-  FetchClient(Context& context, Links& links, size_t page_bytes, OwnerCounters& counters);
+  FetchClient(Context& context, Links& links, size_t encrypted_page_bytes, OwnerCounters& counters);
 
   /// Never returns zero.
   Ticket ask(Asker& asker, const Peer& lender, const SetId& set, PageIndex index, bool urgent);

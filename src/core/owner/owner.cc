@@ -25,7 +25,7 @@ Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement&
   context.router.on<ReturnedPages>(
       [this](const Peer& from, const ReturnedPages& back, Bytes bytes) {
         const auto set = sets_.find(back.set);
-        const size_t each = borrowing_.memory.page_bytes() + kTagBytes;
+        const size_t each = borrowing_.memory.encrypted_page_bytes();
         if (set == sets_.end() || bytes.size() != back.pages.size() * each) return;
         borrowing_.placement.heard(from, 0, 0);  // Or the pages would go straight back there.
         for (size_t i = 0; i < back.pages.size(); ++i) {

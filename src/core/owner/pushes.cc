@@ -51,7 +51,7 @@ bool Pushes::push_some() {
   questions_ = 0;
   const PageIndex run = next->first / kRunPages;
   last_extent_ = {next->first / borrowing_.extent_pages, *lender};
-  const size_t each = borrowing_.memory.page_bytes() + kTagBytes;
+  const size_t each = borrowing_.memory.encrypted_page_bytes();
   PushPages message{.set = set_, .shared = shared_};
   do {
     auto& [index, page] = *sent_.insert(waiting_.extract(next++)).position;

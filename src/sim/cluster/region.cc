@@ -36,11 +36,10 @@ void Region::charge(PageIndex index, Urgency urgency) {
   Memory& memory = node_.cache.memory;
   if (memory.try_charge(1)) return load(index, urgency);
   pages_[index].state = State::charging;
-  memory.charge(1, [&memory, self = std::weak_ptr(self_), index, urgency] {
-    if (self.expired()) return memory.release(1);
-    Region& region = **self.lock();
-    region.load(index, region.waiters_.contains(index) ? Urgency::fault : urgency);
-  });
+  const auto charged = [this, index, urgency] {
+    load(index, waiters_.contains(index) ? Urgency::fault : urgency);
+  };
+  memory.charge(1, lifetime_.guard(charged, [&memory] { memory.release(1); }));
 }
 
 void Region::load(PageIndex index, Urgency urgency) {

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "core/base/lifetime.h"
 #include "core/memory/resident_set.h"
 #include "core/owner/page_set.h"
 #include "sim/cluster/node.h"
@@ -87,7 +88,7 @@ class Region : private Residence {
   std::multimap<PageIndex, Done> waiters_;
   RegionCounters counters_;
   bool failed_ = false;
-  std::shared_ptr<Region*> self_ = std::make_shared<Region*>(this);
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::sim
