@@ -16,27 +16,14 @@ class Checker {
  public:
   using Done = std::function<void(std::vector<PageRead>, std::vector<Seal::Verdict>)>;
 
-  explicit Checker(EventLoop& loop) : loop_(loop) {}
+  explicit Checker(EventLoop& loop)
+      : loop_(loop), start_all_(loop.timers(), [this] { start_all(); }) {}
 
-  /// Calls `done` once, later, on the loop's thread.
-  void check(std::shared_ptr<const Seal> seal, std::vector<PageRead> pages, Done done) {
-    const auto task =
-        tasks_.insert(tasks_.end(), {std::move(seal), std::move(pages), std::move(done)});
-    const auto finish = lifetime_.guard([this, task] {
-      Task finished = std::move(*task);
-      tasks_.erase(task);
-      finished.done(std::move(finished.pages), std::move(finished.verdicts));
-    });
-    Workers& workers = workers_.try_emplace(task->seal->device(), kThreads).first->second;
-    workers.run([this, &each = *task, finish] {
-      each.verdicts = each.seal->check(each.pages);
-      loop_.post(finish);
-    });
-  }
+  /// Calls `done` once, later, on the loop's thread. Short reads of one batch of events are checked
+  /// together.
+  void check(std::shared_ptr<const Seal> seal, std::vector<PageRead> pages, Done done);
 
  private:
-  static constexpr size_t kThreads = 4;
-
   /// Its frames never leave the loop's thread; only their bytes do.
   struct Task {
     std::shared_ptr<const Seal> seal;
@@ -44,9 +31,18 @@ class Checker {
     Done done;
     std::vector<Seal::Verdict> verdicts;
   };
+  struct Batch {
+    std::vector<Task> tasks;
+    size_t pages = 0;
+  };
+
+  void start_all();
+  void start(dev_t device);
 
   EventLoop& loop_;
-  std::list<Task> tasks_;
+  Timer start_all_;
+  std::map<dev_t, Batch> gathering_;
+  std::list<Batch> running_;
   Lifetime lifetime_;
   /// For each of the daemon's mounts that has seals, since a file server may hang.
   std::map<dev_t, Workers> workers_;

@@ -1,0 +1,39 @@
+#include "seal/checker.h"
+
+namespace pagelend {
+namespace {
+
+constexpr size_t kThreads = 4;
+/// Hashing this many takes about as long as waking a thread and being woken by it.
+constexpr size_t kPagesInBatch = 8;
+
+}  // namespace
+
+void Checker::check(std::shared_ptr<const Seal> seal, std::vector<PageRead> pages, Done done) {
+  const dev_t device = seal->device();
+  Batch& batch = gathering_[device];
+  batch.pages += pages.size();
+  batch.tasks.push_back({std::move(seal), std::move(pages), std::move(done)});
+  if (batch.pages >= kPagesInBatch) return start(device);
+  start_all_.soon();
+}
+
+void Checker::start_all() {
+  while (!gathering_.empty()) start(gathering_.begin()->first);
+}
+
+void Checker::start(dev_t device) {
+  const auto batch =
+      running_.insert(running_.end(), std::move(gathering_.extract(device).mapped()));
+  const auto finish = lifetime_.guard([this, batch] {
+    std::vector<Task> tasks = std::move(batch->tasks);
+    running_.erase(batch);
+    for (Task& task : tasks) task.done(std::move(task.pages), std::move(task.verdicts));
+  });
+  workers_.try_emplace(device, kThreads).first->second.run([this, &tasks = batch->tasks, finish] {
+    for (Task& task : tasks) task.verdicts = task.seal->check(task.pages);
+    loop_.post(finish);
+  });
+}
+
+}  // namespace pagelend
