@@ -5,7 +5,7 @@
 
 #include "core/base/lifetime.h"
 #include "os/event_loop.h"
-#include "seal/seal.h"
+#include "seal/matched_pages.h"
 #include "store/workers.h"
 
 namespace pagelend {
@@ -16,11 +16,13 @@ class Checker {
  public:
   using Done = std::function<void(std::vector<PageRead>, std::vector<Seal::Verdict>)>;
 
-  explicit Checker(EventLoop& loop)
-      : loop_(loop), start_all_(loop.timers(), [this] { start_all(); }) {}
+  Checker(EventLoop& loop, size_t memory_pages)
+      : loop_(loop),
+        matched_(2 * memory_pages),
+        start_all_(loop.timers(), [this] { start_all(); }) {}
 
-  /// Calls `done` once, later, on the loop's thread. Short reads of one batch of events are checked
-  /// together.
+  /// Calls `done` once on the loop's thread, perhaps before returning. Short reads of one batch of
+  /// events are checked together, unless their pages have matched before.
   void check(std::shared_ptr<const Seal> seal, std::vector<PageRead> pages, Done done);
 
  private:
@@ -36,10 +38,12 @@ class Checker {
     size_t pages = 0;
   };
 
+  void finish(Task& task);
   void start_all();
   void start(dev_t device);
 
   EventLoop& loop_;
+  MatchedPages matched_;
   Timer start_all_;
   std::map<dev_t, Batch> gathering_;
   std::list<Batch> running_;

@@ -77,7 +77,7 @@ SealedFiles::SealedFiles(EventLoop& loop, FileDisk& disk, Memory& memory, Direct
       directory_(directory),
       cluster_key_(std::move(cluster_key)),
       lend_(lend),
-      checker_(std::make_shared<Checker>(loop)) {}
+      checker_(std::make_shared<Checker>(loop, memory.limit())) {}
 
 uint64_t SealedFiles::max_file_bytes() const {
   return lend_ ? kMaxMemories * memory_.limit() * kPageBytes : 0;

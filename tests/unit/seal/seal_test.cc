@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "seal/checker.h"
 #include "seal/sealer.h"
 #include "seal/shifted_content.h"
 
@@ -61,6 +62,37 @@ class SealTest : public testing::Test {
   Timers timers;
   Memory memory{timers, 64, kPageBytes};
 };
+
+TEST_F(SealTest, APageThatMatchedBeforeIsRecognisedOnlyInItsPlaceAndUnchanged) {
+  EventLoop loop;
+  Checker checker(loop, 1);  // Two places, so pages 0 and 2 share one.
+  using Answer = std::pair<Seal::Verdict, bool>;
+  const auto check = [&](PageIndex index, const Frame& frame) {
+    std::optional<Seal::Verdict> verdict;
+    checker.check(std::make_shared<Seal>(load()), {{index, frame}},
+                  [&](const auto&, const auto& all) {
+                    verdict = all.at(0);
+                    loop.stop();
+                  });
+    const bool at_once = verdict.has_value();
+    if (!at_once) loop.run();
+    return Answer(verdict.value(), at_once);
+  };
+  using enum Seal::Verdict;
+  const Frame first = page_at(0);
+  const Frame damaged = page_at(0);
+  damaged.bytes().back() ^= std::byte{1};
+  EXPECT_EQ(check(0, first), Answer(matches, false));
+  EXPECT_EQ(check(0, first), Answer(matches, true));
+  EXPECT_EQ(check(2, first), Answer(differs, false));
+  EXPECT_EQ(check(0, damaged), Answer(differs, false));
+  EXPECT_EQ(check(0, damaged), Answer(differs, false));
+  for (char other = 'a'; other < 'i'; ++other) {
+    std::ofstream(path) << std::string(kFileBytes, other);
+    seal(path);
+    EXPECT_EQ(check(0, first), Answer(differs, false));
+  }
+}
 
 TEST_F(SealTest, OnAMountThatAUserCouldHaveMadeNoSealCountsAsRoots) {
   if (unshare(CLONE_NEWNS) != 0) GTEST_SKIP() << "needs the right to mount";
