@@ -9,13 +9,15 @@ using State = Page::State;
 using Source = Page::Source;
 
 constexpr size_t kMaxAreas = 262144;
+constexpr size_t kSliceAreas = 512;
+constexpr size_t kBytesAnArea = 2 * sizeof(Area);
 
 }  // namespace
 
 AddressSpace::AddressSpace(JobContext& job)
-    : job_(job), table_(job.table_bytes), residency_(job, table_) {}
+    : job_(job), table_(table_bytes_), residency_(job, table_) {}
 
-AddressSpace::~AddressSpace() { clear_and_erase(job::kEverywhere); }
+AddressSpace::~AddressSpace() { unmap(job::kEverywhere); }
 
 PageRef AddressSpace::page_at(uintptr_t address) {
   if (const PageRef page = table_.find(address)) return page;
@@ -33,6 +35,10 @@ void AddressSpace::make_dirty(PageRef page) {
   if (std::exchange(page->source, Source::zeros) == Source::scratch) job_.slots.release(page->slot);
 }
 
+Range AddressSpace::first_slice(Range range) const {
+  return areas_.first_part(table_.first_part(range, kSliceChunks), kSliceAreas);
+}
+
 void AddressSpace::map(const Area& area) {
   clear_and_erase(area.range);
   if (has_room()) areas_.put(area);
@@ -41,10 +47,10 @@ void AddressSpace::map(const Area& area) {
 void AddressSpace::unmap(Range range) {
   clear_and_erase(range);
   areas_.erase(range);
+  count_tables();
 }
 
 void AddressSpace::move(Range from, uintptr_t to) {
-  if (from.overlaps({to, to + from.bytes()})) return;
   unmap({to, to + from.bytes()});
   for (Area area : areas_.within(from)) {
     area.range = {area.range.start - from.start + to, area.range.end - from.start + to};
@@ -55,6 +61,7 @@ void AddressSpace::move(Range from, uintptr_t to) {
   for (Chunk* chunk : table_.overlapping(from)) {
     table_.move(*chunk, chunk->range.start - from.start + to);
   }
+  has_room();
 }
 
 // Allocators discard the same chunks again and again, so these are split only to keep half a page.
@@ -74,6 +81,7 @@ void AddressSpace::discard(Range range) {
       if (page.range().overlaps(range)) clear(page);
     }
   }
+  count_tables();
 }
 
 void AddressSpace::refer_to_slots(Range range, uintptr_t origin, Scratch::Slot first) {
@@ -97,22 +105,17 @@ void AddressSpace::set_fork_advice(Range range, int advice) {
   }
 }
 
-void AddressSpace::copy_from(AddressSpace& parent) {
+void AddressSpace::copy_from(AddressSpace& parent, Range slice) {
   residency_.park();
-  for (const Area& area : parent.areas_.within(job::kEverywhere)) {
-    areas_.put(area);
+  for (const Area& area : parent.areas_.within(slice)) {
+    if (!has_room()) return;
+    const Area& whole = *parent.areas_.find(area.range.start);
+    if (whole.range.start == area.range.start) areas_.put(whole);
     for (const Chunk* model : parent.table_.overlapping(area.range)) {
       if (!has_room()) return;
       Chunk& chunk = table_.copy(*model, model->range.within(area.range));
       for (PageRef page{&chunk}; page; page = page.next()) take_over(page);
     }
-  }
-}
-
-void AddressSpace::follow_fork_advice() {
-  for (const Area& area : areas_.within(job::kEverywhere)) {
-    if (area.omitted_on_fork) unmap(area.range);
-    if (area.wiped_on_fork) discard(area.range);
   }
 }
 
@@ -162,9 +165,15 @@ void AddressSpace::clear_and_erase(Range range) {
   }
 }
 
+void AddressSpace::count_tables() {
+  const size_t bytes = table_bytes_ + areas_.size() * kBytesAnArea;
+  job_.tables.add(bytes - std::exchange(counted_bytes_, bytes));
+}
+
 bool AddressSpace::has_room() {
-  if (job_.table_bytes < job_.node.table_limit() && areas_.size() < kMaxAreas) return true;
-  job_.fail("it has touched more memory, or in more places, than a node of this size can track");
+  count_tables();
+  if (areas_.size() < kMaxAreas) return job_.tables.make_room();
+  job_.fail("one of its processes has more mappings than the node can track");
   return false;
 }
 

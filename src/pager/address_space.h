@@ -6,7 +6,7 @@ namespace pagelend::pager {
 
 /// What one process has mapped, and where each page's content is. It follows the kernel's mappings
 /// and makes no system call. Before a change, the caller recalls the agent's orders for every page
-/// within a chunk's length of the range.
+/// within a chunk's length of the range, and it makes a long change in slices.
 class AddressSpace {
  public:
   explicit AddressSpace(JobContext& job);
@@ -25,10 +25,13 @@ class AddressSpace {
   /// The resident page is about to be written, so its stored copies are dead.
   void make_dirty(PageRef page);
 
+  /// As much of the range's start as can be walked at once. Not empty, unless the range is.
+  Range first_slice(Range range) const;
+
   /// Replaces whatever is there with untouched pages.
   void map(const Area& area);
   void unmap(Range range);
-  /// The pages go to `to`. `from` stays mapped, and is untouched again.
+  /// The pages go to `to`, clear of `from`, which stays mapped and is untouched again.
   void move(Range from, uintptr_t to);
   /// The pages are untouched again.
   void discard(Range range);
@@ -37,10 +40,9 @@ class AddressSpace {
   void refer_to_slots(Range range, uintptr_t origin, Scratch::Slot first);
   /// `advice` is one of madvise's that concern fork.
   void set_fork_advice(Range range, int advice);
-  /// Makes an empty address space a copy of `parent`, and parks it.
-  void copy_from(AddressSpace& parent);
-  /// Takes from such a copy what fork has wiped or omitted.
-  void follow_fork_advice();
+  /// Makes an empty address space a copy of `parent`, and parks it. Call it for each of the
+  /// parent's slices in turn.
+  void copy_from(AddressSpace& parent, Range slice);
   bool has_scratch_pages();
 
  private:
@@ -48,10 +50,14 @@ class AddressSpace {
   void take_over(PageRef page);
   void clear(PageRef page);
   void clear_and_erase(Range range);
+  void count_tables();
   bool has_room();
 
   JobContext& job_;
   AreaMap areas_;
+  /// What the table takes, and what we have told the job's account for it and the areas.
+  size_t table_bytes_ = 0;
+  size_t counted_bytes_ = 0;
   PageTable table_;
   Residency residency_;
 };

@@ -40,6 +40,10 @@ AgentLink::AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor,
   if (space_.residency().parked()) unpark_.soon();
 }
 
+void AgentLink::hold(bool held) {
+  if (std::exchange(held_, held) && !held) wake();
+}
+
 void AgentLink::give_back(Range range, std::function<void()> done) {
   giving_back_ = true;
   if (done) {
@@ -86,7 +90,7 @@ void AgentLink::on_message(Parcel* parcel) {
 }
 
 void AgentLink::work() {
-  if (orders_.busy()) return;
+  if (orders_.busy() || held_) return;
   if (evictor_.is_fruitless()) rest();
   if (!post_give_back()) {
     if (is_spared()) {

@@ -24,6 +24,9 @@ class AgentLink {
   /// Looks for work at the end of this batch of events.
   void wake() { work_.soon(); }
 
+  /// While held, our tables lag behind the kernel's, so no order is posted.
+  void hold(bool held);
+
   /// Gives back the files that writers wait for, and those that overlap `range`. Calls `done`, if
   /// there is one, when none is left.
   void give_back(Range range, std::function<void()> done);
@@ -51,6 +54,7 @@ class AgentLink {
   Fd pidfd_;
   Orders orders_;
   Hooks hooks_;
+  bool held_ = false;
   bool giving_back_ = false;
   Range to_give_back_;
   uintptr_t written_ = 0;

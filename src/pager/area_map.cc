@@ -31,6 +31,14 @@ std::vector<Area> AreaMap::within(Range range) const {
   return parts;
 }
 
+Range AreaMap::first_part(Range range, size_t areas) const {
+  for (auto at = areas_.upper_bound(range.start);
+       at != areas_.end() && at->second.range.overlaps(range); ++at) {
+    if (areas-- == 0) return {range.start, at->second.range.start};
+  }
+  return range;
+}
+
 void AreaMap::put(Area area) {
   erase(area.range);
   if (const auto low = areas_.find(area.range.start);

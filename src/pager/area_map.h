@@ -32,6 +32,8 @@ class AreaMap {
   const Area* find(uintptr_t address) const;
   /// The parts of areas that lie in the range, in order.
   std::vector<Area> within(Range range) const;
+  /// The range up to where more than this many areas would overlap it.
+  Range first_part(Range range, size_t areas) const;
   size_t size() const { return areas_.size(); }
 
   /// Replaces whatever it overlaps.

@@ -5,20 +5,29 @@
 #include "pager/proc_maps.h"
 
 namespace pagelend::pager {
+namespace {
 
 using Kind = job::Call::Kind;
 
+bool is_valid(Range range) {
+  return !range.empty() && range.end <= job::kEverywhere.end && range.start % kHalfBytes == 0 &&
+         range.end % kHalfBytes == 0;
+}
+
+}  // namespace
+
+bool Calls::empties_range(const Call& call) {
+  return is_valid(call.range) && (call.kind == Kind::map || call.kind == Kind::map_file ||
+                                  call.kind == Kind::grow || call.kind == Kind::discard);
+}
+
 bool Calls::changes_pages(const Call& call) {
-  return call.kind == Kind::map || call.kind == Kind::map_file || call.kind == Kind::grow ||
-         call.kind == Kind::discard || call.kind == Kind::pin || call.kind == Kind::import;
+  return empties_range(call) || call.kind == Kind::pin || call.kind == Kind::import;
 }
 
 int64_t Calls::carry_out(const Call& call) {
   const Range range = call.range;
-  if (range.empty() || range.end > job::kEverywhere.end || range.start % kHalfBytes != 0 ||
-      range.end % kHalfBytes != 0) {
-    return -EINVAL;
-  }
+  if (!is_valid(range)) return -EINVAL;
   switch (call.kind) {
     case Kind::map:
       return map({.range = range});
@@ -29,7 +38,6 @@ int64_t Calls::carry_out(const Call& call) {
     case Kind::grow:
       return grow(range);
     case Kind::discard:
-      space_.discard(range);
       return std::ranges::any_of(space_.areas().within(range),
                                  [](const Area& area) { return !area.file; });
     case Kind::on_fork:
@@ -43,10 +51,10 @@ int64_t Calls::carry_out(const Call& call) {
       }
       return 0;
     case Kind::will_need:
-      will_need(range);
+      hints_.will_need(range);
       return 0;
     case Kind::page_out:
-      evictor_.page_out(range);
+      hints_.page_out(range);
       return 0;
     default:
       return -EINVAL;
@@ -92,15 +100,6 @@ int64_t Calls::lock(Range range) {
   if (bytes == 0 || locked_bytes(pid) + bytes <= job_.quota.limit() * kPageBytes / 8) return 1;
   job_.note("mlock asked for more than an eighth of the job's memory, which stayed paged");
   return 0;
-}
-
-void Calls::will_need(Range range) {
-  std::vector<uintptr_t> addresses;
-  for (uintptr_t at = range.start; at < range.end && addresses.size() < job_.quota.limit() / 8;
-       at += kPageBytes) {
-    addresses.push_back(at);
-  }
-  loader_.prefetch(addresses, Urgency::ahead);
 }
 
 }  // namespace pagelend::pager

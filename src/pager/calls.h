@@ -1,7 +1,6 @@
 #pragma once
 
-#include "pager/evictor.h"
-#include "pager/loader.h"
+#include "pager/hints.h"
 
 namespace pagelend::pager {
 
@@ -17,10 +16,12 @@ class Calls {
  public:
   Calls(JobContext& job, AddressSpace& space, Userfault& userfault, Loader& loader,
         Evictor& evictor)
-      : job_(job), space_(space), userfault_(userfault), loader_(loader), evictor_(evictor) {}
+      : job_(job), space_(space), userfault_(userfault), hints_(job, space, loader, evictor) {}
 
   /// Whether it changes the address space, so that orders near its range must be recalled first.
   static bool changes_pages(const Call& call);
+  /// Whether it leaves its range empty. The caller then discards that first, in slices.
+  static bool empties_range(const Call& call);
   /// Gives the call's result. Anything may be in the call.
   int64_t carry_out(const Call& call);
 
@@ -36,13 +37,11 @@ class Calls {
   int64_t import(const Call& call);
   int64_t grow(Range range);
   int64_t lock(Range range);
-  void will_need(Range range);
 
   JobContext& job_;
   AddressSpace& space_;
   Userfault& userfault_;
-  Loader& loader_;
-  Evictor& evictor_;
+  Hints hints_;
 };
 
 }  // namespace pagelend::pager

@@ -7,6 +7,8 @@ namespace {
 
 using Task = job::Order::Task;
 
+constexpr size_t kMaxSearchedChunks = 1024;
+
 bool all_zero(const std::byte* bytes, size_t size) {
   return bytes[0] == std::byte{0} && std::memcmp(bytes, bytes + 1, size - 1) == 0;
 }
@@ -80,7 +82,7 @@ void Evictor::keep_all() {
 void Evictor::trim(size_t pages) {
   Residency& residency = space_.residency();
   const size_t goal = std::min(residency.leaving() + pages, residency.size());
-  while (residency.leaving() < goal) {
+  for (size_t left = kMaxSearchedChunks; left > 0 && residency.leaving() < goal; --left) {
     Chunk* chunk = space_.table().following(hand_);
     PageRef page = chunk->range.contains(hand_) ? space_.table().find(hand_) : PageRef{chunk};
     for (; page && residency.leaving() < goal; page = page.next()) {

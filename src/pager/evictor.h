@@ -19,7 +19,7 @@ class Evictor {
   /// Keeps every victim that has no order yet.
   void keep_all();
 
-  /// Chooses victims on the job's own account: this many, round the address space.
+  /// Chooses victims on the job's own account: this many, unless they are hard to find.
   void trim(size_t pages);
   void page_out(Range range);
 

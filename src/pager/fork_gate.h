@@ -15,6 +15,8 @@ class ForkGate {
   /// Throws std::system_error if `userfault` is not new, or the page cannot be watched.
   ForkGate(JobContext& job, pid_t pid, Fd userfault, uintptr_t page);
 
+  int fd() const { return userfault_.fd(); }
+
   /// Call it as soon as the process's first userfaultfd has told of a fork.
   void hold() { ++held_; }
   /// Calls `done` later, with no mappings if /proc has none to show, and then ends one `hold`.

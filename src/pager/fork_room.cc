@@ -11,6 +11,8 @@ constexpr Duration kMaxStall = 10s;
 constexpr Duration kKeepRoom = 2s;
 /// Nothing tells of a fork that failed, so more than this many at once are taken to have.
 constexpr size_t kMaxForks = 4;
+/// A process cannot evict while it is copied, so this part more is left free for other jobs.
+constexpr size_t kSparePart = 128;
 
 }  // namespace
 
@@ -42,13 +44,17 @@ bool ForkRoom::use() {
 
 void ForkRoom::gather() {
   if (!ready_) return;
-  const size_t wanted = forks_ * parent_.size();
-  if (pages_ < wanted) take(job_.quota.try_charge(wanted - pages_));
+  const size_t needed = forks_ * parent_.size();
+  const size_t wanted = needed + needed / kSparePart;
+  const size_t before = pages_;
+  // Each charge may have to drop a hosted page.
+  if (pages_ < wanted) take(job_.quota.try_charge(std::min(wanted - pages_, kSlicePages)));
   if (pages_ >= wanted || parent_.parked() || job_.node.now() - progressed_ > kMaxStall) {
-    set_pages(std::min(pages_, wanted));
+    set_pages(std::min(pages_, needed));
     expire_.start_in(kKeepRoom);
     return std::exchange(ready_, {})();
   }
+  if (pages_ > before) return gather_.start_in(1ns);
   gather_.start_in(kLookInterval);
   if (std::exchange(asking_, true)) return;
   const auto charged = [this](Charge charge) {

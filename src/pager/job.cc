@@ -18,6 +18,9 @@ constexpr size_t kDescriptorsAProcess = 4;
 /// Far below the references that a scratch slot can have, two of which each process may hold.
 constexpr size_t kMaxProcesses = 8192;
 
+/// For the sake of the job's own cap. It asks again while it is past that.
+constexpr size_t kMaxLeaving = 4096;
+
 /// A process is unknown to us while it starts another program, and may be the job's last.
 constexpr Duration kLinger = 10s;
 
@@ -44,9 +47,10 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
              [this] {
                for (const auto& [number, process] : processes_) process->give_back_wanted_files();
              }),
+      remains_(context_, [this] { reap_.soon(); }),
       reap_(node.timers(), [this] { reap(); }),
       linger_(node.timers(), [this] {
-        if (processes_.empty()) over_();
+        if (processes_.empty() && remains_.empty()) over_();
       }) {
   ++node.counters.jobs_started;
   ++node.counters.jobs_running;
@@ -63,12 +67,13 @@ void Job::join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program
   }
   Process* process = add_process(std::move(fresh), program);
   if (process == nullptr) return channel->refuse("its job has been ended");
+  process->start();
   attach(*process, std::move(channel));
 }
 
 void Job::claim(std::unique_ptr<Channel>& channel, uint64_t process) {
   const auto found = processes_.find(process);
-  if (killed_ || found == processes_.end() || found->second->attached()) {
+  if (killed_ || found == processes_.end() || !found->second->awaits_agent()) {
     return channel->refuse("its job has been ended");
   }
   channel->send({.kind = Kind::userfaultfd}, {}, found->second->userfault_fd());
@@ -110,10 +115,9 @@ Process* Job::add_process(Userfault userfault, Process::Program program) {
   if (killed_) return nullptr;
   ++processes_started_;
   const Process::Hooks hooks{.forked =
-                                 [this](Process& parent, Fd forked) {
-                                   Process* child =
-                                       add_process(Userfault(std::move(forked)), parent.program());
-                                   if (child != nullptr) child->inherit(parent);
+                                 [this](const Process& parent, Fd forked) {
+                                   return add_process(Userfault(std::move(forked)),
+                                                      parent.program());
                                  },
                              .ended =
                                  [this](const Process& process) {
@@ -121,7 +125,7 @@ Process* Job::add_process(Userfault userfault, Process::Program program) {
                                    reap_.soon();
                                  }};
   auto process = std::make_unique<Process>(context_, number, std::move(userfault), program,
-                                           std::move(ticket), hooks);
+                                           remains_.create(std::move(ticket)), hooks);
   return processes_.emplace(number, std::move(process)).first->second.get();
 }
 
@@ -169,6 +173,7 @@ void Job::trim(size_t pages) {
     most = residency.size() - residency.leaving();
     largest = process.get();
   }
+  pages = std::min(pages, kMaxLeaving);
   if (largest == nullptr || pages <= leaving) return;
   const size_t wanted = std::max<size_t>(pages - leaving, kRunPages);
   // A job with a small part of the node's pages has too few among the next victims.
@@ -199,7 +204,7 @@ void Job::reap() {
     runner_->send({.kind = Kind::let_go, .process = number});
   }
   if (killed_) processes_.clear();
-  if (!processes_.empty() || runner_) return;
+  if (!processes_.empty() || !remains_.empty() || runner_) return;
   linger_.start_in(left_others_ && !killed_ ? kLinger : 0s);
 }
 

@@ -39,6 +39,7 @@ class Job {
   std::function<void()> over_;
   JobContext context_;
   MappedFiles files_;
+  Remains remains_;
   std::map<uint64_t, std::unique_ptr<Process>> processes_;
   std::vector<uint64_t> ended_;
   uint64_t processes_started_ = 0;

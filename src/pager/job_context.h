@@ -5,16 +5,22 @@
 
 #include "ahead/run_ahead.h"
 #include "core/cache.h"
+#include "pager/chores.h"
 #include "pager/counters.h"
 #include "pager/errands.h"
 #include "pager/leases.h"
 #include "pager/quota.h"
 #include "pager/slots.h"
+#include "pager/table_budget.h"
 #include "seal/opener.h"
 #include "store/file_disk.h"
 #include "store/scratch.h"
 
 namespace pagelend::pager {
+
+inline constexpr const char* kTooManyTables =
+    "its user's jobs have touched more memory, or in more places, than a node of this size can "
+    "track, and it was the largest";
 
 /// What all jobs on a node share.
 struct PagerContext {
@@ -25,6 +31,10 @@ struct PagerContext {
   Leases leases = Leases(loop);
   DescriptorBudget descriptors;
   Errands errands{loop, descriptors};
+  Chores chores{loop.timers()};
+  /// Tables take about 0.2% of the memory that a job has touched, and 0.15% of the unsealed files
+  /// that it has mapped.
+  TableBudget tables{std::max(cache.memory.limit() * kPageBytes * 3 / 16, size_t{96} << 20U)};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);
   PagerCounters counters;
   /// Charged pages of processes that cannot evict at present.
@@ -40,12 +50,6 @@ struct PagerContext {
     if (pages == mine) return;
     cache.resident.add_fixed(static_cast<ptrdiff_t>(pages - mine));
     total += pages - std::exchange(mine, pages);
-  }
-
-  /// The bytes that one job's tables may take. They take about 0.2% of the memory that it has
-  /// touched, and 0.15% of the unsealed files that it has mapped.
-  size_t table_limit() const {
-    return std::max(cache.memory.limit() * kPageBytes * 3 / 16, size_t{96} << 20U);
   }
 
   Timers& timers() const { return loop.timers(); }
@@ -91,7 +95,7 @@ struct JobContext {
   /// Its part of PagerContext::unpaged_pages.
   size_t unpaged_pages = 0;
   /// What the tables of its processes and mapped files take.
-  size_t table_bytes = 0;
+  TableBudget::Account tables{node.tables, user, [this] { fail(kTooManyTables); }};
 };
 
 }  // namespace pagelend::pager

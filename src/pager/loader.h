@@ -36,6 +36,7 @@ class Loader {
   void prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable = false,
                 const std::shared_ptr<Receipt>& receipt = {});
   bool is_worth_prefetching(uintptr_t address);
+  size_t under_way() const { return loads_.size() + awaiting_memory_; }
 
   /// While paused, the kernel's mappings have changed and ours have not, so nothing is installed.
   void pause() { paused_ = true; }

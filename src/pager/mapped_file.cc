@@ -71,9 +71,9 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
     return mapped->is_wanted() ? decline(OfferedFile::kHasWriter) : mapped;
 
   const size_t table_bytes = file->seal ? 0 : UnsealedPages::table_bytes_for(file->bytes());
-  if (job_.table_bytes + table_bytes > job_.node.table_limit() / 2) recent_.clear();
-  if (job_.table_bytes + table_bytes > job_.node.table_limit() * 3 / 4) {
-    return decline("the job has mapped more than a node of this size can track");
+  if (!job_.tables.has_plenty_for(table_bytes)) recent_.clear();
+  if (!job_.tables.has_plenty_for(table_bytes)) {
+    return decline("the user's jobs have mapped more than a node of this size can track");
   }
   DescriptorBudget::Ticket ticket = job_.node.descriptors.take(job_.user, kDescriptorsAFile);
   if (!ticket) return decline("the user has too many files mapped on this node");

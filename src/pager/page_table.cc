@@ -49,6 +49,14 @@ std::vector<Chunk*> PageTable::overlapping(Range range) {
   return chunks;
 }
 
+Range PageTable::first_part(Range range, size_t chunks) const {
+  auto at = chunks_.upper_bound(range.start);
+  for (; at != chunks_.end() && at->first < range.end; ++at) {
+    if (--chunks == 0) return {range.start, at->first};
+  }
+  return range;
+}
+
 Chunk* PageTable::following(uintptr_t address) {
   if (const PageRef page = find(address)) return page.chunk;
   if (chunks_.empty()) return nullptr;

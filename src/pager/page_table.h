@@ -52,6 +52,10 @@ struct Chunk {
   std::vector<Page> pages;
 };
 
+/// The most that is walked at once, in a turn of the loop.
+inline constexpr size_t kSliceChunks = 32;
+inline constexpr size_t kSlicePages = kSliceChunks * Chunk::kMaxPages;
+
 /// Lasts until the table's next change of shape.
 struct PageRef {
   explicit operator bool() const { return chunk != nullptr; }
@@ -86,6 +90,8 @@ class PageTable {
 
   /// The chunks that overlap the range, in order.
   std::vector<Chunk*> overlapping(Range range);
+  /// The range up to where more than this many chunks would overlap it.
+  Range first_part(Range range, size_t chunks) const;
   /// The first chunk that ends after `address`, or else the first of all. Null if there is none.
   Chunk* following(uintptr_t address);
 

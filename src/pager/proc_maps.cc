@@ -71,19 +71,21 @@ bool is_stopped(pid_t pid) {
   return state.starts_with('T') || state.starts_with('t');
 }
 
-void each_populated(pid_t pid, Range range, const std::function<void(uintptr_t)>& visit) {
+std::vector<uintptr_t> populated_halves(pid_t pid, Range range, size_t most) {
   constexpr uint64_t kPresentOrSwapped = uint64_t{3} << 62U;
   const Fd pagemap(open(fmt::format("/proc/{}/pagemap", pid).c_str(), O_RDONLY | O_CLOEXEC));
   std::array<uint64_t, 2048> entries{};
-  for (uintptr_t at = range.start; at < range.end;) {
+  std::vector<uintptr_t> halves;
+  for (uintptr_t at = range.start; at < range.end && halves.size() < most;) {
     const size_t count = std::min(entries.size(), (range.end - at) / kHalfBytes);
     const auto bytes = static_cast<ssize_t>(count * sizeof(uint64_t));
     const auto offset = static_cast<off_t>(at / kHalfBytes * sizeof(uint64_t));
-    if (pread(pagemap.get(), entries.data(), bytes, offset) != bytes) return;
+    if (pread(pagemap.get(), entries.data(), bytes, offset) != bytes) break;
     for (size_t i = 0; i < count; ++i, at += kHalfBytes) {
-      if ((entries[i] & kPresentOrSwapped) != 0) visit(at);
+      if ((entries[i] & kPresentOrSwapped) != 0 && halves.size() < most) halves.push_back(at);
     }
   }
+  return halves;
 }
 
 size_t resident_bytes(pid_t pid) {

@@ -2,7 +2,6 @@
 
 #include <sys/types.h>
 
-#include <functional>
 #include <istream>
 #include <string>
 #include <vector>
@@ -43,7 +42,7 @@ size_t locked_bytes(pid_t pid);
 bool belongs_to(pid_t pid, uid_t user);
 bool is_stopped(pid_t pid);
 
-/// Calls `visit` with the address of each half page in the range that is in memory or swapped out.
-void each_populated(pid_t pid, Range range, const std::function<void(uintptr_t)>& visit);
+/// The addresses of the first half pages in the range that are in memory or swapped out.
+std::vector<uintptr_t> populated_halves(pid_t pid, Range range, size_t most);
 
 }  // namespace pagelend::pager

@@ -1,5 +1,7 @@
 #include "pager/process.h"
 
+#include <fcntl.h>
+
 #include "pager/mapped_file.h"
 
 namespace pagelend::pager {
@@ -7,6 +9,7 @@ namespace {
 
 /// That wait for the agent. Reading cannot stop instead, since the agent may cause events too.
 constexpr size_t kMaxChanges = 65536;
+constexpr size_t kMaxChangesAtOnce = 64;
 constexpr Duration kUnattachedInterval = 500ms;
 
 Range widened(Range range) {
@@ -16,14 +19,13 @@ Range widened(Range range) {
 }  // namespace
 
 Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program program,
-                 DescriptorBudget::Ticket ticket, Hooks hooks)
+                 Remains::Space space, Hooks hooks)
     : job_(job),
       number_(number),
       userfault_(std::move(userfault)),
       program_(program),
-      ticket_(std::move(ticket)),
       hooks_(std::move(hooks)),
-      space_(job),
+      own_space_(std::move(space)),
       loader_(job, space_, userfault_),
       evictor_(job, space_, [this] { agent_->wake(); }),
       faults_(job, space_, userfault_, loader_,
@@ -43,9 +45,12 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                    }}),
       calls_(job, space_, userfault_, loader_, evictor_),
       fork_room_(job, space_.residency()),
+      apply_more_(job.node.chores, [this] { apply_changes(); }),
       ring_back_(job.node.timers(), [this] { ring_back(); }),
-      check_unattached_(job.node.timers(), [this] { check_unattached(); }) {
-  watch_.emplace(job.node.loop, userfault_.fd(), EPOLLIN, [this](uint32_t events) {
+      check_unattached_(job.node.timers(), [this] { check_unattached(); }) {}
+
+void Process::start() {
+  watch_.emplace(job_.node.loop, userfault_.fd(), EPOLLIN, [this](uint32_t events) {
     // The kernel reports an error on a userfaultfd that the job has made blocking.
     (events & EPOLLERR) != 0 ? job_.fail(kTampered) : read_messages();
   });
@@ -58,7 +63,7 @@ Process::~Process() {
 }
 
 void Process::inherit(Process& parent) {
-  space_.copy_from(parent.space_);
+  start();
   if (parent.fork_room_.use()) space_.residency().charge_forgiven();
   if (!parent.fork_gate_) return follow_fork({});
   parent.fork_gate_->inspect(
@@ -72,14 +77,19 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents) {
     if (space_.has_scratch_pages()) {
       job_.fail("it forked with pages evicted, and the node could not see the parent's mappings");
     }
-    return space_.discard(job::kEverywhere);
+    changes_.emplace_back(Discarded{job::kEverywhere});
+    return apply_changes();
   }
   for (const KernelMapping& mapping : parents) {
     const Range range = mapping.range;
     space_.set_fork_advice(range, mapping.has_flag("wf") ? MADV_WIPEONFORK : MADV_KEEPONFORK);
     space_.set_fork_advice(range, mapping.has_flag("dc") ? MADV_DONTFORK : MADV_DOFORK);
   }
-  space_.follow_fork_advice();
+  for (const Area& area : space_.areas().within(job::kEverywhere)) {
+    if (area.omitted_on_fork) changes_.emplace_back(Unmapped{area.range});
+    if (area.wiped_on_fork) changes_.emplace_back(Discarded{area.range});
+  }
+  apply_changes();
 }
 
 void Process::open_fork_gate(Fd userfault, uintptr_t page) try {
@@ -110,9 +120,14 @@ void Process::tell_unsupervised() {
   if (agent_) agent_->tell_unsupervised();
 }
 
+// Closing the userfaultfd of a process that is still dying walks its page tables, or frees them.
 void Process::kill() {
   if (agent_) agent_->kill();
   watch_.reset();
+  for (const int fd : {userfault_.fd(), fork_gate_ ? fork_gate_->fd() : -1}) {
+    Fd copy(fcntl(fd, F_DUPFD_CLOEXEC, 0));
+    if (copy) last_to_close_.push_back(job_.node.errands.keep(job_.user, std::move(copy)));
+  }
 }
 
 // The kernel hands out faults before events, but a thread that caused an event has moved on by now.
@@ -179,13 +194,17 @@ void Process::on_doorbell() {
   const job::Call& call = agent_->orders().call();
   const uint32_t number = call.number.load(std::memory_order_acquire);
   if (std::exchange(last_call_, number) == number) return;
-  changes_.emplace_back(Call{call.kind, call.range, call.value});
+  const Call copy{call.kind, call.range, call.value};
+  if (Calls::empties_range(copy)) changes_.emplace_back(Discarded{copy.range});
+  changes_.emplace_back(copy);
 }
 
 void Process::apply_changes() {
   if (watch_) watch_->set_events(EPOLLIN);
-  while (!changes_.empty() &&
-         std::visit([this](auto& change) { return apply(change); }, changes_.front())) {
+  const auto apply_any = [this](auto& change) { return apply(change); };
+  for (size_t left = kMaxChangesAtOnce; !changes_.empty(); --left) {
+    if (left == 0) apply_more_.ask();
+    if (left == 0 || !std::visit(apply_any, changes_.front())) break;
     changes_.pop_front();
     loader_.forget_stale();
   }
@@ -193,31 +212,49 @@ void Process::apply_changes() {
     job_.fail("its agent has stopped in the middle of an eviction");
   }
   changes_.empty() ? loader_.resume() : loader_.pause();
+  if (agent_) agent_->hold(!changes_.empty());
   faults_.serve_held();
+  if (ending_ && !has_forks()) end(true);
 }
 
-bool Process::apply(const Unmapped& change) {
+bool Process::apply(Unmapped& change) {
+  if (audit_) audit_->forget(change.range);
   if (!recall_near(change.range)) return false;
-  space_.unmap(change.range);
-  return true;
+  const Range slice = space_.first_slice(change.range);
+  space_.unmap(slice);
+  return advance(change.range, slice);
 }
 
-bool Process::apply(const Discarded& change) {
+bool Process::apply(Discarded& change) {
+  if (audit_) audit_->forget(change.range);
   if (!recall_near(change.range)) return false;
-  space_.discard(change.range);
-  return true;
+  const Range slice = space_.first_slice(change.range);
+  space_.discard(slice);
+  return advance(change.range, slice);
 }
 
-bool Process::apply(const Moved& change) {
+bool Process::apply(Moved& change) {
   const Range to{change.to, change.to + change.from.bytes()};
-  if (!recall_near(change.from) || !recall_near(to)) return false;
-  space_.move(change.from, change.to);
-  return true;
+  if (to.overlaps(change.from)) return true;
+  for (const Range range : {change.from, to}) {
+    if (audit_) audit_->forget(range);
+    if (!recall_near(range)) return false;
+  }
+  const size_t bytes =
+      std::min(space_.first_slice(change.from).bytes(), space_.first_slice(to).bytes());
+  const Range slice{change.from.start, change.from.start + bytes};
+  space_.move(slice, std::exchange(change.to, change.to + bytes));
+  return advance(change.from, slice);
 }
 
 bool Process::apply(Forked& change) {
   if (!recall_near(job::kEverywhere)) return false;
-  hooks_.forked(*this, std::move(change.userfault));
+  if (change.userfault) change.child = hooks_.forked(*this, std::move(change.userfault));
+  if (change.child == nullptr) return true;
+  const Range slice = space_.first_slice(change.uncopied);
+  change.child->space_.copy_from(space_, slice);
+  if (!advance(change.uncopied, slice)) return false;
+  change.child->inherit(*this);
   return true;
 }
 
@@ -233,6 +270,13 @@ bool Process::apply(const Call& call) {
   if (Calls::changes_pages(call) && !recall_near(call.range.within(job::kEverywhere))) return false;
   answer(calls_.carry_out(call));
   return true;
+}
+
+// Takes the slice off a change's range, and says whether that was the last.
+bool Process::advance(Range& left, Range slice) {
+  left.start = slice.end;
+  if (!left.empty()) apply_more_.ask();
+  return left.empty();
 }
 
 // A change may split a chunk, which renames all the pages after the cut.
@@ -263,13 +307,15 @@ void Process::check_unattached() {
 }
 
 void Process::end(bool whole) {
-  const auto is_fork = [](const Change& change) { return std::holds_alternative<Forked>(change); };
-  if (std::ranges::any_of(changes_, is_fork)) {
-    whole ? apply_changes()
-          : job_.fail("a process was killed while its new child needed its pages");
-  }
   watch_.reset();
-  hooks_.ended(*this);
+  if (!whole && has_forks()) job_.fail("a process was killed while its new child needed its pages");
+  ending_ = whole && has_forks();
+  ending_ ? apply_more_.ask() : hooks_.ended(*this);
+}
+
+bool Process::has_forks() const {
+  return std::ranges::any_of(
+      changes_, [](const Change& change) { return std::holds_alternative<Forked>(change); });
 }
 
 }  // namespace pagelend::pager

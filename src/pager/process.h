@@ -9,17 +9,19 @@
 #include "pager/faults.h"
 #include "pager/fork_gate.h"
 #include "pager/fork_room.h"
+#include "pager/remains.h"
 
 namespace pagelend::pager {
 
 /// One address space of a job. It reads the userfaultfd, and applies the kernel's events and the
 /// agent's calls in their order. One that touches pages which the agent is evicting waits for the
-/// agent to finish, and all faults wait behind it.
+/// agent to finish, and a long one is applied in slices. All faults wait behind it.
 class Process {
  public:
   struct Hooks {
-    /// The new userfaultfd is the child's, which must be copied from this process before returning.
-    std::function<void(Process& parent, Fd userfault)> forked;
+    /// Gives a new process for the child's userfaultfd, or null. Until it has been started, it is
+    /// destroyed only together with its parent.
+    std::function<Process*(const Process& parent, Fd userfault)> forked;
     /// The process may be destroyed, but not before this returns.
     std::function<void(Process&)> ended;
   };
@@ -33,7 +35,7 @@ class Process {
 
   /// `number` is the secret by which a forked child claims it.
   Process(JobContext& job, uint64_t number, Userfault userfault, Program program,
-          DescriptorBudget::Ticket ticket, Hooks hooks);
+          Remains::Space space, Hooks hooks);
   ~Process();
 
   uint64_t number() const { return number_; }
@@ -41,13 +43,13 @@ class Process {
   int userfault_fd() const { return userfault_.fd(); }
   /// Zero until it is attached.
   pid_t pid() const { return calls_.pid; }
-  bool attached() const { return agent_.has_value(); }
+  bool awaits_agent() const { return watch_ && !agent_; }
   AddressSpace& space() { return space_; }
   Evictor& evictor() { return evictor_; }
   Loader& loader() { return loader_; }
 
-  /// Makes a new process what fork makes of `parent`.
-  void inherit(Process& parent);
+  /// Begins to read its userfaultfd.
+  void start();
   /// `channel` leads to the agent's thread. Throws std::system_error.
   void attach(std::unique_ptr<Channel> channel);
   void offer(std::shared_ptr<MappedFile> file) { calls_.offered = std::move(file); }
@@ -72,9 +74,13 @@ class Process {
   };
   struct Forked {
     Fd userfault;
+    Process* child = nullptr;
+    Range uncopied = job::kEverywhere;
   };
   using Change = std::variant<Unmapped, Discarded, Moved, Forked, Call>;
 
+  /// The address space is a copy of the parent's now.
+  void inherit(Process& parent);
   void open_fork_gate(Fd userfault, uintptr_t page);
   void follow_fork(const std::vector<KernelMapping>& parents);
   void read_messages();
@@ -82,24 +88,28 @@ class Process {
   void on_discard(Range range);
   void on_doorbell();
   void apply_changes();
-  bool apply(const Unmapped& change);
-  bool apply(const Discarded& change);
-  bool apply(const Moved& change);
+  bool apply(Unmapped& change);
+  bool apply(Discarded& change);
+  bool apply(Moved& change);
   bool apply(Forked& change);
   bool apply(const Call& call);
+  bool advance(Range& left, Range slice);
   bool recall_near(Range range);
   void answer(int64_t result);
   void ring_back();
   void check_unattached();
   void end(bool whole);
+  bool has_forks() const;
 
   JobContext& job_;
   uint64_t number_;
+  /// Copies of its userfaultfds once it has been killed, for errands to close last.
+  std::vector<std::shared_ptr<Fd>> last_to_close_;
   Userfault userfault_;
   Program program_;
-  DescriptorBudget::Ticket ticket_;
   Hooks hooks_;
-  AddressSpace space_;
+  Remains::Space own_space_;
+  AddressSpace& space_ = *own_space_;
   Loader loader_;
   Evictor evictor_;
   Faults faults_;
@@ -112,6 +122,9 @@ class Process {
   std::optional<ahead::RunAhead> run_ahead_;
   std::deque<Change> changes_;
   uint32_t last_call_ = 0;
+  /// It has ended, and its children are still to be copied from it.
+  bool ending_ = false;
+  Chore apply_more_;
   Timer ring_back_;
   Timer check_unattached_;
   std::optional<Watch> watch_;

@@ -77,7 +77,8 @@ void Quota::balance() {
   }
   if (held_ + kHeadroom <= cap_) return;
   trim_(held_ + kHeadroom - cap_);
-  if (!waiters_.empty()) balance_.no_later_than(timers_.now() + 1ms);
+  if (waiters_.empty() && held_ <= cap_) return;
+  balance_.no_later_than(timers_.now() + (waiters_.empty() ? 10ms : 1ms));
 }
 
 }  // namespace pagelend::pager

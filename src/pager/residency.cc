@@ -3,7 +3,11 @@
 namespace pagelend::pager {
 
 Residency::Residency(JobContext& job, PageTable& table)
-    : job_(job), set_(job.node.cache.resident), table_(table), id_(set_.attach(*this)) {}
+    : job_(job),
+      set_(job.node.cache.resident),
+      table_(table),
+      id_(set_.attach(*this)),
+      settle_(job.node.chores, [this] { settle(); }) {}
 
 Residency::~Residency() {
   PL_CHECK(size_ == 0);
@@ -18,7 +22,7 @@ void Residency::arrive(PageRef page, Page::State state, Arrival arrival, Charge&
   if (!page->touched) job_.add_touched(1);
   page->touched = true;
   ++size_;
-  parked_ ? count_parked() : set_.add(id_, page.key(), page->use, arrival);
+  parked_ ? count_parked() : list(page, arrival);
 }
 
 void Residency::adopt(PageRef page, Page::State state) {
@@ -33,13 +37,13 @@ void Residency::adopt(PageRef page, Page::State state) {
 }
 
 void Residency::touch(PageRef page) {
-  if (!parked_) set_.touch(page->use);
+  if (page->use.resident != 0) set_.touch(page->use);
 }
 
 Age Residency::leave(PageRef page) {
   PL_CHECK(page->resident() && !page->ordered);
   const Age age = set_.age(page->use);
-  if (!parked_) set_.remove(page->use);
+  if (page->use.resident != 0) unlist(page);
   page->state = Page::State::absent;
   leaving_ -= page->leaving ? 1 : 0;
   page->leaving = false;
@@ -65,14 +69,16 @@ void Residency::keep(PageRef page) {
 
 void Residency::park() {
   if (parked_) return;
-  each_resident([&](PageRef page) { set_.remove(page->use); });
   parked_ = true;
   const size_t limit = job_.node.cache.memory.limit();
   parked_limit_ = size_ + job_.quota.limit() / 8;
   const size_t allowed = limit / 2 - std::min(limit / 2, job_.node.parked_pages);
-  forgiven_ = size_ - std::min(size_, allowed);
-  job_.quota.release(forgiven_);
+  const size_t surplus = size_ - forgiven_ - std::min(size_ - forgiven_, allowed);
+  forgiven_ += surplus;
+  job_.quota.release(surplus);
   count_parked();
+  hand_ = 0;
+  settle();
 }
 
 void Residency::charge_forgiven() {
@@ -82,8 +88,9 @@ void Residency::charge_forgiven() {
 
 void Residency::unpark() {
   if (!std::exchange(parked_, false)) return;
-  charge_forgiven();
-  each_resident([&](PageRef page) { set_.add(id_, page.key(), page->use, Arrival::prefetched); });
+  count_parked();
+  hand_ = 0;
+  settle();
 }
 
 PageUse* Residency::use_of(uint64_t key) {
@@ -92,16 +99,37 @@ PageUse* Residency::use_of(uint64_t key) {
 }
 
 void Residency::evict(std::span<const uint64_t> keys) {
-  for (const uint64_t key : keys) choose(table_.at_key(key));
+  for (const uint64_t key : keys) {
+    const PageRef page = table_.at_key(key);
+    if (parked_) set_.keep(id_, key, page->use);
+    parked_ ? unlist(page) : choose(page);
+  }
 }
 
-template <class Visit>
-void Residency::each_resident(Visit visit) {
-  for (Chunk* chunk : table_.overlapping(job::kEverywhere)) {
+void Residency::list(PageRef page, Arrival arrival) {
+  ++listed_;
+  set_.add(id_, page.key(), page->use, arrival);
+}
+
+void Residency::unlist(PageRef page) {
+  --listed_;
+  set_.remove(page->use);
+}
+
+// Each charge may have to drop a hosted page, so those are made in slices too.
+void Residency::settle() {
+  const size_t due = parked_ ? 0 : std::min(forgiven_, kSlicePages);
+  forgiven_ -= due;
+  if (due > 0) job_.quota.force_charge(due);
+  for (size_t left = kSliceChunks; left > 0 && !settled(); --left) {
+    Chunk* chunk = table_.following(hand_);
+    hand_ = chunk->range.end;
     for (PageRef page{chunk}; page; page = page.next()) {
-      if (page->resident()) visit(page);
+      if (!page->resident() || (page->use.resident != 0) != parked_) continue;
+      parked_ ? unlist(page) : list(page, Arrival::prefetched);
     }
   }
+  if (!settled() || (!parked_ && forgiven_ > 0)) settle_.ask();
 }
 
 void Residency::count_parked() {

@@ -48,8 +48,10 @@ class Residency : private Residence {
   void evict(std::span<const uint64_t> keys) override;
   /// Each run of victims costs an interrupt on every core that the process is using.
   size_t longest_run() const override { return kRunPages; }
-  template <class Visit>
-  void each_resident(Visit visit);
+  void list(PageRef page, Arrival arrival);
+  void unlist(PageRef page);
+  bool settled() const { return listed_ == (parked_ ? 0 : size_); }
+  void settle();
   void count_parked();
 
   JobContext& job_;
@@ -57,6 +59,9 @@ class Residency : private Residence {
   PageTable& table_;
   ResidentSet::ResidenceId id_;
   size_t size_ = 0;
+  /// Those in the node's set. Parking and unparking move them a slice at a time, from `hand_` on.
+  size_t listed_ = 0;
+  uintptr_t hand_ = 0;
   size_t leaving_ = 0;
   bool parked_ = false;
   size_t parked_limit_ = 0;
@@ -64,6 +69,7 @@ class Residency : private Residence {
   size_t forgiven_ = 0;
   /// Our part of PagerContext::parked_pages.
   size_t counted_parked_ = 0;
+  Chore settle_;
 };
 
 }  // namespace pagelend::pager

@@ -24,10 +24,10 @@ UnsealedPages::UnsealedPages(JobContext& job, const OfferedFile& file, std::func
       stuck_(std::move(stuck)),
       pages_(job.node.cache.owner.open(*this)) {
   pages_->on_disk(0, static_cast<PageIndex>((file.bytes() + kPageBytes - 1) / kPageBytes));
-  job.table_bytes += table_bytes_for(identity_.size);
+  job.tables.add(table_bytes_for(identity_.size));
 }
 
-UnsealedPages::~UnsealedPages() { job_.table_bytes -= table_bytes_for(identity_.size); }
+UnsealedPages::~UnsealedPages() { job_.tables.remove(table_bytes_for(identity_.size)); }
 
 bool UnsealedPages::belong_to(const OfferedFile& file) const {
   return file.status.st_dev == device_ && FileIdentity::of(file.status) == identity_;

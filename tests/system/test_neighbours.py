@@ -143,6 +143,29 @@ def test_huge_sparse_files_cost_the_daemon_little(cluster, work, ordinary_user):
     assert peak_bytes(cluster.nodes()[0]["pid"]) < 96 * MIB
 
 
+SPARSE_TOUCHER = """
+import mmap, os, sys
+heap = mmap.mmap(-1, int(sys.argv[1]) << 30, flags=mmap.MAP_PRIVATE | 0x4000)  # MAP_NORESERVE
+assert not any(heap[:: 512 << 10])
+print("ready", os.getpid(), flush=True)
+sys.stdin.read()
+"""
+
+
+@needs_root
+def test_one_users_page_tables_are_bounded_together(cluster, ordinary_user):
+    """Each job is within the limit, and the user's largest goes for the sake of their last."""
+
+    def start(gib, **user):
+        return start_job(cluster, [sys.executable, "-c", SPARSE_TOUCHER, gib], **user)[0]
+
+    largest, roots = start(36, **ordinary_user), start(36)
+    last = start(28, **ordinary_user)
+    assert "can track" in largest.communicate(timeout=TIMEOUT)[1] and largest.returncode == 125
+    for job in (roots, last):
+        assert job.communicate(timeout=TIMEOUT) == ("", "") and job.returncode == 0
+
+
 def lingering_socket(deaf):
     """Its last close waits ten minutes for `deaf`, a server, to read."""
     lingering = socket.socket()

@@ -6,6 +6,9 @@ namespace pagelend {
 namespace {
 
 constexpr size_t kMaxStagedPages = 8192;
+constexpr size_t kMaxLeaving = 16384;
+/// In one turn of the loop. A process that stops or exits can leave millions of stale entries.
+constexpr size_t kMaxLookedAt = 16384;
 /// Far longer than a write takes to free its pages.
 constexpr Duration kLongestBlock = 100ms;
 /// A few round trips.
@@ -176,6 +179,7 @@ std::optional<ResidentSet::Entry> ResidentSet::next_victim(bool oldest) {
     if (oldest) source.way = PageClasses::oldest;
     PageQueue& queue = settled ? queues_.at(source.page_class) : newcomers_;
     while (queue.size() > 0) {
+      if (!may_look()) return std::nullopt;
       const Entry entry =
           source.way == PageClasses::newest ? queue.pop_newest() : queue.pop_oldest();
       PageUse* use = use_of(entry);
@@ -195,6 +199,13 @@ std::optional<ResidentSet::Entry> ResidentSet::next_victim(bool oldest) {
     }
   }
   return std::nullopt;
+}
+
+bool ResidentSet::may_look() {
+  if (std::exchange(looked_at_, context_.now()) != context_.now()) looked_ = 0;
+  if (++looked_ <= kMaxLookedAt) return true;
+  evict_.no_later_than(context_.now() + 1ns);
+  return false;
 }
 
 size_t ResidentSet::take_run(Entry victim, size_t most, Victims& victims) {
@@ -255,7 +266,7 @@ void ResidentSet::unblock() {
 }
 
 void ResidentSet::evict_ahead() {
-  const size_t missing = shortfall();
+  const size_t missing = std::min(shortfall(), kMaxLeaving - std::min(leaving_, kMaxLeaving));
   const size_t shed = std::exchange(to_shed_, 0);
   size_t wanted = (missing == 0 ? 0 : std::max(missing, batch_)) + shed;
   if (wanted == 0) return;
@@ -267,6 +278,7 @@ void ResidentSet::evict_ahead() {
     if (!victim) break;
     wanted -= take_run(*victim, wanted > shed ? wanted - shed : 1, victims);
   }
+  if (entries_ > 0) to_shed_ = std::min(wanted, shed);
   for (const auto& [residence, keys] : victims) residences_[residence]->evict(keys);
 }
 

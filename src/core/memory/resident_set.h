@@ -85,6 +85,7 @@ class ResidentSet {
   /// Adds the victim and those of its neighbours that may go too. Gives how many that is.
   size_t take_run(Entry victim, size_t most, Victims& victims);
   bool take_along(PageUse* use);
+  bool may_look();
   size_t shortfall() const;
   bool pressed() const;
   void unblock();
@@ -105,6 +106,9 @@ class ResidentSet {
   /// The last eviction, and the pages that have arrived since.
   Time evicted_at_{};
   size_t arrivals_ = 0;
+  /// The entries that the search for victims has looked at, at that instant.
+  Time looked_at_{};
+  size_t looked_ = 0;
   size_t to_shed_ = 0;
   size_t leaving_ = 0;
   size_t fixed_ = 0;

@@ -1,9 +1,9 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
-#include "fuzz/live_node.h"
 #include "pager/offers.h"
 #include "seal/sealer.h"
+#include "unit/pager/live_job.h"
 
 namespace pagelend::pager {
 namespace {
@@ -12,7 +12,7 @@ using fuzz::turn;
 using fuzz::turn_until;
 
 /// A job that has read all of a sealed file into its heap.
-struct WriterTest : testing::Test {
+struct WriterTest : testing::Test, LiveJob {
   void SetUp() override {
     fuzz::write_file(path, std::vector<std::byte>(100 * kPageBytes, std::byte{1}));
     std::filesystem::permissions(path, std::filesystem::perms::owner_all);
@@ -31,16 +31,6 @@ struct WriterTest : testing::Test {
 
   fuzz::Folder folder{std::filesystem::current_path()};
   std::filesystem::path path = folder.path() / "index";
-  fuzz::LiveNode live;
-  Timers& timers = live.loop.timers();
-  Cache& cache = live.node.cache;
-  PagerContext node{live.loop, cache, live.node.disk, live.node.seals};
-  std::string failure;
-  JobContext job{.node = node,
-                 .user = geteuid(),
-                 .fail = [this](const std::string& reason) { failure = reason; },
-                 .quota = {timers, cache.memory, 256, [](size_t) {}},
-                 .scratch = {timers, cache.memory, node.disk, cache.owner, [](const auto&) {}}};
   std::shared_ptr<Slots::Imported> imported;
 };
 

@@ -90,6 +90,22 @@ TEST_F(ResidentSetTest, ALargeChargeThatCanNeverFitDoesNotBlockTheOthers) {
   EXPECT_EQ(charged, 1);
 }
 
+TEST_F(ResidentSetTest, TheSearchThroughStaleEntriesLetsOtherEventsIn) {
+  constexpr size_t kGone = 200'000;
+  uses.resize(kGone + 1);
+  for (uint64_t key = 0; key < kGone; ++key) {
+    set.add(id, key, uses[key], ResidentSet::Arrival::demanded);
+  }
+  add(kGone);
+  for (uint64_t key = 0; key < kGone; ++key) set.remove(uses[key]);
+  lookups = 0;
+  set.shed(1);
+  host.context().timers.fire_due();
+  EXPECT_LT(lookups, kGone / 10);
+  world.run_for(1ms);
+  EXPECT_EQ(victims, std::vector<uint64_t>{kGone});
+}
+
 TEST_F(ResidentSetTest, FixedPagesTakeTheirOwnRoomAndNoMore) {
   memory.force_charge(kLimit / 4);
   set.add_fixed(kLimit / 4);

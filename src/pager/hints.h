@@ -1,0 +1,36 @@
+#pragma once
+
+#include "pager/evictor.h"
+#include "pager/loader.h"
+
+namespace pagelend::pager {
+
+/// Follows a process's MADV_WILLNEED and MADV_PAGEOUT, in order. A long range is taken a slice at a
+/// time, and no faster than its pages come or go.
+class Hints {
+ public:
+  Hints(JobContext& job, AddressSpace& space, Loader& loader, Evictor& evictor);
+
+  void will_need(Range range);
+  void page_out(Range range) { add({range, false}); }
+
+ private:
+  struct Hint {
+    Range left;
+    bool needed;
+  };
+
+  void add(Hint hint);
+  void follow();
+  void fetch(Range slice);
+
+  JobContext& job_;
+  AddressSpace& space_;
+  Loader& loader_;
+  Evictor& evictor_;
+  std::deque<Hint> hints_;
+  Chore follow_;
+  Timer look_again_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,25 @@
+#include "pager/remains.h"
+
+namespace pagelend::pager {
+
+Remains::Remains(JobContext& job, std::function<void()> emptied)
+    : job_(job), emptied_(std::move(emptied)), clear_(job.node.chores, [this] { clear_some(); }) {}
+
+Remains::Space Remains::create(DescriptorBudget::Ticket ticket) {
+  return {new AddressSpace(job_), [this, ticket = std::move(ticket)](AddressSpace* space) {
+            Residency& residency = space->residency();
+            residency.on_victim = [&residency](PageRef page) { residency.leave(page); };
+            spaces_.push_back({std::unique_ptr<AddressSpace>(space), ticket});
+            clear_.ask();
+          }};
+}
+
+void Remains::clear_some() {
+  AddressSpace& space = *spaces_.front().space;
+  const Range slice = space.first_slice(job::kEverywhere);
+  space.unmap(slice);
+  if (slice == job::kEverywhere) spaces_.pop_front();
+  spaces_.empty() ? emptied_() : clear_.ask();
+}
+
+}  // namespace pagelend::pager

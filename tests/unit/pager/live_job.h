@@ -1,0 +1,22 @@
+#pragma once
+
+#include "fuzz/live_node.h"
+#include "pager/job_context.h"
+
+namespace pagelend::pager {
+
+/// A job without processes, on a node that runs while its loop is turned.
+struct LiveJob {
+  fuzz::LiveNode live;
+  Timers& timers = live.loop.timers();
+  Cache& cache = live.node.cache;
+  PagerContext node{live.loop, cache, live.node.disk, live.node.seals};
+  std::string failure;
+  JobContext job{.node = node,
+                 .user = geteuid(),
+                 .fail = [this](const std::string& reason) { failure = reason; },
+                 .quota = {timers, cache.memory, 256, [](size_t) {}},
+                 .scratch = {timers, cache.memory, node.disk, cache.owner, [](const auto&) {}}};
+};
+
+}  // namespace pagelend::pager

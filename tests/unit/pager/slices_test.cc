@@ -1,0 +1,107 @@
+#include <gtest/gtest.h>
+
+#include "pager/remains.h"
+#include "unit/pager/live_job.h"
+
+namespace pagelend::pager {
+namespace {
+
+using fuzz::turn_until;
+
+constexpr size_t kChunks = 1000;
+constexpr Range kHeap{Chunk::kMaxBytes, (kChunks + 1) * Chunk::kMaxBytes};
+
+/// A process with a resident page in each chunk.
+struct SlicesTest : testing::Test, LiveJob {
+  SlicesTest() {
+    space->residency().on_victim = [](PageRef) {};
+    space->map({.range = kHeap});
+    for (uintptr_t at = kHeap.start; at < kHeap.end; at += Chunk::kMaxBytes) {
+      space->residency().adopt(space->page_at(at), Page::State::dirty);
+    }
+  }
+  size_t candidates() const { return cache.resident.size(); }
+
+  bool emptied = false;
+  Remains remains{job, [this] { emptied = true; }};
+  Remains::Space space = remains.create({});
+};
+
+TEST_F(SlicesTest, ACopyInSlicesHasEveryPageAndTheSameAreas) {
+  const Remains::Space child = remains.create({});
+  for (Range left = job::kEverywhere; !left.empty();) {
+    const Range slice = space->first_slice(left);
+    const size_t before = child->residency().size();
+    child->copy_from(*space, slice);
+    EXPECT_LE(child->residency().size() - before, kSliceChunks);
+    left.start = slice.end;
+  }
+  EXPECT_EQ(child->residency().size(), kChunks);
+  EXPECT_EQ(child->areas().size(), 1);
+}
+
+TEST_F(SlicesTest, AnEndedProcessIsClearedInLaterTurns) {
+  space.reset();
+  EXPECT_EQ(cache.memory.own(), kChunks);
+  ASSERT_TRUE(turn_until(live.loop, [this] { return emptied; }));
+  EXPECT_EQ(cache.memory.own(), 0);
+  EXPECT_EQ(job.touched_pages, 0);
+}
+
+TEST_F(SlicesTest, ParkingMayTurnRoundHalfWay) {
+  space->residency().park();
+  EXPECT_EQ(candidates(), kChunks - kSliceChunks);
+  space->unmap({kHeap.start, kHeap.start + 100 * Chunk::kMaxBytes});
+  space->residency().unpark();
+  ASSERT_TRUE(turn_until(live.loop, [this] { return candidates() == kChunks - 100; }));
+  space->residency().park();
+  ASSERT_TRUE(turn_until(live.loop, [this] { return candidates() == 0; }));
+  space->residency().unpark();
+  EXPECT_EQ(candidates(), kSliceChunks);
+  ASSERT_TRUE(turn_until(live.loop, [this] { return candidates() == kChunks - 100; }));
+  EXPECT_EQ(cache.memory.own(), kChunks - 100);
+  EXPECT_EQ(node.parked_pages, 0);
+}
+
+TEST(Chores, TakeTurnsAndLeaveTheLoopItsOwn) {
+  Timers timers;
+  Chores chores(timers);
+  std::string order;
+  const auto slow_step = [&order](Chore& chore, char name) {
+    usleep(1000);
+    order += name;
+    chore.ask();
+  };
+  Chore first(chores, [&] { slow_step(first, 'a'); });
+  Chore second(chores, [&] { slow_step(second, 'b'); });
+  first.ask();
+  second.ask();
+  for (const char* expected : {"a", "ab", "aba"}) {
+    timers.set_time(timers.next_deadline());
+    timers.fire_due();
+    EXPECT_EQ(order, expected);
+  }
+}
+
+TEST(TableBudget, EndsTheLargestJobOfTheUserWhoIsPastIt) {
+  TableBudget budget(100);
+  std::string ended;
+  TableBudget::Account large(budget, 1, [&] { ended += "large"; });
+  TableBudget::Account small(budget, 1, [&] { ended += "small"; });
+  TableBudget::Account others(budget, 2, [&] { ended += "others"; });
+  others.add(100);
+  large.add(70);
+  small.add(30);
+  EXPECT_TRUE(small.make_room() && others.make_room() && ended.empty());
+  EXPECT_FALSE(small.has_plenty_for(1));
+  small.add(1);
+  EXPECT_TRUE(small.make_room());
+  EXPECT_FALSE(large.make_room());
+  EXPECT_EQ(ended, "large");
+  large.remove(70);
+  EXPECT_TRUE(small.has_plenty_for(44));
+  EXPECT_FALSE(small.has_plenty_for(45));
+}
+
+}  // namespace
+}  // namespace pagelend::pager
