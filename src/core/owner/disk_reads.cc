@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace pagelend {
+namespace {
+
+constexpr Duration kLongestGathering = 3ms;
+
+}  // namespace
 
 DiskReads::DiskReads(Timers& timers, Memory& memory, Backing& backing, SourceChoice& choice,
                      Done done)
@@ -18,8 +23,10 @@ void DiskReads::read(PageIndex index, bool urgent) {
   Wanted& wanted = place->second;
   wanted.urgent |= urgent;
   if (wanted.request) wanted.request->urgent |= urgent;
-  if (!is_new) return;
-  fresh_.push_back(index);
+  if (is_new && fresh_.empty()) gather_until_ = timers_.now() + kLongestGathering;
+  if (is_new) fresh_.push_back(index);
+  if (wanted.request) return;
+  if (urgent) gather_until_ = {};
   start_.soon();
 }
 
@@ -29,7 +36,14 @@ void DiskReads::cancel(PageIndex index) {
   if (Request* request = page.mapped().request.get()) request->withdrawn = --request->wanted == 0;
 }
 
+// A long read-ahead gets its memory a run at a time, and would take a request for each.
+bool DiskReads::more_is_coming() const {
+  return memory_.awaited() > 0 && !choice_.disk_is_quick() && timers_.now() < gather_until_ &&
+         fresh_.size() >= kRunPages / 2 && fresh_.size() < Backing::kMaxReadPages;
+}
+
 void DiskReads::start_requests() {
+  if (more_is_coming()) return start_.start_at(gather_until_);
   std::vector<PageIndex> fresh = std::exchange(fresh_, {});
   std::ranges::sort(fresh);
   fresh.erase(std::unique(fresh.begin(), fresh.end()), fresh.end());

@@ -35,6 +35,7 @@ class DiskReads {
     std::shared_ptr<Request> request;
   };
 
+  bool more_is_coming() const;
   void start_requests();
   void start_request(std::span<const PageIndex> indexes);
   Duration time_since(Time start, const std::vector<PageRead>& read) const;
@@ -46,6 +47,8 @@ class DiskReads {
   Done done_;
   std::map<PageIndex, Wanted> wanted_;
   std::vector<PageIndex> fresh_;
+  /// They may wait for more until then.
+  Time gather_until_{};
   /// Pages of requests that the backing store has.
   size_t reading_ = 0;
   Timer start_;
