@@ -16,7 +16,8 @@ void FakeBacking::read(std::vector<PageRead> pages, std::shared_ptr<const Preced
   PL_CHECK(!pages.empty() && std::ranges::is_sorted(pages, {}, &PageRead::index));
   const size_t span = pages.back().index - pages.front().index + 1;
   PL_CHECK(span <= kMaxReadPages);
-  if (on_read) on_read(pages, precedence ? *precedence : Precedence{});
+  static const Precedence background;
+  if (on_read) on_read(pages, precedence ? *precedence : background);
   disk_.read(span, std::move(precedence),
              [file = file_, pages = std::move(pages), done = std::move(done)](bool read) mutable {
                for (PageRead& page : pages) {
