@@ -18,10 +18,12 @@ Time now() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-void Deputy::Workload::run(const Task& task) {
-  const Time began = now();
+bool Deputy::Slot::try_to_run() {
+  State expected = State::waiting;
+  if (state != expected || !state.compare_exchange_strong(expected, State::taken)) return false;
   task();
-  worked_ += now() - began;
+  state = State::free;
+  return true;
 }
 
 std::optional<double> Deputy::Workload::review(Time now) {
@@ -37,15 +39,18 @@ Deputy::~Deputy() {
 }
 
 void Deputy::delegate(Task task) {
-  if (on_duty()) {
-    const std::unique_ptr<Task> older(
-        slots_.at(next_slot_++ % kSlots)
-            .exchange(std::make_unique<Task>(std::move(task)).release()));
-    if (older) (*older)();
+  while (on_duty()) {
+    Slot& slot = slots_.at(next_slot_++ % kSlots);
+    slot.try_to_run();
+    if (slot.state != Slot::State::free) continue;
+    slot.task = std::move(task);
+    slot.state = Slot::State::waiting;
     return;
   }
   finish();
-  alone_.run(task);
+  const Time began = now();
+  task();
+  alone_.add(now() - began);
   if (alone_.review(now()) > kEnoughToStart) {
     duty_ = Duty::on;
     duty_.notify_one();
@@ -55,22 +60,21 @@ void Deputy::delegate(Task task) {
 
 bool Deputy::help() {
   size_t oldest = next_slot_;
-  const std::unique_ptr<Task> task = take(oldest);
-  if (task) (*task)();
-  return task != nullptr;
+  return run_next(oldest);
 }
 
 void Deputy::finish() {
-  while (help()) continue;
+  for (Slot& slot : slots_) {
+    slot.try_to_run();
+    if (slot.state == Slot::State::free) slot.task = nullptr;
+  }
 }
 
-std::unique_ptr<Deputy::Task> Deputy::take(size_t& cursor) {
+bool Deputy::run_next(size_t& cursor) {
   for (size_t i = 0; i < kSlots; ++i) {
-    std::atomic<Task*>& slot = slots_.at(cursor++ % kSlots);
-    if (slot.load(std::memory_order_relaxed) == nullptr) continue;
-    if (Task* task = slot.exchange(nullptr)) return std::unique_ptr<Task>(task);
+    if (slots_.at(cursor++ % kSlots).try_to_run()) return true;
   }
-  return nullptr;
+  return false;
 }
 
 void Deputy::work() {
@@ -82,8 +86,7 @@ void Deputy::work() {
     for (Time time = now();
          on_duty() && !crowding.crowded(time) && workload.review(time).value_or(1) >= kEnoughToGoOn;
          time = now()) {
-      const std::unique_ptr<Task> task = take(cursor);
-      task ? workload.run(*task) : _mm_pause();
+      run_next(cursor) ? workload.add(now() - time) : _mm_pause();
     }
     Duty expected = Duty::on;
     duty_.compare_exchange_strong(expected, Duty::off);

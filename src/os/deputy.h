@@ -3,7 +3,6 @@
 #include <array>
 #include <atomic>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <thread>
 
@@ -43,7 +42,7 @@ class Deputy {
   class Workload {
    public:
     explicit Workload(Time since = {}) : since_(since) {}
-    void run(const Task& task);
+    void add(Duration work) { worked_ += work; }
     /// The part since the last answer, if that was long enough ago to tell.
     std::optional<double> review(Time now);
 
@@ -52,12 +51,23 @@ class Deputy {
     Duration worked_{};
   };
 
-  std::unique_ptr<Task> take(size_t& cursor);
+  /// The loop fills and empties it, since freeing on another thread would contend for the heap.
+  struct alignas(64) Slot {
+    enum class State : uint8_t { free, waiting, taken };
+
+    /// False if no task waits here.
+    bool try_to_run();
+
+    std::atomic<State> state = State::free;
+    Task task;
+  };
+
+  bool run_next(size_t& cursor);
   void work();
 
   static constexpr size_t kSlots = 8;
 
-  alignas(64) std::array<std::atomic<Task*>, kSlots> slots_{};
+  std::array<Slot, kSlots> slots_;
   alignas(64) std::atomic<Duty> duty_ = Duty::off;
   size_t next_slot_ = 0;
   Workload alone_;
