@@ -8,9 +8,16 @@ from pagelend.cluster import Word
 from pagelend.site import Site
 
 
+def enter(namespace: str) -> list[str]:
+    return ["nsenter", f"--net=/run/netns/{namespace}"]
+
+
+def inside(namespace: str, *command: str, script: str = "") -> str:
+    return subprocess.check_output([*enter(namespace), *command], input=script, text=True)
+
+
 def ip(namespace: str, *commands: str) -> None:
-    script = "\n".join(commands)
-    subprocess.run(["ip", "-n", namespace, "-batch", "-"], input=script, text=True, check=True)
+    inside(namespace, "ip", "-batch", "-", script="\n".join(commands))
 
 
 class Lan(Site):
@@ -56,10 +63,13 @@ class Lan(Site):
             "link set wire up gso_max_segs 1",
             "link set lo up",
         )
+        # The receiver may merge packets again, as a network card's driver does. veth's does so only
+        # if its peer has no segmentation offload.
+        inside(self.switch, "ethtool", "--features", f"port{node}", "tso", "off")
+        inside(self.namespaces[node], "ethtool", "--features", "wire", "gro", "on")
 
     def command(self, node: int, verb: str, *words: Word) -> list[str]:
-        enter = ["nsenter", f"--net=/run/netns/{self.namespaces[node]}"]
-        return enter + super().command(node, verb, *words)
+        return enter(self.namespaces[node]) + super().command(node, verb, *words)
 
     def lose(self, share: float) -> None:
         """From now on the switch drops this share of all packets, at random."""
@@ -70,5 +80,4 @@ class Lan(Site):
                 numgen random mod 1000000 < {round(share * 1e6)} drop
               }}
             }}"""
-        command = ["ip", "netns", "exec", self.switch, "nft", "--file", "-"]
-        subprocess.run(command, input=rules, text=True, check=True)
+        inside(self.switch, "nft", "--file", "-", script=rules)

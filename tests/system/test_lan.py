@@ -1,20 +1,18 @@
 """Real nodes on Ethernet-sized packets, some of which are lost."""
 
 import os
-import subprocess
 
 import pytest
 from heap_job import heap_command, heap_job
 
 from pagelend.cluster import wait_for
-from pagelend.lan import Lan
+from pagelend.lan import Lan, inside
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs network namespaces")
 
 
 def fragments_seen(lan, node):
-    command = ["ip", "netns", "exec", lan.namespaces[node], "nstat", "-asz", "IpReasmReqds"]
-    return int(subprocess.check_output(command, text=True).split()[-2])
+    return int(inside(lan.namespaces[node], "nstat", "-asz", "IpReasmReqds").split()[-2])
 
 
 @pytest.mark.parametrize("mtu", [1280, 1500, 9000])
