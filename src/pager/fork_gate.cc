@@ -5,7 +5,8 @@ namespace {
 
 Userfault watching(Fd fresh, Range page) {
   Userfault userfault(std::move(fresh));
-  must(userfault.enable() && userfault.watch(page) ? 0 : -1, "its userfaultfd does not work");
+  const bool works = userfault.enable() && (userfault.watch(page) || userfault.is_dead());
+  must(works ? 0 : -1, "its userfaultfd does not work");
   return userfault;
 }
 
