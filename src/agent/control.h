@@ -134,6 +134,8 @@ struct Control {
   std::atomic<uint8_t> can_move;
   /// Set by the agent: its first eviction will leave the process unable to gain privileges.
   std::atomic<uint8_t> needs_filter;
+  /// Set by the node: it can find every process that has an overlay's file mapped for writing.
+  std::atomic<uint8_t> sees_every_process;
   Call call;
   std::array<Order, kMaxOrders> orders;
   alignas(kHalfBytes) std::array<std::byte, kBufferBytes> buffer;

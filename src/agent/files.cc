@@ -69,7 +69,8 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
     return note("a locked file that is mapped past its end could not be paged");
   }
   if (is_on_untrusted_overlay(fd)) {
-    return note("a mapped file on overlayfs could not be paged without PAGELEND_TRUST_OVERLAYS=1");
+    return note(
+        "a node in a container pages files on overlayfs only with PAGELEND_TRUST_OVERLAYS=1");
   }
   if (!anchor(mapping, fd)) return note("a process has mapped too many files to page them all");
   const Link::Received answer = offer(fd, has_tail);
@@ -99,7 +100,7 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
 
 bool is_on_untrusted_overlay(int fd) {
   struct statfs system{};
-  return !membership.trusts_overlays &&
+  return process->control->sees_every_process == 0 && !membership.trusts_overlays &&
          (failed(sys(SYS_fstatfs, fd, &system)) || system.f_type == OVERLAYFS_SUPER_MAGIC);
 }
 

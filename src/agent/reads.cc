@@ -60,13 +60,13 @@ Imported import(int fd, const struct stat& file, Range buffer, off_t offset) {
   const Range whole{round_up(buffer.start + 1, kHalfBytes), round_down(buffer.end - 1, kHalfBytes)};
   const uint64_t position = offset + (whole.start - buffer.start);
   const uint64_t identity = file.st_ino ^ (file.st_dev << 40U) ^ (file.st_ctim.tv_nsec << 20U);
-  if (declined == identity || is_on_untrusted_overlay(fd) ||
-      !read_fully(fd, {buffer.start, buffer.start + 1}, offset) ||
+  if (declined == identity || !read_fully(fd, {buffer.start, buffer.start + 1}, offset) ||
       !read_fully(fd, {buffer.end - 1, buffer.end},
                   static_cast<off_t>(offset + buffer.bytes() - 1))) {
     return {};
   }
   const Session session;
+  if (is_on_untrusted_overlay(fd)) return {};
   {
     const Link link;
     link.send({.kind = job::Kind::offer_import,

@@ -41,21 +41,15 @@ KernelMapping::File name_in_proc(int file) {
   return name;
 }
 
-// Only a descriptor that allows writing gives a mapping the flag "sh". The first thread of a
-// process may have exited, and then shows no mappings.
+// Only a descriptor that allows writing gives a mapping the flag "sh".
 bool maps_for_writing(pid_t pid, const KernelMapping::File& file) {
   const auto shares = [&](const KernelMapping& mapping) {
     return mapping.shared && mapping.file == file;
   };
-  for (const pid_t thread : numbers_in(fmt::format("/proc/{}/task", pid))) {
-    const auto mappings = read_mappings(thread, "maps");
-    if (mappings.empty()) continue;
-    return std::ranges::any_of(mappings, shares) &&
-           std::ranges::any_of(read_mappings(thread, "smaps"), [&](const KernelMapping& mapping) {
-             return shares(mapping) && mapping.has_flag("sh");
-           });
-  }
-  return false;
+  return std::ranges::any_of(read_mappings(pid, "maps"), shares) &&
+         std::ranges::any_of(read_mappings(pid, "smaps"), [&](const KernelMapping& mapping) {
+           return shares(mapping) && mapping.has_flag("sh");
+         });
 }
 
 bool is_closed_to_us(pid_t pid) {
@@ -73,6 +67,15 @@ bool could_write(pid_t pid, const struct stat& file) {
 }
 
 }  // namespace
+
+bool sees_every_process() {
+  constexpr ino_t kInitialPidNamespace = 0xeffffffc;
+  static const bool sees = [] {
+    struct stat ours{};
+    return stat("/proc/self/ns/pid", &ours) == 0 && ours.st_ino == kInitialPidNamespace;
+  }();
+  return sees;
+}
 
 bool may_have_hidden_writer(int file) {
   struct statfs system{};

@@ -8,4 +8,7 @@ namespace pagelend::pager {
 /// on other file systems. It blocks, and throws std::system_error.
 bool may_have_hidden_writer(int file);
 
+/// False in a PID namespace, where that search misses the processes outside.
+bool sees_every_process();
+
 }  // namespace pagelend::pager

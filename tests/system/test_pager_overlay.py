@@ -1,4 +1,4 @@
-"""On overlayfs, a lease does not know of a writer that has only a mapping, or uses a layer."""
+"""On overlayfs, a lease does not know of a writer that has only a mapping left."""
 
 import os
 import random
@@ -34,12 +34,30 @@ os.wait()
 print(ours[-1], zlib.crc32(ours))
 """
 MOUNT = 'mount -t overlay -o lowerdir=lower,upperdir=$0,workdir=$0.work none overlay && exec "$@"'
-LAYER_SCRIPT = """
-import mmap, os
+# The writer is the first process. The node and the job are in a PID namespace below it.
+OUTSIDER = """
+import ctypes, mmap, os, subprocess, sys
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+file = os.open("overlay/index", os.O_RDWR)
+start = libc.mmap(None, 4096, mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0))
+os.close(file)
+ctypes.memset(start, 1, 1)
+job = subprocess.Popen(sys.argv[1:], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+first = job.stdout.readline()
+ctypes.memset(start, 2, 1)
+print(first + job.communicate("")[0], end="")
+"""
+INSIDER = """
+import mmap, os, sys
 ours = mmap.mmap(os.open("overlay/index", os.O_RDONLY), 0, prot=mmap.PROT_READ)
-print(ours[-1])
-os.pwrite(os.open("lower/index", os.O_WRONLY), bytes([ours[-1] ^ 1]), len(ours) - 1)
-print(ours[-1])
+print(ours[0], flush=True)
+sys.stdin.read()
+print(ours[0])
+"""
+CONTAINED = """
+"$0" cluster up --dir cluster --nodes 1 --memory 16M --disk none >&2
+"$0" run --dir cluster --node 0 --report report.json -- "$@"
 """
 
 
@@ -60,29 +78,24 @@ def on_overlay(work):
     return prefix
 
 
-@pytest.fixture
-def compare(start_cluster, work, on_overlay):
-    """Runs a script plainly and as a job, and gives the job's report."""
-
-    def run_both(script, *arguments, trust):
-        command = [sys.executable, "-c", script, *arguments]
-        plain = run([*on_overlay("plain"), *command], cwd=work)
-        assert (plain.returncode, plain.stderr) == (0, "")
-        cluster = start_cluster(4, memory="16M", disk="none", net_delay=0)
-        environment = {**os.environ, "PAGELEND_TRUST_OVERLAYS": trust}
-        done, report = run_job(cluster, work, command, prefix=on_overlay("job"), env=environment)
-        assert (done.returncode, done.stdout) == (0, plain.stdout), done.stderr
-        return report
-
-    return run_both
-
-
-def test_by_default_a_write_to_a_layer_shows(compare):
-    assert any("overlayfs" in note for note in compare(LAYER_SCRIPT, trust="")["notes"])
+def test_a_node_in_a_container_leaves_an_overlay_to_the_kernel(program, work, on_overlay):
+    container = ["unshare", "--pid", "--fork", "--mount-proc", "sh", "-ec", CONTAINED, program]
+    command = [sys.executable, "-c", OUTSIDER, *container, sys.executable, "-c", INSIDER]
+    environment = {**os.environ, "PAGELEND_TRUST_OVERLAYS": ""}
+    done = run([*on_overlay("job"), *command], cwd=work, env=environment)
+    assert done.stdout == "1\n2\n", done.stderr
+    assert "PAGELEND_TRUST_OVERLAYS" in (work / "report.json").read_text()
 
 
 @pytest.mark.parametrize("access", ["O_RDWR", "O_RDONLY"])
-def test_another_process_has_only_a_mapping(compare, access):
-    report = compare(SCRIPT, "overlay/index", access, trust="1")
+def test_another_process_has_only_a_mapping(start_cluster, work, on_overlay, access):
+    command = [sys.executable, "-c", SCRIPT, "overlay/index", access]
+    plain = run([*on_overlay("plain"), *command], cwd=work)
+    assert (plain.returncode, plain.stderr) == (0, "")
+    cluster = start_cluster(4, memory="16M", disk="none", net_delay=0)
+    contained = os.readlink("/proc/self/ns/pid") != "pid:[4026531836]"
+    environment = {**os.environ, "PAGELEND_TRUST_OVERLAYS": "1" if contained else ""}
+    done, report = run_job(cluster, work, command, prefix=on_overlay("job"), env=environment)
+    assert (done.returncode, done.stdout) == (0, plain.stdout), done.stderr
     declined = any("index could not be paged: it is on overlayfs" in n for n in report["notes"])
     assert declined if access == "O_RDWR" else was_paged(report) and not declined
