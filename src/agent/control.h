@@ -47,7 +47,7 @@ struct Call {
     map,        ///< Page this fresh anonymous memory.
     map_file,   ///< Fill this fresh anonymous memory from the offered file, at offset `value`.
     grow,       ///< mremap added this to the mapping before it.
-    discard,    ///< It is about to be emptied. The result is 1 if any of it is paged.
+    import,     ///< Read the offered file into this, from byte `value`. Gives an ImportResult.
     give_back,  ///< Return the files mapped here to the kernel.
     on_fork,    ///< `value` is MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK or MADV_KEEPONFORK.
     lock,       ///< The result is 1 if the range may be locked in memory.
@@ -55,7 +55,6 @@ struct Call {
     fork,       ///< Make room for a child.
     will_need,
     page_out,
-    import,  ///< Read the offered file into this, from byte `value`. Gives an ImportResult.
   };
   /// Added to the offset of `map_file`.
   static constexpr uint64_t kSharedMapping = 1;

@@ -17,8 +17,8 @@ bool is_valid(Range range) {
 }  // namespace
 
 bool Calls::empties_range(const Call& call) {
-  return is_valid(call.range) && (call.kind == Kind::map || call.kind == Kind::map_file ||
-                                  call.kind == Kind::grow || call.kind == Kind::discard);
+  return is_valid(call.range) &&
+         (call.kind == Kind::map || call.kind == Kind::map_file || call.kind == Kind::grow);
 }
 
 bool Calls::changes_pages(const Call& call) {
@@ -37,9 +37,6 @@ int64_t Calls::carry_out(const Call& call) {
       return import(call);
     case Kind::grow:
       return grow(range);
-    case Kind::discard:
-      return std::ranges::any_of(space_.areas().within(range),
-                                 [](const Area& area) { return !area.file; });
     case Kind::on_fork:
       space_.set_fork_advice(range, static_cast<int>(call.value));
       return 0;
@@ -81,8 +78,8 @@ int64_t Calls::map_file(const Call& call) {
 
 int64_t Calls::import(const Call& call) {
   const auto file = std::move(offered_import);
-  return file ? std::bit_cast<int64_t>(import_into(job_, space_, *file, call.range, call.value))
-              : 0;
+  if (!file || !userfault_.watches(call.range)) return 0;
+  return std::bit_cast<int64_t>(import_into(job_, space_, *file, call.range, call.value));
 }
 
 int64_t Calls::grow(Range range) {

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMaxChanges = 65536;
 constexpr size_t kMaxChangesAtOnce = 64;
 constexpr Duration kUnattachedInterval = 500ms;
+constexpr Duration kMaxDeathWait = 100ms;
 
 Range widened(Range range) {
   return {range.start - std::min(range.start, Chunk::kMaxBytes), range.end + Chunk::kMaxBytes};
@@ -27,7 +28,7 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
       hooks_(std::move(hooks)),
       own_space_(std::move(space)),
       loader_(job, space_, userfault_),
-      evictor_(job, space_, [this] { agent_->wake(); }),
+      evictor_(job, space_, [this] { agent_ ? agent_->wake() : void(); }),
       faults_(job, space_, userfault_, loader_,
               {.recall = [this](Range range) { return agent_->orders().recall(range); },
                .unknown_memory =
@@ -46,6 +47,11 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
       calls_(job, space_, userfault_, loader_, evictor_),
       fork_room_(job, space_.residency()),
       apply_more_(job.node.chores, [this] { apply_changes(); }),
+      hear_call_(job.node.timers(),
+                 [this] {
+                   on_doorbell();
+                   apply_changes();
+                 }),
       ring_back_(job.node.timers(), [this] { ring_back(); }),
       check_unattached_(job.node.timers(), [this] { check_unattached(); }) {}
 
@@ -102,7 +108,7 @@ void Process::attach(std::unique_ptr<Channel> channel) {
   calls_.pid = channel->peer().pid;
   agent_.emplace(job_, space_, evictor_, std::move(channel), number_,
                  AgentLink::Hooks{.progressed = [this] { apply_changes(); },
-                                  .ended = [this](bool whole) { end(whole); },
+                                  .ended = [this](bool whole) { on_agent_gone(whole, {}); },
                                   .fork_gate = std::bind_front(&Process::open_fork_gate, this)});
   audit_.emplace(job_, space_, userfault_, loader_, pid(),
                  [this] { return program_.makes_raw_calls && agent_->orders().can_move(); });
@@ -189,8 +195,11 @@ void Process::on_discard(Range range) {
   }
 }
 
+// A call may be about addresses that another thread has just left, so it waits for that one's
+// event.
 void Process::on_doorbell() {
   if (!agent_) return ring_back();
+  if (userfault_.has_event()) return hear_call_.start_in(kRetryDelay);
   const job::Call& call = agent_->orders().call();
   const uint32_t number = call.number.load(std::memory_order_acquire);
   if (std::exchange(last_call_, number) == number) return;
@@ -218,6 +227,17 @@ void Process::apply_changes() {
 }
 
 bool Process::apply(Unmapped& change) {
+  if (!std::exchange(change.admitted, true)) {
+    const std::vector<Range> parts = late_events_.admit_unmap(change.range);
+    if (parts.empty()) return true;
+    change.range = parts.front();
+    if (parts.size() > 1) {
+      changes_.pop_front();
+      for (const Range part : parts) changes_.emplace_front(Unmapped{part, true});
+      apply_more_.ask();
+      return false;
+    }
+  }
   if (audit_) audit_->forget(change.range);
   if (!recall_near(change.range)) return false;
   const Range slice = space_.first_slice(change.range);
@@ -236,6 +256,10 @@ bool Process::apply(Discarded& change) {
 bool Process::apply(Moved& change) {
   const Range to{change.to, change.to + change.from.bytes()};
   if (to.overlaps(change.from)) return true;
+  if (!std::exchange(change.admitted, true) &&
+      !late_events_.admit_move(space_.areas(), change.from, to)) {
+    job_.fail("a raw system call moved memory, and the kernel told of that too late to follow it");
+  }
   for (const Range range : {change.from, to}) {
     if (audit_) audit_->forget(range);
     if (!recall_near(range)) return false;
@@ -259,6 +283,8 @@ bool Process::apply(Forked& change) {
 }
 
 bool Process::apply(const Call& call) {
+  if (!agent_) return true;
+  late_events_.clear();
   if (call.kind == job::Call::Kind::fork) {
     fork_room_.make([this] { answer(0); });
     return true;
@@ -285,7 +311,7 @@ bool Process::recall_near(Range range) {
 }
 
 void Process::answer(int64_t result) {
-  agent_->orders().call().result = result;
+  if (agent_) agent_->orders().call().result = result;
   ring_back();
 }
 
@@ -304,6 +330,31 @@ void Process::check_unattached() {
     job_.fail("a child that it forked behind the C library's back needs memory, and cannot evict");
   }
   check_unattached_.start_in(kUnattachedInterval);
+}
+
+// The other threads may take a moment longer to go, and a child made with CLONE_VM may stay.
+void Process::on_agent_gone(bool whole, Duration waited) {
+  if (userfault_.is_dead()) return end(whole);
+  if (waited > kMaxDeathWait) {
+    if (!whole) return job_.fail("a process was killed while another shared its pages");
+    return go_on_without_agent();
+  }
+  watch_.reset();
+  const Duration wait = waited + kRetryDelay;
+  await_death_.emplace(job_.node.timers(), [=, this] { on_agent_gone(whole, waited + wait); });
+  await_death_->start_in(wait);
+}
+
+void Process::go_on_without_agent() {
+  agent_->orders().finish();
+  run_ahead_.reset();
+  audit_.reset();
+  fork_gate_.reset();
+  agent_.reset();
+  evictor_.keep_all();
+  space_.residency().park();
+  start();
+  apply_changes();
 }
 
 void Process::end(bool whole) {

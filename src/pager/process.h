@@ -9,6 +9,7 @@
 #include "pager/faults.h"
 #include "pager/fork_gate.h"
 #include "pager/fork_room.h"
+#include "pager/late_events.h"
 #include "pager/remains.h"
 
 namespace pagelend::pager {
@@ -64,6 +65,8 @@ class Process {
  private:
   struct Unmapped {
     Range range;
+    /// By LateEvents.
+    bool admitted = false;
   };
   struct Discarded {
     Range range;
@@ -71,6 +74,7 @@ class Process {
   struct Moved {
     Range from;
     uintptr_t to;
+    bool admitted = false;
   };
   struct Forked {
     Fd userfault;
@@ -98,6 +102,8 @@ class Process {
   void answer(int64_t result);
   void ring_back();
   void check_unattached();
+  void on_agent_gone(bool whole, Duration waited);
+  void go_on_without_agent();
   void end(bool whole);
   bool has_forks() const;
 
@@ -121,12 +127,15 @@ class Process {
   AheadPages ahead_pages_{space_, userfault_, loader_, job_.node.cache.epochs.placement()};
   std::optional<ahead::RunAhead> run_ahead_;
   std::deque<Change> changes_;
+  LateEvents late_events_;
   uint32_t last_call_ = 0;
   /// It has ended, and its children are still to be copied from it.
   bool ending_ = false;
   Chore apply_more_;
+  Timer hear_call_;
   Timer ring_back_;
   Timer check_unattached_;
+  std::optional<Timer> await_death_;
   std::optional<Watch> watch_;
   Lifetime lifetime_;
 };

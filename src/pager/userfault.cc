@@ -31,8 +31,8 @@ uffdio_range kernel_range(Range range) { return {range.start, range.bytes()}; }
 
 // UFFDIO_CONTINUE does nothing to anonymous memory, but first looks whether an event is on its way,
 // and whether the process is there.
-Status probe(int userfaultfd) {
-  uffdio_continue request{.range = {kAllMappable.start, kHalfBytes}};
+Status probe(int userfaultfd, Range range = {kAllMappable.start, kAllMappable.start + kHalfBytes}) {
+  uffdio_continue request{.range = kernel_range(range)};
   return ioctl(userfaultfd, UFFDIO_CONTINUE, &request) == 0 ? Status::done : status_of(errno);
 }
 
@@ -127,6 +127,16 @@ void Userfault::wake(Range range) {
 void Userfault::wake_all() { wake(kAllMappable); }
 
 bool Userfault::is_dead() { return probe(fd()) == Status::dead; }
+
+bool Userfault::has_event() { return probe(fd()) == Status::busy; }
+
+// The kernel looks at one mapping at a time.
+bool Userfault::watches(Range range) {
+  if (probe(fd(), range) != Status::unmapped) return true;
+  if (range.bytes() == kHalfBytes) return false;
+  const uintptr_t middle = round_down(range.start + range.bytes() / 2, kHalfBytes);
+  return watches({range.start, middle}) && watches({middle, range.end});
+}
 
 // An event stays until it is read. So if there is none after the poll, the poll saw a fault.
 Userfault::Next Userfault::next() {

@@ -61,6 +61,10 @@ class Userfault {
   void wake(Range range);
   void wake_all();
   bool is_dead();
+  /// A thread has changed the mappings, and its event is unread or has only just been read.
+  bool has_event();
+  /// False if the kernel has unmapped some of it, which it does not always report.
+  bool watches(Range range);
 
   static constexpr size_t kMaxZeroBytes = 64 * kHalfBytes;
 

@@ -1,11 +1,8 @@
 // An ordinary program's memory is changed by calls that neither libc nor a scan of its file sees.
 
-#include <dlfcn.h>
-#include <sched.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
-#include <atomic>
 #include <csignal>
 #include <deque>
 #include <random>
@@ -17,17 +14,7 @@ using namespace kit;  // NOLINT(google-build-using-namespace)
 
 namespace {
 
-using SystemCall = long (*)(long number, void* address, size_t bytes, long c, long d, long e);
 using Discard = std::function<void(char* memory, size_t bytes)>;
-
-constexpr int kInstallGuard = 102;
-constexpr int kRemoveGuard = 103;
-
-SystemCall from_library() {
-  void* library = dlopen("./job_raw_library", RTLD_NOW);
-  EXPECT(library != nullptr);
-  return reinterpret_cast<SystemCall>(dlsym(library, "raw_call"));
-}
 
 // The library's function again, in memory that belongs to no file.
 SystemCall generated() {
@@ -196,78 +183,4 @@ SCENARIO(library_wipes_and_forks) {
     EXPECT(status_of(static_cast<pid_t>(child)) == 0);
   }
   EXPECT(holds(wiped, kMiB, 1));
-}
-
-// The kernel reports the discard, and then empties the range from its start. The discarding thread
-// loses its core meanwhile, to one that writes a word near the end and has the page evicted.
-SCENARIO(library_discards_slowly) {
-  constexpr size_t kBytes = 8 * kMiB;
-  const Discard discard = advising(from_library(), MADV_DONTNEED);
-  cpu_set_t one_core{};
-  CPU_SET(sched_getcpu(), &one_core);
-  EXPECT(sched_setaffinity(0, sizeof one_core, &one_core) == 0);
-  char* memory = map(kBytes);
-  char* last = memory + kBytes - kHalf;
-  const auto is_present = [](char* half) {
-    unsigned char present = 0;
-    return mincore(half, kHalf, &present) == 0 && present != 0;
-  };
-  for (int round = 0; round < 30; ++round) {
-    fill(memory, kBytes - kHalf, 1);
-    fill(last, kHalf, 2);
-    madvise(last, kHalf, MADV_PAGEOUT);
-    for (int pauses = 0; is_job() && pauses < 200 && is_present(last); ++pauses) usleep(500);
-    EXPECT(holds(last, kHalf, 2));
-    std::jthread discarder([&] {
-      const sched_param none{};
-      sched_setscheduler(0, SCHED_IDLE, &none);
-      discard(memory, kBytes);
-    });
-    while (is_present(memory + kMiB)) usleep(20);
-    *static_cast<volatile char*>(last) = 0;
-    madvise(last, kHalf, MADV_PAGEOUT);
-    for (int spins = 0; spins < 3000 && is_present(last);) ++spins;
-    discarder.join();
-    EXPECT(holds(last, kHalf, 0));
-  }
-}
-
-// This may end the job, as test_pager_semantics.py allows.
-SCENARIO(library_replaces_a_file_that_goes_back) {
-  const SystemCall call = from_library();
-  constexpr size_t kBytes = 2 * kMiB;
-  churn();
-  const int file = make_file("index", kBytes, 4);
-  for (int round = 0; round < 400; ++round) {
-    char* mapped = map(kBytes, PROT_READ, MAP_SHARED, file);
-    std::atomic<bool> started = false;
-    std::jthread writer([&] {
-      started = true;
-      close(open("index", O_WRONLY));
-    });
-    while (!started) sched_yield();
-    for (int spin = 0; spin < round % 40; ++spin) std::ignore = resident_bytes();
-    call(SYS_mmap, mapped, kBytes, PROT_READ, kAnonymous | MAP_FIXED, -1);
-    writer.join();
-    EXPECT(holds(mapped, kBytes, 0) && munmap(mapped, kBytes) == 0);
-  }
-}
-
-// Without moves the agent drops pages, and the kernel would repeat part of a longer drop's event.
-SCENARIO(mappings_split_during_eviction) {
-  constexpr size_t kBytes = 64 * kHalf;
-  char* memory = map(kBytes);
-  const std::jthread splitter([&](const std::stop_token& stop) {
-    for (size_t step = 0; !stop.stop_requested(); ++step) {
-      char* half = memory + (1 + step % 62) * kHalf;
-      EXPECT(mprotect(half, kHalf, kReadWrite | PROT_EXEC) == 0);
-      EXPECT(mprotect(half, kHalf, kReadWrite) == 0);
-    }
-  });
-  for (uint64_t round = 1; round <= 200; ++round) {
-    fill(memory, kBytes, round);
-    madvise(memory, kBytes, MADV_PAGEOUT);
-    usleep(1000);
-    EXPECT(holds(memory, kBytes, round));
-  }
 }

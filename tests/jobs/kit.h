@@ -1,5 +1,6 @@
 #pragma once
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -33,6 +34,8 @@ inline constexpr size_t kMiB = size_t{1} << 20U;
 inline constexpr size_t kOverflow = 32 * kMiB;
 inline constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 inline constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS;
+inline constexpr int kInstallGuard = 102;
+inline constexpr int kRemoveGuard = 103;
 
 [[noreturn]] inline void fail(const char* condition, const char* file, int line) {
   dprintf(STDERR_FILENO, "%s:%d: %s does not hold (errno %d)\n", file, line, condition, errno);
@@ -110,6 +113,15 @@ inline size_t resident_bytes() {
   const int file = open("/proc/self/statm", O_RDONLY);
   EXPECT(read(file, text, sizeof text - 1) > 0 && close(file) == 0);
   return std::strtoull(std::strchr(text, ' '), nullptr, 10) * kHalf;
+}
+
+using SystemCall = long (*)(long number, void* address, size_t bytes, long c, long d, long e);
+
+/// Makes system calls that the agent's hooks do not see.
+inline SystemCall from_library() {
+  void* library = dlopen("./job_raw_library", RTLD_NOW);
+  EXPECT(library != nullptr);
+  return reinterpret_cast<SystemCall>(dlsym(library, "raw_call"));
 }
 
 inline bool is_job() { return std::getenv("PAGELEND_JOB") != nullptr; }

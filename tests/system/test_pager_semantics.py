@@ -18,6 +18,9 @@ SCENARIOS = [
 CAN_MOVE = [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]] >= [6, 8]
 # These fit in the node, or page out too little to count on a fetch.
 NOT_OVERFLOWING = {"writer_came_first", "file_is_truncated", "own_thread_stack"}
+# Their raw calls can come at a moment when the node cannot follow them.
+MAY_BE_ENDED = {"library_replaces_a_file_that_goes_back", "library_moves_while_others_move"}
+NEED_MOVES = {"library_replaces_during_eviction", "library_unmaps_while_others_move"}
 
 
 @pytest.fixture(params=["new_kernel", "old_kernel"])
@@ -39,9 +42,7 @@ def test_scenario(cluster, built_program, work, ordinary_user, kernel, program_n
         assert (done.returncode, done.stdout) == (0, plain.stdout), done.stderr
         assert "outside the node's memory limit" in done.stderr and "6.8" in report["notes"][0]
         return
-    may_be_ended = name == "library_replaces_a_file_that_goes_back" or (
-        name == "library_replaces_during_eviction" and (kernel or not CAN_MOVE)
-    )
+    may_be_ended = name in MAY_BE_ENDED or (name in NEED_MOVES and (kernel or not CAN_MOVE))
     if may_be_ended and done.returncode:
         assert (done.returncode, done.stdout) == (125, "") and "raw system call" in report["error"]
         assert "does not hold" not in done.stderr

@@ -162,3 +162,18 @@ check(0, 0, size)
 """
     )
     assert is_shared(report)
+
+
+def test_a_read_reaches_shared_memory_that_has_replaced_the_heap(run):
+    run(
+        """
+libc = ctypes.CDLL(None)
+libc.shmat.restype = ctypes.c_void_p
+base = ctypes.addressof(ctypes.c_char.from_buffer(heap))
+segment, remap = libc.shmget(0, len(heap), 0o600), 0o40000
+assert libc.shmat(segment, ctypes.c_void_p(base), remap) == base
+assert libc.shmctl(segment, 0, None) == 0
+assert libc.read(fd, ctypes.c_void_p(base), 2**22) == 2**22
+check(0, 0, 2**22)
+"""
+    )
