@@ -115,7 +115,8 @@ void Eviction::carry_out(std::span<Order> orders) {
     }
   }
   if (moves_only_) process->control->turn = Control::Turn::nobody;
-  if (std::exchange(staged_bytes_, 0) > 0) empty_staging();
+  // Whoever reads the staging area as it is emptied leaves a page there, which refuses every move.
+  if (std::exchange(staged_bytes_, 0) > 0 || moves_only_) empty_staging();
 }
 
 void Eviction::move_out(std::span<Order> orders) {

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kMaxSilence = 1s;
 constexpr Duration kLookInterval = 20ms;
 constexpr Duration kRestWhenFruitless = 1s;
+/// Each with its rest. One round takes milliseconds, and may fail for a reason that passes.
+constexpr size_t kMaxFruitlessRounds = 5;
 constexpr Duration kRestWhenSpared = 100ms;
 constexpr size_t kMaxSparedPages = (size_t{64} << 20U) / kPageBytes;
 
@@ -124,7 +126,7 @@ void AgentLink::on_silence() {
 void AgentLink::rest() {
   park();
   unpark_.start_in(kRestWhenFruitless);
-  if (space_.residency().is_forgiven()) {
+  if (space_.residency().is_forgiven() && evictor_.fruitless_rounds() >= kMaxFruitlessRounds) {
     job_.fail("over half of the node's memory is locked or pinned, and cannot be evicted");
   }
 }

@@ -104,6 +104,7 @@ void Evictor::page_out(Range range) {
 bool Evictor::is_fruitless() {
   if (refused_in_a_row_ <= 2 * space_.residency().size() + job::Control::kMaxOrders) return false;
   refused_in_a_row_ = 0;
+  ++fruitless_rounds_;
   return true;
 }
 
@@ -116,7 +117,7 @@ void Evictor::settle(const Orders::Order& order, Orders::State state, const std:
     space_.residency().keep(page);
     return;
   }
-  refused_in_a_row_ = 0;
+  refused_in_a_row_ = fruitless_rounds_ = 0;
   if (dirty) {
     store_dirty(page, buffer + order.offset);
     return;

@@ -26,6 +26,8 @@ class Evictor {
   /// Whether the agent has lately refused more pages than the process has. Asking starts a new
   /// count.
   bool is_fruitless();
+  /// How often that has been so since a page last left.
+  size_t fruitless_rounds() const { return fruitless_rounds_; }
 
  private:
   void post(Orders& orders, job::Kind kind, std::deque<uint64_t>& keys);
@@ -42,6 +44,7 @@ class Evictor {
   bool asked_ = false;
   uintptr_t hand_ = 0;
   size_t refused_in_a_row_ = 0;
+  size_t fruitless_rounds_ = 0;
 };
 
 }  // namespace pagelend::pager

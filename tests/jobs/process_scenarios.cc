@@ -84,3 +84,12 @@ SCENARIO(changes_its_user) {
   in_child([] { use_inherited(nullptr); });
   use_inherited(nullptr);
 }
+
+SCENARIO(children_are_killed_as_they_start) {
+  churn();
+  for (useconds_t round = 0; round < 1500; ++round) {
+    const pid_t child = start_child(pause);
+    for (useconds_t spin = 0; spin < round % 60; ++spin) std::ignore = resident_bytes();
+    EXPECT(kill(child, SIGKILL) == 0 && status_of(child) != 0);
+  }
+}

@@ -10,6 +10,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <thread>
 
 #include "kit.h"
 
@@ -203,3 +204,23 @@ SCENARIO(memory_outlives_its_process) {
   char byte = 0;
   EXPECT(close(ends[1]) == 0 && read(ends[0], &byte, 1) == 1);
 }
+
+namespace {
+
+// A raw call locks more than the agent's hook would.
+void overflow_while_locking(useconds_t lock_time) {
+  char* memory = map(kOverflow);
+  EXPECT(from_library()(SYS_mlock2, memory, kOverflow, MLOCK_ONFAULT, 0, 0) == 0);
+  const std::jthread unlocker([=] {
+    usleep(lock_time);
+    munlock(memory, kOverflow);
+  });
+  fill(memory, kOverflow, 1);
+  EXPECT(holds(memory, kOverflow, 1));
+}
+
+}  // namespace
+
+SCENARIO(overflow_while_locking_briefly) { overflow_while_locking(1'000'000); }
+
+SCENARIO(overflow_while_locking_for_long) { overflow_while_locking(200'000'000); }

@@ -8,7 +8,7 @@ import struct
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, run_job, start_job
+from pager_kit import MIB, copy_job_program, TIMEOUT, run_job, start_job
 
 from pagelend.cluster import wait_for
 
@@ -161,3 +161,12 @@ def test_bad_messages_on_the_job_socket(cluster, work, scenarios):
     for connection in [runner, *silent]:
         connection.close()
     wait_for(lambda: cluster.nodes()[0]["jobs"] == 0, "the jobs to end")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs to lock 32 MiB")
+def test_only_locks_that_last_end_a_job(cluster, built_program, work, scenarios):
+    copy_job_program(built_program, work, "raw_library")
+    done, _ = run_job(cluster, work, [scenarios, "overflow_while_locking_briefly"])
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+    done, report = run_job(cluster, work, [scenarios, "overflow_while_locking_for_long"])
+    assert done.returncode == 125 and "locked or pinned" in report["error"]
