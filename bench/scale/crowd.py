@@ -1,5 +1,6 @@
 """Half of many nodes fetch pages at a steady rate. Then a twentieth of the nodes die at once."""
 
+import os
 import subprocess
 import time
 from argparse import Namespace
@@ -7,10 +8,11 @@ from array import array
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import mean, median, quantiles
+from typing import Any
 
 from harness import proc
 from harness.cache import BUILD
-from harness.cluster import daemons, local_cluster
+from harness.cluster import local_cluster
 from pagelend.cluster import Cluster, wait_for
 
 FILE_MIB = 80
@@ -43,20 +45,33 @@ def stop(readers: list[Reader]) -> None:
         reader.process.wait()
 
 
-def totals(cluster: Cluster) -> dict[str, int]:
-    nodes = [node["owner"] for node in cluster.nodes() if node["up"]]
-    return {name: sum(node[name] for node in nodes) for name in nodes[0]}
+def statuses(cluster: Cluster, alive: range) -> list[dict[str, Any]]:
+    """On a machine with no core left, not every node answers every time."""
+    answers: dict[int, dict[str, Any]] = {}
+
+    def all_answered() -> bool:
+        answers.update({node["id"]: node for node in cluster.nodes() if node["up"]} | answers)
+        return all(node in answers for node in alive)
+
+    wait_for(all_answered, "every node's status", 60)
+    return [answers[node] for node in alive]
 
 
-def phase(cluster: Cluster, readers: list[Reader], seconds: int, name: str) -> list[int]:
+def totals(nodes: list[dict[str, Any]]) -> dict[str, int]:
+    return {name: sum(node["owner"][name] for node in nodes) for name in nodes[0]["owner"]}
+
+
+def phase(
+    cluster: Cluster, alive: range, readers: list[Reader], seconds: int, name: str
+) -> list[int]:
     """Prints its figures, and returns all readers' reads in each of its seconds."""
-    pids: list[int] = sum(daemons(cluster), [])
+    pids = [pid for node in statuses(cluster, alive) for pid in proc.family(node["pid"])]
     jobs = [pid for reader in readers for pid in proc.family(reader.process.pid)]
-    starts = [len(reader.seconds()) for reader in readers]
-    before, began = totals(cluster), time.monotonic()
+    starts = [reader.log.read_bytes().count(b"\n") for reader in readers]
+    before, began = totals(statuses(cluster, alive)), time.monotonic()
     cpu_s, jobs_s = proc.cpu_s(pids), proc.cpu_s(jobs)
     time.sleep(seconds + 1)
-    after, took = totals(cluster), time.monotonic() - began
+    after, took = totals(statuses(cluster, alive)), time.monotonic() - began
     cpu_s, jobs_s = proc.cpu_s(pids) - cpu_s, proc.cpu_s(jobs) - jobs_s
     done = {name: after[name] - before[name] for name in after}
     fetches = done["fetched_remote"]
@@ -77,25 +92,29 @@ def phase(cluster: Cluster, readers: list[Reader], seconds: int, name: str) -> l
 
 
 def run(options: Namespace, nodes: int) -> list[int]:
-    began = time.monotonic()
+    began, priority = time.monotonic(), os.getpriority(os.PRIO_PROCESS, 0)
     with local_cluster(options.pagelend, nodes) as cluster:
         print(f"{nodes} nodes, up in {time.monotonic() - began:.1f} s", flush=True)
         file = cluster.dir.parent / "offsets"
         file.write_bytes(array("Q", range(0, FILE_MIB << 20, 8)).tobytes())
         readers = [start_reader(cluster, node, file, options.rate) for node in range(0, nodes, 2)]
+        if os.geteuid() == 0:  # Or it would wait for a core among the hundreds that it measures.
+            os.setpriority(os.PRIO_PROCESS, 0, -20)
         wait_for(lambda: all(each.log.stat().st_size for each in readers), "the jobs", 300)
         time.sleep(SETTLE_S)
-        reads = phase(cluster, readers, options.seconds, "steady")
+        reads = phase(cluster, range(nodes), readers, options.seconds, "steady")
         reads = [count // len(readers) for count in reads]
         rack = range(max(nodes // 20, 2) if options.after else 0)
         survivors = readers[len(rack[::2]) :]
         if rack:
             cluster.kill(*rack)
-            after = phase(cluster, survivors, options.after, f"after {len(rack)} deaths")
+            alive = range(len(rack), nodes)
+            after = phase(cluster, alive, survivors, options.after, f"after {len(rack)} deaths")
             after = [count // len(survivors) for count in after]
             print(f"  survivors keep {mean(after) / mean(reads):.1%} of their reads", flush=True)
             reads += after
         stop(readers)
+        os.setpriority(os.PRIO_PROCESS, 0, priority)
         if any(reader.process.returncode != 0 for reader in survivors):
             raise RuntimeError("a job on a live node failed")
     return reads
