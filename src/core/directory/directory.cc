@@ -13,13 +13,13 @@ Directory::Directory(Borrowing& borrowing, Lender& lender, const std::vector<Pee
 
 std::unique_ptr<PageSet> Directory::open(const SetId& set, std::unique_ptr<PageCipher> cipher,
                                          std::unique_ptr<SharedContent> content, std::string name) {
-  std::erase_if(shares_, [](const auto& each) { return each.second.expired(); });
-  std::shared_ptr<Share> share = shares_[set].lock();
+  const auto finished = [this, set] { shares_.erase(set); };
+  std::unique_ptr<Share>& share = shares_[set];
   if (!share) {
-    share = std::make_shared<Share>(node_, holdings_, set, std::move(cipher), std::move(name));
-    shares_[set] = share;
+    share = std::make_unique<Share>(node_, holdings_, set, std::move(cipher), std::move(name),
+                                    finished);
   }
-  return std::make_unique<SharedSet>(node_, readers_, ++last_reader_, set, std::move(share),
+  return std::make_unique<SharedSet>(node_, readers_, ++last_reader_, set, share->open(),
                                      std::move(content));
 }
 
@@ -27,9 +27,7 @@ SharedSetReports Directory::report() const {
   SharedSetReports reports;
   home_.report(reports);
   holdings_.report(reports);
-  for (const auto& [set, weak] : shares_) {
-    if (const std::shared_ptr<Share> share = weak.lock()) share->report(reports[set]);
-  }
+  for (const auto& [set, share] : shares_) share->report(reports[set]);
   return reports;
 }
 

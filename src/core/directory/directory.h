@@ -26,7 +26,7 @@ class Directory {
   Surroundings node_;
   Home home_;
   Holdings holdings_;
-  std::map<SetId, std::weak_ptr<Share>> shares_;
+  std::map<SetId, std::unique_ptr<Share>> shares_;
   SharedSet::Readers readers_;
   uint32_t last_reader_ = 0;
 };

@@ -4,12 +4,17 @@ namespace pagelend {
 namespace {
 
 constexpr uint32_t kEpochsToUnused = 4;
+constexpr Duration kToAnnounce = 20us;
+constexpr Duration kToTouchRun = 2us;
+constexpr Duration kToDropRun = 50us;
 
 }  // namespace
 
 Holdings::Holdings(Surroundings& node, Lender& lender)
     : node_(node),
       pages_(lender.pages()),
+      tending_(node.context().timers),
+      drops_(node.context().timers),
       announce_(node.context().timers,
                 [this] {
                   for (const ShardId& id : std::exchange(changed_, {})) announce(id);
@@ -61,7 +66,7 @@ void Holdings::stored(const HostedPages::Key& key) {
     return;
   }
   add(key.set, run);
-  if (Keeper* found = keeper(key.set)) found->hosted();
+  if (Keeper* found = keeper(key.set)) found->hosted(run);
 }
 
 void Holdings::served(const HostedPages::Key& key) {
@@ -151,17 +156,18 @@ void Holdings::announce(const ShardId& id) {
 }
 
 void Holdings::end_epoch() {
+  const bool dropping = !drops_.empty();
   for (const auto& [set, run] : std::exchange(overdue_, std::exchange(arriving_, {}))) {
     erase_hosted(set, run);
   }
   for (auto& [set, held] : sets_) {
     held.load.before = std::exchange(held.load.now, 0);
     held.idle_epochs = held.load.before == 0 ? held.idle_epochs + 1 : 0;
-    if (held.idle_epochs >= kEpochsToUnused && node_.borrowing.placement.scarce())
+    if (held.idle_epochs >= kEpochsToUnused && !dropping && node_.borrowing.placement.scarce())
       make_way(set, held);
     for (auto& [number, shard] : held.shards) {
-      for (auto& [run, served] : shard.runs) end_epoch(set, run, served);
-      changed({set, number});
+      tending_.add(kToAnnounce + std::ssize(shard.runs) * kToTouchRun,
+                   [this, id = ShardId{set, number}] { end_epoch(id); });
     }
   }
   if (!sets_.empty() || !overdue_.empty()) epoch_.start_in(node_.epoch);
@@ -176,14 +182,21 @@ void Holdings::make_way(const SetId& set, const HeldSet& held) {
     for (const auto& [run, served] : shard.runs) runs.push_back(run);
   }
   std::ranges::sort(runs);
-  for (const Run run : std::span(runs).last((runs.size() + 3) / 4)) drop(set, run);
+  for (const Run run : std::span(runs).last((runs.size() + 3) / 4)) {
+    drops_.add(kToDropRun, [this, set, run] { drop(set, run); });
+  }
 }
 
 // A run goes with its oldest page, so the use of one page counts for them all.
-void Holdings::end_epoch(const SetId& set, Run run, Served& served) {
-  served.before = std::exchange(served.now, 0);
-  if (served.before == 0) return;
-  for (PageIndex page = 0; page < kRunPages; ++page) pages_.get({set, run * kRunPages + page});
+void Holdings::end_epoch(const ShardId& id) {
+  HeldShard* shard = find(id);
+  if (shard == nullptr) return;
+  for (auto& [run, served] : shard->runs) {
+    served.before = std::exchange(served.now, 0);
+    if (served.before == 0) continue;
+    for (PageIndex page = 0; page < kRunPages; ++page) pages_.get({id.set, run * kRunPages + page});
+  }
+  changed(id);
 }
 
 void Holdings::report(SharedSetReports& reports) const {

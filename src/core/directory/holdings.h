@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/directory/chores.h"
 #include "core/directory/messages.h"
 #include "core/directory/surroundings.h"
 #include "core/lender/lender.h"
@@ -15,8 +16,8 @@ class Holdings {
   class Keeper {
    public:
     virtual ~Keeper() = default;
-    /// The lender now has another run of the set. This must not change the lender's pages.
-    virtual void hosted() = 0;
+    /// The lender now has this run of the set. This must not change the lender's pages.
+    virtual void hosted(Run run) = 0;
     /// The run is still served, but is about to be dropped.
     virtual void retire(Run run) = 0;
     virtual void drop(Run run) = 0;
@@ -68,7 +69,7 @@ class Holdings {
   void drop_retired();
   void make_way(const SetId& set, const HeldSet& held);
   void end_epoch();
-  void end_epoch(const SetId& set, Run run, Served& served);
+  void end_epoch(const ShardId& id);
 
   Surroundings& node_;
   HostedPages& pages_;
@@ -79,6 +80,8 @@ class Holdings {
   std::set<RunName> overdue_;
   std::deque<std::pair<Time, RunName>> retired_;
   std::set<ShardId> changed_;
+  Chores tending_;
+  Chores drops_;
   Timer announce_;
   Timer drop_retired_;
   Timer epoch_;

@@ -1,8 +1,16 @@
 #include "core/directory/home.h"
 
 namespace pagelend {
+namespace {
 
-Home::Home(Surroundings& node) : node_(node), sweep_(node.context().timers, [this] { sweep(); }) {
+constexpr Duration kToBalance = 100us;
+
+}  // namespace
+
+Home::Home(Surroundings& node)
+    : node_(node),
+      balances_(node.context().timers),
+      sweep_(node.context().timers, [this] { sweep(); }) {
   Router& router = node.context().router;
   router.on<Announce>([this](const Peer& from, Announce& announce, Bytes) {
     if (announce.runs.size() > Layout::kMaxShardRuns) return;
@@ -35,7 +43,7 @@ bool Home::is_first_home(const ShardId& id) const {
 }
 
 void Home::sweep() {
-  balancing_ = !balancing_;
+  balancing_ = !balancing_ && balances_.empty();
   for (auto each = shards_.begin(); each != shards_.end();) {
     auto& [id, entries] = *each;
     if (!entries.expire(node_.now())) {
@@ -43,14 +51,20 @@ void Home::sweep() {
       continue;
     }
     if (balancing_ && is_first_home(id)) {
-      for (const auto& [run, holder] : entries.balance(node_.now())) {
-        node_.context().router.send(holder, RetireRun{id.set, run});
-        node_.counters.surplus_dropped += Layout(id.set).pages_in(run);
-      }
+      balances_.add(kToBalance, [this, id = id] { balance(id); });
     }
     ++each;
   }
   if (!shards_.empty()) sweep_.start_in(node_.epoch / 2);
+}
+
+void Home::balance(const ShardId& id) {
+  const auto found = shards_.find(id);
+  if (found == shards_.end()) return;
+  for (const auto& [run, holder] : found->second.balance(node_.now())) {
+    node_.context().router.send(holder, RetireRun{id.set, run});
+    node_.counters.surplus_dropped += Layout(id.set).pages_in(run);
+  }
 }
 
 void Home::report(SharedSetReports& reports) const {

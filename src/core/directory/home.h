@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/directory/chores.h"
 #include "core/directory/shard.h"
 #include "core/directory/surroundings.h"
 
@@ -18,11 +19,13 @@ class Home {
   Shard* shard(const ShardId& id);
   bool is_first_home(const ShardId& id) const;
   void sweep();
+  void balance(const ShardId& id);
 
   Surroundings& node_;
   std::map<ShardId, Shard> shards_;
   /// Sweeps come twice an epoch, and every other one balances.
   bool balancing_ = false;
+  Chores balances_;
   Timer sweep_;
 };
 

@@ -183,12 +183,17 @@ std::vector<Entries::Copy> Shard::balance(Time now) {
 void Shard::report(SharedSetReport& report, bool first_home) const {
   for (const auto& [peer, holder] : holders_) report.named.insert(peer);
   if (!first_home) return;
-  for (const auto& [run, copies] : by_run()) {
-    const size_t pages = Layout(id_.set).pages_in(run);
-    const size_t useful = std::min(copies.holders.size(), wanted(run));
-    report.in_memory += pages;
-    report.popular_copies += pages * (useful - 1);
-    report.surplus_copies += pages * (copies.holders.size() - useful);
+  std::vector<Run> runs;
+  for (const auto& [peer, holder] : holders_) {
+    for (const Announce::Held held : holder.announce.runs) runs.push_back(held.run);
+  }
+  std::ranges::sort(runs);
+  size_t copy = 0;
+  for (size_t i = 0; i < runs.size(); ++i) {
+    copy = i > 0 && runs[i] == runs[i - 1] ? copy + 1 : 0;
+    (copy == 0                ? report.in_memory
+     : copy < wanted(runs[i]) ? report.popular_copies
+                              : report.surplus_copies) += Layout(id_.set).pages_in(runs[i]);
   }
 }
 

@@ -9,11 +9,15 @@ constexpr uint32_t kReadersToKeep = 4;
 /// All shares together take at most this part of a node's memory.
 constexpr size_t kMemoryParts = 8;
 constexpr Duration kPauseAfterRefusal = 200ms;
+constexpr Duration kToAdoptRun = 300us;
+/// Runs that are dropped or handed over at once, and the pause before the next.
+constexpr size_t kRunsInTurn = 4;
+constexpr Duration kBetweenTurns = 200us;
 
 }  // namespace
 
 Share::Share(Surroundings& node, Holdings& holdings, const SetId& set,
-             std::unique_ptr<PageCipher> cipher, std::string name)
+             std::unique_ptr<PageCipher> cipher, std::string name, std::function<void()> finished)
     : node_(node),
       holdings_(holdings),
       layout_(set),
@@ -22,28 +26,54 @@ Share::Share(Surroundings& node, Holdings& holdings, const SetId& set,
       pushes_(
           node.borrowing, set, *cipher_,
           [this](Run run, auto frames, bool placed) { pushed(run, std::move(frames), placed); }),
-      adopt_(node.context().timers, [this] { adopt_hosted(); }),
+      finished_(std::move(finished)),
+      adoptions_(node.context().timers),
+      leave_(node.context().timers, [this] { leave(); }),
       review_(node.context().timers, [this] { review(); }) {
   holdings_.set_keeper(set, this);
-  adopt_.soon();
   review_.start_in(node.epoch);
 }
 
 Share::~Share() {
   holdings_.set_keeper(layout_.set(), nullptr);
   node_.kept_runs -= kept_.size() + retired_.size();
-  const Memory& memory = node_.borrowing.memory;
-  for (auto& [run, frames] : kept_) {
-    for (PageIndex index = run * kRunPages; Frame & frame : frames) {
-      const Bytes page = encrypted(index);
-      frame = {};
-      if (memory.room_to_host() == 0 || memory.awaited() > 0) {
-        holdings_.drop(layout_.set(), run);
-        break;
-      }
-      holdings_.hosted_pages().put({layout_.set(), index++}, page, 0);
+}
+
+std::shared_ptr<Share> Share::open() {
+  if (openings_++ == 0) {
+    leave_.cancel();
+    const size_t most = node_.borrowing.memory.limit() / kMemoryParts / kRunPages;
+    for (const RunMask each : holdings_.hosted_pages().runs(layout_.set(), most)) hosted(each.run);
+  }
+  return {this, [](Share* share) {
+            if (--share->openings_ == 0) share->leave();
+          }};
+}
+
+void Share::leave() {
+  for (size_t left = kRunsInTurn; left > 0; --left) {
+    if (!retired_.empty()) {
+      drop(retired_.begin()->first);
+    } else if (!kept_.empty()) {
+      hand_over(kept_.begin()->first);
+    } else {
+      return std::exchange(finished_, nullptr)();
     }
   }
+  leave_.start_in(kBetweenTurns);
+}
+
+void Share::hand_over(Run run) {
+  const Memory& memory = node_.borrowing.memory;
+  for (PageIndex index = run * kRunPages; Frame & frame : kept_.at(run)) {
+    const Bytes page = encrypted(index);
+    frame = {};
+    if (memory.room_to_host() == 0 || memory.awaited() > 0) {
+      return holdings_.drop(layout_.set(), run);
+    }
+    holdings_.hosted_pages().put({layout_.set(), index++}, page, 0);
+  }
+  drop(run);
 }
 
 Frame Share::held(PageIndex index) const {
@@ -114,15 +144,20 @@ void Share::pushed(Run run, std::vector<Frame> frames, bool placed) {
 
 // The job that opened the set is about to need the node's memory. Hosted runs would be dropped for
 // it, and then read again.
-void Share::adopt_hosted() {
+void Share::hosted(Run run) {
+  adoptions_.add(kToAdoptRun, [this, run] { adopt_hosted(run); });
+}
+
+void Share::adopt_hosted(Run run) {
   const SetId& set = layout_.set();
-  for (const RunMask hosted : holdings_.hosted_pages().runs(set, layout_.runs())) {
-    if (!holdings_.holds(set, hosted.run)) continue;
-    if (kept_.contains(hosted.run)) {
-      if (hosted.pages == layout_.mask_of(hosted.run)) holdings_.erase_hosted(set, hosted.run);
-    } else if (memory_allows(1) && !adopt(hosted.run)) {
-      holdings_.drop(set, hosted.run);
-    }
+  if (openings_ == 0 || !holdings_.holds(set, run) ||
+      holdings_.hosted_pages().mask(set, run) != layout_.mask_of(run)) {
+    return;
+  }
+  if (kept_.contains(run)) {
+    holdings_.erase_hosted(set, run);
+  } else if (memory_allows(1) && !adopt(run)) {
+    holdings_.drop(set, run);
   }
 }
 
@@ -150,9 +185,11 @@ bool Share::adopt(Run run) {
 void Share::review() {
   review_.start_in(node_.epoch / 2);
   const Memory& memory = node_.borrowing.memory;
-  if (memory.room() > memory.limit() / kMemoryParts) return;
+  if (openings_ == 0 || memory.room() > memory.limit() / kMemoryParts) return;
   move_to_lenders();
-  while (!moving_ && readers_ < kReadersToKeep - 1 && !kept_.empty()) {
+  for (size_t left = kRunsInTurn; !moving_ && readers_ < kReadersToKeep - 1 && !kept_.empty();
+       --left) {
+    if (left == 0) return review_.start_in(kBetweenTurns);
     holdings_.drop(layout_.set(), kept_.begin()->first);
   }
 }
@@ -169,7 +206,7 @@ void Share::move_to_lenders() {
 
 void Share::report(SharedSetReport& report) const {
   report.name = name_;
-  report.readers = 1;
+  report.readers = openings_ > 0 ? 1 : 0;
   for (const auto& [run, frames] : kept_) report.kept += frames.size();
 }
 

@@ -12,11 +12,14 @@ namespace pagelend {
 class Share : Holdings::Keeper {
  public:
   Share(Surroundings& node, Holdings& holdings, const SetId& set,
-        std::unique_ptr<PageCipher> cipher, std::string name);
+        std::unique_ptr<PageCipher> cipher, std::string name, std::function<void()> finished);
   Share(const Share&) = delete;
   Share& operator=(const Share&) = delete;
-  /// The node has memory to spare again, so what it kept becomes hosted pages.
   ~Share() override;
+
+  /// When the last of these has gone, the node has memory to spare again, so what it kept becomes
+  /// hosted pages. Then `finished` is called, which destroys the share.
+  std::shared_ptr<Share> open();
 
   PageCipher& cipher() { return *cipher_; }
   /// The page, if it is kept here or on its way to a lender.
@@ -35,7 +38,7 @@ class Share : Holdings::Keeper {
   void report(SharedSetReport& report) const;
 
  private:
-  void hosted() override { adopt_.soon(); }
+  void hosted(Run run) override;
   void retire(Run run) override;
   void drop(Run run) override;
   Bytes encrypted(PageIndex index) override;
@@ -46,8 +49,10 @@ class Share : Holdings::Keeper {
   bool may_keep(size_t runs) const;
   void keep(Run run, std::vector<Frame> frames);
   void pushed(Run run, std::vector<Frame> frames, bool placed);
-  void adopt_hosted();
+  void adopt_hosted(Run run);
   bool adopt(Run run);
+  void leave();
+  void hand_over(Run run);
   void review();
   void move_to_lenders();
 
@@ -63,7 +68,10 @@ class Share : Holdings::Keeper {
   std::optional<Run> moving_;
   uint32_t readers_ = 1;
   Time no_place_until_{};
-  Timer adopt_;
+  size_t openings_ = 0;
+  std::function<void()> finished_;
+  Chores adoptions_;
+  Timer leave_;
   Timer review_;
 };
 

@@ -50,11 +50,34 @@ TEST_F(ColdStart, WithNoIdleMemoryReadersServeEachOtherAndLeaveTheirSharesBehind
     EXPECT_LE(node->cache.memory.own(), kMemoryPages / 8);
     node->cache.memory.cap_hosted(kMemoryPages);
     node->stop();
-    EXPECT_EQ(node->cache.memory.own(), 0);
   }
+  world.run_for(5ms);
+  EXPECT_EQ(sum([](const Node& node) { return node.cache.memory.own(); }), 0);
   world.run_for(4 * kEpoch);
   EXPECT_EQ(reported(&SharedSetReport::hosted), kSetPages);
   read_on(1);
+  EXPECT_EQ(disk_part(1s), 0);
+}
+
+TEST_F(ColdStart, AShareChangesHandsAFewRunsAtATime) {
+  start(1, 2);
+  read_on(1);
+  world.run_for(4 * kEpoch);
+  const auto kept = [this] { return reported(&SharedSetReport::kept); };
+  const auto largest_step = [&](uint64_t from, uint64_t to) {
+    int64_t largest = 0;
+    for (int step = 0; step < 100; ++step, world.run_for(100us)) {
+      largest =
+          std::max(largest, std::abs(static_cast<int64_t>(std::exchange(from, kept()) - kept())));
+    }
+    EXPECT_EQ(from, to);
+    return largest;
+  };
+  nodes[1]->open();
+  EXPECT_LE(largest_step(0, kMemoryPages / 8), 4 * kRunPages);
+  nodes[1]->stop();
+  EXPECT_LE(largest_step(kMemoryPages / 8, 0), 4 * kRunPages);
+  EXPECT_EQ(held(), kSetPages);
   EXPECT_EQ(disk_part(1s), 0);
 }
 
