@@ -24,6 +24,8 @@ ON_REQUEST = {
     "kernel": kernel.paging,
     "sharing": programs.sharing,
     "commands": commands.every_command,
+    "volume-loads": volumes.loads,
+    "volume-extremes": volumes.cold_and_wide,
 }
 ROWS = QUICK | ON_REQUEST
 

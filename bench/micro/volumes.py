@@ -81,3 +81,24 @@ def loads(options: Namespace) -> Figures:
                 rate,
             )
             fio(uri, "--rw=read", "--bs=1M", *blocks)
+
+
+def cold_and_wide(options: Namespace) -> Figures:
+    """Volumes that are in no memory, and one whose map is larger than a commit."""
+    checked = ["--verify=crc32c", "--verify_interval=4k", "--verify_state_save=0"]
+    with local_cluster(options.pagelend, 1) as cluster:
+        uri = cluster.create_volume(0, "cold", f"{LARGER_MIB}M")
+        whole = [f"--size={LARGER_MIB}M", "--iodepth=1", *checked]
+        fio(uri, "--rw=write", "--bs=1M", *whole, "--do_verify=0")
+        read = fio(uri, "--rw=read", "--bs=1M", *whole)["read"]
+        yield "no lender, 1 MiB reads, MB/s", read["bw_bytes"] / 1e6
+        timed = f"--runtime={options.seconds:.0f}"
+        write = fio(uri, "--rw=write", "--bs=4k", *whole, "--do_verify=0", timed)["write"]
+        yield "no lender, 4 KiB writes in order, a second", write["iops"]
+        fio(uri, "--rw=read", "--bs=1M", *whole)
+    for memory in ("64M", "1G"):
+        with local_cluster(options.pagelend, 9, memory=memory) as cluster:
+            uri = cluster.create_volume(0, "wide", "8G")
+            wide = ["--size=8G", "--number_ios=30000", "--io_size=120000k", "--bs=4k", *checked]
+            write = fio(uri, "--rw=randwrite", *wide)["write"]
+            yield f"8 GiB on a node of {memory}, 4 KiB writes, a second", write["iops"]
