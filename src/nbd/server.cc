@@ -5,6 +5,7 @@ namespace {
 
 /// After this many pages or requests of one client, the loop serves the others.
 constexpr size_t kMaxStepsInTurn = 96;
+constexpr size_t kLongStep = 32;
 
 }  // namespace
 
@@ -41,12 +42,13 @@ class Server::Connection {
   void work() {
     size_t steps = 0;
     for (bool sent = true; sent && steps < kMaxStepsInTurn;) {
-      while (steps < kMaxStepsInTurn && step()) ++steps;
+      while (steps < kMaxStepsInTurn && step())
+        steps += session_ && session_->took_long() ? kLongStep : 1;
       const size_t queued = stream_.queued_pieces();
       stream_.transmit();
       sent = stream_.queued_pieces() < queued;
     }
-    steps == kMaxStepsInTurn ? work_.start_in(1ns) : work_.cancel();
+    steps >= kMaxStepsInTurn ? work_.start_in(1ns) : work_.cancel();
     const bool ended = session_ ? session_->ended() : handshake_.ended() || stream_.exhausted();
     if (ended && stream_.queued_pieces() == 0) {
       server_.connections_.remove_if([this](const Connection& each) { return &each == this; });

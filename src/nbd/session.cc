@@ -7,6 +7,8 @@ namespace {
 
 constexpr size_t kMaxQueuedPieces = 512;
 constexpr uint64_t kMaxReadAheadBytes = uint64_t{3} << 20U;
+/// Shorter writes that cover pages in part need so many of them that all are read ahead.
+constexpr uint32_t kShortWriteBytes = 128U << 10U;
 /// Erased in one step, during which the loop serves nobody else.
 constexpr uint64_t kEraseBytes = uint64_t{1} << 20U;
 
@@ -25,6 +27,7 @@ Session::Session(Stream& stream, Terms terms, Window& window, std::function<void
     : stream_(stream), terms_(std::move(terms)), window_(window), wake_(std::move(wake)) {}
 
 bool Session::step() {
+  took_long_ = false;
   const bool window = has_window();
   if (state_ == State::draining) return drain();
   if (state_ != State::serving || waiting_ || !window) return false;
@@ -62,7 +65,13 @@ bool Session::take_request() {
   const auto request = requests_.insert(requests_.end(), std::move(*parsed));
   current_ = request;
   const bool valid = request->error == Error::none;
-  if (valid && request->command == Command::read) read_ahead(*request);
+  if (valid && request->command == Command::read) read_ahead(*request, reads_);
+  const bool partial = (request->offset | request->length) % kPageBytes != 0;
+  if (valid && request->command == Command::write && partial &&
+      request->length < kShortWriteBytes) {
+    read_ahead(*request, short_writes_);
+  }
+  took_long_ = request->command == Command::block_status;
   if (request->length == 0 || request->command == Command::block_status) {
     advance(request, request->length);
   }
@@ -106,16 +115,16 @@ bool Session::read_part(Place request) {
 }
 
 // The window grows with the run, so reads at random places fetch nothing extra.
-void Session::read_ahead(const Request& request) {
-  if (request.offset != std::exchange(run_end_, request.end())) {
-    run_start_ = request.offset;
-    ahead_until_ = 0;
+void Session::read_ahead(const Request& request, Streak& streak) {
+  if (request.offset != std::exchange(streak.end, request.end())) {
+    streak.start = request.offset;
+    streak.ahead_until = 0;
   }
-  const uint64_t window = std::min(request.offset - run_start_, kMaxReadAheadBytes);
-  if (window == 0 || ahead_until_ > request.end() + window * 2 / 3) return;
-  const uint64_t from = std::max(ahead_until_, request.end());
-  ahead_until_ = std::min(request.end() + window, terms_.volume->log().size_bytes());
-  terms_.volume->read_ahead(page_after(from), page_after(ahead_until_));
+  const uint64_t window = std::min(request.offset - streak.start, kMaxReadAheadBytes);
+  if (window == 0 || streak.ahead_until > request.end() + window * 2 / 3) return;
+  const uint64_t from = std::max(streak.ahead_until, request.end());
+  streak.ahead_until = std::min(request.end() + window, terms_.volume->log().size_bytes());
+  terms_.volume->read_ahead(page_after(from), page_after(streak.ahead_until));
 }
 
 void Session::send_chunks(Place request) {
@@ -158,7 +167,7 @@ bool Session::erase_part(Place request) {
     zero_already ? advance(request, bytes) : write_page(request, bytes, {});
     return true;
   }
-  waiting_ = true;
+  waiting_ = took_long_ = true;
   terms_.volume->erase(page_at(from), page_after(from + bytes),
                        lifetime_.guard([this, request, bytes](std::error_code error) {
                          waiting_ = false;

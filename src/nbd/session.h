@@ -28,6 +28,8 @@ class Session {
 
   /// Begins one request, or one more part of it. False if it has to wait.
   bool step();
+  /// Whether the last step went through a long range of pages.
+  bool took_long() const { return took_long_; }
   /// The connection must be closed, once its output is sent.
   bool ended() const { return state_ == State::ended; }
   const volume::Volume& volume() const { return *terms_.volume; }
@@ -35,12 +37,18 @@ class Session {
  private:
   enum class State : uint8_t { serving, draining, saving, ended };
   using Place = std::list<Request>::iterator;
+  /// The run of consecutive requests that ended last, and how far it has been read ahead.
+  struct Streak {
+    uint64_t start = 0;
+    uint64_t end = 0;
+    uint64_t ahead_until = 0;
+  };
 
   bool take_request();
   bool drain();
   bool has_window();
   bool read_part(Place request);
-  void read_ahead(const Request& request);
+  void read_ahead(const Request& request, Streak& streak);
   void send_chunks(Place request);
   bool write_part(Place request);
   bool erase_part(Place request);
@@ -61,13 +69,12 @@ class Session {
   bool waiting_ = false;
   /// A simple reply is being sent piece by piece, so no other may come between.
   bool exclusive_ = false;
+  bool took_long_ = false;
   size_t held_ = 0;
   /// Its part of the window, which includes the stream's pages.
   size_t counted_ = 0;
-  /// The run of consecutive reads that ended last, and how far it has been read ahead.
-  uint64_t run_start_ = 0;
-  uint64_t run_end_ = 0;
-  uint64_t ahead_until_ = 0;
+  Streak reads_;
+  Streak short_writes_;
   Lifetime lifetime_;
 };
 

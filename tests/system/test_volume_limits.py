@@ -71,3 +71,18 @@ def test_tables_count_as_the_nodes_memory_until_the_volume_is_deleted(start_clus
     assert peak_bytes(cluster.nodes()[0]["pid"]) < (64 + 16) * MIB
     cluster.call("volume", "delete", *cluster.target(0), "wide")
     wait_for(lambda: cluster.nodes()[0]["own_bytes"] == 0, "the volume's memory")
+
+
+def test_short_writes_in_order_do_not_wait_for_the_disk_page_by_page(start_cluster):
+    cluster = start_cluster(1, memory="16M", disk="nvme")
+    uri = cluster.create_volume(0, "v", "8M")
+    model = bytearray(random.Random(2).randbytes(8 * MIB))
+    with connect(uri) as client:
+        client.pwrite(model, 0, nbd.CMD_FLAG_FUA)
+    restart(cluster)
+    with connect(uri) as client:
+        for at in range(100, 6_000_000, 3000):
+            model[at : at + 3000] = at.to_bytes(4, "big") * 750
+            client.pwrite(model[at : at + 3000], at)
+        assert cluster.nodes()[0]["disk"]["reads"] < 100
+        assert client.pread(8 * MIB, 0) == model

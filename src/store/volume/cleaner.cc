@@ -10,7 +10,6 @@ namespace {
 // In segments beyond twice the live data. The rest of the allowance is for those that have retired.
 constexpr ptrdiff_t kCleanFrom = 16;
 constexpr ptrdiff_t kHoldWritesFrom = 24;
-constexpr ptrdiff_t kAllowanceSegments = Cleaner::kAllowanceBytes / kPageBytes / Segments::kSlots;
 constexpr size_t kMaxSegmentsAtOnce = 2;
 
 }  // namespace

@@ -12,6 +12,7 @@ namespace pagelend::volume {
 class Cleaner {
  public:
   static constexpr uint64_t kAllowanceBytes = uint64_t{64} << 20U;
+  static constexpr ptrdiff_t kAllowanceSegments = kAllowanceBytes / kPageBytes / Segments::kSlots;
 
   /// Writes what a slot holds somewhere else. Without a frame, that works only for a node of the
   /// map and for a resident page, and the result says whether it did.

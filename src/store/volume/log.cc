@@ -9,10 +9,18 @@ namespace {
 
 /// What nobody flushes is saved after this long.
 constexpr Duration kMaxUnsaved = 1s;
-/// Retired segments that start a commit, and that make writes wait for one.
+/// Retired segments that are worth a commit. It starts once the file is within so many segments of
+/// its limit, and at the limit writes wait for it.
 constexpr size_t kCommitFromRetired = 12;
-constexpr size_t kMaxRetired = 18;
+constexpr ptrdiff_t kCommitFromRoom = 16;
+/// The part of a commit's time for which the next waits for those who have just been answered.
+constexpr int kGatheringPart = 16;
 constexpr Slot kAnnouncedInTurn = 16384;
+
+/// Changed nodes that start a commit. The more wait, the more writes share each.
+size_t most_changed_nodes(const Memory& memory) {
+  return std::clamp<size_t>(memory.limit() / 64, batch_pages(memory), 1024);
+}
 
 void answer_all(const auto& waiters, std::error_code error) {
   for (const DiskDone& done : waiters) done(error);
@@ -166,14 +174,21 @@ void Log::account() {
 // Each volume may have a run of pages whatever the others do, so its own writes are what wakes it.
 bool Log::has_buffer_room() const {
   return unwritten_pages_ < kRunPages ||
-         resources_.unwritten_pages < size_t{4} * batch_pages(resources_.memory);
+         resources_.unwritten_pages <
+             size_t{3} * batch_pages(resources_.memory) + most_changed_nodes(resources_.memory);
+}
+
+// The last few segments of the allowance are for the roots, and for what has been admitted.
+ptrdiff_t Log::room_in_file() const {
+  return Cleaner::kAllowanceSegments - 6 - image_->segments.excess() -
+         static_cast<ptrdiff_t>(image_->segments.retired() + freed_by_commit_.size());
 }
 
 bool Log::admits() const {
   const size_t retired = image_->segments.retired();
   const bool freeing = retired > 0 || !freed_by_commit_.empty() || cleaner_.has_work();
-  return has_buffer_room() && !writer_.behind() && !cleaner_.is_behind() && retired < kMaxRetired &&
-         !(freeing && disk_is_tight());
+  return has_buffer_room() && !writer_.behind() && !cleaner_.is_behind() &&
+         (retired < kCommitFromRetired || room_in_file() > 0) && !(freeing && disk_is_tight());
 }
 
 void Log::admit(DiskDone done) {
@@ -218,12 +233,18 @@ void Log::advance() {
   const bool tight = disk_is_tight();
   if (!writer_.committing() && commit_due_ != kNever) {
     const bool nodes_crowd_out_pages =
-        charged_ >= batch_pages(resources_.memory) || (!has_buffer_room() && charged_ >= kRunPages);
-    if (!awaiting_next_commit_.empty() || commit_due_ <= resources_.timers.now() ||
-        image_->segments.retired() >= (tight ? 1 : kCommitFromRetired) || nodes_crowd_out_pages) {
+        charged_ >= most_changed_nodes(resources_.memory) ||
+        (!has_buffer_room() && charged_ >= std::max<size_t>(kRunPages, writer_.buffered()));
+    const size_t retired = image_->segments.retired();
+    const bool needs_room =
+        tight ? retired > 0 : retired >= kCommitFromRetired && room_in_file() < kCommitFromRoom;
+    const Time due =
+        awaiting_next_commit_.empty() ? commit_due_ : std::min(commit_due_, gather_until_);
+    if (due <= resources_.timers.now() || awaiting_next_commit_.size() >= flushers_ || needs_room ||
+        nodes_crowd_out_pages) {
       commit();
     } else {
-      advance_.no_later_than(commit_due_);
+      advance_.no_later_than(due);
     }
   }
   if (!writer_.behind() && has_buffer_room() && unannounced_ == 0) cleaner_.run(tight);
@@ -244,13 +265,18 @@ void Log::commit() {
   Frame root = resources_.memory.take_frame();
   encode_root(image_->root, root.bytes());
   commit_due_ = kNever;
+  commit_began_ = resources_.timers.now();
   freed_by_commit_ = image_->segments.take_retired();
   awaiting_this_commit_ = std::exchange(awaiting_next_commit_, {});
   writer_.commit(std::move(root));
   account();
 }
 
+// Without the wait, clients that flush after each write fall into two groups that take turns.
 void Log::committed() {
+  const Time now = resources_.timers.now();
+  flushers_ = std::max<size_t>(awaiting_this_commit_.size() + awaiting_next_commit_.size(), 1);
+  gather_until_ = now + (now - commit_began_) / kGatheringPart;
   if (std::exchange(failing_, false)) spdlog::info("volume {} is being saved again", name_);
   image_->segments.free(std::exchange(freed_by_commit_, {}));
   file_.set_urgent(!awaiting_next_commit_.empty());

@@ -86,6 +86,7 @@ class Log : Backing {
   bool is_writable() const { return read_only().empty() && !image_->stale_root; }
   bool has_buffer_room() const;
   bool disk_is_tight() const { return resources_.free_disk_bytes() < Resources::kReserveBytes; }
+  ptrdiff_t room_in_file() const;
   bool admits() const;
   void advance();
   void commit();
@@ -107,6 +108,10 @@ class Log : Backing {
   std::vector<Segments::Segment> freed_by_commit_;
   /// When the oldest change that no commit covers must get one.
   Time commit_due_ = kNever;
+  Time commit_began_{};
+  /// How many were flushing when the last commit ended, and how long the next waits for as many.
+  size_t flushers_ = 1;
+  Time gather_until_{};
   bool failing_ = false;
   /// The owner has yet to be told of the pages that were found in the slots before this.
   Slot unannounced_;

@@ -197,6 +197,27 @@ TEST_F(VolumeTest, RandomRewritesStayWithinMemoryAndSpace) {
   }
 }
 
+TEST_F(VolumeTest, ClientsThatFlushAfterEachWriteShareEveryCommit) {
+  std::list<Timer> clients;
+  size_t saved = 0;
+  for (PageIndex page = 0; page < 8; ++page) {
+    clients
+        .emplace_back(rig->timers,
+                      [&, page] {
+                        rig->volume->write(page, rig->memory.take_frame(), 0, kPageBytes,
+                                           [](std::error_code) {});
+                        rig->volume->flush([&, page](std::error_code error) {
+                          saved += !error;
+                          std::next(clients.begin(), page)->start_in(page * 100us);
+                        });
+                      })
+        .start_in(page * 100us);
+  }
+  rig->run_for(5s);
+  EXPECT_GT(saved, 7 * rig->disk.counters().syncs / 2);
+  rig->volume.reset();
+}
+
 TEST_F(VolumeTest, ErasingWaitsForNoCommit) {
   for (PageIndex page = 0; page < 10 * kFanout; ++page) ASSERT_FALSE(rig->write(page, 1));
   ASSERT_FALSE(rig->flush());
