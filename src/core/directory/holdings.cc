@@ -157,6 +157,7 @@ void Holdings::announce(const ShardId& id) {
 
 void Holdings::end_epoch() {
   const bool dropping = !drops_.empty();
+  const bool behind = !tending_.empty();
   for (const auto& [set, run] : std::exchange(overdue_, std::exchange(arriving_, {}))) {
     erase_hosted(set, run);
   }
@@ -165,6 +166,7 @@ void Holdings::end_epoch() {
     held.idle_epochs = held.load.before == 0 ? held.idle_epochs + 1 : 0;
     if (held.idle_epochs >= kEpochsToUnused && !dropping && node_.borrowing.placement.scarce())
       make_way(set, held);
+    if (behind) continue;
     for (auto& [number, shard] : held.shards) {
       tending_.add(kToAnnounce + std::ssize(shard.runs) * kToTouchRun,
                    [this, id = ShardId{set, number}] { end_epoch(id); });
