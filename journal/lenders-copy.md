@@ -35,3 +35,9 @@ Below that the owner releases it after the fetch, and once an epoch releases cop
 
 The gain was expected in throughput. It is 7% there, since a fault mostly waits for the round trip.
 It is the tail that halves: the pushes of one batch of evictions sit in front of the next fetch.
+
+## Finding the copies at full size
+
+The search looked at 65,536 pages an epoch, and its test had 100. A set of 90 GB would have taken 180
+epochs, against a promise of three. Scanning faster would scan all frames once an epoch. So a fetch that
+leaves a copy lists its run, and only listed runs are swept (89e0a3a).

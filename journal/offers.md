@@ -56,3 +56,53 @@ reads and `ambush` from 46,000 to 5,700. `moving 1.2` fell only from 102,000 to 
 have nowhere to go.
 
 Giving back a third of the pages was worse than none: the rest still lie all over the owner's disk.
+
+## Memory between two jobs
+
+With moving idleness, 25 to 33% of pushes were counted as given up within their epoch. Half of that
+was a fault of the count: a returned page's notice arrived after its next push, and was laid to that
+one (fixed in e4530ed). The true share was 9 to 15%, nearly all handed back from memory that one job
+had left and the next took within a second. Yet that memory is a fifth of all that is idle, and at 120%
+demand 20,000 pages were on disk while 30,000 frames were held back. The two targets pull apart.
+
+Means of seeds 1 to 4 on 100 nodes. Cells are thousands of reads, and pushes given up within their epoch.
+
+| Memory that a job has left, or may grow into | ambush 0.5 | moving 0.8 | moving 1.2 |
+|---|---|---|---|
+| Always offered, except during growth | 0.1; 14.5% | 0.9; 16% | 44; 20% |
+| Not offered for three epochs | 0.0; 0.5% | 11.6; 0.5% | 102; 0.6% |
+| **The second, but the first in a shortage** | 0.0; 0.5% | 0.8; 7.7% | 45; 18% |
+
+So 1% can be met at any demand, for more than twice the reads, which is worse than the original policy
+(95). A page that is handed back costs two messages, and one on disk 8 ms, so I chose the reads. Under
+1% of pushes are lost within their epoch either way. Between the two there is only a trade:
+
+| In a shortage, on the final code | moving 0.8 | moving 1.2 |
+|---|---|---|
+| **From an eighth of the pool** | 1.1; 7.0% | 39; 18% |
+| And duplicates are freed first | 0.8; 5.7% | 39; 18% |
+| That, and such a lender shows only 512 pages of its room | 1.6; 2.9% | 46; 15% |
+| Duplicates first, from a 16th | 3.6; 3.8% | 45; 16% |
+| Duplicates first, from a 32nd | 7.3; 2.5% | 68; 14% |
+
+The first version also opened nodes that were between two batches of evictions. On nodes of 256 pages,
+which I had not tuned on, 59% of pushes were then given up. A node that evicts now counts as growing.
+
+A closed lender takes the pages that are already on their way, if they fit. That cut refusals in
+`moving 0.8` from 2.3% to 0.4% with no more given up, and needs none of the notices that placement.md tried.
+
+## Short epochs in a shortage
+
+Such memory is free for half a second, and a plan finds it after a quarter. The original ends an epoch
+early when its weights are used up, and joining nodes already cut ours to a quarter.
+
+| Epochs are cut short | moving 1.2, seeds 1 to 4 | OLTP (exact LRU: 44) |
+|---|---|---|
+| Never | 51 | 59 |
+| While demand exceeds what is free, and some is | 45 | 48 |
+| While demand is over a 16th of the pool | 39 | 40 |
+| **The same, if memory is in flux or the first cutoff is due** | 39 | 46 |
+
+The third would keep a cluster that is simply full at four times the control messages, for nothing.
+OLTP's excess was never one of ages: its jobs load so fast that two epochs passed between the last free
+page and the first displaced one.

@@ -145,3 +145,46 @@ The first design is 32119d4; c79e8e3 removed these parts of it.
 Later, earned places that outlived a plan turned out to be granted twice, since the lender had counted
 them in its weight. Dropping them all ended the refusals but left 12% of idle memory empty and cost
 15% more reads, so sixteen are kept (8d24588).
+
+## Grants
+
+The frames above are now used (leftovers.md), and closings are softer (offers.md). That left two faults
+of shares. They follow the last epoch's demand, but where jobs come and go, last epoch's loader has
+finished and this epoch's has a thousandth of the room: its victims went to disk beside free memory.
+And shares of under a page, rounded at random, caused the refusals on small nodes.
+
+| Option, seed 1 | moving 1.2: reads; refused; overruns |
+|---|---|
+| Shares alone | 53; 1.7%; 127 |
+| Four fifths of the weight shared equally | 56; 1.9%; 565 |
+| A share of at least a tenth | 59; 4.6%; 2,918 |
+
+Larger shares only start more refills on the same memory. So a node without credit now asks, and the
+lender reserves room. Means of seeds 1 to 4, and of 1 and 2 for the herd of 1,000 nodes of 256 pages.
+These and the next section's losers were switches in a build that was not committed.
+
+| Option | moving 0.8 | moving 1.2 | Herd: refused; soon dropped |
+|---|---|---|---|
+| No grants | 2.6 | 49.2 | 0.25%; 0.9% |
+| Grants, beside shares rounded at random | 0.8 | 45.5 | 1.45%; 1.2% |
+| Only grants, from lenders with under 256 pages of room | 1.2 | 46.8 | 0; 0.5% |
+| **Grants, beside shares rounded down** (70bd3b6) | 1.2 | 45.6 | 0; 0.6% |
+
+With only grants whenever demand exceeded the weights, refusals halved again (0.24%), but there were
+four times the questions, and no fewer reads. Credit stays for the common case, where it costs no
+round trip. Since what pacing withholds can now be asked for, credit is paced throughout a shortage.
+That took runs with an overrun link from 16 of 64 to 1, at the same reads.
+
+## Tried for moving idleness, and left out
+
+Each changed the reads of `moving 1.2` by under 4%, which is noise there.
+
+- Refilling only spans with 8 to 24 holes. It saves a quarter of the long reads, and would leave a lost
+  lender's scattered pages on disk.
+- No refill while the cluster is full, or passing leftovers on before one.
+- Displacing as soon as less is free than an epoch's demand, or an eighth of the pool, or without the
+  cutoff's floor. Jobs last ten seconds there, so a guest of three seconds is hardly colder than a fresh
+  victim: each kind of page on disk was faulted on about once in three.
+
+The last is why a deep shortage stays well above exact LRU, which has seen every hit. In seed 23 the
+two have about as many pages on disk (66,000 and, by estimate, 60,000), but make 169,000 and 119,000 reads.

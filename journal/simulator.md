@@ -48,3 +48,11 @@ not run again.
 - A volume's read may see a write that is not yet answered. That is allowed, since they overlap.
 - The last job assumed an empty cluster, but shared pages rightly outlive their readers. They are
   dropped before it now. That is weaker, so `tests/unit/directory/repair_test.cc` checks that they make way.
+
+## Speed
+
+The lost rack at 800 nodes is 60 million faults, and had never finished. Its profile is flat: no function
+has 6%, and the top twenty wait for cache misses. Huge pages for the heap gained nothing. But no packet
+takes under 75 µs, so sixteen worlds can run apart for that long (d46ceaa). Five simulated seconds fell
+from 50 s to 14 s on 8 cores, and the whole run takes under five minutes. The comparisons stay on one
+thread for each policy, since they watch every packet.
