@@ -26,17 +26,21 @@ bool RunPushes::push_some() {
   auto& [run, transit] = *next;
   if (transit.lender || draw_lender(run, transit)) {
     send(run, transit);
+  } else if (transit.draws < kMaxDraws && questions_.ask(transit.frames.size(), 0)) {
+    return false;
   } else {
     finish(run, false);
   }
+  questions_.start_over();
   return true;
 }
 
 bool RunPushes::draw_lender(Run run, Transit& transit) {
   std::erase_if(flights_, [&](const auto& flight) { return flight.second.run == run; });
-  while (transit.draws++ < kMaxDraws) {
+  while (transit.draws < kMaxDraws) {
     const std::optional<Peer> lender = borrowing_.placement.draw(transit.frames.size(), 0);
     if (!lender) break;
+    ++transit.draws;
     if (std::ranges::count(transit.avoided, *lender) != 0 ||
         borrowing_.links.health(*lender) != Health::answering) {
       continue;
@@ -72,6 +76,7 @@ void RunPushes::send(Run run, Transit& transit) {
 }
 
 void RunPushes::answered(Ticket ticket, uint8_t accepted) {
+  if (questions_.answered(ticket, accepted)) return;
   const auto entry = flights_.extract(ticket);
   if (entry.empty()) return;
   const Flight& flight = entry.mapped();

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "core/directory/layout.h"
-#include "core/owner/borrowing.h"
+#include "core/owner/room_questions.h"
 
 namespace pagelend {
 
@@ -53,6 +53,7 @@ class RunPushes : PushClient::Pusher {
   Done done_;
   std::map<Run, Transit> runs_;
   std::map<Ticket, Flight> flights_;
+  RoomQuestions questions_{borrowing_, *this};
 };
 
 }  // namespace pagelend

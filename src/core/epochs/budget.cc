@@ -15,7 +15,7 @@ constexpr double kEqualPart = 1.0 / 8;
 constexpr size_t kEarnedKept = 16;
 /// Memory is scarce when less than this part of the pool is free.
 constexpr double kScarce = 1.0 / 4;
-/// When demand exceeds the weights, all evictors together send a lender no more than this.
+/// After a plan, all nodes' refills together count on this much of a lender's scarce memory.
 constexpr double kBurstPages = 256;
 constexpr double kPagesASecond = 75'000;
 /// A grant is spent within this, and a lender that granted nothing is left alone for as long.
@@ -82,7 +82,8 @@ void Budget::carry_over() {
 }
 
 bool Budget::would_place(Age age) {
-  if (age == kAgeBuckets - 1) return free_credit() > real(bulk_);
+  // Contested memory is soon taken by victims, which cost no read.
+  if (age == kAgeBuckets - 1) return free_credit() > real(contested() ? 2 * bulk_ : bulk_);
   // Even in an earned place, a page that is this old would be the next to be displaced.
   const bool admitted = admits(age);
   const bool would =
@@ -156,7 +157,6 @@ bool Budget::spend(const Peer& lender, Age age) {
     --account->earned;
   } else if (due(*account) > 0 && admits(age)) {
     --account->credit;
-    ++account->spent;
   } else {
     return false;
   }
@@ -213,22 +213,18 @@ Budget::Account* Budget::open(const Peer& lender, double share) {
 // While memory is free, even the oldest page is worth a place in it.
 bool Budget::admits(Age age) const { return age < cutoff_ || !scarce(); }
 
-size_t Budget::due(const Account& account) const {
-  return crowded() || totals_.shortage ? paced(account) : account.credit;
-}
-
-size_t Budget::paced(const Account& account) const {
-  const double pages = kBurstPages + kPagesASecond * (context_.now() - adopted_) / 1s;
-  const auto allowed = account.share_of(pages);
-  return std::min(account.credit, allowed - std::min(account.spent, allowed));
-}
+// Shares of a room that all nodes are after are stale at once, and would all be spent at once.
+size_t Budget::due(const Account& account) const { return contested() ? 0 : account.credit; }
 
 // Refills are in nobody's reported demand. When memory is scarce, every node has one waiting, and
 // unpaced they would all start on the lender that a new plan brings.
 double Budget::free_credit() const {
-  const bool contested = scarce();
+  const bool paced = contested() || scarce();
+  const double pace = kBurstPages + kPagesASecond * (context_.now() - adopted_) / 1s;
   size_t credit = 0;
-  for (const Account& account : accounts_) credit += contested ? paced(account) : due(account);
+  for (const Account& account : accounts_) {
+    credit += paced ? std::min(account.credit, account.share_of(pace)) : account.credit;
+  }
   const double free = free_pages();
   const double displaceable = real(totals_.weight - std::min(totals_.free, totals_.weight));
   return free > 0 ? real(credit) * free / (free + displaceable) : 0;

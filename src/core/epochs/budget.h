@@ -10,8 +10,8 @@ namespace pagelend {
 /// The evictor's side of a plan. The node has a share of each sampled lender's room, and all nodes'
 /// shares add up to one, so together they cannot overrun it. Each reply says what room is left, and
 /// the share of that is the new credit: what others leave unused is not lost, and nobody waits for
-/// the next epoch. Shares follow the last epoch's demand, so a node that has used up its credit
-/// asks a lender, which grants room to one node at a time.
+/// the next epoch. A node that has used up its credit asks a lender, which grants room to one node
+/// at a time. While memory is contested, that is the only way.
 ///
 /// Each plan samples other lenders. So that a node's pages do not spread over the whole cluster,
 /// it keeps some as regulars for as long as it deals with them, and draws among those first.
@@ -43,7 +43,6 @@ class Budget final : public Placement {
 
     double share = 0;
     size_t credit = 0;
-    size_t spent = 0;
     /// Pages that this node has freed there and not yet replaced.
     size_t earned = 0;
     /// What it granted when it was last asked, and until when that holds.
@@ -68,7 +67,7 @@ class Budget final : public Placement {
   Account* find(const Peer& lender);
   Account* open(const Peer& lender, double share);
 
-  bool crowded() const { return totals_.demand > totals_.weight; }
+  bool contested() const { return totals_.shortage || totals_.demand > totals_.weight; }
   template <class Chances>
   std::optional<Peer> draw_by(Chances chances);
   /// The places there that no other node counts on: earned or granted.
@@ -76,10 +75,8 @@ class Budget final : public Placement {
   /// The room that asking there may bring.
   size_t obtainable(const Account& account) const;
   bool admits(Age age) const;
-  /// The credit that pacing lets this node spend now.
+  /// The credit that this node may spend without asking.
   size_t due(const Account& account) const;
-  /// The same if all nodes are taken to be sending at once.
-  size_t paced(const Account& account) const;
   double free_pages() const;
   double free_credit() const;
 

@@ -41,8 +41,10 @@ Summary Offer::review(Age cutoff) {
   if (memory_.room() > 2 * lead() && !limit_)
     summary.passing = std::min({forecast_.more(), memory_.room(), memory_.hosted_cap()});
   if (!open()) return summary;
-  summary.free = less(memory_.room_to_host(), held_back());
-  summary.lasting = less(memory_.room_to_host(), forecast_.more());
+  // Nobody can get the slack, so counting it would keep a full cluster from displacing.
+  const size_t free = less(memory_.room_to_host(), slack_for(memory_.hosted()));
+  summary.free = less(free, held_back());
+  summary.lasting = less(free, forecast_.more());
   AgeHistogram held = lender_.ages();
   held += idle_.ages();
   summary.held = PackedAges::of(held);

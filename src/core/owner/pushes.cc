@@ -38,17 +38,17 @@ bool Pushes::push_some() {
   auto next = waiting_.lower_bound(cursor_);
   while (!lender) {
     if (waiting_.empty()) {
-      questions_ = 0;
+      questions_.start_over();
       return false;
     }
     if (next == waiting_.end()) next = waiting_.begin();
     lender = choose_lender(next);
     if (lender) break;
-    if (ask_for_room(next->second.age)) return false;
+    if (questions_.ask(waiting_.size(), next->second.age)) return false;
     ++borrowing_.counters.not_placed;
     next = waiting_.erase(next);
   }
-  questions_ = 0;
+  questions_.start_over();
   const PageIndex run = next->first / kRunPages;
   last_extent_ = {next->first / borrowing_.extent_pages, *lender};
   const size_t each = borrowing_.memory.encrypted_page_bytes();
@@ -87,26 +87,13 @@ std::optional<Peer> Pushes::choose_lender(Pages::iterator first) {
   return std::nullopt;
 }
 
-bool Pushes::ask_for_room(Age age) {
-  if (question_) return true;
-  const auto lender = questions_ < kMaxTries ? borrowing_.placement.draw_to_ask(age) : std::nullopt;
-  if (!lender) return false;
-  ++questions_;
-  question_ = {borrowing_.pushes.ask(*this, *lender, waiting_.size()), *lender};
-  return true;
-}
-
 bool Pushes::spend(const Peer& lender, Age age) {
   return borrowing_.links.health(lender) == Health::answering &&
          borrowing_.placement.spend(lender, age);
 }
 
 void Pushes::answered(Ticket ticket, uint8_t accepted) {
-  if (question_ && question_->first == ticket) {
-    borrowing_.placement.granted(question_->second, accepted);
-    question_.reset();
-    return borrowing_.pushes.wake(*this);
-  }
+  if (questions_.answered(ticket, accepted)) return;
   const Flight flight = std::move(flights_.extract(ticket).mapped());
   for (size_t i = 0; i < flight.pages.size(); ++i) {
     const auto found = sent_.find(flight.pages[i].index);

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "core/owner/borrowing.h"
+#include "core/owner/room_questions.h"
 
 namespace pagelend {
 
@@ -52,8 +52,6 @@ class Pushes : PushClient::Pusher {
   bool push_some() override;
   void answered(Ticket ticket, uint8_t accepted) override;
   std::optional<Peer> choose_lender(Pages::iterator first);
-  /// Whether an answer is on its way that may bring room.
-  bool ask_for_room(Age age);
   bool spend(const Peer& lender, Age age);
 
   Borrowing& borrowing_;
@@ -64,9 +62,7 @@ class Pushes : PushClient::Pusher {
   Pages waiting_;
   Pages sent_;
   std::map<Ticket, Flight> flights_;
-  /// The open question for room, and how many there have been since a page was last sent.
-  std::optional<std::pair<Ticket, Peer>> question_;
-  uint8_t questions_ = 0;
+  RoomQuestions questions_{borrowing_, *this};
   /// Waiting pages leave in order of index, from here, wrapping around.
   PageIndex cursor_ = 0;
   /// The extent that was last pushed and its lender, which the listener does not know of yet.

@@ -101,6 +101,24 @@ TEST_F(Repair, ASetThatNobodyUsesStaysWhileMemoryIsFreeAndMakesWayWhenItIsNot) {
   EXPECT_GT(held(), kSetPages / 4);
 }
 
+TEST_F(Repair, RunsFindLendersInAShortageWhereRoomHasToBeAskedFor) {
+  start(1, 4);
+  for (int epoch = 0; epoch < 8; ++epoch) {
+    if (epoch == 4) read_on(1);
+    for (size_t lender = 1; lender <= 4; ++lender) {
+      Memory& memory = nodes[lender]->cache.memory;
+      nodes[lender]->host.turn([&] {  // A job comes and goes.
+        memory.force_charge(1000);
+        memory.release(1000);
+        memory.demand_grew();
+      });
+    }
+    world.run_for(kEpoch);
+  }
+  ASSERT_TRUE(nodes[0]->cache.epochs.totals().shortage);
+  EXPECT_EQ(reported(&SharedSetReport::hosted), kSetPages);
+}
+
 TEST_F(Repair, APageThatTheHoldersKernelTookIsReplaced) {
   warm_up(4, 1 + 2);
   HostedPages& pages = nodes[5]->cache.lender.pages();

@@ -102,6 +102,17 @@ TEST_F(Budgets, AnOwnerKeepsToAFewLendersWhileTheyHaveRoom) {
   EXPECT_GT(used.size(), 40);
 }
 
+TEST_F(Budgets, WhenDemandExceedsTheWeightsNobodySendsWithoutAsking) {
+  lend({8000});
+  for (const NodeIndex node : node_range(1, 200)) {
+    for (int page = 0; page < 1000; ++page) spend_all(node);
+  }
+  cluster_.world.run_for(kEpoch);
+  ASSERT_GT(cluster_[9].epochs.totals().demand, cluster_[9].epochs.totals().weight);
+  EXPECT_EQ(spend_all(9), 0);
+  EXPECT_EQ(placement(9).draw_to_ask(kYoung), cluster_[0].host.peer());
+}
+
 TEST_F(Budgets, AFreedCopyEarnsOnePlace) {
   lend({8000});
   spend_all(9);

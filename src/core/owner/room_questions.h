@@ -1,0 +1,27 @@
+#pragma once
+
+#include "core/owner/borrowing.h"
+
+namespace pagelend {
+
+/// A pusher's questions for room, for when it has no budget: one at a time, and a few in a row.
+class RoomQuestions {
+ public:
+  RoomQuestions(Borrowing& borrowing, PushClient::Pusher& pusher)
+      : borrowing_(borrowing), pusher_(pusher) {}
+
+  /// Whether an answer is on its way. The pusher is woken when it comes, or does not.
+  bool ask(size_t pages, Age age);
+  /// Pass the pusher's answers on. False if this one is to a push.
+  bool answered(Ticket ticket, uint8_t pages);
+  /// What waited has been sent or given up, so the next pages may ask anew.
+  void start_over() { asked_ = 0; }
+
+ private:
+  Borrowing& borrowing_;
+  PushClient::Pusher& pusher_;
+  std::optional<std::pair<Ticket, Peer>> open_;
+  uint8_t asked_ = 0;
+};
+
+}  // namespace pagelend
