@@ -61,11 +61,7 @@ has 300 lines, and `Node` and `Cache` are only wiring.
   needs a policy first.
 - **The frame arena has 65,536 spare frames** for evictions under way. Over 2,000 processes that all
   continue in one instant with 256 KB dirty each could still overrun it. That is by count, not by test.
-- **`MADV_GUARD_INSTALL` and `process_madvise`** were not tested. They discard memory without passing
-  through the agent's `madvise` cases.
-- **`flock` ends when its descriptor is closed,** although a mapping of the file would keep it in a plain
-  run. Keeping the job's own open file in the daemon would hold the lock a little too long instead, and make
-  a prompt `LOCK_NB` fail.
+- **`MADV_GUARD_INSTALL` and `flock`** were taken up [later](unreported-changes.md).
 - **The loop reads `/proc` and walks whole page tables** at fork, exit and parking. That needs a 64 GB job to
   measure before it is worth slicing.
 - `DiskReads`, the directory's loader, `Errands` and `Faults` keep lifetime tokens of their own. The first

@@ -30,7 +30,7 @@ libc: `process_madvise` and `MADV_GUARD_INSTALL`. A raw `MADV_WIPEONFORK` gave t
 | Option | Result |
 |---|---|
 | Scan libraries too | Not built. It cannot see generated code or `process_madvise`, and a userfaultfd's features are fixed before `dlopen` shows the need. |
-| A seccomp filter | Not built. An ordinary user needs `no_new_privs` for it, which breaks setuid children. |
+| A seccomp filter | An ordinary user needs `no_new_privs` for it, which breaks setuid children. It later came for one call. |
 | Syscall user dispatch | Not built. libgomp calls `futex` directly, and the signal kills a thread that blocks it. |
 | The kernel's remove event, evicting by `MADV_DONTNEED` | An event for each victim: kraken2 takes 37.7 s against 17.2, measured before drops went by halves. It is what kernels before 6.8 get. |
 | The event, evicting by `UFFDIO_MOVE`, and reading nothing during a batch (commit b909a4b) | 16 threads make 11,100 to 26,300 faults a second, median 19,200. |
@@ -61,9 +61,10 @@ Five things follow from moving everything:
   otherwise be blamed if a batch ended just before the daemon's read. No test has shown that race.
 - Dropping runs of pages gave a wrong byte in 4 of 246 runs of one seed of the property test. The kernel
   repeats part of an event if `mprotect` splits the range meanwhile, so each half now goes by itself.
-- No event reports fork advice, so the agent reads it from `smaps` before each `fork`.
+  `mappings_split_during_eviction` fails in 5 runs of 5 without that.
+- No event reports fork advice, so it is read from `smaps` at each `fork`.
 
-A raw `MADV_GUARD_INSTALL` raises no event and leaves no trace once the guard is removed. It remains open.
+[Changes that the kernel does not report](unreported-changes.md) has the calls that raise no event.
 
 ## Writers that a lease misses
 
@@ -79,6 +80,11 @@ mapped a file, closed it and wrote later: the lease was granted, and the job rea
 
 A process that cannot be inspected counts as a writer if its user could be one. The exception is an
 init that is closed even to root, as on our test machine, where no overlay would otherwise be paged.
+
+A node in a container cannot search outside its PID namespace, and a test with a writer there read old
+bytes. Such a node now leaves overlays to the kernel unless the job vouches for them. Commit 0625718 did
+that on every node, to cover writes to a layer too. It was taken back: overlayfs forbids those itself, and
+every index in an image would have gone unpaged.
 
 ## Talking to the daemon without a descriptor
 
