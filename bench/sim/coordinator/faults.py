@@ -44,14 +44,16 @@ def column(rows: list[Row], trial: str, key: str) -> list[float]:
 
 
 def print_table(rows: list[Row]) -> None:
-    print("| Epochs until | Trials | Median | Worst | Target | Most messages an epoch |")
-    print("|---|---|---|---|---|---|")
+    print("| Epochs until | Trials | Median | Worst | Target | Late | Most messages | Over 64 |")
+    print("|---" * 8 + "|")
     for trial, (name, target) in RESULTS.items():
         if epochs := column(rows, trial, "epochs"):
-            most = max(column(rows, trial, "most_messages"), default="")
+            messages = column(rows, trial, "most_messages")
+            late = sum(each > target for each in epochs) if target else ""
             print(
                 f"| {name} | {len(epochs)} | {statistics.median(epochs):.2f} "
-                f"| {max(epochs):.2f} | {target or ''} | {most} |"
+                f"| {max(epochs):.2f} | {target or ''} | {late} "
+                f"| {max(messages, default='')} | {sum(each > 64 for each in messages)} |"
             )
     stopped = sum(row.get("kept_evicting") is False for row in rows)
     print(f"\nTrials in which a node had nowhere to evict: {stopped}")
