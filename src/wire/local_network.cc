@@ -1,5 +1,7 @@
 #include "wire/local_network.h"
 
+#include <utility>
+
 namespace pagelend {
 namespace {
 
@@ -7,6 +9,8 @@ constexpr Duration kReorderDelay = 10ms;
 /// A core that wakes later than this was busy, not asleep, and polling would only crowd it more.
 constexpr Duration kMaxPolling = 40us;
 constexpr Duration kLatenessStep = 200ns;
+/// A node that has answered a request within this time expects another.
+constexpr Duration kServing = 10ms;
 
 }  // namespace
 
@@ -18,7 +22,8 @@ LocalNetwork::LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shap
       shape_(shape),
       receiver_(std::move(receiver)),
       due_(loop.timers(), [this] { deliver_due(); }),
-      early_(loop.timers(), [this] { woke_early(); }) {
+      early_(loop.timers(), [this] { woke_early(); }),
+      listen_(loop.timers(), [this] { socket_.listen(); }) {
   socket_.on_leaving = restamp;
 }
 
@@ -78,8 +83,26 @@ void LocalNetwork::send(const Address& to, bool is_reply) {
   put(stamps, prepared_);
   socket_.send(to, is_reply);
   // Time spent in a batch would count as time on the network.
-  if (shape_.round_trip > 0ns) socket_.flush();
+  if (shape_.round_trip == 0ns) return;
+  socket_.flush();
+  if (is_reply) {
+    last_reply_ = stamps.left;
+  } else if (to != self_) {
+    sleep_through_round_trip(stamps.left);
+  }
 }
+
+// A reply would wake the loop only to be held, and its timer would wake it again. Not listening
+// would delay what is due sooner, so only a node that expects nothing else does it.
+void LocalNetwork::sleep_through_round_trip(Time left) {
+  const bool expects_more = left < std::exchange(last_request_, left) + shape_.round_trip ||
+                            left < last_reply_ + kServing || !held_.empty();
+  if (expects_more || listen_.running() || loop_.polling().until() > left) return;
+  socket_.stop_listening();
+  listen_.start_at(left + shape_.round_trip - lead());
+}
+
+Duration LocalNetwork::lead() const { return lateness_ < kMaxPolling ? lateness_ : 0ns; }
 
 void LocalNetwork::arrived(const Address& from, MutableBytes datagram) {
   if (datagram.size() <= sizeof(Stamps)) return;
@@ -139,7 +162,7 @@ void LocalNetwork::deliver_due() {
 void LocalNetwork::set_alarms() {
   const Time due = held_.begin()->first;
   due_.start_at(due);
-  early_at_ = due - (lateness_ < kMaxPolling ? lateness_ : 0ns);
+  early_at_ = due - lead();
   if (early_at_ > loop_.timers().now()) {
     early_.start_at(early_at_);
   } else {

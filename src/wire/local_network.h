@@ -80,6 +80,9 @@ class LocalNetwork final : public Link {
   void hold(Time due, const Origin& origin, Bytes datagram);
   void deliver(const Origin& origin, MutableBytes datagram);
   void deliver_due();
+  void sleep_through_round_trip(Time left);
+  /// How much sooner than a deadline the loop wakes.
+  Duration lead() const;
   void set_alarms();
   void woke_early();
 
@@ -101,6 +104,9 @@ class LocalNetwork final : public Link {
   Duration lateness_ = 10us;
   Time early_at_{};
   Timer early_;
+  Time last_request_{};
+  Time last_reply_{};
+  Timer listen_;
 };
 
 }  // namespace pagelend

@@ -150,6 +150,11 @@ void UdpSocket::flush() {
   flush_.cancel();
 }
 
+void UdpSocket::listen() {
+  receive();
+  readable_.set_events(EPOLLIN);
+}
+
 void UdpSocket::receive() {
   for (int round = 0; round < kReceiveRounds; ++round) {
     std::array<Control, kReceiveBatch> controls{};

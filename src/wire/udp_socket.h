@@ -31,6 +31,9 @@ class UdpSocket final : public Link {
   /// batch of events, ahead of other deferred work.
   void send(const Address& to, bool is_reply) override;
   void flush();
+  /// Until `listen`, arrivals wait in the kernel and wake nobody.
+  void stop_listening() { readable_.set_events(0); }
+  void listen();
 
   /// If set, it may change a short request just before that leaves, on any thread.
   void (*on_leaving)(MutableBytes datagram) = nullptr;

@@ -104,6 +104,19 @@ TEST_F(TransportTest, NoReplyIsUsedSoonerThanARoundTrip) {
   }
 }
 
+TEST_F(TransportTest, AReplyDoesNotWakeANodeBeforeItIsDueAndNothingIsLostMeanwhile) {
+  Node x(loop, key, NetworkShape{.round_trip = 300ms});
+  Node y(loop, key, NetworkShape{.round_trip = 300ms});
+  const Time left = clock_now();
+  x.router.send(y.transport.self(), Ping{1});
+  b.router.send(x.transport.self(), Ping{2});
+  run_until([&] { return x.transport.counters().received > 0; });
+  EXPECT_GE(clock_now() - left, 299ms);
+  run_until([&] { return x.pongs.contains(1) && b.pongs.contains(2); });
+  EXPECT_TRUE(x.pongs.contains(1));
+  EXPECT_TRUE(b.pongs.contains(2));
+}
+
 TEST_F(TransportTest, ALinkCarriesNoMoreThanItsRateEachWay) {
   const NetworkShape slow{.bits_a_second = 100'000'000};
   const Duration least = 6 * pages.size() * page.size() * 80ns;
