@@ -32,7 +32,9 @@ Stored AddressSpace::stored(PageRef page) {
 
 void AddressSpace::make_dirty(PageRef page) {
   page->state = State::dirty;
-  if (std::exchange(page->source, Source::zeros) == Source::scratch) job_.slots.release(page->slot);
+  const bool had_slot = page->source == Source::scratch;
+  page->source = Source::zeros;
+  if (had_slot) job_.slots.release(page->slot);
 }
 
 Range AddressSpace::first_slice(Range range) const {
@@ -88,7 +90,7 @@ void AddressSpace::refer_to_slots(Range range, uintptr_t origin, Scratch::Slot f
   clear_and_erase(range);
   for (Chunk model{.origin = origin}; model.origin < range.end && has_room();
        model.origin += Chunk::kMaxBytes) {
-    model.pages.assign(Chunk::kMaxPages, {.source = Source::scratch, .touched = true});
+    model.pages.assign(Chunk::kMaxPages, Page{.source = Source::scratch, .touched = true});
     for (Page& page : model.pages) page.slot = first++;
     Chunk& chunk =
         table_.copy(model, range.within({model.origin, model.origin + Chunk::kMaxBytes}));
@@ -121,7 +123,8 @@ void AddressSpace::copy_from(AddressSpace& parent, Range slice) {
 
 bool AddressSpace::has_scratch_pages() {
   return std::ranges::any_of(table_.overlapping(job::kEverywhere), [](const Chunk* chunk) {
-    return std::ranges::count(chunk->pages, Source::scratch, &Page::source) > 0;
+    return std::ranges::any_of(chunk->pages,
+                               [](Page page) { return page.source == Source::scratch; });
   });
 }
 
@@ -141,7 +144,7 @@ void AddressSpace::split_at(uintptr_t address) {
 // Makes a copied entry a page in its own right.
 void AddressSpace::take_over(PageRef page) {
   const Page model = *page;
-  *page = {
+  *page = Page{
       .slot = model.slot, .source = model.source, .touched = model.touched, .pinned = model.pinned};
   if (model.touched) job_.add_touched(1);
   if (model.source == Source::scratch) job_.slots.retain(model.slot);
@@ -152,7 +155,7 @@ void AddressSpace::clear(PageRef page) {
   if (page->resident()) residency_.leave(page);
   if (page->touched) job_.add_touched(-1);
   const Page before = *page;
-  *page = {.source = page.chunk->file ? Source::file : Source::zeros};
+  *page = Page{.source = page.chunk->file ? Source::file : Source::zeros};
   if (before.source == Source::scratch) job_.slots.release(before.slot);
 }
 

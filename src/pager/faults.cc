@@ -159,7 +159,7 @@ void Faults::make_writable(const Fault& fault, PageRef faulted) {
 // The page counts as resident. Either the fault is stale, or the process has dropped the page.
 void Faults::serve_surprise(const Fault& fault, PageRef page) {
   if (page.chunk->file) {
-    if (++page->surprises == kSurprisesToBelieve) space_.residency().leave(page);
+    if (page->surprised() == kSurprisesToBelieve) space_.residency().leave(page);
     return userfault_.wake(page.range());
   }
   const auto filled = userfault_.fill_with_zeros(half_at(fault.address));

@@ -15,7 +15,6 @@ using job::Kind;
 
 /// Its two userfaultfds, a copy on its way to `pagelend run`, and a handle to kill it by.
 constexpr size_t kDescriptorsAProcess = 4;
-/// Far below the references that a scratch slot can have, two of which each process may hold.
 constexpr size_t kMaxProcesses = 8192;
 
 /// For the sake of the job's own cap. It asks again while it is past that.

@@ -32,7 +32,7 @@ struct PagerContext {
   DescriptorBudget descriptors;
   Errands errands{loop, descriptors};
   Chores chores{loop.timers()};
-  /// Tables take about 0.2% of the memory that a job has touched, and 0.15% of the unsealed files
+  /// Tables take about 0.2% of the memory that a job has touched, and 0.1% of the unsealed files
   /// that it has mapped.
   TableBudget tables{std::max(cache.memory.limit() * kPageBytes * 3 / 16, size_t{96} << 20U)};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);

@@ -81,7 +81,7 @@ PageRef PageTable::create(const Area& area, uintptr_t address) {
   size_t skipped = 0;
   Chunk chunk = part_of(whole, range, skipped);
   chunk.pages.assign(pages_between(chunk.origin, range.end),
-                     {.source = area.file ? Page::Source::file : Page::Source::zeros});
+                     Page{.source = area.file ? Page::Source::file : Page::Source::zeros});
   insert(std::move(chunk));
   return find(address);
 }
@@ -119,7 +119,10 @@ void PageTable::erase(Chunk& chunk) {
 }
 
 Chunk& PageTable::insert(Chunk chunk) {
-  chunk.id = ++last_id_;
+  do {
+    last_id_ = (last_id_ + 1) % (PageQueue::kKeys / Chunk::kMaxPages);
+  } while (by_id_.contains(last_id_));
+  chunk.id = last_id_;
   const uintptr_t start = chunk.range.start;
   const auto [place, inserted] = chunks_.emplace(start, std::move(chunk));
   PL_CHECK(inserted);

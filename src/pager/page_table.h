@@ -8,7 +8,8 @@
 
 namespace pagelend::pager {
 
-struct Page {
+/// Packed, since there is one for every page that a job has touched.
+struct [[gnu::packed]] Page {
   enum class State : uint8_t {
     absent,
     loading,
@@ -19,11 +20,15 @@ struct Page {
   enum class Source : uint8_t { zeros, scratch, file };
 
   bool resident() const { return state == State::clean || state == State::dirty; }
+  /// A fault has found this page of a file missing, although it counts as resident. Says how many
+  /// have.
+  uint32_t surprised() { return ++slot; }
 
   PageUse use;
+  /// A page of a file has none, and counts surprises here.
   Scratch::Slot slot = 0;
-  State state = State::absent;
-  Source source = Source::zeros;
+  State state : 2 = State::absent;
+  Source source : 2 = Source::zeros;
   /// It has been resident.
   bool touched : 1 = false;
   /// It has been chosen for eviction.
@@ -32,14 +37,13 @@ struct Page {
   bool ordered : 1 = false;
   /// It is never evicted.
   bool pinned : 1 = false;
-  /// Faults that found it missing although it counts as resident.
-  uint8_t surprises = 0;
 };
+static_assert(sizeof(Page) == 13);
 
 /// The pages of a short stretch of one area. mmap works in half pages, so the first and the last
 /// may have only one half in `range`. The other half, if mapped, is a page of another chunk.
 struct Chunk {
-  static constexpr size_t kMaxPages = 64;
+  static constexpr size_t kMaxPages = 128;
   static constexpr size_t kMaxBytes = kMaxPages * kPageBytes;
 
   uint64_t id = 0;
@@ -53,7 +57,7 @@ struct Chunk {
 };
 
 /// The most that is walked at once, in a turn of the loop.
-inline constexpr size_t kSliceChunks = 32;
+inline constexpr size_t kSliceChunks = 16;
 inline constexpr size_t kSlicePages = kSliceChunks * Chunk::kMaxPages;
 
 /// Lasts until the table's next change of shape.

@@ -18,7 +18,7 @@ void Residency::arrive(PageRef page, Page::State state, Arrival arrival, Charge&
   PL_CHECK(!page->resident());
   charge.spend_one();
   page->state = state;
-  page->surprises = 0;
+  if (page->source == Page::Source::file) page->slot = 0;
   if (!page->touched) job_.add_touched(1);
   page->touched = true;
   ++size_;

@@ -13,7 +13,7 @@ namespace pagelend::pager {
 class UnsealedPages : public PageSet, private Backing {
  public:
   /// The most that is kept about a file: the lender, the version and the checksum of each page.
-  static size_t table_bytes_for(uint64_t file_bytes) { return file_bytes / 680; }
+  static size_t table_bytes_for(uint64_t file_bytes) { return file_bytes / 1000; }
 
   /// `stuck` is called when a read has to wait for the file to be attached.
   UnsealedPages(JobContext& job, const OfferedFile& file, std::function<void()> stuck);

@@ -39,7 +39,7 @@ class Scratch {
   /// charged until it is written, which is what slows a job down to the disk's speed.
   Slot store(Frame frame, Age age);
 
-  /// For fork. At most 65,535 references to a slot.
+  /// For fork.
   void retain(Slot slot);
   /// With the last reference, the slot's pending fetches are answered `superseded`.
   void release(Slot slot);

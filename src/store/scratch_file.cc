@@ -17,7 +17,6 @@ void ScratchFile::write(PageIndex first, std::vector<Frame> frames, DiskDone don
     done(error.code());
     return;
   }
-  checksums_.resize(std::max(checksums_.size(), first + frames.size()));
   Transfer transfer{Transfer::Kind::write, first * page_bytes_};
   for (PageIndex slot = first; const Frame& frame : frames) {
     if (frame) {
@@ -43,7 +42,7 @@ void ScratchFile::read(std::vector<PageRead> pages, std::shared_ptr<const Preced
                        ReadDone done) {
   std::vector<uint32_t> expected;
   expected.reserve(pages.size());
-  for (const PageRead& page : pages) expected.push_back(checksums_.at(page.index));
+  for (const PageRead& page : pages) expected.push_back(checksums_[page.index]);
   FileBacking(disk_, file_)
       .read(std::move(pages), std::move(precedence),
             [expected = std::move(expected), done = std::move(done)](std::vector<PageRead> read) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/lifetime.h"
+#include "core/base/sparse_array.h"
 #include "store/disk.h"
 
 namespace pagelend {
@@ -23,7 +24,7 @@ class ScratchFile : public Backing {
   Disk& disk_;
   size_t page_bytes_;
   std::shared_ptr<DiskFile> file_;
-  std::vector<uint32_t> checksums_;
+  SparseArray<uint32_t> checksums_;
   Lifetime lifetime_;
 };
 

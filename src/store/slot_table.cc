@@ -7,7 +7,7 @@
 namespace pagelend {
 
 void SlotTable::retain(PageIndex slot) {
-  PL_CHECK(references_[slot] != UINT16_MAX);
+  if (references_[slot] == UINT8_MAX) return void(++further_references_[slot]);
   if (references_[slot]++ != 0) return;
   ++segments_[segment_of(slot)].live;
   ++live_;
@@ -15,6 +15,10 @@ void SlotTable::retain(PageIndex slot) {
 
 void SlotTable::release(PageIndex slot) {
   PL_CHECK(references_[slot] != 0);
+  if (references_[slot] == UINT8_MAX && further_references_.contains(slot)) {
+    if (--further_references_[slot] == 0) further_references_.erase(slot);
+    return;
+  }
   if (--references_[slot] != 0) return;
   --segments_[segment_of(slot)].live;
   --live_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <tsl/robin_map.h>
+
 #include <optional>
 #include <vector>
 
@@ -22,7 +24,8 @@ class SlotTable {
   PageIndex first_of(Segment segment) const { return segment * segment_pages_; }
   size_t live() const { return live_; }
 
-  uint16_t references(PageIndex slot) const { return references_[slot]; }
+  /// At most 255, which stands for that many or more.
+  uint8_t references(PageIndex slot) const { return references_[slot]; }
   void retain(PageIndex slot);
   void release(PageIndex slot);
 
@@ -48,7 +51,9 @@ class SlotTable {
 
   PageIndex segment_pages_;
   size_t allowance_;
-  std::vector<uint16_t> references_;
+  std::vector<uint8_t> references_;
+  /// Those beyond 255.
+  tsl::robin_map<PageIndex, uint32_t, Hash> further_references_;
   std::vector<Usage> segments_;
   size_t live_ = 0;
   size_t footprint_ = 0;

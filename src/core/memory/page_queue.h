@@ -9,10 +9,14 @@ namespace pagelend {
 /// clears those out a few at a time.
 class PageQueue {
  public:
-  struct [[gnu::packed]] Entry {
-    uint64_t key : 48;
+  static constexpr uint64_t kKeys = uint64_t{1} << 40U;
+
+  struct Entry {
+    uint64_t key : 40;
     uint64_t residence : 16;
-    uint32_t ticket;
+    /// A hash of the page's ticket. One stale entry in 256 is therefore taken for the page's own
+    /// until that is next queued, which at worst evicts it early.
+    uint64_t check : 8;
   };
 
   size_t size() const { return swept_.size() + unswept_.size(); }

@@ -6,7 +6,7 @@ namespace pagelend {
 
 /// What the replacement policy remembers of a page. A front door keeps one beside each page,
 /// resident or not, starts it zeroed and leaves its content to ResidentSet.
-struct PageUse {
+struct [[gnu::packed]] PageUse {
   static constexpr uint32_t kMarkMask = (1U << 24U) - 1;
 
   uint32_t stamp : 24 = 0;

@@ -16,6 +16,8 @@ constexpr Duration kSettling = 1ms;
 /// Newcomers have this part of the resident pages, which is more than a stream reads ahead.
 constexpr size_t kNewcomersPart = 20;
 
+uint8_t check_of(const PageUse& use) { return static_cast<uint8_t>(mix(use.mark)); }
+
 }  // namespace
 
 ResidentSet::ResidentSet(Context& context, Memory& memory)
@@ -138,7 +140,7 @@ void ResidentSet::stamp(PageUse& use) {
 
 void ResidentSet::enqueue(ResidenceId residence, uint64_t key, PageUse& use) {
   use.mark = ++last_ticket_ & PageUse::kMarkMask;
-  newcomers_.push({key, residence, use.mark});
+  newcomers_.push({key, residence, check_of(use)});
   ++entries_;
   for (int moved = 0; moved < 2 && newcomers_.size() > size_ / kNewcomersPart + 1; ++moved) {
     const Entry entry = newcomers_.pop_oldest();
@@ -155,7 +157,7 @@ PageUse* ResidentSet::use_of(Entry entry) const {
   Residence* residence = residences_[entry.residence];
   PageUse* use = residence != nullptr ? residence->use_of(entry.key) : nullptr;
   const bool queued = use != nullptr && use->resident == 1 && use->leaving == 0;
-  return queued && use->mark == entry.ticket ? use : nullptr;
+  return queued && check_of(*use) == entry.check ? use : nullptr;
 }
 
 // At least one entry in five is stale, so eight steps clear more than a new page adds.

@@ -13,7 +13,7 @@
 namespace pagelend {
 
 /// Somewhere that pages are resident: a job's address space or a volume's cache. It names its pages
-/// by keys of at most 48 bits.
+/// by keys of at most 40 bits.
 class Residence {
  public:
   virtual ~Residence() = default;

@@ -1,5 +1,7 @@
 #include "core/owner/lent_copies.h"
 
+#include "core/base/check.h"
+
 namespace pagelend {
 
 LentCopies::~LentCopies() {
@@ -9,7 +11,7 @@ LentCopies::~LentCopies() {
 std::optional<Fetches::Copy> LentCopies::usable(PageIndex index) const {
   const HolderId id = holder_of(index);
   if (id == 0 || lost(holders_[id])) return std::nullopt;
-  return Fetches::Copy{holders_[id].lender, entries_.find(index)->version};
+  return Fetches::Copy{holders_[id].lender, block_of(index).version(index)};
 }
 
 bool LentCopies::is_at(PageIndex index, const Peer& lender) const {
@@ -32,11 +34,23 @@ size_t LentCopies::count_at(const Peer& lender) const {
   return found == ids_.end() ? 0 : holders_[found->second].pages;
 }
 
+// Slots are written in turn, so a block sees millions of pushes before it loses its copies.
+uint64_t LentCopies::next_version(PageIndex index, const Peer& lender) {
+  is_at(index, lender) ? erase(index) : release(index);
+  std::unique_ptr<Block>& block = blocks_[index / Block::kPages];
+  if (!block || block->entry(index).pushes == std::numeric_limits<uint16_t>::max()) {
+    const PageIndex first = index - index % Block::kPages;
+    for (PageIndex i = 0; block && i < Block::kPages; ++i) release(first + i);
+    PL_CHECK(++last_era_ >> 48U == 0);  // Nine years at a million a second.
+    block = std::make_unique<Block>(Block{.era = last_era_});
+  }
+  ++block->entry(index).pushes;
+  return block->version(index);
+}
+
 void LentCopies::record(PageIndex index, const Peer& lender, uint64_t version) {
-  if (is_at(index, lender)) {
-    erase(index);
-  } else {
-    release(index);
+  if (version != block_of(index).version(index)) {
+    return borrowing_.pushes.release(lender, set_, index);
   }
   auto id = ids_.find(lender);
   if (id == ids_.end()) {
@@ -49,7 +63,7 @@ void LentCopies::record(PageIndex index, const Peer& lender, uint64_t version) {
     free_holders_.pop_back();
     holders_[id->second] = {.lender = lender};
   }
-  entries_[index] = {.version = version, .holder = id->second};
+  block_of(index).entry(index).holder = id->second;
   ++holders_[id->second].pages;
   ++size_;
 }
@@ -57,7 +71,7 @@ void LentCopies::record(PageIndex index, const Peer& lender, uint64_t version) {
 void LentCopies::erase(PageIndex index) {
   const HolderId id = holder_of(index);
   if (id == 0) return;
-  entries_[index] = {};
+  block_of(index).entry(index).holder = 0;
   --size_;
   if (--holders_[id].pages == 0 && holders_[id].written_off) free_holders_.push_back(id);
 }

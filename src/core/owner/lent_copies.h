@@ -1,15 +1,20 @@
 #pragma once
 
-#include "core/base/sparse_array.h"
+#include <tsl/robin_map.h>
+
 #include "core/owner/fetches.h"
 
 namespace pagelend {
 
 /// A private set's part of the directory: which lender has which version of each page. Only the
 /// version that it names is ever accepted. It also keeps the set's leases.
+///
+/// A version is the era of the page's block, and the page's pushes in that era. No era is given
+/// twice, so no page of any set gets a version twice.
 class LentCopies {
  public:
-  LentCopies(Borrowing& borrowing, const SetId& set) : borrowing_(borrowing), set_(set) {}
+  LentCopies(Borrowing& borrowing, const SetId& set, uint64_t& last_era)
+      : borrowing_(borrowing), set_(set), last_era_(last_era) {}
   LentCopies(const LentCopies&) = delete;
   LentCopies& operator=(const LentCopies&) = delete;
   /// Ends the leases.
@@ -23,6 +28,9 @@ class LentCopies {
   /// How many copies are recorded at the lender.
   size_t count_at(const Peer& lender) const;
 
+  /// For a push to that lender. The page's present copy is given up.
+  uint64_t next_version(PageIndex index, const Peer& lender);
+  /// The lender has taken that version, which `next_version` gave.
   void record(PageIndex index, const Peer& lender, uint64_t version);
   /// Forgets the copy, which its lender no longer has.
   void erase(PageIndex index);
@@ -37,9 +45,18 @@ class LentCopies {
  private:
   using HolderId = uint16_t;
   struct Entry {
-    uint64_t version : 48 = 0;
+    uint16_t pushes = 0;
     /// Zero if there is no copy.
-    uint64_t holder : 16 = 0;
+    HolderId holder = 0;
+  };
+  struct Block {
+    static constexpr PageIndex kPages = 1024;
+
+    Entry& entry(PageIndex index) { return entries[index % kPages]; }
+    uint64_t version(PageIndex index) { return era << 16U | entry(index).pushes; }
+
+    uint64_t era = 0;
+    std::array<Entry, kPages> entries;
   };
   struct Holder {
     Peer lender;
@@ -47,15 +64,17 @@ class LentCopies {
     bool written_off = false;
   };
 
+  Block& block_of(PageIndex index) const { return *blocks_.at(index / Block::kPages); }
   HolderId holder_of(PageIndex index) const {
-    const Entry* entry = entries_.find(index);
-    return entry != nullptr ? static_cast<HolderId>(entry->holder) : 0;
+    const auto block = blocks_.find(index / Block::kPages);
+    return block != blocks_.end() ? block->second->entry(index).holder : 0;
   }
   bool lost(const Holder& holder) const;
 
   Borrowing& borrowing_;
   SetId set_;
-  SparseArray<Entry> entries_;
+  uint64_t& last_era_;
+  tsl::robin_map<PageIndex, std::unique_ptr<Block>, Hash> blocks_;
   std::vector<Holder> holders_{1};
   std::vector<HolderId> free_holders_;
   /// Holders that are not written off. One that has no pages left is dropped at the next renewal.

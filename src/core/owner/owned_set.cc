@@ -14,7 +14,7 @@ OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
     : owner_(owner),
       borrowing_(owner.borrowing()),
       id_(id),
-      copies_(borrowing_, id),
+      copies_(borrowing_, id, owner.last_era_),
       duplicates_(borrowing_.context.timers,
                   [this](PageIndex index) {
                     if (!away(index) && !fetches_.pending(index)) copies_.release(index);
@@ -156,8 +156,6 @@ void OwnedSet::placed(PageIndex index, const Peer& lender, uint64_t version) {
   copies_.record(index, lender, version);
   if (!away(index)) duplicates_.suspect(index);
 }
-
-uint64_t OwnedSet::next_version() { return owner_.next_version(); }
 
 void OwnedSet::earn(size_t pages) {
   if (pages == 0 || !fetches_.choice().worth_refilling()) return;

@@ -42,7 +42,9 @@ class OwnedSet : public PrivateSet, Fetches::Locator, Pushes::Listener, Refill::
   void failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) override;
   void arrived(PageIndex index, const Fetched& fetched, Urgency urgency) override;
 
-  uint64_t next_version() override;
+  uint64_t next_version(PageIndex index, const Peer& lender) override {
+    return copies_.next_version(index, lender);
+  }
   std::optional<Peer> lender_of_run(PageIndex index) override {
     return copies_.lender_of_run(index);
   }

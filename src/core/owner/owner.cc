@@ -55,9 +55,4 @@ size_t Owner::lent_pages() const {
   return pages;
 }
 
-uint64_t Owner::next_version() {
-  PL_CHECK(++last_version_ >> 48U == 0);  // Nine years at a million pushes a second.
-  return last_version_;
-}
-
 }  // namespace pagelend

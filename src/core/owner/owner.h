@@ -28,9 +28,6 @@ class Owner : public SetOpener {
  private:
   friend class OwnedSet;
 
-  /// A version is also the page's nonce, so none repeats in any set.
-  uint64_t next_version();
-
   Borrowing borrowing_;
   Refill refill_;
   Leftovers leftovers_;
@@ -38,7 +35,8 @@ class Owner : public SetOpener {
   Duration epoch_;
   std::map<SetId, OwnedSet*> sets_;
   uint64_t last_set_ = 0;
-  uint64_t last_version_ = 0;
+  /// A page's index and version are its nonce, so all sets take their eras from here.
+  uint64_t last_era_ = 0;
   Timer maintain_;
 };
 

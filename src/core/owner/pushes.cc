@@ -55,7 +55,7 @@ bool Pushes::push_some() {
   PushPages message{.set = set_, .shared = shared_};
   do {
     auto& [index, page] = *sent_.insert(waiting_.extract(next++)).position;
-    page.version = listener_.next_version();
+    page.version = listener_.next_version(index, *lender);
     cipher_.encrypt({set_, index, page.version}, page.frame.bytes(),
                     std::span(borrowing_.encrypted).subspan(message.pages.size() * each, each));
     message.pages.push_back({index, page.age});

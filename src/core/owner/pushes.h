@@ -15,8 +15,8 @@ class Pushes : PushClient::Pusher {
   class Listener {
    public:
     virtual ~Listener() = default;
-    /// The version to encrypt with. A private set never gives the same one twice.
-    virtual uint64_t next_version() = 0;
+    /// The version to encrypt with. A private set never gives a page the same one twice.
+    virtual uint64_t next_version(PageIndex index, const Peer& lender) = 0;
     /// The lender that the page's neighbours went to.
     virtual std::optional<Peer> lender_of_run(PageIndex index) = 0;
     virtual void placed(PageIndex index, const Peer& lender, uint64_t version) = 0;

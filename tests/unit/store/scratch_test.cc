@@ -55,6 +55,16 @@ TEST_F(ScratchTest, APageIsOfferedToLendersOnlyOnceItIsOnDisk) {
   EXPECT_EQ(timers.next_deadline(), kNever);
 }
 
+TEST_F(ScratchTest, ASlotLastsUntilTheLastOfManyReferences) {
+  const Slot slot = store(1);
+  for (int i = 0; i < 1000; ++i) scratch->retain(slot);
+  for (int i = 0; i < 1000; ++i) scratch->release(slot);
+  EXPECT_EQ(scratch->counters().live_pages, 1);
+  EXPECT_EQ(fetch(slot, 1), Outcome::local);
+  scratch->release(slot);
+  EXPECT_EQ(scratch->counters().live_pages, 0);
+}
+
 TEST_F(ScratchTest, RewritingInOrderRunsAtTheDisksSequentialSpeed) {
   std::vector<Slot> slots(8192);
   const Time start = timers.now();
