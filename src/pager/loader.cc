@@ -29,7 +29,7 @@ void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
 void Loader::join(PageRef page, bool writable, Time fault) {
   constexpr size_t kMaxWaiters = 256;
   Load& load = *loads_.at(page.key());
-  load.writable |= writable;
+  if (writable) expect_write(page);
   if (load.faults.size() < kMaxWaiters) load.faults.push_back(fault);
   if (load.faults.size() > 1 || load.held) return;
   const auto [set, index] = space_.stored(page);

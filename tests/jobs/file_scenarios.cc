@@ -150,3 +150,12 @@ SCENARIO(file_mapping_changes) {
   grown = mremap(map(9 * kMiB, PROT_READ, MAP_SHARED, file), 9 * kMiB, 12 * kMiB, MREMAP_MAYMOVE);
   EXPECT(grown != MAP_FAILED && holds(grown, 8 * kMiB, 4));
 }
+
+SCENARIO(write_to_a_read_only_page_that_is_on_its_way) {
+  const int file = make_file("index", kOverflow, 4);
+  for (size_t at = 0; at < kOverflow; at += 2 * kMiB) {
+    char* mapped = map(2 * kMiB, PROT_READ, MAP_PRIVATE, file, static_cast<off_t>(at));
+    EXPECT(madvise(mapped, 2 * kMiB, MADV_WILLNEED) == 0);
+    EXPECT(read(file, mapped + 2 * kMiB - kHalf, 8) == -1 && errno == EFAULT);
+  }
+}
