@@ -128,15 +128,18 @@ bool AddressSpace::has_scratch_pages() {
   });
 }
 
-// The pages from `address` on get new keys, so they are counted anew.
+// The pages from `address` on get new keys, so they are counted anew. They leave before they
+// arrive, or they would be charged twice meanwhile, and keep their slots until then.
 void AddressSpace::split_at(uintptr_t address) {
   const PageRef first = table_.find(address);
   if (!first || first.chunk->range.start == address) return;
   Chunk& rest = table_.copy(*first.chunk, {address, first.chunk->range.end});
-  for (PageRef page{&rest}; page; page = page.next()) take_over(page);
-  for (PageRef page = first.origin() == address ? first : first.next(); page; page = page.next()) {
-    clear(page);
+  const PageRef replaced = first.origin() == address ? first : first.next();
+  for (PageRef page = replaced; page; page = page.next()) {
+    if (page->resident()) residency_.leave(page);
   }
+  for (PageRef page{&rest}; page; page = page.next()) take_over(page);
+  for (PageRef page = replaced; page; page = page.next()) clear(page);
   table_.cut(*first.chunk, address);
   has_room();
 }

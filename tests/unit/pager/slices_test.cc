@@ -63,6 +63,16 @@ TEST_F(SlicesTest, ParkingMayTurnRoundHalfWay) {
   EXPECT_EQ(node.parked_pages, 0);
 }
 
+TEST_F(SlicesTest, SplittingAChunkChargesNoPageTwice) {
+  for (size_t i = 1; i < Chunk::kMaxPages; ++i) {
+    space->residency().adopt(space->page_at(kHeap.start + i * kPageBytes), Page::State::dirty);
+  }
+  const size_t peak = job.quota.peak();
+  space->unmap({kHeap.start + kPageBytes, kHeap.start + 2 * kPageBytes});
+  EXPECT_EQ(job.quota.peak(), peak);
+  EXPECT_EQ(cache.memory.own(), peak - 1);
+}
+
 TEST(Chores, TakeTurnsAndLeaveTheLoopItsOwn) {
   Timers timers;
   Chores chores(timers);
