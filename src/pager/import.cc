@@ -23,12 +23,17 @@ Import::Import(JobContext& job, std::shared_ptr<OfferedFile> file, size_t shift)
         job_.fail("a sealed file that it had read is about to be written, and is too big to copy");
       }) {
   if (!ticket_) throw std::runtime_error("the user has too many files open on this node");
+  if (!job.tables.has_plenty_for(shared_table_bytes(file_bytes()))) {
+    throw std::runtime_error("the user's tables are full");
+  }
   lease_.emplace(job.node.leases, file_->leased.get(), [this] { on_writer(); });
   shared_ = open_shared(job, file_, shift);
   used_.resize((file_bytes() - shift + kPageBytes - 1) / kPageBytes);
+  job.tables.add(shared_table_bytes(file_bytes()));
 }
 
 Import::~Import() {
+  job_.tables.remove(shared_table_bytes(file_bytes()));
   job_.node.cache.memory.release(charged_);
   for (const auto& slot : rescued_) {
     if (slot) job_.scratch.release(*slot);

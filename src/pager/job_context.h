@@ -83,6 +83,8 @@ struct JobContext {
   std::function<void(const std::string& reason)> fail;
   Quota quota;
   Scratch scratch;
+  /// What the tables of its processes and files take.
+  TableBudget::Account tables{node.tables, user, [this] { fail(kTooManyTables); }};
   Slots slots{*this, node.timers()};
   PagingCounters counters;
   ahead::Counters run_ahead;
@@ -94,8 +96,6 @@ struct JobContext {
   size_t peak_unpaged_bytes = 0;
   /// Its part of PagerContext::unpaged_pages.
   size_t unpaged_pages = 0;
-  /// What the tables of its processes and mapped files take.
-  TableBudget::Account tables{node.tables, user, [this] { fail(kTooManyTables); }};
 };
 
 }  // namespace pagelend::pager

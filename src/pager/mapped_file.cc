@@ -34,6 +34,7 @@ MappedFile::MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file,
       recent_(recent) {
   if (file_->seal) {
     sealed_ = open_shared(job, file_, 0);
+    job.tables.add(shared_table_bytes(bytes()));
   } else {
     unsealed_ = recent.open(file_);
   }
@@ -41,6 +42,7 @@ MappedFile::MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file,
 
 MappedFile::~MappedFile() {
   note_if_unsealed();
+  if (sealed_) job_.tables.remove(shared_table_bytes(bytes()));
   if (unsealed_ && !is_wanted()) recent_.close(std::move(unsealed_), *file_);
 }
 
@@ -70,7 +72,8 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
   if (auto mapped = known.lock())
     return mapped->is_wanted() ? decline(OfferedFile::kHasWriter) : mapped;
 
-  const size_t table_bytes = file->seal ? 0 : UnsealedPages::table_bytes_for(file->bytes());
+  const size_t table_bytes = file->seal ? shared_table_bytes(file->bytes())
+                                        : UnsealedPages::table_bytes_for(file->bytes());
   if (!job_.tables.has_plenty_for(table_bytes)) recent_.clear();
   if (!job_.tables.has_plenty_for(table_bytes)) {
     return decline("the user's jobs have mapped more than a node of this size can track");

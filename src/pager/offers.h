@@ -12,6 +12,11 @@ void prepare_for_mapping(JobContext& job, Fd file, Prepared done);
 /// It is leased only if it has a seal, and is none of the `known` files.
 void prepare_for_import(JobContext& job, Fd file, std::set<OfferedFile::Id> known, Prepared done);
 
+/// What the seal and the hints of a shared file take, at most.
+inline size_t shared_table_bytes(uint64_t file_bytes) {
+  return file_bytes / kPageBytes / kRunPages * 48;
+}
+
 /// The pages of a prepared file that has a seal, from byte `shift` on.
 std::unique_ptr<PageSet> open_shared(JobContext& job, const std::shared_ptr<OfferedFile>& file,
                                      size_t shift);

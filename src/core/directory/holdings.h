@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/directory/chores.h"
+#include "core/directory/backlog.h"
 #include "core/directory/messages.h"
 #include "core/directory/surroundings.h"
 #include "core/lender/lender.h"
@@ -80,8 +80,8 @@ class Holdings {
   std::set<RunName> overdue_;
   std::deque<std::pair<Time, RunName>> retired_;
   std::set<ShardId> changed_;
-  Chores tending_;
-  Chores drops_;
+  Backlog tending_;
+  Backlog drops_;
   Timer announce_;
   Timer drop_retired_;
   Timer epoch_;

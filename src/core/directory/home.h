@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/directory/chores.h"
+#include "core/directory/backlog.h"
 #include "core/directory/shard.h"
 #include "core/directory/surroundings.h"
 
@@ -25,7 +25,7 @@ class Home {
   std::map<ShardId, Shard> shards_;
   /// Sweeps come twice an epoch, and every other one balances.
   bool balancing_ = false;
-  Chores balances_;
+  Backlog balances_;
   Timer sweep_;
 };
 

@@ -70,7 +70,7 @@ class Share : Holdings::Keeper {
   Time no_place_until_{};
   size_t openings_ = 0;
   std::function<void()> finished_;
-  Chores adoptions_;
+  Backlog adoptions_;
   Timer leave_;
   Timer review_;
 };

@@ -8,9 +8,9 @@ namespace pagelend {
 
 /// Work that grows with the size of a set, done in order and a little in each turn, so that faults
 /// and fetches come between. What is left is dropped on destruction.
-class Chores {
+class Backlog {
  public:
-  explicit Chores(Timers& timers) : turn_(timers, [this] { take_turn(); }) {}
+  explicit Backlog(Timers& timers) : turn_(timers, [this] { take_turn(); }) {}
 
   /// `cost` is a rough guess of the time that it takes. `work` must not destroy this.
   void add(Duration cost, std::function<void()> work) {
