@@ -86,26 +86,9 @@ void Volume::read(PageIndex page, ReadDone done) {
 }
 
 void Volume::read_ahead(PageIndex first, PageIndex end) {
-  const size_t batch = batch_pages(memory_);
-  std::vector<PageIndex> pages;
-  for (PageIndex page = first; page < end && loads_.size() < 4 * batch; ++page) {
-    if (!at_hand(page) && loads_.try_emplace(page).second) pages.push_back(page);
-    if (pages.size() == batch) load_together(std::exchange(pages, {}));
-  }
-  load_together(pages);
-}
-
-// Memory comes free in small lots, each of which would be a disk request.
-void Volume::load_together(const std::vector<PageIndex>& pages) {
-  const auto ready = std::make_shared<std::vector<std::pair<PageIndex, Frame>>>();
-  for (const PageIndex page : pages) {
-    await_frame(memory_,
-                lifetime_.guard([this, ready, page, all = pages.size()](const Frame& frame) {
-                  ready->emplace_back(page, frame);
-                  if (ready->size() < all) return;
-                  for (const auto& [each, its_frame] : std::exchange(*ready, {}))
-                    fetch(each, its_frame);
-                }));
+  const size_t max_loads = size_t{4} * batch_pages(memory_);
+  for (PageIndex page = first; page < end && loads_.size() < max_loads; ++page) {
+    if (!at_hand(page) && loads_.try_emplace(page).second) load(page);
   }
 }
 

@@ -50,7 +50,6 @@ class Volume : Residence {
   Frame resident_frame(PageIndex page) const;
   bool at_hand(PageIndex page) const { return resident_frame(page) || log_.is_hole(page); }
   void load(PageIndex page);
-  void load_together(const std::vector<PageIndex>& pages);
   void fetch(PageIndex page, const Frame& frame);
   void finish_load(PageIndex page, std::error_code error);
   void install(PageIndex page, Frame frame, ResidentSet::Arrival arrival);
