@@ -6,6 +6,8 @@ hang, and can an ordinary user end or stall the daemon, or reach what is another
 became a test on running nodes before anything was changed. They are in
 `tests/system/test_neighbours.py` and, for the first two rows, `tests/jobs`.
 
+A [second reading](second-review.md) took volumes, seals, the directory and the command line.
+
 ## What was found
 
 | What the user does | What happened | Now |
