@@ -1,6 +1,8 @@
 """What lost lenders cost a job, under the test conditions. The figures need a quiet machine."""
 
 import contextlib
+import os
+import signal
 import statistics
 import tempfile
 import time
@@ -24,7 +26,18 @@ LOSS_COST = 0.10
 OUTAGE_S = 20
 LOADED_MACHINE_MS = 2000
 
+
+def kill_in_congestion(cluster, nodes):
+    """All lenders stop in turn for 20 ms, so that the owner takes the network for congested."""
+    for lender in cluster.nodes()[1:] * 4:
+        os.kill(lender["pid"], signal.SIGSTOP)
+        time.sleep(0.02)
+        os.kill(lender["pid"], signal.SIGCONT)
+    cluster.kill(*nodes)
+
+
 SILENCES = {
+    "kill in congestion": kill_in_congestion,
     "kill": lambda cluster, nodes: cluster.kill(*nodes),
     "pause": lambda cluster, nodes: cluster.pause(*nodes),
     "cut off": lambda cluster, nodes: cluster.partition(nodes),
