@@ -33,14 +33,13 @@ The program was never killed. The owner's heap was right in the five guests that
 checking it; the 3.6 s one ran out of time first. The watch does its job: the
 kernel reclaimed nothing, and no fetch was wasted.
 
-## Open: the third row
+## The third row
 
 I blamed the loss of huge pages, since guests are dropped 8 KB at a time. That is wrong, or not all:
 70 of 263 huge faults fell back with the daemon running, but 144 did with it stopped, which was fast.
 There was no compaction stall, major fault or reclaim. The time is the program's own CPU, mostly in
 its last third. It may be the emulator, which is very slow to write to memory that once held code,
-but I have not shown that. KVM did not boot a guest on this machine. The target of 10% has to be
-measured on a real VM with huge pages on, and is not yet met by any figure here.
+but I have not shown that. KVM did not boot a guest on this machine.
 
 ## On real VMs
 
@@ -60,3 +59,49 @@ cost that was sought. Two things do show. The emulator's sixfold gap between a r
 daemon is not there. And on a full lender about half of the huge pages have to be compacted first,
 which cannot be free: against 0.5 s, the 10% is probably missed. With small pages, 4 VMs took 4.3 to
 8.4 s when empty and 6.9 to 8.5 s when full, with the same doubt. It needs bare metal.
+
+## Whole huge pages
+
+It did not need bare metal. Touching all free memory just before a run gets it back from the host, and
+an empty machine then gives 7.1 GiB of huge pages in 0.35 s nearly every time. Against that, a full
+lender took 3.1 s: the miss was not 11% but eightfold.
+
+A toy lender showed which design could work. It holds 85% of the memory, marked `MADV_FREE`, and either
+stands still or frees 2 MB at a time whenever less than 600 MB is free. Four VMs, four runs each:
+
+| The lender holds | It | Program with small pages | With huge pages |
+|---|---|---|---|
+| Small pages | stands still | 3.7 to 5.9 s | 4.1 to 6.1 s |
+| Small pages | frees extents | 3.6 to 5.3 s | 0.9 to 2.7 s |
+| Huge pages | stands still | 2.6 to 4.2 s | 0.6 to 1.3 s |
+| **Huge pages** | **frees extents** | 2.7 to 5.0 s | 0.35 to 1.0 s |
+
+So extents alone are not enough: the lender itself must hold huge pages. Freeing one cell would split
+one, and ordinary churn would soon split them all. Hosted pages are therefore kept packed. A gap is
+left for the next push, and once there are two extents of slack the last pages move into the gaps. A
+copy of 8 KB replaces a system call and a later page fault. Small nodes pack too, in small pages.
+
+Under slow demand the oldest pages still go first. Under sudden demand, copying would write into
+extents that the kernel has just taken, so the last pages go instead, whatever their age.
+
+| Design, program with huge pages | Runs | Daemon running | Stopped |
+|---|---|---|---|
+| Scattered small pages (61861c5) | 12 | 3.07 s | 4.3 s |
+| Packed huge pages, freed as they are dropped | 2 | 0.51 s | 0.58 s |
+| Memory freed first, bookkeeping after; a look every 2 ms | 12 | 0.43 s | 0.64 s |
+| **The same, and the first look counts `keep_free` out** | 12 | 0.43 s | 0.65 s |
+| Empty machine | 24 | 0.37 s | |
+
+The daemon uses 0.1 s of CPU for 6 GiB, and the owner's refill next to none, so holding refills back had
+nothing to gain. What remains of the miss is mostly in the last 250 MB, where the kernel falls back to
+small pages: the two nodes' tables and the owner's job are on that machine too. A program that took
+6.6 GiB instead ran in 0.33 s, as on the empty machine, in both of two runs.
+
+With small pages the running daemon became slower on these VMs, 3.70 s against 3.36, and the stopped one
+quicker, 2.84 against 3.06. Timed by 128 MB, the program runs at the empty machine's 50 ms with no
+reclaim, but for two stalls of about 0.4 s, the first two seconds in. That is the host's rhythm: it takes
+whole free blocks, which the daemon now leaves and before did not. An empty machine loses as much.
+
+The cost is that a huge page can take long to get. With the page cache full and scattered, one took
+0.4 ms in the median, 4 to 5 ms at p99 and up to 24 ms, during which the lender serves nothing. Small
+pages took as long in all at p99, but never over 0.4 ms for 64 KB.

@@ -69,7 +69,7 @@ budget set by the disk's spare capacity with no number to tune.
 
 `bench/run shared_index cold --scale 0.03`, 120 nodes and 100 jobs on an 8-core VM, alternately:
 
-| Deadline | Read from all disks, over the index | Median job | Before the disk, death in congestion (simulated) |
+| Deadline | Read from all disks, over the index | Median job | Before the disk, after a death in congestion (`run waits`) |
 |---|---|---|---|
 | 40 ms | 1.03, 1.02, 1.03 | 8.1, 8.1, 8.4 s | 39 ms |
 | **13 ms, withdrawn when needless** | 1.10, 1.09, 1.10 | 9.4, 8.0, 8.7 s | 13 ms |
@@ -106,8 +106,8 @@ the scheduler: a daemon wakes while a scout or a job has its core. Means of the 
 | Slice of 100 µs | 13.1, 12.3, 11.7 | 1.1, 1.1, 0.9 | 2.5, 2.3, 2.2 |
 | **Slice of 500 µs** | 12.3, 11.7, 10.9 | 1.3, 1.3, 1.2 | 2.6, 2.7, 2.8 |
 | Nice -10 | 13.6, 13.6, 12.1 | 1.8, 1.6, 1.5 | 3.3, 3.1, 2.9 |
-| Nice -10 and 200 µs | 15.0, 14.1 | 0.5, 0.5 | 1.4, 1.3 |
+| Nice -10 and 200 µs | 15.0, 14.1, 13.7 | 0.5, 0.5, 0.5 | 1.4, 1.3, 1.3 |
 
 A higher priority makes polling take the scouts' time, and jobs slower. [wake-ups.md](wake-ups.md) had
-tried slices and looked only at throughput. The night's p99.9 of 13.6 ms is something else: a read of
-8 ms behind the transfer of one 1 MiB request, as in [disk-queue.md](disk-queue.md).
+tried slices and looked only at throughput. The night's p99.9 of 13.6 ms was not traced. It equals a read
+of 8 ms behind one 1 MiB transfer, as in [disk-queue.md](disk-queue.md).
