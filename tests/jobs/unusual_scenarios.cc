@@ -166,7 +166,15 @@ SCENARIO(ring_reads_into_a_fixed_buffer) {
   const iovec buffer{evicted(kBytes, 1), kBytes};
   Ring ring;
   if (!ring.exists()) return;
-  EXPECT(syscall(SYS_io_uring_register, ring.fd(), IORING_REGISTER_BUFFERS, &buffer, 1) == 0);
+  const auto pin = [&] {
+    return syscall(SYS_io_uring_register, ring.fd(), IORING_REGISTER_BUFFERS, &buffer, 1) == 0;
+  };
+  // Linux 6.1 cannot wait for a page there.
+  if (!pin()) {
+    EXPECT(errno == EFAULT);
+    fill(buffer.iov_base, kBytes, 1);
+    EXPECT(pin());
+  }
   EXPECT(holds(map(kOverflow, PROT_READ, MAP_SHARED, file), kOverflow, 4));
   io_uring_sqe request{.opcode = IORING_OP_READ_FIXED, .fd = file, .len = kBytes};
   request.addr = reinterpret_cast<uintptr_t>(buffer.iov_base);
