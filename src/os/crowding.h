@@ -1,7 +1,6 @@
 #pragma once
 
 #include "core/base/types.h"
-#include "os/fd.h"
 
 namespace pagelend {
 
@@ -14,9 +13,6 @@ class Crowding {
   bool crowded(Time now);
 
  private:
-  Duration waited_so_far();
-
-  Fd statistics_;
   Time last_look_{};
   Duration waited_{};
   bool crowded_ = false;

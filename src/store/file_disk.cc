@@ -109,14 +109,13 @@ class FileDisk::File : public DiskFile {
     if (short_reads_ == nullptr || !ShortReads::suits(transfer)) {
       return start_on_worker(transfer, std::move(done));
     }
-    if (!*short_reads_) short_reads_->emplace(loop_);
-    (*short_reads_)
-        ->start(fd_->get(), transfer, [this, &transfer, done = std::move(done)](bool whole) {
-          whole ? done({}) : start_on_worker(transfer, done);
-        });
+    short_reads_->start(fd_->get(), transfer,
+                        [this, &transfer, done = std::move(done)](bool whole) {
+                          whole ? done({}) : start_on_worker(transfer, done);
+                        });
   }
 
-  void use(std::optional<ShortReads>& short_reads) { short_reads_ = &short_reads; }
+  void use(ShortReads& short_reads) { short_reads_ = &short_reads; }
 
   void track_unsynced() { tracks_unsynced_ = true; }
 
@@ -170,7 +169,7 @@ class FileDisk::File : public DiskFile {
   EventLoop& loop_;
   std::weak_ptr<Workers> workers_;
   std::shared_ptr<const Fd> fd_;
-  std::optional<ShortReads>* short_reads_ = nullptr;
+  ShortReads* short_reads_ = nullptr;
   bool drop_from_cache_;
   bool tracks_unsynced_ = false;
   uint64_t syncs_started_ = 0;

@@ -59,8 +59,7 @@ class FileDisk : public Disk {
   std::vector<std::weak_ptr<File>> durable_files_;
   /// Expires with the disk. Files and posted results may outlive it.
   std::shared_ptr<Workers> workers_;
-  /// Made at the first such read.
-  std::optional<ShortReads> short_reads_;
+  ShortReads short_reads_{loop_};
 };
 
 }  // namespace pagelend

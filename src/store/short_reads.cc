@@ -17,13 +17,10 @@ bool ShortReads::suits(const Transfer& transfer) {
          std::ranges::all_of(transfer.pieces, &Transfer::Piece::data);
 }
 
-// Without a context the kernel refuses each read, as it does one that would have to wait.
 ShortReads::ShortReads(EventLoop& loop)
     : finished_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       watch_(loop, finished_.get(), EPOLLIN, [this](uint32_t) { collect(); }),
-      submit_(loop.timers(), [this] { submit(); }) {
-  syscall(SYS_io_setup, kMaxInFlight, &context_);
-}
+      submit_(loop.timers(), [this] { submit(); }) {}
 
 ShortReads::~ShortReads() { syscall(SYS_io_destroy, context_); }
 
@@ -47,7 +44,10 @@ void ShortReads::start(int fd, const Transfer& transfer, Done done) {
   submit_.soon();
 }
 
+// A machine has few contexts, so a node that never reads takes none. Without one the kernel refuses
+// each read, as it does one that would have to wait.
 void ShortReads::submit() {
+  if (context_ == 0) syscall(SYS_io_setup, kMaxInFlight, &context_);
   const std::vector<iocb*> blocks = std::exchange(fresh_, {});
   const long taken = std::max(syscall(SYS_io_submit, context_, blocks.size(), blocks.data()), 0L);
   for (const iocb* block : std::span(blocks).subspan(static_cast<size_t>(taken))) {
