@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "core/base/types.h"
+#include "core/base/router.h"
 
 namespace pagelend {
 
@@ -17,7 +17,8 @@ class Link {
 
   /// Space for the next datagram. Fill it and call `send` before any other call.
   virtual MutableBytes prepare(size_t bytes) = 0;
-  virtual void send(const Address& to, bool is_reply) = 0;
+  /// The datagram holds `message`, of which only the flags are read.
+  virtual void send(const Address& to, const Outgoing& message) = 0;
 };
 
 }  // namespace pagelend

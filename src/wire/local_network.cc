@@ -69,23 +69,23 @@ MutableBytes LocalNetwork::prepare(size_t bytes) {
   return prepared_.first(bytes);
 }
 
-void LocalNetwork::send(const Address& to, bool is_reply) {
+void LocalNetwork::send(const Address& to, const Outgoing& message) {
   if (to != self_ && faults_.cut_to.contains(to)) return;
   Stamps stamps{};
   if (to != self_) {
     stamps.left = std::max(std::chrono::steady_clock::now(), sending_until_);
     stamps.through = sending_until_ = stamps.left + time_on_link(prepared_.size());
-    if (is_reply) {
+    if (message.is_reply) {
       const bool answers = delivering_ && delivering_->from == to;
       stamps.due = (answers ? delivering_->left : stamps.left) + shape_.round_trip;
     }
   }
   put(stamps, prepared_);
-  socket_.send(to, is_reply);
+  socket_.send(to, message);
   // Time spent in a batch would count as time on the network.
   if (shape_.round_trip == 0ns) return;
   socket_.flush();
-  if (is_reply) {
+  if (message.is_reply) {
     last_reply_ = stamps.left;
   } else if (to != self_) {
     sleep_through_round_trip(stamps.left);

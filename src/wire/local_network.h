@@ -51,7 +51,7 @@ class LocalNetwork final : public Link {
   void arrived(const Address& from, MutableBytes datagram);
 
   MutableBytes prepare(size_t bytes) override;
-  void send(const Address& to, bool is_reply) override;
+  void send(const Address& to, const Outgoing& message) override;
 
  private:
   /// The end of each datagram.

@@ -20,7 +20,9 @@ int mtu_towards(const Address& peer) {
   return mtu;
 }
 
-size_t Paths::room_towards(const Address& peer, Time now) {
+size_t Paths::room_for(size_t bytes, const Address& peer, Time now) {
+  constexpr size_t kFitsAnyRoute = 1024;
+  if (bytes <= kFitsAnyRoute) return kFitsAnyRoute;
   if (now >= expires_) {
     mtus_.clear();
     expires_ = now + 10s;

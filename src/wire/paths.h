@@ -12,7 +12,8 @@ int mtu_towards(const Address& peer);
 /// Remembers for some seconds how long a UDP packet to each host may be.
 class Paths {
  public:
-  size_t room_towards(const Address& peer, Time now);
+  /// It does not look if `bytes` fit any route.
+  size_t room_for(size_t bytes, const Address& peer, Time now);
 
  private:
   tsl::robin_map<uint32_t, int> mtus_;

@@ -83,20 +83,18 @@ MutableBytes UdpSocket::prepare(size_t bytes) {
   return space;
 }
 
-void UdpSocket::send(const Address& to, bool is_reply) {
+void UdpSocket::send(const Address& to, const Outgoing& message) {
   const auto [start, bytes] = out_.parts.at(queued_);
   const Bytes datagram(static_cast<std::byte*>(start), bytes);
   ++counters_.sent;
   counters_.sent_bytes += bytes;
-  if (!is_reply && bytes <= kShortBytes) {
+  if (const size_t room = paths_.room_for(bytes, to, timers_.now()); bytes > room) {
+    flush();
+    return send_pieces(to, cut(datagram, room, ++last_cut_));
+  }
+  if (message.any_order) {
     flush();
     return delegate(to, datagram);
-  }
-  if (bytes > kShortBytes) {
-    if (const size_t room = paths_.room_towards(to, timers_.now()); bytes > room) {
-      flush();
-      return send_pieces(to, cut(datagram, room, ++last_cut_));
-    }
   }
   out_.addresses.at(queued_++) = to_socket_address(to);
   queued_bytes_ += bytes;

@@ -27,20 +27,18 @@ class UdpSocket final : public Link {
   Address address() const;
 
   MutableBytes prepare(size_t bytes) override;
-  /// A short request goes to the loop's deputy. Anything else leaves at the end of the present
-  /// batch of events, ahead of other deferred work.
-  void send(const Address& to, bool is_reply) override;
+  /// A message that may be overtaken goes to the loop's deputy. Anything else leaves at the end of
+  /// the present batch of events, ahead of other deferred work.
+  void send(const Address& to, const Outgoing& message) override;
   void flush();
   /// Until `listen`, arrivals wait in the kernel and wake nobody.
   void stop_listening() { readable_.set_events(0); }
   void listen();
 
-  /// If set, it may change a short request just before that leaves, on any thread.
+  /// If set, it may change a message of the deputy's just before that leaves, on any thread.
   void (*on_leaving)(MutableBytes datagram) = nullptr;
 
  private:
-  /// Too short to hold a page.
-  static constexpr size_t kShortBytes = 1024;
   static constexpr size_t kSendBatch = 32;
   static constexpr size_t kSendBytes = 2 * kMaxDatagramBytes;
   static constexpr size_t kReceiveBatch = 8;

@@ -33,7 +33,7 @@ void UdpTransport::send(const Peer& to, const Outgoing& message) {
 void UdpTransport::transmit(Envelope::Kind kind, const Peer& to, const Outgoing& message) {
   Link& link = local_ ? static_cast<Link&>(*local_) : socket_;
   envelope_.wrap(kind, to.boot, message, link.prepare(Envelope::size_of(message)));
-  link.send(to.address, message.is_reply);
+  link.send(to.address, message);
 }
 
 void UdpTransport::ask_who(const Address& to, const Outgoing& message) {

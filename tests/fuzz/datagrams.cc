@@ -37,7 +37,7 @@ class Wire {
       datagram[input.below(datagram.size())] ^= flipped;
     }
     std::ranges::copy(datagram, socket_.prepare(datagram.size()).begin());
-    socket_.send(receiver_.self().address, false);
+    socket_.send(receiver_.self().address, {});
     turn(loop_);
     turn(loop_);
   }

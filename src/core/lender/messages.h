@@ -15,6 +15,7 @@ using Ticket = uint32_t;
 struct FetchPages {
   static constexpr uint8_t kType = 1;
   static constexpr bool kIsReply = false;
+  static constexpr bool kAnyOrder = true;
   static constexpr size_t kMaxPages = 64;
   struct Page {
     Ticket ticket = 0;

@@ -17,6 +17,9 @@ struct Numbered {
 };
 using Ping = Numbered<1, false>;
 using Pong = Numbered<2, true>;
+struct LoosePing : Ping {
+  static constexpr bool kAnyOrder = true;
+};
 
 Time clock_now() { return std::chrono::steady_clock::now(); }
 
@@ -64,11 +67,20 @@ TEST_F(TransportTest, WaitingForTheDeputyIsNoPartOfARoundTrip) {
   Node x(loop, key, NetworkShape{.round_trip = 20ms});
   Node y(loop, key, NetworkShape{.round_trip = 20ms});
   const StuckDeputy stuck(loop.deputy());
-  x.router.send(y.transport.self(), Ping{1});
+  x.router.send(y.transport.self(), LoosePing{{1}});
   std::this_thread::sleep_for(30ms);
   const Time left = clock_now();
   run_until([&] { return !x.pongs.empty(); });
   EXPECT_GE(x.pongs.at(1) - left, 20ms);
+}
+
+TEST_F(TransportTest, OnlyAMessageThatAllowsItIsOvertaken) {
+  const StuckDeputy stuck(loop.deputy());
+  a.router.send(b.transport.self(), LoosePing{{3}});
+  a.router.send(b.transport.self(), Ping{1});
+  a.router.send(b.transport.self(), Ping{2}, pages);
+  run_until([&] { return a.pongs.size() == 3; });
+  EXPECT_EQ(b.pings, (std::vector<uint32_t>{1, 2, 3}));
 }
 
 TEST_F(TransportTest, ARealNodeCarriesFullMessagesInBatches) {
