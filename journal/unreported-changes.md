@@ -54,6 +54,7 @@ was set up: 1 run in 240 of an unrelated scenario, and 2 in 3 of one aimed at it
 | A discard's event is read before the memory is emptied. A page that was evicted in between kept its content. | A page counts as resident only if the node filled all of it, so what a discard has yet to empty is never evicted. The price is that memory left by a raw `MADV_FREE` stays. |
 | The agent maps a file back where a raw call has just put other memory. No call replaces a range only if it is unchanged. | The agent looks for an unread event first. If one still comes, the job is ended. A raw `munmap` of the same range would pass for the agent's own, so each range goes in two parts, cut at random. |
 | An event is queued after the mappings are unlocked, so the next user of the addresses can be heard first. Eight threads with raw `mremap` lost pages in 3 runs of 3. | Calls wait for outstanding events, and a late unmap spares what has moved in. A late move cannot be told from the newcomer's next one, and ends the job: 3 runs in 15, and 12 right (commit 406174c). |
+| In the same way an unmap can overtake a fork, whose child would lose what it still has. We could not bring that about. | While a thread is inside `fork`, the hooks wait for outstanding events before they change a mapping. Raw calls do not. |
 
 Where a race ends the job, the kill follows the read of the event that releases the thread. In 60 runs of
 the second race the program never got as far as a wrong byte, but nothing rules out a few microseconds.

@@ -5,12 +5,16 @@ namespace pagelend::agent {
 void before_fork() {
   if (process == nullptr) return;
   Session().call(job::Call::Kind::fork, {});
+  ++process->forks;
 }
 
 // A session attaches the child. The child may need the pages that the parent is evicting, so the
 // parent, which might exit next, lets that finish.
 long after_fork(long child) {
-  if (process == nullptr || child < 0) return child;
+  if (process == nullptr) return child;
+  // A child's count starts at zero.
+  if (process->forks > 0) --process->forks;
+  if (child < 0) return child;
   Session().change_layout(job::kEverywhere, {}, [] { return 0; });
   return child;
 }

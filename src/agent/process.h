@@ -18,6 +18,8 @@ struct Process {
   /// Null until the process is attached.
   job::Control* control;
   uint64_t number;
+  /// Threads that are inside fork.
+  std::atomic<uint32_t> forks;
   /// The agent's thread sets it once it has attached, or has said why not in `failure`.
   std::atomic<uint32_t> started;
   char failure[200];
@@ -53,6 +55,8 @@ class Session {
   /// between, and cancels the orders that it has made stale.
   template <class Change>
   long change_layout(Range from, Range to, Change change) const {
+    // A child may have its copy already, and the node must hear of it before this change.
+    if (process->forks > 0) await_events();
     const std::scoped_lock lock(process->layout);
     const auto each_overlapping = [&](auto visit) {
       for (job::Order& order : process->control->orders) {
@@ -66,6 +70,9 @@ class Session {
   }
 
  private:
+  /// The node answers a call, even an empty one, only after all earlier events.
+  void await_events() const { call(job::Call::Kind::will_need, {}); }
+
   SignalsBlocked signals_;
   std::scoped_lock<Lock> lock_;
 };

@@ -130,3 +130,28 @@ SCENARIO(library_moves_while_others_move) {
         call(SYS_mremap, memory, bytes, static_cast<long>(new_bytes), MREMAP_MAYMOVE, 0));
   });
 }
+
+// A thread withdraws a block and unmaps it. A child that still sees the block has its content too.
+SCENARIO(threads_unmap_during_a_fork) {
+  constexpr size_t kBytes = 8 * kHalf;
+  static std::atomic<char*> blocks[6];
+  churn();
+  std::deque<std::jthread> threads;
+  for (std::atomic<char*>& block : blocks) {
+    threads.emplace_back([&block](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        char* memory = filled(kBytes, 1);
+        madvise(memory, kBytes, MADV_PAGEOUT);
+        block = memory;
+        usleep(2000);
+        block = nullptr;
+        EXPECT(munmap(memory, kBytes) == 0);
+      }
+    });
+  }
+  for (int round = 0; round < 100; ++round) {
+    in_child([&] {
+      for (const char* memory : blocks) EXPECT(memory == nullptr || holds(memory, kBytes, 1));
+    });
+  }
+}
