@@ -2,6 +2,7 @@
 
 #include <list>
 #include <map>
+#include <optional>
 
 #include "core/base/lifetime.h"
 #include "os/event_loop.h"
@@ -29,10 +30,11 @@ class Errands {
   /// The object is destroyed by an errand. Drop its pointers on the loop's thread.
   template <class T>
   std::shared_ptr<T> keep(uid_t user, T object) {
-    T* kept = new T(std::move(object));
-    const auto destroy = [kept] { delete kept; };
-    const auto by_errand = [this, user, destroy] { run(user, destroy); };
-    return {kept, [drop = lifetime_.guard(by_errand, destroy)](T* /*kept*/) { drop(); }};
+    const auto kept = std::make_shared<std::optional<T>>(std::move(object));
+    const auto by_errand = [this, user, kept](T* /*object*/) {
+      run(user, [kept] { kept->reset(); });
+    };
+    return {&**kept, lifetime_.guard(by_errand)};
   }
   void close(uid_t user, Fd file) {
     if (file) keep(user, std::move(file));
