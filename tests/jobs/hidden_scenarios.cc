@@ -128,18 +128,9 @@ SCENARIO(library_discards_during_eviction) {
 // Without moves this may end the job, as test_pager_semantics.py allows.
 SCENARIO(library_replaces_during_eviction) {
   const SystemCall call = from_library();
-  constexpr size_t kBytes = 64 * kHalf;
-  char* memory = map(kBytes);
-  for (uint64_t round = 1; round <= 600; ++round) {
-    EXPECT(mmap(memory, kBytes, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == memory);
-    fill(memory, kBytes, round);
-    madvise(memory, kBytes, MADV_PAGEOUT);
-    for (uint64_t spin = 0; spin < round % 20; ++spin) std::ignore = resident_bytes();
-    call(SYS_mmap, memory, kBytes, kReadWrite, kAnonymous | MAP_FIXED, -1);
-    fill(memory, kBytes, ~round);
-    usleep(300);
-    EXPECT(holds(memory, kBytes, ~round));
-  }
+  replace_during_eviction([call](char* memory, size_t bytes) {
+    call(SYS_mmap, memory, bytes, kReadWrite, kAnonymous | MAP_FIXED, -1);
+  });
 }
 
 SCENARIO(write_to_read_only_file_mapping) {

@@ -16,6 +16,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #define EXPECT(condition) ((condition) ? (void)0 : kit::fail(#condition, __FILE__, __LINE__))
@@ -122,6 +123,22 @@ inline SystemCall from_library() {
   void* library = dlopen("./job_raw_library", RTLD_NOW);
   EXPECT(library != nullptr);
   return reinterpret_cast<SystemCall>(dlsym(library, "raw_call"));
+}
+
+/// Has `replace` map fresh memory over pages that are being evicted, at many different moments.
+inline void replace_during_eviction(const std::function<void(char*, size_t)>& replace) {
+  constexpr size_t kBytes = 64 * kHalf;
+  char* memory = map(kBytes);
+  for (uint64_t round = 1; round <= 600; ++round) {
+    EXPECT(mmap(memory, kBytes, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == memory);
+    fill(memory, kBytes, round);
+    madvise(memory, kBytes, MADV_PAGEOUT);
+    for (uint64_t spin = 0; spin < round % 20; ++spin) std::ignore = resident_bytes();
+    replace(memory, kBytes);
+    fill(memory, kBytes, ~round);
+    usleep(300);
+    EXPECT(holds(memory, kBytes, ~round));
+  }
 }
 
 inline bool is_job() { return std::getenv("PAGELEND_JOB") != nullptr; }

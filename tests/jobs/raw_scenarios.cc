@@ -72,18 +72,9 @@ SCENARIO(raw_mremap) {
 }
 
 SCENARIO(raw_mmap_races_eviction) {
-  constexpr size_t kBytes = 64 * kHalf;
-  char* memory = map(kBytes);
-  for (uint64_t round = 1; round <= 600; ++round) {
-    EXPECT(mmap(memory, kBytes, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == memory);
-    fill(memory, kBytes, round);
-    madvise(memory, kBytes, MADV_PAGEOUT);
-    for (uint64_t spin = 0; spin < round % 20; ++spin) std::ignore = resident_bytes();
-    sys(SYS_mmap, memory, kBytes, kReadWrite, kAnonymous | MAP_FIXED, -1, 0);
-    fill(memory, kBytes, ~round);
-    usleep(300);
-    EXPECT(holds(memory, kBytes, ~round));
-  }
+  replace_during_eviction([](char* memory, size_t bytes) {
+    sys(SYS_mmap, memory, bytes, kReadWrite, kAnonymous | MAP_FIXED, -1, 0);
+  });
 }
 
 SCENARIO(raw_fork) {
