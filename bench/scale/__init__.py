@@ -2,9 +2,9 @@
 
 from argparse import ArgumentParser, Namespace
 
-from . import crowd, full_size
+from . import crowd, full_size, neighbour
 
-EXPERIMENTS = {"crowd": crowd.main, "full-size": full_size.main}
+EXPERIMENTS = {"crowd": crowd.main, "full-size": full_size.main, "neighbour": neighbour.main}
 
 
 def add_options(parser: ArgumentParser) -> None:
