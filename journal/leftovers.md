@@ -58,6 +58,10 @@ So the yardstick for lending has become faster too. At 88 MiB one job of the thr
 disk, before and after, since the others keep the places that they earn. That favours jobs an hour
 over fairness, and I left it.
 
+It had a cost that the simulator could not show. Clean victims are now copied, 32 to a batch, so a
+stream's read-ahead got its memory a run at a time, and its disk reads became half as long. 42499f6
+gathers them again.
+
 On a 64 GB node these frames are a 7,000th of memory, and all this is worth next to nothing.
 
 ## Ages
@@ -69,6 +73,7 @@ not seen, so the hottest pages looked as old as the job. Giving every victim of 
 source's usual absence (76afe88) took the ratio to 1.17. One age for all victims does as well there,
 but the cutoff needs real absences to spare a loop.
 
-What remains, about 1.1, is that exact LRU sees hits. Halving the cutoff's floor, an eighth of the
-slack, and opening only as many old pages to displacement as demand needs each gained under 1%.
-I had expected the floor to be the cause, as placement.md suspects. It was not.
+That left 1.12. I had expected the cutoff's floor to be the cause, as placement.md suspects, but halving it
+gained under 1%, and so did an eighth of the slack, and opening only as many old pages to displacement
+as demand needs. Pushing only on grants (placement.md) filled the lenders' last free frames, and made it
+1.05 to 1.07. The rest is that exact LRU sees hits.

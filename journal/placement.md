@@ -168,12 +168,27 @@ These and the next section's losers were switches in a build that was not commit
 | No grants | 2.6 | 49.2 | 0.25%; 0.9% |
 | Grants, beside shares rounded at random | 0.8 | 45.5 | 1.45%; 1.2% |
 | Only grants, from lenders with under 256 pages of room | 1.2 | 46.8 | 0; 0.5% |
-| **Grants, beside shares rounded down** (70bd3b6) | 1.2 | 45.6 | 0; 0.6% |
+| Grants, beside shares rounded down (70bd3b6) | 1.2 | 45.6 | 0; 0.6% |
 
-With only grants whenever demand exceeded the weights, refusals halved again (0.24%), but there were
-four times the questions, and no fewer reads. Credit stays for the common case, where it costs no
-round trip. Since what pacing withholds can now be asked for, credit is paced throughout a shortage.
-That took runs with an overrun link from 16 of 64 to 1, at the same reads.
+Pacing credit throughout a shortage (5a0baa0) then took runs with an overrun link from 16 of 64 to 1.
+I had chosen all this on 100 nodes, and the full sizes broke it twice.
+
+- With 8 idle nodes of 800, links were overrun 10,000 times. Equal shares that are rounded down all reach
+  one page at the same moment. The random rounding had been spreading them out.
+- At 3,000 and 10,000 small nodes, reads rose from 1.07 to 1.12 times exact LRU. The slack, which no
+  grant reaches, was over a 32nd of the pool, so the cluster never counted as full.
+
+| While memory is contested | moving 1.2 | uneven 1.2 | Refused on 400 nodes of 1,024 pages | Overruns in the herd |
+|---|---|---|---|---|
+| Paced credit, then grants (5a0baa0) | 38 | 56 | 1.2% | 10,227 (70bd3b6) |
+| The same, but no credit under 8 pages | 38 | 55 | 0.5% | not run |
+| **Only grants** (e340809) | 41 | 53 | 0.3% | 0 |
+
+These are means of seeds 1 and 2. Grants cost `moving` about 7%, and I took that for a bound on what can
+reach a lender that does not depend on chance. Making refills wait for twice the credit won some of it
+back. By accident one sweep ran with promises that lapsed at once, and had 560 overruns a run: it is the
+reservation that protects the link, not the asking. Credit stays for a roomy cluster, where it saves a
+round trip.
 
 ## Tried for moving idleness, and left out
 
