@@ -61,8 +61,10 @@ void Lender::give_back() {
   counters_.returned += message.pages.size();
 }
 
+// Owners draw by room. Showing only a few old pages at a time leads them to free memory first.
 size_t Lender::room() const {
-  return std::min(terms_.intake, spare() + std::min(displaceable_, pages_.size()));
+  const size_t shown = terms_.slack + std::max(memory_.limit() / 128, AskRoom::kMaxPages);
+  return std::min(terms_.intake, spare() + std::min({displaceable_, pages_.size(), shown}));
 }
 
 // A full lender says one, because it still takes a page in place of each that is freed.

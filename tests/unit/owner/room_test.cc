@@ -27,6 +27,19 @@ TEST(Reservations, FitALinksQueueHoweverManyAsk) {
   EXPECT_LT(granted * kPageBytes, sim::NetworkConditions().queue_bytes / 2);
 }
 
+TEST_F(Room, AFullLenderShowsFewOfItsOldPagesAtATimeButGivesUpAll) {
+  placement.lenders.resize(1);
+  LenderNode& node = *lenders[0];
+  node.memory.cap_hosted(1000);
+  lend(1000);
+  world.run_for(2s);
+  node.lender.set_terms({.intake = 10'000, .displace_from = age_of(1s)});
+  EXPECT_LT(node.lender.room(), 100);
+  for (PageIndex index = 1000; index < 2000; ++index) evict(index);
+  world.run_for(50ms);
+  EXPECT_EQ(node.lender.counters().displaced, 1000);
+}
+
 TEST_F(Room, AClosedLenderStillTakesWhatWasSentButAsksForNoMore) {
   placement.lenders.resize(1);
   lenders[0]->lender.set_terms({.intake = 0, .latecomers_above = kPages - 10});
