@@ -129,14 +129,15 @@ void Guide::fetch_guesses() {
 
 void Guide::fetch(Guess guess) {
   const bool trusted = payoff_.trust() == Trust::full;
-  const Time alone_since = in_flight_++ == 0 ? timers_.now() : kNever;
-  const auto arrived = [this, alone_since](bool installed) {
+  const auto arrived = [this, asked = timers_.now(), alone = in_flight_++ == 0](bool installed) {
     --in_flight_;
     if (!guesses_.empty() || !late_.empty()) fetch_more_.soon();
     if (!installed) return;
     ++counters_.prefetched;
+    // It had not left the node, so hardly a wait is saved.
+    if (asked == timers_.now()) return;
     payoff_.guess_arrived();
-    if (alone_since < timers_.now()) payoff_.timed_fetch(timers_.now() - alone_since);
+    if (alone) payoff_.timed_fetch(timers_.now() - asked);
   };
   pages_.prefetch(guess.page, trusted ? Urgency::ahead : Urgency::guess, guess.written,
                   lifetime_.guard(arrived));

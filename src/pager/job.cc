@@ -40,7 +40,7 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
                .fail = [this](const std::string& reason) { fail(reason); },
                .quota = {node.timers(), node.cache.memory, cap_pages,
                          [this](size_t pages) { trim(pages); }},
-               .scratch = {node.timers(), node.cache.memory, node.disk, node.cache.owner,
+               .scratch = {node.timers(), node.cache.memory, node.disk, node.compressed,
                            [this](const std::string& reason) { fail(reason); }}},
       files_(context_,
              [this] {

@@ -13,6 +13,7 @@
 #include "pager/slots.h"
 #include "pager/table_budget.h"
 #include "seal/opener.h"
+#include "store/compressed/tier.h"
 #include "store/file_disk.h"
 #include "store/scratch.h"
 
@@ -37,6 +38,12 @@ struct PagerContext {
   TableBudget tables{std::max(cache.memory.limit() * kPageBytes * 3 / 16, size_t{96} << 20U)};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);
   PagerCounters counters;
+  CompressedTier compressed{
+      loop.timers(),
+      cache.memory,
+      cache.owner,
+      {.fetched = [this] { return counters.paging.remote + counters.paging.disk; },
+       .grew = [this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }}};
   /// Charged pages of processes that cannot evict at present.
   size_t parked_pages = 0;
   /// Charged for children that are about to be forked.

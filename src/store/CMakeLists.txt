@@ -1,1 +1,1 @@
-pagelend_library(pagelend_store pagelend_os xxhash)
+pagelend_library(pagelend_store pagelend_os lz4 xxhash)

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+
+#include "core/base/sparse_array.h"
+#include "core/memory/memory.h"
+
+namespace pagelend {
+
+/// Short byte strings in frames, by page index. Each shelf has cells of one size, and no gaps: its
+/// last string fills the place of one that goes.
+class Shelves {
+ public:
+  /// Two to a frame, each after its index.
+  static constexpr size_t kMaxBytes = kPageBytes / 2 - sizeof(PageIndex);
+  /// A Place can number the cells of twice as many.
+  static constexpr size_t kMaxFrames = size_t{1} << 22U;
+
+  explicit Shelves(Memory& memory) : memory_(memory) {}
+
+  bool empty() const { return frames_ == 0; }
+  size_t frames() const { return frames_; }
+  /// The chunks of its table.
+  size_t table_chunks() const { return places_.chunks(); }
+
+  /// Empty if there is none. It may be longer than what was put, and lasts until the next change.
+  Bytes find(PageIndex index) const;
+  /// There is none for this index yet.
+  void put(PageIndex index, Bytes bytes);
+  void erase(PageIndex index);
+  /// Erases a string from a random frame. It is not empty.
+  void erase_any(Random& random);
+  /// Gives up all frames at once. Only destruction may follow.
+  void abandon(std::deque<std::deque<Frame>>& frames);
+
+ private:
+  static constexpr std::array<uint32_t, 10> kCellsInFrame{32, 16, 12, 10, 8, 6, 5, 4, 3, 2};
+
+  struct Place {
+    /// One more than its number, so that zero is no place.
+    uint32_t shelf : 4 = 0;
+    uint32_t cell : 28 = 0;
+  };
+  struct Shelf {
+    std::deque<Frame> frames;
+    uint32_t cells = 0;
+  };
+
+  MutableBytes cell_at(size_t shelf, uint32_t cell) const;
+  PageIndex index_in(size_t shelf, uint32_t cell) const;
+
+  Memory& memory_;
+  std::array<Shelf, kCellsInFrame.size()> shelves_;
+  SparseArray<Place> places_;
+  size_t frames_ = 0;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,46 @@
+"""A chain of misses on pages that compress is served from within the node's limit."""
+
+import sys
+
+from pager_kit import MIB, run_job
+
+from pagelend.cluster import wait_for
+
+JOB = """
+import mmap, os, struct
+PAGE, PAGES = 8192, 5000
+heap = mmap.mmap(-1, PAGES * PAGE, flags=mmap.MAP_PRIVATE)
+writes = [0] * PAGES
+
+def content(page):
+    return struct.pack("QQ", page + 1, writes[page]) * (PAGE // 16)
+
+def is_right(page):
+    return heap[page * PAGE : (page + 1) * PAGE] == content(page)
+
+for page in range(PAGES):
+    heap.write(content(page))
+state = 1
+for step in range(100_000):
+    page = (state >> 32) % PAGES
+    word = struct.unpack_from("Q", heap, page * PAGE + 800)[0]
+    state = (state * 6364136223846793005 + word) % 2**64
+    assert is_right(page)
+    if step % 3 == 0:
+        writes[page] += 1
+        heap[page * PAGE : (page + 1) * PAGE] = content(page)
+    if step == 90_000:
+        if os.fork() == 0:
+            os._exit(not all(map(is_right, range(PAGES))))
+        assert os.wait()[1] == 0
+"""
+
+
+def test_serves_a_chain_of_misses_and_gives_its_memory_back(start_cluster, work):
+    cluster = start_cluster(3, memory="32M", disk="none")
+    done, report = run_job(cluster, work, [sys.executable, "-c", JOB])
+    assert (done.returncode, done.stderr) == (0, "")
+    faults = report["faults"]
+    assert faults["local"] > 25_000 > 2 * (faults["remote"] + faults["disk"])
+    assert report["peak_resident_bytes"] <= 32 * MIB
+    wait_for(lambda: cluster.nodes()[0]["own_bytes"] == 0, "the node to be empty")
