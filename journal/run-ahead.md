@@ -160,3 +160,39 @@ them served 117,000, in one run each at a load of 80. So a scout that delivered 
 stalls was ended, and tried again after 1 to 8 s. Side by side at a load of 55, two runs each, 16
 threads made 22,851 and 21,896 faults a second with that rule, and 22,779 and 24,148 without it. bwa
 took 29.1 and 26.4 s against 25.1 and 23.5. It was not kept.
+
+## Keeping the link busy
+
+Later figures, from quiet 8-core VMs. A trace of kraken2 showed 5,000 runs, and the link idle for some
+round trips at the start of each. Half were caused by a page that the scout had seen resident while the
+agent was already taking it. Most others came when a run had reached its 256 pages and ended.
+
+| kraken2, one run each | Seconds | Runs | Scout's time |
+|---|---|---|---|
+| As it was | 7.0 | 5,300 | 5.4 |
+| Vector registers saved by plain moves, and two jump targets to a slot | 6.6 | 4,600 | 4.7 |
+| And pages that leave under the scout are fetched back | 6.6 | 2,200 | 3.5 |
+| **And a run goes on as the thread follows it** | 5.8 | 1,600 | 4.1 |
+| And one unforeseen stall is forgiven after 8; 32 right guesses | 5.7; 6.0 | 1,000; 1,200 | 3.5; 3.9 |
+
+Two hot return addresses had shared a slot, so kraken2 left translated code 2.6 million times for
+nothing. Forgiving gained nothing for bwa or minimap2 either, and was dropped.
+
+## Why bwa and minimap2 stay slow
+
+Both go exactly as fast as their scout. We had taken bwa's misses for a dependent chain, but 70% are
+look-ups in its suffix array, which are independent. Each follows 21 steps through resident memory, and
+the scout pays a `pread` for every step: 6.8 million lines in all, at 1.7 µs. A `pread` takes 0.75 µs
+when everything is cached and 1.2 µs when not, almost whatever its size. `process_vm_readv` is no
+quicker, and would wait for a missing page.
+
+| Tried | bwa, s |
+|---|---|
+| Lines of 256 B, 512 B, 1 KB, 2 KB, 4 KB (the last two with twice the memory) | 11.2, 11.3, 11.2, 11.3, 12.0 |
+| Slices a quarter as long; and reports four times as often | 11.0, 10.7; 10.3, 10.7, against 11.0, 10.6 |
+
+A quarter of the lines were also read by the run before, but nothing says which are unchanged.
+
+A scout inside the job's address space would load directly, and by our estimate halve both jobs. Only
+protection keys could then keep it from writing, and these machines have none. "No effect" would rest on
+the translator, so it was again not built.

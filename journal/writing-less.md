@@ -41,7 +41,8 @@ differ. Neither compression nor a log of changes was built. Both would also end 
 the file", which is what keeps a lost lender's pages in a few long reads.
 
 This should be looked at again for a job that really keeps its disk busy with compressible pages, such
-as many threads updating a sparse table.
+as many threads updating a sparse table. Compression did pay inside the node: see
+[compressed-tier.md](compressed-tier.md).
 
 ## Where SPAdes did lose time
 
@@ -64,5 +65,4 @@ after another, at the same address.
 
 Both were kept: the first also covers heap pages that are evicted before their use. More bytes are read,
 since SPAdes maps some files only to look at their start. That is bounded by one read of each mapping.
-What is left is mostly files that are mapped several times and read again each time, because a file's
-pages are dropped with its last mapping.
+What was left was mostly files that are mapped several times: see [walks.md](walks.md).
