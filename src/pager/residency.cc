@@ -17,12 +17,28 @@ Residency::~Residency() {
 void Residency::arrive(PageRef page, Page::State state, Arrival arrival, Charge& charge) {
   PL_CHECK(!page->resident());
   charge.spend_one();
+  if (!parked_ && page->use.evicted == 1) learn_from_return(page, arrival);
   page->state = state;
   if (page->source == Page::Source::file) page->slot = 0;
   if (!page->touched) job_.add_touched(1);
   page->touched = true;
   ++size_;
   parked_ ? count_parked() : list(page, arrival);
+}
+
+// The policy goes by each page's history, and is slow to follow a program that turns from one array
+// to another. While its victims often come straight back, each of them vouches for its chunk.
+void Residency::learn_from_return(PageRef page, Arrival arrival) {
+  constexpr double kOften = 0.2;
+  constexpr int kMemory = 64;
+  const bool regretted = arrival == Arrival::demanded && set_.has_just_left(page->use);
+  regrets_ += ((regretted ? 1 : 0) - regrets_) / kMemory;
+  if (!regretted || regrets_ < kOften) return;
+  for (PageRef near{page.chunk}; near; near = near.next()) {
+    if (!near->resident() || near->ordered || near->use.touched == 1) continue;
+    keep(near);
+    touch(near);
+  }
 }
 
 void Residency::adopt(PageRef page, Page::State state) {

@@ -53,6 +53,7 @@ class Residency : private Residence {
   bool settled() const { return listed_ == (parked_ ? 0 : size_); }
   void settle();
   void count_parked();
+  void learn_from_return(PageRef page, Arrival arrival);
 
   JobContext& job_;
   ResidentSet& set_;
@@ -69,6 +70,8 @@ class Residency : private Residence {
   size_t forgiven_ = 0;
   /// Our part of PagerContext::parked_pages.
   size_t counted_parked_ = 0;
+  /// The share of recent returns that were waited for just after their eviction.
+  double regrets_ = 0;
   Chore settle_;
 };
 

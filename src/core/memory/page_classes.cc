@@ -94,15 +94,19 @@ void PageClasses::evicted(PageUse& use, Time now) {
   records_[source_of(use)].away += 1;
 }
 
-void PageClasses::returned(PageUse& use) {
+double PageClasses::absence(const PageUse& use) const {
   const uint64_t marks = ((evictions_ >> mark_shift_) - use.mark) & PageUse::kMarkMask;
-  const double absence = static_cast<double>((marks << mark_shift_) + 1) / memory_;
-  const double counts_for = std::exp(-absence / kHorizon);
+  return static_cast<double>((marks << mark_shift_) + 1) / memory_;
+}
+
+void PageClasses::returned(PageUse& use) {
+  const double away = absence(use);
+  const double counts_for = std::exp(-away / kHorizon);
   Record& record = records_[source_of(use)];
   record.away -= counts_for;
   record.returns += counts_for;
   use.evicted = 0;
-  use.heat = heat_of(std::lerp(absence_of(use.heat), std::min(absence, kLongestAbsence), kLatest));
+  use.heat = heat_of(std::lerp(absence_of(use.heat), std::min(away, kLongestAbsence), kLatest));
 }
 
 void PageClasses::promote(PageUse& use) {

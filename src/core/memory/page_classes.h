@@ -39,6 +39,8 @@ class PageClasses {
   bool may_go_along(const PageUse& use) const;
 
   void evicted(PageUse& use, Time now);
+  /// How long an evicted page has been away, in memories.
+  double absence(const PageUse& use) const;
   /// An evicted page is resident again.
   void returned(PageUse& use);
   /// The page was seen in use before its turn came, which raises it a class.

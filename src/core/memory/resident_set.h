@@ -53,6 +53,11 @@ class ResidentSet {
   /// The time since the page was last used, estimated from what faults tell.
   Age age(const PageUse& use) const;
 
+  /// Whether the page was a victim, and a 32nd of memory has not been evicted since.
+  bool has_just_left(const PageUse& use) const {
+    return use.evicted == 1 && classes_.absence(use) < 1.0 / 32;
+  }
+
   size_t size() const { return size_; }
   /// Resident pages by the time since they were last known to be used. Costs no scan.
   AgeHistogram ages() const { return ages_.histogram(context_.now()); }
