@@ -1,5 +1,7 @@
 #include "pager/streams.h"
 
+#include <algorithm>
+
 namespace pagelend::pager {
 namespace {
 
@@ -9,7 +11,7 @@ constexpr uintptr_t kEdgeBytes = 64;
 constexpr int64_t kMaxWalked = 64;
 /// Each miss scores 1 if it came by a crossing, this if it only seemed to, and else 0. Crossings
 /// are followed while the mean of about `kMemory` scores is high enough.
-constexpr double kFalseCrossing = -6;
+constexpr double kFalseCrossing = -10;
 constexpr double kLeastScore = 0.1;
 constexpr int kMemory = 64;
 
@@ -66,8 +68,11 @@ int64_t Streams::walked_to(int64_t step, uintptr_t origin, int64_t most) {
 // Sorting and merging make thousands of short walks at once, which no table of streams can hold.
 // But a walk shows in a single fault: it comes at the edge of the page, from a neighbour that is
 // present. Random reads of aligned blocks come at the edge too, but often from no such neighbour.
+// And a random record that spans two pages often has a miss at its start just before.
 void Streams::follow_crossing(int64_t step, uintptr_t origin, bool write) {
-  const bool crossed = walked_to(step, origin, 1) != 0;
+  const uintptr_t behind = origin - static_cast<uintptr_t>(step) * kPageBytes;
+  const bool crossed = walked_to(step, origin, 1) != 0 && std::ranges::count(starts_, behind) == 0;
+  if (!crossed) starts_[next_start_++ % starts_.size()] = origin;
   score_ += ((crossed ? 1 : step != 0 ? kFalseCrossing : 0) - score_) / kMemory;
   if (!crossed || score_ < kLeastScore) return;
   fetch(origin, {number_of(origin) + step, step, quota_.longest_run()}, write);

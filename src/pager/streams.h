@@ -28,6 +28,9 @@ class Streams {
   ReadAhead read_ahead_;
   /// How much of the recent misses came by walks.
   double score_ = 0;
+  /// The pages of the latest misses that did not.
+  std::array<uintptr_t, 8> starts_{};
+  size_t next_start_ = 0;
 };
 
 }  // namespace pagelend::pager

@@ -27,6 +27,13 @@ for _ in range(40_000):
     total += heap[(total + draw.randrange(PAGES)) % PAGES * PAGE]
 """
 
+RECORDS = """
+total = 0
+for _ in range(30_000):
+    start = (total + draw.randrange(PAGES)) % (PAGES - 1) * PAGE + 1000
+    total += heap[start : start + PAGE][-1]
+"""
+
 
 def share_read_ahead(start_cluster, work, pattern):
     cluster = start_cluster(4, memory="40M", disk="none", net_delay=0)
@@ -43,3 +50,7 @@ def test_five_hundred_walks_at_once(start_cluster, work):
 
 def test_random_reads_of_aligned_blocks(start_cluster, work):
     assert share_read_ahead(start_cluster, work, ALIGNED_READS) < 0.1
+
+
+def test_random_records_that_span_two_pages(start_cluster, work):
+    assert share_read_ahead(start_cluster, work, RECORDS) < 0.15
