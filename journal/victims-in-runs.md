@@ -4,7 +4,7 @@
 
 With 16 threads the agent spent 13 µs on each eviction, nearly all of it in interrupting the job's other
 cores. That bounded a process at 77,000 evictions a second, and slowed every thread that was running.
-`UFFDIO_MOVE` flushes once for each contiguous run (since Linux 6.18), and the policy's victims were single
+`UFFDIO_MOVE` flushes once for each contiguous run, at least on Linux 7.3, and the policy's victims were single
 pages. A throw-away program on a quiet 8-core VM, in µs a page:
 
 | Pages in a run | No other thread runs | One does | Four do |
