@@ -10,6 +10,7 @@ import sys
 import time
 from argparse import Namespace
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 MADV_PAGEOUT = 21
 SETTLE_S = 1.5
@@ -77,7 +78,9 @@ def follow(command: list[str], status: int) -> Iterator[tuple[float, str]]:
         for name, began, pid in map(json.loads, job.stdout or ()):
             yield began, name
             if "stop" in name:
-                time.sleep(2 * SETTLE_S)
+                while "(stopped)" not in Path(f"/proc/{pid}/status").read_text():
+                    time.sleep(0.1)
+                time.sleep(SETTLE_S)
                 os.kill(pid, signal.SIGCONT)
     if job.returncode != status:
         raise RuntimeError(f"the job exited with {job.returncode}")
