@@ -33,11 +33,34 @@ The first version caught one mutant of four.
 | A node's own pages passed its limit by 1 to 112 pages. | 13 answers of `status` in 4,200 faults | Three causes fixed: two double charges, and scouts started without room. Not seen in the next 2,200 faults. |
 | `cluster partition` and `heal` fail if a node dies meanwhile. | About once in 2,500 faults | Fixed. |
 | A `heal` brought back a disk fault that `cluster fault` ended in the same millisecond. | 15 jobs ended with no fault on record | Fixed with a lock. |
-| With `--corrupt-reads`, a job reads wrong bits from an unsealed mapped file. | 3 jobs in 4,200 faults | A stated limit, since a first read has nothing to be checked against. The checker counts exactly this case apart. |
+| With `--corrupt-reads`, a job reads wrong bits from an unsealed mapped file. | 3 jobs in 4,200 faults | At first a stated limit, which the checker counted apart. Now [fixed](#wrong-bits-in-a-file-without-a-seal). |
 
 The counts above are from three seeds on three 8-core machines, whose time of day jumped 290 times
 meanwhile. Those runs had 31.9 million job reads, 2.6 million volume reads and 376 deaths of a volume's
 owner, and no old version or lost write.
+
+## Wrong bits in a file without a seal
+
+Later reads of a page can be checked against its first, for 4 bytes a page. The first has nothing to
+be checked against.
+
+| Option for the first read | Why, or why not |
+|---|---|
+| Trust it, as the kernel does | Most pages are read only once, so little would be checked. |
+| Compare with the kernel's cached copy | There is none on a cold start, and under a simulated disk it would dodge the fault and its cost. |
+| Read a sample twice, or check afterwards | The job has had the wrong bytes by then. |
+| The same read twice | A fault that belongs to a place in the buffer spoils both alike, as `--corrupt-reads` does. |
+| **Twice, the first time with each page's halves swapped** (47cc0e8) | Chosen. It needs no more frames, and also catches a read that delivers nothing. |
+
+It cannot tell damage that is on the disk before the job starts, which `cat` would get too. That takes a
+seal. The price, on `hdd`, old and new alternately on the shared machine:
+
+| An unsealed file of 90 MB, three runs each | Before | After |
+|---|---|---|
+| Read in order | 0.57 to 0.58 s | 1.05 to 1.06 s |
+| 20,000 random reads | 0.72 to 0.76 s | 1.20 to 1.24 s |
+| The longest wait in those | 24 ms | 41 ms |
+| kraken2 with `--memory-mapping` | 9.0, 9.4, 11.4 s | 9.3, 9.9, 12.1 s |
 
 ## Timing
 

@@ -57,14 +57,7 @@ has 300 lines, and `Node` and `Cache` are only wiring.
 
 ## What was left
 
-- **A slow descriptor still costs up to 100 ms a message.** The kernel drops it on the thread that reads
-  the socket. `SO_PASSRIGHTS` would refuse it on two of the sockets, but only since Linux 6.16.
-- **Tables are bounded for each job.** A bound for each user would end one job for another's size, so it
-  needs a policy first.
-- **The frame arena has 65,536 spare frames** for evictions under way. Over 2,000 processes that all
-  continue in one instant with 256 KB dirty each could still overrun it. That is by count, not by test.
+- **Slow descriptors, long walks, and tables for each user** were taken up [later](long-turns.md).
+- **The frame arena** could have been overrun by 2,000 processes that continue in one instant, each with a
+  batch of 32 pages. Holding frames for posted batches would let stopped agents block all eviction, so the arena now grows.
 - **`MADV_GUARD_INSTALL` and `flock`** were taken up [later](unreported-changes.md).
-- **The loop reads `/proc` and walks whole page tables** at fork, exit and parking. That needs a 64 GB job to
-  measure before it is worth slicing.
-- `DiskReads`, the directory's loader, `Errands` and `Faults` keep lifetime tokens of their own. The first
-  three need more than a guard: they test again within a loop, or clean up in another way.

@@ -119,7 +119,7 @@ Holding the agent's lock across `fork` deadlocks, because glibc takes `malloc`'s
 
 Fork and exit walk the process's page table on the daemon's thread. With 8 GiB resident, another job's
 `mmap` waited 35 and then 73 ms around a fork, and 40 and 34 ms at the two exits (one run, on the shared
-machine, where it otherwise waited up to 19 ms). The walks are not yet done in slices.
+machine, where it otherwise waited up to 19 ms). The walks are now done [in slices](long-turns.md).
 
 ## Memory that is charged and cannot be evicted
 

@@ -46,3 +46,6 @@ Random bytes stop at the first ticket or digest. So the `messages` target distor
 traffic, `volume` computes right checksums over wrong pointers, and `jobs` pages a real child process.
 The price is speed: `messages` and `jobs` run 20 to 50 inputs a second under the sanitizers on the
 shared machine, against 300 to 5,000 for the parsers of plain bytes.
+
+The `status` target failed on its second input: one node's answer of an unexpected shape made `status`
+and `monitor` fail for all. `scout` and `reports` found nothing in 350 s each.

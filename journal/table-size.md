@@ -1,0 +1,37 @@
+# Bytes for each page
+
+An owner of 8 GiB with a job of 1.4 times that spent 0.62% of its memory on tables, against a target of
+0.5%. That run is short, and only two fifths of its pages have been stored. Left for 200 s, it took 0.80%.
+
+| Table | Before | Now (e72c526) | How |
+|---|---|---|---|
+| Every touched page | 16 | 13 | Packed. A file's page counts its surprises in the slot that it does not need. |
+| Its chunk, for each page | 3 | 1.5 | 128 pages a chunk instead of 64 |
+| A queue entry: 1 to 1.25 for each resident page | 12 | 8 | A key of 40 bits, and 8 bits of a hash of the ticket |
+| A stored page's lender and version | 8 | 4 | An era for each 1,024 pages, and a count of 16 bits for each |
+| Its references | 2 | 1 | Those past 255 are in a map. |
+| Its checksum | 4 | 4 | |
+| **Measured: the short run, and after 200 s** | **0.62%, 0.80%** | **0.46%, 0.60%** | One or two runs each on an 8-core VM, the daemon's fixed 3 MB included |
+
+The entry keeps a hash, and not the ticket's low bits. A loop over 256 pages would otherwise make every
+stale entry look live, and the queue would grow for ever.
+
+A version was a number from one counter. Only the pair of index and version has to be unique, since that is the
+nonce. A block that runs out of counts takes a new era and gives up its copies.
+
+| Not built | Would save | Why not |
+|---|---|---|
+| A version of 16 bits, counted for the whole block | The same | Cold copies would be lost every 65,536 pushes, and read from disk. |
+| Entries of 5 bytes, through a table of all chunks | 2.7 | One more look-up for each fault. |
+| 256 pages a chunk | 0.7 | A split makes the pages after it new to the replacement policy. |
+| Sweeping stale entries at an eighth instead of a quarter | 0.7 | Twice the look-ups for each. |
+
+All three savings together would bring the long run to about 0.53%, so it stays a miss.
+
+## What it turned up
+
+- Larger chunks made the checker fail at once: a job was 1 to 52 pages past its limit. We blamed the
+  sliced fork, and logged 570 forks to find that they kept within their room. A split charged its copies
+  before the originals left. It always had, but 64 pages had fitted in the headroom (5caac47).
+- Sharing the slot needs a file's page never to become dirty. Reading for that found that it could: a
+  write to a read-only mapping joined a read-ahead, made it writable, and succeeded (b91970d).
