@@ -29,7 +29,15 @@ One job with a tenth of its reads and five idle nodes, on a busy machine, in thi
 | Sealed, warm | 2.18, 2.04 s | 5 MB | 3.60, 3.31 s | under 1 MB |
 
 40 bwa jobs hold at most 1.4 times the index. With their private pages it is 3.6 times, because each
-also lends about 5 MB of its own heap. Evicting shared pages first would bring that under 2, but bwa's
-misses rise steeply as its index loses room, so it was not tried.
+also lends about 5 MB of its own heap. That heap is its reads and results: written once, and needed again
+at the end. It must be somewhere, and we found no place that meets the target of 2 for free.
+
+| Where the heap goes (`bench/run micro sharing`, 8-core VM) | Lent, in indexes | One job's misses | Its time |
+|---|---|---|---|
+| To lenders, as now | 3.35, 3.38 | 97,000, 98,000 | 11.5, 11.6 s |
+| It stays resident: a throw-away patch that never evicts a dirty page | 1.61 | 119,000 twice | 12.4, 12.6 s |
+
+Halving it by compression would give 2.4, by calculation, and leaving it on the disk would slow jobs
+while memory stands idle. Lent memory is the cheaper thing to spend, so nothing was changed.
 
 minimap2 gains nothing: it reads its index in small pieces and builds hash tables from them.

@@ -39,6 +39,11 @@ Two mistakes on the way. Letting any fault continue a stream across resident pag
 pages in vain for Python, so that too needs the edge. And judging only the faults at an edge let
 minimap2's short reads across a boundary fetch 10,000, so now crossings must be a tenth of all misses.
 
+A third was found only after it had landed, by a test of something else. Random records that span two
+pages each make a true crossing, and the pager fetched four times as much as it had to. Such a crossing
+often comes just after a miss at the record's start, which a walk's never does, and that now counts
+against it.
+
 ## Slow streams
 
 GNU sort seemed to go from 6.0 to 1.8 s with that change. It was chance: it took anything from 1.5 to
@@ -63,7 +68,8 @@ and since unsealed files are checked, twice.
 The third was built, only for file systems known to keep that rule, and only if the ctime's tick had
 passed while the lease was held. A small file's pages are lent as they arrive, since `munmap` gives no
 chance to copy them. Pages from disk fell from 46,000 to 14,500. The first reads that remain take 2.3 s,
-and are most of what SPAdes still loses.
+and are most of what SPAdes still loses. Also reading the next three files that it had mapped saved
+0.2 s, and was dropped.
 
 ## Faults without a fetch
 
@@ -72,6 +78,14 @@ and are most of what SPAdes still loses.
 | Runs of first touches also grow downwards | MEGAHIT's 11,800 such faults became 4,300. |
 | A resident page that a scout writes to is made writable | Its 12,000 write faults became 2,500, for a tenth more dirty evictions. |
 | Pages arrive writable if most are written soon after a read miss | SQLite's 110,000 write faults became 35,000 to 65,000. |
+
+## Victims that come straight back
+
+Nearly half of MEGAHIT's remaining stalls were on pages that had not yet left the node. It turns from one
+array to the other every second or so, and a page's class follows a mean over many absences. Now, while
+a fifth of all returns come within a 32nd of memory's worth of evictions, each marks its whole chunk as
+used. In three pairs, wall time less processor time went from 4.1, 4.3 and 4.4 s to 3.5, 3.3 and 3.5,
+and dirty evictions fell by 12% to 32%. With a threshold of a tenth bwa missed 4% more; at a fifth, no more.
 
 ## Weighing misses by their cost
 
