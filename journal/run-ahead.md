@@ -196,3 +196,20 @@ A quarter of the lines were also read by the run before, but nothing says which 
 A scout inside the job's address space would load directly, and by our estimate halve both jobs. Only
 protection keys could then keep it from writing, and these machines have none. "No effect" would rest on
 the translator, so it was again not built.
+
+## A more generous account
+
+On the night, on a 32-core machine that was 41% idle but slow to wake a core, bwa took 45 s and its scout
+fetched only 15,000 pages of 106,000. The account knows a stall only as the node's wait, without the two
+wake-ups, and charged four times for waiting on a core. Confining a quarter of the night (12 jobs on 4
+workers) to fewer cores of an 8-core VM showed the same. Each pair is from one VM:
+
+| Cores | bwa, s: as it was; worth 6 and no extra charge | All 12 jobs, s |
+|---|---|---|
+| 8 | 13.5; 13.6 | 183; 189 |
+| 6 | 16.4; 16.6 and 18.8; 17.3 | 210; 213 and 237; 233 |
+| 4 | 33.1; 25.7 and 29.6; 23.2 | 328; 314 and 269; 284 |
+
+So even with no core to spare the others lose only about what bwa gains, and thrift had bought nothing.
+The extra charge is gone, and a second of waiting is worth 4 of the scout's. At 6, runs that cost far
+more than they save took over a twentieth of the time.

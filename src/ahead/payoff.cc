@@ -6,11 +6,10 @@
 namespace pagelend::ahead {
 namespace {
 
-/// A second that the job does not wait is worth this many of the scout's. The scout works mostly
-/// while the job's own core stands idle.
-constexpr double kWorthOfWaiting = 2;
-/// A scout that has to wait for a core is taking one from others, so that time counts for more.
-constexpr int kCostOfDelay = 4;
+/// A second that the node saves the job is worth this many of the scout's. The scout works mostly
+/// while the job's own core stands idle, and a stall also costs the job two wake-ups that the node
+/// does not see. On a busy machine those take as long as the fetch.
+constexpr double kWorthOfWaiting = 4;
 /// A wrong guess costs this part of a wait: the link, the daemon's time and the page it displaces.
 constexpr double kCostOfWrongGuess = 0.5;
 constexpr double kLeastAccuracy = 0.45;
@@ -32,7 +31,7 @@ Trust Payoff::trust() const {
 
 void Payoff::stalled() { earn(wait_ / kTrialDivisor); }
 
-void Payoff::worked(Duration busy, Duration delayed) { earn(-busy - kCostOfDelay * delayed); }
+void Payoff::worked(Duration busy, Duration delayed) { earn(-busy - delayed); }
 
 void Payoff::guess_arrived() {
   const double saved = accuracy_ - (1 - accuracy_) * kCostOfWrongGuess;

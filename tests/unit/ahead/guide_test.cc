@@ -106,7 +106,7 @@ TEST_F(GuideTest, RightGuessesThatCostTooMuchGetLittleTime) {
 
 TEST_F(GuideTest, ASmallGainIsGivenUpWhenCoresAreScarce) {
   EXPECT_LT(play(50'000, 1, 2, 400us), 50'000 * 150us / 2);
-  delay_ = 1;
+  delay_ = 4;
   EXPECT_GT(play(50'000, 1, 2, 400us), 50'000 * 150us * 0.9);
   EXPECT_LT(play(50'000, 1, 32, 400us), 50'000 * 150us / 4);
 }
