@@ -57,3 +57,35 @@ still take. Each of these changes, made in turn, fails it:
 - The cleaner asked the owner for pages that had never been evicted, and so read from disk what was in
   memory. The test's owner refuses such a fetch, which is how it showed.
 - TRIM waited for space like a write, so trimming 4 GiB took 5.5 s: one commit for every 24 MiB freed.
+
+## Loads that nobody had tuned to
+
+`bench/run micro volume-loads volume-extremes` was written first, and each row compared with what the
+disk or the link allows. Medians of three alternated runs on a quiet 8-core VM:
+
+| Load | Limit | Before | After | The cause |
+|---|---|---|---|---|
+| 4 KiB writes in order, no lender | 24,400 | 284 | 23,400 | Each first half waited for its page. Short writes in order now read ahead. |
+| The same with lenders | 48,800 | 8,200 | 28,000 | The same |
+| 16 clients that flush each write | 490 | 245 | 462 | The first to return began a commit alone, so they fell into two groups. A commit now waits for as many as flushed last time, for at most a sixteenth of the last one's length. A lone client never waits. |
+| 4 KiB random writes, 8 GiB, node of 1 GB | 24,400 | 7,900 | 15,600 | 128 changed leaves began a commit on any node. Now a 64th of memory may wait, up to 1,024. |
+| 1 MiB reads, no lender, MB/s | 200 | 147 | 197 | Memory came free in lots of half a request. |
+| 1 MiB rewrites, MB/s | 200 | 164 | 196 | A commit came every 12 MiB. It now waits until the file nears its allowance. |
+| 4 KiB random writes, depth 32 | 24,400 | 15,500 | 18,400 | 32 changed leaves and a full buffer began a commit, 14 times a second. The rest goes to the cleaner. |
+| 4 KiB random reads, depth 1 | 8,900 | 5,700 | 6,700 | The loop slept between requests. It now polls, as it does for faults. |
+
+Polling was timed alone too: without it the first, second and last rows reach 17,500, 15,300 and 5,600.
+
+Two rows were worse afterwards: 1 MiB reads from lenders (1,050 against 920 MB/s) and 4 KiB reads on four
+connections (133,000 against 111,000). Other changes to the wire and the owner lay between the builds.
+I blamed the first on gathering read-ahead in the volume (20bf085), and took that out, since `DiskReads`
+had meanwhile learnt to do it. The figure did not move. On a fresh volume, builds with and without these
+changes all gave 800 to 1,080 MB/s, so the cause is not known.
+
+Not built:
+
+- **Answering a partial write before its page is read** would lift random 4 KiB writes at depth 1 from
+  6,200 towards 18,000. But a damaged page would then lose a write that had been answered.
+- **Keeping hot pages dirty** until the next commit would save about a quarter of the writes under Zipf 0.9,
+  by a rough count, and make every FLUSH slower.
+- **A lone FLUSH** stays at 32 ms, for the reason under Options.

@@ -15,7 +15,11 @@ class Server::Connection {
       : server_(server),
         user_(user),
         work_(server.loop_.timers(), [this] { work(); }),
-        stream_(server.loop_, std::move(socket), waker()),
+        stream_(server.loop_, std::move(socket),
+                [this] {
+                  server_.loop_.polling().faulted(server_.loop_.timers().now());
+                  work_.soon();
+                }),
         handshake_(stream_, server.exports_, user, waker()) {
     work_.soon();
   }

@@ -9,7 +9,7 @@ namespace pagelend {
 /// others want its core.
 class Polling {
  public:
-  /// A job has faulted, and waits.
+  /// A job has faulted, or a volume's client has asked, and waits.
   void faulted(Time now);
   /// When polling should end. It may lie in the past.
   Time until() const { return until_; }
