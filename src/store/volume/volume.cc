@@ -11,7 +11,7 @@ using Arrival = ResidentSet::Arrival;
 
 /// A leaf's pointers, and the frames and uses of its pages.
 constexpr size_t kTablePagesOfLeaf =
-    (kFanout * (sizeof(Pointer) + sizeof(Frame) + sizeof(PageUse)) + kPageBytes - 1) / kPageBytes;
+    kFanout * (sizeof(Pointer) + sizeof(Frame) + sizeof(PageUse)) / kPageBytes;
 
 Volume::Volume(Resources& resources, ResidentSet& resident, std::string name,
                std::unique_ptr<Image> image)
