@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import pwd
 import random
 import shutil
 import subprocess
@@ -10,6 +11,7 @@ import sys
 import tempfile
 import threading
 import time
+from dataclasses import dataclass
 from pathlib import Path
 
 from .record import append
@@ -19,15 +21,31 @@ FILE_MIB = 24
 VOLUME_MIB = 28
 
 
+@dataclass(frozen=True)
+class Style:
+    """What a round's stamped jobs are like. Most of them get each of the options."""
+
+    threads: tuple[int, ...] = (1, 2, 4)
+    heap_mib: int = FILE_MIB
+    options: tuple[str, ...] = ()
+
+
 class Jobs:
     """Runs one job at a time for each caller. Any thread may call."""
 
-    def __init__(self, cluster, record):
+    def __init__(self, cluster, record, user=None):
         self.cluster = cluster
+        self.user = pwd.getpwnam(user) if user else pwd.getpwuid(os.geteuid())
+        credentials = {"user": user, "group": self.user.pw_gid, "extra_groups": []}
+        self.as_user = credentials if user else {}
         self.record = record
         self.client = cluster.program.parent / "promise_job"
         self.numbers = itertools.count()
         self.running = {}
+        self.give(record.jobs)
+
+    def give(self, path):
+        os.chown(path, self.user.pw_uid, self.user.pw_gid)
 
     def stamp(self, path, mib, stamp):
         self.call(self.client, "stamp", path, mib, stamp)
@@ -44,11 +62,12 @@ class Jobs:
         """`answer` gives the digest of the output, from the job's folder."""
         with tempfile.TemporaryDirectory(dir=self.record.folder) as name:
             folder = Path(name)
+            self.give(folder)
             report = folder / "report.json"
             began = time.monotonic()
             with open(folder / "log", "w") as log:
                 paged = self.cluster.job(node, command, report)
-                job = subprocess.Popen(paged, cwd=folder, stdout=log, stderr=log)
+                job = subprocess.Popen(paged, cwd=folder, stdout=log, stderr=log, **self.as_user)
             self.running[job] = node
             try:
                 status = job.wait(2 * HANG_S)
@@ -91,25 +110,28 @@ class StampedJobs:
     """One node's jobs. They use a sealed file that all nodes share, and a file of their own that
     is rewritten in place between jobs, with its size and time kept, and at times an old seal."""
 
-    def __init__(self, jobs, node, shared, seed):
+    def __init__(self, jobs, number, node, shared, seed, style):
         self.jobs = jobs
         self.node = node
         self.shared = shared
-        self.draw = random.Random(f"{seed}/jobs/{node}")
-        self.path = Path(shared["path"]).with_name(f"file{node}")
+        self.style = style
+        self.draw = random.Random(f"{seed}/jobs/{number}")
+        self.path = Path(shared["path"]).with_name(f"file{number}")
 
     def rewrite(self):
         own = self.jobs.stamp(self.path, 8, self.draw.getrandbits(62) + 1)
+        self.jobs.give(self.path)
         os.utime(self.path, (1_000_000_000, 1_000_000_000))
         return self.jobs.seal(own) if self.draw.random() < 0.5 else own
 
     def __call__(self):
-        draw = self.draw
-        options = ["--seed", draw.getrandbits(62), "--threads", draw.choice((1, 2, 4))]
+        draw, style = self.draw, self.style
+        options = ["--seed", draw.getrandbits(62), "--threads", draw.choice(style.threads)]
         options += ["--write-percent", draw.choice((5, 30, 60)), "--seconds", draw.uniform(1, 5)]
-        options += ["--heap-mib", FILE_MIB, *(["--reshape"] if draw.random() < 0.7 else [])]
-        load = self.shared if draw.random() < 0.4 else None
+        options += ["--heap-mib", style.heap_mib, *(["--reshape"] if draw.random() < 0.7 else [])]
+        load = self.shared if draw.random() < 0.4 and style.heap_mib == FILE_MIB else None
         maps = draw.sample([self.shared, self.rewrite()], draw.randrange(3))
+        options += ["--rewrite", self.path, *(o for o in style.options if draw.random() < 0.8)]
         return self.jobs.run_stamped(self.node, *options, load=load, maps=maps)
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import os
+import shutil
 import threading
 import time
 from dataclasses import dataclass
@@ -12,12 +13,14 @@ from harness.jobs import Bwa, Kraken2, Kraken2Mapped, Minimap2
 from pagelend.cluster import Cluster, wait_for
 
 from . import schedule
+from .ethernet import Ethernet
 from .faults import Injector
-from .loads import FILE_MIB, Jobs, StampedJobs, Volume, in_thread, repeat
+from .loads import FILE_MIB, Jobs, StampedJobs, Style, Volume, in_thread, repeat
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("PAGELEND", REPOSITORY / "build" / "pagelend")).resolve()
 SETTLE_S = 30
+PARTS = ("pagelend", "libpagelend-agent.so", "pagelend-scout", "promise_job")
 
 
 @dataclass(frozen=True)
@@ -32,6 +35,10 @@ class Round:
     always_borrow: bool = True  # Or so quick a disk would leave the lenders idle.
     kinds: tuple[str, ...] = schedule.KINDS
     spare_owners: bool = False  # Faults of the process and the disk then hit only lenders.
+    style: Style = Style()
+    user: str | None = None  # Who runs the jobs, if not root.
+    cluster: type = Cluster
+    earlier: Path | None = None  # A release that first writes the volumes and the shared seal.
 
     def owners(self):
         clients = (
@@ -47,12 +54,15 @@ def without(*kinds):
     return tuple(kind for kind in schedule.KINDS if kind not in kinds)
 
 
+MANY_THREADS = Style(threads=(4, 16, 16), options=("--hurry", "--remap"))
+
 ROUNDS = {
     "mixed": Round(8, job_nodes=(0, 1, 2), volume_nodes=(2, 3)),
     "hdd": Round(8, job_nodes=(0, 1, 2), volume_nodes=(2, 3), disk="hdd", always_borrow=False),
     "quick": Round(3, job_nodes=(0, 1), volume_nodes=(1, 2), always_borrow=False),
     "full": Round(0, job_nodes=(0, 1, 2), volume_nodes=(3,), kinds=without(*schedule.CLAIMS)),
     "crashes": Round(2, volume_nodes=(0, 1), kinds=(*schedule.DEATHS, "power-loss", "late")),
+    "stops": Round(2, job_nodes=(0, 1, 1), always_borrow=False, kinds=schedule.STALLS),
     "stale": Round(1, page_out_nodes=(0,), disk="none", kinds=("spike",)),
     "network": Round(
         2,
@@ -61,6 +71,45 @@ ROUNDS = {
         memory="20M",
         kinds=(*schedule.PACKETS, *schedule.PARTITIONS, "stutter"),
         spare_owners=True,
+    ),
+    "threads": Round(4, job_nodes=(0, 1), style=MANY_THREADS, spare_owners=True),
+    "saturated": Round(
+        3, job_nodes=(0, 1), style=MANY_THREADS, always_borrow=False, spare_owners=True
+    ),
+    "compressed": Round(
+        4,
+        job_nodes=(0, 1, 2, 2),
+        style=Style(threads=(1, 1, 2), heap_mib=20, options=("--compressible",)),
+        spare_owners=True,
+    ),
+    "damaged": Round(
+        2,
+        job_nodes=(0, 1, 2),
+        style=Style(options=("--remap",)),
+        always_borrow=False,
+        kinds=("corrupt-reads", "pause", "partition", "damage"),
+    ),
+    "users": Round(
+        6,
+        job_nodes=(0, 1, 2),
+        style=Style(options=("--remap", "--compressible", "--thorough")),
+        user="nobody",
+    ),
+    "large": Round(
+        4,
+        job_nodes=(0, 0),
+        memory="256M",
+        style=Style(heap_mib=300, options=("--thorough", "--discard-kib=65536", "--hurry")),
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+    ),
+    "ethernet": Round(
+        4,
+        job_nodes=(0, 1),
+        volume_nodes=(2,),
+        style=Style(threads=(1, 4, 16), options=("--hurry", "--remap")),
+        kinds=("kill", "loss", *schedule.STALLS, *schedule.PARTITIONS, "demand"),
+        cluster=Ethernet,
     ),
     "genomics": Round(
         6,
@@ -96,14 +145,40 @@ def settle(cluster, record):
     record.note("united", began=began)
 
 
-def job_loads(plan, jobs, seed):
+def installed(record):
+    """A copy of the programs that every user can run."""
+    record.folder.chmod(0o755)
+    for part in PARTS:
+        shutil.copy(PROGRAM.with_name(part), record.folder)
+    return record.folder / PARTS[0]
+
+
+def use_earlier_release(plan, jobs, volumes, shared):
+    """Leaves a seal, and volumes whose nodes lost power while they were written."""
+    cluster = jobs.cluster
+    cluster.down()
+    with Cluster(plan.earlier, cluster.dir, cluster.size, memory=plan.memory, disk="nvme") as old:
+        old.call("seal", shared["path"])
+        jobs.record.note("earlier seal", name=Path(shared["path"]).name)
+        for node, volume in volumes.items():
+            volume.cluster = old
+            volume.connect()
+            time.sleep(5)
+            began = time.monotonic()
+            old.power_loss(node, seed=node)
+            volume.crashed()
+            jobs.record.note("fault", kind="power-loss", nodes=[node], began=began)
+            volume.cluster = cluster
+    cluster.up()
+
+
+def job_loads(plan, jobs, shared, seed):
     loads = [functools.partial(jobs.run_genomics, *pair) for pair in enumerate(plan.genomics)]
     for node in plan.page_out_nodes:
         options = ("--page-out", "--heap-mib", 1, "--seconds", 2, "--seed", seed)
         loads.append(functools.partial(jobs.run_stamped, node, *options))
-    if plan.job_nodes:
-        shared = jobs.seal(jobs.stamp(jobs.cluster.dir / "shared", FILE_MIB, seed + 1))
-        loads += [StampedJobs(jobs, node, shared, seed) for node in plan.job_nodes]
+    for number, node in enumerate(plan.job_nodes):
+        loads.append(StampedJobs(jobs, number, node, shared, seed, plan.style))
     return loads
 
 
@@ -124,14 +199,21 @@ def play(plan, record, seed, faults):
         job.plain()
     size = len(owners) + len(lenders)
     options = {"memory": plan.memory, "disk": plan.disk, "always_borrow": plan.always_borrow}
-    with Cluster(PROGRAM, record.folder / "cluster", size, **options) as cluster:
+    program = installed(record) if plan.user else PROGRAM
+    with plan.cluster(program, record.folder / "cluster", size, **options) as cluster:
         record.note("round", seed=seed, lenders=plan.lenders, **options)
-        jobs = Jobs(cluster, record)
+        jobs = Jobs(cluster, record, plan.user)
         volumes = {node: Volume(cluster, record, node, seed) for node in plan.volume_nodes}
+        shared = jobs.stamp(cluster.dir / "shared", FILE_MIB, seed + 1)
+        if plan.earlier:
+            use_earlier_release(plan, jobs, volumes, shared)
+        else:
+            jobs.seal(shared)
         for volume in volumes.values():
             volume.connect()
         stop = threading.Event()
-        threads = [in_thread(record, repeat, load, stop) for load in job_loads(plan, jobs, seed)]
+        loads = job_loads(plan, jobs, shared, seed)
+        threads = [in_thread(record, repeat, load, stop) for load in loads]
         threads.append(in_thread(record, watch, cluster, record, stop))
         injector = Injector(cluster, record, jobs, volumes)
         injector.run(drawn)

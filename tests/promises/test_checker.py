@@ -2,7 +2,7 @@
 
 import pytest
 
-from .checker.jobs import DISCARD, DONE, FORK, READ, WRITE, check_failure, replay
+from .checker.jobs import DISCARD, DONE, FORK, READ, REWRITE, WRITE, check_failure, replay
 from .checker.verdict import CLEAR_END, NEWEST, ONLY_SPEED, SAVED, Excuses, Verdict
 from .checker.volumes import VolumeModel
 
@@ -56,6 +56,14 @@ def test_a_child_has_its_own_copy(parent, child, broken):
     accesses = [(0, stamp, 0, 0, process, 0, act) for act, process, stamp in [*acts, (DONE, 1, 0)]]
     verdict = Verdict()
     assert not replay({"number": 0, "stamps": [0]}, accesses, verdict)
+    assert list(verdict.broken) == broken
+
+
+@pytest.mark.parametrize(("stamp", "broken"), [(6, []), (5, [NEWEST])])
+def test_a_rewritten_file_has_its_new_content(stamp, broken):
+    acts = [(READ, 5), (REWRITE, 6), (READ, stamp)]
+    verdict = Verdict()
+    replay({"number": 0, "stamps": [0, 5]}, [(0, s, 0, 0, 0, 1, act) for act, s in acts], verdict)
     assert list(verdict.broken) == broken
 
 

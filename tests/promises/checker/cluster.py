@@ -21,6 +21,7 @@ def last_status_of_each_boot(record, verdict):
 def check_cluster(record, verdict):
     for node in last_status_of_each_boot(record, verdict):
         verdict.counts["pages from lenders"] += node["owner"]["fetched_remote"]
+        verdict.counts["pages from their own node"] += node["faults"]["local"]
         verdict.counts["pages from disk"] += node["owner"]["fetched_disk"]
         verdict.counts["shared pages from holders"] += node["directory"]["arrived"]
         verdict.counts["pages rejected by their owner"] += node["owner"]["rejected"]
@@ -31,3 +32,6 @@ def check_cluster(record, verdict):
     for event in record.events("round"):
         source = "pages from lenders" if event["lenders"] else "pages from disk"
         verdict.require(verdict.counts[source], EVIDENCE, f"no {source}")
+    for event in record.events("earlier seal"):
+        seen = (index["name"] for e in record.events("status") for index in e["status"]["shared"])
+        verdict.require(event["name"] in seen, EVIDENCE, "the earlier release's seal was not used")

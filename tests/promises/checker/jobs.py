@@ -7,7 +7,7 @@ from ..schedule import DEATHS, DISKS
 from .verdict import CLEAR_END, MEMORY, NEWEST, ONLY_SPEED, OWN_DEMAND
 
 ENTRY = struct.Struct("<QQIIIHBx")
-READ, WRITE, DISCARD, FORK, DONE = range(5)
+READ, WRITE, DISCARD, FORK, DONE, REWRITE = range(6)
 GARBLED = 2**64 - 1
 NAMES = {0: "zeros", GARBLED: "garbled bytes"}
 ENDED = 125
@@ -26,7 +26,7 @@ def entries(path):
 
 def replay(job, accesses, verdict):
     """Returns whether all of the job's processes got to their end."""
-    stamps = job["stamps"]
+    stamps = list(job["stamps"])
     heaps = {0: {}}
     reads = 0
     for _, stamp, cell, _, process, region, act in accesses:
@@ -45,6 +45,9 @@ def replay(job, accesses, verdict):
         elif act == FORK:
             heaps[stamp] = dict(heap)
             verdict.counts["forks"] += 1
+        elif act == REWRITE:
+            stamps[region] = stamp
+            verdict.counts["files rewritten by their job"] += 1
         else:
             del heaps[process]
     verdict.counts["job reads"] += reads
@@ -67,6 +70,7 @@ def check_report(job, verdict):
     report, who = job["report"], name_of(job)
     peak, limit = report["peak_resident_bytes"], report["limit_bytes"]
     verdict.require(peak <= limit, MEMORY, f"{who} had {peak} bytes resident, of {limit}")
+    verdict.counts["pages fetched ahead"] += report["prefetched"]
     if job.get("fits"):
         misses = report["faults"]["remote"] + report["faults"]["disk"]
         verdict.require(misses == 0, OWN_DEMAND, f"{who} fits, but missed {misses} pages")
@@ -77,6 +81,8 @@ def check_job(record, job, excuses, verdict):
     if "number" in job:
         accesses = entries(record.jobs / str(job["number"]))
         complete = replay(job, accesses, verdict)
+    if "faults" in job["report"]:
+        check_report(job, verdict)
     if job["status"] != 0:
         check_failure(job, excuses, verdict)
         return
@@ -85,5 +91,3 @@ def check_job(record, job, excuses, verdict):
     if "plain_digest" in job:
         verdict.counts["genomics answers"] += 1
         verdict.require(job["digest"] == job["plain_digest"], NEWEST, f"answer of {job['command']}")
-    if "faults" in job["report"]:
-        check_report(job, verdict)

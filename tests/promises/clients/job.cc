@@ -30,7 +30,13 @@ struct Options {
   uint32_t rounds = UINT32_MAX;
   double seconds = 3600;
   bool reshape = false;
+  uint32_t discard_kib = 256;
   bool page_out = false;
+  bool hurry = false;
+  bool compressible = false;
+  bool thorough = false;
+  bool remap = false;
+  std::string rewrite;
   std::string load;
   std::vector<std::string> map;
 };
@@ -46,18 +52,22 @@ std::span<Cell> map_zeros(void* at, size_t cells) {
   return map_cells(at, cells, PROT_READ | PROT_WRITE, flags, -1);
 }
 
+// An existing file keeps its inode.
+void stamp_file(const std::string& path, uint32_t mib, uint64_t stamp) {
+  const int fd = open(path.c_str(), O_WRONLY | O_CREAT, 0644);
+  for (uint32_t number = 0; number < mib * kCellsInMib; ++number) {
+    const Cell cell = stamped(stamp, number);
+    require(write(fd, &cell, sizeof cell) == sizeof cell, path.c_str());
+  }
+  close(fd);
+}
+
 class Job {
  public:
   explicit Job(const Options& options)
       : options_(options), record_(options.record), random_(options.seed) {
     regions_.push_back(map_zeros(nullptr, size_t{options.heap_mib} * kCellsInMib));
-    for (const auto& path : options.map) {
-      const int fd = open(path.c_str(), O_RDONLY);
-      const size_t cells = std::filesystem::file_size(path) / sizeof(Cell);
-      const int flags = random_() % 2 == 0 ? MAP_SHARED : MAP_PRIVATE;
-      regions_.push_back(map_cells(nullptr, cells, PROT_READ, flags, fd));
-      close(fd);
-    }
+    for (const auto& path : options.map) regions_.push_back(map_file(path));
   }
 
   void run() {
@@ -65,6 +75,7 @@ class Job {
     const uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
     for (uint32_t round = 0; round < options_.rounds && now_us() < end; ++round) {
       options_.page_out ? page_out() : scatter();
+      if (options_.remap) remap();
       if (!options_.reshape) continue;
       discard();
       if (round % 4 == 0) fork_child();
@@ -75,31 +86,44 @@ class Job {
  private:
   std::span<Cell> heap() const { return regions_[0]; }
 
-  void note(Entry entry) const {
+  std::span<Cell> map_file(const std::string& path) {
+    const int fd = open(path.c_str(), O_RDONLY);
+    const size_t cells = std::filesystem::file_size(path) / sizeof(Cell);
+    const int flags = random_() % 2 == 0 ? MAP_SHARED : MAP_PRIVATE;
+    const auto region = map_cells(nullptr, cells, PROT_READ, flags, fd);
+    close(fd);
+    return region;
+  }
+
+  void note(const Entry& act) const {
+    Entry entry = act;
     entry.process = process_;
-    record_.append(entry);
+    record_.append({&entry, 1});
   }
 
-  void read(uint16_t region, uint32_t cell) const {
-    const uint64_t began = now_us();
+  uint64_t clock() const { return options_.hurry ? 0 : now_us(); }
+
+  Entry read(uint16_t region, uint32_t cell) const {
+    const uint64_t began = clock();
     const Cell seen = regions_[region][cell];
-    const auto wait = static_cast<uint32_t>(now_us() - began);
-    note({began, stamp_of(seen, cell), cell, wait, 0, region, Act::read});
+    const auto wait = static_cast<uint32_t>(clock() - began);
+    return {began, stamp_of(seen, cell), cell, wait, process_, region, Act::read};
   }
 
-  void write(uint32_t cell, uint64_t stamp) const {
+  Entry write(uint32_t cell, uint64_t draw) const {
+    const uint64_t stamp = options_.compressible ? draw | kCompressible : draw & ~kCompressible;
     const Cell content = stamped(stamp, cell);
-    const uint64_t began = now_us();
+    const uint64_t began = clock();
     heap()[cell] = content;
-    note({began, stamp, cell, static_cast<uint32_t>(now_us() - began), 0, 0, Act::write});
+    return {began, stamp, cell, static_cast<uint32_t>(clock() - began), process_, 0, Act::write};
   }
 
   void write_all() {
-    for (uint32_t cell = 0; cell < heap().size(); ++cell) write(cell, random_());
+    for (uint32_t cell = 0; cell < heap().size(); ++cell) note(write(cell, random_()));
   }
 
   void read_all() const {
-    for (uint32_t cell = 0; cell < heap().size(); ++cell) read(0, cell);
+    for (uint32_t cell = 0; cell < heap().size(); ++cell) note(read(0, cell));
   }
 
   void fill() {
@@ -116,16 +140,16 @@ class Job {
   // Thread t has the cells t, t + threads, and so on. A quarter of the accesses go to a few pages.
   void scatter_as(uint32_t thread, uint64_t seed) const {
     std::mt19937_64 random(seed);
-    for (uint32_t access = 0; access < kRoundAccesses; ++access) {
+    std::array<Entry, kRoundAccesses> accesses;
+    for (Entry& access : accesses) {
       const auto region = static_cast<uint16_t>(random() % 2 == 0 ? 0 : random() % regions_.size());
       const uint64_t range = random() % 4 == 0 ? kHot : regions_[region].size();
       const uint32_t cell = random() % (range / options_.threads) * options_.threads + thread;
-      if (region == 0 && random() % 100 < options_.write_percent) {
-        write(cell, random());
-      } else {
-        read(region, cell);
-      }
+      const bool writes = region == 0 && random() % 100 < options_.write_percent;
+      access = writes ? write(cell, random()) : read(region, cell);
+      if (!options_.hurry) note(access);
     }
+    if (options_.hurry) record_.append(accesses);
   }
 
   void scatter() {
@@ -144,9 +168,35 @@ class Job {
     read_all();
   }
 
+  // At times a file is rewritten, either while it is mapped or between its mappings.
+  void remap() {
+    uint16_t region = 0;
+    for (const std::string& path : options_.map) {
+      ++region;
+      const uint64_t when = path == options_.rewrite ? random_() % 16 : UINT64_MAX;
+      if (when == 0) {
+        rewrite(region);
+        scatter();
+      }
+      require(munmap(regions_[region].data(), regions_[region].size_bytes()) == 0, "munmap");
+      if (when == 1 || when == 2) rewrite(region);
+      regions_[region] = map_file(path);
+    }
+  }
+
+  // The file keeps its size and time.
+  void rewrite(uint16_t region) {
+    wait_for_child();
+    const uint64_t stamp = random_();
+    const auto time = std::filesystem::last_write_time(options_.rewrite);
+    stamp_file(options_.rewrite, regions_[region].size() / kCellsInMib, stamp);
+    std::filesystem::last_write_time(options_.rewrite, time);
+    note({.stamp = stamp, .region = region, .act = Act::rewrite});
+  }
+
   // Makes addresses recur. The range may start or end in the middle of an 8 KB page.
   void discard() {
-    const uint32_t cells = 2 * (1 + random_() % 64);
+    const uint32_t cells = 2 * (1 + random_() % (options_.discard_kib / 4));
     const uint32_t first = 2 * (random_() % ((heap().size() - cells) / 2));
     if (random_() % 2 == 0) {
       map_zeros(&heap()[first], cells);
@@ -169,6 +219,7 @@ class Job {
     scatter();
     discard();
     scatter();
+    if (options_.thorough && random_() % 4 == 0) read_all();
     note({.act = Act::done});
     _exit(0);
   }
@@ -195,16 +246,6 @@ class Job {
   pid_t child_ = 0;
 };
 
-// An existing file keeps its inode.
-void stamp_file(const std::string& path, uint32_t mib, uint64_t stamp) {
-  const int fd = open(path.c_str(), O_WRONLY | O_CREAT, 0644);
-  for (uint32_t number = 0; number < mib * kCellsInMib; ++number) {
-    const Cell cell = stamped(stamp, number);
-    require(write(fd, &cell, sizeof cell) == sizeof cell, path.c_str());
-  }
-  close(fd);
-}
-
 }  // namespace
 }  // namespace promises
 
@@ -222,6 +263,12 @@ int main(int argc, char** argv) try {
   run->add_option("--rounds", options.rounds, "Of 500 accesses a thread");
   run->add_option("--seconds", options.seconds, "Start no round after this");
   run->add_flag("--reshape", options.reshape, "Fork, and unmap or discard parts of the heap");
+  run->add_option("--discard-kib", options.discard_kib, "The most at a time");
+  run->add_flag("--thorough", options.thorough, "Some children read all of their heap");
+  run->add_flag("--hurry", options.hurry, "Time nothing, and record at the end of each round");
+  run->add_flag("--compressible", options.compressible, "Write cells that can be compressed");
+  run->add_flag("--remap", options.remap, "Map the files again after each round");
+  run->add_option("--rewrite", options.rewrite, "And at times rewrite this one");
   run->add_flag("--page-out", options.page_out, "In each round, write, evict and read all");
   run->add_option("--load", options.load, "Fill the heap by reading this file");
   run->add_option("--map", options.map, "Read these files through mappings too");

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
+#include <span>
 #include <string>
 
 namespace promises {
@@ -24,14 +25,17 @@ using Cell = std::array<uint64_t, 256>;
 
 constexpr uint64_t kZeros = 0;
 constexpr uint64_t kGarbled = UINT64_MAX;
+constexpr uint64_t kCompressible = uint64_t{1} << 63;
 
-// Content that cannot be compressed, and that names both its write and its place.
+// Content that names both its write and its place. It cannot be compressed unless the stamp has
+// that bit, and then shrinks to between a 16th and a half.
 inline Cell stamped(uint64_t stamp, uint32_t number) {
   Cell cell{stamp};
   uint64_t state = stamp ^ (number * 0x9e3779b97f4a7c15);
+  const size_t period = (stamp & kCompressible) != 0 ? 16 + stamp % 112 : cell.size();
   for (size_t word = 1; word < cell.size(); ++word) {
     state = state * 6364136223846793005 + 1442695040888963407;
-    cell[word] = state ^ (state >> 29);
+    cell[word] = word < period ? state ^ (state >> 29) : cell[word - period];
   }
   return cell;
 }
@@ -46,10 +50,10 @@ inline uint64_t now_us() {
   return std::chrono::duration_cast<std::chrono::microseconds>(time).count();
 }
 
-enum class Act : uint8_t { read, write, discard, fork, done };
+enum class Act : uint8_t { read, write, discard, fork, done, rewrite };
 
 // checker/jobs.py reads this layout.
-struct Entry {
+struct alignas(32) Entry {
   uint64_t began_us = 0;
   uint64_t stamp = 0;  // For discard, the number of cells. For fork, the child's number.
   uint32_t cell = 0;
@@ -60,7 +64,7 @@ struct Entry {
   uint8_t unused = 0;
 };
 
-// Any thread or child may append. Nothing is buffered, so a killed job loses no entry.
+// Any thread or child may append. It buffers nothing, so a killed job loses no appended entry.
 class Record {
  public:
   explicit Record(const std::string& path)
@@ -68,8 +72,9 @@ class Record {
     require(fd_ >= 0, path.c_str());
   }
 
-  void append(const Entry& entry) const {
-    require(write(fd_, &entry, sizeof entry) == sizeof entry, "record");
+  void append(std::span<const Entry> entries) const {
+    const auto bytes = static_cast<ssize_t>(entries.size_bytes());
+    require(write(fd_, entries.data(), bytes) == bytes, "record");
   }
 
  private:
