@@ -7,15 +7,8 @@
 namespace pagelend::pager {
 namespace {
 
-/// That wait for the agent. Reading cannot stop instead, since the agent may cause events too.
-constexpr size_t kMaxChanges = 65536;
-constexpr size_t kMaxChangesAtOnce = 64;
 constexpr Duration kUnattachedInterval = 500ms;
 constexpr Duration kMaxDeathWait = 100ms;
-
-Range widened(Range range) {
-  return {range.start - std::min(range.start, Chunk::kMaxBytes), range.end + Chunk::kMaxBytes};
-}
 
 }  // namespace
 
@@ -46,11 +39,19 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                    }}),
       calls_(job, space_, userfault_, loader_, evictor_),
       fork_room_(job, space_.residency()),
-      apply_more_(job.node.chores, [this] { apply_changes(); }),
+      changes_(job, space_, loader_,
+               {.recall = [this](Range range) { return !agent_ || agent_->orders().recall(range); },
+                .vacating =
+                    [this](Range range) {
+                      if (audit_) audit_->forget(range);
+                    },
+                .forked = std::bind_front(&Process::make_child, this),
+                .carry_out = std::bind_front(&Process::carry_out, this),
+                .applied = [this] { after_changes(); }}),
       hear_call_(job.node.timers(),
                  [this] {
                    on_doorbell();
-                   apply_changes();
+                   changes_.apply();
                  }),
       ring_back_(job.node.timers(), [this] { ring_back(); }),
       check_unattached_(job.node.timers(), [this] { check_unattached(); }) {}
@@ -68,6 +69,12 @@ Process::~Process() {
   if (agent_) agent_->orders().finish();
 }
 
+std::optional<Changes::Child> Process::make_child(Fd userfault) {
+  Process* child = hooks_.forked(*this, std::move(userfault));
+  if (child == nullptr) return std::nullopt;
+  return Changes::Child{&child->space_, [this, child] { child->inherit(*this); }};
+}
+
 void Process::inherit(Process& parent) {
   start();
   if (parent.fork_room_.use()) space_.residency().charge_forgiven();
@@ -83,8 +90,8 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents) {
     if (space_.has_scratch_pages()) {
       job_.fail("it forked with pages evicted, and the node could not see the parent's mappings");
     }
-    changes_.emplace_back(Discarded{job::kEverywhere});
-    return apply_changes();
+    changes_.add(Changes::Discarded{job::kEverywhere});
+    return changes_.apply();
   }
   for (const KernelMapping& mapping : parents) {
     const Range range = mapping.range;
@@ -92,10 +99,10 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents) {
     space_.set_fork_advice(range, mapping.has_flag("dc") ? MADV_DONTFORK : MADV_DOFORK);
   }
   for (const Area& area : space_.areas().within(job::kEverywhere)) {
-    if (area.omitted_on_fork) changes_.emplace_back(Unmapped{area.range});
-    if (area.wiped_on_fork) changes_.emplace_back(Discarded{area.range});
+    if (area.omitted_on_fork) changes_.add(Changes::Unmapped{area.range});
+    if (area.wiped_on_fork) changes_.add(Changes::Discarded{area.range});
   }
-  apply_changes();
+  changes_.apply();
 }
 
 void Process::open_fork_gate(Fd userfault, uintptr_t page) try {
@@ -107,7 +114,7 @@ void Process::open_fork_gate(Fd userfault, uintptr_t page) try {
 void Process::attach(std::unique_ptr<Channel> channel) {
   calls_.pid = channel->peer().pid;
   agent_.emplace(job_, space_, evictor_, std::move(channel), number_,
-                 AgentLink::Hooks{.progressed = [this] { apply_changes(); },
+                 AgentLink::Hooks{.progressed = [this] { changes_.apply(); },
                                   .ended = [this](bool whole) { on_agent_gone(whole, {}); },
                                   .fork_gate = std::bind_front(&Process::open_fork_gate, this)});
   audit_.emplace(job_, space_, userfault_, loader_, pid(),
@@ -155,21 +162,21 @@ void Process::read_messages() {
     } else if (message.event == UFFD_EVENT_UNMAP) {
       const Range range{about.remove.start, about.remove.end};
       keep_agent_off(range);
-      changes_.emplace_back(Unmapped{range});
+      changes_.add(Changes::Unmapped{range});
     } else if (message.event == UFFD_EVENT_REMOVE) {
       on_discard({about.remove.start, about.remove.end});
     } else if (message.event == UFFD_EVENT_REMAP) {
       const auto& remap = about.remap;
       keep_agent_off({remap.from, remap.from + remap.len});
-      changes_.emplace_back(Moved{{remap.from, remap.from + remap.len}, remap.to});
+      changes_.add(Changes::Moved{{remap.from, remap.from + remap.len}, remap.to});
     } else if (message.event == UFFD_EVENT_FORK) {
       if (fork_gate_) fork_gate_->hold();
-      changes_.emplace_back(Forked{Fd(static_cast<int>(about.fork.ufd))});
+      changes_.add(Changes::Forked{Fd(static_cast<int>(about.fork.ufd))});
     }
   }
   if (agent_) agent_->orders().end_reading();
   if (doorbell) on_doorbell();
-  if (!changes_.empty()) apply_changes();
+  if (!changes_.empty()) changes_.apply();
   for (const uffd_msg& message : messages) {
     const auto& fault = message.arg.pagefault;
     if (message.event != UFFD_EVENT_PAGEFAULT || fault.address == program_.doorbell) continue;
@@ -191,7 +198,7 @@ void Process::keep_agent_off(Range range) {
 void Process::on_discard(Range range) {
   if (range.start == program_.doorbell) return;
   for (const Range part : agent_ ? agent_->orders().without_own_drops(range) : std::vector{range}) {
-    changes_.emplace_back(Discarded{part});
+    changes_.add(Changes::Discarded{part});
   }
 }
 
@@ -203,111 +210,22 @@ void Process::on_doorbell() {
   const job::Call& call = agent_->orders().call();
   const uint32_t number = call.number.load(std::memory_order_acquire);
   if (std::exchange(last_call_, number) == number) return;
-  const Call copy{call.kind, call.range, call.value};
-  if (Calls::empties_range(copy)) changes_.emplace_back(Discarded{copy.range});
-  changes_.emplace_back(copy);
+  changes_.add(Call{call.kind, call.range, call.value});
 }
 
-void Process::apply_changes() {
+void Process::after_changes() {
   if (watch_) watch_->set_events(EPOLLIN);
-  const auto apply_any = [this](auto& change) { return apply(change); };
-  for (size_t left = kMaxChangesAtOnce; !changes_.empty(); --left) {
-    if (left == 0) apply_more_.ask();
-    if (left == 0 || !std::visit(apply_any, changes_.front())) break;
-    changes_.pop_front();
-    loader_.forget_stale();
-  }
-  if (changes_.size() > kMaxChanges) {
-    job_.fail("its agent has stopped in the middle of an eviction");
-  }
-  changes_.empty() ? loader_.resume() : loader_.pause();
   if (agent_) agent_->hold(!changes_.empty());
   faults_.serve_held();
-  if (ending_ && !has_forks()) end(true);
+  if (ending_ && !changes_.has_forks()) end(true);
 }
 
-bool Process::apply(Unmapped& change) {
-  if (!std::exchange(change.admitted, true)) {
-    const std::vector<Range> parts = late_events_.admit_unmap(change.range);
-    if (parts.empty()) return true;
-    change.range = parts.front();
-    if (parts.size() > 1) {
-      changes_.pop_front();
-      for (const Range part : parts) changes_.emplace_front(Unmapped{part, true});
-      apply_more_.ask();
-      return false;
-    }
-  }
-  if (audit_) audit_->forget(change.range);
-  if (!recall_near(change.range)) return false;
-  const Range slice = space_.first_slice(change.range);
-  space_.unmap(slice);
-  return advance(change.range, slice);
-}
-
-bool Process::apply(Discarded& change) {
-  if (audit_) audit_->forget(change.range);
-  if (!recall_near(change.range)) return false;
-  const Range slice = space_.first_slice(change.range);
-  space_.discard(slice);
-  return advance(change.range, slice);
-}
-
-bool Process::apply(Moved& change) {
-  const Range to{change.to, change.to + change.from.bytes()};
-  if (to.overlaps(change.from)) return true;
-  if (!std::exchange(change.admitted, true) &&
-      !late_events_.admit_move(space_.areas(), change.from, to)) {
-    job_.fail("a raw system call moved memory, and the kernel told of that too late to follow it");
-  }
-  for (const Range range : {change.from, to}) {
-    if (audit_) audit_->forget(range);
-    if (!recall_near(range)) return false;
-  }
-  const size_t bytes =
-      std::min(space_.first_slice(change.from).bytes(), space_.first_slice(to).bytes());
-  const Range slice{change.from.start, change.from.start + bytes};
-  space_.move(slice, std::exchange(change.to, change.to + bytes));
-  return advance(change.from, slice);
-}
-
-bool Process::apply(Forked& change) {
-  if (!recall_near(job::kEverywhere)) return false;
-  if (change.userfault) change.child = hooks_.forked(*this, std::move(change.userfault));
-  if (change.child == nullptr) return true;
-  const Range slice = space_.first_slice(change.uncopied);
-  change.child->space_.copy_from(space_, slice);
-  if (!advance(change.uncopied, slice)) return false;
-  change.child->inherit(*this);
-  return true;
-}
-
-bool Process::apply(const Call& call) {
-  if (!agent_) return true;
-  late_events_.clear();
-  if (call.kind == job::Call::Kind::fork) {
-    fork_room_.make([this] { answer(0); });
-    return true;
-  }
+void Process::carry_out(const Call& call) {
+  if (call.kind == job::Call::Kind::fork) return fork_room_.make([this] { answer(0); });
   if (call.kind == job::Call::Kind::give_back) {
-    agent_->give_back(call.range, [this] { answer(0); });
-    return true;
+    return agent_->give_back(call.range, [this] { answer(0); });
   }
-  if (Calls::changes_pages(call) && !recall_near(call.range.within(job::kEverywhere))) return false;
   answer(calls_.carry_out(call));
-  return true;
-}
-
-// Takes the slice off a change's range, and says whether that was the last.
-bool Process::advance(Range& left, Range slice) {
-  left.start = slice.end;
-  if (!left.empty()) apply_more_.ask();
-  return left.empty();
-}
-
-// A change may split a chunk, which renames all the pages after the cut.
-bool Process::recall_near(Range range) {
-  return !agent_ || agent_->orders().recall(widened(range));
 }
 
 void Process::answer(int64_t result) {
@@ -351,22 +269,19 @@ void Process::go_on_without_agent() {
   audit_.reset();
   fork_gate_.reset();
   agent_.reset();
+  changes_.drop_calls();
   evictor_.keep_all();
   space_.residency().park();
   start();
-  apply_changes();
+  changes_.apply();
 }
 
 void Process::end(bool whole) {
   watch_.reset();
-  if (!whole && has_forks()) job_.fail("a process was killed while its new child needed its pages");
-  ending_ = whole && has_forks();
-  ending_ ? apply_more_.ask() : hooks_.ended(*this);
-}
-
-bool Process::has_forks() const {
-  return std::ranges::any_of(
-      changes_, [](const Change& change) { return std::holds_alternative<Forked>(change); });
+  if (!whole && changes_.has_forks())
+    job_.fail("a process was killed while its new child needed its pages");
+  ending_ = whole && changes_.has_forks();
+  ending_ ? changes_.apply_later() : hooks_.ended(*this);
 }
 
 }  // namespace pagelend::pager

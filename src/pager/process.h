@@ -1,22 +1,18 @@
 #pragma once
 
-#include <variant>
-
 #include "pager/agent_link.h"
 #include "pager/ahead_pages.h"
 #include "pager/audit.h"
-#include "pager/calls.h"
+#include "pager/changes.h"
 #include "pager/faults.h"
 #include "pager/fork_gate.h"
 #include "pager/fork_room.h"
-#include "pager/late_events.h"
 #include "pager/remains.h"
 
 namespace pagelend::pager {
 
-/// One address space of a job. It reads the userfaultfd, and applies the kernel's events and the
-/// agent's calls in their order. One that touches pages which the agent is evicting waits for the
-/// agent to finish, and a long one is applied in slices. All faults wait behind it.
+/// One address space of a job, from its start to its end. It reads the userfaultfd, and passes on
+/// faults, the kernel's events and the agent's calls. Faults wait while changes do.
 class Process {
  public:
   struct Hooks {
@@ -63,26 +59,7 @@ class Process {
   void kill();
 
  private:
-  struct Unmapped {
-    Range range;
-    /// By LateEvents.
-    bool admitted = false;
-  };
-  struct Discarded {
-    Range range;
-  };
-  struct Moved {
-    Range from;
-    uintptr_t to;
-    bool admitted = false;
-  };
-  struct Forked {
-    Fd userfault;
-    Process* child = nullptr;
-    Range uncopied = job::kEverywhere;
-  };
-  using Change = std::variant<Unmapped, Discarded, Moved, Forked, Call>;
-
+  std::optional<Changes::Child> make_child(Fd userfault);
   /// The address space is a copy of the parent's now.
   void inherit(Process& parent);
   void open_fork_gate(Fd userfault, uintptr_t page);
@@ -91,21 +68,14 @@ class Process {
   void keep_agent_off(Range range);
   void on_discard(Range range);
   void on_doorbell();
-  void apply_changes();
-  bool apply(Unmapped& change);
-  bool apply(Discarded& change);
-  bool apply(Moved& change);
-  bool apply(Forked& change);
-  bool apply(const Call& call);
-  bool advance(Range& left, Range slice);
-  bool recall_near(Range range);
+  void after_changes();
+  void carry_out(const Call& call);
   void answer(int64_t result);
   void ring_back();
   void check_unattached();
   void on_agent_gone(bool whole, Duration waited);
   void go_on_without_agent();
   void end(bool whole);
-  bool has_forks() const;
 
   JobContext& job_;
   uint64_t number_;
@@ -126,12 +96,10 @@ class Process {
   std::optional<Audit> audit_;
   AheadPages ahead_pages_{space_, userfault_, loader_, job_.node.cache.epochs.placement()};
   std::optional<ahead::RunAhead> run_ahead_;
-  std::deque<Change> changes_;
-  LateEvents late_events_;
+  Changes changes_;
   uint32_t last_call_ = 0;
   /// It has ended, and its children are still to be copied from it.
   bool ending_ = false;
-  Chore apply_more_;
   Timer hear_call_;
   Timer ring_back_;
   Timer check_unattached_;
