@@ -77,6 +77,17 @@ TEST_P(Hosting, ScatteredPagesThatLeaveReturnWholeExtents) {
   for (const PageIndex index : by_age) EXPECT_LT(address_of(index), base + 1024 * kPageBytes);
 }
 
+TEST_P(Hosting, WipingReturnsMemoryAtOnceAndSparesThePagesThatStay) {
+  for (PageIndex index = 0; index < 4096; ++index) put(index);
+  std::byte* base = address_of(0);
+  pages.wipe_outermost(3072);
+  EXPECT_LE(resident_pages(base), 1024);
+  for (int page = 0; page < 3072; ++page) pages.erase(pages.outermost().value());
+  for (PageIndex index = 0; index < 1024; ++index) {
+    ASSERT_EQ(sim::content_of(pages.get({kSet, index}).value()[0]), index);
+  }
+}
+
 TEST_P(Hosting, TheKernelCanTakePagesThatWereWrittenOrMoved) {
   for (PageIndex index = 0; index < 2048; ++index) put(index);
   std::byte* base = address_of(0);
