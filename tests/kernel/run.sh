@@ -33,6 +33,7 @@ echo "$PWD" >"$initrd/etc/repository"
 cat >"$initrd/etc/run-tests" <<END
 cd ${PWD@Q}
 dpkg --force-depends --install build/pagelend_*.deb 2>/dev/null
+python3 -B tests/kernel/hold_counter.py
 python3 -B -m pytest -v -rP --color=no --durations=0 -p no:cacheprovider $(printf '%q ' "${@:-tests/kernel/in_guest.py}")
 END
 (cd "$initrd" && find . | cpio --quiet --create --format newc --owner 0:0) >"$run/initrd.cpio"
