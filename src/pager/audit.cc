@@ -122,7 +122,7 @@ void Audit::charge_for(size_t outside_bytes) {
 }
 
 void Audit::set_charge(size_t pages) {
-  if (pages > charged_) job_.quota.force_charge(pages - charged_);
+  if (pages > charged_) job_.quota.charge_unbidden(pages - charged_);
   if (pages < charged_) job_.quota.release(charged_ - pages);
   job_.unpaged_pages += pages - charged_;
   job_.node.set_fixed(job_.node.unpaged_pages, charged_, pages);

@@ -27,6 +27,7 @@ Quota::Quota(Timers& timers, Memory& memory, size_t cap_pages, std::function<voi
 
 Charge Quota::try_charge(size_t pages) {
   if (!waiters_.empty() || held_ + pages > cap_ || !memory_.try_charge(pages)) return {};
+  unbidden_ = 0;
   count(pages);
   return {*this, pages};
 }
@@ -45,6 +46,12 @@ void Quota::force_charge(size_t pages) {
   count(pages);
 }
 
+void Quota::charge_unbidden(size_t pages) {
+  memory_.charge_unbidden(pages);
+  unbidden_ += pages;
+  count(pages);
+}
+
 void Quota::release(size_t pages) {
   held_ -= pages;
   memory_.release(pages);
@@ -53,7 +60,10 @@ void Quota::release(size_t pages) {
 
 void Quota::count(size_t pages) {
   held_ += pages;
-  peak_ = std::max(peak_, held_ - asked_);
+  const size_t has = held_ - asked_;
+  const size_t excess = std::min(unbidden_, has - std::min(has, limit()));
+  peak_ = std::max(peak_, has - excess);
+  peak_excess_ = std::max(peak_excess_, excess);
   if (held_ + kHeadroom > cap_) balance_.soon();
 }
 
@@ -63,6 +73,7 @@ void Quota::ask_node(size_t pages, Charged charged) {
   auto granted = [this, pages, charged = std::move(charged)] {
     asked_ -= pages;
     count(0);
+    if (held_ <= limit()) unbidden_ = 0;
     charged({*this, pages});
   };
   memory_.charge(pages, lifetime_.guard(std::move(granted),

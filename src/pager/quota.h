@@ -47,12 +47,15 @@ class Quota {
   /// The most to ask for at once.
   size_t longest_run() const { return std::clamp<size_t>(limit() / 256, 1, kRunPages); }
   size_t peak() const { return peak_; }
+  /// Not part of `peak`. See Memory::excess.
+  size_t peak_excess() const { return peak_excess_; }
 
   /// Empty if there is no room now.
   Charge try_charge(size_t pages);
   /// Calls `charged` once there is room, perhaps before returning, unless the quota is destroyed.
   void charge(size_t pages, Charged charged);
   void force_charge(size_t pages);
+  void charge_unbidden(size_t pages);
   void release(size_t pages);
 
  private:
@@ -74,7 +77,10 @@ class Quota {
   /// Includes what has been asked of the node.
   size_t held_ = 0;
   size_t asked_ = 0;
+  /// Since the last charge that found room.
+  size_t unbidden_ = 0;
   size_t peak_ = 0;
+  size_t peak_excess_ = 0;
   std::deque<Waiter> waiters_;
   Timer balance_;
   Lifetime lifetime_;

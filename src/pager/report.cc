@@ -48,6 +48,7 @@ nlohmann::json report_of(const JobContext& job) {
       {"limit_bytes", job.quota.limit() * kPageBytes},
       {"peak_resident_bytes", job.quota.peak() * kPageBytes},
       {"peak_touched_bytes", job.peak_touched_pages * kPageBytes},
+      {"peak_excess_bytes", job.quota.peak_excess() * kPageBytes},
       {"peak_unpaged_bytes", job.peak_unpaged_bytes},
       {"notes", job.notes},
   };

@@ -64,7 +64,8 @@ Age Residency::leave(PageRef page) {
   leaving_ -= page->leaving ? 1 : 0;
   page->leaving = false;
   --size_;
-  forgiven_ > 0 ? void(--forgiven_) : job_.quota.release(1);
+  // A victim moves into a frame, which must take the place of a charge.
+  forgiven_ > (parked_ ? 0 : size_) ? void(--forgiven_) : job_.quota.release(1);
   count_parked();
   return age;
 }
@@ -136,7 +137,7 @@ void Residency::unlist(PageRef page) {
 void Residency::settle() {
   const size_t due = parked_ ? 0 : std::min(forgiven_, kSlicePages);
   forgiven_ -= due;
-  if (due > 0) job_.quota.force_charge(due);
+  if (due > 0) job_.quota.charge_unbidden(due);
   for (size_t left = kSliceChunks; left > 0 && !settled(); --left) {
     Chunk* chunk = table_.following(hand_);
     hand_ = chunk->range.end;

@@ -23,6 +23,9 @@ const std::vector<Metric>& metrics() {
   static const std::vector<Metric> all{
       {"memory_bytes", "The node's limit for page data.", "/memory_bytes"},
       {"own_bytes", "Resident pages of the node's own jobs and volumes.", "/own_bytes"},
+      {"excess_bytes",
+       "Memory that jobs took beyond the pager's reach, for which room is being made.",
+       "/excess_bytes"},
       {"hosted_bytes", "Pages hosted for other nodes.", "/hosted_bytes"},
       {"free_bytes", "Memory that could host more pages.", "/free_bytes"},
       {"lent_bytes", "The node's private pages that lenders hold.", "/lent_bytes"},

@@ -34,6 +34,7 @@ Memory::Memory(Timers& timers, size_t limit_pages, size_t page_bytes)
 
 bool Memory::try_charge(size_t pages) {
   if (!waiters_.empty() || pages > room()) return false;
+  unbidden_ = 0;
   force_charge(pages);
   return true;
 }
@@ -53,6 +54,11 @@ void Memory::force_charge(size_t pages) {
   drop_surplus_hosted();
   if (filled) filled();
   if (demand_grew) demand_grew();
+}
+
+void Memory::charge_unbidden(size_t pages) {
+  force_charge(pages);
+  unbidden_ += pages;
 }
 
 void Memory::release(size_t pages) {
@@ -96,7 +102,10 @@ void Memory::drop_surplus_hosted() {
 }
 
 void Memory::serve_waiters() {
-  while (!waiters_.empty() && waiters_.front().pages <= room()) serve_first_waiter();
+  while (!waiters_.empty() && waiters_.front().pages <= room()) {
+    unbidden_ = 0;
+    serve_first_waiter();
+  }
 }
 
 void Memory::admit_first_waiter() {

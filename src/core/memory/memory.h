@@ -49,6 +49,8 @@ class Memory {
   size_t encrypted_page_bytes() const { return page_bytes_ + kTagBytes; }
   size_t limit() const { return limit_; }
   size_t own() const { return own_; }
+  /// The part of `own` that came unbidden, and for which room is still being made.
+  size_t excess() const { return std::min(unbidden_, own_ - std::min(own_, usable())); }
   size_t hosted() const { return hosted_; }
 
   /// What charges may add up to: the limit, less a reserve for frames that cannot wait.
@@ -75,6 +77,8 @@ class Memory {
 
   /// Charges pages that are resident already, such as a forked child's. May pass the limit.
   void force_charge(size_t pages);
+  /// The same for pages that appeared beyond the pager's reach. Those that do not fit are excess.
+  void charge_unbidden(size_t pages);
   void release(size_t pages);
 
   /// Never fails or waits. Use it in exchange for a charge, or for a few dozen pages in transit.
@@ -131,6 +135,8 @@ class Memory {
   size_t limit_;
   size_t reserve_;
   size_t own_ = 0;
+  /// Since the last charge that found room.
+  size_t unbidden_ = 0;
   size_t hosted_ = 0;
   size_t hosted_cap_;
   size_t awaited_ = 0;

@@ -102,6 +102,24 @@ TEST(PageTable, KeysSurviveAMoveByHalfAPage) {
   EXPECT_EQ(bytes, 0);
 }
 
+TEST(Quota, UnbiddenPagesAreExcessOnlyUntilThereIsRoomAndHoldUpOthers) {
+  Timers timers;
+  Memory memory(timers, 1024, kPageBytes);
+  Quota quota(timers, memory, SIZE_MAX / 2, [](size_t) {});
+  quota.force_charge(1000);
+  quota.charge_unbidden(100);
+  EXPECT_EQ(memory.excess(), 1100 - memory.usable());
+  EXPECT_EQ(quota.peak(), 1024);
+  EXPECT_EQ(quota.peak_excess(), 76);
+  EXPECT_EQ(quota.try_charge(1).pages(), 0);
+
+  quota.release(100);
+  EXPECT_EQ(quota.try_charge(1).pages(), 1);
+  quota.force_charge(50);
+  EXPECT_EQ(memory.excess(), 0);
+  EXPECT_EQ(quota.peak(), 1050);
+}
+
 TEST(Quota, WaitsAtItsCapAndGivesBackWhatOutlivesIt) {
   Timers timers;
   Memory memory(timers, 1024, kPageBytes);
