@@ -203,3 +203,35 @@ Each changed the reads of `moving 1.2` by under 4%, which is noise there.
 
 The last is why a deep shortage stays well above exact LRU, which has seen every hit. In seed 23 the
 two have about as many pages on disk (66,000 and, by estimate, 60,000), but make 169,000 and 119,000 reads.
+
+## Free memory before old pages
+
+At 800 nodes, 2 to 3% of idle memory stayed empty under the traces. Owners draw by room, and a lender
+with old pages showed thousands of them, so one with a few free frames was hardly ever drawn.
+Thousands of reads, seed 1.
+
+| Option | P6, 800 nodes | OLTP, 800 | OLTP, 100 | uneven 1.2, 100 |
+|---|---|---|---|---|
+| Exact LRU | 256 | 463 | 44 | 46 |
+| A lender shows all its old pages | 301 | 501 | 45 | 49 |
+| Displacing only with under a 128th free | 428 | 502 | 55 | 49 |
+| It shows 16 at a time | 242 | 455 | 101 | 52 |
+| **It shows 64, a 128th of its memory** (f1f066f) | 253 | 467 | 46 | 50 |
+
+## Before and after
+
+Means of seeds 51 to 58 on 100 nodes, which chose nothing. "Before" is e4530ed, so both sides have the
+corrected count. Cells are thousands of reads; pushes refused; pushes given up within their epoch.
+
+| Traffic | Exact LRU | Before | After (f1f066f) |
+|---|---|---|---|
+| uniform 1.2 | 205 | 267; 0; 0 | 208; 0; 0 |
+| uneven 1.2 | 55 | 86; 0; 0 | 58; 0; 0 |
+| OLTP | 106 | 95; 0; 0 | 101; 0; 0 |
+| moving 0.5 | 0 | 0.3; 5.4%; 11% | 0.1; 0.2%; 1.0% |
+| moving 0.8 | 1.5 | 11; 3.6%; 12% | 3.4; 0.1%; 9.3% |
+| moving 1.2 | 29 | 81; 2.1%; 15% | 45; 0.1%; 18% |
+| ambush 1.2 | 24 | 73; 2.2%; 16% | 38; 0.1%; 17% |
+
+OLTP's 1.5 times was seed 1's luck. On these seeds the slow start of displacement had been an advantage,
+and behaving more like exact LRU gave that up.

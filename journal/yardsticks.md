@@ -21,7 +21,7 @@ so it is no straw man.
 
 Thousands of disk reads on 100 nodes.
 
-| Traffic | First run | Now | Exact LRU | Original | Random |
+| Traffic | First run | At the first release | Exact LRU | Original | Random |
 |---|---|---|---|---|---|
 | Uniform, 80% | 27 | 0.1 | 0 | 0.2 | 479 |
 | Uniform, 120% | 345 | 265 | 175 | 176 | 667 |
@@ -32,7 +32,7 @@ Thousands of disk reads on 100 nodes.
 | Loop, 120% | 1,292 | 478 | 4,618 | 4,323 | 2,906 |
 | Scan, 120% | 620 | 153 | 1,054 | 1,051 | 752 |
 
-The steps are in placement.md and replacement.md.
+The steps are in placement.md and replacement.md, and later ones in offers.md and leftovers.md.
 
 ## Wrong guesses
 
@@ -40,7 +40,7 @@ The steps are in placement.md and replacement.md.
   frames that nobody used. At 120% demand the cluster lacks only 2.8% of its size, so each 1% of
   unused frames adds a third to the disk reads. That is why there is a second LRU, on the frames that
   a node can use. Reaching 1.1 times exact LRU there would need a reserve of about 20 frames, less
-  than one batch of evictions.
+  than one batch of evictions. Wrong again: the reserve can stay, and hold pages (leftovers.md).
 - I expected the original policy to herd. With perfect ages and no link to overrun, its model does
   well on steady traffic, and beats ours at 120% demand. It loses where idleness moves, because a
   starting job's node drops its guests.
