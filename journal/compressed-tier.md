@@ -19,7 +19,7 @@ out, in a fixed share of the node. Seconds on quiet 8-core VMs, one run each:
 | SQLite | 26 to 33 | | 13.4 | |
 | MEGAHIT | 35.7 | 37.9 | 35.7 | Its large array does not compress. |
 | minimap2 | 5.0 | 7.7 | 8.0 | 122,000 fetches became 1,900, and it was slower. |
-| kraken2 | 6.3 | 11.4 | 12.5 | The tier filled with dead input, and the table lost that room. |
+| kraken2 | 6.3 | 11.4 | 12.5 | Its table does not compress, and lost that room: a quarter more fetches. |
 | bwa | 12.0 | 13.7 | 36.4 | Its hot 52 MB no longer fitted. |
 | GNU sort | 1.6 | | 14.8 | The same. |
 
@@ -32,13 +32,13 @@ and very useful elsewhere.
 It is kept, behind two tests that it must pass every 256 faults.
 
 - **Most misses are waited for singly.** At 75%, SQLite was in two minds: its scout foresees a third of
-  its misses, so the tier opened in one run of four. At 60% it always has. bwa is at 30%.
+  its misses, so the tier opened in one run of four. At 60% it has in every run. bwa is at 30%.
 - **It saves more than it causes.** A fault is charged to the tier if its page left fewer evictions ago
   than the tier has frames, since those frames would have kept it. This is the accounting of Wilson,
   Kaplan and Smaragdakis's compressed cache, reduced to one comparison.
 
 Python takes 2.7 to 3.0 s with about 320 frames of tier, and SQLite 8.4 to 10.1 s with 550. On the five
-programs of the night it opened in one period of 138, and their counts did not change.
+programs of the night it opened in one period of 138 (at 75%), and their counts did not change.
 
 | Question | Choice | Why |
 |---|---|---|
@@ -53,4 +53,5 @@ programs of the night it opened in one period of 138, and their counts did not c
   slow network.
 - Faults that it causes in other jobs, files or volumes are not charged to it. They only count against
   the first test.
-- The promise checker's data cannot be compressed, so it never reaches the tier.
+- A guess that the tier answers earns a scout nothing. So a job that loses its scout for a while may
+  settle on the tier: minimap2 then takes 9.5 s instead of 4.9. We saw that only with scouts removed.

@@ -213,3 +213,9 @@ workers) to fewer cores of an 8-core VM showed the same. Each pair is from one V
 So even with no core to spare the others lose only about what bwa gains, and thrift had bought nothing.
 The extra charge is gone, and a second of waiting is worth 4 of the scout's. At 6, runs that cost far
 more than they save took over a twentieth of the time.
+
+We expected that to win on the 32-core machine, with its idle cores. It did not. In one night each, bwa
+went from 48.7 to 38.1 s, but kraken2 from 16.3 to 20.7 and MEGAHIT from 88 to 94: 1,053 and 1,058 jobs an
+hour. The generous night ran first, just after the inputs were written, which may have cost it something.
+Virtual cores that look idle are evidently not free there. The account was kept, since it spares one job
+a large loss, and the others' share of it is spread out.
