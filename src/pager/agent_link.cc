@@ -85,8 +85,8 @@ void AgentLink::on_message(Parcel* parcel) {
   const bool was_silent = !silence_.running();
   silence_.cancel();
   if (orders_.gave_back_other_memory()) end_damaged_job();
-  orders_.finish();
   if (was_silent) space_.residency().unpark();
+  orders_.finish();
   hooks_.progressed();
   work();
 }

@@ -43,7 +43,8 @@ void UnsealedPages::attach(const std::shared_ptr<OfferedFile>& file) {
 void UnsealedPages::fetch(PageIndex index, Urgency urgency, FetchDone done) {
   if (!lends_at_once_) return pages_->fetch(index, urgency, std::move(done));
   pages_->fetch(index, urgency, [this, index, done = std::move(done)](const Fetched& fetched) {
-    if (fetched.outcome == Outcome::disk &&
+    // The frame stays until a lender has answered, beside the page that the job gets.
+    if (fetched.outcome == Outcome::disk && job_.node.cache.memory.room() > 0 &&
         job_.node.cache.owner.borrowing().placement.would_place(kOldest)) {
       pages_->evicted(index, *fetched.frame, kOldest);
     }

@@ -21,6 +21,8 @@ constexpr int kMaxFailures = 64;
 constexpr int kWorthOfSuccess = 3;
 constexpr int kRetries = 4;
 constexpr int kDropsAtOnce = 128;
+/// A frame, and a page of tables.
+constexpr size_t kMostPagesForACopy = 2;
 
 }  // namespace
 
@@ -104,7 +106,9 @@ class CompressedTier::Set : public PrivateSet {
     return tier_.pays_ && failures_ < kMaxFailures && find(index).empty();
   }
 
+  // The victim keeps its frame until a lender has answered, so the copy needs room of its own.
   void keep(PageIndex index, Bytes page) {
+    if (tier_.memory_.own() + kMostPagesForACopy > tier_.memory_.limit()) return;
     std::array<std::byte, Shelves::kMaxBytes> packed;  // NOLINT(*-member-init)
     const size_t bytes = codec_.compress(page, packed);
     failures_ = bytes == 0 ? failures_ + 1 : std::max(failures_ - kWorthOfSuccess, 0);
