@@ -13,6 +13,7 @@ constexpr Duration kKeepRoom = 2s;
 constexpr size_t kMaxForks = 4;
 /// A process cannot evict while it is copied, so this part more is left free for other jobs.
 constexpr size_t kSparePart = 128;
+constexpr size_t kSmallPart = 4;
 
 }  // namespace
 
@@ -47,9 +48,15 @@ void ForkRoom::gather() {
   const size_t needed = forks_ * parent_.size();
   const size_t wanted = needed + needed / kSparePart;
   const size_t before = pages_;
+  const bool stalled = job_.node.now() - progressed_ > kMaxStall;
+  // A large process that is stopped cannot shrink, so its room would come from other jobs alone.
+  if (parent_.parked() && needed > job_.quota.limit() / kSmallPart && !stalled) {
+    set_pages(0);
+    return gather_.start_in(kLookInterval);
+  }
   // Each charge may have to drop a hosted page.
   if (pages_ < wanted) take(job_.quota.try_charge(std::min(wanted - pages_, kSlicePages)));
-  if (pages_ >= wanted || parent_.parked() || job_.node.now() - progressed_ > kMaxStall) {
+  if (pages_ >= wanted || stalled) {
     set_pages(std::min(pages_, needed));
     expire_.start_in(kKeepRoom);
     return std::exchange(ready_, {})();
