@@ -2,8 +2,9 @@
 
 import pytest
 
+from .checker import jobs
 from .checker.jobs import DISCARD, DONE, FORK, READ, REWRITE, WRITE, check_failure, replay
-from .checker.verdict import CLEAR_END, NEWEST, ONLY_SPEED, SAVED, Excuses, Verdict
+from .checker.verdict import CLEAR_END, MEMORY, NEWEST, ONLY_SPEED, SAVED, Excuses, Verdict
 from .checker.volumes import VolumeModel
 
 CRASH = [{"disk": "crash"}]
@@ -64,6 +65,19 @@ def test_a_rewritten_file_has_its_new_content(stamp, broken):
     acts = [(READ, 5), (REWRITE, 6), (READ, stamp)]
     verdict = Verdict()
     replay({"number": 0, "stamps": [0, 5]}, [(0, s, 0, 0, 0, 1, act) for act, s in acts], verdict)
+    assert list(verdict.broken) == broken
+
+
+@pytest.mark.parametrize(
+    ("kind", "unpaged_mib", "excess_mib", "broken"),
+    [("pause", 1, 7, []), ("loss", 12, 4, []), ("loss", 1, 1, [MEMORY]), ("loss", 30, 7, [MEMORY])],
+)
+def test_an_excess_needs_a_reason(kind, unpaged_mib, excess_mib, broken):
+    sizes = {"limit": 16, "peak_unpaged": unpaged_mib, "peak_excess": excess_mib}
+    report = {f"{name}_bytes": mib << 20 for name, mib in sizes.items()}
+    job = {"node": 0, "began": 1, "t": 3, "command": ["x"], "report": report}
+    verdict = Verdict()
+    jobs.check_excess(job, Excuses([{"kind": kind, "nodes": [0], "began": 2, "t": 4}]), verdict)
     assert list(verdict.broken) == broken
 
 

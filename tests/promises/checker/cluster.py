@@ -12,6 +12,8 @@ def last_status_of_each_boot(record, verdict):
             used = node["own_bytes"] + node["hosted_bytes"]
             what = f"node {node['id']} held {used} bytes at {event['t']}"
             verdict.require(used <= node["memory_bytes"], MEMORY, what)
+            verdict.counts["statuses"] += 1
+            verdict.counts["statuses with an excess"] += node["excess_bytes"] > 0
             same_start = boots.get(node["boot"], node)["pid"] == node["pid"]
             verdict.require(same_start, NEWEST, f"node {node['id']} used a boot id again")
             boots[node["boot"]] = node

@@ -3,7 +3,7 @@
 import signal
 import struct
 
-from ..schedule import DEATHS, DISKS
+from ..schedule import DEATHS, DISKS, STALLS
 from .verdict import CLEAR_END, MEMORY, NEWEST, ONLY_SPEED, OWN_DEMAND
 
 ENTRY = struct.Struct("<QQIIIHBx")
@@ -11,6 +11,7 @@ READ, WRITE, DISCARD, FORK, DONE, REWRITE = range(6)
 GARBLED = 2**64 - 1
 NAMES = {0: "zeros", GARBLED: "garbled bytes"}
 ENDED = 125
+UNCHARGED_BYTES = 8 << 20  # Of what a process has outside the pager.
 KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
 
 
@@ -66,6 +67,19 @@ def check_failure(job, excuses, verdict):
         verdict.violation(ONLY_SPEED, what)
 
 
+def check_excess(job, excuses, verdict):
+    """Only a stop, or memory that is left to the kernel, may take a job over its limit."""
+    report = job["report"]
+    if not (excess := report["peak_excess_bytes"]):
+        return
+    verdict.counts["jobs over their limit for a while"] += 1
+    verdict.counts["jobs over it by more than half"] += excess > report["limit_bytes"] / 2
+    stopped = excuses.kinds(job["node"], job["began"], job["t"]) & set(STALLS)
+    unpaged = report["peak_unpaged_bytes"] > UNCHARGED_BYTES
+    explained = stopped or (unpaged and excess <= report["limit_bytes"] * 3 / 8)
+    verdict.require(explained, MEMORY, f"{name_of(job)} had an excess of {excess} bytes")
+
+
 def check_report(job, verdict):
     report, who = job["report"], name_of(job)
     peak, limit = report["peak_resident_bytes"], report["limit_bytes"]
@@ -83,6 +97,7 @@ def check_job(record, job, excuses, verdict):
         complete = replay(job, accesses, verdict)
     if "faults" in job["report"]:
         check_report(job, verdict)
+        check_excess(job, excuses, verdict)
     if job["status"] != 0:
         check_failure(job, excuses, verdict)
         return
