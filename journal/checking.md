@@ -8,8 +8,8 @@ any of `src/`. The code was read only afterwards, to write the mutants.
 A client could check its own reads. But a paged job keeps its expectations in paged memory, and a
 crash takes them with it. So clients only stamp and record, with one unbuffered `write` an access.
 That costs a few microseconds beside a fault of 150 or more, and a job that reads zeros just before it
-is killed cannot hide it. The price is that run-ahead stops at each system call, so only the genomics
-round exercises it.
+is killed cannot hide it. The price is that run-ahead stops at each system call, so some rounds
+have jobs that record 500 accesses at once. Those can lose their last accesses when they are killed.
 
 Each 2 KiB cell has one writer. The model is then a set of possible values for each cell, with no
 search over orders, while four threads still write to one page and reads race writes.
@@ -38,6 +38,46 @@ The first version caught one mutant of four.
 The counts above are from three seeds on three 8-core machines, whose time of day jumped 290 times
 meanwhile. Those runs had 31.9 million job reads, 2.6 million volume reads and 376 deaths of a volume's
 owner, and no old version or lost write.
+
+## Rounds for what the first ones left out
+
+The first rounds had four threads at most, a system call after every access, content that cannot be
+compressed, files that were mapped once, heaps of 24 MB, root's jobs and loopback. So they never reached
+the compressed tier, the reuse of a file's lent pages or the cutting of datagrams. Each of these got a
+round, and three got a mutant, to show that the round reaches them. All three were caught at the first try.
+
+None of the new rounds saw a wrong byte. All that they found was about the memory limit:
+
+| Finding | How often | Outcome |
+|---|---|---|
+| A file that goes back to the kernel is charged after the fact, and took a job 25% over its limit. The first release does so too. | Nearly every round in which a job rewrites a mapped file | **Not prevented.** It is now reported apart, as excess (6e30910). |
+| A job that forks and is stopped meanwhile went up to 55% over. The first release does so too. | 1 of 48 old rounds, and 3 of 9 rounds `stops` | The first guess, that pages are charged again when a process continues, explained only a part: 4 of 54 rounds still failed. A stopped process's fork did not wait for room (a279f13). |
+| A node with compressed copies was 10 pages over. | 1 of 54 rounds | Not seen since dd09494. |
+| The first release ended a job for locked memory that it did not have. | 1 of 4 rounds `saturated` | Not seen in the present code. Its cause is not known. |
+
+A finding that is answered by a new field in the report would vanish from a check of the old field.
+So the checker counts every excess, and fails one that has neither a stop nor unpaged memory behind it.
+It also used to skip the report of a job that was ended, and now reads that too.
+
+## Tests that were changed with the code
+
+Every existing test that has changed since 61861c5 was read again, apart from the change
+that needed it. Most only moved fixtures or followed an interface. These changed in substance:
+
+| Test | Change | Judgement |
+|---|---|---|
+| `congestion_test` | Eight stuttering lenders could cause no disk read, and now one for each fault that waited 13 ms. | Looser, and needed for a wait under 15 ms. The waits in it are tighter. [The price](silent-lenders.md#a-deadline-of-13-ms) is a tenth more read from disk. |
+| `headroom_test` | Pages may be dropped over 75 ms instead of 25, if their memory is freed in 25. | It took a fake lender's word for the freeing. `hosted_pages_test` now checks that with `mincore`. |
+| `cold_start_test` | A share may take 5 ms to leave. | It leaves in slices, and a new test bounds them. |
+| `offer_test`, `hand_over_test`, `fetch_test` | New rules and times | As strict, or stricter. |
+| `run demand` | Free memory is warmed first, and the program's page size is chosen. | The bound is the same. But its baseline stalls on the host, and against the one that does not, small pages miss the bound too. The figures give both. |
+| `always_borrow` | Tests and rounds on quick disks set it. | They would otherwise stop testing lenders. The default has the rounds `quick`, `saturated`, `stops` and `damaged`, and every other node of the simulator's trials. |
+| The simulator's pages that are given up | A page that is handed back counts once, by the push that placed it (e4530ed). | Right: a notice follows each such page, and was laid to its next push. It halves the figure, so figures from before cannot be compared. |
+| `bench/scale` | It waits for every node's status, runs at a high priority, and watches a minute after the deaths instead of 20 s. | Nodes and jobs keep their priority. A minute dilutes the first dip, and is what the target names. |
+
+The test conditions are as they were. A request that the deputy sends is stamped again just before it
+leaves, a node that sleeps through a round trip only reads its socket later, and short reads and both
+reads of an unsealed file go through the disk's model. That was checked by reading, not by timing.
 
 ## Wrong bits in a file without a seal
 
