@@ -54,6 +54,11 @@ that expects nothing else now does not listen until the reply is due (00568bd). 
 The first try woke at the very time, not early by the usual lateness, and the median rose from 195 to
 229 µs. One thread's latency and sequential passes do not change, since such nodes poll.
 
+With both changes, and others made meanwhile, three runs alternated with release 0.1.0 at 800 nodes
+gave 67,000, 78,000 and 89,000 fetches a second against 54,000, 65,000 and 69,000, and 412, 358 and
+302 µs a fetch against 495, 410 and 386. The machine grew quicker from pair to pair. At 50 nodes the
+cost did not change. Pushes there had meanwhile risen from 0.68 to 0.87 a fetch, for a cause not found.
+
 ## What did not help
 
 | Option | Result |
@@ -64,9 +69,9 @@ The first try woke at the very time, not early by the usual lateness, and the me
 ## Why the target is still missed
 
 The same 200 nodes cost 135 µs a fetch on an 8-core VM, and 325 µs on the 32-core machine that can
-hold 800. Its cores are of an older kind, and the guess is that they share no cache, although the guest
-is told so. 200,000 fetches a second leave 160 µs. A fetch cannot wake less than the owner twice, the
-lender and the job, and on that machine those four alone cost about 200 µs. What could remove one is
+hold 800. The guess is that its cores are older, and do not share the cache that the guest is told
+they do. 200,000 fetches a second leave 160 µs. A fetch cannot wake less than the owner twice, the
+lender and the job, and on that machine those four alone come to about 230 µs. What could remove one is
 a job's thread that sends its own request, which needs the keys inside the job.
 
 A wrong guess on the way: starting 400 jobs seemed to take two minutes. The time went to ending them

@@ -68,6 +68,7 @@ instead, and none needed that trade (74d5a5f).
 | The first three remedies, plans also sent to silent children; 1,200 | 1.90 | 83 | 58 | |
 | And the last two, without the rule on two parents; 2,000 | 2.16 | 77 | 50 | 2.62 |
 | All, no plans to silent children, and a new node greets four times; 4,000 | 2.04 | 69 | 50 | 1.78 |
+| The same at 00568bd, where the seeds draw other losses; 4,000 | 1.86 | 69 | 48 | 2.60 |
 
 Sending plans to silent children lost because a node next to a dead rack has up to six of them.
 No number of tries makes a bound certain under random loss. What is left needs a dead rack and
