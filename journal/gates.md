@@ -27,7 +27,7 @@ earlier run could show that, since the daemon always had another of 32 cores to 
 | Serve whatever is asked; 3 trials | +102% | +32% | +22% |
 | **Hand pages back while no core is idle** (53f320a); 4 trials | +8.6% | +1.8% | +16% |
 
-What is left is the start: up to two looks of 50 ms to notice, and the work of handing 45 MB back.
+What is left is probably the start: two looks of 50 ms to notice, and the work of handing 45 MB back.
 
 Not built:
 
@@ -46,4 +46,4 @@ its share for a while, until the scheduler moves it or the daemon.
 The first version took the mean of each node's ratio, which noise biases upwards: sequential passes
 seemed 27% slower, with no page lent. It now takes a geometric mean, and prints the spread of the runs
 without lending beside it. That row also showed that read-ahead's disk requests had become half as
-long (mended in 42499f6).
+long (mended in 42499f6). It stays the noisiest: medians of +11%, +2% and -2% in 3, 12 and 14 pairs.

@@ -26,7 +26,7 @@ from .spread import spread
 
 
 class SmallJob(FittingJob):
-    """Needs about 12 MB, so most hosted pages stay."""
+    """Has a small index, so most hosted pages stay."""
 
     program = "minimap2-tiny"
 

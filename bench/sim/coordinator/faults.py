@@ -84,7 +84,7 @@ def main() -> None:
     parser.add_argument("--seeds", type=int, default=5)
     parser.add_argument("--trials", nargs="+", choices=TRIALS, default=TRIALS)
     parser.add_argument("--rough", action="store_true", help="slow network, 1%% loss")
-    parser.add_argument("--jobs", type=int, default=4, help="10,000 nodes take 4 GB a job")
+    parser.add_argument("--jobs", type=int, default=4, help="10,000 nodes take up to 10 GB a job")
     parser.add_argument("--program", type=Path, default=BUILD / "sim_coordinator")
     parser.add_argument("--plot", type=Path, default=BUILD / "coordinator.png")
     args = parser.parse_args()
