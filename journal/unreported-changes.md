@@ -56,6 +56,12 @@ was set up: 1 run in 240 of an unrelated scenario, and 2 in 3 of one aimed at it
 | An event is queued after the mappings are unlocked, so the next user of the addresses can be heard first. Eight threads with raw `mremap` lost pages in 3 runs of 3. | Calls wait for outstanding events, and a late unmap spares what has moved in. A late move cannot be told from the newcomer's next one, and ends the job: 3 runs in 15, and 12 right (commit 406174c). |
 | In the same way an unmap can overtake a fork, whose child would lose what it still has. We could not bring that about. | While a thread is inside `fork`, the hooks wait for outstanding events before they change a mapping. Raw calls do not. |
 
+That was not enough for raw `mremap`. On a loaded VM of 4 cores, 17 runs in 304 still read wrong bytes. What a
+raw `mremap` adds to a mapping is never reported, so by our reading its unmapping took the area that a
+late event was about. Now the job is ended if an address is unmapped, refilled by a move and given up
+again before the node has seen a moment with no event outstanding. That ends the scenario nearly always,
+and could end one thread that does the same in a tight loop. The C library's `mremap` is not affected.
+
 Where a race ends the job, the kill follows the read of the event that releases the thread. In 60 runs of
 the second race the program never got as far as a wrong byte, but nothing rules out a few microseconds.
 

@@ -96,7 +96,8 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   if (failed(start)) return start;
   move_anchor(from, pages_at(start, new_bytes), (flags & MREMAP_DONTUNMAP) != 0);
   const Range added{start + from.bytes(), pages_at(start, new_bytes).end};
-  if (!added.empty()) session.call(Kind::grow, added);
+  // Even for nothing: a call shows the node that no event is late.
+  session.call(Kind::grow, added);
   return start;
 }
 

@@ -6,6 +6,8 @@ namespace {
 /// That wait for the agent. Reading cannot stop instead, since the agent may cause events too.
 constexpr size_t kMaxChanges = 65536;
 constexpr size_t kMaxChangesAtOnce = 64;
+constexpr const char* kTooLate =
+    "a raw system call moved memory, and the kernel told of that too late to follow it";
 
 }  // namespace
 
@@ -14,12 +16,19 @@ Changes::Changes(JobContext& job, AddressSpace& space, Loader& loader, Hooks hoo
       space_(space),
       loader_(loader),
       hooks_(std::move(hooks)),
-      apply_more_(job.node.chores, [this] { apply(); }) {}
+      apply_more_(job.node.chores, [this] { apply(); }),
+      await_calm_(job.node.timers(), [this] { await_calm(); }) {}
 
 void Changes::add(Change change) {
   const Call* call = std::get_if<Call>(&change);
   if (call != nullptr && Calls::empties_range(*call)) queue_.emplace_back(Discarded{call->range});
+  if (std::holds_alternative<Unmapped>(change))
+    await_calm_.no_later_than(job_.node.now() + kRetryDelay);
   queue_.push_back(std::move(change));
+}
+
+void Changes::await_calm() {
+  queue_.empty() && !hooks_.has_event() ? late_events_.clear() : await_calm_.start_in(kRetryDelay);
 }
 
 void Changes::drop_calls() {
@@ -48,7 +57,9 @@ void Changes::apply() {
 
 bool Changes::apply(Unmapped& change) {
   if (!std::exchange(change.admitted, true)) {
-    const std::vector<Range> parts = late_events_.admit_unmap(change.range);
+    const auto admitted = late_events_.admit_unmap(change.range);
+    if (!admitted) job_.fail(kTooLate);
+    const std::vector<Range> parts = admitted.value_or(std::vector<Range>());
     if (parts.empty()) return true;
     change.range = parts.front();
     if (parts.size() > 1) {
@@ -78,7 +89,7 @@ bool Changes::apply(Moved& change) {
   if (to.overlaps(change.from)) return true;
   if (!std::exchange(change.admitted, true) &&
       !late_events_.admit_move(space_.areas(), change.from, to)) {
-    job_.fail("a raw system call moved memory, and the kernel told of that too late to follow it");
+    job_.fail(kTooLate);
   }
   for (const Range range : {change.from, to}) {
     hooks_.vacating(range);

@@ -27,6 +27,8 @@ class Changes {
     std::function<void(const Call&)> carry_out;
     /// Called at the end of each `apply`.
     std::function<void()> applied;
+    /// The kernel has an event that has not been added yet.
+    std::function<bool()> has_event;
   };
 
   struct Unmapped {
@@ -67,6 +69,7 @@ class Changes {
   bool apply(Moved& change);
   bool apply(Forked& change);
   bool apply(const Call& call);
+  void await_calm();
   bool advance(Range& left, Range slice);
   bool recall_near(Range range) const;
 
@@ -77,6 +80,7 @@ class Changes {
   std::deque<Change> queue_;
   LateEvents late_events_;
   Chore apply_more_;
+  Timer await_calm_;
 };
 
 }  // namespace pagelend::pager

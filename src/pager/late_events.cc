@@ -9,6 +9,8 @@ constexpr size_t kMaxRanges = 4096;
 
 bool LateEvents::admit_move(const AreaMap& areas, Range from, Range to) {
   if (!doubtful_.within(from).empty() || overtaken_.size() > kMaxRanges) return false;
+  if (!unmapped_.within(from).empty()) return false;
+  for (const Area& area : unmapped_.within(to)) refilled_.put(area);
   for (const Area& area : areas.within(to)) {
     overtaken_.push_back(area.range);
     size_t left_by_moves = 0;
@@ -20,7 +22,7 @@ bool LateEvents::admit_move(const AreaMap& areas, Range from, Range to) {
   return true;
 }
 
-std::vector<Range> LateEvents::admit_unmap(Range range) {
+std::optional<std::vector<Range>> LateEvents::admit_unmap(Range range) {
   AreaMap due;
   due.put({.range = range});
   for (const Range taken : std::exchange(overtaken_, {})) {
@@ -34,6 +36,8 @@ std::vector<Range> LateEvents::admit_unmap(Range range) {
   }
   std::vector<Range> parts;
   for (const Area& part : due.within(range)) {
+    if (!refilled_.within(part.range).empty()) return std::nullopt;
+    unmapped_.put({.range = unmapped_.size() < kMaxRanges ? part.range : job::kEverywhere});
     parts.push_back(part.range);
     vacated_.erase(part.range);
     doubtful_.erase(part.range);

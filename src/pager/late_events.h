@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "pager/area_map.h"
 
 namespace pagelend::pager {
@@ -11,8 +13,9 @@ class LateEvents {
  public:
   /// Call it before applying a move. False if it may be a late one, whose pages have been lost.
   bool admit_move(const AreaMap& areas, Range from, Range to);
-  /// The parts of the range that are still to be unmapped.
-  std::vector<Range> admit_unmap(Range range);
+  /// The parts of the range that are still to be unmapped. Nothing if it may be late, and would
+  /// take what has moved in.
+  std::optional<std::vector<Range>> admit_unmap(Range range);
   /// Every event so far has been applied, and none is on its way.
   void clear() { *this = {}; }
 
@@ -23,6 +26,11 @@ class LateEvents {
   std::vector<Range> overtaken_;
   /// Those parts of them for which the late event may be a move too.
   AreaMap doubtful_;
+  /// No event tells of what a raw mremap adds to a mapping. That may lie where a late event's area
+  /// is, and take the area along when it is unmapped. So these are the ranges that have been
+  /// unmapped, and those parts of them that a move has filled again.
+  AreaMap unmapped_;
+  AreaMap refilled_;
 };
 
 }  // namespace pagelend::pager

@@ -47,7 +47,8 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                     },
                 .forked = std::bind_front(&Process::make_child, this),
                 .carry_out = std::bind_front(&Process::carry_out, this),
-                .applied = [this] { after_changes(); }}),
+                .applied = [this] { after_changes(); },
+                .has_event = [this] { return userfault_.has_event(); }}),
       hear_call_(job.node.timers(),
                  [this] {
                    on_doorbell();
