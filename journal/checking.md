@@ -46,6 +46,8 @@ compressed, files that were mapped once, heaps of 24 MB, root's jobs and loopbac
 the compressed tier, the reuse of a file's lent pages or the cutting of datagrams. Each of these got a
 round, and three got a mutant, to show that the round reaches them. All three were caught at the first try.
 
+No round makes raw system calls, so none could have found the race of `mremap` that d7579f9 closed.
+
 None of the new rounds saw a wrong byte. All that they found was about the memory limit:
 
 | Finding | How often | Outcome |
@@ -69,6 +71,8 @@ that needed it. Most only moved fixtures or followed an interface. These changed
 | `congestion_test` | Eight stuttering lenders could cause no disk read, and now one for each fault that waited 13 ms. | Looser, and needed for a wait under 15 ms. The waits in it are tighter. [The price](silent-lenders.md#a-deadline-of-13-ms) is a tenth more read from disk. |
 | `headroom_test` | Pages may be dropped over 75 ms instead of 25, if their memory is freed in 25. | It took a fake lender's word for the freeing. `hosted_pages_test` now checks that with `mincore`. |
 | `cold_start_test` | A share may take 5 ms to leave. | It leaves in slices, and a new test bounds them. |
+| `guide_test` | A scout is given up when it waits for a core four times as long as it runs, not as long. | Looser, as the rule now is on purpose (458b0be). It is about speed only. |
+| `test_pager_semantics.py` | Three new races of raw system calls may end the job with a message. | No old scenario got that allowance. The new ones show that no byte is wrong, not that such a program runs. |
 | `offer_test`, `hand_over_test`, `fetch_test` | New rules and times | As strict, or stricter. |
 | `run demand` | Free memory is warmed first, and the program's page size is chosen. | The bound is the same. But its baseline stalls on the host, and against the one that does not, small pages miss the bound too. The figures give both. |
 | `always_borrow` | Tests and rounds on quick disks set it. | They would otherwise stop testing lenders. The default has the rounds `quick`, `saturated`, `stops` and `damaged`, and every other node of the simulator's trials. |

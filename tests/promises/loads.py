@@ -28,6 +28,7 @@ class Style:
     threads: tuple[int, ...] = (1, 2, 4)
     heap_mib: int = FILE_MIB
     options: tuple[str, ...] = ()
+    seals: bool = True  # Without, each job maps its own file and no other.
 
 
 class Jobs:
@@ -122,7 +123,7 @@ class StampedJobs:
         own = self.jobs.stamp(self.path, 8, self.draw.getrandbits(62) + 1)
         self.jobs.give(self.path)
         os.utime(self.path, (1_000_000_000, 1_000_000_000))
-        return self.jobs.seal(own) if self.draw.random() < 0.5 else own
+        return self.jobs.seal(own) if self.draw.random() < 0.5 and self.style.seals else own
 
     def __call__(self):
         draw, style = self.draw, self.style
@@ -130,7 +131,8 @@ class StampedJobs:
         options += ["--write-percent", draw.choice((5, 30, 60)), "--seconds", draw.uniform(1, 5)]
         options += ["--heap-mib", style.heap_mib, *(["--reshape"] if draw.random() < 0.7 else [])]
         load = self.shared if draw.random() < 0.4 and style.heap_mib == FILE_MIB else None
-        maps = draw.sample([self.shared, self.rewrite()], draw.randrange(3))
+        own = self.rewrite()
+        maps = draw.sample([self.shared, own], draw.randrange(3)) if style.seals else [own]
         options += ["--rewrite", self.path, *(o for o in style.options if draw.random() < 0.8)]
         return self.jobs.run_stamped(self.node, *options, load=load, maps=maps)
 

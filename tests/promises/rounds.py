@@ -89,6 +89,14 @@ ROUNDS = {
         always_borrow=False,
         kinds=("corrupt-reads", "pause", "partition", "damage"),
     ),
+    # The heap fits, or a read of it would end the job before a wrong bit of the file could show.
+    "unsealed": Round(
+        0,
+        job_nodes=(0, 1, 2),
+        style=Style(heap_mib=2, options=("--remap",), seals=False),
+        always_borrow=False,
+        kinds=("corrupt-reads", "pause"),
+    ),
     "users": Round(
         6,
         job_nodes=(0, 1, 2),
