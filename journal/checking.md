@@ -44,7 +44,10 @@ owner, and no old version or lost write.
 The first rounds had four threads at most, a system call after every access, content that cannot be
 compressed, files that were mapped once, heaps of 24 MB, root's jobs and loopback. So they never reached
 the compressed tier, the reuse of a file's lent pages or the cutting of datagrams. Each of these got a
-round, and three got a mutant, to show that the round reaches them. All three were caught at the first try.
+round, and three got a mutant, to show that the round reaches them. All three were caught at the first try, but
+`checksum` by luck: it got through the next two. A disk that returns wrong bits ends a job at its first
+read of the heap, usually before the file is read. In the round `unsealed` the heap fits, and that caught
+it eight times of eight.
 
 No round makes raw system calls, so none could have found the race of `mremap` that d7579f9 closed.
 
@@ -75,7 +78,7 @@ that needed it. Most only moved fixtures or followed an interface. These changed
 | `test_pager_semantics.py` | Three new races of raw system calls may end the job with a message. | No old scenario got that allowance. The new ones show that no byte is wrong, not that such a program runs. |
 | `offer_test`, `hand_over_test`, `fetch_test` | New rules and times | As strict, or stricter. |
 | `run demand` | Free memory is warmed first, and the program's page size is chosen. | The bound is the same. But its baseline stalls on the host, and against the one that does not, small pages miss the bound too. The figures give both. |
-| `always_borrow` | Tests and rounds on quick disks set it. | They would otherwise stop testing lenders. The default has the rounds `quick`, `saturated`, `stops` and `damaged`, and every other node of the simulator's trials. |
+| `always_borrow` | Tests and rounds on quick disks set it. | They would otherwise stop testing lenders. The default has the rounds `quick`, `saturated`, `stops`, `damaged` and `unsealed`, and every other node of the simulator's trials. |
 | The simulator's pages that are given up | A page that is handed back counts once, by the push that placed it (e4530ed). | Right: a notice follows each such page, and was laid to its next push. It halves the figure, so figures from before cannot be compared. |
 | `bench/scale` | It waits for every node's status, runs at a high priority, and watches a minute after the deaths instead of 20 s. | Nodes and jobs keep their priority. A minute dilutes the first dip, and is what the target names. |
 
