@@ -87,3 +87,6 @@ The busy loops lost 1% to 3% of their CPU by it.
 - Holding guesses back until they fill a message, with a window of 128 instead of 48, took kraken2 from 7.3 and
   7.0 s to 6.9 and 6.7 s over 24 lenders, and its p99 wait from 0.8 to 1.3 ms. minimap2 and bwa did not change.
   The scout's reports already come in bursts, so it saved only a tenth of the requests. It was not kept.
+- I suspected that polling slows the night's other jobs through shared cores. One night each on a 32-core VM, with a
+  4-core emulator beside them, gave 1,500 jobs an hour as it is, 1,474 without the loop's polling, and 1,570 with
+  neither polling nor deputy. Nights of one build differ by more than that, so nothing was changed.

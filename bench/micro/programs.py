@@ -40,7 +40,7 @@ def kraken2_mapped(options: Namespace) -> Figures:
 
 
 def kraken2_without_lending(options: Namespace) -> Figures:
-    """Takes about an hour."""
+    """Takes about 20 minutes."""
     yield "s", alone(options, Kraken2(), lend="off").wall_s
 
 

@@ -1,0 +1,35 @@
+# When a node goes over its limit
+
+## Problem
+
+New rounds of the promise check, with stops, rewritten mapped files and many threads, found nodes of 16 MiB
+at up to 24.7 MB, and 0.1.0 did the same. A temporary trap in the ledger, which logged the caller of each charge
+that crossed the limit, told five causes apart.
+
+| Cause | Over by | Outcome |
+|---|---|---|
+| Pages of a small file, lent as they arrive, keep a frame until a late lender answers | 8 to 57 pages | Fixed: only with room |
+| The compressed tier takes a frame while the victim still has its own | about 10 pages | Fixed: only with room |
+| A process is stopped while it waits to fork, and forks without room | 2.9 MB | Fixed: it waits on, and holds no room meanwhile |
+| The kernel maps a file that has got a writer | up to a quarter | Excess |
+| A stopped process continues, after others were given its memory | up to a half | Excess |
+
+## The last two
+
+Both are real memory, and the node learns of it only afterwards.
+
+| Option | Why not, or why |
+|---|---|
+| Make room for a whole file before the kernel maps it | It evicts up to three eighths of a job for a file that may never be touched, while a writer waits. |
+| Never give a stopped process's memory to others | One Ctrl-Z would stop every job on the node. |
+| Charge such pages by and by, as room is made | The figures would stay under the limit and hide the same overshoot, and the job could grow meanwhile. |
+| **Charge them at once, as before, and report what does not fit apart** | Chosen. |
+
+That prevents nothing. It keeps the overshoot in sight, and lets the checker hold everything else to the limit, which
+is how the first three causes were found. The checker allows an excess only where a stop or unpaged memory explains it.
+45 jobs had one in 10,233 faults.
+
+## Wrong guess
+
+The excess first shrank with every release. But a fork gives up its room and charges the child in two steps, and in
+between the excess vanished, so the same pages came back as an ordinary overshoot. It now ends when a charge next finds room.
