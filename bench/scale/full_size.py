@@ -84,10 +84,12 @@ def main(options: Namespace) -> None:
     for mib in options.mib:
         print(f"{NODES} nodes of {mib} MiB", flush=True)
         with local_cluster(options.pagelend, NODES, memory=f"{mib}M") as cluster:
-            walk: list[Word] = [BUILD / "pagelend-access", "random", int(1.4 * mib), 1, 3600]
+            walk: list[Word] = [BUILD / "pagelend-access", "random", int(1.4 * mib)]
+            walk += [options.threads, 3600 + options.settle]
             with subprocess.Popen(cluster.job(0, walk), stdout=subprocess.PIPE) as run:
                 assert run.stdout
                 run.stdout.readline()
+                time.sleep(options.settle)
                 fault_cost(cluster)
                 epoch_cost(cluster, proc.family(run.pid)[-1], mib << 20)
                 time.sleep(2)

@@ -7,21 +7,22 @@
 namespace pagelend {
 
 void SlotTable::retain(PageIndex slot) {
-  if (references_[slot] == UINT8_MAX) return void(++further_references_[slot]);
-  if (references_[slot]++ != 0) return;
+  if (add_references(slot, 1) > 1) return;
   ++segments_[segment_of(slot)].live;
   ++live_;
 }
 
 void SlotTable::release(PageIndex slot) {
-  PL_CHECK(references_[slot] != 0);
-  if (references_[slot] == UINT8_MAX && further_references_.contains(slot)) {
-    if (--further_references_[slot] == 0) further_references_.erase(slot);
-    return;
-  }
-  if (--references_[slot] != 0) return;
+  PL_CHECK(references(slot) != 0);
+  if (add_references(slot, -1) > 0) return;
   --segments_[segment_of(slot)].live;
   --live_;
+}
+
+uint64_t SlotTable::add_references(PageIndex slot, int more) {
+  const uint64_t number = references(slot) + static_cast<uint64_t>(more);
+  references_[slot / kInBlock].set(slot % kInBlock, number);
+  return number;
 }
 
 // An empty segment costs one write. One with live pages has to fetch them first, so the file grows
@@ -29,14 +30,15 @@ void SlotTable::release(PageIndex slot) {
 SlotTable::Segment SlotTable::take_for_writing() {
   const auto emptiest = std::ranges::min_element(
       segments_, {}, [](const Usage& usage) { return usage.taken ? UINT8_MAX : usage.live; });
-  const bool may_grow = references_.size() < 2 * live_ + allowance_ * 3 / 4;
+  const size_t slots = segments_.size() * segment_pages_;
+  const bool may_grow = slots < 2 * live_ + allowance_ * 3 / 4;
   const auto full = static_cast<uint8_t>(segment_pages_);
   if (emptiest != segments_.end() && !emptiest->taken &&
       emptiest->live <= (may_grow ? 0 : segment_pages_ / 2)) {
     return take(static_cast<Segment>(emptiest - segments_.begin()), full);
   }
-  PL_CHECK(references_.size() + segment_pages_ <= std::numeric_limits<PageIndex>::max());
-  references_.resize(references_.size() + segment_pages_);
+  PL_CHECK(slots + segment_pages_ <= std::numeric_limits<PageIndex>::max());
+  references_.resize((slots + segment_pages_) / kInBlock + 1);
   segments_.emplace_back();
   return take(static_cast<Segment>(segments_.size() - 1), full);
 }

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <tsl/robin_map.h>
-
 #include <optional>
 #include <vector>
 
+#include "core/base/packed_numbers.h"
 #include "core/base/types.h"
 
 namespace pagelend {
@@ -24,8 +23,9 @@ class SlotTable {
   PageIndex first_of(Segment segment) const { return segment * segment_pages_; }
   size_t live() const { return live_; }
 
-  /// At most 255, which stands for that many or more.
-  uint8_t references(PageIndex slot) const { return references_[slot]; }
+  uint64_t references(PageIndex slot) const {
+    return references_[slot / kInBlock][slot % kInBlock];
+  }
   void retain(PageIndex slot);
   void release(PageIndex slot);
 
@@ -40,6 +40,8 @@ class SlotTable {
   void put_back(Segment segment) { segments_[segment].taken = false; }
 
  private:
+  static constexpr size_t kInBlock = 1024;
+
   struct Usage {
     uint8_t live = 0;
     /// An upper bound on the slots that take space on disk.
@@ -48,12 +50,12 @@ class SlotTable {
   };
 
   Segment take(Segment segment, uint8_t footprint);
+  /// Gives the new number.
+  uint64_t add_references(PageIndex slot, int more);
 
   PageIndex segment_pages_;
   size_t allowance_;
-  std::vector<uint8_t> references_;
-  /// Those beyond 255.
-  tsl::robin_map<PageIndex, uint32_t, Hash> further_references_;
+  std::vector<PackedNumbers<kInBlock>> references_;
   std::vector<Usage> segments_;
   size_t live_ = 0;
   size_t footprint_ = 0;

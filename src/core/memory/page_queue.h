@@ -1,7 +1,9 @@
 #pragma once
 
-#include <cstdint>
+#include <array>
 #include <deque>
+
+#include "core/base/packed_numbers.h"
 
 namespace pagelend {
 
@@ -23,33 +25,70 @@ class PageQueue {
   void push(Entry entry) { unswept_.push_back(entry); }
 
   /// For these two, the queue is not empty.
-  Entry pop_oldest() {
-    auto& part = swept_.empty() ? unswept_ : swept_;
-    const Entry entry = part.front();
-    part.pop_front();
-    return entry;
-  }
-
-  Entry pop_newest() {
-    auto& part = unswept_.empty() ? swept_ : unswept_;
-    const Entry entry = part.back();
-    part.pop_back();
-    return entry;
-  }
+  Entry pop_oldest() { return (swept_.empty() ? unswept_ : swept_).pop_front(); }
+  Entry pop_newest() { return (unswept_.empty() ? swept_ : unswept_).pop_back(); }
 
   /// Looks at one more entry, and drops it unless `is_live(entry)`. The order stays.
   template <class IsLive>
   void sweep(IsLive is_live) {
-    if (unswept_.empty()) unswept_.swap(swept_);
+    if (unswept_.empty()) std::swap(unswept_, swept_);
     if (unswept_.empty()) return;
-    if (is_live(unswept_.front())) swept_.push_back(unswept_.front());
-    unswept_.pop_front();
+    if (const Entry entry = unswept_.pop_front(); is_live(entry)) swept_.push_back(entry);
   }
 
  private:
+  /// A deque whose keys and residences take only the bits that they need.
+  class Entries {
+   public:
+    size_t size() const { return end_ - first_; }
+    bool empty() const { return end_ == first_; }
+
+    void push_back(Entry entry) {
+      if (end_ == blocks_.size() * kInBlock) blocks_.emplace_back();
+      Block& block = blocks_[end_ / kInBlock];
+      const size_t index = end_++ % kInBlock;
+      block.keys.set(index, entry.key);
+      block.residences.set(index, entry.residence);
+      block.checks.at(index) = entry.check;
+    }
+
+    Entry pop_front() {
+      const Entry entry = at(first_);
+      if (++first_ == kInBlock) {
+        blocks_.pop_front();
+        first_ = 0;
+        end_ -= kInBlock;
+      }
+      return entry;
+    }
+
+    Entry pop_back() {
+      if (end_ + kInBlock <= blocks_.size() * kInBlock) blocks_.pop_back();
+      return at(--end_);
+    }
+
+   private:
+    static constexpr size_t kInBlock = 512;
+    struct Block {
+      PackedNumbers<kInBlock> keys;
+      PackedNumbers<kInBlock> residences;
+      std::array<uint8_t, kInBlock> checks{};
+    };
+
+    Entry at(size_t place) const {
+      const Block& block = blocks_[place / kInBlock];
+      const size_t index = place % kInBlock;
+      return {block.keys[index], block.residences[index], block.checks.at(index)};
+    }
+
+    std::deque<Block> blocks_;
+    size_t first_ = 0;
+    size_t end_ = 0;
+  };
+
   /// These come before all of `unswept_`.
-  std::deque<Entry> swept_;
-  std::deque<Entry> unswept_;
+  Entries swept_;
+  Entries unswept_;
 };
 
 }  // namespace pagelend

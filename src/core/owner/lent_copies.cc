@@ -37,15 +37,15 @@ size_t LentCopies::count_at(const Peer& lender) const {
 // Slots are written in turn, so a block sees millions of pushes before it loses its copies.
 uint64_t LentCopies::next_version(PageIndex index, const Peer& lender) {
   is_at(index, lender) ? erase(index) : release(index);
-  std::unique_ptr<Block>& block = blocks_[index / Block::kPages];
-  if (!block || block->entry(index).pushes == std::numeric_limits<uint16_t>::max()) {
-    const PageIndex first = index - index % Block::kPages;
-    for (PageIndex i = 0; block && i < Block::kPages; ++i) release(first + i);
+  Block& block = blocks_[index / Block::kPages];
+  const PageIndex place = index % Block::kPages;
+  if (block.era == 0 || block.pushes[place] == std::numeric_limits<uint16_t>::max()) {
+    for (PageIndex i = 0; block.era != 0 && i < Block::kPages; ++i) release(index - place + i);
     PL_CHECK(++last_era_ >> 48U == 0);  // Nine years at a million a second.
-    block = std::make_unique<Block>(Block{.era = last_era_});
+    block = {.era = last_era_};
   }
-  ++block->entry(index).pushes;
-  return block->version(index);
+  block.pushes.set(place, block.pushes[place] + 1);
+  return block.version(index);
 }
 
 void LentCopies::record(PageIndex index, const Peer& lender, uint64_t version) {
@@ -63,7 +63,7 @@ void LentCopies::record(PageIndex index, const Peer& lender, uint64_t version) {
     free_holders_.pop_back();
     holders_[id->second] = {.lender = lender};
   }
-  block_of(index).entry(index).holder = id->second;
+  set_holder(index, id->second);
   ++holders_[id->second].pages;
   ++size_;
 }
@@ -71,7 +71,7 @@ void LentCopies::record(PageIndex index, const Peer& lender, uint64_t version) {
 void LentCopies::erase(PageIndex index) {
   const HolderId id = holder_of(index);
   if (id == 0) return;
-  block_of(index).entry(index).holder = 0;
+  set_holder(index, 0);
   --size_;
   if (--holders_[id].pages == 0 && holders_[id].written_off) free_holders_.push_back(id);
 }

@@ -2,6 +2,7 @@
 
 #include <tsl/robin_map.h>
 
+#include "core/base/packed_numbers.h"
 #include "core/owner/fetches.h"
 
 namespace pagelend {
@@ -44,19 +45,15 @@ class LentCopies {
 
  private:
   using HolderId = uint16_t;
-  struct Entry {
-    uint16_t pushes = 0;
-    /// Zero if there is no copy.
-    HolderId holder = 0;
-  };
   struct Block {
     static constexpr PageIndex kPages = 1024;
 
-    Entry& entry(PageIndex index) { return entries[index % kPages]; }
-    uint64_t version(PageIndex index) { return era << 16U | entry(index).pushes; }
+    uint64_t version(PageIndex index) const { return era << 16U | pushes[index % kPages]; }
 
     uint64_t era = 0;
-    std::array<Entry, kPages> entries;
+    PackedNumbers<kPages> pushes;
+    /// Zero if there is no copy.
+    PackedNumbers<kPages> holders;
   };
   struct Holder {
     Peer lender;
@@ -64,17 +61,21 @@ class LentCopies {
     bool written_off = false;
   };
 
-  Block& block_of(PageIndex index) const { return *blocks_.at(index / Block::kPages); }
+  const Block& block_of(PageIndex index) const { return blocks_.at(index / Block::kPages); }
+  void set_holder(PageIndex index, HolderId id) {
+    blocks_.at(index / Block::kPages).holders.set(index % Block::kPages, id);
+  }
   HolderId holder_of(PageIndex index) const {
     const auto block = blocks_.find(index / Block::kPages);
-    return block != blocks_.end() ? block->second->entry(index).holder : 0;
+    if (block == blocks_.end()) return 0;
+    return static_cast<HolderId>(block->second.holders[index % Block::kPages]);
   }
   bool lost(const Holder& holder) const;
 
   Borrowing& borrowing_;
   SetId set_;
   uint64_t& last_era_;
-  tsl::robin_map<PageIndex, std::unique_ptr<Block>, Hash> blocks_;
+  tsl::robin_map<PageIndex, Block, Hash> blocks_;
   std::vector<Holder> holders_{1};
   std::vector<HolderId> free_holders_;
   /// Holders that are not written off. One that has no pages left is dropped at the next renewal.
