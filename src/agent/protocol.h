@@ -27,7 +27,7 @@ struct Token {
 };
 
 enum class Kind : uint32_t {
-  // Between `pagelend run` and the node.
+  // Between `pagelend run`, or its keeper, and the node. The job ends with the connection.
   start,   ///< `number` is the job's cap in bytes, or 0. Answered by `accepted`, with the token.
   hold,    ///< Keep this userfaultfd open, under `process`, until the job's processes are dead.
   let_go,  ///< That process is gone.
@@ -58,6 +58,12 @@ enum class Kind : uint32_t {
 
   /// From an agent's thread: a new userfaultfd for the page at `number`. Answered by `accepted`.
   fork_gate,
+
+  // Between `pagelend run` and its keeper, which also passes on `refused` and `report`, and ends
+  // with
+  // `done`, whose `number` is 1 if it stays.
+  signal,  ///< The signal `number` is for the command, unless that is the `process` that sent it.
+  exited,  ///< `number` is the command's status, as from waitpid.
 };
 
 /// One datagram starts with this. Text may follow it, and one descriptor may come with it.

@@ -8,7 +8,7 @@
 #include "agent/loadable.h"
 #include "config/config.h"
 #include "config/machine_memory.h"
-#include "os/fd.h"
+#include "pager/datagrams.h"
 
 namespace pagelend {
 namespace {
@@ -72,7 +72,7 @@ pid_t Launch::start(const fs::path& run_dir, const job::Token& token) const {
   }
   setenv("LD_PRELOAD", preload.c_str(), 1);
   setenv(kRunDirVariable, run_dir.c_str(), 1);
-  setenv(job::kTokenVariable, fmt::format("{:016x}{:016x}", token.high, token.low).c_str(), 1);
+  setenv(job::kTokenVariable, pager::to_text(token).c_str(), 1);
   std::vector<char*> arguments;
   arguments.reserve(command_.size() + 1);
   for (const std::string& word : command_) arguments.push_back(const_cast<char*>(word.c_str()));

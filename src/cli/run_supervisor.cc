@@ -3,12 +3,14 @@
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
-#include <fstream>
-
 #include "admin/unix_socket.h"
+#include "cli/run_descendants.h"
+#include "cli/run_keeper.h"
 #include "os/descriptor_limit.h"
+#include "pager/proc_maps.h"
 
 namespace pagelend {
 namespace {
@@ -24,18 +26,19 @@ std::optional<pager::Parcel> await_parcel(int socket) {
   }
 }
 
-std::vector<pid_t> children_of(pid_t parent) {
-  std::vector<pid_t> children;
-  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
-    std::string line;
-    std::getline(std::ifstream(entry.path() / "stat"), line, '\0');
-    // "PID (NAME) STATE PARENT ...", where the name may hold anything.
-    const size_t name_end = line.rfind(") ");
-    if (name_end != std::string::npos && std::stoi(line.substr(name_end + 4)) == parent) {
-      children.push_back(std::stoi(line));
-    }
+sigset_t all_signals() {
+  sigset_t all;
+  sigfillset(&all);
+  return all;
+}
+
+// What the command has dealt with must not hit us now.
+void unblock_signals() {
+  const sigset_t all = all_signals();
+  const timespec at_once{};
+  while (sigtimedwait(&all, nullptr, &at_once) > 0) {
   }
-  return children;
+  sigprocmask(SIG_UNBLOCK, &all, nullptr);
 }
 
 }  // namespace
@@ -60,48 +63,60 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
   raise_descriptor_limit();
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   (void)std::signal(SIGCHLD, SIG_DFL);
-  sigset_t all;
-  sigfillset(&all);
+  const sigset_t all = all_signals();
   sigprocmask(SIG_BLOCK, &all, nullptr);
-  const Fd signals(must(signalfd(-1, &all, SFD_CLOEXEC), "signalfd"));
+  const Fd signals(must(signalfd(-1, &all, SFD_CLOEXEC | SFD_NONBLOCK), "signalfd"));
+  const Fd self = pager::open_process(getpid());
+  must(self.get(), "pidfd_open");
+  std::array<int, 2> ends{};
+  must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  to_keeper_ = Fd(ends[0]);
+  const Fd to_run(ends[1]);
 
-  const Time started = std::chrono::steady_clock::now();
-  command_ = launch.start(run_dir_, token_);
-  while (!exited_ && ending_.failure.empty()) {
-    std::array<pollfd, 2> ready{{{node_.get(), POLLIN}, {signals.get(), POLLIN}}};
-    poll(ready.data(), ready.size(), -1);
-    if (ready[0].revents != 0) on_node();
-    if (ready[1].revents != 0) on_signal(signals.get());
+  started_ = std::chrono::steady_clock::now();
+  keeper_ = static_cast<pid_t>(
+      must(syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0), "cannot start a process"));
+  if (keeper_ == 0) {
+    Keeper({node_.get(), to_run.get(), self.get(), signals.get()}).live([&] {
+      return launch.start(run_dir_, token_);
+    });
   }
-  ending_.wall = std::chrono::steady_clock::now() - started;
-
-  // What the command has dealt with must not hit us now.
-  const timespec at_once{};
-  while (sigtimedwait(&all, nullptr, &at_once) > 0) {
-  }
-  if (ending_.failure.empty()) sigprocmask(SIG_UNBLOCK, &all, nullptr);
-  const bool others_run = waitpid(-1, nullptr, WNOHANG | __WALL) >= 0;
-  pager::send_parcel(node_.get(), {.kind = Kind::finish, .number = others_run ? 1U : 0U});
-  while (node_ && ending_.report.empty()) on_node();
-  if (!ending_.failure.empty()) kill_descendants();
-  sigprocmask(SIG_UNBLOCK, &all, nullptr);
+  follow_keeper(signals.get());
+  unblock_signals();
   return ending_;
 }
 
-void Supervisor::on_node() {
-  std::optional<pager::Parcel> parcel = await_parcel(node_.get());
-  if (!parcel) {
-    if (ending_.failure.empty()) {
-      ending_.failure = "its node's daemon has stopped, and the job's pages have gone with it";
+void Supervisor::follow_keeper(int signals) {
+  const Fd keeper = pager::open_process(keeper_);
+  while (!done_) {
+    std::array<pollfd, 3> ready{
+        {{keeper.get(), POLLIN}, {to_keeper_.get(), POLLIN}, {signals, POLLIN}}};
+    poll(ready.data(), ready.size(), -1);
+    if (ready[2].revents != 0) on_signal(signals);
+    if (const auto parcel = pager::receive_parcel(to_keeper_.get())) {
+      on_keeper(*parcel);
+    } else if (ready[0].revents != 0) {
+      on_keeper({.message = {.kind = Kind::refused}, .text = "its keeper was killed"});
+      return kill_descendants();
     }
-    node_ = {};
-    return;
   }
-  const Kind kind = parcel->message.kind;
-  if (kind == Kind::hold) userfaultfds_[parcel->message.process] = std::move(parcel->fd);
-  if (kind == Kind::let_go) userfaultfds_.erase(parcel->message.process);
-  if (kind == Kind::refused) ending_.failure = parcel->text;
-  if (kind == Kind::report) ending_.report = parcel->text;
+}
+
+void Supervisor::on_keeper(const pager::Parcel& parcel) {
+  const Kind kind = parcel.message.kind;
+  if ((kind == Kind::exited || kind == Kind::refused) && ending_.wall == Duration()) {
+    ending_.wall = std::chrono::steady_clock::now() - started_;
+  }
+  if (kind == Kind::exited) {
+    ending_.wait_status = static_cast<int>(parcel.message.number);
+    // A paused node may never send the report.
+    unblock_signals();
+  }
+  if (kind == Kind::refused && ending_.failure.empty()) ending_.failure = parcel.text;
+  if (kind == Kind::report) ending_.report = parcel.text;
+  done_ = kind == Kind::done;
+  // Waiting makes the command's use of resources ours.
+  if (done_ && parcel.message.number == 0) waitpid(keeper_, nullptr, 0);
 }
 
 // The terminal signals the whole process group, so only what a process sent is passed on.
@@ -109,8 +124,13 @@ void Supervisor::on_signal(int signals) {
   signalfd_siginfo signal{};
   if (read(signals, &signal, sizeof signal) != sizeof signal) return;
   const auto number = static_cast<int>(signal.ssi_signo);
-  const bool sent = signal.ssi_code <= 0 && signal.ssi_pid != static_cast<uint32_t>(command_);
-  if (sent || (number == SIGHUP && getsid(0) == getpid())) kill(command_, number);
+  if (signal.ssi_code <= 0 || (number == SIGHUP && getsid(0) == getpid())) {
+    pager::send_parcel(
+        to_keeper_.get(),
+        {.kind = Kind::signal, .process = signal.ssi_pid, .number = signal.ssi_signo});
+  }
+  // It may have been stopped with our process group, just as it left that.
+  if (number == SIGCONT) kill(keeper_, SIGCONT);
   if (number == SIGTSTP || number == SIGTTIN || number == SIGTTOU) {
     sigset_t stop;
     sigemptyset(&stop);
@@ -118,22 +138,6 @@ void Supervisor::on_signal(int signals) {
     (void)raise(number);
     sigprocmask(SIG_UNBLOCK, &stop, nullptr);
     sigprocmask(SIG_BLOCK, &stop, nullptr);
-  }
-  int status = 0;
-  for (pid_t child = 0; (child = waitpid(-1, &status, WNOHANG)) > 0;) {
-    if (child != command_) continue;
-    ending_.wait_status = status;
-    exited_ = true;
-  }
-}
-
-// Orphans become our children, so this reaches every generation.
-void Supervisor::kill_descendants() {
-  for (;;) {
-    std::vector<pid_t> children = children_of(getpid());
-    std::erase_if(children, [](pid_t child) { return kill(child, SIGKILL) != 0; });
-    if (children.empty()) return;
-    for (const pid_t child : children) waitpid(child, nullptr, __WALL);
   }
 }
 

@@ -1,15 +1,13 @@
 #pragma once
 
-#include <map>
-
 #include "cli/run_launch.h"
 #include "core/base/types.h"
 #include "pager/datagrams.h"
 
 namespace pagelend {
 
-/// Stays with a running job. It passes on signals, and holds the job's userfaultfds, so that if the
-/// node goes, the job is killed before any of them closes.
+/// Stands for the command: it starts the job's Keeper, passes on signals and learns how the command
+/// ended. If the keeper is killed, it kills the job.
 class Supervisor {
  public:
   struct Ending {
@@ -29,16 +27,17 @@ class Supervisor {
   Ending run(const Launch& launch);
 
  private:
-  void on_node();
+  void follow_keeper(int signals);
+  void on_keeper(const pager::Parcel& parcel);
   void on_signal(int signals);
-  void kill_descendants();
 
   std::filesystem::path run_dir_;
   Fd node_;
   job::Token token_;
-  std::map<uint64_t, Fd> userfaultfds_;
-  pid_t command_ = 0;
-  bool exited_ = false;
+  Fd to_keeper_;
+  pid_t keeper_ = 0;
+  Time started_;
+  bool done_ = false;
   Ending ending_;
 };
 

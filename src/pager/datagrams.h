@@ -22,4 +22,9 @@ bool send_parcel(int socket, job::Message message, std::string_view text = {}, i
 std::optional<Parcel> receive_parcel(int socket);
 std::optional<Parcel> receive_parcel(ClientSocket& socket, bool takes_fd);
 
+/// The value of job::kTokenVariable.
+inline std::string to_text(const job::Token& token) {
+  return fmt::format("{:016x}{:016x}", token.high, token.low);
+}
+
 }  // namespace pagelend::pager

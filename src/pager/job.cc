@@ -13,15 +13,12 @@ namespace {
 
 using job::Kind;
 
-/// Its two userfaultfds, a copy on its way to `pagelend run`, and a handle to kill it by.
+/// Its two userfaultfds, a copy on its way to the keeper, and a handle to kill it by.
 constexpr size_t kDescriptorsAProcess = 4;
 constexpr size_t kMaxProcesses = 8192;
 
 /// For the sake of the job's own cap. It asks again while it is past that.
 constexpr size_t kMaxLeaving = 4096;
-
-/// A process is unknown to us while it starts another program, and may be the job's last.
-constexpr Duration kLinger = 10s;
 
 uint64_t secret_number() {
   uint64_t number = 0;
@@ -47,10 +44,8 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
                for (const auto& [number, process] : processes_) process->give_back_wanted_files();
              }),
       remains_(context_, [this] { reap_.soon(); }),
-      reap_(node.timers(), [this] { reap(); }),
-      linger_(node.timers(), [this] {
-        if (processes_.empty() && remains_.empty()) over_();
-      }) {
+      survivors_(context_, token, [this] { reap_.soon(); }),
+      reap_(node.timers(), [this] { reap(); }) {
   ++node.counters.jobs_started;
   ++node.counters.jobs_running;
   runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
@@ -104,7 +99,7 @@ void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd fi
                      lifetime_.guard(std::move(answer)));
 }
 
-// `pagelend run` holds each userfaultfd too, so that none closes before its process is dead.
+// The keeper holds each userfaultfd too, so that none closes before its process is dead.
 Process* Job::add_process(Userfault userfault, Process::Program program) {
   const uint64_t number = secret_number();
   if (runner_) runner_->send({.kind = Kind::hold, .process = number}, {}, userfault.fd());
@@ -113,6 +108,7 @@ Process* Job::add_process(Userfault userfault, Process::Program program) {
   if (!ticket || processes_.size() == kMaxProcesses) fail("it has too many processes for its node");
   if (killed_) return nullptr;
   ++processes_started_;
+  survivors_.hold(number, userfault, ticket);
   const Process::Hooks hooks{.forked =
                                  [this](const Process& parent, Fd forked) {
                                    return add_process(Userfault(std::move(forked)),
@@ -131,7 +127,7 @@ Process* Job::add_process(Userfault userfault, Process::Program program) {
 void Job::attach(Process& process, std::unique_ptr<Channel> channel) {
   try {
     process.attach(std::move(channel));
-    if (!runner_) process.tell_unsupervised();
+    if (left_others_) process.tell_unsupervised();
   } catch (const std::system_error& error) {
     fail(fmt::format("the node cannot take another of its processes: {}", error.what()));
   }
@@ -139,17 +135,20 @@ void Job::attach(Process& process, std::unique_ptr<Channel> channel) {
 
 void Job::on_runner(const Parcel* parcel) {
   if (parcel == nullptr) {
-    if (!finished_) kill_all();
-    for (const auto& [number, process] : processes_) process->tell_unsupervised();
     runner_.reset();
-    reap_.soon();
-  } else if (parcel->message.kind == Kind::finish && !std::exchange(finished_, true)) {
+    survivors_.hunt();
+    kill_all();
+  } else if (parcel->message.kind == Kind::finish && !reported_) {
     left_others_ = parcel->message.number != 0;
+    for (const auto& [number, process] : processes_) {
+      if (left_others_) process->tell_unsupervised();
+    }
     send_report();
   }
 }
 
 void Job::send_report() {
+  if (std::exchange(reported_, true)) return;
   files_.note_unsealed();
   context_.slots.note_unsealed();
   nlohmann::json report = report_of(context_);
@@ -185,7 +184,7 @@ void Job::fail(const std::string& reason) {
   ++context_.node.counters.jobs_failed;
   if (runner_) {
     runner_->refuse(reason);
-    if (!std::exchange(finished_, true)) send_report();
+    send_report();
   }
   kill_all();
 }
@@ -199,12 +198,12 @@ void Job::kill_all() {
 void Job::reap() {
   for (const uint64_t number : std::exchange(ended_, {})) {
     processes_.erase(number);
+    survivors_.let_go(number);
     if (!runner_ || killed_ || runner_->withdraw(Kind::hold, number)) continue;
     runner_->send({.kind = Kind::let_go, .process = number});
   }
   if (killed_) processes_.clear();
-  if (!processes_.empty() || !remains_.empty() || runner_) return;
-  linger_.start_in(left_others_ && !killed_ ? kLinger : 0s);
+  if (!runner_ && remains_.empty() && survivors_.empty()) over_();
 }
 
 }  // namespace pagelend::pager

@@ -3,14 +3,15 @@
 #include "core/base/lifetime.h"
 #include "pager/mapped_file.h"
 #include "pager/process.h"
+#include "pager/survivors.h"
 
 namespace pagelend::pager {
 
-/// One `pagelend run`: a command and all its descendants. It lasts until `pagelend run` and the
-/// last of its processes have gone.
+/// One `pagelend run`: a command and all its descendants. It lasts until its keeper and the last of
+/// its processes have gone.
 class Job {
  public:
-  /// `runner` leads to `pagelend run`. `over` is called from the loop, and destroys the job later.
+  /// `runner` leads to its keeper. `over` is called from the loop, and destroys the job later.
   Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& token,
       size_t cap_pages, std::function<void()> over);
   Job(const Job&) = delete;
@@ -40,15 +41,15 @@ class Job {
   JobContext context_;
   MappedFiles files_;
   Remains remains_;
+  Survivors survivors_;
   std::map<uint64_t, std::unique_ptr<Process>> processes_;
   std::vector<uint64_t> ended_;
   uint64_t processes_started_ = 0;
-  /// The command has exited, and what it has left running may go on.
-  bool finished_ = false;
+  bool reported_ = false;
+  /// The command has exited, and what it has left running goes on.
   bool left_others_ = false;
   bool killed_ = false;
   Timer reap_;
-  Timer linger_;
   Lifetime lifetime_;
 };
 

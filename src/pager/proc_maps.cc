@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <filesystem>
 #include <fstream>
@@ -69,6 +70,34 @@ bool belongs_to(pid_t pid, uid_t user) {
 bool is_stopped(pid_t pid) {
   const std::string state = status_line(pid, "State:\t");
   return state.starts_with('T') || state.starts_with('t');
+}
+
+Fd open_process(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
+
+std::vector<pid_t> all_processes() {
+  std::vector<pid_t> pids;
+  std::error_code unknown;
+  for (std::filesystem::directory_iterator entry("/proc", unknown), end; entry != end;
+       entry.increment(unknown)) {
+    const long pid = std::strtol(entry->path().filename().c_str(), nullptr, 10);
+    if (pid > 0) pids.push_back(static_cast<pid_t>(pid));
+  }
+  return pids;
+}
+
+std::vector<pid_t> children_of(pid_t parent) {
+  std::vector<pid_t> pids = all_processes();
+  std::erase_if(
+      pids, [parent](pid_t pid) { return status_line(pid, "PPid:\t") != std::to_string(parent); });
+  return pids;
+}
+
+bool has_variable(pid_t pid, std::string_view entry) {
+  std::ifstream text(fmt::format("/proc/{}/environ", pid));
+  for (std::string other; std::getline(text, other, '\0');) {
+    if (other == entry) return true;
+  }
+  return false;
 }
 
 std::vector<uintptr_t> populated_halves(pid_t pid, Range range, size_t most) {

@@ -41,6 +41,12 @@ size_t locked_bytes(pid_t pid);
 /// Whether `user` may look into the process. A pid can pass to another user, by reuse or by setuid.
 bool belongs_to(pid_t pid, uid_t user);
 bool is_stopped(pid_t pid);
+/// A pidfd. Empty if the process has gone.
+Fd open_process(pid_t pid);
+std::vector<pid_t> all_processes();
+std::vector<pid_t> children_of(pid_t parent);
+/// Whether the environment with which its program started has this NAME=VALUE.
+bool has_variable(pid_t pid, std::string_view entry);
 
 /// The addresses of the first half pages in the range that are in memory or swapped out.
 std::vector<uintptr_t> populated_halves(pid_t pid, Range range, size_t most);

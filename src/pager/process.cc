@@ -136,12 +136,12 @@ void Process::tell_unsupervised() {
 
 // Closing the userfaultfd of a process that is still dying walks its page tables, or frees them.
 void Process::kill() {
+  const bool has_gate = fork_gate_ && !userfault_.is_dead();
   if (agent_) agent_->kill();
   watch_.reset();
-  for (const int fd : {userfault_.fd(), fork_gate_ ? fork_gate_->fd() : -1}) {
-    Fd copy(fcntl(fd, F_DUPFD_CLOEXEC, 0));
-    if (copy) last_to_close_.push_back(job_.node.errands.keep(job_.user, std::move(copy)));
-  }
+  if (!has_gate) return;
+  Fd copy(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0));
+  last_to_close_ = job_.node.errands.keep(job_.user, std::move(copy));
 }
 
 // The kernel hands out faults before events, but a thread that caused an event has moved on by now.

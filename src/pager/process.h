@@ -79,8 +79,8 @@ class Process {
 
   JobContext& job_;
   uint64_t number_;
-  /// Copies of its userfaultfds once it has been killed, for errands to close last.
-  std::vector<std::shared_ptr<Fd>> last_to_close_;
+  /// A copy of its gate's userfaultfd once it has been killed, for an errand to close last.
+  std::shared_ptr<Fd> last_to_close_;
   Userfault userfault_;
   Program program_;
   Hooks hooks_;

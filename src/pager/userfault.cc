@@ -126,7 +126,7 @@ void Userfault::wake(Range range) {
 
 void Userfault::wake_all() { wake(kAllMappable); }
 
-bool Userfault::is_dead() { return probe(fd()) == Status::dead; }
+bool Userfault::is_dead() const { return probe(fd()) == Status::dead; }
 
 bool Userfault::has_event() { return probe(fd()) == Status::busy; }
 

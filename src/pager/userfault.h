@@ -60,7 +60,7 @@ class Userfault {
   Status make_writable(Range range);
   void wake(Range range);
   void wake_all();
-  bool is_dead();
+  bool is_dead() const;
   /// A thread has changed the mappings, and its event is unread or has only just been read.
   bool has_event();
   /// False if the kernel has unmapped some of it, which it does not always report.

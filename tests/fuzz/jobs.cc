@@ -107,8 +107,6 @@ class HostileJob {
                          .token = {token_.high, input_.usually(token_.low)},
                          .process = input_.usually(process_),
                          .number = input_.number()};
-    // Such a job would rightly linger.
-    if (message.kind == Kind::finish) message.number = 0;
     const Fd fresh = connect();
     const int socket = input_.one_of({fresh.get(), fresh.get(), runner_.get(), puppet_.link.get()});
     const Fd file = files().any(input_);

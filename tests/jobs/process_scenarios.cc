@@ -93,3 +93,30 @@ SCENARIO(children_are_killed_as_they_start) {
     EXPECT(kill(child, SIGKILL) == 0 && status_of(child) != 0);
   }
 }
+
+namespace {
+
+// Checks evicted pages once its input has ended, and then waits to be killed.
+int outlive_without_agent(void* /*unused*/) {
+  static char text[32];
+  EXPECT(write(STDOUT_FILENO, text, snprintf(text, sizeof text, "ready %d\n", getpid())) > 0);
+  char byte = 0;
+  EXPECT(read(STDIN_FILENO, &byte, 1) == 0 && holds(inherited, kMiB, 1));
+  for (;;) pause();
+}
+
+}  // namespace
+
+SCENARIO(wait_in_a_raw_child) {
+  inherited = filled(kOverflow, 1);
+  if (from_library()(SYS_fork, nullptr, 0, 0, 0, 0) == 0) outlive_without_agent(nullptr);
+  _exit(0);
+}
+
+SCENARIO(wait_in_a_child_that_shares_memory) {
+  inherited = filled(kOverflow, 1);
+  EXPECT(clone(outlive_without_agent, map(kMiB) + kMiB, CLONE_VM | SIGCHLD, nullptr) > 0);
+  // An exit in the middle of an eviction would end the job.
+  usleep(300'000);
+  _exit(0);
+}

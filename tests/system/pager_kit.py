@@ -39,6 +39,17 @@ def start_job(cluster, command, node=0, **options):
     return job, int(pid)
 
 
+def is_gone(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] in "ZX"
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
+def parent_of(pid):
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[1])
+
+
 def was_paged(report):
     return sum(report["evictions"].values()) > 0 and (
         report["faults"]["remote"] + report["faults"]["disk"] > 0

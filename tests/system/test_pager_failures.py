@@ -8,7 +8,7 @@ import struct
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, copy_job_program, TIMEOUT, run_job, start_job
+from pager_kit import MIB, copy_job_program, TIMEOUT, is_gone, parent_of, run_job, start_job
 
 from pagelend.cluster import wait_for
 
@@ -16,13 +16,6 @@ from pagelend.cluster import wait_for
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster(6, memory="16M", disk="none", net_delay=0)
-
-
-def is_gone(pid):
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] in "ZX"
-    except (FileNotFoundError, ProcessLookupError):
-        return True
 
 
 def descriptors(pid):
@@ -61,12 +54,15 @@ def test_the_daemon_dies_after_pagelend_run_has_exited(cluster, scenarios):
     assert "daemon has stopped" in job.stderr.read() and job.stdout.read() == ""
 
 
-def test_a_job_forks_on_while_pagelend_run_is_stopped(cluster):
+def test_a_job_forks_on_while_pagelend_run_and_its_keeper_are_stopped(cluster):
     script = "echo ready $$; read go; for n in $(seq 800); do (:); done; echo forked"
-    job, _ = start_job(cluster, ["sh", "-c", script])
+    job, pid = start_job(cluster, ["sh", "-c", script])
+    keeper = parent_of(pid)
     job.send_signal(signal.SIGSTOP)
+    os.kill(keeper, signal.SIGSTOP)
     print("go", file=job.stdin, flush=True)
     assert job.stdout.readline() == "forked\n"
+    os.kill(keeper, signal.SIGCONT)
     job.send_signal(signal.SIGCONT)
     assert job.wait(TIMEOUT) == 0
 

@@ -1,0 +1,150 @@
+#include "cli/run_keeper.h"
+
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+
+#include <set>
+
+#include "cli/run_descendants.h"
+#include "pager/datagrams.h"
+
+namespace pagelend {
+namespace {
+
+using job::Kind;
+using pager::send_parcel;
+
+constexpr int kForEver = -1;
+/// Nothing tells of the end of a process that is no descendant, or that we may not kill.
+constexpr int kLookMilliseconds = 100;
+
+void close_all_but(const std::set<int>& kept) {
+  unsigned first = 0;
+  for (const int fd : kept) {
+    if (fd < 0) continue;
+    if (std::cmp_less(first, fd)) close_range(first, fd - 1, 0);
+    first = fd + 1;
+  }
+  close_range(first, ~0U, 0);
+}
+
+}  // namespace
+
+void Keeper::live(const std::function<pid_t()>& start) {
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  try {
+    command_ = start();
+  } catch (const std::system_error& error) {
+    fail(error.what());
+  }
+  // Whoever kills the job's process group, or all that is called pagelend, must miss us.
+  setsid();
+  prctl(PR_SET_NAME, "page-keeper");
+  follow_command();
+  const bool stays = has_children_ || holds_live_memory();
+  if (stays) let_go_of_run();
+  send_parcel(links_.run, {.kind = Kind::done, .number = stays ? 1U : 0U});
+  if (stays) stay();
+  _exit(0);
+}
+
+void Keeper::follow_command() {
+  while (command_ != 0 && failure_.empty()) wait(kForEver);
+  links_.run_process = -1;
+  send_parcel(links_.node, {.kind = Kind::finish, .number = has_children_ ? 1U : 0U});
+  while (awaits_report_) wait(kForEver);
+  if (!failure_.empty()) kill_descendants();
+  reap();
+}
+
+// Whoever reads the job's output, or wants to unmount its folder, must not wait for us.
+void Keeper::let_go_of_run() {
+  std::set<int> kept{links_.node, links_.run, links_.signals};
+  for (const auto& [number, userfault] : userfaults_) kept.insert(userfault.fd());
+  // Containers forbid `unshare`.
+  if (close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE) == 0) close_all_but(kept);
+  std::ignore = chdir("/");
+}
+
+void Keeper::stay() {
+  close(std::exchange(links_.run, -1));
+  while (has_children_ || holds_live_memory()) {
+    wait(has_children_ && failure_.empty() ? kForEver : kLookMilliseconds);
+    if (!failure_.empty()) kill_descendants(failure_);
+    reap();
+  }
+}
+
+void Keeper::wait(int milliseconds) {
+  std::array<pollfd, 4> ready{{{links_.node, POLLIN},
+                               {links_.run, POLLIN},
+                               {links_.signals, POLLIN},
+                               {links_.run_process, POLLIN}}};
+  poll(ready.data(), ready.size(), milliseconds);
+  if (ready[0].revents != 0) on_node();
+  if (ready[1].revents != 0) on_run();
+  if (ready[2].revents != 0) on_signal();
+  if (ready[3].revents != 0) on_run_killed();
+}
+
+void Keeper::on_node() {
+  std::optional<pager::Parcel> parcel = pager::receive_parcel(links_.node);
+  if (!parcel) {
+    if (errno == EAGAIN) return;
+    links_.node = -1;
+    awaits_report_ = false;
+    return fail("its node's daemon has stopped, and the job's pages have gone with it");
+  }
+  const job::Message& message = parcel->message;
+  if (message.kind == Kind::hold) userfaults_.emplace(message.process, std::move(parcel->fd));
+  if (message.kind == Kind::let_go) userfaults_.erase(message.process);
+  if (message.kind == Kind::refused) fail(parcel->text);
+  if (message.kind == Kind::report) {
+    awaits_report_ = false;
+    send_parcel(links_.run, message, parcel->text);
+  }
+}
+
+void Keeper::on_run() {
+  const std::optional<pager::Parcel> parcel = pager::receive_parcel(links_.run);
+  if (!parcel || command_ == 0 || std::cmp_equal(parcel->message.process, command_)) return;
+  kill(command_, static_cast<int>(parcel->message.number));
+}
+
+void Keeper::on_signal() {
+  signalfd_siginfo signal{};
+  std::ignore = read(links_.signals, &signal, sizeof signal);
+  reap();
+}
+
+// The node then kills all that it knows at once, so that none sees another's pipe end.
+void Keeper::on_run_killed() {
+  shutdown(links_.node, SHUT_WR);
+  awaits_report_ = false;
+  fail("pagelend run was killed");
+}
+
+void Keeper::fail(const std::string& reason) {
+  if (!failure_.empty()) return;
+  failure_ = reason;
+  send_parcel(links_.run, {.kind = Kind::refused}, reason);
+}
+
+void Keeper::reap() {
+  int status = 0;
+  pid_t child = 0;
+  while ((child = waitpid(-1, &status, WNOHANG | __WALL)) > 0) {
+    if (child != command_) continue;
+    command_ = 0;
+    send_parcel(links_.run, {.kind = Kind::exited, .number = static_cast<uint64_t>(status)});
+  }
+  has_children_ = child == 0;
+}
+
+bool Keeper::holds_live_memory() const {
+  return std::ranges::any_of(userfaults_, [](const auto& held) { return !held.second.is_dead(); });
+}
+
+}  // namespace pagelend

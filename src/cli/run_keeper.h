@@ -1,0 +1,55 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "cli/run_launch.h"
+#include "pager/userfault.h"
+
+namespace pagelend {
+
+/// The command's parent, which stays until the job's last process has gone. It holds the job's
+/// userfaultfds and adopts its orphans, so that it can kill them all before any of those closes.
+///
+/// It is a child of `pagelend run` in the same table of descriptors, so either keeps the
+/// userfaultfds open if the other is killed. It has a session of its own, and blocks every signal.
+class Keeper {
+ public:
+  /// Descriptors of `pagelend run`, which leaves them open until Kind::done.
+  struct Links {
+    int node;
+    /// A socket to `pagelend run`, and a pidfd of it.
+    int run;
+    int run_process;
+    /// A signalfd for all signals.
+    int signals;
+  };
+
+  explicit Keeper(Links links) : links_(links) {}
+
+  /// Call it in the new process. `start` starts the command. Its last message is Kind::done.
+  [[noreturn]] void live(const std::function<pid_t()>& start);
+
+ private:
+  void follow_command();
+  void stay();
+  void let_go_of_run();
+  void wait(int milliseconds);
+  void on_node();
+  void on_run();
+  void on_signal();
+  void on_run_killed();
+  void fail(const std::string& reason);
+  void reap();
+  bool holds_live_memory() const;
+
+  Links links_;
+  std::map<uint64_t, pager::Userfault> userfaults_;
+  /// Zero once it has exited.
+  pid_t command_ = 0;
+  bool has_children_ = true;
+  bool awaits_report_ = true;
+  std::string failure_;
+};
+
+}  // namespace pagelend

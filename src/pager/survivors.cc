@@ -1,0 +1,49 @@
+#include "pager/survivors.h"
+
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "pager/proc_maps.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr Duration kMaxPause = 10s;
+
+}  // namespace
+
+Survivors::Survivors(JobContext& job, const job::Token& token, std::function<void()> gone)
+    : job_(job),
+      mark_(fmt::format("{}={}", job::kTokenVariable, to_text(token))),
+      gone_(std::move(gone)),
+      kill_marked_(job.node.timers(), [this] { kill_marked(); }) {}
+
+void Survivors::hold(uint64_t process, Userfault userfault, DescriptorBudget::Ticket ticket) {
+  held_.emplace(process, Held{std::move(userfault), std::move(ticket)});
+}
+
+void Survivors::hunt() {
+  if (any_left()) kill_marked_.start_in(std::exchange(pause_, std::min(2 * pause_, kMaxPause)));
+}
+
+bool Survivors::any_left() {
+  std::erase_if(held_, [](const auto& entry) { return entry.second.userfault.is_dead(); });
+  if (held_.empty()) gone_();
+  return !held_.empty();
+}
+
+// The pidfd comes first, so that a pid which passes to another process meanwhile does no harm.
+void Survivors::kill_marked() {
+  if (!any_left()) return;
+  const auto search = [mark = mark_, user = job_.user] {
+    for (const pid_t pid : all_processes()) {
+      const Fd process = open_process(pid);
+      if (!belongs_to(pid, user) || !has_variable(pid, mark)) continue;
+      syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0);
+    }
+  };
+  job_.node.errands.run(job_.user, search, lifetime_.guard([this] { hunt(); }));
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,109 @@
+"""A child without the agent's thread is ended with its job, whoever else dies."""
+
+import os
+import resource
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run_job, start_job
+
+from pagelend.cluster import wait_for
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1, memory="16M", disk="none")
+
+
+@pytest.fixture(params=["wait_in_a_raw_child", "wait_in_a_child_that_shares_memory"])
+def leave_child(request, cluster, built_program, work, scenarios, ordinary_user):
+    """Leaves such a child and then does `rest`. Gives `pagelend run` and the child's pid."""
+    copy_job_program(built_program, work, "raw_library")
+
+    def leave(rest=""):
+        script = f"{scenarios} {request.param}; touch left; {rest}"
+        job, child = start_job(cluster, ["sh", "-c", script], **ordinary_user)
+        wait_for((work / "left").exists, "the child's parent to exit")
+        assert rest or job.wait(TIMEOUT) == 0
+        return job, child
+
+    return leave
+
+
+def errors_of_ended(job, child):
+    """Lets the child read its evicted pages."""
+    job.stdin.close()
+    wait_for(lambda: is_gone(child), "the child to be ended")
+    errors = job.stderr.read()
+    assert all(line.startswith("pagelend: ") for line in errors.splitlines()), errors
+    return errors
+
+
+def test_the_daemon_dies_after_pagelend_run_has_exited(cluster, leave_child):
+    job, child = leave_child()
+    keeper, daemon = parent_of(child), cluster.nodes()[0]["pid"]
+    os.kill(daemon, signal.SIGKILL)
+    wait_for(lambda: is_gone(daemon), "the daemon to die")
+    assert "daemon has stopped" in errors_of_ended(job, child)
+    wait_for(lambda: is_gone(keeper), "the keeper to leave")
+
+
+def test_the_disk_fails_after_pagelend_run_has_exited(cluster, leave_child):
+    job, child = leave_child()
+    cluster.fault(0, corrupt_reads=True)
+    assert "read back" in errors_of_ended(job, child)
+    wait_for(lambda: cluster.nodes()[0]["jobs"] == 0, "the job to be over")
+
+
+def test_the_keeper_is_killed_after_pagelend_run_has_exited(cluster, leave_child):
+    job, child = leave_child()
+    assert Path(f"/proc/{parent_of(child)}/comm").read_text() == "page-keeper\n"
+    os.kill(parent_of(child), signal.SIGKILL)
+    errors_of_ended(job, child)
+    wait_for(lambda: cluster.nodes()[0]["jobs"] == 0, "the job to be over")
+
+
+@pytest.mark.parametrize("victims", ["run", "keeper", "run daemon", "keeper daemon", "run keeper"])
+def test_any_survivor_ends_the_job(cluster, leave_child, victims):
+    job, child = leave_child("exec sleep 1000")
+    pids = {"run": job.pid, "keeper": parent_of(child), "daemon": cluster.nodes()[0]["pid"]}
+    for pid in pids.values():
+        os.kill(pid, signal.SIGSTOP)
+    for pid in {pids.pop(name) for name in victims.split()}:
+        os.kill(pid, signal.SIGKILL)
+        wait_for(lambda: is_gone(pid), "a victim to die")
+    # The child has time to read zeros before anybody can end it.
+    job.stdin.close()
+    time.sleep(0.2)
+    for pid in pids.values():
+        if not is_gone(pid):
+            os.kill(pid, signal.SIGCONT)
+    errors = errors_of_ended(job, child)
+    assert job.wait(TIMEOUT) == (125 if "run" in pids else -signal.SIGKILL)
+    assert ("its keeper was killed" in errors) == ("run" in pids)
+
+
+def test_the_keeper_holds_nothing_and_leaves_with_the_last_process(cluster, work):
+    script = "(cd /; exec sleep 1000) <&- >&- 2>&- 9>&- & echo ready $!"
+    with open(work / "inherited", "w") as inherited:
+        job, left = start_job(
+            cluster, ["sh", "-c", script], cwd=work, pass_fds=[inherited.fileno()]
+        )
+    assert job.communicate(timeout=TIMEOUT) == ("", "") and job.returncode == 0
+    keeper = Path(f"/proc/{parent_of(left)}")
+    held = {os.path.realpath(link) for link in [keeper / "cwd", *(keeper / "fd").iterdir()]}
+    assert all(name == "/" or "anon_inode:" in name or "socket:" in name for name in held), held
+    assert os.getsid(int(keeper.name)) == int(keeper.name) and os.getsid(left) == os.getsid(0)
+    os.kill(left, signal.SIGKILL)
+    wait_for(lambda: is_gone(keeper.name), "the keeper to leave")
+    wait_for(lambda: cluster.nodes()[0]["jobs"] == 0, "the job to be over")
+
+
+def test_a_job_that_leaves_nothing_is_waited_for_whole(cluster, work):
+    burn = "import os, time\nwhile os.times().user < 0.3: sum(range(9999))\nprint(os.getppid())"
+    before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
+    done, _ = run_job(cluster, work, ["/usr/bin/python3", "-c", burn])
+    assert not Path(f"/proc/{int(done.stdout)}").exists()
+    assert resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - before > 0.25
