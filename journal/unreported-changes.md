@@ -28,9 +28,7 @@ so the agent waits until each has been seen asleep in another call or running in
 shell has the oldest pages of its job, so it would always be confined first: small processes are parked
 instead of evicted.
 
-**Still open:** the same advice through io_uring. seccomp does not see a ring's operations, and nothing
-tells us in time that a process has made a ring. Linux 7.0 lets a thread deny an operation to its future
-rings. That would serve root alone, and our test kernel answered the request with EINVAL, so it is not in.
+seccomp does not see the same advice through io_uring, which has [a file of its own](rings.md).
 
 ## Raw fork advice before a raw fork
 

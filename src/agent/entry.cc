@@ -10,6 +10,7 @@
 #include "agent/libc.h"
 #include "agent/link.h"
 #include "agent/reads.h"
+#include "agent/rings.h"
 
 // libc's record of the break, on which sbrk relies.
 extern "C" __attribute__((visibility("default"))) void* __curbrk;  // NOLINT(*-reserved-identifier)
@@ -76,6 +77,7 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_mlock: return to(on_mlock);
     case SYS_mlock2: return to(on_mlock2);
     case SYS_mlockall: return to(on_mlockall);
+    case SYS_io_uring_setup: return to(on_io_uring_setup);
     case SYS_execve: return to(on_execve);
     case SYS_execveat: return to(on_execveat);
     case SYS_open: b = safe_file_flags(b); break;

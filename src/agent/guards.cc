@@ -1,16 +1,18 @@
 #include "agent/guards.h"
 
-#include <dirent.h>
 #include <fcntl.h>
 #include <linux/audit.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
 
-#include <charconv>
 #include <cstring>
 
+#include "agent/folder.h"
+#include "agent/link.h"
 #include "agent/process.h"
+#include "agent/ring_census.h"
+#include "agent/rings.h"
 
 namespace pagelend::agent {
 namespace {
@@ -33,6 +35,14 @@ constexpr sock_filter skip(uint32_t value, uint8_t if_equal, uint8_t otherwise) 
 // The kernel remembers which calls pass on their number alone, and does not run it for those.
 bool install_filter() {
   sock_filter filter[] = {
+      load(offsetof(seccomp_data, nr)),
+      skip(SYS_io_uring_setup, membership.trusts_rings ? 3 : 0, 5),
+      load(offsetof(seccomp_data, args[1])),
+      BPF_STMT(BPF_ALU | BPF_AND | BPF_K, 7),
+      skip(RingRequest::kMisalignment, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS),
+
       load(offsetof(seccomp_data, arch)),
       skip(AUDIT_ARCH_I386, 0, 2),
       load(offsetof(seccomp_data, nr)),
@@ -73,16 +83,15 @@ bool sleeps_in_another_call(long threads, const char* name) {
   const bool known = sys(SYS_read, file, text, sizeof text - 1) > 0 && *text != 'r';
   sys(SYS_close, file);
   const bool advises = std::strncmp(text, "28 ", 3) == 0 || std::strncmp(text, "440 ", 4) == 0;
-  return known && !(advises && std::strstr(text, " 0x66 ") != nullptr);
+  const bool makes_ring = std::strncmp(text, "425 ", 4) == 0;
+  return known && !makes_ring && !(advises && std::strstr(text, " 0x66 ") != nullptr);
 }
 
 // Some threads never leave the kernel, so it gives up after a second.
-void wait_for_thread(long threads, const char* name) {
+void wait_for_thread(long threads, const char* name, pid_t thread) {
   constexpr timespec kPause{.tv_nsec = 250'000};
   constexpr int kMaxPauses = 4000;
-  pid_t thread = 0;
-  std::from_chars(name, name + std::strlen(name), thread);
-  if (thread == 0 || thread == sys(SYS_gettid)) return;
+  if (thread == sys(SYS_gettid)) return;
   const long before = user_time_of(thread);
   for (int pauses = 0; pauses < kMaxPauses && before >= 0; ++pauses) {
     if (sleeps_in_another_call(threads, name) || user_time_of(thread) != before) return;
@@ -90,18 +99,12 @@ void wait_for_thread(long threads, const char* name) {
   }
 }
 
-// A thread may have entered the call just before the filter came.
-void wait_for_threads() {
-  const long threads = sys(SYS_open, "/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  alignas(dirent64) char entries[1024] = {};
-  for (long bytes = 0; (bytes = sys(SYS_getdents64, threads, entries, sizeof entries)) > 0;) {
-    for (long at = 0; at < bytes;) {
-      const auto* entry = reinterpret_cast<const dirent64*>(entries + at);
-      wait_for_thread(threads, entry->d_name);
-      at += entry->d_reclen;
-    }
-  }
-  sys(SYS_close, threads);
+void end_job_if_a_ring_is_unrestricted() {
+  if (membership.trusts_rings || !has_unrestricted_ring()) return;
+  const Link link;
+  link.send({.kind = job::Kind::unrestricted_ring});
+  link.receive();
+  sys(SYS_kill, sys(SYS_getpid), SIGKILL);
 }
 
 }  // namespace
@@ -110,14 +113,21 @@ long install_guard(Range range) {
   return sys(SYS_madvise, range.start, range.bytes(), kInstallGuard, kPassword);
 }
 
-bool try_to_refuse_raw_guards() { return !kernel_takes_raw_guards() || install_filter(); }
+bool try_to_refuse_raw_guards() {
+  if (!kernel_takes_raw_guards()) return true;
+  if (!install_filter()) return false;
+  end_job_if_a_ring_is_unrestricted();
+  return true;
+}
 
 bool refuse_raw_guards() {
   const std::scoped_lock lock(process->filter);
   if (process->control->needs_filter == 0) return true;
   sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1);
   if (!install_filter()) return false;
-  wait_for_threads();
+  // A thread may have entered a call just before the filter came.
+  for_each_number("/proc/self/task", wait_for_thread);
+  end_job_if_a_ring_is_unrestricted();
   process->control->needs_filter = 0;
   return true;
 }

@@ -1,5 +1,6 @@
 #include "agent/libc.h"
 
+#include <dlfcn.h>
 #include <sys/mman.h>
 
 #include <cstring>
@@ -45,15 +46,41 @@ void* find_symbol(const link_map& object, const char* name) {
 bool write_jump(void* function, void* replacement) {
   unsigned char jump[12] = {0x48, 0xb8, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xe0};
   std::memcpy(jump + 2, &replacement, sizeof replacement);
-  const auto address = reinterpret_cast<uintptr_t>(function);
-  const uintptr_t page = round_down(address, kHalfBytes);
-  const size_t bytes = address + sizeof jump - page;
-  if (failed(sys(SYS_mprotect, page, bytes, PROT_READ | PROT_WRITE | PROT_EXEC))) return false;
-  std::memcpy(function, jump, sizeof jump);
-  return !failed(sys(SYS_mprotect, page, bytes, PROT_READ | PROT_EXEC));
+  return write_code(function, jump, sizeof jump);
+}
+
+const link_map* find_agent() {
+  return find_object([](const link_map& object) { return object.l_ld == _DYNAMIC; });
 }
 
 }  // namespace
+
+bool write_code(void* to, const void* code, size_t bytes) {
+  const auto address = reinterpret_cast<uintptr_t>(to);
+  const uintptr_t page = round_down(address, kHalfBytes);
+  const size_t reach = address + bytes - page;
+  if (failed(sys(SYS_mprotect, page, reach, PROT_READ | PROT_WRITE | PROT_EXEC))) return false;
+  std::memcpy(to, code, bytes);
+  return !failed(sys(SYS_mprotect, page, reach, PROT_READ | PROT_EXEC));
+}
+
+// dlsym does not look into what was loaded with RTLD_LOCAL. dl_iterate_phdr locks the list.
+void* find_after_agent(const char* name) {
+  struct Search {
+    const char* name;
+    void* found;
+  } search{name, dlsym(RTLD_NEXT, name)};
+  const auto walk = [](dl_phdr_info* /*first*/, size_t /*size*/, void* data) {
+    auto& [wanted, found] = *static_cast<Search*>(data);
+    for (const link_map* object = find_agent()->l_next; object != nullptr && found == nullptr;
+         object = object->l_next) {
+      found = find_symbol(*object, wanted);
+    }
+    return 1;
+  };
+  dl_iterate_phdr(walk, &search);
+  return search.found;
+}
 
 void* find_in_libc(const char* name) {
   const link_map* libc = find_object(
@@ -68,8 +95,6 @@ bool redirect_libc(std::span<const Redirect> redirects) {
   });
 }
 
-const char* agent_path() {
-  return find_object([](const link_map& object) { return object.l_ld == _DYNAMIC; })->l_name;
-}
+const char* agent_path() { return find_agent()->l_name; }
 
 }  // namespace pagelend::agent

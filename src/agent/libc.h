@@ -21,6 +21,13 @@ bool redirect_libc(std::span<const Redirect> redirects);
 /// The address of one of libc's own symbols, whoever else defines it, or null.
 void* find_in_libc(const char* name);
 
+/// The next definition of a symbol that the agent defines, in any library, or null. It may
+/// allocate.
+void* find_after_agent(const char* name);
+
+/// Overwrites code, while the process has one thread. False if the kernel does not allow it.
+bool write_code(void* to, const void* code, size_t bytes);
+
 /// This library's path, as it stands in LD_PRELOAD.
 const char* agent_path();
 

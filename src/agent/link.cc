@@ -45,8 +45,12 @@ bool Membership::read(char** environment) {
     return false;
   }
   token = {hexadecimal(value_of(token_entry)), hexadecimal(value_of(token_entry) + 16)};
-  const char* trust = find_entry(environment, "PAGELEND_TRUST_OVERLAYS");
-  trusts_overlays = trust != nullptr && std::strcmp(value_of(trust), "1") == 0;
+  const auto is_set = [&](std::string_view name) {
+    const char* entry = find_entry(environment, name);
+    return entry != nullptr && std::strcmp(value_of(entry), "1") == 0;
+  };
+  trusts_overlays = is_set("PAGELEND_TRUST_OVERLAYS");
+  trusts_rings = is_set("PAGELEND_TRUST_RINGS");
   return true;
 }
 

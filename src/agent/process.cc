@@ -8,6 +8,8 @@
 #include "agent/libc.h"
 #include "agent/protocol.h"
 #include "agent/raw_calls.h"
+#include "agent/ring_sites.h"
+#include "agent/rings.h"
 #include "agent/thread.h"
 
 // The linker's names for this library's zeroed data.
@@ -54,7 +56,11 @@ void attach_program() {
   advise(pages_at(memory, sizeof(Process)), MADV_WIPEONFORK);
   process = reinterpret_cast<Process*>(memory);
   reserve_anchors();
-  makes_raw_calls = program_has_raw_memory_call();
+  const RawCalls raw_calls = raw_calls_of_program();
+  makes_raw_calls = raw_calls.changes_memory;
+  for (const Range site : raw_calls.ring_sites) {
+    if (!site.empty() && restricts_rings()) divert_ring_site(site);
+  }
   advise({round_down(reinterpret_cast<uintptr_t>(__bss_start), kHalfBytes),
           round_up(reinterpret_cast<uintptr_t>(_end), kHalfBytes)},
          job::kNeverPagedAdvice);

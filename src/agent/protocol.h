@@ -58,6 +58,8 @@ enum class Kind : uint32_t {
 
   /// From an agent's thread: a new userfaultfd for the page at `number`. Answered by `accepted`.
   fork_gate,
+  /// From an agent, with the token: it has a ring that it cannot restrict. The job is ended.
+  unrestricted_ring,
 
   // Between `pagelend run` and its keeper, which also passes on `refused` and `report`, and ends
   // with

@@ -1,14 +1,24 @@
 #pragma once
 
-#include <cstddef>
 #include <span>
+
+#include "agent/system.h"
 
 namespace pagelend::agent {
 
-/// Whether this machine code seems to call mmap or madvise by a `syscall` instruction of its own.
-bool has_raw_memory_call(std::span<const unsigned char> code);
+/// What machine code seems to ask for by `syscall` instructions of its own.
+struct RawCalls {
+  /// Adds what it finds in `code`, which is loaded at `address`.
+  void search(std::span<const unsigned char> code, uintptr_t address);
 
-/// The same for the running program's own file. Go's programs do, and some of Rust's.
-bool program_has_raw_memory_call();
+  /// mmap or madvise. Go's programs call them so, and some of Rust's.
+  bool changes_memory = false;
+  /// Each loads io_uring_setup's number, goes on with instructions that would do the same at
+  /// another address, and ends just before the `syscall`. Unused ones are empty.
+  std::array<Range, 32> ring_sites{};
+};
+
+/// Those in the running program's own file.
+RawCalls raw_calls_of_program();
 
 }  // namespace pagelend::agent

@@ -25,6 +25,7 @@ class Job {
   void offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file);
   void offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift);
   void note(std::string_view text) { context_.note(text); }
+  void fail(const std::string& reason);
 
  private:
   Process* add_process(Userfault userfault, Process::Program program);
@@ -32,7 +33,6 @@ class Job {
   void on_runner(const Parcel* parcel);
   void send_report();
   void trim(size_t pages);
-  void fail(const std::string& reason);
   void kill_all();
   void reap();
 

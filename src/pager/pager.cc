@@ -99,6 +99,10 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
                               message.number);
     case Kind::note:
       return job.note(parcel.text);
+    case Kind::unrestricted_ring:
+      return job.fail(
+          "it has an io_uring ring that was made behind the agent's back, and could empty an "
+          "evicted page unseen; set PAGELEND_TRUST_RINGS=1 if it installs no guards that way");
     default:
       return channel->refuse("the node does not know this request");
   }

@@ -1,6 +1,5 @@
 // Calls that few programs make, and that change or read memory behind a pager's back.
 
-#include <linux/io_uring.h>
 #include <linux/userfaultfd.h>
 #include <sched.h>
 #include <sys/ioctl.h>
@@ -12,35 +11,11 @@
 #include <csignal>
 #include <thread>
 
-#include "kit.h"
+#include "ring.h"
 
 using namespace kit;  // NOLINT(google-build-using-namespace)
 
 namespace {
-
-/// Runs one request at a time.
-class Ring {
- public:
-  bool exists() const { return fd_ >= 0; }
-  int fd() const { return fd_; }
-
-  int run(const io_uring_sqe& request) {
-    const auto shared = [&](off_t part) { return map(kHalf, kReadWrite, MAP_SHARED, fd_, part); };
-    char* ring = shared(IORING_OFF_SQ_RING);
-    std::memcpy(shared(IORING_OFF_SQES), &request, sizeof request);
-    const auto word = [&](uint32_t at) {
-      return std::atomic_ref(*reinterpret_cast<uint32_t*>(ring + at));
-    };
-    ++word(layout_.sq_off.tail);
-    EXPECT(syscall(SYS_io_uring_enter, fd_, 1, 1, IORING_ENTER_GETEVENTS, nullptr, 0) == 1);
-    const uint32_t done = word(layout_.cq_off.head)++ % layout_.cq_entries;
-    return reinterpret_cast<io_uring_cqe*>(ring + layout_.cq_off.cqes)[done].res;
-  }
-
- private:
-  io_uring_params layout_{};
-  int fd_ = static_cast<int>(syscall(SYS_io_uring_setup, 1, &layout_));
-};
 
 char* evicted(size_t bytes, uint64_t tag) {
   char* memory = filled(bytes, tag);
@@ -153,10 +128,10 @@ SCENARIO(ring_discards) {
   char* memory = evicted(kMiB, 1);
   Ring ring;
   if (!ring.exists()) return;
-  io_uring_sqe request{.opcode = IORING_OP_MADVISE, .len = kMiB};
-  request.addr = reinterpret_cast<uintptr_t>(memory);
-  request.fadvise_advice = MADV_DONTNEED;
-  EXPECT(ring.run(request) == 0 && holds(memory, kMiB, 0));
+  // Where the kernel has guards, a job's rings take no advice.
+  const bool refused = is_job() && madvise(nullptr, 0, kInstallGuard) == 0;
+  EXPECT(ring.run(advice_request(memory, kMiB, MADV_DONTNEED)) == (refused ? -EACCES : 0));
+  EXPECT(holds(memory, kMiB, refused ? 1 : 0));
 }
 
 // Without moves such a process evicts no dirty page, so a clean file pushes the buffer out.

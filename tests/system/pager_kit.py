@@ -1,6 +1,7 @@
 """What the pager's tests share."""
 
 import json
+import mmap
 import os
 import shutil
 import subprocess
@@ -8,6 +9,14 @@ from pathlib import Path
 
 TIMEOUT = int(os.environ.get("PAGER_TIMEOUT", "240"))
 MIB = 1 << 20
+
+
+def kernel_has_guards():
+    try:
+        mmap.mmap(-1, mmap.PAGESIZE).madvise(102)
+    except OSError:
+        return False
+    return True
 
 
 def copy_job_program(built_program, folder, name):

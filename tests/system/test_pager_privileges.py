@@ -1,20 +1,11 @@
 """An ordinary user's seccomp filter needs no_new_privs, so only processes that need it get one."""
 
-import mmap
 import os
 import shutil
 import sys
 
 import pytest
-from pager_kit import copy_job_program, run, run_job, was_paged
-
-
-def kernel_has_guards():
-    try:
-        mmap.mmap(-1, mmap.PAGESIZE).madvise(102)
-    except OSError:
-        return False
-    return True
+from pager_kit import copy_job_program, kernel_has_guards, run, run_job, was_paged
 
 
 @pytest.fixture

@@ -168,15 +168,39 @@ TEST(ProcMaps, ReadsSmaps) {
   EXPECT_EQ(mappings[1].name, "/a file-name (deleted)");
 }
 
+agent::RawCalls raw_calls_in(std::span<const unsigned char> code) {
+  agent::RawCalls calls;
+  calls.search(code, 0x1000);
+  return calls;
+}
+
 TEST(RawCalls, FindsMadviseAtEveryAlignmentAndNotFutex) {
   for (size_t at = 0; at < 64; ++at) {
     std::array<unsigned char, 128> code{};
     const std::array<unsigned char, 7> call{0xb8, 28, 0, 0, 0, 0x0f, 0x05};
     std::ranges::copy(call, code.begin() + at);
-    EXPECT_TRUE(agent::has_raw_memory_call(code));
+    EXPECT_TRUE(raw_calls_in(code).changes_memory);
     code.at(at + 1) = 202;
-    EXPECT_FALSE(agent::has_raw_memory_call(code));
+    EXPECT_FALSE(raw_calls_in(code).changes_memory);
   }
+}
+
+TEST(RawCalls, TakesARingSiteOnlyIfItsCodeCanMove) {
+  const auto site_around = [](std::vector<unsigned char> code) {
+    code.insert(code.begin(), {0x90, 0xb8, 0xa9, 1, 0, 0});
+    code.insert(code.end(), {0x0f, 0x05});
+    code.resize(128);
+    return raw_calls_in(code).ring_sites[0];
+  };
+  EXPECT_EQ(site_around({}), (Range{0x1001, 0x1006}));
+  // liburing 2.3: push %rbp; push %rbx; mov %rsi, %rbx; mov %rdx, %rsi.
+  EXPECT_EQ(site_around({0x55, 0x53, 0x48, 0x89, 0xf3, 0x48, 0x89, 0xd6}).bytes(), 13);
+  // lea 16(%rsp), %rsi; mov 256(%rbx), %edi.
+  EXPECT_EQ(site_around({0x48, 0x8d, 0x74, 0x24, 16, 0x8b, 0xbb, 0, 1, 0, 0}).bytes(), 16);
+  // lea 16(%rip), %rsi; a jump; and a mov whose operand only looks like a `syscall`.
+  EXPECT_TRUE(site_around({0x48, 0x8d, 0x35, 16, 0, 0, 0}).empty());
+  EXPECT_TRUE(site_around({0x74, 0}).empty());
+  EXPECT_TRUE(site_around({0x8b, 0xbb}).empty());
 }
 
 }  // namespace

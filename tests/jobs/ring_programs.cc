@@ -1,0 +1,146 @@
+// Programs that make an io_uring ring, each in another way. tests/system/test_pager_rings.py runs
+// them, linked to liburing statically and dynamically.
+
+#include <liburing.h>
+
+#include <thread>
+
+#include "ring.h"
+
+using namespace kit;  // NOLINT(google-build-using-namespace)
+
+namespace {
+
+using Run = std::function<int(const io_uring_sqe&)>;
+
+// A guard empties evicted memory or is refused, and a read into such memory works.
+void check(const Run& run) {
+  const int file = make_file("index", kMiB, 4);
+  char* guarded = filled(kMiB, 1);
+  char* buffer = filled(kMiB, 2);
+  churn();
+  const bool installed = run(advice_request(guarded, kMiB, kInstallGuard)) == 0;
+  if (installed) EXPECT(run(advice_request(guarded, kMiB, kRemoveGuard)) == 0);
+  EXPECT(holds(guarded, kMiB, installed ? 0 : 1));
+  io_uring_sqe request{.opcode = IORING_OP_READ, .flags = IOSQE_ASYNC, .fd = file, .len = kMiB};
+  request.addr = reinterpret_cast<uintptr_t>(buffer);
+  EXPECT(run(request) == kMiB && holds(buffer, kMiB, 4));
+}
+
+void check(Ring ring) {
+  EXPECT(ring.exists());
+  check([&](const io_uring_sqe& request) { return ring.run(request); });
+}
+
+void check(io_uring& ring) {
+  check([&](const io_uring_sqe& request) {
+    *io_uring_get_sqe(&ring) = request;
+    io_uring_cqe* done = nullptr;
+    EXPECT(io_uring_submit(&ring) == 1 && io_uring_wait_cqe(&ring, &done) == 0);
+    const int result = done->res;
+    io_uring_cqe_seen(&ring, done);
+    return result;
+  });
+}
+
+// Once before the process's first eviction, and once after it.
+void twice(const std::function<void()>& body) {
+  body();
+  body();
+}
+
+long unseen(io_uring_params* layout) {
+  const auto entries = reinterpret_cast<void*>(1);
+  return from_library()(SYS_io_uring_setup, entries, reinterpret_cast<size_t>(layout), 0, 0, 0);
+}
+
+}  // namespace
+
+SCENARIO(libc) {
+  twice([] { check(Ring()); });
+  EXPECT(syscall(SYS_io_uring_setup, 1, nullptr) < 0 && errno == EFAULT);
+  EXPECT(syscall(SYS_io_uring_setup, 0, &*std::make_unique<io_uring_params>()) < 0 &&
+         errno == EINVAL);
+}
+
+SCENARIO(polled_by_the_kernel) {
+  twice([] { check(Ring(Ring::through_libc, IORING_SETUP_SQPOLL)); });
+}
+
+SCENARIO(enabled_by_its_only_thread) {
+  const Ring ring(Ring::through_libc, IORING_SETUP_R_DISABLED | IORING_SETUP_SINGLE_ISSUER);
+  std::jthread([&] {
+    EXPECT(syscall(SYS_io_uring_register, ring.fd(), IORING_REGISTER_ENABLE_RINGS, 0, 0) == 0);
+    check(ring);
+  }).join();
+}
+
+SCENARIO(inherited) {
+  const Ring ring;
+  in_child([&] { check(ring); });
+}
+
+SCENARIO(library) {
+  twice([] {
+    constexpr unsigned kFlags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN;
+    io_uring ring{};
+    EXPECT(io_uring_queue_init(4, &ring, kFlags) == 0 && ring.flags == kFlags);
+    EXPECT(io_uring_register_ring_fd(&ring) == 1);
+    check(ring);
+    io_uring_queue_exit(&ring);
+  });
+}
+
+SCENARIO(library_setup) {
+  twice([] { check(Ring([](io_uring_params* layout) { return io_uring_setup(1, layout); })); });
+}
+
+// As a plug-in of the statically linked program would, with a liburing that nobody else sees.
+SCENARIO(library_loaded_later) {
+  EXPECT(dlopen("liburing.so.2", RTLD_NOW | RTLD_LOCAL) != nullptr);
+  void* found = dlsym(RTLD_DEFAULT, "io_uring_queue_init");
+  if (found == nullptr) found = dlsym(dlopen("liburing.so.2", RTLD_NOW), "io_uring_queue_init");
+  twice([&] {
+    io_uring ring{};
+    EXPECT(reinterpret_cast<decltype(&io_uring_queue_init)>(found)(4, &ring, 0) == 0);
+    check(ring);
+  });
+}
+
+SCENARIO(made_during_the_first_eviction) {
+  const auto make_rings = [](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      io_uring ring{};
+      if (io_uring_queue_init(1, &ring, 0) == 0) io_uring_queue_exit(&ring);
+    }
+  };
+  const Ring ring;
+  const std::jthread makers[] = {std::jthread(make_rings), std::jthread(make_rings)};
+  check(ring);
+}
+
+SCENARIO(unseen_before_eviction) {
+  const Ring ring(unseen);
+  ring.exists() ? check(ring) : EXPECT(ring.fd() == -ENOSYS);
+}
+
+SCENARIO(unseen_after_eviction) {
+  churn();
+  unseen_before_eviction();
+}
+
+SCENARIO(unseen_without_descriptor) {
+  const Ring ring(unseen);
+  close(ring.fd());
+  churn();
+}
+
+SCENARIO(unseen_discards) {
+  Ring ring(unseen);
+  char* memory = filled(kMiB, 1);
+  churn();
+  EXPECT(ring.exists() && ring.run(advice_request(memory, kMiB, MADV_DONTNEED)) == 0);
+  EXPECT(holds(memory, kMiB, 0));
+}
+
+int main(int count, char** arguments) { return run_scenario(count, arguments); }

@@ -1,0 +1,73 @@
+"""io_uring can install a guard unseen, so a job's rings take no advice. They do everything else."""
+
+import os
+import re
+from pathlib import Path
+
+import pytest
+from pager_kit import copy_job_program, kernel_has_guards, run, run_job, was_paged
+
+SOURCE = Path(__file__).resolve().parents[1] / "jobs" / "ring_programs.cc"
+SEEN = re.findall(r"^SCENARIO\((?!unseen)(\w+)\)", SOURCE.read_text(), re.MULTILINE)
+SWITCH = Path("/proc/sys/kernel/io_uring_disabled")
+
+pytestmark = pytest.mark.skipif(
+    not kernel_has_guards() or not SWITCH.exists() or SWITCH.read_text() != "0\n",
+    reason="needs guards and io_uring",
+)
+
+
+@pytest.fixture(params=["root", "ordinary"])
+def user(request, ordinary_user, work):
+    """Root's processes get the filter when they start, and others' before their first eviction."""
+    return {"cwd": work} if request.param == "root" else ordinary_user
+
+
+@pytest.fixture
+def run_program(cluster, built_program, work):
+    copy_job_program(built_program, work, "raw_library")
+
+    def run_twice(name, linking="static", **options):
+        command = [copy_job_program(built_program, work, f"ring_{linking}"), name]
+        plain = run(command, **options)
+        assert (plain.returncode, plain.stderr) == (0, "")
+        return run_job(cluster, work, command, **options)
+
+    return run_twice
+
+
+@pytest.mark.parametrize("linking", ["static", "dynamic"])
+@pytest.mark.parametrize("name", SEEN)
+def test_a_ring_reads_into_evicted_pages_and_hides_no_guard(run_program, user, name, linking):
+    done, report = run_program(name, linking, **user)
+    assert (done.returncode, done.stderr, done.stdout) == (0, "", "passed\n")
+    assert was_paged(report)
+
+
+def test_a_ring_that_the_agent_would_miss_is_refused(run_program, user):
+    done, report = run_program("unseen_after_eviction", **user)
+    assert (done.returncode, done.stderr) == (0, "") and was_paged(report)
+
+
+@pytest.mark.parametrize("name", ["unseen_before_eviction", "unseen_without_descriptor"])
+def test_a_ring_that_the_agent_has_missed_ends_the_job(run_program, ordinary_user, name):
+    done, report = run_program(name, **ordinary_user)
+    assert (done.returncode, done.stdout) == (125, "") and "does not hold" not in done.stderr
+    assert "PAGELEND_TRUST_RINGS=1" in done.stderr and "io_uring" in report["error"]
+
+
+def test_trusted_rings_are_left_alone(run_program, user):
+    trusting = {**os.environ, "PAGELEND_TRUST_RINGS": "1"}
+    done, report = run_program("unseen_discards", env=trusting, **user)
+    assert (done.returncode, done.stderr) == (0, "") and was_paged(report)
+
+
+@pytest.mark.parametrize("options", ["", "--registerfiles --sqthread_poll"])
+def test_fio_verifies_what_it_wrote(cluster, work, user, options):
+    command = (
+        "fio --name=ring --thread --ioengine=io_uring --rw=randwrite --bs=1M --iodepth=32"
+        f" --size=64M --verify=crc32c {options}"
+    )
+    done, report = run_job(cluster, work, command.split(), **user)
+    assert done.returncode == 0 and "READ:" in done.stdout, done.stderr
+    assert was_paged(report)
