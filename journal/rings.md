@@ -47,7 +47,7 @@ can fetch one from outside the job.
 
 No other operation changes a mapping. Some pin memory: fixed buffers, rings in the program's memory and
 rings of provided buffers. The last two stayed right through evictions, as fixed buffers do, since a pinned
-page cannot be moved. Without moves a ring of provided buffers was evicted, because `VmPin` does not count it.
+page cannot be moved. Without moves, 42dba82 evicted a ring of provided buffers, since `VmPin` does not count it.
 
 ## Cost
 
