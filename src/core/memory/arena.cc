@@ -10,8 +10,8 @@
 namespace pagelend {
 namespace {
 
-constexpr size_t kMaxWarmCells = 64;
-constexpr size_t kCellsCooledAtOnce = 32;
+/// So that neighbours share a system call.
+constexpr size_t kCellsCooledEarly = 31;
 
 }  // namespace
 
@@ -49,13 +49,13 @@ Arena::Cell Arena::take() {
   return cell;
 }
 
-void Arena::give_back(Cell cell) {
-  warm_.push_back(cell);
-  if (warm_.size() <= kMaxWarmCells) return;
-  const auto oldest = std::span(warm_).first(kCellsCooledAtOnce);
+void Arena::cool(size_t most) {
+  if (warm_.size() <= most) return;
+  const auto oldest =
+      std::span(warm_).first(std::min(warm_.size(), warm_.size() - most + kCellsCooledEarly));
   return_to_kernel(oldest);
   cold_.insert(cold_.end(), oldest.rbegin(), oldest.rend());
-  warm_.erase(warm_.begin(), warm_.begin() + kCellsCooledAtOnce);
+  warm_.erase(warm_.begin(), warm_.begin() + std::ssize(oldest));
 }
 
 void Arena::return_to_kernel(std::span<Cell> cells) const {

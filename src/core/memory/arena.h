@@ -10,7 +10,7 @@ namespace pagelend {
 std::span<std::byte> reserve_cells(size_t bytes);
 
 /// Page-sized cells in blocks of address space, which are reserved as needed. A cell that is given
-/// back returns to the kernel, except for a few that are kept warm.
+/// back stays warm, and resident, until `cool` returns it to the kernel.
 class Arena {
  public:
   using Cell = uint32_t;
@@ -23,7 +23,9 @@ class Arena {
   /// Its content is undefined. Cells are numbered from 0, and a new number is used only when no
   /// earlier one is free.
   Cell take();
-  void give_back(Cell cell);
+  void give_back(Cell cell) { warm_.push_back(cell); }
+  /// Leaves at most this many warm.
+  void cool(size_t most);
   size_t taken() const { return never_used_ - warm_.size() - cold_.size(); }
   MutableBytes bytes(Cell cell) const {
     return {blocks_[cell / block_cells_] + cell % block_cells_ * cell_bytes_, cell_bytes_};

@@ -11,6 +11,9 @@ constexpr size_t kMaxReservePages = 1024;
 // Address space only: for the evictions that are under way when frames become short. Each process
 // may have 32, and the arena's further blocks hold those of half a million.
 constexpr size_t kSpareFrames = 65536;
+// Free frames that may stay resident on top of the limit, and within it.
+constexpr size_t kWarmFrames = 64;
+constexpr size_t kMaxSpareWarmFrames = 512;
 
 }  // namespace
 
@@ -21,7 +24,9 @@ Frame::Frame(const Frame& other) : memory_(other.memory_), cell_(other.cell_) {
 Frame::~Frame() {
   if (memory_ == nullptr || --memory_->frame_uses_[cell_].copies != 0) return;
   memory_->frames_.give_back(cell_);
-  if (memory_->frame_uses_[cell_].charged) memory_->release(1);
+  const size_t charged = memory_->frame_uses_[cell_].charged ? 1 : 0;
+  memory_->charged_frames_ -= charged;
+  charged == 1 ? memory_->release(1) : memory_->cool_frames();
 }
 
 Memory::Memory(Timers& timers, size_t limit_pages, size_t page_bytes)
@@ -53,6 +58,7 @@ void Memory::force_charge(size_t pages) {
   own_ += pages;
   drop_surplus_hosted();
   if (filled) filled();
+  cool_frames();
   if (demand_grew) demand_grew();
 }
 
@@ -64,6 +70,7 @@ void Memory::charge_unbidden(size_t pages) {
 void Memory::release(size_t pages) {
   PL_CHECK(pages <= own_);
   own_ -= pages;
+  cool_frames();
   if (!waiters_.empty()) wake_waiters_.soon();
 }
 
@@ -81,7 +88,9 @@ Frame Memory::take_prepaid_frame() {
 }
 
 void Memory::charge_frame(const Frame& frame) {
-  if (!std::exchange(frame_uses_[frame.cell_].charged, true)) force_charge(1);
+  if (std::exchange(frame_uses_[frame.cell_].charged, true)) return;
+  ++charged_frames_;
+  force_charge(1);
 }
 
 Frame Memory::copy_to_frame(Bytes page) {
@@ -99,6 +108,14 @@ void Memory::cap_hosted(size_t pages) {
 void Memory::drop_surplus_hosted() {
   const size_t allowed = std::min(lendable(), hosted_cap_);
   if (hosted_ > allowed) drop_hosted(hosted_ - allowed);
+}
+
+// A node that is evicting frees frames in bursts, and needs as many again a moment later. Each trip
+// through the kernel would cost as much as a fetch, so they stay in memory that nothing else uses.
+void Memory::cool_frames() {
+  const size_t uncharged = frames_.taken() - charged_frames_;
+  const size_t spare = room() < limit_ / 8 ? unused() - std::min(unused(), uncharged) : 0;
+  frames_.cool(kWarmFrames + std::min(spare, kMaxSpareWarmFrames));
 }
 
 void Memory::serve_waiters() {

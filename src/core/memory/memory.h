@@ -99,7 +99,9 @@ class Memory {
     return std::min(free(), hosted_cap_ - std::min(hosted_, hosted_cap_));
   }
   void set_hosted(size_t pages) {
-    if (std::exchange(hosted_, pages) < pages && filled) filled();
+    if (std::exchange(hosted_, pages) >= pages) return;
+    if (filled) filled();
+    cool_frames();
   }
 
   /// Set by the lender: drops at least that many hosted pages before it returns.
@@ -128,6 +130,7 @@ class Memory {
   /// comes near it.
   size_t lendable() const { return room() + std::min(room(), reserve_); }
   void drop_surplus_hosted();
+  void cool_frames();
   void serve_waiters();
   void serve_first_waiter();
 
@@ -144,6 +147,7 @@ class Memory {
   Timer wake_waiters_;
   Arena frames_;
   std::vector<FrameUse> frame_uses_;
+  size_t charged_frames_ = 0;
 };
 
 inline MutableBytes Frame::bytes() const { return memory_->frames_.bytes(cell_); }

@@ -1,4 +1,7 @@
 #include <gtest/gtest.h>
+#include <sys/mman.h>
+
+#include <algorithm>
 
 #include "core/memory/memory.h"
 
@@ -19,6 +22,47 @@ TEST(FramesTest, HoldABatchFromEachOfTenThousandProcesses) {
   }
   frames.clear();
   EXPECT_EQ(memory.own(), 0);
+}
+
+/// A node that is all but full, on which a burst of 200 frames has just been freed.
+struct FreedFramesTest : testing::Test {
+  FreedFramesTest() {
+    memory.force_charge(memory.usable() - kBurst);
+    std::vector<Frame> frames;
+    while (frames.size() < kBurst) {
+      freed.push_back(frames.emplace_back(memory.take_frame()).bytes());
+      std::ranges::fill(freed.back(), std::byte{1});
+    }
+  }
+
+  size_t resident() const {
+    return std::ranges::count_if(freed, [](MutableBytes bytes) {
+      unsigned char present = 0;
+      return mincore(bytes.data(), 1, &present) == 0 && (present & 1U) != 0;
+    });
+  }
+
+  static constexpr size_t kBurst = 200;
+  static constexpr size_t kAlwaysWarm = 64;
+  Timers timers;
+  Memory memory{timers, 8192, kPageBytes};
+  std::vector<MutableBytes> freed;
+};
+
+TEST_F(FreedFramesTest, StayResidentUntilOwnPagesNeedTheirRoom) {
+  EXPECT_EQ(resident(), kBurst);
+  memory.force_charge(memory.unused());
+  EXPECT_LE(resident(), kAlwaysWarm);
+}
+
+TEST_F(FreedFramesTest, GiveWayToHostedPages) {
+  memory.set_hosted(memory.unused());
+  EXPECT_LE(resident(), kAlwaysWarm);
+}
+
+TEST_F(FreedFramesTest, GoBackToTheKernelWhenTheNodeEmpties) {
+  memory.release(memory.own());
+  EXPECT_LE(resident(), kAlwaysWarm);
 }
 
 }  // namespace
