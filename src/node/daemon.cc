@@ -1,5 +1,6 @@
 #include "node/daemon.h"
 
+#include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
@@ -21,6 +22,9 @@ namespace pagelend {
 namespace {
 
 constexpr Duration kOrphanCheckInterval = 5s;
+/// A window of replies passes through the heap, whose top would otherwise go to the kernel and back
+/// for each. Footprint returns it once it is idle.
+constexpr int kKeptHeapBytes = 2 << 20;
 
 /// Call it before any thread starts.
 Fd prepare_process() {
@@ -28,6 +32,7 @@ Fd prepare_process() {
   spdlog::set_pattern("%Y-%m-%d %T.%e %l: %v");
 
   raise_descriptor_limit();
+  mallopt(M_TRIM_THRESHOLD, kKeptHeapBytes);
   ask_for_short_time_slices();
   (void)std::signal(SIGPIPE, SIG_IGN);
   (void)std::signal(SIGHUP, SIG_IGN);

@@ -46,9 +46,23 @@ void FetchClient::make_ready(Ticket ticket, Request& request) {
   send_.soon();
 }
 
+// Each message wakes a lender, which costs the owner as much as two pages do. So a run that the
+// window's edge would cut goes whole.
+bool FetchClient::has_room_for(Ticket ticket) const {
+  if (window_.open()) return true;
+  if (!window_.ajar() || ready_.empty()) return false;
+  const auto last = requests_.find(ready_.back());
+  const auto next = requests_.find(ticket);
+  return last != requests_.end() && next != requests_.end() &&
+         last->second.lender == next->second.lender &&
+         last->second.index / kRunPages == next->second.index / kRunPages;
+}
+
 void FetchClient::send_ready() {
   if (window_.wide_open(held_back_.size())) {
-    for (; window_.open() && !held_back_.empty(); held_back_.pop_front()) hurry(held_back_.front());
+    for (; !held_back_.empty() && has_room_for(held_back_.front()); held_back_.pop_front()) {
+      hurry(held_back_.front());
+    }
   }
   send_.cancel();
   while (!ready_.empty()) {

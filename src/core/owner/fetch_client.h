@@ -43,6 +43,7 @@ class FetchClient {
   };
 
   void make_ready(Ticket ticket, Request& request);
+  bool has_room_for(Ticket ticket) const;
   void send_ready();
   void ask_again();
   void receive(const Peer& from, const FetchedPages& reply, Bytes payload);

@@ -13,6 +13,8 @@ class Window {
   bool open() const { return in_flight_ < size_; }
   /// Whether it has room for these pages, or for enough of them to be worth a message.
   bool wide_open(size_t pages) const { return in_flight_ + std::min(pages, size_ / 4) <= size_; }
+  /// Whether it has room for a page that would otherwise need a message of its own.
+  bool ajar() const { return in_flight_ < size_ + size_ / 4; }
   void sent(size_t pages) { in_flight_ += pages; }
   void finished(size_t pages) { in_flight_ -= pages; }
 

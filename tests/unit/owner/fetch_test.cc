@@ -16,6 +16,25 @@ TEST_F(Fetch, ALentPageTakesOneRoundTripAndLeavesItsCopy) {
   EXPECT_EQ(hosted(), 100);
 }
 
+TEST_F(Fetch, AStreamAsksOnceForEachRunWhereverItsWindowEnds) {
+  constexpr PageIndex kRuns = 64;
+  lend(kRuns * kRunPages);
+  world.run_for(100ms);
+  ASSERT_EQ(hosted(), kRuns * kRunPages);
+  std::map<PageIndex, int> messages;
+  world.network.filter = [&](const sim::Packet& packet) {
+    if (const auto fetch = packet.as<FetchPages>()) ++messages[fetch->pages[0].index / kRunPages];
+    return true;
+  };
+  for (PageIndex index = 5; index < kRuns * kRunPages; ++index) {
+    set->fetch(index, Urgency::ahead, [](const Fetched&) {});
+  }
+  world.run_for(100ms);
+  EXPECT_EQ(owner.counters().fetched_remote, kRuns * kRunPages - 5);
+  // The window has opened fully by then.
+  for (PageIndex run = kRuns / 4; run < kRuns; ++run) EXPECT_EQ(messages[run], 1) << run;
+}
+
 TEST_F(Fetch, APageOnItsWayIsServedFromMemory) {
   evict(5);
   EXPECT_EQ(read(5), Outcome::local);
