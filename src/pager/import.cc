@@ -10,6 +10,9 @@ constexpr size_t kDescriptors = 4;
 /// Within the 45 s after which the kernel lets a writer in.
 constexpr Duration kMaxWriterWait = 40s;
 constexpr size_t kMaxRescuing = 3 * size_t{Backing::kMaxReadPages};
+constexpr size_t kReadsOfEachBeforeCopy = 3;
+/// In sizes of the file. A copy that is made only for speed must not be what fills the disk.
+constexpr uint64_t kFreeSpaceForCopy = 4;
 
 }  // namespace
 
@@ -53,14 +56,29 @@ void Import::fetch(PageIndex index, Urgency urgency, FetchDone done) {
   ++fetching_;
   shared_->fetch(index, urgency, [this, done = std::move(done)](const Fetched& fetched) {
     --fetching_;
+    if (fetched.outcome == Outcome::disk && shared_->prefers_disk()) count_quick_read();
     if (!rescued_.empty()) rescue_.soon();
     done(fetched);
   });
 }
 
+// A shifted page takes reading and checking two of the file's, and one in the scratch only itself.
+// The copy is made once that has cost about as much as copying does.
+void Import::count_quick_read() {
+  if (shift_ == 0 || ++quick_reads_ != kReadsOfEachBeforeCopy * pages()) return;
+  const FileDisk& disk = job_.node.disk;
+  if (disk.serves(file_->status.st_dev) && disk.free_bytes() / kFreeSpaceForCopy > file_bytes()) {
+    start_rescue();
+  }
+}
+
 void Import::on_writer() {
-  rescued_.resize(used_.size());
   overdue_.start_in(kMaxWriterWait);
+  start_rescue();
+}
+
+void Import::start_rescue() {
+  rescued_.resize(used_.size());
   rescue_.soon();
 }
 

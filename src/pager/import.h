@@ -18,6 +18,7 @@ struct Stored {
 
 /// A sealed file that a job has read into its heap, where the file's shared pages stand in for the
 /// copy. The heap must not change with the file, so a writer waits until they are in the scratch.
+/// They also move there if the job keeps reading them from a quick disk, where that is cheaper.
 class Import : private PageSet {
  public:
   /// `file` is sealed and leased. Page i starts at byte `shift` + i × the page size. Throws
@@ -27,7 +28,7 @@ class Import : private PageSet {
 
   OfferedFile::Id file_id() const { return file_->id(); }
   /// Whether it can stand in for more reads.
-  bool is_open() const { return lease_ && !lease_->is_wanted(); }
+  bool is_open() const { return rescued_.empty() && !lease_->is_wanted(); }
   uint64_t file_bytes() const { return file_->bytes(); }
   size_t shift() const { return shift_; }
   PageIndex pages() const { return static_cast<PageIndex>(used_.size()); }
@@ -42,7 +43,9 @@ class Import : private PageSet {
   bool wants_bytes(PageIndex /*index*/) override { return false; }
   void evicted(PageIndex /*index*/, Frame /*frame*/, Age /*age*/) override {}
 
+  void count_quick_read();
   void on_writer();
+  void start_rescue();
   void rescue();
   void rescue_run(PageIndex first);
 
@@ -53,9 +56,10 @@ class Import : private PageSet {
   std::optional<Lease> lease_;
   std::unique_ptr<PageSet> shared_;
   size_t fetching_ = 0;
+  size_t quick_reads_ = 0;
   std::vector<bool> used_;
 
-  /// Once a writer has appeared: where each page is in the scratch, the first that has not been
+  /// Once the rescue has begun: where each page is in the scratch, the first that has not been
   /// asked for, and how many are charged and on their way.
   std::vector<std::optional<Scratch::Slot>> rescued_;
   PageIndex next_ = 0;

@@ -201,13 +201,19 @@ FileDisk::FileDisk(EventLoop& loop)
     : Disk(loop.timers(), {}), loop_(loop), workers_(std::make_shared<Workers>(kMaxThreads)) {}
 
 FileDisk& FileDisk::disk_of(dev_t device) {
-  if (model().simulated || device == device_) return *this;
+  if (serves(device)) return *this;
   auto& other = others_[others_.contains(device) || others_.size() < kMaxOtherDevices ? device : 0];
   if (!other) other.reset(new FileDisk(loop_));
   return *other;
 }
 
 FileDisk::~FileDisk() { workers_->stop(); }
+
+uint64_t FileDisk::free_bytes() const {
+  std::error_code error;
+  const std::filesystem::space_info space = std::filesystem::space(folder_, error);
+  return error ? 0 : space.available;
+}
 
 int FileDisk::direct_flag() const { return model().simulated ? 0 : O_DIRECT; }
 

@@ -22,6 +22,10 @@ class FileDisk : public Disk {
   const std::filesystem::path& folder() const { return folder_; }
 
   std::shared_ptr<DiskFile> create_temporary() override;
+  /// Whether files on that device share this disk's queue and speed.
+  bool serves(dev_t device) const { return model().simulated || device == device_; }
+  /// What the file system of `folder()` has free, or zero if it does not say.
+  uint64_t free_bytes() const;
 
   /// Opens somebody else's file again, for `open_for_reading`. It waits for the file's server, and
   /// any thread may call it. Throws std::system_error.

@@ -27,8 +27,11 @@ def check(at, offset, count):
 
 @pytest.fixture
 def run(start_cluster, work):
-    """Runs a script after the prelude, and returns its report."""
-    cluster = start_cluster(5, memory="24M", disk="nvme", always_borrow=True)
+    return runner(start_cluster(5, memory="24M", disk="nvme", always_borrow=True), work)
+
+
+def runner(cluster, work):
+    """Gives a function that runs a script after the prelude, and returns its report."""
     for name in ("index", "copy"):
         (work / name).write_bytes(random.Random(1).randbytes(SIZE))
     cluster.call("seal", work / "index")
@@ -119,6 +122,22 @@ check(hole + 8192, hole + 8192 - 16, 2**20)
 def test_the_heap_keeps_what_it_read_when_the_file_changes(run, change):
     run(READ_ALL + f"{change}\ncheck(16, 0, size)\ncheck(16, 0, size)")
     assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
+
+
+@pytest.mark.parametrize("at, passes, copied", [(16, 8, True), (16, 1, False), (0, 8, False)])
+def test_a_shifted_file_that_is_read_often_from_a_quick_disk_is_copied(
+    start_cluster, work, at, passes, copied
+):
+    cluster = start_cluster(3, memory="16M", disk="nvme", net_delay="2ms")
+    script = f"""
+assert os.fdopen(fd, "rb", 0, closefd=False).readinto(view[{at}:]) == size
+for _ in range({passes}):
+    for step in range(size // 8192):
+        offset = step * 1009 % (size // 8192) * 8192
+        check({at} + offset, offset, 8192)
+"""
+    runner(cluster, work)(script)
+    assert (cluster.nodes()[0]["disk"]["written_bytes"] > SIZE * 0.9) == copied
 
 
 def test_a_buffer_that_is_used_again_gets_each_part_of_the_file(run):

@@ -55,6 +55,7 @@ class Fetches : FetchClient::Asker {
   bool pending(PageIndex index) const { return pending_.contains(index); }
 
   SourceChoice& choice() { return choice_; }
+  const SourceChoice& choice() const { return choice_; }
   /// As DiskReads::sample.
   void sample_disk(PageIndex index) { disk_.sample(index); }
 
