@@ -35,6 +35,9 @@ class Transport {
   virtual void send(const Peer& to, const Outgoing& message) = 0;
 };
 
+template <class Message>
+concept GoesInAnyOrder = Message::kAnyOrder;
+
 /// Turns typed messages into bytes and back. A message type has `fields`, a `bool kIsReply` and a
 /// `uint8_t kType`: 1-31 for pages, 32-63 for epochs and 64-95 for the directory. It may have a
 /// `kAnyOrder`, for Outgoing::any_order.
@@ -59,22 +62,23 @@ class Router {
     encode(Message::kType, header_);
     encode(message, header_);
     PL_CHECK(header_.size() <= kMaxHeaderBytes);
-    transport_.send(to, {.header = header_, .payload = payload, .is_reply = Message::kIsReply, .any_order = requires { Message::kAnyOrder;
-  }});
-}  // namespace pagelend
+    transport_.send(to, {.header = header_,
+                         .payload = payload,
+                         .is_reply = Message::kIsReply,
+                         .any_order = GoesInAnyOrder<Message>});
+  }
 
-/// Hands in an authenticated message. False if it is malformed or of an unknown type.
-bool deliver(const Peer& from, Bytes header, Bytes payload) {
-  uint8_t type = 0;
-  return decode(header, type) && type < handlers_.size() && handlers_.at(type) &&
-         handlers_.at(type)(from, header, payload);
-}
+  /// Hands in an authenticated message. False if it is malformed or of an unknown type.
+  bool deliver(const Peer& from, Bytes header, Bytes payload) {
+    uint8_t type = 0;
+    return decode(header, type) && type < handlers_.size() && handlers_.at(type) &&
+           handlers_.at(type)(from, header, payload);
+  }
 
-private:
-Transport& transport_;
-std::array<std::function<bool(const Peer&, Bytes, Bytes)>, 96> handlers_;
-std::vector<std::byte> header_;
-}
-;
+ private:
+  Transport& transport_;
+  std::array<std::function<bool(const Peer&, Bytes, Bytes)>, 96> handlers_;
+  std::vector<std::byte> header_;
+};
 
 }  // namespace pagelend
