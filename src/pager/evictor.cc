@@ -21,6 +21,12 @@ Evictor::Evictor(JobContext& job, AddressSpace& space, std::function<void()> has
     victims_.push_back(page.key());
     has_work();
   };
+  space_.residency().needs_push = std::bind_front(&Evictor::needs_push, this);
+}
+
+bool Evictor::needs_push(PageRef page) {
+  const auto [set, index] = space_.stored(page);
+  return page.range().bytes() == kPageBytes && set.wants_bytes(index);
 }
 
 void Evictor::post(Orders& orders) {
@@ -44,11 +50,8 @@ void Evictor::post(Orders& orders, job::Kind kind, std::deque<uint64_t>& keys) {
     }
     page->ordered = true;
     Task task = Task::take_dirty;
-    if (page->state == Page::State::clean) {
-      const auto [set, index] = space_.stored(page);
-      const bool whole = page.range().bytes() == kPageBytes;
-      task = whole && set.wants_bytes(index) ? Task::copy_and_drop : Task::drop;
-    }
+    if (page->state == Page::State::clean)
+      task = needs_push(page) ? Task::copy_and_drop : Task::drop;
     if (task != Task::drop) copied_bytes += page.range().bytes();
     batch.push_back({.range = page.range(), .task = task, .key = page.key()});
   }

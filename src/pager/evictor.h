@@ -30,6 +30,7 @@ class Evictor {
   size_t fruitless_rounds() const { return fruitless_rounds_; }
 
  private:
+  bool needs_push(PageRef page);
   void post(Orders& orders, job::Kind kind, std::deque<uint64_t>& keys);
   void settle(const Orders::Order& order, Orders::State state, const std::byte* buffer);
   void store_dirty(PageRef page, const std::byte* bytes);

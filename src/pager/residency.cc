@@ -123,6 +123,12 @@ void Residency::evict(std::span<const uint64_t> keys) {
   }
 }
 
+Residence::Cost Residency::cost_of(uint64_t key) {
+  const PageRef page = table_.at_key(key);
+  if (page->state != Page::State::clean) return Cost::write;
+  return needs_push(page) ? Cost::push : Cost::nothing;
+}
+
 void Residency::list(PageRef page, Arrival arrival) {
   ++listed_;
   set_.add(id_, page.key(), page->use, arrival);

@@ -42,12 +42,15 @@ class Residency : private Residence {
   void unpark();
 
   std::function<void(PageRef)> on_victim;
+  /// Whether a clean page would be pushed.
+  std::function<bool(PageRef)> needs_push;
 
  private:
   PageUse* use_of(uint64_t key) override;
   void evict(std::span<const uint64_t> keys) override;
   /// Each run of victims costs an interrupt on every core that the process is using.
   size_t longest_run() const override { return kRunPages; }
+  Cost cost_of(uint64_t key) override;
   void list(PageRef page, Arrival arrival);
   void unlist(PageRef page);
   bool settled() const { return listed_ == (parked_ ? 0 : size_); }

@@ -22,8 +22,9 @@ struct Comparison {
 template <class Unit>
 void add_duration(CLI::App& command, const std::string& name, Duration& value,
                   const std::string& help) {
-  command.add_option_function<int>(
-             name, [&value](int count) { value = Unit(count); }, help)
+  command
+      .add_option_function<int>(
+          name, [&value](int count) { value = Unit(count); }, help)
       ->check(CLI::Range(1, 100'000))
       ->default_str(std::to_string(value / Unit(1)));
 }
@@ -102,7 +103,7 @@ struct Traces {
 void compare_replacement(const Traces& traces) {
   fmt::print("{:12}", "trace");
   for (const std::string& policy : replacement_policies())
-    fmt::print("{:>11}{:>8}", policy, "dirty");
+    fmt::print("{:>11}{:>8}{:>8}", policy, "dirty", "again");
   for (const std::filesystem::path& path : traces.paths) {
     const PageTrace trace = read_trace(path);
     std::vector<std::future<Replacement>> runs;
@@ -113,7 +114,7 @@ void compare_replacement(const Traces& traces) {
     fmt::print("\n{:12}", path.stem().string());
     for (auto& run : runs) {
       const Replacement result = run.get();
-      fmt::print("{:>11}{:>8}", result.misses, result.dirty_evictions);
+      fmt::print("{:>11}{:>8}{:>8}", result.misses, result.dirty_evictions, result.pushes_again);
     }
   }
   fmt::print("\n");

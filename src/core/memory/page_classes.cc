@@ -19,12 +19,12 @@ constexpr double kHorizon = 0.25;
 /// What happened much longer ago than this is forgotten.
 constexpr double kRecall = 0.25;
 /// A class without evidence counts as having seen this many returns, at the rate that its name
-/// says. Its neighbours start from the rate of its oldest pages.
+/// says. Its further ways start from the rate of its oldest pages.
 constexpr double kPriorReturns = 0.5;
 /// Other things being equal, a newer page is likelier to be in use.
 constexpr double kNewestWeight = 0.5;
-/// Neighbours may return this much sooner than chosen victims, which is about the rates' noise.
-constexpr double kNeighboursRate = 1.25;
+/// Cheap victims may return this much sooner than others, which is about the rates' noise.
+constexpr double kCheapVictimsRate = 1.25;
 constexpr double kLeastWeight = 1.0 / 4096;
 constexpr size_t kReviewsInMemory = 256;
 
@@ -83,15 +83,15 @@ size_t PageClasses::next_turn(const Each<size_t>& pages) {
   return *chosen;
 }
 
-bool PageClasses::may_go_along(const PageUse& use) const {
-  return records_[kChosen + class_of(use)].rate <= kNeighboursRate * usual_rate_;
+bool PageClasses::may_go(const PageUse& use, Way way) const {
+  return records_[source_of(use, way)].rate <= kCheapVictimsRate * usual_rates_.at(way - neighbour);
 }
 
 void PageClasses::evicted(PageUse& use, Time now) {
   if (evictions_ % evictions_in_review_ == 0) review(now);
   use.evicted = 1;
   use.mark = (++evictions_ >> mark_shift_) & PageUse::kMarkMask;
-  records_[source_of(use)].away += 1;
+  records_[source_of(use, use.way)].away += 1;
 }
 
 double PageClasses::absence(const PageUse& use) const {
@@ -102,7 +102,7 @@ double PageClasses::absence(const PageUse& use) const {
 void PageClasses::returned(PageUse& use) {
   const double away = absence(use);
   const double counts_for = std::exp(-away / kHorizon);
-  Record& record = records_[source_of(use)];
+  Record& record = records_[source_of(use, use.way)];
   record.away -= counts_for;
   record.returns += counts_for;
   use.evicted = 0;
@@ -114,7 +114,7 @@ void PageClasses::promote(PageUse& use) {
 }
 
 Duration PageClasses::usual_absence(const PageUse& use) const {
-  return time_for(std::min(1 / records_[source_of(use)].rate, kLongestAbsence));
+  return time_for(std::min(1 / records_[source_of(use, use.way)].rate, kLongestAbsence));
 }
 
 Duration PageClasses::time_for(double memories) const {
@@ -129,18 +129,19 @@ void PageClasses::review(Time now) {
   double returns = 0;
   double time_away = 0;
   for (size_t i = 0; i < records_.size(); ++i) {
+    if (i >= kChosen && i % kCount == 0) {
+      usual_rates_.at(i / kCount - neighbour) = time_away > 0 ? returns / time_away : 0;
+    }
     Record& record = records_[i];
     record.time_away = record.time_away * recalled + step * std::max(record.away, 0.0);
     record.returns *= recalled;
     record.away *= in_sight;
-    const double prior = i < kChosen ? 1U << i / 2 : records_[2 * (i - kChosen)].rate;
+    const double prior = i < kChosen ? 1U << i / 2 : records_[2 * (i % kCount)].rate;
     record.rate = (record.returns + kPriorReturns) / (record.time_away + kPriorReturns / prior);
-    if (i >= kChosen) continue;
     returns += record.returns;
     time_away += record.time_away;
     record.weight = (i % 2 == 0 ? 1 : kNewestWeight) / (record.rate * record.rate);
   }
-  usual_rate_ = time_away > 0 ? returns / time_away : 0;
   if (const Time last = std::exchange(reviewed_, now); last != kNever) {
     const double seconds = std::chrono::duration<double>(now - last).count() / (step * memory_);
     seconds_an_eviction_ = std::lerp(seconds, seconds_an_eviction_, recalled);

@@ -13,8 +13,9 @@ namespace pagelend {
 /// sources of victims: its oldest pages, and its newest, which is what suits a loop. Each source
 /// has a measured rate at which its victims return, and gives victims in inverse proportion to the
 /// square of that rate. Every source gives a few, so one whose pages have gone cold is found out.
-/// A victim's neighbours are a third source, which is used for as long as it is no worse than the
-/// others. Time is counted in evictions.
+/// A victim's neighbours are a third source, and new pages that a lender still has are a fourth.
+/// Those two cost less to evict, and are used for as long as they are no worse than the others.
+/// Time is counted in evictions.
 class PageClasses {
  public:
   /// Class 0 has the pages that never came back, and each class after 1 returns twice as soon.
@@ -26,7 +27,7 @@ class PageClasses {
 
   static size_t class_of(const PageUse& use);
 
-  enum Way : uint8_t { oldest, newest, neighbour };
+  enum Way : uint8_t { oldest, newest, neighbour, lent };
   struct Source {
     size_t page_class = 0;
     Way way = oldest;
@@ -34,9 +35,9 @@ class PageClasses {
   /// Where the next victim comes from, given how many pages each class has. Not all have none.
   Source choose(const Each<size_t>& pages);
 
-  /// Whether pages like this one, taken because their neighbour was, stay away about as long as the
-  /// victims that are chosen.
-  bool may_go_along(const PageUse& use) const;
+  /// Whether pages like this one, taken as a `neighbour` or as `lent`, stay away about as long as
+  /// other victims.
+  bool may_go(const PageUse& use, Way way) const;
 
   void evicted(PageUse& use, Time now);
   /// How long an evicted page has been away, in memories.
@@ -66,8 +67,8 @@ class PageClasses {
 
   static constexpr size_t kChosen = 2 * kCount;
 
-  static size_t source_of(const PageUse& use) {
-    return use.way == neighbour ? kChosen + class_of(use) : 2 * class_of(use) + use.way;
+  static size_t source_of(const PageUse& use, unsigned way) {
+    return way >= neighbour ? way * kCount + class_of(use) : 2 * class_of(use) + way;
   }
   size_t next_turn(const Each<size_t>& pages);
   void review(Time now);
@@ -83,10 +84,10 @@ class PageClasses {
   uint64_t evictions_ = 0;
   Time reviewed_ = kNever;
   double seconds_an_eviction_ = 0;
-  /// For the oldest and the newest end of each class, in turn, and then for its neighbours.
-  std::array<Record, kChosen + kCount> records_;
-  /// Of all chosen victims together.
-  double usual_rate_ = 0;
+  /// For the oldest and the newest end of each class, in turn, and then for each further way.
+  std::array<Record, kChosen + 2 * kCount> records_;
+  /// What neighbours and lent pages are compared with: the rate of all earlier ways together.
+  std::array<double, 2> usual_rates_{};
 };
 
 }  // namespace pagelend

@@ -15,6 +15,11 @@ constexpr Duration kLongestBlock = 100ms;
 constexpr Duration kSettling = 1ms;
 /// Newcomers have this part of the resident pages, which is more than a stream reads ahead.
 constexpr size_t kNewcomersPart = 20;
+/// Lent pages go first while more than this share of other victims must be pushed.
+constexpr double kOftenPushed = 0.25;
+constexpr double kPushesRecalled = 32;
+/// This part of each batch is chosen as usual even then, or nothing would tell which is better.
+constexpr size_t kUsualPart = 16;
 
 uint8_t check_of(const PageUse& use) { return static_cast<uint8_t>(mix(use.mark)); }
 
@@ -111,7 +116,7 @@ size_t ResidentSet::evict_among(std::span<const ResidenceId> residences, size_t 
     if (!victim) break;
     const auto residence = static_cast<ResidenceId>(victim->residence);
     if (std::ranges::find(residences, residence) != residences.end()) {
-      found += take_run(*victim, pages - found, victims);
+      found += take_run(*victim, PageClasses::neighbour, pages - found, victims);
       continue;
     }
     PageUse& use = *residences_[residence]->use_of(victim->key);
@@ -210,14 +215,15 @@ bool ResidentSet::may_look() {
   return false;
 }
 
-size_t ResidentSet::take_run(Entry victim, size_t most, Victims& victims) {
+size_t ResidentSet::take_run(Entry victim, PageClasses::Way way, size_t most, Victims& victims) {
   Residence& residence = *residences_[victim.residence];
   std::vector<uint64_t>& keys = victims[static_cast<ResidenceId>(victim.residence)];
   keys.push_back(uint64_t{victim.key});
   most = std::min(most, residence.longest_run());
+  if (way != PageClasses::lent) note_cost(residence.cost_of(victim.key));
   size_t taken = 1;
   for (const uint64_t step : {uint64_t{1}, ~uint64_t{0}}) {
-    for (uint64_t key = victim.key + step; taken < most && take_along(residence.use_of(key));
+    for (uint64_t key = victim.key + step; taken < most && take_as(way, residence, key);
          key += step, ++taken) {
       keys.push_back(key);
     }
@@ -225,8 +231,32 @@ size_t ResidentSet::take_run(Entry victim, size_t most, Victims& victims) {
   return taken;
 }
 
+void ResidentSet::note_cost(Residence::Cost cost) {
+  if (cost == Residence::Cost::write) return;
+  pushed_ += ((cost == Residence::Cost::push ? 1 : 0) - pushed_) / kPushesRecalled;
+}
+
+// Lenders with no room for a copy of every resident page still have those that came last.
+size_t ResidentSet::take_lent(size_t most, Victims& victims) {
+  size_t taken = 0;
+  for (PageQueue& queue : queues_) {
+    while (taken < most && queue.size() > 0 && may_look()) {
+      const Entry entry = queue.pop_newest();
+      const bool is_live = use_of(entry) != nullptr;
+      if (is_live && !take_as(PageClasses::lent, *residences_[entry.residence], entry.key)) {
+        queue.push(entry);
+        break;
+      }
+      --entries_;
+      if (is_live) taken += take_run(entry, PageClasses::lent, most - taken, victims);
+    }
+  }
+  return taken;
+}
+
 // A page that has just come, or has just been seen in use, is about to be used.
-bool ResidentSet::take_along(PageUse* use) {
+bool ResidentSet::take_as(PageClasses::Way way, Residence& residence, uint64_t key) {
+  PageUse* use = residence.use_of(key);
   if (use == nullptr || use->resident == 0 || use->leaving == 1) return false;
   if (((last_ticket_ - use->mark) & PageUse::kMarkMask) <= size_ / kNewcomersPart) return false;
   PageUse going = *use;
@@ -234,9 +264,10 @@ bool ResidentSet::take_along(PageUse* use) {
     if (since(going.stamp, context_.now()) <= classes_.time_for(1.0 / kNewcomersPart)) return false;
     PageClasses::promote(going);
   }
-  if (!classes_.may_go_along(going)) return false;
+  if (!classes_.may_go(going, way)) return false;
+  if (way == PageClasses::lent && residence.cost_of(key) != Residence::Cost::nothing) return false;
   going.leaving = 1;
-  going.way = PageClasses::neighbour;
+  going.way = way;
   *use = going;
   ++leaving_;
   return true;
@@ -275,10 +306,13 @@ void ResidentSet::evict_ahead() {
   evicted_at_ = context_.now();
   arrivals_ = 0;
   Victims victims;
+  if (pushed_ > kOftenPushed) {
+    wanted -= take_lent((wanted - shed) * (kUsualPart - 1) / kUsualPart, victims);
+  }
   while (wanted > 0) {
     const std::optional<Entry> victim = next_victim(wanted <= shed);
     if (!victim) break;
-    wanted -= take_run(*victim, wanted > shed ? wanted - shed : 1, victims);
+    wanted -= take_run(*victim, PageClasses::neighbour, wanted > shed ? wanted - shed : 1, victims);
   }
   if (entries_ > 0) to_shed_ = std::min(wanted, shed);
   for (const auto& [residence, keys] : victims) residences_[residence]->evict(keys);

@@ -27,6 +27,10 @@ class Residence {
   /// Up to this many pages with consecutive keys cost little more to evict than one. If it is
   /// over one, `use_of` is asked for keys that never were.
   virtual size_t longest_run() const { return 1; }
+
+  /// What evicting this resident page would take.
+  enum class Cost : uint8_t { nothing, push, write };
+  virtual Cost cost_of(uint64_t /*key*/) { return Cost::write; }
 };
 
 /// The ages of a node's own resident pages, and the choice of victims. It evicts a little ahead of
@@ -87,9 +91,11 @@ class ResidentSet {
   PageUse* use_of(Entry entry) const;
   void sweep();
   std::optional<Entry> next_victim(bool oldest);
-  /// Adds the victim and those of its neighbours that may go too. Gives how many that is.
-  size_t take_run(Entry victim, size_t most, Victims& victims);
-  bool take_along(PageUse* use);
+  /// These two add victims, with those of their neighbours that may go too, and give their number.
+  size_t take_run(Entry victim, PageClasses::Way way, size_t most, Victims& victims);
+  size_t take_lent(size_t most, Victims& victims);
+  bool take_as(PageClasses::Way way, Residence& residence, uint64_t key);
+  void note_cost(Residence::Cost cost);
   bool may_look();
   size_t shortfall() const;
   bool pressed() const;
@@ -114,6 +120,8 @@ class ResidentSet {
   /// The entries that the search for victims has looked at, at that instant.
   Time looked_at_{};
   size_t looked_ = 0;
+  /// The share of the clean chosen victims that had to be pushed.
+  double pushed_ = 0;
   size_t to_shed_ = 0;
   size_t leaving_ = 0;
   size_t fixed_ = 0;

@@ -1,5 +1,7 @@
 #include "sim/experiments/replacement.h"
 
+#include <unordered_set>
+
 #include "core/memory/resident_set.h"
 #include "sim/experiments/lru_lists.h"
 #include "sim/world/host.h"
@@ -12,7 +14,8 @@ using Kind = PageTrace::Kind;
 /// Follows a trace, and leaves the choice of victims to a subclass.
 class Follower {
  public:
-  explicit Follower(const PageTrace& trace) : trace_(trace), pages_(trace.pages) {}
+  explicit Follower(const PageTrace& trace, size_t most_copies = ~size_t{0})
+      : trace_(trace), pages_(trace.pages), most_copies_(most_copies) {}
   virtual ~Follower() = default;
 
   Replacement run() {
@@ -22,6 +25,7 @@ class Follower {
         unmap(index, std::exchange(page, {}).resident);
       } else if (kind != Kind::tick) {
         page.dirty |= kind == Kind::write;
+        if (!page.resident && page.exists) keep_copy(index);
         if (std::exchange(page.resident, true)) {
           hit(index);
         } else {
@@ -40,7 +44,14 @@ class Follower {
 
   void evicted(PageIndex index) {
     result_.dirty_evictions += pages_[index].dirty ? 1 : 0;
+    result_.pushes_again += cost_of_page(index) == Residence::Cost::push ? 1 : 0;
     pages_[index] = {.exists = true};
+    copies_.erase(index);
+  }
+
+  Residence::Cost cost_of_page(PageIndex index) const {
+    if (pages_[index].dirty) return Residence::Cost::write;
+    return pages_[index].lost_copy ? Residence::Cost::push : Residence::Cost::nothing;
   }
 
  private:
@@ -48,17 +59,27 @@ class Follower {
     bool exists = false;
     bool resident = false;
     bool dirty = false;
+    bool lost_copy = false;
   };
+
+  void keep_copy(PageIndex index) {
+    copies_.insert(index);
+    if (copies_.size() < most_copies_) return;
+    for (const PageIndex each : std::exchange(copies_, {})) pages_[each].lost_copy = true;
+  }
 
   const PageTrace& trace_;
   std::vector<Page> pages_;
+  /// Resident pages that a lender has too.
+  std::unordered_set<PageIndex> copies_;
+  size_t most_copies_;
   Replacement result_;
 };
 
 class Pagelend final : public Follower, private Residence {
  public:
-  Pagelend(const PageTrace& trace, size_t memory_pages, bool sees_hits)
-      : Follower(trace),
+  Pagelend(const PageTrace& trace, size_t memory_pages, bool sees_hits, size_t most_copies)
+      : Follower(trace, most_copies),
         memory_(host_.context().timers, memory_pages, kPageBytes),
         uses_(trace.pages),
         sees_hits_(sees_hits) {}
@@ -78,6 +99,7 @@ class Pagelend final : public Follower, private Residence {
   }
   PageUse* use_of(uint64_t key) override { return key < uses_.size() ? &uses_[key] : nullptr; }
   size_t longest_run() const override { return sees_hits_ ? 1 : kRunPages; }
+  Cost cost_of(uint64_t key) override { return cost_of_page(static_cast<PageIndex>(key)); }
   void evict(std::span<const uint64_t> keys) override {
     for (const uint64_t key : keys) {
       remove(key);
@@ -132,13 +154,14 @@ class Queue final : public Follower {
 }  // namespace
 
 const std::vector<std::string>& replacement_policies() {
-  static const std::vector<std::string> all{"fifo", "lru", "pagelend", "with-hits"};
+  static const std::vector<std::string> all{"fifo", "lru", "pagelend", "with-hits", "few-copies"};
   return all;
 }
 
 Replacement replace(const std::string& policy, const PageTrace& trace, size_t memory_pages) {
   if (policy == "fifo" || policy == "lru") return Queue(trace, memory_pages, policy == "lru").run();
-  return Pagelend(trace, memory_pages, policy == "with-hits").run();
+  const size_t most_copies = policy == "few-copies" ? memory_pages / 4 : ~size_t{0};
+  return Pagelend(trace, memory_pages, policy == "with-hits", most_copies).run();
 }
 
 }  // namespace pagelend::sim

@@ -42,6 +42,20 @@ TEST(Replacement, CostsUniformKeysNothing) {
   EXPECT_NEAR(misses_against("fifo", trace), 1, 0.02);
 }
 
+TEST(Replacement, SparesPushesWhereOneVictimIsAsGoodAsAnother) {
+  const PageTrace trace = trace_of(500'000, [](size_t, Random& random) { return random() % 2900; });
+  const Replacement result = replace("few-copies", trace, kMemory);
+  EXPECT_LT(result.pushes_again, result.misses / 3);
+  EXPECT_NEAR(misses_against("fifo", trace, "few-copies"), 1, 0.02);
+}
+
+TEST(Replacement, PushesColdPagesRatherThanEvictHotOnesThatAreLent) {
+  const PageTrace trace = trace_of(
+      1'000'000, [](size_t use, Random& random) { return (use / 50 + random() % 1200) % 6000; });
+  EXPECT_LT(replace("few-copies", trace, kMemory).misses,
+            replace("pagelend", trace, kMemory).misses * 11 / 10);
+}
+
 TEST(Replacement, KeepsPartOfALoop) {
   EXPECT_LT(
       misses_against("lru", trace_of(100'000, [](size_t use, Random&) { return use % 2900; })),
