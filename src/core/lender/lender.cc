@@ -84,7 +84,7 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
   if (fetch.pages.size() > FetchPages::kMaxPages) return;
   const bool leased = leases_.owner_of(fetch.set) != nullptr;
   if (leased && !leases_.extend(fetch.set, from)) return;
-  FetchedPages reply{.room = room_to_tell()};
+  FetchedPages reply{room_to_tell(), static_cast<uint32_t>(pages_.size(fetch.set))};
   std::array<Bytes, 2 * kMaxPagesInMessage> payload;
   size_t pieces = 0;
   const auto send = [&] {

@@ -34,9 +34,13 @@ struct FetchedPages {
   static constexpr bool kIsReply = true;
 
   uint32_t room = 0;
+  /// How many pages of the set the lender has.
+  uint32_t pages = 0;
   std::vector<Ticket> found;
   std::vector<Ticket> missing;
-  static auto fields(auto& self) { return std::tie(self.room, self.found, self.missing); }
+  static auto fields(auto& self) {
+    return std::tie(self.room, self.pages, self.found, self.missing);
+  }
 };
 
 /// The payload has the encrypted pages.

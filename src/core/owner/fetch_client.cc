@@ -123,7 +123,7 @@ void FetchClient::receive(const Peer& from, const FetchedPages& reply, Bytes pay
   };
   for (const Ticket ticket : reply.found) {
     if (const auto request = answered(ticket)) {
-      request->asker->found(request->index, payload.first(encrypted_bytes_));
+      request->asker->found(request->index, payload.first(encrypted_bytes_), reply.pages);
     }
     payload = payload.subspan(encrypted_bytes_);
   }

@@ -16,7 +16,8 @@ class FetchClient {
   class Asker {
    public:
     virtual ~Asker() = default;
-    virtual void found(PageIndex index, Bytes encrypted) = 0;
+    /// The lender has `hosted` pages of the set in all.
+    virtual void found(PageIndex index, Bytes encrypted, size_t hosted) = 0;
     virtual void missing(PageIndex index) = 0;
     virtual void unanswered(PageIndex index) = 0;
     /// The lender has fallen silent, but may still answer.

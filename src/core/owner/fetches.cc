@@ -93,10 +93,10 @@ void Fetches::look(PageIndex index, Pending& pending) {
   }
 }
 
-void Fetches::found(PageIndex index, Bytes encrypted) {
+void Fetches::found(PageIndex index, Bytes encrypted, size_t hosted) {
   const PageName name{set_, index, pending_.at(index).copy.version};
   if (cipher_.decrypt(name, encrypted, borrowing_.plain)) {
-    deliver(index, {.outcome = Outcome::remote, .bytes = borrowing_.plain});
+    deliver(index, {.outcome = Outcome::remote, .bytes = borrowing_.plain, .hosted = hosted});
   } else {
     fail(index, Failure::rejected);
   }
@@ -139,6 +139,12 @@ void Fetches::meet_deadlines() {
   }
 }
 
+// Or a node that seldom faults would wake for nothing.
+void Fetches::drop_deadlines() {
+  deadlines_.clear();
+  deadline_.cancel();
+}
+
 // A waiter may fetch the page again, which joins this delivery, or forget it, which ends it.
 void Fetches::deliver(PageIndex index, const Fetched& fetched) {
   Pending& pending = pending_.at(index);
@@ -162,6 +168,7 @@ void Fetches::deliver(PageIndex index, const Fetched& fetched) {
     if (found == pending_.end() || found->second.serial != serial) return;
     if (next == found->second.waiters.size()) {
       pending_.erase(found);
+      if (pending_.empty()) drop_deadlines();
       return;
     }
     std::exchange(found->second.waiters[next], nullptr)(fetched);

@@ -79,7 +79,7 @@ class Fetches : FetchClient::Asker {
     uint64_t serial;
   };
 
-  void found(PageIndex index, Bytes encrypted) override;
+  void found(PageIndex index, Bytes encrypted, size_t hosted) override;
   void missing(PageIndex index) override { fail(index, Failure::missing); }
   void unanswered(PageIndex index) override { fail(index, Failure::unanswered); }
   void overdue(PageIndex index) override;
@@ -89,6 +89,7 @@ class Fetches : FetchClient::Asker {
   void fail(PageIndex index, Failure failure);
   void turn_to_disk(PageIndex index, Pending& pending);
   void meet_deadlines();
+  void drop_deadlines();
   void deliver(PageIndex index, const Fetched& fetched);
 
   Borrowing& borrowing_;

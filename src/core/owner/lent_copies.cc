@@ -93,9 +93,15 @@ void LentCopies::write_off(const Peer& lender) {
   if (holders_[id.mapped()].pages == 0) free_holders_.push_back(id.mapped());
 }
 
-void LentCopies::renew_leases(size_t in_flight) {
+void LentCopies::served(PageIndex index, size_t hosted) {
+  Holder& holder = holders_[holder_of(index)];
+  if (hosted == holder.pages) holder.in_order = borrowing_.context.now();
+}
+
+void LentCopies::renew_leases(size_t in_flight, Time lately) {
   std::vector<Peer> emptied;
   for (const auto& [lender, id] : ids_) {
+    if (holders_[id].in_order > lately && holders_[id].pages > 0) continue;
     const auto expected = static_cast<uint32_t>(holders_[id].pages + in_flight);
     if (holders_[id].pages == 0) emptied.push_back(lender);
     borrowing_.pushes.flush_releases(lender, set_);

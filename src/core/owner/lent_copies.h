@@ -40,8 +40,11 @@ class LentCopies {
   /// The lender has none of the copies that are recorded at it.
   void write_off(const Peer& lender);
 
-  /// `in_flight` more pages than are recorded may be at any lender.
-  void renew_leases(size_t in_flight);
+  /// The page's lender has served it, which extends the lease, and has `hosted` pages of the set.
+  void served(PageIndex index, size_t hosted);
+  /// Spares the lenders that have served since `lately` and had no page too many. `in_flight` more
+  /// pages than are recorded may be at any lender.
+  void renew_leases(size_t in_flight, Time lately);
 
  private:
   using HolderId = uint16_t;
@@ -59,6 +62,7 @@ class LentCopies {
     Peer lender;
     uint32_t pages = 0;
     bool written_off = false;
+    Time in_order = Time::min();
   };
 
   const Block& block_of(PageIndex index) const { return blocks_.at(index / Block::kPages); }

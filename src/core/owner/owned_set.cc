@@ -117,7 +117,8 @@ void OwnedSet::renewed(const Peer& lender, const LeaseRenewed& reply) {
 
 void OwnedSet::maintain() {
   if (borrowing_.placement.scarce()) duplicates_.sweep();
-  copies_.renew_leases(pushes_.in_flight());
+  // A lease that is spared now must outlast the loss of its next renewal.
+  copies_.renew_leases(pushes_.in_flight(), borrowing_.context.now() - owner_.epoch_ * 9 / 20);
 }
 
 Frame OwnedSet::held(PageIndex index) {
@@ -141,6 +142,7 @@ void OwnedSet::failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failu
 
 void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency) {
   if (urgency == Urgency::guess && away(index)) away_[index] = false;
+  if (fetched.outcome == Outcome::remote) copies_.served(index, fetched.hosted);
   if (fetched.outcome == Outcome::remote && borrowing_.placement.scarce()) {
     copies_.release(index);
   } else {

@@ -34,6 +34,8 @@ struct Fetched {
   Duration before_disk{};
   /// The frame that `bytes` lie in, if they lie in one. Copying it saves copying them.
   const Frame* frame = nullptr;
+  /// For `remote`: how many pages of the set that lender has.
+  size_t hosted = 0;
 };
 
 using FetchDone = std::function<void(const Fetched&)>;

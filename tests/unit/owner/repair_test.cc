@@ -152,6 +152,56 @@ TEST_F(Repair, SupersededPagesLeaveThoughTheirReleaseIsLost) {
   EXPECT_EQ(hosted(), 50);
 }
 
+/// An owner that keeps fetching from its one lender.
+class BusyOwner : public SmallCluster {
+ protected:
+  BusyOwner() {
+    placement.lenders.resize(1);
+    lend(100);
+  }
+  void fetch_for(Duration time) {
+    for (const Duration end = world.now() + time; world.now() < end; world.run_for(kEpoch / 10)) {
+      EXPECT_EQ(read(99), Outcome::remote);
+      evict(99);
+    }
+  }
+  void lose_renewals(size_t count) {
+    world.network.filter = [this, count](const sim::Packet& packet) {
+      return !packet.as<RenewLease>() || ++renewals > count;
+    };
+  }
+
+  size_t renewals = 0;
+};
+
+TEST_F(BusyOwner, RenewsNoLease) {
+  lose_renewals(0);
+  fetch_for(10 * kEpoch);
+  EXPECT_EQ(renewals, 0);
+  EXPECT_EQ(hosted(), 100);
+}
+
+TEST_F(BusyOwner, StillFindsPagesWhoseReleaseWasLost) {
+  world.network.filter = [](const sim::Packet& packet) { return !packet.as<ReleasePages>(); };
+  for (PageIndex index = 0; index < 100; index += 2) set->forget(index);
+  fetch_for(kEpoch / 2);
+  EXPECT_EQ(hosted(), 100);
+  world.network.filter = nullptr;
+  fetch_for(2 * kEpoch);
+  EXPECT_EQ(hosted(), 50);
+}
+
+TEST_F(BusyOwner, KeepsItsLeaseThoughTheFirstRenewalAfterItsLastFetchIsLost) {
+  for (int tenths = 1; tenths <= 10; ++tenths) {
+    fetch_for(kEpoch * tenths / 10);
+    renewals = 0;
+    lose_renewals(1);
+    world.run_for(4 * kEpoch);
+    EXPECT_EQ(owner.counters().refilled, 0) << tenths;
+    EXPECT_EQ(hosted(), 100) << tenths;
+  }
+}
+
 TEST_F(Repair, CopiesOfResidentPagesGoWhenMemoryIsShort) {
   lend(100);
   for (PageIndex index = 0; index < 30; ++index) read(index);
