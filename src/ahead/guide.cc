@@ -26,6 +26,7 @@ Guide::Guide(Timers& timers, JobPages& pages, const Allowance& allowance, Counte
 // has shows how far the thread has come.
 std::optional<Order> Guide::stalled(const Stall& stall) {
   ++misses_;
+  if (!stall.under_way) payoff_.missed(timers_.now());
   const bool audited = settle_audits(stall.page);
   const bool on_path = pass_to(stall.page);
   if (stall.under_way || (audited ? running_ || in_flight_ > 0 : on_path)) return go_deeper();
@@ -136,6 +137,7 @@ void Guide::fetch(Guess guess) {
     ++counters_.prefetched;
     // It had not left the node, so hardly a wait is saved.
     if (asked == timers_.now()) return;
+    payoff_.missed(timers_.now());
     payoff_.guess_arrived();
     if (alone) payoff_.timed_fetch(timers_.now() - asked);
   };

@@ -10,6 +10,8 @@ namespace {
 /// while the job's own core stands idle, and a stall also costs the job two wake-ups that the node
 /// does not see. On a busy machine those take as long as the fetch.
 constexpr double kWorthOfWaiting = 4;
+/// That holds for a thread whose misses would take this part of its time, and less for others.
+constexpr double kMostlyWaiting = 0.4;
 /// A wrong guess costs this part of a wait: the link, the daemon's time and the page it displaces.
 constexpr double kCostOfWrongGuess = 0.5;
 constexpr double kLeastAccuracy = 0.45;
@@ -21,6 +23,7 @@ constexpr int kWaitsBetweenAudits = 64;
 constexpr uint32_t kMaxAuditPeriod = 4096;
 /// Estimates follow about this many of their latest samples.
 constexpr int kMemory = 16;
+constexpr int kLongMemory = 64;
 
 }  // namespace
 
@@ -29,16 +32,39 @@ Trust Payoff::trust() const {
   return accuracy_ >= kLeastAccuracy ? Trust::some : Trust::none;
 }
 
-void Payoff::stalled() { earn(wait_ / kTrialDivisor); }
+void Payoff::missed(Time now) {
+  const Duration gap = std::min(now - std::exchange(last_miss_, now), kLongMemory * wait_);
+  between_misses_ += (gap - between_misses_) / kLongMemory;
+}
 
-void Payoff::worked(Duration busy, Duration delayed) { earn(-busy - delayed); }
+// A wait that is saved counts in full if the thread would mostly be waiting, and has a core to use
+// the time on.
+double Payoff::urgency() const {
+  const double waiting = wait_ / (kMostlyWaiting * (between_misses_ + 1ns));
+  const double running = 1.0 * (busy_ + 1ns) / (delayed_ + 1ns);
+  return std::min(waiting * waiting, 1.0) * std::min(running, 1.0);
+}
+
+void Payoff::stalled() {
+  earn(std::chrono::duration_cast<Duration>(wait_ * (urgency() / kTrialDivisor)));
+}
+
+void Payoff::worked(Duration busy, Duration delayed) {
+  busy_ += (busy - busy_) / kLongMemory;
+  delayed_ += (delayed - delayed_) / kLongMemory;
+  earn(-busy - delayed);
+}
 
 void Payoff::guess_arrived() {
   const double saved = accuracy_ - (1 - accuracy_) * kCostOfWrongGuess;
-  earn(std::chrono::duration_cast<Duration>(wait_ * (saved * kWorthOfWaiting)));
+  earn(std::chrono::duration_cast<Duration>(wait_ * (saved * kWorthOfWaiting * urgency())));
 }
 
-void Payoff::timed_fetch(Duration wait) { wait_ += (std::min(wait, 2 * wait_) - wait_) / kMemory; }
+// Short times count for more. On a machine with no core left the others are waits for one, and
+// scouts that earned by those would keep it so.
+void Payoff::timed_fetch(Duration wait) {
+  wait_ += wait < wait_ ? (wait - wait_) / 2 : std::min(wait - wait_, wait_) / kMemory;
+}
 
 bool Payoff::wants_audit(Time now) {
   if (--until_audit_ > 0) return false;

@@ -22,6 +22,8 @@ class Payoff {
   bool affordable() const { return credit_ > Duration::zero(); }
   Trust trust() const;
 
+  /// The thread has stalled, or a guess has spared it that.
+  void missed(Time now);
   /// Every stall earns a little, which keeps trying run-ahead on a program that may change.
   void stalled();
   /// `delayed` is how long the scout waited for a core meanwhile.
@@ -35,6 +37,7 @@ class Payoff {
   void audited(bool right);
 
  private:
+  double urgency() const;
   void earn(Duration amount);
 
   static constexpr Duration kMaxCredit = 100ms;
@@ -43,6 +46,11 @@ class Payoff {
   Random random_;
   Duration credit_ = kMaxCredit / 2;
   Duration wait_ = 150us;
+  Duration between_misses_ = wait_;
+  Time last_miss_{};
+  /// Means of what `worked` was told.
+  Duration busy_{};
+  Duration delayed_{};
   /// The share of recent audits in which the guess was right.
   double accuracy_ = 0.7;
   uint32_t audit_period_ = kMinAuditPeriod;

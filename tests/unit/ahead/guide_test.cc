@@ -60,6 +60,7 @@ class GuideTest : public testing::Test {
   Duration play(uint64_t pages, uint64_t offset, size_t count, Duration busy) {
     const Time start = timers_.now();
     for (const uint64_t end = next_ + pages; next_ < end; ++next_) {
+      timers_.set_time(timers_.now() + work_);
       if (!pages_.fetched.insert(page(next_)).second) continue;
       if (const auto order = stall(next_)) {
         report(order->run, next_ + offset, count, busy);
@@ -77,6 +78,8 @@ class GuideTest : public testing::Test {
   uint64_t next_ = 0;
   /// The scout waits for a core this many times as long as it works.
   int delay_ = 0;
+  /// The thread's own, for each page.
+  Duration work_{};
   bool ends_ = true;
 };
 
@@ -109,6 +112,14 @@ TEST_F(GuideTest, ASmallGainIsGivenUpWhenCoresAreScarce) {
   delay_ = 4;
   EXPECT_GT(play(50'000, 1, 2, 400us), 50'000 * 150us * 0.9);
   EXPECT_LT(play(50'000, 1, 32, 400us), 50'000 * 150us / 4);
+}
+
+TEST_F(GuideTest, ASmallGainIsGivenUpForAThreadThatSeldomWaits) {
+  work_ = 2ms;
+  play(50'000, 1, 2, 400us);
+  EXPECT_LT(counters_.prefetched, 1000);
+  work_ = {};
+  EXPECT_LT(play(50'000, 1, 2, 400us), 50'000 * 150us / 2);
 }
 
 TEST_F(GuideTest, ResumesWhenTheProgramChanges) {
