@@ -25,8 +25,7 @@ void EventLoop::run() {
 
 void EventLoop::turn() {
   const Time now = refresh_time();
-  const Time deadline =
-      now < std::max(awake_until_, polling_.until()) ? now : std::max(now, timers_.next_deadline());
+  const Time deadline = now < polling_.until() ? now : std::max(now, timers_.next_deadline());
   if (deadline > now || !deputy_.on_duty()) deputy_.finish();
   const Duration wait = deadline - now;
   const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};

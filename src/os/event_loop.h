@@ -31,8 +31,6 @@ class EventLoop {
   /// Runs `task` on the loop's thread.
   void post(std::function<void()> task);
 
-  /// Polls instead of sleeping until then. For a reply that is due sooner than a core can wake.
-  void stay_awake_until(Time time) { awake_until_ = std::max(awake_until_, time); }
   Polling& polling() { return polling_; }
   Deputy& deputy() { return deputy_; }
 
@@ -48,7 +46,6 @@ class EventLoop {
   Fd wake_;
   std::unordered_map<uint64_t, std::shared_ptr<Handler>> handlers_;
   uint64_t last_watch_ = 0;
-  Time awake_until_{};
   Polling polling_;
   Deputy deputy_;
   bool stopped_ = false;

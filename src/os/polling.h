@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "os/crowding.h"
 
 namespace pagelend {
@@ -11,6 +13,8 @@ class Polling {
  public:
   /// A job has faulted, or a volume's client has asked, and waits.
   void faulted(Time now);
+  /// For a reply that is due sooner than a core can wake.
+  void stay_awake_until(Time time) { until_ = std::max(until_, time); }
   /// When polling should end. It may lie in the past.
   Time until() const { return until_; }
 

@@ -167,7 +167,7 @@ void LocalNetwork::set_alarms() {
     early_.start_at(early_at_);
   } else {
     early_.cancel();
-    loop_.stay_awake_until(due);
+    loop_.polling().stay_awake_until(due);
   }
 }
 
@@ -176,7 +176,7 @@ void LocalNetwork::woke_early() {
   lateness_ += loop_.timers().now() - early_at_ > lateness_ ? 4 * kLatenessStep : -kLatenessStep;
   lateness_ = std::clamp<Duration>(lateness_, 0ns, 2 * kMaxPolling);
   if (!held_.empty() && held_.begin()->first <= early_at_ + kMaxPolling) {
-    loop_.stay_awake_until(held_.begin()->first);
+    loop_.polling().stay_awake_until(held_.begin()->first);
   }
 }
 
