@@ -10,7 +10,8 @@ Loader::Loader(JobContext& job, AddressSpace& space, Userfault& userfault)
     : job_(job),
       space_(space),
       userfault_(userfault),
-      retry_(job.node.timers(), [this] { install_delayed(); }) {}
+      retry_(job.node.timers(), [this] { install_delayed(); }),
+      wake_early_(job.node.timers(), [this] { wake_early(); }) {}
 
 void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
                   std::optional<Time> fault, std::shared_ptr<Receipt> receipt) {
@@ -24,16 +25,41 @@ void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
   set.fetch(index, urgency, [this, weak](const Fetched& fetched) {
     if (const auto current = weak.lock()) arrived(*current, fetched);
   });
+  if (fault) plan_early_wake(weak, *fault);
 }
 
 void Loader::join(PageRef page, bool writable, Time fault) {
   constexpr size_t kMaxWaiters = 256;
   Load& load = *loads_.at(page.key());
   if (writable) expect_write(page);
+  if (std::exchange(load.woken, false)) return;
   if (load.faults.size() < kMaxWaiters) load.faults.push_back(fault);
   if (load.faults.size() > 1 || load.held) return;
   const auto [set, index] = space_.stored(page);
   set.hurry(index);
+}
+
+// It takes a loop that is awake, and has no other page to attend to meanwhile.
+void Loader::plan_early_wake(const std::weak_ptr<Load>& load, Time fault) {
+  if (load.expired() || loads_.size() > 1 || job_.node.loop.polling().until() < fault) return;
+  to_wake_ = load;
+  woken_ = {};
+  wake_early_.start_at(fault + early_.delay());
+  early_.planned();
+}
+
+void Loader::wake_early() {
+  const auto load = to_wake_.lock();
+  if (!load || load->faults.size() > 1) return;
+  load->woken = true;
+  woken_ = load->range;
+  userfault_.wake(woken_);
+}
+
+void Loader::heard_fault(uintptr_t address) {
+  if (!woken_.contains(address)) return;
+  woken_ = {};
+  early_.too_soon();
 }
 
 void Loader::expect_write(PageRef page) { loads_.at(page.key())->writable |= !page.chunk->file; }
@@ -125,7 +151,8 @@ bool Loader::install(Load& load, Bytes bytes) {
   }
   // A thread that has caught up with its read-ahead would be woken for each page. Unless we know
   // that it waits, its fault is still unread, and is served when this batch of pages is in.
-  if (!load.faults.empty()) {
+  // The same holds for one that was woken too soon.
+  if (!load.faults.empty() && !load.woken) {
     job_.node.loop.deputy().delegate(
         [userfault = userfault_, range]() mutable { userfault.wake(range); });
   }

@@ -2,6 +2,7 @@
 
 #include "core/base/lifetime.h"
 #include "pager/address_space.h"
+#include "pager/early_wake.h"
 #include "pager/held_page.h"
 
 namespace pagelend::pager {
@@ -28,6 +29,8 @@ class Loader {
             std::optional<Time> fault = {}, std::shared_ptr<Receipt> receipt = {});
   /// A thread has been waiting, since `fault`, for a page that is loading.
   void join(PageRef page, bool writable, Time fault);
+  /// Call it for each fault on a missing page, before that is served.
+  void heard_fault(uintptr_t address);
   /// The loading page is to arrive dirty.
   void expect_write(PageRef page);
 
@@ -57,6 +60,8 @@ class Loader {
     /// These are set once it has arrived. It is held only if it could not be installed.
     Outcome outcome{};
     std::unique_ptr<HeldPage> held;
+    /// Its one waiter has been woken early, and has not been seen to fault again.
+    bool woken = false;
   };
 
   void prefetch_charged(std::span<const uintptr_t> addresses, Charge charge, Urgency urgency,
@@ -67,6 +72,8 @@ class Loader {
   void count(const Load& load, PageRef page);
   void abandon(const Load& load, PageRef page);
   void install_delayed();
+  void plan_early_wake(const std::weak_ptr<Load>& load, Time fault);
+  void wake_early();
 
   JobContext& job_;
   AddressSpace& space_;
@@ -77,6 +84,10 @@ class Loader {
   size_t awaiting_memory_ = 0;
   bool paused_ = false;
   Timer retry_;
+  EarlyWake early_;
+  std::weak_ptr<Load> to_wake_;
+  Range woken_;
+  Timer wake_early_;
   Lifetime lifetime_;
 };
 

@@ -182,6 +182,7 @@ void Process::read_messages() {
     const auto& fault = message.arg.pagefault;
     if (message.event != UFFD_EVENT_PAGEFAULT || fault.address == program_.doorbell) continue;
     job_.node.loop.polling().faulted(job_.node.now());
+    if ((fault.flags & UFFD_PAGEFAULT_FLAG_WP) == 0) loader_.heard_fault(fault.address);
     faults_.serve({.address = fault.address,
                    .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
                    .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0,

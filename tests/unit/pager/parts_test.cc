@@ -5,6 +5,7 @@
 #include "agent/raw_calls.h"
 #include "pager/counters.h"
 #include "pager/descriptors.h"
+#include "pager/early_wake.h"
 #include "pager/page_table.h"
 #include "pager/proc_maps.h"
 #include "pager/quota.h"
@@ -166,6 +167,24 @@ TEST(ProcMaps, ReadsSmaps) {
   EXPECT_EQ(mappings[0].resident_bytes, 8192);
   EXPECT_TRUE(mappings[1].shared && !mappings[1].anonymous);
   EXPECT_EQ(mappings[1].name, "/a file-name (deleted)");
+}
+
+TEST(EarlyWake, FollowsTheRoundTripAndIsSeldomTooSoon) {
+  constexpr int kFaults = 4000;
+  EarlyWake early;
+  Random random(1);
+  for (const Duration round_trip : {150us, 300us, 60us}) {
+    int too_soon = 0;
+    for (int fault = 0; fault < 2 * kFaults; ++fault) {
+      const Duration running = early.delay() + 25us + random() % 10 * 1us;
+      early.planned();
+      if (running >= round_trip) continue;
+      early.too_soon();
+      too_soon += fault >= kFaults ? 1 : 0;
+    }
+    EXPECT_LT(too_soon, kFaults / 7);
+    EXPECT_LT(early.delay(), round_trip - 15us);
+  }
 }
 
 agent::RawCalls raw_calls_in(std::span<const unsigned char> code) {
