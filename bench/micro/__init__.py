@@ -20,6 +20,7 @@ ON_REQUEST = {
     "kraken2-mapped": programs.kraken2_mapped,
     "kraken2-off": programs.kraken2_without_lending,
     "nvme": programs.nvme,
+    "nvme-sealed": programs.nvme_sealed,
     "ethernet": ethernet.losses,
     "kernel": kernel.paging,
     "sharing": programs.sharing,

@@ -16,11 +16,11 @@ from .figure import Figures
 from .timing import seconds
 
 
-def alone(options: Namespace, job: Job, **conditions: str) -> Outcome:
+def alone(options: Namespace, job: Job, index: Path | None = None, **conditions: str) -> Outcome:
     """Runs the job with eight idle nodes beside it."""
     job.plain()
     with local_cluster(options.pagelend, 9, **conditions) as cluster:
-        return RunningJob(cluster, 0, job, timeout_s=3 * 3600).finish()
+        return RunningJob(cluster, 0, job, index, timeout_s=3 * 3600).finish()
 
 
 def time_and_misses(options: Namespace, job: Job) -> Figures:
@@ -54,6 +54,16 @@ def nvme(options: Namespace) -> Figures:
             yield f"{job.program} s, lend {lend}", alone(
                 options, job, disk="nvme", lend=lend
             ).wall_s
+
+
+def nvme_sealed(options: Namespace) -> Figures:
+    jobs: list[Kraken2 | Bwa] = [Kraken2(), Bwa()]
+    for job in jobs:
+        with tempfile.TemporaryDirectory() as work:
+            index = sealed_copy(options.pagelend, job.index(), Path(work))
+            for lend in ("on", "off"):
+                done = alone(options, job, index, disk="nvme", lend=lend)
+                yield f"{job.program} s, lend {lend}", done.wall_s
 
 
 def alternately(commands: Sequence[Sequence[object]], repeats: int) -> list[float]:
