@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <list>
 
 #include "admin/unix_socket.h"
 #include "fuzz/surroundings.h"
@@ -10,15 +11,22 @@
 
 namespace pagelend::fuzz {
 
-/// The smallest whole node, alone on loopback. It runs while its loop is turned.
+/// The smallest whole node, on loopback. It runs while its loop is turned.
 struct LiveNode {
-  LiveNode() { (void)std::signal(SIGPIPE, SIG_IGN); }
+  /// It is the first of `nodes`, and the others are not running.
+  explicit LiveNode(size_t nodes = 1) : node(loop, configure(nodes)) {
+    (void)std::signal(SIGPIPE, SIG_IGN);
+  }
 
-  Config configure() {
+  Config configure(size_t nodes) {
     WireCounters counters;
-    const Address unused = UdpSocket(loop, kAnyLoopbackPort, counters, {}).address();
+    std::list<UdpSocket> unused;
+    std::vector<Host> hosts(nodes, {"fuzz"});
+    for (Host& host : hosts) {
+      host.address = unused.emplace_back(loop, kAnyLoopbackPort, counters, nullptr).address();
+    }
     generate_key_file(run_dir.path() / "key");
-    return {.hosts = {{"fuzz", unused}},
+    return {.hosts = hosts,
             .memory_bytes = kMinMemoryBytes,
             .epoch = 500ms,
             .run_dir = run_dir.path(),
@@ -30,7 +38,7 @@ struct LiveNode {
   Folder run_dir;
   Folder store_dir{"/dev/shm"};
   EventLoop loop;
-  Node node{loop, configure()};
+  Node node;
   Controls controls{node};
 };
 

@@ -70,7 +70,7 @@ class CompressedTier::Set : public PrivateSet {
   void evicted(PageIndex index, Frame frame, Age age) override {
     if (frame && would_keep(index)) keep(index, frame.bytes());
     if (copies_) {
-      copies_->left_at[index] = ++tier_.evictions_;
+      if (has_room()) copies_->left_at[index] = ++tier_.evictions_;
       settle();
       tier_.trim();
     }
@@ -107,8 +107,12 @@ class CompressedTier::Set : public PrivateSet {
   }
 
   // The victim keeps its frame until a lender has answered, so the copy needs room of its own.
+  bool has_room() const {
+    return tier_.memory_.own() + kMostPagesForACopy <= tier_.memory_.limit();
+  }
+
   void keep(PageIndex index, Bytes page) {
-    if (tier_.memory_.own() + kMostPagesForACopy > tier_.memory_.limit()) return;
+    if (!has_room()) return;
     std::array<std::byte, Shelves::kMaxBytes> packed;  // NOLINT(*-member-init)
     const size_t bytes = codec_.compress(page, packed);
     failures_ = bytes == 0 ? failures_ + 1 : std::max(failures_ - kWorthOfSuccess, 0);

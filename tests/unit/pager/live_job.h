@@ -7,6 +7,8 @@ namespace pagelend::pager {
 
 /// A job without processes, on a node that runs while its loop is turned.
 struct LiveJob {
+  explicit LiveJob(size_t nodes = 1) : live(nodes) {}
+
   fuzz::LiveNode live;
   Timers& timers = live.loop.timers();
   Cache& cache = live.node.cache;

@@ -61,6 +61,8 @@ class CompressedTierTest : public testing::Test, private SetOpener, private Back
     return fetched_ - before;
   }
 
+  const Page& contents_of(PageIndex index) const { return contents_.at(index); }
+
   Timers timers_;
   Memory memory_{timers_, kMemoryPages, kPageBytes};
   Random random_{1};
@@ -123,6 +125,19 @@ TEST_F(CompressedTierTest, GivesTheLatestContentWithinAQuarterOfMemory) {
   set_.reset();
   pass(10ms);
   EXPECT_EQ(tier_.pages(), 0);
+}
+
+// A victim's frame is not free until its lender has answered.
+TEST_F(CompressedTierTest, KeepsNoCopyBeyondTheNodesLimit) {
+  for (PageIndex index = 0; index < 1400; ++index) write(index, 500);
+  read_at_random(1400);
+  ASSERT_GT(tier_.pages(), 0);
+  memory_.force_charge(kMemoryPages - memory_.own() - 1);
+  const Frame victim = memory_.copy_to_frame(contents_of(0));
+  for (PageIndex index = 2000; index < 2200; ++index) {
+    set_->evicted(index, victim, 0);
+    ASSERT_LE(memory_.own(), kMemoryPages);
+  }
 }
 
 TEST_F(CompressedTierTest, StaysShutWhileMissesOverlap) {

@@ -1,0 +1,110 @@
+// What keeps a node within its limit.
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+
+#include "pager/fork_room.h"
+#include "pager/remains.h"
+#include "pager/unsealed_pages.h"
+#include "unit/pager/live_job.h"
+
+namespace pagelend::pager {
+namespace {
+
+using fuzz::turn_until;
+
+/// A process that asks to fork, in a job of 256 pages.
+struct ForkRoomTest : testing::Test, LiveJob {
+  void ask_with(size_t pages) {
+    space->residency().on_victim = [](PageRef) {};
+    space->map({.range = {kStart, kStart + pages * kPageBytes}});
+    for (size_t page = 0; page < pages; ++page) {
+      space->residency().adopt(space->page_at(kStart + page * kPageBytes), Page::State::dirty);
+    }
+    room.make([this] { ready = true; });
+  }
+  bool forks_within(Duration time) {
+    return turn_until(live.loop, [this] { return ready; }, time);
+  }
+
+  static constexpr uintptr_t kStart = Chunk::kMaxBytes;
+  Remains remains{job, [] {}};
+  Remains::Space space = remains.create({});
+  ForkRoom room{job, space->residency()};
+  bool ready = false;
+};
+
+TEST_F(ForkRoomTest, ALargeProcessThatIsStoppedWaitsAndHoldsNoRoom) {
+  ask_with(200);
+  ASSERT_FALSE(forks_within(10ms));
+  space->residency().park();
+  ASSERT_FALSE(forks_within(50ms));
+  EXPECT_EQ(node.fork_pages, 0);
+
+  space->residency().unpark();
+  space->discard({kStart, kStart + 100 * kPageBytes});
+  ASSERT_TRUE(forks_within(5s));
+  EXPECT_EQ(node.fork_pages, 100);
+  EXPECT_LE(job.quota.peak(), job.quota.limit());
+}
+
+TEST_F(ForkRoomTest, ASmallProcessThatIsStoppedGetsItsRoomFromOthers) {
+  Charge others = job.quota.try_charge(200);
+  ask_with(50);
+  space->residency().park();
+  ASSERT_FALSE(forks_within(50ms));
+  others = {};
+  ASSERT_TRUE(forks_within(5s));
+  EXPECT_EQ(node.fork_pages, 50);
+}
+
+/// A small file, on a node that has an idle lender.
+struct SmallFileTest : testing::Test, LiveJob {
+  SmallFileTest() : LiveJob(2) {}
+
+  Config lender_config() const {
+    Config config = live.node.config;
+    config.self = 1;
+    config.memory_bytes *= 8;
+    config.run_dir = config.store_dir = lender_dir.path();
+    return config;
+  }
+
+  std::unique_ptr<UnsealedPages> open_file() {
+    const auto path = live.run_dir.path() / "small";
+    fuzz::write_file(path, std::vector<std::byte>(kRunPages * kPageBytes, std::byte{1}));
+    const auto file = std::make_shared<OfferedFile>();
+    file->content = Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    fstat(file->content.get(), &file->status);
+    file->has_true_ctime = true;
+    return files.open(file);
+  }
+
+  /// Whether the page is on its way to a lender when the job gets it.
+  bool is_lent_by_fetch(PageSet& pages, PageIndex index) {
+    std::optional<bool> lent;
+    pages.fetch(index, Urgency::fault, [&](const Fetched&) { lent = !pages.wants_bytes(index); });
+    EXPECT_TRUE(turn_until(live.loop, [&] { return lent.has_value(); }));
+    return lent.value_or(false);
+  }
+
+  fuzz::Folder lender_dir;
+  Node lender{live.loop, lender_config()};
+  RecentFiles files{job};
+};
+
+TEST_F(SmallFileTest, IsLentAsItIsReadOnlyWhileTheNodeHasRoom) {
+  const size_t full = cache.memory.room();
+  ASSERT_TRUE(turn_until(live.loop, [this] {
+    return cache.owner.borrowing().placement.would_place(kAgeBuckets - 1);
+  }));
+  cache.owner.borrowing().always = true;
+  const auto pages = open_file();
+  cache.memory.force_charge(full);
+  EXPECT_FALSE(is_lent_by_fetch(*pages, 0));
+  cache.memory.release(full);
+  EXPECT_TRUE(is_lent_by_fetch(*pages, 1));
+}
+
+}  // namespace
+}  // namespace pagelend::pager
