@@ -42,7 +42,7 @@ bool Changes::has_forks() const {
 
 void Changes::apply() {
   const auto apply_any = [this](auto& change) { return apply(change); };
-  for (size_t left = kMaxChangesAtOnce; !queue_.empty(); --left) {
+  for (size_t left = kMaxChangesAtOnce; !queue_.empty() && !given_up_; --left) {
     if (left == 0) apply_more_.ask();
     if (left == 0 || !std::visit(apply_any, queue_.front())) break;
     queue_.pop_front();
@@ -58,8 +58,8 @@ void Changes::apply() {
 bool Changes::apply(Unmapped& change) {
   if (!std::exchange(change.admitted, true)) {
     const auto admitted = late_events_.admit_unmap(change.range);
-    if (!admitted) job_.fail(kTooLate);
-    const std::vector<Range> parts = admitted.value_or(std::vector<Range>());
+    if (!admitted) return give_up();
+    const std::vector<Range>& parts = *admitted;
     if (parts.empty()) return true;
     change.range = parts.front();
     if (parts.size() > 1) {
@@ -89,7 +89,7 @@ bool Changes::apply(Moved& change) {
   if (to.overlaps(change.from)) return true;
   if (!std::exchange(change.admitted, true) &&
       !late_events_.admit_move(space_.areas(), change.from, to)) {
-    job_.fail(kTooLate);
+    return give_up();
   }
   for (const Range range : {change.from, to}) {
     hooks_.vacating(range);
@@ -118,6 +118,13 @@ bool Changes::apply(const Call& call) {
   if (Calls::changes_pages(call) && !recall_near(call.range.within(job::kEverywhere))) return false;
   hooks_.carry_out(call);
   return true;
+}
+
+// The change stays for ever, so that no fault is served from tables which have missed it.
+bool Changes::give_up() {
+  given_up_ = true;
+  job_.fail(kTooLate);
+  return false;
 }
 
 // Takes the slice off a change's range, and says whether that was the last.

@@ -70,6 +70,7 @@ class Changes {
   bool apply(Forked& change);
   bool apply(const Call& call);
   void await_calm();
+  bool give_up();
   bool advance(Range& left, Range slice);
   bool recall_near(Range range) const;
 
@@ -79,6 +80,7 @@ class Changes {
   Hooks hooks_;
   std::deque<Change> queue_;
   LateEvents late_events_;
+  bool given_up_ = false;
   Chore apply_more_;
   Timer await_calm_;
 };

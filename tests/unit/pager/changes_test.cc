@@ -1,0 +1,55 @@
+#include "pager/changes.h"
+
+#include <gtest/gtest.h>
+
+#include "pager/remains.h"
+#include "unit/pager/live_job.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr Range block(size_t number) {
+  return {number * Chunk::kMaxBytes, (number + 1) * Chunk::kMaxBytes};
+}
+
+// The event's thread runs on as soon as it has been read, and a paused loader holds its faults.
+struct LateEventTest : testing::Test, LiveJob {
+  LateEventTest() { space->map({.range = {block(1).start, block(2).end}}); }
+
+  void expect_end_after(Changes::Change change) {
+    changes.apply();
+    ASSERT_TRUE(failure.empty() && !loader.paused());
+    changes.add(std::move(change));
+    for (int tries = 0; tries < 2; ++tries) {
+      changes.apply();
+      EXPECT_NE(failure, "");
+      EXPECT_TRUE(loader.paused());
+    }
+  }
+
+  Remains remains{job, [] {}};
+  Remains::Space space = remains.create({});
+  Userfault userfault{Fd()};
+  Loader loader{job, *space, userfault};
+  Changes changes{job,
+                  *space,
+                  loader,
+                  {.recall = [](Range) { return true; },
+                   .vacating = [](Range) {},
+                   .applied = [] {},
+                   .has_event = [] { return true; }}};
+};
+
+TEST_F(LateEventTest, NoFaultIsServedAfterAMoveThatMayBeLate) {
+  changes.add(Changes::Moved{block(1), block(2).start});
+  expect_end_after(Changes::Moved{block(2), block(3).start});
+}
+
+TEST_F(LateEventTest, NoFaultIsServedAfterAnUnmapThatMayBeLate) {
+  changes.add(Changes::Unmapped{block(2)});
+  changes.add(Changes::Moved{block(1), block(2).start});
+  expect_end_after(Changes::Unmapped{block(2)});
+}
+
+}  // namespace
+}  // namespace pagelend::pager
