@@ -70,6 +70,10 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
   }
 }
 
+long on_prctl(int option, long a, long b, long c, long d) {
+  return sys(SYS_prctl, option, option == kSetMemoryMerge ? 0 : a, b, c, d);
+}
+
 long on_mlock2(uintptr_t address, size_t bytes, unsigned flags) {
   const Range range{round_down(address, kHalfBytes), round_up(address + bytes, kHalfBytes)};
   if (!range.empty() && Session().call(Kind::lock, range) == 0) return 0;

@@ -74,6 +74,7 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_pkey_mprotect: return to(on_pkey_mprotect);
     case SYS_brk: return to(on_brk);
     case SYS_madvise: return to(on_madvise);
+    case SYS_prctl: return to(on_prctl);
     case SYS_mlock: return to(on_mlock);
     case SYS_mlock2: return to(on_mlock2);
     case SYS_mlockall: return to(on_mlockall);
@@ -121,7 +122,7 @@ __attribute__((constructor)) void start(int count, char** arguments, char** envi
          redirect<on_mprotect>("mprotect"), redirect<on_pkey_mprotect>("pkey_mprotect"),
          redirect<set_break>("brk"), redirect<on_madvise>("madvise"), redirect<on_mlock>("mlock"),
          redirect<on_mlock2>("mlock2"), redirect<on_mlockall>("mlockall"),
-         redirect<on_syscall>("syscall"),
+         redirect<on_prctl>("prctl"), redirect<on_syscall>("syscall"),
          Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)}});
   make_inherited_files_safe();
   dl_iterate_phdr(page_static_data, nullptr);

@@ -19,6 +19,7 @@ long on_brk(uintptr_t wanted);
 /// Empties a range, as madvise does with MADV_DONTNEED or MADV_FREE.
 long discard(const Session& session, Range range, int advice);
 long on_madvise(uintptr_t address, size_t bytes, int advice);
+long on_prctl(int option, long a, long b, long c, long d);
 long on_mlock2(uintptr_t address, size_t bytes, unsigned flags);
 long on_mlockall(int flags);
 

@@ -19,9 +19,6 @@ extern "C" __attribute__((visibility("hidden"))) char __bss_start[], _end[];
 namespace pagelend::agent {
 namespace {
 
-/// PR_SET_MEMORY_MERGE, of Linux 6.4: MADV_MERGEABLE for everything, which a program inherits.
-constexpr int kSetMemoryMerge = 67;
-
 // The thread is unknown to libc, so a program with one thread keeps its fast paths. It inherits the
 // caller's signal mask, in which everything is blocked.
 void start_thread() {

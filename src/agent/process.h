@@ -6,6 +6,9 @@
 
 namespace pagelend::agent {
 
+/// PR_SET_MEMORY_MERGE, of Linux 6.4: MADV_MERGEABLE for everything, which a program inherits.
+inline constexpr int kSetMemoryMerge = 67;
+
 /// The agent's state for one address space. It is never paged, and fork leaves the child all zeros.
 struct Process {
   /// Held by one of the program's threads for a whole intercepted call.

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -83,6 +84,16 @@ SCENARIO(changes_its_user) {
   EXPECT(geteuid() != 0 || setuid(65534) == 0);
   in_child([] { use_inherited(nullptr); });
   use_inherited(nullptr);
+}
+
+SCENARIO(asks_to_merge_equal_pages) {
+  constexpr int kSetMerge = 67;
+  constexpr int kGetMerge = 68;
+  churn();
+  prctl(kSetMerge, 1, 0, 0, 0);
+  EXPECT(!is_job() || prctl(kGetMerge, 0, 0, 0, 0) != 1);
+  syscall(SYS_prctl, kSetMerge, 1, 0, 0, 0);
+  EXPECT(!is_job() || prctl(kGetMerge, 0, 0, 0, 0) != 1);
 }
 
 SCENARIO(children_are_killed_as_they_start) {
