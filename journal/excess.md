@@ -14,6 +14,9 @@ that crossed the limit, told five causes apart.
 | The kernel maps a file that has got a writer | up to a quarter | Excess |
 | A stopped process continues, after others were given its memory | up to a half | Excess |
 
+`tests/unit/pager/room_test.cc` and `KeepsNoCopyBeyondTheNodesLimit` each fail without their fix. The second also
+found the tier's table of eviction times growing by a page past the limit.
+
 ## The last two
 
 Both are real memory, and the node learns of it only afterwards.

@@ -60,8 +60,15 @@ late event was about. Now the job is ended if an address is unmapped, refilled b
 again before the node has seen a moment with no event outstanding. That ends the scenario nearly always,
 and could end one thread that does the same in a tight loop. The C library's `mremap` is not affected.
 
-Where a race ends the job, the kill follows the read of the event that releases the thread. In 60 runs of
-the second race the program never got as far as a wrong byte, but nothing rules out a few microseconds.
+### What was left of them
+
+| Case | Found | Now |
+|---|---|---|
+| The kill follows the read that releases the thread: a late move | The change was still applied, and a process without an agent is not killed at once. | The change stays in the queue, so no fault is served. What is resident is right. |
+| The same where the agent has dropped or replaced the wrong memory | The harm needs no fault. The kernel cannot show an event without taking it, and the agent's own must be read. In 100 runs the program never got as far as a wrong byte. | Stated in `docs/jobs.md`. |
+| A raw call that equals one part of a file | We had called it a matter of guessing the cut. But 4 KiB cannot be cut, and a raw `mmap` over such a file gave wrong bytes in 20 runs of 20. | Such a mapping stays with the kernel. The guess is stated. |
+| A raw call overtakes a fork | `dup_mmap` unlocks the mappings just before it queues its event. Unmaps, discards and moves each passed 5,200 forks, 1,200 of them by an idle thread on the same core, but our kernel runs with `preempt=none`. | Stated. An overtaking unmap could be seen in the child's mappings, but a discard looks like one that came in order. |
+| Raw `MADV_MERGEABLE` | `replace_page` keeps the protection in Debian's 6.1.197 and 6.12.124. The C library's `prctl` had no hook. | It has one. The raw calls are stated: a filter would bring `no_new_privs` to old kernels. |
 
 ## What else the search found
 
