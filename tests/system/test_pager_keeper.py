@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 import pytest
-from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run_job, start_job
+from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run, run_job, start_job
 
 from pagelend.cluster import wait_for
 
@@ -93,8 +93,10 @@ def test_the_keeper_holds_nothing_and_leaves_with_the_last_process(cluster, work
         )
     assert job.communicate(timeout=TIMEOUT) == ("", "") and job.returncode == 0
     keeper = Path(f"/proc/{parent_of(left)}")
-    held = {os.path.realpath(link) for link in [keeper / "cwd", *(keeper / "fd").iterdir()]}
-    assert all(name == "/" or "anon_inode:" in name or "socket:" in name for name in held), held
+    # Unlike os.readlink, this passes over a userfaultfd that is closed meanwhile.
+    held = run(["readlink", keeper / "cwd", *(keeper / "fd").iterdir()]).stdout.splitlines()
+    assert held[0] == "/" and len(held) > 1
+    assert all(name.startswith(("anon_inode:", "socket:")) for name in held[1:]), held
     assert os.getsid(int(keeper.name)) == int(keeper.name) and os.getsid(left) == os.getsid(0)
     os.kill(left, signal.SIGKILL)
     wait_for(lambda: is_gone(keeper.name), "the keeper to leave")
