@@ -48,16 +48,22 @@ void Faults::serve(const Fault& fault, Charge charge) {
   if (page->state == State::absent) return serve_absent(fault, page, std::move(charge));
   if (page->state == State::loading) {
     const uintptr_t origin = page.origin();
-    hooks_.stalled(fault.thread, {fault.address, page.range().start, true});
+    report_stall(fault, page, true);
     loader_.join(page, fault.write, fault.seen);
     return streams_.met(fault.address, origin, fault.write);
   }
   space_.residency().keep(page);
   if (fault.protection) return make_writable(fault, page);
   const uintptr_t origin = page.origin();
-  hooks_.stalled(fault.thread, {fault.address, page.range().start, true});
+  report_stall(fault, page, true);
   serve_surprise(fault, page);
   streams_.met(fault.address, origin, fault.write);
+}
+
+// A scout would get ahead of a stream, and fetch singly what that fetches in runs.
+void Faults::report_stall(const Fault& fault, PageRef page, bool under_way) {
+  if (streams_.is_streaming()) return;
+  hooks_.stalled(fault.thread, {fault.address, page.range().start, under_way});
 }
 
 void Faults::serve_held() {
@@ -98,7 +104,7 @@ void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
   if (is_untouched(page)) return fill_with_zeros(fault, page, std::move(charge));
   const uintptr_t origin = page.origin();
   const bool cold = page.chunk->file && !page.chunk->file->is_sealed() && !page->touched;
-  hooks_.stalled(fault.thread, {fault.address, page.range().start, false});
+  report_stall(fault, page, false);
   const bool writable = !page.chunk->file && (fault.write || write_habit_.expects_write(origin));
   loader_.load(page, charge.split_off_one(), Urgency::fault, writable, fault.seen);
   streams_.missed(fault.address, origin, fault.write);

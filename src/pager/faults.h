@@ -44,6 +44,7 @@ class Faults {
   /// Of faults that wait for memory, and again of those that are held.
   static constexpr size_t kMaxWaiting = 4096;
 
+  void report_stall(const Fault& fault, PageRef page, bool under_way);
   void hold(const Fault& fault);
   void hold_briefly(const Fault& fault);
   void serve_unknown(const Fault& fault);

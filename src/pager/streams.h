@@ -16,6 +16,7 @@ class Streams {
   void met(uintptr_t address, uintptr_t origin, bool write);
   /// The process has touched a page of an unsealed file for the first time.
   void read_on(uintptr_t origin);
+  bool is_streaming() const { return read_ahead_.is_streaming(); }
 
  private:
   int64_t walked_to(int64_t step, uintptr_t origin, int64_t most);

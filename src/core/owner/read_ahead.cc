@@ -19,6 +19,8 @@ constexpr int64_t kMaxSkippedWindows = 8;
 /// A stream that other faults outnumber by this much is slow.
 constexpr uint64_t kSlowStrays = 16;
 constexpr int64_t kSlowWindow = 16;
+/// A stream that has lost its way is found again within this many faults.
+constexpr uint64_t kStraysInStream = 8;
 
 // A longer window would save a slow stream few waits, and take memory from those other faults.
 int64_t next_window(int64_t window, uint64_t strays) {
@@ -70,11 +72,14 @@ void ReadAhead::missed(int64_t page) {
   }
 }
 
+bool ReadAhead::is_alone(const Stream& stream) const {
+  return stream.window == max_window_ && stream.used + 1 == faults_;
+}
+
 bool ReadAhead::has_strided(const Stream& stream, int64_t distance) const {
   if (stream.stride == 0 || distance % stream.stride != 0) return false;
   const int64_t strides = distance / stream.stride;
-  const bool alone = stream.window == max_window_ && stream.used + 1 == faults_;
-  const int64_t skipped = alone ? kMaxSkippedWindows * max_window_ : kMaxSkipped;
+  const int64_t skipped = is_alone(stream) ? kMaxSkippedWindows * max_window_ : kMaxSkipped;
   return strides > 0 && strides <= (stream.window == 0 ? 1 : stream.fetched + 1 + skipped);
 }
 
@@ -86,6 +91,7 @@ bool ReadAhead::has_walked(const Stream& stream, int64_t distance, int64_t walke
 
 // The window is topped up once half of it is used, so that requests stay long.
 ReadAhead::Pages ReadAhead::advance(Stream& stream, int64_t page) {
+  if (is_alone(stream)) streaming_until_ = strays_ + kStraysInStream;
   stream.fetched = std::max<int64_t>(stream.fetched - (page - stream.last) / stream.stride, 0);
   stream.last = page;
   stream.used = faults_;

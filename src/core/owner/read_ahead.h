@@ -30,6 +30,8 @@ class ReadAhead {
   /// Call it before `on_fault` if the page is not being fetched. What was fetched ahead around it
   /// has then been evicted or unmapped, or was never fetched for lack of memory.
   void missed(int64_t page);
+  /// Whether a stream with its window fully open has had the faults to itself, but for a few since.
+  bool is_streaming() const { return strays_ < streaming_until_; }
 
  private:
   struct Stream {
@@ -44,6 +46,7 @@ class ReadAhead {
     uint8_t steps = 0;
   };
 
+  bool is_alone(const Stream& stream) const;
   bool has_strided(const Stream& stream, int64_t distance) const;
   static bool has_walked(const Stream& stream, int64_t distance, int64_t walked);
   Pages advance(Stream& stream, int64_t page);
@@ -53,6 +56,7 @@ class ReadAhead {
   uint64_t faults_ = 0;
   /// Faults that were part of no stream.
   uint64_t strays_ = 0;
+  uint64_t streaming_until_ = 0;
 };
 
 }  // namespace pagelend

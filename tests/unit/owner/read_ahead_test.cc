@@ -21,6 +21,7 @@ class Reader {
       fetched_.insert(ahead.first + static_cast<int64_t>(i) * ahead.stride);
     }
   }
+  bool is_streaming() const { return read_ahead_.is_streaming(); }
   void lose_all() { fetched_.clear(); }
   size_t unforeseen = 0;
   size_t fetched_ahead = 0;
@@ -39,6 +40,20 @@ TEST(ReadAhead, FollowsInterleavedStrides) {
   }
   EXPECT_LE(reader.unforeseen, 9);
   EXPECT_LE(reader.fetched_ahead, 3 * (2000 + 8192 / 24));
+}
+
+TEST(ReadAhead, IsStreamingAcrossAJumpButNotAmongRandomFaults) {
+  Reader reader;
+  for (int64_t i = 0; i < 2000; ++i) reader.touch(i);
+  for (int64_t i = 50'000; i < 52'000; ++i) {
+    ASSERT_TRUE(reader.is_streaming());
+    reader.touch(i);
+  }
+  for (int64_t i = 0; i < 1000; ++i) {
+    reader.touch(52'000 + i);
+    reader.touch(1'000'000 + 1000 * i);
+    ASSERT_TRUE(i < 8 || !reader.is_streaming());
+  }
 }
 
 TEST(ReadAhead, FetchesAgainWhatWasLostBeforeItsUse) {
