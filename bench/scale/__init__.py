@@ -10,6 +10,11 @@ EXPERIMENTS = {"crowd": crowd.main, "full-size": full_size.main, "neighbour": ne
 def add_options(parser: ArgumentParser) -> None:
     parser.add_argument("experiment", choices=EXPERIMENTS)
     parser.add_argument("--nodes", type=int, nargs="+", default=[50, 800], help="for crowd")
+    parser.add_argument(
+        "--same-load",
+        action="store_true",
+        help="for crowd: runs as many of a smaller cluster at once as make up the largest",
+    )
     parser.add_argument("--rate", type=int, default=500, help="for crowd: fetches a second a job")
     parser.add_argument("--seconds", type=int, default=20, help="for crowd: before the deaths")
     parser.add_argument("--after", type=int, default=60, help="for crowd: seconds; 0 for no deaths")

@@ -5,6 +5,7 @@ import subprocess
 import time
 from argparse import Namespace
 from array import array
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import mean, median, quantiles
@@ -31,7 +32,7 @@ class Reader:
 
 
 def start_reader(cluster: Cluster, node: int, file: Path, rate: int) -> Reader:
-    log = file.with_name(f"reader{node}")
+    log = cluster.dir.parent / f"reader{node}"
     command = cluster.job(node, [BUILD / "pagelend-paced", file, int(rate / MISSED)])
     with open(log, "w") as output:
         return Reader(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output), log)
@@ -62,16 +63,20 @@ def totals(nodes: list[dict[str, Any]]) -> dict[str, int]:
 
 
 def phase(
-    cluster: Cluster, alive: range, readers: list[Reader], seconds: int, name: str
+    clusters: list[Cluster], alive: range, readers: list[Reader], seconds: int, name: str
 ) -> list[int]:
     """Prints its figures, and returns all readers' reads in each of its seconds."""
-    pids = [pid for node in statuses(cluster, alive) for pid in proc.family(node["pid"])]
+
+    def nodes() -> list[dict[str, Any]]:
+        return [node for cluster in clusters for node in statuses(cluster, alive)]
+
+    pids = [pid for node in nodes() for pid in proc.family(node["pid"])]
     jobs = [pid for reader in readers for pid in proc.family(reader.process.pid)]
     starts = [reader.log.read_bytes().count(b"\n") for reader in readers]
-    before, began = totals(statuses(cluster, alive)), time.monotonic()
+    before, began = totals(nodes()), time.monotonic()
     cpu_s, jobs_s = proc.cpu_s(pids), proc.cpu_s(jobs)
     time.sleep(seconds + 1)
-    after, took = totals(statuses(cluster, alive)), time.monotonic() - began
+    after, took = totals(nodes()), time.monotonic() - began
     cpu_s, jobs_s = proc.cpu_s(pids) - cpu_s, proc.cpu_s(jobs) - jobs_s
     done = {name: after[name] - before[name] for name in after}
     fetches = done["fetched_remote"]
@@ -93,23 +98,32 @@ def phase(
 
 def run(options: Namespace, nodes: int) -> list[int]:
     began, priority = time.monotonic(), os.getpriority(os.PRIO_PROCESS, 0)
-    with local_cluster(options.pagelend, nodes) as cluster:
-        print(f"{nodes} nodes, up in {time.monotonic() - began:.1f} s", flush=True)
-        file = cluster.dir.parent / "offsets"
+    count = max(options.nodes) // nodes if options.same_load else 1
+    with ExitStack() as stack:
+        clusters = [
+            stack.enter_context(local_cluster(options.pagelend, nodes)) for _ in range(count)
+        ]
+        print(f"{count} of {nodes} nodes, up in {time.monotonic() - began:.1f} s", flush=True)
+        file = clusters[0].dir.parent / "offsets"
         file.write_bytes(array("Q", range(0, FILE_MIB << 20, 8)).tobytes())
-        readers = [start_reader(cluster, node, file, options.rate) for node in range(0, nodes, 2)]
+        readers = [
+            start_reader(cluster, node, file, options.rate)
+            for node in range(0, nodes, 2)
+            for cluster in clusters
+        ]
         if os.geteuid() == 0:  # Or it would wait for a core among the hundreds that it measures.
             os.setpriority(os.PRIO_PROCESS, 0, -20)
         wait_for(lambda: all(each.log.stat().st_size for each in readers), "the jobs", 300)
         time.sleep(SETTLE_S)
-        reads = phase(cluster, range(nodes), readers, options.seconds, "steady")
+        reads = phase(clusters, range(nodes), readers, options.seconds, "steady")
         reads = [count // len(readers) for count in reads]
         rack = range(max(nodes // 20, 2) if options.after else 0)
-        survivors = readers[len(rack[::2]) :]
+        survivors = readers[len(rack[::2]) * count :]
         if rack:
-            cluster.kill(*rack)
+            for cluster in clusters:
+                cluster.kill(*rack)
             alive = range(len(rack), nodes)
-            after = phase(cluster, alive, survivors, options.after, f"after {len(rack)} deaths")
+            after = phase(clusters, alive, survivors, options.after, f"after {len(rack)} deaths")
             after = [count // len(survivors) for count in after]
             print(f"  survivors keep {mean(after) / mean(reads):.1%} of their reads", flush=True)
             reads += after
