@@ -19,7 +19,7 @@ constexpr double kHorizon = 0.25;
 /// What happened much longer ago than this is forgotten.
 constexpr double kRecall = 0.25;
 /// A class without evidence counts as having seen this many returns, at the rate that its name
-/// says. Its further ways start from the rate of its oldest pages.
+/// says. Its neighbours start from the rate of its oldest pages.
 constexpr double kPriorReturns = 0.5;
 /// Other things being equal, a newer page is likelier to be in use.
 constexpr double kNewestWeight = 0.5;
@@ -122,6 +122,13 @@ Duration PageClasses::time_for(double memories) const {
   return Duration(static_cast<int64_t>(std::min(seconds, 1e6) * 1e9));
 }
 
+// Lent pages get the benefit of the doubt, since no other source would show how they fare.
+double PageClasses::prior_of(size_t source) const {
+  if (source < kChosen) return 1U << source / 2;
+  if (source / kCount == neighbour) return records_[2 * (source % kCount)].rate;
+  return std::max(usual_rates_.back(), 1 / kLongestAbsence);
+}
+
 void PageClasses::review(Time now) {
   const double step = static_cast<double>(evictions_in_review_) / memory_;
   const double recalled = std::exp(-step / kRecall);
@@ -136,7 +143,7 @@ void PageClasses::review(Time now) {
     record.time_away = record.time_away * recalled + step * std::max(record.away, 0.0);
     record.returns *= recalled;
     record.away *= in_sight;
-    const double prior = i < kChosen ? 1U << i / 2 : records_[2 * (i % kCount)].rate;
+    const double prior = prior_of(i);
     record.rate = (record.returns + kPriorReturns) / (record.time_away + kPriorReturns / prior);
     returns += record.returns;
     time_away += record.time_away;

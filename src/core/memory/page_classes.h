@@ -71,6 +71,7 @@ class PageClasses {
     return way >= neighbour ? way * kCount + class_of(use) : 2 * class_of(use) + way;
   }
   size_t next_turn(const Each<size_t>& pages);
+  double prior_of(size_t source) const;
   void review(Time now);
 
   double memory_;

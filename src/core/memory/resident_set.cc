@@ -15,8 +15,8 @@ constexpr Duration kLongestBlock = 100ms;
 constexpr Duration kSettling = 1ms;
 /// Newcomers have this part of the resident pages, which is more than a stream reads ahead.
 constexpr size_t kNewcomersPart = 20;
-/// Lent pages go first while more than this share of other victims must be pushed.
-constexpr double kOftenPushed = 0.25;
+/// Lent pages go first while more than this share of other victims are clean and must be pushed.
+constexpr double kOftenPushed = 0.3;
 constexpr double kPushesRecalled = 32;
 /// This part of each batch is chosen as usual even then, or nothing would tell which is better.
 constexpr size_t kUsualPart = 16;
@@ -220,7 +220,10 @@ size_t ResidentSet::take_run(Entry victim, PageClasses::Way way, size_t most, Vi
   std::vector<uint64_t>& keys = victims[static_cast<ResidenceId>(victim.residence)];
   keys.push_back(uint64_t{victim.key});
   most = std::min(most, residence.longest_run());
-  if (way != PageClasses::lent) note_cost(residence.cost_of(victim.key));
+  if (way != PageClasses::lent) {
+    const bool pushed = residence.cost_of(victim.key) == Residence::Cost::push;
+    pushed_ += ((pushed ? 1 : 0) - pushed_) / kPushesRecalled;
+  }
   size_t taken = 1;
   for (const uint64_t step : {uint64_t{1}, ~uint64_t{0}}) {
     for (uint64_t key = victim.key + step; taken < most && take_as(way, residence, key);
@@ -229,11 +232,6 @@ size_t ResidentSet::take_run(Entry victim, PageClasses::Way way, size_t most, Vi
     }
   }
   return taken;
-}
-
-void ResidentSet::note_cost(Residence::Cost cost) {
-  if (cost == Residence::Cost::write) return;
-  pushed_ += ((cost == Residence::Cost::push ? 1 : 0) - pushed_) / kPushesRecalled;
 }
 
 // Lenders with no room for a copy of every resident page still have those that came last.

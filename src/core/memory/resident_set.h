@@ -95,7 +95,6 @@ class ResidentSet {
   size_t take_run(Entry victim, PageClasses::Way way, size_t most, Victims& victims);
   size_t take_lent(size_t most, Victims& victims);
   bool take_as(PageClasses::Way way, Residence& residence, uint64_t key);
-  void note_cost(Residence::Cost cost);
   bool may_look();
   size_t shortfall() const;
   bool pressed() const;
@@ -120,7 +119,7 @@ class ResidentSet {
   /// The entries that the search for victims has looked at, at that instant.
   Time looked_at_{};
   size_t looked_ = 0;
-  /// The share of the clean chosen victims that had to be pushed.
+  /// The share of the chosen victims that were clean and had to be pushed.
   double pushed_ = 0;
   size_t to_shed_ = 0;
   size_t leaving_ = 0;
