@@ -43,6 +43,7 @@ void Deputy::delegate(Task task) {
     Slot& slot = slots_.at(next_slot_++ % kSlots);
     slot.try_to_run();
     if (slot.state != Slot::State::free) continue;
+    all_finished_ = false;
     slot.task = std::move(task);
     slot.state = Slot::State::waiting;
     return;
@@ -59,14 +60,16 @@ void Deputy::delegate(Task task) {
 }
 
 bool Deputy::help() {
+  if (all_finished_) return false;
   size_t oldest = next_slot_;
   return run_next(oldest);
 }
 
 void Deputy::finish() {
+  if (std::exchange(all_finished_, true)) return;
   for (Slot& slot : slots_) {
     slot.try_to_run();
-    if (slot.state == Slot::State::free) slot.task = nullptr;
+    slot.state == Slot::State::free ? void(slot.task = nullptr) : void(all_finished_ = false);
   }
 }
 

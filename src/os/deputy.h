@@ -70,6 +70,8 @@ class Deputy {
   std::array<Slot, kSlots> slots_;
   alignas(64) std::atomic<Duty> duty_ = Duty::off;
   size_t next_slot_ = 0;
+  /// No slot holds a task.
+  bool all_finished_ = true;
   Workload alone_;
   std::jthread thread_;
 };

@@ -29,17 +29,16 @@ void EventLoop::turn() {
   if (deadline > now || !deputy_.on_duty()) deputy_.finish();
   const Duration wait = deadline - now;
   const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
-  std::array<epoll_event, 64> events;  // NOLINT(*-member-init): the kernel fills it.
-  const int count = epoll_pwait2(epoll_.get(), events.data(), events.size(),
+  const int count = epoll_pwait2(epoll_.get(), events_.data(), events_.size(),
                                  deadline == kNever ? nullptr : &timeout, nullptr);
   // A process that was stopped reads what arrived meanwhile before it lets any deadline pass.
   if (count < 0 && errno == EINTR) return;
   if (count == 0) deputy_.help();
-  for (const epoll_event& event :
-       std::span(events).first(static_cast<size_t>(must(count, "epoll_pwait2")))) {
-    const auto found = handlers_.find(uint64_t{event.data.u64});
-    if (found == handlers_.end()) continue;
-    const std::shared_ptr<Handler> handler = found->second;
+  ready_ = std::span(events_).first(static_cast<size_t>(must(count, "epoll_pwait2")));
+  for (; !ready_.empty(); ready_ = ready_.subspan(1)) {
+    const epoll_event event = ready_.front();
+    if (event.data.ptr == nullptr) continue;
+    const auto handler = static_cast<Watch*>(event.data.ptr)->handler_;
     refresh_time();
     (*handler)(event.events);
   }
@@ -65,20 +64,24 @@ void EventLoop::run_posted() {
 }
 
 Watch::Watch(EventLoop& loop, int fd, uint32_t events, std::function<void(uint32_t)> handler)
-    : loop_(loop), fd_(fd), id_(++loop.last_watch_), events_(events) {
-  epoll_event event{.events = events, .data = {.u64 = id_}};
+    : loop_(loop),
+      fd_(fd),
+      handler_(std::make_shared<Handler>(std::move(handler))),
+      events_(events) {
+  epoll_event event{.events = events, .data = {.ptr = this}};
   must(epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_ADD, fd, &event), "cannot watch a descriptor");
-  loop_.handlers_.emplace(id_, std::make_shared<EventLoop::Handler>(std::move(handler)));
 }
 
 Watch::~Watch() {
   epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_DEL, fd_, nullptr);
-  loop_.handlers_.erase(id_);
+  for (epoll_event& event : loop_.ready_) {
+    if (event.data.ptr == this) event.data.ptr = nullptr;
+  }
 }
 
 void Watch::set_events(uint32_t events) {
   if (std::exchange(events_, events) == events) return;
-  epoll_event event{.events = events, .data = {.u64 = id_}};
+  epoll_event event{.events = events, .data = {.ptr = this}};
   must(epoll_ctl(loop_.epoll_.get(), EPOLL_CTL_MOD, fd_, &event), "cannot watch a descriptor");
 }
 

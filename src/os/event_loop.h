@@ -5,7 +5,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <unordered_map>
+#include <span>
 #include <vector>
 
 #include "core/base/timers.h"
@@ -36,7 +36,6 @@ class EventLoop {
 
  private:
   friend class Watch;
-  using Handler = std::function<void(uint32_t events)>;
 
   void turn();
   void run_posted();
@@ -44,8 +43,9 @@ class EventLoop {
   Timers timers_;
   Fd epoll_;
   Fd wake_;
-  std::unordered_map<uint64_t, std::shared_ptr<Handler>> handlers_;
-  uint64_t last_watch_ = 0;
+  /// The events of this turn that are still to be handled. Each points to its watch, or is null.
+  std::array<epoll_event, 64> events_{};
+  std::span<epoll_event> ready_;
   Polling polling_;
   Deputy deputy_;
   bool stopped_ = false;
@@ -65,9 +65,12 @@ class Watch {
   void set_events(uint32_t events);
 
  private:
+  friend class EventLoop;
+  using Handler = std::function<void(uint32_t events)>;
+
   EventLoop& loop_;
   int fd_;
-  uint64_t id_;
+  std::shared_ptr<Handler> handler_;
   uint32_t events_;
 };
 

@@ -1,10 +1,12 @@
 #include "core/base/timers.h"
 
+#include <algorithm>
+
 namespace pagelend {
 
 void Timers::fire_due() {
   while (next_deadline() <= now_) {
-    Timer& timer = *queue_.begin()->second;
+    Timer& timer = *queue_.back().timer;
     timer.cancel();
     // The action may destroy its own timer.
     const auto action = timer.action_;
@@ -12,18 +14,28 @@ void Timers::fire_due() {
   }
 }
 
+// Most timers are due soon, so a search from the end is the shortest.
 void Timer::start_at(Time deadline) {
   cancel();
-  place_ = timers_.queue_.emplace(deadline, this);
+  auto& queue = timers_.queue_;
+  const auto later = std::find_if(queue.rbegin(), queue.rend(), [&](const Timers::Entry& entry) {
+    return entry.deadline > deadline;
+  });
+  queue.insert(later.base(), {deadline, this});
+  deadline_ = deadline;
   running_ = true;
 }
 
 void Timer::no_later_than(Time deadline) {
-  if (!running_ || deadline < place_->first) start_at(deadline);
+  if (!running_ || deadline < deadline_) start_at(deadline);
 }
 
 void Timer::cancel() {
-  if (running_) timers_.queue_.erase(place_);
+  if (!running_) return;
+  auto& queue = timers_.queue_;
+  const auto own = std::find_if(queue.rbegin(), queue.rend(),
+                                [this](const Timers::Entry& entry) { return entry.timer == this; });
+  queue.erase(std::next(own).base());
   running_ = false;
 }
 

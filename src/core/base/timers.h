@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <vector>
 
 #include "core/base/types.h"
 
@@ -18,7 +19,7 @@ class Timers {
   Timers& operator=(const Timers&) = delete;
 
   Time now() const { return now_; }
-  Time next_deadline() const { return queue_.empty() ? kNever : queue_.begin()->first; }
+  Time next_deadline() const { return queue_.empty() ? kNever : queue_.back().deadline; }
 
   /// Moves the clock forward and fires nothing. Call it before handing in events.
   void set_time(Time now) { now_ = std::max(now_, now); }
@@ -29,10 +30,14 @@ class Timers {
 
  private:
   friend class Timer;
-  using Queue = std::multimap<Time, Timer*>;
+  struct Entry {
+    Time deadline;
+    Timer* timer;
+  };
 
   Time now_{};
-  Queue queue_;
+  /// The next to fire is the last.
+  std::vector<Entry> queue_;
 };
 
 /// One deadline with its action. Destroying the timer cancels it.
@@ -62,7 +67,7 @@ class Timer {
 
   Timers& timers_;
   std::function<void()> action_;
-  Timers::Queue::iterator place_;
+  Time deadline_;
   bool running_ = false;
 };
 

@@ -20,7 +20,7 @@ Leases::Leases(Context& context, HostedPages& pages, Duration epoch)
 }
 
 bool Leases::extend(const SetId& set, const Peer& owner) {
-  Lease& lease = leases_.try_emplace(set, Lease{.owner = owner}).first->second;
+  Lease& lease = leases_.try_emplace(set, Lease{.owner = owner}).first.value();
   if (lease.owner != owner) return false;
   lease.end = context_.now() + term_;
   expire_.no_later_than(lease.end);
@@ -37,7 +37,7 @@ void Leases::renew(const Peer& owner, const RenewLease& renewal) {
   const bool known = found != leases_.end() && found->second.owner == owner;
   if (renewal.pages == 0) {
     if (!known) return;
-    found->second.end = kGivenUp;
+    found.value().end = kGivenUp;
     expire_.soon();
     return;
   }
@@ -47,7 +47,7 @@ void Leases::renew(const Peer& owner, const RenewLease& renewal) {
     reply.pages = static_cast<uint32_t>(pages_.size(renewal.set));
     if (reply.pages > renewal.pages) {
       reply.inventory = pages_.runs(renewal.set, LeaseRenewed::kMaxRuns, found->second.runs_listed);
-      found->second.runs_listed += reply.inventory.size();
+      found.value().runs_listed += reply.inventory.size();
     }
   }
   context_.router.send(owner, reply);

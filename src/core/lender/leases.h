@@ -31,7 +31,7 @@ class Leases {
   Context& context_;
   HostedPages& pages_;
   Duration term_;
-  std::unordered_map<SetId, Lease, Hash> leases_;
+  tsl::robin_map<SetId, Lease, Hash> leases_;
   uint64_t abandoned_ = 0;
   Timer expire_;
 };
