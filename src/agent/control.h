@@ -111,6 +111,8 @@ struct Order {
   std::array<std::atomic<uint8_t>, 2> own_drops;
   /// Set if one of the agent's hooks changes the mappings here, which it does only between batches.
   std::atomic<uint8_t> changed_safely;
+  /// Set by the node if the program discards some of it, after which it may write there anew.
+  std::atomic<uint8_t> discarded;
   /// Written last.
   std::atomic<State> state;
 };
@@ -133,6 +135,10 @@ struct Control {
   std::atomic<uint8_t> can_move;
   /// Set by the agent: its first eviction will leave the process unable to gain privileges.
   std::atomic<uint8_t> needs_filter;
+  /// Set by the agent: it has used MADV_FREE, which a fork in the middle passes on to the child.
+  std::atomic<uint8_t> frees_lazily;
+  /// The agent's thread, while it takes hold of a half that only a discard can have taken away.
+  std::atomic<int32_t> holder;
   /// Set by the node: it can find every process that has an overlay's file mapped for writing.
   std::atomic<uint8_t> sees_every_process;
   Call call;

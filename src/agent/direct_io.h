@@ -1,8 +1,9 @@
 #pragma once
 
 // A device that reads into a page bypasses its write protection. Where the kernel cannot move
-// pages, eviction cannot tell that one is doing so. There the program's files lose O_DIRECT, which
-// changes no byte that it reads or writes.
+// pages, eviction misses a read that ends at the last moment, unless the file system then marks the
+// page as written, and not all do. There the program's files lose O_DIRECT, which changes no byte
+// that it reads or writes.
 
 namespace pagelend::agent {
 

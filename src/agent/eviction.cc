@@ -41,9 +41,9 @@ bool wait_for_node(Condition is_over) {
 // The kernel reports it to the node, and waits until the node has read that. A longer range would
 // be reported twice in part if mprotect split it meanwhile, and the second event taken for a
 // discard.
-bool drop_half(Order* order, uintptr_t half) {
+bool drop_half(Order* order, uintptr_t half, int advice = MADV_DONTNEED) {
   ++order->own_drops_at(half);
-  if (!failed(advise(pages_at(half, kHalfBytes), MADV_DONTNEED))) return true;
+  if (!failed(advise(pages_at(half, kHalfBytes), advice))) return true;
   order->own_drops_at(half) = 0;
   return false;
 }
@@ -58,6 +58,10 @@ bool drop_any_half(Order* order) {
 
 void drop_run(std::span<Order*> run) {
   for (Order* order : run) order->state = drop_any_half(order) ? State::evicted : State::kept;
+}
+
+size_t offset_of(const Order& order, Range half) {
+  return order.offset + (half.start - order.range.start);
 }
 
 // Memory that is registered with io_uring or an RDMA device.
@@ -79,16 +83,17 @@ bool follows(const Order& earlier, const Order& later) {
 
 Eviction::Eviction(int userfaultfd)
     : userfaultfd_(userfaultfd),
-      memory_(sys(SYS_open, "/proc/thread-self/mem", O_RDONLY | O_CLOEXEC)) {}
+      memory_(sys(SYS_open, "/proc/thread-self/mem", O_RDONLY | O_CLOEXEC)) {
+  allow_every_key();
+}
 
 void Eviction::carry_out(std::span<Order> orders) {
   Order* claimed[Control::kMaxOrders];
   size_t count = 0;
-  const auto is_dirty = [](const Order& order) { return order.task == Task::take_dirty; };
-  const bool keep_dirty =
-      !can_move_pages && std::ranges::any_of(orders, is_dirty) && has_lasting_pins();
+  has_lasting_pins_.reset();
+  queues_emptied_ = false;
   for (Order& order : orders) {
-    if (keep_dirty && is_dirty(order)) order.leave_posted(State::kept);
+    if (order.discarded != 0) order.leave_posted(State::cancelled);
     if (order.leave_posted(State::claimed)) claimed[count++] = &order;
   }
 
@@ -96,12 +101,11 @@ void Eviction::carry_out(std::span<Order> orders) {
     for (end = first + 1; end < count && follows(*claimed[end - 1], *claimed[end]);) ++end;
     const Order& head = *claimed[first];
     const Range run{head.range.start, claimed[end - 1]->range.end};
-    const bool moves = is_moved(head);
     const bool whole = is_paged(run);
-    const long moved = whole && moves ? move(run, head.task, head.offset) : 0;
-    if (whole && !moves &&
+    const long moved = whole && moves_only_ ? move(run, head.task, head.offset) : 0;
+    if (whole && !moves_only_ &&
         (head.task == Task::drop ||
-         ((head.task == Task::copy_and_drop || protect(run)) && copy_out(run, head.offset)))) {
+         (head.task == Task::copy_and_drop && copy_out(run, head.offset)))) {
       drop_run({claimed + first, end - first});
       continue;
     }
@@ -114,9 +118,6 @@ void Eviction::carry_out(std::span<Order> orders) {
       }
     }
   }
-  if (moves_only_) process->control->turn = Control::Turn::nobody;
-  // Whoever reads the staging area as it is emptied leaves a page there, which refuses every move.
-  if (std::exchange(staged_bytes_, 0) > 0 || moves_only_) empty_staging();
 }
 
 void Eviction::move_out(std::span<Order> orders) {
@@ -127,10 +128,11 @@ void Eviction::move_out(std::span<Order> orders) {
   moves_only_ = true;
   carry_out(orders);
   moves_only_ = false;
-}
-
-bool Eviction::is_moved(const Order& order) const {
-  return moves_only_ || (order.task == Task::take_dirty && can_move_pages);
+  process->control->turn = Control::Turn::nobody;
+  // Even after no move: whoever reads it as it is emptied leaves a page there, which refuses them
+  // all.
+  empty_staging();
+  staged_bytes_ = 0;
 }
 
 // Memory that is not registered causes no event.
@@ -151,14 +153,15 @@ void Eviction::take_by_halves(Order& order, bool first_is_gone) {
   for (size_t done = first_is_gone ? kHalfBytes : 0; done < order.range.bytes();
        done += kHalfBytes) {
     const Range half = pages_at(order.range.start + done, kHalfBytes);
-    const Half outcome = is_paged(half) ? take_half(order, half) : Half::was_missing;
+    // In case it stays, or is missing.
+    if (order.task == Task::take_dirty) std::memset(buffer_at(order.offset + done), 0, kHalfBytes);
+    const Half outcome = take_half(order, half);
     any_left |= outcome == Half::gone || outcome == Half::was_missing;
     if (outcome == Half::busy) otherwise = State::cancelled;
     if (outcome == Half::unmovable) otherwise = State::unmovable;
     all_copied &= outcome == Half::gone;
-    if (outcome != Half::gone && order.task == Task::take_dirty) {
-      std::memset(buffer_at(order.offset + done), 0, kHalfBytes);
-    }
+    // A half that stays behind is no longer counted.
+    if (!any_left && order.task == Task::take_dirty) break;
   }
   if (!any_left) {
     order.state = otherwise;
@@ -169,25 +172,77 @@ void Eviction::take_by_halves(Order& order, bool first_is_gone) {
 }
 
 Eviction::Half Eviction::take_half(Order& order, Range half) {
-  const size_t offset = order.offset + (half.start - order.range.start);
-  const Task task = order.task;
-  if (is_moved(order)) {
-    long moved = move(half, task, offset);
-    // It is pinned, or it has been shared by fork. A write of its own ends only the latter.
-    if (moved == -EBUSY) {
-      if (task != Task::take_dirty) return Half::unmovable;
-      const long made = make_exclusive(half);
-      if (failed(made)) return made == -EAGAIN ? Half::busy : Half::stays;
-      moved = move(half, task, offset);
-    }
-    if (moved > 0) return Half::gone;
-    if (moved == -EAGAIN) return Half::busy;
-    if (moved == -ENOENT) return Half::was_missing;
-    if (moved != -EINVAL) return Half::stays;
-    if (moves_only_) return Half::unmovable;
+  if (!is_paged(half)) return Half::was_missing;
+  if (moves_only_) return move_half(order, half);
+  return order.task == Task::take_dirty ? take_unmovable(order, half) : drop(order, half);
+}
+
+Eviction::Half Eviction::move_half(Order& order, Range half) {
+  long moved = move(half, order.task, offset_of(order, half));
+  // It is pinned, or it has been shared by fork. A write of its own ends only the latter.
+  if (moved == -EBUSY) {
+    if (order.task != Task::take_dirty) return Half::unmovable;
+    const long made = make_exclusive(half);
+    if (failed(made)) return made == -EAGAIN ? Half::busy : Half::stays;
+    moved = move(half, order.task, offset_of(order, half));
   }
-  if (task == Task::take_dirty && !protect(half)) return Half::stays;
-  if (task != Task::drop && !copy_out(half, offset)) {
+  if (moved > 0) return Half::gone;
+  if (moved == -EAGAIN) return Half::busy;
+  if (moved == -ENOENT) return Half::was_missing;
+  return moved == -EINVAL ? Half::unmovable : Half::stays;
+}
+
+// io_uring unpins its buffers without marking them as written, so reclaiming would not be enough.
+Eviction::Half Eviction::take_unmovable(Order& order, Range half) {
+  if (!has_lasting_pins_) has_lasting_pins_ = has_lasting_pins();
+  if (*has_lasting_pins_) return Half::stays;
+  bool writable = touch(half);
+  if (!writable) {
+    if (protect(half, false) == -EAGAIN) return Half::busy;
+    writable = touch(half);
+  }
+  const long result = protect(half, true);
+  if (failed(result)) return result == -EAGAIN ? Half::busy : Half::stays;
+  const bool held = writable && holder_.hold(half);
+  // The kernel protects nothing while an event is unread, so the node has heard of every discard
+  // that came before a write.
+  if (!wait_for_node([](Control& control) { return control.turn != Control::Turn::reading; }) ||
+      order.discarded != 0) {
+    if (held) holder_.release(buffer_at(offset_of(order, half)));
+    return Half::busy;
+  }
+  const Half outcome = writable ? reclaim(order, half, held) : drop(order, half);
+  if (outcome != Half::stays || !writable || std::exchange(queues_emptied_, true)) return outcome;
+  empty_page_queues();
+  return take_unmovable(order, half);
+}
+
+// MADV_FREE marks the half as clean, and the kernel reclaims it only if it still is and has no pin.
+// Whoever writes through a pin marks it before unpinning, so the copy must come after MADV_FREE.
+Eviction::Half Eviction::reclaim(Order& order, Range half, bool held) {
+  const size_t offset = offset_of(order, half);
+  if (!held && !copy_out(half, offset)) return is_present(half) ? Half::stays : Half::was_missing;
+  process->control->frees_lazily = 1;
+  freed_half = half.start;
+  const bool freed = drop_half(&order, half.start, MADV_FREE);
+  held ? holder_.release(buffer_at(offset)) : void(copy_out(half, offset));
+  if (freed) advise(half, MADV_PAGEOUT);
+  const Half outcome = is_present(half) ? keep_freed(order, half) : Half::gone;
+  freed_half = 0;
+  return outcome;
+}
+
+// Unless it is written, the kernel may take it at any later time.
+Eviction::Half Eviction::keep_freed(Order& order, Range half) {
+  while (protect(half, false) == -EAGAIN) continue;
+  if (touch(half)) return Half::stays;
+  // The kernel has just done so, or the program has made it read-only.
+  while (protect(half, true) == -EAGAIN) continue;
+  return drop(order, half) == Half::stays ? Half::stays : Half::gone;
+}
+
+Eviction::Half Eviction::drop(Order& order, Range half) {
+  if (order.task != Task::drop && !copy_out(half, offset_of(order, half))) {
     return is_present(half) ? Half::stays : Half::was_missing;
   }
   return drop_half(&order, half.start) ? Half::gone : Half::stays;
@@ -216,16 +271,21 @@ long Eviction::move(Range range, Task task, size_t offset) {
 }
 
 long Eviction::make_exclusive(Range half) const {
-  uffdio_writeprotect writable{.range = {half.start, half.bytes()},
-                               .mode = UFFDIO_WRITEPROTECT_MODE_DONTWAKE};
-  const long result = sys(SYS_ioctl, userfaultfd_, UFFDIO_WRITEPROTECT, &writable);
+  const long result = protect(half, false);
   return failed(result) ? result : advise(half, MADV_POPULATE_WRITE);
 }
 
-bool Eviction::protect(Range range) const {
-  uffdio_writeprotect request{.range = {range.start, range.bytes()},
-                              .mode = UFFDIO_WRITEPROTECT_MODE_WP};
-  return !failed(sys(SYS_ioctl, userfaultfd_, UFFDIO_WRITEPROTECT, &request));
+// EAGAIN means an unread event, which the node soon reads unless pages are being moved.
+long Eviction::protect(Range range, bool wanted) const {
+  uffdio_writeprotect request{
+      .range = {range.start, range.bytes()},
+      .mode = wanted ? UFFDIO_WRITEPROTECT_MODE_WP : UFFDIO_WRITEPROTECT_MODE_DONTWAKE};
+  long result = 0;
+  wait_for_node([&](Control& /*control*/) {
+    result = sys(SYS_ioctl, userfaultfd_, UFFDIO_WRITEPROTECT, &request);
+    return result != -EAGAIN || moves_only_;
+  });
+  return result;
 }
 
 // /proc reads pages without access, and fails on missing ones. A process that has changed its user

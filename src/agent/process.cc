@@ -8,6 +8,7 @@
 #include "agent/libc.h"
 #include "agent/protocol.h"
 #include "agent/raw_calls.h"
+#include "agent/reclaim.h"
 #include "agent/ring_sites.h"
 #include "agent/rings.h"
 #include "agent/thread.h"
@@ -71,6 +72,7 @@ Session::Session() : lock_(process->calls) {
   if (process->control != nullptr) return;
   process->number = process->doorbell[0];
   if (process->number == 0) give_up("its node's daemon has died");
+  keep_inherited_half();
   start_thread();
 }
 

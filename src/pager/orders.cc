@@ -43,7 +43,7 @@ void Orders::post(job::Kind kind, std::vector<Order> orders, Settle settle, int 
     shared.range = orders_[i].range;
     shared.offset = orders_[i].offset;
     shared.task = orders_[i].task;
-    shared.changed_safely = 0;
+    shared.changed_safely = shared.discarded = 0;
     for (auto& drops : shared.own_drops) drops = 0;
     shared.state.store(State::posted, std::memory_order_release);
   }
@@ -97,7 +97,10 @@ std::vector<Range> Orders::without_own_drops(Range range) {
     const Range both = orders_[i].range.within(range);
     for (uintptr_t half = both.start; half < both.end; half += kHalfBytes) {
       auto& drops = shared.own_drops_at(half);
-      if (drops == 0) continue;
+      if (drops == 0) {
+        shared.discarded = 1;
+        continue;
+      }
       --drops;
       if (range.start < half) parts.push_back({range.start, half});
       range.start = half + kHalfBytes;

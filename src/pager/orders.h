@@ -33,6 +33,8 @@ class Orders {
 
   bool can_move() const { return control_->can_move != 0; }
   bool needs_filter() const { return control_->needs_filter != 0; }
+  bool frees_lazily() const { return control_->frees_lazily != 0; }
+  bool is_holder(pid_t thread) const { return control_->holder == thread; }
   bool busy() const { return busy_; }
   /// The userfaultfd is read only between these two. False if the agent is moving pages, so that
   /// events should stay unread until it has finished.
@@ -43,7 +45,8 @@ class Orders {
   bool keep_off(Range range);
   /// Once the agent is done: it has mapped a file where the kernel reported no paged memory.
   bool gave_back_other_memory() const;
-  /// While reading: those parts of a discarded range that the agent did not drop itself.
+  /// While reading: those parts of a discarded range that the agent did not drop itself. Tells
+  /// the agent of them.
   std::vector<Range> without_own_drops(Range range);
   /// At most Control::kMaxOrders, and only when not busy. They are sorted by address. `file` goes
   /// with Kind::give_back.

@@ -36,7 +36,10 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                .stalled =
                    [this](pid_t thread, const ahead::Stall& stall) {
                      if (run_ahead_) run_ahead_->stalled(thread, stall);
-                   }}),
+                   },
+               .is_holder =
+                   [this](pid_t thread) { return agent_ && agent_->orders().is_holder(thread); },
+               .may_lack_pages = [this] { return may_lack_pages_; }}),
       calls_(job, space_, userfault_, loader_, evictor_),
       fork_room_(job, space_.residency()),
       changes_(job, space_, loader_,
@@ -77,6 +80,7 @@ std::optional<Changes::Child> Process::make_child(Fd userfault) {
 }
 
 void Process::inherit(Process& parent) {
+  may_lack_pages_ = parent.agent_ ? parent.agent_->orders().frees_lazily() : parent.may_lack_pages_;
   start();
   if (parent.fork_room_.use()) space_.residency().charge_forgiven();
   if (!parent.fork_gate_) return follow_fork({});
@@ -114,6 +118,7 @@ void Process::open_fork_gate(Fd userfault, uintptr_t page) try {
 
 void Process::attach(std::unique_ptr<Channel> channel) {
   calls_.pid = channel->peer().pid;
+  may_lack_pages_ = false;
   agent_.emplace(job_, space_, evictor_, std::move(channel), number_,
                  AgentLink::Hooks{.progressed = [this] { changes_.apply(); },
                                   .ended = [this](bool whole) { on_agent_gone(whole, {}); },

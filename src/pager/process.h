@@ -98,6 +98,8 @@ class Process {
   std::optional<ahead::RunAhead> run_ahead_;
   Changes changes_;
   uint32_t last_call_ = 0;
+  /// Faults::Hooks::may_lack_pages, until it attaches.
+  bool may_lack_pages_ = false;
   /// It has ended, and its children are still to be copied from it.
   bool ending_ = false;
   Timer hear_call_;

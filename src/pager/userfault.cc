@@ -100,9 +100,9 @@ Userfault::Filled Userfault::fill(Range range, const std::byte* bytes, bool writ
   return filled;
 }
 
-Userfault::Filled Userfault::fill_with_zeros(Range range) {
+Userfault::Filled Userfault::fill_with_zeros(Range range, bool wakes) {
   alignas(kHalfBytes) static std::byte zeros[kMaxZeroBytes];
-  return fill(range, zeros, true);
+  return fill(range, zeros, true, wakes);
 }
 
 Status Userfault::make_writable(Range range) {

@@ -56,7 +56,7 @@ class Userfault {
   /// Without `wakes`, that is left to the caller.
   Filled fill(Range range, const std::byte* bytes, bool writable, bool wakes = true);
   /// At most kMaxZeroBytes, writable.
-  Filled fill_with_zeros(Range range);
+  Filled fill_with_zeros(Range range, bool wakes = true);
   Status make_writable(Range range);
   void wake(Range range);
   void wake_all();

@@ -109,6 +109,11 @@ inline void in_child(const std::function<void()>& body) {
   EXPECT(status_of(start_child(body)) == 0);
 }
 
+inline bool is_present(char* half) {
+  unsigned char present = 0;
+  return mincore(half, kHalf, &present) == 0 && present != 0;
+}
+
 inline size_t resident_bytes() {
   char text[128] = {};
   const int file = open("/proc/self/statm", O_RDONLY);

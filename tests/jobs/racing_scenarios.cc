@@ -21,10 +21,6 @@ SCENARIO(library_discards_slowly) {
   EXPECT(sched_setaffinity(0, sizeof one_core, &one_core) == 0);
   char* memory = map(kBytes);
   char* last = memory + kBytes - kHalf;
-  const auto is_present = [](char* half) {
-    unsigned char present = 0;
-    return mincore(half, kHalf, &present) == 0 && present != 0;
-  };
   for (int round = 0; round < 30; ++round) {
     fill(memory, kBytes - kHalf, 1);
     fill(last, kHalf, 2);

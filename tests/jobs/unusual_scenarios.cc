@@ -134,8 +134,10 @@ SCENARIO(ring_discards) {
   EXPECT(holds(memory, kMiB, refused ? 1 : 0));
 }
 
+namespace {
+
 // Without moves such a process evicts no dirty page, so a clean file pushes the buffer out.
-SCENARIO(ring_reads_into_a_fixed_buffer) {
+void read_into_a_fixed_buffer(int protection) {
   constexpr size_t kBytes = 8 * kHalf;
   const int file = make_file("index", kOverflow, 4);
   const iovec buffer{evicted(kBytes, 1), kBytes};
@@ -150,11 +152,18 @@ SCENARIO(ring_reads_into_a_fixed_buffer) {
     fill(buffer.iov_base, kBytes, 1);
     EXPECT(pin());
   }
+  EXPECT(mprotect(buffer.iov_base, kBytes, protection) == 0);
+  madvise(buffer.iov_base, kBytes, MADV_PAGEOUT);
   EXPECT(holds(map(kOverflow, PROT_READ, MAP_SHARED, file), kOverflow, 4));
   io_uring_sqe request{.opcode = IORING_OP_READ_FIXED, .fd = file, .len = kBytes};
   request.addr = reinterpret_cast<uintptr_t>(buffer.iov_base);
   EXPECT(ring.run(request) == kBytes && holds(buffer.iov_base, kBytes, 4));
 }
+
+}  // namespace
+
+SCENARIO(ring_reads_into_a_fixed_buffer) { read_into_a_fixed_buffer(kReadWrite); }
+SCENARIO(ring_reads_into_a_read_only_buffer) { read_into_a_fixed_buffer(PROT_READ); }
 
 // Paged memory has a userfaultfd already, so the kernel refuses a second.
 SCENARIO(own_userfaultfd) {

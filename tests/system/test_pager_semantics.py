@@ -42,6 +42,10 @@ def test_scenario(cluster, built_program, work, ordinary_user, kernel, program_n
         assert (done.returncode, done.stdout) == (0, plain.stdout), done.stderr
         assert "outside the node's memory limit" in done.stderr and "6.8" in report["notes"][0]
         return
+    if name == "kernel_reclaims_from_a_raw_child" and done.returncode:
+        assert (done.returncode, done.stdout) == (125, "") and "forked during" in report["error"]
+        assert "does not hold" not in done.stderr
+        return
     may_be_ended = name in MAY_BE_ENDED or (name in NEED_MOVES and (kernel or not CAN_MOVE))
     if may_be_ended and done.returncode:
         assert (done.returncode, done.stdout) == (125, "") and "raw system call" in report["error"]

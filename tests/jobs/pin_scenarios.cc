@@ -1,0 +1,189 @@
+// The kernel writes to a page through a pin, which ignores write protection, or reclaims memory
+// itself, while pages are being evicted.
+
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <atomic>
+#include <thread>
+
+#include "ring.h"
+
+using namespace kit;  // NOLINT(google-build-using-namespace)
+
+namespace {
+
+constexpr size_t kBytes = 2 * kMiB;
+
+std::jthread keep_evicting(char* memory, size_t bytes) {
+  return std::jthread([=](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); usleep(3000)) madvise(memory, bytes, MADV_PAGEOUT);
+  });
+}
+
+/// What the kernel does when the machine is short of memory.
+void reclaim(SystemCall call, char* memory, size_t bytes) {
+  EXPECT(call(SYS_madvise, memory, bytes, MADV_PAGEOUT, 0, 0) == 0);
+}
+
+// The call pins all its pages before it writes the first, and so holds some while it waits for
+// others.
+void write_through_pins(char* memory) {
+  char* sources[] = {filled(kBytes, 1), filled(kBytes, 2)};
+  const std::jthread evictor = keep_evicting(memory, kBytes);
+  for (size_t i = 0; i < 100; ++i) {
+    const iovec from{sources[i % 2], kBytes};
+    const iovec to{memory, kBytes};
+    madvise(memory, kBytes, MADV_PAGEOUT);
+    // Every other write begins in the middle of an eviction.
+    while (is_job() && i % 2 == 1 && is_present(memory)) sched_yield();
+    EXPECT(process_vm_writev(getpid(), &from, 1, &to, 1, 0) == kBytes);
+    EXPECT(holds(memory, kBytes, 1 + i % 2));
+  }
+}
+
+/// From now on, any thread that has the kernel reclaim this half is first held up for a while.
+/// Gives a count of those times.
+std::atomic<int>& delay_reclaiming(const char* half) {
+  const auto address = static_cast<uint32_t>(reinterpret_cast<uintptr_t>(half));
+  sock_filter filter[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_madvise, 0, 5),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[0])),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, address, 0, 3),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[2])),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, MADV_PAGEOUT, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  };
+  const sock_fprog program{std::size(filter), filter};
+  constexpr long kFlags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_TSYNC |
+                          SECCOMP_FILTER_FLAG_TSYNC_ESRCH;
+  EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  const auto calls =
+      static_cast<int>(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, kFlags, &program));
+  EXPECT(calls >= 0);
+  static std::atomic<int> count;
+  std::thread([calls] {
+    for (seccomp_notif call{}; ioctl(calls, SECCOMP_IOCTL_NOTIF_RECV, &call) == 0; call = {}) {
+      ++count;
+      usleep(100'000);
+      seccomp_notif_resp answer{.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+      ioctl(calls, SECCOMP_IOCTL_NOTIF_SEND, &answer);
+    }
+  }).detach();
+  return count;
+}
+
+// The child gets a half that the agent has given to the kernel with MADV_FREE.
+void fork_during_eviction(const std::function<long()>& start) {
+  const SystemCall call = from_library();
+  constexpr size_t kSize = 2 * kHalf;
+  char* memory = map(2 * kSize, kReadWrite | PROT_EXEC);
+  memory += reinterpret_cast<uintptr_t>(memory) % kSize;
+  fill(memory, kSize, 2);
+  const std::atomic<int>& delays = delay_reclaiming(memory + kHalf);
+  madvise(memory, kSize, MADV_PAGEOUT);
+  while (is_job() && delays == 0) usleep(1000);
+  const long child = start();
+  if (child == 0) {
+    // The kernel leaves a page alone while the parent has it too.
+    usleep(500'000);
+    // The first half has left, and fetching it makes the page count as resident.
+    EXPECT(holds(memory, kHalf, 2));
+    reclaim(call, memory, kSize);
+    EXPECT(holds(memory, kSize, 2));
+    _exit(0);
+  }
+  EXPECT(status_of(static_cast<pid_t>(child)) == 0 && holds(memory, kSize, 2));
+}
+
+}  // namespace
+
+SCENARIO(pinned_writes) { write_through_pins(map(kBytes)); }
+
+// No kernel moves such memory.
+SCENARIO(pinned_writes_to_code) { write_through_pins(map(kBytes, kReadWrite | PROT_EXEC)); }
+
+SCENARIO(pinned_writes_under_a_key) {
+  char* memory = map(kBytes);
+  // A processor without keys gives -1, which is the default.
+  EXPECT(pkey_mprotect(memory, kBytes, kReadWrite, pkey_alloc(0, 0)) == 0);
+  write_through_pins(memory);
+}
+
+SCENARIO(pinned_writes_while_the_kernel_reclaims) {
+  const SystemCall call = from_library();
+  char* memory = map(kBytes, kReadWrite | PROT_EXEC);
+  const std::jthread kernel([=](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); usleep(20)) reclaim(call, memory, kBytes);
+  });
+  write_through_pins(memory);
+}
+
+SCENARIO(library_opens_for_direct_io) {
+  const SystemCall call = from_library();
+  const auto open_direct = [&](std::string name, uint64_t tag) {
+    close(make_file(name, kBytes, tag));
+    return static_cast<int>(call(SYS_open, name.data(), O_RDONLY | O_DIRECT, 0, 0, 0));
+  };
+  const int files[] = {open_direct("first", 1), open_direct("second", 2)};
+  char* buffer = map(kBytes);
+  const std::jthread evictor = keep_evicting(buffer, kBytes);
+  for (size_t i = 0; i < 100; ++i) {
+    EXPECT(pread(files[i % 2], buffer, kBytes, 0) == kBytes && holds(buffer, kBytes, 1 + i % 2));
+  }
+}
+
+// The kernel reads the list through a pin that VmPin leaves out.
+SCENARIO(ring_takes_a_provided_buffer) {
+  auto* list = reinterpret_cast<io_uring_buf*>(filled(kHalf, 0));
+  Ring ring;
+  const io_uring_buf_reg provided{.ring_addr = reinterpret_cast<uintptr_t>(list),
+                                  .ring_entries = 1};
+  EXPECT(!ring.exists() ||
+         syscall(SYS_io_uring_register, ring.fd(), IORING_REGISTER_PBUF_RING, &provided, 1) == 0);
+  const int file = make_file("index", kHalf, 4);
+  madvise(list, kHalf, MADV_PAGEOUT);
+  churn();
+  if (!ring.exists()) return;
+  char* buffer = map(kHalf);
+  // The first entry's spare field is the list's length.
+  *list = {.addr = reinterpret_cast<uintptr_t>(buffer), .len = kHalf, .resv = 1};
+  const io_uring_sqe request{
+      .opcode = IORING_OP_READ, .flags = IOSQE_BUFFER_SELECT, .fd = file, .len = kHalf};
+  EXPECT(ring.run(request) == kHalf && holds(buffer, kHalf, 4));
+}
+
+SCENARIO(kernel_reclaims_from_a_child) { fork_during_eviction(fork); }
+
+// This may end the job, as test_pager_semantics.py allows.
+SCENARIO(kernel_reclaims_from_a_raw_child) {
+  const SystemCall call = from_library();
+  fork_during_eviction([=] { return call(SYS_fork, nullptr, 0, 0, 0, 0); });
+}
+
+SCENARIO(library_frees_during_eviction) {
+  const SystemCall call = from_library();
+  replace_during_eviction([=](char* memory, size_t bytes) {
+    EXPECT(call(SYS_madvise, memory, bytes, MADV_FREE, 0, 0) == 0);
+  });
+}
+
+// The kernel empties the range well after it has reported the discard.
+SCENARIO(library_discards_late_in_an_eviction) {
+  const SystemCall call = from_library();
+  char* memory = map(kBytes);
+  for (uint64_t round = 1; round <= 1000; ++round) {
+    fill(memory, kBytes, round);
+    madvise(memory + kBytes - 64 * kHalf, 64 * kHalf, MADV_PAGEOUT);
+    usleep(round % 200);
+    EXPECT(call(SYS_madvise, memory, kBytes, MADV_DONTNEED, 0, 0) == 0);
+    EXPECT(holds(memory, kBytes, 0));
+  }
+}
