@@ -92,7 +92,7 @@ bool Orders::gave_back_other_memory() const {
 // If the program discards a half that the agent is dropping, either event stands for the discard.
 std::vector<Range> Orders::without_own_drops(Range range) {
   std::vector<Range> parts;
-  for (size_t i = 0; i < orders_.size() && kind_ == job::Kind::evict; ++i) {
+  for (size_t i = 0; i < orders_.size() && kind_ != job::Kind::give_back; ++i) {
     job::Order& shared = control_->orders[i];
     const Range both = orders_[i].range.within(range);
     for (uintptr_t half = both.start; half < both.end; half += kHalfBytes) {

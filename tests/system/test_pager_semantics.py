@@ -55,6 +55,23 @@ def test_scenario(cluster, built_program, work, ordinary_user, kernel, program_n
     assert name in NOT_OVERFLOWING or sum(report["evictions"].values()) > 0
 
 
+@pytest.fixture
+def two_cores():
+    """Whatever starts meanwhile has only those."""
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, random.sample(sorted(cores), min(len(cores), 2)))
+    yield
+    os.sched_setaffinity(0, cores)
+
+
+def test_a_write_after_a_raw_free_survives(two_cores, cluster, built_program, scenarios, work):
+    """There the node often loses its core between reading the discard and acting on it."""
+    copy_job_program(built_program, work, "raw_library")
+    for _ in range(10):
+        done, _report = run_job(cluster, work, [scenarios, "library_frees_during_eviction"])
+        assert (done.returncode, done.stderr) == (0, "")
+
+
 @pytest.mark.parametrize("seed", range(int(os.environ.get("PAGER_SEEDS", "3"))))
 def test_random_memory_calls(cluster, built_program, work, ordinary_user, kernel, seed):
     threads = [1, 2, 4][seed % 3]
