@@ -26,6 +26,12 @@ std::jthread keep_evicting(char* memory, size_t bytes) {
   });
 }
 
+/// The first whole one of the pager's. A second half that is pinned stays behind when its page
+/// leaves.
+char* first_page(char* memory) {
+  return memory + reinterpret_cast<uintptr_t>(memory) % (2 * kHalf);
+}
+
 /// What the kernel does when the machine is short of memory.
 void reclaim(SystemCall call, char* memory, size_t bytes) {
   EXPECT(call(SYS_madvise, memory, bytes, MADV_PAGEOUT, 0, 0) == 0);
@@ -41,7 +47,7 @@ void write_through_pins(char* memory) {
     const iovec to{memory, kBytes};
     madvise(memory, kBytes, MADV_PAGEOUT);
     // Every other write begins in the middle of an eviction.
-    while (is_job() && i % 2 == 1 && is_present(memory)) sched_yield();
+    while (is_job() && i % 2 == 1 && is_present(first_page(memory))) sched_yield();
     EXPECT(process_vm_writev(getpid(), &from, 1, &to, 1, 0) == kBytes);
     EXPECT(holds(memory, kBytes, 1 + i % 2));
   }
@@ -84,8 +90,7 @@ std::atomic<int>& delay_reclaiming(const char* half) {
 void fork_during_eviction(const std::function<long()>& start) {
   const SystemCall call = from_library();
   constexpr size_t kSize = 2 * kHalf;
-  char* memory = map(2 * kSize, kReadWrite | PROT_EXEC);
-  memory += reinterpret_cast<uintptr_t>(memory) % kSize;
+  char* memory = first_page(map(2 * kSize, kReadWrite | PROT_EXEC));
   fill(memory, kSize, 2);
   const std::atomic<int>& delays = delay_reclaiming(memory + kHalf);
   madvise(memory, kSize, MADV_PAGEOUT);
