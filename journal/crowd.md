@@ -66,13 +66,58 @@ cost did not change. Pushes there had meanwhile risen from 0.68 to 0.87 a fetch,
 | No scouts | 118 against 122 µs at 200 nodes. They stop by themselves when cores are short. |
 | Keep duplicates until a 16th of memory is free, not a quarter, with ordinary time slices | 0.73 pushes a fetch instead of 0.92 at 800 nodes, but 12 times the refusals and 30 times the disk reads |
 
-## Why the target is still missed
-
-The same 200 nodes cost 135 µs a fetch on an 8-core VM, and 325 µs on the 32-core machine that can
-hold 800. The guess is that its cores are older, and do not share the cache that the guest is told
-they do. 200,000 fetches a second leave 160 µs. A fetch cannot wake less than the owner twice, the
-lender and the job, and on that machine those four alone come to about 230 µs. What could remove one is
-a job's thread that sends its own request, which needs the keys inside the job.
+On that machine the same 200 nodes cost 325 µs a fetch, against 135 µs on an 8-core VM, and I concluded that
+200,000 fetches a second would need 80 cores. That was true of that machine only.
 
 A wrong guess on the way: starting 400 jobs seemed to take two minutes. The time went to ending them
 one after another, each of which finished its second first.
+
+## The floor
+
+On a 32-core VM with quicker wake-ups, 42dba82 made 173,000 fetches a second at 800 nodes and waited 4.2 ms, against
+238 µs at 50. To see what any design could do there, I wrote a throw-away program of 800 processes and 400 jobs: a
+userfaultfd, one datagram each way, 150 µs of sleep, and no cipher, tables or pushes. It then wasted some time after each fetch.
+
+| The bare program | CPU a fetch with the job's, µs | Cores idle | Median wait, µs |
+|---|---|---|---|
+| 50 processes | 112 | 98% | 237 |
+| 800 | 100 | 58% | 257 |
+| And 20 µs wasted | 113 | 45% | 262 |
+| 40 µs | 122 | 35% | 277 |
+| 60 µs | 132 | 25% | 307 |
+
+So the target allows about 40 µs a fetch for all that pagelend does beyond waking. We had 110.
+
+## Getting there, nearly
+
+800 nodes, one run each, as threads' CPU from `schedstat` with the jobs'. Runs of one build differ by about 5% in CPU, and
+near a full machine that moves the median by half.
+
+| Change | CPU a fetch, µs | Median wait, µs |
+|---|---|---|
+| As it was | 178 | 4,021 |
+| No scouts, as an experiment | 190 | 1,016 |
+| [Lent victims](lent-victims.md), no needless renewals, scouts paid less | 160 | 939 |
+| Lent victims tried at once, and a loop that touches less memory (23f02c5) | 121 to 135 | 304 to 371, in five runs |
+
+- **Scouts kept the machine overloaded.** The table above says that they stop when cores are short, and on this machine they did
+  not. They earn the waits that they save, and in an overload those are milliseconds of waiting for a core. Even at
+  50 nodes they spent 100 µs a fetch to spare a job a quarter of the 12% that it waited. Three changes were needed to turn them off: the
+  wait is estimated from its low end (41 µs a fetch left), earnings shrink when the scout waits longer than it works (28), and
+  with the square of the time that the thread does not wait (0.8). kraken2 and bwa did not change.
+- **Renewals** were 0.35 a fetch, and each woke a lender. A fetch's reply now carries the lender's count of pages, and if
+  that is right it stands for the renewal: 0.05. Flags for "something may have gone astray" would have had to foresee every cause.
+- **The rest is cold memory.** A miss costs 200 ns here, a node's turn has dozens in a chain, and no function takes over 2%.
+  Timers in a sorted vector, and a watch found by its pointer, saved about 3 µs.
+
+| What did not help | Result |
+|---|---|
+| Link-time optimisation, a static C++ library, and huge pages for code and heap | A tenth of user time, about 5 µs |
+| The first two, with no trimming of code, no IP ids, larger eviction batches, and requests and wake-ups that bypass the deputy | 119 µs and 341 µs, against 127 and 356 |
+| Each daemon kept to 8 cores, or 2 | 345 and 370 µs, against 318 |
+| Each node with its job on one core, before the last change | 121 µs of CPU instead of 146. No site would do that. |
+| Daemons under `SCHED_FIFO` | 476 µs of CPU, and a third of the fetches |
+| Under `SCHED_BATCH`, or with ordinary time slices | The first saved 12 µs in one run and collapsed in another. The second was worse in both. |
+
+What is left is 75 µs in the kernel, most of which the bare program pays too, and 45 of our own. A quarter of the cores are idle, and the
+target needs a third.

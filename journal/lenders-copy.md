@@ -20,7 +20,7 @@ change that is still in the code, as the branch for scarce memory.
 ## Choice
 
 Both, by the state of the cluster. The copy stays while more than an eighth of idle memory is free.
-Below that the owner releases it after the fetch, and once an epoch releases copies of resident pages.
+(It has since become a quarter.) Below that the owner releases it after the fetch, and once an epoch releases copies of resident pages.
 
 - The owner decides, because the lender cannot tell a duplicate: a clean eviction sends nothing, so
   the page that it served last may be the only copy again. Dropping "duplicates" first on the lender,
