@@ -106,3 +106,58 @@ early when its weights are used up, and joining nodes already cut ours to a quar
 The third would keep a cluster that is simply full at four times the control messages, for nothing.
 OLTP's excess was never one of ages: its jobs load so fast that two epochs passed between the last free
 page and the first displaced one.
+
+## Where the excess reads come from
+
+I followed every page that was on disk only, in `moving 1.2` on 100 nodes. Whether it had found no
+place, been handed back or been displaced, it was faulted on about 0.2 times a second. So their number
+matters, and hardly their choice. They are made in peaks of a few tenths of a second and stay for
+seconds, so what counts is the memory unused at a peak: some 10,000 frames. Most had come free since
+the last plan, or were on nodes whose job had just stopped growing. A third of the pages that found no
+place did so while over 5,000 frames were open. A fifth of the reads were refills, some for one page each.
+
+Means of seeds 1 to 6, in thousands of reads; differences under 4% are noise. The losers were
+switches in a build that was not committed. From the eighth row on, most also admit old victims.
+
+| Option | moving 1.2 | ambush 1.2 |
+|---|---|---|
+| Exact LRU | 20.6 | 20.4 |
+| Before | 32.0 | 33.4 |
+| Refill from an eighth of the credit | 44.5 | 43.9 |
+| Ask a busy lender again, up to 12 times | 33.5 | 34.3 |
+| Admit old victims until the cluster is full | 31.6 | 33.0 |
+| Short epochs throughout a shortage in flux | 31.6 | 33.2 |
+| Keep leftovers from an eighth free | 33.1 | 33.6 |
+| A node stays open while its job grows | 31.9 | 33.1 |
+| A: refill only spans with 8 holes or more | 30.9 | 31.9 |
+| A node whose room comes up tells 32 others | 30.2 | 30.0 |
+| It tells all | 28.3 | 29.1 |
+| B: it tells 64, with A | 27.6 | 28.0 |
+| B, and no displacing while memory is in flux | 29.1 | 29.1 |
+| B, and a returned page takes the place of one in a stretch that is given up, so that holes lie together | 27.6 | 27.4 |
+| B, and a quarter of the lenders' slack | 26.3 | 26.2 |
+| **The same through a tree of 8 by 8, A only in flux, and no old victims** | 26.9 | 27.2 |
+
+I expected most from eager refills, since 20,000 frames are often free beside as many holes. But that
+memory is taken again within half a second, so such a page hardly ever saves its share of a read.
+
+## Both targets at once
+
+The row "not offered for three epochs" above was unfair to itself: it also held back what the next job
+left idle. Holding back only until that job has stopped growing does much better. Cells are thousands
+of reads, and pushes given up within their epoch, with vacancies announced.
+
+| Memory between two jobs, in a shortage | moving 0.8 | moving 1.0 | moving 1.2 | 800 nodes, seed 2: ambush 1.0 | moving 1.2 |
+|---|---|---|---|---|---|
+| Half the original policy's reads | 30 | 39 | 45 | 329 | 387 |
+| None is offered | 3.6; 0.4% | 27; 0.7% | 65; 0.7% | 55; 0.2% | 403; 0.7% |
+| The 15% that the next job takes last | 2.6; 0.9% | 22; 1.8% | 57; 2.5% | | |
+| Half | 1.3; 2.8% | 12; 5.9% | 39; 8.3% | | |
+| All, for 8 epochs after lasting memory fell under a 32nd | 1.1; 5.2% | 8.3; 12% | 28; 17% | 12; 13% | 39; 20% |
+| **All** | 0.5; 7.2% | 7.3; 12% | 27; 17% | 1.7; 18% | 28; 20% |
+
+So offering none meets both targets up to 100% demand, in the mean, and at 120% misses the one for reads.
+On 800 nodes it makes 14 to 32 times the reads. Each read that it adds spares 5 to 25 hand-backs, which
+cost far less than 8 ms, so I kept the reads. The gap between two jobs is drawn evenly from
+a second, so no choice of guests can make a frame there last. The fourth option took `ambush 0.8` on 800 nodes under 1% for
+nothing, but costs reads everywhere else.

@@ -235,3 +235,23 @@ corrected count. Cells are thousands of reads; pushes refused; pushes given up w
 
 OLTP's 1.5 times was seed 1's luck. On these seeds the slow start of displacement had been an advantage,
 and behaving more like exact LRU gave that up.
+
+## Overruns while the herd starts
+
+With 8 idle nodes of 800, each of seeds 1 to 8 overran a link in its first three seconds. There were two causes.
+
+- At 0.9 s, the plan still said that memory was plentiful, while nearly all its lenders had closed. All
+  demand fell on the rest, and each of their replies renewed its sender's credit.
+- At 2.3 s, a plan raised the cutoff. Victims that had been too old now took, all at once, the places
+  that 792 owners had earned meanwhile. Each node now takes up a higher cutoff at a random time within an eighth of an epoch.
+
+| A node stops spending credit, and asks, once | Seeds 1 to 8 with overruns | Packets |
+|---|---|---|
+| Before | 8 | 6,317 |
+| Replies leave under a quarter of the pool free | 2 | 190 |
+| Under half | 0 | 0 |
+| Half of its sample's weight has closed | 2 | 82 |
+| **A quarter has** | 0 | 0 |
+
+All but the first row spread the cutoff. The third would make a cluster that is merely half full ask for
+every batch. Seeds 11 to 18 then had no overrun, nor had seeds 11 to 14 with 24 and 80 idle nodes.

@@ -18,7 +18,7 @@ using AllMessages =
     std::tuple<FetchPages, FetchedPages, PushPages, PushedPages, ReleasePages, DroppedPages,
                RenewLease, LeaseRenewed, ReturnedPages, Probe, Probed, AskRoom, RoomGranted, Poll,
                Working, Report, Plan, AskPlan, AskRoster, RosterPart, Hello, Join, Announce,
-               AskHolder, LookUp, Entries, GiveUpRun, DropRun, RetireRun>;
+               AskHolder, LookUp, Entries, GiveUpRun, DropRun, RetireRun, Vacancy>;
 
 constexpr size_t kBytes = 32;
 constexpr size_t kNodes = 4;

@@ -36,6 +36,13 @@ AgeHistogram Budget::report() { return reported_ = demand_.take(context_.now());
 
 void Budget::adopt(const Plan& plan) {
   totals_ = plan.totals;
+  contested_ = totals_.shortage || totals_.demand > totals_.weight;
+  fleeting_ = totals_.shortage && plan.hurry;
+  // Places that were earned while victims were too old would otherwise all be taken at once.
+  if (plan.cutoff > cutoff_) {
+    earlier_cutoff_ = cutoff_;
+    risen_ = context_.now() + epoch_ / 8 * static_cast<int64_t>(context_.random() % 1024) / 1024;
+  }
   cutoff_ = plan.cutoff;
   adopted_ = context_.now();
   slack_ = std::max<size_t>(slack_for(totals_.pool / std::max(totals_.lenders, 1U)), 1);
@@ -83,11 +90,11 @@ void Budget::carry_over() {
 
 bool Budget::would_place(Age age) {
   // Contested memory is soon taken by victims, which cost no read.
-  if (age == kAgeBuckets - 1) return free_credit() > real(contested() ? 2 * bulk_ : bulk_);
+  if (age == kAgeBuckets - 1) return free_credit() > real(contested_ ? 2 * bulk_ : bulk_);
   // Even in an earned place, a page that is this old would be the next to be displaced.
   const bool admitted = admits(age);
   const bool would =
-      (admitted || age == cutoff_) && std::ranges::any_of(accounts_, [&](const Account& account) {
+      (admitted || age == cutoff()) && std::ranges::any_of(accounts_, [&](const Account& account) {
         return assured(account) > 0 || (admitted && (due(account) > 0 || obtainable(account) > 0));
       });
   if (!would) demand_.wanted(age);
@@ -174,6 +181,23 @@ void Budget::heard(const Peer& lender, size_t room, size_t refused) {
   account->heard = room > 0;
   account->earned = refused > 0 ? 0 : std::min(account->earned, room);
   account->credit = account->share_of(real(room - std::min(room, slack_)));
+  if (!contested_ && account->closed) contested_ = many_have_closed();
+}
+
+// All nodes' demand then falls on the rest, and each reply of theirs would renew its credit.
+bool Budget::many_have_closed() const {
+  size_t sampled = 0;
+  size_t closed = 0;
+  for (const Account& account : accounts_) {
+    sampled += account.weight;
+    if (account.closed) closed += account.weight;
+  }
+  return closed > sampled / 4;
+}
+
+// Another node's word does not show that the lender answers this one.
+void Budget::offered(const Peer& lender, size_t room) {
+  if (std::ranges::count(silent_, lender) == 0) heard(lender, room, 0);
 }
 
 void Budget::freed(const Peer& lender, size_t pages) {
@@ -211,15 +235,17 @@ Budget::Account* Budget::open(const Peer& lender, double share) {
 }
 
 // While memory is free, even the oldest page is worth a place in it.
-bool Budget::admits(Age age) const { return age < cutoff_ || !scarce(); }
+bool Budget::admits(Age age) const {
+  return age < cutoff() || (context_.now() >= risen_ && !scarce());
+}
 
 // Shares of a room that all nodes are after are stale at once, and would all be spent at once.
-size_t Budget::due(const Account& account) const { return contested() ? 0 : account.credit; }
+size_t Budget::due(const Account& account) const { return contested_ ? 0 : account.credit; }
 
 // Refills are in nobody's reported demand. When memory is scarce, every node has one waiting, and
 // unpaced they would all start on the lender that a new plan brings.
 double Budget::free_credit() const {
-  const bool paced = contested() || scarce();
+  const bool paced = contested_ || scarce();
   const double pace = kBurstPages + kPagesASecond * (context_.now() - adopted_) / 1s;
   size_t credit = 0;
   for (const Account& account : accounts_) {

@@ -22,6 +22,8 @@ class Budget final : public Placement {
   /// This node's demand for its report. It sets the node's share in the next plan.
   AgeHistogram report();
   void adopt(const Plan& plan);
+  /// A lender has room that the plan does not know of.
+  void offered(const Peer& lender, size_t room);
 
   bool would_place(Age age) override;
   std::optional<Peer> draw(size_t pages, Age age) override;
@@ -33,6 +35,7 @@ class Budget final : public Placement {
   void silent(const Peer& lender) override;
   bool scarce() const override;
   bool full() const override;
+  bool fleeting() const override { return fleeting_; }
 
  private:
   struct Account {
@@ -67,13 +70,14 @@ class Budget final : public Placement {
   Account* find(const Peer& lender);
   Account* open(const Peer& lender, double share);
 
-  bool contested() const { return totals_.shortage || totals_.demand > totals_.weight; }
   template <class Chances>
   std::optional<Peer> draw_by(Chances chances);
   /// The places there that no other node counts on: earned or granted.
   size_t assured(const Account& account) const;
   /// The room that asking there may bring.
   size_t obtainable(const Account& account) const;
+  bool many_have_closed() const;
+  Age cutoff() const { return context_.now() < risen_ ? earlier_cutoff_ : cutoff_; }
   bool admits(Age age) const;
   /// The credit that this node may spend without asking.
   size_t due(const Account& account) const;
@@ -89,6 +93,11 @@ class Budget final : public Placement {
   AgeHistogram reported_;
   Totals totals_;
   Age cutoff_ = kAgeBuckets;
+  /// A cutoff that has risen stays at this until then.
+  Age earlier_cutoff_ = kAgeBuckets;
+  Time risen_{};
+  bool contested_ = false;
+  bool fleeting_ = false;
   double share_ = 0;
   size_t slack_ = 1;
   Time adopted_;

@@ -11,8 +11,13 @@ Epochs::Epochs(Context& context, Memory& memory, ResidentSet& resident, Lender& 
     : pace_{options.epoch},
       lend_(options.lend),
       roster_(context.self),
-      offer_(context.timers, options.epoch, memory, resident, lender, options.lend),
+      offer_(context.timers, options.epoch, memory, resident, lender, options.lend,
+             [this](size_t room) { vacancies_.announce(room); }),
       budget_(context, options.epoch, memory.limit(), roster_),
+      vacancies_(context, pace_, roster_,
+                 [this](const Peer& peer, size_t room) {
+                   if (lend_) budget_.offered(peer, room);
+                 }),
       rounds_(context, pace_, roster_, std::move(options.seeds), *this),
       renew_(context.timers, [this] { renew(); }) {}
 

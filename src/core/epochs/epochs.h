@@ -3,6 +3,7 @@
 #include "core/epochs/budget.h"
 #include "core/epochs/offer.h"
 #include "core/epochs/rounds.h"
+#include "core/epochs/vacancies.h"
 
 namespace pagelend {
 
@@ -66,6 +67,7 @@ class Epochs final : private Rounds::Listener {
   Roster roster_;
   Offer offer_;
   Budget budget_;
+  Vacancies vacancies_;
   Rounds rounds_;
   Plan plan_;
   Timer renew_;

@@ -12,20 +12,23 @@ constexpr size_t kLeastSpare = 32;
 /// Pages go back to their owners one message at a time, so that a fault hardly waits, and at
 /// under half of a 10 Gb/s link.
 constexpr Duration kBetweenGivingBack = 64us;
+constexpr Duration kBetweenReopening = 8ms;
 
 size_t less(size_t pages, size_t taken) { return pages - std::min(pages, taken); }
 
 }  // namespace
 
 Offer::Offer(Timers& timers, Duration epoch, Memory& memory, ResidentSet& resident, Lender& lender,
-             bool lend)
+             bool lend, std::function<void(size_t room)> opened)
     : memory_(memory),
       lender_(lender),
       lend_(lend),
       intake_(kIntakePagesASecond * static_cast<size_t>(epoch / 1ms) / 1000),
       forecast_(timers, epoch, memory, [this](bool rose) { demand_grew(rose); }),
       idle_(timers, resident),
-      give_back_(timers, [this] { give_back(); }) {}
+      opened_(std::move(opened)),
+      give_back_(timers, [this] { give_back(); }),
+      reopen_(timers, [this] { reopen(); }) {}
 
 Summary Offer::review(Age cutoff) {
   cutoff_ = cutoff;
@@ -34,6 +37,7 @@ Summary Offer::review(Age cutoff) {
   reclaimed_at_review_ = lender_.counters().reclaimed;
 
   set_terms();
+  known_ = weight_;
 
   Summary summary{.nodes = 1};
   if (!lends()) return summary;
@@ -69,11 +73,21 @@ void Offer::limit_hosted(std::optional<size_t> pages) {
 // Demand that outruns the giving back is only slowed by it, and leaves holes to be read anyway.
 void Offer::demand_grew(bool rose) {
   if (rose) set_terms();
+  if (rose && shortage_ && !reopen_.running()) reopen_.start_in(kBetweenReopening);
   if (draining_ || !in_the_way()) return;
   if (lender_.counters().reclaimed > reclaimed_at_review_ + 2 * lead()) {
     give_back_.cancel();
   } else if (!give_back_.running()) {
     give_back_.soon();
+  }
+}
+
+// A job has ended, or may have stopped growing.
+void Offer::reopen() {
+  set_terms();
+  if (weight_ > known_ + 2 * lead()) opened_(known_ = weight_);
+  if (forecast_.imminent() > forecast_.promised() && memory_.room() > 2 * lead()) {
+    reopen_.start_in(kBetweenReopening);
   }
 }
 
@@ -115,6 +129,7 @@ void Offer::set_terms() {
        .latecomers_above = lends() && !limit_ ? forecast_.promised() + 2 * lead() : memory_.limit(),
        .slack = slack});
   weight_ = std::min(less(lender_.room(), slack), intake_);
+  known_ = std::min(known_, weight_);
 }
 
 }  // namespace pagelend

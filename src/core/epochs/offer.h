@@ -12,8 +12,9 @@ namespace pagelend {
 /// takes back at once.
 class Offer {
  public:
+  /// `opened` is told when much room comes up between two reviews, in a shortage.
   Offer(Timers& timers, Duration epoch, Memory& memory, ResidentSet& resident, Lender& lender,
-        bool lend);
+        bool lend, std::function<void(size_t room)> opened);
 
   /// Looks at the node again, and renews the lender's terms. Leaves the summary's demand empty.
   Summary review(Age cutoff);
@@ -37,6 +38,7 @@ class Offer {
   /// How far they leave ahead of own demand, in pages.
   size_t lead() const;
   void give_back();
+  void reopen();
   size_t held_back() const;
   bool lends() const { return lend_ && !draining_; }
   bool open() const;
@@ -49,12 +51,16 @@ class Offer {
   size_t intake_;
   Forecast forecast_;
   IdlePages idle_;
+  std::function<void(size_t room)> opened_;
   Timer give_back_;
+  Timer reopen_;
   bool draining_ = false;
   bool shortage_ = false;
   std::optional<size_t> limit_;
   Age cutoff_ = kAgeBuckets;
   size_t weight_ = 0;
+  /// The lowest weight since others were last told of it.
+  size_t known_ = 0;
   uint64_t reclaimed_at_review_ = 0;
 };
 

@@ -43,6 +43,8 @@ class Placement {
   virtual bool scarce() const = 0;
   /// Whether all idle memory is taken, so that one more page there means one fewer of another.
   virtual bool full() const { return false; }
+  /// Whether free memory will soon be taken, by victims or by its node's next job.
+  virtual bool fleeting() const { return false; }
 };
 
 }  // namespace pagelend

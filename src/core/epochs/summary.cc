@@ -14,7 +14,7 @@ PackedAges sum(const PackedAges& one, const PackedAges& other) {
 }  // namespace
 
 size_t slack_for(size_t hosted) {
-  return std::max(hosted / 64, std::min<size_t>(static_cast<size_t>(std::sqrt(hosted)), 16));
+  return std::max(hosted / 256, std::min<size_t>(static_cast<size_t>(std::sqrt(hosted)), 16));
 }
 
 PackedAges PackedAges::of(const AgeHistogram& ages) {

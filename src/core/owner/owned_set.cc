@@ -174,6 +174,14 @@ bool OwnedSet::is_hole(PageIndex index) const {
   return away(index) && !has_place(index) && !fetches_.pending(index);
 }
 
+// A page that stays only briefly is unlikely to save a read, so it takes several to pay for one.
+bool OwnedSet::worth_reading(PageIndex first, size_t pages) const {
+  if (!borrowing_.placement.fleeting()) return true;
+  size_t holes = 0;
+  for (PageIndex step = 0; step < pages; ++step) holes += is_hole(first + step) ? 1 : 0;
+  return holes >= pages / 16;
+}
+
 bool OwnedSet::refill_some(size_t pages) {
   const auto advance = [this] {
     unsearched_ -= std::min<size_t>(unsearched_, 1);
@@ -181,8 +189,9 @@ bool OwnedSet::refill_some(size_t pages) {
   };
   for (size_t left = kMaxSearchedForHoles; left > 0 && unsearched_ > 0; --left, advance()) {
     if (!is_hole(refill_cursor_)) continue;
+    const bool wanted = worth_reading(refill_cursor_, pages);
     for (size_t span = 0; span < pages; ++span) {
-      if (is_hole(refill_cursor_)) refill(refill_cursor_);
+      if (wanted && is_hole(refill_cursor_)) refill(refill_cursor_);
       advance();
       if (refill_cursor_ == 0) break;
     }

@@ -57,6 +57,7 @@ class OwnedSet : public PrivateSet, Fetches::Locator, Pushes::Listener, Refill::
   bool away(PageIndex index) const { return index < away_.size() && away_[index]; }
   bool has_place(PageIndex index) const;
   bool is_hole(PageIndex index) const;
+  bool worth_reading(PageIndex first, size_t pages) const;
 
   Owner& owner_;
   Borrowing& borrowing_;

@@ -113,6 +113,83 @@ TEST_F(Budgets, WhenDemandExceedsTheWeightsNobodySendsWithoutAsking) {
   EXPECT_EQ(placement(9).draw_to_ask(kYoung), cluster_[0].host.peer());
 }
 
+TEST_F(Budgets, NorOnceManyOfThePlansLendersHaveClosed) {
+  lend({8000, 8000, 8000, 8000, 8000});
+  placement(9).heard(cluster_[0].host.peer(), 0, 0);
+  EXPECT_TRUE(placement(9).draw(1, kYoung));
+  placement(9).heard(cluster_[1].host.peer(), 0, 0);
+  EXPECT_EQ(spend_all(9), 0);
+  EXPECT_TRUE(placement(9).draw_to_ask(kYoung));
+}
+
+TEST_F(Budgets, NodesTakeUpAHigherCutoffAtDifferentTimes) {
+  constexpr Age kOld = 30;
+  const Roster roster(cluster_[0].host.peer());
+  std::deque<Budget> budgets;
+  for (const NodeIndex node : node_range(1, 200)) {
+    Budget& budget = budgets.emplace_back(cluster_[node].host.context(), kEpoch, 8192, roster);
+    cluster_[node].host.turn([&] {
+      budget.adopt({.cutoff = kOld - 2, .totals = {.pool = 8000}});
+      budget.freed(cluster_[0].host.peer(), 4);
+      budget.adopt({.cutoff = kOld + 2, .totals = {.pool = 8000}});
+    });
+  }
+  const auto placing = [&] {
+    size_t nodes = 0;
+    for (const NodeIndex node : node_range(1, 200)) {
+      cluster_[node].host.turn([&] { nodes += budgets[node - 1].would_place(kOld) ? 1 : 0; });
+    }
+    return nodes;
+  };
+  EXPECT_LT(placing(), 5);
+  cluster_.world.run_for(kEpoch / 16);
+  EXPECT_NEAR(placing(), 100, 30);
+  cluster_.world.run_for(kEpoch / 16);
+  EXPECT_EQ(placing(), 199);
+}
+
+/// No node has memory to offer, until the jobs of the first few end.
+class Vacated : public Budgets {
+ protected:
+  /// Gives the most control messages that a node then sent and received.
+  uint64_t end_jobs(NodeIndex jobs) {
+    const auto messages = [this](NodeIndex node) {
+      Network& network = cluster_.world.network;
+      return network.sent(node).control_messages + network.received(node).control_messages;
+    };
+    for (const NodeIndex node : cluster_.running()) cluster_[node].memory.force_charge(kJob);
+    cluster_.world.run_for(4 * kEpoch);
+    const uint64_t epoch = cluster_[0].epochs.number();
+    cluster_.epochs_until([&] { return cluster_[0].epochs.number() > epoch; });
+    cluster_.world.run_for(20ms);
+    std::map<NodeIndex, uint64_t> before;
+    for (const NodeIndex node : cluster_.running()) before[node] = messages(node);
+    for (const NodeIndex node : node_range(0, jobs)) {
+      Memory& memory = cluster_[node].memory;
+      cluster_[node].host.turn([&] {
+        memory.release(kJob);
+        memory.demand_grew();
+      });
+    }
+    cluster_.world.run_for(20ms);
+    uint64_t most = 0;
+    for (const auto [node, count] : before) most = std::max(most, messages(node) - count);
+    return most;
+  }
+
+  static constexpr size_t kJob = 8000;
+};
+
+TEST_F(Vacated, DozensOfNodesKnowOfTheMemoryBeforeTheNextPlan) {
+  EXPECT_LE(end_jobs(1), 11);
+  const auto knows = [this](NodeIndex node) {
+    return placement(node).draw_to_ask(kYoung) == cluster_[0].host.peer();
+  };
+  EXPECT_GE(std::ranges::count_if(cluster_.running(), knows), 71);
+}
+
+TEST_F(Vacated, TheNewsStaysSmallWhenAllJobsEndAtOnce) { EXPECT_LE(end_jobs(200), 64); }
+
 TEST_F(Budgets, AFreedCopyEarnsOnePlace) {
   lend({8000});
   spend_all(9);

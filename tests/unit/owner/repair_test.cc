@@ -26,6 +26,16 @@ TEST_F(Repair, ASetThatIsBarelyUsedIsBarelyRead) {
   EXPECT_LE(disk.counters().pages_read, Refill::kEarnedByFault + Backing::kMaxReadPages);
 }
 
+TEST_F(Repair, MemoryThatWillSoonBeTakenIsRefilledOnlyFromStretchesWithManyHoles) {
+  placement.is_fleeting = true;
+  for (PageIndex index = 0; index < 1024; index += 64) set->on_disk(index, 1);
+  set->on_disk(2048, 256);
+  EXPECT_EQ(read(0), Outcome::disk);
+  world.run_for(1s);
+  EXPECT_EQ(hosted(), 256);
+  EXPECT_EQ(disk.counters().reads, 3);
+}
+
 TEST_F(Repair, ALostLendersPagesReturnInLongReads) {
   lend(3072);
   world.run_for(100ms);

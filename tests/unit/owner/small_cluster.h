@@ -36,11 +36,13 @@ class InTurn : public Placement {
   void freed(const Peer& lender, size_t pages) override { freed_at[lender] += pages; }
   bool scarce() const override { return is_scarce; }
   bool full() const override { return is_full; }
+  bool fleeting() const override { return is_fleeting; }
 
   std::vector<Peer> lenders;
   std::map<Peer, size_t> freed_at;
   bool is_scarce = false;
   bool is_full = false;
+  bool is_fleeting = false;
 
  private:
   std::set<Peer> unusable_;

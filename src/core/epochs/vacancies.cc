@@ -1,0 +1,37 @@
+#include "core/epochs/vacancies.h"
+
+namespace pagelend {
+namespace {
+
+constexpr size_t kToldByEach = 8;
+
+}  // namespace
+
+Vacancies::Vacancies(Context& context, Pace pace, const Roster& roster, Heard heard)
+    : context_(context), pace_(pace), roster_(roster), heard_(std::move(heard)) {
+  context.router.on<Vacancy>([this](const Peer&, Vacancy& vacancy, Bytes) { receive(vacancy); });
+}
+
+void Vacancies::announce(size_t room) {
+  const bool pass_on = roster_.size() > kToldByEach;
+  tell({context_.self.address, static_cast<uint32_t>(room), pass_on},
+       context_.random() % roster_.size(), pass_on ? kToldByEach + 1 : 1);
+}
+
+void Vacancies::receive(const Vacancy& vacancy) {
+  const Peer* lender = roster_.find(vacancy.lender);
+  if (lender == nullptr) return;
+  heard_(*lender, vacancy.room);
+  const std::optional<size_t> self = roster_.position(context_.self.address);
+  if (!vacancy.pass_on || !self || context_.now() < silent_until_) return;
+  silent_until_ = context_.now() + pace_.hurried();
+  tell({vacancy.lender, vacancy.room}, *self + 1, 1);
+}
+
+void Vacancies::tell(const Vacancy& vacancy, size_t first, size_t step) {
+  for (size_t ahead = 0; ahead < std::min(kToldByEach * step, roster_.size()); ahead += step) {
+    context_.router.send(roster_.members()[(first + ahead) % roster_.size()], vacancy);
+  }
+}
+
+}  // namespace pagelend
