@@ -35,3 +35,26 @@ All three savings together would bring the long run to about 0.53%, so it stays 
   before the originals left. It always had, but 64 pages had fitted in the headroom (5caac47).
 - Sharing the slot needs a file's page never to become dirty. Reading for that found that it could: a
   write to a read-only mapping joined a read-ahead, made it writable, and succeeded (b91970d).
+
+## Only the bits that are needed
+
+Every saving above fixed a narrower width for all nodes and all time, and so lost something. But the
+numbers in one block are small in any one run: a key has 21 bits on this node, a slot has one
+reference, and a set has four lenders. `PackedNumbers` widens a block when a number does not fit, so
+no limit and no decision changes. The simulator gave the same counts to the last page.
+
+| Bytes for each page of the job, worked out | Before | After |
+|---|---|---|
+| Queue entries | 7.1 | 3.3 |
+| Version and lender | 4 | about 1 |
+| References | 1 | 0.125 |
+| **Measured: the short run, and after 200 s** | **0.46%, 0.60%** | **0.37%, 0.47%** |
+| Mean wait for a fault, three alternated runs | 185, 186, 188 µs | 185, 191, 188 µs |
+| The same on a node of 64 MiB | 166, 164, 166 µs | 163, 166, 163 µs |
+
+With eight threads, one run each, it was 191 and 197 µs. A night of pushes widens the versions by up to
+1.5 bytes, which by arithmetic makes 0.49 to 0.50%.
+
+The long run also showed two things that are not mended. Its fullest lender's tables were 0.6% of its
+guests, though 0.2% of its memory. And when that lender was killed, refill had all but stopped
+two seconds later, before and after this change. Eight threads' faults probably keep all four of the disk's slots.

@@ -27,8 +27,9 @@ class OwnCores final : ServingLimit::Node {
     const bool has_work = !node_.config.injected || node_.pager.counters().jobs_running > 0;
     return std::exchange(idle_, idle) == idle && has_work;
   }
-  void limit_hosted(std::optional<size_t> pages) override {
-    node_.cache.epochs.limit_hosted(pages);
+  Duration waited() const override { return time_waited_for_core(); }
+  void limit_hosted(std::optional<size_t> pages, Surplus surplus) override {
+    node_.cache.epochs.limit_hosted(pages, surplus);
   }
 
   pagelend::Node& node_;

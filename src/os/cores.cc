@@ -42,4 +42,11 @@ Duration idle_time_of_usable_cores() {
   return ticks * (Duration(1s) / sysconf(_SC_CLK_TCK));
 }
 
+Duration time_waited_for_core() {
+  int64_t running_ns = 0;
+  int64_t waiting_ns = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> running_ns >> waiting_ns;
+  return waiting_ns * 1ns;
+}
+
 }  // namespace pagelend

@@ -10,4 +10,8 @@ size_t usable_cores();
 /// How long those cores have been idle, added up. It grows in steps of 10 ms.
 Duration idle_time_of_usable_cores();
 
+/// How long this thread has been ready to run but had no core. Zero if the kernel does not count
+/// it.
+Duration time_waited_for_core();
+
 }  // namespace pagelend

@@ -54,7 +54,9 @@ class Epochs final : private Rounds::Listener {
   void expect_demand(size_t pages, Duration within) { offer_.expect_demand(pages, within); }
   /// While draining, the node takes no pages, and drops those that it hosts.
   void drain(bool draining) { offer_.drain(draining); }
-  void limit_hosted(std::optional<size_t> pages) { offer_.limit_hosted(pages); }
+  void limit_hosted(std::optional<size_t> pages, Surplus surplus = Surplus::give_back) {
+    offer_.limit_hosted(pages, surplus);
+  }
   bool draining() const { return offer_.draining(); }
 
  private:

@@ -65,7 +65,8 @@ void Offer::drain(bool draining) {
   set_terms();
 }
 
-void Offer::limit_hosted(std::optional<size_t> pages) {
+void Offer::limit_hosted(std::optional<size_t> pages, Surplus surplus) {
+  surplus_ = surplus;
   if (std::exchange(limit_, pages) != pages) set_terms();
   if (limit_ && !give_back_.running()) give_back_.soon();
 }
@@ -102,7 +103,12 @@ bool Offer::in_the_way() const {
 
 void Offer::give_back() {
   if (!in_the_way()) return;
-  lender_.give_back();
+  if (const size_t over = less(memory_.hosted(), limit_.value_or(memory_.hosted()));
+      over > 0 && surplus_ == Surplus::drop) {
+    memory_.shed_hosted(std::min(over, DroppedPages::kMaxPages), 0);
+  } else {
+    lender_.give_back();
+  }
   give_back_.start_in(kBetweenGivingBack);
 }
 

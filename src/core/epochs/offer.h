@@ -4,6 +4,7 @@
 #include "core/epochs/idle_pages.h"
 #include "core/epochs/summary.h"
 #include "core/lender/lender.h"
+#include "core/lender/serving_limit.h"
 
 namespace pagelend {
 
@@ -27,8 +28,8 @@ class Offer {
 
   void expect_demand(size_t pages, Duration within) { forecast_.promise(pages, within); }
   void drain(bool draining);
-  /// Gives hosted pages beyond the limit back, and offers no more than it.
-  void limit_hosted(std::optional<size_t> pages);
+  /// Parts with hosted pages beyond the limit, and offers no more than it.
+  void limit_hosted(std::optional<size_t> pages, Surplus surplus);
   bool draining() const { return draining_; }
 
  private:
@@ -57,6 +58,7 @@ class Offer {
   bool draining_ = false;
   bool shortage_ = false;
   std::optional<size_t> limit_;
+  Surplus surplus_ = Surplus::give_back;
   Age cutoff_ = kAgeBuckets;
   size_t weight_ = 0;
   /// The lowest weight since others were last told of it.

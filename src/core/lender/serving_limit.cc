@@ -7,12 +7,16 @@ namespace {
 
 /// A page that wakes the daemon costs about 20 µs.
 constexpr double kPagesASecondForEachCore = 1500;
-constexpr Duration kWatching = 50ms;
+constexpr Duration kWatching = 15ms;
+/// Idle time is counted in ticks of 10 ms, so one look without any proves little.
+constexpr Duration kSurelyBusy = 45ms;
+/// From this many times the allowed rate, own work would lose too much while pages are given back.
+constexpr double kOverload = 4;
 constexpr Duration kResting = 1s;
 /// Owners ask as fast as they are answered, so the rate tells only roughly how much has to go.
 constexpr double kDeepestCut = 1.0 / 8;
 /// A limit is lifted over this many looks.
-constexpr size_t kStepsUp = 256;
+constexpr size_t kStepsUp = 1024;
 
 }  // namespace
 
@@ -26,27 +30,32 @@ ServingLimit::ServingLimit(Timers& timers, Node& node, size_t memory_pages)
 }
 
 void ServingLimit::look() {
-  const std::chrono::duration<double> passed =
-      timers_.now() - std::exchange(looked_, timers_.now());
+  const Duration passed = timers_.now() - std::exchange(looked_, timers_.now());
   const uint64_t served = node_.served();
   const auto pages = static_cast<double>(served - std::exchange(served_, served));
   const double allowed =
-      kPagesASecondForEachCore * static_cast<double>(node_.cores()) * passed.count();
-  const bool was_watching = std::exchange(watching_, pages > allowed || limit_.has_value());
+      kPagesASecondForEachCore * static_cast<double>(node_.cores()) * passed / 1s;
+  // A lender that serves in bursts must not be caught resting.
+  if (pages > allowed || limit_) watch_until_ = timers_.now() + kSurelyBusy;
+  const bool was_watching = std::exchange(watching_, timers_.now() < watch_until_);
   look_.start_in(watching_ ? kWatching : kResting);
   if (!watching_) return;
 
-  const bool busy = node_.busy() && was_watching;
+  busy_for_ = node_.busy() && was_watching ? busy_for_ + passed : 0ms;
+  const Duration waited = node_.waited();
+  const bool contends = waited - std::exchange(waited_, waited) > passed / 8 && busy_for_ > 0ms;
+  const bool busy = contends || busy_for_ >= kSurelyBusy;
   const size_t hosted = node_.hosted();
   // A large lender takes many looks to give its pages back, and is not cut again meanwhile.
   if (busy && pages > allowed && hosted <= limit_.value_or(hosted)) {
     const double part = std::max(allowed / pages, kDeepestCut);
     limit_ = static_cast<size_t>(static_cast<double>(hosted) * part);
-  } else if (limit_ && (!busy || pages < allowed / 2)) {
-    *limit_ += memory_pages_ * (busy ? 1 : 16) / kStepsUp + 1;
+  } else if (limit_ && (busy_for_ == 0ms || pages < allowed / 2)) {
+    *limit_ += memory_pages_ * (busy_for_ == 0ms ? 16 : 1) / kStepsUp + 1;
     if (*limit_ >= memory_pages_) limit_.reset();
   }
-  node_.limit_hosted(limit_);
+  dropping_ = (contends && pages > kOverload * allowed) || (dropping_ && busy && pages > allowed);
+  node_.limit_hosted(limit_, dropping_ ? Surplus::drop : Surplus::give_back);
 }
 
 }  // namespace pagelend

@@ -6,6 +6,9 @@
 
 namespace pagelend {
 
+/// What becomes of hosted pages beyond a limit. Giving one back costs as much as serving it.
+enum class Surplus : uint8_t { give_back, drop };
+
 /// Own demand wins for cores too. While a node's own work leaves none idle, it hosts only as many
 /// pages as it can serve with about 3% of them. With 32 cores, that is all that a daemon can serve.
 class ServingLimit {
@@ -20,7 +23,9 @@ class ServingLimit {
     virtual size_t cores() const = 0;
     /// Whether there is own work, and those cores have hardly been idle since the last call.
     virtual bool busy() = 0;
-    virtual void limit_hosted(std::optional<size_t> pages) = 0;
+    /// How long the daemon has waited for a core so far.
+    virtual Duration waited() const = 0;
+    virtual void limit_hosted(std::optional<size_t> pages, Surplus surplus) = 0;
   };
 
   ServingLimit(Timers& timers, Node& node, size_t memory_pages);
@@ -33,8 +38,12 @@ class ServingLimit {
   size_t memory_pages_;
   std::optional<size_t> limit_;
   uint64_t served_ = 0;
+  Duration waited_{};
+  Duration busy_for_{};
   Time looked_;
+  Time watch_until_{};
   bool watching_ = false;
+  bool dropping_ = false;
   Timer look_;
 };
 

@@ -87,6 +87,14 @@ TEST_F(Offers, ALimitSendsHostedPagesBackAndBoundsTheOffer) {
   EXPECT_EQ(node_.lender.room(), node_.memory.limit() - 1000);
 }
 
+TEST_F(Offers, AnUrgentLimitDropsHostedPages) {
+  for (int page = 0; page < 4000; ++page) host_a_page();
+  node_.host.turn([this] { node_.epochs.limit_hosted(1000, Surplus::drop); });
+  cluster_.world.run_for(2ms);
+  EXPECT_EQ(node_.memory.hosted(), 1000);
+  EXPECT_EQ(node_.lender.counters().returned, 0);
+}
+
 TEST_F(Offers, AGrowingJobTakesTheOfferBackAtOnceAndReturnsWhatItDoesNotUse) {
   use(1000);
   EXPECT_EQ(node_.lender.room(), 0);

@@ -15,6 +15,7 @@ class ServingLimits : public testing::Test, private ServingLimit::Node {
     int looks = 0;
     for (const Time end = timers_.now() + time; timers_.next_deadline() <= end; ++looks) {
       served_ += hosted_ * fetches_of_page_ * (timers_.next_deadline() - timers_.now()) / 1s;
+      if (contended_) waited_ += (timers_.next_deadline() - timers_.now()) / 2;
       timers_.set_time(timers_.next_deadline());
       timers_.fire_due();
     }
@@ -25,15 +26,22 @@ class ServingLimits : public testing::Test, private ServingLimit::Node {
   size_t fetches_of_page_ = 4;
   size_t cores_ = 2;
   bool busy_ = false;
+  bool contended_ = false;
+  size_t dropped_ = 0;
 
  private:
   uint64_t served() const override { return served_; }
   size_t hosted() const override { return hosted_; }
   size_t cores() const override { return cores_; }
   bool busy() override { return busy_; }
-  void limit_hosted(std::optional<size_t> pages) override { hosted_ = pages.value_or(kPages); }
+  Duration waited() const override { return waited_; }
+  void limit_hosted(std::optional<size_t> pages, Surplus surplus) override {
+    const size_t before = std::exchange(hosted_, pages.value_or(kPages));
+    if (surplus == Surplus::drop) dropped_ += before - std::min(before, hosted_);
+  }
 
   uint64_t served_ = 0;
+  Duration waited_{};
   Timers timers_;
   ServingLimit limit_{timers_, *this, kPages};
 };
@@ -68,6 +76,28 @@ TEST_F(ServingLimits, ABusyNodeServesWithinItsShareOfTheCoresUntilItsWorkEnds) {
   }
   busy_ = false;
   run_for(1s);
+  EXPECT_EQ(hosted_, kPages);
+}
+
+TEST_F(ServingLimits, ADaemonThatTakesMuchOfAJobsCoreDropsPagesAtOnce) {
+  run_for(2s);
+  busy_ = contended_ = true;
+  run_for(15ms);
+  EXPECT_EQ(dropped_, kPages * 7 / 8);
+}
+
+TEST_F(ServingLimits, OneThatTakesLittleOfItGivesThemBack) {
+  fetches_of_page_ = 1;
+  busy_ = contended_ = true;
+  run_for(2s);
+  EXPECT_LE(hosted_, 3100);
+  EXPECT_EQ(dropped_, 0);
+}
+
+TEST_F(ServingLimits, AMomentWithoutIdleTicksChangesNothingIfNobodyWaits) {
+  run_for(2s);
+  busy_ = true;
+  run_for(30ms);
   EXPECT_EQ(hosted_, kPages);
 }
 
