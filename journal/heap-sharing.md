@@ -37,7 +37,29 @@ at the end. It must be somewhere, and we found no place that meets the target of
 | To lenders, as now | 3.35, 3.38 | 97,000, 98,000 | 11.5, 11.6 s |
 | It stays resident: a throw-away patch that never evicts a dirty page | 1.61 | 119,000 twice | 12.4, 12.6 s |
 
-Halving it by compression would give 2.4, by calculation, and leaving it on the disk would slow jobs
-while memory stands idle. Lent memory is the cheaper thing to spend, so nothing was changed.
+## What the private pages are
+
+Three jobs' lent pages were counted each epoch, and every dirty page that they evicted was recorded.
+
+| Question | Answer |
+|---|---|
+| How many are lent? | 440 to 490 at the start, nine in ten of which hold reads, and 620 to 740 at most |
+| Superseded? | A write releases the copy: 2,100 dirty evictions a job leave no more than the above. |
+| Copies of resident pages? | Up to 6%, and a fifth in the last epoch |
+| The same in other jobs? | 14 of about 880 in two jobs, and one in all three |
+| Compressible? | To 0.29 to 0.31 with LZ4, and 0.19 to 0.22 with deflate. These reads' qualities are constant, so real ones would shrink less. |
+
+So only compression could help. With throw-away patches, on another 8-core VM (one run of 40 jobs, and three of one):
+
+| Option | Lent, in indexes | One job's misses | Its time |
+|---|---|---|---|
+| As it is | 3.65, 3.67 | 97,000 | 11.2, 11.4, 11.3 s |
+| Pages that [the compressed tier](compressed-tier.md) takes are not lent, and it is always open | 2.76 | 106,000 | 12.0, 11.9, 12.0 s |
+| Runs of the index get more copies only for 20,000 fetches a second | 3.51 | 96,000 | |
+| Both | 2.49 | 106,000 | |
+
+Lending compressed pages would give 2.0 to 2.1, by calculation. Lenders would need cells of many sizes, and each page's length
+would tell them about its content. Leaving the heap on the disk would slow jobs while memory stands idle. Lent memory is the
+cheaper thing to spend, so nothing was changed, and the target is missed.
 
 minimap2 gains nothing: it reads its index in small pieces and builds hash tables from them.

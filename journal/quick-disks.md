@@ -80,7 +80,23 @@ loop. With lending each read went to a thread for SHA-256, so sealed files were 
 A plain checksum would not do, since a page that passes may be given to other users, and a file server's
 other clients can rewrite the file. Keeping the seal's digests would take 0.4% of the file.
 
-**Still slower:** kraken2 without `--memory-mapping` on a sealed index takes 5.6 to 6.0 s against 4.0 to
-4.1. Its heap holds the file at an odd offset, so each fault reads and checks two pages and shifts them,
-and a profile shows no single cost. On such a node it would be better not to share the heap at all, but a
-fresh node has timed no read when the job calls `read`.
+## A sealed file in the heap
+
+kraken2 without `--memory-mapping` was still slower on a sealed index. Its heap holds the file at an odd offset, so each
+fault reads and checks two pages and shifts them, on a loop that is busy all the time.
+
+| Option | Lending | `--lend off` |
+|---|---|---|
+| As it was | 6.9, 6.5 | 5.1, 4.4 |
+| [Freed frames stay resident](streaming.md) | 5.0, 5.0, 5.8 | 4.2, 4.4, 4.3 |
+| And lenders are allowed 14 µs a page instead of 7 | 4.9, 5.0, 5.8 | |
+| Resident frames again, in a later hour | 5.3, 6.1, 5.5, 5.8 | 4.7, 5.1, 5.2, 4.6 |
+| And the file moves to the scratch once it has been read once over | 4.9, 5.2, 4.8, 5.1 | |
+| **Three times over** | 4.7, 5.0, 4.9, 5.2 | |
+
+The move was there already, for when a writer appears. Waiting until the dearer reads have cost about as much as the copy
+spares a short job the writing, and needs no guess when the job calls `read`, before the node has timed anything. The file
+must be on the scratch's own disk, or pages could move to a slower one.
+
+Not built: declining to share on a quick disk, which makes every job write its index; and reading 12 KB with a MAC of the
+shifted page, which needs a second table and by the profile saves about half of the difference.

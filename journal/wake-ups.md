@@ -41,6 +41,8 @@ Serving the fault on the faulting thread's own core measures best in isolation, 
 moves a woken thread away from a core on which its waker still runs. Only pinning the job prevents
 that, and programs can see their affinity, so it was not built.
 
+The job's own wake-up was later [moved into the round trip](early-wake.md).
+
 ## Many threads: more hands
 
 Commit fc862f7 installs pages without waking, and hands the wake-ups and the small sends to up to six
