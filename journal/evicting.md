@@ -41,7 +41,7 @@ picks the programs whose own mappings are adopted.
 
 Speed does not decide it. A device that is reading into a page ignores write protection, and only the
 move notices the pin. Both are in the code: the first serves old kernels, where files lose `O_DIRECT`,
-and pages that are not writable. A seccomp filter in the tests takes the move away, so both run on
+and pages that are not writable, and has since gained [a check for pins](pins.md). A seccomp filter in the tests takes the move away, so both run on
 every kernel.
 
 A move also fails for a page that `fork` has shared, with the same error as for a pinned one.
