@@ -36,6 +36,8 @@ void allow_every_key() {
 
 Holder::Holder() : thread_(static_cast<int32_t>(sys(SYS_gettid))) {
   sys(SYS_pipe2, pipe_, O_CLOEXEC);
+  // At the usual size, those of 1,024 processes would use up the user's quota for pipes.
+  sys(SYS_fcntl, pipe_[0], F_SETPIPE_SZ, kHalfBytes);
 }
 
 bool Holder::hold(Range half) const {

@@ -1,11 +1,13 @@
 """`pagelend run` as a command: its streams, signals, exit status, report and refusals."""
 
+import fcntl
 import json
 import os
 import pty
 import resource
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, run, run_job, start_job
@@ -114,3 +116,12 @@ def test_no_node(cluster, work):
 def test_what_the_command_leaves_running_goes_on(cluster, work, scenarios):
     script = f"(sleep 0.3; {scenarios} overflow) &"
     assert run_job(cluster, work, ["sh", "-c", script])[0].stdout == "passed\n"
+
+
+def test_a_process_takes_one_page_of_its_users_pipe_quota(cluster):
+    job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read go"])
+    (agent,) = (task for task in Path(f"/proc/{pid}/task").iterdir() if task.name != str(pid))
+    pipe = next(fd for fd in (agent / "fd").iterdir() if os.readlink(fd).startswith("pipe:"))
+    with open(pipe) as opened:
+        assert fcntl.fcntl(opened, fcntl.F_GETPIPE_SZ) == 4096
+    job.communicate(timeout=TIMEOUT)
