@@ -34,7 +34,9 @@ bool loads_memory_call(Code code) {
 size_t move_bytes(Code code) {
   const auto byte = [&](size_t at) -> unsigned { return at < code.size() ? code[at] : 0; };
   size_t at = (byte(0) & 0xf0U) == 0x40 ? 1 : 0;
+  const bool wide = at == 1 && (byte(0) & 8U) != 0;
   const unsigned operation = byte(at++);
+  if ((operation & 0xf8U) == 0xb8) return at + (wide ? 8 : 4);
   if ((operation & 0xf8U) == 0x50) return at;
   if (operation != 0x89 && operation != 0x8b && operation != 0x8d && operation != 0x31) return 0;
   const unsigned mode = byte(at) >> 6U;

@@ -216,6 +216,9 @@ TEST(RawCalls, TakesARingSiteOnlyIfItsCodeCanMove) {
   EXPECT_EQ(site_around({0x55, 0x53, 0x48, 0x89, 0xf3, 0x48, 0x89, 0xd6}).bytes(), 13);
   // lea 16(%rsp), %rsi; mov 256(%rbx), %edi.
   EXPECT_EQ(site_around({0x48, 0x8d, 0x74, 0x24, 16, 0x8b, 0xbb, 0, 1, 0, 0}).bytes(), 16);
+  // mov $8, %edi; mov $8, %r8d; movabs $8, %rdx.
+  EXPECT_EQ(site_around({0xbf, 8, 0, 0, 0, 0x41, 0xb8, 8, 0, 0, 0}).bytes(), 16);
+  EXPECT_EQ(site_around({0x48, 0xba, 8, 0, 0, 0, 0, 0, 0, 0}).bytes(), 15);
   // lea 16(%rip), %rsi; a jump; and a mov whose operand only looks like a `syscall`.
   EXPECT_TRUE(site_around({0x48, 0x8d, 0x35, 16, 0, 0, 0}).empty());
   EXPECT_TRUE(site_around({0x74, 0}).empty());
