@@ -35,6 +35,14 @@ Its name is one that `pkill pagelend` misses.
 
 A job now ends with the keeper's connection, so the daemon no longer waits 10 s for a process that may be starting a program.
 
+## Found in review
+
+| Fault | Change |
+|---|---|
+| `timeout -s KILL` kills the command and `pagelend run` together. The keeper often saw the command's exit first and took it for an ordinary one, so a process in another group lived on in 18 of 40 runs. | The command has ended normally only once `pagelend run` has answered the news. |
+| `time` showed no CPU time in 40 of 40 runs of a script that ended with `2> >(tee)`. | The keeper waits 0.1 s for what is left before it stays. A command that leaves a daemon returns that much later. |
+| With the daemon stopped, the keeper awaited the report and held the streams after `pagelend run` had gone. | It stops waiting. |
+
 ## Cost
 
 `pagelend run -- true`, 300 times each and alternately, with the machine otherwise idle. Medians, with ranges:

@@ -19,6 +19,8 @@ using pager::send_parcel;
 constexpr int kForEver = -1;
 /// Nothing tells of the end of a process that is no descendant, or that we may not kill.
 constexpr int kLookMilliseconds = 100;
+/// For processes that end just after the command, such as a `tee` of its output.
+constexpr auto kGrace = std::chrono::milliseconds(100);
 
 void close_all_but(const std::set<int>& kept) {
   unsigned first = 0;
@@ -43,7 +45,7 @@ void Keeper::live(const std::function<pid_t()>& start) {
   setsid();
   prctl(PR_SET_NAME, "page-keeper");
   follow_command();
-  const bool stays = has_children_ || holds_live_memory();
+  const bool stays = has_processes();
   if (stays) let_go_of_run();
   send_parcel(links_.run, {.kind = Kind::done, .number = stays ? 1U : 0U});
   if (stays) stay();
@@ -51,10 +53,13 @@ void Keeper::live(const std::function<pid_t()>& start) {
 }
 
 void Keeper::follow_command() {
-  while (command_ != 0 && failure_.empty()) wait(kForEver);
-  links_.run_process = -1;
+  while (!exit_seen_ && failure_.empty()) wait(kForEver);
   send_parcel(links_.node, {.kind = Kind::finish, .number = has_children_ ? 1U : 0U});
   while (awaits_report_) wait(kForEver);
+  links_.run_process = -1;
+  // If we stay, nobody's `wait` learns of the command's use of resources.
+  const auto end = std::chrono::steady_clock::now() + kGrace;
+  while (failure_.empty() && has_processes() && std::chrono::steady_clock::now() < end) wait(1);
   if (!failure_.empty()) kill_descendants();
   reap();
 }
@@ -70,7 +75,7 @@ void Keeper::let_go_of_run() {
 
 void Keeper::stay() {
   close(std::exchange(links_.run, -1));
-  while (has_children_ || holds_live_memory()) {
+  while (has_processes()) {
     wait(has_children_ && failure_.empty() ? kForEver : kLookMilliseconds);
     if (!failure_.empty()) kill_descendants(failure_);
     reap();
@@ -79,14 +84,14 @@ void Keeper::stay() {
 
 void Keeper::wait(int milliseconds) {
   std::array<pollfd, 4> ready{{{links_.node, POLLIN},
-                               {links_.run, POLLIN},
+                               {exit_seen_ ? -1 : links_.run, POLLIN},
                                {links_.signals, POLLIN},
                                {links_.run_process, POLLIN}}};
   poll(ready.data(), ready.size(), milliseconds);
   if (ready[0].revents != 0) on_node();
   if (ready[1].revents != 0) on_run();
   if (ready[2].revents != 0) on_signal();
-  if (ready[3].revents != 0) on_run_killed();
+  if (ready[3].revents != 0 && ready[1].revents == 0) on_run_killed();
 }
 
 void Keeper::on_node() {
@@ -109,6 +114,7 @@ void Keeper::on_node() {
 
 void Keeper::on_run() {
   const std::optional<pager::Parcel> parcel = pager::receive_parcel(links_.run);
+  exit_seen_ = !parcel && errno != EAGAIN;
   if (!parcel || command_ == 0 || std::cmp_equal(parcel->message.process, command_)) return;
   kill(command_, static_cast<int>(parcel->message.number));
 }
@@ -121,8 +127,9 @@ void Keeper::on_signal() {
 
 // The node then kills all that it knows at once, so that none sees another's pipe end.
 void Keeper::on_run_killed() {
-  shutdown(links_.node, SHUT_WR);
   awaits_report_ = false;
+  if (exit_seen_) return;
+  shutdown(links_.node, SHUT_WR);
   fail("pagelend run was killed");
 }
 
@@ -143,8 +150,9 @@ void Keeper::reap() {
   has_children_ = child == 0;
 }
 
-bool Keeper::holds_live_memory() const {
-  return std::ranges::any_of(userfaults_, [](const auto& held) { return !held.second.is_dead(); });
+bool Keeper::has_processes() const {
+  return has_children_ ||
+         std::ranges::any_of(userfaults_, [](const auto& held) { return !held.second.is_dead(); });
 }
 
 }  // namespace pagelend

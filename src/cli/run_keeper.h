@@ -18,7 +18,7 @@ class Keeper {
   /// Descriptors of `pagelend run`, which leaves them open until Kind::done.
   struct Links {
     int node;
-    /// A socket to `pagelend run`, and a pidfd of it.
+    /// A socket to `pagelend run`, which stops writing after Kind::exited, and a pidfd of it.
     int run;
     int run_process;
     /// A signalfd for all signals.
@@ -41,12 +41,14 @@ class Keeper {
   void on_run_killed();
   void fail(const std::string& reason);
   void reap();
-  bool holds_live_memory() const;
+  bool has_processes() const;
 
   Links links_;
   std::map<uint64_t, pager::Userfault> userfaults_;
   /// Zero once it has exited.
   pid_t command_ = 0;
+  /// `pagelend run` has outlived the command, so it was not killed together with that.
+  bool exit_seen_ = false;
   bool has_children_ = true;
   bool awaits_report_ = true;
   std::string failure_;

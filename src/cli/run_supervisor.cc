@@ -109,6 +109,7 @@ void Supervisor::on_keeper(const pager::Parcel& parcel) {
   }
   if (kind == Kind::exited) {
     ending_.wait_status = static_cast<int>(parcel.message.number);
+    shutdown(to_keeper_.get(), SHUT_WR);
     // A paused node may never send the report.
     unblock_signals();
   }

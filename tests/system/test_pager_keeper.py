@@ -109,3 +109,34 @@ def test_a_job_that_leaves_nothing_is_waited_for_whole(cluster, work):
     done, _ = run_job(cluster, work, ["/usr/bin/python3", "-c", burn])
     assert not Path(f"/proc/{int(done.stdout)}").exists()
     assert resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - before > 0.25
+
+
+def test_a_process_that_ends_just_after_the_command_is_waited_for(cluster, work):
+    burn = "import os\nwhile os.times().user < 0.3: sum(range(9999))"
+    script = '/usr/bin/python3 -c "$0"; exec > >(read; read -t 0.01 <> <(:))'
+    before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
+    assert run_job(cluster, work, ["bash", "-c", script, burn])[0].returncode == 0
+    assert resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - before > 0.25
+
+
+def test_the_keeper_awaits_no_report_for_a_pagelend_run_that_has_gone(cluster):
+    job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read go"])
+    keeper, status = parent_of(pid), Path(f"/proc/{job.pid}/status")
+    daemon = cluster.nodes()[0]["pid"]
+    os.kill(daemon, signal.SIGSTOP)
+    job.stdin.close()
+    wait_for(lambda: "SigBlk:\t0000000000000000" in status.read_text(), "the command to exit")
+    job.terminate()
+    wait_for(lambda: is_gone(keeper), "the keeper to leave")
+    assert (job.wait(TIMEOUT), job.stdout.read()) == (-signal.SIGTERM, "")
+    os.kill(daemon, signal.SIGCONT)
+    wait_for(lambda: cluster.nodes()[0]["jobs"] == 0, "the job to be over")
+
+
+def test_killing_the_process_group_ends_what_has_left_the_group(cluster):
+    script = "setsid sh -c 'echo ready $$; exec sleep 1000' & wait"
+    for _ in range(20):
+        job, left = start_job(cluster, ["sh", "-c", script], start_new_session=True)
+        os.killpg(job.pid, signal.SIGKILL)
+        assert job.wait(TIMEOUT) == -signal.SIGKILL
+        wait_for(lambda: is_gone(left), "the job to be ended")
