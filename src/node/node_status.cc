@@ -11,7 +11,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwnerCounters, fetched_local, fetched_remote,
                                    not_placed, dropped, moved, refilled, lenders_lost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LenderCounters, accepted, refused, served, missed, released,
                                    displaced, reclaimed, returned, abandoned)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochCounters, plans, coordinated, takeovers, renewals)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochCounters, plans, coordinated, takeovers, renewals, messages)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WireCounters, sent, sent_bytes, received, received_bytes, unsent,
                                    incomplete, other_version, bad_key, damaged, replays, other_boot,
                                    malformed)

@@ -38,6 +38,8 @@ const std::vector<Metric>& metrics() {
       {"takeovers_total", "Plans that it made out of turn, as after a death or a join.",
        "/epochs/takeovers"},
       {"plan_renewals_total", "Epochs in which no new plan came.", "/epochs/renewals"},
+      {"control_messages_total", "Messages of the epochs that it sent or received.",
+       "/epochs/messages"},
       {"faults_total",
        "Jobs' page faults, by where the page came from.",
        "/faults",

@@ -12,7 +12,7 @@ from typing import Any
 import matplotlib.pyplot as plt
 
 BUILD = Path(__file__).resolve().parents[3] / "build"
-TRIALS = ["steady", "coordinator", "successors", "inner", "rack", "slow", "heal", "join"]
+TRIALS = ["steady", "coordinator", "successors", "inner", "rack", "slow", "heal", "join", "crowd"]
 # Each result's description, and its target in epochs.
 RESULTS = {
     "coordinator": ("New plan: coordinator lost", 2),
@@ -20,8 +20,11 @@ RESULTS = {
     "inner": ("New plan: inner node lost", 2),
     "rack": ("New plan: with its rack of 40", 2),
     "slow": ("Between plans: slow coordinator", 2),
+    "apart": ("Both sides of a partition settle", None),
     "heal": ("One plan after a partition heals", 3),
     "join": ("A new node lends", 2),
+    "rack joins": ("40 new nodes lend", 2),
+    "crowd": ("40 that know the same member", 2),
     "leave": ("A dead node has left", 3),
     "start": ("A cold cluster lends", None),
 }
@@ -34,7 +37,8 @@ def measure(args: argparse.Namespace) -> list[Row]:
         output = subprocess.check_output(command + ["--rough"] * args.rough, text=True)
         return [json.loads(line) for line in output.splitlines()]
 
-    jobs = [(trial, seed + 1) for trial in args.trials for seed in range(args.seeds)]
+    seeds = range(args.first, args.first + args.seeds)
+    jobs = [(trial, seed) for trial in args.trials for seed in seeds]
     with ThreadPoolExecutor(args.jobs) as pool:
         return [row for rows in pool.map(run, jobs) for row in rows]
 
@@ -57,15 +61,14 @@ def print_table(rows: list[Row]) -> None:
             )
     stopped = sum(row.get("kept_evicting") is False for row in rows)
     print(f"\nTrials in which a node had nowhere to evict: {stopped}")
-    for key in ("reunited", "sides_settled"):
-        if epochs := [row[key] for row in rows if key in row]:
-            print(f"{key}: median {statistics.median(epochs):.2f}, worst {max(epochs):.2f} epochs")
+    if epochs := [row["reunited"] for row in rows if "reunited" in row]:
+        print(f"reunited: median {statistics.median(epochs):.2f}, worst {max(epochs):.2f} epochs")
     for key in sorted({key for row in rows if row["trial"] == "steady" for key in row} - {"trial"}):
         print(f"steady {key}: {max(column(rows, 'steady', key)):g}")
 
 
 def plot(rows: list[Row], title: str, path: Path) -> None:
-    figure, axes = plt.subplots(figsize=(8, 3.6), layout="constrained")
+    figure, axes = plt.subplots(figsize=(8, 4.4), layout="constrained")
     for place, (trial, (_, target)) in enumerate(RESULTS.items()):
         epochs = column(rows, trial, "epochs")
         axes.plot(epochs, [place] * len(epochs), "o", color="tab:blue", alpha=0.25)
@@ -82,6 +85,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=800)
     parser.add_argument("--seeds", type=int, default=5)
+    parser.add_argument("--first", type=int, default=1, help="the first seed")
     parser.add_argument("--trials", nargs="+", choices=TRIALS, default=TRIALS)
     parser.add_argument("--rough", action="store_true", help="slow network, 1%% loss")
     parser.add_argument("--jobs", type=int, default=4, help="10,000 nodes take up to 10 GB a job")

@@ -23,19 +23,23 @@ void settle(EpochCluster& cluster) {
   cluster.world.run_for(2 * kEpoch + cluster.world.random() % 100 * kEpoch / 100);
 }
 
-/// Runs until the cluster is united, and on to the end of that epoch.
-json unite(EpochCluster& cluster, const char* trial) {
+/// Runs until `done` or for `limit` epochs, and on to the end of that epoch.
+json measure(EpochCluster& cluster, const char* trial, const std::function<bool()>& done,
+             int limit) {
   MessageMeter meter(cluster);
   uint64_t most = 0;
   double epochs = 0;
-  for (bool united = false; !united && epochs < 20;) {
-    const auto done = [&] { return united = cluster.united(cluster.running()); };
+  for (bool reached = false; !reached && epochs < limit;) {
     const Duration end = cluster.world.now() + kEpoch;
-    epochs += cluster.epochs_until(done, 1);
+    epochs += cluster.epochs_until([&] { return reached = done(); }, 1);
     cluster.world.run_for(end - cluster.world.now());
     most = std::max(most, meter.most());
   }
   return {{"trial", trial}, {"epochs", epochs}, {"most_messages", most}};
+}
+
+json unite(EpochCluster& cluster, const char* trial) {
+  return measure(cluster, trial, [&] { return cluster.united(cluster.running()); }, 20);
 }
 
 void steady(EpochCluster& cluster) {
@@ -121,13 +125,16 @@ void partitions(EpochCluster& cluster) {
       const std::vector<NodeIndex> one = node_range(0, small);
       const std::vector<NodeIndex> other = node_range(small, cluster.size());
       cluster.world.network.isolate(one);
-      const double apart = cluster.epochs_until(
-          [&] { return cluster.united(one) && cluster.united(other); }, settled ? 40 : 2);
+      json apart = measure(
+          cluster, "apart", [&] { return cluster.united(one) && cluster.united(other); },
+          settled ? 40 : 2);
+      apart["side"] = small;
+      if (settled) print(cluster, apart);
       cluster.world.run_for(cluster.world.random() % 100 * kEpoch / 100);
       cluster.world.network.heal();
       json row = unite(cluster, "heal");
       row["side"] = small;
-      if (settled) row["sides_settled"] = apart;
+      row["settled"] = settled;
       print(cluster, row);
     }
   }
@@ -145,6 +152,20 @@ void join(EpochCluster& cluster) {
   }
 }
 
+/// Each of the rack's nodes knows another member, or they all know the same.
+void rack_joins(EpochCluster& cluster) {
+  for (const bool same_seed : {false, true}) {
+    settle(cluster);
+    const std::vector<NodeIndex> rack = node_range(cluster.size() - 40, cluster.size());
+    for (const NodeIndex node : rack) cluster.kill(node);
+    settle(cluster);
+    for (const NodeIndex node : rack) {
+      cluster.start(node, {.seeds = {address_of(same_seed ? 0 : node - 40)}});
+    }
+    print(cluster, unite(cluster, same_seed ? "crowd" : "rack joins"));
+  }
+}
+
 int run(int argc, char** argv) {
   const std::map<std::string, std::function<void(EpochCluster&)>> trials{
       {"steady", steady},
@@ -154,7 +175,8 @@ int run(int argc, char** argv) {
       {"rack", [](auto& on) { strikes(on, Victims::rack, "rack"); }},
       {"slow", slow},
       {"heal", partitions},
-      {"join", join}};
+      {"join", join},
+      {"crowd", rack_joins}};
   CLI::App app("Measures the epochs' protocol on simulated nodes.");
   std::string trial;
   NodeIndex nodes = 800;

@@ -23,6 +23,10 @@ def oldest_plan(cluster: Cluster) -> int:
     return min(node["epoch"] for node in cluster.nodes() if node["up"])
 
 
+def member_counts(cluster: Cluster) -> set[int]:
+    return {node["members"] for node in cluster.nodes() if node["up"]}
+
+
 def idle(cluster: Cluster, seconds: float) -> None:
     before = cluster.nodes()
     began = time.monotonic()
@@ -35,6 +39,19 @@ def idle(cluster: Cluster, seconds: float) -> None:
     for key in ("coordinated", "takeovers"):
         count = sum(b["epochs"][key] - a["epochs"][key] for a, b in zip(before, after))
         print(f"{key} meanwhile: {count}")
+
+
+def messages_to_join(cluster: Cluster, nodes: int) -> None:
+    """An upper bound for an epoch: the looks at the status are further apart."""
+    cluster.kill(nodes - 1)
+    wait_for(lambda: member_counts(cluster) == {nodes - 1}, "the node to leave")
+    began = time.monotonic()
+    before = cluster.nodes()[:-1]
+    cluster.restart(nodes - 1)
+    wait_for(lambda: member_counts(cluster) == {nodes}, "the node to join")
+    after = cluster.nodes()
+    most = max(b["epochs"]["messages"] - a["epochs"]["messages"] for a, b in zip(before, after))
+    print(f"a join: at most {most} messages at a node in {time.monotonic() - began:.1f} s")
 
 
 def lose_coordinator(cluster: Cluster) -> float:
@@ -64,6 +81,7 @@ def main() -> None:
             print(f"{args.nodes} nodes united after {time.monotonic() - began:.1f} s")
             time.sleep(3)
             idle(cluster, args.seconds)
+            messages_to_join(cluster, args.nodes)
             print(f"two new plans after a kill: within {lose_coordinator(cluster):.1f} s")
 
 

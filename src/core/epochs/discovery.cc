@@ -1,12 +1,15 @@
 #include "core/epochs/discovery.h"
 
 #include <algorithm>
+#include <set>
+#include <utility>
 
 namespace pagelend {
 namespace {
 
-constexpr size_t kMaxFormerMembers = 1024;
 constexpr size_t kRandomProbes = 2;
+/// Messages that greetings leave for rounds.
+constexpr size_t kReserve = 16;
 /// A new node's greeting, the answer or its request to join may be lost.
 constexpr int kEarlyProbes = 3;
 /// A joiner is put forward for this many plans. If none has it, it will ask again.
@@ -16,9 +19,10 @@ constexpr int kPlansWithSeed = 8;
 
 }  // namespace
 
-Discovery::Discovery(Context& context, Pace pace, Roster& roster, std::vector<Address> seeds,
-                     Listener& listener)
+Discovery::Discovery(Context& context, ControlLink& link, Pace pace, const Roster& roster,
+                     std::vector<Address> seeds, Listener& listener)
     : context_(context),
+      link_(link),
       pace_(pace),
       roster_(roster),
       seeds_(std::move(seeds)),
@@ -28,34 +32,40 @@ Discovery::Discovery(Context& context, Pace pace, Roster& roster, std::vector<Ad
                     greet(roster_.members()[context_.random() % roster_.size()]);
                     ask_around_.start_in(pace_.hurried());
                   }),
-      probe_early_(context.timers, [this] { probe_early(); }) {
-  probe_early_.start_in(pace_.hurried());
-  context.router.on<Hello>([this](const Peer& from, auto& hello, Bytes) { greeted(from, hello); });
-  context.router.on<Join>([this](const Peer&, auto& join, Bytes) { admit(join); });
-  roster.on_change([this](auto /*joined*/, std::span<const Peer> left) {
-    std::erase_if(former_, [this](const Address& address) { return roster_.find(address); });
-    for (const Peer& peer : left) {
-      if (roster_.find(peer.address) == nullptr) former_.push_back(peer.address);
-    }
-    while (former_.size() > kMaxFormerMembers) former_.pop_front();
-  });
+      probe_early_(context.timers, [this] { probe_early(); }),
+      ask_contact_(context.timers, [this] {
+        if (!roster_.contains(contact_)) greet(contact_);
+      }) {
+  // By then a crowd that has started together has been polled.
+  probe_early_.start_in(pace_.hurried() * 3 / 2);
+  link.on<Hello>([this](const Peer& from, auto& hello) { greeted(from, hello); });
+  link.on<Join>([this](const Peer&, auto& join) { admit(join); });
 }
 
 // The first absent seed draws a starting cluster together at once. Neighbouring addresses are
 // likely to be on this side of a partition, and the latest to leave are likely to be alive.
-void Discovery::probe() {
+void Discovery::probe(std::vector<Address> chosen) {
   const Address self = context_.self.address;
   std::vector<Address> absent = seeds_;
-  absent.insert(absent.end(), former_.begin(), former_.end());
-  std::erase_if(absent, [&](const Address& at) { return at == self || roster_.find(at); });
-  if (absent.empty()) return;
-  std::set<Address> chosen{absent.front(), absent.back()};
-  std::ranges::sample(absent, std::inserter(chosen, chosen.end()), kRandomProbes, context_.random);
-  std::ranges::sort(absent);
-  const auto next = std::ranges::upper_bound(absent, self);
-  if (next != absent.end()) chosen.insert(*next);
-  if (next != absent.begin()) chosen.insert(*std::prev(next));
-  for (const Address& address : chosen) greet({.address = address});
+  std::erase_if(absent, [&](const Address& at) { return roster_.find(at); });
+  for (const Peer& peer : roster_.former()) absent.push_back(peer.address);
+  std::erase(absent, self);
+  if (!absent.empty()) {
+    chosen.push_back(absent.front());
+    if (!roster_.former().empty()) chosen.push_back(absent.back());
+    std::ranges::sample(absent, std::back_inserter(chosen), kRandomProbes, context_.random);
+    std::ranges::sort(absent);
+    const auto next = std::ranges::upper_bound(absent, self);
+    if (next != absent.end()) chosen.push_back(*next);
+    if (next != absent.begin()) chosen.push_back(*std::prev(next));
+  }
+  // Each greeting may be answered, and followed by an invitation and a Join.
+  const size_t affordable = std::max(link_.spare(kReserve) / 4, kRandomProbes);
+  std::ranges::shuffle(chosen, context_.random);
+  std::set<Address> greeted;
+  for (const Address& address : chosen) {
+    if (greeted.size() < affordable && greeted.insert(address).second) greet({.address = address});
+  }
 }
 
 void Discovery::probe_early() {
@@ -69,67 +79,110 @@ void Discovery::planned() {
   std::erase_if(joiners_, [this](const Joiner& joiner) {
     return joiner.plans_left == 0 || roster_.contains(joiner.peer);
   });
+  if (plans_with_seed_ < kPlansWithSeed && has_seed()) ++plans_with_seed_;
+}
 
-  if (plans_with_seed_ == kPlansWithSeed || seeds_.empty()) return;
-  if (std::ranges::any_of(seeds_, [this](const Address& seed) { return roster_.find(seed); })) {
-    ++plans_with_seed_;
-  } else if (roster_.size() > 1) {
-    greet({.address = seeds_[context_.random() % seeds_.size()]});
-  }
+bool Discovery::has_seed() const {
+  return std::ranges::any_of(seeds_, [this](const Address& seed) { return roster_.find(seed); });
+}
+
+std::vector<Address> Discovery::absent_seed() const {
+  if (plans_with_seed_ == kPlansWithSeed || seeds_.empty() || has_seed()) return {};
+  return {seeds_[context_.random() % seeds_.size()]};
 }
 
 void Discovery::answer(const Peer& to) {
   Hello answer = hello();
   answer.is_answer = true;
   answer.knows_you = roster_.contains(to);
-  context_.router.send(to, answer);
+  link_.send(to, answer);
 }
 
-std::vector<Peer> Discovery::joiners() const {
+RosterChange Discovery::joiners() const {
+  RosterChange change{roster_.digest()};
+  for (const Joiner& joiner : joiners_) {
+    if (roster_.contains(joiner.peer)) continue;
+    change.present.push_back(joiner.peer);
+    if (joiner.hearsay) change.hearsay.push_back(joiner.peer.address);
+  }
+  return change;
+}
+
+std::vector<Peer> Discovery::known_joiners() const {
   std::vector<Peer> peers;
   for (const Joiner& joiner : joiners_) {
-    if (!roster_.contains(joiner.peer)) peers.push_back(joiner.peer);
+    if (!joiner.hearsay && !roster_.contains(joiner.peer)) peers.push_back(joiner.peer);
   }
   return peers;
 }
 
 Hello Discovery::hello() const {
-  return {.round = listener_.round(), .members = static_cast<uint32_t>(roster_.size())};
+  return {.round = listener_.round(), .members = static_cast<uint32_t>(listener_.strength())};
 }
 
-// Joining follows only an answer, so a node that can send but not hear never joins.
+// Nodes that all start together greet several others, who should not each form a group of them.
+bool Discovery::in_crowd() {
+  const Time previous = std::exchange(last_newcomer_, context_.now());
+  return link_.spare(kReserve) == 0 ||
+         (listener_.strength() > 1 && context_.now() < previous + pace_.patience());
+}
+
+// Joining follows only an answer, so a node that can send but not hear never joins. The exception
+// is a crowd of nodes that have just started: an answer and a Join for each would be two more
+// crowds.
 void Discovery::greeted(const Peer& from, const Hello& hello) {
   if (from.address == context_.self.address) return;
   const bool known = roster_.contains(from);
   if (!hello.is_answer) {
-    answer(from);
-    if (!known && hello.members > roster_.size()) greet(from);
+    const bool just_started = hello.members == 1 && hello.round.number <= 1;
+    if (!just_started || !in_crowd()) return answer(from);
+    admit({hello.round.number, {from}});
   } else if (known) {
     const bool left_behind = !hello.knows_you && hello.round > listener_.round();
-    if (left_behind) join(from, std::span(&context_.self, 1));
+    if (left_behind) join(from, {context_.self});
     listener_.heard_of(from, hello);
-  } else if (!hello.knows_you && hello.members >= roster_.size()) {
-    join(from, roster_.members());
+  } else if (hello.members < listener_.strength()) {
+    // An answer invites the smaller group to join. One for each group is enough.
+    if (std::exchange(invited_, hello.round) != hello.round) answer(from);
+  } else if (!hello.knows_you) {
+    join(from, listener_.strength() > 1 ? roster_.trusted() : std::vector{context_.self});
   }
 }
 
-void Discovery::join(const Peer& contact, std::span<const Peer> members) {
-  while (!members.empty()) {
+void Discovery::join(const Peer& contact, const std::vector<Peer>& peers) {
+  if (context_.now() < next_join_) return;
+  next_join_ = context_.now() + pace_.patience();
+  // The request may be lost, and the next probes may be a whole epoch away.
+  contact_ = contact;
+  ask_contact_.start_in(pace_.gathering());
+  for (std::span members = peers; !members.empty();) {
     const auto some = members.first(std::min(members.size(), Join::kMaxMembers));
-    context_.router.send(contact, Join{listener_.round().number, {some.begin(), some.end()}});
+    link_.send(contact,
+               Join{listener_.round().number, {some.begin(), some.end()}, is_hearsay(peers)});
     members = members.subspan(some.size());
   }
 }
 
-void Discovery::put_forward(const Peer& peer) {
-  if (peer.address == context_.self.address || roster_.contains(peer)) return;
-  if (joiners_.size() < Roster::kMaxMembers) joiners_.push_back({peer, kPlansToJoin});
+// If the dead came back as trusted, whoever missed their removal would bring them back again.
+bool Discovery::is_hearsay(const std::vector<Peer>& trusted) const {
+  return listener_.strength() < trusted.size() - trusted.size() / 8;
+}
+
+void Discovery::bring_along(const std::vector<Peer>& trusted) {
+  if (listener_.strength() > 1) put_forward(roster_.strangers_among(trusted), is_hearsay(trusted));
+}
+
+void Discovery::put_forward(std::span<const Peer> peers, bool hearsay) {
+  for (const Peer& peer : peers) {
+    if (peer.address == context_.self.address || roster_.contains(peer)) continue;
+    if (joiners_.size() < Roster::kMaxMembers) joiners_.push_back({peer, hearsay, kPlansToJoin});
+  }
 }
 
 void Discovery::admit(const Join& join) {
   const size_t before = joiners_.size();
-  for (const Peer& peer : join.members) put_forward(peer);
-  if (joiners_.size() > before) listener_.joiners_wait(join.number);
+  put_forward(join.members, join.hearsay);
+  if (joiners_.size() > before) listener_.joiners_wait(joiners_.size() - before, join.number);
 }
 
 }  // namespace pagelend

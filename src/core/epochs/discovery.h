@@ -1,8 +1,6 @@
 #pragma once
 
-#include <deque>
-
-#include "core/base/context.h"
+#include "core/epochs/control_link.h"
 #include "core/epochs/messages.h"
 #include "core/epochs/pace.h"
 
@@ -18,54 +16,74 @@ class Discovery {
     virtual ~Listener() = default;
     /// The round that this node follows.
     virtual Round round() const = 0;
+    /// How many nodes its last plan was made for, or 1 if that is long ago. The roster may be
+    /// larger, and mostly out of reach.
+    virtual size_t strength() const = 0;
     /// A member has said where it stands.
     virtual void heard_of(const Peer& from, const Hello& answer) = 0;
-    /// There are new `joiners`, which have got as far as this round's number.
-    virtual void joiners_wait(uint64_t number) = 0;
+    /// There are this many new `joiners`, which have got as far as this round's number.
+    virtual void joiners_wait(size_t count, uint64_t number) = 0;
   };
 
-  Discovery(Context& context, Pace pace, Roster& roster, std::vector<Address> seeds,
-            Listener& listener);
+  Discovery(Context& context, ControlLink& link, Pace pace, const Roster& roster,
+            std::vector<Address> seeds, Listener& listener);
 
-  /// Greets a few seeds and former members that are not members now.
-  void probe();
-  /// Call it with each plan. It forgets the joiners that are in, and greets a seed until one is.
+  /// Greets these, and a few seeds and former members that are not members now.
+  void probe(std::vector<Address> chosen = {});
+  /// Call it with each plan. It forgets the joiners that are in.
   void planned();
+  /// One of the seeds, until one of them has been a member for a while.
+  std::vector<Address> absent_seed() const;
 
   /// Call it with each poll. When the next is overdue, it asks members whether this node still is
   /// one.
   void polled() { ask_around_.start_in(pace_.epoch + pace_.gathering()); }
   /// Tells a node where this one stands.
   void answer(const Peer& to);
-  /// Makes the node one of the `joiners`.
-  void put_forward(const Peer& peer);
-  /// The nodes that have asked this one to bring them in, and are not in yet.
-  std::vector<Peer> joiners() const;
+  /// Another group has claimed this node, whose trusted members these were. The rest of them would
+  /// be left without polls, or the two groups would poll it by turns for ever.
+  void bring_along(const std::vector<Peer>& trusted);
+  /// The change that brings in the nodes that wait for this one to do so.
+  RosterChange joiners() const;
+  /// Those of them that are not hearsay.
+  std::vector<Peer> known_joiners() const;
 
  private:
   struct Joiner {
     Peer peer;
+    bool hearsay;
     int plans_left;
   };
 
   void probe_early();
   Hello hello() const;
-  void greet(const Peer& peer) { context_.router.send(peer, hello()); }
+  void greet(const Peer& peer) { link_.send(peer, hello()); }
+  bool has_seed() const;
+  /// Call it with each greeting of a node that has just started.
+  bool in_crowd();
   void greeted(const Peer& from, const Hello& hello);
-  void join(const Peer& contact, std::span<const Peer> members);
+  void join(const Peer& contact, const std::vector<Peer>& peers);
+  bool is_hearsay(const std::vector<Peer>& trusted) const;
+  void put_forward(std::span<const Peer> peers, bool hearsay);
   void admit(const Join& join);
 
   Context& context_;
+  ControlLink& link_;
   Pace pace_;
-  Roster& roster_;
+  const Roster& roster_;
   std::vector<Address> seeds_;
   Listener& listener_;
   int plans_with_seed_ = 0;
-  std::deque<Address> former_;
+  /// The round of the group that was last invited, and the time before which no Join is repeated.
+  Round invited_;
+  Time next_join_;
+  Time last_newcomer_;
   std::vector<Joiner> joiners_;
   Timer ask_around_;
   int early_probes_ = 0;
   Timer probe_early_;
+  Peer contact_;
+  Timer ask_contact_;
 };
 
 }  // namespace pagelend

@@ -10,15 +10,16 @@ Epochs::Epochs(Context& context, Memory& memory, ResidentSet& resident, Lender& 
                EpochOptions options)
     : pace_{options.epoch},
       lend_(options.lend),
+      link_(context, options.epoch),
       roster_(context.self),
       offer_(context.timers, options.epoch, memory, resident, lender, options.lend,
              [this](size_t room) { vacancies_.announce(room); }),
       budget_(context, options.epoch, memory.limit(), roster_),
-      vacancies_(context, pace_, roster_,
+      vacancies_(context, link_, pace_, roster_,
                  [this](const Peer& peer, size_t room) {
                    if (lend_) budget_.offered(peer, room);
                  }),
-      rounds_(context, pace_, roster_, std::move(options.seeds), *this),
+      rounds_(context, link_, pace_, roster_, std::move(options.seeds), *this),
       renew_(context.timers, [this] { renew(); }) {}
 
 Peer Epochs::coordinator() const {

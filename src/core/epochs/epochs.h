@@ -21,6 +21,7 @@ struct EpochOptions {
 
 struct EpochCounters : RoundCounters {
   uint64_t renewals = 0;  ///< Times that no new plan came, and the last was used again.
+  uint64_t messages = 0;  ///< Of the epochs, sent and received.
 };
 
 /// One node's part in the epochs: it is a member, says what it offers, and learns where to evict.
@@ -42,7 +43,7 @@ class Epochs final : private Rounds::Listener {
   Age cutoff() const { return plan_.cutoff; }
   /// The pages that this node offered to take in this epoch.
   size_t weight() const { return offer_.weight(); }
-  EpochCounters counters() const { return {rounds_.counters(), renewals_}; }
+  EpochCounters counters() const { return {rounds_.counters(), renewals_, link_.messages()}; }
 
   /// The live nodes, sorted by Hash()(address), and the same on all nodes but for moments. A dead
   /// node leaves within three epochs.
@@ -66,6 +67,7 @@ class Epochs final : private Rounds::Listener {
 
   Pace pace_;
   bool lend_;
+  ControlLink link_;
   Roster roster_;
   Offer offer_;
   Budget budget_;

@@ -7,6 +7,12 @@ namespace pagelend {
 namespace {
 
 constexpr int kPolls = 3;
+/// A poll, a report, a plan, and word that the child is still working.
+constexpr size_t kMessagesForChild = 4;
+/// For the node's own parent, for silent children, and for the rounds that follow.
+constexpr size_t kReserve = 18;
+/// Of that, what replacing silent children leaves.
+constexpr size_t kLastReserve = 4;
 
 size_t size_of(const Arc& arc) { return arc.count - arc.skipped.size(); }
 
@@ -25,34 +31,47 @@ Arc whole_ring(uint64_t number, size_t members) {
   return {static_cast<uint32_t>(mix(number) % members), static_cast<uint32_t>(members)};
 }
 
-Gather::Gather(Context& context, Pace pace, const Roster& roster, std::function<void(Report&)> done)
+Gather::Gather(Context& context, ControlLink& link, Pace pace, const Roster& roster,
+               std::function<void(Report&)> done)
     : context_(context),
+      link_(link),
       pace_(pace),
       roster_(roster),
       done_(std::move(done)),
       timer_(context.timers, [this] { advance(); }) {
-  context.router.on<Report>([this](const Peer& from, auto& up, Bytes) { receive(from, up); });
-  context.router.on<Working>([this](const Peer& from, const Working& working, Bytes) {
+  link.on<Report>([this](const Peer& from, auto& up) { receive(from, up); });
+  link.on<Working>([this](const Peer& from, const Working& working) {
     Branch* branch = branch_of(from, working.round);
     if (branch != nullptr && branch->state == State::polled) branch->state = State::working;
   });
 }
 
-void Gather::start(const Poll& poll, Time began, Report own) {
+void Gather::start(const Poll& poll, Time began, Report own, size_t extra) {
   poll_ = poll;
   began_ = began;
   merged_ = std::move(own);
   branches_.clear();
-  branch_out(poll.arc, kFanOut, false);
+  // One child passes the work on. Where copies make children dear, all would pass it on.
+  const size_t least = extra > 1 ? 2 : 1;
+  pieces_ = std::clamp(link_.spare(kReserve) / (kMessagesForChild + extra), least, kFanOut);
+  branch_out(poll.arc, pieces_, false);
   timer_.start_in({});
 }
 
 std::vector<Gather::Child> Gather::children() const {
   std::vector<Child> children;
   for (const Branch& branch : branches_) {
-    if (branch.state != State::silent) children.push_back({branch.head, 1 + size_of(branch.arc)});
+    if (branch.state == State::working || branch.state == State::reported)
+      children.push_back({branch.head, 1 + size_of(branch.arc)});
   }
   return children;
+}
+
+void Gather::lose(const Peer& child) {
+  Branch* branch = branch_of(child, poll_.round);
+  if (branch == nullptr || branch->state == State::reported) return;
+  branch->state = State::elsewhere;
+  timer_.soon();
 }
 
 std::vector<uint32_t> Gather::positions(const Arc& arc) const {
@@ -69,7 +88,7 @@ void Gather::branch_out(const Arc& arc, size_t pieces, bool replacing) {
   const std::vector<Peer>& members = roster_.members();
   const auto ring = static_cast<uint32_t>(members.size());
   const std::vector<uint32_t> all = positions(arc.count == ring ? Arc{arc.first, ring} : arc);
-  const auto doubted = [&](uint32_t at) { return roster_.doubted().contains(members[at].address); };
+  const auto doubted = [&](uint32_t at) { return roster_.doubts(members[at].address); };
   pieces = std::min(pieces, all.size());
   for (size_t piece = 0; piece < pieces; ++piece) {
     const uint32_t first = all[all.size() * piece / pieces];
@@ -92,10 +111,12 @@ void Gather::poll(Branch& branch) {
   Poll down = poll_;
   down.arc = branch.arc;
   down.elapsed_us = microseconds(context_.now() - began_);
-  down.due_us = microseconds(poll_.due_us * 1us - pace_.level());
+  down.due_us =
+      microseconds(poll_.due_us * 1us - pace_.level() * std::max<size_t>(pieces_, 3) / kFanOut);
   const bool unanswered = branch.polls++ > 0 && branch.state == State::polled;
-  context_.router.send(unanswered ? Peer{branch.head.address} : branch.head, down);
+  link_.send(unanswered ? Peer{branch.head.address} : branch.head, down);
   branch.last_poll = context_.now();
+  if (branch.polls == 1) branch.first_poll = branch.last_poll;
 }
 
 Gather::Branch* Gather::branch_of(const Peer& from, const Round& round) {
@@ -119,6 +140,7 @@ void Gather::receive(const Peer& from, const Report& report) {
   append(merged_.weights, report.weights);
   append(merged_.present, report.present);
   append(merged_.silent, report.silent);
+  append(merged_.absent, report.absent);
   merged_.highest = std::max(merged_.highest, report.highest);
 }
 
@@ -131,13 +153,34 @@ Time Gather::next_poll(const Branch& branch) const {
     return branch.last_poll + pace_.patience() / (holds_others_up ? 2 : 1);
   }
   const bool among_last = std::ranges::count(branches_, State::working, &Branch::state) <= 2;
-  return branch.state == State::working && among_last ? branch.last_poll + 4 * pace_.patience()
-                                                      : kNever;
+  if (branch.state != State::working || !among_last || link_.spare(kReserve) == 0) return kNever;
+  return std::max(branch.first_poll + 3 * pace_.patience(), branch.last_poll) + pace_.patience();
+}
+
+// While most heads answer, a plan in time for all counts for more than the allowance.
+size_t Gather::affordable_branches() const {
+  if (children().size() * 2 > branches_.size()) return kFanOut;
+  size_t owed = kLastReserve;
+  for (const Branch& branch : branches_) {
+    if (branch.state == State::polled) owed += kMessagesForChild - (branch.polls > 0 ? 1 : 0);
+    if (branch.state == State::working) owed += 2;
+    if (branch.state == State::reported) owed += 1;
+  }
+  return link_.spare(owed) / kPolls;
+}
+
+void Gather::replace_silent() {
+  for (size_t i = 0; i < branches_.size(); ++i) {  // NOLINT(modernize-loop-convert)
+    Branch& branch = branches_[i];
+    if (branch.state != State::silent || size_of(branch.arc) == 0) continue;
+    const size_t pieces = std::min<size_t>(branch.replacing ? 2 : 1, affordable_branches());
+    if (pieces > 0) branch_out(std::exchange(branch.arc, {}), pieces, true);
+  }
 }
 
 void Gather::advance() {
   const Time now = context_.now();
-  if (roster_.digest() != poll_.roster) return;
+  if (roster_.digest() != poll_.roster.digest) return;
   Time next = began_ + poll_.due_us * 1us;
   bool waiting = false;
   // Replacing a head adds branches.
@@ -146,7 +189,7 @@ void Gather::advance() {
     if (now >= next_poll(branch)) {
       if (branch.state == State::polled && branch.polls == kPolls) {
         branch.state = State::silent;
-        branch_out(std::exchange(branch.arc, {}), branch.replacing ? 2 : 1, true);
+        replace_silent();
         continue;
       }
       poll(branch);
@@ -161,13 +204,15 @@ void Gather::advance() {
   }
 }
 
-// Members that no poll could reach in time count as silent too. Otherwise the small side of a
-// partition would take dozens of epochs to find out who is left.
+// Where hardly any head answers, the members that no poll could reach count as silent too.
+// Otherwise the small side of a partition would take dozens of epochs to find out who is left.
 void Gather::finish() {
+  const bool cut_off = children().size() * 4 < branches_.size();
   for (const Branch& branch : branches_) {
-    if (branch.state == State::reported || branch.polls == 0) continue;
+    if (branch.state == State::reported || branch.state == State::elsewhere || branch.polls == 0)
+      continue;
     merged_.silent.push_back(branch.head.address);
-    if (branch.state != State::polled) continue;
+    if (branch.state == State::working || !cut_off) continue;
     for (const uint32_t at : positions(branch.arc)) {
       merged_.silent.push_back(roster_.members()[at].address);
     }

@@ -3,7 +3,7 @@
 // The messages of an epoch. None is needed for a right answer, and any may be lost. The bounds on
 // their lists keep each within kMaxHeaderBytes.
 
-#include "core/epochs/roster.h"
+#include "core/epochs/roster_outline.h"
 #include "core/epochs/summary.h"
 
 namespace pagelend {
@@ -39,15 +39,26 @@ struct Arc {
   static auto fields(auto& self) { return std::tie(self.first, self.count, self.skipped); }
 };
 
+/// Names a roster, and gives two ways to get there. Either is left out if it is too long.
+struct RosterNews {
+  static constexpr size_t kMaxBytes = 5800;
+
+  uint64_t digest = 0;
+  /// The change that led to it. Without one there is no outline either.
+  RosterChange change;
+  RosterOutline outline;
+
+  static auto fields(auto& self) { return std::tie(self.digest, self.change, self.outline); }
+};
+
 /// Down the tree: asks for one report on the receiver and an arc.
 struct Poll {
   static constexpr uint8_t kType = 32;
   static constexpr bool kIsReply = false;
 
   Round round;
-  /// The digest of the roster that the arc refers to, and the change that led to it.
-  uint64_t roster = 0;
-  RosterChange change;
+  /// The roster that the arc refers to.
+  RosterNews roster;
   Arc arc;
   /// Weights are counted with this cutoff.
   Age cutoff = kAgeBuckets;
@@ -56,8 +67,7 @@ struct Poll {
   uint32_t due_us = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.round, self.roster, self.change, self.arc, self.cutoff, self.elapsed_us,
-                    self.due_us);
+    return std::tie(self.round, self.roster, self.arc, self.cutoff, self.elapsed_us, self.due_us);
   }
 };
 
@@ -84,6 +94,7 @@ struct Report {
   static constexpr size_t kMaxWeights = 1024;
   static constexpr size_t kMaxPresent = 128;
   static constexpr size_t kMaxSilent = 768;
+  static constexpr size_t kMaxAbsent = 2;
 
   Round round;
   Summary summary;
@@ -91,11 +102,13 @@ struct Report {
   /// As in RosterChange.
   std::vector<Peer> present;
   std::vector<Address> silent;
+  /// Seeds of nodes that have not seen one among the members yet. The coordinator greets them.
+  std::vector<Address> absent;
   /// The highest number of a round that any of these nodes has heard of.
   uint64_t highest = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.round, self.summary, self.weights, self.present, self.silent,
+    return std::tie(self.round, self.summary, self.weights, self.present, self.silent, self.absent,
                     self.highest);
   }
 };
@@ -130,15 +143,12 @@ struct Plan {
   static constexpr uint8_t kType = 35;
   static constexpr bool kIsReply = false;
   static constexpr size_t kMaxPicks = 1024;
-  /// A larger change is left out, and nodes fetch the new roster.
-  static constexpr size_t kMaxChanges = 192;
 
   Round round;
   Age cutoff = kAgeBuckets;
   Totals totals;
   std::vector<Pick> sample;
-  uint64_t roster = 0;
-  RosterChange change;
+  RosterNews roster;
 
   /// The next round: its number, its cutoff, its coordinator, and whether it starts early.
   uint64_t next_number = 0;
@@ -147,7 +157,7 @@ struct Plan {
   bool hurry = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.round, self.cutoff, self.totals, self.sample, self.roster, self.change,
+    return std::tie(self.round, self.cutoff, self.totals, self.sample, self.roster,
                     self.next_number, self.next_cutoff, self.heir, self.hurry);
   }
 };
@@ -174,17 +184,12 @@ struct AskRoster {
 struct RosterPart {
   static constexpr uint8_t kType = 37;
   static constexpr bool kIsReply = true;
-  static constexpr size_t kMaxMembers = 576;
 
   uint64_t roster = 0;
   uint8_t part = 0;
-  uint8_t parts = 0;
-  std::vector<Peer> members;
-  std::vector<Address> doubted;
+  RosterSlice slice;
 
-  static auto fields(auto& self) {
-    return std::tie(self.roster, self.part, self.parts, self.members, self.doubted);
-  }
+  static auto fields(auto& self) { return std::tie(self.roster, self.part, self.slice); }
 };
 
 /// Tells a node that seems to be in another group, or behind the times, where the sender stands.
@@ -211,7 +216,9 @@ struct Join {
 
   uint64_t number = 0;
   std::vector<Peer> members;
-  static auto fields(auto& self) { return std::tie(self.number, self.members); }
+  /// Many of them did not report in the sender's last round, and may be dead.
+  bool hearsay = false;
+  static auto fields(auto& self) { return std::tie(self.number, self.members, self.hearsay); }
 };
 
 }  // namespace pagelend

@@ -1,40 +1,56 @@
 #pragma once
 
-#include "core/base/context.h"
+#include "core/epochs/control_link.h"
 #include "core/epochs/messages.h"
 #include "core/epochs/pace.h"
 
 namespace pagelend {
 
-/// Copies a whole roster from another node, for a node that is new or has missed changes, and
-/// serves such copies.
+/// Brings this node's roster up to another's: by the change between them, from memory and an
+/// outline, or by copying the parts that are left. It also serves such copies.
 class RosterSync {
  public:
-  using Arrived = std::function<void(const std::vector<Peer>& earlier)>;
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    /// The roster was replaced by another, not changed. These were its trusted members.
+    virtual void replaced(const std::vector<Peer>& trusted) = 0;
+    /// The roster that `catch_up` had to wait for is in place.
+    virtual void roster_arrived() = 0;
+  };
 
-  /// `arrived` is called when a copy has replaced the roster, with the `earlier` members that were
-  /// not doubted.
-  RosterSync(Context& context, Pace pace, Roster& roster, Arrived arrived);
+  RosterSync(Context& context, ControlLink& link, Pace pace, Roster& roster, Listener& listener);
 
-  /// Replaces any earlier request for another digest. Gives up silently after a few tries.
-  void fetch(const Peer& from, uint64_t digest);
-  void cancel() { retry_.cancel(); }
+  /// False if parts have to be copied first. That replaces any earlier copy of another roster, and
+  /// gives up silently after a few tries.
+  bool catch_up(const Peer& from, const RosterNews& news);
+  /// The messages that the last `catch_up` cost its source, if nothing was lost.
+  size_t cost() const { return cost_; }
 
  private:
   void ask();
   void serve(const Peer& from, const AskRoster& ask);
   void receive(const RosterPart& part);
+  void take(size_t part, const RosterSlice& slice);
+  bool install();
 
-  Context& context_;
+  ControlLink& link_;
   Pace pace_;
   Roster& roster_;
-  Arrived arrived_;
+  Listener& listener_;
   Peer source_;
   AskRoster wanted_;
   int tries_left_ = 0;
-  std::vector<Peer> members_;
-  std::set<Address> doubted_;
+  size_t cost_ = 0;
+  RosterSlice copy_;
   Timer retry_;
 };
+
+/// What tells others of the roster, which `change` has led to.
+RosterNews news_of(const Roster& roster, RosterChange change);
+/// If there is room for it.
+void add_outline(RosterNews& news, const Roster& roster);
+/// Whether there is room for the news in any poll or plan.
+bool fits(const RosterNews& news);
 
 }  // namespace pagelend

@@ -14,14 +14,6 @@ constexpr uint64_t kJoinersLead = 2;
 /// its children, and mostly when it has no plan either.
 constexpr std::array<size_t, 5> kEighthsToAsk{4, 2, 6, 3, 5};
 
-bool is_small(const RosterChange& change) {
-  return change.present.size() + change.silent.size() <= Plan::kMaxChanges;
-}
-
-RosterChange if_small(RosterChange change) {
-  return is_small(change) ? std::move(change) : RosterChange{};
-}
-
 template <class T>
 void keep_some(std::vector<T>& all, size_t limit, Random& random) {
   if (all.size() <= limit) return;
@@ -31,71 +23,79 @@ void keep_some(std::vector<T>& all, size_t limit, Random& random) {
 
 }  // namespace
 
-Rounds::Rounds(Context& context, Pace pace, Roster& roster, std::vector<Address> seeds,
-               Listener& listener)
+Rounds::Rounds(Context& context, ControlLink& link, Pace pace, Roster& roster,
+               std::vector<Address> seeds, Listener& listener)
     : context_(context),
+      link_(link),
       pace_(pace),
       roster_(roster),
       listener_(listener),
-      sync_(context, pace, roster, [this](const auto& earlier) { roster_arrived(earlier); }),
-      discovery_(context, pace, roster, std::move(seeds), *this),
-      gather_(context, pace, roster, [this](Report& report) { gathered(report); }),
+      sync_(context, link, pace, roster, *this),
+      discovery_(context, link, pace, roster, std::move(seeds), *this),
+      gather_(context, link, pace, roster, [this](Report& report) { gathered(report); }),
       succession_(context, pace, roster, [this] { coordinate(); }),
-      say_working_(context.timers, [this] { context_.router.send(parent_, Working{poll_.round}); }),
+      say_working_(context.timers, [this] { link_.send(parent_, Working{poll_.round}); }),
       ask_for_plan_(context.timers, [this] { ask_for_plan(); }) {
-  context.router.on<AskPlan>(
-      [this](const Peer& from, auto& ask, Bytes) { asked_for_plan(from, ask.round); });
-  context.router.on<Poll>(
-      [this](const Peer& from, Poll& poll, Bytes) { polled(from, std::move(poll)); });
-  context.router.on<Plan>([this](const Peer& from, auto& plan, Bytes) { receive(from, plan); });
+  link.on<AskPlan>([this](const Peer& from, auto& ask) { asked_for_plan(from, ask.round); });
+  link.on<Poll>([this](const Peer& from, Poll& poll) { polled(from, std::move(poll)); });
+  link.on<Plan>([this](const Peer& from, auto& plan) { receive(from, plan); });
 }
+
+size_t Rounds::strength() const { return has_recent_plan() ? std::max(plan_.totals.nodes, 1U) : 1; }
 
 void Rounds::heard_of(const Peer& from, const Hello& answer) {
   const Round& round = answer.round;
   if (round <= poll_.round) return;
   if (!answer.knows_you) {
+    // It has asked to join. A round of its own would bring back all that have left since.
     ask_for_plan_.cancel();
+    succession_.put_off();
   } else if (context_.now() >= began_ + pace_.epoch + pace_.gathering()) {
-    context_.router.send(from, AskPlan{round});
+    link_.send(from, AskPlan{round});
   }
   succession_.pass(round.number);
-  if (!coordinating() || !gather_.running()) return;
+  if (!gather_.running()) return;
+  if (!coordinating()) return gather_.lose(from);
   gather_.stop();
   succession_.round_began(round, context_.now());
 }
 
-void Rounds::joiners_wait(uint64_t number) {
+void Rounds::joiners_wait(size_t count, uint64_t number) {
+  if (!has_recent_plan()) return;
   if (number >= succession_.highest()) succession_.pass(number + kJoinersLead);
-  succession_.hurry();
+  succession_.hurry(count);
 }
 
 void Rounds::coordinate() {
-  RosterChange change{roster_.digest(), discovery_.joiners()};
+  RosterChange change = discovery_.joiners();
   if (!roster_.contains(context_.self)) change.present.push_back(context_.self);
+  const size_t joiners = change.present.size();
   roster_.apply(change);
-  if (!change.present.empty()) last_change_ = if_small(std::move(change));
+  if (news_.digest != roster_.digest()) news_ = news_of(roster_, std::move(change));
 
-  const Round round = succession_.next_round();
+  const Round round = succession_.next_round(strength() + joiners);
+  // Out of turn, this node may be the one that is behind.
+  if (round.rank > 0 && news_.outline.parts.empty()) add_outline(news_, roster_);
   Poll poll{.round = round,
-            .roster = roster_.digest(),
-            .change = last_change_,
+            .roster = news_,
             .arc = whole_ring(round.number, roster_.size()),
             .cutoff = plan_.next_cutoff,
             .due_us = static_cast<uint32_t>(pace_.gathering() / 1us)};
   if (const auto position = roster_.position(context_.self.address)) {
     poll.arc.skipped = {static_cast<uint32_t>(*position)};
+    // Late successors start in numbers when they are cut off, and would all poll the same heads.
+    if (round.rank > kFanOut) poll.arc.first = poll.arc.skipped.front();
   }
   polled(context_.self, std::move(poll));
-  discovery_.probe();
 }
 
 void Rounds::polled(const Peer& from, Poll poll) {
-  if (!is_small(poll.change) || poll.arc.skipped.size() > Arc::kMaxSkipped) return;
+  if (!fits(poll.roster) || poll.arc.skipped.size() > Arc::kMaxSkipped) return;
   if (poll.round < poll_.round) return discovery_.answer(from);
   if (poll.round == plan_.round) return;
   if (poll.round == poll_.round && poll.arc == poll_.arc && !coordinating()) {
     parent_ = from;
-    if (sent_report_) return context_.router.send(parent_, *sent_report_);
+    if (sent_report_) return link_.send(parent_, *sent_report_);
     return say_working_.soon();
   }
   if (poll.round != poll_.round) {
@@ -107,7 +107,7 @@ void Rounds::polled(const Peer& from, Poll poll) {
   } else if (from == former_parent_) {
     // It has been replaced and does not know. Serving both by turns would poll each child each
     // time.
-    return context_.router.send(from, Working{poll_.round});
+    return link_.send(from, Working{poll_.round});
   } else if (from != parent_) {
     former_parent_ = parent_;
   }
@@ -116,7 +116,7 @@ void Rounds::polled(const Peer& from, Poll poll) {
   sent_report_.reset();
   waiting_plan_.reset();
   gather_.stop();
-  poll_waits_ = !catch_up(from, poll_.roster, poll_.change);
+  poll_waits_ = !sync_.catch_up(from, poll_.roster);
   succession_.round_began(poll_.round, began_);
   say_working_.cancel();
   if (!coordinating()) say_working_.start_in(pace_.patience() * 3 / 4);
@@ -128,7 +128,10 @@ void Rounds::polled(const Peer& from, Poll poll) {
 
 void Rounds::gather() {
   if (!own_report_) own_report_ = own_report();
-  gather_.start(poll_, began_, *own_report_);
+  // While the members change, more rounds are likely to follow soon.
+  const bool unsettled =
+      coordinating() ? poll_.round.rank > kFanOut : !poll_.roster.outline.parts.empty();
+  gather_.start(poll_, began_, *own_report_, sync_.cost() + (unsettled ? 1 : 0));
 }
 
 Report Rounds::own_report() {
@@ -136,11 +139,12 @@ Report Rounds::own_report() {
   const auto [summary, weight] = listener_.report(poll_.cutoff);
   Report report{.round = poll_.round,
                 .summary = summary,
-                .present = discovery_.joiners(),
+                .present = discovery_.known_joiners(),
+                .absent = discovery_.absent_seed(),
                 .highest = succession_.highest()};
   keep_some(report.present, Report::kMaxPresent, context_.random);
   if (weight > 0) report.weights.push_back({self.address, Amount(weight)});
-  if (!roster_.contains(self) || roster_.doubted().contains(self.address)) {
+  if (!roster_.contains(self) || roster_.doubts(self.address)) {
     report.present.push_back(self);
   }
   return report;
@@ -148,11 +152,14 @@ Report Rounds::own_report() {
 
 void Rounds::gathered(Report& report) {
   say_working_.cancel();
+  std::ranges::sort(report.absent);
+  report.absent.erase(std::ranges::unique(report.absent).begin(), report.absent.end());
+  keep_some(report.absent, Report::kMaxAbsent, context_.random);
   if (coordinating()) return publish(report);
   keep_some(report.weights, Report::kMaxWeights, context_.random);
   keep_some(report.present, Report::kMaxPresent, context_.random);
   keep_some(report.silent, Report::kMaxSilent, context_.random);
-  context_.router.send(parent_, report);
+  link_.send(parent_, report);
   sent_report_ = std::move(report);
 }
 
@@ -162,17 +169,17 @@ void Rounds::publish(const Report& report) {
                                     [this](const Peer& peer) { return !roster_.contains(peer); });
   const RosterChange change{roster_.digest(), report.present, report.silent};
   roster_.apply(change);
-  plan.roster = roster_.digest();
-  plan.change = if_small(change);
+  plan.roster = news_of(roster_, change);
   plan.next_number = std::max(report.highest, succession_.highest()) + 1;
   plan.heir = choose_heir(report.weights, roster_, context_.self.address, context_.random);
   ++counters_.coordinated;
   if (poll_.round.rank > 0) ++counters_.takeovers;
   adopt(std::move(plan));
+  discovery_.probe(report.absent);
 }
 
 void Rounds::receive(const Peer& from, const Plan& plan) {
-  if (!is_small(plan.change)) return;
+  if (!fits(plan.roster)) return;
   if (plan.round > poll_.round) {
     // Every poll of this round was lost.
     poll_ = {.round = plan.round};
@@ -186,7 +193,7 @@ void Rounds::receive(const Peer& from, const Plan& plan) {
   gather_.stop();
   say_working_.cancel();
   poll_waits_ = false;
-  if (catch_up(from, plan.roster, plan.change)) return adopt(plan);
+  if (sync_.catch_up(from, plan.roster)) return adopt(plan);
   waiting_plan_ = plan;
 }
 
@@ -198,16 +205,19 @@ void Rounds::adopt(Plan plan) {
   const double step = 1.0 / static_cast<double>(children.size() + 1);
   double phase = std::uniform_real_distribution(0.0, step)(context_.random);
   for (const Gather::Child& child : children) {
-    context_.router.send(child.peer, plan_for(child.nodes, phase));
+    link_.send(child.peer, plan_for(child.nodes, phase));
     phase += step;
   }
-  last_change_ = plan_.change;
+  news_ = plan_.roster;
   sent_report_.reset();
   ask_for_plan_.cancel();
   ++counters_.plans;
   discovery_.planned();
   succession_.planned(plan_);
-  if (!discovery_.joiners().empty()) succession_.hurry();
+  // Many may have been claimed along with this node, and know of the same joiners.
+  if (const size_t joiners = discovery_.joiners().present.size()) {
+    succession_.hurry(std::min(joiners, kFanOut));
+  }
   listener_.planned(plan_for(1, phase));
 }
 
@@ -223,8 +233,8 @@ void Rounds::ask_for_plan() {
   const size_t ahead = std::max<size_t>(ring * kEighthsToAsk.at(asks_) / 8, 1);
   const auto position = roster_.position(context_.self.address);
   const bool in_ring = position && ring > 1 && !poll_waits_;
-  context_.router.send(in_ring ? roster_.members()[(*position + ahead) % ring] : parent_,
-                       AskPlan{poll_.round});
+  link_.send(in_ring ? roster_.members()[(*position + ahead) % ring] : parent_,
+             AskPlan{poll_.round});
   if (++asks_ < kEighthsToAsk.size()) ask_for_plan_.start_in(pace_.patience() / 2);
 }
 
@@ -236,27 +246,10 @@ void Rounds::asked_for_plan(const Peer& from, const Round& round) {
   for (const Gather::Child& child : gather_.children()) {
     if (child.peer == from) nodes = child.nodes;
   }
-  context_.router.send(from, plan_for(nodes, std::uniform_real_distribution()(context_.random)));
+  link_.send(from, plan_for(nodes, std::uniform_real_distribution()(context_.random)));
 }
 
-bool Rounds::catch_up(const Peer& from, uint64_t digest, const RosterChange& change) {
-  if (roster_.digest() != digest) roster_.apply(change);
-  if (roster_.digest() == digest) {
-    sync_.cancel();
-    return true;
-  }
-  sync_.fetch(from, digest);
-  return false;
-}
-
-void Rounds::roster_arrived(const std::vector<Peer>& earlier) {
-  // Another group has claimed this node. The rest of its own would be left without polls, or the
-  // two would poll it by turns for ever.
-  if (context_.now() < planned_ + pace_.renewal()) {
-    for (const Peer& peer : earlier) {
-      if (roster_.find(peer.address) == nullptr) discovery_.put_forward(peer);
-    }
-  }
+void Rounds::roster_arrived() {
   if (auto plan = std::exchange(waiting_plan_, {})) return adopt(std::move(*plan));
   if (!std::exchange(poll_waits_, false)) return;
   succession_.round_began(poll_.round, began_);

@@ -14,7 +14,7 @@ struct RoundCounters {
 };
 
 /// The protocol of an epoch: a poll goes down the tree, reports come up, and the plan goes down.
-class Rounds final : private Discovery::Listener {
+class Rounds final : private Discovery::Listener, private RosterSync::Listener {
  public:
   class Listener {
    public:
@@ -25,15 +25,18 @@ class Rounds final : private Discovery::Listener {
     virtual void planned(const Plan& plan) = 0;
   };
 
-  Rounds(Context& context, Pace pace, Roster& roster, std::vector<Address> seeds,
+  Rounds(Context& context, ControlLink& link, Pace pace, Roster& roster, std::vector<Address> seeds,
          Listener& listener);
 
   const RoundCounters& counters() const { return counters_; }
 
  private:
   Round round() const override { return poll_.round; }
+  size_t strength() const override;
   void heard_of(const Peer& from, const Hello& answer) override;
-  void joiners_wait(uint64_t number) override;
+  void joiners_wait(size_t count, uint64_t number) override;
+  void replaced(const std::vector<Peer>& trusted) override { discovery_.bring_along(trusted); }
+  void roster_arrived() override;
 
   void coordinate();
   void polled(const Peer& from, Poll poll);
@@ -46,12 +49,13 @@ class Rounds final : private Discovery::Listener {
   Plan plan_for(size_t nodes, double phase) const;
   void ask_for_plan();
   void asked_for_plan(const Peer& from, const Round& round);
-  /// False if the roster has to be fetched first.
-  bool catch_up(const Peer& from, uint64_t digest, const RosterChange& change);
-  void roster_arrived(const std::vector<Peer>& earlier);
+  bool has_recent_plan() const {
+    return context_.now() < planned_ + 2 * pace_.epoch + pace_.gathering();
+  }
   bool coordinating() const { return poll_.round.coordinator == context_.self.address; }
 
   Context& context_;
+  ControlLink& link_;
   Pace pace_;
   Roster& roster_;
   Listener& listener_;
@@ -72,7 +76,7 @@ class Rounds final : private Discovery::Listener {
   /// The latest plan, with the sample for all of this node's branch.
   Plan plan_;
   Time planned_;
-  RosterChange last_change_;
+  RosterNews news_;
 
   Timer say_working_;
   Timer ask_for_plan_;

@@ -46,12 +46,20 @@ void Succession::planned(const Plan& plan) {
   wait(plan.hurry && rank_ == 0 ? pace_.hurried() : pace_.epoch);
 }
 
-void Succession::hurry() {
-  // Nodes that return together find different contacts, of which one is enough. It goes
-  // before a hurried heir, which knows fewer of them.
-  const auto delay = static_cast<int64_t>(context_.random() % 1024) * pace_.patience() / 1024;
-  hurried_turn_ = std::min(
-      hurried_turn_, std::max(began_ + pace_.hurried() - pace_.patience(), context_.now()) + delay);
+void Succession::put_off() {
+  began_ = context_.now();
+  wait(pace_.epoch);
+}
+
+// Nodes that return together find different contacts, of which one is enough. Each step has twice
+// the ranks of the last, so only a few start before the first one's poll arrives.
+void Succession::hurry(size_t joiners) {
+  const double steps =
+      std::log2(1 + static_cast<double>(rank_in_ring() - 1) / static_cast<double>(joiners));
+  const auto delay = std::chrono::duration_cast<Duration>(steps * pace_.patience() / 4);
+  const Duration rest =
+      roster_.size() > 1 ? pace_.hurried() - pace_.patience() : pace_.patience() / 2;
+  hurried_turn_ = std::min(hurried_turn_, std::max(began_ + rest, context_.now()) + delay);
   turn_.no_later_than(hurried_turn_);
 }
 
@@ -77,7 +85,7 @@ Address choose_heir(std::span<const Weight> weights, const Roster& roster,
                     const Address& coordinator, Random& random) {
   std::tuple<uint64_t, uint64_t, Address> best{0, 0, coordinator};
   const auto consider = [&](const Address& address, uint64_t weight) {
-    if (address == coordinator || roster.doubted().contains(address)) return;
+    if (address == coordinator || roster.doubts(address)) return;
     best = std::max(best, {weight, random(), address});
   };
   for (const Weight& weight : weights) consider(weight.lender, weight.amount.pages());

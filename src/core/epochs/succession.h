@@ -13,9 +13,9 @@ class Succession {
   /// `take_over` is called when this node's turn has come.
   Succession(Context& context, Pace pace, const Roster& roster, std::function<void()> take_over);
 
-  /// The round that this node would start now.
-  Round next_round() const {
-    return {next_number_, static_cast<uint32_t>(roster_.size()), rank_, context_.self.address};
+  /// The round that this node would start now, with so many members known to be alive.
+  Round next_round(size_t members) const {
+    return {next_number_, static_cast<uint32_t>(members), rank_, context_.self.address};
   }
   uint64_t highest() const { return next_number_ - 1; }
   /// The next round must have a higher number than this.
@@ -24,8 +24,11 @@ class Succession {
   /// This node follows a round that began at that time.
   void round_began(const Round& round, Time began);
   void planned(const Plan& plan);
-  /// Takes a turn soon whatever the rank, unless another round begins first.
-  void hurry();
+  /// Takes no turn for an epoch, but for a hurried one.
+  void put_off();
+  /// Takes a turn soon, unless another round begins first. The more `joiners` have asked this node
+  /// alone, the less its rank counts.
+  void hurry(size_t joiners);
 
  private:
   uint32_t rank_in_ring() const;

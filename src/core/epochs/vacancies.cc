@@ -7,9 +7,10 @@ constexpr size_t kToldByEach = 8;
 
 }  // namespace
 
-Vacancies::Vacancies(Context& context, Pace pace, const Roster& roster, Heard heard)
-    : context_(context), pace_(pace), roster_(roster), heard_(std::move(heard)) {
-  context.router.on<Vacancy>([this](const Peer&, Vacancy& vacancy, Bytes) { receive(vacancy); });
+Vacancies::Vacancies(Context& context, ControlLink& link, Pace pace, const Roster& roster,
+                     Heard heard)
+    : context_(context), link_(link), pace_(pace), roster_(roster), heard_(std::move(heard)) {
+  link.on<Vacancy>([this](const Peer&, Vacancy& vacancy) { receive(vacancy); });
 }
 
 void Vacancies::announce(size_t room) {
@@ -30,7 +31,7 @@ void Vacancies::receive(const Vacancy& vacancy) {
 
 void Vacancies::tell(const Vacancy& vacancy, size_t first, size_t step) {
   for (size_t ahead = 0; ahead < std::min(kToldByEach * step, roster_.size()); ahead += step) {
-    context_.router.send(roster_.members()[(first + ahead) % roster_.size()], vacancy);
+    link_.send(roster_.members()[(first + ahead) % roster_.size()], vacancy);
   }
 }
 

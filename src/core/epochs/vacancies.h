@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/base/context.h"
+#include "core/epochs/control_link.h"
 #include "core/epochs/pace.h"
 #include "core/epochs/roster.h"
 
@@ -24,7 +24,7 @@ class Vacancies {
  public:
   using Heard = std::function<void(const Peer& lender, size_t room)>;
 
-  Vacancies(Context& context, Pace pace, const Roster& roster, Heard heard);
+  Vacancies(Context& context, ControlLink& link, Pace pace, const Roster& roster, Heard heard);
 
   void announce(size_t room);
 
@@ -34,6 +34,7 @@ class Vacancies {
   void tell(const Vacancy& vacancy, size_t first, size_t step);
 
   Context& context_;
+  ControlLink& link_;
   Pace pace_;
   const Roster& roster_;
   Heard heard_;

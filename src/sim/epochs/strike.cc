@@ -16,7 +16,7 @@ struct Moment {
 
 /// Runs until the step. With `mute`, what the coordinator sends after it is lost.
 Moment run_to(EpochCluster& cluster, Step step, bool mute) {
-  const size_t branches = std::min<size_t>(kFanOut, cluster.size() - 1);
+  size_t branches = std::min<size_t>(kFanOut, cluster.size() - 1);
   Moment moment;
   size_t polls = 0;
   size_t reports = 0;
@@ -31,7 +31,10 @@ Moment run_to(EpochCluster& cluster, Step step, bool mute) {
     if (reached()) return !mute || from != moment.coordinator;
     if (const auto poll = packet.as<Poll>();
         poll && poll->round.coordinator == packet.from.address) {
-      if (polls++ == 0) moment = {from, node_of(packet.to.address), {}, poll->round.number};
+      if (polls++ > 0) return true;
+      moment = {from, node_of(packet.to.address), {}, poll->round.number};
+      // A coordinator that has been busy has fewer.
+      branches = std::min<size_t>(branches, cluster.size() / poll->arc.count);
     } else if (polls > 0 && packet.type() == Report::kType) {
       ++reports;
     } else if (const auto plan = packet.as<Plan>();

@@ -46,7 +46,7 @@ class HandOver : public testing::Test {
                                          : fmt::format("polls with rank {}", poll->round.rank));
     } else if (const auto plan = packet.as<Plan>(); plan && planned_.insert(plan->round).second) {
       std::string silent;
-      for (const Address& at : plan->change.silent)
+      for (const Address& at : plan->roster.change.silent)
         silent += fmt::format(", {} is silent", node_of(at));
       note(packet, fmt::format("plans for {} nodes{}, heir {}", plan->totals.nodes, silent,
                                node_of(plan->heir)));
@@ -141,9 +141,9 @@ TEST_F(HandOver, AnHeirThatWakesUpLateGivesWayAndJoinsAgain) {
   run(3.5);
   cluster_[0].host.resume();
   EXPECT_EQ(run(1), R"(
-4.0 node 0 asks to join
-4.0 node 2 polls as the heir
-4.0 node 2 plans for 6 nodes, heir 0
+3.5 node 0 asks to join
+3.5 node 2 polls as the heir
+3.5 node 2 plans for 6 nodes, heir 0
 )");
 }
 

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "sim/epochs/epoch_cluster.h"
+#include "sim/epochs/strike.h"
 
 namespace pagelend::sim {
 namespace {
@@ -85,6 +85,49 @@ TEST_P(Membership, BothSidesOfAPartitionCarryOnAndThenMerge) {
   }
 }
 
+/// The busiest node's messages in one of the next three epochs, at whose end the cluster is united.
+uint64_t most_messages_to_unite(EpochCluster& cluster) {
+  MessageMeter meter(cluster);
+  uint64_t most = 0;
+  for (int epoch = 0; epoch < 3; ++epoch) {
+    cluster.world.run_for(kEpoch);
+    most = std::max(most, meter.most());
+  }
+  EXPECT_LE(cluster.epochs_until_united(), 0.1);
+  return most;
+}
+
+TEST_P(Membership, AColdStartCostsTheSeedLittleMoreThanOneGreetingFromEach) {
+  EpochCluster cluster(400, GetParam());
+  EXPECT_LE(most_messages_to_unite(cluster), 399 + 64);
+}
+
+TEST_P(Membership, ARackJoinsWithin64MessagesANode) {
+  EpochCluster cluster(760, GetParam());
+  cluster.world.run_for(3 * kEpoch + GetParam() * kEpoch / 10);
+  for (const NodeIndex node : node_range(760, 800)) {
+    cluster.start(node, {.seeds = {address_of(node - 40)}});
+  }
+  EXPECT_LE(most_messages_to_unite(cluster), 64);
+}
+
+TEST_P(Membership, APartitionHealsWithin64MessagesANodeAndCopiesNoList) {
+  for (const NodeIndex small : {1U, 40U, 400U}) {
+    EpochCluster cluster(800, GetParam());
+    cluster.world.run_for(3 * kEpoch);
+    cluster.world.network.isolate(node_range(0, small));
+    cluster.world.run_for(14 * kEpoch + GetParam() * kEpoch / 10);
+    size_t parts = 0;
+    cluster.world.network.filter = [&](const Packet& packet) {
+      parts += packet.type() == RosterPart::kType ? 1 : 0;
+      return true;
+    };
+    cluster.world.network.heal();
+    EXPECT_LE(most_messages_to_unite(cluster), 64) << small;
+    EXPECT_EQ(parts, 0) << small;
+  }
+}
+
 TEST_P(Membership, ANodeThatCannotHearDoesNotDisturbTheOthers) {
   EpochCluster cluster(30, GetParam());
   cluster.world.run_for(3 * kEpoch);
@@ -100,8 +143,8 @@ TEST_P(Membership, APollThatIsTooLongToPassOnIsIgnored) {
   EpochCluster cluster(30, GetParam());
   cluster.world.run_for(3 * kEpoch);
   Poll poll{.round = {.number = 1000},
-            .roster = Roster::digest_of(cluster[1].epochs.members(), {}),
-            .arc = {0, 29, std::vector<uint32_t>(4080, 0)},
+            .roster = {Roster::digest_of(cluster[1].epochs.members(), {})},
+            .arc = {0, 29, std::vector<uint32_t>(4079, 0)},
             .due_us = 100'000};
   cluster[2].host.context().router.send(cluster[1].host.peer(), poll);
   cluster.world.run_for(3 * kEpoch);

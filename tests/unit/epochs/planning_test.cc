@@ -78,16 +78,16 @@ TEST(Messages, FitTheirLimitWhenFull) {
   report.weights.resize(Report::kMaxWeights);
   report.present.resize(Report::kMaxPresent);
   report.silent.resize(Report::kMaxSilent);
+  report.absent.resize(Report::kMaxAbsent);
   Plan plan;
   plan.sample.resize(Plan::kMaxPicks);
-  plan.change.present.resize(Plan::kMaxChanges);
   RosterPart part;
-  part.members.resize(RosterPart::kMaxMembers);
-  part.doubted.resize(RosterPart::kMaxMembers);
+  part.slice.members.resize(kMembersInPart);
+  part.slice.doubted.resize(kMembersInPart);
   Join join;
   join.members.resize(Join::kMaxMembers);
   EXPECT_LE(encoded_size(report), kMaxHeaderBytes);
-  EXPECT_LE(encoded_size(plan), kMaxHeaderBytes);
+  EXPECT_LE(encoded_size(plan) + RosterNews::kMaxBytes, kMaxHeaderBytes);
   EXPECT_LE(encoded_size(part), kMaxHeaderBytes);
   EXPECT_LE(encoded_size(join), kMaxHeaderBytes);
 }
