@@ -5,6 +5,9 @@ namespace {
 
 constexpr uint32_t kEpochsToUnused = 4;
 constexpr Duration kToAnnounce = 20us;
+/// A new run is announced twice. The pushes that load a set can overrun a home's link, and until
+/// the home hears of the run, its readers go to disk and nobody may load it.
+constexpr Duration kRepeatAfter = 50ms;
 constexpr Duration kToTouchRun = 2us;
 constexpr Duration kToDropRun = 50us;
 
@@ -19,6 +22,10 @@ Holdings::Holdings(Surroundings& node, Lender& lender)
                 [this] {
                   for (const ShardId& id : std::exchange(changed_, {})) announce(id);
                 }),
+      repeat_(node.context().timers,
+              [this] {
+                for (const ShardId& id : std::exchange(grown_, {})) changed(id);
+              }),
       drop_retired_(node.context().timers, [this] { drop_retired(); }),
       epoch_(node.context().timers, [this] { end_epoch(); }) {
   lender.shared_page_stored = [this](const auto& key) { stored(key); };
@@ -84,7 +91,11 @@ void Holdings::add(const SetId& set, Run run) {
   const ShardId id = Layout(set).shard_of(run);
   arriving_.erase({set, run});
   overdue_.erase({set, run});
-  if (sets_[set].shards[id.number].runs.try_emplace(run).second) changed(id);
+  if (sets_[set].shards[id.number].runs.try_emplace(run).second) {
+    changed(id);
+    grown_.insert(id);
+    repeat_.no_later_than(node_.now() + kRepeatAfter);
+  }
   epoch_.no_later_than(node_.now() + node_.epoch);
 }
 

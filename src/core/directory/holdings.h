@@ -83,6 +83,8 @@ class Holdings {
   Backlog tending_;
   Backlog drops_;
   Timer announce_;
+  std::set<ShardId> grown_;
+  Timer repeat_;
   Timer drop_retired_;
   Timer epoch_;
 };

@@ -17,6 +17,17 @@ TEST_F(ColdStart, ReadersThatStartTogetherReadTheSetOnceAndLendersHoldItOnce) {
             counted(&DirectoryCounters::arrived) / 100);
 }
 
+TEST_F(ColdStart, LostAnnouncementsDoNotLeaveReadersOnDiskForAnEpoch) {
+  start(40, 10);
+  const Duration until = world.now() + 25ms;
+  world.network.filter = [this, until](const sim::Packet& packet) {
+    return packet.type() != Announce::kType || world.now() >= until;
+  };
+  read_on(40);
+  world.run_for(200ms);
+  EXPECT_EQ(disk_part(1s), 0);
+}
+
 TEST_F(ColdStart, OneReaderLoadsAtOverHalfItsDisksSpeed) {
   start(1, 4);
   read_on(1);
