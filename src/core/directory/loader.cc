@@ -86,12 +86,14 @@ std::vector<Run> Loader::next_claim() {
 void Loader::claim_more() {
   if (!can_load()) {
     missed_.clear();
+    unanswered_.clear();
     earned_ = 0;
   }
-  if (missed_.empty() && earned_ == 0) return;
+  if (missed_.empty() && earned_ == 0 && unanswered_.empty()) return;
   claim_.start_in(kBetweenTurns);
   if (node_.now() < claiming_until_ || !has_capacity()) return;
-  std::vector<Run> runs = next_claim();
+  std::vector<Run> runs = std::exchange(unanswered_, {});
+  if (runs.empty()) runs = unanswered_ = next_claim();
   if (runs.empty()) return;
   claiming_until_ = node_.now() + kClaimPatience;
   hints_.claim(std::move(runs));
@@ -114,6 +116,7 @@ void Loader::receive(const Entries& entries) {
   if (!runs.empty()) charge(runs);
   if (!entries.claimed) return;
   claiming_until_ = {};
+  unanswered_.clear();
   claim_.soon();
 }
 

@@ -64,6 +64,8 @@ class Loader {
   uint32_t unsearched_ = 0;
   /// One claim is under way at a time.
   Time claiming_until_{};
+  /// The last claim, while it has no answer. If its grant was lost, nobody else may load the runs.
+  std::vector<Run> unanswered_;
   /// Pages charged for reads that have not arrived.
   size_t charged_ = 0;
   Timer claim_;

@@ -30,7 +30,7 @@ void Shard::announced(const Peer& holder, Announce announce, Time now) {
 
 Entries Shard::look_up(const Peer& reader, const LookUp& request, Time now) {
   std::erase_if(holders_, [&](const auto& holder) { return holder.second.expires <= now; });
-  std::erase_if(claims_, [&](const auto& claim) { return claim.second <= now; });
+  std::erase_if(claims_, [&](const auto& claim) { return claim.second.expires <= now; });
   if (readers_.size() < kMaxReaders || readers_.contains(reader)) {
     readers_[reader] = {now, request.fetches, request.holders};
   }
@@ -47,16 +47,22 @@ Entries Shard::look_up(const Peer& reader, const LookUp& request, Time now) {
     return std::ranges::equal_range(reply.copies, run, {}, &Entries::Copy::run).size();
   };
   const auto grant = [&](Run run) {
-    if (claims_.try_emplace(run, now + kClaimTerm).second) reply.granted.push_back(run);
+    if (claims_.try_emplace(run, Claim{reader, now + kClaimTerm}).second)
+      reply.granted.push_back(run);
   };
   for (const Run run : request.claims) {
+    // The same reader asks again only if the grant was lost.
+    if (const auto held = claims_.find(run);
+        held != claims_.end() && held->second.reader == reader) {
+      claims_.erase(held);
+    }
     if (Layout(id_.set).has(id_, run) && copies(run) == 0) grant(run);
   }
   for (const auto& [run, count] : wanted_) {
     if (!request.can_copy || reply.granted.size() >= kMaxCopiesGranted) break;
     if (copies(run) > 0 && copies(run) < count) grant(run);
   }
-  for (const auto& [run, expires] : claims_) reply.loading.push_back(run);
+  for (const auto& [run, claim] : claims_) reply.loading.push_back(run);
   // Only a flood of surplus copies gets here. The first copy of every run is kept.
   for (size_t i = reply.copies.size(); reply.copies.size() > Entries::kMaxCopies; --i) {
     const auto copy = reply.copies.begin() + static_cast<ptrdiff_t>(i - 1);
@@ -75,7 +81,7 @@ bool Shard::doubt(const Peer& holder, Time now) {
 
 bool Shard::expire(Time now) {
   std::erase_if(holders_, [&](const auto& holder) { return holder.second.expires <= now; });
-  std::erase_if(claims_, [&](const auto& claim) { return claim.second <= now; });
+  std::erase_if(claims_, [&](const auto& claim) { return claim.second.expires <= now; });
   std::erase_if(readers_, [&](const auto& each) { return now - each.second.heard > 2 * epoch_; });
   return !holders_.empty() || !claims_.empty() || !readers_.empty();
 }

@@ -63,7 +63,11 @@ class Shard {
   Time since_;
   Holders holders_;
   std::map<Peer, Reader> readers_;
-  std::map<Run, Time> claims_;
+  struct Claim {
+    Peer reader;
+    Time expires;
+  };
+  std::map<Run, Claim> claims_;
   /// Only the runs that should have more than one copy.
   std::map<Run, size_t> wanted_;
 };

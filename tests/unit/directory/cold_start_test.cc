@@ -28,6 +28,17 @@ TEST_F(ColdStart, LostAnnouncementsDoNotLeaveReadersOnDiskForAnEpoch) {
   EXPECT_EQ(disk_part(1s), 0);
 }
 
+TEST_F(ColdStart, ARunWhoseGrantIsLostIsClaimedAgain) {
+  start(40, 10);
+  world.network.filter = [lost = false](const sim::Packet& packet) mutable {
+    const auto entries = packet.as<Entries>();
+    return !entries || entries->granted.empty() || std::exchange(lost, true);
+  };
+  read_on(40);
+  world.run_for(200ms);
+  EXPECT_EQ(disk_part(1s), 0);
+}
+
 TEST_F(ColdStart, OneReaderLoadsAtOverHalfItsDisksSpeed) {
   start(1, 4);
   read_on(1);
