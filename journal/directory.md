@@ -70,3 +70,10 @@ Shared pages have no lease, so that a later job finds them. The seeded trials sh
 made memory count as scarce, which stops bulk loading, and a new private job sent up to 80% of its
 misses to disk on an idle cluster. An index that has been unused for four epochs now gives up a
 quarter of its runs each epoch while memory is scarce.
+
+## One lost packet while loading
+
+Two tests of a cold start passed on their seed, but failed on 1 of 40 and 5 of 30 others. A run stays
+claimed until its home hears of a holder, so a lost announcement kept all readers on disk for an epoch, and
+a lost grant for a second. Both travel on links that loading fills. A holder now announces a new run
+twice, and a reader repeats a claim that got no answer. Neither test then failed on 40 and 30 seeds.

@@ -55,6 +55,7 @@ Not built:
 
 ## What it costs
 
+On a rough network, the worst of 900 cold starts took 3.12 epochs, where the worst of 800 took 2.16 before.
 A single join takes 0.16 epochs instead of 0.06, since its contact waits by rank in case there are many.
 A node with fewer children sends larger samples, so two or three plans an epoch pass the MTU at 800
 nodes. At 10,000 nodes on a rough network somebody is doubted in most rounds, and the outline raises a
