@@ -9,6 +9,7 @@ Remains::Space Remains::create(DescriptorBudget::Ticket ticket) {
   return {new AddressSpace(job_), [this, ticket = std::move(ticket)](AddressSpace* space) {
             Residency& residency = space->residency();
             residency.on_victim = [&residency](PageRef page) { residency.leave(page); };
+            residency.needs_push = [](PageRef) { return false; };
             spaces_.push_back({std::unique_ptr<AddressSpace>(space), ticket});
             clear_.ask();
           }};

@@ -48,6 +48,21 @@ TEST_F(SlicesTest, AnEndedProcessIsClearedInLaterTurns) {
   EXPECT_EQ(job.touched_pages, 0);
 }
 
+TEST_F(SlicesTest, AnEndedProcessIsNotAskedAboutItsVictims) {
+  space->residency().on_victim = [](PageRef) { ADD_FAILURE(); };
+  space->residency().needs_push = [](PageRef) {
+    ADD_FAILURE();
+    return true;
+  };
+  for (uintptr_t at = kHeap.start; at < kHeap.end; at += Chunk::kMaxBytes) {
+    space->page_at(at)->state = Page::State::clean;
+  }
+  const ResidentSet::ResidenceId id = space->residency().id();
+  space.reset();
+  cache.resident.evict_among({&id, 1}, 1);
+  EXPECT_EQ(candidates(), kChunks - 1);
+}
+
 TEST_F(SlicesTest, ParkingMayTurnRoundHalfWay) {
   space->residency().park();
   EXPECT_EQ(candidates(), kChunks - kSliceChunks);
