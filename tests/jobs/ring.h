@@ -29,18 +29,31 @@ class Ring {
   int fd() const { return fd_; }
 
   int run(const io_uring_sqe& request) {
+    submit(request);
+    return result();
+  }
+
+  void submit(const io_uring_sqe& request) {
     std::memcpy(request_, &request, sizeof request);
-    const auto word = [&](uint32_t at) {
-      return std::atomic_ref(*reinterpret_cast<uint32_t*>(queues_ + at));
-    };
     ++word(layout_.sq_off.tail);
-    const unsigned flags = IORING_ENTER_GETEVENTS | IORING_ENTER_SQ_WAKEUP;
-    EXPECT(syscall(SYS_io_uring_enter, fd_, 1, 1, flags, nullptr, 0) == 1);
+    EXPECT(syscall(SYS_io_uring_enter, fd_, 1, 0, IORING_ENTER_SQ_WAKEUP, nullptr, 0) == 1);
+  }
+
+  int result() {
+    while (word(layout_.cq_off.head) == word(layout_.cq_off.tail)) {
+      const long waited =
+          syscall(SYS_io_uring_enter, fd_, 0, 1, IORING_ENTER_GETEVENTS, nullptr, 0);
+      EXPECT(waited == 0 || errno == EINTR);
+    }
     const uint32_t done = word(layout_.cq_off.head)++ % layout_.cq_entries;
     return reinterpret_cast<io_uring_cqe*>(queues_ + layout_.cq_off.cqes)[done].res;
   }
 
  private:
+  std::atomic_ref<uint32_t> word(uint32_t at) const {
+    return std::atomic_ref(*reinterpret_cast<uint32_t*>(queues_ + at));
+  }
+
   io_uring_params layout_;
   int fd_;
   char* queues_ = nullptr;

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import subprocess
 import time
 
 from .loads import HANG_S, in_thread
@@ -82,10 +81,8 @@ class Injector:
         status = self.cluster.nodes()
         for node in nodes:
             os.kill(status[node]["pid"], signal.SIGKILL)
-            for job in self.jobs.on(node):
-                try:
-                    job.wait(HANG_S)
-                except subprocess.TimeoutExpired:
+            for ended in self.jobs.on(node):
+                if not ended.wait(HANG_S):
                     self.record.note("hang", what=f"a job whose daemon {node} was killed")
 
     def pause(self, fault, for_s=None):

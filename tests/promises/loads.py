@@ -1,5 +1,6 @@
 """Keeps clients at work on a cluster's nodes, and records how each one ends."""
 
+import fcntl
 import itertools
 import json
 import os
@@ -13,6 +14,8 @@ import threading
 import time
 from dataclasses import dataclass
 from pathlib import Path
+
+from pagelend.cluster import wait_for
 
 from .record import append
 
@@ -29,13 +32,26 @@ class Style:
     heap_mib: int = FILE_MIB
     options: tuple[str, ...] = ()
     seals: bool = True  # Without, each job maps its own file and no other.
+    write_percents: tuple[int, ...] = (5, 30, 60)
+    seconds: tuple[float, float] = (1, 5)
+    loading: float = 0.4  # The share of jobs that read the sealed file into their heap.
+
+
+def is_unlocked(path):
+    with open(path, "ab") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return False
+    return True
 
 
 class Jobs:
     """Runs one job at a time for each caller. Any thread may call."""
 
-    def __init__(self, cluster, record, user=None):
+    def __init__(self, cluster, record, user=None, old_kernel=False):
         self.cluster = cluster
+        self.prefix = [cluster.program.parent / "job_old_kernel"] if old_kernel else []
         self.user = pwd.getpwnam(user) if user else pwd.getpwuid(os.geteuid())
         credentials = {"user": user, "group": self.user.pw_gid, "extra_groups": []}
         self.as_user = credentials if user else {}
@@ -67,16 +83,21 @@ class Jobs:
             report = folder / "report.json"
             began = time.monotonic()
             with open(folder / "log", "w") as log:
-                paged = self.cluster.job(node, command, report)
+                paged = [*self.prefix, *self.cluster.job(node, command, report)]
                 job = subprocess.Popen(paged, cwd=folder, stdout=log, stderr=log, **self.as_user)
-            self.running[job] = node
+            ended = threading.Event()
+            self.running[ended] = node
             try:
                 status = job.wait(2 * HANG_S)
-            except subprocess.TimeoutExpired:
+                if "number" in facts:
+                    accesses = self.record.jobs / str(facts["number"])
+                    wait_for(lambda: is_unlocked(accesses), "the job's last process", HANG_S)
+            except (subprocess.TimeoutExpired, TimeoutError):
                 job.kill()
                 job.wait()
                 status = "hung"
-            del self.running[job]
+            del self.running[ended]
+            ended.set()
             if answer and status == 0:
                 facts["digest"] = answer(folder)
             self.record.note(
@@ -104,6 +125,7 @@ class Jobs:
         return self.run(node, command, job.digest, plain_digest=job.plain().digest)
 
     def on(self, node):
+        """An event for each of the node's jobs, set when all of its processes have gone."""
         return [job for job, where in list(self.running.items()) if where == node]
 
 
@@ -128,9 +150,10 @@ class StampedJobs:
     def __call__(self):
         draw, style = self.draw, self.style
         options = ["--seed", draw.getrandbits(62), "--threads", draw.choice(style.threads)]
-        options += ["--write-percent", draw.choice((5, 30, 60)), "--seconds", draw.uniform(1, 5)]
+        options += ["--write-percent", draw.choice(style.write_percents)]
+        options += ["--seconds", draw.uniform(*style.seconds)]
         options += ["--heap-mib", style.heap_mib, *(["--reshape"] if draw.random() < 0.7 else [])]
-        load = self.shared if draw.random() < 0.4 and style.heap_mib == FILE_MIB else None
+        load = self.shared if draw.random() < style.loading and style.heap_mib == FILE_MIB else None
         own = self.rewrite()
         maps = draw.sample([self.shared, own], draw.randrange(3)) if style.seals else [own]
         options += ["--rewrite", self.path, *(o for o in style.options if draw.random() < 0.8)]

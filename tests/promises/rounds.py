@@ -6,7 +6,7 @@ import os
 import shutil
 import threading
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from harness.jobs import Bwa, Kraken2, Kraken2Mapped, Minimap2
@@ -37,6 +37,7 @@ class Round:
     spare_owners: bool = False  # Faults of the process and the disk then hit only lenders.
     style: Style = Style()
     user: str | None = None  # Who runs the jobs, if not root.
+    old_kernel: bool = False  # Jobs are refused the system calls that Linux 6.1 lacks.
     cluster: type = Cluster
     earlier: Path | None = None  # A release that first writes the volumes and the shared seal.
 
@@ -55,6 +56,7 @@ def without(*kinds):
 
 
 MANY_THREADS = Style(threads=(4, 16, 16), options=("--hurry", "--remap"))
+READERS = Style(threads=(1, 4, 16), options=("--hurry",), write_percents=(0, 0, 5))
 
 ROUNDS = {
     "mixed": Round(8, job_nodes=(0, 1, 2), volume_nodes=(2, 3)),
@@ -111,6 +113,36 @@ ROUNDS = {
         kinds=without(*schedule.DISKS),
         spare_owners=True,
     ),
+    "pinned": Round(
+        4,
+        job_nodes=(0, 1, 2),
+        style=Style(threads=(1, 4, 16), options=("--pinned", "--executable", "--remap")),
+        spare_owners=True,
+    ),
+    "old-kernel": Round(
+        4, job_nodes=(0, 1, 2), style=Style(options=("--pinned", "--remap")), old_kernel=True
+    ),
+    "orphans": Round(
+        4,
+        job_nodes=(0, 1, 2),
+        style=Style(options=("--orphan",), seconds=(0, 0.2)),
+        kinds=("kill-daemon", "kill", "fail-reads", "pause", "partition", "bad-network"),
+    ),
+    "imports": Round(
+        2,
+        job_nodes=(0, 1),
+        style=replace(READERS, options=("--hurry", "--shifted"), loading=1),
+        always_borrow=False,
+        spare_owners=True,
+    ),
+    "tight": Round(
+        2,
+        job_nodes=(0, 1),
+        style=replace(READERS, heap_mib=20),
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+    ),
+    "many": Round(117, job_nodes=(0, 1), volume_nodes=(2,)),
     "ethernet": Round(
         4,
         job_nodes=(0, 1),
@@ -210,7 +242,7 @@ def play(plan, record, seed, faults):
     program = installed(record) if plan.user else PROGRAM
     with plan.cluster(program, record.folder / "cluster", size, **options) as cluster:
         record.note("round", seed=seed, lenders=plan.lenders, **options)
-        jobs = Jobs(cluster, record, plan.user)
+        jobs = Jobs(cluster, record, plan.user, plan.old_kernel)
         volumes = {node: Volume(cluster, record, node, seed) for node in plan.volume_nodes}
         shared = jobs.stamp(cluster.dir / "shared", FILE_MIB, seed + 1)
         if plan.earlier:

@@ -6,6 +6,7 @@ from .checker import jobs
 from .checker.jobs import DISCARD, DONE, FORK, READ, REWRITE, WRITE, check_failure, replay
 from .checker.verdict import CLEAR_END, MEMORY, NEWEST, ONLY_SPEED, SAVED, Excuses, Verdict
 from .checker.volumes import VolumeModel
+from .record import Record
 
 CRASH = [{"disk": "crash"}]
 
@@ -56,7 +57,7 @@ def test_a_child_has_its_own_copy(parent, child, broken):
     acts = [(WRITE, 0, 7), (FORK, 0, 1), (DISCARD, 0, 1), (READ, 0, parent), (READ, 1, child)]
     accesses = [(0, stamp, 0, 0, process, 0, act) for act, process, stamp in [*acts, (DONE, 1, 0)]]
     verdict = Verdict()
-    assert not replay({"number": 0, "stamps": [0]}, accesses, verdict)
+    assert replay({"number": 0, "stamps": [0]}, accesses, verdict) == {0}
     assert list(verdict.broken) == broken
 
 
@@ -103,4 +104,23 @@ def test_only_its_own_node_may_end_a_job(kind, node, status, broken):
     }
     verdict = Verdict()
     check_failure(job, Excuses([{"kind": kind, "nodes": [node], "began": 2, "t": 4}]), verdict)
+    assert list(verdict.broken) == broken
+
+
+@pytest.mark.parametrize(
+    ("kind", "process", "broken"),
+    [
+        ("kill-daemon", jobs.ORPHAN, []),
+        ("pause", jobs.ORPHAN, [ONLY_SPEED]),
+        ("kill-daemon", 1, [CLEAR_END]),
+    ],
+)
+def test_only_an_orphan_may_be_ended_after_status_0(kind, process, broken, tmp_path):
+    record = Record(tmp_path)
+    acts = [(0, process, 0, 0, 0, 0, FORK), (0, 0, 0, 0, 0, 0, DONE)]
+    (record.jobs / "0").write_bytes(b"".join(jobs.ENTRY.pack(*act) for act in acts))
+    job = {"number": 0, "node": 0, "began": 1, "t": 3, "command": ["x"], "status": 0}
+    excuses = Excuses([{"kind": kind, "nodes": [0], "began": 2, "t": 4}])
+    verdict = Verdict()
+    jobs.check_job(record, job | {"stamps": [0], "report": {}}, excuses, verdict)
     assert list(verdict.broken) == broken

@@ -10,6 +10,7 @@ ENTRY = struct.Struct("<QQIIIHBx")
 READ, WRITE, DISCARD, FORK, DONE, REWRITE = range(6)
 GARBLED = 2**64 - 1
 NAMES = {0: "zeros", GARBLED: "garbled bytes"}
+ORPHAN = 2**32 - 1  # The process that outlives its command.
 ENDED = 125
 UNCHARGED_BYTES = 8 << 20  # Of what a process has outside the pager.
 KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
@@ -26,7 +27,7 @@ def entries(path):
 
 
 def replay(job, accesses, verdict):
-    """Returns whether all of the job's processes got to their end."""
+    """Returns the job's processes that did not get to their end."""
     stamps = list(job["stamps"])
     heaps = {0: {}}
     reads = 0
@@ -45,14 +46,14 @@ def replay(job, accesses, verdict):
             heap.update(dict.fromkeys(range(cell, cell + stamp), 0))
         elif act == FORK:
             heaps[stamp] = dict(heap)
-            verdict.counts["forks"] += 1
+            verdict.counts["children left behind" if stamp == ORPHAN else "forks"] += 1
         elif act == REWRITE:
             stamps[region] = stamp
             verdict.counts["files rewritten by their job"] += 1
         else:
             del heaps[process]
     verdict.counts["job reads"] += reads
-    return not heaps
+    return set(heaps)
 
 
 def check_failure(job, excuses, verdict):
@@ -65,6 +66,12 @@ def check_failure(job, excuses, verdict):
         verdict.require(told or with_machine, CLEAR_END, f"{what} after {kinds}")
     else:
         verdict.violation(ONLY_SPEED, what)
+
+
+def check_ended_orphan(job, excuses, verdict):
+    verdict.counts["children left behind, and ended by their own node's fault"] += 1
+    excused = excuses.kinds(job["node"], job["began"], job["t"]) & {*DEATHS, *DISKS}
+    verdict.require(excused, ONLY_SPEED, f"the child that {name_of(job)} left was ended")
 
 
 def check_excess(job, excuses, verdict):
@@ -91,10 +98,10 @@ def check_report(job, verdict):
 
 
 def check_job(record, job, excuses, verdict):
-    complete = True
+    unfinished = set()
     if "number" in job:
         accesses = entries(record.jobs / str(job["number"]))
-        complete = replay(job, accesses, verdict)
+        unfinished = replay(job, accesses, verdict)
     if "faults" in job["report"]:
         check_report(job, verdict)
         check_excess(job, excuses, verdict)
@@ -102,6 +109,9 @@ def check_job(record, job, excuses, verdict):
         check_failure(job, excuses, verdict)
         return
     verdict.counts["jobs finished"] += 1
+    if ORPHAN in unfinished:
+        check_ended_orphan(job, excuses, verdict)
+    complete = unfinished <= {ORPHAN}
     verdict.require(complete, CLEAR_END, f"{name_of(job)} gave status 0 before its end")
     if "plain_digest" in job:
         verdict.counts["genomics answers"] += 1

@@ -6,12 +6,15 @@
 
 #include <CLI/CLI.hpp>
 #include <filesystem>
+#include <memory>
 #include <random>
 #include <span>
 #include <thread>
 #include <vector>
 
+#include "agent/system.h"
 #include "job_record.h"
+#include "pinned_writes.h"
 
 namespace promises {
 namespace {
@@ -20,6 +23,7 @@ constexpr uint32_t kCellsInMib = (1 << 20) / sizeof(Cell);
 constexpr uint32_t kCellsInPage = 8192 / sizeof(Cell);
 constexpr uint32_t kRoundAccesses = 500;
 constexpr uint64_t kHot = 64 * uint64_t{kCellsInPage};
+constexpr uint32_t kOrphan = UINT32_MAX;  // Its process number.
 
 struct Options {
   std::string record;
@@ -36,6 +40,10 @@ struct Options {
   bool compressible = false;
   bool thorough = false;
   bool remap = false;
+  bool shifted = false;
+  bool executable = false;
+  bool pinned = false;
+  bool orphan = false;
   std::string rewrite;
   std::string load;
   std::vector<std::string> map;
@@ -45,11 +53,6 @@ std::span<Cell> map_cells(void* at, size_t cells, int protection, int flags, int
   void* start = mmap(at, cells * sizeof(Cell), protection, flags, fd, 0);
   require(start != MAP_FAILED, "mmap");
   return {static_cast<Cell*>(start), cells};
-}
-
-std::span<Cell> map_zeros(void* at, size_t cells) {
-  const int flags = MAP_PRIVATE | MAP_ANONYMOUS | (at != nullptr ? MAP_FIXED : 0);
-  return map_cells(at, cells, PROT_READ | PROT_WRITE, flags, -1);
 }
 
 // An existing file keeps its inode.
@@ -66,7 +69,9 @@ class Job {
  public:
   explicit Job(const Options& options)
       : options_(options), record_(options.record), random_(options.seed) {
-    regions_.push_back(map_zeros(nullptr, size_t{options.heap_mib} * kCellsInMib));
+    const size_t cells = size_t{options.heap_mib} * kCellsInMib;
+    regions_.push_back(map_zeros(nullptr, shift() + cells).subspan(shift()));
+    prepare_pins();
     for (const auto& path : options.map) regions_.push_back(map_file(path));
   }
 
@@ -85,6 +90,17 @@ class Job {
 
  private:
   std::span<Cell> heap() const { return regions_[0]; }
+  uint32_t shift() const { return options_.shifted ? 1 : 0; }
+
+  void prepare_pins() {
+    if (options_.pinned) pins_ = std::make_unique<PinnedWrites>();
+  }
+
+  std::span<Cell> map_zeros(void* at, size_t cells) const {
+    const int protection = PROT_READ | PROT_WRITE | (options_.executable ? PROT_EXEC : 0);
+    const int flags = MAP_PRIVATE | MAP_ANONYMOUS | (at != nullptr ? MAP_FIXED : 0);
+    return map_cells(at, cells, protection, flags, -1);
+  }
 
   std::span<Cell> map_file(const std::string& path) {
     const int fd = open(path.c_str(), O_RDONLY);
@@ -114,7 +130,11 @@ class Job {
     const uint64_t stamp = options_.compressible ? draw | kCompressible : draw & ~kCompressible;
     const Cell content = stamped(stamp, cell);
     const uint64_t began = clock();
-    heap()[cell] = content;
+    if (pins_) {
+      pins_->write(heap()[cell], content);
+    } else {
+      heap()[cell] = content;
+    }
     return {began, stamp, cell, static_cast<uint32_t>(clock() - began), process_, 0, Act::write};
   }
 
@@ -197,7 +217,7 @@ class Job {
   // Makes addresses recur. The range may start or end in the middle of an 8 KB page.
   void discard() {
     const uint32_t cells = 2 * (1 + random_() % (options_.discard_kib / 4));
-    const uint32_t first = 2 * (random_() % ((heap().size() - cells) / 2));
+    const uint32_t first = shift() + 2 * (random_() % ((heap().size() - cells) / 2));
     if (random_() % 2 == 0) {
       map_zeros(&heap()[first], cells);
     } else {
@@ -216,6 +236,7 @@ class Job {
     if (child_ > 0) return;
     process_ = children_;
     random_.seed(seed);
+    prepare_pins();
     scatter();
     discard();
     scatter();
@@ -231,9 +252,25 @@ class Job {
     child_ = 0;
   }
 
+  // The child of a raw fork has no agent. It reads for a second, after the command has exited.
+  void leave_orphan() {
+    note({.stamp = kOrphan, .act = Act::fork});
+    const long child = pagelend::agent::system_call(SYS_clone, SIGCHLD);
+    require(child >= 0, "clone");
+    if (child > 0) return;
+    process_ = kOrphan;
+    for (int step = 0; step < 100; ++step) {
+      usleep(10'000);
+      note(read(0, random_() % heap().size()));
+    }
+    note({.act = Act::done});
+    _exit(0);
+  }
+
   void finish() {
     wait_for_child();
     read_all();
+    if (options_.orphan) leave_orphan();
     note({.act = Act::done});
   }
 
@@ -241,6 +278,7 @@ class Job {
   Record record_;
   std::mt19937_64 random_;
   std::vector<std::span<Cell>> regions_;
+  std::unique_ptr<PinnedWrites> pins_;
   uint32_t process_ = 0;
   uint32_t children_ = 0;
   pid_t child_ = 0;
@@ -270,6 +308,10 @@ int main(int argc, char** argv) try {
   run->add_flag("--remap", options.remap, "Map the files again after each round");
   run->add_option("--rewrite", options.rewrite, "And at times rewrite this one");
   run->add_flag("--page-out", options.page_out, "In each round, write, evict and read all");
+  run->add_flag("--shifted", options.shifted, "Start the heap 2 KiB into its mapping");
+  run->add_flag("--executable", options.executable, "Make the heap executable");
+  run->add_flag("--pinned", options.pinned, "Write by process_vm_writev, and O_DIRECT in a ring");
+  run->add_flag("--orphan", options.orphan, "Leave behind a child of a raw fork");
   run->add_option("--load", options.load, "Fill the heap by reading this file");
   run->add_option("--map", options.map, "Read these files through mappings too");
   run->callback([&] { promises::Job(options).run(); });

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <array>
@@ -65,11 +66,12 @@ struct alignas(32) Entry {
 };
 
 // Any thread or child may append. It buffers nothing, so a killed job loses no appended entry.
+// The file is locked until the last of the job's processes has gone.
 class Record {
  public:
   explicit Record(const std::string& path)
       : fd_(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644)) {
-    require(fd_ >= 0, path.c_str());
+    require(fd_ >= 0 && flock(fd_, LOCK_SH) == 0, path.c_str());
   }
 
   void append(std::span<const Entry> entries) const {
