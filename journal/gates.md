@@ -41,6 +41,28 @@ Not built:
 The limit counts all of a node's cores together. One thread of a busy node may still lose more than
 its share for a while, until the scheduler moves it or the daemon.
 
+## Dropping after all
+
+The brief job still lost 15%, and the daemon's 140 ms went half to serving and half to handing 3,000
+pages back. Each cell is the median of one run of 6 to 10 trials on one core; the noise is some 3%.
+
+| Option | Brief | Small |
+|---|---|---|
+| Before | +15%, +15% | +8.4% |
+| Look every 15 ms instead of 50 | +13% | |
+| That, at 600 pages a second and with deeper cuts | +18% | +4.7% |
+| Look every 15 ms, and always drop | +4.0% | |
+| That, at 600 pages a second and with deeper cuts | +2.6% | +4.4% |
+| Drop from four times the allowed rate, if the daemon waits for a core (5ebdf1f) | +6.8%, +11%, +6.1% | +3.6% |
+| **The same from twice the rate, looking every 10 ms** | +3.3%, +5.6%, +5.0% | +2.3% |
+
+Idle time comes in ticks of 10 ms, so a short look alone would drop pages on a node that is only serving
+hard. The daemon's wait for a core is exact. Dropping ends when a core is idle again, so a moment's load costs a
+large lender few pages. The owners pay with a refill from disk, which I did not time. A lender with 32
+cores would have to serve 96,000 pages a second to come to this.
+
+On two cores the brief job lost +5.3%, -0.3% and +0.9% in three runs, against -0.6% and -0.5% before.
+
 ## A full cluster
 
 The first version took the mean of each node's ratio, which noise biases upwards: sequential passes

@@ -7,11 +7,11 @@ namespace {
 
 /// A page that wakes the daemon costs about 20 µs.
 constexpr double kPagesASecondForEachCore = 1500;
-constexpr Duration kWatching = 15ms;
+constexpr Duration kWatching = 10ms;
 /// Idle time is counted in ticks of 10 ms, so one look without any proves little.
 constexpr Duration kSurelyBusy = 45ms;
 /// From this many times the allowed rate, own work would lose too much while pages are given back.
-constexpr double kOverload = 4;
+constexpr double kOverload = 2;
 constexpr Duration kResting = 1s;
 /// Owners ask as fast as they are answered, so the rate tells only roughly how much has to go.
 constexpr double kDeepestCut = 1.0 / 8;

@@ -82,15 +82,16 @@ TEST_F(ServingLimits, ABusyNodeServesWithinItsShareOfTheCoresUntilItsWorkEnds) {
 TEST_F(ServingLimits, ADaemonThatTakesMuchOfAJobsCoreDropsPagesAtOnce) {
   run_for(2s);
   busy_ = contended_ = true;
-  run_for(15ms);
+  run_for(10ms);
   EXPECT_EQ(dropped_, kPages * 7 / 8);
 }
 
 TEST_F(ServingLimits, OneThatTakesLittleOfItGivesThemBack) {
   fetches_of_page_ = 1;
+  cores_ = 3;
   busy_ = contended_ = true;
   run_for(2s);
-  EXPECT_LE(hosted_, 3100);
+  EXPECT_LE(hosted_, 4600);
   EXPECT_EQ(dropped_, 0);
 }
 
