@@ -35,6 +35,7 @@ class Style:
     write_percents: tuple[int, ...] = (5, 30, 60)
     seconds: tuple[float, float] = (1, 5)
     loading: float = 0.4  # The share of jobs that read the sealed file into their heap.
+    loads_own: bool = False  # Half of those read their own file instead, and then rewrite it.
 
 
 def is_unlocked(path):
@@ -142,7 +143,8 @@ class StampedJobs:
         self.path = Path(shared["path"]).with_name(f"file{number}")
 
     def rewrite(self):
-        own = self.jobs.stamp(self.path, 8, self.draw.getrandbits(62) + 1)
+        mib = FILE_MIB if self.style.loads_own else 8
+        own = self.jobs.stamp(self.path, mib, self.draw.getrandbits(62) + 1)
         self.jobs.give(self.path)
         os.utime(self.path, (1_000_000_000, 1_000_000_000))
         return self.jobs.seal(own) if self.draw.random() < 0.5 and self.style.seals else own
@@ -156,6 +158,8 @@ class StampedJobs:
         load = self.shared if draw.random() < style.loading and style.heap_mib == FILE_MIB else None
         own = self.rewrite()
         maps = draw.sample([self.shared, own], draw.randrange(3)) if style.seals else [own]
+        if style.loads_own:
+            load, maps = load and draw.choice((load, own)), []
         options += ["--rewrite", self.path, *(o for o in style.options if draw.random() < 0.8)]
         return self.jobs.run_stamped(self.node, *options, load=load, maps=maps)
 

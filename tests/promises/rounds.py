@@ -38,6 +38,7 @@ class Round:
     style: Style = Style()
     user: str | None = None  # Who runs the jobs, if not root.
     old_kernel: bool = False  # Jobs are refused the system calls that Linux 6.1 lacks.
+    one_core: bool = False  # So that a lender's own job leaves it none.
     cluster: type = Cluster
     earlier: Path | None = None  # A release that first writes the volumes and the shared seal.
 
@@ -131,7 +132,7 @@ ROUNDS = {
     "imports": Round(
         2,
         job_nodes=(0, 1),
-        style=replace(READERS, options=("--hurry", "--shifted"), loading=1),
+        style=replace(READERS, options=("--hurry", "--shifted"), loading=1, loads_own=True),
         always_borrow=False,
         spare_owners=True,
     ),
@@ -141,6 +142,13 @@ ROUNDS = {
         style=replace(READERS, heap_mib=20),
         kinds=without(*schedule.DISKS),
         spare_owners=True,
+    ),
+    "busy": Round(
+        1,
+        job_nodes=(0,),
+        style=replace(READERS, threads=(16,), heap_mib=16),
+        kinds=("demand", "repeat", "spike", "one-way"),
+        one_core=True,
     ),
     "many": Round(117, job_nodes=(0, 1), volume_nodes=(2,)),
     "ethernet": Round(
@@ -231,6 +239,16 @@ def audit(injector, volumes):
         volume.wait()
 
 
+@contextlib.contextmanager
+def cores_of(plan):
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, [max(cores)] if plan.one_core else cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, cores)
+
+
 def play(plan, record, seed, faults):
     owners = plan.owners()
     lenders = list(range(len(owners), len(owners) + plan.lenders))
@@ -240,7 +258,8 @@ def play(plan, record, seed, faults):
     size = len(owners) + len(lenders)
     options = {"memory": plan.memory, "disk": plan.disk, "always_borrow": plan.always_borrow}
     program = installed(record) if plan.user else PROGRAM
-    with plan.cluster(program, record.folder / "cluster", size, **options) as cluster:
+    folder = record.folder / "cluster"
+    with cores_of(plan), plan.cluster(program, folder, size, **options) as cluster:
         record.note("round", seed=seed, lenders=plan.lenders, **options)
         jobs = Jobs(cluster, record, plan.user, plan.old_kernel)
         volumes = {node: Volume(cluster, record, node, seed) for node in plan.volume_nodes}

@@ -81,6 +81,10 @@ class Job {
     for (uint32_t round = 0; round < options_.rounds && now_us() < end; ++round) {
       options_.page_out ? page_out() : scatter();
       if (options_.remap) remap();
+      if (round < 8 && !options_.load.empty() && options_.load == options_.rewrite &&
+          random_() % 4 == 0) {
+        stamp_file(options_.load, options_.heap_mib, random_());  // The heap must not change.
+      }
       if (!options_.reshape) continue;
       discard();
       if (round % 4 == 0) fork_child();
@@ -306,7 +310,7 @@ int main(int argc, char** argv) try {
   run->add_flag("--hurry", options.hurry, "Time nothing, and record at the end of each round");
   run->add_flag("--compressible", options.compressible, "Write cells that can be compressed");
   run->add_flag("--remap", options.remap, "Map the files again after each round");
-  run->add_option("--rewrite", options.rewrite, "And at times rewrite this one");
+  run->add_option("--rewrite", options.rewrite, "At times rewrite this file, mapped or loaded");
   run->add_flag("--page-out", options.page_out, "In each round, write, evict and read all");
   run->add_flag("--shifted", options.shifted, "Start the heap 2 KiB into its mapping");
   run->add_flag("--executable", options.executable, "Make the heap executable");
