@@ -64,6 +64,40 @@ A finding that is answered by a new field in the report would vanish from a chec
 So the checker counts every excess, and fails one that has neither a stop nor unpaged memory behind it.
 It also used to skip the report of a job that was ended, and now reads that too.
 
+## Counting what the rounds reach
+
+A round that passes says nothing about code that it never runs, and `status` has no counter for most new
+behaviours. So `pagelend` was built to count its lines, in a mapped file that outlasts SIGKILL: clang's
+`-fprofile-instr-generate -fcoverage-mapping -mllvm -runtime-counter-relocation`, with
+`LLVM_PROFILE_FILE=ROUND.%c%1m.profraw`. The agent was not counted. Each round but `users` had 100 faults, at e24b547.
+
+| Behaviour | Times | Rounds |
+|---|---|---|
+| A thread is woken early | 519,263 | 21 of 22 |
+| A renewal is spared after a fetch | 12,349 of 21,390 | Not counted by round |
+| A victim is taken because a lender still has it | 479,791 | 20, most in `genomics` and `tight` |
+| A vacancy is sent | 4,679 | 18 |
+| A list of members is recalled from an outline | 1,956 | 22, most in `many` |
+| The keeper ends a process that was left behind | Not counted | Only the new `orphans` |
+| A sealed index is copied to scratch for speed | 22 | Only the new `imports`: the client's heap had always been aligned |
+| It is copied because somebody writes the file | 0 | None, though 0.1.0 has this. Now 8 times in `imports`. |
+| A busy lender drops its guests | 0 | None. Now 4 times in `busy`. |
+
+Of the 1,230 counted lines that had changed since 42dba82, the old rounds ran 1,152, and 1,170 with the first
+six new ones. Most of the rest handle a killed keeper or `pagelend run`, and races that end a job.
+
+For the agent, a mutant is the counter. The first `pinned` round ran the slower way of eviction all the time, and
+still missed the mutant that ignores pins, since a page that is being written is the last to be a victim.
+
+| The client | Wrong reads under the mutant, in 60 faults |
+|---|---|
+| Only writes through pins | 0 |
+| Also evicts its 64 hottest pages at every 16th access | 1 |
+| **Evicts the page between submitting a read into it and waiting for that** | 266 |
+
+The rounds had also passed on a build with a use after free (fixed in e24b547), which was found by reading.
+SANITIZED
+
 ## Tests that were changed with the code
 
 Every existing test that has changed since 61861c5 was read again, apart from the change
