@@ -96,7 +96,12 @@ still missed the mutant that ignores pins, since a page that is being written is
 | **Evicts the page between submitting a read into it and waiting for that** | 266 |
 
 The rounds had also passed on a build with a use after free (fixed in e24b547), which was found by reading.
-SANITIZED
+With `pagelend` built under the address and undefined-behaviour sanitizers and that fix taken out, `compressed` stops
+on it three times in 100 faults. With the fix, all 24 rounds ran 100 faults each without a report. So such a run belongs to
+every check. The first `users` round failed only because its user could not reach the sanitizer's log folder.
+
+A lender that crashes ends no job, and the next planned kill and restart would have hidden it. The checker now fails
+a node that is down outside a fault which kills it.
 
 ## Tests that were changed with the code
 

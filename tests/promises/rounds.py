@@ -174,9 +174,13 @@ ROUNDS = {
 }
 
 
+def note_status(cluster, record):
+    record.note("status", began=time.monotonic(), status=cluster.status())
+
+
 def watch(cluster, record, stop):
     while not stop.wait(0.5):
-        record.note("status", status=cluster.status())
+        note_status(cluster, record)
 
 
 def united(status):
@@ -260,7 +264,9 @@ def play(plan, record, seed, faults):
     program = installed(record) if plan.user else PROGRAM
     folder = record.folder / "cluster"
     with cores_of(plan), plan.cluster(program, folder, size, **options) as cluster:
-        record.note("round", seed=seed, lenders=plan.lenders, **options)
+        record.note(
+            "round", seed=seed, lenders=plan.lenders, local=plan.cluster is Cluster, **options
+        )
         jobs = Jobs(cluster, record, plan.user, plan.old_kernel)
         volumes = {node: Volume(cluster, record, node, seed) for node in plan.volume_nodes}
         shared = jobs.stamp(cluster.dir / "shared", FILE_MIB, seed + 1)
@@ -281,4 +287,4 @@ def play(plan, record, seed, faults):
         stop.set()
         for thread in threads:
             thread.join()
-        record.note("status", status=cluster.status())
+        note_status(cluster, record)

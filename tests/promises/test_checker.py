@@ -3,6 +3,7 @@
 import pytest
 
 from .checker import jobs
+from .checker.cluster import check_deaths
 from .checker.jobs import DISCARD, DONE, FORK, READ, REWRITE, WRITE, check_failure, replay
 from .checker.verdict import CLEAR_END, MEMORY, NEWEST, ONLY_SPEED, SAVED, Excuses, Verdict
 from .checker.volumes import VolumeModel
@@ -123,4 +124,15 @@ def test_only_an_orphan_may_be_ended_after_status_0(kind, process, broken, tmp_p
     excuses = Excuses([{"kind": kind, "nodes": [0], "began": 2, "t": 4}])
     verdict = Verdict()
     jobs.check_job(record, job | {"stamps": [0], "report": {}}, excuses, verdict)
+    assert list(verdict.broken) == broken
+
+
+@pytest.mark.parametrize(
+    ("kind", "until", "broken"),
+    [("kill", 6, []), ("kill", 4, [ONLY_SPEED]), ("pause", 6, [ONLY_SPEED])],
+)
+def test_a_node_is_down_only_while_it_is_killed(kind, until, broken):
+    status = {"began": 5, "t": 7, "status": {"nodes": [{"id": 0, "state": "down"}]}}
+    verdict = Verdict()
+    check_deaths([status], Excuses([{"kind": kind, "nodes": [0], "began": 2, "t": until}]), verdict)
     assert list(verdict.broken) == broken

@@ -23,7 +23,7 @@ def check(record):
             model.take(line)
         was_read = verdict.counts["volume reads"] > reads_before
         verdict.require(was_read, EVIDENCE, f"volume {path.name} was never read")
-    check_cluster(record, verdict)
+    check_cluster(record, excuses, verdict)
     for event in record.events("hang"):
         verdict.violation(CLEAR_END, f"{event['what']} hung")
     for event in record.events("error"):

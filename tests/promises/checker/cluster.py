@@ -1,6 +1,7 @@
 """Judges what `pagelend status` said during and after the faults."""
 
-from .verdict import EVIDENCE, MEMORY, NEWEST, RECOVERY
+from ..schedule import DEATHS
+from .verdict import EVIDENCE, MEMORY, NEWEST, ONLY_SPEED, RECOVERY
 
 RECOVERY_S = 5  # Ten epochs of a local cluster.
 
@@ -20,7 +21,15 @@ def last_status_of_each_boot(record, verdict):
     return boots.values()
 
 
-def check_cluster(record, verdict):
+def check_deaths(statuses, excuses, verdict):
+    """A lender that crashes ends no job, and the next restart would hide it."""
+    for event in statuses:
+        for node in (node for node in event["status"]["nodes"] if node["state"] == "down"):
+            killed = excuses.kinds(node["id"], event["began"], event["t"]) & set(DEATHS)
+            verdict.require(killed, ONLY_SPEED, f"node {node['id']} died before {event['t']}")
+
+
+def check_cluster(record, excuses, verdict):
     for node in last_status_of_each_boot(record, verdict):
         verdict.counts["pages from lenders"] += node["owner"]["fetched_remote"]
         verdict.counts["pages from their own node"] += node["faults"]["local"]
@@ -34,6 +43,8 @@ def check_cluster(record, verdict):
     for event in record.events("round"):
         source = "pages from lenders" if event["lenders"] else "pages from disk"
         verdict.require(verdict.counts[source], EVIDENCE, f"no {source}")
+        if event["local"]:  # A site's status cannot tell a dead node from a silent one.
+            check_deaths(record.events("status"), excuses, verdict)
     for event in record.events("earlier seal"):
         seen = (index["name"] for e in record.events("status") for index in e["status"]["shared"])
         verdict.require(event["name"] in seen, EVIDENCE, "the earlier release's seal was not used")
