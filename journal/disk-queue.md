@@ -37,3 +37,19 @@ Every request still pays the model's time, cached or not.
 For a power loss on a local cluster, the first idea was an undo log of every write. It was not needed.
 A volume never writes over saved data, so wiping random unsynced sectors is harsher than bringing back
 their old content, and takes only a list of ranges.
+
+## When faults leave nothing over
+
+Refill had only been timed under one thread. Eight keep four reads waiting for as long as one page in a hundred is lost, so refill
+never got a slot, and the pages came back one at a time. A long queue was thus its own cause.
+
+Letting a background request go first after a while would break the rule that a fault's read goes ahead of all background work. So the fault's own
+request grows instead, once refill has had nothing for 50 ms. `bench/run scale full-size --mib 1024 --threads 8`, which loses 400 MB:
+
+| A fault's read takes along | Seconds until the last refill |
+|---|---|
+| Nothing | 14.3, 16.0, 17.8 |
+| The holes of its run of 32 pages | 7.2 |
+| **Those of its extent, up to 1 MiB** | 2.3, 2.5 |
+
+Four such reads share the disk's speed, so each takes up to 21 ms instead of 8.

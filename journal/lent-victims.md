@@ -37,3 +37,17 @@ single cases swing further, as they do for any change to this policy.
 - A class's lent pages started from the rate of its oldest, which had no victims and so no evidence. They were never tried, and a third of all victims were pushed.
 - Counting only clean victims turned it on for MEGAHIT, which then missed 22% more.
 - Evicting single pages interrupts a job's running threads more than runs do. Neighbours that have a copy go along, but runs are shorter.
+- The check for a copy outlived its process's evictor, and crashed the daemon when one job exited while another evicted. A review found it (e24b547).
+
+## On running nodes
+
+One or two lenders, so that copies are short. 42dba82 and 22b9f54 alternately on an 8-core VM, with other changes between them. Medians of three:
+
+| Job | Seconds | Thousands of pages fetched | Pushed |
+|---|---|---|---|
+| kraken2 | 5.8 to 5.3 | 453 to 454 | 82 to 60 |
+| bwa | 13.1 to 12.2 | 91 to 91 | 26 to 23 |
+| minimap2 | 11.1 to 8.2 | 130 to 125 | 97 to 80 |
+| MEGAHIT | 50.4 to 48.3 | 154 to 143 | 70 to 64 |
+
+These jobs fault so fast that copies were seldom missing before either: they are freed only once an epoch. The gain is for slow jobs, and for large nodes.

@@ -32,6 +32,11 @@ OwnedSet::~OwnedSet() {
 }
 
 void OwnedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
+  if (urgency == Urgency::fault && earned_ > 0 && is_hole(index) && owner_.refill().is_starved()) {
+    for (PageIndex step = 1; step < owner_.refill().span_beside_fault(); ++step) {
+      if (is_hole(index ^ step)) refill(index ^ step, true);
+    }
+  }
   // A guess may be skipped, so the page is back only once it has arrived.
   if (urgency != Urgency::guess && away(index)) away_[index] = false;
   fetches_.fetch(index, urgency, std::move(done));
@@ -191,7 +196,7 @@ bool OwnedSet::refill_some(size_t pages) {
     if (!is_hole(refill_cursor_)) continue;
     const bool wanted = worth_reading(refill_cursor_, pages);
     for (size_t span = 0; span < pages; ++span) {
-      if (wanted && is_hole(refill_cursor_)) refill(refill_cursor_);
+      if (wanted && is_hole(refill_cursor_)) refill(refill_cursor_, false);
       advance();
       if (refill_cursor_ == 0) break;
     }
@@ -202,12 +207,13 @@ bool OwnedSet::refill_some(size_t pages) {
 }
 
 // A fault that comes meanwhile joins the read, and the page is then pushed when it is next evicted.
-void OwnedSet::refill(PageIndex index) {
+void OwnedSet::refill(PageIndex index, bool beside_fault) {
   earned_ -= std::min<size_t>(earned_, 1);
   ++refilling_;
   owner_.refill().took(1);
-  fetches_.fetch(index, Urgency::ahead, [this, index](const Fetched& fetched) {
+  fetches_.fetch(index, Urgency::ahead, [this, index, beside_fault](const Fetched& fetched) {
     --refilling_;
+    if (!beside_fault) owner_.refill().progressed();
     owner_.refill().arrived(1);
     if (fetched.frame == nullptr || !away(index)) return;
     ++borrowing_.counters.refilled;

@@ -51,7 +51,7 @@ class OwnedSet : public PrivateSet, Fetches::Locator, Pushes::Listener, Refill::
   void placed(PageIndex index, const Peer& lender, uint64_t version) override;
 
   bool refill_some(size_t pages) override;
-  void refill(PageIndex index);
+  void refill(PageIndex index, bool beside_fault);
   void earn(size_t pages);
 
   bool away(PageIndex index) const { return index < away_.size() && away_[index]; }

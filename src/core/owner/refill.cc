@@ -6,6 +6,8 @@ namespace {
 /// A disk serves four requests at once, and one is left for faults.
 constexpr size_t kMaxReads = 3;
 constexpr Duration kBetweenTurns = 200us;
+/// Twice what a hard disk needs for all of them.
+constexpr Duration kLongestRead = 50ms;
 constexpr Duration kFirstRest = 25ms;
 constexpr Duration kLongestRest = 3200ms;
 
@@ -22,7 +24,15 @@ void Refill::wake(Source& source) {
   turns_.no_later_than(borrowing_.context.now() + kBetweenTurns);
 }
 
+bool Refill::is_starved() const {
+  return reading_ > 0 && borrowing_.context.now() > progressed_ + kLongestRead &&
+         borrowing_.memory.awaited() == 0 && borrowing_.memory.room() >= span_beside_fault() &&
+         borrowing_.context.now() >= rest_until_ &&
+         borrowing_.placement.would_place(kAgeBuckets - 1);
+}
+
 void Refill::took(size_t pages) {
+  if (reading_ == 0) progressed();
   reading_ += pages;
   borrowing_.memory.force_charge(pages);
 }

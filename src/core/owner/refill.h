@@ -31,6 +31,15 @@ class Refill {
   void leave(Source& source) { std::erase(waiting_, &source); }
   void took(size_t pages);
   void arrived(size_t pages);
+  /// One of the reads that a turn began has ended.
+  void progressed() { progressed_ = borrowing_.context.now(); }
+  /// Whether faults leave those reads no disk time. A fault's own read should then take the holes
+  /// around it along, which costs it little and is the only way to have fewer of them.
+  bool is_starved() const;
+  /// Within this many pages, a power of two. They were on one lender.
+  PageIndex span_beside_fault() const {
+    return std::min<PageIndex>(borrowing_.extent_pages, Backing::kMaxReadPages);
+  }
 
  private:
   void give_turns();
@@ -42,6 +51,7 @@ class Refill {
   ResidentSet& resident_;
   size_t read_pages_;
   size_t reading_ = 0;
+  Time progressed_{};
   bool has_headroom_ = false;
   /// The owner's count of pages that found no lender, as of the last read.
   std::optional<uint64_t> not_placed_;

@@ -19,6 +19,27 @@ TEST_F(Repair, AColdSetIsReadInBulk) {
   EXPECT_LT(disk.counters().pages_read, 10'300);
 }
 
+TEST_F(Repair, RefillGoesOnWhileFaultsFillTheDisksQueue) {
+  constexpr PageIndex kSet = 100'000;
+  constexpr PageIndex kThreads = 8;
+  set->on_disk(0, kSet);
+  Random random(1);
+  Duration longest{};
+  std::function<void(PageIndex)> fault = [&](PageIndex thread) {
+    const auto index = static_cast<PageIndex>(random() % (kSet / kThreads) * kThreads + thread);
+    set->fetch(index, Urgency::fault, [&, thread, index, asked = world.now()](const Fetched& page) {
+      EXPECT_EQ(sim::content_of(page.bytes), backing.file().at(index));
+      longest = std::max(longest, world.now() - asked);
+      fault(thread);
+    });
+  };
+  for (PageIndex thread = 0; thread < kThreads; ++thread) fault(thread);
+  world.run_for(2s);
+  EXPECT_GT(hosted(), 15'000);
+  EXPECT_LT(longest, 40ms);
+  set.reset();
+}
+
 TEST_F(Repair, ASetThatIsBarelyUsedIsBarelyRead) {
   set->on_disk(0, 1'000'000);
   EXPECT_EQ(read(500'000), Outcome::disk);
