@@ -108,7 +108,8 @@ near a full machine that moves the median by half.
 - **Renewals** were 0.35 a fetch, and each woke a lender. A fetch's reply now carries the lender's count of pages, and if
   that is right it stands for the renewal: 0.05. Flags for "something may have gone astray" would have had to foresee every cause.
 - **The rest is cold memory.** A miss costs 200 ns here, a node's turn has dozens in a chain, and no function takes over 2%.
-  Timers in a sorted vector, and a watch found by its pointer, saved about 3 µs.
+  A watch found by its pointer, and timers in a sorted vector, saved about 3 µs. The vector (23f02c5) went again: 16,000 timers
+  that fall due together, as a large job's can, took it 109 ms.
 
 | What did not help | Result |
 |---|---|

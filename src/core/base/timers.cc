@@ -1,12 +1,10 @@
 #include "core/base/timers.h"
 
-#include <algorithm>
-
 namespace pagelend {
 
 void Timers::fire_due() {
   while (next_deadline() <= now_) {
-    Timer& timer = *queue_.back().timer;
+    Timer& timer = *queue_.begin()->second;
     timer.cancel();
     // The action may destroy its own timer.
     const auto action = timer.action_;
@@ -14,28 +12,18 @@ void Timers::fire_due() {
   }
 }
 
-// Most timers are due soon, so a search from the end is the shortest.
 void Timer::start_at(Time deadline) {
   cancel();
-  auto& queue = timers_.queue_;
-  const auto later = std::find_if(queue.rbegin(), queue.rend(), [&](const Timers::Entry& entry) {
-    return entry.deadline > deadline;
-  });
-  queue.insert(later.base(), {deadline, this});
-  deadline_ = deadline;
+  place_ = timers_.queue_.emplace(deadline, this);
   running_ = true;
 }
 
 void Timer::no_later_than(Time deadline) {
-  if (!running_ || deadline < deadline_) start_at(deadline);
+  if (!running_ || deadline < place_->first) start_at(deadline);
 }
 
 void Timer::cancel() {
-  if (!running_) return;
-  auto& queue = timers_.queue_;
-  const auto own = std::find_if(queue.rbegin(), queue.rend(),
-                                [this](const Timers::Entry& entry) { return entry.timer == this; });
-  queue.erase(std::next(own).base());
+  if (running_) timers_.queue_.erase(place_);
   running_ = false;
 }
 

@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <vector>
 
 #include "core/base/types.h"
 
@@ -19,7 +18,7 @@ class Timers {
   Timers& operator=(const Timers&) = delete;
 
   Time now() const { return now_; }
-  Time next_deadline() const { return queue_.empty() ? kNever : queue_.back().deadline; }
+  Time next_deadline() const { return queue_.empty() ? kNever : queue_.begin()->first; }
 
   /// Moves the clock forward and fires nothing. Call it before handing in events.
   void set_time(Time now) { now_ = std::max(now_, now); }
@@ -30,14 +29,10 @@ class Timers {
 
  private:
   friend class Timer;
-  struct Entry {
-    Time deadline;
-    Timer* timer;
-  };
+  using Queue = std::multimap<Time, Timer*>;
 
   Time now_{};
-  /// The next to fire is the last.
-  std::vector<Entry> queue_;
+  Queue queue_;
 };
 
 /// One deadline with its action. Destroying the timer cancels it.
@@ -67,7 +62,7 @@ class Timer {
 
   Timers& timers_;
   std::function<void()> action_;
-  Time deadline_;
+  Timers::Queue::iterator place_;
   bool running_ = false;
 };
 
