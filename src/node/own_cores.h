@@ -16,10 +16,7 @@ class OwnCores final : ServingLimit::Node {
       : node_(node), limit_(node.loop.timers(), *this, node.cache.memory.limit()) {}
 
  private:
-  uint64_t served() const override {
-    const LenderCounters counters = node_.cache.lender.counters();
-    return counters.served + counters.accepted;
-  }
+  LenderCounters counters() const override { return node_.cache.lender.counters(); }
   size_t hosted() const override { return node_.cache.memory.hosted(); }
   size_t cores() const override { return usable_cores(); }
   bool busy() override {

@@ -29,10 +29,17 @@ ServingLimit::ServingLimit(Timers& timers, Node& node, size_t memory_pages)
   look_.start_in(kResting);
 }
 
+// Only what hosting fewer pages would lessen. Pushes that fill the lender end by themselves, and
+// giving up pages because of them would bring the same pages back as more pushes.
+uint64_t ServingLimit::take_traffic() {
+  const LenderCounters before = std::exchange(counted_, node_.counters());
+  return counted_.served - before.served +
+         std::min(counted_.accepted - before.accepted, counted_.released - before.released);
+}
+
 void ServingLimit::look() {
   const Duration passed = timers_.now() - std::exchange(looked_, timers_.now());
-  const uint64_t served = node_.served();
-  const auto pages = static_cast<double>(served - std::exchange(served_, served));
+  const auto pages = static_cast<double>(take_traffic());
   const double allowed =
       kPagesASecondForEachCore * static_cast<double>(node_.cores()) * passed / 1s;
   // A lender that serves in bursts must not be caught resting.

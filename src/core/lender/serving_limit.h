@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "core/base/timers.h"
+#include "core/lender/lender.h"
 
 namespace pagelend {
 
@@ -16,8 +16,7 @@ class ServingLimit {
   class Node {
    public:
     virtual ~Node() = default;
-    /// Pages served and accepted so far.
-    virtual uint64_t served() const = 0;
+    virtual LenderCounters counters() const = 0;
     virtual size_t hosted() const = 0;
     /// The cores that the daemon may run on.
     virtual size_t cores() const = 0;
@@ -32,12 +31,13 @@ class ServingLimit {
 
  private:
   void look();
+  uint64_t take_traffic();
 
   Timers& timers_;
   Node& node_;
   size_t memory_pages_;
   std::optional<size_t> limit_;
-  uint64_t served_ = 0;
+  LenderCounters counted_;
   Duration waited_{};
   Duration busy_for_{};
   Time looked_;

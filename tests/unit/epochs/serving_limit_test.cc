@@ -14,7 +14,10 @@ class ServingLimits : public testing::Test, private ServingLimit::Node {
   int run_for(Duration time) {
     int looks = 0;
     for (const Time end = timers_.now() + time; timers_.next_deadline() <= end; ++looks) {
-      served_ += hosted_ * fetches_of_page_ * (timers_.next_deadline() - timers_.now()) / 1s;
+      const Duration passed = timers_.next_deadline() - timers_.now();
+      counters_.served += hosted_ * fetches_of_page_ * passed / 1s;
+      counters_.accepted += pushes_a_second_ * passed / 1s;
+      counters_.released += releases_a_second_ * passed / 1s;
       if (contended_) waited_ += (timers_.next_deadline() - timers_.now()) / 2;
       timers_.set_time(timers_.next_deadline());
       timers_.fire_due();
@@ -24,13 +27,15 @@ class ServingLimits : public testing::Test, private ServingLimit::Node {
 
   size_t hosted_ = kPages;
   size_t fetches_of_page_ = 4;
+  size_t pushes_a_second_ = 0;
+  size_t releases_a_second_ = 0;
   size_t cores_ = 2;
   bool busy_ = false;
   bool contended_ = false;
   size_t dropped_ = 0;
 
  private:
-  uint64_t served() const override { return served_; }
+  LenderCounters counters() const override { return counters_; }
   size_t hosted() const override { return hosted_; }
   size_t cores() const override { return cores_; }
   bool busy() override { return busy_; }
@@ -40,7 +45,7 @@ class ServingLimits : public testing::Test, private ServingLimit::Node {
     if (surplus == Surplus::drop) dropped_ += before - std::min(before, hosted_);
   }
 
-  uint64_t served_ = 0;
+  LenderCounters counters_;
   Duration waited_{};
   Timers timers_;
   ServingLimit limit_{timers_, *this, kPages};
@@ -84,6 +89,17 @@ TEST_F(ServingLimits, ADaemonThatTakesMuchOfAJobsCoreDropsPagesAtOnce) {
   busy_ = contended_ = true;
   run_for(10ms);
   EXPECT_EQ(dropped_, kPages * 7 / 8);
+}
+
+TEST_F(ServingLimits, PushesCountOnlyIfTheyReplacePagesThatWereReleased) {
+  fetches_of_page_ = 0;
+  pushes_a_second_ = 20'000;
+  busy_ = contended_ = true;
+  run_for(5s);
+  EXPECT_EQ(hosted_, kPages);
+  releases_a_second_ = 20'000;
+  run_for(2s);
+  EXPECT_LT(hosted_, kPages / 4);
 }
 
 TEST_F(ServingLimits, OneThatTakesLittleOfItGivesThemBack) {
