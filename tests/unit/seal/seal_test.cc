@@ -206,5 +206,69 @@ TEST_F(SealTest, AShiftedPageIsTheEndOfOnePageAndTheStartOfTheNext) {
   EXPECT_EQ(memory.own(), 0);
 }
 
+/// Forty reads of three lone pages each, on a node whose memory is all charged.
+class ManyShiftedReads : public testing::Test {
+ protected:
+  /// Page i is filled with i. Reads end when the test says.
+  struct SlowFile final : SharedContent {
+    explicit SlowFile(std::deque<std::function<void()>>& reads) : reads(reads) {}
+    bool vouched() const override { return true; }
+    void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence>,
+              ReadDone done) override {
+      for (PageRead& page : pages) {
+        std::ranges::fill(page.frame.bytes(), static_cast<std::byte>(page.index));
+        page.intact = true;
+      }
+      reads.emplace_back([pages, done]() mutable { done(std::move(pages)); });
+    }
+    std::deque<std::function<void()>>& reads;
+  };
+
+  ManyShiftedReads() {
+    memory.force_charge(memory.usable());
+    for (PageIndex first = 0; first < 240; first += 6) {
+      std::vector<PageRead> pages;
+      for (const PageIndex index : {first, first + 2, first + 4}) {
+        pages.push_back({index, memory.take_prepaid_frame()});
+      }
+      content->read(std::move(pages), {}, [this](const std::vector<PageRead>& read) {
+        answered += read.size();
+        for (const PageRead& page : read) {
+          right += page.intact && page.frame.bytes().front() == std::byte(page.index) &&
+                   page.frame.bytes().back() == std::byte(page.index + 1);
+        }
+      });
+    }
+  }
+
+  void finish() {
+    for (; !reads.empty(); reads.pop_front()) {
+      ASSERT_LE(memory.own(), memory.limit());
+      reads.front()();
+    }
+  }
+
+  Timers timers;
+  Memory memory{timers, 2048, kPageBytes};
+  std::deque<std::function<void()>> reads;
+  std::optional<ShiftedContent> content{std::in_place, memory, std::make_unique<SlowFile>(reads),
+                                        100};
+  size_t answered = 0;
+  size_t right = 0;
+};
+
+TEST_F(ManyShiftedReads, StayWithinTheLimit) {
+  finish();
+  EXPECT_EQ(right, 120);
+  EXPECT_EQ(memory.own(), memory.usable());
+}
+
+TEST_F(ManyShiftedReads, AreAllAnsweredThoughTheFileIsClosed) {
+  content.reset();
+  finish();
+  EXPECT_EQ(answered, 120);
+  EXPECT_EQ(right, 8);
+}
+
 }  // namespace
 }  // namespace pagelend
