@@ -122,3 +122,6 @@ near a full machine that moves the median by half.
 
 What is left is 75 µs in the kernel, most of which the bare program pays too, and 45 of our own. A quarter of the cores are idle, and the
 target needs a third.
+
+The final build's runs on that machine gave 335 to 935 µs, so the miss is between 1.5 and 4 times. To tell the machine's size from the cluster's, the same 800
+daemons then ran on 95 VMs, as one cluster and as 16. Their waits and CPU were within 1%, once [a loop in the serving limit](gates.md) was gone.

@@ -36,3 +36,9 @@ is how the first three causes were found. The checker allows an excess only wher
 
 The excess first shrank with every release. But a fork gives up its room and charges the child in two steps, and in
 between the excess vanished, so the same pages came back as an ordinary overshoot. It now ends when a charge next finds room.
+
+## Two pages over
+
+One status in 78,000 had a 16 MB node two pages over its limit. A page of an unaligned import lies in two of the file's, so each lone one took a second frame
+by force, and the reserve of 16 does not cover 16 threads and their scouts. Waiting for a charge could have deadlocked for 100 ms, since the waiting reads
+hold memory that eviction counts as on its way out. They now wait for each other instead, and one always goes.

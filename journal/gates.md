@@ -69,3 +69,19 @@ The first version took the mean of each node's ratio, which noise biases upwards
 seemed 27% slower, with no page lent. It now takes a geometric mean, and prints the spread of the runs
 without lending beside it. That row also showed that read-ahead's disk requests had become half as
 long (mended in 42499f6). It stays the noisiest: medians of +11%, +2% and -2% in 3, 12 and 14 pairs.
+
+## A loop that only real machines showed
+
+800 daemons on 95 VMs of two cores sent nine faults in ten to the disk, with every lender empty. The jobs' start kept the cores busy and
+filled the lenders, which counted those pushes as serving, and dropped their guests. The owners refilled the holes, at 600,000 pages a second, and
+that kept the cores busy. It never ended. Sixteen clusters of 50 on the same machines fell into it only in part. No local cluster can show it,
+since there only a node's own jobs count as work.
+
+Fewer guests mean fewer fetches, and fewer pushes that replace a released page, but more pushes of the other kind. Only the first two now count.
+
+| One cluster of 800, three runs | Faults served by lenders, first reads apart | Nodes' CPU a fault |
+|---|---|---|
+| All pushes count (1575013) | 1.2 of about 12 million | 263 µs |
+| **Only those that replace a page** (1c58db5) | 10.8 million; 93 of 712,000 read the disk in one sample of 3 s | 158 µs |
+
+The price is that nothing slows the filling of a busy lender but its intake, which is a third of a core for as long as that takes.
