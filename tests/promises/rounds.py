@@ -39,6 +39,7 @@ class Round:
     user: str | None = None  # Who runs the jobs, if not root.
     old_kernel: bool = False  # Jobs are refused the system calls that Linux 6.1 lacks.
     one_core: bool = False  # So that a lender's own job leaves it none.
+    watch_s: float = 0.5  # Between statuses.
     cluster: type = Cluster
     earlier: Path | None = None  # A release that first writes the volumes and the shared seal.
 
@@ -132,7 +133,14 @@ ROUNDS = {
     "imports": Round(
         2,
         job_nodes=(0, 1),
-        style=replace(READERS, options=("--hurry", "--shifted"), loading=1, loads_own=True),
+        style=replace(
+            READERS,
+            threads=(4, 16, 64),
+            options=("--hurry", "--shifted"),
+            loading=1,
+            loads_own=True,
+        ),
+        watch_s=0.01,  # A copy takes a fraction of a second, and all spare memory.
         always_borrow=False,
         spare_owners=True,
     ),
@@ -178,8 +186,8 @@ def note_status(cluster, record):
     record.note("status", began=time.monotonic(), status=cluster.status())
 
 
-def watch(cluster, record, stop):
-    while not stop.wait(0.5):
+def watch(cluster, record, stop, pause_s):
+    while not stop.wait(pause_s):
         note_status(cluster, record)
 
 
@@ -279,7 +287,7 @@ def play(plan, record, seed, faults):
         stop = threading.Event()
         loads = job_loads(plan, jobs, shared, seed)
         threads = [in_thread(record, repeat, load, stop) for load in loads]
-        threads.append(in_thread(record, watch, cluster, record, stop))
+        threads.append(in_thread(record, watch, cluster, record, stop, plan.watch_s))
         injector = Injector(cluster, record, jobs, volumes)
         injector.run(drawn)
         settle(cluster, record)
