@@ -85,3 +85,4 @@ Fewer guests mean fewer fetches, and fewer pushes that replace a released page, 
 | **Only those that replace a page** (1c58db5) | 10.8 million; 93 of 712,000 read the disk in one sample of 3 s | 158 µs |
 
 The price is that nothing slows the filling of a busy lender but its intake, which is a third of a core for as long as that takes.
+The brief job on one core then lost 8.0% in one run of eight trials, after 3.3% to 5.6% in three before. That is within the noise, and may be real.
