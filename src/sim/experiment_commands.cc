@@ -22,9 +22,8 @@ struct Comparison {
 template <class Unit>
 void add_duration(CLI::App& command, const std::string& name, Duration& value,
                   const std::string& help) {
-  command
-      .add_option_function<int>(
-          name, [&value](int count) { value = Unit(count); }, help)
+  command.add_option_function<int>(
+             name, [&value](int count) { value = Unit(count); }, help)
       ->check(CLI::Range(1, 100'000))
       ->default_str(std::to_string(value / Unit(1)));
 }

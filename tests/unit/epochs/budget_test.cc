@@ -173,7 +173,7 @@ class Vacated : public Budgets {
     }
     cluster_.world.run_for(20ms);
     uint64_t most = 0;
-    for (const auto [node, count] : before) most = std::max(most, messages(node) - count);
+    for (const auto& [node, count] : before) most = std::max(most, messages(node) - count);
     return most;
   }
 
