@@ -89,3 +89,8 @@ On a machine at a load of 57, the node's thread was given a slice of 0.2 or 1 ms
 -10, so that it would get a core sooner. With one thread all four settings made 13,900 to 14,500
 accesses a second in one round and 16,200 to 16,700 in the next. With 16 they made 104,000 to 108,000,
 and then 69,000 to 94,000. The rounds differ more than the settings, so nothing was changed.
+
+## The night
+
+In alternated nights on seed 7, 42dba82 gave 1,163, 853 and 1,127 jobs an hour, and f1fb96c 893, 980 and 1,198;
+the host disturbed the runs of 853, 893 and 980.
