@@ -103,6 +103,17 @@ every check. The first `users` round failed only because its user could not reac
 A lender that crashes ends no job, and the next planned kill and restart would have hidden it. The checker now fails
 a node that is down outside a fault which kills it.
 
+### What the new rounds found
+
+| Finding | How often | Outcome |
+|---|---|---|
+| A node was 2 pages over its limit while it copied an unaligned import. Each lone page's read took a second frame by force, and 16 threads used up the reserve. 0.1.0 takes that frame too, but stayed 3 pages under in a probe that put the new code 8 over. | 1 status of 78,204, in 14,436 faults at 025f8f8. The next 14,436, at 1c58db5, missed it. | Fixed in 0d3712a. With 64 threads and a status every 10 ms, `imports` saw it 46 times in two seeds, and never after the fix. |
+| The mutant `keeper` got through. The daemon must be killed in the one second for which a child outlives its command. | 1 of 3 runs of 100 faults | It now gets 400, and was caught twice of two. |
+| `run loss` exceeded its bound of 10% for kraken2. | +9.2%, -0.6%, -4.3% and +9.9% on the commits before, then +9.5% and +13.2% at 0d3712a | **Open.** The test is unchanged. In 35 pairs each, taken alternately, the mean cost was +4.6% at 0d3712a and +3.3% at 42dba82, each with a standard error of 1.3 points. So no regression shows, but single pairs scatter by 8 points, and a median of three will fail now and then. |
+
+Twice a second is too seldom to see a limit that is passed for milliseconds. Only `imports` is watched more closely
+so far, and the other rounds may hide such moments.
+
 ## Tests that were changed with the code
 
 Every existing test that has changed since 61861c5 was read again, apart from the change
