@@ -6,7 +6,7 @@
 
 #include <cstring>
 
-#include "agent/system.h"
+#include "agent/overcommit.h"
 
 namespace pagelend::agent {
 namespace {
@@ -14,7 +14,7 @@ namespace {
 constexpr int kMaxScriptDepth = 4;
 
 bool changes_user(long file) {
-  struct stat status{};
+  struct stat status {};
   sys(SYS_fstat, file, &status);
   return ((status.st_mode & S_ISUID) != 0 && status.st_uid != sys(SYS_getuid)) ||
          ((status.st_mode & S_ISGID) != 0 && status.st_gid != sys(SYS_getgid)) ||
@@ -29,11 +29,28 @@ bool has_soname(long file, const Elf64_Phdr& dynamic) {
          entry.d_tag == DT_SONAME;
 }
 
+// The kernel maps them in exec, before any agent can run, and answers with SIGSEGV.
+bool has_oversized_arrays(long file, const Elf64_Ehdr& header) {
+  constexpr size_t kAlwaysFit = size_t{128} << 20U;
+  std::array<Elf64_Phdr, 32> parts{};
+  sys(SYS_pread64, file, parts.data(),
+      std::min<size_t>(header.e_phnum, parts.size()) * sizeof(Elf64_Phdr), header.e_phoff);
+  return std::ranges::any_of(parts, [](const Elf64_Phdr& part) {
+    const size_t bytes = part.p_memsz - part.p_filesz;
+    return part.p_type == PT_LOAD && bytes > kAlwaysFit && bytes > ram_and_swap_bytes() &&
+           overcommit_policy() != Overcommit::always;
+  });
+}
+
 const char* inspect_elf(long file, const Elf64_Ehdr& header) {
   if (header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64) {
     return "it is not an x86-64 program";
   }
   if (changes_user(file)) return kGainsPrivileges;
+  if (has_oversized_arrays(file, header)) {
+    return "its static arrays are larger than the machine's memory, so the kernel starts it only "
+           "with vm.overcommit_memory=1";
+  }
   for (size_t i = 0; i < header.e_phnum; ++i) {
     Elf64_Phdr part{};
     sys(SYS_pread64, file, &part, sizeof part, header.e_phoff + i * sizeof part);

@@ -3,6 +3,8 @@
 #include "agent/anchors.h"
 #include "agent/files.h"
 #include "agent/hooks.h"
+#include "agent/link.h"
+#include "agent/overcommit.h"
 
 namespace pagelend::agent {
 namespace {
@@ -18,6 +20,29 @@ constexpr size_t kBreakStepBytes = size_t{1} << 20U;
 uintptr_t first_break = 0;
 uintptr_t program_break = 0;
 uintptr_t kernel_break = 0;
+
+/// Every machine has this much memory, so the kernel refuses no request up to it for its size.
+constexpr size_t kModestBytes = size_t{128} << 20U;
+
+/// No node can track more than about a hundred times its memory. A larger request is a program's
+/// mistake or its probe, and is left for the kernel to refuse.
+bool is_absurd(size_t bytes) {
+  constexpr size_t kMostTimesTheMachine = 128;
+  return bytes > kModestBytes && bytes / kMostTimesTheMachine > ram_and_swap_bytes();
+}
+
+long explain_refusal(long result) {
+  constexpr const char* kReason =
+      "the kernel refused memory, and vm.overcommit_memory=2 keeps a job from having more than "
+      "the machine has; set it to 0";
+  static std::atomic<bool> said;
+  if (result == -ENOMEM && !said && overcommit_policy() == Overcommit::strict &&
+      !said.exchange(true)) {
+    say({kReason});
+    note(kReason);
+  }
+  return result;
+}
 
 bool is_pageable(int flags) {
   return (flags & MAP_ANONYMOUS) != 0 && (flags & MAP_TYPE) == MAP_PRIVATE &&
@@ -35,14 +60,32 @@ long page_anonymous(const Session& session, Range mapping, int flags) {
   return -ENOMEM;
 }
 
+// brk has no MAP_NORESERVE. So it grows by steps that the kernel grants, and each step's memory is
+// replaced before the next can merge with it.
+bool raise_kernel_break(Range added) {
+  if (is_absurd(added.bytes())) return false;
+  for (Range step{added.start, added.start}; step.end < added.end;) {
+    step = added.within({step.end, step.end + kModestBytes});
+    if (static_cast<uintptr_t>(sys(SYS_brk, step.end)) != step.end ||
+        failed(sys(SYS_mmap, step.start, step.bytes(), PROT_READ | PROT_WRITE,
+                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0))) {
+      sys(SYS_brk, added.start);
+      return false;
+    }
+  }
+  return true;
+}
+
 bool move_kernel_break(const Session& session, uintptr_t to) {
   const Range between{std::min(to, kernel_break), std::max(to, kernel_break)};
   if (between.empty()) return true;
   const auto move = [&](uintptr_t address) {
-    return static_cast<uintptr_t>(
-        session.change_layout(between, {}, [&] { return sys(SYS_brk, address); }));
+    return session.change_layout(between, {}, [&] {
+      return address > kernel_break ? raise_kernel_break(between)
+                                    : static_cast<uintptr_t>(sys(SYS_brk, address)) == address;
+    }) != 0;
   };
-  if (move(to) != to) return false;
+  if (!move(to)) return false;
   if (to > kernel_break && session.call(Kind::map, between) != 0) {
     move(kernel_break);
     return false;
@@ -58,10 +101,14 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
   const bool anonymous = is_pageable(flags);
   const bool read_only_file = (flags & MAP_ANONYMOUS) == 0 && protection == PROT_READ;
   if (anonymous || read_only_file) flags &= ~(MAP_POPULATE | MAP_LOCKED);
+  if ((flags & MAP_TYPE) == MAP_PRIVATE && (flags & MAP_HUGETLB) == 0 &&
+      ((protection & PROT_WRITE) == 0 || !is_absurd(bytes))) {
+    flags |= MAP_NORESERVE;
+  }
   const auto map = [&] { return sys(SYS_mmap, address, bytes, protection, flags, fd, offset); };
   const long start =
       (flags & MAP_FIXED) != 0 ? session.change_layout(pages_at(address, bytes), {}, map) : map();
-  if (failed(start)) return start;
+  if (failed(start)) return explain_refusal(start);
   release_anchors(pages_at(start, bytes));
   if (anonymous) return page_anonymous(session, pages_at(start, bytes), flags);
   if (read_only_file) {
@@ -93,7 +140,7 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   const long start = session.change_layout(from, pages_at(target, new_bytes), [&] {
     return sys(SYS_mremap, address, bytes, new_bytes, flags, target);
   });
-  if (failed(start)) return start;
+  if (failed(start)) return (flags & MREMAP_MAYMOVE) != 0 ? explain_refusal(start) : start;
   move_anchor(from, pages_at(start, new_bytes), (flags & MREMAP_DONTUNMAP) != 0);
   const Range added{start + from.bytes(), pages_at(start, new_bytes).end};
   // Even for nothing: a call shows the node that no event is late.
@@ -106,7 +153,9 @@ long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) 
   if ((protection != PROT_READ || key != -1) && may_hold_paged_file(range)) {
     unpage_files(Session(), range);
   }
-  return sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, address, bytes, protection, key);
+  const long result =
+      sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, address, bytes, protection, key);
+  return (protection & PROT_WRITE) != 0 ? explain_refusal(result) : result;
 }
 
 long on_mprotect(uintptr_t address, size_t bytes, int protection) {
@@ -127,6 +176,8 @@ long on_brk(uintptr_t wanted) {
                       std::min(round_up(program_break, kHalfBytes), kernel_break)};
     if (!freed.empty()) discard(session, freed, MADV_DONTNEED_LOCKED);
     program_break = wanted;
+  } else {
+    explain_refusal(-ENOMEM);
   }
   return static_cast<long>(program_break);
 }
