@@ -20,26 +20,49 @@ template <class T>
 const T* table_of(const link_map& object, Elf64_Sxword tag) {
   const Elf64_Dyn* entry = object.l_ld;
   while (entry->d_tag != DT_NULL && entry->d_tag != tag) ++entry;
-  return reinterpret_cast<const T*>(entry->d_un.d_ptr);
+  if (entry->d_tag == DT_NULL) return nullptr;
+  // The loader relocates these only where it can write them.
+  const uintptr_t address = entry->d_un.d_ptr;
+  return reinterpret_cast<const T*>(address < object.l_addr ? object.l_addr + address : address);
 }
 
 // The layout is that of the ELF section .gnu.hash.
-void* find_symbol(const link_map& object, const char* name) {
-  const auto* header = table_of<uint32_t>(object, DT_GNU_HASH);
-  const auto* symbols = table_of<Elf64_Sym>(object, DT_SYMTAB);
-  const auto* names = table_of<char>(object, DT_STRTAB);
-  if (header == nullptr) return nullptr;
+template <class Matches>
+uint32_t search_gnu_table(const uint32_t* header, const char* name, Matches matches) {
   const uint32_t* buckets = header + 4 + 2 * header[2];
   const uint32_t* chains = buckets + header[0] - header[1];
   uint32_t hash = 5381;
   for (const char* letter = name; *letter != '\0'; ++letter) hash = hash * 33 + *letter;
   for (uint32_t i = buckets[hash % header[0]]; i != 0; ++i) {
-    if (std::strcmp(names + symbols[i].st_name, name) == 0) {
-      return reinterpret_cast<void*>(object.l_addr + symbols[i].st_value);
-    }
+    if (matches(i)) return i;
     if ((chains[i] & 1U) != 0) break;
   }
-  return nullptr;
+  return 0;
+}
+
+// Few libraries have only the older section .hash, of which we need just the count of symbols.
+template <class Matches>
+uint32_t search_old_table(const uint32_t* header, Matches matches) {
+  for (uint32_t i = 1; header != nullptr && i < header[1]; ++i) {
+    if (matches(i)) return i;
+  }
+  return 0;
+}
+
+void* find_symbol(const link_map& object, const char* name) {
+  const auto* symbols = table_of<Elf64_Sym>(object, DT_SYMTAB);
+  const auto* names = table_of<char>(object, DT_STRTAB);
+  const auto matches = [&](uint32_t i) {
+    return symbols[i].st_shndx != SHN_UNDEF && std::strcmp(names + symbols[i].st_name, name) == 0;
+  };
+  const auto* table = table_of<uint32_t>(object, DT_GNU_HASH);
+  const uint32_t index = table != nullptr
+                             ? search_gnu_table(table, name, matches)
+                             : search_old_table(table_of<uint32_t>(object, DT_HASH), matches);
+  if (index == 0) return nullptr;
+  void* address = reinterpret_cast<void*>(object.l_addr + symbols[index].st_value);
+  const bool is_resolver = ELF64_ST_TYPE(symbols[index].st_info) == STT_GNU_IFUNC;
+  return is_resolver ? reinterpret_cast<void* (*)()>(address)() : address;
 }
 
 // movabs $replacement, %rax; jmp *%rax. Functions are 16 bytes apart, and this takes 12.
@@ -80,6 +103,14 @@ void* find_after_agent(const char* name) {
   };
   dl_iterate_phdr(walk, &search);
   return search.found;
+}
+
+// The search ends at libc at the latest, and no library before that is ever unloaded.
+void* find_next(const char* name) {
+  for (const link_map* object = find_agent()->l_next; object != nullptr; object = object->l_next) {
+    if (void* found = find_symbol(*object, name)) return found;
+  }
+  return find_in_libc(name);
 }
 
 void* find_in_libc(const char* name) {

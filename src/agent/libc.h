@@ -6,6 +6,7 @@
 
 #include <link.h>
 
+#include <atomic>
 #include <span>
 
 namespace pagelend::agent {
@@ -20,6 +21,26 @@ bool redirect_libc(std::span<const Redirect> redirects);
 
 /// The address of one of libc's own symbols, whoever else defines it, or null.
 void* find_in_libc(const char* name);
+
+/// The definition that the program would use without the agent, of a function that libc has too.
+/// Unlike dlsym it takes no lock and leaves dlerror alone, so a signal handler may call it.
+void* find_next(const char* name);
+
+/// A function that `find` looks up when it is first needed.
+template <class Function, void* (*find)(const char*) = find_next>
+class Found {
+ public:
+  constexpr explicit Found(const char* name) : name_(name) {}
+
+  Function* get() {
+    if (address_.load(std::memory_order_relaxed) == nullptr) address_ = find(name_);
+    return reinterpret_cast<Function*>(address_.load(std::memory_order_relaxed));
+  }
+
+ private:
+  const char* name_;
+  std::atomic<void*> address_ = nullptr;
+};
 
 /// The next definition of a symbol that the agent defines, in any library, or null. It may
 /// allocate.

@@ -18,15 +18,14 @@ namespace pagelend::agent {
 namespace {
 
 using Result = job::ImportResult;
+using Read = ssize_t(int, void*, size_t);
+using Pread = ssize_t(int, void*, size_t, off_t);
 
 /// The last file that the node declined, so that streaming it costs one question.
 std::atomic<uint64_t> declined;
 
-template <class Function>
-Function* in_libc(std::atomic<void*>& found, const char* name) {
-  if (found.load(std::memory_order_relaxed) == nullptr) found = find_in_libc(name);
-  return reinterpret_cast<Function*>(found.load(std::memory_order_relaxed));
-}
+constinit Found<Read, find_in_libc> libc_read("read");
+constinit Found<Pread, find_in_libc> libc_pread("pread64");
 
 /// The part of a read that the node has taken over, and the start of it that fits in memory.
 struct Imported {
@@ -119,44 +118,61 @@ std::optional<ssize_t> read_shared(int fd, void* data, size_t bytes) {
   if (!count) return std::nullopt;
   // If another reader has moved the position meanwhile, this one gets the bytes that it skips now.
   const off_t end = sys(SYS_lseek, fd, *count, SEEK_CUR);
-  return end == offset + *count ? count : pread(fd, data, *count, end - *count);
+  return end == offset + *count ? count : libc_pread.get()(fd, data, *count, end - *count);
+}
+
+ssize_t read_from_kernel(int fd, void* data, size_t bytes) {
+  if (const auto count = read_shared(fd, data, bytes)) return *count;
+  return libc_read.get()(fd, data, bytes);
+}
+
+// A library that replaces the function may give other bytes than the descriptor's file has.
+ssize_t on_read(int fd, void* data, size_t bytes) {
+  static constinit Found<Read> next("read");
+  return (next.get() == libc_read.get() ? read_from_kernel : next.get())(fd, data, bytes);
+}
+
+ssize_t on_pread(Pread* next, int fd, void* data, size_t bytes, off_t offset) {
+  if (next == libc_pread.get() && is_worth_sharing(bytes)) {
+    if (const auto count = pread_shared(fd, data, bytes, offset)) return *count;
+  }
+  return next(fd, data, bytes, offset);
 }
 
 }  // namespace
 
+// No other library sees stdio's reads without the agent, so none does here.
 ssize_t on_stdio_read(FILE* stream, void* buffer, ssize_t bytes) {
   constexpr int kNotCancellable = 2;
-  if ((stream->_flags2 & kNotCancellable) != 0) {
-    return syscall(SYS_read, stream->_fileno, buffer, bytes);
+  if ((stream->_flags2 & kNotCancellable) == 0) {
+    return read_from_kernel(stream->_fileno, buffer, bytes);
   }
-  return read(stream->_fileno, buffer, bytes);
+  const long count = sys(SYS_read, stream->_fileno, buffer, bytes);
+  if (failed(count)) errno = static_cast<int>(-count);
+  return failed(count) ? -1 : count;
 }
 
 }  // namespace pagelend::agent
 
-using pagelend::agent::in_libc;
-using pagelend::agent::is_worth_sharing;
-using pagelend::agent::pread_shared;
-using pagelend::agent::read_shared;
+using pagelend::agent::Found;
+using pagelend::agent::on_pread;
+using pagelend::agent::on_read;
+using pagelend::agent::Pread;
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 #pragma GCC visibility push(default)
 
-extern "C" ssize_t read(int fd, void* data, size_t bytes) {
-  static std::atomic<void*> real;
-  if (const auto count = read_shared(fd, data, bytes)) return *count;
-  return in_libc<decltype(read)>(real, "read")(fd, data, bytes);
-}
+extern "C" ssize_t read(int fd, void* data, size_t bytes) { return on_read(fd, data, bytes); }
 
 extern "C" ssize_t pread(int fd, void* data, size_t bytes, off_t offset) {
-  static std::atomic<void*> real;
-  if (is_worth_sharing(bytes)) {
-    if (const auto count = pread_shared(fd, data, bytes, offset)) return *count;
-  }
-  return in_libc<decltype(pread)>(real, "pread64")(fd, data, bytes, offset);
+  static constinit Found<Pread> next("pread");
+  return on_pread(next.get(), fd, data, bytes, offset);
 }
 
-extern "C" ssize_t pread64(int, void*, size_t, off_t) __attribute__((alias("pread")));
+extern "C" ssize_t pread64(int fd, void* data, size_t bytes, off_t offset) {
+  static constinit Found<Pread> next("pread64");
+  return on_pread(next.get(), fd, data, bytes, offset);
+}
 
 #pragma GCC visibility pop
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
