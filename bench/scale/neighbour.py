@@ -69,8 +69,10 @@ def large_job(size: int) -> None:
 def killed_job(size: int) -> None:
     heap = mmap.mmap(-1, size, flags=mmap.MAP_PRIVATE)
     step("first touches", lambda: fill(heap))
-    run = Path(f"/proc/{os.getppid()}/stat").read_text().split()[3]  # The keeper's parent.
-    step("pagelend run killed", lambda: os.kill(int(run), signal.SIGKILL))
+    run = os.getppid()
+    for _ in ("relay", "keeper"):
+        run = int(Path(f"/proc/{run}/stat").read_text().split()[3])
+    step("pagelend run killed", lambda: os.kill(run, signal.SIGKILL))
 
 
 def follow(command: list[str], status: int) -> Iterator[tuple[float, str]]:

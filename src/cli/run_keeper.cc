@@ -5,9 +5,8 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
-#include <set>
-
 #include "cli/run_descendants.h"
+#include "cli/run_inheritance.h"
 #include "pager/datagrams.h"
 
 namespace pagelend {
@@ -22,22 +21,12 @@ constexpr int kLookMilliseconds = 100;
 /// For processes that end just after the command, such as a `tee` of its output.
 constexpr auto kGrace = std::chrono::milliseconds(100);
 
-void close_all_but(const std::set<int>& kept) {
-  unsigned first = 0;
-  for (const int fd : kept) {
-    if (fd < 0) continue;
-    if (std::cmp_less(first, fd)) close_range(first, fd - 1, 0);
-    first = fd + 1;
-  }
-  close_range(first, ~0U, 0);
-}
-
 }  // namespace
 
-void Keeper::live(const std::function<pid_t()>& start) {
+void Keeper::live(const std::function<Relay::Started()>& start) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   try {
-    command_ = start();
+    started_ = start();
   } catch (const std::system_error& error) {
     fail(error.what());
   }
@@ -112,12 +101,7 @@ void Keeper::on_node() {
   }
 }
 
-void Keeper::on_run() {
-  const std::optional<pager::Parcel> parcel = pager::receive_parcel(links_.run);
-  exit_seen_ = !parcel && errno != EAGAIN;
-  if (!parcel || command_ == 0 || std::cmp_equal(parcel->message.process, command_)) return;
-  kill(command_, static_cast<int>(parcel->message.number));
-}
+void Keeper::on_run() { exit_seen_ = !pager::receive_parcel(links_.run) && errno != EAGAIN; }
 
 void Keeper::on_signal() {
   signalfd_siginfo signal{};
@@ -143,8 +127,12 @@ void Keeper::reap() {
   int status = 0;
   pid_t child = 0;
   while ((child = waitpid(-1, &status, WNOHANG | __WALL)) > 0) {
-    if (child != command_) continue;
-    command_ = 0;
+    if (child == started_.relay) {
+      started_.relay = 0;
+      if (WIFSIGNALED(status)) fail("its relay was killed");
+    }
+    if (child != started_.command) continue;
+    started_.command = 0;
     send_parcel(links_.run, {.kind = Kind::exited, .number = static_cast<uint64_t>(status)});
   }
   has_children_ = child == 0;

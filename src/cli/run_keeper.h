@@ -4,11 +4,12 @@
 #include <map>
 
 #include "cli/run_launch.h"
+#include "cli/run_relay.h"
 #include "pager/userfault.h"
 
 namespace pagelend {
 
-/// The command's parent, which stays until the job's last process has gone. It holds the job's
+/// The Relay's parent, which stays until the job's last process has gone. It holds the job's
 /// userfaultfds and adopts its orphans, so that it can kill them all before any of those closes.
 ///
 /// It is a child of `pagelend run` in the same table of descriptors, so either keeps the
@@ -28,7 +29,7 @@ class Keeper {
   explicit Keeper(Links links) : links_(links) {}
 
   /// Call it in the new process. `start` starts the command. Its last message is Kind::done.
-  [[noreturn]] void live(const std::function<pid_t()>& start);
+  [[noreturn]] void live(const std::function<Relay::Started()>& start);
 
  private:
   void follow_command();
@@ -45,8 +46,8 @@ class Keeper {
 
   Links links_;
   std::map<uint64_t, pager::Userfault> userfaults_;
-  /// Zero once it has exited.
-  pid_t command_ = 0;
+  /// Each is zero once it has exited.
+  Relay::Started started_;
   /// `pagelend run` has outlived the command, so it was not killed together with that.
   bool exit_seen_ = false;
   bool has_children_ = true;

@@ -8,6 +8,7 @@
 
 #include "admin/unix_socket.h"
 #include "cli/run_descendants.h"
+#include "cli/run_inheritance.h"
 #include "cli/run_keeper.h"
 #include "os/descriptor_limit.h"
 #include "pager/proc_maps.h"
@@ -26,18 +27,10 @@ std::optional<pager::Parcel> await_parcel(int socket) {
   }
 }
 
-sigset_t all_signals() {
-  sigset_t all;
-  sigfillset(&all);
-  return all;
-}
-
 // What the command has dealt with must not hit us now.
 void unblock_signals() {
+  drop_pending_signals();
   const sigset_t all = all_signals();
-  const timespec at_once{};
-  while (sigtimedwait(&all, nullptr, &at_once) > 0) {
-  }
   sigprocmask(SIG_UNBLOCK, &all, nullptr);
 }
 
@@ -78,7 +71,7 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
       must(syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0), "cannot start a process"));
   if (keeper_ == 0) {
     Keeper({node_.get(), to_run.get(), self.get(), signals.get()}).live([&] {
-      return launch.start(run_dir_, token_);
+      return relay_.start([&] { return launch.start(run_dir_, token_); });
     });
   }
   follow_keeper(signals.get());
@@ -89,10 +82,13 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
 void Supervisor::follow_keeper(int signals) {
   const Fd keeper = pager::open_process(keeper_);
   while (!done_) {
-    std::array<pollfd, 3> ready{
-        {{keeper.get(), POLLIN}, {to_keeper_.get(), POLLIN}, {signals, POLLIN}}};
+    std::array<pollfd, 4> ready{{{keeper.get(), POLLIN},
+                                 {to_keeper_.get(), POLLIN},
+                                 {relay_.is_ready() ? signals : -1, POLLIN},
+                                 {relay_.greeting(), POLLIN}}};
     poll(ready.data(), ready.size(), -1);
     if (ready[2].revents != 0) on_signal(signals);
+    if (ready[3].revents != 0) relay_.hear_greeting();
     if (const auto parcel = pager::receive_parcel(to_keeper_.get())) {
       on_keeper(*parcel);
     } else if (ready[0].revents != 0) {
@@ -120,19 +116,17 @@ void Supervisor::on_keeper(const pager::Parcel& parcel) {
   if (done_ && parcel.message.number == 0) waitpid(keeper_, nullptr, 0);
 }
 
-// The terminal signals the whole process group, so only what a process sent is passed on.
 void Supervisor::on_signal(int signals) {
   signalfd_siginfo signal{};
   if (read(signals, &signal, sizeof signal) != sizeof signal) return;
   const auto number = static_cast<int>(signal.ssi_signo);
-  if (signal.ssi_code <= 0 || (number == SIGHUP && getsid(0) == getpid())) {
-    pager::send_parcel(
-        to_keeper_.get(),
-        {.kind = Kind::signal, .process = signal.ssi_pid, .number = signal.ssi_signo});
-  }
+  relay_.pass_on(signal);
   // It may have been stopped with our process group, just as it left that.
   if (number == SIGCONT) kill(keeper_, SIGCONT);
-  if (number == SIGTSTP || number == SIGTTIN || number == SIGTTOU) {
+  sigset_t pending;
+  sigpending(&pending);
+  const bool continued = sigismember(&pending, SIGCONT) != 0;
+  if (!continued && (number == SIGTSTP || number == SIGTTIN || number == SIGTTOU)) {
     sigset_t stop;
     sigemptyset(&stop);
     sigaddset(&stop, number);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/run_launch.h"
+#include "cli/run_relay.h"
 #include "core/base/types.h"
 #include "pager/datagrams.h"
 
@@ -35,6 +36,7 @@ class Supervisor {
   Fd node_;
   job::Token token_;
   Fd to_keeper_;
+  Relay relay_;
   pid_t keeper_ = 0;
   Time started_;
   bool done_ = false;

@@ -57,7 +57,7 @@ def test_the_daemon_dies_after_pagelend_run_has_exited(cluster, scenarios):
 def test_a_job_forks_on_while_pagelend_run_and_its_keeper_are_stopped(cluster):
     script = "echo ready $$; read go; for n in $(seq 800); do (:); done; echo forked"
     job, pid = start_job(cluster, ["sh", "-c", script])
-    keeper = parent_of(pid)
+    keeper = parent_of(parent_of(pid))
     job.send_signal(signal.SIGSTOP)
     os.kill(keeper, signal.SIGSTOP)
     print("go", file=job.stdin, flush=True)

@@ -104,7 +104,8 @@ def test_the_keeper_holds_nothing_and_leaves_with_the_last_process(cluster, work
 
 
 def test_a_job_that_leaves_nothing_is_waited_for_whole(cluster, work):
-    burn = "import os, time\nwhile os.times().user < 0.3: sum(range(9999))\nprint(os.getppid())"
+    burn = "import os, time\nwhile os.times().user < 0.3: sum(range(9999))\n"
+    burn += "print(open(f'/proc/{os.getppid()}/stat').read().split()[3])  # The keeper."
     before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
     done, _ = run_job(cluster, work, ["/usr/bin/python3", "-c", burn])
     assert not Path(f"/proc/{int(done.stdout)}").exists()
@@ -121,7 +122,7 @@ def test_a_process_that_ends_just_after_the_command_is_waited_for(cluster, work)
 
 def test_the_keeper_awaits_no_report_for_a_pagelend_run_that_has_gone(cluster):
     job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read go"])
-    keeper, status = parent_of(pid), Path(f"/proc/{job.pid}/status")
+    keeper, status = parent_of(parent_of(pid)), Path(f"/proc/{job.pid}/status")
     daemon = cluster.nodes()[0]["pid"]
     os.kill(daemon, signal.SIGSTOP)
     job.stdin.close()

@@ -1,0 +1,118 @@
+"""A job gets each signal as often as a plain run does, and has the same use of its terminal."""
+
+import os
+import pty
+import select
+import shlex
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from pager_kit import TIMEOUT, is_gone, parent_of, start_job
+
+from pagelend.cluster import wait_for
+
+# Real-time signals queue, so that each shows. The last in number comes after all the others.
+LISTEN = """
+import os, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+if sys.argv[1] == "own":
+    os.setpgid(0, 0)
+print("ready", os.getpid(), flush=True)
+while True:
+    print(signal.sigwaitinfo(signal.valid_signals()).si_signo, flush=True)
+"""
+
+
+@pytest.fixture
+def listen(cluster):
+    jobs = []
+
+    def start(group="same"):
+        command = ["/usr/bin/python3", "-c", LISTEN, group]
+        jobs.append(start_job(cluster, command, process_group=0))
+        return jobs[-1]
+
+    yield start
+    for job, _ in jobs:
+        job.kill()
+        job.wait(TIMEOUT)
+
+
+def heard(job):
+    job.send_signal(signal.SIGRTMAX)
+    return [int(line) for line in iter(job.stdout.readline, f"{signal.SIGRTMAX:d}\n")]
+
+
+@pytest.mark.parametrize("group", ["same", "own"])
+@pytest.mark.parametrize("number", [signal.SIGUSR1, signal.SIGTERM, signal.SIGRTMIN])
+def test_each_signal_arrives_once(listen, group, number):
+    job, _ = listen(group)
+    for send in (os.killpg, os.kill, os.killpg, os.killpg, os.kill, os.kill):
+        send(job.pid, number)
+        assert heard(job) == [number]
+
+
+def test_a_burst_of_queued_signals_arrives_whole(listen):
+    job, _ = listen()
+    for send in [os.killpg] * 50 + [os.kill] * 3:
+        send(job.pid, signal.SIGRTMIN)
+    assert heard(job) == [signal.SIGRTMIN] * 53
+
+
+def test_a_signal_to_every_process_arrives_once(listen):
+    """As from Slurm or systemd, while `pagelend run` waits for a core."""
+    job, pid = listen()
+    job.send_signal(signal.SIGSTOP)
+    for target in {job.pid, parent_of(parent_of(pid)), parent_of(pid), pid}:
+        os.kill(target, signal.SIGRTMIN)
+    job.send_signal(signal.SIGCONT)
+    assert sorted(heard(job)) == [signal.SIGCONT, signal.SIGRTMIN]
+
+
+def test_a_stopped_group_goes_on_when_pagelend_run_is_continued(listen):
+    job, pid = listen()
+    os.killpg(job.pid, signal.SIGSTOP)
+    wait_for(lambda: ") T " in Path(f"/proc/{pid}/stat").read_text(), "the job to stop")
+    job.send_signal(signal.SIGCONT)
+    assert heard(job) == [signal.SIGCONT]
+
+
+def test_the_job_is_ended_with_its_relay(listen):
+    job, pid = listen()
+    assert "pagelend" not in Path(f"/proc/{parent_of(pid)}/cmdline").read_text()
+    os.kill(parent_of(pid), signal.SIGKILL)
+    assert job.wait(TIMEOUT) == 125 and "relay was killed" in job.stderr.read() and is_gone(pid)
+
+
+@pytest.fixture
+def shell():
+    """Types into an interactive shell, and waits for an answer."""
+    pid, terminal = pty.fork()
+    if pid == 0:
+        os.execvpe("bash", ["bash", "--norc", "-i"], {**os.environ, "HISTFILE": "", "PS1": "ask>"})
+
+    def type_in(keys, answer):
+        os.write(terminal, keys.encode())
+        seen, end = "", time.monotonic() + 30
+        while answer not in seen:
+            assert select.select([terminal], [], [], max(end - time.monotonic(), 0))[0], seen
+            seen += os.read(terminal, 4096).decode()
+
+    type_in("", "ask>")
+    yield type_in
+    os.close(terminal)
+    os.waitpid(pid, 0)
+
+
+@pytest.mark.parametrize("prefix", [[], ["timeout", "100"]], ids=["same_group", "own_group"])
+def test_the_terminal_serves_the_command(cluster, shell, prefix):
+    command = cluster.job(0, [*prefix, "sed", "-u", "s/in/out/"])
+    shell(shlex.join(map(str, command)) + "\n", "\n")
+    shell("in 1\n", "out 1")
+    shell("\x1a", "Stopped")
+    shell("fg\n", "s/in/out/")
+    shell("in 2\n", "out 2")
+    shell("\x03", "ask>")
+    shell("echo status $?\n", "status 130")
