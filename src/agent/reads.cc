@@ -87,7 +87,7 @@ Imported import(int fd, const struct stat& file, Range buffer, off_t offset) {
 
 /// The count of bytes read, or nothing if the whole read is the kernel's to do.
 std::optional<ssize_t> pread_shared(int fd, void* data, size_t bytes, off_t offset) {
-  struct stat file{};
+  struct stat file = {};
   if (failed(sys(SYS_fstat, fd, &file)) || !S_ISREG(file.st_mode) || offset < 0 ||
       file.st_size - offset < static_cast<off_t>(Result::kMinBytes)) {
     return std::nullopt;

@@ -8,7 +8,7 @@ namespace pagelend {
 namespace {
 
 bool is_pipe(int fd) {
-  struct stat status{};
+  struct stat status = {};
   return fstat(fd, &status) == 0 && S_ISFIFO(status.st_mode);
 }
 
