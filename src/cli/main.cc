@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/decimal.h"
 #include "os/fd.h"
 
 namespace pagelend {
@@ -23,6 +24,7 @@ int run_command_line(int argc, char** argv) {
 #define PAGELEND_COMMAND(add) add(app);
 #include "commands.inc"
 #undef PAGELEND_COMMAND
+  read_integers_as_decimal(app);
 
   try {
     app.parse(argc, argv);

@@ -111,6 +111,15 @@ std::vector<size_t> expand_numbers(std::string_view list) {
   return numbers;
 }
 
+std::string without_leading_zeros(std::string text) {
+  if (text.find_first_not_of("0123456789.") != std::string::npos) return text;
+  for (size_t at = 0; at + 1 < text.size();) {
+    const bool pads = text[at] == '0' && text[at + 1] != '.' && (at == 0 || text[at - 1] == '.');
+    pads ? (void)text.erase(at, 1) : (void)++at;
+  }
+  return text;
+}
+
 std::string fold_numbers(const std::vector<size_t>& numbers) {
   std::string list;
   for (size_t first = 0, last = 0; first < numbers.size(); first = ++last) {

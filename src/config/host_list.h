@@ -17,4 +17,8 @@ std::vector<size_t> expand_numbers(std::string_view list);
 /// The reverse, for sorted numbers.
 std::string fold_numbers(const std::vector<size_t>& numbers);
 
+/// Drops the zeros that pad a number or the parts of an IPv4 address, which the C library would
+/// take for marks of octal: "127.0.0.010" gives "127.0.0.10". Any other text stays as it is.
+std::string without_leading_zeros(std::string text);
+
 }  // namespace pagelend

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "config/host_list.h"
 #include "os/fd.h"
 
 namespace pagelend {
@@ -48,7 +49,7 @@ void check_reachable(const Config& config, const Host& self) {
 std::vector<std::string> resolve_hosts(Config& config) {
   std::vector<std::string> unknown;
   for (Host& host : config.hosts) {
-    host.address.host = look_up(host.name.substr(0, host.name.find(':')));
+    host.address.host = look_up(without_leading_zeros(host.name.substr(0, host.name.find(':'))));
     if (host.address.host == 0) unknown.push_back(host.name);
   }
   return unknown;

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "cli/decimal.h"
 #include "cli/monitor_options.h"
 #include "monitor/history.h"
 #include "status/metrics.h"
@@ -117,7 +118,9 @@ int main(int argc, char** argv) {
     CLI::App app("Serves a pagelend cluster's live page and its metrics.");
     pagelend::MonitorOptions options;
     options.add_options(app);
+    pagelend::read_integers_as_decimal(app);
     CLI11_PARSE(app, argc, argv);
+    options.address = pagelend::without_leading_zeros(options.address);
     pagelend::serve(options);
     return 0;
   } catch (const std::exception& error) {
