@@ -47,6 +47,10 @@ void remove(const VolumeOptions& options) {
   admin_call(options.target.run_dir(), "volume_delete", {{"name", options.name}});
 }
 
+void accept_loss(const VolumeOptions& options) {
+  admin_call(options.target.run_dir(), "volume_accept_loss", {{"name", options.name}});
+}
+
 }  // namespace
 
 void add_volume_command(CLI::App& app) {
@@ -66,6 +70,10 @@ void add_volume_command(CLI::App& app) {
 
   add("list", "List your volumes on the node", list)
       ->add_flag("--json", options->json, "Print JSON");
+
+  add("accept-loss", "Use an outdated volume as it is, without its newer writes", accept_loss)
+      ->add_option("NAME", options->name, "The volume")
+      ->required();
 
   add("delete", "Delete a volume and all its data", remove)
       ->add_option("NAME", options->name, "The volume")

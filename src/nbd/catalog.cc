@@ -1,10 +1,6 @@
 #include "nbd/catalog.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
-
-#include <fstream>
 
 #include "admin/server.h"
 #include "config/units.h"
@@ -12,11 +8,10 @@
 namespace pagelend::nbd {
 namespace {
 
-namespace fs = std::filesystem;
+using volume::Standing;
 
-constexpr const char* kExtension = ".volume";
-/// Until its roots are synced, a new volume has this extension.
-constexpr const char* kUnfinished = ".new-volume";
+/// Jobs' heaps take up to twice their size on disk, so this is room for twice the node's memory.
+constexpr uint64_t kJobsSharePerMemory = 4;
 
 bool is_valid_name(std::string_view name) {
   const auto is_plain = [](char c) {
@@ -28,45 +23,58 @@ bool is_valid_name(std::string_view name) {
 }
 
 bool may_use(const Catalog::Entry& entry, uid_t user) {
-  return !entry.creating && (entry.owner == user || Caller{.uid = user}.is_admin());
+  return !entry.hidden && (entry.owner == user || Caller{.uid = user}.is_admin());
 }
 
-Catalog::Entry inspect(const fs::path& path) {
-  const auto read = [&](volume::Slot slot) {
-    std::vector<std::byte> page(kPageBytes);
-    std::ifstream(path, std::ios::binary)
-        .seekg(static_cast<std::streamoff>(slot * kPageBytes))
-        .read(reinterpret_cast<char*>(page.data()), kPageBytes);
-    return page;
-  };
-  try {
-    const volume::Root root =
-        volume::choose_root(read(volume::kMainRootSlot), read(volume::kSpareRootSlot));
-    return {.owner = root.owner_uid, .size_bytes = root.size_bytes};
-  } catch (const std::runtime_error& error) {
-    spdlog::error("{} cannot be used: {}", path.string(), error.what());
-    return {.error = error.what()};
-  }
+// The clock only spares a new volume the second commit with which it would pass an older one.
+uint64_t generation_after(uint64_t known) {
+  const auto now = std::chrono::system_clock::now().time_since_epoch() / 1us;
+  return std::max(known + 1, static_cast<uint64_t>(std::max<int64_t>(now, 0)));
 }
 
 }  // namespace
 
-Catalog::Catalog(Timers& timers, Memory& memory, ResidentSet& resident, SetOpener& opener,
-                 FileDisk& disk)
-    : resident_(resident),
-      disk_(disk),
-      resources_{timers, memory, disk, opener, [this] { return free_disk_bytes(); }},
-      dismantle_(timers, [this] { dismantle(); }) {
-  for (const fs::path& path : fs::directory_iterator(disk.folder())) {
-    if (path.extension() == kUnfinished) fs::remove(path);
-    if (path.extension() == kExtension && is_valid_name(path.stem().string())) {
-      entries_[path.stem()] = inspect(path);
-    }
-  }
+uint64_t Catalog::Entry::stored_bytes() const {
+  const std::shared_ptr<DiskFile> open = file.lock();
+  return open ? open->stored_bytes() : found_bytes;
 }
 
-fs::path Catalog::path_of(const std::string& name) const {
-  return disk_.folder() / (name + kExtension);
+Catalog::Catalog(Cache& cache, FileDisk& disk, const volume::WitnessClient::Options& witnesses,
+                 Outdated outdated)
+    : resident_(cache.resident),
+      disk_(disk),
+      folder_(cache.memory, disk),
+      resources_{cache.context.timers,
+                 cache.memory,
+                 disk,
+                 cache.owner,
+                 [this] { return free_disk_bytes(); },
+                 std::bind_front(&FileDisk::measure, &disk),
+                 [this](const std::string& name, volume::CommitId id) {
+                   const auto entry = entries_.find(name);
+                   if (entry != entries_.end() && entry->second.volume &&
+                       entry->second.volume->log().last_commit() == id) {
+                     witnesses_.saved(name, id);
+                   }
+                 }},
+      outdated_(std::move(outdated)),
+      witnesses_(cache.context, cache.epochs.members(), witnesses,
+                 std::bind_front(&Catalog::standing_changed, this)),
+      dismantle_(cache.context.timers, [this] { dismantle(); }) {
+  // A volume that no client opens is witnessed too, or its witnesses would forget it on a restart.
+  for (const auto& [name, stored_bytes, root, error, synced] : folder_.survey()) {
+    if (!is_valid_name(name)) continue;
+    Entry& entry = entries_[name] = {.error = error, .found_bytes = stored_bytes};
+    if (!root) {
+      spdlog::error("volume {} cannot be used: {}", name, error);
+      continue;
+    }
+    entry.owner = root->owner_uid;
+    entry.size_bytes = root->size_bytes;
+    entry.witnessed = true;
+    witnesses_.found(name, root->id);
+    if (synced) witnesses_.saved(name, root->id);
+  }
 }
 
 std::vector<std::string> Catalog::names(uid_t user) const {
@@ -85,20 +93,41 @@ const Catalog::Entry& Catalog::at(const std::string& name, uid_t user) const {
                                : "that is not the name of a volume");
 }
 
-uint64_t Catalog::stored_bytes(const std::string& name) const {
-  struct stat status{};
-  if (stat(path_of(name).c_str(), &status) != 0) return 0;
-  return static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE;
+bool Catalog::stands(const std::string& name, Standing standing) const {
+  return entries_.at(name).witnessed && witnesses_.standing(name) == standing;
 }
 
-uint64_t Catalog::free_disk_bytes() {
-  if (resources_.timers.now() >= free_disk_known_until_ ||
-      free_disk_bytes_ < volume::Resources::kReserveBytes) {
-    free_disk_known_until_ = resources_.timers.now() + 1ms;
-    std::error_code unknown;  // Then it is the largest number.
-    free_disk_bytes_ = fs::space(disk_.folder(), unknown).available;
+std::string Catalog::state_of(const std::string& name) const {
+  const Entry& entry = entries_.at(name);
+  if (!entry.error.empty()) return "unusable: " + entry.error;
+  if (stands(name, Standing::outdated)) {
+    return fmt::format(
+        "outdated: other nodes saw it {} after this copy of the disk was made. Put the newest disk "
+        "back, or run 'pagelend volume accept-loss {}'",
+        witnesses_.newest_known(name).deleted() ? "deleted" : "change", name);
   }
-  return free_disk_bytes_;
+  if (entry.volume && !entry.volume->log().read_only().empty()) {
+    return "read-only: " + entry.volume->log().read_only();
+  }
+  if (stands(name, Standing::asking) || stands(name, Standing::unverified)) {
+    return "unverified: no other node has confirmed that this is its newest copy";
+  }
+  return "ok";
+}
+
+// The reserve that volumes leave anyway is part of the jobs' share.
+uint64_t Catalog::free_disk_bytes() {
+  const uint64_t free = disk_.free_bytes();
+  const uint64_t heaps = disk_.temporary_bytes();
+  if (resources_.timers.now() >= share_known_until_) {
+    share_known_until_ = resources_.timers.now() + 10ms;
+    uint64_t all = free + heaps;
+    for (const auto& [name, entry] : entries_) all += entry.stored_bytes();
+    jobs_share_bytes_ =
+        std::min(kJobsSharePerMemory * resources_.memory.limit() * kPageBytes, all / 2);
+  }
+  const uint64_t counted = heaps + volume::Resources::kReserveBytes;
+  return free - std::min(free, jobs_share_bytes_ - std::min(jobs_share_bytes_, counted));
 }
 
 void Catalog::open(const std::string& name, uid_t user, Opened done) {
@@ -108,38 +137,95 @@ void Catalog::open(const std::string& name, uid_t user, Opened done) {
     done(nullptr, error.what());
     return;
   }
+  load(name, [this, name, done = std::move(done)](const std::shared_ptr<volume::Volume>& volume,
+                                                  const std::string& error) {
+    if (!volume) return done(nullptr, error);
+    when_settled(name, [this, name, volume, done] {
+      if (!stands(name, Standing::outdated)) return done(volume, "");
+      done(nullptr, fmt::format("volume {} is {}", name, state_of(name)));
+    });
+  });
+}
+
+void Catalog::load(const std::string& name, Opened done) {
   Entry& entry = entries_.at(name);
   // What made it read-only as it was loaded may have passed.
   if (entry.volume.use_count() == 1 && entry.volume->log().loaded_read_only()) entry.volume.reset();
-  if (entry.volume) {
-    done(entry.volume, "");
-    return;
-  }
-  entry.opening.push_back(std::move(done));
-  if (entry.opening.size() == 1) load(name);
+  if (entry.volume) return done(entry.volume, "");
+  entry.loading.push_back(std::move(done));
+  if (entry.loading.size() == 1) folder_.load(name, std::bind_front(&Catalog::loaded, this, name));
 }
 
-void Catalog::load(const std::string& name) {
-  auto loaded =
-      lifetime_.guard([this, name](std::unique_ptr<volume::Image> image, const std::string& error) {
-        Entry& entry = entries_.at(name);
-        entry.error = error;
-        if (image) {
-          if (!image->read_only.empty())
-            spdlog::error("volume {} is read-only: {}", name, image->read_only);
-          entry.volume =
-              std::make_shared<volume::Volume>(resources_, resident_, name, std::move(image));
-        }
-        for (const Opened& done : std::exchange(entry.opening, {})) {
-          done(entry.volume, fmt::format("volume {} cannot be opened: {}", name, error));
-        }
-      });
-  try {
-    volume::load_image(resources_.memory, disk_, disk_.open_durable(path_of(name)),
-                       fs::file_size(path_of(name)), loaded);
-  } catch (const std::system_error& error) {
-    loaded(nullptr, error.code().message());
+void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> image,
+                     const std::string& error) {
+  Entry& entry = entries_.at(name);
+  entry.error = error;
+  if (image) {
+    if (!image->read_only.empty()) {
+      spdlog::error("volume {} is read-only: {}", name, image->read_only);
+    }
+    entry.witnessed = true;
+    witnesses_.found(name, image->root.id);
+    if (image->synced) witnesses_.saved(name, image->root.id);
+    entry.file = image->file;
+    entry.volume = std::make_shared<volume::Volume>(resources_, resident_, name, std::move(image));
   }
+  for (const Opened& done : std::exchange(entry.loading, {})) {
+    done(entry.volume, fmt::format("volume {} cannot be opened: {}", name, error));
+  }
+}
+
+void Catalog::when_settled(const std::string& name, std::function<void()> action) {
+  stands(name, Standing::asking) ? entries_.at(name).asking.push_back(std::move(action)) : action();
+}
+
+void Catalog::standing_changed(const std::string& name) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end() || found->second.hidden) return;
+  Entry& entry = found->second;
+  if (witnesses_.needs_generation(name) && !entry.renewing) renew(name, [](const std::string&) {});
+  if (stands(name, Standing::outdated)) {
+    spdlog::error("volume {} is {}", name, state_of(name));
+    if (entry.volume) outdated_(*entry.volume);
+  }
+  for (const auto& action : std::exchange(entry.asking, {})) action();
+}
+
+void Catalog::accept_loss(const std::string& name, uid_t user,
+                          std::function<void(std::string)> done) {
+  at(name, user);
+  when_settled(name, [this, name, done = std::move(done)] {
+    if (entries_.at(name).renewing) return done("the loss is being accepted already");
+    if (stands(name, Standing::outdated)) return renew(name, done);
+    done(fmt::format("volume {} is not outdated, so there is no loss to accept", name));
+  });
+}
+
+// A volume whose map is damaged cannot record a generation. Its user can still copy it, until the
+// node restarts.
+void Catalog::renew(const std::string& name, std::function<void(std::string)> done) {
+  entries_.at(name).renewing = true;
+  const auto finish = [this, name, done = std::move(done)](const std::string& error) {
+    entries_.at(name).renewing = false;
+    done(error);
+  };
+  load(name, [this, name, finish](const std::shared_ptr<volume::Volume>& volume,
+                                  const std::string& error) {
+    if (!volume) return finish(error);
+    const volume::Log& log = volume->log();
+    if (log.loaded_read_only()) {
+      if (stands(name, Standing::outdated)) witnesses_.began(name, log.last_commit());
+      return finish("");
+    }
+    const volume::CommitId newest = std::max(witnesses_.newest_known(name), log.last_commit());
+    volume->begin_generation(
+        generation_after(newest.generation), [this, name, &log, finish](std::error_code failure) {
+          if (failure) return finish(fmt::format("cannot write {}: {}", name, failure.message()));
+          witnesses_.began(name, log.last_commit());
+          witnesses_.saved(name, log.last_commit());
+          finish("");
+        });
+  });
 }
 
 void Catalog::create(const std::string& name, uint64_t size_bytes, uid_t owner, DiskDone done) {
@@ -162,40 +248,38 @@ void Catalog::create(const std::string& name, uint64_t size_bytes, uid_t owner, 
     throw std::invalid_argument(
         fmt::format("a user may have {} volumes on a node: delete one first", kMaxVolumesOfUser));
   }
-  const fs::path unfinished = path_of(name).replace_extension(kUnfinished);
-  const Fd created(must(::open(unfinished.c_str(), O_CREAT | O_TRUNC | O_WRONLY | O_CLOEXEC, 0600),
-                        "cannot create {}", unfinished.string()));
-  const auto file = disk_.open_durable(unfinished);
-  entries_[name] = {.owner = owner, .size_bytes = size_bytes, .creating = true};
-  const auto finish = [this, name, unfinished, done = std::move(done)](std::error_code error) {
-    entries_.at(name).creating = false;
-    if (error) {
-      unlink(unfinished.c_str());
-      unlink(path_of(name).c_str());
-      entries_.erase(name);
-    }
-    done(error);
-  };
-  volume::create_image(resources_.memory, disk_, file, {owner, size_bytes},
-                       lifetime_.guard([this, name, unfinished, finish](std::error_code error) {
-                         if (!error) fs::rename(unfinished, path_of(name), error);
-                         error ? finish(error) : sync_folder(finish);
-                         // NOLINTNEXTLINE(*NewDeleteLeaks): the analyzer loses track of it.
-                       }));
+  const volume::CommitId id{generation_after(0), 0};
+  entries_[name] = {.owner = owner, .size_bytes = size_bytes, .witnessed = true, .hidden = true};
+  folder_.create(name, {.owner_uid = owner, .size_bytes = size_bytes, .id = id},
+                 [this, name, id, done = std::move(done)](std::error_code error) {
+                   if (error) {
+                     entries_.erase(name);
+                   } else {
+                     entries_.at(name).hidden = false;
+                     witnesses_.began(name, id);
+                     witnesses_.saved(name, id);
+                   }
+                   done(error);
+                 });
 }
 
-void Catalog::remove(const std::string& name, uid_t user, DiskDone done) {
-  if (!at(name, user).opening.empty()) {
+// The name stays taken until the witnesses have been told, so a new volume's news come later.
+void Catalog::remove(const std::string& name, uid_t user, VolumeFolder::Removed done) {
+  const Entry& entry = at(name, user);
+  if (!entry.loading.empty() || !entry.asking.empty() || entry.renewing) {
     throw std::runtime_error(fmt::format("a client is opening volume {}", name));
   }
-  // With the file still open, its space is freed by a worker's close and not by the unlink.
-  const auto file = disk_.open_durable(path_of(name));
-  fs::remove(path_of(name));
-  if (auto volume = std::move(entries_.extract(name).mapped().volume)) {
-    deleted_.push_back(std::move(volume));
-    dismantle_.soon();
-  }
-  sync_folder(std::move(done));
+  entries_.at(name).hidden = true;
+  folder_.remove(name, [this, name, done = std::move(done)](std::error_code error, bool gone) {
+    if (!error) witnesses_.deleted(name);
+    if (!gone) {
+      entries_.at(name).hidden = false;
+    } else if (auto volume = std::move(entries_.extract(name).mapped().volume)) {
+      deleted_.push_back(std::move(volume));
+      dismantle_.soon();
+    }
+    done(error, gone);
+  });
 }
 
 void Catalog::dismantle() {
@@ -219,16 +303,6 @@ void Catalog::flush_all(std::function<void()> done) {
     });
   }
   finish();
-}
-
-void Catalog::sync_folder(DiskDone done) {
-  Fd folder(::open(disk_.folder().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!folder) {
-    done({errno, std::generic_category()});
-    return;
-  }
-  disk_.submit(disk_.open_for_reading(std::make_shared<Fd>(std::move(folder))),
-               {Transfer::Kind::sync}, nullptr, lifetime_.guard(std::move(done)));
 }
 
 }  // namespace pagelend::nbd

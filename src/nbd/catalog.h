@@ -3,16 +3,19 @@
 #include <deque>
 #include <map>
 
+#include "core/cache.h"
 #include "nbd/handshake.h"
-#include "store/file_disk.h"
+#include "nbd/volume_folder.h"
+#include "store/volume/witness_client.h"
 
 namespace pagelend::nbd {
 
 /// A node's volumes: one file each in the backing store, opened when a client first asks for it.
-/// A volume is for the user who created it, and for admins. Runs on the loop's thread.
+/// A volume is for the user who created it, and for admins. Runs on the loop's thread, and
+/// after construction never waits for the disk there.
 class Catalog : public Exports {
  public:
-  static constexpr size_t kMaxNameBytes = 64;
+  static constexpr size_t kMaxNameBytes = volume::Witness::kMaxNameBytes;
   static constexpr size_t kMaxVolumesOfUser = 64;
 
   struct Entry {
@@ -22,12 +25,26 @@ class Catalog : public Exports {
     /// Why it could not be opened, the last time that was tried.
     std::string error;
     std::shared_ptr<volume::Volume> volume;
-    std::vector<Opened> opening;
-    bool creating = false;
-  };
+    /// The space that its file took when the node started, and the file while it is loaded.
+    uint64_t found_bytes = 0;
+    std::weak_ptr<DiskFile> file;
+    /// Those who wait for it to be loaded, and then those who wait for its witnesses.
+    std::vector<Opened> loading;
+    std::vector<std::function<void()>> asking;
+    /// Whether its witnesses know of it. They do not if its roots are damaged.
+    bool witnessed = false;
+    /// It is being created or deleted.
+    bool hidden = false;
+    bool renewing = false;
 
-  /// Finds the volumes that earlier daemons left.
-  Catalog(Timers& timers, Memory& memory, ResidentSet& resident, SetOpener& opener, FileDisk& disk);
+    uint64_t stored_bytes() const;
+  };
+  using Outdated = std::function<void(const volume::Volume&)>;
+
+  /// Finds the volumes that earlier daemons left. Calls `outdated` if a volume that it has handed
+  /// out turns out to be an old copy.
+  Catalog(Cache& cache, FileDisk& disk, const volume::WitnessClient::Options& witnesses,
+          Outdated outdated);
 
   std::vector<std::string> names(uid_t user) const override;
   void open(const std::string& name, uid_t user, Opened done) override;
@@ -37,30 +54,39 @@ class Catalog : public Exports {
 
   const Entry& at(const std::string& name, uid_t user) const;
   void create(const std::string& name, uint64_t size_bytes, uid_t owner, DiskDone done);
-  void remove(const std::string& name, uid_t user, DiskDone done);
+  void remove(const std::string& name, uid_t user, VolumeFolder::Removed done);
+  /// Lets an outdated volume be used as it is. `done` gets an error message, or an empty one.
+  void accept_loss(const std::string& name, uid_t user, std::function<void(std::string)> done);
 
   /// Flushes every open volume, and calls `done` when each has been saved or has failed.
   void flush_all(std::function<void()> done);
 
-  /// The space that the volume's file takes.
-  uint64_t stored_bytes(const std::string& name) const;
+  /// "ok", or a word and the reason for it.
+  std::string state_of(const std::string& name) const;
 
  private:
-  std::filesystem::path path_of(const std::string& name) const;
-  void load(const std::string& name);
-  void sync_folder(DiskDone done);
+  void load(const std::string& name, Opened done);
+  void loaded(const std::string& name, std::unique_ptr<volume::Image> image,
+              const std::string& error);
+  void when_settled(const std::string& name, std::function<void()> action);
+  bool stands(const std::string& name, volume::Standing standing) const;
+  void standing_changed(const std::string& name);
+  void renew(const std::string& name, std::function<void(std::string)> done);
   uint64_t free_disk_bytes();
   void dismantle();
 
   ResidentSet& resident_;
   FileDisk& disk_;
+  VolumeFolder folder_;
   volume::Resources resources_;
+  Outdated outdated_;
+  volume::WitnessClient witnesses_;
   std::map<std::string, Entry> entries_;
   std::deque<std::shared_ptr<volume::Volume>> deleted_;
   Timer dismantle_;
-  uint64_t free_disk_bytes_ = 0;
-  Time free_disk_known_until_{};
-  Lifetime lifetime_;
+  /// What volumes leave of the disk to jobs, and when that is worked out again.
+  uint64_t jobs_share_bytes_ = 0;
+  Time share_known_until_{};
 };
 
 }  // namespace pagelend::nbd

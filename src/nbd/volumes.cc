@@ -15,22 +15,19 @@ std::string escaped_for_uri(std::string_view text) {
   return escaped;
 }
 
-std::string state_of(const nbd::Catalog::Entry& entry) {
-  if (!entry.error.empty()) return "unusable: " + entry.error;
-  if (!entry.volume || entry.volume->log().read_only().empty()) return "ok";
-  return "read-only: " + entry.volume->log().read_only();
-}
-
 }  // namespace
 
-Volumes::Volumes(EventLoop& loop, Memory& memory, ResidentSet& resident, SetOpener& opener,
-                 FileDisk& disk, AdminServer& admin, const std::filesystem::path& run_dir)
-    : socket_(run_dir / kSocket),
-      catalog_(loop.timers(), memory, resident, opener, disk),
-      server_(loop, memory, catalog_, socket_),
+Volumes::Volumes(EventLoop& loop, Cache& cache, FileDisk& disk, AdminServer& admin,
+                 const Config& config)
+    : socket_(config.run_dir / kSocket),
+      witness_(cache.context.router),
+      catalog_(cache, disk, {config.addresses(), config.epoch},
+               [this](const volume::Volume& volume) { server_.disconnect_from(volume); }),
+      server_(loop, cache.memory, catalog_, socket_),
       finish_(loop.timers(), [this] { done_(); }) {
   admin.on_slow("volume_create", std::bind_front(&Volumes::create, this));
   admin.on_slow("volume_delete", std::bind_front(&Volumes::remove, this));
+  admin.on_slow("volume_accept_loss", std::bind_front(&Volumes::accept_loss, this));
   admin.on("volume_list", [this](const Json&, const Caller& caller) {
     Json list = Json::array();
     for (const std::string& name : catalog_.names(caller.uid)) {
@@ -65,10 +62,18 @@ void Volumes::remove(const Json& request, const Caller& caller, const AdminServe
     }
     server_.disconnect_from(*volume);
   }
-  catalog_.remove(name, caller.uid, [=](std::error_code error) {
-    error ? reply.fail(fmt::format("{} is deleted, but may return after a power loss: {}", name,
-                                   error.message()))
-          : reply.ok();
+  catalog_.remove(name, caller.uid, [=](std::error_code error, bool gone) {
+    if (!error) return reply.ok();
+    reply.fail(gone ? fmt::format("{} is deleted, but may return after a power loss: {}", name,
+                                  error.message())
+                    : fmt::format("cannot delete {}: {}", name, error.message()));
+  });
+}
+
+void Volumes::accept_loss(const Json& request, const Caller& caller,
+                          const AdminServer::Reply& reply) {
+  catalog_.accept_loss(request.at("name"), caller.uid, [=](const std::string& error) {
+    error.empty() ? reply.ok() : reply.fail(error);
   });
 }
 
@@ -79,9 +84,9 @@ Json Volumes::describe(const std::string& name, uid_t user) const {
       {"uri", fmt::format("nbd+unix:///{}?socket={}", name, escaped_for_uri(socket_.native()))},
       {"owner_uid", entry.owner},
       {"size_bytes", entry.size_bytes},
-      {"stored_bytes", catalog_.stored_bytes(name)},
+      {"stored_bytes", entry.stored_bytes()},
       {"clients", entry.volume ? server_.clients_of(*entry.volume) : 0},
-      {"state", state_of(entry)},
+      {"state", catalog_.state_of(name)},
   };
 }
 

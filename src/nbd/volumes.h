@@ -1,18 +1,18 @@
 #pragma once
 
 #include "admin/server.h"
+#include "config/config.h"
 #include "nbd/catalog.h"
 #include "nbd/server.h"
 
 namespace pagelend {
 
-/// A node's durable volumes: their files, the NBD socket, and the admin verbs `volume_create`,
-/// `volume_list` and `volume_delete`. Destroy it before all that it was given.
+/// A node's durable volumes: their files, the NBD socket, and the admin verbs that begin with
+/// `volume_`. It is also the witness of other nodes' volumes. Destroy it before all it was given.
 class Volumes {
  public:
   /// Throws std::system_error.
-  Volumes(EventLoop& loop, Memory& memory, ResidentSet& resident, SetOpener& opener, FileDisk& disk,
-          AdminServer& admin, const std::filesystem::path& run_dir);
+  Volumes(EventLoop& loop, Cache& cache, FileDisk& disk, AdminServer& admin, const Config& config);
 
   /// Disconnects all clients, and saves every write that was answered. Calls `done` later, once
   /// that has succeeded or failed, or after kMaxShutDown.
@@ -23,9 +23,11 @@ class Volumes {
 
   void create(const Json& request, const Caller& caller, const AdminServer::Reply& reply);
   void remove(const Json& request, const Caller& caller, const AdminServer::Reply& reply);
+  void accept_loss(const Json& request, const Caller& caller, const AdminServer::Reply& reply);
   Json describe(const std::string& name, uid_t user) const;
 
   std::filesystem::path socket_;
+  volume::Witness witness_;
   nbd::Catalog catalog_;
   nbd::Server server_;
   std::function<void()> done_;

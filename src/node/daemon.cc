@@ -1,6 +1,7 @@
 #include "node/daemon.h"
 
 #include <malloc.h>
+#include <spdlog/async.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/signalfd.h>
@@ -25,12 +26,10 @@ constexpr Duration kOrphanCheckInterval = 5s;
 /// A window of replies passes through the heap, whose top would otherwise go to the kernel and back
 /// for each. Footprint returns it once it is idle.
 constexpr int kKeptHeapBytes = 2 << 20;
+constexpr size_t kMostUnwrittenLogLines = 128;
 
 /// Call it before any thread starts.
 Fd prepare_process() {
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("node"));
-  spdlog::set_pattern("%Y-%m-%d %T.%e %l: %v");
-
   raise_descriptor_limit();
   mallopt(M_TRIM_THRESHOLD, kKeptHeapBytes);
   ask_for_short_time_slices();
@@ -42,6 +41,11 @@ Fd prepare_process() {
   sigaddset(&ending, SIGTERM);
   sigaddset(&ending, SIGINT);
   must(sigprocmask(SIG_BLOCK, &ending, nullptr), "sigprocmask");
+
+  // The log may be on a disk that is frozen, so a thread of its own writes it.
+  spdlog::init_thread_pool(kMostUnwrittenLogLines, 1);
+  spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("node"));
+  spdlog::set_pattern("%Y-%m-%d %T.%e %l: %v");
   return Fd(must(signalfd(-1, &ending, SFD_CLOEXEC), "signalfd"));
 }
 

@@ -37,7 +37,7 @@ Node::Node(EventLoop& event_loop, Config node_config)
           loop, disk, cache.memory, cache.directory, [this] { return transport.key(); },
           config.lend),
       admin(loop, config.run_dir),
-      volumes(loop, cache.memory, cache.resident, cache.owner, disk, admin, config.run_dir),
+      volumes(loop, cache, disk, admin, config),
       pager(loop, cache, disk, seals, config.run_dir) {
   transport.deliver_to(router);
 }

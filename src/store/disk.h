@@ -52,6 +52,9 @@ class DiskFile {
   /// Calls `done` once on the core's thread, perhaps before returning. `transfer` lasts until then.
   virtual void start(const Transfer& transfer, DiskDone done) = 0;
 
+  /// The space that the file took after its last change, if it is the daemon's own.
+  virtual uint64_t stored_bytes() const { return 0; }
+
   /// The queue for its requests, if it is not on the disk that they are submitted to.
   class Disk* elsewhere = nullptr;
 };
@@ -106,7 +109,7 @@ class Disk {
   virtual ~Disk() = default;
 
   /// A file without a name, which only this process can read and which vanishes with its last
-  /// handle or with the process. Throws std::system_error.
+  /// handle or with the process. If it cannot be created, its requests fail.
   virtual std::shared_ptr<DiskFile> create_temporary() = 0;
 
   /// Calls `done` once, later. Requests may finish in any order. A null `precedence` is background.

@@ -17,6 +17,9 @@ constexpr size_t kMaxThreads = 32;
 // The kernel's cache answers at once, so more threads would only cost memory.
 constexpr size_t kMaxSimulatedThreads = 4;
 
+/// Other programs change the free space too.
+constexpr Duration kSpaceKnownFor = 100ms;
+
 constexpr size_t kGapBytes = size_t{64} << 10U;
 struct alignas(kSectorBytes) Gap {
   std::array<std::byte, kGapBytes> bytes;
@@ -117,6 +120,9 @@ class FileDisk::File : public DiskFile {
 
   void use(ShortReads& short_reads) { short_reads_ = &short_reads; }
 
+  void count_space(DiskSpace::File& own) { own_ = &own; }
+  uint64_t stored_bytes() const override { return own_ != nullptr ? own_->stored_bytes() : 0; }
+
   void track_unsynced() { tracks_unsynced_ = true; }
 
   void lose_unsynced(Random& random, bool all) {
@@ -141,6 +147,7 @@ class FileDisk::File : public DiskFile {
   void start_on_worker(const Transfer& transfer, DiskDone done) {
     workers_.lock()->run([this, &transfer, done = std::move(done)] {
       const std::error_code error = perform(fd_->get(), transfer);
+      if (own_ != nullptr && transfer.kind != Kind::read) own_->measure();
       if (drop_from_cache_) {
         posix_fadvise(fd_->get(), static_cast<off_t>(transfer.offset),
                       static_cast<off_t>(transfer.bytes()), POSIX_FADV_DONTNEED);
@@ -169,11 +176,37 @@ class FileDisk::File : public DiskFile {
   EventLoop& loop_;
   std::weak_ptr<Workers> workers_;
   std::shared_ptr<const Fd> fd_;
+  /// `fd_` keeps this alive.
+  DiskSpace::File* own_ = nullptr;
   ShortReads* short_reads_ = nullptr;
   bool drop_from_cache_;
   bool tracks_unsynced_ = false;
   uint64_t syncs_started_ = 0;
   std::list<Written> unsynced_;
+};
+
+/// A temporary file that a worker creates for the first request.
+class FileDisk::Temporary : public DiskFile {
+ public:
+  explicit Temporary(FileDisk& disk) : disk_(disk) {}
+
+  void start(const Transfer& transfer, DiskDone done) override {
+    if (file_) return file_->start(transfer, std::move(done));
+    waiting_.emplace_back(&transfer, std::move(done));
+    if (waiting_.size() > 1) return;
+    disk_.open_own([&disk = disk_] { return disk.open_temporary(); }, true,
+                   [this](std::error_code error, std::shared_ptr<File> file) {
+                     file_ = std::move(file);
+                     for (auto& [waiting, then] : std::exchange(waiting_, {})) {
+                       error ? then(error) : file_->start(*waiting, std::move(then));
+                     }
+                   });
+  }
+
+ private:
+  FileDisk& disk_;
+  std::shared_ptr<File> file_;
+  std::vector<std::pair<const Transfer*, DiskDone>> waiting_;
 };
 
 FileDisk::FileDisk(EventLoop& loop, std::filesystem::path folder, const DiskModel& model)
@@ -187,6 +220,8 @@ FileDisk::FileDisk(EventLoop& loop, std::filesystem::path folder, const DiskMode
   struct stat status{};
   must(stat(folder_.c_str(), &status), "cannot examine {}", folder_.string());
   device_ = status.st_dev;
+  space_ = std::make_shared<DiskSpace>(
+      Fd(must(open(folder_.c_str(), O_PATH | O_CLOEXEC), "cannot open {}", folder_.string())));
   // A file system that cannot hold a job's heap is found now, and not hours into the first job.
   // One that is merely full must not keep the node from serving its volumes and lending.
   try {
@@ -210,23 +245,50 @@ FileDisk& FileDisk::disk_of(dev_t device) {
 FileDisk::~FileDisk() { workers_->stop(); }
 
 uint64_t FileDisk::free_bytes() const {
-  std::error_code error;
-  const std::filesystem::space_info space = std::filesystem::space(folder_, error);
-  return error ? 0 : space.available;
+  if (loop_.timers().now() >= measure_after_) {
+    measure_after_ = kNever;
+    measure([this] { measure_after_ = loop_.timers().now() + kSpaceKnownFor; });
+  }
+  return space_->free_bytes();
+}
+
+void FileDisk::measure(std::function<void()> done) const {
+  offload([this] { space_->measure(); }, [done = std::move(done)](std::error_code) { done(); });
+}
+
+// `done` may hold what only the loop's thread may destroy, so the worker keeps no copy of it.
+void FileDisk::offload(std::function<void()> work, DiskDone done) const {
+  workers_->run([&loop = loop_, workers = std::weak_ptr(workers_), work = std::move(work),
+                 done = std::move(done)]() mutable {
+    std::error_code error;
+    try {
+      std::exchange(work, nullptr)();
+    } catch (const std::system_error& failure) {
+      error = failure.code();
+    }
+    loop.post([workers, done = std::exchange(done, nullptr), error] {
+      if (!workers.expired()) done(error);
+    });
+  });
 }
 
 int FileDisk::direct_flag() const { return model().simulated ? 0 : O_DIRECT; }
 
 // The last close of a large unlinked file takes as long as deleting it.
-std::shared_ptr<FileDisk::File> FileDisk::wrap(Fd file) {
-  const auto close_later = [weak = std::weak_ptr(workers_)](const Fd* fd) {
-    std::shared_ptr<const Fd> last(fd);
-    if (const auto workers = weak.lock()) workers->run([last = std::move(last)] {});
+void FileDisk::open_own(std::function<Fd()> open, bool temporary, OwnOpened done) {
+  const auto own = std::make_shared<std::optional<DiskSpace::File>>();
+  const auto close_later = [workers = std::weak_ptr(workers_), own](const Fd* /*fd*/) {
+    if (const auto alive = workers.lock()) alive->run([own] { own->reset(); });
   };
-  auto wrapped = std::make_shared<File>(
-      *this, std::shared_ptr<const Fd>(new Fd(std::move(file)), close_later), false);
-  wrapped->use(short_reads_);
-  return wrapped;
+  offload([=, this, open = std::move(open)] { own->emplace(space_, open(), temporary); },
+          [=, this, done = std::move(done)](std::error_code error) {
+            if (error) return done(error, nullptr);
+            const std::shared_ptr<const Fd> fd(&(*own)->fd(), close_later);
+            auto file = std::make_shared<File>(*this, fd, false);
+            file->use(short_reads_);
+            file->count_space(**own);
+            done({}, std::move(file));
+          });
 }
 
 Fd FileDisk::open_temporary() const {
@@ -236,7 +298,9 @@ Fd FileDisk::open_temporary() const {
                  folder_.string()));
 }
 
-std::shared_ptr<DiskFile> FileDisk::create_temporary() { return wrap(open_temporary()); }
+std::shared_ptr<DiskFile> FileDisk::create_temporary() {
+  return std::make_shared<Temporary>(*this);
+}
 
 // Users keep files where root cannot open them again, and on file systems without direct I/O.
 Fd FileDisk::reopen(int file) const {
@@ -255,15 +319,23 @@ std::shared_ptr<DiskFile> FileDisk::open_for_reading(std::shared_ptr<const Fd> f
   return opened;
 }
 
-std::shared_ptr<DiskFile> FileDisk::open_durable(const std::filesystem::path& path) {
-  const int flags = O_RDWR | O_NOFOLLOW | O_CLOEXEC | direct_flag();
-  auto file = wrap(Fd(must(open(path.c_str(), flags), "cannot open {}", path.string())));
-  if (model().simulated) {
-    file->track_unsynced();
-    std::erase_if(durable_files_, [](const auto& each) { return each.expired(); });
-    durable_files_.push_back(file);
-  }
-  return file;
+void FileDisk::open_durable(const std::filesystem::path& path, Opened done) {
+  const auto bytes = std::make_shared<uint64_t>();
+  const auto open_file = [path, bytes, flags = O_RDWR | O_NOFOLLOW | O_CLOEXEC | direct_flag()] {
+    Fd file(must(open(path.c_str(), flags), "cannot open {}", path.string()));
+    *bytes = static_cast<uint64_t>(must(lseek(file.get(), 0, SEEK_END), "lseek"));
+    return file;
+  };
+  open_own(
+      open_file, false,
+      [this, bytes, done = std::move(done)](std::error_code error, std::shared_ptr<File> file) {
+        if (file && model().simulated) {
+          file->track_unsynced();
+          std::erase_if(durable_files_, [](const auto& each) { return each.expired(); });
+          durable_files_.push_back(file);
+        }
+        done(error, std::move(file), *bytes);
+      });
 }
 
 void FileDisk::lose_power(uint64_t seed) {

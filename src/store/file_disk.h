@@ -4,6 +4,7 @@
 
 #include "os/event_loop.h"
 #include "store/disk.h"
+#include "store/disk_space.h"
 #include "store/short_reads.h"
 #include "store/workers.h"
 
@@ -12,7 +13,8 @@ namespace pagelend {
 /// The daemon's disk: real files, read and written on worker threads, but for short reads on the
 /// backing store's device. A real disk bypasses the kernel's page cache, which would hold a second
 /// copy outside the node's limit. Under a simulated one that cache is left on, so that hundreds of
-/// nodes do not queue for the machine's one disk.
+/// nodes do not queue for the machine's one disk. After construction, nothing that the loop's
+/// thread calls waits for the disk, which may be frozen.
 class FileDisk : public Disk {
  public:
   /// Creates `folder`, for the daemon's user alone. Throws std::system_error.
@@ -24,8 +26,19 @@ class FileDisk : public Disk {
   std::shared_ptr<DiskFile> create_temporary() override;
   /// Whether files on that device share this disk's queue and speed.
   bool serves(dev_t device) const { return model().simulated || device == device_; }
-  /// What the file system of `folder()` has free, or zero if it does not say.
+  /// What the file system of `folder()` had free when it was last measured. Each write and discard
+  /// measures it, and so does this call, for the next one.
   uint64_t free_bytes() const;
+  /// The space that temporary files take.
+  uint64_t temporary_bytes() const { return space_->temporary_bytes(); }
+  /// Measures the free space, and then calls `done`.
+  void measure(std::function<void()> done) const;
+
+  /// Runs `work`, which may wait for the disk and throw std::system_error, on a worker. Then it
+  /// calls `done` on the loop's thread, unless the disk has been destroyed.
+  void offload(std::function<void()> work, DiskDone done) const;
+  /// Opens a file as `create_temporary` does, but waits for the disk. Throws std::system_error.
+  Fd open_temporary() const;
 
   /// Opens somebody else's file again, for `open_for_reading`. It waits for the file's server, and
   /// any thread may call it. Throws std::system_error.
@@ -36,8 +49,10 @@ class FileDisk : public Disk {
   std::shared_ptr<DiskFile> open_for_reading(std::shared_ptr<const Fd> file,
                                              std::optional<dev_t> device = {});
 
-  /// Reads, writes and syncs an existing file in `folder()`. Throws std::system_error.
-  std::shared_ptr<DiskFile> open_durable(const std::filesystem::path& path);
+  /// Opens an existing file in `folder()` for reads, writes and syncs, and gives it with its
+  /// length.
+  using Opened = std::function<void(std::error_code, std::shared_ptr<DiskFile>, uint64_t bytes)>;
+  void open_durable(const std::filesystem::path& path, Opened done);
 
   /// For a simulated disk: stops for good, and wipes out sectors of durable files that were written
   /// and not synced: all of them if `seed` is 0, else a random part. The process must end next.
@@ -45,6 +60,8 @@ class FileDisk : public Disk {
 
  private:
   class File;
+  class Temporary;
+  using OwnOpened = std::function<void(std::error_code, std::shared_ptr<File>)>;
 
   /// Further devices share one queue.
   static constexpr size_t kMaxOtherDevices = 32;
@@ -52,13 +69,15 @@ class FileDisk : public Disk {
   explicit FileDisk(EventLoop& loop);
   FileDisk& disk_of(dev_t device);
 
-  std::shared_ptr<File> wrap(Fd file);
-  Fd open_temporary() const;
+  void open_own(std::function<Fd()> open, bool temporary, OwnOpened done);
   int direct_flag() const;
 
   EventLoop& loop_;
   std::filesystem::path folder_;
   dev_t device_ = 0;
+  std::shared_ptr<DiskSpace> space_;
+  /// This is kNever while `free_bytes` has a measurement under way.
+  mutable Time measure_after_{};
   std::map<dev_t, std::unique_ptr<FileDisk>> others_;
   std::vector<std::weak_ptr<File>> durable_files_;
   /// Expires with the disk. Files and posted results may outlive it.

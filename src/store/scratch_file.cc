@@ -11,12 +11,7 @@ uint32_t checksum_of(const Frame& frame) { return static_cast<uint32_t>(checksum
 }  // namespace
 
 void ScratchFile::write(PageIndex first, std::vector<Frame> frames, DiskDone done) {
-  try {
-    if (!file_) file_ = disk_.create_temporary();
-  } catch (const std::system_error& error) {
-    done(error.code());
-    return;
-  }
+  if (!file_) file_ = disk_.create_temporary();
   Transfer transfer{Transfer::Kind::write, first * page_bytes_};
   for (PageIndex slot = first; const Frame& frame : frames) {
     if (frame) {

@@ -13,7 +13,7 @@ class ScratchFile : public Backing {
   ScratchFile(Disk& disk, size_t page_bytes) : disk_(disk), page_bytes_(page_bytes) {}
 
   /// Writes consecutive slots in one request. An empty frame stands for a slot that nobody needs.
-  /// The first write creates the file; if it cannot, `done` is called before this returns.
+  /// The first write creates the file.
   void write(PageIndex first, std::vector<Frame> frames, DiskDone done);
   void discard(PageIndex first, PageIndex count, DiskDone done);
 

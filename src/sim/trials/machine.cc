@@ -68,7 +68,8 @@ void Machine::start() {
     if (life_) check_ledger();
   };
   if (!volume_) return;
-  life_->clients.push_back(std::make_unique<VolumeClient>(life_->node, life_->opener, *volume_));
+  life_->clients.push_back(
+      std::make_unique<VolumeClient>(life_->node, life_->opener, options_.epochs, *volume_));
 }
 
 // Nothing that the node's destructors say gets out.

@@ -15,7 +15,9 @@ class Machine {
   ~Machine() { kill(); }
 
   /// Gives it a volume, which a client uses in each life from the next on.
-  void add_volume(PageIndex pages) { volume_ = {nullptr, VolumeRecord(pages)}; }
+  void add_volume(PageIndex pages) {
+    volume_ = {nullptr, VolumeRecord(pages), volume_ ? volume_->generation + 1 : 1};
+  }
 
   void start();
   void kill();
@@ -48,6 +50,7 @@ class Machine {
 
     Node node;
     DeadlineChecker opener{node};
+    volume::Witness witness{node.cache.context.router};
     std::list<std::unique_ptr<Client>> clients;
   };
 

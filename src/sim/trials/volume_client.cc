@@ -7,31 +7,37 @@
 namespace pagelend::sim {
 namespace {
 
+constexpr const char* kName = "trial";
 constexpr size_t kThreads = 4;
 constexpr Duration kLongestThink = 8ms;
 
 }  // namespace
 
-VolumeClient::VolumeClient(Node& node, SetOpener& opener, StoredVolume& stored)
+VolumeClient::VolumeClient(Node& node, SetOpener& opener, const EpochOptions& epochs,
+                           StoredVolume& stored)
     : node_(node),
       stored_(stored),
-      resources_{node.cache.context.timers, node.cache.memory, node.disk, opener} {
+      resources_{node.cache.context.timers, node.cache.memory, node.disk, opener},
+      witnesses_(node.cache.context, node.cache.epochs.members(), {epochs.seeds, epochs.epoch},
+                 [this](const std::string&) { begin_if_allowed(); }) {
+  resources_.committed = std::bind_front(&volume::WitnessClient::saved, &witnesses_);
   if (stored.file) {
     open();
     return;
   }
   const auto file = std::make_shared<MemoryFile>();
   volume::create_image(node.cache.memory, node.disk, file,
-                       {.size_bytes = stored.record.size() * kPageBytes},
+                       {.size_bytes = stored.record.size() * kPageBytes, .id = {stored.generation}},
                        lifetime_.guard([this, file](std::error_code error) {
                          if (error) return fail_to_open(error.message());
                          stored_.file = file;
+                         witnesses_.began(kName, {stored_.generation});
                          open();
                        }));
 }
 
 Time VolumeClient::waiting_since() const {
-  Time since = volume_ ? kNever : Time::min();
+  Time since = threads_.empty() ? Time::min() : kNever;
   for (const Thread& thread : threads_) since = std::min(since, thread.waiting_since);
   return since;
 }
@@ -41,9 +47,22 @@ void VolumeClient::open() {
       node_.cache.memory, node_.disk, stored_.file, stored_.file->size(),
       lifetime_.guard([this](std::unique_ptr<volume::Image> image, const std::string& error) {
         if (!image) return fail_to_open(error);
-        volume_.emplace(resources_, node_.cache.resident, "trial", std::move(image));
-        while (threads_.size() < kThreads) threads_.emplace_back(*this).next.soon();
+        witnesses_.found(kName, image->root.id);
+        if (image->synced) witnesses_.saved(kName, image->root.id);
+        volume_.emplace(resources_, node_.cache.resident, kName, std::move(image));
+        begin_if_allowed();
       }));
+}
+
+void VolumeClient::begin_if_allowed() {
+  const volume::Standing standing = witnesses_.standing(kName);
+  if (standing == volume::Standing::outdated) {
+    node_.broken(Promise::saved_survives, "witnesses refused the volume's newest disk");
+  }
+  if (!volume_ || standing == volume::Standing::asking) return;
+  node_.verdict.probe(standing == volume::Standing::current ? "volume current"
+                                                            : "volume unverified");
+  while (threads_.size() < kThreads) threads_.emplace_back(*this).next.soon();
 }
 
 void VolumeClient::fail_to_open(const std::string& reason) {

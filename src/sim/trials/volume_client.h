@@ -3,6 +3,7 @@
 #include "sim/cluster/job.h"
 #include "sim/trials/volume_record.h"
 #include "store/volume/volume.h"
+#include "store/volume/witness_client.h"
 
 namespace pagelend::sim {
 
@@ -11,14 +12,15 @@ struct StoredVolume {
   /// Null until the volume has been created.
   std::shared_ptr<MemoryFile> file;
   VolumeRecord record;
+  uint64_t generation = 1;
 };
 
 /// Opens the daemon's own Volume, or creates it, and reads every page. Then it reads, writes,
 /// erases and flushes at random, several at a time. It checks every answer. Needs pages of full
-/// size.
+/// size. It waits for the witnesses as the daemon does, and they must never call it outdated.
 class VolumeClient final : public Client {
  public:
-  VolumeClient(Node& node, SetOpener& opener, StoredVolume& stored);
+  VolumeClient(Node& node, SetOpener& opener, const EpochOptions& epochs, StoredVolume& stored);
 
   bool finished() const override { return failed_to_open_; }
   Time waiting_since() const override;
@@ -37,6 +39,7 @@ class VolumeClient final : public Client {
   };
 
   void open();
+  void begin_if_allowed();
   void fail_to_open(const std::string& reason);
   void ask(Thread& thread);
   void read(Thread& thread, PageIndex index);
@@ -48,6 +51,7 @@ class VolumeClient final : public Client {
   Node& node_;
   StoredVolume& stored_;
   volume::Resources resources_;
+  volume::WitnessClient witnesses_;
   std::optional<volume::Volume> volume_;
   std::deque<Thread> threads_;
   PageIndex verified_ = 0;

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "core/base/types.h"
+#include "store/volume/commit_id.h"
 
 namespace pagelend::volume {
 
@@ -52,11 +52,14 @@ struct Root {
   uint32_t owner_uid = 0;
   uint64_t size_bytes = 0;
   std::array<Pointer, kRootPointers> top{};
+  CommitId id;
 
   PageIndex pages() const {
     return static_cast<PageIndex>((size_bytes + kPageBytes - 1) / kPageBytes);
   }
-  static auto fields(auto& self) { return std::tie(self.owner_uid, self.size_bytes, self.top); }
+  static auto fields(auto& self) {
+    return std::tie(self.owner_uid, self.size_bytes, self.top, self.id);
+  }
 };
 
 void encode_root(const Root& root, MutableBytes page);

@@ -118,6 +118,7 @@ class Loader : public std::enable_shared_from_this<Loader> {
     if (stale != roots_.end()) image_->stale_root = stale->index;
     file_.sync([self = shared_from_this()](std::error_code error) {
       Image& image = *self->image_;
+      image.synced = !error;
       if (error) image.read_only = failed_sync(error);
       if (error || !image.stale_root) return self->finish();
       mend_root(self->memory_, self->file_, image, [self](std::error_code) { self->finish(); });

@@ -18,6 +18,8 @@ struct Image {
   std::string read_only;
   /// The root that differs from the one that counts. Nothing else is written until it is mended.
   std::optional<Slot> stale_root;
+  /// Whether the root is sure to survive a power loss.
+  bool synced = false;
 };
 
 /// Writes an empty volume into an empty file, and syncs it. Calls `done` once, later.

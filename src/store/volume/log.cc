@@ -227,6 +227,15 @@ void Log::flush(DiskDone done) {
   }
 }
 
+void Log::begin_generation(uint64_t generation, DiskDone done) {
+  admit_erasure([this, generation, done = std::move(done)](std::error_code error) {
+    if (error) return done(error);
+    image_->root.id = std::max(image_->root.id, CommitId{generation, 0});
+    changed();
+    flush(done);
+  });
+}
+
 void Log::advance() {
   account();
   if (!is_writable()) return;
@@ -262,6 +271,7 @@ void Log::commit() {
         if (content.empty() && node.level == 1) user_.emptied(node.index);
       },
       image_->root);
+  this_commit_ = image_->root.id = image_->root.id.next();
   Frame root = resources_.memory.take_frame();
   encode_root(image_->root, root.bytes());
   commit_due_ = kNever;
@@ -274,6 +284,8 @@ void Log::commit() {
 
 // Without the wait, clients that flush after each write fall into two groups that take turns.
 void Log::committed() {
+  last_commit_ = this_commit_;
+  resources_.committed(name_, last_commit_);
   const Time now = resources_.timers.now();
   flushers_ = std::max<size_t>(awaiting_this_commit_.size() + awaiting_next_commit_.size(), 1);
   gather_until_ = now + (now - commit_began_) / kGatheringPart;

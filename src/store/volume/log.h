@@ -22,6 +22,10 @@ struct Resources {
   Disk& disk;
   SetOpener& opener;
   std::function<uint64_t()> free_disk_bytes = [] { return UINT64_MAX; };
+  /// Brings `free_disk_bytes` up to date, and then calls its argument.
+  std::function<void(std::function<void()>)> measure_disk = [](const auto& done) { done(); };
+  /// Is told of each commit after its sync, and before any flush that it covers is answered.
+  std::function<void(const std::string& name, CommitId)> committed = [](const auto&, CommitId) {};
   size_t unwritten_pages = 0;
   size_t leaves = 0;
   /// The memory that is charged for those leaves.
@@ -66,6 +70,10 @@ class Log : Backing {
   void erase(PageIndex page) { store(Name::of(0, page), {}); }
   /// Saves every change made so far.
   void flush(DiskDone done);
+  /// Commits under this generation from now on, and saves the first such commit.
+  void begin_generation(uint64_t generation, DiskDone done);
+  /// The last commit that was saved, or the one that was loaded.
+  CommitId last_commit() const { return last_commit_; }
 
   /// As in PageSet, for a page that is no hole. `superseded` means: ask again.
   void fetch(PageIndex page, Urgency urgency, FetchDone done);
@@ -112,6 +120,8 @@ class Log : Backing {
   /// How many were flushing when the last commit ended, and how long the next waits for as many.
   size_t flushers_ = 1;
   Time gather_until_{};
+  CommitId last_commit_ = image_->root.id;
+  CommitId this_commit_;
   bool failing_ = false;
   /// The owner has yet to be told of the pages that were found in the slots before this.
   Slot unannounced_;

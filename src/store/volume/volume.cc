@@ -130,14 +130,15 @@ void Volume::install(PageIndex page, Frame frame, Arrival arrival) {
   }
 }
 
+// The disk's free space is as it was last measured, so it is measured again before a refusal.
 void Volume::begin_write(PageIndex page, ReadDone done) {
   log_.admit([this, page, done = std::move(done)](std::error_code error) {
-    if (!error && !log_.has_room_for(page)) error = make_error_code(std::errc::no_space_on_device);
-    if (error) {
-      done(error, {});
-      return;
-    }
-    await_frame(memory_, lifetime_.guard([done](const Frame& frame) { done({}, frame); }));
+    if (error) return done(error, {});
+    const auto proceed = [this, page, done] {
+      if (!log_.has_room_for(page)) return done(make_error_code(std::errc::no_space_on_device), {});
+      await_frame(memory_, lifetime_.guard([done](const Frame& frame) { done({}, frame); }));
+    };
+    log_.has_room_for(page) ? proceed() : resources_.measure_disk(lifetime_.guard(proceed));
   });
 }
 

@@ -33,6 +33,9 @@ class Volume : Residence {
   void erase(PageIndex first, PageIndex end, DiskDone done);
   /// Saves every write and erasure that is done.
   void flush(DiskDone done) { log_.flush(std::move(done)); }
+  void begin_generation(uint64_t generation, DiskDone done) {
+    log_.begin_generation(generation, std::move(done));
+  }
 
   /// Frees a little of its memory, so that destroying a large volume stalls nobody. False once
   /// nothing is left.

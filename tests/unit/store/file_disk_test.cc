@@ -52,6 +52,16 @@ struct FileDiskTest : testing::TestWithParam<const char*> {
 
   // Not in /tmp, which is often a tmpfs and then has no direct I/O.
   fs::path folder = fs::current_path() / fmt::format("file_disk_test.{}", getpid());
+  std::shared_ptr<DiskFile> open_durable(const fs::path& path) {
+    std::shared_ptr<DiskFile> file;
+    disk.open_durable(path, [&](std::error_code, std::shared_ptr<DiskFile> opened, uint64_t) {
+      file = std::move(opened);
+      loop.stop();
+    });
+    loop.run();
+    return file;
+  }
+
   EventLoop loop;
   Memory memory{loop.timers(), 1024, kPageBytes};
   FileDisk disk{loop, folder, *DiskModel::named(GetParam())};
@@ -109,7 +119,7 @@ TEST_P(FileDiskTest, AFileOfOddLengthEndsInZerosAndKeepsItsFlags) {
 
 TEST_P(FileDiskTest, OnlyASimulatedDiskUsesTheKernelsCache) {
   std::ofstream(folder / "volume").flush();
-  const auto file = disk.open_durable(folder / "volume");
+  const auto file = open_durable(folder / "volume");
   EXPECT_FALSE(perform(file, Kind::write, 0, page(1)));
   EXPECT_TRUE(holds(read(file, {0})[0].frame.bytes(), 1));
   const Fd fd(open((folder / "volume").c_str(), O_RDONLY));
@@ -126,7 +136,7 @@ struct PowerLossTest : FileDiskTest {};
 
 TEST_P(PowerLossTest, ForgetsExactlyWhatWasNotSynced) {
   std::ofstream(folder / "volume").flush();
-  const auto file = disk.open_durable(folder / "volume");
+  const auto file = open_durable(folder / "volume");
   EXPECT_FALSE(perform(file, Kind::write, 0, page(1)));
   EXPECT_FALSE(perform(file, Kind::sync));
   EXPECT_FALSE(perform(file, Kind::write, 1, page(2)));

@@ -1,0 +1,114 @@
+#include "nbd/volume_folder.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+namespace pagelend::nbd {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kExtension = ".volume";
+/// Until its roots are synced, a new volume has this extension.
+constexpr const char* kUnfinished = ".new-volume";
+
+Fd must_open(const fs::path& path, int flags) {
+  return Fd(must(open(path.c_str(), flags | O_CLOEXEC, 0600), "cannot open {}", path.string()));
+}
+
+VolumeFolder::Found inspect(const fs::path& path) {
+  VolumeFolder::Found found{.name = path.stem()};
+  try {
+    const Fd file = must_open(path, O_RDONLY | O_NOFOLLOW);
+    struct stat status = {};
+    must(fstat(file.get(), &status), "cannot examine {}", path.string());
+    found.stored_bytes = static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE;
+    const auto read = [&](volume::Slot slot) {
+      std::vector<std::byte> page(kPageBytes);
+      const auto offset = static_cast<off_t>(slot * kPageBytes);
+      return pread(file.get(), page.data(), kPageBytes, offset) > 0 ? page
+                                                                    : decltype(page)(kPageBytes);
+    };
+    found.root = volume::choose_root(read(volume::kMainRootSlot), read(volume::kSpareRootSlot));
+    found.synced = fdatasync(file.get()) == 0;
+  } catch (const std::runtime_error& error) {
+    found.error = error.what();
+  }
+  return found;
+}
+
+}  // namespace
+
+VolumeFolder::VolumeFolder(Memory& memory, FileDisk& disk)
+    : memory_(memory),
+      disk_(disk),
+      folder_(disk.open_for_reading(
+          std::make_shared<Fd>(must_open(disk.folder(), O_RDONLY | O_DIRECTORY)))) {}
+
+fs::path VolumeFolder::path_of(const std::string& name) const {
+  return disk_.folder() / (name + kExtension);
+}
+
+std::vector<VolumeFolder::Found> VolumeFolder::survey() const {
+  std::vector<Found> found;
+  for (const fs::path& path : fs::directory_iterator(disk_.folder())) {
+    if (path.extension() == kUnfinished) fs::remove(path);
+    if (path.extension() == kExtension) found.push_back(inspect(path));
+  }
+  return found;
+}
+
+// NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
+
+void VolumeFolder::create(const std::string& name, const volume::Root& root, const DiskDone& done) {
+  const fs::path path = path_of(name);
+  const fs::path unfinished = fs::path(path).replace_extension(kUnfinished);
+  const DiskDone give_up = [=, this](std::error_code error) {
+    const auto remove_both = [=] {
+      unlink(unfinished.c_str());
+      unlink(path.c_str());
+    };
+    disk_.offload(remove_both, lifetime_.guard([=](std::error_code) { done(error); }));
+  };
+  // The steps are listed last first. Each begins when the one before it has succeeded.
+  const auto step = [&](std::function<void()> action) -> DiskDone {
+    return lifetime_.guard([give_up, action = std::move(action)](std::error_code error) {
+      error ? give_up(error) : action();
+    });
+  };
+  const DiskDone finish = step([=] { done({}); });
+  const DiskDone save_name = step([=, this] { sync(finish); });
+  const DiskDone rename =
+      step([=, this] { disk_.offload([=] { fs::rename(unfinished, path); }, save_name); });
+  const auto write = lifetime_.guard(
+      [=, this](std::error_code error, const std::shared_ptr<DiskFile>& file, uint64_t /*bytes*/) {
+        error ? give_up(error) : volume::create_image(memory_, disk_, file, root, rename);
+      });
+  disk_.offload([=] { must_open(unfinished, O_CREAT | O_TRUNC | O_WRONLY); },
+                step([=, this] { disk_.open_durable(unfinished, write); }));
+}
+
+void VolumeFolder::load(const std::string& name, const volume::ImageLoaded& done) {
+  const auto opened = [this, done](std::error_code error, const std::shared_ptr<DiskFile>& file,
+                                   uint64_t bytes) {
+    error ? done(nullptr, error.message())
+          : volume::load_image(memory_, disk_, file, bytes, lifetime_.guard(done));
+  };
+  disk_.open_durable(path_of(name), lifetime_.guard(opened));
+}
+
+void VolumeFolder::remove(const std::string& name, const Removed& done) {
+  disk_.offload([path = path_of(name)] { fs::remove(path); },
+                lifetime_.guard([this, done](std::error_code error) {
+                  if (error) return done(error, false);
+                  sync([done](std::error_code unsynced) { done(unsynced, true); });
+                }));
+}
+
+void VolumeFolder::sync(const DiskDone& done) {
+  disk_.submit(folder_, {Transfer::Kind::sync}, nullptr, lifetime_.guard(done));
+}
+
+// NOLINTEND(*NewDeleteLeaks)
+
+}  // namespace pagelend::nbd

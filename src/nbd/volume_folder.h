@@ -1,0 +1,46 @@
+#pragma once
+
+#include "core/base/lifetime.h"
+#include "store/file_disk.h"
+#include "store/volume/image.h"
+
+namespace pagelend::nbd {
+
+/// The volumes' files in the backing store. Only the constructor and `survey` wait for the disk.
+/// Callbacks come later, and are dropped on destruction.
+class VolumeFolder {
+ public:
+  struct Found {
+    std::string name;
+    uint64_t stored_bytes = 0;
+    /// The root, or else why it cannot be had.
+    std::optional<volume::Root> root;
+    std::string error;
+    /// Whether the root is sure to survive a power loss.
+    bool synced = false;
+  };
+  /// The file may be `gone` in spite of an error, but could then return after a power loss.
+  using Removed = std::function<void(std::error_code, bool gone)>;
+
+  /// Throws std::system_error.
+  VolumeFolder(Memory& memory, FileDisk& disk);
+
+  /// Finds the volumes that earlier daemons left, and removes those that they did not finish.
+  std::vector<Found> survey() const;
+
+  /// Leaves either a whole, synced volume or nothing.
+  void create(const std::string& name, const volume::Root& root, const DiskDone& done);
+  void load(const std::string& name, const volume::ImageLoaded& done);
+  void remove(const std::string& name, const Removed& done);
+
+ private:
+  std::filesystem::path path_of(const std::string& name) const;
+  void sync(const DiskDone& done);
+
+  Memory& memory_;
+  FileDisk& disk_;
+  std::shared_ptr<DiskFile> folder_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::nbd

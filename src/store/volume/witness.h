@@ -1,0 +1,78 @@
+#pragma once
+
+#include <list>
+#include <map>
+#include <optional>
+
+#include "core/base/router.h"
+#include "store/volume/commit_id.h"
+
+namespace pagelend::volume {
+
+/// An owner says what it has saved of a volume, or asks what was said before, or both.
+struct VolumeNews {
+  static constexpr uint8_t kType = 88;
+  static constexpr bool kIsReply = false;
+
+  std::string name;
+  /// The owner draws this number each time that it finds the volume on its disk.
+  uint64_t run = 0;
+  /// What it found there.
+  CommitId found;
+  /// If `tells`, the witness should remember `saved`.
+  bool tells = false;
+  CommitId saved;
+  bool wants_answer = false;
+
+  static auto fields(auto& self) {
+    return std::tie(self.name, self.run, self.found, self.tells, self.saved, self.wants_answer);
+  }
+};
+
+struct VolumeTestimony {
+  static constexpr uint8_t kType = 89;
+  static constexpr bool kIsReply = true;
+
+  /// The message that this one answers.
+  VolumeNews news;
+  /// If `knows`, another run has saved `known`.
+  bool knows = false;
+  CommitId known;
+
+  static auto fields(auto& self) { return std::tie(self.news, self.knows, self.known); }
+};
+
+/// Remembers the latest commits of other nodes' volumes, so that a node that returns on an old copy
+/// of its disk can find that out. It keeps them in memory only: owners tell a new witness again.
+class Witness {
+ public:
+  static constexpr size_t kMaxNameBytes = 64;
+  /// A record takes up to 300 bytes. A witness serves about eight nodes.
+  static constexpr size_t kMaxRecords = 8192;
+
+  explicit Witness(Router& router);
+
+  size_t records() const { return records_.size(); }
+
+ private:
+  using Key = std::pair<Address, std::string>;
+  using Queue = std::list<const Key*>;
+  struct Record {
+    uint64_t run = 0;
+    CommitId id;
+    Queue::iterator place;
+  };
+
+  void hear(const Peer& from, const VolumeNews& news);
+  void remember(Key key, uint64_t run, CommitId id);
+  Queue& queue_of(CommitId id) { return id.deleted() ? deleted_ : live_; }
+
+  Router& router_;
+  std::map<Key, Record> records_;
+  /// Both queues begin with the record that was told longest ago. Deletions are forgotten first, so
+  /// a user who creates and deletes volumes without end displaces nobody's live volume.
+  Queue live_;
+  Queue deleted_;
+};
+
+}  // namespace pagelend::volume

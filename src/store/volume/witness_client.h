@@ -1,0 +1,89 @@
+#pragma once
+
+#include "core/base/context.h"
+#include "store/volume/witness.h"
+
+namespace pagelend::volume {
+
+/// Whether a volume's file is the newest that its node has saved.
+enum class Standing : uint8_t {
+  asking,      ///< It must not be served yet.
+  current,     ///< A witness knows the volume, and none knows a newer state.
+  unverified,  ///< No witness knows it. It is served, and may still turn out to be either.
+  outdated,    ///< It must not be served until its user accepts the loss.
+};
+
+/// The owner's side of witnessing. It tells the next few nodes on the ring of each commit, and asks
+/// them about each volume that it finds on its disk. It does no I/O, and no commit waits for it.
+class WitnessClient {
+ public:
+  struct Options {
+    /// The configured nodes, which can be asked before this one has joined them.
+    std::vector<Address> seeds;
+    Duration epoch{};
+  };
+  /// Is called when a volume's standing has changed, or `needs_generation` has become true.
+  using Changed = std::function<void(const std::string& name)>;
+
+  /// `members` is sorted by the hash of the address, is kept up to date, and outlives this object.
+  WitnessClient(Context& context, const std::vector<Peer>& members, const Options& options,
+                Changed changed);
+
+  ~WitnessClient();
+
+  /// The volume's file has this id, which may not be synced yet. Unless that is what was last
+  /// known of it, the witnesses are asked.
+  void found(const std::string& name, CommitId id);
+  /// The user has created the volume or accepted its loss, so whatever came before is void.
+  void began(const std::string& name, CommitId id);
+  /// A root with this id has been synced.
+  void saved(const std::string& name, CommitId id);
+  /// The volume's removal has been synced.
+  void deleted(const std::string& name);
+
+  /// The functions below need a name that was found or begun.
+  Standing standing(const std::string& name) const { return volumes_.at(name).standing; }
+  /// The newest id that a witness has given, or the zero id.
+  CommitId newest_known(const std::string& name) const { return volumes_.at(name).newest_known; }
+  /// Whether a volume that `began` has a generation that some witness takes for an old one.
+  bool needs_generation(const std::string& name) const;
+
+ private:
+  /// One run of one volume.
+  struct Run {
+    uint64_t number = 0;
+    CommitId found;
+    std::optional<CommitId> saved;
+    Standing standing = Standing::asking;
+    bool chosen_by_user = false;
+    bool known = false;
+    CommitId newest_known;
+    /// When the asking ends, or when a deletion is no longer told.
+    Time until = kNever;
+    /// Who has answered, and what they had been told.
+    std::map<Peer, std::optional<CommitId>> answers;
+
+    /// What the witnesses should remember.
+    std::optional<CommitId> to_tell() const;
+    bool is_vouched_for() const;
+    bool has_answer_of(const Peer& witness) const;
+  };
+
+  Run& start_run(const std::string& name, CommitId id);
+  std::vector<Peer> witnesses(size_t of_each_ring) const;
+  void send(const Peer& to, const std::string& name, const Run& run, bool wants_answer);
+  void tell_nearest(const std::string& name, const Run& run);
+  void hear(const Peer& from, const VolumeTestimony& testimony);
+  void settle(const std::string& name, Run& run, Standing standing);
+  void review();
+
+  Context& context_;
+  const std::vector<Peer>& members_;
+  std::vector<Peer> next_seeds_;
+  Duration epoch_;
+  Changed changed_;
+  std::map<std::string, Run> volumes_;
+  Timer review_;
+};
+
+}  // namespace pagelend::volume

@@ -1,0 +1,83 @@
+"""A backing disk that freezes, and volumes beside jobs on one disk and in one memory."""
+
+import contextlib
+import os
+import random
+import subprocess
+import sys
+import time
+
+import nbd
+import pytest
+from pager_kit import TIMEOUT
+from test_volumes import MIB, connect, listing
+
+HEAP = """
+import random, sys
+rng = random.Random(1)
+blocks = [rng.randbytes(1 << 20) for _ in range(int(sys.argv[1]))]
+rng.seed(1)
+assert all(block == rng.randbytes(1 << 20) for block in blocks)
+"""
+
+
+def heap_job(cluster, megabytes, report=None):
+    return cluster.job(0, [sys.executable, "-c", HEAP, megabytes], report)
+
+
+@pytest.fixture
+def own_disk(work):
+    """An ext4 of 600 MB, which nothing else uses."""
+    folder, image = work / "disk", work / "disk.img"
+    folder.mkdir()
+    subprocess.run(["mkfs.ext4", "-q", "-m0", image, "600M"], check=True, stdout=subprocess.DEVNULL)
+    if subprocess.run(["mount", "-o", "loop", image, folder]).returncode != 0:
+        pytest.skip("this machine has no loop devices")
+    yield folder
+    subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@contextlib.contextmanager
+def frozen(folder):
+    assert os.path.ismount(folder)
+    subprocess.run(["fsfreeze", "--freeze", folder], check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", folder], check=True)
+
+
+@pytest.mark.parametrize("work_for_disk", ["job", "create", "delete"])
+def test_a_frozen_disk_holds_up_only_those_who_need_it(
+    own_disk, start_cluster, program, work_for_disk
+):
+    cluster = start_cluster(1, folder=own_disk / "cluster", memory="32M", disk="none")
+    cluster.create_volume(0, "old", "1M")
+    command = {
+        "job": heap_job(cluster, 64),
+        "create": [program, "volume", "create", *cluster.target(0), "new", "1M"],
+        "delete": [program, "volume", "delete", *cluster.target(0), "old"],
+    }[work_for_disk]
+    with frozen(own_disk):
+        waiting = subprocess.Popen(command)
+        until = time.monotonic() + 2
+        while time.monotonic() < until:
+            assert cluster.nodes()[0]["up"]
+            listing(cluster)
+        assert waiting.poll() is None
+    assert waiting.wait(TIMEOUT) == 0
+
+
+def test_a_volume_leaves_a_job_its_share_of_the_disk(own_disk, start_cluster):
+    cluster = start_cluster(1, folder=own_disk / "cluster", memory="64M", disk="none")
+    block = random.Random(1).randbytes(MIB)
+    with connect(cluster.create_volume(0, "v", "1G")) as client:
+        with pytest.raises(nbd.Error, match="ENOSPC"):
+            for written in range(1024):
+                client.pwrite(block, written * MIB)
+        assert written > 250
+        for at in random.Random(2).choices(range(written * 16), k=written * 8):
+            with contextlib.suppress(nbd.Error):
+                client.pwrite(block[: MIB // 16], at * MIB // 16)
+        client.flush()
+        subprocess.run(heap_job(cluster, 200), check=True, timeout=TIMEOUT)
