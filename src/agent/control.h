@@ -90,11 +90,16 @@ struct Order {
     /// At least one half has gone. A half that stays is newer than any copy of it.
     evicted,
     evicted_without_bytes,
-    unmovable,  ///< It is still there, and can only be dropped.
+    put_back,  ///< The kernel is using it. It is in its place again, and writable.
+    damaged,   ///< A raw system call has met the eviction, and the job must be ended.
   };
   enum class Task : uint8_t { drop, copy_and_drop, take_dirty, map_private, map_shared };
 
-  std::atomic<uint8_t>& own_drops_at(uintptr_t half) { return own_drops[half / kHalfBytes % 2]; }
+  /// The bits of `events`. A half is emptied by a discard or by unmapping.
+  static constexpr uint8_t emptied_at(uintptr_t half) { return 1U << (half / kHalfBytes % 2); }
+  static constexpr uint8_t kUnmapped = 4;
+  static constexpr uint8_t kMoved = 8;
+  static constexpr uint8_t kForked = 16;
 
   /// Both sides cancel: the agent under the lock that eviction takes, the node when it hears of it.
   bool leave_posted(State next) {
@@ -106,13 +111,12 @@ struct Order {
   /// Where its bytes go in Control::buffer, or where they are in the file.
   uint64_t offset;
   Task task;
-  /// For each half, the drops that the agent has announced. The node counts off the kernel's
-  /// events, which it would otherwise take for discards by the program.
-  std::array<std::atomic<uint8_t>, 2> own_drops;
+  /// It belongs to a read-only mapping of a file.
+  uint8_t of_file;
   /// Set if one of the agent's hooks changes the mappings here, which it does only between batches.
   std::atomic<uint8_t> changed_safely;
-  /// Set by the node if the program discards some of it, after which it may write there anew.
-  std::atomic<uint8_t> discarded;
+  /// What the node has read of its addresses since it was posted.
+  std::atomic<uint8_t> events;
   /// Written last.
   std::atomic<State> state;
 };
@@ -124,21 +128,18 @@ struct Control {
   /// A thread that unmaps memory waits until the node has read the event, and the kernel moves no
   /// page meanwhile. So as long as reading events and moving take turns, and the node cancels
   /// orders in its turn, no system call can put other memory in a victim's place.
-  enum class Turn : uint8_t { nobody, reading, moving };
-  bool take_turn(Turn wanted) {
-    Turn expected = Turn::nobody;
-    return turn.compare_exchange_strong(expected, wanted);
-  }
-  std::atomic<Turn> turn;
+  ///
+  /// While the agent is moving, the node reads only faults. While it is putting a page back, the
+  /// node reads nothing, so that Order::events is complete.
+  std::atomic<uint8_t> turn;
+  static constexpr uint8_t kReading = 1;
+  static constexpr uint8_t kMoving = 2;
+  static constexpr uint8_t kPuttingBack = 4;
 
-  /// Set by the agent: the kernel has UFFDIO_MOVE.
-  std::atomic<uint8_t> can_move;
   /// Set by the agent: its first eviction will leave the process unable to gain privileges.
   std::atomic<uint8_t> needs_filter;
-  /// Set by the agent: it has used MADV_FREE, which a fork in the middle passes on to the child.
-  std::atomic<uint8_t> frees_lazily;
-  /// The agent's thread, while it takes hold of a half that only a discard can have taken away.
-  std::atomic<int32_t> holder;
+  /// Set by the agent: a clean page may have been written without a fault.
+  std::atomic<uint8_t> distrusts_clean_pages;
   /// Set by the node: it can find every process that has an overlay's file mapped for writing.
   std::atomic<uint8_t> sees_every_process;
   Call call;

@@ -5,7 +5,6 @@
 #include <sched.h>
 #include <sys/mman.h>
 
-#include "agent/direct_io.h"
 #include "agent/hooks.h"
 #include "agent/libc.h"
 #include "agent/link.h"
@@ -81,8 +80,6 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_io_uring_setup: return to(on_io_uring_setup);
     case SYS_execve: return to(on_execve);
     case SYS_execveat: return to(on_execveat);
-    case SYS_open: b = safe_file_flags(b); break;
-    case SYS_openat: c = safe_file_flags(c); break;
     default: break;
   }
   // clang-format on
@@ -107,24 +104,19 @@ void patch(std::initializer_list<Redirect> redirects) {
 }
 
 // It runs before every other library's start-up code, libc's included, so `environ` is not set yet.
-__attribute__((constructor)) void start(int count, char** arguments, char** environment) {
+__attribute__((constructor)) void start(int /*count*/, char** /*arguments*/, char** environment) {
   if (!membership.read(environment)) return;
   attach_program();
   const auto forked = [] { after_fork(0); };
   pthread_atfork(before_fork, forked, forked);
   patch({redirect<on_execve>("execve"), redirect<on_fexecve>("fexecve"),
          redirect<on_execveat>("execveat")});
-  if (makes_raw_calls && !can_move_pages) {
-    return warn_unpaged(count > 0 ? arguments[0] : "a program",
-                        "it makes its own memory system calls, which needs Linux 6.8");
-  }
   patch({redirect<on_mmap>("mmap"), redirect<on_munmap>("munmap"), redirect<on_mremap>("mremap"),
          redirect<on_mprotect>("mprotect"), redirect<on_pkey_mprotect>("pkey_mprotect"),
          redirect<set_break>("brk"), redirect<on_madvise>("madvise"), redirect<on_mlock>("mlock"),
          redirect<on_mlock2>("mlock2"), redirect<on_mlockall>("mlockall"),
          redirect<on_prctl>("prctl"), redirect<on_syscall>("syscall"),
          Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)}});
-  make_inherited_files_safe();
   dl_iterate_phdr(page_static_data, nullptr);
 }
 

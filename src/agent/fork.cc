@@ -4,7 +4,10 @@ namespace pagelend::agent {
 
 void before_fork() {
   if (process == nullptr) return;
-  Session().call(job::Call::Kind::fork, {});
+  const Session session;
+  session.call(job::Call::Kind::fork, {});
+  // An eviction that is under way may have made read-only memory writable. Later ones do not.
+  const std::scoped_lock lock(process->layout);
   ++process->forks;
 }
 

@@ -1,5 +1,6 @@
 #include "agent/link.h"
 
+#include <poll.h>
 #include <sys/un.h>
 
 #include <charconv>
@@ -86,6 +87,11 @@ Link::Received Link::receive(bool takes_fd) const {
   }
   received.fd = datagram.received_fd();
   return received;
+}
+
+bool Link::is_broken() const {
+  pollfd hung_up{.fd = static_cast<int>(socket_), .events = POLLRDHUP};
+  return sys(SYS_poll, &hung_up, 1, 0) > 0;
 }
 
 void warn_unpaged(const char* path, const char* reason) {

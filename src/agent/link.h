@@ -44,6 +44,8 @@ class Link {
   void send(job::Message message, int fd = -1, std::string_view text = {}) const;
   /// A broken connection reads as a refusal. Without `takes_fd`, the kernel drops any descriptor.
   Received receive(bool takes_fd = true) const;
+  /// Whether the node has closed it, or died. It never waits.
+  bool is_broken() const;
 
  private:
   long socket_;

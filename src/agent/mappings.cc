@@ -153,8 +153,12 @@ long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) 
   if ((protection != PROT_READ || key != -1) && may_hold_paged_file(range)) {
     unpage_files(Session(), range);
   }
-  const long result =
-      sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, address, bytes, protection, key);
+  const long result = [&] {
+    // Eviction changes the protection of read-only pages, and then changes it back.
+    const SignalsBlocked signals;
+    const std::scoped_lock lock(process->layout);
+    return sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, address, bytes, protection, key);
+  }();
   return (protection & PROT_WRITE) != 0 ? explain_refusal(result) : result;
 }
 

@@ -8,7 +8,6 @@
 #include "agent/libc.h"
 #include "agent/protocol.h"
 #include "agent/raw_calls.h"
-#include "agent/reclaim.h"
 #include "agent/ring_sites.h"
 #include "agent/rings.h"
 #include "agent/thread.h"
@@ -39,7 +38,6 @@ void start_thread() {
 }  // namespace
 
 constinit Process* process = nullptr;
-constinit bool can_move_pages = true;
 constinit bool makes_raw_calls = false;
 
 void give_up(const char* reason) {
@@ -72,7 +70,6 @@ Session::Session() : lock_(process->calls) {
   if (process->control != nullptr) return;
   process->number = process->doorbell[0];
   if (process->number == 0) give_up("its node's daemon has died");
-  keep_inherited_half();
   start_thread();
 }
 

@@ -29,16 +29,15 @@ struct Process {
 
   /// Missing unless a call has just been answered. It then starts with `number`.
   alignas(kHalfBytes) volatile uint64_t doorbell[kHalfBytes / sizeof(uint64_t)];
-  /// Pages are moved here on their way out.
-  std::byte staging[job::Control::kMaxOrders * 2 * kHalfBytes];
+  /// Pages are moved here on their way out. Each of three kinds has room for a whole batch.
+  std::byte staging[3 * job::Control::kMaxOrders * 2 * kHalfBytes];
   /// Never touched. The node watches it with a second userfaultfd, which so hears of every fork.
   std::byte fork_gate[kHalfBytes];
   std::byte stack[16 * kHalfBytes];
 };
 /// Null outside a job.
 extern constinit Process* process;  // NOLINT(*-dynamic-static-initializers)
-/// False if the kernel has been found to lack UFFDIO_MOVE.
-extern constinit bool can_move_pages;  // NOLINT(*-dynamic-static-initializers)
+inline constexpr bool can_move_pages = true;
 /// The program makes memory system calls of its own, so the node must look for its mappings.
 extern constinit bool makes_raw_calls;  // NOLINT(*-dynamic-static-initializers)
 

@@ -47,10 +47,9 @@ enum class Kind : uint32_t {
   userfaultfd,  ///< The first answer to `claim`.
   control,      ///< The memory that holds the Control block, and the number of the process.
   evict,        ///< Carry out the first `number` orders. Answered by `done`.
-  /// The same by moves alone, in a Control::Turn.
-  move_out,
-  give_back,  ///< Map this file where the first `number` orders say. Answered by `done`.
+  give_back,    ///< Map this file where the first `number` orders say. Answered by `done`.
   done,
+  read_events,   ///< The agent has interrupted its turn, so that the node can.
   unsupervised,  ///< `pagelend run` has exited, so the agent itself must say why it kills.
 
   accepted,

@@ -78,7 +78,9 @@ bool attach(const Link& link, Userfaultfds& fds) {
   MoveRequest probe{.to = special.range.start + kHalfBytes,
                     .from = special.range.start + 2 * kHalfBytes,
                     .bytes = kHalfBytes};
-  can_move_pages = sys(SYS_ioctl, userfaultfd, kMoveIoctl, &probe) == -ENOENT;
+  if (sys(SYS_ioctl, userfaultfd, kMoveIoctl, &probe) != -ENOENT) {
+    return fail("this kernel cannot move pages safely: upgrade to Linux 6.8 or later");
+  }
 
   const long control =
       sys(SYS_mmap, 0, sizeof(job::Control), PROT_READ | PROT_WRITE, MAP_SHARED, answer.fd, 0);
@@ -86,7 +88,6 @@ bool attach(const Link& link, Userfaultfds& fds) {
   if (failed(control)) return fail("it has no address space or descriptor left");
   advise(pages_at(control, sizeof(job::Control)), MADV_DONTFORK);
   process->control = reinterpret_cast<job::Control*>(control);
-  process->control->can_move = can_move_pages ? 1 : 0;
   process->control->needs_filter = try_to_refuse_raw_guards() ? 0 : 1;
   return true;
 }
@@ -94,12 +95,6 @@ bool attach(const Link& link, Userfaultfds& fds) {
 void let_program_start() {
   process->started = 1;
   sys(SYS_futex, &process->started, FUTEX_WAKE_PRIVATE, 1);
-}
-
-// The kernel looks for one before it looks at the request.
-bool has_unread_event(int userfaultfd) {
-  uffdio_writeprotect nothing{};
-  return sys(SYS_ioctl, userfaultfd, UFFDIO_WRITEPROTECT, &nothing) == -EAGAIN;
 }
 
 // An unread event may be of a raw call that has put other memory there. The node asks again.
@@ -121,7 +116,7 @@ void say_why_killed(const char* reason) {
 }
 
 void serve(const Link& link, int userfaultfd) {
-  Eviction eviction(userfaultfd);
+  Eviction eviction(userfaultfd, link);
   bool supervised = true;
   for (;;) {
     const Link::Received request = link.receive();
@@ -131,7 +126,7 @@ void serve(const Link& link, int userfaultfd) {
       continue;
     }
     const std::span orders = std::span(process->control->orders).first(request.message.number);
-    if (kind != Kind::move_out && kind != Kind::evict && kind != Kind::give_back) {
+    if (kind != Kind::evict && kind != Kind::give_back) {
       if (!supervised) say_why_killed("its node's daemon has stopped, or has ended its job");
       return;
     }
@@ -140,7 +135,6 @@ void serve(const Link& link, int userfaultfd) {
     }
     {
       const std::scoped_lock lock(process->layout);
-      if (kind == Kind::move_out) eviction.move_out(orders);
       if (kind == Kind::evict) eviction.carry_out(orders);
       if (kind == Kind::give_back) give_back(orders, request.fd, userfaultfd);
     }

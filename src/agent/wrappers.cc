@@ -2,10 +2,8 @@
 // libc's headers are left out, since they declare some of these as variadic, or inline.
 
 #include <dlfcn.h>
-#include <linux/fcntl.h>
 #include <linux/sched.h>
 
-#include "agent/direct_io.h"
 #include "agent/hooks.h"
 
 namespace pagelend::agent {
@@ -43,30 +41,6 @@ using namespace pagelend::agent;  // NOLINT(google-build-using-namespace)
   static std::atomic<Function> next_##symbol;                                           \
   int wrap_##symbol parameters
 #define NEXT(symbol, ...) static_cast<int>(call_next(next_##symbol, #symbol, __VA_ARGS__))
-
-#define WRAP_OPEN(symbol)                                    \
-  WRAPPER(symbol, (long path, long flags, long mode)) {      \
-    return NEXT(symbol, path, safe_file_flags(flags), mode); \
-  }
-#define WRAP_OPENAT(symbol)                                          \
-  WRAPPER(symbol, (long folder, long path, long flags, long mode)) { \
-    return NEXT(symbol, folder, path, safe_file_flags(flags), mode); \
-  }
-#define WRAP_FCNTL(symbol)                                                                 \
-  WRAPPER(symbol, (long fd, int command, long value)) {                                    \
-    return NEXT(symbol, fd, command, command == F_SETFL ? safe_file_flags(value) : value); \
-  }
-
-WRAP_OPEN(open)
-WRAP_OPEN(open64)
-WRAP_OPEN(__open_2)
-WRAP_OPEN(__open64_2)
-WRAP_OPENAT(openat)
-WRAP_OPENAT(openat64)
-WRAP_OPENAT(__openat_2)
-WRAP_OPENAT(__openat64_2)
-WRAP_FCNTL(fcntl)
-WRAP_FCNTL(fcntl64)
 
 WRAPPER(_Fork, ()) {
   before_fork();

@@ -17,7 +17,7 @@ namespace pagelend {
 namespace {
 
 constexpr const char* kFaultDevice = "/dev/userfaultfd";
-constexpr std::pair kOldestKernel{6, 1};
+constexpr std::pair kOldestKernel{6, 8};
 
 /// The folder, or the one in which the node would create it.
 std::filesystem::path nearest_existing(std::filesystem::path folder) {
@@ -35,7 +35,7 @@ Finding check_kernel() {
   std::istringstream(system.release) >> version.first >> dot >> version.second;
   if (version < kOldestKernel) {
     return problem(
-        fmt::format("Linux {} is too old to page jobs: install 6.1 or later", system.release));
+        fmt::format("Linux {} is too old to page jobs: upgrade to 6.8 or later", system.release));
   }
   if (!std::filesystem::exists(kFaultDevice)) {
     return problem(

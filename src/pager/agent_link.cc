@@ -81,6 +81,7 @@ void AgentLink::on_message(Parcel* parcel) {
     hooks_.fork_gate(std::move(parcel->fd), parcel->message.number);
     return channel_->send({.kind = job::Kind::accepted});
   }
+  if (parcel->message.kind == job::Kind::read_events) return hooks_.progressed();
   if (parcel->message.kind != job::Kind::done || !orders_.busy()) return;
   const bool was_silent = !silence_.running();
   silence_.cancel();
@@ -127,7 +128,10 @@ void AgentLink::rest() {
   park();
   unpark_.start_in(kRestWhenFruitless);
   if (space_.residency().is_forgiven() && evictor_.fruitless_rounds() >= kMaxFruitlessRounds) {
-    job_.fail("over half of the node's memory is locked or pinned, and cannot be evicted");
+    job_.fail(
+        "over half of the node's memory is locked or pinned, in use by the kernel or without "
+        "access, "
+        "and cannot be evicted");
   }
 }
 

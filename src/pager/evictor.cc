@@ -30,18 +30,12 @@ bool Evictor::needs_push(PageRef page) {
 }
 
 void Evictor::post(Orders& orders) {
-  post(orders, job::Kind::evict, unmovable_);
-  if (!orders.busy())
-    post(orders, orders.can_move() ? job::Kind::move_out : job::Kind::evict, victims_);
-}
-
-void Evictor::post(Orders& orders, job::Kind kind, std::deque<uint64_t>& keys) {
   std::vector<Orders::Order> batch;
   size_t copied_bytes = 0;
-  for (; !keys.empty() && batch.size() < job::Control::kMaxOrders &&
+  for (; !victims_.empty() && batch.size() < job::Control::kMaxOrders &&
          copied_bytes + kPageBytes <= job::Control::kBufferBytes;
-       keys.pop_front()) {
-    const PageRef page = space_.table().at_key(keys.front());
+       victims_.pop_front()) {
+    const PageRef page = space_.table().at_key(victims_.front());
     if (!page || !page->leaving || page->ordered) continue;
     if (page->pinned) {
       ++refused_in_a_row_;
@@ -49,11 +43,13 @@ void Evictor::post(Orders& orders, job::Kind kind, std::deque<uint64_t>& keys) {
       continue;
     }
     page->ordered = true;
+    const bool of_file = page.chunk->file != nullptr;
+    if (!of_file && orders.distrusts_clean_pages()) space_.make_dirty(page);
     Task task = Task::take_dirty;
     if (page->state == Page::State::clean)
       task = needs_push(page) ? Task::copy_and_drop : Task::drop;
     if (task != Task::drop) copied_bytes += page.range().bytes();
-    batch.push_back({.range = page.range(), .task = task, .key = page.key()});
+    batch.push_back({.range = page.range(), .task = task, .of_file = of_file, .key = page.key()});
   }
   if (batch.empty()) return;
 
@@ -63,19 +59,13 @@ void Evictor::post(Orders& orders, job::Kind kind, std::deque<uint64_t>& keys) {
     if (order.task != Task::drop)
       order.offset = std::exchange(offset, offset + order.range.bytes());
   }
-  orders.post(
-      kind, std::move(batch),
-      [this, kind, buffer = orders.buffer()](const Orders::Order& order, Orders::State state) {
-        if (state == Orders::State::unmovable && kind == job::Kind::move_out) {
-          space_.table().at_key(order.key)->ordered = false;
-          return unmovable_.push_back(order.key);
-        }
-        settle(order, state, buffer);
-      });
+  orders.post(job::Kind::evict, std::move(batch),
+              [this, buffer = orders.buffer()](const Orders::Order& order, Orders::State state) {
+                settle(order, state, buffer);
+              });
 }
 
 void Evictor::keep_all() {
-  for (const uint64_t key : std::exchange(unmovable_, {})) victims_.push_back(key);
   for (const uint64_t key : std::exchange(victims_, {})) {
     const PageRef page = space_.table().at_key(key);
     if (page && !page->ordered) space_.residency().keep(page);
@@ -114,6 +104,10 @@ bool Evictor::is_fruitless() {
 void Evictor::settle(const Orders::Order& order, Orders::State state, const std::byte* buffer) {
   const PageRef page = space_.table().at_key(order.key);
   page->ordered = false;
+  if (state == Orders::State::damaged) {
+    job_.fail("a raw system call moved, protected or forked memory in the middle of its eviction");
+  }
+  if (state == Orders::State::put_back && !order.of_file) space_.make_dirty(page);
   const bool dirty = order.task == Task::take_dirty;
   if (state != Orders::State::evicted && (dirty || state != Orders::State::evicted_without_bytes)) {
     if (state != Orders::State::cancelled) ++refused_in_a_row_;

@@ -31,7 +31,6 @@ class Evictor {
 
  private:
   bool needs_push(PageRef page);
-  void post(Orders& orders, job::Kind kind, std::deque<uint64_t>& keys);
   void settle(const Orders::Order& order, Orders::State state, const std::byte* buffer);
   void store_dirty(PageRef page, const std::byte* bytes);
   Frame frame_of(PageRef page, const std::byte* bytes);
@@ -40,8 +39,6 @@ class Evictor {
   AddressSpace& space_;
   /// Keys. At most one for each resident page counts.
   std::deque<uint64_t> victims_;
-  /// Victims that the agent has tried to move, and must drop.
-  std::deque<uint64_t> unmovable_;
   bool asked_ = false;
   uintptr_t hand_ = 0;
   size_t refused_in_a_row_ = 0;

@@ -32,7 +32,6 @@ Faults::Faults(JobContext& job, AddressSpace& space, Userfault& userfault, Loade
       retry_(job.node.timers(), [this] { serve_held(); }) {}
 
 void Faults::serve(const Fault& fault, Charge charge) {
-  if (hooks_.is_holder(fault.thread)) return serve_holder(fault);
   if (loader_.paused()) return hold(fault);
   const PageRef page = space_.page_at(fault.address);
   if (!page) return serve_unknown(fault);
@@ -80,12 +79,6 @@ void Faults::hold(const Fault& fault) {
 void Faults::hold_briefly(const Fault& fault) {
   hold(fault);
   retry_.no_later_than(job_.node.now() + kRetryDelay);
-}
-
-// It is not held even briefly, or it might be served when the agent has moved on.
-void Faults::serve_holder(const Fault& fault) {
-  const Range half = half_at(fault.address);
-  if (!userfault_.fill_with_zeros(half).progress) userfault_.wake(half);
 }
 
 // Filling the page proves that the address is still ours: a raw mremap has made a mapping longer.
@@ -175,11 +168,7 @@ void Faults::serve_surprise(const Fault& fault, PageRef page) {
     if (page->surprised() == kSurprisesToBelieve) space_.residency().leave(page);
     return userfault_.wake(page.range());
   }
-  const bool may_be_lost = hooks_.may_lack_pages();
-  const auto filled = userfault_.fill_with_zeros(half_at(fault.address), !may_be_lost);
-  if (filled.progress && may_be_lost) {
-    return job_.fail("the kernel took a page from a child that was forked during its eviction");
-  }
+  const auto filled = userfault_.fill_with_zeros(half_at(fault.address));
   if (filled.status == Status::busy) hold_briefly(fault);
   if (filled.status == Status::failed) job_.fail(kNoMemoryForPage);
   if (filled.progress) space_.make_dirty(page);

@@ -31,10 +31,6 @@ class Faults {
     std::function<void(uintptr_t address)> wrote_to_file;
     /// A thread has to wait for a fetch.
     std::function<void(pid_t thread, const ahead::Stall&)> stalled;
-    /// The thread is the agent's, which has met a discard and cannot finish without its page.
-    std::function<bool(pid_t thread)> is_holder;
-    /// The kernel may have freed a resident page, which the parent was evicting as it forked.
-    std::function<bool()> may_lack_pages;
   };
 
   Faults(JobContext& job, AddressSpace& space, Userfault& userfault, Loader& loader, Hooks hooks);
@@ -51,7 +47,6 @@ class Faults {
   void report_stall(const Fault& fault, PageRef page, bool under_way);
   void hold(const Fault& fault);
   void hold_briefly(const Fault& fault);
-  void serve_holder(const Fault& fault);
   void serve_unknown(const Fault& fault);
   void serve_absent(const Fault& fault, PageRef page, Charge charge);
   void wait_for_memory(const Fault& fault, size_t pages);

@@ -43,28 +43,29 @@ void Orders::post(job::Kind kind, std::vector<Order> orders, Settle settle, int 
     shared.range = orders_[i].range;
     shared.offset = orders_[i].offset;
     shared.task = orders_[i].task;
-    shared.changed_safely = shared.discarded = 0;
-    for (auto& drops : shared.own_drops) drops = 0;
+    shared.of_file = orders_[i].of_file ? 1 : 0;
+    shared.changed_safely = shared.events = 0;
     shared.state.store(State::posted, std::memory_order_release);
   }
   channel_.send({.kind = kind, .number = orders_.size()}, {}, file);
 }
 
-bool Orders::begin_reading() {
-  reading_ = control_->take_turn(job::Control::Turn::reading);
+Orders::Readable Orders::begin_reading() {
+  const uint8_t turn = control_->turn.fetch_or(job::Control::kReading);
   exposed_.reset();
-  const bool exposed = kind_ == job::Kind::evict || (kind_ == job::Kind::move_out && !reading_);
-  for (size_t i = 0; i < orders_.size() && exposed; ++i) {
+  // An agent that has been stopped, and whose orders have all been recalled, moves nothing.
+  if ((turn & job::Control::kMoving) == 0 ||
+      std::ranges::all_of(orders_, &Range::empty, &Order::range)) {
+    return Readable::everything;
+  }
+  for (size_t i = 0; i < orders_.size(); ++i) {
     const State state = control_->orders[i].state;
     exposed_[i] = state == State::posted || state == State::claimed;
   }
-  // An agent that has been stopped, and whose orders have all been recalled, moves nothing.
-  return reading_ || std::ranges::all_of(orders_, &Range::empty, &Order::range);
+  return (turn & job::Control::kPuttingBack) == 0 ? Readable::faults : Readable::nothing;
 }
 
-void Orders::end_reading() {
-  if (std::exchange(reading_, false)) control_->turn = job::Control::Turn::nobody;
-}
+void Orders::end_reading() { control_->turn &= ~job::Control::kReading; }
 
 bool Orders::keep_off(Range range) {
   bool safe = true;
@@ -89,25 +90,14 @@ bool Orders::gave_back_other_memory() const {
   return false;
 }
 
-// If the program discards a half that the agent is dropping, either event stands for the discard.
-std::vector<Range> Orders::without_own_drops(Range range) {
-  std::vector<Range> parts;
-  for (size_t i = 0; i < orders_.size() && kind_ != job::Kind::give_back; ++i) {
-    job::Order& shared = control_->orders[i];
+void Orders::mark(Range range, uint8_t event) {
+  const bool empties = event == 0 || event == job::Order::kUnmapped;
+  for (size_t i = 0; i < orders_.size() && kind_ == job::Kind::evict; ++i) {
     const Range both = orders_[i].range.within(range);
     for (uintptr_t half = both.start; half < both.end; half += kHalfBytes) {
-      auto& drops = shared.own_drops_at(half);
-      if (drops == 0) {
-        shared.discarded = 1;
-        continue;
-      }
-      --drops;
-      if (range.start < half) parts.push_back({range.start, half});
-      range.start = half + kHalfBytes;
+      control_->orders[i].events |= event | (empties ? job::Order::emptied_at(half) : 0);
     }
   }
-  if (!range.empty()) parts.push_back(range);
-  return parts;
 }
 
 bool Orders::recall(Range range) {

@@ -16,6 +16,7 @@ class Orders {
     Range range;
     uint64_t offset = 0;
     job::Order::Task task{};
+    bool of_file = false;
     /// For the caller.
     uint64_t key = 0;
   };
@@ -31,23 +32,22 @@ class Orders {
   job::Call& call() { return control_->call; }
   const std::byte* buffer() const { return control_->buffer.data(); }
 
-  bool can_move() const { return control_->can_move != 0; }
   bool needs_filter() const { return control_->needs_filter != 0; }
-  bool frees_lazily() const { return control_->frees_lazily != 0; }
-  bool is_holder(pid_t thread) const { return control_->holder == thread; }
+  bool distrusts_clean_pages() const { return control_->distrusts_clean_pages != 0; }
   bool busy() const { return busy_; }
-  /// The userfaultfd is read only between these two. False if the agent is moving pages, so that
-  /// events should stay unread until it has finished.
-  bool begin_reading();
+  /// The userfaultfd is read only between these two. While the agent is moving pages, events should
+  /// stay unread until it says so.
+  enum class Readable : uint8_t { everything, faults, nothing };
+  Readable begin_reading();
   void end_reading();
   /// While reading: other memory may now be in the range. Cancels the orders there, and is false if
   /// the agent may drop, or has dropped, what has taken their place.
   bool keep_off(Range range);
   /// Once the agent is done: it has mapped a file where the kernel reported no paged memory.
   bool gave_back_other_memory() const;
-  /// While reading: those parts of a discarded range that the agent did not drop itself. Tells
-  /// the agent of them.
-  std::vector<Range> without_own_drops(Range range);
+  /// While reading: tells the agent of an event in the range. `event` is one of job::Order's bits,
+  /// or 0 for a discard.
+  void mark(Range range, uint8_t event);
   /// At most Control::kMaxOrders, and only when not busy. They are sorted by address. `file` goes
   /// with Kind::give_back.
   void post(job::Kind kind, std::vector<Order> orders, Settle settle, int file = -1);
@@ -69,7 +69,6 @@ class Orders {
   std::bitset<job::Control::kMaxOrders> exposed_;
   /// Those to give back for which the kernel's event has come.
   std::bitset<job::Control::kMaxOrders> unmapped_by_agent_;
-  bool reading_ = false;
   Settle settle_;
   Timer free_buffer_;
 };

@@ -36,10 +36,7 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                .stalled =
                    [this](pid_t thread, const ahead::Stall& stall) {
                      if (run_ahead_) run_ahead_->stalled(thread, stall);
-                   },
-               .is_holder =
-                   [this](pid_t thread) { return agent_ && agent_->orders().is_holder(thread); },
-               .may_lack_pages = [this] { return may_lack_pages_; }}),
+                   }}),
       calls_(job, space_, userfault_, loader_, evictor_),
       fork_room_(job, space_.residency()),
       changes_(job, space_, loader_,
@@ -80,7 +77,6 @@ std::optional<Changes::Child> Process::make_child(Fd userfault) {
 }
 
 void Process::inherit(Process& parent) {
-  may_lack_pages_ = parent.agent_ ? parent.agent_->orders().frees_lazily() : parent.may_lack_pages_;
   start();
   if (parent.fork_room_.use()) space_.residency().charge_forgiven();
   if (!parent.fork_gate_) return follow_fork({});
@@ -118,13 +114,12 @@ void Process::open_fork_gate(Fd userfault, uintptr_t page) try {
 
 void Process::attach(std::unique_ptr<Channel> channel) {
   calls_.pid = channel->peer().pid;
-  may_lack_pages_ = false;
   agent_.emplace(job_, space_, evictor_, std::move(channel), number_,
                  AgentLink::Hooks{.progressed = [this] { changes_.apply(); },
                                   .ended = [this](bool whole) { on_agent_gone(whole, {}); },
                                   .fork_gate = std::bind_front(&Process::open_fork_gate, this)});
   audit_.emplace(job_, space_, userfault_, loader_, pid(),
-                 [this] { return program_.makes_raw_calls && agent_->orders().can_move(); });
+                 [this] { return program_.makes_raw_calls; });
   run_ahead_.emplace(job_.node.scouts, pid(), ahead_pages_, job_.run_ahead);
   check_unattached_.cancel();
   give_back_wanted_files();
@@ -153,10 +148,13 @@ void Process::kill() {
 void Process::read_messages() {
   std::array<uffd_msg, 64> room;  // NOLINT(*-member-init): the kernel fills it.
   size_t most = room.size();
-  if (agent_ && !agent_->orders().begin_reading()) {
-    const Userfault::Next next = userfault_.next();
+  const auto readable = agent_ ? agent_->orders().begin_reading() : Orders::Readable::everything;
+  if (readable != Orders::Readable::everything) {
+    // A page is put back in microseconds, but its process may have been stopped just then.
+    const auto next =
+        readable == Orders::Readable::faults ? userfault_.next() : Userfault::Next::event;
     if (next == Userfault::Next::event) watch_->set_events(0);
-    if (next != Userfault::Next::fault) return;
+    if (next != Userfault::Next::fault) return agent_->orders().end_reading();
     most = 1;
   }
   const std::span<uffd_msg> messages = userfault_.read(std::span(room).first(most));
@@ -167,16 +165,17 @@ void Process::read_messages() {
       doorbell |= about.pagefault.address == program_.doorbell;
     } else if (message.event == UFFD_EVENT_UNMAP) {
       const Range range{about.remove.start, about.remove.end};
-      keep_agent_off(range);
+      keep_agent_off(range, job::Order::kUnmapped);
       changes_.add(Changes::Unmapped{range});
     } else if (message.event == UFFD_EVENT_REMOVE) {
       on_discard({about.remove.start, about.remove.end});
     } else if (message.event == UFFD_EVENT_REMAP) {
       const auto& remap = about.remap;
-      keep_agent_off({remap.from, remap.from + remap.len});
+      keep_agent_off({remap.from, remap.from + remap.len}, job::Order::kMoved);
       changes_.add(Changes::Moved{{remap.from, remap.from + remap.len}, remap.to});
     } else if (message.event == UFFD_EVENT_FORK) {
       if (fork_gate_) fork_gate_->hold();
+      if (agent_) agent_->orders().mark(job::kEverywhere, job::Order::kForked);
       changes_.add(Changes::Forked{Fd(static_cast<int>(about.fork.ufd))});
     }
   }
@@ -197,16 +196,17 @@ void Process::read_messages() {
 }
 
 // The C library's calls wait for the agent's batch, and events wait for its moves. That leaves a
-// raw call that meets the drop of a page which cannot be moved.
-void Process::keep_agent_off(Range range) {
-  if (agent_ && !agent_->orders().keep_off(range)) agent_->end_damaged_job();
+// raw call's event that is read in place of a fault, or that meets a file going back.
+void Process::keep_agent_off(Range range, uint8_t event) {
+  if (!agent_) return;
+  agent_->orders().mark(range, event);
+  if (!agent_->orders().keep_off(range)) agent_->end_damaged_job();
 }
 
 void Process::on_discard(Range range) {
   if (range.start == program_.doorbell) return;
-  for (const Range part : agent_ ? agent_->orders().without_own_drops(range) : std::vector{range}) {
-    changes_.add(Changes::Discarded{part});
-  }
+  if (agent_) agent_->orders().mark(range, 0);
+  changes_.add(Changes::Discarded{range});
 }
 
 // A call may be about addresses that another thread has just left, so it waits for that one's

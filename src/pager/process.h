@@ -65,7 +65,7 @@ class Process {
   void open_fork_gate(Fd userfault, uintptr_t page);
   void follow_fork(const std::vector<KernelMapping>& parents);
   void read_messages();
-  void keep_agent_off(Range range);
+  void keep_agent_off(Range range, uint8_t event);
   void on_discard(Range range);
   void on_doorbell();
   void after_changes();
@@ -98,8 +98,6 @@ class Process {
   std::optional<ahead::RunAhead> run_ahead_;
   Changes changes_;
   uint32_t last_call_ = 0;
-  /// Faults::Hooks::may_lack_pages, until it attaches.
-  bool may_lack_pages_ = false;
   /// It has ended, and its children are still to be copied from it.
   bool ending_ = false;
   Timer hear_call_;

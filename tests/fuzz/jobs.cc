@@ -154,7 +154,7 @@ class HostileJob {
   void disobey(const job::Message& message) {
     if (message.kind < Kind::evict || message.kind > Kind::give_back) return;
     batches_ += input_.empty() ? 0 : 1;
-    if (input_.one_in(16)) control_->can_move = input_.one_in(2);
+    if (input_.one_in(16)) control_->distrusts_clean_pages = input_.one_in(2);
     const uint64_t usual = input_.usually(static_cast<uint64_t>(job::Order::State::evicted));
     for (job::Order& order : control_->orders) order.state = static_cast<job::Order::State>(usual);
     while (input_.one_in(2)) {

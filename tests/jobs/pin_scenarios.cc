@@ -1,15 +1,10 @@
 // The kernel writes to a page through a pin, which ignores write protection, or reclaims memory
 // itself, while pages are being evicted.
 
-#include <linux/filter.h>
-#include <linux/seccomp.h>
 #include <sched.h>
-#include <sys/ioctl.h>
-#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
-#include <atomic>
 #include <thread>
 
 #include "ring.h"
@@ -53,66 +48,11 @@ void write_through_pins(char* memory) {
   }
 }
 
-/// From now on, any thread that has the kernel reclaim this half is first held up for a while.
-/// Gives a count of those times.
-std::atomic<int>& delay_reclaiming(const char* half) {
-  const auto address = static_cast<uint32_t>(reinterpret_cast<uintptr_t>(half));
-  sock_filter filter[] = {
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_madvise, 0, 5),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[0])),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, address, 0, 3),
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[2])),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, MADV_PAGEOUT, 0, 1),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_USER_NOTIF),
-      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-  };
-  const sock_fprog program{std::size(filter), filter};
-  constexpr long kFlags = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_TSYNC |
-                          SECCOMP_FILTER_FLAG_TSYNC_ESRCH;
-  EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
-  const auto calls =
-      static_cast<int>(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, kFlags, &program));
-  EXPECT(calls >= 0);
-  static std::atomic<int> count;
-  std::thread([calls] {
-    for (seccomp_notif call{}; ioctl(calls, SECCOMP_IOCTL_NOTIF_RECV, &call) == 0; call = {}) {
-      ++count;
-      usleep(100'000);
-      seccomp_notif_resp answer{.id = call.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
-      ioctl(calls, SECCOMP_IOCTL_NOTIF_SEND, &answer);
-    }
-  }).detach();
-  return count;
-}
-
-// The child gets a half that the agent has given to the kernel with MADV_FREE.
-void fork_during_eviction(const std::function<long()>& start) {
-  const SystemCall call = from_library();
-  constexpr size_t kSize = 2 * kHalf;
-  char* memory = first_page(map(2 * kSize, kReadWrite | PROT_EXEC));
-  fill(memory, kSize, 2);
-  const std::atomic<int>& delays = delay_reclaiming(memory + kHalf);
-  madvise(memory, kSize, MADV_PAGEOUT);
-  while (is_job() && delays == 0) usleep(1000);
-  const long child = start();
-  if (child == 0) {
-    // The kernel leaves a page alone while the parent has it too.
-    usleep(500'000);
-    // The first half has left, and fetching it makes the page count as resident.
-    EXPECT(holds(memory, kHalf, 2));
-    reclaim(call, memory, kSize);
-    EXPECT(holds(memory, kSize, 2));
-    _exit(0);
-  }
-  EXPECT(status_of(static_cast<pid_t>(child)) == 0 && holds(memory, kSize, 2));
-}
-
 }  // namespace
 
 SCENARIO(pinned_writes) { write_through_pins(map(kBytes)); }
 
-// No kernel moves such memory.
+// The kernel moves such memory only to more of its kind.
 SCENARIO(pinned_writes_to_code) { write_through_pins(map(kBytes, kReadWrite | PROT_EXEC)); }
 
 SCENARIO(pinned_writes_under_a_key) {
@@ -163,14 +103,6 @@ SCENARIO(ring_takes_a_provided_buffer) {
   const io_uring_sqe request{
       .opcode = IORING_OP_READ, .flags = IOSQE_BUFFER_SELECT, .fd = file, .len = kHalf};
   EXPECT(ring.run(request) == kHalf && holds(buffer, kHalf, 4));
-}
-
-SCENARIO(kernel_reclaims_from_a_child) { fork_during_eviction(fork); }
-
-// This may end the job, as test_pager_semantics.py allows.
-SCENARIO(kernel_reclaims_from_a_raw_child) {
-  const SystemCall call = from_library();
-  fork_during_eviction([=] { return call(SYS_fork, nullptr, 0, 0, 0, 0); });
 }
 
 SCENARIO(library_frees_during_eviction) {

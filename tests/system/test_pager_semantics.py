@@ -15,44 +15,33 @@ SCENARIOS = [
     for name in re.findall(r"^SCENARIO\((\w+)\)", source.read_text(), re.MULTILINE)
     if not name.startswith(("keep_", "wait_", "overflow"))
 ]
-CAN_MOVE = [int(part) for part in re.findall(r"\d+", os.uname().release)[:2]] >= [6, 8]
 # These fit in the node, or page out too little to count on a fetch.
 NOT_OVERFLOWING = {"writer_came_first", "file_is_truncated", "own_thread_stack"}
 # Their raw calls can come at a moment when the node cannot follow them.
 MAY_BE_ENDED = {"library_replaces_a_file_that_goes_back", "library_moves_while_others_move"}
-NEED_MOVES = {"library_replaces_during_eviction", "library_unmaps_while_others_move"}
-
-
-@pytest.fixture(params=["new_kernel", "old_kernel"])
-def kernel(request, built_program, work):
-    """A prefix for the command line, which takes away what Linux 6.1 lacks."""
-    old = request.param == "old_kernel"
-    return [copy_job_program(built_program, work, "old_kernel")] if old else []
 
 
 @pytest.mark.parametrize("program_name, name", SCENARIOS, ids=[name for _, name in SCENARIOS])
-def test_scenario(cluster, built_program, work, ordinary_user, kernel, program_name, name):
+def test_scenario(cluster, built_program, work, ordinary_user, program_name, name):
     command = [copy_job_program(built_program, work, program_name), name]
     copy_job_program(built_program, work, "raw_library")
     user = {"cwd": work} if name == "changes_its_user" else ordinary_user
     plain = run(command, **user)
     assert (plain.returncode, plain.stderr) == (0, "")
-    done, report = run_job(cluster, work, command, prefix=kernel, **user)
-    if program_name == "raw_scenarios" and (kernel or not CAN_MOVE):
-        assert (done.returncode, done.stdout) == (0, plain.stdout), done.stderr
-        assert "outside the node's memory limit" in done.stderr and "6.8" in report["notes"][0]
-        return
-    if name == "kernel_reclaims_from_a_raw_child" and done.returncode:
-        assert (done.returncode, done.stdout) == (125, "") and "forked during" in report["error"]
-        assert "does not hold" not in done.stderr
-        return
-    may_be_ended = name in MAY_BE_ENDED or (name in NEED_MOVES and (kernel or not CAN_MOVE))
-    if may_be_ended and done.returncode:
+    done, report = run_job(cluster, work, command, **user)
+    if name in MAY_BE_ENDED and done.returncode:
         assert (done.returncode, done.stdout) == (125, "") and "raw system call" in report["error"]
         assert "does not hold" not in done.stderr
         return
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)
     assert name in NOT_OVERFLOWING or sum(report["evictions"].values()) > 0
+
+
+def test_a_kernel_without_moves_is_refused(cluster, built_program, work, ordinary_user):
+    prefix = [copy_job_program(built_program, work, "old_kernel")]
+    done, _report = run_job(cluster, work, ["echo", "ran"], prefix=prefix, **ordinary_user)
+    assert (done.returncode, done.stdout) == (125, "")
+    assert "upgrade to Linux 6.8" in done.stderr
 
 
 @pytest.fixture
@@ -73,7 +62,7 @@ def test_a_write_after_a_raw_free_survives(two_cores, cluster, built_program, sc
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("PAGER_SEEDS", "3"))))
-def test_random_memory_calls(cluster, built_program, work, ordinary_user, kernel, seed):
+def test_random_memory_calls(cluster, built_program, work, ordinary_user, seed):
     threads = [1, 2, 4][seed % 3]
     command = [
         copy_job_program(built_program, work, "memory_model"),
@@ -83,7 +72,7 @@ def test_random_memory_calls(cluster, built_program, work, ordinary_user, kernel
     ]
     plain = run(command, **ordinary_user)
     assert (plain.returncode, plain.stderr) == (0, "")
-    done, report = run_job(cluster, work, command, prefix=kernel, **ordinary_user)
+    done, report = run_job(cluster, work, command, **ordinary_user)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)
     assert was_paged(report) and report["evictions"]["dirty"] > 1000
 

@@ -1,0 +1,245 @@
+#include "agent/staging.h"
+
+#include <cpuid.h>
+#include <fcntl.h>
+#include <linux/mempolicy.h>
+#include <sys/uio.h>
+
+#include <cstring>
+
+#include "agent/process.h"
+#include "agent/userfaultfd.h"
+
+namespace pagelend::agent {
+namespace {
+
+using Fate = Victim::Fate;
+using Task = job::Order::Task;
+
+constexpr size_t kZoneBytes = sizeof(Process::staging) / 3;
+constexpr size_t kZoneHalves = kZoneBytes / kHalfBytes;
+/// Each takes about a millisecond. What they have not cleared of suspicion is put back.
+constexpr int kMaxMigrations = 12;
+
+uintptr_t address_of(const std::byte* bytes) { return reinterpret_cast<uintptr_t>(bytes); }
+
+Range all_staging() { return pages_at(address_of(process->staging), sizeof process->staging); }
+
+// Undoes MADV_FREE by writing to a page without changing it. A futex operation fails on a missing
+// page, where any other write would wait for the node.
+void touch(const std::byte* half) {
+  uint32_t unawaited = 0;
+  sys(SYS_futex, &unawaited, FUTEX_WAKE_OP_PRIVATE, 0, 0, half,
+      FUTEX_OP(FUTEX_OP_OR, 0, FUTEX_OP_CMP_EQ, 0));
+}
+
+bool is_present(const std::byte* half) {
+  unsigned char present = 1;
+  sys(SYS_mincore, half, kHalfBytes, &present);
+  return (present & 1U) != 0;
+}
+
+// A new page waits in a queue of the processor that filled it, which is a reference too. The kernel
+// empties those queues before it moves pages to another NUMA node, even if there are none to move.
+void empty_page_queues() {
+  const int nodes[1] = {};
+  sys(SYS_move_pages, 0, 0, nullptr, nodes, nullptr, 0);
+}
+
+// The kernel moves each page to a new frame, and fails if anything else refers to the old one.
+long migrate(Range range, unsigned flags) {
+  return sys(SYS_mbind, range.start, range.bytes(), MPOL_LOCAL, nullptr, 0, flags);
+}
+
+void allow_every_key() {
+  unsigned unused = 0;
+  unsigned features = 0;
+  if (__get_cpuid_count(7, 0, &unused, &unused, &features, &unused) != 0 &&
+      (features & bit_OSPKE) != 0) {
+    asm volatile("wrpkru" : : "a"(0), "c"(0), "d"(0) : "memory");
+  }
+}
+
+long move(int userfaultfd, Range from, uintptr_t to) {
+  MoveRequest request{
+      .to = to, .from = from.start, .bytes = from.bytes(), .mode = kMoveWithoutWaking};
+  const long result = sys(SYS_ioctl, userfaultfd, kMoveIoctl, &request);
+  return request.moved > 0 ? request.moved : result;
+}
+
+}  // namespace
+
+std::byte* Victim::copy() const {
+  return &process->control->buffer[order->offset + (address - order->range.start)];
+}
+
+Staging::Staging(int userfaultfd) : userfaultfd_(userfaultfd) { allow_every_key(); }
+
+Staging::Zone Staging::zone_of(const Victim& victim) {
+  if (victim.order->task == Task::take_dirty) return kDirty;
+  return victim.order->of_file != 0 ? kOfFiles : kClean;
+}
+
+Range Staging::used(Zone zone) const {
+  return pages_at(address_of(&process->staging[zone * kZoneBytes]), used_bytes_[zone]);
+}
+
+bool Staging::are_neighbours(const Victim& earlier, const Victim& later) {
+  return later.address == earlier.range().end && zone_of(later) == zone_of(earlier);
+}
+
+long Staging::take(std::span<Victim> run) {
+  const Zone zone = zone_of(run.front());
+  const long bytes =
+      move(userfaultfd_, {run.front().address, run.back().range().end}, used(zone).end);
+  if (bytes < 0) return bytes;
+  const std::span taken = run.first(bytes / kHalfBytes);
+  for (Victim& victim : taken) {
+    victim.staged = reinterpret_cast<std::byte*>(used(zone).end);
+    victim.fate = Fate::staged;
+    used_bytes_[zone] += kHalfBytes;
+    if (victim.order->task == Task::copy_and_drop) {
+      std::memcpy(victim.copy(), victim.staged, kHalfBytes);
+    }
+  }
+  return std::ssize(taken);
+}
+
+void Staging::release(std::span<Victim> victims) {
+  const auto any_in = [&](Zone zone) {
+    return std::ranges::any_of(victims, [&](const Victim& victim) {
+      return victim.fate == Fate::staged && zone_of(victim) == zone;
+    });
+  };
+  // Nobody can write to a page of a file, so its holder misses nothing.
+  for (Victim& victim : victims) {
+    if (victim.fate == Fate::staged && zone_of(victim) == kOfFiles) victim.fate = Fate::gone;
+  }
+  // A clean page that may have lost its write protection is put back, and so becomes dirty.
+  const bool trusts_clean = any_in(kClean) && !kernel_users_.has_merged_pages();
+  if (!trusts_clean && any_in(kClean)) process->control->distrusts_clean_pages = 1;
+
+  const bool reclaims_dirty = any_in(kDirty) && !kernel_users_.may_write_unmarked();
+  for (const bool again : {false, true}) {
+    const bool dirty = reclaims_dirty && !lacks_pipe_ && any_in(kDirty);
+    const bool clean = trusts_clean && any_in(kClean);
+    if (!dirty && !clean) break;
+    if (again) empty_page_queues();
+    release_by_reclaim(victims, dirty, clean);
+  }
+  if ((reclaims_dirty && !lacks_pipe_) || !any_in(kDirty)) return;
+  // A policy for only a part would split the mapping, and a move cannot cross mappings.
+  int calls_left = failed(migrate(all_staging(), 0)) ? 0 : kMaxMigrations;
+  release_by_migration(victims, calls_left);
+}
+
+// MADV_FREE marks a page as clean, and MADV_PAGEOUT then frees it only if it still is and nothing
+// else refers to it. So a write that comes after the copy keeps the page, if its writer marks it.
+void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool clean) {
+  Victim* to_copy[kZoneHalves];
+  size_t count = 0;
+  for (Victim& victim : victims) {
+    if (victim.fate == Fate::staged && zone_of(victim) == kDirty) to_copy[count++] = &victim;
+  }
+  watch(false);
+  const bool copied = dirty && free_and_copy({to_copy, count});
+  if (clean) advise(used(kClean), MADV_FREE);
+  const bool reclaims[kZones] = {copied, clean, false};
+  unsigned char present[2 * kZoneHalves];
+  std::memset(present, 1, sizeof present);
+  for (const Zone zone : {kDirty, kClean}) {
+    if (!reclaims[zone]) continue;
+    advise(used(zone), MADV_PAGEOUT);
+    sys(SYS_mincore, used(zone).start, used(zone).bytes(), &present[zone * kZoneHalves]);
+  }
+  watch(true);
+  for (Victim& victim : victims) {
+    if (victim.fate != Fate::staged) continue;
+    if ((present[(victim.staged - process->staging) / kHalfBytes] & 1U) != 0) {
+      touch(victim.staged);
+      if (is_present(victim.staged)) continue;
+    }
+    victim.fate = Fate::gone;
+  }
+}
+
+// MADV_FREE forgets earlier writes, so the copy must come after it. The pipe's references keep the
+// kernel from reclaiming a page in between.
+bool Staging::free_and_copy(std::span<Victim*> dirty) {
+  if (pipe_[0] < 0 && !failed(sys(SYS_pipe2, pipe_, O_CLOEXEC))) {
+    sys(SYS_fcntl, pipe_[0], F_SETPIPE_SZ, job::Control::kBufferBytes);
+  }
+  while (!dirty.empty()) {
+    size_t count = 1;
+    while (count < dirty.size() && dirty[count]->staged == dirty[count - 1]->staged + kHalfBytes) {
+      ++count;
+    }
+    const iovec from{dirty.front()->staged, count * kHalfBytes};
+    const long held = sys(SYS_vmsplice, pipe_[1], &from, 1, SPLICE_F_NONBLOCK);
+    lacks_pipe_ = held <= 0;
+    if (lacks_pipe_) return false;
+    advise(pages_at(address_of(dirty.front()->staged), held), MADV_FREE);
+    iovec to[kZoneHalves];
+    count = held / kHalfBytes;
+    for (size_t i = 0; i < count; ++i) to[i] = {dirty[i]->copy(), kHalfBytes};
+    lacks_pipe_ = sys(SYS_readv, pipe_[0], to, count) != held;
+    if (lacks_pipe_) return false;
+    dirty = dirty.subspan(count);
+  }
+  return true;
+}
+
+// This is several times slower than reclaiming, but the copy comes after the last reference has
+// gone. The kernel does not say which page it could not migrate, so the search halves the victims.
+void Staging::release_by_migration(std::span<Victim> victims, int& calls_left) const {
+  const auto is_wanted = [](const Victim& victim) {
+    return victim.fate == Fate::staged && zone_of(victim) == kDirty;
+  };
+  Range range{UINTPTR_MAX, 0};
+  for (const Victim& victim : victims) {
+    if (!is_wanted(victim)) continue;
+    range = {std::min(range.start, address_of(victim.staged)),
+             std::max(range.end, address_of(victim.staged) + kHalfBytes)};
+  }
+  if (range.empty()) return;
+  const bool alone = calls_left-- > 0 && !failed(migrate(range, MPOL_MF_MOVE | MPOL_MF_STRICT));
+  if (!alone && calls_left > 0 && range.bytes() > kHalfBytes) {
+    release_by_migration(victims.first(victims.size() / 2), calls_left);
+    release_by_migration(victims.subspan(victims.size() / 2), calls_left);
+    return;
+  }
+  for (Victim& victim : victims) {
+    if (!is_wanted(victim)) continue;
+    // A child that is forked before a page is back gets this copy.
+    std::memcpy(victim.copy(), victim.staged, kHalfBytes);
+    if (alone) victim.fate = Fate::gone;
+  }
+}
+
+long Staging::put_back(const Victim& victim) const {
+  return std::min(
+      0L, move(userfaultfd_, pages_at(address_of(victim.staged), kHalfBytes), victim.address));
+}
+
+// It is emptied even after no move: a debugger may have left a page there, which refuses them all.
+void Staging::clear() {
+  watch(false);
+  advise(all_staging(), MADV_DONTNEED);
+  watch(true);
+  std::ranges::fill(used_bytes_, 0);
+}
+
+bool Staging::protect(int protection, int key) const {
+  const Range all = all_staging();
+  return !failed(
+      sys(key < 0 ? SYS_mprotect : SYS_pkey_mprotect, all.start, all.bytes(), protection, key));
+}
+
+// A move needs its target to be registered, and advice on registered memory waits for the node.
+void Staging::watch(bool wanted) const {
+  uffdio_register request{.range = {all_staging().start, all_staging().bytes()},
+                          .mode = UFFDIO_REGISTER_MODE_MISSING};
+  sys(SYS_ioctl, userfaultfd_, wanted ? UFFDIO_REGISTER : UFFDIO_UNREGISTER, &request);
+}
+
+}  // namespace pagelend::agent

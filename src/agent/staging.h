@@ -1,0 +1,77 @@
+#pragma once
+
+#include <span>
+
+#include "agent/kernel_users.h"
+
+namespace pagelend::agent {
+
+/// One of the kernel's pages that is being evicted.
+struct Victim {
+  enum class Fate : uint8_t {
+    untried,
+    busy,       ///< The kernel had an event for the node. A later order may succeed.
+    stays,      ///< It is pinned, locked or without access.
+    unmatched,  ///< Its protection is not that of the staging area.
+    missing,
+    staged,
+    gone,
+    put_back,
+  };
+
+  Range range() const { return {address, address + kHalfBytes}; }
+  /// Where the node expects its bytes.
+  std::byte* copy() const;
+
+  job::Order* order;
+  uintptr_t address;
+  std::byte* staged = nullptr;
+  Fate fate = Fate::untried;
+  /// Its mapping's, once it has been found `unmatched`.
+  uint8_t protection = 0;
+};
+
+/// The memory that pages are moved to on their way out. The agent's thread only.
+///
+/// A move is refused for a page that is pinned, but not for one to which the kernel has a plain
+/// reference, as a pipe or a direct read from NFS has. So a staged page counts as gone only when
+/// the kernel has shown that it has none.
+class Staging {
+ public:
+  explicit Staging(int userfaultfd);
+
+  /// Whether one move can take `later` with `earlier`.
+  static bool are_neighbours(const Victim& earlier, const Victim& later);
+  /// Gives how many of the neighbours are now `staged`, or a negative errno if none is.
+  long take(std::span<Victim> run);
+  /// Makes the `staged` victims `gone`, and copies those whose bytes are wanted. One that the
+  /// kernel still refers to stays `staged`.
+  void release(std::span<Victim> victims);
+  /// Moves a `staged` victim to where it came from, writable. Gives 0 or a negative errno.
+  long put_back(const Victim& victim) const;
+  /// Drops whatever is left.
+  void clear();
+
+  /// The kernel moves pages only between mappings of the same protection and key. A `key` of -1
+  /// leaves the key as it is.
+  bool protect(int protection, int key) const;
+
+ private:
+  enum Zone : uint8_t { kDirty, kClean, kOfFiles, kZones };
+
+  static Zone zone_of(const Victim& victim);
+  Range used(Zone zone) const;
+  void watch(bool wanted) const;
+  void release_by_migration(std::span<Victim> victims, int& calls_left) const;
+  void release_by_reclaim(std::span<Victim> victims, bool dirty, bool clean);
+  bool free_and_copy(std::span<Victim*> dirty);
+
+  int userfaultfd_;
+  size_t used_bytes_[kZones] = {};
+  int pipe_[2] = {-1, -1};
+  /// A sandbox has refused vmsplice.
+  bool lacks_pipe_ = false;
+  KernelUsers kernel_users_;
+};
+
+}  // namespace pagelend::agent
