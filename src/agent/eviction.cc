@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "agent/held_pages.h"
 #include "agent/process.h"
 #include "agent/protections.h"
 #include "agent/userfaultfd.h"
@@ -99,6 +100,7 @@ Eviction::Eviction(int userfaultfd, const Link& link)
     : userfaultfd_(userfaultfd), link_(link), staging_(userfaultfd) {}
 
 void Eviction::carry_out(std::span<Order> orders) {
+  keep_held_pages(orders);
   const bool has_turn = try_to_change_turn(0, Control::kMoving);
   Victim room[2 * Control::kMaxOrders];
   size_t count = 0;

@@ -19,6 +19,9 @@ extern "C" __attribute__((visibility("hidden"))) char __bss_start[], _end[];
 namespace pagelend::agent {
 namespace {
 
+/// The start of libc's record of a thread, which has its id and its robust list.
+constexpr size_t kThreadBlockBytes = 1024;
+
 // The thread is unknown to libc, so a program with one thread keeps its fast paths. It inherits the
 // caller's signal mask, in which everything is blocked.
 void start_thread() {
@@ -59,6 +62,10 @@ void attach_program() {
   }
   advise({round_down(reinterpret_cast<uintptr_t>(__bss_start), kHalfBytes),
           round_up(reinterpret_cast<uintptr_t>(_end), kHalfBytes)},
+         job::kNeverPagedAdvice);
+  // The kernel reads the first thread's list of robust mutexes here, when that thread has died.
+  const auto thread = reinterpret_cast<uintptr_t>(__builtin_thread_pointer());
+  advise({round_down(thread, kHalfBytes), round_up(thread + kThreadBlockBytes, kHalfBytes)},
          job::kNeverPagedAdvice);
   sys(SYS_prctl, PR_SET_THP_DISABLE, 1);
   sys(SYS_prctl, kSetMemoryMerge, 0);
