@@ -90,7 +90,7 @@ Finding check_store(const Config& config) {
   }
   try {
     EventLoop loop;
-    FileDisk(loop, folder, {}).create_temporary();
+    FileDisk(loop, folder, {}).open_temporary();
   } catch (const std::system_error& error) {
     return problem(
         fmt::format("{}: set store_dir to a folder of root's on ext4 or XFS", error.what()));

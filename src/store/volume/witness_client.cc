@@ -61,6 +61,7 @@ WitnessClient::WitnessClient(Context& context, const std::vector<Peer>& members,
       changed_(std::move(changed)),
       review_(context.timers, [this] { review(); }) {
   std::vector<Peer> seeds;
+  seeds.reserve(options.seeds.size());
   for (const Address& address : options.seeds) seeds.push_back({.address = address});
   std::ranges::sort(seeds, {}, place_on_ring);
   next_seeds_ = next_on_ring(seeds, context.self, kWitnesses);
