@@ -1,91 +1,84 @@
-# Pins where pages cannot be moved
+# Pages that the kernel is using
 
 ## Problem
 
-Without `UFFDIO_MOVE`, eviction write-protected a page, copied it and dropped it. Write protection stops
-new pins, and does nothing about one that exists. Such a pin is not even brief: `process_vm_writev` keeps
-the pages that it has while it waits for the next to be fetched. We had taken this for a matter of old
-kernels, but no kernel moves executable memory, and the check of `VmPin` ran only on old ones.
+`O_DIRECT`, `process_vm_writev`, io_uring and RDMA write to a page without a fault, and a pipe or a device may read
+one long after. If eviction takes such a page, the write lands in a frame that nobody will look at again.
 
-Runs that read wrong bytes, of five, with commit 42dba82 on Linux 7.3:
+Commit b0467c2 had two ways to evict, and both could lose a write.
 
-| Scenario | With moves | Moves refused by `job_old_kernel` |
-|---|---|---|
-| `pinned_writes` | 0 | 5 |
-| `pinned_writes_to_code` | **5** | 5 |
-| `library_opens_for_direct_io` | 0 | 5 |
-| `ring_takes_a_provided_buffer`, a lasting pin that `VmPin` leaves out | 0 | 5 |
-| `ring_reads_into_a_read_only_buffer` | **5** | 5 |
-
-## What can see a pin
-
-Only the last was built. The others failed on a reading of Debian's 6.1.197.
-
-| Option | Why not |
+| Way | Hole |
 |---|---|
-| A write fault, or pagemap's exclusive bit | A write fault reuses an exclusive page without counting references, and pagemap counts mappings. |
-| `fork`, or clearing soft-dirty bits | Both walk the whole process, and see only `FOLL_PIN`. In 6.1 `O_DIRECT` takes plain references. |
-| `mremap` with `MREMAP_DONTUNMAP` to a staging area | Late writes land where we can see them, but nothing says when the last has. |
-| A seccomp filter | It would refuse calls that MPI needs, and sees no writer outside the job and no descriptor that is passed in. |
-| `MADV_FREE`, then `MADV_PAGEOUT` | Chosen. The kernel discards the page only if it is clean and has no extra reference. |
+| `UFFDIO_MOVE`, which refuses a pinned page | It moves a page that has a plain reference, which is what NFS, Ceph and Lustre take. `dd iflag=direct` from NFS gave wrong bytes with status 0. A clean page that the move refused was dropped regardless, so a pipe went on seeing the old one. |
+| For old kernels and memory that is not plainly writable: write-protect, `MADV_FREE`, copy, `MADV_PAGEOUT`, all in place | It missed writers that do not mark a page, and any pin on read-only memory. A child forked in the middle inherited a page that the kernel might free. Each half waited for the node to read an event, so kraken2 took 46 s against 4.8 s. |
 
-## The steps, and why each is there
+The second way is gone, and with it kernels before 6.8, the wrappers that took `O_DIRECT` from files, and the node's
+counting of the agent's own discards.
 
-For each half:
+## What can see a plain reference
 
-1. **Write to it**, to end sharing by fork, since `MADV_PAGEOUT` skips a shared page. `FUTEX_WAKE_OP` does
-   that atomically, and fails on a missing page where any other write would wait for the node.
-2. **Write-protect it**, so that no new pin can write.
-3. **Take a reference** with `vmsplice`. `MADV_FREE` forgets earlier writes, so the copy must come after it,
-   and the reference keeps real reclaim away until then. `vmsplice` does wait if a raw discard has just
-   emptied the half, so the node fills it at once; without that, two scenarios hung. Where a sandbox refuses
-   `vmsplice`, the half is copied both before and after. No test tells the two apart.
-4. **`MADV_FREE`, copy, `MADV_PAGEOUT`**, one half at a time. The agent sleeps in each `MADV_FREE` until the
-   node has read the event, and may wake on another processor, which strands the page in the first one's queue.
-5. **If it is still there, write to it again**, or the kernel may free it later. Without this two scenarios
-   read wrong bytes. A new page stays because it is queued on the processor that filled it, so once a batch
-   `move_pages` of no pages empties all the queues, and the half gets a second try.
+| Option | Result |
+|---|---|
+| A write fault, pagemap's exclusive bit, `fork`, soft-dirty bits | By the source they count mappings or pins, never references. |
+| Adding 1,022 references, so that one more looks like a pin to the move | A thousand calls a page. |
+| `MADV_COLLAPSE`, which counts references | It needs huge pages, and copies 2 MB. |
+| **`MADV_FREE`, `MADV_PAGEOUT` and `mincore` on the moved pages** | Chosen. 175 µs for 128 halves, against 46 µs for dropping them unchecked. |
+| **`mbind` with `MPOL_LOCAL` and `MPOL_MF_STRICT`**, which migrates each page even within its node, and fails on a reference | Chosen where the first is not enough. 1,400 to 2,200 µs for 128 halves and 6,200 µs for 1,024, much of it a wait for every processor. |
 
-A fork in step 4 gives the child a freed half too. Holding evictions back during a fork could deadlock,
-since the forking thread may need room. So the child writes to that half before it attaches, and until then a
-missing resident page ends the job. 1,200 forks at random moments showed nothing with the repair taken out; the
-test holds the agent up with a seccomp notification instead.
+Those figures are from a 32-core AMD EPYC VM with Linux 7.3, at a load of 17.
 
-On the way, `library_frees_during_eviction` showed another loss: a raw `MADV_FREE`, a new write, the eviction of
-that, and only then the node's handling of the discard. The node now marks the order as it reads the event.
-The first fix left out orders to move, and passed 60 runs on 32 cores. With everything on two cores it failed
-7 of 15, and the whole fix none of 120.
+The first check destroys the page that passes it, so the copy comes first, and a write between the two is noticed only
+if the writer marks the page. NFS and Ceph do. Lustre and 9p do not, and no ordering closes that window: only a check
+that keeps the page does. So `mbind` is used whenever `/proc/filesystems` has a type that we do not know to be safe.
+Watching for `O_DIRECT` descriptors would be narrower, but misses raw calls, descriptors that are passed in, and file
+systems that choose direct reads by themselves.
 
-## Cost
+`MADV_FREE` forgets earlier writes, so the copy must come after it, and real reclaim must not come between the two. A
+`vmsplice` of the batch holds the pages meanwhile, and reading the pipe is the copy. A page that is still in a
+processor's queue of new pages looks referenced, so one that fails gets a second try after `move_pages` has emptied the
+queues. Pages of mapped files are not checked, since nobody can write to them.
 
-An 8-core AMD EPYC VM with Linux 7.3, nine 64 MB nodes, three alternating runs each.
+## Putting a page back
 
-| | Before | After |
-|---|---|---|
-| Rewriting 128 MiB four times, `--disk none`, moves refused | 4.4; 4.8; 4.4 s | 5.9; 5.7; 4.8 s |
-| The agent's CPU in those passes | 1.5; 1.6; 1.5 s | 2.5; 2.5; 2.2 s |
-| The same job with moves | 0.64; 0.70; 0.68 s | 0.65; 0.63; 0.58 s |
-| kraken2 under the default conditions, moves refused | 41.2; 42.7; 47.4 s | 45.6; 45.3; 47.1 s |
-| kraken2 with moves | | 4.8; 4.8; 5.0 s |
+The check comes after the move, so a page that fails must return: waiting for the reference to go could wait for
+ever on a pipe. The kernel refuses the move back while an event is unread, so the agent then lets the node read, and the node
+marks the order with what it saw.
 
-A rewrite evicts about 60,000 dirty pages. kraken2 evicts 18,000, and 427,000 clean ones, which are dropped as
-before. So the check is the smaller cost. **Without moves kraken2 took nine times as long already**, probably because
-each half waits for the node to read its event. One call for a run would save that, but `mprotect` can make the
-kernel report part of a run twice, and the repeat looks like the program's own discard.
+| Event meanwhile | Answer |
+|---|---|
+| A discard or an unmap of the half | It is dropped. |
+| A fork | The child has a hole. The page is moved back and also reported as evicted, with its copy. The child fetches that, and in the parent the half that is present wins. |
+| A raw `mremap` of it | The job is ended. No fault on the page has been served. |
 
-The scenarios also pass on Debian's 6.1.197, by `tests/kernel/run.sh tests/system/test_pager_semantics.py`.
+A page comes back writable, so it counts as dirty.
 
-## What stays
+A clean page that `fork` has shared is refused like a pinned one. A write would end the sharing and make it dirty. A
+`process_vm_readv` of one byte ends it too, and keeps the write protection.
 
-The method relies on a pinner marking the page as written before it unpins. `process_vm_writev`, block
-devices, NFS, FUSE and RDMA do. `io_buffer_unmap` and 9p's `p9_release_pages` do not, so their write is lost if it and
-the unpinning both fall between the copy and `MADV_PAGEOUT`. That is why files still lose `O_DIRECT` on old
-kernels, and a process with `VmPin` still evicts no dirty page in this way.
+## Memory that is not plainly writable
 
-Memory that is not writable cannot take steps 1 and 5, so it is still copied and dropped. A pin that writes
-there is older than the `mprotect`.
+The kernel moves only between mappings of equal protection and key, and only writable ones.
 
-A clean page is dropped whatever pins it, which is right until the program writes to it again: a device that
-holds a lasting read-only pin then reads the old page. 6.1 pins RDMA buffers for writing, which makes them
-dirty, but 6.12 does not if they are registered read-only. This is from the source, with no device to try it on.
-The cure would be to count such a page as dirty when the process has `VmPin`.
+| Option | Result |
+|---|---|
+| Leave it resident | A table that is built and then made read-only would end its job. |
+| Keep it writable for good, and imitate read-only by the userfaultfd | A raw `mprotect` back raises no event, so we would refuse lawful writes for ever after. |
+| `mremap` with `MREMAP_DONTUNMAP`, which takes any protection | The node must read its event, so other events cannot be held off, and a raw call could put other memory in the way. |
+| **A staging area of the same protection, and write access for the moment of the move** | Chosen. The userfaultfd's write protection holds up any write meanwhile. `mprotect` and `fork` wait for the batch. |
+
+Nothing can hold up a read, so memory without access is evicted before `mprotect` takes the access away. The test
+machines have no protection keys, so that path has run only with the default key.
+
+## KSM
+
+Before a fix that Debian's 6.12.124 has, merging dropped a page's write protection, so a written page could count as
+clean. A raw `MADV_MERGEABLE` raises no event. A look at pagemap before the move would race with the merge, and the move
+clears the bit. So after its moves the agent reads KSM's count of scanned pages. If that has changed since the program
+started, the clean pages are put back, and from then on all count as dirty.
+
+## A hang that looked like pinning
+
+`process_vm_writev` into a job of 12 MB hung, and we took it for the 4 MiB that the call pins. It was a timer. A system
+call that has a signal waiting cannot sleep on a fault, so it raises the same one again and again, about a million
+times a second. The node queued each for memory, and then spent all its time on its queues. It now keeps one of a
+thread's equal faults.

@@ -50,9 +50,8 @@ def is_unlocked(path):
 class Jobs:
     """Runs one job at a time for each caller. Any thread may call."""
 
-    def __init__(self, cluster, record, user=None, old_kernel=False):
+    def __init__(self, cluster, record, user=None):
         self.cluster = cluster
-        self.prefix = [cluster.program.parent / "job_old_kernel"] if old_kernel else []
         self.user = pwd.getpwnam(user) if user else pwd.getpwuid(os.geteuid())
         credentials = {"user": user, "group": self.user.pw_gid, "extra_groups": []}
         self.as_user = credentials if user else {}
@@ -84,7 +83,7 @@ class Jobs:
             report = folder / "report.json"
             began = time.monotonic()
             with open(folder / "log", "w") as log:
-                paged = [*self.prefix, *self.cluster.job(node, command, report)]
+                paged = self.cluster.job(node, command, report)
                 job = subprocess.Popen(paged, cwd=folder, stdout=log, stderr=log, **self.as_user)
             ended = threading.Event()
             self.running[ended] = node

@@ -37,7 +37,6 @@ class Round:
     spare_owners: bool = False  # Faults of the process and the disk then hit only lenders.
     style: Style = Style()
     user: str | None = None  # Who runs the jobs, if not root.
-    old_kernel: bool = False  # Jobs are refused the system calls that Linux 6.1 lacks.
     one_core: bool = False  # So that a lender's own job leaves it none.
     watch_s: float = 0.5  # Between statuses.
     cluster: type = Cluster
@@ -120,9 +119,6 @@ ROUNDS = {
         job_nodes=(0, 1, 2),
         style=Style(threads=(1, 4, 16), options=("--pinned", "--executable", "--remap")),
         spare_owners=True,
-    ),
-    "old-kernel": Round(
-        4, job_nodes=(0, 1, 2), style=Style(options=("--pinned", "--remap")), old_kernel=True
     ),
     "orphans": Round(
         4,
@@ -275,7 +271,7 @@ def play(plan, record, seed, faults):
         record.note(
             "round", seed=seed, lenders=plan.lenders, local=plan.cluster is Cluster, **options
         )
-        jobs = Jobs(cluster, record, plan.user, plan.old_kernel)
+        jobs = Jobs(cluster, record, plan.user)
         volumes = {node: Volume(cluster, record, node, seed) for node in plan.volume_nodes}
         shared = jobs.stamp(cluster.dir / "shared", FILE_MIB, seed + 1)
         if plan.earlier:
