@@ -1,4 +1,4 @@
-"""Folders of inputs that are slow to make, so are made once and kept under build/."""
+"""Folders of inputs that are slow to make, so are made once and shared by all checkouts."""
 
 import fcntl
 import os
@@ -8,7 +8,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 BUILD = Path(__file__).resolve().parents[2] / "build"
-ROOT = Path(os.environ.get("PAGELEND_GENOMES", BUILD / "genomes")).resolve()
+ROOT = Path(os.environ.get("PAGELEND_GENOMES", Path.home() / ".cache/pagelend")).resolve()
 
 
 def cached(name: str, fill: Callable[[Path], object]) -> Path:

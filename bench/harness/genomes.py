@@ -2,7 +2,7 @@
 
 import gzip
 import shutil
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 from pathlib import Path
@@ -105,23 +105,27 @@ def index(kind: str, fasta: Path, build: Callable[[Path, Path], object]) -> Path
     return cached(f"indexes/{kind}-{fasta.parent.name}", lambda folder: build(fasta, folder))
 
 
-def build_kraken2(fasta: Path, folder: Path) -> None:
+def build_kraken2(
+    fasta: Path, folder: Path, taxa: Sequence[Taxon] = (), options: Sequence[object] = ()
+) -> None:
+    """By default on one thread, since with more the table differs from one build to the next."""
+    taxa = taxa or list(taxonomy())
     sources = folder / "sources"
     (sources / "taxonomy").mkdir(parents=True)
     (sources / "library").mkdir()
     shutil.copy(fasta, sources / "library/library.fna")
     tables: dict[str, list[tuple[object, ...]]] = {
-        "nodes": [(t.id, t.parent, t.rank) for t in taxonomy()],
-        "names": [(t.id, t.name, "", "scientific name") for t in taxonomy()],
+        "nodes": [(t.id, t.parent, t.rank) for t in taxa],
+        "names": [(t.id, t.name, "", "scientific name") for t in taxa],
     }
     for name, rows in tables.items():
         text = "".join("\t|\t".join(map(str, row)) + "\t|\n" for row in rows)
         (sources / f"taxonomy/{name}.dmp").write_text(text)
-    titles = [line[1:] for line in fasta.read_text().splitlines() if line.startswith(">")]
-    taxa = "".join(f"{title}\t{title[1:].split('_')[0]}\n" for title in titles)
-    (sources / "seqid2taxid.map").write_text(taxa)
-    # With more threads the table would differ from one build to the next.
-    tool("kraken2-build", "--build", "--threads", 1, "--db", sources)
+    with open(fasta) as lines:
+        titles = [line[1:-1] for line in lines if line.startswith(">")]
+    owners = "".join(f"{title}\t{title[1:].split('_')[0]}\n" for title in titles)
+    (sources / "seqid2taxid.map").write_text(owners)
+    tool("kraken2-build", "--build", *(options or ("--threads", 1)), "--db", sources)
     for file in sources.glob("*.k2d"):
         file.rename(folder / file.name)
     shutil.rmtree(sources)

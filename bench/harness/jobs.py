@@ -3,7 +3,6 @@
 import hashlib
 import json
 import tempfile
-import time
 from abc import ABC, abstractmethod
 from dataclasses import astuple, dataclass
 from pathlib import Path
@@ -13,6 +12,7 @@ from pagelend.cluster import Word
 
 from . import genomes
 from .cache import cached, tool
+from .program import Program
 
 SHORT_READS = "-1 150 -2 150 -e 0.01"
 ACCURATE_READS = "-1 150 -2 150 -e 0.002 -r 0"
@@ -25,6 +25,7 @@ class Plain:
 
     digest: str
     wall_s: float
+    cpu_s: float
 
 
 @dataclass(frozen=True)
@@ -40,6 +41,7 @@ class Job(ABC):
     read_count: ClassVar[int]
     read_options: ClassVar[str]
     output: ClassVar[str] = "answer"
+    share_of_node: ClassVar[float] = 1.0  # What it asks for, where jobs have allocations.
 
     @abstractmethod
     def reference(self) -> Path:
@@ -60,14 +62,18 @@ class Job(ABC):
     def name(self) -> str:
         return "-".join(map(str, (self.program, *astuple(self))))
 
+    @property
+    def work(self) -> int:
+        """How many pairs of reads it has."""
+        return round(self.read_count * self.scale)
+
+    def write_reads(self, folder: Path) -> None:
+        options: list[Word] = ["-S", self.seed, "-N", self.work, *self.read_options.split()]
+        tool("wgsim", *options, self.reference(), "1.fq", "2.fq", cwd=folder)
+
     def reads(self) -> tuple[Path, Path]:
-        count = round(self.read_count * self.scale)
-        reference = self.reference()
-        options: list[Word] = ["-S", self.seed, "-N", count, *self.read_options.split()]
-        folder = cached(
-            f"reads/{reference.parent.name}-{count}-{self.seed}",
-            lambda folder: tool("wgsim", *options, reference, "1.fq", "2.fq", cwd=folder),
-        )
+        name = f"reads/{self.reference().parent.name}-{self.work}-{self.seed}"
+        folder = cached(name, self.write_reads)
         return folder / "1.fq", folder / "2.fq"
 
     def digest(self, folder: Path) -> str:
@@ -76,14 +82,17 @@ class Job(ABC):
             raise RuntimeError(f"{self.name} gave an empty answer")
         return hashlib.sha256("\n".join(records).encode()).hexdigest()
 
+    def run_plainly(self) -> Plain:
+        command = self.command(self.index())
+        with tempfile.TemporaryDirectory(prefix="plain-") as work:
+            ending = Program(command, Path(work)).wait(self.name)
+            return Plain(self.digest(Path(work)), ending.wall_s, ending.cpu_s)
+
     def plain(self) -> Plain:
+        """The first plain run on this machine."""
+
         def fill(folder: Path) -> None:
-            command = self.command(self.index())
-            with tempfile.TemporaryDirectory(prefix="plain-") as work:
-                began = time.monotonic()
-                tool(*command, cwd=Path(work))
-                wall_s = time.monotonic() - began
-                (folder / "plain.json").write_text(json.dumps([self.digest(Path(work)), wall_s]))
+            (folder / "plain.json").write_text(json.dumps(astuple(self.run_plainly())))
 
         return Plain(*json.loads((cached(f"plain/{self.name}", fill) / "plain.json").read_text()))
 

@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import time
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -48,7 +49,30 @@ def page_data_bytes(pids: Iterable[int]) -> int:
     return sum(max(0, size - CODE_AND_TABLES) for size in resident)
 
 
+def _sum_of_times(pids: Iterable[int], columns: slice) -> float:
+    stats = (read(Path(f"/proc/{pid}/stat")).rpartition(")")[2].split() for pid in pids)
+    return sum(int(tick) for fields in stats for tick in fields[columns]) / os.sysconf("SC_CLK_TCK")
+
+
 def cpu_s(pids: Iterable[int]) -> float:
     """User and system time so far, of those that still live and the children that they reaped."""
-    stats = (read(Path(f"/proc/{pid}/stat")).rpartition(")")[2].split() for pid in pids)
-    return sum(int(ticks) for fields in stats for ticks in fields[11:15]) / os.sysconf("SC_CLK_TCK")
+    return _sum_of_times(pids, slice(11, 15))
+
+
+def own_cpu_s(pids: Iterable[int]) -> float:
+    """User and system time so far, without that of children."""
+    return _sum_of_times(pids, slice(11, 13))
+
+
+def user_cpu_s(pids: Iterable[int]) -> float:
+    """User time so far, with that of reaped children."""
+    return _sum_of_times(pids, slice(11, 14, 2))
+
+
+def machine_cpu_s() -> float:
+    """A clock of the time that all cores have worked. It subtracts the idle time, which the kernel
+    measures exactly, whereas it only samples the busy time."""
+    ticks = [int(word) for word in Path("/proc/stat").read_text().partition("\n")[0].split()[1:]]
+    idle, waiting, stolen = ticks[3], ticks[4], ticks[7]
+    unused_s = (idle + waiting + stolen) / os.sysconf("SC_CLK_TCK")
+    return time.monotonic() * os.sysconf("SC_NPROCESSORS_ONLN") - unused_s

@@ -1,17 +1,19 @@
 """Runs a genomics job on a node and checks its answer."""
 
 import json
-import os
-import subprocess
 import tempfile
-import time
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from pagelend.cluster import Cluster
 
+from .histogram import quantile
 from .jobs import Job
+from .program import Program
 
 
 @dataclass(frozen=True)
@@ -31,10 +33,17 @@ class Outcome:
 
 
 class RunningJob:
-    """Starts at once, and is ended after `timeout_s`. `index` is a copy of the job's own."""
+    """Starts at once, and is ended after `timeout_s`. `index` is a copy of the job's own.
+    `cap_bytes` is its allocation, given as Slurm gives one."""
 
     def __init__(
-        self, cluster: Cluster, node: int, job: Job, index: Path | None = None, timeout_s: int = 900
+        self,
+        cluster: Cluster,
+        node: int,
+        job: Job,
+        index: Path | None = None,
+        timeout_s: int = 900,
+        cap_bytes: int | None = None,
     ):
         self.job = job
         self.node = node
@@ -43,32 +52,51 @@ class RunningJob:
         self.folder = Path(self._work.name)
         command = job.command(index or job.index())
         paged = cluster.job(node, command, report=self.folder / "report.json")
-        self._began = time.monotonic()
-        with open(self.folder / "log", "w") as log:
-            self._process = subprocess.Popen(
-                ["timeout", "--foreground", "--kill-after=5", str(timeout_s), *paged],
-                cwd=self.folder,
-                stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-            )
-        self.pid = self._process.pid
+        timeout = ["timeout", "--foreground", "--kill-after=5", str(timeout_s)]
+        cap = ["prlimit", f"--rss={cap_bytes}"] if cap_bytes else []
+        self._program = Program([*timeout, *cap, *paged], self.folder)
+        self.pid = self._program.pid
 
     def running(self) -> bool:
-        return os.waitid(os.P_PID, self.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None
+        return self._program.running()
 
     def finish(self) -> Outcome:
         """Waits for the end. Raises if the job failed or its answer is not a plain run's."""
-        _, status, usage = os.wait4(self.pid, 0)
-        ended = time.monotonic()
-        code = self._process.returncode = os.waitstatus_to_exitcode(status)
         who = f"{self.job.name} on node {self.node}"
         with self._work:
-            if code != 0:
-                log = (self.folder / "log").read_text(errors="replace")
-                raise RuntimeError(f"{who} exited with {code}:\n{log[-2000:]}")
+            ending = self._program.wait(who)
             if self.job.digest(self.folder) != self._expected:
                 raise RuntimeError(f"{who} gave a WRONG ANSWER")
             report = json.loads((self.folder / "report.json").read_text())
-        cpu_s = usage.ru_utime + usage.ru_stime
-        return Outcome(self.job, self.node, ended, ended - self._began, cpu_s, report)
+        return Outcome(self.job, self.node, ending.at, ending.wall_s, ending.cpu_s, report)
+
+
+class Allocation:
+    """Jobs that start together on one node, and divide their share of `node_mib`, if given."""
+
+    def __init__(
+        self,
+        cluster: Cluster,
+        node: int,
+        jobs: Sequence[Job],
+        indexes: Mapping[Path, Path],
+        node_mib: int | None,
+    ):
+        part = node_mib and round((node_mib << 20) * jobs[0].share_of_node / len(jobs))
+        self.jobs = [
+            RunningJob(cluster, node, job, (own := job.index()) and indexes[own], cap_bytes=part)
+            for job in jobs
+        ]
+
+    def finish(self) -> list[Outcome]:
+        with ThreadPoolExecutor(len(self.jobs)) as waiters:
+            return list(waiters.map(RunningJob.finish, self.jobs))
+
+
+def page_waits_us(jobs: Sequence[Outcome]) -> dict[str, int]:
+    """Over the remote and disk faults of all the jobs together."""
+    waits: Counter[int] = Counter()
+    for done in jobs:
+        waits.update(dict(done.report["wait_histogram_us"]))
+    longest = max(done.report["wait_us"]["max"] for done in jobs)
+    return {"p99": quantile(waits, 0.99), "p999": quantile(waits, 0.999), "max": longest}

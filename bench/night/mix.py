@@ -1,16 +1,29 @@
-"""The night's work. It is frozen: a change here makes earlier figures incomparable."""
+"""The nights' work. It is frozen: a change here makes earlier figures incomparable."""
 
 import random
 from dataclasses import dataclass
+from itertools import count
 
+from harness import large_jobs
 from harness.genomes import VARIANTS
 from harness.jobs import Bwa, FittingJob, Job, Kraken2, Kraken2Mapped, Megahit, Minimap2, Spades
 
-NODES = 48
-WORKERS = range(NODES // 3)
-LENDERS = range(len(WORKERS), NODES)
-OWN_JOB_GAP_S = 6.0  # The mean time between two starts of lenders' own jobs.
 OWN_JOB = FittingJob()
+
+Entry = tuple[Job, ...]  # Jobs that start together on one node.
+
+
+@dataclass(frozen=True)
+class Site:
+    workers: range
+    lenders: range
+    node_mib: int
+    own_jobs_a_minute: float  # On all lenders together.
+    capped: bool  # Whether an entry runs under an allocation of its node's memory.
+
+
+SMALL_SITE = Site(range(16), range(16, 48), node_mib=64, own_jobs_a_minute=10, capped=False)
+LARGE_SITE = Site(range(3), range(3, 16), node_mib=1024, own_jobs_a_minute=0, capped=True)
 
 
 @dataclass(frozen=True)
@@ -38,3 +51,25 @@ class Mix:
 
 FULL = Mix(rounds=10, scale=1.0)
 SHORT = Mix(rounds=4, scale=0.02)
+
+
+def large_queue(seed: int) -> list[Entry]:
+    """Every job has reads of its own. The order is fixed, with the longest entries first, since
+    in so short a queue a drawn order would decide the last finish."""
+    seeds = count(seed * 1000)
+
+    def alone(kind: type[Job]) -> Entry:
+        return (kind(next(seeds)),)
+
+    def four_on_one_index() -> Entry:
+        return tuple(large_jobs.Kraken2Mapped(next(seeds), 0.25, threads=2) for _ in range(4))
+
+    kinds: list[type[Job]] = [
+        large_jobs.Megahit,
+        large_jobs.Kraken2,
+        large_jobs.Kraken2Mapped,
+        large_jobs.Bwa,
+        large_jobs.Minimap2,
+        large_jobs.RandomWrites,
+    ]
+    return [four_on_one_index(), *map(alone, kinds)]

@@ -1,11 +1,10 @@
 """Turns a night's record into its figures."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from statistics import mean, median
 from typing import Any
 
-from harness.histogram import quantile
-from harness.running import Outcome
+from harness.running import Outcome, page_waits_us
 
 from . import mix
 from .shift import Record
@@ -26,29 +25,27 @@ def program_figures(jobs: list[Outcome]) -> dict[str, float]:
     }
 
 
-def figures(record: Record) -> dict[str, Any]:
-    jobs = record.jobs
+def figures(record: Record, site: mix.Site) -> dict[str, Any]:
+    """An entry of the queue counts as one job, however many it has."""
+    entries = record.entries
+    jobs = [done for entry in entries for done in entry]
+    entry_s = mean(max(done.wall_s for done in entry) for entry in entries)
+    own_jobs = [mix.OWN_JOB] * 2 * len(record.lender_slowdowns)  # Each had a twin.
+    plain_cpu_s = sum(job.plain().cpu_s for job in [*own_jobs, *(done.job for done in jobs)])
     last_finish_s = max(done.ended for done in jobs) - record.began
     worst = max(jobs, key=lambda done: done.slowdown)
-    programs = defaultdict(list)
-    for done in jobs:
-        programs[done.job.program].append(done)
-    waits: Counter[int] = Counter()
-    for done in jobs:
-        waits.update(dict(done.report["wait_histogram_us"]))
+    programs: dict[str, list[Outcome]] = defaultdict(list)
+    for entry in entries:
+        programs[entry[0].job.program + (f" x{len(entry)}" if entry[1:] else "")] += entry
     slowdowns = record.lender_slowdowns or [float("nan")]
     return {
-        "jobs": len(jobs),
-        "jobs_an_hour": 3600 * len(jobs) / last_finish_s,
-        "jobs_an_hour_while_busy": 3600 * len(mix.WORKERS) / mean(done.wall_s for done in jobs),
+        "jobs": len(entries),
+        "jobs_an_hour": 3600 * len(entries) / last_finish_s,
+        "jobs_an_hour_while_busy": 3600 * len(site.workers) / entry_s,
         "last_finish_s": last_finish_s,
         "worst_slowdown": worst.slowdown,
         "worst_program": worst.job.program,
-        "wait_us": {
-            "p99": quantile(waits, 0.99),
-            "p999": quantile(waits, 0.999),
-            "max": max(done.report["wait_us"]["max"] for done in jobs),
-        },
+        "wait_us": page_waits_us(jobs),
         "lender_jobs": len(record.lender_slowdowns),
         "lender_slowdown": {
             "median": median(slowdowns),
@@ -57,26 +54,33 @@ def figures(record: Record) -> dict[str, Any]:
         },
         "deaths": record.deaths,
         "daemon_cpu_s": {"workers": record.worker_cpu_s, "lenders": record.lender_cpu_s},
+        "machine_cpu_s": record.machine_cpu_s,
+        "plain_cpu_s": plain_cpu_s,
         "programs": {name: program_figures(group) for name, group in sorted(programs.items())},
     }
 
 
 def text(night: dict[str, Any]) -> str:
     columns = next(iter(night["programs"].values()))
-    lines = [f"{'mean of a job':15}" + "".join(f"{column:>9}" for column in columns)]
+    lines = [f"{'mean of a job':18}" + "".join(f"{column:>9}" for column in columns)]
     for name, row in night["programs"].items():
         cells = (f"{value:9.{int(column.endswith('_s'))}f}" for column, value in row.items())
-        lines.append(f"{name:15}" + "".join(cells))
+        lines.append(f"{name:18}" + "".join(cells))
+    if night["lender_jobs"]:
+        own_jobs = "lenders' slowdown: median {median:+.1%}, worst {worst:+.1%}, best {best:+.1%}"
+        lines.append(
+            own_jobs.format(**night["lender_slowdown"]) + f" ({night['lender_jobs']} jobs)"
+        )
     closing = (
         "daemons' CPU:      {daemon_cpu_s[workers]:.0f} s on workers, "
         "{daemon_cpu_s[lenders]:.0f} s on lenders\n"
+        "machine's CPU:     {machine_cpu_s:.0f} s, of which the programs need "
+        "{plain_cpu_s:.0f} s in RAM\n"
         "page waits:        p99 {wait_us[p99]} us, p99.9 {wait_us[p999]} us, "
         "maximum {wait_us[max]} us\n"
-        "lenders' slowdown: median {lender_slowdown[median]:+.1%}, "
-        "worst {lender_slowdown[worst]:+.1%}, best {lender_slowdown[best]:+.1%} "
-        "({lender_jobs} jobs, {deaths} deaths)\n"
         "worst slowdown:    {worst_slowdown:.0f}x a plain run ({worst_program})\n"
-        "last finish:       {last_finish_s:.1f} s ({jobs} jobs, every answer right)\n"
+        "last finish:       {last_finish_s:.1f} s ({jobs} jobs, {deaths} deaths, "
+        "every answer right)\n"
         "while all busy:    {jobs_an_hour_while_busy:.0f} an hour\n"
         "jobs an hour:      {jobs_an_hour:.1f}"
     )

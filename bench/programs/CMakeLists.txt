@@ -4,3 +4,10 @@ target_link_libraries(pagelend-access PRIVATE Threads::Threads nlohmann_json::nl
 add_library(advise-random MODULE advise_random.cc)
 
 add_executable(pagelend-paced paced.cc)
+
+add_executable(pagelend-table table.cc)
+target_link_libraries(pagelend-table PRIVATE Threads::Threads)
+
+add_executable(pagelend-sort-suffixes sort_suffixes.cc)
+target_compile_options(pagelend-sort-suffixes PRIVATE -fopenmp)
+target_link_options(pagelend-sort-suffixes PRIVATE -fopenmp)

@@ -19,6 +19,8 @@
 #include <thread>
 #include <vector>
 
+#include "mix.h"
+
 namespace {
 
 using Clock = std::chrono::steady_clock;
@@ -28,13 +30,6 @@ constexpr size_t kPageBytes = 8192;
 constexpr size_t kPageWords = kPageBytes / sizeof(uint64_t);
 constexpr size_t kLongestWaitUs = 2000;  // Longer waits share the last bucket.
 constexpr Seconds kWarmUp{3};
-
-uint64_t mix(uint64_t x) {  // SplitMix64
-  x += 0x9e3779b97f4a7c15;
-  x = (x ^ (x >> 30)) * 0xbf58476d1ce4e5b9;
-  x = (x ^ (x >> 27)) * 0x94d049bb133111eb;
-  return x ^ (x >> 31);
-}
 
 /// One thread's view of the heap. Each step touches one page.
 class Walker {
