@@ -196,8 +196,7 @@ void Catalog::accept_loss(const std::string& name, uid_t user,
   at(name, user);
   when_settled(name, [this, name, done = std::move(done)] {
     if (entries_.at(name).renewing) return done("the loss is being accepted already");
-    if (stands(name, Standing::outdated)) return renew(name, done);
-    done(fmt::format("volume {} is not outdated, so there is no loss to accept", name));
+    renew(name, done);
   });
 }
 

@@ -55,7 +55,7 @@ class Catalog : public Exports {
   const Entry& at(const std::string& name, uid_t user) const;
   void create(const std::string& name, uint64_t size_bytes, uid_t owner, DiskDone done);
   void remove(const std::string& name, uid_t user, VolumeFolder::Removed done);
-  /// Lets an outdated volume be used as it is. `done` gets an error message, or an empty one.
+  /// Makes the volume's present content its newest. `done` gets an error message, or an empty one.
   void accept_loss(const std::string& name, uid_t user, std::function<void(std::string)> done);
 
   /// Flushes every open volume, and calls `done` when each has been saved or has failed.

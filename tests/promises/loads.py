@@ -184,10 +184,14 @@ class Volume:
         self.first_ids = itertools.count((seed % 1000 + 1) << 40, 1 << 28)
         self.uri = None
         self.client = None
+        self.restored = False
         self.seconds = 3600  # Of work, for the next client.
 
     def connect(self):
         self.uri = self.uri or self.cluster.create_volume(self.node, "checked", f"{VOLUME_MIB}M")
+        if self.restored:
+            self.cluster.call("volume", "accept-loss", *self.cluster.target(self.node), "checked")
+            self.restored = False
         script = Path(__file__).parent / "clients" / "volume.py"
         words = [sys.executable, script, self.uri, self.log, next(self.first_ids), self.seconds]
         self.client = subprocess.Popen(list(map(str, words)))
@@ -215,6 +219,7 @@ class Volume:
         """Puts back the disk of an earlier crash, so that lenders hold newer pages than it."""
         if self.copy.exists():
             shutil.move(self.copy, self.file)
+            self.restored = True
             append(self.log, disk="restore")
         else:
             shutil.copy(self.file, self.copy)

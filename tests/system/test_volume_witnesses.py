@@ -68,8 +68,6 @@ def test_an_old_disk_is_refused_until_the_loss_is_accepted(cluster, history):
     assert_refused(cluster, uri)
     return_on(cluster, new)
     assert (read(uri), state(cluster)) == (b"new", "ok")
-    with pytest.raises(RuntimeError, match="no loss to accept"):
-        volume(cluster, "accept-loss")
 
     return_on(cluster, old)
     volume(cluster, "accept-loss")
