@@ -44,7 +44,8 @@ package: build
 
 test-kernel: everything package
 	@$(NEED) kernel demo
-	tests/kernel/run.sh
+	tests/kernel/run.sh 6.12
+	tests/kernel/run.sh 6.1
 
 clean:
 	rm -rf build

@@ -1,73 +1,25 @@
-"""The installed package on a whole machine: its unit, cgroup v2, MTU 1500 and memory pressure.
-
-These tests change the machine that they run on, so only run.sh runs them, in its guest.
-"""
+"""The installed package on a whole machine: its unit, cgroup v2, MTU 1500 and memory pressure."""
 
 import hashlib
-import json
 import os
 import signal
 import statistics
 import subprocess
-import sys
 import time
-from pathlib import Path
 
 import pytest
+from guest import KERNEL, MB, NOBODY, ON_PEER, needs_the_agent, nodes, shell, wait_until_joined
+from heap_job import heap_command, heap_job
 
 from pagelend.cluster import wait_for
 
-sys.path.append(str(Path(__file__).parents[1] / "system"))
-from heap_job import heap_command, heap_job  # noqa: E402
-
-pytestmark = pytest.mark.skipif(not Path("/etc/run-tests").exists(), reason="not in the guest")
-
-MB = 1 << 20
-NOBODY = {"user": "nobody", "group": "nogroup", "extra_groups": [], "cwd": "/tmp"}
-ON_PEER = ["pagelend", "run", "--config", "/etc/pagelend/peer.toml", "--"]
-
-
-def shell(script):
-    return subprocess.check_output(
-        ["sh", "-ec", script], stderr=subprocess.STDOUT, text=True, timeout=900
-    )
-
-
-def nodes():
-    return json.loads(shell("pagelend status --json"))["nodes"]
-
-
-def wait_until_joined():
-    wait_for(lambda: [node.get("members") for node in nodes()] == [2, 2], "both nodes", 120)
-
-
-@pytest.fixture(scope="module", autouse=True)
-def site():
-    """Node 0 is set up as the manual says. Node 1, its peer, is small, and behind a real link."""
-    shell(
-        """
-        ip netns add peer
-        ip link add here type veth peer name there netns peer
-        ip address add 10.0.0.1/24 dev here; ip link set here up
-        ip -n peer address add 10.0.0.2/24 dev there; ip -n peer link set there up
-        ip -n peer link set lo up
-
-        pagelend keygen
-        cd /etc/pagelend
-        echo 'hosts = "10.0.0.[1-2]"' | tee pagelend.toml >peer.toml
-        systemctl enable --now pagelend pagelend-monitor
-
-        printf 'memory = "64M"\nrun_dir = "/run/peer"\nstore_dir = "/var/lib/peer"\n' >>peer.toml
-        systemd-run -p NetworkNamespacePath=/run/netns/peer pagelend node --config $PWD/peer.toml
-        """
-    )
-    wait_until_joined()
+pytestmark = [pytest.mark.usefixtures("site"), needs_the_agent]
 
 
 def test_the_doctor_is_content():
     report = shell("pagelend doctor")
     print(report)
-    assert "Linux 6.1." in report and "1500, and pages get through" in report
+    assert "Linux {}.{}.".format(*KERNEL) in report and "1500, and pages get through" in report
 
 
 def test_the_monitor_serves_after_a_reload():

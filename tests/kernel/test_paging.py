@@ -1,0 +1,40 @@
+"""The pager's main scenarios, on this kernel. Each checks what it reads."""
+
+import json
+import shutil
+from pathlib import Path
+
+import pytest
+from guest import AS_NOBODY, KERNEL, attempt, needs_the_agent
+
+BUILD = Path(__file__).parents[2] / "build"
+SCENARIOS = """
+    writes_race_evictions one_read_larger_than_the_node direct_io growing_by_realloc the_break
+    static_data deep_thread_stack every_kind_of_fork fork_and_write_everything pinned_writes
+    pinned_writes_to_code pipe_holds_pages another_process_reads_and_writes another_process_writes
+    file_mapping_changes library_discards ring_reads_into_a_fixed_buffer
+"""
+
+
+def run_as_job(cluster, work, program, arguments):
+    shutil.copy(BUILD / f"job_{program}", work)
+    shutil.copy(BUILD / "job_raw_library", work)
+    command = cluster.job(0, [work / f"job_{program}", arguments], work / "report")
+    return attempt(f"{AS_NOBODY} {' '.join(command)}", cwd=work)
+
+
+@needs_the_agent
+@pytest.mark.parametrize(
+    "program, arguments",
+    [("scenarios", name) for name in SCENARIOS.split()] + [("memory_model", "1 2 300")],
+)
+def test_scenario(start_cluster, work, program, arguments):
+    done = run_as_job(start_cluster(3, "16M"), work, program, arguments)
+    assert (done.returncode, done.stderr) == (0, "")
+    assert sum(json.loads((work / "report").read_text())["evictions"].values()) > 0
+
+
+@pytest.mark.skipif(KERNEL >= (6, 8), reason="this kernel can move pages")
+def test_an_old_kernel_without_swap_is_refused(start_cluster, work):
+    done = run_as_job(start_cluster(1, "16M"), work, "scenarios", "overflow")
+    assert done.returncode in (125, 126) and "6.8" in done.stderr
