@@ -14,6 +14,13 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 include_directories(src)
 
+set(SANITIZE "" CACHE STRING "The value of -fsanitize, such as address,undefined or thread")
+if(SANITIZE)
+  set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -D_GLIBCXX_ASSERTIONS")
+  add_compile_options(-fsanitize=${SANITIZE} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${SANITIZE})
+endif()
+
 include(CTest)
 include(GNUInstallDirs)
 find_package(Threads REQUIRED)
@@ -31,12 +38,14 @@ function(pagelend_library name)
 endfunction()
 
 # One GoogleTest program of every source file in the current folder.
+add_custom_target(unit-tests)
 function(pagelend_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name} ${sources})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
   add_test(NAME ${name} COMMAND ${name})
+  add_dependencies(unit-tests ${name})
 endfunction()
 
 function(add_folders pattern)
