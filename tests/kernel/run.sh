@@ -27,7 +27,7 @@ unpack() {
   for file in "$downloads"/*.deb; do dpkg-deb --extract "$file" "$folder"; done
 }
 if [[ ! -d $kernel ]]; then
-  package=$(apt-cache depends $metapackage | awk '/Depends/ {print $2}')
+  package=$(apt-cache depends "$metapackage" | awk '/Depends/ {print $2}')
   unpack "$kernel.new" "$package" nfs-common nfs-kernel-server rpcbind
   depmod --basedir "$kernel.new" "${package#linux-image-}"
   mv "$kernel.new" "$kernel"
