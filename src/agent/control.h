@@ -53,6 +53,7 @@ struct Call {
     lock,       ///< The result is 1 if the range may be locked in memory.
     pin,        ///< Never evict these pages: they hold a thread's id.
     fork,       ///< Make room for a child.
+    announce,   ///< A hook changes this range next, while another thread may be inside fork.
     will_need,
     page_out,
   };
@@ -136,6 +137,8 @@ struct Control {
   static constexpr uint8_t kMoving = 2;
   static constexpr uint8_t kPuttingBack = 4;
 
+  /// Set by the agent: its memory keeps the userfaultfds open, as memory_anchor.h describes.
+  std::atomic<uint8_t> is_anchored;
   /// Set by the agent: its first eviction will leave the process unable to gain privileges.
   std::atomic<uint8_t> needs_filter;
   /// Set by the agent: a clean page may have been written without a fault.

@@ -78,6 +78,7 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_mlock2: return to(on_mlock2);
     case SYS_mlockall: return to(on_mlockall);
     case SYS_io_uring_setup: return to(on_io_uring_setup);
+    case SYS_pidfd_getfd: return to(on_pidfd_getfd);
     case SYS_execve: return to(on_execve);
     case SYS_execveat: return to(on_execveat);
     default: break;

@@ -18,7 +18,7 @@ long after_fork(long child) {
   // A child's count starts at zero.
   if (process->forks > 0) --process->forks;
   if (child < 0) return child;
-  Session().change_layout(job::kEverywhere, {}, [] { return 0; });
+  Session().change_layout({}, job::kEverywhere, [] { return 0; });
   return child;
 }
 

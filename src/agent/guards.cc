@@ -17,7 +17,7 @@
 namespace pagelend::agent {
 namespace {
 
-/// In an argument that madvise does not have.
+/// It goes in the fourth argument, which neither madvise nor pidfd_getfd has.
 constexpr uint32_t kPassword = 0x706c6e64;
 /// madvise, as `int $0x80` calls it.
 constexpr uint32_t kMadviseOf32Bits = 219;
@@ -33,10 +33,24 @@ constexpr sock_filter skip(uint32_t value, uint8_t if_equal, uint8_t otherwise) 
 }
 
 // The kernel remembers which calls pass on their number alone, and does not run it for those.
-bool install_filter() {
+// A filter that comes late also refuses rings that are entered without a descriptor, since the
+// census cannot find one that was made before.
+bool install_filter(bool is_late) {
   sock_filter filter[] = {
       load(offsetof(seccomp_data, nr)),
-      skip(SYS_io_uring_setup, membership.trusts_rings ? 3 : 0, 5),
+      skip(SYS_io_uring_enter, is_late ? 0 : 4, 4),
+      load(offsetof(seccomp_data, args[3])),
+      BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, IORING_ENTER_REGISTERED_RING, 1, 0),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EACCES),
+
+      skip(SYS_pidfd_getfd, 0, 4),
+      load(offsetof(seccomp_data, args[3])),
+      skip(kPassword, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+
+      skip(SYS_io_uring_setup, 0, 5),
       load(offsetof(seccomp_data, args[1])),
       BPF_STMT(BPF_ALU | BPF_AND | BPF_K, 7),
       skip(RingRequest::kMisalignment, 0, 1),
@@ -83,8 +97,8 @@ bool sleeps_in_another_call(long threads, const char* name) {
   const bool known = sys(SYS_read, file, text, sizeof text - 1) > 0 && *text != 'r';
   sys(SYS_close, file);
   const bool advises = std::strncmp(text, "28 ", 3) == 0 || std::strncmp(text, "440 ", 4) == 0;
-  const bool makes_ring = std::strncmp(text, "425 ", 4) == 0;
-  return known && !makes_ring && !(advises && std::strstr(text, " 0x66 ") != nullptr);
+  const bool gets_ring = std::strncmp(text, "425 ", 4) == 0 || std::strncmp(text, "438 ", 4) == 0;
+  return known && !gets_ring && !(advises && std::strstr(text, " 0x66 ") != nullptr);
 }
 
 // Some threads never leave the kernel, so it gives up after a second.
@@ -100,7 +114,7 @@ void wait_for_thread(long threads, const char* name, pid_t thread) {
 }
 
 void end_job_if_a_ring_is_unrestricted() {
-  if (membership.trusts_rings || !has_unrestricted_ring()) return;
+  if (!has_unrestricted_ring()) return;
   const Link link;
   link.send({.kind = job::Kind::unrestricted_ring});
   link.receive();
@@ -113,9 +127,18 @@ long install_guard(Range range) {
   return sys(SYS_madvise, range.start, range.bytes(), kInstallGuard, kPassword);
 }
 
+long take_descriptor(long pidfd, int fd, unsigned flags) {
+  return sys(SYS_pidfd_getfd, pidfd, fd, flags, kPassword);
+}
+
+bool may_enter_rings_by_index() {
+  return !kernel_takes_raw_guards() &&
+         sys(SYS_io_uring_enter, -1, 0, 0, IORING_ENTER_REGISTERED_RING) != -EACCES;
+}
+
 bool try_to_refuse_raw_guards() {
   if (!kernel_takes_raw_guards()) return true;
-  if (!install_filter()) return false;
+  if (!install_filter(false)) return false;
   end_job_if_a_ring_is_unrestricted();
   return true;
 }
@@ -124,7 +147,7 @@ bool refuse_raw_guards() {
   const std::scoped_lock lock(process->filter);
   if (process->control->needs_filter == 0) return true;
   sys(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1);
-  if (!install_filter()) return false;
+  if (!install_filter(true)) return false;
   // A thread may have entered a call just before the filter came.
   for_each_number("/proc/self/task", wait_for_thread);
   end_job_if_a_ring_is_unrestricted();

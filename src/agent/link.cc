@@ -51,7 +51,6 @@ bool Membership::read(char** environment) {
     return entry != nullptr && std::strcmp(value_of(entry), "1") == 0;
   };
   trusts_overlays = is_set("PAGELEND_TRUST_OVERLAYS");
-  trusts_rings = is_set("PAGELEND_TRUST_RINGS");
   return true;
 }
 

@@ -17,8 +17,6 @@ struct Membership {
   char token_entry[48];
   /// The user vouches that nobody writes to an overlay where the node cannot see it.
   bool trusts_overlays;
-  /// The user vouches that no program installs a guard through io_uring.
-  bool trusts_rings;
 };
 extern constinit Membership membership;  // NOLINT(*-dynamic-static-initializers)
 

@@ -58,7 +58,7 @@ class Session {
   template <class Change>
   long change_layout(Range from, Range to, Change change) const {
     // A child may have its copy already, and the node must hear of it before this change.
-    if (process->forks > 0) await_events();
+    const Announcement announcement(*this, from);
     const std::scoped_lock lock(process->layout);
     const auto each_overlapping = [&](auto visit) {
       for (job::Order& order : process->control->orders) {
@@ -72,8 +72,22 @@ class Session {
   }
 
  private:
-  /// The node answers a call, even an empty one, only after all earlier events.
-  void await_events() const { call(job::Call::Kind::will_need, {}); }
+  /// Brackets a change by two calls, each of which the node answers only after all earlier events.
+  class Announcement {
+   public:
+    Announcement(const Session& session, Range range)
+        : session_(process->forks > 0 ? &session : nullptr) {
+      if (session_ != nullptr) session_->call(job::Call::Kind::announce, range);
+    }
+    Announcement(const Announcement&) = delete;
+    Announcement& operator=(const Announcement&) = delete;
+    ~Announcement() {
+      if (session_ != nullptr) session_->call(job::Call::Kind::announce, {});
+    }
+
+   private:
+    const Session* session_;
+  };
 
   SignalsBlocked signals_;
   std::scoped_lock<Lock> lock_;

@@ -55,7 +55,8 @@ enum class Kind : uint32_t {
   accepted,
   refused,  ///< The text says why. To `pagelend run` it means that the job has been ended.
 
-  /// From an agent's thread: a new userfaultfd for the page at `number`. Answered by `accepted`.
+  /// From an agent's thread, whose id is `process`: a new userfaultfd for the page at `number`.
+  /// Answered by `accepted`, with the socket in which the job's userfaultfds are parked.
   fork_gate,
   /// From an agent, with the token: it has a ring that it cannot restrict. The job is ended.
   unrestricted_ring,

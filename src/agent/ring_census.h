@@ -6,4 +6,7 @@ namespace pagelend::agent {
 /// it once the filter keeps more from being made.
 bool has_unrestricted_ring();
 
+/// Whether this descriptor of the calling thread is such a ring.
+bool is_unrestricted_ring(int fd);
+
 }  // namespace pagelend::agent

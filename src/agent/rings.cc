@@ -3,8 +3,8 @@
 #include <sys/stat.h>
 
 #include "agent/guards.h"
-#include "agent/link.h"
 #include "agent/process.h"
+#include "agent/ring_census.h"
 
 namespace pagelend::agent {
 namespace {
@@ -19,12 +19,6 @@ constexpr uint8_t kMaxOperations = 128;
 std::array<std::atomic<uint32_t>, 16384> restricted;
 std::atomic<size_t> restricted_count;
 
-void remember(int ring) {
-  struct stat file{};
-  if (failed(sys(SYS_fstat, ring, &file))) return;
-  restricted[restricted_count++ % restricted.size()] = static_cast<uint32_t>(file.st_ino);
-}
-
 // Only a list of what is allowed can be given, and it must not name what the kernel lacks.
 long allow_all_but_advice(int ring, unsigned flags) {
   io_uring_probe probe{};
@@ -38,7 +32,9 @@ long allow_all_but_advice(int ring, unsigned flags) {
   }
   // No probe tells how many of these there are, so the list is shortened until it is taken.
   const size_t shortest = count;
+  const bool may_register = may_enter_rings_by_index();
   for (uint8_t code = 0; code < kMaxOperations / 2; ++code) {
+    if (code == IORING_REGISTER_RING_FDS && !may_register) continue;
     rules[count++] = {.opcode = IORING_RESTRICTION_REGISTER_OP, .register_op = code};
   }
   long result = -EINVAL;
@@ -50,9 +46,7 @@ long allow_all_but_advice(int ring, unsigned flags) {
 
 }  // namespace
 
-bool restricts_rings() {
-  return process != nullptr && !membership.trusts_rings && install_guard({}) == 0;
-}
+bool restricts_rings() { return process != nullptr && install_guard({}) == 0; }
 
 RingRequest::RingRequest(io_uring_params& asked) : asked_(asked), copy_{.parameters = asked} {
   copy_.parameters.flags |= IORING_SETUP_R_DISABLED;
@@ -62,7 +56,8 @@ RingRequest::RingRequest(io_uring_params& asked) : asked_(asked), copy_{.paramet
 bool RingRequest::finish(int ring) {
   const unsigned disabled = asked_.flags & IORING_SETUP_R_DISABLED;
   const unsigned flags = (asked_.flags & kWithoutDescriptor) != 0 ? kByIndex : 0;
-  if (flags == 0) remember(ring);
+  if (flags == 0) remember_as_restricted(ring);
+  if (flags != 0 && !may_enter_rings_by_index()) return false;
   const long result = allow_all_but_advice(ring, flags);
   if (failed(result) && result != -EBUSY) return false;
   asked_ = copy_.parameters;
@@ -84,9 +79,24 @@ long on_io_uring_setup(unsigned entries, io_uring_params* parameters) {
   return -ENOSYS;
 }
 
+long on_pidfd_getfd(int pidfd, int fd, unsigned flags) {
+  const long taken = take_descriptor(pidfd, fd, flags);
+  if (failed(taken) || !restricts_rings() || !is_unrestricted_ring(static_cast<int>(taken))) {
+    return taken;
+  }
+  sys(SYS_close, taken);
+  return -EPERM;
+}
+
+void remember_as_restricted(int ring) {
+  struct stat file{};
+  if (failed(sys(SYS_fstat, ring, &file))) return;
+  restricted[restricted_count++ % restricted.size()] = static_cast<uint32_t>(file.st_ino);
+}
+
 bool restrict_ring(int ring) {
   if (failed(allow_all_but_advice(ring, 0))) return false;
-  remember(ring);
+  remember_as_restricted(ring);
   return true;
 }
 

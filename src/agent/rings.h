@@ -41,6 +41,12 @@ class RingRequest {
 
 long on_io_uring_setup(unsigned entries, io_uring_params* parameters);
 
+/// Refuses a ring that another process has made, with EPERM.
+long on_pidfd_getfd(int pidfd, int fd, unsigned flags);
+
+/// Call it for a ring through which this process can submit no advice.
+void remember_as_restricted(int ring);
+
 /// False unless the ring was still disabled and unrestricted.
 bool restrict_ring(int ring);
 

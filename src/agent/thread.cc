@@ -4,13 +4,16 @@
 #include <linux/close_range.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <span>
 
 #include "agent/eviction.h"
+#include "agent/folder.h"
 #include "agent/guards.h"
 #include "agent/link.h"
+#include "agent/memory_anchor.h"
 #include "agent/process.h"
 #include "agent/userfaultfd.h"
 
@@ -55,8 +58,14 @@ bool introduce(const Link& link, Userfaultfds& fds) {
     link.send({.kind = makes_raw_calls ? Kind::join_raw : Kind::join,
                .number = reinterpret_cast<uintptr_t>(process->doorbell)},
               fds.pages);
+  } else {
+    // The page still belongs to the gate that the child has inherited.
+    sys(SYS_mmap, process->fork_gate, kHalfBytes, PROT_READ | PROT_WRITE,
+        MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
   }
-  link.send({.kind = Kind::fork_gate, .number = reinterpret_cast<uintptr_t>(process->fork_gate)},
+  link.send({.kind = Kind::fork_gate,
+             .process = static_cast<uint64_t>(sys(SYS_gettid)),
+             .number = reinterpret_cast<uintptr_t>(process->fork_gate)},
             fds.fork_gate);
   return true;
 }
@@ -97,10 +106,17 @@ void let_program_start() {
   sys(SYS_futex, &process->started, FUTEX_WAKE_PRIVATE, 1);
 }
 
-// An unread event may be of a raw call that has put other memory there. The node asks again.
-void give_back(std::span<Order> orders, int file, int userfaultfd) {
+void anchor_userfaultfds(int parked_files) {
+  // A forked child inherits both the anchor and this.
+  static bool is_anchored = false;
+  is_anchored = is_anchored || (parked_files >= 0 && anchor_to_memory(parked_files));
+  sys(SYS_close, parked_files);
+  process->control->is_anchored = is_anchored ? 1 : 0;
+}
+
+// The node holds all other threads still meanwhile, perhaps with the layout lock in their hands.
+void give_back(std::span<Order> orders, int file) {
   for (Order& order : orders) {
-    if (has_unread_event(userfaultfd)) order.leave_posted(Order::State::cancelled);
     if (!order.leave_posted(Order::State::claimed)) continue;
     const int sharing = order.task == Order::Task::map_shared ? MAP_SHARED : MAP_PRIVATE;
     const long mapped = sys(SYS_mmap, order.range.start, order.range.bytes(), PROT_READ,
@@ -112,7 +128,19 @@ void give_back(std::span<Order> orders, int file, int userfaultfd) {
 
 void say_why_killed(const char* reason) {
   const long self = sys(SYS_pidfd_open, sys(SYS_getpid), 0);
-  say({"a process was ended: ", reason}, sys(SYS_pidfd_getfd, self, STDERR_FILENO, 0));
+  say({"a process was ended: ", reason}, take_descriptor(self, STDERR_FILENO));
+}
+
+// A child that has no agent yet would wait for its pages for ever, if the keeper has gone too.
+void kill_children() {
+  const auto has_child = [](idtype_t kind, int pid) {
+    siginfo_t unused{};
+    return sys(SYS_waitid, kind, pid, &unused, WEXITED | WNOHANG | WNOWAIT | __WALL, 0) == 0;
+  };
+  if (!has_child(P_ALL, 0)) return;
+  for_each_number("/proc", [&](long /*folder*/, const char* /*name*/, int pid) {
+    if (has_child(P_PID, pid)) sys(SYS_kill, pid, SIGKILL);
+  });
 }
 
 void serve(const Link& link, int userfaultfd) {
@@ -121,6 +149,7 @@ void serve(const Link& link, int userfaultfd) {
   for (;;) {
     const Link::Received request = link.receive();
     const Kind kind = request.message.kind;
+    if (kind == Kind::accepted) anchor_userfaultfds(request.fd);
     if (kind == Kind::unsupervised || kind == Kind::accepted) {
       kind == Kind::accepted ? let_program_start() : void(supervised = false);
       continue;
@@ -133,10 +162,11 @@ void serve(const Link& link, int userfaultfd) {
     if (kind != Kind::give_back && !refuse_raw_guards()) {
       return say_why_killed("it must be paged out, and the kernel gives it no seccomp filter");
     }
-    {
+    if (kind == Kind::give_back) {
+      give_back(orders, request.fd);
+    } else {
       const std::scoped_lock lock(process->layout);
-      if (kind == Kind::evict) eviction.carry_out(orders);
-      if (kind == Kind::give_back) give_back(orders, request.fd, userfaultfd);
+      eviction.carry_out(orders);
     }
     link.send({.kind = Kind::done});
   }
@@ -154,6 +184,7 @@ int run_agent_thread(void* /*unused*/) {
     return 0;
   }
   serve(link, fds.pages);
+  kill_children();
   // The userfaultfd is still open, so no thread has seen zeros in place of a page.
   return static_cast<int>(sys(SYS_kill, sys(SYS_getpid), SIGKILL));
 }

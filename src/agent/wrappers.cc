@@ -3,6 +3,7 @@
 
 #include <dlfcn.h>
 #include <linux/sched.h>
+#include <unistd.h>
 
 #include "agent/hooks.h"
 
@@ -41,6 +42,10 @@ using namespace pagelend::agent;  // NOLINT(google-build-using-namespace)
   static std::atomic<Function> next_##symbol;                                           \
   int wrap_##symbol parameters
 #define NEXT(symbol, ...) static_cast<int>(call_next(next_##symbol, #symbol, __VA_ARGS__))
+
+WRAPPER(pidfd_getfd, (int pidfd, int fd, unsigned flags)) {
+  return static_cast<int>(syscall(SYS_pidfd_getfd, pidfd, fd, flags));
+}
 
 WRAPPER(_Fork, ()) {
   before_fork();

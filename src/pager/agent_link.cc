@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "pager/loader.h"
 #include "pager/mapped_file.h"
 #include "pager/proc_maps.h"
 
@@ -19,18 +20,14 @@ constexpr size_t kMaxFruitlessRounds = 5;
 constexpr Duration kRestWhenSpared = 100ms;
 constexpr size_t kMaxSparedPages = (size_t{64} << 20U) / kPageBytes;
 
-uintptr_t random_cut(Range range) {
-  const size_t places = std::max<size_t>(range.bytes() / kHalfBytes - 1, 1);
-  return range.start + (1 + arc4random() % places) * kHalfBytes;
-}
-
 }  // namespace
 
-AgentLink::AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor,
+AgentLink::AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor, Userfault& userfault,
                      std::unique_ptr<Channel> channel, uint64_t process, Hooks hooks)
     : job_(job),
       space_(space),
       evictor_(evictor),
+      userfault_(userfault),
       channel_(std::move(channel)),
       pidfd_(open_process(channel_->peer().pid)),
       orders_(job.node.timers(), *channel_, process),
@@ -69,23 +66,22 @@ void AgentLink::kill() {
 
 void AgentLink::end_damaged_job() {
   kill();
-  job_.fail(
-      "a raw system call unmapped memory that was being evicted or given back to the kernel, "
-      "which may have damaged it");
+  job_.fail("a raw system call unmapped memory that was being evicted, which may have damaged it");
 }
 
 void AgentLink::on_message(Parcel* parcel) {
   if (parcel == nullptr) return hooks_.ended(orders_.finish());
   if (parcel->message.kind == job::Kind::fork_gate) {
     if (!is_userfaultfd(parcel->fd.get())) return job_.fail("no userfaultfd reached the node");
-    hooks_.fork_gate(std::move(parcel->fd), parcel->message.number);
-    return channel_->send({.kind = job::Kind::accepted});
+    thread_ = static_cast<pid_t>(parcel->message.process);
+    wake();
+    const int parked_files = hooks_.fork_gate(std::move(parcel->fd), parcel->message.number);
+    return channel_->send({.kind = job::Kind::accepted}, {}, parked_files);
   }
   if (parcel->message.kind == job::Kind::read_events) return hooks_.progressed();
   if (parcel->message.kind != job::Kind::done || !orders_.busy()) return;
   const bool was_silent = !silence_.running();
   silence_.cancel();
-  if (orders_.gave_back_other_memory()) end_damaged_job();
   if (was_silent) space_.residency().unpark();
   orders_.finish();
   hooks_.progressed();
@@ -135,8 +131,7 @@ void AgentLink::rest() {
   }
 }
 
-// The kernel's event for the agent's mmap removes the areas. A raw munmap of the same range would
-// give the same event, so each area goes in two parts, cut where the program cannot know.
+// The kernel's event for the agent's mmap removes the areas. True if nothing may be evicted now.
 bool AgentLink::post_give_back() {
   if (!giving_back_) return false;
   std::vector<Orders::Order> batch;
@@ -148,24 +143,47 @@ bool AgentLink::post_give_back() {
       continue;
     file = area.file;
     const auto task = area.shared ? job::Order::Task::map_shared : job::Order::Task::map_private;
-    const uintptr_t cut = random_cut(area.range);
-    for (const Area& part : {area.within({0, cut}), area.within({cut, area.range.end})}) {
-      if (!part.range.empty()) batch.push_back({part.range, part.offset, task});
-    }
-    if (batch.size() + 2 > job::Control::kMaxOrders) break;
+    batch.push_back({area.range, area.offset, task});
+    if (batch.size() == job::Control::kMaxOrders) break;
   }
   if (batch.empty()) {
-    giving_back_ = false;
+    giving_back_ = threads_are_held_ = false;
+    thread_hold_.reset();
     to_give_back_ = {};
     written_ = 0;
     if (given_back_) std::exchange(given_back_, {})();
     return false;
+  }
+  if (!hold_threads()) return true;
+  if (!std::ranges::all_of(batch,
+                           [&](const auto& order) { return userfault_.watches(order.range); })) {
+    job_.fail("a mapped file was replaced unseen, and could not go back to the kernel");
+    return true;
   }
   const auto settle = [this](const Orders::Order& /*order*/, Orders::State state) {
     if (state == Orders::State::kept) job_.fail("a mapped file could not go back to the kernel");
   };
   orders_.post(job::Kind::give_back, std::move(batch), settle, file->fd());
   return true;
+}
+
+// True once our tables are the kernel's, and no thread but the agent's can change that.
+bool AgentLink::hold_threads() {
+  if (!thread_hold_ && thread_ != 0) {
+    thread_hold_.emplace(job_.node.loop, job_.node.errands, channel_->peer(), thread_,
+                         [this](bool held) {
+                           threads_are_held_ = held;
+                           if (held) return wake();
+                           job_.fail(
+                               "a mapped file must go back to the kernel, and the node cannot "
+                               "trace the threads that "
+                               "map it; is a debugger attached?");
+                         });
+  }
+  if (!threads_are_held_) return false;
+  if (!userfault_.has_event()) return true;
+  work_.start_in(kRetryDelay);
+  return false;
 }
 
 void AgentLink::park() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pager/evictor.h"
+#include "pager/thread_hold.h"
 
 namespace pagelend::pager {
 
@@ -13,11 +14,12 @@ class AgentLink {
     std::function<void()> progressed;
     /// The process has exited or run another program. `whole` is false if that lost pages.
     std::function<void(bool whole)> ended;
-    std::function<void(Fd userfault, uintptr_t page)> fork_gate;
+    /// Gives the descriptor that goes with the answer.
+    std::function<int(Fd userfault, uintptr_t page)> fork_gate;
   };
 
   /// Throws std::system_error.
-  AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor,
+  AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor, Userfault& userfault,
             std::unique_ptr<Channel> channel, uint64_t process, Hooks hooks);
 
   Orders& orders() { return orders_; }
@@ -34,13 +36,14 @@ class AgentLink {
   void give_back_written(uintptr_t address);
   void tell_unsupervised() { channel_->send({.kind = job::Kind::unsupervised}); }
   void kill();
-  /// The agent may have replaced or dropped what a raw system call had just put in its way.
+  /// The agent may have dropped what a raw system call had just put in its way.
   void end_damaged_job();
 
  private:
   void on_message(Parcel* parcel);
   void work();
   bool post_give_back();
+  bool hold_threads();
   bool is_spared() const;
   void on_silence();
   void rest();
@@ -50,11 +53,16 @@ class AgentLink {
   JobContext& job_;
   AddressSpace& space_;
   Evictor& evictor_;
+  Userfault& userfault_;
   std::unique_ptr<Channel> channel_;
   Fd pidfd_;
   Orders orders_;
   Hooks hooks_;
   bool held_ = false;
+  /// The agent's, as its process numbers it. It is zero until the agent has said.
+  pid_t thread_ = 0;
+  std::optional<ThreadHold> thread_hold_;
+  bool threads_are_held_ = false;
   bool giving_back_ = false;
   Range to_give_back_;
   uintptr_t written_ = 0;

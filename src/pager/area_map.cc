@@ -22,6 +22,11 @@ const Area* AreaMap::find(uintptr_t address) const {
   return found != areas_.end() && found->second.range.contains(address) ? &found->second : nullptr;
 }
 
+const Area* AreaMap::below(uintptr_t address) const {
+  const auto above = areas_.upper_bound(address);
+  return above != areas_.begin() ? &std::prev(above)->second : nullptr;
+}
+
 std::vector<Area> AreaMap::within(Range range) const {
   std::vector<Area> parts;
   for (auto at = areas_.upper_bound(range.start);

@@ -30,6 +30,8 @@ class AreaMap {
  public:
   /// Null if the address is in none. The pointer lasts until the next change.
   const Area* find(uintptr_t address) const;
+  /// The highest area that ends at or before the address, or null.
+  const Area* below(uintptr_t address) const;
   /// The parts of areas that lie in the range, in order.
   std::vector<Area> within(Range range) const;
   /// The range up to where more than this many areas would overlap it.

@@ -104,7 +104,7 @@ bool Changes::apply(Moved& change) {
 
 bool Changes::apply(Forked& change) {
   if (!recall_near(job::kEverywhere)) return false;
-  if (change.userfault) change.child = hooks_.forked(std::move(change.userfault));
+  if (change.userfault) change.child = hooks_.forked(*std::exchange(change.userfault, {}));
   if (!change.child) return true;
   const Range slice = space_.first_slice(change.uncopied);
   change.child->space->copy_from(space_, slice);

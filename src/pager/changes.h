@@ -23,7 +23,7 @@ class Changes {
     /// What the range held is about to go.
     std::function<void(Range)> vacating;
     /// Empty if the job can have no more processes.
-    std::function<std::optional<Child>(Fd userfault)> forked;
+    std::function<std::optional<Child>(Userfault)> forked;
     std::function<void(const Call&)> carry_out;
     /// Called at the end of each `apply`.
     std::function<void()> applied;
@@ -45,7 +45,7 @@ class Changes {
     bool admitted = false;
   };
   struct Forked {
-    Fd userfault;
+    std::optional<Userfault> userfault;
     std::optional<Child> child;
     Range uncopied = job::kEverywhere;
   };

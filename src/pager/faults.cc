@@ -84,13 +84,21 @@ void Faults::hold_briefly(const Fault& fault) {
 // Filling the page proves that the address is still ours: a raw mremap has made a mapping longer.
 void Faults::serve_unknown(const Fault& fault) {
   const Range half = half_at(fault.address);
-  const Area* below = space_.areas().find(half.start - 1);
-  if (below != nullptr && below->file && userfault_.make_writable(half) == Status::done) {
-    return job_.fail("it grew a file mapping behind the C library's back");
+  if (unknown_risk_ != nullptr && !is_anonymous_growth(half)) {
+    const Status status = userfault_.status_at(half);
+    if (status == Status::busy) return hold_briefly(fault);
+    if (status == Status::unmapped || status == Status::dead) return userfault_.wake(half);
+    return job_.fail(unknown_risk_);
   }
   const auto filled = userfault_.fill_with_zeros(half);
   if (filled.status == Status::busy) return hold_briefly(fault);
   if (filled.progress) hooks_.unknown_memory(fault.address);
+}
+
+bool Faults::is_anonymous_growth(Range half) {
+  const Area* below = space_.areas().below(half.start);
+  return unknown_risk_ == kGrewFile && below != nullptr && !below->file &&
+         userfault_.watches_as_one({below->range.end - kHalfBytes, half.end});
 }
 
 void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {

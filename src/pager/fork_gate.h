@@ -1,5 +1,7 @@
 #pragma once
 
+#include "pager/fork_order.h"
+#include "pager/inherited_gates.h"
 #include "pager/job_context.h"
 #include "pager/proc_maps.h"
 
@@ -12,23 +14,39 @@ namespace pagelend::pager {
 /// The gate is a second one, on a page above the doorbell, whose event is left unread meanwhile.
 class ForkGate {
  public:
-  /// Throws std::system_error if `userfault` is not new, or the page cannot be watched.
-  ForkGate(JobContext& job, pid_t pid, Fd userfault, uintptr_t page);
+  /// Throws std::system_error if `userfault` is not new, or the page cannot be watched. `pages`
+  /// is the process's first userfaultfd.
+  ForkGate(JobContext& job, pid_t pid, Fd userfault, uintptr_t page, Userfault& pages,
+           InheritedGates& children);
 
   int fd() const { return userfault_.fd(); }
 
+  /// It must hear of each of the first userfaultfd's events, and `settle` must follow them.
+  ForkOrder& order() { return order_; }
+  void settle();
+
   /// Call it as soon as the process's first userfaultfd has told of a fork.
-  void hold() { ++held_; }
-  /// Calls `done` later, with no mappings if /proc has none to show, and then ends one `hold`.
-  void inspect(std::function<void(const std::vector<KernelMapping>&)> done);
+  void hold();
+  /// Calls `done` later, and then ends one `hold`. It gets no mappings if /proc has none to show.
+  /// The doubts are those of ForkOrder.
+  using Inspected =
+      std::function<void(const std::vector<KernelMapping>&, const std::vector<Range>& doubts)>;
+  void inspect(Inspected done);
 
  private:
+  bool has_one_thread() const;
+  void finish_inspections();
   void let_pass();
 
   JobContext& job_;
   pid_t pid_;
   Userfault userfault_;
-  Range page_;
+  Userfault& pages_;
+  InheritedGates& children_;
+  ForkOrder order_;
+  /// They wait until no event is on its way.
+  std::vector<std::function<void()>> inspected_;
+  Timer finish_inspections_;
   size_t held_ = 0;
   Watch watch_;
   Lifetime lifetime_;

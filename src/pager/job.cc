@@ -13,8 +13,9 @@ namespace {
 
 using job::Kind;
 
-/// Its two userfaultfds, a copy on its way to the keeper, and a handle to kill it by.
-constexpr size_t kDescriptorsAProcess = 4;
+/// Its gate, a copy of its userfaultfd on the way to the keeper, and a handle to kill it by.
+/// Survivors counts the userfaultfd itself.
+constexpr size_t kDescriptorsAProcess = 3;
 constexpr size_t kMaxProcesses = 8192;
 
 /// For the sake of the job's own cap. It asks again while it is past that.
@@ -45,6 +46,7 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
              }),
       remains_(context_, [this] { reap_.soon(); }),
       survivors_(context_, token, [this] { reap_.soon(); }),
+      gates_(node.loop, node.timers(), survivors_),
       reap_(node.timers(), [this] { reap(); }) {
   ++node.counters.jobs_started;
   ++node.counters.jobs_running;
@@ -55,8 +57,9 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
 Job::~Job() { --context_.node.counters.jobs_running; }
 
 void Job::join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program program) {
-  Userfault fresh(std::move(userfault));
+  Userfault fresh = survivors_.hold(std::move(userfault));
   if (!fresh.enable()) {
+    survivors_.let_go(fresh.fd());
     return channel->refuse("the node cannot set up its userfaultfd; see 'pagelend doctor'");
   }
   Process* process = add_process(std::move(fresh), program);
@@ -108,19 +111,18 @@ Process* Job::add_process(Userfault userfault, Process::Program program) {
   if (!ticket || processes_.size() == kMaxProcesses) fail("it has too many processes for its node");
   if (killed_) return nullptr;
   ++processes_started_;
-  survivors_.hold(number, userfault, ticket);
   const Process::Hooks hooks{.forked =
-                                 [this](const Process& parent, Fd forked) {
-                                   return add_process(Userfault(std::move(forked)),
-                                                      parent.program());
+                                 [this](const Process& parent, Userfault forked) {
+                                   return add_process(std::move(forked), parent.program());
                                  },
                              .ended =
                                  [this](const Process& process) {
                                    ended_.push_back(process.number());
                                    reap_.soon();
                                  }};
-  auto process = std::make_unique<Process>(context_, number, std::move(userfault), program,
-                                           remains_.create(std::move(ticket)), hooks);
+  auto process =
+      std::make_unique<Process>(context_, number, std::move(userfault), program,
+                                remains_.create(std::move(ticket)), survivors_, gates_, hooks);
   return processes_.emplace(number, std::move(process)).first->second.get();
 }
 
@@ -197,8 +199,9 @@ void Job::kill_all() {
 
 void Job::reap() {
   for (const uint64_t number : std::exchange(ended_, {})) {
-    processes_.erase(number);
-    survivors_.let_go(number);
+    if (const auto ended = processes_.extract(number)) {
+      survivors_.let_go(ended.mapped()->userfault_fd());
+    }
     if (!runner_ || killed_ || runner_->withdraw(Kind::hold, number)) continue;
     runner_->send({.kind = Kind::let_go, .process = number});
   }

@@ -42,6 +42,7 @@ class Job {
   MappedFiles files_;
   Remains remains_;
   Survivors survivors_;
+  InheritedGates gates_;
   std::map<uint64_t, std::unique_ptr<Process>> processes_;
   std::vector<uint64_t> ended_;
   uint64_t processes_started_ = 0;

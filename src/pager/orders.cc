@@ -35,7 +35,6 @@ void Orders::post(job::Kind kind, std::vector<Order> orders, Settle settle, int 
   PL_CHECK(!busy_ && orders.size() <= job::Control::kMaxOrders);
   busy_ = true;
   kind_ = kind;
-  unmapped_by_agent_.reset();
   orders_ = std::move(orders);
   settle_ = std::move(settle);
   for (size_t i = 0; i < orders_.size(); ++i) {
@@ -73,21 +72,9 @@ bool Orders::keep_off(Range range) {
     if (!orders_[i].range.overlaps(range)) continue;
     job::Order& shared = control_->orders[i];
     shared.leave_posted(State::cancelled);
-    if (kind_ != job::Kind::give_back) {
-      safe &= !exposed_[i] || shared.state == State::cancelled || shared.changed_safely != 0;
-    } else if (shared.state != State::cancelled && !unmapped_by_agent_[i]) {
-      unmapped_by_agent_[i] = range == orders_[i].range;
-      safe &= unmapped_by_agent_[i];
-    }
+    safe &= !exposed_[i] || shared.state == State::cancelled || shared.changed_safely != 0;
   }
   return safe;
-}
-
-bool Orders::gave_back_other_memory() const {
-  for (size_t i = 0; i < orders_.size() && kind_ == job::Kind::give_back; ++i) {
-    if (control_->orders[i].state == State::evicted && !unmapped_by_agent_[i]) return true;
-  }
-  return false;
 }
 
 void Orders::mark(Range range, uint8_t event) {

@@ -32,6 +32,7 @@ class Orders {
   job::Call& call() { return control_->call; }
   const std::byte* buffer() const { return control_->buffer.data(); }
 
+  bool is_anchored() const { return control_->is_anchored != 0; }
   bool needs_filter() const { return control_->needs_filter != 0; }
   bool distrusts_clean_pages() const { return control_->distrusts_clean_pages != 0; }
   bool busy() const { return busy_; }
@@ -43,8 +44,6 @@ class Orders {
   /// While reading: other memory may now be in the range. Cancels the orders there, and is false if
   /// the agent may drop, or has dropped, what has taken their place.
   bool keep_off(Range range);
-  /// Once the agent is done: it has mapped a file where the kernel reported no paged memory.
-  bool gave_back_other_memory() const;
   /// While reading: tells the agent of an event in the range. `event` is one of job::Order's bits,
   /// or 0 for a discard.
   void mark(Range range, uint8_t event);
@@ -67,8 +66,6 @@ class Orders {
   std::vector<Order> orders_;
   /// Those that the agent could take, whatever is mapped there, when reading began.
   std::bitset<job::Control::kMaxOrders> exposed_;
-  /// Those to give back for which the kernel's event has come.
-  std::bitset<job::Control::kMaxOrders> unmapped_by_agent_;
   Settle settle_;
   Timer free_buffer_;
 };

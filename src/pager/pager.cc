@@ -102,7 +102,7 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
     case Kind::unrestricted_ring:
       return job.fail(
           "it has an io_uring ring that was made behind the agent's back, and could empty an "
-          "evicted page unseen; set PAGELEND_TRUST_RINGS=1 if it installs no guards that way");
+          "evicted page unseen; make rings through liburing or the C library");
     default:
       return channel->refuse("the node does not know this request");
   }

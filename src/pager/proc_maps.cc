@@ -9,7 +9,6 @@
 #include <sstream>
 
 namespace pagelend::pager {
-namespace {
 
 std::string status_line(pid_t pid, std::string_view name) {
   std::ifstream text(fmt::format("/proc/{}/status", pid));
@@ -18,8 +17,6 @@ std::string status_line(pid_t pid, std::string_view name) {
   }
   return {};
 }
-
-}  // namespace
 
 std::vector<KernelMapping> parse_mappings(std::istream& text) {
   std::vector<KernelMapping> mappings;
@@ -74,10 +71,12 @@ bool is_stopped(pid_t pid) {
 
 Fd open_process(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
 
-std::vector<pid_t> all_processes() {
+std::vector<pid_t> all_processes() { return tasks_in("/proc"); }
+
+std::vector<pid_t> tasks_in(const std::string& folder) {
   std::vector<pid_t> pids;
   std::error_code unknown;
-  for (std::filesystem::directory_iterator entry("/proc", unknown), end; entry != end;
+  for (std::filesystem::directory_iterator entry(folder, unknown), end; entry != end;
        entry.increment(unknown)) {
     const long pid = std::strtol(entry->path().filename().c_str(), nullptr, 10);
     if (pid > 0) pids.push_back(static_cast<pid_t>(pid));

@@ -43,6 +43,10 @@ bool belongs_to(pid_t pid, uid_t user);
 bool is_stopped(pid_t pid);
 /// A pidfd. Empty if the process has gone.
 Fd open_process(pid_t pid);
+/// What follows `name` in /proc/PID/status. It is empty if the process has gone.
+std::string status_line(pid_t pid, std::string_view name);
+/// The processes or threads that a folder of /proc lists.
+std::vector<pid_t> tasks_in(const std::string& folder);
 std::vector<pid_t> all_processes();
 std::vector<pid_t> children_of(pid_t parent);
 /// Whether the environment with which its program started has this NAME=VALUE.

@@ -13,11 +13,13 @@ constexpr Duration kMaxDeathWait = 100ms;
 }  // namespace
 
 Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program program,
-                 Remains::Space space, Hooks hooks)
+                 Remains::Space space, Survivors& survivors, InheritedGates& gates, Hooks hooks)
     : job_(job),
       number_(number),
       userfault_(std::move(userfault)),
       program_(program),
+      survivors_(survivors),
+      gates_(gates),
       hooks_(std::move(hooks)),
       own_space_(std::move(space)),
       loader_(job, space_, userfault_),
@@ -70,7 +72,7 @@ Process::~Process() {
   if (agent_) agent_->orders().finish();
 }
 
-std::optional<Changes::Child> Process::make_child(Fd userfault) {
+std::optional<Changes::Child> Process::make_child(Userfault userfault) {
   Process* child = hooks_.forked(*this, std::move(userfault));
   if (child == nullptr) return std::nullopt;
   return Changes::Child{&child->space_, [this, child] { child->inherit(*this); }};
@@ -78,14 +80,30 @@ std::optional<Changes::Child> Process::make_child(Fd userfault) {
 
 void Process::inherit(Process& parent) {
   start();
-  if (parent.fork_room_.use()) space_.residency().charge_forgiven();
-  if (!parent.fork_gate_) return follow_fork({});
-  parent.fork_gate_->inspect(
-      lifetime_.guard([this](const std::vector<KernelMapping>& all) { follow_fork(all); }));
+  faults_.inherit(parent.faults_);
+  is_anchored_ = parent.agent_ ? parent.agent_->orders().is_anchored() : parent.is_anchored_;
+  parent.fork_room_.use() ? space_.residency().charge_forgiven() : end_job_if_exposed();
+  if (!parent.fork_gate_) return follow_fork({}, {});
+  parent.fork_gate_->inspect(lifetime_.guard(std::bind_front(&Process::follow_fork, this)));
+}
+
+void Process::end_job_if_exposed() {
+  if (is_anchored_) return;
+  const bool maps_files = std::ranges::any_of(space_.areas().within(job::kEverywhere),
+                                              [](const Area& area) { return bool(area.file); });
+  if (!maps_files && !space_.has_scratch_pages()) return;
+  job_.fail(
+      "a child that was made behind the C library's back needs evicted pages, which is safe only "
+      "where the job may use io_uring");
 }
 
 // Without the parent's mappings, all that is safe is to leave what the child has with the kernel.
-void Process::follow_fork(const std::vector<KernelMapping>& parents) {
+void Process::follow_fork(const std::vector<KernelMapping>& parents,
+                          const std::vector<Range>& doubts) {
+  for (const Range range : doubts) {
+    faults_.suspect_fork();
+    changes_.add(Changes::Unmapped{range});
+  }
   if (parents.empty()) {
     if (userfault_.is_dead()) return;
     if (space_.has_scratch_pages()) {
@@ -106,15 +124,17 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents) {
   changes_.apply();
 }
 
-void Process::open_fork_gate(Fd userfault, uintptr_t page) try {
-  if (!fork_gate_) fork_gate_.emplace(job_, pid(), std::move(userfault), page);
+int Process::open_fork_gate(Fd userfault, uintptr_t page) try {
+  if (!fork_gate_) fork_gate_.emplace(job_, pid(), std::move(userfault), page, userfault_, gates_);
+  return survivors_.parked_files();
 } catch (const std::system_error& error) {
   job_.fail(error.what());
+  return -1;
 }
 
 void Process::attach(std::unique_ptr<Channel> channel) {
   calls_.pid = channel->peer().pid;
-  agent_.emplace(job_, space_, evictor_, std::move(channel), number_,
+  agent_.emplace(job_, space_, evictor_, userfault_, std::move(channel), number_,
                  AgentLink::Hooks{.progressed = [this] { changes_.apply(); },
                                   .ended = [this](bool whole) { on_agent_gone(whole, {}); },
                                   .fork_gate = std::bind_front(&Process::open_fork_gate, this)});
@@ -123,6 +143,11 @@ void Process::attach(std::unique_ptr<Channel> channel) {
   run_ahead_.emplace(job_.node.scouts, pid(), ahead_pages_, job_.run_ahead);
   check_unattached_.cancel();
   give_back_wanted_files();
+}
+
+void Process::offer(std::shared_ptr<MappedFile> file) {
+  calls_.offered = std::move(file);
+  faults_.suspect_files();
 }
 
 void Process::give_back_wanted_files() {
@@ -166,20 +191,24 @@ void Process::read_messages() {
     } else if (message.event == UFFD_EVENT_UNMAP) {
       const Range range{about.remove.start, about.remove.end};
       keep_agent_off(range, job::Order::kUnmapped);
+      if (fork_gate_) fork_gate_->order().emptied(range);
       changes_.add(Changes::Unmapped{range});
     } else if (message.event == UFFD_EVENT_REMOVE) {
       on_discard({about.remove.start, about.remove.end});
     } else if (message.event == UFFD_EVENT_REMAP) {
       const auto& remap = about.remap;
       keep_agent_off({remap.from, remap.from + remap.len}, job::Order::kMoved);
-      changes_.add(Changes::Moved{{remap.from, remap.from + remap.len}, remap.to});
+      const Range from{remap.from, remap.from + remap.len};
+      if (fork_gate_) fork_gate_->order().moved(from, {remap.to, remap.to + remap.len});
+      changes_.add(Changes::Moved{from, remap.to});
     } else if (message.event == UFFD_EVENT_FORK) {
       if (fork_gate_) fork_gate_->hold();
       if (agent_) agent_->orders().mark(job::kEverywhere, job::Order::kForked);
-      changes_.add(Changes::Forked{Fd(static_cast<int>(about.fork.ufd))});
+      changes_.add(Changes::Forked{survivors_.hold(Fd(static_cast<int>(about.fork.ufd)))});
     }
   }
   if (agent_) agent_->orders().end_reading();
+  if (fork_gate_) fork_gate_->settle();
   if (doorbell) on_doorbell();
   if (!changes_.empty()) changes_.apply();
   for (const uffd_msg& message : messages) {
@@ -196,7 +225,7 @@ void Process::read_messages() {
 }
 
 // The C library's calls wait for the agent's batch, and events wait for its moves. That leaves a
-// raw call's event that is read in place of a fault, or that meets a file going back.
+// raw call's event that is read in place of a fault.
 void Process::keep_agent_off(Range range, uint8_t event) {
   if (!agent_) return;
   agent_->orders().mark(range, event);
@@ -205,6 +234,7 @@ void Process::keep_agent_off(Range range, uint8_t event) {
 
 void Process::on_discard(Range range) {
   if (range.start == program_.doorbell) return;
+  if (fork_gate_) fork_gate_->order().emptied(range);
   if (agent_) agent_->orders().mark(range, 0);
   changes_.add(Changes::Discarded{range});
 }
@@ -214,6 +244,7 @@ void Process::on_discard(Range range) {
 void Process::on_doorbell() {
   if (!agent_) return ring_back();
   if (userfault_.has_event()) return hear_call_.start_in(kRetryDelay);
+  if (fork_gate_) fork_gate_->order().calm();
   const job::Call& call = agent_->orders().call();
   const uint32_t number = call.number.load(std::memory_order_acquire);
   if (std::exchange(last_call_, number) == number) return;
@@ -229,6 +260,10 @@ void Process::after_changes() {
 
 void Process::carry_out(const Call& call) {
   if (call.kind == job::Call::Kind::fork) return fork_room_.make([this] { answer(0); });
+  if (call.kind == job::Call::Kind::announce) {
+    if (fork_gate_) fork_gate_->order().announce(call.range);
+    return answer(0);
+  }
   if (call.kind == job::Call::Kind::give_back) {
     return agent_->give_back(call.range, [this] { answer(0); });
   }
@@ -271,10 +306,13 @@ void Process::on_agent_gone(bool whole, Duration waited) {
 }
 
 void Process::go_on_without_agent() {
+  is_anchored_ = agent_->orders().is_anchored();
   agent_->orders().finish();
   run_ahead_.reset();
   audit_.reset();
+  if (fork_gate_) gates_.add(Fd(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0)));
   fork_gate_.reset();
+  end_job_if_exposed();
   agent_.reset();
   changes_.drop_calls();
   evictor_.keep_all();

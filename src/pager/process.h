@@ -18,7 +18,7 @@ class Process {
   struct Hooks {
     /// Gives a new process for the child's userfaultfd, or null. Until it has been started, it is
     /// destroyed only together with its parent.
-    std::function<Process*(const Process& parent, Fd userfault)> forked;
+    std::function<Process*(const Process& parent, Userfault)> forked;
     /// The process may be destroyed, but not before this returns.
     std::function<void(Process&)> ended;
   };
@@ -32,7 +32,7 @@ class Process {
 
   /// `number` is the secret by which a forked child claims it.
   Process(JobContext& job, uint64_t number, Userfault userfault, Program program,
-          Remains::Space space, Hooks hooks);
+          Remains::Space space, Survivors& survivors, InheritedGates& gates, Hooks hooks);
   ~Process();
 
   uint64_t number() const { return number_; }
@@ -49,7 +49,7 @@ class Process {
   void start();
   /// `channel` leads to the agent's thread. Throws std::system_error.
   void attach(std::unique_ptr<Channel> channel);
-  void offer(std::shared_ptr<MappedFile> file) { calls_.offered = std::move(file); }
+  void offer(std::shared_ptr<MappedFile> file);
   void offer(std::shared_ptr<Slots::Imported> file) { calls_.offered_import = std::move(file); }
   /// A writer waits for one of the job's files.
   void give_back_wanted_files();
@@ -59,11 +59,13 @@ class Process {
   void kill();
 
  private:
-  std::optional<Changes::Child> make_child(Fd userfault);
+  std::optional<Changes::Child> make_child(Userfault userfault);
   /// The address space is a copy of the parent's now.
   void inherit(Process& parent);
-  void open_fork_gate(Fd userfault, uintptr_t page);
-  void follow_fork(const std::vector<KernelMapping>& parents);
+  int open_fork_gate(Fd userfault, uintptr_t page);
+  void follow_fork(const std::vector<KernelMapping>& parents, const std::vector<Range>& doubts);
+  /// Ends the job if the process has no agent, and could read zeros once the daemon has died.
+  void end_job_if_exposed();
   void read_messages();
   void keep_agent_off(Range range, uint8_t event);
   void on_discard(Range range);
@@ -83,6 +85,8 @@ class Process {
   std::shared_ptr<Fd> last_to_close_;
   Userfault userfault_;
   Program program_;
+  Survivors& survivors_;
+  InheritedGates& gates_;
   Hooks hooks_;
   Remains::Space own_space_;
   AddressSpace& space_ = *own_space_;
@@ -98,6 +102,8 @@ class Process {
   std::optional<ahead::RunAhead> run_ahead_;
   Changes changes_;
   uint32_t last_call_ = 0;
+  /// Control::is_anchored, while it has no agent.
+  bool is_anchored_ = false;
   /// It has ended, and its children are still to be copied from it.
   bool ending_ = false;
   Timer hear_call_;

@@ -17,10 +17,23 @@ Survivors::Survivors(JobContext& job, const job::Token& token, std::function<voi
     : job_(job),
       mark_(fmt::format("{}={}", job::kTokenVariable, to_text(token))),
       gone_(std::move(gone)),
+      parked_(job.node.errands, job.user),
+      sockets_(job.node.descriptors.overdraw(job.user, 2)),
       kill_marked_(job.node.timers(), [this] { kill_marked(); }) {}
 
-void Survivors::hold(uint64_t process, Userfault userfault, DescriptorBudget::Ticket ticket) {
-  held_.emplace(process, Held{std::move(userfault), std::move(ticket)});
+Userfault Survivors::hold(Fd userfault) {
+  Userfault held(std::move(userfault));
+  held_.emplace(held.fd(), Held{held, job_.node.descriptors.overdraw(job_.user, 1)});
+  if (!park(held.fd())) job_.fail("the node cannot keep another of its userfaultfds");
+  return held;
+}
+
+bool Survivors::park(int userfault) {
+  if (!parked_.is_due_for_renewal()) return parked_.add({&userfault, 1});
+  std::vector<int> all;
+  all.reserve(held_.size());
+  for (const auto& [fd, held] : held_) all.push_back(fd);
+  return parked_.keep_only(all);
 }
 
 void Survivors::hunt() {

@@ -2,20 +2,25 @@
 
 #include "pager/datagrams.h"
 #include "pager/job_context.h"
+#include "pager/parked_files.h"
 #include "pager/userfault.h"
 
 namespace pagelend::pager {
 
 /// Keeps each of a job's userfaultfds open until its memory is dead, also after the job has been
-/// ended. A process without an agent is not known by its pid, and would otherwise read zeros.
+/// ended, and in ParkedFiles even after the daemon's death. A process without an agent is not known
+/// by its pid, and would otherwise read zeros.
 class Survivors {
  public:
   /// `gone` is called when a hunt has left none.
   Survivors(JobContext& job, const job::Token& token, std::function<void()> gone);
 
-  void hold(uint64_t process, Userfault userfault, DescriptorBudget::Ticket ticket);
-  /// Its memory is dead.
-  void let_go(uint64_t process) { held_.erase(process); }
+  int parked_files() const { return parked_.socket(); }
+
+  /// Call it before the process can run.
+  Userfault hold(Fd userfault);
+  /// Its memory is dead, or none of it is watched any more.
+  void let_go(int userfault) { held_.erase(userfault); }
   /// For when the keeper has gone. From now on, as long as any memory lives, it kills the user's
   /// processes that have the job's token in their environment.
   void hunt();
@@ -27,13 +32,17 @@ class Survivors {
     DescriptorBudget::Ticket ticket;
   };
 
+  bool park(int userfault);
   bool any_left();
   void kill_marked();
 
   JobContext& job_;
   std::string mark_;
   std::function<void()> gone_;
-  std::map<uint64_t, Held> held_;
+  ParkedFiles parked_;
+  DescriptorBudget::Ticket sockets_;
+  /// By descriptor.
+  std::map<int, Held> held_;
   Duration pause_ = 20ms;
   Timer kill_marked_;
   Lifetime lifetime_;

@@ -130,9 +130,12 @@ bool Userfault::is_dead() const { return probe(fd()) == Status::dead; }
 
 bool Userfault::has_event() { return probe(fd()) == Status::busy; }
 
-// The kernel looks at one mapping at a time.
+Status Userfault::status_at(Range range) { return probe(fd(), range); }
+
+bool Userfault::watches_as_one(Range range) { return probe(fd(), range) != Status::unmapped; }
+
 bool Userfault::watches(Range range) {
-  if (probe(fd(), range) != Status::unmapped) return true;
+  if (watches_as_one(range)) return true;
   if (range.bytes() == kHalfBytes) return false;
   const uintptr_t middle = round_down(range.start + range.bytes() / 2, kHalfBytes);
   return watches({range.start, middle}) && watches({middle, range.end});

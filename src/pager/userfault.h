@@ -65,6 +65,10 @@ class Userfault {
   bool has_event();
   /// False if the kernel has unmapped some of it, which it does not always report.
   bool watches(Range range);
+  /// Does nothing, and gives `failed` or `done` if one watched mapping has the whole range.
+  Status status_at(Range range);
+  /// One of the kernel's mappings has all of it, and is watched. Also true while `has_event`.
+  bool watches_as_one(Range range);
 
   static constexpr size_t kMaxZeroBytes = 64 * kHalfBytes;
 

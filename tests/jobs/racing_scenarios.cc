@@ -64,7 +64,6 @@ void replace_file_that_goes_back(size_t bytes) {
 
 }  // namespace
 
-// This may end the job, as test_pager_semantics.py allows.
 SCENARIO(library_replaces_a_file_that_goes_back) { replace_file_that_goes_back(2 * kMiB); }
 
 // The first file uses up what a process leaves with the kernel anyway.

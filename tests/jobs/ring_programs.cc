@@ -13,15 +13,20 @@ namespace {
 
 using Run = std::function<int(const io_uring_sqe&)>;
 
-// A guard empties evicted memory or is refused, and a read into such memory works.
-void check(const Run& run) {
-  const int file = make_file("index", kMiB, 4);
+// A guard empties evicted memory or is refused.
+void check_guard(const Run& run) {
   char* guarded = filled(kMiB, 1);
-  char* buffer = filled(kMiB, 2);
   churn();
   const bool installed = run(advice_request(guarded, kMiB, kInstallGuard)) == 0;
   if (installed) EXPECT(run(advice_request(guarded, kMiB, kRemoveGuard)) == 0);
   EXPECT(holds(guarded, kMiB, installed ? 0 : 1));
+}
+
+// A read into evicted memory works too.
+void check(const Run& run) {
+  const int file = make_file("index", kMiB, 4);
+  char* buffer = filled(kMiB, 2);
+  check_guard(run);
   io_uring_sqe request{.opcode = IORING_OP_READ, .flags = IOSQE_ASYNC, .fd = file, .len = kMiB};
   request.addr = reinterpret_cast<uintptr_t>(buffer);
   EXPECT(run(request) == kMiB && holds(buffer, kMiB, 4));
@@ -85,7 +90,8 @@ SCENARIO(library) {
     constexpr unsigned kFlags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN;
     io_uring ring{};
     EXPECT(io_uring_queue_init(4, &ring, kFlags) == 0 && ring.flags == kFlags);
-    EXPECT(io_uring_register_ring_fd(&ring) == 1);
+    const int registered = io_uring_register_ring_fd(&ring);
+    EXPECT(registered == (is_job() && geteuid() != 0 ? -EACCES : 1));
     check(ring);
     io_uring_queue_exit(&ring);
   });
@@ -135,12 +141,73 @@ SCENARIO(unseen_without_descriptor) {
   churn();
 }
 
-SCENARIO(unseen_discards) {
-  Ring ring(unseen);
-  char* memory = filled(kMiB, 1);
+namespace {
+
+// A ring in the program's own memory that has no descriptor, which /proc shows nowhere.
+class HiddenRing {
+ public:
+  explicit HiddenRing(unsigned flags)
+      : layout_{.flags = flags | kInOwnMemory | kWithoutDescriptor} {
+    // Debian 12's headers have other names for the two fields `user_addr`.
+    std::memcpy(reinterpret_cast<char*>(&layout_.sq_off + 1) - 8, &request_, 8);
+    std::memcpy(reinterpret_cast<char*>(&layout_.cq_off + 1) - 8, &queues_, 8);
+    index_ = unseen(&layout_);
+    EXPECT(index_ >= 0 || index_ == -ENOSYS);
+  }
+
+  int run(const io_uring_sqe& request) {
+    if (index_ < 0) return -ENOSYS;
+    std::memcpy(request_, &request, sizeof request);
+    const uint32_t done = word(layout_.cq_off.head);
+    ++word(layout_.sq_off.tail);
+    const unsigned flags = IORING_ENTER_REGISTERED_RING | IORING_ENTER_SQ_WAKEUP;
+    const bool is_polled = (layout_.flags & IORING_SETUP_SQPOLL) != 0;
+    if (syscall(SYS_io_uring_enter, index_, 1, 0, flags, nullptr, 0) < 0 && !is_polled) {
+      return -errno;
+    }
+    while (word(layout_.cq_off.tail) == done) usleep(100);
+    ++word(layout_.cq_off.head);
+    return reinterpret_cast<io_uring_cqe*>(queues_ + layout_.cq_off.cqes)[done % 2].res;
+  }
+
+ private:
+  static constexpr unsigned kInOwnMemory = 1U << 14U;
+  static constexpr unsigned kWithoutDescriptor = 1U << 15U;
+
+  std::atomic_ref<uint32_t> word(uint32_t at) const {
+    return std::atomic_ref(*reinterpret_cast<uint32_t*>(queues_ + at));
+  }
+
+  char* queues_ = filled(kHalf, 0);
+  char* request_ = filled(kHalf, 0);
+  io_uring_params layout_;
+  long index_;
+};
+
+}  // namespace
+
+SCENARIO(unseen_anywhere) {
+  HiddenRing ring(0);
+  check_guard([&](const io_uring_sqe& request) { return ring.run(request); });
+}
+
+SCENARIO(unseen_anywhere_and_polled) {
+  HiddenRing ring(IORING_SETUP_SQPOLL);
+  check_guard([&](const io_uring_sqe& request) { return ring.run(request); });
+}
+
+// The process that OUTSIDER names has a ring as its descriptor 3, and a file as its descriptor 0.
+SCENARIO(unseen_from_outside) {
   churn();
-  EXPECT(ring.exists() && ring.run(advice_request(memory, kMiB, MADV_DONTNEED)) == 0);
-  EXPECT(holds(memory, kMiB, 0));
+  const long outsider = syscall(SYS_pidfd_open, std::stoi(std::getenv("OUTSIDER")), 0);
+  EXPECT(syscall(SYS_pidfd_getfd, outsider, 0, 0) >= 0);
+  const long raw = from_library()(SYS_pidfd_getfd, reinterpret_cast<void*>(outsider), 3, 0, 0, 0);
+  EXPECT((raw < 0) == is_job() && (syscall(SYS_pidfd_getfd, outsider, 3, 0) < 0) == is_job());
+}
+
+SCENARIO(unseen_outsider) {
+  EXPECT(Ring().fd() == 3 && write(STDOUT_FILENO, "\n", 1) == 1);
+  std::ignore = getchar();
 }
 
 int main(int count, char** arguments) { return run_scenario(count, arguments); }

@@ -2,6 +2,7 @@
 
 import os
 import re
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -44,21 +45,30 @@ def test_a_ring_reads_into_evicted_pages_and_hides_no_guard(run_program, user, n
     assert was_paged(report)
 
 
-def test_a_ring_that_the_agent_would_miss_is_refused(run_program, user):
-    done, report = run_program("unseen_after_eviction", **user)
+@pytest.mark.parametrize("name", ["unseen_after_eviction", "unseen_anywhere"])
+def test_a_ring_that_the_agent_would_miss_is_refused(run_program, user, name):
+    done, report = run_program(name, **user)
     assert (done.returncode, done.stderr) == (0, "") and was_paged(report)
 
 
-@pytest.mark.parametrize("name", ["unseen_before_eviction", "unseen_without_descriptor"])
+@pytest.mark.parametrize(
+    "name", ["unseen_before_eviction", "unseen_without_descriptor", "unseen_anywhere_and_polled"]
+)
 def test_a_ring_that_the_agent_has_missed_ends_the_job(run_program, ordinary_user, name):
-    done, report = run_program(name, **ordinary_user)
-    assert (done.returncode, done.stdout) == (125, "") and "does not hold" not in done.stderr
-    assert "PAGELEND_TRUST_RINGS=1" in done.stderr and "io_uring" in report["error"]
-
-
-def test_trusted_rings_are_left_alone(run_program, user):
+    # A released version let this variable turn the guard off.
     trusting = {**os.environ, "PAGELEND_TRUST_RINGS": "1"}
-    done, report = run_program("unseen_discards", env=trusting, **user)
+    done, report = run_program(name, env=trusting, **ordinary_user)
+    assert (done.returncode, done.stdout) == (125, "") and "does not hold" not in done.stderr
+    assert "io_uring" in done.stderr and "io_uring" in report["error"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="Yama keeps others from taking descriptors")
+def test_a_ring_cannot_be_taken_from_outside_the_job(run_program, built_program, work):
+    command = [copy_job_program(built_program, work, "ring_dynamic"), "unseen_outsider"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as outsider:
+        outsider.stdout.readline()
+        environment = {**os.environ, "OUTSIDER": str(outsider.pid)}
+        done, report = run_program("unseen_from_outside", env=environment, cwd=work)
     assert (done.returncode, done.stderr) == (0, "") and was_paged(report)
 
 

@@ -1,0 +1,77 @@
+# The last wrong bytes behind the agent's back
+
+## Problem
+
+`docs/jobs.md` listed four kinds of wrong bytes that a `syscall` instruction could cause, and reading the code
+for them found a fifth. [An earlier file](unreported-changes.md) says how each was first met. Options without a
+figure were judged from the kernel's source, and not built.
+
+## A raw unmap as a file goes back to the kernel
+
+The agent maps the file over its stand-in, and no call replaces a range only if it is unchanged.
+
+| Option | Result |
+|---|---|
+| Notice it afterwards, by cutting the range at random (b0467c2) | The call has returned by then, and an exact guess passes unseen. |
+| Leave the raw call's event unread until the agent is done | That holds the caller, but a second thread can map the freed addresses without any event. |
+| Refuse raw calls on a window of addresses that holds all paged files | It brings `no_new_privs`, outlasts `exec`, and rules out taking a mapping over where it is. |
+| Stop the threads by a signal | Programs block signals, and `SIGSTOP` stops the agent and shows in the parent. |
+| **The daemon stops them by `ptrace`** | Chosen. It has `CAP_SYS_PTRACE` already, for fork events. The cut and its bookkeeping are gone. |
+
+A thread need not stop: once interrupted it cannot return to the program, so it is enough that it is in no call
+that changes mappings. One that retries a fault inside `read` never stops, and counts as held once it has run for
+10 ms. A stop makes `epoll_wait` fail with EINTR, so the tracer turns that into a restart. The price is that a
+process under a debugger cannot be held, and its job is ended.
+
+## A raw change that overtakes a fork
+
+We had failed to bring this about in 5,200 forks. It is easy: a fork waits for each userfaultfd in turn, so a test
+with one of its own on a low page delays the node's event at will.
+
+| Option | Result |
+|---|---|
+| Apply the fork first | It is wrong if the change was in order, and for a discard the child shows no difference. |
+| End the job whenever the order is in doubt | An allocator's background thread would end jobs that never look at that memory. |
+| **Take the doubtful range out of the child's tables, and end the job if the child faults there** | Chosen. |
+
+The fork gate tells when to doubt: a fork marks it before unlocking the mappings, so an event that is read while
+the gate is unmarked came before any unreported fork. The C library's calls announce themselves, and a process with
+one thread cannot overtake itself, so neither is doubted. The threads are counted just after the read.
+
+## A child without an agent, when everybody else is dead
+
+| Option | Result |
+|---|---|
+| Refuse a raw `fork` in the seccomp filter | Static programs inherit the filter, and their shells could not fork. It does nothing for `vfork`. |
+| A socket whose closing sends `SIGKILL`, with the userfaultfd in flight inside it | The order is right, but the child runs before its pid is known. |
+| `PTRACE_O_EXITKILL` | The tracer's descriptors close before the signal is sent. |
+| The daemon keeps them in the file table of its own io_uring ring, which the job maps | Built, and it failed at once: a ring cannot be sent over a socket. With a ring that the job makes, a user could hold the lock that the daemon needs. |
+| **The daemon parks them in flight in a socket, which each program puts in a ring of its own and maps** | Chosen. A mapping is the one thing that every child inherits and no program closes. |
+
+The child then waits for its page until it is killed. An agent that loses its node kills its process's children, so
+only an orphan is left waiting. We had rejected the ring because sites turn io_uring off. There the job is now ended
+when such a child has absent pages. A child also keeps the gate that it inherits, or its own child could run between
+the daemon's reading the fork and storing the descriptor.
+
+## Guards through io_uring
+
+We looked for an invariant that would replace [the restrictions](rings.md), and found none. A guard that has been
+removed leaves no trace before Linux 6.19, the only mappings that refuse guards also refuse `MADV_DONTNEED` or moves,
+and a marker cannot be set in one step with the move. So Go's rings stay refused, and the ways round were closed:
+
+| Way | Now |
+|---|---|
+| `PAGELEND_TRUST_RINGS` | It is gone. |
+| `pidfd_getfd` | The filter refuses it, and the C library's form passes unless it gives a ring. |
+| A ring that is only registered with its thread | A filter that comes late refuses to enter it. An ordinary user's other rings then cannot be registered either. |
+| The same, polled by the kernel | The census counts the polling threads. |
+
+One case is left: such a hidden ring is given both the guard and its removal *before* the filter, linked to a timer that
+runs out after the eviction. Nothing lists another thread's registered rings, so only a filter from the start would close
+it, and that would take setuid programs from every ordinary user's job.
+
+## A raw `mremap` that grows a paged file
+
+The node ended the job only for a fault on the first added page. Any later page read as zeros, as did all of them once
+the file had gone back or been unmapped. Now, in a process that has paged a file, memory without an area is filled only
+if it is one mapping with the anonymous area below it.

@@ -1,0 +1,26 @@
+#pragma once
+
+// What /proc says of threads. All ids are the daemon's, and a thread that has gone gives zero.
+
+#include <sys/types.h>
+
+#include <optional>
+#include <vector>
+
+#include "core/base/timers.h"
+
+namespace pagelend::pager {
+
+std::vector<pid_t> threads_of(pid_t process);
+/// The processes other than `process` that share the memory of its thread `thread`.
+std::vector<pid_t> memory_sharers(pid_t process, pid_t thread);
+
+/// The id by which the thread knows itself, in its own PID namespace.
+pid_t own_id_of(pid_t thread);
+bool has_exited(pid_t thread);
+/// It is counted in steps of 10 ms.
+Duration running_time(pid_t thread);
+/// The system call in which the thread sleeps, -1 if it sleeps elsewhere, or nothing if it runs.
+std::optional<long> sleeping_call(pid_t thread);
+
+}  // namespace pagelend::pager

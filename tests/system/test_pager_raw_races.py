@@ -1,0 +1,131 @@
+"""Calls behind the agent's back give the right bytes, or end the job before it reads wrong ones."""
+
+import ctypes
+import os
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run, run_job, start_job
+
+from pagelend.cluster import wait_for
+
+
+@pytest.fixture(autouse=True)
+def library(built_program, work):
+    copy_job_program(built_program, work, "raw_library")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(1, memory="16M", disk="none")
+
+
+@pytest.fixture
+def run_scenario(cluster, scenarios, work):
+    def run_twice(name, **options):
+        plain = run([scenarios, name], **options)
+        assert (plain.returncode, plain.stderr) == (0, "")
+        return run_job(cluster, work, [scenarios, name], **options)
+
+    return run_twice
+
+
+def assert_ended(done, report, reason):
+    assert done.returncode == 125 and "does not hold" not in done.stderr, done.stderr
+    assert reason in report["error"]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "library_reuses_the_addresses_of_a_file_that_goes_back",
+        "threads_wait_while_a_file_goes_back",
+        "library_discards_and_then_forks",
+    ],
+)
+def test_it_is_right(run_scenario, ordinary_user, name):
+    done, _ = run_scenario(name, **ordinary_user)
+    assert (done.returncode, done.stderr, done.stdout) == (0, "", "passed\n")
+
+
+@pytest.mark.parametrize("then", ["", "_that_goes_back", "_and_unmaps_its_start"])
+def test_what_a_raw_call_adds_to_a_paged_file_is_never_zeros(run_scenario, ordinary_user, then):
+    assert_ended(*run_scenario(f"library_grows_a_file{then}", **ordinary_user), "grew a file")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root's userfaultfd hears of forks")
+@pytest.mark.parametrize("change", ["unmaps", "discards", "moves"])
+def test_a_change_that_overtakes_a_fork_ends_only_a_child_that_needs_it(run_scenario, work, change):
+    done, report = run_scenario(f"library_{change}_during_a_fork", cwd=work)
+    assert_ended(done, report, "inside fork")
+    assert done.stdout == "forked\n"
+
+
+MAP_AND_WRITE = """
+import mmap, os
+with open("index", "rb") as file:
+    mapped = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+print("ready", os.getpid(), flush=True)
+input()
+open("index", "r+b")
+print("opened")
+"""
+
+
+def test_a_file_cannot_go_back_under_a_debugger(cluster, work):
+    ptrace_seize = 0x4206
+    (work / "index").write_bytes(os.urandom(2 << 20))
+    job, pid = start_job(cluster, ["/usr/bin/python3", "-c", MAP_AND_WRITE], cwd=work)
+    assert ctypes.CDLL(None).ptrace(ptrace_seize, pid, None, None) == 0
+    print(file=job.stdin, flush=True)
+    assert os.WIFSIGNALED(os.waitpid(pid, 0)[1])
+    output, errors = job.communicate(timeout=TIMEOUT)
+    assert (job.returncode, output) == (125, "") and "is a debugger attached" in errors
+
+
+CHILDREN = ["wait_in_a_raw_child", "wait_in_a_child_that_shares_memory"]
+
+
+def has_io_uring():
+    switch = Path("/proc/sys/kernel/io_uring_disabled")
+    return switch.exists() and switch.read_text() == "0\n"
+
+
+@pytest.mark.skipif(not has_io_uring(), reason="needs io_uring")
+@pytest.mark.parametrize("name", CHILDREN)
+def test_a_child_without_an_agent_waits_when_nobody_is_left(
+    cluster, scenarios, work, ordinary_user, name
+):
+    script = f"{scenarios} {name}; touch left; exec sleep 1000"
+    job, child = start_job(cluster, ["sh", "-c", script], **ordinary_user)
+    wait_for((work / "left").exists, "the child's parent to exit")
+    everybody = [job.pid, parent_of(child), cluster.nodes()[0]["pid"]]
+    for sent in [signal.SIGSTOP, signal.SIGKILL]:
+        for pid in everybody:
+            os.kill(pid, sent)
+    wait_for(lambda: all(map(is_gone, everybody)), "everybody to die")
+    # The child now reads its evicted pages, and exits if they are wrong.
+    job.stdin.close()
+    time.sleep(0.5)
+    waited = not is_gone(child)
+    if waited:
+        call = Path(f"/proc/{child}/syscall").read_text()
+        os.kill(child, signal.SIGKILL)
+    assert "does not hold" not in job.stderr.read()
+    assert waited and call.startswith("-1 "), "it is not waiting for a page"
+
+
+@pytest.mark.parametrize("name", CHILDREN)
+def test_without_io_uring_such_a_child_ends_the_job(
+    cluster, built_program, scenarios, work, ordinary_user, name
+):
+    forbid = copy_job_program(built_program, work, "without_io_uring")
+    script = f"{scenarios} {name}; exec sleep 1000"
+    reader, writer = os.pipe()
+    command = [forbid, "sh", "-c", script]
+    done, report = run_job(cluster, work, command, stdin=reader, **ordinary_user)
+    os.close(reader)
+    os.close(writer)
+    assert_ended(done, report, "io_uring")
