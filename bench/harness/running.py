@@ -7,13 +7,18 @@ from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, Protocol
 
-from pagelend.cluster import Cluster
+from pagelend.cluster import Cluster, Word
 
 from .histogram import quantile
 from .jobs import Job
 from .program import Program
+
+
+class Nodes(Protocol):
+    def job(self, node: int, command: Sequence[Word], report: Path | None = None) -> list[str]:
+        """The command line that runs a job on the node."""
 
 
 @dataclass(frozen=True)
@@ -38,7 +43,7 @@ class RunningJob:
 
     def __init__(
         self,
-        cluster: Cluster,
+        cluster: Nodes,
         node: int,
         job: Job,
         index: Path | None = None,
