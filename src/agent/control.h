@@ -56,6 +56,7 @@ struct Call {
     announce,   ///< A hook changes this range next, while another thread may be inside fork.
     will_need,
     page_out,
+    hide,  ///< The range is about to lose all access. Gives how many pages must leave first.
   };
   /// Added to the offset of `map_file`.
   static constexpr uint64_t kSharedMapping = 1;

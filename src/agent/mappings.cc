@@ -94,6 +94,21 @@ bool move_kernel_break(const Session& session, uintptr_t to) {
   return true;
 }
 
+// It gives up when the pages stop leaving, as pinned ones do.
+void evict_before_hiding(Range range) {
+  constexpr size_t kMinBytes = size_t{128} << 10U;
+  constexpr timespec kPause{.tv_nsec = 1'000'000};
+  constexpr int kMaxIdlePauses = 250;
+  if (range.bytes() < kMinBytes) return;
+  int64_t least = Session().call(Kind::hide, range);
+  for (int idle = 0; least > 0 && idle < kMaxIdlePauses; ++idle) {
+    sys(SYS_nanosleep, &kPause, nullptr);
+    const int64_t left = Session().call(Kind::hide, {});
+    if (left < least) idle = 0;
+    least = std::min(least, left);
+  }
+}
+
 }  // namespace
 
 long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset) {
@@ -153,6 +168,7 @@ long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) 
   if ((protection != PROT_READ || key != -1) && may_hold_paged_file(range)) {
     unpage_files(Session(), range);
   }
+  if ((protection & (PROT_READ | PROT_WRITE)) == 0) evict_before_hiding(range);
   const long result = [&] {
     // Eviction changes the protection of read-only pages, and then changes it back.
     const SignalsBlocked signals;

@@ -67,6 +67,37 @@ long move(int userfaultfd, Range from, uintptr_t to) {
   return request.moved > 0 ? request.moved : result;
 }
 
+// MADV_FREE forgets earlier writes, so the copy must come after it. The pipe's references keep the
+// kernel from reclaiming a page in between.
+bool free_and_copy(std::span<Victim*> dirty, const int (&pipe)[2]) {
+  while (!dirty.empty()) {
+    size_t count = 1;
+    while (count < dirty.size() && dirty[count]->staged == dirty[count - 1]->staged + kHalfBytes) {
+      ++count;
+    }
+    const iovec from{dirty.front()->staged, count * kHalfBytes};
+    const long held = sys(SYS_vmsplice, pipe[1], &from, 1, SPLICE_F_NONBLOCK);
+    if (held <= 0) return false;
+    advise(pages_at(address_of(dirty.front()->staged), held), MADV_FREE);
+    iovec to[kZoneHalves];
+    count = held / kHalfBytes;
+    for (size_t i = 0; i < count; ++i) to[i] = {dirty[i]->copy(), kHalfBytes};
+    if (sys(SYS_readv, pipe[0], to, count) != held) return false;
+    dirty = dirty.subspan(count);
+  }
+  return true;
+}
+
+// A lasting pipe in each of many processes would use up their user's quota for pipes.
+bool free_and_copy(std::span<Victim*> dirty) {
+  int pipe[2] = {-1, -1};
+  sys(SYS_pipe2, pipe, O_CLOEXEC);
+  sys(SYS_fcntl, pipe[0], F_SETPIPE_SZ, dirty.size() * kHalfBytes);
+  const bool copied = free_and_copy(dirty, pipe);
+  for (const int end : pipe) sys(SYS_close, end);
+  return copied;
+}
+
 }  // namespace
 
 std::byte* Victim::copy() const {
@@ -143,6 +174,7 @@ void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool cle
   }
   watch(false);
   const bool copied = dirty && free_and_copy({to_copy, count});
+  lacks_pipe_ |= dirty && !copied;
   if (clean) advise(used(kClean), MADV_FREE);
   const bool reclaims[kZones] = {copied, clean, false};
   unsigned char present[2 * kZoneHalves];
@@ -161,32 +193,6 @@ void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool cle
     }
     victim.fate = Fate::gone;
   }
-}
-
-// MADV_FREE forgets earlier writes, so the copy must come after it. The pipe's references keep the
-// kernel from reclaiming a page in between.
-bool Staging::free_and_copy(std::span<Victim*> dirty) {
-  if (pipe_[0] < 0 && !failed(sys(SYS_pipe2, pipe_, O_CLOEXEC))) {
-    sys(SYS_fcntl, pipe_[0], F_SETPIPE_SZ, job::Control::kBufferBytes);
-  }
-  while (!dirty.empty()) {
-    size_t count = 1;
-    while (count < dirty.size() && dirty[count]->staged == dirty[count - 1]->staged + kHalfBytes) {
-      ++count;
-    }
-    const iovec from{dirty.front()->staged, count * kHalfBytes};
-    const long held = sys(SYS_vmsplice, pipe_[1], &from, 1, SPLICE_F_NONBLOCK);
-    lacks_pipe_ = held <= 0;
-    if (lacks_pipe_) return false;
-    advise(pages_at(address_of(dirty.front()->staged), held), MADV_FREE);
-    iovec to[kZoneHalves];
-    count = held / kHalfBytes;
-    for (size_t i = 0; i < count; ++i) to[i] = {dirty[i]->copy(), kHalfBytes};
-    lacks_pipe_ = sys(SYS_readv, pipe_[0], to, count) != held;
-    if (lacks_pipe_) return false;
-    dirty = dirty.subspan(count);
-  }
-  return true;
 }
 
 // This is several times slower than reclaiming, but the copy comes after the last reference has

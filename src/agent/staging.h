@@ -64,11 +64,9 @@ class Staging {
   void watch(bool wanted) const;
   void release_by_migration(std::span<Victim> victims, int& calls_left) const;
   void release_by_reclaim(std::span<Victim> victims, bool dirty, bool clean);
-  bool free_and_copy(std::span<Victim*> dirty);
 
   int userfaultfd_;
   size_t used_bytes_[kZones] = {};
-  int pipe_[2] = {-1, -1};
   /// A sandbox has refused vmsplice.
   bool lacks_pipe_ = false;
   KernelUsers kernel_users_;

@@ -123,11 +123,10 @@ void AgentLink::on_silence() {
 void AgentLink::rest() {
   park();
   unpark_.start_in(kRestWhenFruitless);
-  if (space_.residency().is_forgiven() && evictor_.fruitless_rounds() >= kMaxFruitlessRounds) {
-    job_.fail(
-        "over half of the node's memory is locked or pinned, in use by the kernel or without "
-        "access, "
-        "and cannot be evicted");
+  const Residency& residency = space_.residency();
+  const bool crowds = residency.is_forgiven() || residency.size() > job_.quota.limit() / 2;
+  if (crowds && evictor_.fruitless_rounds() >= kMaxFruitlessRounds) {
+    job_.fail("over half of its memory is locked or pinned, or without access, and cannot leave");
   }
 }
 

@@ -27,7 +27,7 @@ bool Calls::changes_pages(const Call& call) {
 
 int64_t Calls::carry_out(const Call& call) {
   const Range range = call.range;
-  if (!is_valid(range)) return -EINVAL;
+  if (!is_valid(range) && !(call.kind == Kind::hide && range.empty())) return -EINVAL;
   switch (call.kind) {
     case Kind::map:
       return map({.range = range});
@@ -53,6 +53,8 @@ int64_t Calls::carry_out(const Call& call) {
     case Kind::page_out:
       hints_.page_out(range);
       return 0;
+    case Kind::hide:
+      return static_cast<int64_t>(hints_.hide(range));
     default:
       return -EINVAL;
   }

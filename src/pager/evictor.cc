@@ -8,6 +8,8 @@ namespace {
 using Task = job::Order::Task;
 
 constexpr size_t kMaxSearchedChunks = 1024;
+/// The few pages that can still leave, such as a stack's, must not hide that the rest cannot.
+constexpr size_t kRefusalsForEachEviction = 8;
 
 bool all_zero(const std::byte* bytes, size_t size) {
   return bytes[0] == std::byte{0} && std::memcmp(bytes, bytes + 1, size - 1) == 0;
@@ -38,7 +40,7 @@ void Evictor::post(Orders& orders) {
     const PageRef page = space_.table().at_key(victims_.front());
     if (!page || !page->leaving || page->ordered) continue;
     if (page->pinned) {
-      ++refused_in_a_row_;
+      ++refusals_;
       space_.residency().keep(page);
       continue;
     }
@@ -95,8 +97,8 @@ void Evictor::page_out(Range range) {
 }
 
 bool Evictor::is_fruitless() {
-  if (refused_in_a_row_ <= 2 * space_.residency().size() + job::Control::kMaxOrders) return false;
-  refused_in_a_row_ = 0;
+  if (refusals_ <= 2 * space_.residency().size() + job::Control::kMaxOrders) return false;
+  refusals_ = evicted_since_fruitless_ = 0;
   ++fruitless_rounds_;
   return true;
 }
@@ -110,11 +112,12 @@ void Evictor::settle(const Orders::Order& order, Orders::State state, const std:
   if (state == Orders::State::put_back && !order.of_file) space_.make_dirty(page);
   const bool dirty = order.task == Task::take_dirty;
   if (state != Orders::State::evicted && (dirty || state != Orders::State::evicted_without_bytes)) {
-    if (state != Orders::State::cancelled) ++refused_in_a_row_;
+    if (state != Orders::State::cancelled) ++refusals_;
     space_.residency().keep(page);
     return;
   }
-  refused_in_a_row_ = fruitless_rounds_ = 0;
+  refusals_ -= std::min(refusals_, kRefusalsForEachEviction);
+  if (++evicted_since_fruitless_ > space_.residency().size() / 8) fruitless_rounds_ = 0;
   if (dirty) {
     store_dirty(page, buffer + order.offset);
     return;

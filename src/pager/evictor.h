@@ -26,7 +26,7 @@ class Evictor {
   /// Whether the agent has lately refused more pages than the process has. Asking starts a new
   /// count.
   bool is_fruitless();
-  /// How often that has been so since a page last left.
+  /// How often that has been so since an eighth of its pages last left.
   size_t fruitless_rounds() const { return fruitless_rounds_; }
 
  private:
@@ -41,7 +41,8 @@ class Evictor {
   std::deque<uint64_t> victims_;
   bool asked_ = false;
   uintptr_t hand_ = 0;
-  size_t refused_in_a_row_ = 0;
+  size_t refusals_ = 0;
+  size_t evicted_since_fruitless_ = 0;
   size_t fruitless_rounds_ = 0;
 };
 

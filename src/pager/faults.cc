@@ -32,6 +32,7 @@ Faults::Faults(JobContext& job, AddressSpace& space, Userfault& userfault, Loade
       retry_(job.node.timers(), [this] { serve_held(); }) {}
 
 void Faults::serve(const Fault& fault, Charge charge) {
+  if (waiting_.contains(fault)) return;
   if (loader_.paused()) return hold(fault);
   const PageRef page = space_.page_at(fault.address);
   if (!page) return serve_unknown(fault);
@@ -69,11 +70,16 @@ void Faults::report_stall(const Fault& fault, PageRef page, bool under_way) {
 void Faults::serve_held() {
   if (loader_.paused()) return;
   if (std::exchange(overflowed_, false)) userfault_.wake_all();
-  for (const Fault& fault : std::exchange(held_, {})) serve(fault);
+  for (const Fault& fault : std::exchange(held_, {})) {
+    waiting_.erase(fault);
+    serve(fault);
+  }
 }
 
 void Faults::hold(const Fault& fault) {
-  held_.size() < kMaxWaiting ? held_.push_back(fault) : void(overflowed_ = true);
+  if (held_.size() == kMaxWaiting) return void(overflowed_ = true);
+  held_.push_back(fault);
+  waiting_.insert(fault);
 }
 
 void Faults::hold_briefly(const Fault& fault) {
@@ -122,8 +128,10 @@ void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
 void Faults::wait_for_memory(const Fault& fault, size_t pages) {
   if (awaiting_memory_ == kMaxWaiting) return hold_briefly(fault);
   ++awaiting_memory_;
+  waiting_.insert(fault);
   job_.quota.charge(pages, lifetime_.guard([this, fault](Charge charge) {
     --awaiting_memory_;
+    waiting_.erase(fault);
     serve(fault, std::move(charge));
   }));
 }

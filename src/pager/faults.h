@@ -1,6 +1,8 @@
 #pragma once
 
+#include <tsl/robin_set.h>
 #include "ahead/job_pages.h"
+
 #include "pager/loader.h"
 #include "pager/streaks.h"
 #include "pager/streams.h"
@@ -16,6 +18,11 @@ struct Fault {
   /// In the process's own pid namespace.
   pid_t thread = 0;
   Time seen;
+
+  bool operator==(const Fault& other) const {
+    return address == other.address && thread == other.thread && write == other.write &&
+           protection == other.protection;
+  }
 };
 
 /// Serves one process's page faults. A fault may be stale by the time that it is served: waking its
@@ -55,6 +62,12 @@ class Faults {
   /// Of faults that wait for memory, and again of those that are held.
   static constexpr size_t kMaxWaiting = 4096;
 
+  struct HashOfFault {
+    size_t operator()(const Fault& fault) const {
+      return mix(fault.address + static_cast<uint64_t>(fault.thread));
+    }
+  };
+
   void report_stall(const Fault& fault, PageRef page, bool under_way);
   void hold(const Fault& fault);
   void hold_briefly(const Fault& fault);
@@ -76,6 +89,9 @@ class Faults {
   Streaks first_writes_;
   std::vector<Fault> held_;
   size_t awaiting_memory_ = 0;
+  /// The faults of both kinds. A system call that has a signal waiting cannot sleep, and repeats
+  /// its fault a million times a second.
+  tsl::robin_set<Fault, HashOfFault> waiting_;
   /// Some faults have been dropped, so every thread must be woken to fault again.
   bool overflowed_ = false;
   /// Why unknown memory may not be zeros, or null.

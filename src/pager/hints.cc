@@ -22,6 +22,17 @@ void Hints::will_need(Range range) {
   add({range.within({0, range.start + job_.quota.limit() / 8 * kPageBytes}), true});
 }
 
+size_t Hints::hide(Range range) {
+  const size_t limit = job_.quota.limit();
+  if (!range.empty()) {
+    if (range.bytes() / kPageBytes < limit / 16 || space_.residency().size() < limit / 4) return 0;
+    page_out(range);
+  }
+  size_t pages = space_.residency().leaving();
+  for (const Hint& hint : hints_) pages += hint.needed ? 0 : hint.left.bytes() / kPageBytes;
+  return pages;
+}
+
 void Hints::add(Hint hint) {
   if (hints_.size() < kMaxHints) hints_.push_back(hint);
   if (hints_.size() == 1) follow();

@@ -13,6 +13,10 @@ class Hints {
 
   void will_need(Range range);
   void page_out(Range range) { add({range, false}); }
+  /// The range is about to lose all access, after which it cannot be evicted. So it is paged out
+  /// now if it could crowd the job. Gives how many pages have yet to leave; an empty range only
+  /// asks that.
+  size_t hide(Range range);
 
  private:
   struct Hint {

@@ -1,12 +1,12 @@
 """`pagelend run` as a command: its streams, signals, exit status, report and refusals."""
 
-import fcntl
 import json
 import os
 import pty
 import resource
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -118,10 +118,9 @@ def test_what_the_command_leaves_running_goes_on(cluster, work, scenarios):
     assert run_job(cluster, work, ["sh", "-c", script])[0].stdout == "passed\n"
 
 
-def test_a_process_takes_one_page_of_its_users_pipe_quota(cluster):
-    job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read go"])
+def test_an_agent_keeps_nothing_of_its_users_pipe_quota(cluster, scenarios):
+    job, pid = start_job(cluster, [scenarios, "wait_for_input"])
     (agent,) = (task for task in Path(f"/proc/{pid}/task").iterdir() if task.name != str(pid))
-    pipe = next(fd for fd in (agent / "fd").iterdir() if os.readlink(fd).startswith("pipe:"))
-    with open(pipe) as opened:
-        assert fcntl.fcntl(opened, fcntl.F_GETPIPE_SZ) == 4096
+    time.sleep(0.5)
+    assert not any(os.readlink(fd).startswith("pipe:") for fd in (agent / "fd").iterdir())
     job.communicate(timeout=TIMEOUT)

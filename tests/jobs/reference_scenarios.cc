@@ -1,0 +1,200 @@
+// The kernel refers to pages that are being evicted, or they are not simply readable and writable.
+
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <sys/uio.h>
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "kit.h"
+
+using namespace kit;  // NOLINT(google-build-using-namespace)
+
+namespace {
+
+/// What a pipe takes at its usual size.
+constexpr size_t kHeldBytes = 16 * kHalf;
+
+/// Has plain references to pages, as a direct read from NFS has.
+class Holder {
+ public:
+  explicit Holder(char* memory) {
+    const iovec pages{memory, kHeldBytes};
+    EXPECT(pipe(ends_) == 0 && vmsplice(ends_[1], &pages, 1, 0) == kHeldBytes);
+  }
+  Holder(const Holder&) = delete;
+  Holder& operator=(const Holder&) = delete;
+  ~Holder() { EXPECT(close(ends_[0]) == 0 && close(ends_[1]) == 0); }
+
+  bool sees(uint64_t tag) const {
+    alignas(8) char seen[kHeldBytes];
+    return read(ends_[0], seen, kHeldBytes) == kHeldBytes && holds(seen, kHeldBytes, tag);
+  }
+
+ private:
+  int ends_[2] = {};
+};
+
+void evict(char* memory, size_t bytes) {
+  madvise(memory, bytes, MADV_PAGEOUT);
+  churn();
+}
+
+std::jthread repeat(const std::function<void()>& step) {
+  return std::jthread([=](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); usleep(100)) step();
+  });
+}
+
+void expect_paged() { EXPECT(!is_job() || resident_bytes() < 24 * kMiB); }
+
+void hold_while_evicting(bool clean) {
+  char* memory = filled(4 * kHeldBytes, 1);
+  if (clean) evict(memory, 4 * kHeldBytes);
+  EXPECT(holds(memory, 4 * kHeldBytes, 1));
+  // It starts and ends in the middle of one of the pager's pages for some of these.
+  for (char* held : {memory + kHalf, memory + 2 * kHeldBytes}) {
+    const Holder holder(held);
+    evict(memory, 4 * kHeldBytes);
+    fill(held, kHeldBytes, 2);
+    evict(memory, 4 * kHeldBytes);
+    EXPECT(holder.sees(2));
+    evict(memory, 4 * kHeldBytes);
+    EXPECT(holds(held, kHeldBytes, 2));
+  }
+}
+
+void protect_a_table(int protection) {
+  char* table = filled(2 * kOverflow, 3);
+  EXPECT(mprotect(table, 2 * kOverflow, protection) == 0);
+  churn();
+  if (protection == PROT_NONE) EXPECT(mprotect(table, 2 * kOverflow, PROT_READ) == 0);
+  EXPECT(holds(table, 2 * kOverflow, 3));
+  expect_paged();
+  // The mapping is still one, or it could not grow.
+  EXPECT(mremap(table, 2 * kOverflow, 3 * kOverflow, MREMAP_MAYMOVE) != MAP_FAILED);
+}
+
+}  // namespace
+
+SCENARIO(pipe_holds_dirty_pages) { hold_while_evicting(false); }
+
+SCENARIO(pipe_holds_clean_pages) { hold_while_evicting(true); }
+
+// Some forks come while a page is away, and must not leave the child a hole.
+SCENARIO(fork_while_held_pages_are_put_back) {
+  const SystemCall call = from_library();
+  for (uint64_t round = 1; round <= 300; ++round) {
+    char* memory = filled(kHeldBytes, round);
+    const Holder holder(memory);
+    madvise(memory, kHeldBytes, MADV_PAGEOUT);
+    usleep(round * 3);
+    const long child = round % 2 == 0 ? fork() : call(SYS_fork, nullptr, 0, 0, 0, 0);
+    if (child == 0) _exit(holds(memory, kHeldBytes, round) ? 0 : 1);
+    EXPECT(status_of(static_cast<pid_t>(child)) == 0 && holds(memory, kHeldBytes, round));
+    EXPECT(munmap(memory, kHeldBytes) == 0);
+  }
+  churn();
+}
+
+SCENARIO(library_discards_while_held_pages_are_put_back) {
+  const SystemCall call = from_library();
+  char* memory = map(2 * kHeldBytes);
+  char* kept = memory + kHeldBytes;
+  for (uint64_t round = 1; round <= 600; ++round) {
+    fill(memory, kHeldBytes, round);
+    fill(kept, kHeldBytes, round);
+    const Holder first(memory);
+    const Holder second(kept);
+    madvise(memory, 2 * kHeldBytes, MADV_PAGEOUT);
+    usleep(round);
+    EXPECT(call(SYS_madvise, memory, kHeldBytes, MADV_DONTNEED, 0, 0) == 0);
+    fill(kept, kHeldBytes, ~round);
+    EXPECT(holds(memory, kHeldBytes, 0) && first.sees(round) && second.sees(~round));
+  }
+  churn();
+}
+
+// As a device does that has registered a buffer for reading only. The call pins its source, and
+// then waits for its target. Only root may hold up the kernel's own faults.
+SCENARIO(wait_with_a_clean_page_pinned) {
+  const auto faults = static_cast<int>(syscall(SYS_userfaultfd, 0));
+  char* target = map(kHeldBytes, kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
+  uffdio_api api{.api = UFFD_API};
+  uffdio_register watch{.range = {reinterpret_cast<uintptr_t>(target), kHeldBytes},
+                        .mode = UFFDIO_REGISTER_MODE_MISSING};
+  EXPECT(ioctl(faults, UFFDIO_API, &api) == 0 && ioctl(faults, UFFDIO_REGISTER, &watch) == 0);
+  char* source = filled(kHeldBytes, 1);
+  evict(source, kHeldBytes);
+  std::jthread device([=] {
+    const iovec to{target, kHeldBytes};
+    const iovec from{source, kHeldBytes};
+    EXPECT(process_vm_readv(getpid(), &to, 1, &from, 1, 0) == kHeldBytes);
+  });
+  uffd_msg message{};
+  EXPECT(read(faults, &message, sizeof message) == sizeof message);
+  evict(source, kHeldBytes);
+  fill(source, kHeldBytes, 2);
+  EXPECT(close(faults) == 0);
+  device.join();
+  EXPECT(holds(target, kHeldBytes, 2));
+}
+
+SCENARIO(read_only_table) { protect_a_table(PROT_READ); }
+
+SCENARIO(table_of_code) { protect_a_table(PROT_READ | PROT_EXEC); }
+
+SCENARIO(table_of_writable_code) { protect_a_table(kReadWrite | PROT_EXEC); }
+
+SCENARIO(table_without_access) { protect_a_table(PROT_NONE); }
+
+SCENARIO(read_only_pages_take_no_write_as_they_leave) {
+  char* memory = filled(kHeldBytes, 4);
+  const int zeros = open("/dev/zero", O_RDONLY);
+  const std::jthread evictor = repeat([=] { madvise(memory, kHeldBytes, MADV_PAGEOUT); });
+  const auto refuses_writes = [=] {
+    for (size_t at = 0; at < 20 * kHeldBytes; at += kHalf) {
+      EXPECT(read(zeros, memory + at % kHeldBytes, 8) < 0 && errno == EFAULT);
+    }
+  };
+  for (uint64_t round = 1; round <= 1000; ++round) {
+    EXPECT(mprotect(memory, kHeldBytes, kReadWrite) == 0);
+    fill(memory, kHeldBytes, round);
+    EXPECT(mprotect(memory, kHeldBytes, PROT_READ) == 0);
+    round % 20 == 0 ? in_child(refuses_writes) : refuses_writes();
+    EXPECT(holds(memory, kHeldBytes, round));
+  }
+}
+
+// Each is too small to be worth evicting beforehand.
+SCENARIO(overflow_with_scraps_without_access) {
+  constexpr size_t kScrap = 16 * kHalf;
+  for (size_t bytes = 0; bytes < 2 * kOverflow; bytes += kScrap) {
+    EXPECT(mprotect(filled(kScrap, 5), kScrap, PROT_NONE) == 0);
+  }
+}
+
+SCENARIO(overflow_with_merging_asked_for) {
+  char* table = filled(kOverflow, 6);
+  from_library()(SYS_madvise, table, kOverflow, MADV_MERGEABLE, 0, 0);
+  std::printf("ready %d\n", getpid());
+  EXPECT(std::fflush(stdout) == 0 && std::getchar() == '\n');
+  for (int pass = 0; pass < 4; ++pass) EXPECT(holds(table, kOverflow, 6));
+}
+
+// A system call that has a signal waiting does not sleep on a fault, but repeats it without end.
+SCENARIO(long_call_with_a_signal_waiting) {
+  char* source = filled(kOverflow, 7);
+  char* target = filled(kOverflow, 8);
+  EXPECT(std::signal(SIGALRM, [](int /*signal*/) {}) != SIG_ERR);
+  const itimerval soon{.it_value = {.tv_usec = 5000}};
+  EXPECT(setitimer(ITIMER_REAL, &soon, nullptr) == 0);
+  const iovec from{source, kOverflow};
+  const iovec to{target, kOverflow};
+  EXPECT(process_vm_writev(getpid(), &from, 1, &to, 1, 0) == kOverflow);
+  EXPECT(holds(target, kOverflow, 7));
+}

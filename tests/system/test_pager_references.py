@@ -1,0 +1,80 @@
+"""Eviction beside the kernel's own use of pages. More cases are in jobs/reference_scenarios.cc."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+from pager_kit import TIMEOUT, copy_job_program, run, run_job
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+KSM_SCANS = Path("/sys/kernel/mm/ksm/pages_scanned")
+
+
+def showing(file, instead_of):
+    """A prefix under which a command sees that file in place of one of the kernel's."""
+    script = 'mount --bind "$1" "$2" && shift 2 && exec "$@"'
+    return ["unshare", "--mount", "sh", "-c", script, "sh", file, instead_of]
+
+
+@needs_root
+def test_a_clean_page_that_is_pinned_stays(cluster, work, scenarios):
+    command = [scenarios, "wait_with_a_clean_page_pinned"]
+    assert run(command).stdout == "passed\n"
+    done, _ = run_job(cluster, work, command)
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+
+
+@needs_root
+@pytest.mark.parametrize("name", ["pipe_holds_dirty_pages", "fork_while_held_pages_are_put_back"])
+def test_held_pages_stay_where_lustre_is_loaded(cluster, built_program, work, scenarios, name):
+    """There a dirty page must never get MADV_FREE, after which Lustre's write would be lost."""
+    copy_job_program(built_program, work, "raw_library")
+    (work / "types").write_text(Path("/proc/filesystems").read_text() + "nodev\tlustre\n")
+    trace = ["strace", "-f", "--seccomp-bpf", "-o", work / "calls", "-e", "trace=mbind,readv"]
+    prefix = [*showing(work / "types", "/proc/filesystems"), *trace]
+    done, report = run_job(cluster, work, [scenarios, name], prefix=prefix)
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+    calls = (work / "calls").read_text()
+    assert report["evictions"]["dirty"] > 1000 and "EIO" in calls and " readv(" not in calls
+
+
+@needs_root
+@pytest.mark.skipif(not KSM_SCANS.exists(), reason="needs a kernel with KSM")
+@pytest.mark.parametrize("scanned", [0, 1])
+def test_no_page_counts_as_clean_once_ksm_works(cluster, built_program, work, scenarios, scanned):
+    copy_job_program(built_program, work, "raw_library")
+    (work / "scans").write_text("0\n")
+    command = cluster.job(0, [scenarios, "overflow_with_merging_asked_for"], work / "report")
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    job = subprocess.Popen([*showing(work / "scans", KSM_SCANS), *command], cwd=work, **pipes)
+    assert job.stdout.readline().startswith("ready")
+    (work / "scans").write_text(f"{scanned}\n")
+    assert job.communicate("\n", TIMEOUT)[0] == "passed\n"
+    clean = json.loads((work / "report").read_text())["evictions"]["clean"]
+    assert clean < 50 if scanned else clean > 5000
+
+
+def test_memory_without_access_that_cannot_fit_ends_the_job(cluster, work, scenarios):
+    done, report = run_job(cluster, work, [scenarios, "overflow_with_scraps_without_access"])
+    assert done.returncode == 125 and "without access" in report["error"]
+
+
+def run_small_job(cluster, memory, command):
+    words = cluster.job(0, command)
+    words.insert(words.index("--"), f"--memory={memory}")
+    return subprocess.run(words, capture_output=True, text=True, timeout=60)
+
+
+def test_a_small_job_writes_to_another_process(cluster):
+    """Its timer's signal comes while process_vm_writev waits for a page."""
+    stress = "stress-ng --vm-rw 1 --vm-rw-bytes 24M --timeout 2 --verify --quiet --temp-path /tmp"
+    done = run_small_job(cluster, "12M", stress.split())
+    assert done.returncode == 0, done.stderr
+
+
+def test_a_call_that_pins_more_than_its_job_may_have_ends_it(cluster, scenarios):
+    """It pins 4 MiB at a time."""
+    done = run_small_job(cluster, "2M", [scenarios, "long_call_with_a_signal_waiting"])
+    assert done.returncode == 125 and "locked or pinned" in done.stderr
