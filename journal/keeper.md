@@ -31,7 +31,7 @@ Its name is one that `pkill pagelend` misses.
 | The daemon, `pagelend run`, or both | The keeper |
 | The keeper, with or without the daemon | `pagelend run`, the next subreaper |
 | The keeper, with `pagelend run` or after its exit | The daemon holds each userfaultfd until its memory is dead, and searches `/proc` for the job's token. |
-| All three | Nobody. `docs/jobs.md` says so. |
+| All three | Nobody, but the child [waits for its page](raw-races.md) and reads no zeros. |
 
 A job now ends with the keeper's connection, so the daemon no longer waits 10 s for a process that may be starting a program.
 

@@ -38,7 +38,7 @@ mappings, and ends the job if it does not know a ring. Another thread may be hal
 and waiting for the very eviction that the agent holds up. So the agent restricts a disabled ring itself
 instead of waiting.
 
-**Still open:** a ring that a hidden instruction makes before that filter, in the program's own memory
+**Left open then**, and [narrowed since](raw-races.md#guards-through-io_uring): a ring that a hidden instruction makes before that filter, in the program's own memory
 and without a descriptor, shows nowhere. Refusing to enter registered rings would stop most of those, and
 also every honest program that registers its ring. A ring cannot be sent over a socket, but `pidfd_getfd`
 can fetch one from outside the job.

@@ -62,6 +62,8 @@ and could end one thread that does the same in a tight loop. The C library's `mr
 
 ### What was left of them
 
+[A later file](raw-races.md) closes those that concern files and forks.
+
 | Case | Found | Now |
 |---|---|---|
 | The kill follows the read that releases the thread: a late move | The change was still applied, and a process without an agent is not killed at once. | The change stays in the queue, so no fault is served. What is resident is right. |

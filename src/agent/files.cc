@@ -58,7 +58,7 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
   if (failed(sys(SYS_fstat, fd, &file)) || !S_ISREG(file.st_mode) || file.st_size <= offset) return;
   // What lies past the file's end stays the kernel's, and raises SIGBUS.
   const Range range = mapping.within(pages_at(mapping.start, file.st_size - offset));
-  // Half a page could not go back in two parts, by which the node tells that from a raw call.
+  // Half a page is not worth the descriptors and the anchor that paging it would take.
   if (range.bytes() == kHalfBytes) return;
   if (unpaged_bytes + range.bytes() <= kUnpagedBytes) {
     unpaged_bytes += range.bytes();
