@@ -5,11 +5,14 @@
 #include <sched.h>
 #include <sys/mman.h>
 
+#include "agent/futexes.h"
 #include "agent/hooks.h"
+#include "agent/last_thread.h"
 #include "agent/libc.h"
 #include "agent/link.h"
 #include "agent/reads.h"
 #include "agent/rings.h"
+#include "agent/tools.h"
 
 // libc's record of the break, on which sbrk relies.
 extern "C" __attribute__((visibility("default"))) void* __curbrk;  // NOLINT(*-reserved-identifier)
@@ -79,6 +82,10 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_mlockall: return to(on_mlockall);
     case SYS_io_uring_setup: return to(on_io_uring_setup);
     case SYS_pidfd_getfd: return to(on_pidfd_getfd);
+    case SYS_futex: return to(on_futex);
+    case SYS_set_tid_address: return to(on_set_tid_address);
+    case SYS_set_robust_list: return to(on_set_robust_list);
+    case SYS_exit: return to(on_thread_exit);
     case SYS_execve: return to(on_execve);
     case SYS_execveat: return to(on_execveat);
     default: break;
@@ -105,13 +112,19 @@ void patch(std::initializer_list<Redirect> redirects) {
 }
 
 // It runs before every other library's start-up code, libc's included, so `environ` is not set yet.
-__attribute__((constructor)) void start(int /*count*/, char** /*arguments*/, char** environment) {
-  if (!membership.read(environment)) return;
+__attribute__((constructor)) void start(int count, char** arguments, char** environment) {
+  if (!membership.read(environment) || is_emulated()) return;
+  const char* program = count > 0 ? arguments[0] : "a program";
+  if (!confirm_job(environment)) {
+    return say(
+        {program, " is not paged: the job that its environment names is over, or elsewhere"});
+  }
+  patch({redirect<on_execve>("execve"), redirect<on_fexecve>("fexecve"),
+         redirect<on_execveat>("execveat")});
+  if (has_sanitizer()) return warn_unpaged(program, "its sanitizer maps memory by itself");
   attach_program();
   const auto forked = [] { after_fork(0); };
   pthread_atfork(before_fork, forked, forked);
-  patch({redirect<on_execve>("execve"), redirect<on_fexecve>("fexecve"),
-         redirect<on_execveat>("execveat")});
   patch({redirect<on_mmap>("mmap"), redirect<on_munmap>("munmap"), redirect<on_mremap>("mremap"),
          redirect<on_mprotect>("mprotect"), redirect<on_pkey_mprotect>("pkey_mprotect"),
          redirect<set_break>("brk"), redirect<on_madvise>("madvise"), redirect<on_mlock>("mlock"),

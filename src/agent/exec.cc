@@ -37,7 +37,7 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
   const bool preloaded = preload != nullptr && std::strstr(preload, agent_path()) != nullptr;
   const char* run_dir = find_entry(environment, kRunDirVariable);
   const char* token = find_entry(environment, job::kTokenVariable);
-  if (token != nullptr && run_dir != nullptr && preloaded) {
+  if (names_job(token) && run_dir != nullptr && preloaded) {
     return execute(folder, path, arguments, environment, flags);
   }
 

@@ -113,6 +113,16 @@ void* find_next(const char* name) {
   return find_in_libc(name);
 }
 
+bool is_defined(const char* name) {
+  const link_map* object = _r_debug.r_map;
+  while (object != nullptr && find_symbol(*object, name) == nullptr) object = object->l_next;
+  return object != nullptr;
+}
+
+bool is_defined_by_program(const char* name) {
+  return find_symbol(*_r_debug.r_map, name) != nullptr;
+}
+
 void* find_in_libc(const char* name) {
   const link_map* libc = find_object(
       [](const link_map& object) { return std::strstr(object.l_name, "/libc.so.6") != nullptr; });

@@ -26,6 +26,10 @@ void* find_in_libc(const char* name);
 /// Unlike dlsym it takes no lock and leaves dlerror alone, so a signal handler may call it.
 void* find_next(const char* name);
 
+/// Whether the program, or one of its libraries, defines the symbol. Call it at start-up.
+bool is_defined(const char* name);
+bool is_defined_by_program(const char* name);
+
 /// A function that `find` looks up when it is first needed.
 template <class Function, void* (*find)(const char*) = find_next>
 class Found {

@@ -40,7 +40,20 @@ char* find_entry(char* const* environment, std::string_view name) {
   return nullptr;
 }
 
+bool names_job(const char* entry) { return entry != nullptr && *value_of(entry) != '\0'; }
+
+// The entry stays in its place, since some runtimes find the kernel's vector by counting entries.
+bool confirm_job(char** environment) {
+  const Link link;
+  link.send({.kind = job::Kind::want_device});
+  const job::Message answer = link.receive(false).message;
+  if (answer.kind == job::Kind::accepted || answer.number == job::kNodeIsFull) return true;
+  *const_cast<char*>(value_of(find_entry(environment, job::kTokenVariable))) = '\0';
+  return false;
+}
+
 bool Membership::read(char** environment) {
+  if (!names_job(find_entry(environment, job::kTokenVariable))) return false;
   if (!copy_entry(run_dir_entry, find_entry(environment, kRunDirVariable)) ||
       !copy_entry(token_entry, find_entry(environment, job::kTokenVariable))) {
     return false;
@@ -74,6 +87,11 @@ void Link::send(job::Message message, int fd, std::string_view text) const {
   if (failed(sent)) sys(SYS_shutdown, socket_, SHUT_RDWR);
 }
 
+void Link::limit_waits(long seconds) const {
+  const timeval limit{.tv_sec = seconds};
+  sys(SYS_setsockopt, socket_, SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit);
+}
+
 Link::Received Link::receive(bool takes_fd) const {
   Received received;
   job::Datagram datagram(received.message, received.text, sizeof received.text - 1);
@@ -81,6 +99,7 @@ Link::Received Link::receive(bool takes_fd) const {
   do {
     bytes = sys(SYS_recvmsg, socket_, datagram.to_receive(takes_fd), MSG_CMSG_CLOEXEC);
   } while (bytes == -EINTR);
+  if (bytes == -EAGAIN) return {.message = {.kind = job::Kind::idle}};
   if (bytes < static_cast<long>(sizeof received.message)) {
     return {.text = "the node's daemon cannot be reached"};
   }

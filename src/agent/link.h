@@ -23,6 +23,12 @@ extern constinit Membership membership;  // NOLINT(*-dynamic-static-initializers
 /// The entry for `name`, or null.
 char* find_entry(char* const* environment, std::string_view name);
 
+/// Whether this entry for job::kTokenVariable, which may be null, has a value.
+bool names_job(const char* entry);
+/// Whether the node is there and knows the job. If not, the environment has outlived its job, as
+/// one that sbatch has saved does, and it is changed so that it names none.
+bool confirm_job(char** environment);
+
 /// A blocking connection to the node's job socket. Any thread may use one, the agent's included.
 class Link {
  public:
@@ -40,6 +46,8 @@ class Link {
 
   /// Adds the job's token. A failure shows in `receive`.
   void send(job::Message message, int fd = -1, std::string_view text = {}) const;
+  /// From now on `receive` gives Kind::idle if nothing has come for this long.
+  void limit_waits(long seconds) const;
   /// A broken connection reads as a refusal. Without `takes_fd`, the kernel drops any descriptor.
   Received receive(bool takes_fd = true) const;
   /// Whether the node has closed it, or died. It never waits.

@@ -21,6 +21,10 @@ struct Process {
   /// Null until the process is attached.
   job::Control* control;
   uint64_t number;
+  /// A child that shares this memory has another.
+  long pid;
+  /// The first thread has ended while others were running.
+  std::atomic<bool> outlived_first_thread;
   /// Threads that are inside fork.
   std::atomic<uint32_t> forks;
   /// The agent's thread sets it once it has attached, or has said why not in `failure`.

@@ -19,6 +19,9 @@ inline constexpr size_t kMaxTextBytes = 32768;
 /// The exit status of a job that pagelend could not start, or had to end.
 inline constexpr int kFailureStatus = 125;
 
+/// The `number` of a refusal that says nothing about the job, since the node has not looked at it.
+inline constexpr uint64_t kNodeIsFull = 1;
+
 /// Whoever knows it belongs to the job.
 struct Token {
   uint64_t high = 0;
@@ -60,11 +63,14 @@ enum class Kind : uint32_t {
   fork_gate,
   /// From an agent, with the token: it has a ring that it cannot restrict. The job is ended.
   unrestricted_ring,
+  /// Follows `control`, with the socket of the agent's Lifeline.
+  lifeline,
+  /// Never sent: it stands for a wait in which nothing came.
+  idle,
 
   // Between `pagelend run` and its keeper, which also passes on `refused` and `report`, and ends
   // with
   // `done`, whose `number` is 1 if it stays.
-  signal,  ///< The signal `number` is for the command, unless that is the `process` that sent it.
   exited,  ///< `number` is the command's status, as from waitpid.
 };
 

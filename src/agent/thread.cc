@@ -7,11 +7,14 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <optional>
 #include <span>
 
 #include "agent/eviction.h"
 #include "agent/folder.h"
 #include "agent/guards.h"
+#include "agent/last_thread.h"
+#include "agent/lifeline.h"
 #include "agent/link.h"
 #include "agent/memory_anchor.h"
 #include "agent/process.h"
@@ -22,6 +25,9 @@ namespace {
 
 using job::Kind;
 using job::Order;
+
+/// How soon a process ends whose last thread has left without passing a hook.
+constexpr long kIdleSeconds = 1;
 
 bool fail(const char* reason) {
   std::memcpy(process->failure, reason, strnlen(reason, sizeof process->failure - 1));
@@ -145,17 +151,32 @@ void kill_children() {
 
 void serve(const Link& link, int userfaultfd) {
   Eviction eviction(userfaultfd, link);
+  const LastThreadWatch threads;
+  std::optional<Lifeline> lifeline;
   bool supervised = true;
+  link.limit_waits(kIdleSeconds);
   for (;;) {
     const Link::Received request = link.receive();
     const Kind kind = request.message.kind;
-    if (kind == Kind::accepted) anchor_userfaultfds(request.fd);
-    if (kind == Kind::unsupervised || kind == Kind::accepted) {
-      kind == Kind::accepted ? let_program_start() : void(supervised = false);
-      continue;
+    switch (kind) {
+      case Kind::lifeline:
+        lifeline.emplace(request.fd);
+        continue;
+      case Kind::accepted:
+        anchor_userfaultfds(request.fd);
+        let_program_start();
+        continue;
+      case Kind::unsupervised:
+        supervised = false;
+        continue;
+      case Kind::idle:
+        threads.exit_if_alone();
+        continue;
+      default:
+        break;
     }
     const std::span orders = std::span(process->control->orders).first(request.message.number);
-    if (kind != Kind::evict && kind != Kind::give_back) {
+    if ((kind != Kind::evict && kind != Kind::give_back) || (lifeline && !lifeline->arm())) {
       if (!supervised) say_why_killed("its node's daemon has stopped, or has ended its job");
       return;
     }
@@ -168,6 +189,7 @@ void serve(const Link& link, int userfaultfd) {
       const std::scoped_lock lock(process->layout);
       eviction.carry_out(orders);
     }
+    if (lifeline) lifeline->disarm();
     link.send({.kind = Kind::done});
   }
 }
@@ -175,6 +197,7 @@ void serve(const Link& link, int userfaultfd) {
 }  // namespace
 
 int run_agent_thread(void* /*unused*/) {
+  process->pid = sys(SYS_getpid);
   sys(SYS_prctl, PR_SET_NAME, "pagelend");
   const bool alone = !failed(sys(SYS_close_range, 0, ~0U, CLOSE_RANGE_UNSHARE));
   const Link link;

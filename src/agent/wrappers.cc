@@ -1,22 +1,22 @@
 // Functions that libc never calls itself in a way that matters here, so ordinary symbols will do.
 // libc's headers are left out, since they declare some of these as variadic, or inline.
 
-#include <dlfcn.h>
 #include <linux/sched.h>
 #include <unistd.h>
 
+#include "agent/futexes.h"
 #include "agent/hooks.h"
+#include "agent/last_thread.h"
+#include "agent/libc.h"
 
 namespace pagelend::agent {
 namespace {
 
-using Function = long (*)(long, long, long, long, long, long, long);
+using Function = long(long, long, long, long, long, long, long);
 
-/// Calls the next definition of `name`, which `cache` remembers.
-long call_next(std::atomic<Function>& cache, const char* name, long a = 0, long b = 0, long c = 0,
-               long d = 0, long e = 0, long f = 0, long g = 0) {
-  if (cache == nullptr) cache = reinterpret_cast<Function>(dlsym(RTLD_NEXT, name));
-  return cache.load()(a, b, c, d, e, f, g);
+long call(Function* next, long a = 0, long b = 0, long c = 0, long d = 0, long e = 0, long f = 0,
+          long g = 0) {
+  return next(a, b, c, d, e, f, g);
 }
 
 struct CloneStart {
@@ -26,7 +26,8 @@ struct CloneStart {
 
 int start_clone(void* start) {
   after_fork(0);
-  return static_cast<CloneStart*>(start)->function(static_cast<CloneStart*>(start)->argument);
+  const auto [function, argument] = *static_cast<CloneStart*>(start);
+  return static_cast<int>(on_thread_exit(function(argument)));
 }
 
 }  // namespace
@@ -39,9 +40,9 @@ using namespace pagelend::agent;  // NOLINT(google-build-using-namespace)
 /// Defines `symbol` without declaring a function of that name.
 #define WRAPPER(symbol, parameters)                                                     \
   __attribute__((visibility("default"))) int wrap_##symbol parameters __asm__(#symbol); \
-  static std::atomic<Function> next_##symbol;                                           \
+  static constinit Found<Function> next_##symbol(#symbol);                              \
   int wrap_##symbol parameters
-#define NEXT(symbol, ...) static_cast<int>(call_next(next_##symbol, #symbol, __VA_ARGS__))
+#define NEXT(symbol, ...) static_cast<int>(call(next_##symbol.get(), __VA_ARGS__))
 
 WRAPPER(pidfd_getfd, (int pidfd, int fd, unsigned flags)) {
   return static_cast<int>(syscall(SYS_pidfd_getfd, pidfd, fd, flags));
@@ -55,6 +56,7 @@ WRAPPER(_Fork, ()) {
 WRAPPER(clone, (int (*function)(void*), long stack, int flags, void* argument, long parent_id,
                 long tls, long child_id)) {
   const bool forks = (flags & CLONE_VM) == 0 && function != nullptr;
+  if ((flags & CLONE_CHILD_CLEARTID) != 0) keep_thread_id(child_id);
   if (forks) before_fork();
   CloneStart start{function, argument};
   const int child =

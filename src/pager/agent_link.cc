@@ -37,6 +37,17 @@ AgentLink::AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor, Use
       unpark_(job.node.timers(), [this] { unpark(); }) {
   channel_->set_handler([this](Parcel* parcel) { on_message(parcel); });
   if (space_.residency().parked()) unpark_.soon();
+  send_lifeline();
+}
+
+void AgentLink::send_lifeline() {
+  std::array<int, 2> ends{};
+  must(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
+  const Fd theirs(ends[0]);
+  lifeline_ = Fd(ends[1]);
+  // A job must not be able to queue descriptors that we would have to close.
+  shutdown(lifeline_.get(), SHUT_RD);
+  channel_->send({.kind = job::Kind::lifeline}, {}, theirs.get());
 }
 
 void AgentLink::hold(bool held) {

@@ -41,6 +41,7 @@ class AgentLink {
 
  private:
   void on_message(Parcel* parcel);
+  void send_lifeline();
   void work();
   bool post_give_back();
   bool hold_threads();
@@ -56,6 +57,8 @@ class AgentLink {
   Userfault& userfault_;
   std::unique_ptr<Channel> channel_;
   Fd pidfd_;
+  /// Our end of the agent's Lifeline.
+  Fd lifeline_;
   Orders orders_;
   Hooks hooks_;
   bool held_ = false;

@@ -13,9 +13,9 @@ namespace {
 
 using job::Kind;
 
-/// Its gate, a copy of its userfaultfd on the way to the keeper, and a handle to kill it by.
-/// Survivors counts the userfaultfd itself.
-constexpr size_t kDescriptorsAProcess = 3;
+/// Its gate, a copy of its userfaultfd on the way to the keeper, its lifeline and a handle to kill
+/// it by. Survivors counts the userfaultfd itself.
+constexpr size_t kDescriptorsAProcess = 4;
 constexpr size_t kMaxProcesses = 8192;
 
 /// For the sake of the job's own cap. It asks again while it is past that.

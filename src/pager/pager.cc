@@ -54,7 +54,7 @@ class Pager::Lobby {
 void Pager::Lobby::admit(ClientSocket socket, const ucred& peer) {
   DescriptorBudget::Ticket ticket = context_.descriptors.take(peer.uid, 1);
   if (!ticket) {
-    send_parcel(socket.get(), {.kind = Kind::refused},
+    send_parcel(socket.get(), {.kind = Kind::refused, .number = job::kNodeIsFull},
                 "the user has too many processes on the node");
     return;
   }

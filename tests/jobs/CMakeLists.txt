@@ -6,6 +6,7 @@ endforeach()
 target_sources(job_scenarios PRIVATE file_scenarios.cc hidden_scenarios.cc large_scenarios.cc
                pin_scenarios.cc process_scenarios.cc racing_scenarios.cc
                reference_scenarios.cc raw_races.cc unusual_scenarios.cc)
+target_sources(job_scenarios PRIVATE exit_scenarios.cc futex_scenarios.cc)
 add_library(job_raw_library MODULE raw_library.cc)
 set_target_properties(job_raw_library PROPERTIES PREFIX "" SUFFIX "")
 # A scenario copies its code.

@@ -1,9 +1,10 @@
 """Jobs that bring their own way of intercepting calls: preloads, sanitizers and emulators."""
 
 import os
+from pathlib import Path
 
 import pytest
-from pager_kit import MIB, copy_job_program, run, run_job
+from pager_kit import MIB, copy_job_program, run, run_job, was_paged
 
 READ_EVERY_WAY = """
 import ctypes, os
@@ -31,3 +32,47 @@ def test_another_preload_sees_the_same_reads(cluster, built_program, program, wo
     assert run(command, cwd=work).stdout == expected
     done, _ = run_job(cluster, work, command, env={**os.environ, "PAGELEND_TRUST_OVERLAYS": "1"})
     assert (done.stdout, done.stderr) == (expected, "")
+
+
+@pytest.mark.parametrize(
+    "options", ["address", "address -static-libasan", "thread", "thread -static-libtsan", "leak"]
+)
+def test_a_sanitized_program_runs_with_a_warning(cluster, work, scenarios, options):
+    program = compile_sanitized(work, *f"-fsanitize={options}".split())
+    # ThreadSanitizer of GCC 12 cannot cope with every random layout.
+    done, report = run_job(cluster, work, ["setarch", "-R", program, f"{scenarios} overflow"])
+    assert (done.returncode, done.stdout) == (0, "aa\nbb\npassed\n"), done.stderr
+    assert done.stderr.count("\n") == 1 and "outside the node's memory limit" in done.stderr
+    assert "sanitizer" in report["notes"][0] and was_paged(report), "its child is still paged"
+
+
+def test_a_sanitizer_still_finds_a_fault(cluster, work):
+    done, _ = run_job(cluster, work, [compile_sanitized(work, "-fsanitize=address")])
+    assert done.returncode == 1 and "heap-buffer-overflow" in done.stderr
+
+
+def test_a_sanitizer_without_a_heap_is_paged(cluster, work):
+    program = compile_sanitized(work, "-fsanitize=undefined")
+    done, report = run_job(cluster, work, [program, "true"])
+    assert (done.returncode, done.stdout, done.stderr) == (0, "aa\nbb\n", "")
+    assert report["evictions"]["dirty"] > 0
+
+
+def test_valgrind_runs_with_a_warning(cluster, work, scenarios):
+    command = ["valgrind", "-q", compile_sanitized(work), f"{scenarios} overflow"]
+    done, report = run_job(cluster, work, command)
+    assert (done.returncode, done.stdout) == (0, "aa\nbb\npassed\n"), done.stderr
+    assert done.stderr.count("\n") == 1 and "outside the node's memory limit" in done.stderr
+    assert was_paged(report), "its child is still paged"
+
+
+def test_qemu_is_paged(cluster, work, scenarios):
+    done, report = run_job(cluster, work, ["qemu-x86_64", scenarios, "overflow"])
+    assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "") and was_paged(report)
+
+
+def compile_sanitized(folder, *options):
+    source = Path(__file__).resolve().parents[1] / "jobs" / "sanitized.c"
+    done = run(["gcc", "-pthread", *options, source, "-o", folder / "sanitized"])
+    assert done.returncode == 0, done.stderr
+    return folder / "sanitized"
