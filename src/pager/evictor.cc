@@ -32,6 +32,7 @@ bool Evictor::needs_push(PageRef page) {
 }
 
 void Evictor::post(Orders& orders) {
+  if (to_replace_ > 0) trim(std::exchange(to_replace_, 0));
   std::vector<Orders::Order> batch;
   size_t copied_bytes = 0;
   for (; !victims_.empty() && batch.size() < job::Control::kMaxOrders &&
@@ -40,8 +41,7 @@ void Evictor::post(Orders& orders) {
     const PageRef page = space_.table().at_key(victims_.front());
     if (!page || !page->leaving || page->ordered) continue;
     if (page->pinned) {
-      ++refusals_;
-      space_.residency().keep(page);
+      refused(page);
       continue;
     }
     page->ordered = true;
@@ -67,7 +67,15 @@ void Evictor::post(Orders& orders) {
               });
 }
 
+// The policy learns nothing from a victim that stays, and may choose the same pinned pages for
+// ever. A sweep of the addresses finds those that can leave.
+void Evictor::refused(PageRef page) {
+  space_.residency().keep(page);
+  if (++refusals_ > job::Control::kMaxOrders) ++to_replace_;
+}
+
 void Evictor::keep_all() {
+  to_replace_ = 0;
   for (const uint64_t key : std::exchange(victims_, {})) {
     const PageRef page = space_.table().at_key(key);
     if (page && !page->ordered) space_.residency().keep(page);
@@ -112,9 +120,7 @@ void Evictor::settle(const Orders::Order& order, Orders::State state, const std:
   if (state == Orders::State::put_back && !order.of_file) space_.make_dirty(page);
   const bool dirty = order.task == Task::take_dirty;
   if (state != Orders::State::evicted && (dirty || state != Orders::State::evicted_without_bytes)) {
-    if (state != Orders::State::cancelled) ++refusals_;
-    space_.residency().keep(page);
-    return;
+    return state == Orders::State::cancelled ? space_.residency().keep(page) : refused(page);
   }
   refusals_ -= std::min(refusals_, kRefusalsForEachEviction);
   if (++evicted_since_fruitless_ > space_.residency().size() / 8) fruitless_rounds_ = 0;

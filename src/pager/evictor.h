@@ -32,6 +32,7 @@ class Evictor {
  private:
   bool needs_push(PageRef page);
   void settle(const Orders::Order& order, Orders::State state, const std::byte* buffer);
+  void refused(PageRef page);
   void store_dirty(PageRef page, const std::byte* bytes);
   Frame frame_of(PageRef page, const std::byte* bytes);
 
@@ -42,6 +43,8 @@ class Evictor {
   bool asked_ = false;
   uintptr_t hand_ = 0;
   size_t refusals_ = 0;
+  /// Victims that have stayed, and for which a sweep is to find others.
+  size_t to_replace_ = 0;
   size_t evicted_since_fruitless_ = 0;
   size_t fruitless_rounds_ = 0;
 };
