@@ -55,3 +55,20 @@ A job now ends with the keeper's connection, so the daemon no longer waits 10 s 
 
 An earlier series gave 7.3 and 8.3 ms for the first two. The command's CPU time reaches `time` only through parents that
 wait, so it is lost when the keeper stays.
+
+## An agent that cannot see its node die
+
+The agent's thread kills its process when its link closes. With the daemon, the keeper and `pagelend run`
+killed together, a threaded job hung instead: the thread sat in `madvise`, waiting for the daemon to read an
+event. That way of evicting has gone, and we guessed that the hang had gone with it, since eight kills at
+random moments all passed. But the thread can also wait for the layout lock while its holder waits in `munmap`.
+A test that stops the daemon until it sees the thread wait hung in 6 runs of 6, and with the lifeline in none of 6.
+
+| Option | Result |
+|---|---|
+| Time limits on the waits | The kernel's wait for an event ends only with SIGKILL. Not built. |
+| A second thread that only watches | One more thread and stack in every process. Not built. |
+| SIGKILL by `O_ASYNC` on the link | Every message would raise it too. Not built. |
+| **The same on a socket that carries nothing, armed during a batch** | Chosen. It costs the daemon a descriptor a process, and a batch three short calls. |
+
+Between batches it is not armed, so that the agent can still say why, and kill its children first.
