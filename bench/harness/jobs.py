@@ -41,7 +41,6 @@ class Job(ABC):
     read_count: ClassVar[int]
     read_options: ClassVar[str]
     output: ClassVar[str] = "answer"
-    share_of_node: ClassVar[float] = 1.0  # What it asks for, where jobs have allocations.
 
     @abstractmethod
     def reference(self) -> Path:

@@ -36,19 +36,19 @@ class LargeJob(jobs.Job):
 
 class Kraken2(LargeJob, jobs.Kraken2):
     index_bytes_a_base = 1.748
-    read_count = 400_000
+    read_count = 320_000
 
     def index(self) -> Path:
         return genomes.index("kraken2", self.reference(), community.build_kraken2)
 
 
 class Kraken2Mapped(Kraken2, jobs.Kraken2Mapped):
-    pass
+    read_count = 470_000
 
 
 class Bwa(LargeJob, jobs.Bwa):
     index_bytes_a_base = 1.748
-    read_count = 40_000
+    read_count = 27_000
 
     def index(self) -> Path:
         return genomes.index("bwa", self.reference(), community.build_bwa)
@@ -56,7 +56,7 @@ class Bwa(LargeJob, jobs.Bwa):
 
 class Minimap2(LargeJob, jobs.Minimap2):
     index_bytes_a_base = 4.358
-    read_count = 300_000
+    read_count = 220_000
 
     def index(self) -> Path:
         return genomes.index("minimap2", self.reference(), community.build_minimap2)
@@ -67,11 +67,10 @@ class Minimap2(LargeJob, jobs.Minimap2):
 
 
 class Megahit(LargeJob, jobs.Megahit):
-    """Needs 305 MiB. An assembly that overflowed 1 GiB would take 20 s in RAM, so this one
-    overflows its allocation instead. Its genome grows with its reads, and not with its node."""
+    """Needs 305 MiB, so fits 1 GiB: an assembly that did not would take over 10 s in RAM.
+    Its genome grows with its reads, and not with its node."""
 
     read_count = 260_000
-    share_of_node = 0.25
     write_reads = jobs.Job.write_reads
 
     def reference(self) -> Path:
@@ -95,7 +94,7 @@ class TableJob(LargeJob):
 class RandomWrites(TableJob):
     program = "random-writes"
     verb = "update"
-    read_count = 10_000_000
+    read_count = 7_500_000
 
 
 class DependentReads(TableJob):

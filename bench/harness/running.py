@@ -77,7 +77,7 @@ class RunningJob:
 
 
 class Allocation:
-    """Jobs that start together on one node, and divide their share of `node_mib`, if given."""
+    """Jobs that start together on one node. Their caps divide `node_mib`, if it is given."""
 
     def __init__(
         self,
@@ -87,7 +87,7 @@ class Allocation:
         indexes: Mapping[Path, Path],
         node_mib: int | None,
     ):
-        part = node_mib and round((node_mib << 20) * jobs[0].share_of_node / len(jobs))
+        part = node_mib and (node_mib << 20) // len(jobs)
         self.jobs = [
             RunningJob(cluster, node, job, (own := job.index()) and indexes[own], cap_bytes=part)
             for job in jobs

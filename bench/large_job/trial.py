@@ -8,14 +8,14 @@ from pathlib import Path
 
 from pagelend.cluster import Cluster
 
-from harness import large_jobs, proc
+from harness import proc
 from harness.cluster import local_cluster
 from harness.jobs import Job
 from harness.running import Allocation, Outcome
 
 from .failure import Slump, strike
 
-WARM_UP_PAIRS = 100
+WARM_UP_PAIRS = 2_000
 
 
 @dataclass(frozen=True)
@@ -69,22 +69,20 @@ class Trial:
         return Allocation(cluster, 0, jobs, self.indexes, node_mib)
 
     def _warm_up(self, cluster: Cluster) -> None:
-        """A job with few reads, which reads the whole index."""
+        """A job with few reads, which is enough to touch all parts of the index."""
         job = replace(self.jobs[0], seed=0, scale=WARM_UP_PAIRS / self.jobs[0].read_count)
-        if isinstance(job, large_jobs.Kraken2Mapped):
-            job = large_jobs.Kraken2(**vars(job))
         self._start(cluster, [job]).finish()
 
     def _measure(self, cluster: Cluster, fail_at_s: float | None) -> Result:
         owner, *lenders = (node["pid"] for node in cluster.nodes())
         before, slump = cpu_clocks(owner, lenders), None
         running = self._start(cluster, self.jobs)
-        with ThreadPoolExecutor(1) as waiter:
-            finishing = waiter.submit(running.finish)
-            if fail_at_s is not None:
-                how, victims = self.options.fail, self.options.victims
-                slump = strike(cluster, running.jobs, finishing, how, victims, fail_at_s)
-            done = finishing.result()
+        # Nothing joins this thread, so an interruption takes the cluster down, which ends the jobs.
+        finishing = ThreadPoolExecutor(1).submit(running.finish)
+        if fail_at_s is not None:
+            how, victims = self.options.fail, self.options.victims
+            slump = strike(cluster, running.jobs, finishing, how, victims, fail_at_s)
+        done = finishing.result()
         after = cpu_clocks(owner, lenders)
         cpu_s = {kind: max(0, after[kind] - before[kind]) for kind in after}
         return Result(done, {"job": sum(each.cpu_s for each in done), **cpu_s}, slump)

@@ -57,19 +57,12 @@ def large_queue(seed: int) -> list[Entry]:
     """Every job has reads of its own. The order is fixed, with the longest entries first, since
     in so short a queue a drawn order would decide the last finish."""
     seeds = count(seed * 1000)
-
-    def alone(kind: type[Job]) -> Entry:
-        return (kind(next(seeds)),)
-
-    def four_on_one_index() -> Entry:
-        return tuple(large_jobs.Kraken2Mapped(next(seeds), 0.25, threads=2) for _ in range(4))
-
-    kinds: list[type[Job]] = [
-        large_jobs.Megahit,
-        large_jobs.Kraken2,
-        large_jobs.Kraken2Mapped,
-        large_jobs.Bwa,
-        large_jobs.Minimap2,
-        large_jobs.RandomWrites,
+    return [
+        (large_jobs.Bwa(next(seeds)),),
+        (large_jobs.Kraken2(next(seeds)),),
+        (large_jobs.Kraken2Mapped(next(seeds)),),
+        tuple(large_jobs.Kraken2Mapped(next(seeds), scale=0.1, threads=2) for _ in range(4)),
+        (large_jobs.Minimap2(next(seeds)),),
+        (large_jobs.RandomWrites(next(seeds)),),
+        (large_jobs.Megahit(next(seeds)),),
     ]
-    return [four_on_one_index(), *map(alone, kinds)]
