@@ -1,8 +1,6 @@
 # Every target installs the Debian packages that it lacks, through sudo if you are not root.
 PYTHON := /usr/bin/python3 -B
 NEED := scripts/install-packages.sh
-# In a container the tests' and benchmarks' own files may be on overlayfs.
-export PAGELEND_TRUST_OVERLAYS := 1
 
 .PHONY: build everything demo bench test fuzz lint package test-kernel clean
 

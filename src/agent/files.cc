@@ -1,14 +1,11 @@
 #include "agent/files.h"
 
-#include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 
 #include "agent/anchors.h"
-#include "agent/link.h"
+#include "agent/offer.h"
 
 namespace pagelend::agent {
 namespace {
@@ -32,23 +29,12 @@ bool any_stretch(Range range, Visit visit) {
   return false;
 }
 
-bool is_locked(int fd) {
-  struct flock lock{.l_type = F_WRLCK};
-  return !failed(sys(SYS_fcntl, fd, F_OFD_GETLK, &lock)) && lock.l_type != F_UNLCK;
-}
-
-Link::Received offer(int fd, bool takes_nodes_fd) {
-  const Link link;
-  link.send({.kind = job::Kind::offer_file, .process = process->number}, fd);
-  return link.receive(takes_nodes_fd);
-}
-
 // Only writable memory can be moved out. Its pages are write-protected all the same, but it would
 // count against a limit on the program's data.
 int stand_in_protection() {
   rlimit data{};
   sys(SYS_getrlimit, RLIMIT_DATA, &data);
-  return can_move_pages && data.rlim_cur == RLIM_INFINITY ? PROT_READ | PROT_WRITE : PROT_READ;
+  return data.rlim_cur == RLIM_INFINITY ? PROT_READ | PROT_WRITE : PROT_READ;
 }
 
 }  // namespace
@@ -70,12 +56,8 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
   if (has_tail && is_locked(fd)) {
     return note("a locked file that is mapped past its end could not be paged");
   }
-  if (is_on_untrusted_overlay(fd)) {
-    return note(
-        "a node in a container pages files on overlayfs only with PAGELEND_TRUST_OVERLAYS=1");
-  }
   if (!anchor(mapping, fd)) return note("a process has mapped too many files to page them all");
-  const Link::Received answer = offer(fd, has_tail);
+  const Link::Received answer = offer(session, {.kind = job::Kind::offer_file}, fd, has_tail);
   if (answer.message.kind != job::Kind::accepted) return release_anchors(mapping);
   if (has_tail) {
     sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ,
@@ -98,12 +80,6 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
                                                  MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
     return moved ? 0 : sys(SYS_munmap, spare, from.bytes());
   });
-}
-
-bool is_on_untrusted_overlay(int fd) {
-  struct statfs system{};
-  return process->control->sees_every_process == 0 && !membership.trusts_overlays &&
-         (failed(sys(SYS_fstatfs, fd, &system)) || system.f_type == OVERLAYFS_SUPER_MAGIC);
 }
 
 void unpage_files(const Session& session, Range range) {

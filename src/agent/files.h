@@ -10,10 +10,6 @@ namespace pagelend::agent {
 /// If the node declines, the kernel's mapping stays.
 void page_file(const Session& session, Range mapping, int fd, off_t offset, bool shared);
 
-/// A lease on overlayfs misses a writer that has only a mapping, and a node in a container cannot
-/// look for all such. Needs a session.
-bool is_on_untrusted_overlay(int fd);
-
 /// Puts the kernel's own mappings back in place of any paged files in the range.
 void unpage_files(const Session& session, Range range);
 

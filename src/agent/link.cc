@@ -59,11 +59,6 @@ bool Membership::read(char** environment) {
     return false;
   }
   token = {hexadecimal(value_of(token_entry)), hexadecimal(value_of(token_entry) + 16)};
-  const auto is_set = [&](std::string_view name) {
-    const char* entry = find_entry(environment, name);
-    return entry != nullptr && std::strcmp(value_of(entry), "1") == 0;
-  };
-  trusts_overlays = is_set("PAGELEND_TRUST_OVERLAYS");
   return true;
 }
 

@@ -15,8 +15,6 @@ struct Membership {
   /// Whole entries of the environment, as "NAME=value".
   char run_dir_entry[96];
   char token_entry[48];
-  /// The user vouches that nobody writes to an overlay where the node cannot see it.
-  bool trusts_overlays;
 };
 extern constinit Membership membership;  // NOLINT(*-dynamic-static-initializers)
 

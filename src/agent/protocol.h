@@ -34,14 +34,19 @@ enum class Kind : uint32_t {
   start,   ///< `number` is the job's cap in bytes, or 0. Answered by `accepted`, with the token.
   hold,    ///< Keep this userfaultfd open, under `process`, until the job's processes are dead.
   let_go,  ///< That process is gone.
-  finish,  ///< The command has exited, leaving others if `number` is 1. Answered by `report`.
-  report,  ///< The text is JSON.
+  /// A descriptor of a paged file of `number` bytes, known by `process`. End the job if a writer
+  /// waits too long for its lease.
+  watch_lease,
+  forget_lease,  ///< That file is paged no more.
+  finish,        ///< The command has exited, leaving others if `number` is 1. Answered by `report`.
+  report,        ///< The text is JSON.
 
   // From an agent, each with the job's token.
   want_device,   ///< Answered by `accepted`, with /dev/userfaultfd if there is one.
   join,          ///< A new program: its userfaultfd, and its doorbell in `number`.
   join_raw,      ///< The same, for a program that makes memory system calls of its own.
   claim,         ///< A forked child, by the `process` that its doorbell showed.
+  offer_seal,    ///< The seal of the file that follows on this connection. It has no answer.
   offer_file,    ///< A descriptor for the process's next Call::Kind::map_file.
   offer_import,  ///< The same for Call::Kind::import, whose offset is `number` past a half page.
   note,          ///< The text goes into the job's report.

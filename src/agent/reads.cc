@@ -8,10 +8,10 @@
 #include <bit>
 #include <optional>
 
-#include "agent/files.h"
+#include "agent/buffer_check.h"
 #include "agent/guards.h"
 #include "agent/libc.h"
-#include "agent/link.h"
+#include "agent/offer.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -54,28 +54,16 @@ bool read_into_present(int fd, Range range, off_t offset) {
   return true;
 }
 
-// The first and the last byte are read by the kernel first, which so checks the buffer.
 Imported import(int fd, const struct stat& file, Range buffer, off_t offset) {
   const Range whole{round_up(buffer.start + 1, kHalfBytes), round_down(buffer.end - 1, kHalfBytes)};
   const uint64_t position = offset + (whole.start - buffer.start);
   const uint64_t identity = file.st_ino ^ (file.st_dev << 40U) ^ (file.st_ctim.tv_nsec << 20U);
-  if (declined == identity || !read_fully(fd, {buffer.start, buffer.start + 1}, offset) ||
-      !read_fully(fd, {buffer.end - 1, buffer.end},
-                  static_cast<off_t>(offset + buffer.bytes() - 1))) {
-    return {};
-  }
+  if (declined == identity || !is_writable_throughout(buffer, fd, offset)) return {};
   const Session session;
-  if (is_on_untrusted_overlay(fd)) return {};
-  {
-    const Link link;
-    link.send({.kind = job::Kind::offer_import,
-               .process = process->number,
-               .number = position % kHalfBytes},
-              fd);
-    if (link.receive().message.kind != job::Kind::accepted) {
-      declined = identity;
-      return {};
-    }
+  const job::Message message{.kind = job::Kind::offer_import, .number = position % kHalfBytes};
+  if (offer(session, message, fd, false).message.kind != job::Kind::accepted) {
+    declined = identity;
+    return {};
   }
   if (!refuse_raw_guards()) return {};
   const int64_t answer = session.call(job::Call::Kind::import, whole, position);

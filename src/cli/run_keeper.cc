@@ -57,6 +57,7 @@ void Keeper::follow_command() {
 void Keeper::let_go_of_run() {
   std::set<int> kept{links_.node, links_.run, links_.signals};
   for (const auto& [number, userfault] : userfaults_) kept.insert(userfault.fd());
+  for (const int file : leases_.descriptors()) kept.insert(file);
   // Containers forbid `unshare`.
   if (close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE) == 0) close_all_but(kept);
   std::ignore = chdir("/");
@@ -76,7 +77,11 @@ void Keeper::wait(int milliseconds) {
                                {exit_seen_ ? -1 : links_.run, POLLIN},
                                {links_.signals, POLLIN},
                                {links_.run_process, POLLIN}}};
-  poll(ready.data(), ready.size(), milliseconds);
+  poll(ready.data(), ready.size(), leases_.shorten(milliseconds));
+  if (ready[0].revents == 0 && leases_.is_overdue()) {
+    awaits_report_ = false;
+    fail("a file that it has mapped is about to be written, and its node's daemon does not answer");
+  }
   if (ready[0].revents != 0) on_node();
   if (ready[1].revents != 0) on_run();
   if (ready[2].revents != 0) on_signal();
@@ -94,6 +99,7 @@ void Keeper::on_node() {
   const job::Message& message = parcel->message;
   if (message.kind == Kind::hold) userfaults_.emplace(message.process, std::move(parcel->fd));
   if (message.kind == Kind::let_go) userfaults_.erase(message.process);
+  leases_.hear(*parcel);
   if (message.kind == Kind::refused) fail(parcel->text);
   if (message.kind == Kind::report) {
     awaits_report_ = false;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "cli/run_launch.h"
+#include "cli/run_leases.h"
 #include "cli/run_relay.h"
 #include "pager/userfault.h"
 
@@ -46,6 +47,7 @@ class Keeper {
 
   Links links_;
   std::map<uint64_t, pager::Userfault> userfaults_;
+  LeaseWatch leases_;
   /// Each is zero once it has exited.
   Relay::Started started_;
   /// `pagelend run` has outlived the command, so it was not killed together with that.

@@ -133,8 +133,9 @@ void add_seal_command(CLI::App& app) {
   const auto paths =
       add_words_option(*command, "FILE", "A file, or a folder for all its large files");
   command->footer(
-      "Each seal is a hidden file beside the one that it seals. Root's seals are shared by all\n"
-      "users, and anybody else's by that user's own jobs. A file that changes loses its seal.");
+      "Each seal is a hidden file beside the one that it seals. Those of root and of the nodes'\n"
+      "'sealer' account are shared by all users, and anybody else's by that user's own jobs.\n"
+      "A file that changes loses its seal.");
   command->callback([paths] { seal_all(paths()); });
 }
 

@@ -54,6 +54,8 @@ struct Config {
   bool lend = true;
   /// True: pages go to lenders even if the node's own disk is quicker.
   bool always_borrow = false;
+  /// The account whose seals all users share, as they do root's.
+  uint32_t sealer = 0;
   /// The longest that an epoch lasts. The same on all nodes.
   Duration epoch{};
 

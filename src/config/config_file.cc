@@ -1,6 +1,7 @@
 #include "config/config_file.h"
 
 #include <fmt/format.h>
+#include <pwd.h>
 #include <toml++/toml.h>
 
 #include <charconv>
@@ -98,6 +99,19 @@ bool switch_of(const toml::node& value) {
   return value.as_boolean()->get();
 }
 
+// A file server may give the files of every machine's root, and of unknown users, to nobody.
+uid_t sealer_of(const toml::node& value) {
+  constexpr uid_t kNobody = 65534;
+  const std::string name = value.is_integer() ? "" : text_of(value, "refdata");
+  const passwd* account = getpwnam(name.c_str());  // NOLINT(concurrency-mt-unsafe)
+  const int64_t number =
+      value.value_exact<int64_t>().value_or(account != nullptr ? account->pw_uid : int64_t{-1});
+  if (number < 0 || number >= UINT32_MAX - 1)
+    reject("write the name or number of an account on this machine");
+  if (number == kNobody) reject("choose an account of its own: too many can act as nobody");
+  return static_cast<uid_t>(number);
+}
+
 std::filesystem::path run_dir_of(const toml::node& value) {
   std::filesystem::path path = path_of(value, kDefaultRunDir);
   if (path.native().size() > kMaxRunDirBytes) {
@@ -130,6 +144,7 @@ Config read_config_file(const std::filesystem::path& file, uint64_t machine_byte
       {"keep_free", [&](Value value) { config.keep_free_bytes = size_of(value, machine_bytes); }},
       {"lend", [&](Value value) { config.lend = switch_of(value); }},
       {"always_borrow", [&](Value value) { config.always_borrow = switch_of(value); }},
+      {"sealer", [&](Value value) { config.sealer = sealer_of(value); }},
       {"epoch", [&](Value value) { config.epoch = parse_epoch(text_of(value, "5s")); }},
       {"run_dir", [&](Value value) { config.run_dir = run_dir_of(value); }},
       {"store_dir", [&](Value value) { config.store_dir = path_of(value, kDefaultStoreDir); }},

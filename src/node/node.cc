@@ -34,8 +34,8 @@ Node::Node(EventLoop& event_loop, Config node_config)
              .always_borrow = config.always_borrow}),
       disk(loop, config.store_dir, disk_model(config)),
       seals(
-          loop, disk, cache.memory, cache.directory, [this] { return transport.key(); },
-          config.lend),
+          loop, disk, cache.memory, cache.directory, cache.owner,
+          [this] { return transport.key(); }, config.lend, config.sealer),
       admin(loop, config.run_dir),
       volumes(loop, cache, disk, admin, config),
       pager(loop, cache, disk, seals, config.run_dir) {

@@ -20,11 +20,16 @@ class DescriptorBudget {
   Ticket take(uid_t user, size_t descriptors) {
     return has_room(user, descriptors) ? overdraw(user, descriptors) : nullptr;
   }
+  /// Files can be left to the kernel and processes cannot, so files get only three quarters of what
+  /// `take` gives, and small ones half.
+  Ticket take_for_file(uid_t user, size_t descriptors, uint64_t file_bytes);
   bool has_room(uid_t user, size_t descriptors) const;
   /// For descriptors that are open already.
   Ticket overdraw(uid_t user, size_t descriptors);
 
  private:
+  bool is_within(uid_t user, size_t descriptors, size_t share) const;
+
   size_t quarter_;
   size_t total_ = 0;
   std::map<uid_t, size_t> used_;

@@ -2,10 +2,11 @@
 
 namespace pagelend::pager {
 
-void Errands::run(uid_t user, std::function<void()> work, std::function<void()> done) {
+void Errands::run(uid_t user, std::function<void()> work, std::function<void()> done,
+                  size_t descriptors) {
   Lane& lane = lanes_[user];
   const auto errand = lane.unfinished.insert(
-      lane.unfinished.end(), {descriptors_.overdraw(user, kDescriptorsEach), std::move(done)});
+      lane.unfinished.end(), {descriptors_.overdraw(user, descriptors), std::move(done)});
   const auto finish = lifetime_.guard([this, user, &lane, errand] {
     if (const auto then = std::exchange(errand->done, {})) then();
     lane.unfinished.erase(errand);

@@ -25,14 +25,18 @@ class Errands {
   bool has_room(uid_t user) const { return descriptors_.has_room(user, kDescriptorsEach); }
 
   /// Runs `work` on another thread, and then `done` on the loop's.
-  void run(uid_t user, std::function<void()> work, std::function<void()> done = {});
+  void run(uid_t user, std::function<void()> work, std::function<void()> done = {},
+           size_t descriptors = kDescriptorsEach);
 
   /// The object is destroyed by an errand. Drop its pointers on the loop's thread.
   template <class T>
   std::shared_ptr<T> keep(uid_t user, T object) {
     const auto kept = std::make_shared<std::optional<T>>(std::move(object));
     const auto by_errand = [this, user, kept](T* /*object*/) {
-      run(user, [kept] { kept->reset(); });
+      // A job's files are all closed at once, and must not then count for more than they did.
+      size_t descriptors = kDescriptorsEach;
+      if constexpr (requires(T& file) { file.descriptors(); }) descriptors = (*kept)->descriptors();
+      run(user, [kept] { kept->reset(); }, {}, descriptors);
     };
     return {&**kept, lifetime_.guard(by_errand)};
   }

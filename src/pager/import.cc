@@ -5,10 +5,6 @@
 namespace pagelend::pager {
 namespace {
 
-/// Those of an OfferedFile, and its seal.
-constexpr size_t kDescriptors = 4;
-/// Within the 45 s after which the kernel lets a writer in.
-constexpr Duration kMaxWriterWait = 40s;
 constexpr size_t kMaxRescuing = 3 * size_t{Backing::kMaxReadPages};
 constexpr size_t kReadsOfEachBeforeCopy = 3;
 /// In sizes of the file. A copy that is made only for speed must not be what fills the disk.
@@ -18,7 +14,7 @@ constexpr uint64_t kFreeSpaceForCopy = 4;
 
 Import::Import(JobContext& job, std::shared_ptr<OfferedFile> file, size_t shift)
     : job_(job),
-      ticket_(job.node.descriptors.take(job.user, kDescriptors)),
+      ticket_(job.node.descriptors.take_for_file(job.user, file->descriptors(), file->bytes())),
       shift_(shift),
       file_(std::move(file)),
       rescue_(job.node.timers(), [this] { rescue(); }),
@@ -29,7 +25,7 @@ Import::Import(JobContext& job, std::shared_ptr<OfferedFile> file, size_t shift)
   if (!job.tables.has_plenty_for(shared_table_bytes(file_bytes()))) {
     throw std::runtime_error("the user's tables are full");
   }
-  lease_.emplace(job.node.leases, file_->leased.get(), [this] { on_writer(); });
+  if (file_->is_leased) lease_.emplace(job.node.leases, *file_, [this] { on_writer(); });
   shared_ = open_shared(job, file_, shift);
   used_.resize((file_bytes() - shift + kPageBytes - 1) / kPageBytes);
   job.tables.add(shared_table_bytes(file_bytes()));
@@ -56,6 +52,7 @@ void Import::fetch(PageIndex index, Urgency urgency, FetchDone done) {
   ++fetching_;
   shared_->fetch(index, urgency, [this, done = std::move(done)](const Fetched& fetched) {
     --fetching_;
+    if (fetched.outcome == Outcome::damaged) job_.fail(file_->damage());
     if (fetched.outcome == Outcome::disk && shared_->prefers_disk()) count_quick_read();
     if (!rescued_.empty()) rescue_.soon();
     done(fetched);
@@ -73,7 +70,7 @@ void Import::count_quick_read() {
 }
 
 void Import::on_writer() {
-  overdue_.start_in(kMaxWriterWait);
+  overdue_.start_in(lease_break_time() * 8 / 9);
   start_rescue();
 }
 

@@ -18,17 +18,18 @@ struct Stored {
 
 /// A sealed file that a job has read into its heap, where the file's shared pages stand in for the
 /// copy. The heap must not change with the file, so a writer waits until they are in the scratch.
+/// Where no lease can make it wait, a page that no longer matches the seal ends the job.
 /// They also move there if the job keeps reading them from a quick disk, where that is cheaper.
 class Import : private PageSet {
  public:
-  /// `file` is sealed and leased. Page i starts at byte `shift` + i × the page size. Throws
-  /// std::runtime_error if it cannot be shared after all.
+  /// `file` is sealed, and has been prepared. Page i starts at byte `shift` + i × the page size.
+  /// Throws std::runtime_error if it cannot be shared after all.
   Import(JobContext& job, std::shared_ptr<OfferedFile> file, size_t shift);
   ~Import() override;
 
   OfferedFile::Id file_id() const { return file_->id(); }
   /// Whether it can stand in for more reads.
-  bool is_open() const { return rescued_.empty() && !lease_->is_wanted(); }
+  bool is_open() const { return rescued_.empty(); }
   uint64_t file_bytes() const { return file_->bytes(); }
   size_t shift() const { return shift_; }
   PageIndex pages() const { return static_cast<PageIndex>(used_.size()); }

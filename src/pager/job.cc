@@ -5,7 +5,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "pager/offers.h"
 #include "pager/report.h"
 
 namespace pagelend::pager {
@@ -40,10 +39,12 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
                          [this](size_t pages) { trim(pages); }},
                .scratch = {node.timers(), node.cache.memory, node.disk, node.compressed,
                            [this](const std::string& reason) { fail(reason); }}},
-      files_(context_,
-             [this] {
-               for (const auto& [number, process] : processes_) process->give_back_wanted_files();
-             }),
+      files_(context_, {.writer_appeared =
+                            [this] {
+                              for (const auto& [number, process] : processes_)
+                                process->give_back_wanted_files();
+                            },
+                        .tell_keeper = std::bind_front(&Job::tell_keeper, this)}),
       remains_(context_, [this] { reap_.soon(); }),
       survivors_(context_, token, [this] { reap_.soon(); }),
       gates_(node.loop, node.timers(), survivors_),
@@ -77,6 +78,24 @@ void Job::claim(std::unique_ptr<Channel>& channel, uint64_t process) {
   attach(*found->second, std::move(channel));
 }
 
+void Job::offer_seal(uint64_t process, Fd& seal) {
+  if (processes_.contains(process)) {
+    seals_[process] = context_.node.errands.keep(context_.user, std::move(seal));
+  }
+}
+
+Offer Job::with_seal(uint64_t process, Fd file) {
+  const auto seal = seals_.extract(process);
+  return {std::move(file), seal ? std::move(*seal.mapped()) : Fd()};
+}
+
+void Job::tell_keeper(const job::Message& message, int fd) {
+  if (!runner_) return;
+  if (message.kind == Kind::forget_lease && runner_->withdraw(Kind::watch_lease, message.process))
+    return;
+  runner_->send(message, {}, fd);
+}
+
 void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file) {
   channel->set_handler([](const Parcel*) {});
   auto answer = [this, channel = std::move(channel), process](const auto& prepared) {
@@ -86,7 +105,8 @@ void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file
     channel->send({.kind = Kind::accepted}, {}, mapped->fd());
     found->second->offer(std::move(mapped));
   };
-  prepare_for_mapping(context_, std::move(file), lifetime_.guard(std::move(answer)));
+  prepare_for_mapping(context_, with_seal(process, std::move(file)),
+                      lifetime_.guard(std::move(answer)));
 }
 
 void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift) {
@@ -98,8 +118,8 @@ void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd fi
     channel->send({.kind = Kind::accepted});
     found->second->offer(std::move(imported));
   };
-  prepare_for_import(context_, std::move(file), context_.slots.imported_files(shift),
-                     lifetime_.guard(std::move(answer)));
+  prepare_for_import(context_, with_seal(process, std::move(file)),
+                     context_.slots.imported_files(shift), lifetime_.guard(std::move(answer)));
 }
 
 // The keeper holds each userfaultfd too, so that none closes before its process is dead.
@@ -202,6 +222,7 @@ void Job::reap() {
     if (const auto ended = processes_.extract(number)) {
       survivors_.let_go(ended.mapped()->userfault_fd());
     }
+    seals_.erase(number);
     if (!runner_ || killed_ || runner_->withdraw(Kind::hold, number)) continue;
     runner_->send({.kind = Kind::let_go, .process = number});
   }

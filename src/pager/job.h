@@ -2,6 +2,7 @@
 
 #include "core/base/lifetime.h"
 #include "pager/mapped_file.h"
+#include "pager/offers.h"
 #include "pager/process.h"
 #include "pager/survivors.h"
 
@@ -22,6 +23,8 @@ class Job {
   /// answered later.
   void join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program program);
   void claim(std::unique_ptr<Channel>& channel, uint64_t process);
+  /// Takes the descriptor, for the process's next offer.
+  void offer_seal(uint64_t process, Fd& seal);
   void offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file);
   void offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift);
   void note(std::string_view text) { context_.note(text); }
@@ -30,6 +33,8 @@ class Job {
  private:
   Process* add_process(Userfault userfault, Process::Program program);
   void attach(Process& process, std::unique_ptr<Channel> channel);
+  Offer with_seal(uint64_t process, Fd file);
+  void tell_keeper(const job::Message& message, int fd);
   void on_runner(const Parcel* parcel);
   void send_report();
   void trim(size_t pages);
@@ -44,6 +49,8 @@ class Job {
   Survivors survivors_;
   InheritedGates gates_;
   std::map<uint64_t, std::unique_ptr<Process>> processes_;
+  /// By process, until the offer of its file.
+  std::map<uint64_t, std::shared_ptr<Fd>> seals_;
   std::vector<uint64_t> ended_;
   uint64_t processes_started_ = 0;
   bool reported_ = false;

@@ -3,12 +3,17 @@
 #include <set>
 
 #include "os/event_loop.h"
+#include "pager/offered_file.h"
 
 namespace pagelend::pager {
 
 class Lease;
 
-/// Hears from the kernel, by SIGIO, that somebody wants to write a leased file. One a process.
+/// How long the kernel makes a writer wait for a lease, up to its default of 45 s.
+Duration lease_break_time();
+
+/// Hears from the kernel that somebody wants to write a leased file, by SIGIO, or has emptied one
+/// with `O_RDONLY | O_TRUNC`, which breaks no lease, by inotify. One a process.
 class Leases {
  public:
   explicit Leases(EventLoop& loop);
@@ -18,34 +23,50 @@ class Leases {
 
  private:
   friend class Lease;
+
+  /// Gives inotify's number for the file, or a negative one if the kernel has none left.
+  int notice_changes_to(int file);
+  void stop_noticing(int number);
   void check_all();
 
+  EventLoop& loop_;
   Fd signalled_;
   Watch watch_;
+  /// It is made when it is first needed: a user gets 128, and a local cluster has more nodes.
+  Fd changed_;
+  std::optional<Watch> watch_changed_;
+  /// Once for each lease, since those of one file get the same number.
+  std::multiset<int> noticed_;
+  /// Runs while some file has no such number.
+  Timer look_;
   std::set<Lease*> leases_;
 };
 
 /// A read lease: whoever opens the file for writing, or truncates it, waits until it is destroyed.
 class Lease {
  public:
-  /// Takes over the lease of `file`, which outlives it. Throws std::system_error if a writer has
+  /// Takes over the leases of `file`, which outlives it. Throws std::system_error if a writer has
   /// appeared already. `wanted` is called from the loop when one does, and must not destroy a
   /// lease.
-  Lease(Leases& leases, int file, std::function<void()> wanted);
+  Lease(Leases& leases, const OfferedFile& file, std::function<void()> wanted);
   Lease(const Lease&) = delete;
   Lease& operator=(const Lease&) = delete;
   ~Lease();
 
-  int fd() const { return fd_; }
   bool is_wanted() const { return is_wanted_; }
 
  private:
   friend class Leases;
 
   Leases& leases_;
-  int fd_;
+  const OfferedFile& file_;
   std::function<void()> wanted_;
+  int noticed_;
   bool is_wanted_ = false;
 };
+
+/// Whether no writer waits for the descriptor's lease or has got past it, and the file still has
+/// that size.
+bool is_lease_intact(int file, uint64_t bytes);
 
 }  // namespace pagelend::pager

@@ -119,6 +119,8 @@ void Loader::forget_stale() {
 
 void Loader::arrived(Load& load, const Fetched& fetched) {
   if (fetched.outcome == Outcome::damaged) {
+    const PageRef page = space_.table().at_key(load.key);
+    if (page && page.chunk->file) job_.fail(page.chunk->file->damage());
     job_.fail("a page could not be read back: the disk failed, or returned other bytes");
     return;
   }

@@ -4,13 +4,6 @@
 #include "pager/offers.h"
 
 namespace pagelend::pager {
-namespace {
-
-/// Well within the 45 s after which the kernel lets a writer in.
-constexpr Duration kMaxWriterWait = 20s;
-constexpr size_t kDescriptorsAFile = 4;
-
-}  // namespace
 
 std::string sealing_advice(const OfferedFile& file) {
   return fmt::format("'pagelend seal' would let nodes share {} ({}): {}", file.name,
@@ -18,20 +11,25 @@ std::string sealing_advice(const OfferedFile& file) {
 }
 
 MappedFile::MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file,
-                       DescriptorBudget::Ticket ticket, RecentFiles& recent,
-                       std::function<void()> writer_appeared)
+                       DescriptorBudget::Ticket ticket, RecentFiles& recent, const FileHooks& hooks)
     : job_(job),
       ticket_(std::move(ticket)),
       file_(std::move(file)),
-      writer_appeared_(job.node.timers(), std::move(writer_appeared)),
+      writer_appeared_(job.node.timers(), hooks.writer_appeared),
       overdue_(job.node.timers(),
                [this] {
                  job_.fail(fmt::format(
                      "{} is about to be written, and a stopped process of the job has it mapped",
                      file_->name));
                }),
-      lease_(job.node.leases, file_->leased.get(), [this] { on_writer(); }),
+      hooks_(hooks),
       recent_(recent) {
+  if (file_->is_leased) {
+    lease_.emplace(job.node.leases, *file_, [this] { on_writer(); });
+    hooks_.tell_keeper(
+        {.kind = job::Kind::watch_lease, .process = static_cast<uint64_t>(fd()), .number = bytes()},
+        fd());
+  }
   if (file_->seal) {
     sealed_ = open_shared(job, file_, 0);
     job.tables.add(shared_table_bytes(bytes()));
@@ -41,6 +39,9 @@ MappedFile::MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file,
 }
 
 MappedFile::~MappedFile() {
+  if (lease_)
+    hooks_.tell_keeper({.kind = job::Kind::forget_lease, .process = static_cast<uint64_t>(fd())},
+                       -1);
   note_if_unsealed();
   if (sealed_) job_.tables.remove(shared_table_bytes(bytes()));
   if (unsealed_ && !is_wanted()) recent_.close(std::move(unsealed_), *file_);
@@ -51,9 +52,10 @@ void MappedFile::note_if_unsealed() const {
   job_.note(sealing_advice(*file_));
 }
 
+// Should the daemon stall, the keeper ends the job a little later.
 void MappedFile::on_writer() {
   job_.note(fmt::format("{} went back to the kernel: it got a writer", file_->name));
-  overdue_.start_in(kMaxWriterWait);
+  overdue_.start_in(lease_break_time() * 4 / 9);
   writer_appeared_.soon();
 }
 
@@ -78,11 +80,11 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
   if (!job_.tables.has_plenty_for(table_bytes)) {
     return decline("the user's jobs have mapped more than a node of this size can track");
   }
-  DescriptorBudget::Ticket ticket = job_.node.descriptors.take(job_.user, kDescriptorsAFile);
+  DescriptorBudget::Ticket ticket =
+      job_.node.descriptors.take_for_file(job_.user, file->descriptors(), file->bytes());
   if (!ticket) return decline("the user has too many files mapped on this node");
   try {
-    auto mapped =
-        std::make_shared<MappedFile>(job_, file, std::move(ticket), recent_, writer_appeared_);
+    auto mapped = std::make_shared<MappedFile>(job_, file, std::move(ticket), recent_, hooks_);
     known = mapped;
     return mapped;
   } catch (const std::system_error&) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "agent/protocol.h"
 #include "pager/job_context.h"
 #include "pager/offered_file.h"
 #include "pager/unsealed_pages.h"
@@ -12,21 +13,31 @@ inline constexpr uint64_t kWorthSealingBytes = uint64_t{8} << 20U;
 
 std::string sealing_advice(const OfferedFile& file);
 
-/// A file that a job has mapped read-only. Nobody can write it while this exists.
+/// What a job does for its mapped files.
+struct FileHooks {
+  /// Gives back to the kernel the files that writers wait for.
+  std::function<void()> writer_appeared;
+  /// Sends a message to the job's keeper, with a descriptor unless that is negative.
+  std::function<void(const job::Message&, int fd)> tell_keeper;
+};
+
+/// A file that a job has mapped read-only. While this exists, a lease keeps writers waiting, or
+/// else the job gets only what matches the seal.
 class MappedFile {
  public:
-  /// Throws std::system_error if a writer has appeared.
+  /// Throws std::system_error if a writer has appeared. `hooks` outlive it.
   MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file, DescriptorBudget::Ticket ticket,
-             RecentFiles& recent, std::function<void()> writer_appeared);
+             RecentFiles& recent, const FileHooks& hooks);
   ~MappedFile();
 
   PageSet& pages() { return is_sealed() ? *sealed_ : *unsealed_; }
   uint64_t bytes() const { return file_->bytes(); }
+  std::string damage() const { return file_->damage(); }
   bool is_sealed() const { return !unsealed_; }
   /// The only descriptor of the file that the job may be given.
   int fd() const { return file_->for_job.get(); }
   /// A writer is waiting for every mapping of it to go back to the kernel.
-  bool is_wanted() const { return lease_.is_wanted(); }
+  bool is_wanted() const { return lease_ && lease_->is_wanted(); }
 
   /// Says in the job's report what sealing would have saved, if anything.
   void note_if_unsealed() const;
@@ -41,7 +52,8 @@ class MappedFile {
   /// Its action may destroy this file, which a lease's own callback must not.
   Timer writer_appeared_;
   Timer overdue_;
-  Lease lease_;
+  std::optional<Lease> lease_;
+  const FileHooks& hooks_;
   RecentFiles& recent_;
   /// One of these is set.
   std::unique_ptr<PageSet> sealed_;
@@ -51,8 +63,8 @@ class MappedFile {
 /// The files that one job has mapped, each once however often it is mapped.
 class MappedFiles {
  public:
-  MappedFiles(JobContext& job, std::function<void()> writer_appeared)
-      : job_(job), writer_appeared_(std::move(writer_appeared)), recent_(job) {}
+  MappedFiles(JobContext& job, FileHooks hooks)
+      : job_(job), hooks_(std::move(hooks)), recent_(job) {}
 
   /// `file` has been prepared. Null, with a note in the job's report, if it cannot be paged.
   std::shared_ptr<MappedFile> open(const std::shared_ptr<OfferedFile>& file);
@@ -60,7 +72,7 @@ class MappedFiles {
 
  private:
   JobContext& job_;
-  std::function<void()> writer_appeared_;
+  FileHooks hooks_;
   RecentFiles recent_;
   std::map<OfferedFile::Id, std::weak_ptr<MappedFile>> files_;
   size_t sweep_at_ = 64;

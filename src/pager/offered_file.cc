@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "pager/overlay.h"
+#include "seal/file_system.h"
 #include "store/file_disk.h"
 
 namespace pagelend::pager {
@@ -21,15 +21,26 @@ Fd open_anew(const Fd& file) {
                  "the node cannot open it"));
 }
 
+/// `owner` is the process that hears of a writer, or 0 for none.
+Fd with_lease(Fd file, pid_t owner) {
+  // The signal would otherwise be meant for this thread, and get lost.
+  must(fcntl(file.get(), F_SETOWN, getpid()), "the node cannot lease it");
+  const int result = fcntl(file.get(), F_SETLEASE, F_RDLCK);
+  require(result == 0 || errno != EAGAIN, OfferedFile::kHasWriter);
+  must(result, "its file system gives no read lease");
+  must(fcntl(file.get(), F_SETOWN, owner), "the node cannot lease it");
+  return file;
+}
+
 }  // namespace
 
 void OfferedFile::examine() {
   name = std::filesystem::read_symlink(path_of(shown));
   const int flags = fcntl(shown.get(), F_GETFL);
   const int access = flags & (O_ACCMODE | O_PATH);
-  require(access == O_RDONLY || access == O_RDWR, "it is not open for reading");
-  require(!is_served_by_program(shown.get()), "it is on FUSE, where no lease tells of a change");
-  must(fstat(shown.get(), &status), "the node cannot read it");
+  require(access != O_RDWR, kHasWriter);
+  require(access == O_RDONLY, "it is not open for reading");
+  status = fresh_status(shown.get());
   require(S_ISREG(status.st_mode), "it is not a regular file");
   require(bytes() <= kMaxFileBytes, "it is over 4 TiB");
   // A memfd has writers that no lease knows of.
@@ -38,30 +49,48 @@ void OfferedFile::examine() {
   require(bytes() > 0, "it is empty");
 }
 
-void OfferedFile::find_seal(uid_t user, uint64_t max_file_bytes) try {
-  if (max_file_bytes > 0) seal.emplace(shown.get(), user, max_file_bytes);
+void OfferedFile::find_seal(Seal::Trust trust) try {
+  seal.emplace(shown.get(), trust, std::move(shown_seal));
 } catch (const std::runtime_error& error) {
   why_unsealed = error.what();
 }
 
-void OfferedFile::take_lease(const FileDisk& disk) {
-  Fd file = open_anew(shown);
-  // The signal would otherwise be meant for this thread, and get lost.
-  must(fcntl(file.get(), F_SETOWN, getpid()), "the node cannot lease it");
-  const int result = fcntl(file.get(), F_SETLEASE, F_RDLCK);
-  require(result == 0 || errno != EAGAIN, kHasWriter);
-  must(result, "its file system gives no read lease");
-  require(!may_have_hidden_writer(file.get()),
-          "it is on overlayfs, and another mapping may write to it");
-
-  const FileIdentity before = FileIdentity::of(status);
-  must(fstat(file.get(), &status), "the node cannot read it");
-  require(FileIdentity::of(status) == before, "it has just changed");
-  has_true_ctime = pagelend::has_true_ctime(file.get());
-  content = disk.reopen(file.get());
-  for_job = open_anew(file);
-  leased = std::move(file);
+void OfferedFile::secure(const FileDisk& disk) {
+  constexpr const char* kJustChanged = "it has just changed";
+  require(!seal || seal->file() == FileIdentity::of(status), kJustChanged);
+  const FileSystem system(shown.get());
+  if (!system.shows_every_writer()) {
+    if (!seal) {
+      throw std::runtime_error("its file system can hide a writer, so it needs a seal, and " +
+                               why_unsealed);
+    }
+    content = disk.reopen(shown.get());
+    for_job = std::move(shown);
+    return;
+  }
+  Fd ours = with_lease(disk.reopen(open_anew(shown).get()), getpid());
+  Fd jobs = with_lease(open_anew(shown), 0);
+  require(FileIdentity::of(fresh_status(ours.get())) == FileIdentity::of(status), kJustChanged);
+  has_true_ctime = system.has_true_ctime();
+  content = std::move(ours);
+  for_job = std::move(jobs);
+  is_leased = true;
   shown = {};
+}
+
+std::string OfferedFile::damage() const {
+  return fmt::format(
+      "a page of {} could not be read: the file has changed, or its disk failed or returned other "
+      "bytes",
+      name);
+}
+
+// A lease that a writer waits for looks like one that the kernel has taken away.
+bool OfferedFile::is_unchanged() const {
+  struct stat now{};
+  return is_leased && fstat(content.get(), &now) == 0 && now.st_size == status.st_size &&
+         (fcntl(content.get(), F_GETLEASE) == F_RDLCK ||
+          FileIdentity::of(now).mtime_ns == FileIdentity::of(status).mtime_ns);
 }
 
 }  // namespace pagelend::pager

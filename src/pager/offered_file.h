@@ -16,24 +16,35 @@ namespace pagelend::pager {
 /// A file that a job has shown, and what the node needs in order to page it. Every method waits for
 /// the file's server, and so does destruction, so they run as Errands.
 struct OfferedFile {
-  using Id = std::pair<dev_t, ino_t>;
+  /// Without a lease, the same inode may have new content under a new seal.
+  using Id = std::pair<dev_t, FileIdentity>;
   static constexpr const char* kHasWriter = "it is open for writing";
 
   /// Each of these throws an exception whose message is a clause about the file.
   void examine();
-  void find_seal(uid_t user, uint64_t max_file_bytes);
-  void take_lease(const FileDisk& disk);
+  void find_seal(Seal::Trust trust);
+  /// Leases it where a lease can be trusted. Elsewhere it needs a seal.
+  void secure(const FileDisk& disk);
 
-  Id id() const { return {status.st_dev, status.st_ino}; }
+  /// Whether its lease shows that it is as it was. It waits for no server.
+  bool is_unchanged() const;
+  /// How many it has open, once it has been prepared.
+  size_t descriptors() const { return seal ? 3 : 2; }
+  /// Why a job is ended that needs a page which has failed its check.
+  std::string damage() const;
+  Id id() const { return {status.st_dev, FileIdentity::of(status)}; }
   uint64_t bytes() const { return static_cast<uint64_t>(status.st_size); }
 
+  /// The job's own descriptors. The second may be missing.
   Fd shown;
+  Fd shown_seal;
   /// Set by `examine`.
   std::string name;
   struct stat status{};
-  /// Set by `take_lease`: the file opened anew with a read lease, once more for the disk, and once
-  /// for the job, which could otherwise choose the signal that the lease sends to the daemon.
-  Fd leased;
+  /// Set by `secure`: the file opened for the disk, and for the job, which could otherwise choose
+  /// the signal that a lease sends to the daemon. Both or neither have a read lease. The job's
+  /// signals nobody.
+  bool is_leased = false;
   Fd content;
   Fd for_job;
   bool has_true_ctime = false;

@@ -1,10 +1,13 @@
 #include "pager/offers.h"
 
+#include "seal/file_system.h"
+
 namespace pagelend::pager {
 namespace {
 
-void prepare(JobContext& job, Fd shown, std::function<void(OfferedFile&)> steps, Prepared done) {
-  const auto file = job.node.errands.keep(job.user, OfferedFile{.shown = std::move(shown)});
+void prepare(JobContext& job, Offer offer, std::function<void(OfferedFile&)> steps, Prepared done) {
+  const auto file = job.node.errands.keep(
+      job.user, OfferedFile{.shown = std::move(offer.file), .shown_seal = std::move(offer.seal)});
   const auto work = [&offered = *file, steps = std::move(steps)] {
     try {
       offered.examine();
@@ -12,35 +15,42 @@ void prepare(JobContext& job, Fd shown, std::function<void(OfferedFile&)> steps,
     } catch (const std::runtime_error& error) {
       offered.why_not = error.what();
     }
+    offered.shown_seal = {};
   };
   job.node.errands.run(job.user, work, [file, done = std::move(done)] { done(file); });
 }
 
 }  // namespace
 
-void prepare_for_mapping(JobContext& job, Fd file, Prepared done) {
-  const auto steps = [&disk = job.node.disk, user = job.user,
-                      most = job.node.seals.max_file_bytes()](OfferedFile& offered) {
-    offered.find_seal(user, most);
-    offered.take_lease(disk);
+// A node that shares nothing needs a seal only in place of a lease.
+void prepare_for_mapping(JobContext& job, Offer offer, Prepared done) {
+  const auto steps = [&disk = job.node.disk, trust = job.node.seals.trust_of(job.user),
+                      shares = job.node.seals.shares()](OfferedFile& offered) {
+    if (shares || !FileSystem(offered.shown.get()).shows_every_writer()) offered.find_seal(trust);
+    offered.secure(disk);
   };
-  prepare(job, std::move(file), steps, std::move(done));
+  prepare(job, std::move(offer), steps, std::move(done));
 }
 
 // No writer of an unsealed file ever meets a lease.
-void prepare_for_import(JobContext& job, Fd file, std::set<OfferedFile::Id> known, Prepared done) {
-  const auto steps = [&disk = job.node.disk, user = job.user, known = std::move(known),
-                      most = job.node.seals.max_file_bytes()](OfferedFile& offered) {
-    if (known.contains(offered.id())) return;
-    offered.find_seal(user, most);
-    if (offered.seal) offered.take_lease(disk);
+void prepare_for_import(JobContext& job, Offer offer, std::set<OfferedFile::Id> known,
+                        Prepared done) {
+  const auto steps = [&disk = job.node.disk, trust = job.node.seals.trust_of(job.user),
+                      shares = job.node.seals.shares(),
+                      known = std::move(known)](OfferedFile& offered) {
+    if (!shares || known.contains(offered.id())) return;
+    offered.find_seal(trust);
+    if (offered.seal) offered.secure(disk);
   };
-  prepare(job, std::move(file), steps, std::move(done));
+  prepare(job, std::move(offer), steps, std::move(done));
 }
 
 std::unique_ptr<PageSet> open_shared(JobContext& job, const std::shared_ptr<OfferedFile>& file,
                                      size_t shift) {
-  return job.node.seals.open({file, &file->seal.value()}, open_content(job, file), shift);
+  return job.node.seals.open({.seal = {file, &file->seal.value()},
+                              .content = open_content(job, file),
+                              .is_unchanged = [file] { return file->is_unchanged(); }},
+                             shift);
 }
 
 std::shared_ptr<DiskFile> open_content(JobContext& job, const std::shared_ptr<OfferedFile>& file) {

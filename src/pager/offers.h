@@ -8,9 +8,16 @@ namespace pagelend::pager {
 /// Gets the file ready, or sets its `why_not`. It is called later, even if the job has gone.
 using Prepared = std::function<void(const std::shared_ptr<OfferedFile>&)>;
 
-void prepare_for_mapping(JobContext& job, Fd file, Prepared done);
+/// The job's own descriptors of a file, and of its seal if it has found one.
+struct Offer {
+  Fd file;
+  Fd seal;
+};
+
+void prepare_for_mapping(JobContext& job, Offer offer, Prepared done);
 /// It is leased only if it has a seal, and is none of the `known` files.
-void prepare_for_import(JobContext& job, Fd file, std::set<OfferedFile::Id> known, Prepared done);
+void prepare_for_import(JobContext& job, Offer offer, std::set<OfferedFile::Id> known,
+                        Prepared done);
 
 /// What the seal and the hints of a shared file take, at most.
 inline size_t shared_table_bytes(uint64_t file_bytes) {

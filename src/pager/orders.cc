@@ -4,7 +4,6 @@
 #include <sys/mman.h>
 
 #include "core/base/check.h"
-#include "pager/overlay.h"
 
 namespace pagelend::pager {
 namespace {
@@ -25,7 +24,6 @@ Orders::Orders(Timers& timers, Channel& channel, uint64_t process)
       mmap(nullptr, sizeof(job::Control), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
   must(mapped == MAP_FAILED ? -1 : 0, "mmap");
   control_ = static_cast<job::Control*>(mapped);
-  control_->sees_every_process = sees_every_process() ? 1 : 0;
   channel_.send({.kind = job::Kind::control, .process = process}, {}, memory.get());
 }
 

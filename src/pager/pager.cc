@@ -19,6 +19,9 @@ using pager::send_parcel;
 
 constexpr size_t kMinCapPages = 256;
 
+/// Whether another message follows it on its connection.
+bool has_sequel(Kind kind) { return kind == Kind::want_device || kind == Kind::offer_seal; }
+
 }  // namespace
 
 /// Takes connections, and passes each to the job that it names.
@@ -63,7 +66,7 @@ void Pager::Lobby::admit(ClientSocket socket, const ucred& peer) {
   channel->set_handler([this, key = channel.get()](Parcel* parcel) {
     std::unique_ptr<Channel>& visitor = visitors_.at(key);
     if (parcel != nullptr) on_message(visitor, *parcel);
-    if (parcel == nullptr || !visitor || parcel->message.kind != Kind::want_device ||
+    if (parcel == nullptr || !visitor || !has_sequel(parcel->message.kind) ||
         visitor->has_unsent()) {
       visitors_.erase(key);
     }
@@ -92,6 +95,8 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
                       {message.number, message.kind == Kind::join_raw});
     case Kind::claim:
       return job.claim(channel, message.process);
+    case Kind::offer_seal:
+      return job.offer_seal(message.process, parcel.fd);
     case Kind::offer_file:
       return job.offer_file(std::move(channel), message.process, std::move(parcel.fd));
     case Kind::offer_import:

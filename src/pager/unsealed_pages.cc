@@ -34,7 +34,7 @@ bool UnsealedPages::belong_to(const OfferedFile& file) const {
 }
 
 void UnsealedPages::attach(const std::shared_ptr<OfferedFile>& file) {
-  file_.emplace(job_.node.disk, open_content(job_, file));
+  file_.emplace(job_.node.disk, open_content(job_, file), [file] { return file->is_unchanged(); });
   for (Read& waiting : std::exchange(waiting_, {})) {
     read(std::move(waiting.pages), std::move(waiting.precedence), std::move(waiting.done));
   }

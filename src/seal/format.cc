@@ -1,9 +1,5 @@
 #include "seal/format.h"
 
-#include <linux/magic.h>
-#include <sys/statvfs.h>
-#include <sys/vfs.h>
-
 #include <algorithm>
 
 #include "core/base/codec.h"
@@ -11,18 +7,6 @@
 
 namespace pagelend {
 namespace {
-
-constexpr std::string_view kSuffix = ".pagelend-seal";
-
-/// NFS, Ceph, Lustre, GPFS and BeeGFS.
-constexpr std::array<int64_t, 5> kFileServers{NFS_SUPER_MAGIC, CEPH_SUPER_MAGIC, 0x0bd00bd0,
-                                              0x47504653, 0x19830326};
-
-struct statfs file_system_of(int file) {
-  struct statfs system{};
-  must(fstatfs(file, &system), "cannot examine its file system");
-  return system;
-}
 
 int64_t nanoseconds(const timespec& time) {
   return static_cast<int64_t>(static_cast<uint64_t>(time.tv_sec) * std::nano::den + time.tv_nsec);
@@ -35,10 +19,13 @@ FileIdentity FileIdentity::of(const struct stat& status) {
           nanoseconds(status.st_mtim)};
 }
 
+Duration FileIdentity::tick() const {
+  return ctime_ns % std::nano::den == 0 ? Duration(2s) : Duration(20ms);
+}
+
 Duration FileIdentity::rest_of_tick() const {
-  const Duration tick = ctime_ns % std::nano::den == 0 ? Duration(2s) : Duration(20ms);
   const Duration age = std::chrono::system_clock::now().time_since_epoch() - Duration(ctime_ns);
-  return std::min(tick - age, tick);
+  return std::min(tick() - age, tick());
 }
 
 Sha256 fingerprint_of(uint64_t file_bytes, std::span<const Sha256> groups) {
@@ -50,28 +37,11 @@ Sha256 fingerprint_of(uint64_t file_bytes, std::span<const Sha256> groups) {
 }
 
 std::filesystem::path seal_path(const std::filesystem::path& file) {
-  return file.parent_path() / ("." + file.filename().string() + std::string(kSuffix));
+  return file.parent_path() / ("." + file.filename().string() + kSealSuffix);
 }
 
 bool is_seal_path(const std::filesystem::path& path) {
-  return path.filename().string().find(kSuffix) != std::string::npos;
-}
-
-bool is_in_memory(int file) {
-  const auto type = file_system_of(file).f_type;
-  return type == TMPFS_MAGIC || type == RAMFS_MAGIC || type == HUGETLBFS_MAGIC;
-}
-
-bool has_true_ctime(int file) {
-  const auto type = file_system_of(file).f_type;
-  return type == EXT4_SUPER_MAGIC || type == XFS_SUPER_MAGIC || type == BTRFS_SUPER_MAGIC;
-}
-
-bool is_served_by_program(int file) { return file_system_of(file).f_type == FUSE_SUPER_MAGIC; }
-
-bool has_true_owners(int file) {
-  const struct statfs system = file_system_of(file);
-  return (system.f_flags & ST_NOSUID) == 0 || std::ranges::count(kFileServers, system.f_type) > 0;
+  return path.filename().string().find(kSealSuffix) != std::string::npos;
 }
 
 size_t read_at(int file, uint64_t offset, MutableBytes out) {

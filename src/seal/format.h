@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "seal/suffix.h"
 #include "wire/crypto.h"
 
 namespace pagelend {
@@ -20,9 +21,12 @@ struct FileIdentity {
   int64_t mtime_ns = 0;
 
   static FileIdentity of(const struct stat& status);
-  /// For this much longer, a change could get the same ctime. Negative once it cannot.
+  /// Two changes that are this far apart get different ctimes.
+  Duration tick() const;
+  /// By this machine's clock: for this much longer, a change could get the same ctime. Negative
+  /// once it cannot.
   Duration rest_of_tick() const;
-  bool operator==(const FileIdentity&) const = default;
+  auto operator<=>(const FileIdentity&) const = default;
 };
 
 struct SealHeader {
@@ -65,18 +69,6 @@ Sha256 fingerprint_of(uint64_t file_bytes, std::span<const Sha256> groups);
 /// The seal is a hidden file beside the one that it seals.
 std::filesystem::path seal_path(const std::filesystem::path& file);
 bool is_seal_path(const std::filesystem::path& path);
-
-/// Whether the file's system keeps files in memory. Writing to one through a mapping can leave its
-/// ctime as it was, so it is never sealed.
-bool is_in_memory(int file);
-/// Whether its file system is known to give it a new ctime, by this machine's clock, before any
-/// change.
-bool has_true_ctime(int file);
-/// Whether it is on FUSE, whose server makes up owners, times and content as it likes.
-bool is_served_by_program(int file);
-/// Whether a file that claims to be root's is. Whatever a user may mount, such as a disk image, is
-/// mounted nosuid, since it can claim anything. A file server's word is taken all the same.
-bool has_true_owners(int file);
 
 /// Reads until `out` is full or the file ends. Throws std::system_error.
 size_t read_at(int file, uint64_t offset, MutableBytes out);

@@ -2,7 +2,7 @@
 
 #include "core/owner/page_set.h"
 #include "seal/seal.h"
-#include "store/disk.h"
+#include "store/unsealed_file.h"
 
 namespace pagelend {
 
@@ -12,14 +12,21 @@ class SealOpener {
  public:
   virtual ~SealOpener() = default;
 
-  /// The largest file that the node shares. Zero if it shares none.
-  virtual uint64_t max_file_bytes() const = 0;
+  struct File {
+    std::shared_ptr<const Seal> seal;
+    std::shared_ptr<DiskFile> content;
+    /// Decides whether the file is still read where its seal turns out to be damaged.
+    UnsealedFile::IsUnchanged is_unchanged;
+  };
 
-  /// Page i starts at byte `shift` + i × the page size, and is zeros past the end of the file. The
-  /// set never wants the bytes of an evicted page. The caller has made sure that nobody writes the
-  /// file until it is destroyed. `shift` is less than a page, and than the file's size.
-  virtual std::unique_ptr<PageSet> open(std::shared_ptr<const Seal> seal,
-                                        std::shared_ptr<DiskFile> file, size_t shift) = 0;
+  /// Whose seals count for this user on this node.
+  virtual Seal::Trust trust_of(uid_t user) const = 0;
+  /// If not, the pages that it opens are read from the disk each time.
+  virtual bool shares() const = 0;
+
+  /// Page i starts at byte `shift` + i × the page size, and is zeros past the end of the file. A
+  /// page is the sealed one, or damaged. `shift` is less than a page, and than the file's size.
+  virtual std::unique_ptr<PageSet> open(const File& file, size_t shift) = 0;
 };
 
 }  // namespace pagelend

@@ -4,16 +4,16 @@
 #include <linux/openat2.h>
 #include <sys/syscall.h>
 
+#include "seal/file_system.h"
+
 namespace pagelend {
 namespace {
 
 constexpr const char* kDamaged = "its seal is damaged";
 
-struct stat status_of(int file) {
-  struct stat status{};
-  must(fstat(file, &status), "cannot examine it");
-  return status;
-}
+constexpr const char* kNone = "it has no seal";
+
+std::string name_in_proc(int file) { return fmt::format("/proc/self/fd/{}", file); }
 
 template <class T>
 bool read_all(int file, uint64_t offset, std::span<T> out) {
@@ -27,43 +27,67 @@ void require(bool condition, const char* otherwise) {
 // Anybody may have put anything under the seal's name, so it is examined before it is opened.
 // A link on the way could lead through /proc to file systems that a user has mounted for
 // themselves.
-Fd open_seal(const std::filesystem::path& path, const struct stat& file, uid_t user) {
+Fd open_beside(const std::filesystem::path& file, dev_t device, bool may_fail) {
   const open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
-  const Fd named(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
-  require(static_cast<bool>(named), "it has no seal");
-  const struct stat seal = status_of(named.get());
-  require(S_ISREG(seal.st_mode) && seal.st_dev == file.st_dev, "it has no seal");
-  require(seal.st_uid == 0 || seal.st_uid == user, "it was sealed by another user, not by root");
-  require((seal.st_mode & (S_IWGRP | S_IWOTH)) == 0, "others can write its seal");
-  return Fd(must(
-      open(fmt::format("/proc/self/fd/{}", named.get()).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC),
-      "its seal cannot be read"));
+  const Fd named(
+      static_cast<int>(syscall(SYS_openat2, AT_FDCWD, seal_path(file).c_str(), &how, sizeof how)));
+  struct stat seal{};
+  if (fstat(named.get(), &seal) != 0 || !S_ISREG(seal.st_mode) || seal.st_dev != device) return {};
+  const int opened = open(name_in_proc(named.get()).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  return Fd(may_fail ? opened : must(opened, "its seal cannot be read"));
+}
+
+// Root owns other files whose content a user may have chosen, and a mount can give one any name.
+bool is_named_as_seal_of(int seal, const std::filesystem::path& file) {
+  struct statx status{};
+  return statx(seal, "", AT_EMPTY_PATH, 0, &status) == 0 &&
+         (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&
+         std::filesystem::read_symlink(name_in_proc(seal)) == seal_path(file);
+}
+
+uid_t alone(const Seal::Trust& trust) {
+  if (trust.user == 0) return Seal::kRootAlone;
+  return trust.user == trust.sealer ? Seal::kSealerAlone : trust.user;
 }
 
 }  // namespace
 
-Seal::Seal(int file, uid_t user, uint64_t max_file_bytes)
-    : file_path_(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file))) {
-  require(!is_served_by_program(file), "it is on FUSE, where no seal counts");
-  const struct stat status = status_of(file);
-  seal_ = open_seal(seal_path(file_path_), status, user);
-  const struct stat seal = status_of(seal_.get());
+Seal::Seal(int file, Trust trust, Fd shown)
+    : file_path_(std::filesystem::read_symlink(name_in_proc(file))) {
+  const struct stat status = fresh_status(file);
+  seal_ = open_beside(file_path_, status.st_dev, static_cast<bool>(shown));
+  const bool is_shown = !seal_;
+  if (is_shown) seal_ = std::move(shown);
+  require(seal_ && (!is_shown || is_named_as_seal_of(seal_.get(), file_path_)), kNone);
+  const struct stat seal = fresh_status(seal_.get());
+  require(S_ISREG(seal.st_mode) && seal.st_dev == status.st_dev, kNone);
   device_ = seal.st_dev;
   maker_ = seal.st_uid;
+  const bool is_for_all = maker_ == 0 || maker_ == trust.sealer;
+  require(is_for_all || maker_ == trust.user,
+          "it was sealed by another user, not by root or the node's sealer");
+  require((seal.st_mode & (S_IWGRP | S_IWOTH)) == 0, "others can write its seal");
+
   // The daemon or the job may have a view of its own, in which every mount is nosuid.
-  if (maker_ == 0 && !has_true_owners(seal_.get()) && !has_true_owners(file)) {
-    maker_ = user != 0 ? user : kRootAlone;
-  }
+  const FileSystem system(file);
+  const bool has_true_owner =
+      (system.has_true_owners() || FileSystem(seal_.get()).has_true_owners()) &&
+      !(is_shown && system.is_overlay());
+  if (is_for_all && !has_true_owner) maker_ = alone(trust);
+  require(!system.is_in_memory(), "it is on a file system in memory, where no seal counts");
+  read_head(status, static_cast<uint64_t>(seal.st_size), trust.max_file_bytes);
+}
+
+void Seal::read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_file_bytes) {
   require(read_all(seal_.get(), 0, std::span(&header_, 1)) && header_.magic == SealHeader::kMagic,
           kDamaged);
   require(header_.version == SealHeader::kVersion && header_.page_bytes == kPageBytes,
           "it was sealed by another version of pagelend");
-  require(header_.file == FileIdentity::of(status) && !is_in_memory(file),
-          "it has changed since it was sealed");
+  require(header_.file == FileIdentity::of(file), "it has changed since it was sealed");
   require(file_bytes() <= max_file_bytes, "it is too big for a node of this size to share");
   const SealLayout layout{file_bytes()};
   require(file_bytes() > 0 && file_bytes() <= SealLayout::kMaxFileBytes &&
-              layout.seal_bytes() == static_cast<uint64_t>(seal.st_size),
+              layout.seal_bytes() == seal_bytes,
           kDamaged);
   groups_.resize(layout.groups());
   require(read_all(seal_.get(), sizeof header_, std::span(groups_)), kDamaged);

@@ -19,15 +19,27 @@ class Seal {
     unknown,
   };
 
-  /// Accepts a seal that root or `user` has made. Otherwise it throws an exception whose message is
-  /// a clause about the file, such as "it has no seal".
-  Seal(int file, uid_t user, uint64_t max_file_bytes = SealLayout::kMaxFileBytes);
+  /// Whose seals count for one user, beside root's.
+  struct Trust {
+    uid_t user = 0;
+    /// The account that the administrator has named. Its seals count as root's do.
+    uid_t sealer = 0;
+    uint64_t max_file_bytes = SealLayout::kMaxFileBytes;
+  };
 
-  /// Root's seals are shared by all users, and anybody else's by that user alone. One that only
-  /// claims to be root's counts as `user`'s own, or as kRootAlone's if that is root.
+  /// Looks beside the file, and takes `shown`, which the user has opened, if this process finds no
+  /// seal there that it can read. Unless the seal counts, it throws an exception whose message is a
+  /// clause about the file, such as "it has no seal".
+  Seal(int file, Trust trust, Fd shown = {});
+
+  /// The seals of root and of the named sealer are shared by all users, and anybody else's by that
+  /// user alone. One that only claims to be theirs counts as the user's own, or as one of these if
+  /// the user is root or the sealer.
   static constexpr uid_t kRootAlone = UINT32_MAX;
+  static constexpr uid_t kSealerAlone = UINT32_MAX - 1;
   uid_t maker() const { return maker_; }
   const Sha256& fingerprint() const { return header_.fingerprint; }
+  const FileIdentity& file() const { return header_.file; }
   dev_t device() const { return device_; }
   uint64_t file_bytes() const { return header_.file.size; }
   const std::filesystem::path& file_path() const { return file_path_; }
@@ -37,6 +49,7 @@ class Seal {
   bool is_whole() const;
 
  private:
+  void read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_file_bytes);
   /// Empty if they are damaged.
   std::vector<Sha256> page_digests(uint64_t group) const;
 

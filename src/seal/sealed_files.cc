@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "seal/shifted_content.h"
-#include "store/unsealed_file.h"
 
 namespace pagelend {
 namespace {
@@ -14,10 +13,10 @@ constexpr uint64_t kMaxMemories = 256;
 /// A file whose pages are checked against its seal as they are read.
 class SealedContent final : public SharedContent {
  public:
-  SealedContent(Disk& disk, const std::shared_ptr<DiskFile>& file, std::shared_ptr<const Seal> seal,
-                const std::shared_ptr<Checker>& checker)
-      : file_(disk, file),
-        state_(std::make_shared<State>(State{std::move(seal), checker, {disk, file}})) {}
+  SealedContent(Disk& disk, const SealOpener::File& file, const std::shared_ptr<Checker>& checker)
+      : file_(disk, file.content),
+        state_(std::make_shared<State>(
+            State{file.seal, checker, {disk, file.content, file.is_unchanged}})) {}
 
   bool vouched() const override { return state_->vouched; }
 
@@ -40,7 +39,8 @@ class SealedContent final : public SharedContent {
     UnsealedFile unsealed;
     bool vouched = true;
 
-    // A damaged seal says nothing against the file, which is then read as an unsealed one is.
+    // A damaged seal says nothing against the file, which is then read as an unsealed one is, if
+    // a lease vouches for it.
     void judge(std::vector<PageRead> pages, std::span<const Seal::Verdict> verdicts,
                const std::shared_ptr<const Precedence>& precedence, const ReadDone& done) {
       std::vector<PageRead> unknown;
@@ -68,34 +68,57 @@ class SealedContent final : public SharedContent {
   std::shared_ptr<State> state_;
 };
 
+/// The pages of a sealed file on a node that shares nothing.
+class UnsharedPages final : public PageSet {
+ public:
+  UnsharedPages(SetOpener& sets, std::unique_ptr<Backing> content, PageIndex pages)
+      : content_(std::move(content)), pages_(sets.open(*content_)) {
+    pages_->on_disk(0, pages);
+  }
+
+  void fetch(PageIndex index, Urgency urgency, FetchDone done) override {
+    pages_->fetch(index, urgency, std::move(done));
+  }
+  void hurry(PageIndex index) override { pages_->hurry(index); }
+  bool wants_bytes(PageIndex /*index*/) override { return false; }
+  void evicted(PageIndex /*index*/, Frame /*frame*/, Age /*age*/) override {}
+
+ private:
+  std::unique_ptr<Backing> content_;
+  std::unique_ptr<PrivateSet> pages_;
+};
+
 }  // namespace
 
 SealedFiles::SealedFiles(EventLoop& loop, FileDisk& disk, Memory& memory, Directory& directory,
-                         std::function<Key()> cluster_key, bool lend)
+                         SetOpener& private_sets, std::function<Key()> cluster_key, bool lend,
+                         uid_t sealer)
     : disk_(disk),
       memory_(memory),
       directory_(directory),
+      private_sets_(private_sets),
       cluster_key_(std::move(cluster_key)),
       lend_(lend),
+      sealer_(sealer),
       checker_(std::make_shared<Checker>(loop, memory.limit())) {}
 
-uint64_t SealedFiles::max_file_bytes() const {
-  return lend_ ? kMaxMemories * memory_.limit() * kPageBytes : 0;
+Seal::Trust SealedFiles::trust_of(uid_t user) const {
+  return {user, sealer_, kMaxMemories * memory_.limit() * kPageBytes};
 }
 
-std::unique_ptr<PageSet> SealedFiles::open(std::shared_ptr<const Seal> seal,
-                                           std::shared_ptr<DiskFile> file, size_t shift) {
+std::unique_ptr<PageSet> SealedFiles::open(const File& file, size_t shift) {
+  const Seal* seal = file.seal.get();
+  const auto pages = static_cast<PageIndex>(SealLayout{seal->file_bytes() - shift}.pages());
+  std::unique_ptr<SharedContent> content = std::make_unique<SealedContent>(disk_, file, checker_);
+  if (shift != 0) content = std::make_unique<ShiftedContent>(memory_, std::move(content), shift);
+  if (!lend_) return std::make_unique<UnsharedPages>(private_sets_, std::move(content), pages);
+
   std::vector<std::byte> subject;
   encode(seal->fingerprint(), subject);
   encode(seal->maker(), subject);
   encode(static_cast<uint32_t>(shift), subject);
   const Key key = derive_key(cluster_key_(), "shared pages", subject);
   const SetId name = std::bit_cast<std::array<SetId, 2>>(derive_key(key, "set id")).front();
-  const auto pages = static_cast<PageIndex>(SealLayout{seal->file_bytes() - shift}.pages());
-
-  std::unique_ptr<SharedContent> content =
-      std::make_unique<SealedContent>(disk_, file, seal, checker_);
-  if (shift != 0) content = std::make_unique<ShiftedContent>(memory_, std::move(content), shift);
   return directory_.open(Layout::id_of(name, pages), std::make_unique<AesPageCipher>(key),
                          std::move(content), seal->file_path().filename());
 }

@@ -14,18 +14,20 @@ class SealedFiles final : public SealOpener {
   /// with, so a change of key disturbs no job, and costs one more cold start. Without `lend`, no
   /// file is shared.
   SealedFiles(EventLoop& loop, FileDisk& disk, Memory& memory, Directory& directory,
-              std::function<Key()> cluster_key, bool lend);
+              SetOpener& private_sets, std::function<Key()> cluster_key, bool lend, uid_t sealer);
 
-  uint64_t max_file_bytes() const override;
-  std::unique_ptr<PageSet> open(std::shared_ptr<const Seal> seal, std::shared_ptr<DiskFile> file,
-                                size_t shift) override;
+  Seal::Trust trust_of(uid_t user) const override;
+  bool shares() const override { return lend_; }
+  std::unique_ptr<PageSet> open(const File& file, size_t shift) override;
 
  private:
   FileDisk& disk_;
   Memory& memory_;
   Directory& directory_;
+  SetOpener& private_sets_;
   std::function<Key()> cluster_key_;
   bool lend_;
+  uid_t sealer_;
   std::shared_ptr<Checker> checker_;
 };
 

@@ -1,12 +1,15 @@
 #include "seal/sealer.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
+#include <sys/xattr.h>
 
 #include <atomic>
 #include <future>
 #include <mutex>
 #include <thread>
 
+#include "seal/file_system.h"
 #include "seal/seal.h"
 
 namespace pagelend {
@@ -26,42 +29,63 @@ void write_at(int file, uint64_t offset, Bytes bytes) {
   }
 }
 
-/// The file, held against writers. One that had it mapped already could change it later without
-/// changing its ctime.
+/// The file, held against writers as far as its file system can. One that had it mapped already
+/// could change it later without changing its ctime.
 class Source {
  public:
   explicit Source(const fs::path& path)
-      : file_(must(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC), "cannot open it")) {
-    must(fstat(fd(), &status_), "cannot examine it");
+      : file_(must(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC), "cannot open it")),
+        status_(fresh_status(fd())),
+        system_(fd()) {
     if (!S_ISREG(status_.st_mode)) throw std::runtime_error("it is not a regular file");
     if (status_.st_size == 0) throw std::runtime_error("it is empty");
     if (identity().size > SealLayout::kMaxFileBytes) throw std::runtime_error("it is over 16 TiB");
-    if (is_in_memory(fd())) {
+    if (system_.is_in_memory()) {
       throw std::runtime_error("it is on a file system in memory, where a change can go unnoticed");
     }
-    if (is_served_by_program(fd())) throw std::runtime_error("it is on FUSE, where no seal counts");
-    if (fcntl(fd(), F_SETLEASE, F_RDLCK) == 0) return;
+    if (!system_.shows_every_writer() && !system_.is_overlay()) return;
+    is_leased_ = fcntl(fd(), F_SETLEASE, F_RDLCK) == 0;
+    if (is_leased_) return;
     if (errno == EAGAIN) throw std::runtime_error("some process has it open for writing");
     if (errno == EACCES) throw std::runtime_error("only its owner or root can seal it");
     must(-1, "its file system cannot tell when it is written");
   }
 
   int fd() const { return file_.get(); }
+  const struct stat& status() const { return status_; }
   FileIdentity identity() const { return FileIdentity::of(status_); }
-  bool is_public() const { return (status_.st_mode & S_IROTH) != 0; }
+
+  /// From then on, any change gets another ctime. A server's clock may be far from ours.
+  void outlast_tick() const {
+    std::this_thread::sleep_for(system_.has_true_ctime() ? identity().rest_of_tick()
+                                                         : identity().tick());
+  }
 
   void check_unchanged() const {
-    struct stat now{};
-    must(fstat(fd(), &now), "cannot examine it");
-    if (fcntl(fd(), F_GETLEASE) != F_RDLCK || FileIdentity::of(now) != identity()) {
+    if ((is_leased_ && fcntl(fd(), F_GETLEASE) != F_RDLCK) ||
+        FileIdentity::of(fresh_status(fd())) != identity()) {
       throw std::runtime_error(kChanged);
     }
   }
 
  private:
   Fd file_;
-  struct stat status_{};
+  struct stat status_;
+  FileSystem system_;
+  bool is_leased_ = false;
 };
+
+/// Gives the seal the file's group and access list. False if that cannot be done.
+bool give_same_readers(const Source& source, int seal) {
+  constexpr const char* kList = "system.posix_acl_access";
+  if (fchown(seal, static_cast<uid_t>(-1), source.status().st_gid) != 0) return false;
+  std::vector<char> list(XATTR_SIZE_MAX);
+  const ssize_t bytes = fgetxattr(source.fd(), kList, list.data(), list.size());
+  if (bytes >= 0) return fsetxattr(seal, kList, list.data(), static_cast<size_t>(bytes), 0) == 0;
+  // The seal may have inherited a list from its folder.
+  return errno == ENOTSUP ||
+         (errno == ENODATA && (fremovexattr(seal, kList) == 0 || errno == ENODATA));
+}
 
 /// A seal under a temporary name, which is removed unless it is published.
 class Draft {
@@ -76,9 +100,15 @@ class Draft {
 
   int fd() const { return file_.get(); }
 
-  // Digests let their reader test guesses of the content, so they are no more public than it is.
-  void publish(bool is_public) {
-    must(fchmod(fd(), is_public ? 0644 : 0600), "cannot write its seal");
+  // Jobs open the seal themselves where the daemon cannot. Digests let their reader test guesses of
+  // the content, so they are no more public than it is.
+  void publish(const Source& source) {
+    const mode_t mode = source.status().st_mode;
+    const bool is_public = (mode & S_IROTH) != 0;
+    const bool is_for_group =
+        is_public || ((mode & S_IRGRP) != 0 && give_same_readers(source, fd()));
+    must(fchmod(fd(), S_IRUSR | S_IWUSR | (is_for_group ? S_IRGRP : 0) | (mode & S_IROTH)),
+         "cannot write its seal");
     must(fsync(fd()), "cannot write its seal");
     must(rename(name_.c_str(), seal_.c_str()), "cannot replace its seal");
   }
@@ -126,7 +156,7 @@ std::vector<Sha256> digest_groups(const Source& source, const Draft& draft, size
 }
 
 std::optional<Sha256> present_fingerprint(const Source& source) try {
-  const Seal seal(source.fd(), geteuid());
+  const Seal seal(source.fd(), {.user = geteuid()});
   return seal.is_whole() ? std::optional(seal.fingerprint()) : std::nullopt;
 } catch (const std::runtime_error&) {
   return std::nullopt;
@@ -142,14 +172,19 @@ Sealed seal_file(const fs::path& path, size_t threads,
     return {*present, true};
   }
   Draft draft(seal_path(fs::canonical(path)));
+  if (const uid_t owner = fresh_status(draft.fd()).st_uid; owner != geteuid()) {
+    throw std::runtime_error(fmt::format(
+        "its seal would belong to user {}, as under root_squash: seal it as the nodes' sealer",
+        owner));
+  }
+  source.outlast_tick();
   const std::vector<Sha256> groups = digest_groups(source, draft, threads, progress);
   const SealHeader header{.file = source.identity(),
                           .fingerprint = fingerprint_of(source.identity().size, groups)};
   write_at(draft.fd(), 0, std::as_bytes(std::span(&header, 1)));
   write_at(draft.fd(), sizeof header, std::as_bytes(std::span(groups)));
-  std::this_thread::sleep_for(source.identity().rest_of_tick());
   source.check_unchanged();
-  draft.publish(source.is_public());
+  draft.publish(source);
   return {header.fingerprint};
 }
 

@@ -20,8 +20,10 @@ Sum sum_of(const PageRead& page, Halves halves) {
 struct UnsealedFile::State : std::enable_shared_from_this<State> {
   using Sums = tsl::robin_map<PageIndex, Sum, Hash>;
 
-  State(Disk& disk, const std::shared_ptr<DiskFile>& file)
-      : in_order(disk, file), swapped(disk, file, Halves::swapped) {}
+  State(Disk& disk, const std::shared_ptr<DiskFile>& file, IsUnchanged is_unchanged)
+      : in_order(disk, file),
+        swapped(disk, file, Halves::swapped),
+        is_unchanged(std::move(is_unchanged)) {}
 
   Sum known(PageIndex index) const {
     const Sum* sum = sums.find(index);
@@ -33,11 +35,12 @@ struct UnsealedFile::State : std::enable_shared_from_this<State> {
                       std::shared_ptr<const Precedence> precedence, ReadDone done) {
     auto check = [self = shared_from_this(), first_reads = std::move(first_reads),
                   done = std::move(done)](std::vector<PageRead> read) {
+      const bool unchanged = self->is_unchanged();
       for (PageRead& page : read) {
         const auto first = first_reads.find(page.index);
         Sum expected = self->known(page.index);
         if (expected == 0 && first != first_reads.end()) expected = first->second;
-        page.intact = page.intact && sum_of(page, Halves::in_order) == expected;
+        page.intact = page.intact && unchanged && sum_of(page, Halves::in_order) == expected;
         if (page.intact) self->sums[page.index] = expected;
       }
       done(std::move(read));
@@ -47,11 +50,13 @@ struct UnsealedFile::State : std::enable_shared_from_this<State> {
 
   FileBacking in_order;
   FileBacking swapped;
+  IsUnchanged is_unchanged;
   SparseArray<Sum> sums;
 };
 
-UnsealedFile::UnsealedFile(Disk& disk, const std::shared_ptr<DiskFile>& file)
-    : state_(std::make_shared<State>(disk, file)) {}
+UnsealedFile::UnsealedFile(Disk& disk, const std::shared_ptr<DiskFile>& file,
+                           IsUnchanged is_unchanged)
+    : state_(std::make_shared<State>(disk, file, std::move(is_unchanged))) {}
 
 // Both reads use the same frames, so they take no more memory than one. The first swaps the halves
 // of each. Otherwise a fault that belongs to a place in the buffer would spoil both alike, and a

@@ -11,7 +11,13 @@ class UnsealedFile : public Backing {
   /// What it keeps for each page that has been read.
   using Sum = uint32_t;
 
-  UnsealedFile(Disk& disk, const std::shared_ptr<DiskFile>& file);
+  /// Asked after each read. Once it says no, no page is intact: a file that has been cut short
+  /// reads as zeros every time.
+  using IsUnchanged = std::function<bool()>;
+
+  UnsealedFile(
+      Disk& disk, const std::shared_ptr<DiskFile>& file,
+      IsUnchanged is_unchanged = [] { return true; });
 
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override;

@@ -66,7 +66,7 @@ void run(Input& input) {
 
   std::optional<Seal> seal;
   try {
-    seal.emplace(good.file.get(), geteuid());
+    seal.emplace(good.file.get(), Seal::Trust{geteuid()});
   } catch (const std::runtime_error&) {
     return PL_CHECK(forged != good.seal);
   }

@@ -1,8 +1,11 @@
 """mirror_fs.py FOLDER MOUNT [OPERATION]: shows FOLDER, owners and times included, through FUSE.
 
-It says "ready" once mounted. When pagelend asks for OPERATION, it says "hung" and never answers.
+It says "ready" once mounted. When pagelend asks for OPERATION, which may end in -FILE, it says
+"hung" and never answers.
+If SQUASH_ROOT is set, root can open nothing, and attributes are cached for an hour, much as on NFS.
 """
 
+import errno
 import os
 import sys
 import threading
@@ -11,17 +14,20 @@ from pathlib import Path
 import fusepy
 
 FOLDER, MOUNT, *HANGS = sys.argv[1:]
+SQUASH_ROOT = "SQUASH_ROOT" in os.environ
 
 
 class Mirror(fusepy.Operations):
     use_ns = True
 
     def __call__(self, operation, path, *arguments):
-        if operation in HANGS:
+        if operation in HANGS or f"{operation}-{path[1:]}" in HANGS:
             thread = fusepy.fuse_get_context()[2]
             if Path(f"/proc/{thread}/comm").read_text().startswith("pagelend"):
                 print("hung", flush=True)
                 threading.Event().wait()
+        if operation == "open" and SQUASH_ROOT and fusepy.fuse_get_context()[0] == 0:
+            raise fusepy.FuseOSError(errno.EACCES)
         return super().__call__(operation, FOLDER + path, *arguments)
 
     def init(self, path):
@@ -29,7 +35,8 @@ class Mirror(fusepy.Operations):
 
     def getattr(self, path, handle=None):
         status = os.lstat(path)
-        plain = {f"st_{name}": getattr(status, f"st_{name}") for name in ("mode", "ino", "size")}
+        names = ("mode", "ino", "size", "uid", "gid")
+        plain = {f"st_{name}": getattr(status, f"st_{name}") for name in names}
         return {
             **plain,
             "st_nlink": 1,
@@ -37,9 +44,28 @@ class Mirror(fusepy.Operations):
             "st_mtime": status.st_mtime_ns,
         }
 
+    def open(self, path, flags):
+        return os.open(path, flags)
+
+    def create(self, path, mode):
+        handle = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, mode)
+        os.fchown(handle, *fusepy.fuse_get_context()[:2])
+        return handle
+
+    def release(self, path, handle):
+        os.close(handle)
+
     def read(self, path, size, offset, handle):
-        with open(path, "rb") as file:
-            return os.pread(file.fileno(), size, offset)
+        return os.pread(handle, size, offset)
+
+    def write(self, path, data, offset, handle):
+        return os.pwrite(handle, data, offset)
+
+    def rename(self, path, new):
+        os.rename(path, FOLDER + new)
+
+    chmod, chown = staticmethod(os.chmod), staticmethod(os.chown)
 
 
-fusepy.FUSE(Mirror(), MOUNT, foreground=True, use_ino=True, allow_other=True)
+options = {"suid": True, "default_permissions": True, "attr_timeout": 3600} if SQUASH_ROOT else {}
+fusepy.FUSE(Mirror(), MOUNT, foreground=True, use_ino=True, allow_other=True, **options)

@@ -52,12 +52,12 @@ def mirror(cluster, work):
         server.wait()
 
 
-def test_nothing_on_fuse_is_sealed_or_paged(cluster, mirror, program, work):
+def test_an_unsealed_file_on_fuse_is_left_to_the_kernel(cluster, mirror, work):
+    (work / ".index.pagelend-seal").unlink()
     _, index = mirror()
-    assert "FUSE" in run([program, "seal", index]).stderr
     done, report = run_job(cluster, work, [sys.executable, "-c", WAYS["map"], index])
     assert done.stdout == SUM
-    assert any("index could not be paged: it is on FUSE" in note for note in report["notes"])
+    assert any("index could not be paged: its file system can hide" in n for n in report["notes"])
     assert run_job(cluster, work, [sys.executable, "-c", WAYS["read"], index])[0].stdout == SUM
     assert cluster.nodes()[0]["shared"] == []
 
@@ -78,16 +78,11 @@ def test_a_hung_server_holds_up_no_other_job(cluster, mirror, work, ordinary_use
 
 
 def test_reads_that_hang_leave_a_real_nodes_disk_to_the_others(make_site, mirror, work):
-    """An overlay hides that its layer is on FUSE, so its files are paged, as on NFS."""
     site = make_site(1, memory="512M")
     with open(work / "big", "wb") as file:
         file.truncate(2**30)
-    server, _ = mirror("read")
-    for name in ("empty", "overlay"):
-        (work / name).mkdir()
-    layers = f"lowerdir={work}/mount:{work}/empty"
-    mount = ["mount", "-t", "overlay", "-o", layers, "none", work / "overlay"]
-    assert run(["nsenter", "--mount", "--target", server.pid, *mount]).returncode == 0
+    assert run([site.program, "seal", work / "big"]).returncode == 0
+    server, _ = mirror("read-big")
     script = """
 import ctypes, mmap, sys, threading
 file = open(sys.argv[1], "rb")
@@ -97,9 +92,8 @@ start = libc.mmap(None, 2**30, mmap.PROT_READ, mmap.MAP_PRIVATE, file.fileno(), 
 for at in range(start, start + 2**30, 2**24):
     threading.Thread(target=libc.strlen, args=[ctypes.c_void_p(at)]).start()
 """
-    big = f"/proc/{server.pid}/root{work}/overlay/big"
-    trusting = {**os.environ, "PAGELEND_TRUST_OVERLAYS": "1"}
-    victim = subprocess.Popen(site.job(0, [sys.executable, "-c", script, big]), env=trusting)
+    job = site.job(0, [sys.executable, "-c", script, work / "mount/big"])
+    victim = subprocess.Popen(["nsenter", "--mount", f"--target={server.pid}", *job])
     try:
         assert server.stdout.readline().startswith("hung")
         job = site.job(0, [sys.executable, "-c", WAYS["map"], work / "index"])

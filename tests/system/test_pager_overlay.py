@@ -81,10 +81,10 @@ def on_overlay(work):
 def test_a_node_in_a_container_leaves_an_overlay_to_the_kernel(program, work, on_overlay):
     container = ["unshare", "--pid", "--fork", "--mount-proc", "sh", "-ec", CONTAINED, program]
     command = [sys.executable, "-c", OUTSIDER, *container, sys.executable, "-c", INSIDER]
-    environment = {**os.environ, "PAGELEND_TRUST_OVERLAYS": ""}
+    environment = {**os.environ, "PAGELEND_TRUST_OVERLAYS": "1"}  # It once lifted the check.
     done = run([*on_overlay("job"), *command], cwd=work, env=environment)
     assert done.stdout == "1\n2\n", done.stderr
-    assert "PAGELEND_TRUST_OVERLAYS" in (work / "report.json").read_text()
+    assert "can hide a writer" in (work / "report.json").read_text()
 
 
 @pytest.mark.parametrize("access", ["O_RDWR", "O_RDONLY"])
@@ -93,9 +93,15 @@ def test_another_process_has_only_a_mapping(start_cluster, work, on_overlay, acc
     plain = run([*on_overlay("plain"), *command], cwd=work)
     assert (plain.returncode, plain.stderr) == (0, "")
     cluster = start_cluster(4, memory="16M", disk="none", net_delay=0)
-    contained = os.readlink("/proc/self/ns/pid") != "pid:[4026531836]"
-    environment = {**os.environ, "PAGELEND_TRUST_OVERLAYS": "1" if contained else ""}
-    done, report = run_job(cluster, work, command, prefix=on_overlay("job"), env=environment)
+    done, report = run_job(cluster, work, command, prefix=on_overlay("job"))
     assert (done.returncode, done.stdout) == (0, plain.stdout), done.stderr
-    declined = any("index could not be paged: it is on overlayfs" in n for n in report["notes"])
-    assert declined if access == "O_RDWR" else was_paged(report) and not declined
+    assert any("index could not be paged: its file system can hide" in n for n in report["notes"])
+
+
+def test_a_sealed_file_on_an_overlay_is_paged(cluster, program, work, on_overlay):
+    command = [sys.executable, "-c", SCRIPT, "overlay/index", "O_RDONLY"]
+    plain = run([*on_overlay("plain"), *command], cwd=work)
+    seal = ["sh", "-c", '"$0" seal overlay/index >&2 && exec "$@"', program]
+    done, report = run_job(cluster, work, command, prefix=[*on_overlay("job"), *seal])
+    assert (done.returncode, done.stdout) == (0, plain.stdout), done.stderr
+    assert was_paged(report) and cluster.nodes()[0]["directory"]["from_disk"] > 0

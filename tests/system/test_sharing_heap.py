@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import pytest
+from pager_kit import kernel_has_guards
 
 SIZE = 40 * 2**20 + 1234
 
@@ -194,5 +195,29 @@ assert libc.shmat(segment, ctypes.c_void_p(base), remap) == base
 assert libc.shmctl(segment, 0, None) == 0
 assert libc.read(fd, ctypes.c_void_p(base), 2**22) == 2**22
 check(0, 0, 2**22)
+"""
+    )
+
+
+@pytest.mark.parametrize(
+    "spoil",
+    [
+        "libc.mprotect(middle, 8192, mmap.PROT_READ)",
+        "libc.mprotect(middle, 8192, 0)",
+        "libc.madvise(middle, 8192, 102)",
+    ],
+)
+def test_a_read_stops_where_its_buffer_cannot_be_written(run, spoil):
+    if "madvise" in spoil and not kernel_has_guards():
+        pytest.skip("needs Linux 6.13")
+    run(
+        f"""
+libc = ctypes.CDLL(None)
+base = ctypes.addressof(ctypes.c_char.from_buffer(heap))
+middle = ctypes.c_void_p(base + 2**22)
+assert {spoil} == 0
+assert libc.read(fd, ctypes.c_void_p(base), size) == 2**22
+check(0, 0, 2**22)
+assert not any(heap[2**23 : 2**23 + 2**16])
 """
     )

@@ -17,7 +17,7 @@ struct WriterTest : testing::Test, LiveJob {
     fuzz::write_file(path, std::vector<std::byte>(100 * kPageBytes, std::byte{1}));
     std::filesystem::permissions(path, std::filesystem::perms::owner_all);
     seal_file(path, 1, [](uint64_t) {});
-    prepare_for_import(job, Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC)), {},
+    prepare_for_import(job, {Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))}, {},
                        [this](const auto& file) { imported = job.slots.import(file, 0); });
     ASSERT_TRUE(turn_until(live.loop, [this] { return imported != nullptr; }));
     imported->import.use(0, imported->import.pages());

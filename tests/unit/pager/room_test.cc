@@ -75,6 +75,7 @@ struct SmallFileTest : testing::Test, LiveJob {
     fuzz::write_file(path, std::vector<std::byte>(kRunPages * kPageBytes, std::byte{1}));
     const auto file = std::make_shared<OfferedFile>();
     file->content = Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    file->is_leased = true;
     fstat(file->content.get(), &file->status);
     file->has_true_ctime = true;
     return files.open(file);

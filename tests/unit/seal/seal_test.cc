@@ -32,7 +32,7 @@ class SealTest : public testing::Test {
   static Sealed seal(const fs::path& file, size_t threads = 3) {
     return seal_file(file, threads, [](uint64_t) {});
   }
-  Seal load() const { return {Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC)).get(), geteuid()}; }
+  Seal load() const { return {Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC)).get(), {geteuid()}}; }
   std::string refusal() const try {
     load();
     return "";
@@ -99,7 +99,7 @@ TEST_F(SealTest, OnAMountThatAUserCouldHaveMadeNoSealCountsAsRoots) {
   ASSERT_EQ(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
   ASSERT_EQ(mount(folder.c_str(), folder.c_str(), nullptr, MS_BIND, nullptr), 0);
   const auto maker_for = [this](uid_t user) {
-    return Seal(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC)).get(), user).maker();
+    return Seal(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC)).get(), {user}).maker();
   };
   ASSERT_EQ(mount(nullptr, folder.c_str(), nullptr, MS_BIND | MS_REMOUNT, nullptr), 0);
   EXPECT_EQ(maker_for(1000), 0);
@@ -118,7 +118,7 @@ TEST_F(SealTest, ASealIsNotLookedForBehindALink) {
   ASSERT_EQ(mount("none", folder.parent_path().c_str(), "tmpfs", 0, nullptr), 0);
   fs::create_symlink(fmt::format("/proc/self/fd/{}", real.get()), folder);
   EXPECT_TRUE(fs::exists(seal_path(path)));
-  EXPECT_THROW(Seal(file.get(), geteuid()), std::runtime_error);
+  EXPECT_THROW(Seal(file.get(), {geteuid()}), std::runtime_error);
   umount(folder.parent_path().c_str());
 }
 

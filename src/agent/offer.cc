@@ -1,0 +1,54 @@
+#include "agent/offer.h"
+
+#include <fcntl.h>
+#include <linux/limits.h>
+
+#include <charconv>
+
+#include "seal/suffix.h"
+
+namespace pagelend::agent {
+namespace {
+
+constexpr int kForReading = O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY;
+
+/// The session guards it. A thread's stack may be small.
+char path[PATH_MAX + 32];
+
+long open_seal(const char* file_in_proc) {
+  const long length = sys(SYS_readlink, file_in_proc, path, PATH_MAX);
+  if (failed(length) || path[0] != '/') return -ENOENT;
+  char* name = static_cast<char*>(memrchr(path, '/', length)) + 1;
+  std::memmove(name + 1, name, path + length - name);
+  *name = '.';
+  stpcpy(path + length + 1, kSealSuffix);
+  return sys(SYS_open, path, kForReading | O_NOFOLLOW);
+}
+
+}  // namespace
+
+bool is_locked(int fd) {
+  struct flock lock{.l_type = F_WRLCK};
+  return !failed(sys(SYS_fcntl, fd, F_OFD_GETLK, &lock)) && lock.l_type != F_UNLCK;
+}
+
+Link::Received offer(const Session& /*session*/, job::Message message, int fd,
+                     bool takes_nodes_fd) {
+  char in_proc[40] = "/proc/thread-self/fd/";
+  std::to_chars(in_proc + std::strlen(in_proc), std::end(in_proc), fd);
+  message.process = process->number;
+  const Link link;
+  long own = -1;
+  if (const long seal = open_seal(in_proc); !failed(seal)) {
+    link.send({.kind = job::Kind::offer_seal, .process = message.process}, static_cast<int>(seal));
+    sys(SYS_close, seal);
+    // The node may keep what it gets, and the program's own descriptor would keep its flock.
+    const bool only_reads = (sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) == O_RDONLY;
+    if (only_reads && !is_locked(fd)) own = sys(SYS_open, in_proc, kForReading);
+  }
+  link.send(message, failed(own) ? fd : static_cast<int>(own));
+  if (!failed(own)) sys(SYS_close, own);
+  return link.receive(takes_nodes_fd);
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "agent/link.h"
+#include "agent/process.h"
+
+namespace pagelend::agent {
+
+/// Shows the node a file, and the seal beside it if there is one, and gives the node's answer. The
+/// job opens both, since a file server may admit the user and refuse the daemon.
+Link::Received offer(const Session& session, job::Message message, int fd, bool takes_nodes_fd);
+
+/// Closing any descriptor of such a file could end the program's record locks on it.
+bool is_locked(int fd);
+
+}  // namespace pagelend::agent

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <chrono>
+#include <map>
+
+#include "pager/datagrams.h"
+
+namespace pagelend {
+
+/// The keeper's watch on the leases of its job's paged files. The kernel lets a writer in after
+/// `lease-break-time` even if the daemon has stalled, and the job must be dead by then.
+class LeaseWatch {
+ public:
+  /// Takes Kind::watch_lease and Kind::forget_lease, and ignores all else.
+  void hear(pager::Parcel& parcel);
+  /// The timeout for a `poll` that would otherwise have this one, where negative is for ever.
+  int shorten(int milliseconds) const;
+  /// Call it after each `poll` that has found no message of the node's.
+  bool is_overdue();
+  std::vector<int> descriptors() const;
+
+ private:
+  struct File {
+    Fd fd;
+    uint64_t bytes;
+    /// When its lease was last seen intact, since the keeper too may have been stopped.
+    Time intact;
+  };
+
+  std::map<uint64_t, File> files_;
+  Duration break_time_{};
+  Time looked_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdint>
+
+namespace pagelend {
+
+/// What the file system of an open file can be trusted to tell. One that is not known is trusted
+/// with nothing.
+class FileSystem {
+ public:
+  /// It may wait for a server. Throws std::system_error.
+  explicit FileSystem(int file);
+
+  /// Whether a read lease hears of every writer. Some file servers grant one that sees only this
+  /// machine, NFS loses its own in a partition, and on overlayfs it misses a writable mapping.
+  bool shows_every_writer() const;
+  /// Whether it is known to give a file a new ctime, by this machine's clock, before any change.
+  bool has_true_ctime() const;
+  /// Writing to such a file through a mapping can leave its ctime as it was, so it is never sealed.
+  bool is_in_memory() const;
+  bool is_file_server() const;
+  /// Any user can mount an overlay, without nosuid, whose layers claim anything.
+  bool is_overlay() const;
+  /// Whether a file that claims to be root's is. Whatever a user may mount, such as a disk image or
+  /// FUSE, is mounted nosuid, since it can claim anything. A file server's word is taken all the
+  /// same.
+  bool has_true_owners() const { return !is_nosuid_ || is_file_server(); }
+
+ private:
+  uint32_t type_;
+  bool is_nosuid_;
+};
+
+/// Like fstat, but it asks the file's server, whatever this machine has cached. Throws
+/// std::system_error.
+struct stat fresh_status(int file);
+
+}  // namespace pagelend

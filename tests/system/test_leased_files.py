@@ -1,0 +1,91 @@
+"""Changes that a read lease misses or cannot hold off, and jobs with very many files."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import pytest
+from pager_kit import MIB, is_gone, run, start_job
+
+from pagelend.cluster import wait_for
+
+SIZE = 32 * MIB
+# It reads the file's first MiBs, and one byte at the offset that it is then given.
+READER = """
+import mmap, os, sys, zlib
+data = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+heap = os.urandom(20 << 20)
+zlib.crc32(memoryview(data)[: 4 << 20])
+print("ready", os.getpid(), flush=True)
+print(data[int(input())])
+"""
+
+
+@pytest.fixture
+def index(work):
+    (work / "index").write_bytes(b"a" * SIZE)
+    return work / "index"
+
+
+def is_the_kernels(pid, path):
+    with open(f"/proc/{pid}/maps") as maps:
+        return any(str(path) in line and " r--s " in line for line in maps)
+
+
+@pytest.mark.parametrize("offset", [4 * MIB - 1, SIZE - 1])
+def test_a_file_that_is_emptied_without_a_writer_goes_back(cluster, index, offset):
+    job, pid = start_job(cluster, [sys.executable, "-c", READER, index])
+    assert not is_the_kernels(pid, index)
+    os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
+    wait_for(lambda: is_the_kernels(pid, index), "the file to go back")
+    assert job.communicate(f"{offset}\n", 60)[0] == ""
+    assert job.returncode == -signal.SIGBUS
+
+
+def test_the_keeper_ends_the_job_before_a_writer_gets_past_a_stalled_daemon(cluster, index):
+    job, pid = start_job(cluster, [sys.executable, "-c", READER, index])
+    daemon = cluster.nodes()[0]["pid"]
+    os.kill(daemon, signal.SIGSTOP)
+    try:
+        writer = subprocess.Popen(["dd", f"of={index}", "if=/dev/zero", "count=1", "conv=notrunc"])
+        while not is_gone(pid) and writer.poll() is None:
+            time.sleep(0.05)
+        assert writer.poll() is None
+        output, errors = job.communicate("", 60)
+    finally:
+        os.kill(daemon, signal.SIGCONT)
+    assert (job.returncode, output) == (125, "") and "is about to be written" in errors
+    assert writer.wait(60) == 0
+
+
+MAPPER = """
+import ctypes, os, sys
+libc = ctypes.CDLL(None)
+heap = os.urandom(20 << 20)
+for name in os.listdir(sys.argv[1]):
+    file = os.open(f"{sys.argv[1]}/{name}", os.O_RDONLY)
+    libc.mmap(None, 1 << 16, 1, 1, file, ctypes.c_long(0))
+    os.close(file)
+print("ready", os.getpid(), flush=True)
+input()
+"""
+
+
+def test_one_jobs_many_files_leave_room_for_another_jobs_processes_and_index(
+    start_cluster, program, work, index
+):
+    (work / "many").mkdir()
+    for name in range(400):
+        (work / "many" / str(name)).write_bytes(bytes(1 << 16))
+    cluster = start_cluster(2, memory="16M", disk="none")
+    cluster.kill(0)
+    restart = [program, "cluster", "restart", "--dir", cluster.dir, 0]
+    assert run(["prlimit", "--nofile=2048", *restart]).returncode == 0
+    mapper, _ = start_job(cluster, [sys.executable, "-c", MAPPER, work / "many"])
+    assert run(cluster.job(0, ["sh", "-c", "echo right | cat | cat"])).stdout == "right\n"
+    reader, pid = start_job(cluster, [sys.executable, "-c", READER, index])
+    assert not is_the_kernels(pid, index)
+    assert reader.communicate("0\n", 60)[0] == "97\n"
+    mapper.communicate("\n", 60)
