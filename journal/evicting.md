@@ -40,9 +40,7 @@ picks the programs whose own mappings are adopted.
 | `UFFDIO_MOVE` to a staging area, then copy | 12.2; 11.0 µs | 115 s, under `perf` | right |
 
 Speed does not decide it. A device that is reading into a page ignores write protection, and only the
-move notices the pin. Both are in the code: the first serves old kernels, where files lose `O_DIRECT`,
-and pages that are not writable, and has since gained [a check for pins](pins.md). A seccomp filter in the tests takes the move away, so both run on
-every kernel.
+move notices the pin. Only the move is left, and it has gained [a check for references](pins.md).
 
 A move also fails for a page that `fork` has shared, with the same error as for a pinned one.
 `MADV_POPULATE_WRITE` ends the sharing, so a second refusal means a pin.

@@ -69,6 +69,12 @@ The kernel moves only between mappings of equal protection and key, and only wri
 Nothing can hold up a read, so memory without access is evicted before `mprotect` takes the access away. The test
 machines have no protection keys, so that path has run only with the default key.
 
+Two races with raw system calls are left. A raw `mprotect` of the same read-only page in that moment is undone, so a
+lawful write then raises SIGSEGV. And the node, which reads only faults while the agent moves, can read an event in place of
+a fault that a signal has just withdrawn. It then kills the process at once. For the program to read wrong bytes first,
+that event must be a raw replacement of a victim, the agent must lose its core between its check and its move, and the node
+must lose its own between the read and the kill. Reading nothing during a move would close that, and make every fault wait.
+
 ## KSM
 
 Before a fix that Debian's 6.12.124 has, merging dropped a page's write protection, so a written page could count as
@@ -82,3 +88,7 @@ started, the clean pages are put back, and from then on all count as dirty.
 call that has a signal waiting cannot sleep on a fault, so it raises the same one again and again, about a million
 times a second. The node queued each for memory, and then spent all its time on its queues. It now keeps one of a
 thread's equal faults.
+
+The job was then ended as unevictable, with two thirds of its memory free to go. The policy learns from victims that
+return, and a pinned one never leaves, so it chose the same ones for ever. After a batch of refusals a sweep of the
+addresses now finds a replacement for each.

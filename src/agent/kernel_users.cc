@@ -41,13 +41,13 @@ KernelUsers::KernelUsers()
 }
 
 bool KernelUsers::may_write_unmarked() const {
-  constexpr std::string_view kMark = "nodev\t";
+  constexpr const char* kMark = "nodev\t";
   char text[2048];
   const long bytes = sys(SYS_pread64, file_systems_, text, sizeof text - 1, 0);
   if (bytes <= 0 || bytes == sizeof text - 1) return true;
   text[bytes] = '\0';
-  for (const char* name = text; (name = std::strstr(name, kMark.data())) != nullptr;) {
-    name += kMark.size();
+  for (const char* name = text; (name = std::strstr(name, kMark)) != nullptr;) {
+    name += std::strlen(kMark);
     if (!is_known({name, std::strcspn(name, "\n")})) return true;
   }
   return false;
