@@ -1,13 +1,13 @@
 #include "cli/run_launch.h"
 
 #include <fcntl.h>
-#include <sys/sysinfo.h>
 
 #include <ranges>
 
 #include "agent/loadable.h"
 #include "config/config.h"
 #include "config/machine_memory.h"
+#include "pager/allocations.h"
 #include "pager/datagrams.h"
 
 namespace pagelend {
@@ -50,6 +50,13 @@ std::string find_agent() {
   throw RunFailure(job::kFailureStatus, fmt::format("cannot read {}", installed.native()));
 }
 
+// Slurm gives a step's allocation as RLIMIT_RSS, which the kernel ignores.
+uint64_t resident_limit() {
+  rlimit resident{};
+  getrlimit(RLIMIT_RSS, &resident);
+  return resident.rlim_cur;
+}
+
 }  // namespace
 
 Launch::Launch(std::vector<std::string> command)
@@ -87,17 +94,16 @@ pid_t Launch::start(const fs::path& run_dir, const job::Token& token) const {
   _exit(error == ENOENT ? kNotFound : kCannotRun);
 }
 
-// Slurm gives a step's allocation as RLIMIT_RSS, which the kernel ignores.
-// The allocation also has to hold what is not paged: code, stacks and the kernel's page tables.
 uint64_t allocated_bytes() {
-  constexpr uint64_t kUnpagedBytes = uint64_t{24} << 20U;
-  struct sysinfo machine{};
-  sysinfo(&machine);
-  const uint64_t all = machine.totalram * machine.mem_unit;
-  rlimit resident{};
-  getrlimit(RLIMIT_RSS, &resident);
-  const uint64_t bytes = std::min<uint64_t>(MachineMemory().read().total, resident.rlim_cur);
-  return bytes >= all ? 0 : bytes - std::min(kUnpagedBytes + bytes / 32, bytes / 2);
+  const MachineMemory machine;
+  const uint64_t bytes = std::min(machine.read().total, resident_limit());
+  return bytes >= machine.installed() ? 0 : pager::usable_bytes(bytes);
+}
+
+SlurmStep slurm_step() {
+  const std::string job = variable("SLURM_JOB_ID");
+  if (job.empty()) return {};
+  return {fmt::format("{:.20}.{:.20}", job, variable("SLURM_STEP_ID")), resident_limit()};
 }
 
 }  // namespace pagelend

@@ -40,4 +40,12 @@ class Launch {
 /// is below the machine's memory.
 uint64_t allocated_bytes();
 
+/// The allocation that this process shares with the step's other tasks, even without a cgroup.
+struct SlurmStep {
+  std::string name;
+  /// Zero outside Slurm.
+  uint64_t bytes = 0;
+};
+SlurmStep slurm_step();
+
 }  // namespace pagelend

@@ -43,7 +43,9 @@ Supervisor::Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes)
   } catch (const std::system_error& error) {
     throw RunFailure(job::kFailureStatus, fmt::format("the node is not running: {}", error.what()));
   }
-  pager::send_parcel(node_.get(), {.kind = Kind::start, .number = cap_bytes});
+  const SlurmStep step = slurm_step();
+  pager::send_parcel(node_.get(), {.kind = Kind::start, .process = step.bytes, .number = cap_bytes},
+                     step.name);
   const auto answer = await_parcel(node_.get());
   if (!answer || answer->message.kind != Kind::accepted) {
     throw RunFailure(job::kFailureStatus, fmt::format("the node did not take the job: {}",

@@ -31,43 +31,58 @@ std::map<std::string, uint64_t> read_table(const fs::path& file) {
   return table;
 }
 
-uint64_t limit_of(const fs::path& cgroup, bool v1) {
-  if (v1) return read_number(cgroup / "memory.limit_in_bytes", kNoLimit);
-  return std::min(read_number(cgroup / "memory.max", kNoLimit),
-                  read_number(cgroup / "memory.high", kNoLimit));
+}  // namespace
+
+fs::path MemoryCgroup::limit_file() const {
+  return path / (v1 ? "memory.limit_in_bytes" : "memory.max");
 }
 
-/// The kernel counts pages marked MADV_FREE among the inactive file pages.
-uint64_t needed_in(const fs::path& cgroup, bool v1) {
-  auto stat = read_table(cgroup / "memory.stat");
+uint64_t MemoryCgroup::limit() const {
+  return std::min(read_number(limit_file(), kNoLimit),
+                  v1 ? kNoLimit : read_number(path / "memory.high", kNoLimit));
+}
+
+// The kernel counts pages marked MADV_FREE among the inactive file pages.
+uint64_t MemoryCgroup::needed() const {
+  auto stat = read_table(path / "memory.stat");
   const std::string prefix = v1 ? "total_" : "";
   const uint64_t unmapped = less(stat[prefix + "inactive_file"] + stat[prefix + "active_file"],
                                  stat[v1 ? "total_mapped_file" : "file_mapped"]);
-  return less(read_number(cgroup / (v1 ? "memory.usage_in_bytes" : "memory.current"), 0), unmapped);
+  return less(read_number(path / (v1 ? "memory.usage_in_bytes" : "memory.current"), 0), unmapped);
 }
 
-}  // namespace
+// Shared memory is on the lists of anonymous pages, and pages marked MADV_FREE are not.
+uint64_t MemoryCgroup::unreclaimable() const {
+  auto stat = read_table(path / "memory.stat");
+  const std::string prefix = v1 ? "total_" : "";
+  return stat[prefix + "active_anon"] + stat[prefix + "inactive_anon"] +
+         stat[prefix + "unevictable"] + stat["pagetables"] + stat["kernel_stack"];
+}
 
-MachineMemory::MachineMemory(const fs::path& root) : meminfo_(root / "proc/meminfo") {
+MachineMemory::MachineMemory(const fs::path& root, const std::string& process)
+    : meminfo_(root / "proc/meminfo") {
   fs::path own;
-  std::ifstream memberships(root / "proc/self/cgroup");
-  for (std::string line; !cgroup_v1_ && std::getline(memberships, line);) {
-    cgroup_v1_ = line.find(":memory:") != std::string::npos;
-    if (cgroup_v1_ || line.starts_with("0::")) own = line.substr(line.find('/') + 1);
+  bool v1 = false;
+  std::ifstream memberships(root / "proc" / process / "cgroup");
+  for (std::string line; !v1 && std::getline(memberships, line);) {
+    v1 = line.find(":memory:") != std::string::npos;
+    if (v1 || line.starts_with("0::")) own = line.substr(line.find('/') + 1);
   }
-  cgroups_.push_back(root / (cgroup_v1_ ? "sys/fs/cgroup/memory" : "sys/fs/cgroup"));
-  for (const fs::path& part : own) cgroups_.push_back(cgroups_.back() / part);
+  cgroups_.push_back({root / (v1 ? "sys/fs/cgroup/memory" : "sys/fs/cgroup"), v1});
+  for (const fs::path& part : own) cgroups_.push_back({cgroups_.back().path / part, v1});
 }
+
+uint64_t MachineMemory::installed() const { return read_table(meminfo_)["MemTotal:"] * 1024; }
 
 MachineMemory::Reading MachineMemory::read() const {
   auto kib = read_table(meminfo_);
   const uint64_t installed = kib["MemTotal:"] * 1024;
   Reading reading{installed, less(kib["MemAvailable:"], kib["Mapped:"]) * 1024};
-  for (const fs::path& cgroup : cgroups_) {
-    const uint64_t limit = limit_of(cgroup, cgroup_v1_);
+  for (const MemoryCgroup& cgroup : cgroups_) {
+    const uint64_t limit = cgroup.limit();
     if (limit >= installed) continue;
     reading.total = std::min(reading.total, limit);
-    reading.spare = std::min(reading.spare, less(limit, needed_in(cgroup, cgroup_v1_)));
+    reading.spare = std::min(reading.spare, less(limit, cgroup.needed()));
   }
   return reading;
 }

@@ -6,7 +6,21 @@
 
 namespace pagelend {
 
-/// The memory of the machine as this process may use it: the tightest of the machine itself, the
+/// One cgroup of the memory controller. Each call reads the kernel's files afresh.
+struct MemoryCgroup {
+  std::filesystem::path limit_file() const;
+  /// The largest number if there is none.
+  uint64_t limit() const;
+  /// What its programs need, which leaves out file pages that nobody has mapped.
+  uint64_t needed() const;
+  /// What the kernel cannot take back without swap.
+  uint64_t unreclaimable() const;
+
+  std::filesystem::path path;
+  bool v1 = false;
+};
+
+/// The memory of the machine as a process may use it: the tightest of the machine itself, the
 /// process's cgroup and that cgroup's ancestors, under cgroup v1 or v2.
 class MachineMemory {
  public:
@@ -17,16 +31,19 @@ class MachineMemory {
     uint64_t spare = 0;
   };
 
-  /// `root` holds proc and sys.
-  explicit MachineMemory(const std::filesystem::path& root = "/");
+  /// `root` holds proc and sys, and `process` is a folder of proc.
+  explicit MachineMemory(const std::filesystem::path& root = "/",
+                         const std::string& process = "self");
 
   /// Reads the limits afresh, since they can change.
   Reading read() const;
+  uint64_t installed() const;
+  /// The process's cgroup and its ancestors, outermost first.
+  const std::vector<MemoryCgroup>& cgroups() const { return cgroups_; }
 
  private:
   std::filesystem::path meminfo_;
-  bool cgroup_v1_ = false;
-  std::vector<std::filesystem::path> cgroups_;
+  std::vector<MemoryCgroup> cgroups_;
 };
 
 }  // namespace pagelend

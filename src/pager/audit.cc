@@ -86,8 +86,8 @@ void Audit::adopt_growth_at(uintptr_t address) {
 }
 
 size_t Audit::bytes_outside() const {
-  const size_t resident = resident_bytes(pid_);
-  return resident - std::min(resident, space_.residency().size() * kPageBytes);
+  const auto [resident, page_tables] = size_of(pid_);
+  return page_tables + resident - std::min(resident, space_.residency().size() * kPageBytes);
 }
 
 void Audit::check() {

@@ -17,9 +17,6 @@ using job::Kind;
 constexpr size_t kDescriptorsAProcess = 4;
 constexpr size_t kMaxProcesses = 8192;
 
-/// For the sake of the job's own cap. It asks again while it is past that.
-constexpr size_t kMaxLeaving = 4096;
-
 uint64_t secret_number() {
   uint64_t number = 0;
   must(getrandom(&number, sizeof number, 0), "getrandom");
@@ -29,14 +26,13 @@ uint64_t secret_number() {
 }  // namespace
 
 Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& token,
-         size_t cap_pages, std::function<void()> over)
+         Quota::Caps caps, std::function<void()> over)
     : runner_(std::move(runner)),
       over_(std::move(over)),
       context_{.node = node,
                .user = runner_->peer().uid,
                .fail = [this](const std::string& reason) { fail(reason); },
-               .quota = {node.timers(), node.cache.memory, cap_pages,
-                         [this](size_t pages) { trim(pages); }},
+               .quota = {node.cache.memory, node.cache.resident, std::move(caps)},
                .scratch = {node.timers(), node.cache.memory, node.disk, node.compressed,
                            [this](const std::string& reason) { fail(reason); }}},
       files_(context_, {.writer_appeared =
@@ -177,27 +173,6 @@ void Job::send_report() {
   report["processes"] = processes_started_;
   runner_->send({.kind = Kind::report},
                 report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
-}
-
-void Job::trim(size_t pages) {
-  Process* largest = nullptr;
-  size_t most = 0;
-  size_t leaving = 0;
-  std::vector<ResidentSet::ResidenceId> residences;
-  for (const auto& [number, process] : processes_) {
-    const Residency& residency = process->space().residency();
-    if (residency.parked()) continue;
-    leaving += residency.leaving();
-    residences.push_back(residency.id());
-    if (residency.size() - residency.leaving() <= most) continue;
-    most = residency.size() - residency.leaving();
-    largest = process.get();
-  }
-  pages = std::min(pages, kMaxLeaving);
-  if (largest == nullptr || pages <= leaving) return;
-  const size_t wanted = std::max<size_t>(pages - leaving, kRunPages);
-  // A job with a small part of the node's pages has too few among the next victims.
-  largest->evictor().trim(wanted - context_.node.cache.resident.evict_among(residences, wanted));
 }
 
 void Job::fail(const std::string& reason) {

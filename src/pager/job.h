@@ -14,7 +14,7 @@ class Job {
  public:
   /// `runner` leads to its keeper. `over` is called from the loop, and destroys the job later.
   Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& token,
-      size_t cap_pages, std::function<void()> over);
+      Quota::Caps caps, std::function<void()> over);
   Job(const Job&) = delete;
   Job& operator=(const Job&) = delete;
   ~Job();
@@ -37,7 +37,6 @@ class Job {
   void tell_keeper(const job::Message& message, int fd);
   void on_runner(const Parcel* parcel);
   void send_report();
-  void trim(size_t pages);
   void kill_all();
   void reap();
 

@@ -20,8 +20,8 @@
 namespace pagelend::pager {
 
 inline constexpr const char* kTooManyTables =
-    "its user's jobs have touched more memory, or in more places, than a node of this size can "
-    "track, and it was the largest";
+    "jobs have touched more memory, or in more places, than a node of this size can track, and it "
+    "was the largest of the user who had most";
 
 /// What all jobs on a node share.
 struct PagerContext {
@@ -33,9 +33,7 @@ struct PagerContext {
   DescriptorBudget descriptors;
   Errands errands{loop, descriptors};
   Chores chores{loop.timers()};
-  /// Tables take about 0.2% of the memory that a job has touched, and 0.1% of the unsealed files
-  /// that it has mapped.
-  TableBudget tables{std::max(cache.memory.limit() * kPageBytes * 3 / 16, size_t{96} << 20U)};
+  TableBudget tables{cache.memory, cache.resident};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);
   PagerCounters counters;
   CompressedTier compressed{

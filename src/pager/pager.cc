@@ -4,6 +4,7 @@
 #include <sys/random.h>
 
 #include "admin/listener.h"
+#include "pager/allocations.h"
 #include "pager/job.h"
 
 namespace pagelend {
@@ -43,9 +44,10 @@ class Pager::Lobby {
   void admit(ClientSocket socket, const ucred& peer);
   void reap();
   void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel);
-  void start_job(std::unique_ptr<Channel> runner, uint64_t cap_bytes);
+  void start_job(std::unique_ptr<Channel> runner, const Parcel& request);
 
   PagerContext context_;
+  pager::Allocations allocations_{context_.timers(), context_.cache.memory.limit()};
   Fd device_;
   Listener listener_;
   std::map<const Channel*, std::unique_ptr<Channel>> visitors_;
@@ -80,7 +82,7 @@ void Pager::Lobby::reap() {
 
 void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel) {
   const job::Message& message = parcel.message;
-  if (message.kind == Kind::start) return start_job(std::move(channel), message.number);
+  if (message.kind == Kind::start) return start_job(std::move(channel), parcel);
   const auto found = jobs_.find(message.token);
   if (found == jobs_.end()) return channel->refuse("its job is over");
   Job& job = *found->second;
@@ -113,16 +115,19 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
   }
 }
 
-void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, uint64_t cap_bytes) {
+void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, const Parcel& request) {
   job::Token token;
   must(getrandom(&token, sizeof token, 0), "getrandom");
-  const size_t cap_pages =
-      std::max((cap_bytes != 0 ? cap_bytes : UINT64_MAX) / kPageBytes, kMinCapPages);
-  jobs_.emplace(token,
-                std::make_unique<Job>(context_, std::move(runner), token, cap_pages, [=, this] {
-                  over_.push_back(token);
-                  reap_.soon();
-                }));
+  auto caps = allocations_.around(runner->peer(), request.text, request.message.process);
+  if (request.message.number != 0) {
+    caps.push_back(std::make_shared<pager::Allocation>(
+        context_.timers(), std::max(request.message.number / kPageBytes, kMinCapPages)));
+  }
+  jobs_.emplace(
+      token, std::make_unique<Job>(context_, std::move(runner), token, std::move(caps), [=, this] {
+        over_.push_back(token);
+        reap_.soon();
+      }));
 }
 
 Pager::Pager(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,

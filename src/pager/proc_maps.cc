@@ -116,12 +116,15 @@ std::vector<uintptr_t> populated_halves(pid_t pid, Range range, size_t most) {
   return halves;
 }
 
-size_t resident_bytes(pid_t pid) {
-  std::ifstream text(fmt::format("/proc/{}/statm", pid));
-  size_t mapped = 0;
-  size_t resident = 0;
-  text >> mapped >> resident;
-  return resident * kHalfBytes;
+ProcessSize size_of(pid_t pid) {
+  ProcessSize size;
+  std::ifstream text(fmt::format("/proc/{}/status", pid));
+  for (std::string line; std::getline(text, line);) {
+    const auto bytes = [&] { return std::strtoull(&line[line.find(':') + 1], nullptr, 10) * 1024; };
+    if (line.starts_with("VmRSS:")) size.resident = bytes();
+    if (line.starts_with("VmPTE:")) size.page_tables = bytes();
+  }
+  return size;
 }
 
 }  // namespace pagelend::pager

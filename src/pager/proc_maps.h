@@ -35,8 +35,12 @@ std::vector<KernelMapping> parse_mappings(std::istream& text);
 /// `file` is "maps" or "smaps". Empty if the process has gone.
 std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file);
 
-/// Zero if the process has gone.
-size_t resident_bytes(pid_t pid);
+/// What the kernel counts for a process, in bytes. All zero if it has gone.
+struct ProcessSize {
+  size_t resident = 0;
+  size_t page_tables = 0;
+};
+ProcessSize size_of(pid_t pid);
 size_t locked_bytes(pid_t pid);
 /// Whether `user` may look into the process. A pid can pass to another user, by reuse or by setuid.
 bool belongs_to(pid_t pid, uid_t user);

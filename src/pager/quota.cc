@@ -3,6 +3,14 @@
 #include "core/base/check.h"
 
 namespace pagelend::pager {
+namespace {
+
+size_t lowest(const Quota::Caps& caps, size_t limit) {
+  for (const auto& cap : caps) limit = std::min(limit, cap->cap());
+  return limit;
+}
+
+}  // namespace
 
 Charge::~Charge() {
   if (pages_ > 0) quota_->release(pages_);
@@ -18,27 +26,43 @@ void Charge::spend_one() {
   --pages_;
 }
 
-Quota::Quota(Timers& timers, Memory& memory, size_t cap_pages, std::function<void(size_t)> trim)
-    : timers_(timers),
-      memory_(memory),
-      cap_(cap_pages),
-      trim_(std::move(trim)),
-      balance_(timers, [this] { balance(); }) {}
+Quota::Quota(Memory& memory, ResidentSet& resident, Caps caps)
+    : memory_(memory),
+      caps_(std::move(caps)),
+      limit_(lowest(caps_, memory.limit())),
+      tenant_(resident, limit_) {
+  for (const auto& cap : caps_) cap->members_.push_back(this);
+}
+
+Quota::~Quota() {
+  for (const auto& cap : caps_) {
+    std::erase(cap->members_, this);
+    cap->shrank(held_);
+  }
+}
+
+bool Quota::fits(size_t pages) const {
+  return std::ranges::all_of(caps_, [&](const auto& cap) { return cap->admits(*this, pages); });
+}
+
+bool Quota::is_next(size_t pages) const {
+  return waiters_.empty() && std::ranges::none_of(caps_, &Allocation::crowded_) && fits(pages);
+}
 
 Charge Quota::try_charge(size_t pages) {
-  if (!waiters_.empty() || held_ + pages > cap_ || !memory_.try_charge(pages)) return {};
+  if (!is_next(pages) || !memory_.try_charge(pages)) return {};
   unbidden_ = 0;
   count(pages);
   return {*this, pages};
 }
 
 void Quota::charge(size_t pages, Charged charged) {
-  if (waiters_.empty() && held_ + pages <= cap_) {
+  if (is_next(pages)) {
     ask_node(pages, std::move(charged));
     return;
   }
   waiters_.push_back({pages, std::move(charged)});
-  balance_.soon();
+  call_for_room();
 }
 
 void Quota::force_charge(size_t pages) {
@@ -54,8 +78,9 @@ void Quota::charge_unbidden(size_t pages) {
 
 void Quota::release(size_t pages) {
   held_ -= pages;
+  tenant_.charged = held_ - asked_;
   memory_.release(pages);
-  if (!waiters_.empty()) balance_.soon();
+  for (const auto& cap : caps_) cap->shrank(pages);
 }
 
 void Quota::count(size_t pages) {
@@ -64,7 +89,8 @@ void Quota::count(size_t pages) {
   const size_t excess = std::min(unbidden_, has - std::min(has, limit()));
   peak_ = std::max(peak_, has - excess);
   peak_excess_ = std::max(peak_excess_, excess);
-  if (held_ + kHeadroom > cap_) balance_.soon();
+  tenant_.charged = has;
+  for (const auto& cap : caps_) cap->grew(pages);
 }
 
 void Quota::ask_node(size_t pages, Charged charged) {
@@ -76,20 +102,28 @@ void Quota::ask_node(size_t pages, Charged charged) {
     if (held_ <= limit()) unbidden_ = 0;
     charged({*this, pages});
   };
-  memory_.charge(pages, lifetime_.guard(std::move(granted),
-                                        [&memory = memory_, pages] { memory.release(pages); }));
+  auto guarded =
+      lifetime_.guard(std::move(granted), [&memory = memory_, pages] { memory.release(pages); });
+  if (memory_.awaited() > 0 && tenant_.is_well_within_share()) {
+    return memory_.charge_ahead(pages, std::move(guarded));
+  }
+  memory_.charge(pages, std::move(guarded));
 }
 
-void Quota::balance() {
-  while (!waiters_.empty() && held_ + waiters_.front().pages <= cap_) {
+void Quota::serve_waiters() {
+  while (!waiters_.empty() && fits(waiters_.front().pages)) {
     Waiter waiter = std::move(waiters_.front());
     waiters_.pop_front();
     ask_node(waiter.pages, std::move(waiter.charged));
   }
-  if (held_ + kHeadroom <= cap_) return;
-  trim_(held_ + kHeadroom - cap_);
-  if (waiters_.empty() && held_ <= cap_) return;
-  balance_.no_later_than(timers_.now() + (waiters_.empty() ? 10ms : 1ms));
+  call_for_room();
+}
+
+void Quota::call_for_room() {
+  if (waiters_.empty()) return;
+  for (const auto& cap : caps_) {
+    if (cap->crowded_ || !cap->admits(*this, waiters_.front().pages)) cap->await();
+  }
 }
 
 }  // namespace pagelend::pager

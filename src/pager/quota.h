@@ -5,7 +5,8 @@
 #include <memory>
 
 #include "core/base/lifetime.h"
-#include "core/memory/memory.h"
+#include "core/memory/resident_set.h"
+#include "pager/allocation.h"
 
 namespace pagelend::pager {
 
@@ -34,16 +35,20 @@ class Charge {
   size_t pages_ = 0;
 };
 
-/// One job's share of the node's memory, held under the job's own cap if it has one.
+/// One job's part of the node's memory, held under the caps of its allocations.
 class Quota {
  public:
   using Charged = std::function<void(Charge)>;
+  using Caps = std::vector<std::shared_ptr<Allocation>>;
 
-  /// `trim` is asked, from the loop, to see that this many pages are on their way out.
-  Quota(Timers& timers, Memory& memory, size_t cap_pages, std::function<void(size_t)> trim);
+  Quota(Memory& memory, ResidentSet& resident, Caps caps);
+  Quota(const Quota&) = delete;
+  Quota& operator=(const Quota&) = delete;
+  ~Quota();
 
-  /// The most that the job can have: its cap or the node's limit.
-  size_t limit() const { return std::min(cap_, memory_.limit()); }
+  Tenant& tenant() { return tenant_; }
+  /// The most that the job can have: its lowest cap when it started, or the node's limit.
+  size_t limit() const { return limit_; }
   /// The most to ask for at once.
   size_t longest_run() const { return std::clamp<size_t>(limit() / 256, 1, kRunPages); }
   size_t peak() const { return peak_; }
@@ -59,21 +64,24 @@ class Quota {
   void release(size_t pages);
 
  private:
-  static constexpr size_t kHeadroom = 2 * kRunPages;
+  friend class Allocation;
 
   struct Waiter {
     size_t pages;
     Charged charged;
   };
 
+  bool fits(size_t pages) const;
+  bool is_next(size_t pages) const;
   void count(size_t pages);
   void ask_node(size_t pages, Charged charged);
-  void balance();
+  void serve_waiters();
+  void call_for_room();
 
-  Timers& timers_;
   Memory& memory_;
-  size_t cap_;
-  std::function<void(size_t)> trim_;
+  Caps caps_;
+  size_t limit_;
+  Tenant tenant_;
   /// Includes what has been asked of the node.
   size_t held_ = 0;
   size_t asked_ = 0;
@@ -82,7 +90,6 @@ class Quota {
   size_t peak_ = 0;
   size_t peak_excess_ = 0;
   std::deque<Waiter> waiters_;
-  Timer balance_;
   Lifetime lifetime_;
 };
 

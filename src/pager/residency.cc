@@ -4,14 +4,14 @@ namespace pagelend::pager {
 
 Residency::Residency(JobContext& job, PageTable& table)
     : job_(job),
-      set_(job.node.cache.resident),
+      set_(job.quota.tenant()),
       table_(table),
-      id_(set_.attach(*this)),
+      id_(job.node.cache.resident.attach(*this)),
       settle_(job.node.chores, [this] { settle(); }) {}
 
 Residency::~Residency() {
   PL_CHECK(size_ == 0);
-  set_.detach(id_);
+  job_.node.cache.resident.detach(id_);
 }
 
 void Residency::arrive(PageRef page, Page::State state, Arrival arrival, Charge& charge) {
@@ -89,7 +89,8 @@ void Residency::park() {
   parked_ = true;
   const size_t limit = job_.node.cache.memory.limit();
   parked_limit_ = size_ + job_.quota.limit() / 8;
-  const size_t allowed = limit / 2 - std::min(limit / 2, job_.node.parked_pages);
+  const size_t taken = job_.node.parked_pages + job_.node.tables.charged_pages();
+  const size_t allowed = limit / 2 - std::min(limit / 2, taken);
   const size_t surplus = size_ - forgiven_ - std::min(size_ - forgiven_, allowed);
   forgiven_ += surplus;
   job_.quota.release(surplus);

@@ -16,7 +16,6 @@ class Residency : private Residence {
   Residency(JobContext& job, PageTable& table);
   ~Residency() override;
 
-  ResidentSet::ResidenceId id() const { return id_; }
   size_t size() const { return size_; }
   size_t leaving() const { return leaving_; }
   bool parked() const { return parked_; }
@@ -59,7 +58,7 @@ class Residency : private Residence {
   void learn_from_return(PageRef page, Arrival arrival);
 
   JobContext& job_;
-  ResidentSet& set_;
+  Tenant& set_;
   PageTable& table_;
   ResidentSet::ResidenceId id_;
   size_t size_ = 0;

@@ -54,6 +54,14 @@ void Memory::charge(size_t pages, std::function<void()> charged) {
   if (demand_grew) demand_grew();
 }
 
+void Memory::charge_ahead(size_t pages, std::function<void()> charged) {
+  if (waiters_.empty()) return charge(pages, std::move(charged));
+  awaited_ += pages;
+  waiters_.insert(waiters_.begin() + waiters_ahead_++, {pages, std::move(charged)});
+  wake_waiters_.soon();
+  if (demand_grew) demand_grew();
+}
+
 void Memory::force_charge(size_t pages) {
   own_ += pages;
   drop_surplus_hosted();
@@ -132,6 +140,7 @@ void Memory::admit_first_waiter() {
 void Memory::serve_first_waiter() {
   const Waiter waiter = std::move(waiters_.front());
   waiters_.pop_front();
+  if (waiters_ahead_ > 0) --waiters_ahead_;
   awaited_ -= waiter.pages;
   force_charge(waiter.pages);
   waiter.charged();

@@ -70,6 +70,8 @@ class Memory {
   /// Charges the pages as soon as there is room, first come first served, and then calls
   /// `charged`, perhaps before returning. Ask for at most kRunPages at a time.
   void charge(size_t pages, std::function<void()> charged);
+  /// The same, ahead of all callers of `charge`.
+  void charge_ahead(size_t pages, std::function<void()> charged);
 
   /// Serves the first caller of `charge` although there is no room, unless the limit has been
   /// passed already. For when nothing is left to evict.
@@ -144,6 +146,8 @@ class Memory {
   size_t hosted_cap_;
   size_t awaited_ = 0;
   std::deque<Waiter> waiters_;
+  /// This many of the first came by `charge_ahead`.
+  ptrdiff_t waiters_ahead_ = 0;
   Timer wake_waiters_;
   Arena frames_;
   std::vector<FrameUse> frame_uses_;

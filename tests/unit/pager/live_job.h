@@ -14,11 +14,12 @@ struct LiveJob {
   Cache& cache = live.node.cache;
   PagerContext node{live.loop, cache, live.node.disk, live.node.seals};
   std::string failure;
-  JobContext job{.node = node,
-                 .user = geteuid(),
-                 .fail = [this](const std::string& reason) { failure = reason; },
-                 .quota = {timers, cache.memory, 256, [](size_t) {}},
-                 .scratch = {timers, cache.memory, node.disk, cache.owner, [](const auto&) {}}};
+  JobContext job{
+      .node = node,
+      .user = geteuid(),
+      .fail = [this](const std::string& reason) { failure = reason; },
+      .quota = {cache.memory, cache.resident, {std::make_shared<Allocation>(timers, 256)}},
+      .scratch = {timers, cache.memory, node.disk, cache.owner, [](const auto&) {}}};
 };
 
 }  // namespace pagelend::pager

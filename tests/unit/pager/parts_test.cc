@@ -8,7 +8,6 @@
 #include "pager/early_wake.h"
 #include "pager/page_table.h"
 #include "pager/proc_maps.h"
-#include "pager/quota.h"
 #include "pager/streaks.h"
 #include "pager/write_habit.h"
 
@@ -101,48 +100,6 @@ TEST(PageTable, KeysSurviveAMoveByHalfAPage) {
   table.erase(*first.chunk);
   EXPECT_FALSE(table.at_key(key));
   EXPECT_EQ(bytes, 0);
-}
-
-TEST(Quota, UnbiddenPagesAreExcessOnlyUntilThereIsRoomAndHoldUpOthers) {
-  Timers timers;
-  Memory memory(timers, 1024, kPageBytes);
-  Quota quota(timers, memory, SIZE_MAX / 2, [](size_t) {});
-  quota.force_charge(1000);
-  quota.charge_unbidden(100);
-  EXPECT_EQ(memory.excess(), 1100 - memory.usable());
-  EXPECT_EQ(quota.peak(), 1024);
-  EXPECT_EQ(quota.peak_excess(), 76);
-  EXPECT_EQ(quota.try_charge(1).pages(), 0);
-
-  quota.release(100);
-  EXPECT_EQ(quota.try_charge(1).pages(), 1);
-  quota.force_charge(50);
-  EXPECT_EQ(memory.excess(), 0);
-  EXPECT_EQ(quota.peak(), 1050);
-}
-
-TEST(Quota, WaitsAtItsCapAndGivesBackWhatOutlivesIt) {
-  Timers timers;
-  Memory memory(timers, 1024, kPageBytes);
-  size_t to_trim = 0;
-  auto quota = std::make_unique<Quota>(timers, memory, 256, [&](size_t pages) { to_trim = pages; });
-  Charge all = quota->try_charge(256);
-  EXPECT_EQ(quota->try_charge(1).pages(), 0);
-  size_t granted = 0;
-  quota->charge(8, [&](Charge charge) { granted = charge.pages(); });
-  timers.fire_due();
-  EXPECT_EQ(granted, 0);
-  EXPECT_GE(to_trim, 8);
-  all = {};
-  timers.fire_due();
-  EXPECT_EQ(granted, 8);
-
-  memory.force_charge(1024);
-  quota->charge(8, [](Charge /*charge*/) { FAIL(); });
-  quota.reset();
-  memory.release(1024);
-  timers.fire_due();
-  EXPECT_EQ(memory.own(), 0);
 }
 
 TEST(DescriptorBudget, OneUserCannotTakeAll) {

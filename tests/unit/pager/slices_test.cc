@@ -57,9 +57,8 @@ TEST_F(SlicesTest, AnEndedProcessIsNotAskedAboutItsVictims) {
   for (uintptr_t at = kHeap.start; at < kHeap.end; at += Chunk::kMaxBytes) {
     space->page_at(at)->state = Page::State::clean;
   }
-  const ResidentSet::ResidenceId id = space->residency().id();
   space.reset();
-  cache.resident.evict_among({&id, 1}, 1);
+  job.quota.tenant().evict(1);
   EXPECT_EQ(candidates(), kChunks - 1);
 }
 
@@ -106,26 +105,6 @@ TEST(Chores, TakeTurnsAndLeaveTheLoopItsOwn) {
     timers.fire_due();
     EXPECT_EQ(order, expected);
   }
-}
-
-TEST(TableBudget, EndsTheLargestJobOfTheUserWhoIsPastIt) {
-  TableBudget budget(100);
-  std::string ended;
-  TableBudget::Account large(budget, 1, [&] { ended += "large"; });
-  TableBudget::Account small(budget, 1, [&] { ended += "small"; });
-  TableBudget::Account others(budget, 2, [&] { ended += "others"; });
-  others.add(100);
-  large.add(70);
-  small.add(30);
-  EXPECT_TRUE(small.make_room() && others.make_room() && ended.empty());
-  EXPECT_FALSE(small.has_plenty_for(1));
-  small.add(1);
-  EXPECT_TRUE(small.make_room());
-  EXPECT_FALSE(large.make_room());
-  EXPECT_EQ(ended, "large");
-  large.remove(70);
-  EXPECT_TRUE(small.has_plenty_for(44));
-  EXPECT_FALSE(small.has_plenty_for(45));
 }
 
 }  // namespace

@@ -1,0 +1,207 @@
+#include "core/memory/replacement.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/base/age_counter.h"
+#include "core/base/check.h"
+
+namespace pagelend {
+namespace {
+
+/// In one turn of the loop. A process that stops or exits can leave millions of stale entries.
+constexpr size_t kMaxLookedAt = 16384;
+/// Newcomers have this part of the resident pages, which is more than a stream reads ahead.
+constexpr size_t kNewcomersPart = 20;
+/// Lent pages go first while more than this share of other victims are clean and must be pushed.
+constexpr double kOftenPushed = 0.3;
+constexpr double kPushesRecalled = 32;
+/// This part of each batch is chosen as usual even then, or nothing would tell which is better.
+constexpr size_t kUsualPart = 16;
+
+uint8_t check_of(const PageUse& use) { return static_cast<uint8_t>(mix(use.mark)); }
+
+}  // namespace
+
+Replacement::Replacement(Timers& timers, const std::vector<Residence*>& residences,
+                         size_t memory_pages)
+    : timers_(timers),
+      residences_(residences),
+      classes_(memory_pages),
+      stale_allowance_(std::clamp<size_t>(memory_pages / 256, 1, 64)) {}
+
+void Replacement::add(ResidenceId residence, uint64_t key, PageUse& use) {
+  PL_CHECK(use.resident == 0);
+  if (use.evicted == 1) classes_.returned(use);
+  use.resident = 1;
+  ++size_;
+  enqueue(residence, key, use);
+}
+
+void Replacement::remove(PageUse& use) {
+  PL_CHECK(use.resident == 1);
+  leaving_ -= use.leaving;
+  --size_;
+  if (use.leaving == 1) classes_.evicted(use, timers_.now());
+  use.resident = use.leaving = use.touched = 0;
+}
+
+void Replacement::keep(ResidenceId residence, uint64_t key, PageUse& use) {
+  PL_CHECK(use.leaving == 1);
+  use.leaving = 0;
+  --leaving_;
+  enqueue(residence, key, use);
+}
+
+size_t Replacement::take(size_t most, Victims& victims) {
+  size_t taken =
+      pushed_ > kOftenPushed ? take_lent(most * (kUsualPart - 1) / kUsualPart, victims) : 0;
+  while (taken < most) {
+    const std::optional<Entry> victim = next_victim(false);
+    if (!victim) break;
+    taken += take_run(*victim, PageClasses::neighbour, most - taken, victims);
+  }
+  return taken;
+}
+
+size_t Replacement::take_oldest(size_t most, Victims& victims) {
+  size_t taken = 0;
+  while (taken < most) {
+    const std::optional<Entry> victim = next_victim(true);
+    if (!victim) break;
+    taken += take_run(*victim, PageClasses::neighbour, 1, victims);
+  }
+  return taken;
+}
+
+bool Replacement::is_interrupted() const {
+  return looked_at_ == timers_.now() && looked_ > kMaxLookedAt;
+}
+
+void Replacement::enqueue(ResidenceId residence, uint64_t key, PageUse& use) {
+  use.mark = ++last_ticket_ & PageUse::kMarkMask;
+  newcomers_.push({key, residence, check_of(use)});
+  ++entries_;
+  for (int moved = 0; moved < 2 && newcomers_.size() > size_ / kNewcomersPart + 1; ++moved) {
+    const Entry entry = newcomers_.pop_oldest();
+    if (const PageUse* settled = use_of(entry)) {
+      queues_.at(PageClasses::class_of(*settled)).push(entry);
+    } else {
+      --entries_;
+    }
+  }
+  if (entries_ > size_ + size_ / 4 + stale_allowance_) sweep();
+}
+
+PageUse* Replacement::use_of(Entry entry) const {
+  Residence* residence = residences_[entry.residence];
+  PageUse* use = residence != nullptr ? residence->use_of(entry.key) : nullptr;
+  const bool queued = use != nullptr && use->resident == 1 && use->leaving == 0;
+  return queued && check_of(*use) == entry.check ? use : nullptr;
+}
+
+// At least one entry in five is stale, so eight steps clear more than a new page adds.
+void Replacement::sweep() {
+  constexpr int kSteps = 8;
+  for (PageQueue& queue : queues_) {
+    entries_ -= queue.size();
+    for (int step = 0; step < kSteps; ++step) {
+      queue.sweep([this](Entry entry) { return use_of(entry) != nullptr; });
+    }
+    entries_ += queue.size();
+  }
+}
+
+std::optional<Replacement::Entry> Replacement::next_victim(bool oldest) {
+  while (entries_ > 0) {
+    PageClasses::Each<size_t> sizes{};
+    std::ranges::transform(queues_, sizes.begin(), &PageQueue::size);
+    const bool settled = entries_ > newcomers_.size();
+    auto source = settled ? classes_.choose(sizes) : PageClasses::Source{};
+    if (oldest) source.way = PageClasses::oldest;
+    PageQueue& queue = settled ? queues_.at(source.page_class) : newcomers_;
+    while (queue.size() > 0) {
+      if (!may_look()) return std::nullopt;
+      const Entry entry =
+          source.way == PageClasses::newest ? queue.pop_newest() : queue.pop_oldest();
+      PageUse* use = use_of(entry);
+      if (use != nullptr && use->touched == 1) {
+        use->touched = 0;
+        PageClasses::promote(*use);
+        --entries_;
+        enqueue(static_cast<ResidenceId>(entry.residence), entry.key, *use);
+        continue;
+      }
+      --entries_;
+      if (use == nullptr) continue;
+      use->leaving = 1;
+      use->way = source.way;
+      ++leaving_;
+      return entry;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Replacement::may_look() {
+  if (std::exchange(looked_at_, timers_.now()) != timers_.now()) looked_ = 0;
+  return ++looked_ <= kMaxLookedAt;
+}
+
+size_t Replacement::take_run(Entry victim, PageClasses::Way way, size_t most, Victims& victims) {
+  Residence& residence = *residences_[victim.residence];
+  std::vector<uint64_t>& keys = victims[static_cast<ResidenceId>(victim.residence)];
+  keys.push_back(uint64_t{victim.key});
+  most = std::min(most, residence.longest_run());
+  if (way != PageClasses::lent) {
+    const bool pushed = residence.cost_of(victim.key) == Residence::Cost::push;
+    pushed_ += ((pushed ? 1 : 0) - pushed_) / kPushesRecalled;
+  }
+  size_t taken = 1;
+  for (const uint64_t step : {uint64_t{1}, ~uint64_t{0}}) {
+    for (uint64_t key = victim.key + step; taken < most && take_as(way, residence, key);
+         key += step, ++taken) {
+      keys.push_back(key);
+    }
+  }
+  return taken;
+}
+
+// Lenders with no room for a copy of every resident page still have those that came last.
+size_t Replacement::take_lent(size_t most, Victims& victims) {
+  size_t taken = 0;
+  for (PageQueue& queue : queues_) {
+    while (taken < most && queue.size() > 0 && may_look()) {
+      const Entry entry = queue.pop_newest();
+      const bool is_live = use_of(entry) != nullptr;
+      if (is_live && !take_as(PageClasses::lent, *residences_[entry.residence], entry.key)) {
+        queue.push(entry);
+        break;
+      }
+      --entries_;
+      if (is_live) taken += take_run(entry, PageClasses::lent, most - taken, victims);
+    }
+  }
+  return taken;
+}
+
+// A page that has just come, or has just been seen in use, is about to be used.
+bool Replacement::take_as(PageClasses::Way way, Residence& residence, uint64_t key) {
+  PageUse* use = residence.use_of(key);
+  if (use == nullptr || use->resident == 0 || use->leaving == 1) return false;
+  if (((last_ticket_ - use->mark) & PageUse::kMarkMask) <= size_ / kNewcomersPart) return false;
+  PageUse going = *use;
+  if (going.touched == 1) {
+    if (since(going.stamp, timers_.now()) <= classes_.time_for(1.0 / kNewcomersPart)) return false;
+    PageClasses::promote(going);
+  }
+  if (!classes_.may_go(going, way)) return false;
+  if (way == PageClasses::lent && residence.cost_of(key) != Residence::Cost::nothing) return false;
+  going.leaving = 1;
+  going.way = way;
+  *use = going;
+  ++leaving_;
+  return true;
+}
+
+}  // namespace pagelend

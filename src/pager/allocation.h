@@ -1,0 +1,47 @@
+#pragma once
+
+#include <vector>
+
+#include "core/base/timers.h"
+
+namespace pagelend::pager {
+
+class Quota;
+
+/// A cap on what some jobs hold together: a cgroup's, a Slurm step's, or one job's own. Near the
+/// cap it evicts from its largest member, and serves the smallest first.
+class Allocation {
+ public:
+  /// `entitles` says that an administrator has set it, so that it is the members' share of the
+  /// node.
+  Allocation(Timers& timers, size_t cap_pages, bool entitles = false);
+
+  size_t cap() const { return cap_; }
+  size_t held() const { return held_; }
+  /// Also divides it anew among the members.
+  void set_cap(size_t pages);
+
+ private:
+  friend class Quota;
+
+  bool admits(const Quota& member, size_t pages) const;
+  void grew(size_t pages);
+  void shrank(size_t pages);
+  /// A member has begun to wait for room here.
+  void await();
+  size_t floor() const;
+  void sort_members();
+  void balance();
+  void trim(size_t pages);
+
+  Timers& timers_;
+  size_t cap_;
+  bool entitles_;
+  size_t held_ = 0;
+  std::vector<Quota*> members_;
+  /// A member waits for room in it, so that nobody may pass.
+  bool crowded_ = false;
+  Timer balance_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,111 @@
+"""Jobs share their allocation, and each keeps its share of the node."""
+
+import json
+import os
+import resource
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from pager_kit import MIB, TIMEOUT, run_job, was_paged
+
+# Arguments: MiB to fill, and bytes from one filled page to the next. It checks them all after each
+# line of input, and at its end.
+HEAP = """
+import mmap, sys
+pages, step = int(sys.argv[1]) * 128, int(sys.argv[2])
+heap = mmap.mmap(-1, pages * step, flags=mmap.MAP_PRIVATE)
+def content(page): return b"%7d " % page * 1024
+for page in range(pages): heap[page * step:page * step + 8192] = content(page)
+while True:
+    print("ready", flush=True)
+    line = sys.stdin.readline()
+    assert all(heap[page * step:page * step + 8192] == content(page) for page in range(pages))
+    if not line: break
+"""
+
+
+def heap(mib, step=8192):
+    return [sys.executable, "-c", HEAP, str(mib), str(step)]
+
+
+def start(command, **options):
+    pipe = subprocess.PIPE
+    return subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True, **options)
+
+
+def finish(jobs):
+    for job in jobs:
+        assert job.stdout.readline() == "ready\n", job.wait()
+    for job in jobs:
+        errors = job.communicate(timeout=TIMEOUT)[1]
+        assert (job.returncode, errors) == (0, "")
+
+
+@pytest.fixture
+def roomy(start_cluster):
+    return start_cluster(2, memory="512M", disk="none", net_delay=0)
+
+
+@pytest.fixture
+def in_cgroup(work):
+    """A prefix that runs a command in a new cgroup of 160 MiB, below the test's own."""
+    own = dict(line.split(":")[1:] for line in Path("/proc/self/cgroup").read_text().split())
+    v1 = "memory" in own
+    folder = Path("/sys/fs/cgroup" + ("/memory" + own["memory"] if v1 else own[""])) / work.name
+    limit = folder / ("memory.limit_in_bytes" if v1 else "memory.max")
+    if not os.access(folder.parent, os.W_OK):
+        pytest.skip("no cgroup can be made here")
+    folder.mkdir()
+    if not limit.exists():
+        folder.rmdir()
+        pytest.skip("a new cgroup has no memory controller here")
+    limit.write_text(str(160 * MIB))
+    yield ["sh", "-c", f'echo $$ > {folder}/cgroup.procs && exec "$@"', "sh"]
+    deadline = time.monotonic() + TIMEOUT
+    while (folder / "cgroup.procs").read_text() and time.monotonic() < deadline:
+        time.sleep(0.05)
+    folder.rmdir()
+
+
+def test_four_jobs_in_one_cgroup_share_its_limit(in_cgroup, roomy):
+    finish([start([*in_cgroup, *roomy.job(0, heap(100))]) for _ in range(4)])
+
+
+def test_a_job_leaves_room_for_another_program_in_its_cgroup(in_cgroup, roomy):
+    other = start([*in_cgroup, *heap(80)])
+    assert other.stdout.readline() == "ready\n"
+    finish([start([*in_cgroup, *roomy.job(0, heap(200))])])
+    other.communicate(timeout=TIMEOUT)
+    assert other.returncode == 0
+
+
+def test_page_tables_count_against_the_cgroup(in_cgroup, roomy):
+    """Each page has 4 KiB of the kernel's tables to itself, which stay when it is evicted."""
+    finish([start([*in_cgroup, *roomy.job(0, heap(128, step=2 * MIB))])])
+
+
+def test_a_slurm_steps_tasks_share_its_allocation_without_a_cgroup(roomy):
+    options = {
+        "env": {**os.environ, "SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0"},
+        "preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_RSS, (96 * MIB, 96 * MIB)),
+    }
+    tasks = [start(roomy.job(0, heap(60)), **options) for _ in range(3)]
+    for task in tasks:
+        assert task.stdout.readline() == "ready\n"
+        print(file=task.stdin, flush=True)
+    assert roomy.status()["nodes"][0]["own_bytes"] <= 96 * MIB
+    finish(tasks)
+
+
+def test_a_job_within_its_share_loses_no_page_to_a_hog(start_cluster, work):
+    cluster = start_cluster(3, memory="64M", disk="none", net_delay=0)
+    small = start(cluster.job(0, heap(16), work / "small.json"))
+    assert small.stdout.readline() == "ready\n"
+    done, report = run_job(cluster, work, heap(150), input="\n")
+    assert done.returncode == 0 and was_paged(report)
+    small.communicate(timeout=TIMEOUT)
+    assert small.returncode == 0
+    assert sum(json.loads((work / "small.json").read_text())["evictions"].values()) == 0

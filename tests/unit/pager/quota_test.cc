@@ -1,0 +1,254 @@
+// How jobs share a node's memory, their allocations and the daemon's tables.
+
+#include "pager/quota.h"
+
+#include <gtest/gtest.h>
+
+#include "pager/allocations.h"
+#include "pager/table_budget.h"
+#include "sim/world/host.h"
+#include "unit/config/fake_machine.h"
+
+namespace pagelend::pager {
+namespace {
+
+struct QuotaTest : testing::Test {
+  static constexpr size_t kLimit = 1024;
+
+  /// A job whose pages leave as soon as they are chosen.
+  struct Job : Residence {
+    explicit Job(QuotaTest& test, Quota::Caps caps = {})
+        : test(test), quota(test.memory, test.resident, std::move(caps)) {}
+    ~Job() override { test.resident.detach(id); }
+
+    void use(uint64_t key) {
+      if (uses[key].resident == 1) return;
+      ++misses;
+      quota.charge(1, [this, key](Charge charge) {
+        charge.spend_one();
+        quota.tenant().add(id, key, uses[key], Tenant::Arrival::demanded);
+      });
+      while (uses[key].resident == 0) test.world.run_for(100us);
+      test.world.run_for(100us);
+    }
+    void use_first(size_t pages) {
+      for (uint64_t key = 0; key < pages; ++key) use(key);
+    }
+    size_t size() { return quota.tenant().staying(); }
+
+    PageUse* use_of(uint64_t key) override { return &uses[key]; }
+    void evict(std::span<const uint64_t> keys) override {
+      for (const uint64_t key : keys) quota.tenant().remove(uses[key]);
+      quota.release(keys.size());
+    }
+
+    QuotaTest& test;
+    Quota quota;
+    ResidenceId id = test.resident.attach(*this);
+    std::vector<PageUse> uses{4 * kLimit};
+    size_t misses = 0;
+  };
+
+  std::shared_ptr<Allocation> allocation(size_t pages, bool entitles = false) {
+    return std::make_shared<Allocation>(timers, pages, entitles);
+  }
+
+  sim::World world{1};
+  sim::Host host{world, 0};
+  Timers& timers = host.context().timers;
+  Memory memory{timers, kLimit, kPageBytes};
+  ResidentSet resident{host.context(), memory};
+};
+
+TEST_F(QuotaTest, UnbiddenPagesAreExcessOnlyUntilThereIsRoomAndHoldUpOthers) {
+  Quota quota(memory, resident, {});
+  quota.force_charge(1000);
+  quota.charge_unbidden(100);
+  EXPECT_EQ(memory.excess(), 1100 - memory.usable());
+  EXPECT_EQ(quota.peak(), 1024);
+  EXPECT_EQ(quota.peak_excess(), 76);
+  EXPECT_EQ(quota.try_charge(1).pages(), 0);
+
+  quota.release(100);
+  EXPECT_EQ(quota.try_charge(1).pages(), 1);
+  quota.force_charge(50);
+  EXPECT_EQ(memory.excess(), 0);
+  EXPECT_EQ(quota.peak(), 1050);
+}
+
+TEST_F(QuotaTest, WaitsAtItsCapAndGivesBackWhatOutlivesIt) {
+  auto quota = std::make_unique<Quota>(memory, resident, Quota::Caps{allocation(256)});
+  Charge all = quota->try_charge(256);
+  EXPECT_EQ(quota->try_charge(1).pages(), 0);
+  size_t granted = 0;
+  quota->charge(8, [&](Charge charge) { granted = charge.pages(); });
+  world.run_for(10ms);
+  EXPECT_EQ(granted, 0);
+  all = {};
+  world.run_for(1us);
+  EXPECT_EQ(granted, 8);
+
+  memory.force_charge(1024);
+  quota->charge(8, [](Charge /*charge*/) { FAIL(); });
+  quota.reset();
+  memory.release(1024);
+  world.run_for(1us);
+  EXPECT_EQ(memory.own(), 0);
+}
+
+TEST_F(QuotaTest, JobsInOneAllocationShareItsCapAndTheLargestGivesWay) {
+  const auto shared = allocation(600);
+  Job large(*this, {shared});
+  Job small(*this, {shared});
+  large.use_first(2000);
+  small.use_first(200);
+  large.use_first(2000);
+  EXPECT_EQ(small.size(), 200);
+  EXPECT_LE(small.size() + large.size(), 600);
+  EXPECT_GE(large.size(), 300);
+}
+
+TEST_F(QuotaTest, AJobGetsOnWhileAnotherHoldsAllOfTheirAllocation) {
+  const auto shared = allocation(600);
+  Job stuck(*this, {shared});
+  const Charge all = stuck.quota.try_charge(600);
+  Job other(*this, {shared});
+  other.use_first(1000);
+  EXPECT_GE(other.size(), 64);
+  EXPECT_LE(other.quota.peak(), 128);
+}
+
+TEST_F(QuotaTest, AJobWithinItsShareKeepsEveryPage) {
+  Job small(*this);
+  Job hog(*this);
+  small.use_first(450);
+  for (int pass = 0; pass < 3; ++pass) hog.use_first(3000);
+  EXPECT_EQ(small.size(), 450);
+  EXPECT_GE(hog.size(), 500);
+}
+
+TEST_F(QuotaTest, AJobWithinItsAllocationKeepsMoreThanAnEqualShare) {
+  const auto given = allocation(800, true);
+  Job entitled(*this, {given});
+  given->set_cap(800);
+  Job hog(*this);
+  hog.use_first(3000);
+  entitled.use_first(700);
+  hog.use_first(3000);
+  EXPECT_EQ(entitled.size(), 700);
+}
+
+TEST_F(QuotaTest, AJobWithinItsShareDoesNotQueueBehindAHog) {
+  Job small(*this);
+  Job hog(*this);
+  Charge all = hog.quota.try_charge(memory.usable());
+  std::string order;
+  for (int i = 0; i < 3; ++i) hog.quota.charge(1, [&](Charge /*charge*/) { order += 'h'; });
+  small.quota.charge(1, [&](Charge /*charge*/) { order += 's'; });
+  all = {};
+  world.run_for(1ms);
+  EXPECT_EQ(order, "shhh");
+}
+
+// In address order, or first in first out, a loop misses on every page.
+TEST_F(QuotaTest, ACappedJobKeepsMuchOfALoopBesideALargerJob) {
+  Job other(*this);
+  other.use_first(600);
+  Job capped(*this, {allocation(300)});
+  for (int pass = 0; pass < 40; ++pass) capped.use_first(360);
+  EXPECT_LT(capped.misses, 40 * 360 * 6 / 10);
+  EXPECT_EQ(other.size(), 600);
+}
+
+TEST_F(QuotaTest, AnIdleVolumeGivesUpAllThatAJobNeeds) {
+  struct Volume : Residence {
+    explicit Volume(QuotaTest& test) : test(test) {}
+    PageUse* use_of(uint64_t key) override { return &uses[key]; }
+    void evict(std::span<const uint64_t> keys) override {
+      for (const uint64_t key : keys) test.resident.remove(uses[key]);
+      test.memory.release(keys.size());
+    }
+    QuotaTest& test;
+    std::vector<PageUse> uses{400};
+  } volume(*this);
+  const ResidenceId id = resident.attach(volume);
+  for (uint64_t key = 0; key < volume.uses.size(); ++key) {
+    memory.force_charge(1);
+    resident.add(id, key, volume.uses[key], Tenant::Arrival::demanded);
+  }
+  world.run_for(3s);
+  Job job(*this);
+  job.use_first(950);
+  EXPECT_EQ(job.size(), 950);
+}
+
+TEST_F(QuotaTest, ACgroupIsOneAllocationAndGivesWayToItsOtherPrograms) {
+  const FakeMachine machine;
+  machine.set_available(900);
+  machine.write("proc/7/cgroup", "0::/job/task0\n");
+  machine.write("proc/8/cgroup", "0::/job/task1\n");
+  machine.set_bytes("job/memory.max", 320);
+  Allocations allocations(timers, kLimit, machine.path());
+  const auto first = allocations.around({.pid = 7, .uid = 1}, "", 0);
+  ASSERT_EQ(first.size(), 1);
+  EXPECT_EQ(first, allocations.around({.pid = 8, .uid = 2}, "", 0));
+  EXPECT_EQ(first[0]->cap() * kPageBytes, 286 * kMiB);
+
+  machine.write("sys/fs/cgroup/job/memory.stat",
+                fmt::format("active_anon {}\npagetables {}\n", 100 * kMiB, 8 * kMiB));
+  world.run_for(100ms);
+  EXPECT_EQ(first[0]->cap() * kPageBytes, 186 * kMiB);
+}
+
+TEST_F(QuotaTest, ASlurmStepIsOneAllocationForItsOwnUserAlone) {
+  const FakeMachine machine;
+  machine.set_available(900);
+  Allocations allocations(timers, kLimit, machine.path());
+  const auto step = allocations.around({.pid = 7, .uid = 1}, "42.0", 320 * kMiB);
+  ASSERT_EQ(step.size(), 1);
+  EXPECT_EQ(step, allocations.around({.pid = 8, .uid = 1}, "42.0", 320 * kMiB));
+  EXPECT_NE(step, allocations.around({.pid = 8, .uid = 1}, "42.1", 320 * kMiB));
+  EXPECT_NE(step, allocations.around({.pid = 8, .uid = 2}, "42.0", 320 * kMiB));
+}
+
+TEST_F(QuotaTest, TablesEndTheLargestJobOfTheUserWhoIsPastTheirLimit) {
+  TableBudget budget(memory, resident);
+  const size_t part = budget.user_limit() / 96;
+  std::string ended;
+  TableBudget::Account large(budget, 1, [&] { ended += "large"; });
+  TableBudget::Account small(budget, 1, [&] { ended += "small"; });
+  TableBudget::Account others(budget, 2, [&] { ended += "others"; });
+  others.add(10 * part);
+  large.add(66 * part);
+  small.add(30 * part);
+  EXPECT_TRUE(small.make_room() && others.make_room() && ended.empty());
+  EXPECT_FALSE(small.has_plenty_for(1));
+  small.add(part);
+  EXPECT_TRUE(small.make_room());
+  EXPECT_FALSE(large.make_room());
+  EXPECT_EQ(ended, "large");
+  large.remove(66 * part);
+  EXPECT_TRUE(small.has_plenty_for(41 * part));
+  EXPECT_FALSE(small.has_plenty_for(41 * part + 1));
+}
+
+TEST_F(QuotaTest, AllUsersTablesAreBoundedTogetherAndChargedToTheNode) {
+  Memory large(timers, 1024 * kMiB / kPageBytes, kPageBytes);
+  ResidentSet its_pages(host.context(), large);
+  TableBudget budget(large, its_pages);
+  std::list<TableBudget::Account> jobs;
+  std::vector<uid_t> ended;
+  for (uid_t user = 0; user < 3; ++user) {
+    jobs.emplace_back(budget, user, [&, user] { ended.push_back(user); });
+    jobs.back().add((100 - user) * kMiB);
+    EXPECT_TRUE(jobs.back().make_room());
+  }
+  EXPECT_EQ(ended, std::vector<uid_t>{0});
+  jobs.pop_front();
+  EXPECT_GE(large.own() * kPageBytes, 197 * kMiB);
+  jobs.clear();
+  EXPECT_EQ(large.own(), 0);
+}
+
+}  // namespace
+}  // namespace pagelend::pager
