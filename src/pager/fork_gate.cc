@@ -63,8 +63,17 @@ void ForkGate::finish_inspections() {
   order_.calm();
   for (const auto& finish : std::exchange(inspected_, {})) {
     finish();
-    if (--held_ == 0) watch_.set_events(EPOLLIN);
+    end_hold();
   }
+}
+
+std::shared_ptr<void> ForkGate::keep_closed() {
+  ++held_;
+  return {this, lifetime_.guard([](ForkGate* gate) { gate->end_hold(); })};
+}
+
+void ForkGate::end_hold() {
+  if (--held_ == 0) watch_.set_events(EPOLLIN);
 }
 
 void ForkGate::let_pass() {

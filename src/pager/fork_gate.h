@@ -32,10 +32,13 @@ class ForkGate {
   using Inspected =
       std::function<void(const std::vector<KernelMapping>&, const std::vector<Range>& doubts)>;
   void inspect(Inspected done);
+  /// No fork returns until the last copy of the result has gone.
+  std::shared_ptr<void> keep_closed();
 
  private:
   bool has_one_thread() const;
   void finish_inspections();
+  void end_hold();
   void let_pass();
 
   JobContext& job_;

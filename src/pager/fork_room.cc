@@ -36,10 +36,11 @@ void ForkRoom::make(std::function<void()> ready) {
   gather();
 }
 
-bool ForkRoom::use() {
+bool ForkRoom::pass_to(Residency& child, std::shared_ptr<void> pause) {
   if (forks_ == 0) return false;
-  set_pages(pages_ - pages_ / forks_);
-  --forks_;
+  const size_t room = pages_ / forks_--;
+  set_pages(pages_ - room);
+  child.charge_forgiven(stalled_ ? SIZE_MAX : room, std::move(pause));
   return true;
 }
 
@@ -57,6 +58,7 @@ void ForkRoom::gather() {
   // Each charge may have to drop a hosted page.
   if (pages_ < wanted) take(job_.quota.try_charge(std::min(wanted - pages_, kSlicePages)));
   if (pages_ >= wanted || stalled) {
+    stalled_ = pages_ < wanted;
     set_pages(std::min(pages_, needed));
     expire_.start_in(kKeepRoom);
     return std::exchange(ready_, {})();

@@ -16,8 +16,10 @@ class ForkRoom {
 
   /// Calls `ready` once as many pages are charged as the process still has resident.
   void make(std::function<void()> ready);
-  /// A fork has happened. Gives up its room, for the child to take, and says whether it had any.
-  bool use();
+  /// A fork has happened, and its room passes to the child. Other threads may have made the parent
+  /// larger meanwhile: `pause` is kept until the rest is charged too, and should hold up the fork.
+  /// False if no room was asked for.
+  bool pass_to(Residency& child, std::shared_ptr<void> pause);
 
  private:
   void gather();
@@ -30,6 +32,8 @@ class ForkRoom {
   size_t forks_ = 0;
   size_t pages_ = 0;
   bool asking_ = false;
+  /// No more room was to be had.
+  bool stalled_ = false;
   std::function<void()> ready_;
   Time progressed_;
   Timer gather_;

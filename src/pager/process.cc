@@ -82,7 +82,8 @@ void Process::inherit(Process& parent) {
   start();
   faults_.inherit(parent.faults_);
   is_anchored_ = parent.agent_ ? parent.agent_->orders().is_anchored() : parent.is_anchored_;
-  parent.fork_room_.use() ? space_.residency().charge_forgiven() : end_job_if_exposed();
+  const auto pause = parent.fork_gate_ ? parent.fork_gate_->keep_closed() : nullptr;
+  if (!parent.fork_room_.pass_to(space_.residency(), pause)) end_job_if_exposed();
   if (!parent.fork_gate_) return follow_fork({}, {});
   parent.fork_gate_->inspect(lifetime_.guard(std::bind_front(&Process::follow_fork, this)));
 }

@@ -7,7 +7,8 @@ Residency::Residency(JobContext& job, PageTable& table)
       set_(job.quota.tenant()),
       table_(table),
       id_(job.node.cache.resident.attach(*this)),
-      settle_(job.node.chores, [this] { settle(); }) {}
+      settle_(job.node.chores, [this] { settle(); }),
+      charge_rest_(job.node.timers(), [this] { charge_rest(); }) {}
 
 Residency::~Residency() {
   PL_CHECK(size_ == 0);
@@ -99,9 +100,23 @@ void Residency::park() {
   settle();
 }
 
-void Residency::charge_forgiven() {
-  job_.quota.force_charge(std::exchange(forgiven_, 0));
+void Residency::charge_forgiven(size_t at_once, std::shared_ptr<void> pause) {
+  at_once = std::min(at_once, forgiven_);
+  forgiven_ -= at_once;
+  job_.quota.force_charge(at_once);
   count_parked();
+  pause_ = std::move(pause);
+  charge_rest();
+}
+
+void Residency::charge_rest() {
+  if (forgiven_ == 0 || !parked_) return pause_.reset();
+  job_.quota.charge(std::min(forgiven_, job_.quota.longest_run()),
+                    lifetime_.guard([this](Charge charge) {
+                      for (; charge.pages() > 0 && forgiven_ > 0; --forgiven_) charge.spend_one();
+                      count_parked();
+                      charge_rest_.soon();
+                    }));
 }
 
 void Residency::unpark() {

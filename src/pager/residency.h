@@ -37,7 +37,8 @@ class Residency : private Residence {
   void keep(PageRef page);
 
   void park();
-  void charge_forgiven();
+  /// Charges this many at once, and the rest as room is made. It keeps `pause` until then.
+  void charge_forgiven(size_t at_once, std::shared_ptr<void> pause);
   void unpark();
 
   std::function<void(PageRef)> on_victim;
@@ -54,6 +55,7 @@ class Residency : private Residence {
   void unlist(PageRef page);
   bool settled() const { return listed_ == (parked_ ? 0 : size_); }
   void settle();
+  void charge_rest();
   void count_parked();
   void learn_from_return(PageRef page, Arrival arrival);
 
@@ -74,7 +76,10 @@ class Residency : private Residence {
   size_t counted_parked_ = 0;
   /// The share of recent returns that were waited for just after their eviction.
   double regrets_ = 0;
+  std::shared_ptr<void> pause_;
   Chore settle_;
+  Timer charge_rest_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

@@ -11,6 +11,8 @@ add_library(job_raw_library MODULE raw_library.cc)
 set_target_properties(job_raw_library PROPERTIES PREFIX "" SUFFIX "")
 # A scenario copies its code.
 target_compile_options(job_raw_library PRIVATE -O2 -fno-sanitize=all)
+add_executable(job_sizes sizes.cc)
+target_link_libraries(job_sizes PRIVATE Threads::Threads)
 add_executable(job_static static.c)
 target_link_options(job_static PRIVATE -static)
 add_executable(job_old_kernel old_kernel.cc)

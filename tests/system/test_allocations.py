@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, run_job, was_paged
+from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, was_paged
 
 # Arguments: MiB to fill, and bytes from one filled page to the next. It checks them all after each
 # line of input, and at its end.
@@ -109,3 +109,10 @@ def test_a_job_within_its_share_loses_no_page_to_a_hog(start_cluster, work):
     small.communicate(timeout=TIMEOUT)
     assert small.returncode == 0
     assert sum(json.loads((work / "small.json").read_text())["evictions"].values()) == 0
+
+
+def test_threads_that_grow_during_a_fork_stay_within_the_limit(cluster, built_program, work):
+    command = [copy_job_program(built_program, work, "sizes"), "forks_while_threads_grow"]
+    done, report = run_job(cluster, work, command)
+    assert (done.returncode, done.stderr) == (0, "") and was_paged(report)
+    assert report["peak_resident_bytes"] + report["peak_excess_bytes"] <= report["limit_bytes"]
