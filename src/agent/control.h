@@ -144,8 +144,6 @@ struct Control {
   std::atomic<uint8_t> needs_filter;
   /// Set by the agent: a clean page may have been written without a fault.
   std::atomic<uint8_t> distrusts_clean_pages;
-  /// Set by the node: it can find every process that has an overlay's file mapped for writing.
-  std::atomic<uint8_t> sees_every_process;
   Call call;
   std::array<Order, kMaxOrders> orders;
   alignas(kHalfBytes) std::array<std::byte, kBufferBytes> buffer;

@@ -43,6 +43,7 @@ bool LeaseWatch::is_overdue() {
 
 std::vector<int> LeaseWatch::descriptors() const {
   std::vector<int> all;
+  all.reserve(files_.size());
   for (const auto& [number, file] : files_) all.push_back(file.fd.get());
   return all;
 }

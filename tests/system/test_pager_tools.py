@@ -1,6 +1,5 @@
 """Jobs that bring their own way of intercepting calls: preloads, sanitizers and emulators."""
 
-import os
 from pathlib import Path
 
 import pytest
@@ -30,7 +29,7 @@ def test_another_preload_sees_the_same_reads(cluster, built_program, program, wo
     command = ["env", preload, "/usr/bin/python3", "-c", script]
     expected = "{120} {120} {120} {97}\n" * 2
     assert run(command, cwd=work).stdout == expected
-    done, _ = run_job(cluster, work, command, env={**os.environ, "PAGELEND_TRUST_OVERLAYS": "1"})
+    done, _ = run_job(cluster, work, command)
     assert (done.stdout, done.stderr) == (expected, "")
 
 
