@@ -30,4 +30,4 @@ The id lives in bytes of the root that were zeros, so the format's version stays
 
 After 40,000 random reads of an 80 MB volume on a 64 MB node, a job of 40 MB waited for the disk 885 times, since the
 policy had learnt that the volume's pages come back soon. A timer with which the idle volume shed pages left 242: a job
-grows faster than any timer that an idle node can afford. Eviction now asks idle volumes first.
+grows faster than any timer that an idle node can afford. Idle volumes now have no share of the node, so eviction takes their pages first.

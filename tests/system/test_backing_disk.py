@@ -1,6 +1,7 @@
 """A backing disk that freezes, and volumes beside jobs on one disk and in one memory."""
 
 import contextlib
+import json
 import os
 import random
 import subprocess
@@ -10,7 +11,7 @@ import time
 import nbd
 import pytest
 from pager_kit import TIMEOUT
-from test_volumes import MIB, connect, listing
+from test_volumes import MIB, PAGE, connect, listing
 
 HEAP = """
 import random, sys
@@ -81,3 +82,16 @@ def test_a_volume_leaves_a_job_its_share_of_the_disk(own_disk, start_cluster):
                 client.pwrite(block[: MIB // 16], at * MIB // 16)
         client.flush()
         subprocess.run(heap_job(cluster, 200), check=True, timeout=TIMEOUT)
+
+
+def test_an_idle_volume_leaves_memory_to_a_job(start_cluster, work):
+    cluster = start_cluster(1, memory="64M", disk="none")
+    rng = random.Random(3)
+    with connect(cluster.create_volume(0, "v", "80M")) as client:
+        for at in range(80):
+            client.pwrite(rng.randbytes(MIB), at * MIB)
+        for _ in range(40_000):
+            client.pread(1, rng.randrange(80 * MIB // PAGE) * PAGE)
+        time.sleep(2.5)
+        subprocess.run(heap_job(cluster, 40, work / "report"), check=True, timeout=TIMEOUT)
+    assert json.loads((work / "report").read_text())["faults"]["disk"] < 100
