@@ -80,6 +80,5 @@ second chance is as good as this policy on the five programs. One run each, side
 
 ## Not done
 
-- A job's own limit (`--memory`) evicts in address order, not by this policy.
 - Dirty pages cost more to evict, and the policy does not know which they are.
 - Loops of over twice the memory return too late to be learnt, and miss as under LRU.
