@@ -63,12 +63,23 @@ and a marker cannot be set in one step with the move. So Go's rings stay refused
 |---|---|
 | `PAGELEND_TRUST_RINGS` | It is gone. |
 | `pidfd_getfd` | The filter refuses it, and the C library's form passes unless it gives a ring. |
-| A ring that is only registered with its thread | A filter that comes late refuses to enter it. An ordinary user's other rings then cannot be registered either. |
-| The same, polled by the kernel | The census counts the polling threads. |
+| A ring that is only registered with its thread, or polled by the kernel | No process can make one: see below. |
 
-One case is left: such a hidden ring is given both the guard and its removal *before* the filter, linked to a timer that
-runs out after the eviction. Nothing lists another thread's registered rings, so only a filter from the start would close
-it, and that would take setuid programs from every ordinary user's job.
+An ordinary user's filter needs `no_new_privs`, so it used to come just before the first eviction, followed by a census of rings.
+8f7f5c8 made that census stricter, and one case was still left: a ring that `/proc` does not show is given a guard and its
+removal *before* the filter, linked to a timer that runs out after the eviction. These were weighed, and only the last was built:
+
+| Option | Why not |
+|---|---|
+| Ask each thread whether it has ever used a ring, by a call injected with ptrace | A thread that waits for memory inside a system call cannot be asked until pages have left. Holding the others meanwhile can deadlock on the agent's locks. |
+| Leave a marker in each evicted page, and look for it before each install | Two more system calls a page, for every ordinary user's job. |
+| A soft `RLIMIT_MEMLOCK` of zero until the filter comes | It stops RDMA too, and rings are not charged to it on every kernel. |
+| A privileged helper that installs the filter | A second way to start jobs, and a privileged program to defend. |
+| **The filter from the start, but for shells and wrappers such as `env`** | A Python script can no longer start `sudo`, even while it is small. |
+
+It deleted the wait for threads inside a call, the search of mappings and pollers, and the refusal of registered rings.
+A Go program's ring is now refused at once, which such programs expect of old kernels. Before, it worked, and the job was
+ended at its first eviction, perhaps hours later.
 
 ## A raw `mremap` that grows a paged file
 

@@ -29,7 +29,7 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
                  int flags) {
   const char* reason = why_not_loadable(folder, path, flags);
   if (reason == kGainsPrivileges && has_paid_for_filter()) {
-    say({path, " gains no privileges: a process that has been paged out has started it"});
+    say({path, " gains no privileges: start it from the job's shell script"});
   } else if (reason != nullptr) {
     warn_unpaged(path, reason);
   }

@@ -15,14 +15,13 @@ inline constexpr int kInstallGuard = 102;
 long install_guard(Range range);
 long take_descriptor(long pidfd, int fd, unsigned flags = 0);
 
-/// False if the process's filter refuses IORING_ENTER_REGISTERED_RING, or will once it has one.
-bool may_enter_rings_by_index();
-
-/// Installs the filter if that takes nothing from the process. False if it is still needed.
+/// Call it before the program starts, since nothing shows every ring that it could make without
+/// the filter. An ordinary user's process then gets no_new_privs, so a launcher goes without.
+/// False if the filter is still needed.
 bool try_to_refuse_raw_guards();
 
-/// Call it before a page of the process is anywhere but in its memory. An ordinary user's process
-/// then gets no_new_privs. False if it can have no filter. Ends the job if a ring was missed.
+/// Call it before a page of the process is anywhere but in its memory. False if it can have no
+/// filter.
 bool refuse_raw_guards();
 
 /// Whether the filter may be why a program that this process starts gains no privileges.

@@ -2,8 +2,8 @@
 
 namespace pagelend::agent {
 
-/// Whether the process has opened or mapped an io_uring ring that may take IORING_OP_MADVISE. Call
-/// it once the filter keeps more from being made.
+/// Whether the process has inherited an io_uring ring that may take IORING_OP_MADVISE. Only its
+/// descriptor can have outlasted the exec.
 bool has_unrestricted_ring();
 
 /// Whether this descriptor of the calling thread is such a ring.

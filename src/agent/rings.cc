@@ -32,9 +32,7 @@ long allow_all_but_advice(int ring, unsigned flags) {
   }
   // No probe tells how many of these there are, so the list is shortened until it is taken.
   const size_t shortest = count;
-  const bool may_register = may_enter_rings_by_index();
   for (uint8_t code = 0; code < kMaxOperations / 2; ++code) {
-    if (code == IORING_REGISTER_RING_FDS && !may_register) continue;
     rules[count++] = {.opcode = IORING_RESTRICTION_REGISTER_OP, .register_op = code};
   }
   long result = -EINVAL;
@@ -52,14 +50,11 @@ RingRequest::RingRequest(io_uring_params& asked) : asked_(asked), copy_{.paramet
   copy_.parameters.flags |= IORING_SETUP_R_DISABLED;
 }
 
-// The census may have come first, and restricted it.
 bool RingRequest::finish(int ring) {
   const unsigned disabled = asked_.flags & IORING_SETUP_R_DISABLED;
   const unsigned flags = (asked_.flags & kWithoutDescriptor) != 0 ? kByIndex : 0;
   if (flags == 0) remember_as_restricted(ring);
-  if (flags != 0 && !may_enter_rings_by_index()) return false;
-  const long result = allow_all_but_advice(ring, flags);
-  if (failed(result) && result != -EBUSY) return false;
+  if (failed(allow_all_but_advice(ring, flags))) return false;
   asked_ = copy_.parameters;
   asked_.flags = (asked_.flags & ~IORING_SETUP_R_DISABLED) | disabled;
   return disabled != 0 ||
@@ -92,12 +87,6 @@ void remember_as_restricted(int ring) {
   struct stat file{};
   if (failed(sys(SYS_fstat, ring, &file))) return;
   restricted[restricted_count++ % restricted.size()] = static_cast<uint32_t>(file.st_ino);
-}
-
-bool restrict_ring(int ring) {
-  if (failed(allow_all_but_advice(ring, 0))) return false;
-  remember_as_restricted(ring);
-  return true;
 }
 
 bool is_restricted(uint64_t inode) {

@@ -47,9 +47,6 @@ long on_pidfd_getfd(int pidfd, int fd, unsigned flags);
 /// Call it for a ring through which this process can submit no advice.
 void remember_as_restricted(int ring);
 
-/// False unless the ring was still disabled and unrestricted.
-bool restrict_ring(int ring);
-
 /// Whether this process, or one that it was forked from, has restricted the ring.
 bool is_restricted(uint64_t inode);
 

@@ -90,8 +90,7 @@ SCENARIO(library) {
     constexpr unsigned kFlags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN;
     io_uring ring{};
     EXPECT(io_uring_queue_init(4, &ring, kFlags) == 0 && ring.flags == kFlags);
-    const int registered = io_uring_register_ring_fd(&ring);
-    EXPECT(registered == (is_job() && geteuid() != 0 ? -EACCES : 1));
+    EXPECT(io_uring_register_ring_fd(&ring) == 1);
     check(ring);
     io_uring_queue_exit(&ring);
   });
@@ -128,6 +127,7 @@ SCENARIO(made_during_the_first_eviction) {
 SCENARIO(unseen_before_eviction) {
   const Ring ring(unseen);
   ring.exists() ? check(ring) : EXPECT(ring.fd() == -ENOSYS);
+  churn();
 }
 
 SCENARIO(unseen_after_eviction) {
@@ -137,6 +137,7 @@ SCENARIO(unseen_after_eviction) {
 
 SCENARIO(unseen_without_descriptor) {
   const Ring ring(unseen);
+  EXPECT(ring.exists() != is_job());
   close(ring.fd());
   churn();
 }
@@ -154,6 +155,8 @@ class HiddenRing {
     index_ = unseen(&layout_);
     EXPECT(index_ >= 0 || index_ == -ENOSYS);
   }
+
+  bool exists() const { return index_ >= 0; }
 
   int run(const io_uring_sqe& request) {
     if (index_ < 0) return -ENOSYS;
@@ -194,6 +197,15 @@ SCENARIO(unseen_anywhere) {
 SCENARIO(unseen_anywhere_and_polled) {
   HiddenRing ring(IORING_SETUP_SQPOLL);
   check_guard([&](const io_uring_sqe& request) { return ring.run(request); });
+}
+
+// Nothing shows what such a ring has been told to do later, so a job must never have one.
+SCENARIO(unseen_from_the_start) { EXPECT(HiddenRing(0).exists() != is_job()); }
+
+// It leaves its ring to the job that it starts.
+SCENARIO(unseen_bequeathed) {
+  EXPECT(dup(Ring().fd()) >= 0);
+  execl("/bin/sh", "sh", "-c", std::getenv("HEIR"), nullptr);
 }
 
 // The process that OUTSIDER names has a ring as its descriptor 3, and a file as its descriptor 0.

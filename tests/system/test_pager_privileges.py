@@ -1,4 +1,4 @@
-"""An ordinary user's seccomp filter needs no_new_privs, so only processes that need it get one."""
+"""An ordinary user's seccomp filter needs no_new_privs, so shells get one only when they must."""
 
 import os
 import shutil
@@ -24,6 +24,12 @@ def test_a_script_starts_a_setuid_program_after_it_has_overflowed(
     done, report = run_job(cluster, work, command, **ordinary_user)
     assert (done.returncode, done.stdout) == (0, "passed\n0\n") and was_paged(report)
     assert "outside the node's memory limit" in done.stderr
+
+
+def test_a_launcher_starts_a_setuid_program(cluster, work, ordinary_user):
+    command = ["timeout", "60", "env", "sh", "-c", "nice ./id -u"]
+    done, _ = run_job(cluster, work, command, **ordinary_user)
+    assert (done.returncode, done.stdout) == (0, "0\n")
 
 
 def test_a_process_that_was_paged_out_is_told_why_it_cannot(cluster, work, ordinary_user):

@@ -2,6 +2,7 @@
 
 import os
 import re
+import shlex
 import subprocess
 from pathlib import Path
 
@@ -20,7 +21,7 @@ pytestmark = pytest.mark.skipif(
 
 @pytest.fixture(params=["root", "ordinary"])
 def user(request, ordinary_user, work):
-    """Root's processes get the filter when they start, and others' before their first eviction."""
+    """Root's processes get the filter for nothing, and others' with no_new_privs."""
     return {"cwd": work} if request.param == "root" else ordinary_user
 
 
@@ -45,21 +46,32 @@ def test_a_ring_reads_into_evicted_pages_and_hides_no_guard(run_program, user, n
     assert was_paged(report)
 
 
-@pytest.mark.parametrize("name", ["unseen_after_eviction", "unseen_anywhere"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "unseen_before_eviction",
+        "unseen_after_eviction",
+        "unseen_without_descriptor",
+        "unseen_anywhere",
+        "unseen_anywhere_and_polled",
+    ],
+)
 def test_a_ring_that_the_agent_would_miss_is_refused(run_program, user, name):
-    done, report = run_program(name, **user)
+    # A released version let this variable turn the guard off.
+    done, report = run_program(name, env={**os.environ, "PAGELEND_TRUST_RINGS": "1"}, **user)
     assert (done.returncode, done.stderr) == (0, "") and was_paged(report)
 
 
-@pytest.mark.parametrize(
-    "name", ["unseen_before_eviction", "unseen_without_descriptor", "unseen_anywhere_and_polled"]
-)
-def test_a_ring_that_the_agent_has_missed_ends_the_job(run_program, ordinary_user, name):
-    # A released version let this variable turn the guard off.
-    trusting = {**os.environ, "PAGELEND_TRUST_RINGS": "1"}
-    done, report = run_program(name, env=trusting, **ordinary_user)
-    assert (done.returncode, done.stdout) == (125, "") and "does not hold" not in done.stderr
-    assert "io_uring" in done.stderr and "io_uring" in report["error"]
+def test_a_hidden_ring_is_refused_before_anything_is_evicted(run_program, user):
+    done, _ = run_program("unseen_from_the_start", **user)
+    assert (done.returncode, done.stderr, done.stdout) == (0, "", "passed\n")
+
+
+def test_a_ring_that_a_job_inherits_ends_it(cluster, built_program, work, user):
+    program = copy_job_program(built_program, work, "ring_dynamic")
+    heir = {**os.environ, "HEIR": shlex.join(cluster.job(0, ["echo", "started"]))}
+    done = run([program, "unseen_bequeathed"], env=heir, **user)
+    assert (done.returncode, done.stdout) == (125, "") and "io_uring" in done.stderr
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="Yama keeps others from taking descriptors")
