@@ -1,0 +1,26 @@
+#!/bin/bash
+# Runs the unit tests and the simulator under AddressSanitizer and UndefinedBehaviorSanitizer, and
+# all that has threads under ThreadSanitizer. Every part runs, even after one has failed.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+cores=${JOBS:-$(nproc)}
+status=0
+
+build() {
+  cmake -S . -B "build/$1" -G Ninja -DSANITIZE="$2" >/dev/null
+  cmake --build "build/$1" --parallel "$cores" --target "${@:3}"
+}
+run_tests() {
+  ctest --test-dir "build/$1" --parallel "$cores" --progress --output-on-failure \
+    --output-junit ctest.xml --tests-regex '_test\.' --exclude-regex "$2" || status=1
+}
+
+build address address,undefined unit-tests pagelend-sim
+# That test runs its seeds one after another. The simulator runs the same ones on all cores.
+run_tests address 'Trials\.KeepEveryPromise'
+build/address/pagelend-sim check --seeds 500 --threads "$cores" || status=1
+
+build thread thread unit-tests pagelend
+# These run on one thread. A scout runs the C library's own code, which the sanitizer replaces.
+run_tests thread '^(directory|epochs|owner|replacement|sim)_test|MachineTest'
+exit $status
