@@ -2,7 +2,11 @@
 PYTHON := /usr/bin/python3 -B
 NEED := scripts/install-packages.sh
 
-.PHONY: build everything demo bench test fuzz lint package test-kernel clean
+# The agent needs Linux 6.8. On an older kernel, such as Debian 12's own, whatever runs jobs does so
+# in an emulated guest, since turning kernel swap on would change this machine.
+IN_GUEST ?= $(shell dpkg --compare-versions $$(uname -r | cut -d- -f1) lt 6.8 && echo yes)
+
+.PHONY: build everything demo bench test sanitize fuzz lint package test-kernel clean
 
 build: build/build.ninja
 	cmake --build build --target pagelend
@@ -14,9 +18,15 @@ build/build.ninja: scripts/packages/build.txt
 	@$(NEED) build
 	cmake -S . -B build -G Ninja
 
-demo: build
-	@$(NEED) demo
+demo: build $(if $(filter yes,$(IN_GUEST)),package)
+	@$(NEED) demo $(if $(filter yes,$(IN_GUEST)),kernel)
+ifeq ($(IN_GUEST),yes)
+	@PAGELEND_GENOMES=build/genomes bench/run demo --pairs 300 --inputs-only
+	@echo "This kernel is older than 6.8, so a short run follows in a slow, emulated guest."
+	@tests/kernel/boot.sh 6.12 env PAGELEND_GENOMES=build/genomes bench/run demo --pairs 300
+else
 	@bench/run demo
+endif
 
 bench: everything
 	@$(NEED) demo bench
@@ -25,8 +35,16 @@ bench: everything
 test: everything
 	@$(NEED) demo bench test
 	ctest --test-dir build --parallel $$(nproc) --output-on-failure --output-junit ctest.xml
+ifeq ($(IN_GUEST),yes)
+	$(MAKE) test-kernel
+else
 	$(PYTHON) -m pytest --numprocesses $$(( ($$(nproc) + 3) / 4 )) --durations 10 \
 	    --junitxml build/pytest.xml
+endif
+
+sanitize:
+	@$(NEED) build
+	scripts/sanitize.sh
 
 fuzz:
 	@$(NEED) build fuzz

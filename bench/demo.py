@@ -33,6 +33,7 @@ class PiecewiseKraken2(Kraken2):
 
 def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--pairs", type=int, default=10_000, help="how many read pairs to classify")
+    parser.add_argument("--inputs-only", action="store_true", help="stop before the nodes start")
 
 
 def say(text: str) -> None:
@@ -69,6 +70,8 @@ def main(options: argparse.Namespace) -> None:
     job = PiecewiseKraken2(scale=options.pairs / Kraken2.read_count)
     say("Building a 90 MB kraken2 index of 18 real genomes (once), and running kraken2 in RAM.")
     plain = job.plain()
+    if options.inputs_only:
+        return
     say(f"Starting {NODES} nodes of 64 MB, with 8 ms disks and a 150 us network.")
     with local_cluster(options.pagelend, NODES) as cluster:
         say(f"Classifying {options.pairs:,} read pairs on node 0, where the index does not fit.")

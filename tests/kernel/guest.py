@@ -4,12 +4,15 @@ import json
 import os
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from pagelend.cluster import wait_for
 
 MB = 1 << 20
+BUILD = Path(__file__).parents[2] / "build"
+SECONDS_A_COMMAND = 200
 KERNEL = tuple(int(part) for part in re.findall(r"\d+", os.uname().release)[:2])
 NOBODY = {"user": "nobody", "group": "nogroup", "extra_groups": [], "cwd": "/tmp"}
 AS_NOBODY = "setpriv --reuid=nobody --regid=nogroup --clear-groups"
@@ -18,9 +21,18 @@ ON_PEER = ["pagelend", "run", "--config", "/etc/pagelend/peer.toml", "--"]
 needs_the_agent = pytest.mark.skipif(KERNEL < (6, 8), reason="the agent needs Linux 6.8")
 
 
-def attempt(script, **how):
+def attempt(script, timeout=SECONDS_A_COMMAND, **how):
     command = ["bash", "-eo", "pipefail", "-c", script]
-    return subprocess.run(command, capture_output=True, text=True, timeout=900, **how)
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    process = subprocess.Popen(command, **pipes, **how)
+    try:
+        output, errors = process.communicate(timeout=timeout)
+    except subprocess.TimeoutExpired:
+        # The machine is gone by the time that somebody reads this.
+        subprocess.run("ps -NL --ppid 2 -o pid,ppid,stat,time,wchan:32,comm".split())
+        process.kill()
+        raise
+    return subprocess.CompletedProcess(command, process.returncode, output, errors)
 
 
 def shell(script, **how):

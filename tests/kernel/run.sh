@@ -1,75 +1,7 @@
 #!/bin/bash
 # Usage: run.sh 6.1|6.12 [PYTEST ARGUMENTS]
-# Boots that kernel of Debian's under QEMU, with systemd and cgroup v2, installs the package and
-# runs pytest there, by default on tests/kernel. PACKAGE names another package than that in build/.
-# The guest is emulated, so it needs no KVM, and has no network. It reads this machine's /usr and
-# this repository, and writes to neither.
-set -euo pipefail
-cd "$(dirname "$0")/../.."
-PATH=$PATH:/usr/sbin
-case ${1-} in
-6.1) metapackage=linux-image-amd64 ;;
-6.12) metapackage=linux-image-6.12-amd64 ;;
-*) sed -n '2s/# //p' "$0" >&2 && exit 2 ;;
-esac
-kernel=$PWD/build/kernel/$1
+# Runs pytest in the guest of boot.sh, by default on tests/kernel.
+kernel=${1-}
 shift
-run=$(mktemp -d)
-trap 'rm -rf "$run"' EXIT
-
-# Unpacks Debian's packages into a new folder. Installing them would change this machine.
-unpack() {
-  local folder=$1 downloads
-  shift
-  downloads=$(mktemp -d -p "$run")
-  (cd "$downloads" && apt-get -qq -o APT::Sandbox::User=root download "$@")
-  mkdir -p "$folder"
-  for file in "$downloads"/*.deb; do dpkg-deb --extract "$file" "$folder"; done
-}
-if [[ ! -d $kernel ]]; then
-  package=$(apt-cache depends "$metapackage" | awk '/Depends/ {print $2}')
-  unpack "$kernel.new" "$package" nfs-common nfs-kernel-server rpcbind
-  depmod --basedir "$kernel.new" "${package#linux-image-}"
-  mv "$kernel.new" "$kernel"
-fi
-version=$(ls "$kernel/lib/modules")
-
-initrd=$run/initrd
-mkdir -p "$initrd"/{bin,modules,etc/systemd/system} "$run/results"
-cp /bin/busybox "$initrd/bin"
-cp tests/kernel/init "$initrd"
-cp tests/kernel/tests.service "$initrd/etc/systemd/system"
-cp -a /etc/{alternatives,ld.so.cache,os-release,netconfig,protocols,rpc,services} "$initrd/etc"
-cp "${PACKAGE:-$(find build -maxdepth 1 -name 'pagelend_*.deb' | sort -V | tail -n 1)}" \
-  "$run/results/pagelend.deb"
-modprobe --dirname "$kernel" --set-version "$version" --show-depends --all \
-  virtio_pci virtio_blk 9pnet_virtio 9p overlay crc32c_generic ext4 |
-  awk '$1 == "insmod" && !seen[$2]++ {printf "%02d %s\n", ++count, $2}' |
-  while read -r order module; do
-    if [[ $module == *.xz ]]; then xzcat "$module"; else cat "$module"; fi >"$initrd/modules/$order.ko"
-  done
-echo "$PWD" >"$initrd/etc/repository"
-cat >"$initrd/etc/run-tests" <<END
-cd ${PWD@Q}
-ln -sfn ${kernel@Q}/lib/modules /usr/lib/modules
-cp ${kernel@Q}/{,usr/}sbin/* /usr/sbin
-dpkg --force-depends --install /results/pagelend.deb >/dev/null 2>&1
-python3 -B tests/kernel/hold_counter.py
-export THROW_AWAY_MACHINE=1 PYTEST_DISABLE_PLUGIN_AUTOLOAD=1
-python3 -B -m pytest -v -rP --color=no --tb=short --durations=0 --durations-min=5 \
-  -p no:cacheprovider $(printf '%q ' "${@:-tests/kernel}")
-END
-(cd "$initrd" && find . | cpio --quiet --create --format newc --owner 0:0) >"$run/initrd.cpio"
-truncate --size 12G "$run/disk"
-mkfs.ext4 -q "$run/disk"
-
-share() { echo "local,path=$1,mount_tag=$2,security_model=none,multidevs=remap"; }
-timeout --foreground "${SECONDS_AT_MOST:-3000}" \
-  qemu-system-x86_64 -nodefaults -display none -no-reboot -serial stdio \
-  -accel tcg -cpu max -smp "$(($(nproc) < 4 ? $(nproc) : 4))" -m 900M \
-  -kernel "$kernel/boot/vmlinuz-$version" -initrd "$run/initrd.cpio" \
-  -append "console=ttyS0 quiet panic=-1" \
-  -drive "file=$run/disk,format=raw,if=virtio,cache=unsafe" \
-  -virtfs "$(share /usr usr),readonly=on" -virtfs "$(share "$PWD" repository),readonly=on" \
-  -virtfs "$(share "$run/results" results)" </dev/null
-[[ -e $run/results/passed ]]
+exec "$(dirname "$0")/boot.sh" "$kernel" env PYTEST_DISABLE_PLUGIN_AUTOLOAD=1 python3 -B -m pytest \
+  -v -rP --color=no --tb=short --durations=0 --durations-min=5 -p no:cacheprovider "${@:-tests/kernel}"

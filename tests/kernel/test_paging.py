@@ -2,12 +2,10 @@
 
 import json
 import shutil
-from pathlib import Path
 
 import pytest
-from guest import AS_NOBODY, KERNEL, attempt, needs_the_agent
+from guest import AS_NOBODY, BUILD, KERNEL, attempt, needs_the_agent
 
-BUILD = Path(__file__).parents[2] / "build"
 SCENARIOS = """
     writes_race_evictions one_read_larger_than_the_node direct_io growing_by_realloc the_break
     static_data deep_thread_stack every_kind_of_fork fork_and_write_everything pinned_writes
