@@ -17,6 +17,7 @@ set(readable "OWNER_READ OWNER_WRITE GROUP_READ WORLD_READ")
 set(runnable "${readable} OWNER_EXECUTE GROUP_EXECUTE WORLD_EXECUTE")
 install_template(systemd/pagelend.service lib/systemd/system ${readable})
 install_template(systemd/pagelend-monitor.service lib/systemd/system ${readable})
+install_template(systemd/pagelend-swap.service lib/systemd/system ${readable})
 install_template(slurm/prolog ${shared}/slurm ${runnable})
 install_template(slurm/epilog ${shared}/slurm ${runnable})
 

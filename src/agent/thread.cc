@@ -94,7 +94,9 @@ bool attach(const Link& link, Userfaultfds& fds) {
                     .from = special.range.start + 2 * kHalfBytes,
                     .bytes = kHalfBytes};
   if (sys(SYS_ioctl, userfaultfd, kMoveIoctl, &probe) != -ENOENT) {
-    return fail("this kernel cannot move pages safely: upgrade to Linux 6.8 or later");
+    return fail(
+        "this kernel cannot move pages safely: upgrade to Linux 6.8 or later, or turn kernel swap "
+        "on (pagelend swap on)");
   }
 
   const long control =

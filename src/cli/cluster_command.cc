@@ -7,6 +7,7 @@
 #include "cluster/verbs.h"
 #include "doctor/checks.h"
 #include "node/daemon.h"
+#include "swap/client.h"
 
 namespace pagelend {
 namespace {
@@ -127,7 +128,11 @@ void add_cluster_command(CLI::App& app) {
   const auto arguments = std::make_shared<Arguments>();
   add_up(cluster, arguments);
   add_verb(cluster, arguments, "down", "End all nodes and their jobs").callback([arguments] {
-    cluster_down(arguments->layout());
+    const ClusterLayout layout = arguments->layout();
+    for (const size_t node : layout.all_nodes()) {
+      if (swap::is_on(layout.run_dir(node))) swap::turn_off(layout.run_dir(node), true);
+    }
+    cluster_down(layout);
   });
   add_node_verb(cluster, arguments, "kill", "Kill nodes and their jobs", kill_processes);
   add_node_verb(cluster, arguments, "pause", "Freeze nodes and their jobs", stop_processes);

@@ -19,6 +19,7 @@ struct RunOptions {
   Target target;
   std::string report;
   std::string memory;
+  bool swap = false;
   std::vector<std::string> command;
 };
 
@@ -36,14 +37,13 @@ int exit_status_of(const Supervisor::Ending& ending) {
   return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
 }
 
-void report(const Supervisor::Ending& ending, const Fd& file) {
-  nlohmann::json report = nlohmann::json::parse(ending.report.empty() ? "{}" : ending.report);
+void write_report(nlohmann::json report, const Supervisor::Ending& ending, const Fd& file) {
   report["wall_s"] = std::chrono::duration<double>(ending.wall).count();
   report["exit_status"] = exit_status_of(ending);
   if (!ending.failure.empty()) {
     report["error"] = ending.failure;
     fmt::print(stderr, "pagelend: the job was ended: {}\n", printable(ending.failure));
-  } else if (isatty(STDERR_FILENO) != 0) {
+  } else if (isatty(STDERR_FILENO) != 0 && report.contains("faults")) {
     fmt::print(stderr, "{}", summary_of_job(report));
   }
   if (!file) return;
@@ -60,15 +60,21 @@ void pass_on_signal(int signal) {
 }
 
 int run(const RunOptions& options) {
-  const Launch launch(options.command);
-  Supervisor supervisor(options.target.run_dir(), cap_of(options));
+  const std::filesystem::path run_dir = options.target.run_dir();
+  const uint64_t cap_bytes = cap_of(options);
+  const SwapFloor swap(run_dir, cap_bytes);
+  const Launch launch(options.command, swap, options.swap);
+  Supervisor supervisor(run_dir, cap_bytes, launch.has_agent());
   Fd file;
   if (!options.report.empty()) {
     file = Fd(must(open(options.report.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
                    "cannot write {}", options.report));
   }
-  const Supervisor::Ending ending = supervisor.run(launch);
-  report(ending, file);
+  Supervisor::Ending ending = supervisor.run(launch);
+  nlohmann::json report = nlohmann::json::parse(ending.report.empty() ? "{}" : ending.report);
+  const std::string swap_failure = swap.account(report, launch.has_agent(), ending.wait_status);
+  if (!swap_failure.empty()) ending.failure = swap_failure;
+  write_report(std::move(report), ending, file);
   if (ending.failure.empty() && WIFSIGNALED(ending.wait_status)) {
     pass_on_signal(WTERMSIG(ending.wait_status));
   }
@@ -89,6 +95,9 @@ void add_run_command(CLI::App& app) {
                    "Keeps at most this much of the job resident (default: what Slurm or the "
                    "cgroup allows, or else the node's memory)")
       ->type_name("SIZE");
+  command->add_flag(
+      "--swap", options->swap,
+      "Pages it by kernel swap alone, without the agent. It then outlives the daemon");
   const auto words =
       add_words_option(*command, "COMMAND", "The command and its arguments, after --");
   command->positionals_at_end();

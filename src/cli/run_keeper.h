@@ -19,6 +19,7 @@ class Keeper {
  public:
   /// Descriptors of `pagelend run`, which leaves them open until Kind::done.
   struct Links {
+    /// Negative for a job without the agent, which does not depend on the daemon.
     int node;
     /// A socket to `pagelend run`, which stops writing after Kind::exited, and a pidfd of it.
     int run;
@@ -53,7 +54,7 @@ class Keeper {
   /// `pagelend run` has outlived the command, so it was not killed together with that.
   bool exit_seen_ = false;
   bool has_children_ = true;
-  bool awaits_report_ = true;
+  bool awaits_report_ = links_.node >= 0;
   std::string failure_;
 };
 

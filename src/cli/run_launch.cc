@@ -9,6 +9,7 @@
 #include "config/machine_memory.h"
 #include "pager/allocations.h"
 #include "pager/datagrams.h"
+#include "swap/client.h"
 
 namespace pagelend {
 namespace {
@@ -59,11 +60,16 @@ uint64_t resident_limit() {
 
 }  // namespace
 
-Launch::Launch(std::vector<std::string> command)
-    : command_(std::move(command)), program_(find_program(command_.at(0))), agent_(find_agent()) {
-  if (const char* reason = agent::why_not_loadable(AT_FDCWD, program_.c_str(), 0)) {
-    throw RunFailure(kCannotRun, fmt::format("{} cannot be paged: {}", program_, reason));
+Launch::Launch(std::vector<std::string> command, const SwapFloor& swap, bool prefers_swap)
+    : command_(std::move(command)), swap_(swap), program_(find_program(command_.at(0))) {
+  const char* reason =
+      prefers_swap ? "--swap was given" : agent::why_not_loadable(AT_FDCWD, program_.c_str(), 0);
+  if (reason != nullptr && !swap.is_on()) {
+    throw RunFailure(
+        kCannotRun, fmt::format("{} cannot be paged: {}, and kernel swap is off (pagelend swap on)",
+                                program_, reason));
   }
+  if (reason == nullptr && (!swap.is_on() || swap::kernel_suits_agent())) agent_ = find_agent();
   sigprocmask(SIG_SETMASK, nullptr, &blocked_);
   sigaction(SIGCHLD, nullptr, &on_child_);
   getrlimit(RLIMIT_NOFILE, &descriptors_);
@@ -73,13 +79,16 @@ pid_t Launch::start(const fs::path& run_dir, const job::Token& token) const {
   const pid_t child = must(fork(), "cannot start {}", program_);
   if (child != 0) return child;
 
-  std::string preload = variable("LD_PRELOAD");
-  if (preload.find(agent_) == std::string::npos) {
-    preload = agent_ + (preload.empty() ? "" : ":") + preload;
-  }
-  setenv("LD_PRELOAD", preload.c_str(), 1);
+  swap_.enter(has_agent());
   setenv(kRunDirVariable, run_dir.c_str(), 1);
-  setenv(job::kTokenVariable, pager::to_text(token).c_str(), 1);
+  if (has_agent()) {
+    std::string preload = variable("LD_PRELOAD");
+    if (preload.find(agent_) == std::string::npos) {
+      preload = agent_ + (preload.empty() ? "" : ":") + preload;
+    }
+    setenv("LD_PRELOAD", preload.c_str(), 1);
+    setenv(job::kTokenVariable, pager::to_text(token).c_str(), 1);
+  }
   std::vector<char*> arguments;
   arguments.reserve(command_.size() + 1);
   for (const std::string& word : command_) arguments.push_back(const_cast<char*>(word.c_str()));

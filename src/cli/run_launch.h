@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "agent/protocol.h"
+#include "cli/run_swap.h"
 
 namespace pagelend {
 
@@ -22,13 +23,17 @@ struct RunFailure : std::runtime_error {
 class Launch {
  public:
   /// Throws RunFailure if the command or the agent is not there, or the command cannot be paged.
-  explicit Launch(std::vector<std::string> command);
+  /// `prefers_swap` leaves out the agent even where it would work.
+  Launch(std::vector<std::string> command, const SwapFloor& swap, bool prefers_swap);
+
+  bool has_agent() const { return !agent_.empty(); }
 
   /// Forks and runs the command with the signal mask and limits that the constructor saw.
   pid_t start(const std::filesystem::path& run_dir, const job::Token& token) const;
 
  private:
   std::vector<std::string> command_;
+  const SwapFloor& swap_;
   std::string program_;
   std::string agent_;
   sigset_t blocked_{};

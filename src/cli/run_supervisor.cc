@@ -36,8 +36,9 @@ void unblock_signals() {
 
 }  // namespace
 
-Supervisor::Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes)
+Supervisor::Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool has_agent)
     : run_dir_(std::move(run_dir)) {
+  if (!has_agent) return;
   try {
     node_ = connect_unix(run_dir_ / job::kSocketName, SOCK_SEQPACKET);
   } catch (const std::system_error& error) {

@@ -22,7 +22,8 @@ class Supervisor {
   };
 
   /// Starts a job on the node. `cap_bytes` is zero for none. Throws RunFailure.
-  Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes);
+  /// A job without the agent needs nothing of the daemon.
+  Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool has_agent);
 
   /// Returns once the command has exited. Afterwards no signal is blocked.
   Ending run(const Launch& launch);

@@ -1,1 +1,1 @@
-pagelend_library(pagelend_doctor pagelend_status pagelend_scout)
+pagelend_library(pagelend_doctor pagelend_status pagelend_scout pagelend_swap)

@@ -3,7 +3,6 @@
 #include <sys/utsname.h>
 #include <sys/vfs.h>
 
-#include <sstream>
 #include <thread>
 
 #include "admin/client.h"
@@ -11,13 +10,13 @@
 #include "config/units.h"
 #include "doctor/checks.h"
 #include "store/file_disk.h"
+#include "swap/client.h"
 #include "wire/key_file.h"
 
 namespace pagelend {
 namespace {
 
 constexpr const char* kFaultDevice = "/dev/userfaultfd";
-constexpr std::pair kOldestKernel{6, 8};
 
 /// The folder, or the one in which the node would create it.
 std::filesystem::path nearest_existing(std::filesystem::path folder) {
@@ -30,12 +29,10 @@ std::filesystem::path nearest_existing(std::filesystem::path folder) {
 Finding check_kernel() {
   utsname system{};
   must(uname(&system), "uname");
-  std::pair version{0, 0};
-  char dot = 0;
-  std::istringstream(system.release) >> version.first >> dot >> version.second;
-  if (version < kOldestKernel) {
-    return problem(
-        fmt::format("Linux {} is too old to page jobs: upgrade to 6.8 or later", system.release));
+  if (!swap::kernel_suits_agent()) {
+    const std::string old = fmt::format("Linux {} is too old for the agent", system.release);
+    if (swap::is_on(kDefaultRunDir)) return fine(old + ", so kernel swap pages all jobs");
+    return problem(old + ": upgrade to 6.8 or later, or enable pagelend-swap.service");
   }
   if (!std::filesystem::exists(kFaultDevice)) {
     return problem(

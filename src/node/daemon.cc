@@ -18,6 +18,7 @@
 #include "node/service_manager.h"
 #include "os/descriptor_limit.h"
 #include "os/time_slice.h"
+#include "swap/node_share.h"
 
 namespace pagelend {
 namespace {
@@ -76,6 +77,7 @@ struct Daemon {
   EventLoop loop;
   Node node;
   Controls controls;
+  swap::NodeShare swap_share{loop, node.cache, node.disk, node.admin, node.config.run_dir};
   OwnCores own_cores{node};
   Watch end_on_signal;
 };

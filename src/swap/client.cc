@@ -1,0 +1,47 @@
+#include "swap/client.h"
+
+#include <poll.h>
+#include <sys/utsname.h>
+
+#include <sstream>
+
+#include "admin/client.h"
+#include "admin/unix_socket.h"
+#include "pager/proc_maps.h"
+#include "swap/device.h"
+#include "swap/protocol.h"
+
+namespace pagelend::swap {
+
+bool is_on(const std::filesystem::path& run_dir) {
+  try {
+    connect_unix(service_dir(run_dir) / kAdminSocket);
+    return true;
+  } catch (const std::system_error& error) {
+    return error.code() == std::errc::resource_unavailable_try_again;
+  }
+}
+
+bool kernel_suits_agent() {
+  utsname system{};
+  must(uname(&system), "uname");
+  std::pair version{0, 0};
+  char dot = 0;
+  std::istringstream(system.release) >> version.first >> dot >> version.second;
+  return version >= std::pair{6, 8};
+}
+
+void turn_off(const std::filesystem::path& run_dir, bool force) {
+  const Json status = admin_call(service_dir(run_dir), kOffVerb, {{"force", force}});
+  const Fd service = pager::open_process(status.at("pid"));
+  pollfd exit{.fd = service.get(), .events = POLLIN};
+  if (service) poll(&exit, 1, -1);
+  const std::string device = status.at("device");
+  if (std::ranges::count(areas_in_use(), device) == 0) return;
+  throw std::runtime_error(fmt::format(
+      "the kernel still swaps to {0}. Delete the shared memory that jobs have left, and run "
+      "swapoff {0}",
+      device));
+}
+
+}  // namespace pagelend::swap

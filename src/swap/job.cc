@@ -1,0 +1,138 @@
+#include "swap/job.h"
+
+#include <fstream>
+
+#include "swap/cgroup_files.h"
+
+namespace pagelend::swap {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Code and tables come on top of a node's memory, and take about this much a process.
+constexpr uint64_t kProcessBytes = uint64_t{4} << 20U;
+/// With less, a program's code and its next few pages chase each other out.
+constexpr uint64_t kMinLimitBytes = uint64_t{4} << 20U;
+/// Lowering a limit waits for the swapping, and other jobs wait for us.
+constexpr uint64_t kMaxCutBytes = uint64_t{32} << 20U;
+/// The kernel would slow a job that it cannot bring within its limit ever further, for ever.
+constexpr Duration kMaxStall = 20s;
+constexpr size_t kMaxEscapes = 16;
+
+Json waits_since(const WaitHistogram& before, const WaitHistogram& now) {
+  Json buckets = Json::array();
+  uint64_t count = 0;
+  for (size_t bucket = 0; bucket < WaitHistogram::kBuckets; ++bucket) {
+    const uint64_t waits = now.buckets()[bucket] - before.buckets()[bucket];
+    if (waits > 0) buckets.push_back({WaitHistogram::end_of(bucket) / 1us, waits});
+    count += waits;
+  }
+  const auto quantile = [&](double fraction) {
+    double left = fraction * static_cast<double>(count);
+    for (const Json& bucket : buckets) {
+      left -= bucket[1].get<double>();
+      if (left <= 0) return bucket[0];
+    }
+    return Json(0);
+  };
+  return {{"wait_histogram_us", buckets},
+          {"wait_us",
+           {{"count", count},
+            {"total", (now.sum() - before.sum()) / 1us},
+            {"p50", quantile(0.5)},
+            {"p99", quantile(0.99)},
+            {"p999", quantile(0.999)},
+            {"max", quantile(1)}}}};
+}
+
+std::vector<pid_t> children_of(pid_t parent) {
+  std::vector<pid_t> children;
+  for (const fs::path& thread : cgroups_in(fmt::format("/proc/{}/task", parent))) {
+    std::ifstream list(thread / "children");
+    for (pid_t child = 0; list >> child;) children.push_back(child);
+  }
+  return children;
+}
+
+}  // namespace
+
+Job::Job(Terms terms, std::unique_ptr<JobCgroup> cgroup, const ServerCounters& device)
+    : terms_(std::move(terms)), cgroup_(std::move(cgroup)), device_at_start_(device) {}
+
+void Job::look(Time now, uint64_t transit) {
+  if (!cgroup_) return;
+  const size_t processes = cgroup_->processes().size();
+  if (failure_.empty() && cgroup_->killed_for_memory() > 0) {
+    failure_ = "the kernel killed one of its processes for lack of memory";
+  }
+  if (processes == 0 && cgroup_->remove()) return cgroup_.reset();
+  if (!failure_.empty()) cgroup_->kill();
+  // The pager may fill the whole node, and only what it cannot see should make the kernel swap.
+  allowance_ = terms_.has_agent ? processes * kProcessBytes + transit : 0;
+  charged_ = cgroup_->charged();
+  needed_ = cgroup_->needed();
+  const uint64_t swapped = cgroup_->swapped();
+  if (std::exchange(swapped_, swapped) != swapped || charged_ <= limit_) last_progress_ = now;
+  if (now - last_progress_ > kMaxStall) {
+    end("it is over its share, and no more of it can be swapped out: its memory is locked, the "
+        "swap "
+        "device is full, or its cgroup may not swap");
+  }
+  last_seen_ = now;
+  peak_needed_ = std::max(peak_needed_, needed_);
+  peak_swapped_ = std::max(peak_swapped_, swapped_);
+  peak_touched_ = std::max(peak_touched_, needed_ + swapped_);
+}
+
+void Job::hold_to(uint64_t share) {
+  share = std::max(std::min(share, terms_.cap_bytes), kMinLimitBytes);
+  peak_limit_ = std::max(peak_limit_, share);
+  const uint64_t next_cut = std::min(limit_, charged_ - std::min(charged_, kMaxCutBytes));
+  const uint64_t limit = std::max(share + allowance_, next_cut);
+  if (limit != limit_ || charged_ > limit) cgroup_->set_limit(limit);
+  limit_ = limit;
+}
+
+void Job::look_for_escapes() {
+  if (cgroup_ && !terms_.companions.empty()) look_for_escapes(terms_.companions.back());
+}
+
+void Job::look_for_escapes(pid_t parent) {
+  for (const pid_t child : children_of(parent)) {
+    const std::string process = std::to_string(child);
+    const fs::path cgroup = cgroup_of(child).path;
+    // Under cgroup v1 a process that is exiting is shown at the root.
+    const bool runs = !read_word("/proc/" + process + "/cmdline").empty();
+    const bool accompanies = std::ranges::count(terms_.companions, child) > 0;
+    if (runs && !accompanies && !lies_within(cgroup, cgroup_->path()) &&
+        escaped_.size() < kMaxEscapes) {
+      escaped_.insert(read_word("/proc/" + process + "/comm"));
+    }
+    look_for_escapes(child);
+  }
+}
+
+void Job::end(const std::string& reason) {
+  if (!cgroup_) return;
+  if (failure_.empty()) failure_ = reason;
+  cgroup_->kill();
+}
+
+Json Job::report(const ServerCounters& device) const {
+  const ServerCounters& start = device_at_start_;
+  Json report = waits_since(start.waits, device.waits);
+  report["faults"] = {{"local", device.local - start.local},
+                      {"remote", device.remote - start.remote},
+                      {"disk", device.disk - start.disk}};
+  report["limit_bytes"] = peak_limit_;
+  report["peak_resident_bytes"] = peak_needed_;
+  report["peak_swapped_bytes"] = peak_swapped_;
+  report["peak_touched_bytes"] = peak_touched_;
+  report["first_reads"] = 0;
+  report["lost_pages"] = device.lost - start.lost;
+  report["escaped"] = escaped_;
+  report["error"] = failure_;
+  return report;
+}
+
+}  // namespace pagelend::swap

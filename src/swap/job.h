@@ -1,0 +1,64 @@
+#pragma once
+
+#include <set>
+
+#include "admin/protocol.h"
+#include "swap/job_cgroup.h"
+#include "swap/server.h"
+
+namespace pagelend::swap {
+
+/// One job, as the swap service knows it. It stays after its last process, for its report.
+class Job {
+ public:
+  struct Terms {
+    uid_t user = 0;
+    /// The command's nearest ancestors, which accompany it. The last adopts the job's orphans.
+    std::vector<pid_t> companions;
+    uint64_t cap_bytes = 0;
+    /// The agent pages what it can, and swap takes the rest.
+    bool has_agent = false;
+  };
+
+  Job(Terms terms, std::unique_ptr<JobCgroup> cgroup, const ServerCounters& device);
+
+  const Terms& terms() const { return terms_; }
+  /// Null once the job is over.
+  const JobCgroup* cgroup() const { return cgroup_.get(); }
+  Time last_seen() const { return last_seen_; }
+  /// The part of its memory that counts against its share, when it was last looked at.
+  uint64_t used() const { return needed_ - std::min(needed_, allowance_); }
+
+  /// Measures the job, and notices if it is over or stuck. `transit` is as in transit_bytes.
+  void look(Time now, uint64_t transit);
+  void hold_to(uint64_t share);
+  /// Notes those of the companions' descendants that have left the job's cgroup.
+  void look_for_escapes();
+  void end(const std::string& reason);
+
+  /// Its figures of reads are those of the whole device while the job ran.
+  Json report(const ServerCounters& device) const;
+
+ private:
+  void look_for_escapes(pid_t parent);
+
+  Terms terms_;
+  std::unique_ptr<JobCgroup> cgroup_;
+  ServerCounters device_at_start_;
+  Time last_seen_{};
+  /// When it last fitted its limit, or swapped something in or out.
+  Time last_progress_{};
+  uint64_t allowance_ = 0;
+  uint64_t charged_ = 0;
+  uint64_t needed_ = 0;
+  uint64_t swapped_ = 0;
+  uint64_t limit_ = UINT64_MAX;
+  uint64_t peak_limit_ = 0;
+  uint64_t peak_needed_ = 0;
+  uint64_t peak_swapped_ = 0;
+  uint64_t peak_touched_ = 0;
+  std::set<std::string> escaped_;
+  std::string failure_;
+};
+
+}  // namespace pagelend::swap

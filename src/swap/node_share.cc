@@ -1,0 +1,49 @@
+#include "swap/node_share.h"
+
+#include "swap/page_link.h"
+#include "swap/protocol.h"
+
+namespace pagelend::swap {
+namespace {
+
+/// A service that has been killed must not keep the node's memory.
+constexpr Duration kLapse = 10s;
+
+}  // namespace
+
+NodeShare::NodeShare(EventLoop& loop, Cache& cache, const FileDisk& disk, AdminServer& admin,
+                     const std::filesystem::path& run_dir)
+    : memory_(cache.memory),
+      resident_(cache.resident),
+      pages_(loop, memory_, cache.owner, run_dir / kPageSocket),
+      lapse_(loop.timers(), [this] { charge(0); }) {
+  admin.on(kFactsVerb, [this, &disk](const Json&, const Caller& caller) {
+    caller.require_admin();
+    const DiskModel& model = disk.model();
+    return Json{{"memory_bytes", memory_.limit() * kPageBytes},
+                {"store_dir", disk.folder().native()},
+                {"simulated", model.simulated},
+                {"latency_ns", model.latency.count()},
+                {"at_once", model.at_once},
+                {"bytes_per_second", model.bytes_per_second}};
+  });
+  admin.on(kChargeVerb, [this](const Json& request, const Caller& caller) {
+    caller.require_admin();
+    // What the pager has resident for the agent's jobs is charged already.
+    const size_t with_agent = request.at("agent_bytes").get<uint64_t>() / kPageBytes;
+    const size_t unseen = with_agent - std::min(with_agent, memory_.own() - charged_);
+    const size_t pages = request.at("swap_bytes").get<uint64_t>() / kPageBytes + unseen;
+    const uint64_t memory_bytes = memory_.limit() * kPageBytes;
+    charge(std::min(pages, (memory_bytes - transit_bytes(memory_bytes) / 2) / kPageBytes));
+    lapse_.start_in(kLapse);
+    return Json::object();
+  });
+}
+
+void NodeShare::charge(size_t pages) {
+  const size_t before = std::exchange(charged_, pages);
+  resident_.add_fixed(static_cast<ptrdiff_t>(pages) - static_cast<ptrdiff_t>(before));
+  pages > before ? memory_.charge_unbidden(pages - before) : memory_.release(before - pages);
+}
+
+}  // namespace pagelend::swap

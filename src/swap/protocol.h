@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <filesystem>
+
+namespace pagelend::swap {
+
+// Verbs of the daemon's admin socket, for the swap service.
+inline constexpr const char* kFactsVerb = "swap_facts";
+inline constexpr const char* kChargeVerb = "swap_charge";
+
+/// The swap service has an admin socket of its own in this folder, with the verbs below.
+inline std::filesystem::path service_dir(const std::filesystem::path& run_dir) {
+  return run_dir / "swap";
+}
+/// Moves the caller into a new job's cgroup. It takes `name`, `cap_bytes`, `has_agent` and the
+/// number of `companions`.
+inline constexpr const char* kEnterVerb = "enter";
+/// Gives the report of the caller's job `name`.
+inline constexpr const char* kReportVerb = "report";
+inline constexpr const char* kStatusVerb = "status";
+inline constexpr const char* kOffVerb = "off";
+
+/// The name of each job's cgroup starts with this.
+inline constexpr const char* kJobCgroupPrefix = "pagelend-job-";
+
+/// The part of a node that cgroups do not get. Half of it is for pages on their way to the disk,
+/// and half for the daemon's.
+inline uint64_t transit_bytes(uint64_t memory_bytes) {
+  return std::clamp(memory_bytes / 8, uint64_t{1} << 20U, uint64_t{64} << 20U);
+}
+
+}  // namespace pagelend::swap

@@ -1,0 +1,6 @@
+# The program that test_swap.py runs, with the agent and without.
+foreach(name holder holder_static)
+  add_executable(job_${name} holder.c)
+  target_link_libraries(job_${name} PRIVATE Threads::Threads)
+endforeach()
+target_link_options(job_holder_static PRIVATE -static)

@@ -1,0 +1,351 @@
+"""Kernel swap as the floor. Outputs are checked by the jobs, and memory from outside."""
+
+import concurrent.futures
+import contextlib
+import json
+import os
+import re
+import resource
+import select
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+import pytest
+from guest import AS_NOBODY, BUILD, KERNEL, MB, NOBODY, attempt, needs_the_agent, nodes, shell
+from heap_job import heap_job
+
+from pagelend.cluster import wait_for
+
+NODE_MB = 16
+# What a process may have on top of its node's memory, for code and tables.
+ALLOWANCE = 10 * MB
+CGROUPS = Path("/sys/fs/cgroup")
+V2 = (CGROUPS / "cgroup.controllers").exists()
+WITH_AGENT = "agent+swap" if KERNEL >= (6, 8) else "swap"
+
+
+def swap(cluster, verb, *words):
+    return cluster.call("swap", verb, *cluster.target(0), *words)
+
+
+def status(cluster):
+    return json.loads(swap(cluster, "status", "--json"))
+
+
+def areas():
+    return Path("/proc/swaps").read_text().splitlines()[1:]
+
+
+def settings():
+    """Every cgroup that is kept from swapping."""
+    name = "memory.swap.max" if V2 else "memory.swappiness"
+    return {file for file in CGROUPS.rglob(name) if file.read_text() == "0\n"}
+
+
+@pytest.fixture
+def swapping(start_cluster):
+    """A cluster whose node 0 is the machine's swap device."""
+    before = settings()
+    cluster = start_cluster(5, f"{NODE_MB}M")
+    swap(cluster, "on")
+    yield cluster
+    cluster.down()
+    wait_for(lambda: areas() == [] and settings() == before, "the machine to be as it was")
+    assert not list(CGROUPS.rglob("pagelend-job-*")) + list(CGROUPS.rglob("pagelend-others"))
+
+
+def kilobytes(pid, file, name):
+    with contextlib.suppress(OSError, TypeError):
+        return int(
+            re.search(rf"^{name}:\s+(\d+)", Path(f"/proc/{pid}/{file}").read_text(), re.M)[1]
+        )
+    return 0
+
+
+@contextlib.contextmanager
+def held_within(limit):
+    """Watches the proportional set size of all of nobody's programs together."""
+    done = threading.Event()
+    sizes = []
+
+    def watch():
+        while not done.wait(0.2):
+            pids = subprocess.run(["pgrep", "-U", "nobody"], capture_output=True).stdout.split()
+            jobs = [int(pid) for pid in pids if b"pagelend-job-" in read(b"/proc/%s/cgroup" % pid)]
+            sizes.append(sum(kilobytes(pid, "smaps_rollup", "Pss") for pid in jobs) << 10)
+
+    def read(path):
+        with contextlib.suppress(OSError), open(path, "rb") as file:
+            return file.read()
+        return b""
+
+    watcher = threading.Thread(target=watch)
+    watcher.start()
+    try:
+        yield
+    finally:
+        done.set()
+        watcher.join()
+    assert limit / 3 < max(sizes) <= limit
+
+
+def hold(cluster, work, program, *words, prefix=(), **how):
+    """A running holder. Its report is in `work` once it has ended."""
+    if not (work / program).exists():
+        shutil.copy(BUILD / f"job_{program}", work / program)
+    command = cluster.job(0, [work / program, *words], work / "report")
+    return heap_job(
+        [*prefix, *command], **{**NOBODY, "cwd": work, "stderr": subprocess.PIPE, **how}
+    )
+
+
+def finish(job, work):
+    _, errors = job.process.communicate(timeout=100)
+    return json.loads((work / "report").read_text()), errors
+
+
+def unlimit_stack():
+    resource.setrlimit(resource.RLIMIT_STACK, (512 * MB, 512 * MB))
+
+
+@pytest.mark.parametrize(
+    "program, kind",
+    [("holder_static", "heap"), ("holder_musl", "heap")]
+    + [("holder", kind) for kind in ("heap", "shared", "file", "stack")],
+)
+def test_three_times_the_node_is_held_within_it(swapping, work, program, kind):
+    if program == "holder_musl":
+        shell(f"musl-gcc -O2 {Path(__file__).parent}/holder.c -o {work}/{program}")
+    with held_within(NODE_MB * MB + ALLOWANCE):
+        with hold(swapping, work, program, kind, 3 * NODE_MB, 2, preexec_fn=unlimit_stack) as job:
+            job.check()
+            resident = kilobytes(job.pid, "smaps_rollup", "Pss") << 10
+            wait_for(lambda: swapping.nodes()[0]["own_bytes"] > resident - ALLOWANCE, "the charge")
+            report, errors = finish(job, work)
+    assert (report["exit_status"], errors) == (0, "")
+    assert report["way"] == (WITH_AGENT if program == "holder" else "swap")
+    if kind == "heap" and report["way"] == "agent+swap":
+        assert report["swap"]["peak_swapped_bytes"] < MB, "the agent's pages were paged twice"
+    elif kind != "file":
+        assert report.get("swap", report)["faults"]["remote"] > 2000
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["busybox sort input", "shfmt input", "sh -c 'busybox sort input | cat'"],
+    ids=["static", "Go", "static child"],
+)
+def test_a_real_program(swapping, work, command):
+    lines, width = (25_000, 8) if command.startswith("shfmt") else (2000, 24_000)
+    words = os.urandom(lines * width // 2).hex("\n", width // 2).split()
+    (work / "input").write_text("".join(f"x{w} a b | c d\n" for w in words))
+    plain = shell(f"{command} | md5sum", cwd=work)
+    run = " ".join(swapping.job(0, [], work / "report"))
+    with held_within(NODE_MB * MB + ALLOWANCE * (2 if "|" in command else 1)):
+        done = attempt(f"{AS_NOBODY} {run} {command} | md5sum", cwd=work)
+    assert (done.returncode, done.stderr, done.stdout) == (0, "", plain)
+    assert status(swapping)["read"]["remote"] > 1000
+
+
+@needs_the_agent
+@pytest.mark.parametrize(
+    "scenario",
+    ["memory_model 1 2 600"]
+    + [f"scenarios {name}" for name in ("pinned_writes", "fork_and_write_everything", "direct_io")],
+)
+def test_the_kernel_swaps_the_agents_pages_too(swapping, work, scenario):
+    """The test keeps asking it to, as a large shared segment in the job would."""
+    for name in (scenario.split()[0], "raw_library"):
+        shutil.copy(BUILD / f"job_{name}", work)
+    command = swapping.job(0, [work / f"job_{scenario}"], work / "report")
+    job = subprocess.Popen(" ".join(command).split(), stderr=subprocess.PIPE, cwd=work)
+    while job.poll() is None:
+        for cgroup in CGROUPS.rglob("pagelend-job-*"):
+            with contextlib.suppress(OSError):
+                (cgroup / ("memory.reclaim" if V2 else "memory.force_empty")).write_text("4M")
+        time.sleep(0.5 if V2 else 0.05)
+    assert (job.returncode, job.stderr.read()) == (0, b"")
+    assert status(swapping)["written"] > 500
+
+
+def test_two_jobs_divide_the_node(swapping, work):
+    with hold(swapping, work, "holder_static", "heap", 20) as first:
+        with hold(swapping, work, "holder_static", "heap", 20) as second:
+            with held_within(NODE_MB * MB):
+                for job in (first, second, first):
+                    job.check()
+            assert all(kilobytes(job.pid, "status", "VmRSS") > 4 << 10 for job in (first, second))
+
+
+def test_a_finished_jobs_pages_leave_the_lenders(swapping, work):
+    def hosted():
+        return sum(node["hosted_bytes"] for node in swapping.nodes())
+
+    with hold(swapping, work, "holder_static", "heap", 3 * NODE_MB) as job:
+        job.check()
+        assert hosted() > NODE_MB * MB
+    wait_for(lambda: hosted() < 8 * MB > swapping.nodes()[0]["own_bytes"], "the memory")
+
+
+@pytest.mark.parametrize("sign", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "stopped"])
+def test_a_job_outlives_its_daemon(swapping, work, sign):
+    with hold(swapping, work, "holder_static", "heap", 2 * NODE_MB, 4) as job:
+        for _ in range(2):
+            daemon = swapping.nodes()[0]["pid"]
+            threading.Timer(0.1, os.kill, [daemon, sign]).start()
+            job.check()
+            time.sleep(0.1)
+            job.check()
+            os.kill(daemon, signal.SIGCONT) if sign == signal.SIGSTOP else swapping.restart(0)
+            before = status(swapping)["read"]["remote"]
+            wait_for(lambda: job.check() or status(swapping)["read"]["remote"] > before, "lenders")
+        report, errors = finish(job, work)
+    assert (report["exit_status"], errors) == (0, "")
+
+
+def test_a_job_outlives_its_lenders(swapping, work):
+    with hold(swapping, work, "holder_static", "heap", 2 * NODE_MB, 4) as job:
+        job.check()
+        swapping.kill(1, 2)
+        job.check()
+        swapping.pause(3, 4)
+        job.check()
+        assert finish(job, work)[0]["exit_status"] == 0
+
+
+def server(cluster):
+    return int(shell(f"pgrep -P {status(cluster)['pid']}"))
+
+
+def test_a_damaged_slot_is_never_read(swapping, work):
+    swapping.kill(1, 2, 3, 4)
+    with hold(swapping, work, "holder_static", "heap", 2 * NODE_MB) as job:
+        time.sleep(1)
+        files = Path(f"/proc/{server(swapping)}/fd").iterdir()
+        scratch = max(files, key=lambda file: file.stat().st_size)
+        shell(f"dd if=/dev/zero of={scratch} bs=1M seek=2 count=8 conv=notrunc,fsync")
+        output, errors = job.process.communicate("\n", timeout=100)
+    assert (job.process.returncode, output) == (125, "") and "damaged a page" in errors
+
+
+def test_the_death_of_the_server_ends_jobs_and_swap(swapping, work):
+    with hold(swapping, work, "holder_static", "heap", 2 * NODE_MB) as job:
+        os.kill(server(swapping), signal.SIGKILL)
+        output, errors = job.process.communicate("\n", timeout=100)
+    assert (job.process.returncode, output) == (125, "") and "swap device has failed" in errors
+    wait_for(lambda: areas() == [], "swap to go off")
+
+
+def run_alone(cluster, work, words):
+    shutil.copy(BUILD / "job_holder_static", work)
+    command = cluster.job(0, [work / "job_holder_static", words])
+    return attempt(f"{' '.join(command)} </dev/null")
+
+
+def test_a_full_device_ends_the_job_with_a_message(swapping, work):
+    swap(swapping, "off")
+    swap(swapping, "on", "--size=16M")
+    done = run_alone(swapping, work, f"heap {3 * NODE_MB}")
+    assert done.returncode == 125 and re.search("device is full|lack of memory", done.stderr)
+
+
+def test_a_full_disk_ends_the_job_with_a_message(start_cluster, work):
+    (work / "cluster").mkdir()
+    shell(f"mount -t tmpfs -o size=8M,mode=755 small {work}/cluster")
+    try:
+        cluster = start_cluster(1, f"{NODE_MB}M")
+        swap(cluster, "on")
+        done = run_alone(cluster, work, f"heap {3 * NODE_MB}")
+        assert done.returncode == 125 and "No space left" in done.stderr
+        wait_for(lambda: areas() == [], "swap to go off")
+    finally:
+        shutil.copytree(work / "cluster", work / "copy", ignore=shutil.ignore_patterns("*.sock"))
+        cluster.down()
+        shell(f"umount --lazy {work}/cluster; rmdir {work}/cluster; mv {work}/copy {work}/cluster")
+
+
+def test_only_root_has_the_device_and_the_switch(swapping, work):
+    device = status(swapping)["device"]
+    assert "Permission denied" in attempt(f"head -c 1 {device}", **NOBODY).stderr
+    target = " ".join(swapping.target(0))
+    assert attempt(f"pagelend swap off {target}", **NOBODY).returncode == 1
+    assert "already" in attempt(f"pagelend swap on --dir {swapping.dir} --node 1").stderr
+    with hold(swapping, work, "holder_static", "heap", 2 * NODE_MB) as job:
+        assert "--force" in attempt(f"pagelend swap off {target}").stderr
+        job.check()
+        swap(swapping, "off", "--force")
+        report, _ = finish(job, work)
+    assert report["exit_status"] == 125 and "turned off" in report["error"] and areas() == []
+
+
+def test_a_process_that_leaves_its_cgroup_is_named(swapping, work):
+    root = CGROUPS if V2 else CGROUPS / "memory"
+    script = f"(echo 0 >{root}/cgroup.procs; exec sleep 3); true"
+    command = swapping.job(0, ["sh", "-c", script], work / "report")
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert done.returncode == 0 and "sleep left the job's cgroup" in done.stderr
+    assert "sleep left" in json.loads((work / "report").read_text())["notes"][-1]
+
+
+def test_the_machine_runs_out_of_memory(start_cluster, work):
+    """A plain program takes it all, twice, so that the kernel has to swap from wherever it can."""
+    machine_mb = kilobytes("", "meminfo", "MemTotal") >> 10
+    node_mb = machine_mb // 16
+    cluster = start_cluster(2, f"{node_mb}M")
+    swap(cluster, "on")
+    outsiders = [node["pid"] for node in cluster.nodes()] + [server(cluster)]
+
+    def is_full_or_killed(hog):
+        swapped = [kilobytes(pid, "status", "VmSwap") for pid in (hog.pid, *outsiders)]
+        # Under cgroup v1 the kernel swaps anybody's pages rather than kill.
+        assert swapped[-1] == 0 and not (V2 and any(swapped))
+        return select.select([hog.stdout], [], [], 0)[0]
+
+    # As on a site, the job starts in another cgroup than the daemon's.
+    how = {"prefix": ["systemd-run", "--quiet", "--scope"], "user": 0} if V2 else {}
+    hog = [BUILD / "job_holder_static", "heap", str(machine_mb)]
+    with hold(cluster, work, "holder_static", "heap", node_mb * 5 // 4, 4, **how) as job:
+        for _ in range(2):
+            with concurrent.futures.ThreadPoolExecutor() as pool:
+                checking = pool.submit(job.check)
+                with subprocess.Popen(
+                    hog, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+                ) as running:
+                    wait_for(lambda: is_full_or_killed(running), "the hog", 300)
+                assert running.returncode == -signal.SIGKILL or not V2
+                checking.result()
+        job.check()
+        assert finish(job, work)[0]["exit_status"] == 0
+
+
+@pytest.mark.skipif(not Path("/run/systemd/system").exists(), reason="needs systemd")
+def test_the_unit_swaps_for_a_job_in_an_allocation(site, work):
+    """The node has room for all of the job, and the allocation's hard limit has not."""
+    shutil.copy(BUILD / "job_holder_static", work)
+    shell("systemctl enable --now pagelend-swap")
+    try:
+        allocate = "systemd-run --quiet --scope -p MemoryMax=50M".split()
+        run = [
+            *AS_NOBODY.split(),
+            "pagelend",
+            "run",
+            "--",
+            work / "job_holder_static",
+            "heap",
+            "56",
+        ]
+        with heap_job([*allocate, *run]) as job:
+            assert ".scope/pagelend-job-" in Path(f"/proc/{job.pid}/cgroup").read_text()
+            wait_for(lambda: nodes()[1]["hosted_bytes"] > 0, "the lender")
+            assert "PROBLEM" not in shell("pagelend doctor")
+            shell("systemctl daemon-reload; systemctl restart pagelend")
+            job.check()
+            assert kilobytes(job.pid, "status", "VmRSS") < 50 << 10
+        assert job.process.returncode == 0
+    finally:
+        shell("systemctl disable --now pagelend-swap")
+    assert areas() == []

@@ -1,0 +1,1 @@
+pagelend_test(swap_test pagelend_swap)
