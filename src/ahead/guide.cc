@@ -14,17 +14,19 @@ constexpr size_t kMaxLate = 32;
 }  // namespace
 
 Guide::Guide(Timers& timers, JobPages& pages, const Allowance& allowance, Counters& counters,
-             uint64_t seed)
+             uint64_t seed, const Lines& lines)
     : timers_(timers),
       pages_(pages),
       allowance_(allowance),
       counters_(counters),
       payoff_(seed),
+      line_guide_(lines),
       fetch_more_(timers, [this] { fetch_guesses(); }) {}
 
 // A stall that the scout has not foreseen means that it is behind, lost or finished. One that it
 // has shows how far the thread has come.
 std::optional<Order> Guide::stalled(const Stall& stall) {
+  if (line_guide_.stalled_at_probe(stall.address)) return stalled_at_probe(stall);
   ++misses_;
   if (!stall.under_way) payoff_.missed(timers_.now());
   const bool audited = settle_audits(stall.page);
@@ -38,8 +40,26 @@ std::optional<Order> Guide::stalled(const Stall& stall) {
   running_ = payoff_.affordable();
   if (!running_) return std::nullopt;
   ++counters_.runs;
-  order_ = {.run = order_.run + 1, .depth = lead(), .fault_address = stall.address};
+  order_ = {.run = order_.run + 1,
+            .depth = lead(),
+            .fault_address = stall.address,
+            .probe_lead = line_guide_.lead(),
+            .registers = stall.registers};
   return order_;
+}
+
+// Only the scout knows the probes that it has yet to report, so it decides whether to start again.
+std::optional<Order> Guide::stalled_at_probe(const Stall& stall) {
+  payoff_.missed(timers_.now());
+  payoff_.stalled();
+  if (!payoff_.affordable()) return std::nullopt;
+  order_.depth = found_ + lead();
+  order_.fault_address = stall.address;
+  order_.probe_lead = line_guide_.lead();
+  Order order = order_;
+  order.at_probe = 1;
+  order.registers = stall.registers;
+  return order;
 }
 
 uint32_t Guide::lead() const {
@@ -66,10 +86,13 @@ void Guide::reported(const Report& report, std::span<const Sighting> sightings) 
   const Duration busy(report.busy_ns);
   payoff_.worked(busy, Duration(report.delayed_ns));
   counters_.scout_time += busy;
+  payoff_.lines_used(line_guide_.followed(report.followed));
+  const size_t probes = std::min<size_t>(report.probes, sightings.size());
+  counters_.lines += line_guide_.named(sightings.last(probes));
   if (report.run != order_.run) return;
   running_ &= report.ended == 0;
   found_ = report.found;
-  for (const Sighting sighting : sightings) {
+  for (const Sighting sighting : sightings.first(sightings.size() - probes)) {
     const std::optional<uint64_t> page = pages_.evicted(sighting.address);
     const bool written = sighting.written != 0 && payoff_.trust() == Trust::full;
     if (page && guesses_.size() < kHorizon) {

@@ -6,6 +6,7 @@
 
 #include "ahead/counters.h"
 #include "ahead/job_pages.h"
+#include "ahead/line_guide.h"
 #include "ahead/messages.h"
 #include "ahead/payoff.h"
 #include "core/base/lifetime.h"
@@ -31,7 +32,7 @@ struct Allowance {
 class Guide {
  public:
   Guide(Timers& timers, JobPages& pages, const Allowance& allowance, Counters& counters,
-        uint64_t seed);
+        uint64_t seed, const Lines& lines = kNoLines);
 
   /// Returns the order for the scout, if any.
   std::optional<Order> stalled(const Stall& stall);
@@ -49,7 +50,10 @@ class Guide {
     uint64_t deadline;
   };
 
+  static inline const Lines kNoLines;
+
   uint32_t lead() const;
+  std::optional<Order> stalled_at_probe(const Stall& stall);
   bool pass_to(uint64_t page);
   std::optional<Order> go_deeper();
   bool settle_audits(std::optional<uint64_t> faulted_page);
@@ -62,6 +66,7 @@ class Guide {
   const Allowance& allowance_;
   Counters& counters_;
   Payoff payoff_;
+  LineGuide line_guide_;
   /// The latest.
   Order order_;
   /// The run can go deeper.

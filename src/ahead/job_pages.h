@@ -4,17 +4,20 @@
 #include <functional>
 #include <optional>
 
+#include "ahead/registers.h"
 #include "core/owner/page_set.h"
 
 namespace pagelend::ahead {
 
-/// A thread has to wait for a page.
+/// A thread has to wait for a page or a line.
 struct Stall {
   uint64_t address = 0;
-  /// The first address of its page.
+  /// The first address of that page or line.
   uint64_t page = 0;
   /// The page was being fetched already, or has just come.
   bool under_way = false;
+  /// Given if the thread waits without a page fault, which leaves the kernel no sample of them.
+  std::optional<Registers> registers;
 };
 
 /// A process's pages, as the pager lends them to run-ahead. Any address may be passed.

@@ -3,6 +3,10 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
+
+#include "ahead/lines.h"
+#include "ahead/registers.h"
 
 /// What the daemon and a scout say to each other, one message a packet, on a socket that is the
 /// scout's standard input.
@@ -14,6 +18,9 @@ inline constexpr size_t kScoutDataBytes = size_t{256} << 10U;
 /// The kernel's page. A scout cannot tell which two of them make one of ours.
 inline constexpr uint64_t kSmallPageBytes = 4096;
 
+/// The most probes by which a blind run leads its thread: some milliseconds of the thread's work.
+inline constexpr uint32_t kMaxProbeLead = 8192;
+
 /// Ends the scout's present run and starts another, from the fault at which its thread stands.
 /// With the present run's number, it lets that run go deeper.
 struct Order {
@@ -21,6 +28,21 @@ struct Order {
   /// The run pauses once it has found this many missing pages.
   uint32_t depth = 0;
   uint64_t fault_address = 0;
+  /// If it is not 0 the run is blind, and pauses when it leads the thread by this many probes.
+  uint32_t probe_lead = 0;
+  /// Not 0 if the fault is at a probe. The run goes on if it has named that one, and otherwise
+  /// starts again under the same number.
+  uint32_t at_probe = 0;
+  /// Without them, the scout takes those of the thread's latest page fault.
+  std::optional<Registers> registers;
+};
+
+/// Replaces the loads that the scout knows to be patched. Its size tells it from an order.
+struct Patches {
+  static constexpr size_t kMaxLoads = 32;
+
+  uint64_t count = 0;
+  std::array<PatchedLoad, kMaxLoads> loads;
 };
 
 /// A page that the run used. It may be sighted again when the run first writes to it.
@@ -33,7 +55,7 @@ struct Sighting {
 /// The scout runs the job's code, so the daemon trusts nothing in a report. The packet ends after
 /// its last sighting.
 struct Report {
-  static constexpr size_t kMaxSightings = 128;
+  static constexpr size_t kMaxSightings = 1024;
 
   uint32_t run = 0;
   /// Not 0 if the run cannot go deeper.
@@ -43,6 +65,12 @@ struct Report {
   /// How long the scout has worked since its last report, and how long it has waited for a core.
   uint32_t busy_ns = 0;
   uint32_t delayed_ns = 0;
+  /// How many more probes the thread is known to have passed.
+  uint32_t followed = 0;
+  /// How many of the sightings, at the end, are probes.
+  uint32_t probes = 0;
+  /// Not 0 in the last report that an order brings.
+  uint32_t paused = 0;
   std::array<Sighting, kMaxSightings> sightings;
 };
 

@@ -19,15 +19,26 @@ constexpr uint32_t kMaxPause = 1024;
 class RunAhead::Escort {
  public:
   Escort(RunAhead& parent, const ScoutPool& pool, pid_t thread, std::function<void()> lost)
-      : guide_(pool.loop().timers(), parent.pages_, pool.allowance(), parent.counters_, thread),
+      : lines_(parent.lines_),
+        guide_(pool.loop().timers(), parent.pages_, pool.allowance(), parent.counters_, thread,
+               lines_),
         scout_(pool.loop(), pool.program(), parent.process_, thread,
-               std::bind_front(&Guide::reported, &guide_), std::move(lost)) {}
+               std::bind_front(&Guide::reported, &guide_), std::move(lost)) {
+    ++lines_.scouts;
+  }
+  Escort(const Escort&) = delete;
+  Escort& operator=(const Escort&) = delete;
+  ~Escort() { --lines_.scouts; }
 
   void stalled(const Stall& stall) {
+    if (told_ != lines_.version && scout_.send(lines_.loads)) told_ = lines_.version;
     if (const std::optional<Order> order = guide_.stalled(stall)) scout_.send(*order);
   }
 
  private:
+  Lines& lines_;
+  /// The version of the patched loads that the scout knows.
+  uint32_t told_ = 0;
   Guide guide_;
   ScoutProcess scout_;
 };
@@ -46,6 +57,12 @@ void RunAhead::stalled(pid_t thread, const Stall& stall) {
   Thread& stalling = threads_[thread];
   if (++stalling.stalls >= kStallsForScout && !stalling.escort) start_scout(thread, stalling);
   if (stalling.escort) stalling.escort->stalled(stall);
+}
+
+void RunAhead::use_lines(JobLines* sink, std::vector<PatchedLoad> loads) {
+  lines_.sink = sink;
+  lines_.loads = std::move(loads);
+  ++lines_.version;
 }
 
 void RunAhead::start_scout(pid_t id, Thread& thread) {

@@ -17,6 +17,10 @@ class RunAhead {
   /// `thread` is its id in the process's own namespace. Calls nothing of `pages`.
   void stalled(pid_t thread, const Stall& stall);
 
+  /// Call it whenever the process's patched loads change. `sink` must last until the next call,
+  /// and is null if there are none.
+  void use_lines(JobLines* sink, std::vector<PatchedLoad> loads);
+
  private:
   class Escort;
   struct Thread {
@@ -38,6 +42,7 @@ class RunAhead {
   pid_t process_;
   JobPages& pages_;
   Counters& counters_;
+  Lines lines_;
   std::map<pid_t, Thread> threads_;
   Timer review_;
 };

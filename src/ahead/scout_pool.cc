@@ -1,7 +1,8 @@
 #include "ahead/scout_pool.h"
 
 #include <algorithm>
-#include <thread>
+
+#include "os/cores.h"
 
 namespace pagelend::ahead {
 namespace {
@@ -9,6 +10,9 @@ namespace {
 constexpr ptrdiff_t kScoutPages = kScoutDataBytes / kPageBytes;
 /// A node has at most one scout for this many of its pages.
 constexpr size_t kPagesPerScout = 40 * kScoutPages;
+/// A thread that waits for pages needs no core, so a job may have more threads than there are
+/// cores.
+constexpr size_t kScoutsPerCore = 2;
 /// Guesses that await their use take at most this part of the memory. More would be evicted first.
 constexpr size_t kLeadDivisor = 32;
 
@@ -19,8 +23,8 @@ ScoutPool::ScoutPool(EventLoop& loop, Memory& memory, ResidentSet& resident)
       memory_(memory),
       resident_(resident),
       program_(std::filesystem::read_symlink("/proc/self/exe").replace_filename("pagelend-scout")),
-      max_scouts_(std::min<size_t>(memory.limit() / kPagesPerScout,
-                                   std::thread::hardware_concurrency() / 2)) {}
+      max_scouts_(
+          std::min<size_t>(memory.limit() / kPagesPerScout, kScoutsPerCore * usable_cores())) {}
 
 ScoutPool::Seat::Seat(ScoutPool& pool) : pool_(pool) {
   ++pool_.scouts_;

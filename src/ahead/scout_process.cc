@@ -53,8 +53,15 @@ void ScoutProcess::send(const Order& order) const {
   ::send(socket_.get(), &order, sizeof order, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
+bool ScoutProcess::send(std::span<const PatchedLoad> loads) const {
+  Patches patches{.count = std::min(loads.size(), Patches::kMaxLoads)};
+  std::copy_n(loads.begin(), patches.count, patches.loads.begin());
+  return ::send(socket_.get(), &patches, sizeof patches, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
+}
+
 void ScoutProcess::receive() {
-  Report report;
+  // It is too large to clear for each call.
+  static thread_local Report report;
   for (int i = 0; i < kMaxReportsAtOnce; ++i) {
     const ssize_t size = recv(socket_.get(), &report, sizeof report, MSG_DONTWAIT);
     if (size < 0 && errno == EAGAIN) return;

@@ -24,6 +24,8 @@ class ScoutProcess {
 
   /// Never blocks. A scout that is not reading loses the order.
   void send(const Order& order) const;
+  /// False if it was lost. Loads beyond the most that a scout takes are left out.
+  bool send(std::span<const PatchedLoad> loads) const;
 
  private:
   void receive();

@@ -96,6 +96,10 @@ void AccessWriter::look_up(ExitKind use, uint16_t size) {
     code_.lahf();
     code_.seto(al);
   }
+  Xbyak::Label done;
+  if (const PatchedLoad* load = rest_.front().blind; load != nullptr && use == ExitKind::read) {
+    log_probe(*load, done);
+  }
   Miss& miss = misses_.emplace_back();
   code_.mov(slot.cvt32(), pointer.cvt32());
   code_.shr(slot.cvt32(), kLineBits - kSlotBits);
@@ -106,6 +110,7 @@ void AccessWriter::look_up(ExitKind use, uint16_t size) {
   code_.cmp(pointer, kLineBytes - size);
   code_.ja(miss.start, CodeBuffer::T_NEAR);
   code_.add(pointer, qword[slot + code_.at(&first.copy)]);
+  code_.L(done);
   miss.resume = code_.getCurr();
   miss.exit = {use, static_cast<uint8_t>(pointer_), size};
   miss.rip = rest_.front().address;
@@ -114,6 +119,27 @@ void AccessWriter::look_up(ExitKind use, uint16_t size) {
     code_.sahf();
     code_.mov(rax, qword[code_.at(&state.borrowed[kRax])]);
   }
+}
+
+// Goes on to the usual look-up if the address lies outside the load's memory.
+void AccessWriter::log_probe(const PatchedLoad& load, const Xbyak::Label& done) {
+  MachineState& state = code_.state();
+  const Xbyak::Reg64 pointer(pointer_);
+  const Xbyak::Reg64 scratch(spare_);
+  Xbyak::Label outside;
+  code_.mov(scratch, load.start);
+  code_.cmp(pointer, scratch);
+  code_.jb(outside);
+  code_.mov(scratch, load.end);
+  code_.cmp(pointer, scratch);
+  code_.jae(outside);
+  code_.mov(scratch, qword[code_.at(&state.probes.count)]);
+  code_.inc(qword[code_.at(&state.probes.count)]);
+  code_.and_(scratch, state.probes.addresses.size() - 1);
+  code_.mov(qword[scratch * sizeof(uint64_t) + code_.at(state.probes.addresses.data())], pointer);
+  code_.mov(pointer, reinterpret_cast<size_t>(state.zeros.data()));
+  code_.jmp(done, CodeBuffer::T_NEAR);
+  code_.L(outside);
 }
 
 void AccessWriter::finish() {

@@ -45,6 +45,7 @@ class AccessWriter {
 
   Xbyak::Reg64 borrow(int& role);
   void look_up(ExitKind use, uint16_t size);
+  void log_probe(const PatchedLoad& load, const Xbyak::Label& done);
 
   CodeBuffer& code_;
   std::span<const Instruction> rest_;

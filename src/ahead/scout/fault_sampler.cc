@@ -6,8 +6,6 @@
 
 #include <algorithm>
 
-#include "ahead/messages.h"
-
 namespace pagelend::ahead {
 namespace {
 
@@ -73,14 +71,13 @@ FaultSampler::FaultSampler(pid_t thread, const JobMemory& job)
 
 FaultSampler::~FaultSampler() { munmap(ring_, kMappingBytes); }
 
-std::optional<Registers> FaultSampler::registers_at(uint64_t fault_address) const {
+std::optional<FaultSampler::Fault> FaultSampler::latest() const {
   const uint64_t start = __atomic_load_n(&ring_->data_head, __ATOMIC_ACQUIRE) - sizeof(Sample);
   const auto* data = reinterpret_cast<const std::byte*>(ring_) + ring_->data_offset;
   Sample sample{};
   auto* bytes = reinterpret_cast<std::byte*>(&sample);
   for (size_t i = 0; i < sizeof sample; ++i) bytes[i] = data[(start + i) % kRingBytes];
-  if (sample.header.type != PERF_RECORD_SAMPLE || sample.abi != PERF_SAMPLE_REGS_ABI_64 ||
-      sample.address / kSmallPageBytes != fault_address / kSmallPageBytes) {
+  if (sample.header.type != PERF_RECORD_SAMPLE || sample.abi != PERF_SAMPLE_REGS_ABI_64) {
     return std::nullopt;
   }
   Registers registers{.general = {sample.ax, sample.cx, sample.dx, sample.bx, sample.sp, sample.bp,
@@ -89,7 +86,7 @@ std::optional<Registers> FaultSampler::registers_at(uint64_t fault_address) cons
                       .flags = sample.flags,
                       .thread_pointer = thread_pointer_};
   std::ranges::copy(sample.r8_to_r15, registers.general.begin() + 8);
-  return registers;
+  return Fault{sample.address, registers};
 }
 
 }  // namespace pagelend::ahead

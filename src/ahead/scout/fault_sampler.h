@@ -20,9 +20,13 @@ class FaultSampler {
   FaultSampler& operator=(const FaultSampler&) = delete;
   ~FaultSampler();
 
-  /// The registers at the thread's latest fault, if that was on the page with this address. It was
-  /// not if the thread has gone on, or stands inside a system call.
-  std::optional<Registers> registers_at(uint64_t fault_address) const;
+  struct Fault {
+    uint64_t address;
+    Registers registers;
+  };
+
+  /// The thread's latest fault outside a system call, if it has had one.
+  std::optional<Fault> latest() const;
 
  private:
   Fd event_;

@@ -91,9 +91,16 @@ const ZydisDecodedOperand* Instruction::memory_operand() const {
   return found == all.end() ? nullptr : &*found;
 }
 
-std::vector<Instruction> decode_block(const JobMemory& job, uint64_t address) {
+std::vector<Instruction> decode_block(const JobMemory& job, uint64_t address,
+                                      std::span<const PatchedLoad> patched) {
   std::array<std::byte, kMaxBlockBytes> code{};
   Bytes rest(code.data(), job.read(address, code));
+  for (const PatchedLoad& load : patched) {
+    for (size_t i = 0; i < std::min(load.length, load.original.size()); ++i) {
+      const uint64_t offset = load.address + i - address;
+      if (offset < code.size()) code[offset] = std::byte{load.original[i]};
+    }
+  }
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "ahead/lines.h"
 #include "ahead/scout/job_memory.h"
 
 namespace pagelend::ahead {
@@ -24,6 +25,8 @@ struct Instruction {
   bool high_byte = false;
   /// It or a later instruction may read the status flags as they are before it.
   bool flags_live = false;
+  /// Set if it is a patched load that is to read zeros, and log the address.
+  const PatchedLoad* blind = nullptr;
 
   uint64_t next() const { return address + info.length; }
   bool branches() const;
@@ -36,8 +39,9 @@ struct Instruction {
 };
 
 /// The instructions from `address` up to and including the first branch, or fewer. Empty if there
-/// is no instruction at the address.
-std::vector<Instruction> decode_block(const JobMemory& job, uint64_t address);
+/// is no instruction at the address. They are the program's own, as before any patch.
+std::vector<Instruction> decode_block(const JobMemory& job, uint64_t address,
+                                      std::span<const PatchedLoad> patched);
 
 /// The number of the general register that contains this one, or -1.
 int general_register(ZydisRegister name);

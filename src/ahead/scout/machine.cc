@@ -50,11 +50,31 @@ Machine::Machine(const JobMemory& job, std::function<void(Sighting)> sighted)
   catch_traps();
 }
 
+void Machine::set_patched(std::span<const PatchedLoad> loads) {
+  patched_.assign(loads.begin(), loads.end());
+  forget_code();
+  state_.exit = {ExitKind::refused};
+}
+
+void Machine::set_blind(bool blind) {
+  if (std::exchange(blind_, blind) == blind) return;
+  forget_code();
+  state_.exit = {ExitKind::refused};
+}
+
+void Machine::forget_code() {
+  code_.clear();
+  blocks_.clear();
+  detours_.forget();
+}
+
 void Machine::start(const Registers& registers) {
   memory_.clear();
   detours_.start_run();
   state_.registers = registers;
   state_.registers.flags &= kInheritedFlags;
+  const auto stub = std::ranges::find(patched_, registers.rip, &PatchedLoad::fallback);
+  if (stub != patched_.end()) state_.registers.rip = stub->address;
   state_.vectors = {};
   // The x87 registers stay in the processor between exits, since the scout itself never uses them.
   asm volatile("fninit");
@@ -122,9 +142,7 @@ bool Machine::serve_branch() {
 
 bool Machine::go_to_rip(bool link) {
   if (!code_.has_room()) {
-    code_.clear();
-    blocks_.clear();
-    detours_.forget();
+    forget_code();
     link = false;
   }
   const uint8_t* code = code_for(state_.registers.rip);
@@ -140,8 +158,12 @@ bool Machine::go_to_rip(bool link) {
 
 const uint8_t* Machine::code_for(uint64_t rip) {
   if (const auto known = blocks_.find(rip); known != blocks_.end()) return known->second;
-  const std::vector<Instruction> block = decode_block(job_, rip);
+  std::vector<Instruction> block = decode_block(job_, rip, patched_);
   if (block.empty()) return nullptr;
+  for (Instruction& instruction : block) {
+    const auto load = std::ranges::find(patched_, instruction.address, &PatchedLoad::address);
+    if (blind_ && load != patched_.end()) instruction.blind = &*load;
+  }
   const uint8_t* code = code_.getCurr();
   translate(block, code_);
   return blocks_[rip] = code;

@@ -17,6 +17,11 @@ class Machine {
   /// Calls `sighted` from within `run`, for each line of memory that it first uses or writes.
   Machine(const JobMemory& job, std::function<void(Sighting)> sighted);
 
+  /// Runs take the program's own code in place of these patches. Ends the present run.
+  void set_patched(std::span<const PatchedLoad> loads);
+  /// Whether patched loads read zeros and log their addresses. A change ends the present run.
+  void set_blind(bool blind);
+
   /// Starts afresh. The vector registers are zero.
   void start(const Registers& registers);
 
@@ -24,8 +29,10 @@ class Machine {
   Status run(int64_t fuel);
 
   const Registers& registers() const { return state_.registers; }
+  const ProbeLog& probes() const { return state_.probes; }
 
  private:
+  void forget_code();
   Status run_unguarded();
   bool serve_exit();
   bool serve_branch();
@@ -39,6 +46,8 @@ class Machine {
   Detours detours_;
   ShadowMemory memory_;
   std::unordered_map<uint64_t, const uint8_t*> blocks_;
+  std::vector<PatchedLoad> patched_;
+  bool blind_ = false;
 };
 
 }  // namespace pagelend::ahead

@@ -4,18 +4,9 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "ahead/registers.h"
+
 namespace pagelend::ahead {
-
-/// General registers, numbered as instructions encode them.
-enum Register : uint8_t { kRax, kRcx, kRdx, kRbx, kRsp, kRbp, kRsi, kRdi, kRegisterCount = 16 };
-
-struct Registers {
-  std::array<uint64_t, kRegisterCount> general{};
-  uint64_t rip = 0;
-  uint64_t flags = 0;
-  /// The base of the fs segment.
-  uint64_t thread_pointer = 0;
-};
 
 /// As many of these are used, and as much of each, as the processor has.
 struct VectorRegisters {
@@ -46,6 +37,12 @@ struct JumpSlot {
   const uint8_t* code = nullptr;
 };
 using JumpTable = std::array<std::array<JumpSlot, 2>, 2048>;
+
+/// The addresses that patched loads have read in blind runs. New ones overwrite the oldest.
+struct ProbeLog {
+  uint64_t count = 0;
+  std::array<uint64_t, size_t{1} << 14U> addresses{};
+};
 
 /// Why translated code stopped. `Registers::rip` says where the program stands or goes next.
 enum class ExitKind : uint8_t {
@@ -81,6 +78,9 @@ struct MachineState {
   uint64_t host_stack = 0;
   LineTable lines;
   JumpTable jumps;
+  ProbeLog probes;
+  /// What a patched load reads in a blind run.
+  alignas(64) std::array<std::byte, kLineBytes> zeros{};
 };
 
 }  // namespace pagelend::ahead

@@ -14,6 +14,11 @@ constexpr int64_t kSliceFuel = 2000;
 /// A run ends after this many slices in a row that find no missing page.
 constexpr int kMaxBarrenSlices = 20;
 constexpr Duration kReportInterval = 40us;
+/// A resident page must be reported before it is evicted, so a report has few.
+constexpr size_t kMaxPagesInReport = 128;
+/// A run's first probes are reported at once, since its thread waits. Batches then double.
+constexpr size_t kMinProbeBatch = 32;
+constexpr size_t kMaxProbeBatch = 512;
 
 Time now() { return std::chrono::steady_clock::now(); }
 
@@ -34,33 +39,72 @@ Scout::Scout(int socket, const JobMemory& job, const Fd& maps, const FaultSample
       machine_(job, [this](Sighting seen) { sight(seen); }) {}
 
 void Scout::serve() {
+  Patches patches;
   Order order;
-  while (recv(socket_, &order, sizeof order, 0) == sizeof order) {
-    if (order_waits()) continue;
-    last_report_ = now();
-    if (std::exchange(report_.run, order.run) != order.run) start(order.fault_address);
-    explore(order.depth);
-    send_report();
+  while (true) {
+    const ssize_t size = recv(socket_, &patches, sizeof patches, 0);
+    if (size == sizeof patches) {
+      machine_.set_patched({patches.loads.data(), patches.count});
+      barren_ = kMaxBarrenSlices;
+    } else if (size == sizeof order) {
+      std::memcpy(static_cast<void*>(&order), &patches, sizeof order);
+      if (!order_waits()) obey(order);
+    } else {
+      return;
+    }
   }
 }
 
-void Scout::start(uint64_t fault_address) {
+void Scout::obey(const Order& order) {
+  last_report_ = now();
+  machine_.set_blind(order.probe_lead > 0);
+  const bool is_new = std::exchange(report_.run, order.run) != order.run;
+  if (is_new || (order.at_probe != 0 && !follow(order))) start(order);
+  if (trail_.untold() > 0) send_report();
+  explore(order);
+  send_report(true);
+}
+
+std::optional<FaultSampler::Fault> Scout::stall_of(const Order& order) const {
+  if (order.registers) return FaultSampler::Fault{order.fault_address, *order.registers};
+  return sampler_.latest();
+}
+
+// Returns whether the run is still worth going on with. One that has ended is, until the thread has
+// passed its last probe.
+bool Scout::follow(const Order& order) {
+  const auto fault = stall_of(order);
+  const std::optional<uint32_t> passed = fault ? trail_.follow(fault->address) : std::nullopt;
+  report_.followed += passed.value_or(0);
+  return passed && (!has_ended() || trail_.lead() > kMinProbeBatch);
+}
+
+void Scout::start(const Order& order) {
   found_ = 0;
-  const std::optional<Registers> registers = sampler_.registers_at(fault_address);
-  barren_ = registers && !job_has_device() ? 0 : kMaxBarrenSlices;
+  trail_.restart();
+  probe_batch_ = kMinProbeBatch;
+  // The latest fault is another if the thread has gone on, or stands inside a system call.
+  const auto fault = stall_of(order);
+  const uint64_t page = order.fault_address - order.fault_address % kSmallPageBytes;
+  const bool stands = fault && fault->address - page < kSmallPageBytes;
+  barren_ = stands && !job_has_device() ? 0 : kMaxBarrenSlices;
   if (has_ended()) return;
-  machine_.start(*registers);
+  machine_.start(fault->registers);
   seen_.fill({});
-  const uint64_t page = fault_address - fault_address % kSmallPageBytes;
   seen(page) = {.address = page, .missing = 1};
 }
 
-void Scout::explore(uint32_t depth) {
-  while (found_ < depth && !has_ended()) {
-    const uint32_t before = found_;
+void Scout::explore(const Order& order) {
+  const auto finds = [this] { return found_ + trail_.count(); };
+  while (found_ < order.depth && trail_.lead() <= order.probe_lead && !has_ended()) {
+    const uint64_t before = finds();
     const bool stuck = machine_.run(kSliceFuel) == Machine::Status::stuck;
-    barren_ = stuck ? kMaxBarrenSlices : found_ == before ? barren_ + 1 : 0;
+    barren_ = stuck ? kMaxBarrenSlices : finds() == before ? barren_ + 1 : 0;
     if (stuck || order_waits()) return;
+    if (trail_.untold() >= probe_batch_) {
+      probe_batch_ = std::min(2 * probe_batch_, kMaxProbeBatch);
+      send_report();
+    }
     if (has_news_ && now() - last_report_ > kReportInterval) send_report();
   }
 }
@@ -97,10 +141,10 @@ void Scout::sight(Sighting sighting) {
   }
   has_news_ |= earlier.missing != 0;
   report_.sightings[sightings_++] = earlier;
-  if (sightings_ == Report::kMaxSightings) send_report();
+  if (sightings_ == kMaxPagesInReport) send_report();
 }
 
-void Scout::send_report() {
+void Scout::send_report(bool paused) {
   const Time time = now();
   report_.ended = has_ended() ? 1 : 0;
   report_.found = found_;
@@ -109,8 +153,12 @@ void Scout::send_report() {
   report_.busy_ns = as_nanoseconds(busy);
   report_.delayed_ns = as_nanoseconds(time - std::exchange(last_report_, time) - busy);
   has_news_ = false;
-  send(socket_, &report_, kReportHeaderBytes + std::exchange(sightings_, 0) * sizeof(Sighting),
-       MSG_NOSIGNAL);
+  report_.probes = trail_.tell(std::span(report_.sightings).subspan(sightings_));
+  report_.paused = paused && trail_.untold() == 0 ? 1 : 0;
+  const size_t count = std::exchange(sightings_, 0) + report_.probes;
+  send(socket_, &report_, kReportHeaderBytes + count * sizeof(Sighting), MSG_NOSIGNAL);
+  report_.followed = 0;
+  if (trail_.untold() > 0) send_report(paused);
 }
 
 }  // namespace pagelend::ahead

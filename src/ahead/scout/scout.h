@@ -3,6 +3,7 @@
 #include "ahead/messages.h"
 #include "ahead/scout/fault_sampler.h"
 #include "ahead/scout/machine.h"
+#include "ahead/scout/probe_trail.h"
 
 namespace pagelend::ahead {
 
@@ -15,19 +16,25 @@ class Scout {
   void serve();
 
  private:
-  void start(uint64_t fault_address);
-  void explore(uint32_t depth);
+  void obey(const Order& order);
+  std::optional<FaultSampler::Fault> stall_of(const Order& order) const;
+  bool follow(const Order& order);
+  void start(const Order& order);
+  void explore(const Order& order);
   bool has_ended() const;
   bool job_has_device();
   bool order_waits() const;
   Sighting& seen(uint64_t page);
   void sight(Sighting sighting);
-  void send_report();
+  void send_report(bool paused = false);
 
   int socket_;
   const Fd& maps_;
   const FaultSampler& sampler_;
   Machine machine_;
+  ProbeTrail trail_{machine_.probes()};
+  /// How many probes make the next report worth sending.
+  size_t probe_batch_ = 0;
   Report report_;
   size_t sightings_ = 0;
   uint32_t found_ = 0;

@@ -1,0 +1,67 @@
+#include "ahead/line_guide.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pagelend::ahead {
+namespace {
+
+/// Blind runs go on if, over this many stalls, they have saved a few for each. A scout that sees
+/// the data does as well as that.
+constexpr uint32_t kTrialStalls = 256;
+constexpr size_t kLeastSavedForStall = 2;
+constexpr uint32_t kMinPause = 4 * kTrialStalls;
+constexpr uint32_t kMaxPause = 256 * kTrialStalls;
+/// A probe may need two lines, and lines that await their use get a third of the capacity.
+constexpr double kCapacityForProbe = 6;
+constexpr double kMinLead = 64;
+/// The share of lacking probes follows about this many.
+constexpr double kMemory = 4096;
+
+}  // namespace
+
+bool LineGuide::stalled_at_probe(uint64_t address) {
+  const auto covers = [&](const PatchedLoad& load) { return load.covers(address); };
+  if (std::ranges::none_of(lines_.loads, covers)) return false;
+  if (pause_ > 0) return --pause_ == 0;
+  if (++stalls_ < kTrialStalls) return true;
+  stalls_ = 0;
+  const bool pays = std::exchange(saved_, 0) >= kTrialStalls * kLeastSavedForStall;
+  next_pause_ = pays ? 0 : std::clamp(2 * next_pause_, kMinPause, kMaxPause);
+  pause_ = next_pause_;
+  return pays;
+}
+
+uint32_t LineGuide::lead() const {
+  if (lines_.sink == nullptr || pause_ > 0) return 0;
+  const size_t share = lines_.sink->capacity() / std::max<size_t>(lines_.scouts, 1);
+  const double probes = static_cast<double>(share) / (kCapacityForProbe * lacking_ + 1e-3);
+  return static_cast<uint32_t>(std::clamp<double>(probes, kMinLead, kMaxProbeLead));
+}
+
+// Only a stall shows how far the thread has come. So one line is held back for each half of the
+// lead, and the scout goes on before the thread has used up the rest.
+size_t LineGuide::named(std::span<const Sighting> probes) {
+  const uint32_t half = lead() / 2;
+  if (half == 0 || probes.empty()) return 0;
+  wanted_.clear();
+  for (const Sighting probe : probes) {
+    if (++since_held_back_ > half && lines_.sink->lacks(probe.address)) {
+      since_held_back_ = 0;
+    } else {
+      wanted_.push_back(probe.address);
+    }
+  }
+  const size_t fetched = lines_.sink->want(wanted_);
+  const auto count = static_cast<double>(probes.size());
+  lacking_ += (static_cast<double>(fetched) - lacking_ * count) / std::max(kMemory, count);
+  return fetched;
+}
+
+size_t LineGuide::followed(uint32_t probes) {
+  const auto saved = static_cast<size_t>(lacking_ * std::min(probes, kMaxProbeLead));
+  saved_ += saved;
+  return saved;
+}
+
+}  // namespace pagelend::ahead

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "ahead/messages.h"
+#include "ahead/scout/machine_state.h"
+
+namespace pagelend::ahead {
+
+/// The probes of a blind run, and how far the daemon and the thread have come through them.
+class ProbeTrail {
+ public:
+  explicit ProbeTrail(const ProbeLog& log) : log_(log) {}
+
+  /// Call it when a run starts from a fault.
+  void restart() { passed_ = told_ = log_.count; }
+
+  uint64_t count() const { return log_.count; }
+  uint64_t lead() const { return log_.count - passed_; }
+  uint64_t untold() const { return log_.count - told_; }
+
+  /// Fills `into` with probes that the daemon has not been told, and returns how many.
+  size_t tell(std::span<Sighting> into);
+
+  /// The thread has faulted at this address. Returns how many more probes it has passed, or nothing
+  /// if it has left the trail.
+  std::optional<uint32_t> follow(uint64_t address);
+
+ private:
+  uint64_t at(uint64_t number) const { return log_.addresses[number % log_.addresses.size()]; }
+
+  const ProbeLog& log_;
+  uint64_t passed_ = 0;
+  uint64_t told_ = 0;
+};
+
+}  // namespace pagelend::ahead
