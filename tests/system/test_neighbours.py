@@ -6,6 +6,7 @@ import fcntl
 import itertools
 import os
 import pwd
+import re
 import signal
 import socket
 import struct
@@ -18,7 +19,11 @@ from pager_kit import MIB, TIMEOUT, run_job, start_job
 
 from pagelend.cluster import wait_for
 
-START, JOIN, OFFER_FILE, CONTROL, ACCEPTED = 0, 6, 9, 13, 19
+PROTOCOL = (Path(__file__).parents[2] / "src/agent/protocol.h").read_text()
+KINDS = re.findall(r"^  (\w+),", PROTOCOL.partition("enum class Kind")[2], re.MULTILINE)
+START, JOIN, OFFER_FILE, CONTROL, ACCEPTED = map(
+    KINDS.index, ["start", "join", "offer_file", "control", "accepted"]
+)
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
 
 
