@@ -33,6 +33,7 @@ Stored AddressSpace::stored(PageRef page) {
 void AddressSpace::make_dirty(PageRef page) {
   page->state = State::dirty;
   const bool had_slot = page->source == Source::scratch;
+  if (had_slot && job_.slots.follow_changes(page->slot)) return;
   page->source = Source::zeros;
   if (had_slot) job_.slots.release(page->slot);
 }

@@ -140,13 +140,20 @@ void Evictor::settle(const Orders::Order& order, Orders::State state, const std:
 
 void Evictor::store_dirty(PageRef page, const std::byte* bytes) {
   const Age age = space_.residency().leave(page);
+  const Page before = *page;
+  const bool followed = before.source == Page::Source::scratch;
   if (all_zero(bytes, page.range().bytes())) {
+    page->source = Page::Source::zeros;
     job_.count([](PagingCounters& counters) { ++counters.evicted_zero; });
-    return;
+  } else {
+    const auto patched = followed && page.range().bytes() == kPageBytes
+                             ? job_.slots.patches().store(before.slot, {bytes, kPageBytes}, age)
+                             : std::nullopt;
+    page->slot = patched ? *patched : job_.scratch.store(frame_of(page, bytes), age);
+    page->source = Page::Source::scratch;
+    job_.count([](PagingCounters& counters) { ++counters.evicted_dirty; });
   }
-  page->slot = job_.scratch.store(frame_of(page, bytes), age);
-  page->source = Page::Source::scratch;
-  job_.count([](PagingCounters& counters) { ++counters.evicted_dirty; });
+  if (followed) job_.slots.release(before.slot);
 }
 
 Frame Evictor::frame_of(PageRef page, const std::byte* bytes) {

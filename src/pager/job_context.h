@@ -42,6 +42,7 @@ struct PagerContext {
       cache.owner,
       {.fetched = [this] { return counters.paging.remote + counters.paging.disk; },
        .grew = [this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }}};
+  Patches::Pool patches{[this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }};
   /// Charged pages of processes that cannot evict at present.
   size_t parked_pages = 0;
   /// Charged for children that are about to be forked.

@@ -16,7 +16,7 @@ struct [[gnu::packed]] Page {
     clean,  ///< Resident and write-protected.
     dirty,  ///< Resident, and the only copy.
   };
-  /// Where its content is, unless it is dirty.
+  /// Where its content is. A dirty page has a slot only while Patches follows its changes.
   enum class Source : uint8_t { zeros, scratch, file };
 
   bool resident() const { return state == State::clean || state == State::dirty; }

@@ -13,21 +13,24 @@ constexpr Duration kLinger = 1s;
 
 }  // namespace
 
-Slots::Slots(JobContext& job, Timers& timers) : job_(job), sweep_(timers, [this] { sweep(); }) {}
+Slots::Slots(JobContext& job, Timers& timers)
+    : job_(job),
+      patches_(job.node.cache.memory, job.scratch, job.node.patches),
+      sweep_(timers, [this] { sweep(); }) {}
 
 Stored Slots::stored(Slot slot) {
-  if (slot < kFirstImported) return {job_.scratch.pages(), slot};
+  if (slot < kFirstImported) return {patches_, slot};
   Imported& imported = imported_at(slot);
   return imported.import.stored(slot - imported.first);
 }
 
 void Slots::retain(Slot slot) {
-  if (slot < kFirstImported) return job_.scratch.retain(slot);
+  if (slot < kFirstImported) return patches_.retain(slot);
   ++imported_at(slot).references;
 }
 
 void Slots::release(Slot slot) {
-  if (slot < kFirstImported) return job_.scratch.release(slot);
+  if (slot < kFirstImported) return patches_.release(slot);
   if (--imported_at(slot).references == 0) sweep_.no_later_than(job_.node.now() + kLinger);
 }
 

@@ -3,11 +3,13 @@
 #include <map>
 
 #include "pager/import.h"
+#include "store/patches.h"
 
 namespace pagelend::pager {
 
-/// What a slot in a job's page tables refers to: a page of its scratch or, from kFirstImported on,
-/// of a file that it has imported. Both kinds hold one content for as long as they are referred to.
+/// What a slot in a job's page tables refers to: a page of its scratch, perhaps with a patch, or,
+/// from kFirstImported on, of a file that it has imported. Both kinds hold one content for as long
+/// as they are referred to.
 class Slots {
  public:
   using Slot = Scratch::Slot;
@@ -26,6 +28,9 @@ class Slots {
   Stored stored(Slot slot);
   void retain(Slot slot);
   void release(Slot slot);
+  /// As in Patches.
+  bool follow_changes(Slot slot) { return slot < kFirstImported && patches_.follow_changes(slot); }
+  Patches& patches() { return patches_; }
 
   /// `file` has been prepared. Null if it cannot be imported.
   std::shared_ptr<Imported> import(const std::shared_ptr<OfferedFile>& file, size_t shift);
@@ -35,12 +40,13 @@ class Slots {
   void note_unsealed();
 
  private:
-  static constexpr Slot kFirstImported = Slot{1} << 31U;
+  static constexpr Slot kFirstImported = Patches::kEndOfSlots;
 
   Imported& imported_at(Slot slot) { return *std::prev(imports_.upper_bound(slot))->second; }
   void sweep();
 
   JobContext& job_;
+  Patches patches_;
   std::map<Slot, std::shared_ptr<Imported>> imports_;
   std::set<std::string> unsealed_;
   Timer sweep_;

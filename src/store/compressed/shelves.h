@@ -34,7 +34,7 @@ class Shelves {
   void abandon(std::deque<std::deque<Frame>>& frames);
 
  private:
-  static constexpr std::array<uint32_t, 10> kCellsInFrame{32, 16, 12, 10, 8, 6, 5, 4, 3, 2};
+  static constexpr std::array<uint32_t, 12> kCellsInFrame{32, 28, 20, 16, 12, 10, 8, 6, 5, 4, 3, 2};
 
   struct Place {
     /// One more than its number, so that zero is no place.

@@ -19,6 +19,7 @@ class FakeOwner : public SetOpener {
   }
 
   size_t pages_offered = 0;
+  bool wants_bytes = true;
   enum class Lender : uint8_t { absent, answering, silent } lender = Lender::absent;
 
  private:
@@ -47,7 +48,7 @@ class FakeOwner : public SetOpener {
                     }));
     }
     void hurry(PageIndex /*index*/) override {}
-    bool wants_bytes(PageIndex /*index*/) override { return true; }
+    bool wants_bytes(PageIndex /*index*/) override { return owner_.wants_bytes; }
     void evicted(PageIndex index, Frame frame, Age /*age*/) override {
       known_.insert(index);
       if (frame && owner_.lender == Lender::answering) {

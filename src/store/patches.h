@@ -1,0 +1,90 @@
+#pragma once
+
+#include "store/compressed/shelves.h"
+#include "store/scratch.h"
+#include "store/sketch.h"
+
+namespace pagelend {
+
+/// Stands in front of a job's Scratch, and spares it the pages that have changed only a little.
+/// Such a page is kept as the slot that it came from, whose copies on disk and at a lender stay as
+/// they are, and a patch in this node's memory. So it leaves as cheaply as a clean page.
+///
+/// Its slots are the Scratch's, and from kFirstSlot on its own. Core's thread only.
+class Patches : public PageSet {
+ public:
+  using Slot = Scratch::Slot;
+  static constexpr Slot kEndOfSlots = Slot{1} << 31U;
+  static constexpr Slot kFirstSlot = kEndOfSlots / 16 * 15;
+
+  /// What the patches of all jobs on a node share.
+  struct Pool {
+    /// Called when they have taken that many more charged pages, or fewer.
+    std::function<void(ptrdiff_t pages)> grew;
+    size_t pages = 0;
+  };
+
+  Patches(Memory& memory, Scratch& scratch, Pool& pool)
+      : memory_(memory), scratch_(scratch), pool_(pool) {}
+  Patches(const Patches&) = delete;
+  Patches& operator=(const Patches&) = delete;
+  ~Patches() override;
+
+  /// A resident page of this slot is about to be written. If true, keep its reference for `store`,
+  /// and never fetch by that reference again. Otherwise release it.
+  bool follow_changes(Slot slot);
+  /// Takes an evicted dirty page whose changes were followed, and gives a slot with one reference,
+  /// or nothing if it must be stored whole. `before` is still to be released.
+  std::optional<Slot> store(Slot before, Bytes page, Age age);
+
+  void retain(Slot slot);
+  void release(Slot slot);
+
+  void fetch(Slot slot, Urgency urgency, FetchDone done) override;
+  void hurry(Slot slot) override { scratch_.pages().hurry(base_of(slot)); }
+  bool wants_bytes(Slot slot) override { return scratch_.pages().wants_bytes(base_of(slot)); }
+  void evicted(Slot slot, Frame frame, Age age) override;
+
+ private:
+  struct Entry {
+    Slot base = 0;
+    uint32_t references = 0;
+  };
+  /// Of a resident page, as it was fetched.
+  struct Watch {
+    Sketch sketch;
+    /// Where it already differed from its base.
+    Blocks patched;
+  };
+  /// The blocks follow it.
+  struct PatchHeader {
+    Blocks blocks;
+    uint64_t mac;
+  };
+
+  Entry& entry_of(Slot slot) { return entries_[slot - kFirstSlot]; }
+  Slot base_of(Slot slot) { return slot < kFirstSlot ? slot : entry_of(slot).base; }
+  void rebuild(Slot slot, Slot base, Fetched fetched, const FetchDone& done);
+  bool would_watch(Slot slot);
+  void watch(Slot slot, const Watch& watch);
+  void put_patch(Slot slot, const PatchHeader& header, Bytes page);
+  size_t most_blocks() const;
+  void learn(bool paid);
+  void settle();
+
+  Memory& memory_;
+  Scratch& scratch_;
+  Pool& pool_;
+  /// It has 16 KiB of keys, which a job that fetches nothing does without.
+  std::unique_ptr<Sketcher> sketcher_;
+  std::deque<Entry> entries_;
+  std::vector<Slot> free_slots_;
+  Shelves watches_{memory_};
+  Shelves patches_{memory_};
+  size_t pages_ = 0;
+  /// The share of watched pages that have lately left as a patch.
+  double paid_ = 1;
+  uint32_t unwatched_ = 0;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,163 @@
+#include "store/patches.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "unit/store/rig.h"
+
+namespace pagelend {
+namespace {
+
+using Slot = Patches::Slot;
+using Content = std::array<std::byte, kPageBytes>;
+
+Content content_of(uint64_t number) {
+  Content content{};
+  fill(content, number);
+  return content;
+}
+
+TEST(Sketch, NamesEveryChangedBlockAndFewOthers) {
+  const Sketcher sketcher;
+  std::mt19937_64 random(1);
+  size_t changed_blocks = 0;
+  size_t named_blocks = 0;
+  for (uint64_t round = 0; round < 5000; ++round) {
+    // Equal changes to equal words are the hardest to tell apart.
+    Content page = round % 2 == 0 ? Content{} : content_of(round);
+    const Content old = page;
+    for (uint64_t left = round % 300; left > 0; --left) page[random() % 1024 * 8] ^= std::byte{1};
+    Blocks changed;
+    for (size_t at = 0; at < kPageBytes; ++at) {
+      if (page[at] != old[at]) changed.set(at / kBlockBytes);
+    }
+    const Blocks named = sketcher(page).sketch.changes_since(sketcher(old).sketch);
+    ASSERT_EQ(named & changed, changed);
+    ASSERT_EQ(sketcher(page).mac == sketcher(old).mac, changed.none());
+    if (changed.count() > 4) continue;
+    changed_blocks += changed.count();
+    named_blocks += named.count();
+  }
+  EXPECT_LT(named_blocks, changed_blocks * 5 / 4);
+}
+
+/// A page of a process, as the pager treats it.
+struct Page {
+  Content content;
+  std::optional<Slot> slot;
+  bool resident = true;
+  bool dirty = true;
+};
+
+struct PatchesTest : testing::Test, Rig {
+  PatchesTest() { owner.wants_bytes = false; }
+
+  Frame frame_of(const Page& page) {
+    EXPECT_TRUE(run_until([this] { return memory.own() < pool.pages + memory.limit() / 16; }));
+    return memory.copy_to_frame(page.content);
+  }
+
+  void evict(Page& page, bool with_bytes = false) {
+    if (!std::exchange(page.resident, false)) return;
+    if (!std::exchange(page.dirty, false)) {
+      return patches.evicted(*page.slot, with_bytes ? frame_of(page) : Frame(), 0);
+    }
+    const std::optional<Slot> before = page.slot;
+    page.slot = before ? patches.store(*before, page.content, 0) : std::nullopt;
+    if (!page.slot) page.slot = scratch.store(frame_of(page), 0);
+    if (before) patches.release(*before);
+  }
+
+  void read(Page& page) {
+    if (page.resident) return;
+    patches.fetch(*page.slot, Urgency::fault, [&](const Fetched& fetched) {
+      EXPECT_TRUE(std::ranges::equal(fetched.bytes, page.content));
+      page.resident = true;
+    });
+    ASSERT_TRUE(run_until([&] { return page.resident; }));
+  }
+
+  void write(Page& page, size_t bytes) {
+    read(page);
+    page.dirty = true;
+    if (page.slot && !patches.follow_changes(*page.slot))
+      patches.release(*std::exchange(page.slot, {}));
+    for (; bytes > 0; --bytes) page.content[random() % kPageBytes] = std::byte(random());
+  }
+
+  std::vector<Page> evicted_pages(size_t count) {
+    std::vector<Page> pages;
+    while (pages.size() < count) evict(pages.emplace_back(content_of(pages.size() + 1)));
+    run_for(1s);
+    return pages;
+  }
+
+  std::mt19937_64 random{2};
+  ptrdiff_t fixed = 0;
+  Patches::Pool pool{[this](ptrdiff_t pages) { fixed += pages; }};
+  Scratch scratch{timers, memory, disk, owner, [](const std::string& reason) { FAIL() << reason; }};
+  Patches patches{memory, scratch, pool};
+};
+
+TEST_F(PatchesTest, SmallChangesAreNeverWritten) {
+  std::vector<Page> pages = evicted_pages(100);
+  for (int round = 0; round < 10; ++round) {
+    for (Page& page : pages) write(page, 3);
+    for (Page& page : pages) evict(page);
+  }
+  for (Page& page : pages) read(page);
+  EXPECT_EQ(scratch.counters().stored_pages, 100);
+}
+
+TEST_F(PatchesTest, TheyKeepToAnEighthOfTheNode) {
+  std::vector<Page> pages = evicted_pages(memory.limit());
+  for (int round = 0; round < 3; ++round) {
+    for (Page& page : pages) {
+      write(page, 8);
+      evict(page);
+      ASSERT_LE(pool.pages, memory.limit() / 8);
+    }
+  }
+  EXPECT_GT(pool.pages, memory.limit() / 16);
+}
+
+TEST_F(PatchesTest, PagesThatAreOnlyReadAreSoonNotWatched) {
+  std::vector<Page> pages = evicted_pages(1000);
+  for (Page& page : pages) read(page);
+  EXPECT_GT(pool.pages, 30);
+  for (Page& page : pages) evict(page);
+  for (Page& page : pages) read(page);
+  EXPECT_LE(pool.pages, 1);
+}
+
+TEST_F(PatchesTest, EveryCopyOfAForkedPageKeepsItsOwnContent) {
+  std::vector<Page> pages = evicted_pages(30);
+  for (int step = 0; step < 30000; ++step) {
+    Page& page = pages[random() % pages.size()];
+    const uint64_t choice = random() % 16;
+    if (choice == 0) {
+      const Page parent = pages[random() % pages.size()];
+      if (parent.slot) patches.retain(*parent.slot);
+      if (page.slot) patches.release(*page.slot);
+      page = parent;
+    } else if (choice < 8) {
+      evict(page, choice == 1);
+      // The fake owner knows a page only if it was away when it was written.
+      run_for(1s);
+    } else {
+      choice < 10 ? read(page) : write(page, random() % 64 == 0 ? 500 : random() % 4);
+    }
+  }
+  for (Page& page : pages) {
+    read(page);
+    if (page.slot) patches.release(*page.slot);
+  }
+  run_for(1s);
+  EXPECT_EQ(scratch.counters().live_pages, 0);
+  EXPECT_EQ(fixed, 0);
+  EXPECT_EQ(memory.own(), 0);
+}
+
+}  // namespace
+}  // namespace pagelend
