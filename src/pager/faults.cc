@@ -139,8 +139,13 @@ void Faults::wait_for_memory(const Fault& fault, size_t pages) {
 // The kernel reports a discard before it empties the memory, and does not say when it has. So only
 // pages that we have filled whole count as resident: evicting another could save what is to vanish.
 void Faults::fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge) {
-  const Streaks::Due due{charge.pages(), first_touches_.due(faulted.range(), 1).down};
-  const Streaks::Run pages = Streaks::run_from(faulted, due, is_untouched);
+  Streaks::Due due{charge.pages(), first_touches_.due(faulted.range(), 1).down};
+  Streaks::Run pages = Streaks::run_from(faulted, due, is_untouched);
+  // The next mapping may be a reserve without access, from which no page could be evicted.
+  while (due.pages > 1 && !userfault_.watches_as_one(pages.range())) {
+    due.pages /= 2;
+    pages = Streaks::run_from(faulted, due, is_untouched);
+  }
   const Range run = pages.range();
   const auto filled = userfault_.fill_with_zeros(run);
   if (filled.status == Status::failed) return job_.fail(kNoMemoryForPage);
