@@ -15,7 +15,8 @@
 namespace pagelend {
 namespace {
 
-constexpr size_t kLargestPayload = kMaxPagesInMessage * (kPageBytes + kTagBytes);
+constexpr size_t kLargestPayload =
+    kMaxPagesInMessage * (kPageBytes + kTagBytes + line_tags_bytes(kPageBytes));
 constexpr int kJumboMtu = 9000;
 constexpr size_t kMostNamesShown = 5;
 

@@ -41,6 +41,11 @@ class Import : private PageSet {
  private:
   void fetch(PageIndex index, Urgency urgency, FetchDone done) override;
   void hurry(PageIndex index) override { shared_->hurry(index); }
+  // A rescue ends with the shared pages gone, which would leave lines unanswered.
+  bool fetch_line(const LineRequest& request,
+                  const std::shared_ptr<LineReceiver>& receiver) override {
+    return rescued_.empty() && shared_->fetch_line(request, receiver);
+  }
   bool wants_bytes(PageIndex /*index*/) override { return false; }
   void evicted(PageIndex /*index*/, Frame /*frame*/, Age /*age*/) override {}
 

@@ -28,6 +28,10 @@ class UnsealedPages : public PageSet, private Backing {
 
   void fetch(PageIndex index, Urgency urgency, FetchDone done) override;
   void hurry(PageIndex index) override { pages_->hurry(index); }
+  bool fetch_line(const LineRequest& request,
+                  const std::shared_ptr<LineReceiver>& receiver) override {
+    return pages_->fetch_line(request, receiver);
+  }
   bool wants_bytes(PageIndex index) override { return pages_->wants_bytes(index); }
   void evicted(PageIndex index, Frame frame, Age age) override {
     pages_->evicted(index, std::move(frame), age);

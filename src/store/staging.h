@@ -29,6 +29,10 @@ class Staging : public PageSet {
 
   void fetch(PageIndex slot, Urgency urgency, FetchDone done) override;
   void hurry(PageIndex slot) override;
+  bool fetch_line(const LineRequest& request,
+                  const std::shared_ptr<LineReceiver>& receiver) override {
+    return !holds(request.page) && set_->fetch_line(request, receiver);
+  }
   bool wants_bytes(PageIndex slot) override { return !holds(slot) && set_->wants_bytes(slot); }
   void evicted(PageIndex slot, Frame frame, Age age) override;
 

@@ -1,29 +1,11 @@
-// Intel's multi-buffer library has the wide AES instructions, which OpenSSL 3.0 lacks.
-
-#define LINUX  // The header aligns its types only then.
-#include <intel-ipsec-mb.h>
 #include <openssl/crypto.h>
-
-#include <stdexcept>
 
 #include "core/base/check.h"
 #include "wire/crypto.h"
+#include "wire/ipsec_mb.h"
 
 namespace pagelend {
 namespace {
-
-/// Holds the functions that suit this processor.
-IMB_MGR* functions() {
-  static IMB_MGR* const manager = [] {
-    IMB_MGR* made = alloc_mb_mgr(0);
-    if (made != nullptr) init_mb_mgr_auto(made, nullptr);
-    if (made == nullptr || imb_get_errno(made) != 0) {
-      throw std::runtime_error("cannot set up encryption: this processor needs AES instructions");
-    }
-    return made;
-  }();
-  return manager;
-}
 
 void apply(aes_gcm_enc_dec_t direction, const gcm_key_data& schedule, Aead::Nonce nonce,
            Bytes associated, Bytes in, std::byte* out, std::byte* tag) {
@@ -43,11 +25,11 @@ void apply(aes_gcm_enc_dec_t direction, const gcm_key_data& schedule, Aead::Nonc
 
 Aead::Aead(const Key& key) : schedule_(std::make_shared<gcm_key_data>()) { set_key(key); }
 
-void Aead::set_key(const Key& key) { functions()->gcm256_pre(key.data(), schedule_.get()); }
+void Aead::set_key(const Key& key) { cipher_functions()->gcm256_pre(key.data(), schedule_.get()); }
 
 void Aead::encrypt(Nonce nonce, Bytes associated, Bytes plain, MutableBytes out) {
   PL_CHECK(out.size() == plain.size() + kTagBytes);
-  apply(functions()->gcm256_enc, *schedule_, nonce, associated, plain, out.data(),
+  apply(cipher_functions()->gcm256_enc, *schedule_, nonce, associated, plain, out.data(),
         out.last(kTagBytes).data());
 }
 
@@ -55,8 +37,8 @@ bool Aead::decrypt(Nonce nonce, Bytes associated, Bytes encrypted, MutableBytes 
   if (encrypted.size() != plain.size() + kTagBytes) return false;
   // The library leaves the tag alone if it refuses its arguments, so it starts out wrong.
   std::array<std::byte, kTagBytes> tag{~encrypted[plain.size()]};
-  apply(functions()->gcm256_dec, *schedule_, nonce, associated, encrypted.first(plain.size()),
-        plain.data(), tag.data());
+  apply(cipher_functions()->gcm256_dec, *schedule_, nonce, associated,
+        encrypted.first(plain.size()), plain.data(), tag.data());
   return CRYPTO_memcmp(tag.data(), encrypted.last(kTagBytes).data(), kTagBytes) == 0;
 }
 

@@ -46,16 +46,22 @@ class Aead {
   std::shared_ptr<gcm_key_data> schedule_;
 };
 
+class LineCipher;
+
 /// The daemon's PageCipher. For private pages, give it `random_key()`.
 class AesPageCipher final : public PageCipher {
  public:
-  explicit AesPageCipher(const Key& key) : aead_(key) {}
+  explicit AesPageCipher(const Key& key);
 
   void encrypt(const PageName& name, Bytes page, MutableBytes out) override;
   bool decrypt(const PageName& name, Bytes encrypted, MutableBytes page) override;
+  void tag_lines(const PageName& name, Bytes ciphertext, MutableBytes tags) override;
+  bool decrypt_line(const PageName& name, size_t line, Bytes encrypted,
+                    MutableBytes plain) override;
 
  private:
   Aead aead_;
+  std::shared_ptr<LineCipher> lines_;
 };
 
 }  // namespace pagelend

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "core/base/lines.h"
 #include "core/base/types.h"
 
 namespace pagelend {
@@ -28,6 +29,18 @@ class PageCipher {
 
   /// False, with `page` undefined, unless `encrypted` was made with this key and exactly this name.
   [[nodiscard]] virtual bool decrypt(const PageName& name, Bytes encrypted, MutableBytes page) = 0;
+
+  /// Gives each line of a page that `encrypt` has made a tag of its own.
+  virtual void tag_lines(const PageName& name, Bytes ciphertext, MutableBytes tags) = 0;
+  /// False unless `encrypted` is that line of exactly that page, followed by its tag.
+  [[nodiscard]] virtual bool decrypt_line(const PageName& name, size_t line, Bytes encrypted,
+                                          MutableBytes plain) = 0;
+
+  /// Makes a page as lenders keep it: its ciphertext, its tag, and the tags of its lines.
+  void encrypt_for_lender(const PageName& name, Bytes page, MutableBytes out) {
+    encrypt(name, page, out.first(page.size() + kTagBytes));
+    tag_lines(name, out.first(page.size()), out.subspan(page.size() + kTagBytes));
+  }
 };
 
 }  // namespace pagelend

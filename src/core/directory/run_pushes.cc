@@ -58,15 +58,16 @@ bool RunPushes::draw_lender(Run run, Transit& transit) {
 }
 
 void RunPushes::send(Run run, Transit& transit) {
-  const size_t each = borrowing_.memory.encrypted_page_bytes();
+  const size_t each = borrowing_.memory.hosted_page_bytes();
   PushPages message{.set = set_, .shared = true};
   Flight flight{run, *transit.lender, {}};
   for (; transit.unsent != 0 && message.pages.size() < kMaxPagesInMessage;
        transit.unsent &= transit.unsent - 1) {
     const auto position = static_cast<PageIndex>(std::countr_zero(transit.unsent));
     const PageIndex index = run * kRunPages + position;
-    cipher_.encrypt({set_, index}, transit.frames[position].bytes(),
-                    std::span(borrowing_.encrypted).subspan(message.pages.size() * each, each));
+    cipher_.encrypt_for_lender(
+        {set_, index}, transit.frames[position].bytes(),
+        std::span(borrowing_.encrypted).subspan(message.pages.size() * each, each));
     message.pages.push_back({index, 0});
     flight.positions.push_back(position);
   }

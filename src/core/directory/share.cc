@@ -66,7 +66,8 @@ void Share::leave() {
 void Share::hand_over(Run run) {
   const Memory& memory = node_.borrowing.memory;
   for (PageIndex index = run * kRunPages; Frame & frame : kept_.at(run)) {
-    const Bytes page = encrypted(index);
+    const auto page = std::span(node_.borrowing.encrypted).first(memory.hosted_page_bytes());
+    cipher_->encrypt_for_lender({layout_.set(), index}, frame.bytes(), page);
     frame = {};
     if (memory.room_to_host() == 0 || memory.awaited() > 0) {
       return holdings_.drop(layout_.set(), run);

@@ -24,6 +24,25 @@ SharedSet::SharedSet(Surroundings& node, Readers& readers, uint32_t reader, cons
   readers_.emplace(reader, this);
 }
 
+SharedSet::~SharedSet() {
+  node_.borrowing.lines.leave(*this);
+  readers_.erase(reader_);
+}
+
+// A page's worth of lines counts as one fetch, as it does for the holder.
+bool SharedSet::fetch_line(const LineRequest& request,
+                           const std::shared_ptr<LineReceiver>& receiver) {
+  if (request.page >= layout_.pages()) return false;
+  const Run run = request.page / kRunPages;
+  const std::optional<Peer> holder = hints_.holder(run);
+  if (!holder) {
+    hints_.inquire(run);
+    return false;
+  }
+  if (++lines_ % (kPageBytes / kLineBytes) == 0) hints_.used(run, *holder);
+  return node_.borrowing.lines.ask(*this, *holder, 0, request, receiver);
+}
+
 void SharedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
   const bool joins = fetches_.pending(index);
   fetches_.fetch(index, urgency, std::move(done));

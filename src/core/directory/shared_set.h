@@ -14,17 +14,19 @@ class SharedContent : public Backing {
 
 /// One opening of a shared set. Its pages come from their holders, or else from this node's disk.
 /// What holders get is read from disk and checked, never taken from a job, so an eviction is free.
-class SharedSet : public PageSet, Fetches::Locator {
+class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
  public:
   /// The open sets of a node, by the number that their lookups carry.
   using Readers = std::map<uint32_t, SharedSet*>;
 
   SharedSet(Surroundings& node, Readers& readers, uint32_t reader, const SetId& set,
             std::shared_ptr<Share> share, std::unique_ptr<SharedContent> content);
-  ~SharedSet() override { readers_.erase(reader_); }
+  ~SharedSet() override;
 
   void fetch(PageIndex index, Urgency urgency, FetchDone done) override;
   void hurry(PageIndex index) override;
+  bool fetch_line(const LineRequest& request,
+                  const std::shared_ptr<LineReceiver>& receiver) override;
   bool wants_bytes(PageIndex /*index*/) override { return false; }
   void evicted(PageIndex /*index*/, Frame /*frame*/, Age /*age*/) override {}
   bool prefers_disk() const override { return fetches_.choice().disk_is_quick(); }
@@ -38,6 +40,9 @@ class SharedSet : public PageSet, Fetches::Locator {
     bool rejected = false;
   };
 
+  const SetId& set_id() const override { return layout_.set(); }
+  PageCipher& cipher() override { return share_->cipher(); }
+  bool is_current(PageIndex /*index*/, uint64_t /*version*/) const override { return true; }
   Frame held(PageIndex index) override { return share_->held(index); }
   Fetches::Whereabouts locate(PageIndex index, Urgency urgency) override;
   void failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) override;
@@ -57,6 +62,7 @@ class SharedSet : public PageSet, Fetches::Locator {
   Fetches fetches_;
   Loader loader_;
   std::map<PageIndex, Detour> detours_;
+  size_t lines_ = 0;
   Timer look_again_;
 };
 

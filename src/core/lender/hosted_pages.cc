@@ -11,13 +11,14 @@ HostedPages::HostedPages(Timers& timers, Memory& memory)
              [this](Arena::Cell from, Arena::Cell to) { moved(from, to); }) {}
 
 void HostedPages::put(const Key& key, Bytes encrypted, Age age) {
-  PL_CHECK(encrypted.size() == memory_.encrypted_page_bytes());
+  PL_CHECK(encrypted.size() == memory_.encrypted_page_bytes() ||
+           encrypted.size() == memory_.hosted_page_bytes());
   const std::optional<Arena::Cell> old = find(key);
   if (old) queues_.remove(*old, timers_.now());
   const Arena::Cell cell = old ? *old : add(key);
   queues_.add(cell, age, timers_.now());
-  arena_.write(cell, encrypted);
-  std::memcpy(pages_[cell].tag.data(), encrypted.last(kTagBytes).data(), kTagBytes);
+  arena_.write(cell, encrypted, encrypted.subspan(memory_.encrypted_page_bytes()));
+  std::memcpy(pages_[cell].tag.data(), &encrypted[memory_.page_bytes()], kTagBytes);
 }
 
 std::optional<HostedPages::Encrypted> HostedPages::get(const Key& key) {
@@ -26,6 +27,13 @@ std::optional<HostedPages::Encrypted> HostedPages::get(const Key& key) {
   queues_.remove(*cell, timers_.now());
   queues_.add(*cell, 0, timers_.now());
   return Encrypted{arena_.bytes(*cell), pages_[*cell].tag};
+}
+
+std::optional<HostedPages::Encrypted> HostedPages::line(const SetId& set, LineName name) const {
+  const std::optional<Arena::Cell> cell = find({set, name.page});
+  if (!cell || name.line >= memory_.page_bytes() / kLineBytes) return std::nullopt;
+  return Encrypted{arena_.bytes(*cell).subspan(name.line * kLineBytes, kLineBytes),
+                   arena_.line_tags(*cell).subspan(name.line * kLineTagBytes, kLineTagBytes)};
 }
 
 bool HostedPages::erase(const Key& key) {

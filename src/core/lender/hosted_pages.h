@@ -26,10 +26,12 @@ class HostedPages {
 
   HostedPages(Timers& timers, Memory& memory);
 
-  /// Replaces any page of that name.
+  /// Replaces any page of that name. Without the tags of its lines, only the whole page is of use.
   void put(const Key& key, Bytes encrypted, Age age);
   /// Counts as a use.
   std::optional<Encrypted> get(const Key& key);
+  /// A line and its tag. This does not count as a use.
+  std::optional<Encrypted> line(const SetId& set, LineName name) const;
   bool contains(const Key& key) const { return find(key).has_value(); }
   bool erase(const Key& key);
   /// Erases whole runs of the set until `pages` are gone. True if none is left.

@@ -10,6 +10,7 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
       notices_(context, 1ms) {
   Router& router = context.router;
   router.on<FetchPages>([this](const Peer& from, auto& fetch, Bytes) { serve(from, fetch); });
+  router.on<FetchLines>([this](const Peer& from, auto& fetch, Bytes) { serve(from, fetch); });
   router.on<PushPages>(
       [this](const Peer& from, auto& push, Bytes pages) { host(from, push, pages); });
   router.on<ReleasePages>([this](const Peer& from, auto& pages, Bytes) { release(from, pages); });
@@ -113,8 +114,21 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
   if (!reply.found.empty() || !reply.missing.empty()) send();
 }
 
+void Lender::serve(const Peer& from, const FetchLines& fetch) {
+  if (fetch.lines.size() > FetchLines::kMaxLines) return;
+  const bool leased = leases_.owner_of(fetch.set) != nullptr;
+  if (leased && !leases_.extend(fetch.set, from)) return;
+  const LineServer::Answer answer = lines_.answer(fetch);
+  context_.router.send(from, answer.message, std::span(&answer.payload, 1));
+  for (const PageIndex index : answer.sampled) {
+    pages_.get({fetch.set, index});
+    ++counters_.served;
+    if (!leased && shared_page_served) shared_page_served({fetch.set, index});
+  }
+}
+
 void Lender::host(const Peer& from, const PushPages& push, Bytes payload) {
-  const size_t each = memory_.encrypted_page_bytes();
+  const size_t each = memory_.hosted_page_bytes();
   if (push.pages.size() > kMaxPagesInMessage || payload.size() != push.pages.size() * each) return;
   if (push.shared ? leases_.owner_of(push.set) != nullptr : !leases_.extend(push.set, from)) return;
   uint8_t accepted = 0;

@@ -3,6 +3,8 @@
 #include "core/base/context.h"
 #include "core/lender/hosted_pages.h"
 #include "core/lender/leases.h"
+#include "core/lender/line_server.h"
+#include "core/lender/messages.h"
 #include "core/lender/page_lists.h"
 #include "core/lender/reservations.h"
 #include "core/memory/memory.h"
@@ -65,6 +67,7 @@ class Lender {
 
  private:
   void serve(const Peer& from, const FetchPages& fetch);
+  void serve(const Peer& from, const FetchLines& fetch);
   void host(const Peer& from, const PushPages& push, Bytes payload);
   void grant(const Peer& from, const AskRoom& ask);
   void release(const Peer& from, const ReleasePages& release);
@@ -80,6 +83,7 @@ class Lender {
   /// have.
   size_t displaceable_ = 0;
   HostedPages pages_;
+  LineServer lines_{pages_};
   Leases leases_;
   Reservations reservations_;
   PageLists<DroppedPages> notices_;

@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "core/base/ages.h"
+#include "core/base/lines.h"
+#include "core/base/router.h"
 #include "core/base/types.h"
 
 namespace pagelend {
@@ -43,7 +45,31 @@ struct FetchedPages {
   }
 };
 
-/// The payload has the encrypted pages.
+struct FetchLines {
+  static constexpr uint8_t kType = 14;
+  static constexpr bool kIsReply = false;
+  static constexpr bool kAnyOrder = true;
+  /// Their answer is no longer than one of whole pages.
+  static constexpr size_t kMaxLines = kMaxPagesInMessage * kPageBytes / kEncryptedLineBytes;
+
+  Ticket ticket = 0;
+  SetId set;
+  std::vector<LineName> lines;
+  static auto fields(auto& self) { return std::tie(self.ticket, self.set, self.lines); }
+};
+
+/// The payload has the encrypted lines that are not missing, in the order of the request.
+struct FetchedLines {
+  static constexpr uint8_t kType = 15;
+  static constexpr bool kIsReply = true;
+
+  Ticket ticket = 0;
+  /// Positions in the request, in order.
+  std::vector<uint8_t> missing;
+  static auto fields(auto& self) { return std::tie(self.ticket, self.missing); }
+};
+
+/// The payload has the pages as PageCipher::encrypt_for_lender makes them.
 struct PushPages {
   static constexpr uint8_t kType = 3;
   static constexpr bool kIsReply = false;

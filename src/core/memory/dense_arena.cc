@@ -31,13 +31,16 @@ DenseArena::DenseArena(Timers& timers, size_t cells, size_t cell_bytes, Moved mo
       extent_(std::max(unit_, kSmallExtent)),
       reserved_(reserve_cells(cells * cell_bytes + 2 * kHugePageBytes)),
       base_(&reserved_[-reinterpret_cast<uintptr_t>(reserved_.data()) % kHugePageBytes]),
+      line_tags_(reserve_cells(round_up(cells, extent_) * line_tags_bytes(cell_bytes) + 1)),
       moved_(std::move(moved)),
       pack_(timers, [this] { pack(); }),
       offer_(timers, [this] { offer_written(); }) {
   if (unit_ > 1) advise(0, round_up(cells, unit_), MADV_HUGEPAGE);
 }
 
-DenseArena::~DenseArena() { munmap(reserved_.data(), reserved_.size()); }
+DenseArena::~DenseArena() {
+  for (const std::span<std::byte> each : {reserved_, line_tags_}) munmap(each.data(), each.size());
+}
 
 DenseArena::Cell DenseArena::take() {
   if (taken_count_++ < taken_.size()) return take_gap();
@@ -70,11 +73,11 @@ std::optional<DenseArena::Cell> DenseArena::last() {
 }
 
 void DenseArena::wipe_last(size_t cells) {
-  advise(round_up(taken_.size() - std::min(cells, taken_.size()), extent_), touched_,
-         MADV_DONTNEED);
+  release(round_up(taken_.size() - std::min(cells, taken_.size()), extent_), touched_);
 }
 
-void DenseArena::write(Cell cell, Bytes bytes) {
+void DenseArena::write(Cell cell, Bytes bytes, Bytes line_tags) {
+  std::ranges::copy(line_tags, line_tags_of(cell).begin());
   std::memcpy(address(cell), bytes.data(), cell_bytes_);
   if (written_.empty() || written_.back() != cell / unit_) written_.push_back(cell / unit_);
   offer_.no_later_than(timers_.now() + (written_.size() < kOfferedAtOnce ? kOfferDelay : 0ms));
@@ -84,14 +87,14 @@ void DenseArena::pack() {
   size_t left = kMovedInTurn;
   for (auto from = last(); from && *from >= taken_count_ && left > 0; from = last(), --left) {
     const Cell to = take_gap();
-    write(to, bytes(*from));
+    write(to, bytes(*from), line_tags(*from));
     taken_.pop_back();
     moved_(*from, to);
   }
   if (left == 0) pack_.start_in(1ns);
   if (taken_.size() == taken_count_) gaps_ = std::vector<Cell>();
   const size_t needed = round_up(taken_.size(), extent_);
-  advise(needed, std::exchange(touched_, needed), MADV_DONTNEED);
+  release(needed, std::exchange(touched_, needed));
 }
 
 void DenseArena::offer_written() {
@@ -101,6 +104,13 @@ void DenseArena::offer_written() {
     advise(size_t{written_[first]} * unit_, size_t{written_[end - 1] + 1} * unit_, MADV_FREE);
   }
   written_.clear();
+}
+
+// Both are multiples of an extent, whose tags fill whole pages of the kernel's.
+void DenseArena::release(size_t first, size_t end) const {
+  advise(first, end, MADV_DONTNEED);
+  if (first >= end || cell_bytes_ != kPageBytes) return;
+  madvise(line_tags_of(first).data(), (end - first) * line_tags_bytes(cell_bytes_), MADV_DONTNEED);
 }
 
 void DenseArena::advise(size_t first, size_t end, int advice) const {

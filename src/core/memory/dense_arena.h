@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "core/base/lines.h"
 #include "core/base/timers.h"
 #include "core/memory/arena.h"
 
@@ -32,13 +33,20 @@ class DenseArena {
   void wipe_last(size_t cells);
 
   Bytes bytes(Cell cell) const { return {address(cell), cell_bytes_}; }
-  void write(Cell cell, Bytes bytes);
+  /// The kernel cannot take these by itself.
+  Bytes line_tags(Cell cell) const { return line_tags_of(cell); }
+  /// `line_tags` may be empty.
+  void write(Cell cell, Bytes bytes, Bytes line_tags);
 
  private:
   std::byte* address(size_t cell) const { return base_ + cell * cell_bytes_; }
+  MutableBytes line_tags_of(size_t cell) const {
+    return line_tags_.subspan(cell * line_tags_bytes(cell_bytes_), line_tags_bytes(cell_bytes_));
+  }
   Cell take_gap();
   void pack();
   void offer_written();
+  void release(size_t first, size_t end) const;
   void advise(size_t first, size_t end, int advice) const;
 
   Timers& timers_;
@@ -50,6 +58,7 @@ class DenseArena {
   Cell extent_;
   std::span<std::byte> reserved_;
   std::byte* base_;
+  std::span<std::byte> line_tags_;
   Moved moved_;
   /// For each cell up to the last that is taken or a gap.
   std::vector<bool> taken_;

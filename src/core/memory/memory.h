@@ -47,6 +47,8 @@ class Memory {
 
   size_t page_bytes() const { return page_bytes_; }
   size_t encrypted_page_bytes() const { return page_bytes_ + kTagBytes; }
+  /// As PageCipher::encrypt_for_lender makes it.
+  size_t hosted_page_bytes() const { return encrypted_page_bytes() + line_tags_bytes(page_bytes_); }
   size_t limit() const { return limit_; }
   size_t own() const { return own_; }
   /// The part of `own` that came unbidden, and for which room is still being made.
@@ -60,7 +62,10 @@ class Memory {
   /// What neither own nor hosted pages use.
   size_t free() const { return lendable() - std::min(hosted_, lendable()); }
   /// The same with all of the reserve.
-  size_t unused() const { return limit_ - std::min(own_ + hosted_, limit_); }
+  size_t unused() const {
+    return limit_ -
+           std::min(own_ + hosted_ + hosted_ * line_tags_bytes(page_bytes_) / page_bytes_, limit_);
+  }
   /// What the callers of `charge` are waiting for.
   size_t awaited() const { return awaited_; }
 
@@ -130,7 +135,11 @@ class Memory {
 
   /// Hosted pages give way to a frame at once, so they may fill the reserve too, until own demand
   /// comes near it.
-  size_t lendable() const { return room() + std::min(room(), reserve_); }
+  /// Each also brings the tags of its lines.
+  size_t lendable() const {
+    return (room() + std::min(room(), reserve_)) * page_bytes_ /
+           (page_bytes_ + line_tags_bytes(page_bytes_));
+  }
   void drop_surplus_hosted();
   void cool_frames();
   void serve_waiters();

@@ -2,6 +2,7 @@
 
 #include "core/memory/memory.h"
 #include "core/owner/fetch_client.h"
+#include "core/owner/line_client.h"
 #include "core/owner/push_client.h"
 
 namespace pagelend {
@@ -30,11 +31,12 @@ struct Borrowing {
   Links links;
   FetchClient fetches;
   PushClient pushes;
+  LineClient lines{context, links, counters};
   /// Room for one decrypted page, and for one message's encrypted pages. Each is used within a
   /// call.
   std::vector<std::byte> plain = std::vector<std::byte>(memory.page_bytes());
   std::vector<std::byte> encrypted =
-      std::vector<std::byte>(kMaxPagesInMessage * memory.encrypted_page_bytes());
+      std::vector<std::byte>(kMaxPagesInMessage * memory.hosted_page_bytes());
 };
 
 }  // namespace pagelend

@@ -19,6 +19,7 @@ struct OwnerCounters {
   uint64_t dropped = 0;         ///< Given up by their lender.
   uint64_t moved = 0;           ///< Sent back by a lender that needed the memory, and pushed again.
   uint64_t refilled = 0;        ///< Read from disk in bulk, for lenders.
+  uint64_t fetched_lines = 0;   ///< Not pages: lines.
   uint64_t lenders_lost = 0;    ///< Not pages: how often a lender was given up on.
 };
 

@@ -25,6 +25,7 @@ OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
 }
 
 OwnedSet::~OwnedSet() {
+  borrowing_.lines.leave(*this);
   owner_.refill().leave(*this);
   owner_.refill().arrived(refilling_);
   owner_.leftovers_.erase(id_);
@@ -40,6 +41,19 @@ void OwnedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
   // A guess may be skipped, so the page is back only once it has arrived.
   if (urgency != Urgency::guess && away(index)) away_[index] = false;
   fetches_.fetch(index, urgency, std::move(done));
+}
+
+bool OwnedSet::fetch_line(const LineRequest& request,
+                          const std::shared_ptr<LineReceiver>& receiver) {
+  const auto copy = copies_.usable(request.page);
+  return copy && borrowing_.lines.ask(*this, copy->lender, copy->version, request, receiver);
+}
+
+PageCipher& OwnedSet::cipher() { return owner_.cipher_; }
+
+bool OwnedSet::is_current(PageIndex index, uint64_t version) const {
+  const auto copy = copies_.usable(index);
+  return copy && copy->version == version;
 }
 
 bool OwnedSet::wants_bytes(PageIndex index) {

@@ -11,13 +11,19 @@ class Owner;
 
 /// A private set. A page is away from its eviction until it is next fetched, and a hole while it is
 /// away and on disk only.
-class OwnedSet : public PrivateSet, Fetches::Locator, Pushes::Listener, Refill::Source {
+class OwnedSet : public PrivateSet,
+                 Fetches::Locator,
+                 Pushes::Listener,
+                 Refill::Source,
+                 LineClient::Source {
  public:
   OwnedSet(Owner& owner, const SetId& id, Backing& backing);
   ~OwnedSet() override;
 
   void fetch(PageIndex index, Urgency urgency, FetchDone done) override;
   void hurry(PageIndex index) override { fetches_.hurry(index); }
+  bool fetch_line(const LineRequest& request,
+                  const std::shared_ptr<LineReceiver>& receiver) override;
   bool wants_bytes(PageIndex index) override;
   void evicted(PageIndex index, Frame frame, Age age) override;
   void on_disk(PageIndex first, PageIndex count) override;
@@ -37,6 +43,9 @@ class OwnedSet : public PrivateSet, Fetches::Locator, Pushes::Listener, Refill::
   size_t lent_pages() const { return copies_.size(); }
 
  private:
+  const SetId& set_id() const override { return id_; }
+  PageCipher& cipher() override;
+  bool is_current(PageIndex index, uint64_t version) const override;
   Frame held(PageIndex index) override;
   Fetches::Whereabouts locate(PageIndex index, Urgency urgency) override;
   void failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) override;

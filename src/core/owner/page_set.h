@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "core/base/ages.h"
+#include "core/base/lines.h"
 #include "core/memory/memory.h"
 
 namespace pagelend {
@@ -40,6 +41,24 @@ struct Fetched {
 
 using FetchDone = std::function<void(const Fetched&)>;
 
+struct LineRequest {
+  PageIndex page = 0;
+  uint8_t line = 0;
+  /// Somebody waits for it, so it goes ahead of the lines that wait for the link.
+  bool urgent = false;
+  /// For the receiver.
+  uint64_t cookie = 0;
+};
+
+class LineReceiver {
+ public:
+  virtual ~LineReceiver() = default;
+  /// The line has passed its check, and is the page's present content. It lasts for the call.
+  virtual void arrived(uint64_t cookie, Bytes line) = 0;
+  /// The lender lacks it or is silent, or the page has been forgotten meanwhile.
+  virtual void unavailable(uint64_t cookie) = 0;
+};
+
 /// Clean pages that a front door can get back after evicting them, from a lender or else from the
 /// backing store. Destroying the set frees its lent copies, and pending fetches are never answered.
 /// Do not destroy it from within one of its callbacks.
@@ -54,6 +73,14 @@ class PageSet {
 
   /// Somebody now waits for a page that was fetched with less urgency.
   virtual void hurry(PageIndex index) = 0;
+
+  /// Asks a lender for one line of a page, which needs no charge. False if no lender that answers
+  /// is known to have it. Otherwise the receiver hears of it once, later, unless the set is
+  /// destroyed first.
+  virtual bool fetch_line(const LineRequest& /*request*/,
+                          const std::shared_ptr<LineReceiver>& /*receiver*/) {
+    return false;
+  }
 
   /// Whether `evicted` has a use for the page's bytes. If not, evicting it costs nothing.
   virtual bool wants_bytes(PageIndex index) = 0;

@@ -51,13 +51,14 @@ bool Pushes::push_some() {
   questions_.start_over();
   const PageIndex run = next->first / kRunPages;
   last_extent_ = {next->first / borrowing_.extent_pages, *lender};
-  const size_t each = borrowing_.memory.encrypted_page_bytes();
+  const size_t each = borrowing_.memory.hosted_page_bytes();
   PushPages message{.set = set_, .shared = shared_};
   do {
     auto& [index, page] = *sent_.insert(waiting_.extract(next++)).position;
     page.version = listener_.next_version(index, *lender);
-    cipher_.encrypt({set_, index, page.version}, page.frame.bytes(),
-                    std::span(borrowing_.encrypted).subspan(message.pages.size() * each, each));
+    cipher_.encrypt_for_lender(
+        {set_, index, page.version}, page.frame.bytes(),
+        std::span(borrowing_.encrypted).subspan(message.pages.size() * each, each));
     message.pages.push_back({index, page.age});
     cursor_ = index;
   } while (message.pages.size() < kMaxPagesInMessage && next != waiting_.end() &&

@@ -47,6 +47,21 @@ bool CheapCipher::decrypt(const PageName& name, Bytes encrypted, MutableBytes pa
   return std::memcmp(&encrypted[page.size()], tag.data(), kTagBytes) == 0;
 }
 
+void CheapCipher::tag_lines(const PageName& name, Bytes ciphertext, MutableBytes tags) {
+  for (size_t line = 0; line < tags.size() / kLineTagBytes; ++line) {
+    const Tag tag = tag_of(key_for(name) + line, ciphertext.subspan(line * kLineBytes, kLineBytes));
+    std::memcpy(&tags[line * kLineTagBytes], tag.data(), kLineTagBytes);
+  }
+}
+
+bool CheapCipher::decrypt_line(const PageName& name, size_t line, Bytes encrypted,
+                               MutableBytes plain) {
+  if (encrypted.size() != kEncryptedLineBytes) return false;
+  const Tag tag = tag_of(key_for(name) + line, encrypted.first(kLineBytes));
+  apply_stream(key_for(name), encrypted.first(kLineBytes), plain);
+  return std::memcmp(&encrypted[kLineBytes], tag.data(), kLineTagBytes) == 0;
+}
+
 uint64_t CheapCipher::key_for(const PageName& name) const {
   return mix(mix(mix(key_ + Hash()(name.set)) + name.index) + name.version);
 }

@@ -19,6 +19,9 @@ class CheapCipher final : public PageCipher {
 
   void encrypt(const PageName& name, Bytes page, MutableBytes out) override;
   bool decrypt(const PageName& name, Bytes encrypted, MutableBytes page) override;
+  void tag_lines(const PageName& name, Bytes ciphertext, MutableBytes tags) override;
+  bool decrypt_line(const PageName& name, size_t line, Bytes encrypted,
+                    MutableBytes plain) override;
 
  private:
   uint64_t key_for(const PageName& name) const;

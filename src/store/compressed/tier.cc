@@ -63,6 +63,11 @@ class CompressedTier::Set : public PrivateSet {
 
   void hurry(PageIndex index) override { behind_->hurry(index); }
 
+  bool fetch_line(const LineRequest& request,
+                  const std::shared_ptr<LineReceiver>& receiver) override {
+    return behind_->fetch_line(request, receiver);
+  }
+
   bool wants_bytes(PageIndex index) override {
     return would_keep(index) || behind_->wants_bytes(index);
   }

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "core/lender/hosted_pages.h"
+#include "core/lender/messages.h"
+
+namespace pagelend {
+
+/// Cuts the lines that an owner asks for out of hosted pages.
+class LineServer {
+ public:
+  explicit LineServer(HostedPages& pages) : pages_(pages) {}
+
+  struct Answer {
+    FetchedLines message;
+    /// It lasts until the next call.
+    Bytes payload;
+    /// A page of every page's worth of lines. Only these count as used, since keeping a page's age
+    /// costs more than serving a line does.
+    std::vector<PageIndex> sampled;
+  };
+  Answer answer(const FetchLines& fetch);
+
+ private:
+  HostedPages& pages_;
+  std::vector<std::byte> payload_;
+  size_t served_ = 0;
+};
+
+}  // namespace pagelend

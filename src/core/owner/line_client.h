@@ -1,0 +1,82 @@
+#pragma once
+
+#include <tsl/robin_map.h>
+
+#include <deque>
+#include <map>
+
+#include "core/base/cipher.h"
+#include "core/lender/messages.h"
+#include "core/owner/links.h"
+#include "core/owner/page_set.h"
+#include "core/owner/window.h"
+
+namespace pagelend {
+
+/// Asks lenders for lines, a message's worth at a time, and checks what they send. A line has no
+/// state of its own beyond its place in a batch, and never comes from the disk: whoever cannot get
+/// one fetches its page.
+class LineClient {
+ public:
+  /// A set whose lines are fetched. It calls `leave` before it is destroyed.
+  class Source {
+   public:
+    virtual ~Source() = default;
+    virtual const SetId& set_id() const = 0;
+    virtual PageCipher& cipher() = 0;
+    /// Whether that version is still the page's content.
+    virtual bool is_current(PageIndex index, uint64_t version) const = 0;
+  };
+
+  LineClient(Context& context, Links& links, OwnerCounters& counters);
+
+  /// As PageSet::fetch_line, for a page that the lender has in that version.
+  bool ask(Source& source, const Peer& lender, uint64_t version, const LineRequest& request,
+           const std::shared_ptr<LineReceiver>& receiver);
+  void leave(Source& source);
+
+ private:
+  struct Line {
+    LineName name;
+    uint64_t version;
+    uint64_t cookie;
+  };
+  struct Batch {
+    /// Null once it has left.
+    Source* source = nullptr;
+    Peer lender;
+    std::shared_ptr<LineReceiver> receiver;
+    std::vector<Line> lines;
+    bool urgent = false;
+    uint8_t tries = 0;
+    Time sent{};
+
+    /// Its share of the window, which counts pages.
+    size_t pages() const { return (lines.size() * kLineBytes + kPageBytes - 1) / kPageBytes; }
+  };
+
+  void close(Batch& batch);
+  void send_ready();
+  void start(Batch batch);
+  void transmit(Ticket ticket, Batch& batch);
+  void ask_again();
+  void receive(const Peer& from, const FetchedLines& reply, Bytes payload);
+  void deliver(const Line& line, Bytes encrypted);
+  void finish(Ticket ticket, const FetchedLines* reply, Bytes payload);
+
+  Context& context_;
+  Links& links_;
+  OwnerCounters& counters_;
+  Window window_;
+  /// Batches that still take lines, those that wait for their turn, and those that have been sent.
+  tsl::robin_map<Peer, Batch, Hash> open_;
+  std::deque<Batch> closed_;
+  std::map<Ticket, Batch> sent_;
+  /// The batch whose receiver is being called.
+  Batch delivering_;
+  Ticket last_ticket_ = 0;
+  Timer send_;
+  Timer ask_again_;
+};
+
+}  // namespace pagelend
