@@ -41,7 +41,8 @@ using JumpTable = std::array<std::array<JumpSlot, 2>, 2048>;
 /// The addresses that patched loads have read in blind runs. New ones overwrite the oldest.
 struct ProbeLog {
   uint64_t count = 0;
-  std::array<uint64_t, size_t{1} << 14U> addresses{};
+  /// It is not cleared, so it takes no memory in a scout that never runs blind.
+  std::array<uint64_t, size_t{1} << 14U> addresses;
 };
 
 /// Why translated code stopped. `Registers::rip` says where the program stands or goes next.
