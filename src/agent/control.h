@@ -124,8 +124,9 @@ struct Order {
 };
 
 struct Control {
-  static constexpr size_t kMaxOrders = 120;
-  static constexpr size_t kBufferBytes = 64 * kHalfBytes;
+  /// A small node uses only a part of each.
+  static constexpr size_t kMaxOrders = 256;
+  static constexpr size_t kBufferBytes = 2 * kMaxOrders * kHalfBytes;
 
   /// A thread that unmaps memory waits until the node has read the event, and the kernel moves no
   /// page meanwhile. So as long as reading events and moving take turns, and the node cancels

@@ -37,7 +37,7 @@ struct Process {
   std::byte staging[3 * job::Control::kMaxOrders * 2 * kHalfBytes];
   /// Never touched. The node watches it with a second userfaultfd, which so hears of every fork.
   std::byte fork_gate[kHalfBytes];
-  std::byte stack[16 * kHalfBytes];
+  std::byte stack[32 * kHalfBytes];
 };
 /// Null outside a job.
 extern constinit Process* process;  // NOLINT(*-dynamic-static-initializers)

@@ -8,6 +8,9 @@ namespace {
 using Task = job::Order::Task;
 
 constexpr size_t kMaxSearchedChunks = 1024;
+constexpr size_t kLeastBufferBytes = 32 * kPageBytes;
+/// Fewer than this are no sign that the rest cannot leave.
+constexpr size_t kFewRefusals = 120;
 /// The few pages that can still leave, such as a stack's, must not hide that the rest cannot.
 constexpr size_t kRefusalsForEachEviction = 8;
 
@@ -34,9 +37,12 @@ bool Evictor::needs_push(PageRef page) {
 void Evictor::post(Orders& orders) {
   if (to_replace_ > 0) trim(std::exchange(to_replace_, 0));
   std::vector<Orders::Order> batch;
+  // The buffer is not charged, so it is kept in proportion to the job.
+  const size_t room = std::clamp(job_.quota.limit() / 512 * kPageBytes, kLeastBufferBytes,
+                                 job::Control::kBufferBytes);
   size_t copied_bytes = 0;
   for (; !victims_.empty() && batch.size() < job::Control::kMaxOrders &&
-         copied_bytes + kPageBytes <= job::Control::kBufferBytes;
+         copied_bytes + kPageBytes <= room;
        victims_.pop_front()) {
     const PageRef page = space_.table().at_key(victims_.front());
     if (!page || !page->leaving || page->ordered) continue;
@@ -71,7 +77,7 @@ void Evictor::post(Orders& orders) {
 // ever. A sweep of the addresses finds those that can leave.
 void Evictor::refused(PageRef page) {
   space_.residency().keep(page);
-  if (++refusals_ > job::Control::kMaxOrders) ++to_replace_;
+  if (++refusals_ > kFewRefusals) ++to_replace_;
 }
 
 void Evictor::keep_all() {
@@ -105,7 +111,7 @@ void Evictor::page_out(Range range) {
 }
 
 bool Evictor::is_fruitless() {
-  if (refusals_ <= 2 * space_.residency().size() + job::Control::kMaxOrders) return false;
+  if (refusals_ <= 2 * space_.residency().size() + kFewRefusals) return false;
   refusals_ = evicted_since_fruitless_ = 0;
   ++fruitless_rounds_;
   return true;

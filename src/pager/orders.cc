@@ -49,16 +49,10 @@ void Orders::post(job::Kind kind, std::vector<Order> orders, Settle settle, int 
 
 Orders::Readable Orders::begin_reading() {
   const uint8_t turn = control_->turn.fetch_or(job::Control::kReading);
-  exposed_.reset();
   // An agent that has been stopped, and whose orders have all been recalled, moves nothing.
-  if ((turn & job::Control::kMoving) == 0 ||
-      std::ranges::all_of(orders_, &Range::empty, &Order::range)) {
-    return Readable::everything;
-  }
-  for (size_t i = 0; i < orders_.size(); ++i) {
-    const State state = control_->orders[i].state;
-    exposed_[i] = state == State::posted || state == State::claimed;
-  }
+  exposed_ = (turn & job::Control::kMoving) != 0 &&
+             !std::ranges::all_of(orders_, &Range::empty, &Order::range);
+  if (!exposed_) return Readable::everything;
   return (turn & job::Control::kPuttingBack) == 0 ? Readable::faults : Readable::nothing;
 }
 
@@ -70,7 +64,7 @@ bool Orders::keep_off(Range range) {
     if (!orders_[i].range.overlaps(range)) continue;
     job::Order& shared = control_->orders[i];
     shared.leave_posted(State::cancelled);
-    safe &= !exposed_[i] || shared.state == State::cancelled || shared.changed_safely != 0;
+    safe &= !exposed_ || shared.state == State::cancelled || shared.changed_safely != 0;
   }
   return safe;
 }

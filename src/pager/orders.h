@@ -1,7 +1,5 @@
 #pragma once
 
-#include <bitset>
-
 #include "pager/channel.h"
 #include "pager/userfault.h"
 
@@ -64,8 +62,8 @@ class Orders {
   job::Kind kind_{};
   /// An order's range is emptied once it is settled.
   std::vector<Order> orders_;
-  /// Those that the agent could take, whatever is mapped there, when reading began.
-  std::bitset<job::Control::kMaxOrders> exposed_;
+  /// The agent could take whatever is mapped at its orders, when reading began.
+  bool exposed_ = false;
   Settle settle_;
   Timer free_buffer_;
 };

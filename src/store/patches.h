@@ -42,6 +42,10 @@ class Patches : public PageSet {
 
   void fetch(Slot slot, Urgency urgency, FetchDone done) override;
   void hurry(Slot slot) override { scratch_.pages().hurry(base_of(slot)); }
+  bool fetch_line(const LineRequest& request,
+                  const std::shared_ptr<LineReceiver>& receiver) override {
+    return request.page < kFirstSlot && scratch_.pages().fetch_line(request, receiver);
+  }
   bool wants_bytes(Slot slot) override { return scratch_.pages().wants_bytes(base_of(slot)); }
   void evicted(Slot slot, Frame frame, Age age) override;
 

@@ -17,6 +17,25 @@ void SlotTable::release(PageIndex slot) {
   if (add_references(slot, -1) > 0) return;
   --segments_[segment_of(slot)].live;
   --live_;
+  note_emptier(segment_of(slot));
+}
+
+void SlotTable::put_back(Segment segment) {
+  segments_[segment].taken = false;
+  note_emptier(segment);
+}
+
+// A segment gets fuller only while it is taken.
+void SlotTable::note_emptier(Segment segment) {
+  uint8_t& least = groups_[segment / kInGroup];
+  least = std::min(least, segments_[segment].fullness());
+}
+
+SlotTable::Segment SlotTable::emptiest_of(size_t group) const {
+  const std::span rest = std::span(segments_).subspan(group * kInGroup);
+  const std::span members = rest.first(std::min(kInGroup, rest.size()));
+  return static_cast<Segment>(&*std::ranges::min_element(members, {}, &Usage::fullness) -
+                              segments_.data());
 }
 
 uint64_t SlotTable::add_references(PageIndex slot, int more) {
@@ -28,17 +47,16 @@ uint64_t SlotTable::add_references(PageIndex slot, int more) {
 // An empty segment costs one write. One with live pages has to fetch them first, so the file grows
 // first. It stops short of the limit, which would otherwise be crossed by every release.
 SlotTable::Segment SlotTable::take_for_writing() {
-  const auto emptiest = std::ranges::min_element(
-      segments_, {}, [](const Usage& usage) { return usage.taken ? UINT8_MAX : usage.live; });
+  const auto group = std::ranges::min_element(groups_);
   const size_t slots = segments_.size() * segment_pages_;
   const bool may_grow = slots < 2 * live_ + allowance_ * 3 / 4;
   const auto full = static_cast<uint8_t>(segment_pages_);
-  if (emptiest != segments_.end() && !emptiest->taken &&
-      emptiest->live <= (may_grow ? 0 : segment_pages_ / 2)) {
-    return take(static_cast<Segment>(emptiest - segments_.begin()), full);
+  if (group != groups_.end() && *group <= (may_grow ? 0 : segment_pages_ / 2)) {
+    return take(emptiest_of(static_cast<size_t>(group - groups_.begin())), full);
   }
   PL_CHECK(slots + segment_pages_ <= std::numeric_limits<PageIndex>::max());
   references_.resize((slots + segment_pages_) / kInBlock + 1);
+  if (segments_.size() % kInGroup == 0) groups_.emplace_back();
   segments_.emplace_back();
   return take(static_cast<Segment>(segments_.size() - 1), full);
 }
@@ -58,6 +76,7 @@ SlotTable::Segment SlotTable::take(Segment segment, uint8_t footprint) {
   footprint_ = footprint_ - usage.footprint + footprint;
   usage.footprint = footprint;
   usage.taken = true;
+  groups_[segment / kInGroup] = segments_[emptiest_of(segment / kInGroup)].fullness();
   return segment;
 }
 

@@ -37,19 +37,25 @@ class SlotTable {
   /// It is not given out again before `put_back`.
   std::optional<Segment> take_for_trimming();
 
-  void put_back(Segment segment) { segments_[segment].taken = false; }
+  void put_back(Segment segment);
 
  private:
   static constexpr size_t kInBlock = 1024;
+  /// The emptiest segment is found by way of the emptiest group.
+  static constexpr size_t kInGroup = 512;
 
   struct Usage {
     uint8_t live = 0;
     /// An upper bound on the slots that take space on disk.
     uint8_t footprint = 0;
     bool taken = false;
+
+    uint8_t fullness() const { return taken ? UINT8_MAX : live; }
   };
 
   Segment take(Segment segment, uint8_t footprint);
+  void note_emptier(Segment segment);
+  Segment emptiest_of(size_t group) const;
   /// Gives the new number.
   uint64_t add_references(PageIndex slot, int more);
 
@@ -57,6 +63,8 @@ class SlotTable {
   size_t allowance_;
   std::vector<PackedNumbers<kInBlock>> references_;
   std::vector<Usage> segments_;
+  /// For each group, the fullness of its emptiest segment.
+  std::vector<uint8_t> groups_;
   size_t live_ = 0;
   size_t footprint_ = 0;
   Segment next_to_trim_ = 0;

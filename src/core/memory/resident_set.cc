@@ -19,7 +19,7 @@ constexpr Duration kIdleAfter = 2s;
 ResidentSet::ResidentSet(Context& context, Memory& memory)
     : context_(context),
       memory_(memory),
-      batch_(std::clamp<size_t>(memory.limit() / 256, 1, 64)),
+      batch_(eviction_batch(memory.limit())),
       headroom_(2 * batch_),
       evict_(context.timers, [this] { evict_ahead(); }),
       unblock_(context.timers, [this] { unblock(); }) {
