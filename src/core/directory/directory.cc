@@ -2,9 +2,9 @@
 
 namespace pagelend {
 
-Directory::Directory(Borrowing& borrowing, Lender& lender, const std::vector<Peer>& members,
-                     Duration epoch)
-    : node_{borrowing, members, epoch}, home_(node_), holdings_(node_, lender) {
+Directory::Directory(Borrowing& borrowing, Refill& refill, Lender& lender,
+                     const std::vector<Peer>& members, Duration epoch)
+    : node_{borrowing, refill, members, epoch}, home_(node_), holdings_(node_, lender) {
   borrowing.context.router.on<Entries>([this](const Peer& from, Entries& entries, Bytes) {
     const auto found = readers_.find(entries.reader);
     if (found != readers_.end()) found->second->receive(from, entries);

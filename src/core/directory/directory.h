@@ -10,7 +10,8 @@ namespace pagelend {
 class Directory {
  public:
   /// `members` is as `homes_of` needs it, and outlives the directory.
-  Directory(Borrowing& borrowing, Lender& lender, const std::vector<Peer>& members, Duration epoch);
+  Directory(Borrowing& borrowing, Refill& refill, Lender& lender, const std::vector<Peer>& members,
+            Duration epoch);
 
   void members_changed() { holdings_.members_changed(); }
 

@@ -19,6 +19,7 @@ Home::Home(Surroundings& node)
     }
   });
   router.on<LookUp>([this, &router](const Peer& from, const LookUp& request, Bytes) {
+    if (request.claims.size() > Layout::kSpanRuns) return;
     Shard* found = shard(request.shard);
     if (found == nullptr) return;
     router.send(from, found->look_up(from, request, node_.now()));

@@ -73,8 +73,8 @@ struct Entries {
 
   ShardId shard;
   uint32_t reader = 0;
-  /// The LookUp had claims.
-  bool claimed = false;
+  /// The LookUp's claims.
+  std::vector<Run> claimed;
   /// The home has had time to hear from every holder.
   bool settled = false;
   /// How many nodes have asked lately.

@@ -36,7 +36,7 @@ Entries Shard::look_up(const Peer& reader, const LookUp& request, Time now) {
   }
   Entries reply{.shard = id_,
                 .reader = request.reader,
-                .claimed = !request.claims.empty(),
+                .claimed = request.claims,
                 .settled = now - since_ > epoch_,
                 .readers = static_cast<uint32_t>(readers_.size())};
   for (const auto& [peer, holder] : holders_) {

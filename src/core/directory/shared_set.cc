@@ -17,9 +17,9 @@ SharedSet::SharedSet(Surroundings& node, Readers& readers, uint32_t reader, cons
       layout_(set),
       share_(std::move(share)),
       content_(std::move(content)),
-      hints_(node, set, reader, [this] { return loader_.can_copy(); }),
+      hints_(node, set, reader, [this] { return claims_.can_copy(); }),
       fetches_(node.borrowing, set, share_->cipher(), *content_, *this),
-      loader_(node, set, hints_, *share_, fetches_, [this] { return content_->vouched(); }),
+      claims_(node, set, hints_, *share_, fetches_, [this] { return content_->vouched(); }),
       look_again_(node.context().timers, [this] { look_again(); }) {
   readers_.emplace(reader, this);
 }
@@ -62,19 +62,25 @@ Fetches::Whereabouts SharedSet::locate(PageIndex index, Urgency urgency) {
     ++node_.counters.fetches;
     return {.copy = Fetches::Copy{*holder}};
   }
-  return {.looking = !loader_.reading(run) && worth_waiting(index, urgency)};
+  return {.looking = !claims_.reading(run) && worth_waiting(index, urgency)};
 }
 
 // A fault waits for a lookup, but not for another node's disk, which is no faster than its own.
 bool SharedSet::worth_waiting(PageIndex index, Urgency urgency) {
   const Run run = index / kRunPages;
+  const bool home_answers =
+      node_.borrowing.links.health(node_.home(layout_.shard_of(run))) == Health::answering;
+  if (urgency == Urgency::fault && home_answers && claims_.covers_fault(run)) {
+    detour(index);
+    return true;
+  }
   const bool asking = hints_.inquire(run);
   if (urgency == Urgency::guess) return false;
   const bool patient = node_.now() < detour(index).since + kLoadPatience;
   if (asking) return patient;
-  loader_.missed(run, urgency == Urgency::fault);
-  return patient && urgency == Urgency::ahead && (hints_.loading(run) || loader_.can_load()) &&
-         node_.borrowing.links.health(node_.home(layout_.shard_of(run))) == Health::answering;
+  claims_.missed(run, urgency == Urgency::fault);
+  return patient && urgency == Urgency::ahead && (hints_.loading(run) || claims_.can_load()) &&
+         home_answers;
 }
 
 SharedSet::Detour& SharedSet::detour(PageIndex index) {
@@ -108,7 +114,7 @@ void SharedSet::receive(const Peer& from, Entries& entries) {
   if (entries.shard.set != layout_.set() || entries.shard.number >= layout_.shards()) return;
   share_->set_readers(entries.readers);
   hints_.receive(from, entries);
-  loader_.receive(entries);
+  claims_.receive(entries);
   look_again();
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/directory/loader.h"
+#include "core/directory/claims.h"
 
 namespace pagelend {
 
@@ -60,7 +60,7 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   std::unique_ptr<SharedContent> content_;
   Hints hints_;
   Fetches fetches_;
-  Loader loader_;
+  Claims claims_;
   std::map<PageIndex, Detour> detours_;
   size_t lines_ = 0;
   Timer look_again_;

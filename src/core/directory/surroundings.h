@@ -2,21 +2,20 @@
 
 #include "core/directory/layout.h"
 #include "core/directory/report.h"
-#include "core/owner/borrowing.h"
+#include "core/owner/refill.h"
 
 namespace pagelend {
 
 /// What all of the directory's parts on one node use.
 struct Surroundings {
   Borrowing& borrowing;
+  Refill& refill;
   /// The live nodes, as `homes_of` needs them. They may change between events.
   const std::vector<Peer>& members;
   Duration epoch;
   DirectoryCounters counters;
   /// Runs that readers on this node keep in its own memory.
   size_t kept_runs = 0;
-  /// Runs that all its loaders have been granted, and have not read yet.
-  size_t loading_runs = 0;
 
   Context& context() const { return borrowing.context; }
   Time now() const { return borrowing.context.now(); }

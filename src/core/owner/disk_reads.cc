@@ -21,7 +21,7 @@ DiskReads::DiskReads(Timers& timers, Memory& memory, Backing& backing, SourceCho
 void DiskReads::read(PageIndex index, bool urgent) {
   const auto [place, is_new] = wanted_.try_emplace(index);
   Wanted& wanted = place->second;
-  wanted.urgent |= urgent;
+  if (urgent && !std::exchange(wanted.urgent, true)) ++urgent_pages_;
   if (wanted.request) wanted.request->urgent |= urgent;
   if (is_new && fresh_.empty()) gather_until_ = timers_.now() + kLongestGathering;
   if (is_new) fresh_.push_back(index);
@@ -33,6 +33,7 @@ void DiskReads::read(PageIndex index, bool urgent) {
 void DiskReads::cancel(PageIndex index) {
   const auto page = wanted_.extract(index);
   if (page.empty()) return;
+  urgent_pages_ -= page.mapped().urgent ? 1 : 0;
   if (Request* request = page.mapped().request.get()) request->withdrawn = --request->wanted == 0;
 }
 
@@ -78,6 +79,7 @@ void DiskReads::start_request(std::span<const PageIndex> indexes) {
   auto report = lifetime_.guard([this, request](PageRead& page) {
     const auto found = wanted_.find(page.index);
     if (found == wanted_.end() || found->second.request != request) return;
+    urgent_pages_ -= found->second.urgent ? 1 : 0;
     wanted_.erase(found);
     const Frame frame = std::move(page.frame);
     memory_.charge_frame(frame);

@@ -24,6 +24,7 @@ class DiskReads {
   /// Reads a page that is on the disk, for its time alone. See SourceChoice::start_sample.
   void sample(PageIndex index);
   size_t pages() const { return wanted_.size(); }
+  size_t urgent_pages() const { return urgent_pages_; }
 
  private:
   struct Request : Precedence {
@@ -51,6 +52,7 @@ class DiskReads {
   Time gather_until_{};
   /// Pages of requests that the backing store has.
   size_t reading_ = 0;
+  size_t urgent_pages_ = 0;
   Timer start_;
   Lifetime lifetime_;
 };

@@ -53,6 +53,7 @@ class Fetches : FetchClient::Asker {
   /// Asks the locator again for a fetch that was told `looking`.
   void look_again(PageIndex index);
   bool pending(PageIndex index) const { return pending_.contains(index); }
+  size_t faults_on_disk() const { return disk_.urgent_pages(); }
 
   SourceChoice& choice() { return choice_; }
   const SourceChoice& choice() const { return choice_; }

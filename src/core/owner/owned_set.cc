@@ -3,12 +3,6 @@
 #include "core/owner/owner.h"
 
 namespace pagelend {
-namespace {
-
-/// A bound on the pages that one turn looks at.
-constexpr size_t kMaxSearchedForHoles = 8192;
-
-}  // namespace
 
 OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
     : owner_(owner),
@@ -20,24 +14,19 @@ OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
                     if (!away(index) && !fetches_.pending(index)) copies_.release(index);
                   }),
       pushes_(borrowing_, id, false, owner.cipher_, *this),
-      fetches_(borrowing_, id, owner.cipher_, backing, *this) {
+      fetches_(borrowing_, id, owner.cipher_, backing, *this),
+      loader_(owner.refill(), fetches_, *this) {
   owner_.sets_.emplace(id, this);
 }
 
 OwnedSet::~OwnedSet() {
   borrowing_.lines.leave(*this);
-  owner_.refill().leave(*this);
-  owner_.refill().arrived(refilling_);
   owner_.leftovers_.erase(id_);
   owner_.sets_.erase(id_);
 }
 
 void OwnedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
-  if (urgency == Urgency::fault && earned_ > 0 && is_hole(index) && owner_.refill().is_starved()) {
-    for (PageIndex step = 1; step < owner_.refill().span_beside_fault(); ++step) {
-      if (is_hole(index ^ step)) refill(index ^ step, true);
-    }
-  }
+  if (urgency == Urgency::fault && is_hole(index)) loader_.widen(index);
   // A guess may be skipped, so the page is back only once it has arrived.
   if (urgency != Urgency::guess && away(index)) away_[index] = false;
   fetches_.fetch(index, urgency, std::move(done));
@@ -168,8 +157,7 @@ void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency)
     duplicates_.suspect(index);
   }
   if (fetched.outcome == Outcome::disk && urgency == Urgency::fault) {
-    if (earned_ == 0) refill_cursor_ = index;
-    earn(Refill::kEarnedByFault);
+    if (fetches_.choice().worth_refilling()) loader_.missed(index);
   }
 }
 
@@ -179,10 +167,7 @@ void OwnedSet::placed(PageIndex index, const Peer& lender, uint64_t version) {
 }
 
 void OwnedSet::earn(size_t pages) {
-  if (pages == 0 || !fetches_.choice().worth_refilling()) return;
-  earned_ = std::min(earned_ + pages, away_.size());
-  unsearched_ = away_.size();
-  owner_.refill().wake(*this);
+  if (pages > 0 && fetches_.choice().worth_refilling()) loader_.earn(pages);
 }
 
 bool OwnedSet::has_place(PageIndex index) const {
@@ -193,46 +178,30 @@ bool OwnedSet::is_hole(PageIndex index) const {
   return away(index) && !has_place(index) && !fetches_.pending(index);
 }
 
+// Only free memory is refilled. Displacing others' pages would only make holes elsewhere.
+BulkLoader::Room OwnedSet::room() const {
+  const bool free = borrowing_.placement.would_place(kAgeBuckets - 1);
+  return free && !fetches_.choice().disk_is_quick() ? BulkLoader::Room::free
+                                                    : BulkLoader::Room::none;
+}
+
 // A page that stays only briefly is unlikely to save a read, so it takes several to pay for one.
-bool OwnedSet::worth_reading(PageIndex first, size_t pages) const {
-  if (!borrowing_.placement.fleeting()) return true;
-  size_t holes = 0;
-  for (PageIndex step = 0; step < pages; ++step) holes += is_hole(first + step) ? 1 : 0;
-  return holes >= pages / 16;
-}
-
-bool OwnedSet::refill_some(size_t pages) {
-  const auto advance = [this] {
-    unsearched_ -= std::min<size_t>(unsearched_, 1);
-    if (++refill_cursor_ >= away_.size()) refill_cursor_ = 0;
-  };
-  for (size_t left = kMaxSearchedForHoles; left > 0 && unsearched_ > 0; --left, advance()) {
-    if (!is_hole(refill_cursor_)) continue;
-    const bool wanted = worth_reading(refill_cursor_, pages);
-    for (size_t span = 0; span < pages; ++span) {
-      if (wanted && is_hole(refill_cursor_)) refill(refill_cursor_, false);
-      advance();
-      if (refill_cursor_ == 0) break;
-    }
-    break;
+bool OwnedSet::claim(PageIndex first, PageIndex end) {
+  std::vector<PageIndex> holes;
+  for (PageIndex index = first; index < end; ++index) {
+    if (is_hole(index)) holes.push_back(index);
   }
-  if (unsearched_ == 0 || fetches_.choice().disk_is_quick()) earned_ = 0;
-  return earned_ > 0;
+  const size_t fewest = borrowing_.placement.fleeting() ? (end - first) / 16 : 0;
+  if (holes.empty() || holes.size() < fewest) return false;
+  loader_.read(first, holes);
+  return true;
 }
 
-// A fault that comes meanwhile joins the read, and the page is then pushed when it is next evicted.
-void OwnedSet::refill(PageIndex index, bool beside_fault) {
-  earned_ -= std::min<size_t>(earned_, 1);
-  ++refilling_;
-  owner_.refill().took(1);
-  fetches_.fetch(index, Urgency::ahead, [this, index, beside_fault](const Fetched& fetched) {
-    --refilling_;
-    if (!beside_fault) owner_.refill().progressed();
-    owner_.refill().arrived(1);
-    if (fetched.frame == nullptr || !away(index)) return;
-    ++borrowing_.counters.refilled;
-    pushes_.push(index, *fetched.frame, 0);
-  });
+// A page that a fault has taken meanwhile is pushed when it is next evicted.
+void OwnedSet::loaded(PageIndex index, const Fetched& fetched) {
+  if (fetched.frame == nullptr || !away(index)) return;
+  ++borrowing_.counters.refilled;
+  pushes_.push(index, *fetched.frame, 0);
 }
 
 }  // namespace pagelend

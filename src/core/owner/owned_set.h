@@ -1,9 +1,9 @@
 #pragma once
 
+#include "core/owner/bulk_loader.h"
 #include "core/owner/duplicates.h"
 #include "core/owner/lent_copies.h"
 #include "core/owner/pushes.h"
-#include "core/owner/refill.h"
 
 namespace pagelend {
 
@@ -14,7 +14,7 @@ class Owner;
 class OwnedSet : public PrivateSet,
                  Fetches::Locator,
                  Pushes::Listener,
-                 Refill::Source,
+                 BulkLoader::Source,
                  LineClient::Source {
  public:
   OwnedSet(Owner& owner, const SetId& id, Backing& backing);
@@ -59,14 +59,16 @@ class OwnedSet : public PrivateSet,
   }
   void placed(PageIndex index, const Peer& lender, uint64_t version) override;
 
-  bool refill_some(size_t pages) override;
-  void refill(PageIndex index, bool beside_fault);
+  BulkLoader::Room room() const override;
+  PageIndex pages() const override { return static_cast<PageIndex>(away_.size()); }
+  size_t backlog() const override { return pushes_.waiting(); }
+  bool claim(PageIndex first, PageIndex end) override;
+  void loaded(PageIndex index, const Fetched& fetched) override;
   void earn(size_t pages);
 
   bool away(PageIndex index) const { return index < away_.size() && away_[index]; }
   bool has_place(PageIndex index) const;
   bool is_hole(PageIndex index) const;
-  bool worth_reading(PageIndex first, size_t pages) const;
 
   Owner& owner_;
   Borrowing& borrowing_;
@@ -76,12 +78,7 @@ class OwnedSet : public PrivateSet,
   Duplicates duplicates_;
   Pushes pushes_;
   Fetches fetches_;
-
-  /// Holes that may still be read, where the search for them stands, and how far it may still go.
-  size_t earned_ = 0;
-  PageIndex refill_cursor_ = 0;
-  size_t unsearched_ = 0;
-  size_t refilling_ = 0;
+  BulkLoader loader_;
 };
 
 }  // namespace pagelend

@@ -33,6 +33,7 @@ class Pushes : PushClient::Pusher {
   /// The page, if it is on its way.
   Frame held(PageIndex index) const;
   bool holds(PageIndex index) const { return waiting_.contains(index) || sent_.contains(index); }
+  size_t waiting() const { return waiting_.size(); }
   size_t in_flight() const { return sent_.size(); }
 
  private:

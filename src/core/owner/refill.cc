@@ -1,88 +1,111 @@
 #include "core/owner/refill.h"
 
+#include "core/owner/bulk_loader.h"
+
 namespace pagelend {
 namespace {
 
-/// A disk serves four requests at once, and one is left for faults.
-constexpr size_t kMaxReads = 3;
-constexpr Duration kBetweenTurns = 200us;
-/// Twice what a hard disk needs for all of them.
-constexpr Duration kLongestRead = 50ms;
+/// Three long reads keep a hard disk busy, and a fourth waits for the first to end.
+constexpr size_t kMaxBackgroundLoads = 4;
+/// Each fault on the disk may be followed by one that wants a buffer. More than these are charged
+/// before a disk has finished so many reads.
+constexpr size_t kMaxSpareBuffers = 8;
+constexpr Duration kBetweenTurns = 250us;
 constexpr Duration kFirstRest = 25ms;
 constexpr Duration kLongestRest = 3200ms;
 
 }  // namespace
 
+// Loads in the background take under a sixteenth of the node. Those that faults wait for may take
+// an eighth of a small one.
 Refill::Refill(Borrowing& borrowing, ResidentSet& resident)
     : borrowing_(borrowing),
       resident_(resident),
-      read_pages_(std::clamp<size_t>(borrowing.memory.limit() / 64, 1, Backing::kMaxReadPages)),
+      buffer_pages_(std::bit_floor(static_cast<PageIndex>(
+          std::clamp<size_t>(borrowing.memory.limit() / 64, kRunPages, Backing::kMaxReadPages)))),
+      most_background_loads_(std::clamp<size_t>(borrowing.memory.limit() * 3 / 64 / buffer_pages_,
+                                                1, kMaxBackgroundLoads)),
+      most_buffers_(std::max<size_t>(borrowing.memory.limit() / 8 / buffer_pages_, 1)),
       turns_(borrowing.context.timers, [this] { give_turns(); }) {}
 
-void Refill::wake(Source& source) {
-  if (std::ranges::find(waiting_, &source) == waiting_.end()) waiting_.push_back(&source);
-  turns_.no_later_than(borrowing_.context.now() + kBetweenTurns);
+void Refill::wake(BulkLoader& loader) {
+  if (std::ranges::find(waiting_, &loader) != waiting_.end()) return;
+  waiting_.push_back(&loader);
+  turns_.soon();
 }
 
-bool Refill::is_starved() const {
-  return reading_ > 0 && borrowing_.context.now() > progressed_ + kLongestRead &&
-         borrowing_.memory.awaited() == 0 && borrowing_.memory.room() >= span_beside_fault() &&
-         borrowing_.context.now() >= rest_until_ &&
-         borrowing_.placement.would_place(kAgeBuckets - 1);
+void Refill::begin_load(bool background) {
+  spare_pages_ -= buffer_pages_;
+  ++loads_;
+  background_loads_ += background ? 1 : 0;
 }
 
-void Refill::took(size_t pages) {
-  if (reading_ == 0) progressed();
-  reading_ += pages;
-  borrowing_.memory.force_charge(pages);
-}
-
-void Refill::arrived(size_t pages) {
+void Refill::release(size_t pages) {
   borrowing_.memory.release(pages);
-  reading_ -= pages;
-  turns_.no_later_than(borrowing_.context.now() + kBetweenTurns);
+  resident_.add_fixed(-static_cast<ptrdiff_t>(pages));
 }
 
-// Only free memory is refilled. Displacing others' pages would only make holes elsewhere.
+void Refill::end_load(bool background) {
+  --loads_;
+  background_loads_ -= background ? 1 : 0;
+  turns_.soon();
+}
+
+void Refill::cancel_load(bool background) {
+  spare_pages_ += buffer_pages_;
+  --loads_;
+  background_loads_ -= background ? 1 : 0;
+}
+
+size_t Refill::faults_on_disk() const {
+  size_t faults = 0;
+  for (const BulkLoader* loader : waiting_) faults += loader->faults_on_disk();
+  return faults;
+}
+
 void Refill::give_turns() {
-  Placement& placement = borrowing_.placement;
-  if (!placement.would_place(kAgeBuckets - 1)) waiting_.clear();
-  if (rests()) {
-    keep_headroom(false);
-    if (!waiting_.empty()) turns_.start_at(rest_until_);
-    return;
+  review_placement();
+  std::erase_if(waiting_, [](BulkLoader* loader) { return !loader->has_work(); });
+  if (!waiting_.empty() && has_buffer() && background_loads_ < most_background_loads_) {
+    std::rotate(waiting_.begin(), waiting_.begin() + 1, waiting_.end());
+    if (waiting_.back()->take_turn()) turns_.start_in(1ns);
   }
-  keep_headroom(!waiting_.empty());
-  const size_t reads = recently_rested() ? 1 : kMaxReads;
-  if (waiting_.empty() || reading_ + read_pages_ > reads * read_pages_) return;
-  if (borrowing_.memory.awaited() == 0 && borrowing_.memory.room() >= read_pages_) {
-    Source* source = waiting_.front();
-    waiting_.pop_front();
-    not_placed_ = borrowing_.counters.not_placed;
-    if (source->refill_some(read_pages_)) wake(*source);
-  }
-  turns_.no_later_than(borrowing_.context.now() + kBetweenTurns);
+  const bool all_rest = std::ranges::all_of(waiting_, &BulkLoader::rests);
+  keep_buffers(all_rest ? 0 : std::clamp<size_t>(faults_on_disk(), 1, kMaxSpareBuffers));
+  if (waiting_.empty()) return;
+  turns_.no_later_than(all_rest ? rest_until_ : borrowing_.context.now() + kBetweenTurns);
 }
 
 // Placement's word is a guess. While pages find no lender after all, reading more is wasted.
-bool Refill::rests() {
-  const Time now = borrowing_.context.now();
-  if (not_placed_ && borrowing_.counters.not_placed - *not_placed_ > read_pages_ / 4) {
-    rest_ = recently_rested() ? std::clamp(2 * rest_, kFirstRest, kLongestRest) : kFirstRest;
-    rest_until_ = now + rest_;
-    not_placed_.reset();
-  }
-  return now < rest_until_;
+void Refill::review_placement() {
+  if (!not_placed_ || borrowing_.counters.not_placed - *not_placed_ <= buffer_pages_ / 4) return;
+  rest_ = recently_rested() ? std::clamp(2 * rest_, kFirstRest, kLongestRest) : kFirstRest;
+  rest_until_ = borrowing_.context.now() + rest_;
+  not_placed_.reset();
 }
 
 bool Refill::recently_rested() const {
   return rest_ > 0ms && borrowing_.context.now() < rest_until_ + 2 * rest_;
 }
 
-void Refill::keep_headroom(bool wanted) {
-  if (std::exchange(has_headroom_, wanted) == wanted) return;
-  const auto pages = static_cast<ptrdiff_t>(read_pages_);
-  resident_.add_headroom(wanted ? pages : -pages);
+// One buffer is awaited at a time, so a fault waits for memory behind one at most.
+void Refill::keep_buffers(size_t wanted) {
+  if (wanted == 0) return release(std::exchange(spare_pages_, 0));
+  if (awaited_pages_ > 0 ||
+      spare_pages_ / buffer_pages_ >= std::min(wanted, most_buffers_ - loads_)) {
+    return;
+  }
+  Memory& memory = borrowing_.memory;
+  const auto charged = [this] {
+    awaited_pages_ -= kRunPages;
+    spare_pages_ += kRunPages;
+    resident_.add_fixed(kRunPages);
+    turns_.soon();
+  };
+  awaited_pages_ = buffer_pages_ - spare_pages_ % buffer_pages_;
+  for (size_t runs = awaited_pages_ / kRunPages; runs > 0; --runs) {
+    memory.charge(kRunPages, lifetime_.guard(charged, [&memory] { memory.release(kRunPages); }));
+  }
 }
 
 }  // namespace pagelend

@@ -2,63 +2,70 @@
 
 #include <deque>
 
+#include "core/base/lifetime.h"
 #include "core/memory/resident_set.h"
-#include "core/owner/backing.h"
 #include "core/owner/borrowing.h"
 
 namespace pagelend {
 
-/// Moves holes, which are evicted pages that no lender has, from disk into idle memory in long
-/// reads behind faults. This is both the cold start and the repair after a loss. A set earns the
-/// right to it by faults that went to disk, so one that is barely used is barely read.
+class BulkLoader;
+
+/// Shares a node's disk and memory out among its sets' loaders. Each load is one long read, and
+/// takes a buffer: memory that was charged beforehand, in turn with faults, so that neither a fault
+/// nor a stream of them can keep a load waiting for it.
 class Refill {
  public:
   /// A long read of this many pages keeps a disk about as busy as a fault does.
   static constexpr size_t kEarnedByFault = 512;
 
-  class Source {
-   public:
-    virtual ~Source() = default;
-    /// Starts reading holes that span at most `pages`, and pushes them as they come. Each page that
-    /// it reads goes through `took` and `arrived`. False if there is nothing more to do.
-    virtual bool refill_some(size_t pages) = 0;
-  };
-
   Refill(Borrowing& borrowing, ResidentSet& resident);
+  Refill(const Refill&) = delete;
+  Refill& operator=(const Refill&) = delete;
+  ~Refill() { release(spare_pages_); }
 
-  /// Gives the source turns until it has nothing more to do, or no memory is free anywhere.
-  void wake(Source& source);
-  void leave(Source& source) { std::erase(waiting_, &source); }
-  void took(size_t pages);
-  void arrived(size_t pages);
-  /// One of the reads that a turn began has ended.
-  void progressed() { progressed_ = borrowing_.context.now(); }
-  /// Whether faults leave those reads no disk time. A fault's own read should then take the holes
-  /// around it along, which costs it little and is the only way to have fewer of them.
-  bool is_starved() const;
-  /// Within this many pages, a power of two. They were on one lender.
-  PageIndex span_beside_fault() const {
-    return std::min<PageIndex>(borrowing_.extent_pages, Backing::kMaxReadPages);
-  }
+  /// The pages of a buffer, which are a power of two and at least a run.
+  PageIndex buffer_pages() const { return buffer_pages_; }
+
+  /// Gives the loader turns until it has nothing more to do.
+  void wake(BulkLoader& loader);
+  void leave(BulkLoader& loader) { std::erase(waiting_, &loader); }
+
+  bool has_buffer() const { return spare_pages_ >= buffer_pages_; }
+  /// Takes a buffer. The caller releases its pages, and then calls `end_load`.
+  void begin_load(bool background);
+  void release(size_t pages);
+  void end_load(bool background);
+  /// Undoes `begin_load`.
+  void cancel_load(bool background);
+
+  /// The faults that wait for the disk, in sets that are being loaded.
+  size_t faults_on_disk() const;
+  /// Whether private pages have lately found no lender, so that reading more would be wasted.
+  bool rests() const { return borrowing_.context.now() < rest_until_; }
+  bool recently_rested() const;
+  /// Call it as a load of private pages begins. It rests if many then find no lender.
+  void watch_placement() { not_placed_ = borrowing_.counters.not_placed; }
 
  private:
   void give_turns();
-  bool rests();
-  bool recently_rested() const;
-  void keep_headroom(bool wanted);
+  void review_placement();
+  void keep_buffers(size_t wanted);
 
   Borrowing& borrowing_;
   ResidentSet& resident_;
-  size_t read_pages_;
-  size_t reading_ = 0;
-  Time progressed_{};
-  bool has_headroom_ = false;
-  /// The owner's count of pages that found no lender, as of the last read.
+  PageIndex buffer_pages_;
+  size_t most_background_loads_;
+  size_t most_buffers_;
+  size_t loads_ = 0;
+  size_t background_loads_ = 0;
+  size_t spare_pages_ = 0;
+  size_t awaited_pages_ = 0;
   std::optional<uint64_t> not_placed_;
   Duration rest_{};
   Time rest_until_{};
-  std::deque<Source*> waiting_;
+  std::deque<BulkLoader*> waiting_;
   Timer turns_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend

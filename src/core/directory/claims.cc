@@ -1,0 +1,147 @@
+#include "core/directory/claims.h"
+
+namespace pagelend {
+namespace {
+
+/// If a grant was lost, nobody else may load its runs. So a claim is repeated.
+constexpr Duration kClaimPatience = 20ms;
+constexpr int kMaxTries = 8;
+/// A reader takes on no extra copies while it has this many runs in hand.
+constexpr size_t kMaxRunsWhileCopying = 12;
+
+}  // namespace
+
+Claims::Claims(Surroundings& node, const SetId& set, Hints& hints, Share& share, Fetches& fetches,
+               std::function<bool()> vouched)
+    : node_(node),
+      layout_(set),
+      hints_(hints),
+      share_(share),
+      vouched_(std::move(vouched)),
+      loader_(node.refill, fetches, *this),
+      ask_again_(node.context().timers, [this] { ask_again(); }) {}
+
+Claims::~Claims() {
+  for (const Run run : granted_) share_.give_up(run);
+  for (const auto& [run, read] : reads_) share_.give_up(run);
+}
+
+bool Claims::can_copy() const {
+  return can_load() &&
+         granted_.size() + reads_.size() + share_.runs_in_transit() < kMaxRunsWhileCopying;
+}
+
+BulkLoader::Room Claims::room() const {
+  if (!can_load()) return BulkLoader::Room::none;
+  return share_.has_free_place() ? BulkLoader::Room::free : BulkLoader::Room::for_wanted;
+}
+
+void Claims::missed(Run run, bool fault) {
+  if (!can_load()) return;
+  const PageIndex first = run * kRunPages;
+  if (loader_.want(first) && missed_.insert(run).second)
+    loader_.earn(Backing::kMaxReadPages, first);
+  if (fault) loader_.missed(first);
+}
+
+std::map<PageIndex, Claims::Claim>::iterator Claims::claim_of(Run run) {
+  auto found = claims_.upper_bound(run * kRunPages);
+  const bool has =
+      found != claims_.begin() && std::ranges::binary_search((--found)->second.runs, run);
+  return has ? found : claims_.end();
+}
+
+bool Claims::covers_fault(Run run) {
+  if (!hints_.loading(run) && loader_.widen(run * kRunPages)) {
+    loader_.missed(run * kRunPages);
+  }
+  return claim_of(run) != claims_.end();
+}
+
+// When memory is short, only what was missed is worth another node's pages.
+bool Claims::claim(PageIndex first, PageIndex end) {
+  const bool roomy = share_.has_free_place();
+  std::vector<Run> granted;
+  std::vector<Run> holes;
+  for (Run run = first / kRunPages; run * kRunPages < end; ++run) {
+    const bool missed = missed_.erase(run) != 0;
+    if (granted_.erase(run) != 0) {
+      granted.push_back(run);
+    } else if ((roomy || missed) && !hints_.holder(run) && !hints_.loading(run) &&
+               !share_.held(run * kRunPages)) {
+      holes.push_back(run);
+    }
+  }
+  if (!granted.empty()) {
+    read(first, granted);
+  } else if (!holes.empty()) {
+    claims_[first] = {holes, node_.now() + kClaimPatience};
+    ask_again_.no_later_than(node_.now() + kClaimPatience);
+    hints_.claim(holes);
+  }
+  return !granted.empty() || !holes.empty();
+}
+
+void Claims::ask_again() {
+  for (auto next = claims_.begin(); next != claims_.end();) {
+    auto& [first, claim] = *next++;
+    if (node_.now() >= claim.ask_again) {
+      if (claim.tries++ == kMaxTries || !can_load()) {
+        loader_.read(claims_.extract(first).key(), {});
+        continue;
+      }
+      claim.ask_again = node_.now() + kClaimPatience;
+      hints_.claim(claim.runs);
+    }
+    ask_again_.no_later_than(claim.ask_again);
+  }
+}
+
+void Claims::receive(const Entries& entries) {
+  const auto answered = entries.claimed.empty() ? claims_.end() : claim_of(entries.claimed.front());
+  std::set<Run> runs;
+  for (const Run run : entries.granted) {
+    if (run >= layout_.runs() || reading(run)) continue;
+    if (answered != claims_.end() && claim_of(run) == answered) {
+      runs.insert(run);
+    } else if (claim_of(run) == claims_.end()) {
+      loader_.want(run * kRunPages) ? (void)granted_.insert(run) : share_.give_up(run);
+    }
+  }
+  if (answered != claims_.end()) read(claims_.extract(answered).key(), {runs.begin(), runs.end()});
+}
+
+void Claims::unwanted() {
+  missed_.clear();
+  for (const Run run : std::exchange(granted_, {})) share_.give_up(run);
+}
+
+void Claims::read(PageIndex first, const std::vector<Run>& runs) {
+  std::vector<PageIndex> indexes;
+  for (const Run run : runs) {
+    const PageIndex count = layout_.pages_in(run);
+    reads_[run] = {.frames = std::vector<Frame>(count), .awaited = count};
+    for (PageIndex step = 0; step < count; ++step) indexes.push_back(run * kRunPages + step);
+  }
+  loader_.read(first, indexes);
+}
+
+void Claims::loaded(PageIndex index, const Fetched& fetched) {
+  const Run run = index / kRunPages;
+  Read& read = reads_.at(run);
+  if (!fetched.bytes.empty()) {
+    read.frames[index % kRunPages] = fetched.frame != nullptr
+                                         ? *fetched.frame
+                                         : node_.borrowing.memory.copy_to_frame(fetched.bytes);
+  }
+  if (--read.awaited > 0) return;
+  std::vector<Frame> frames = std::move(reads_.extract(run).mapped().frames);
+  if (!vouched_() || !std::ranges::all_of(frames, &Frame::operator bool)) {
+    return share_.give_up(run);
+  }
+  (fetched.outcome == Outcome::disk ? node_.counters.loaded : node_.counters.copied) +=
+      frames.size();
+  share_.place(run, std::move(frames), hints_.holders(run));
+}
+
+}  // namespace pagelend
