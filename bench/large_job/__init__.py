@@ -57,6 +57,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--copies", type=positive, default=1, help="jobs that divide the threads, work and cap")
     add("--seed", type=int, default=1, help="draws the reads")
     add("--cold", action="store_true", help="do not load the index into the cluster first")
+    add("--unsealed", action="store_true", help="use the index without a seal")
     add("--no-cap", action="store_true", help="run without a Slurm allocation")
     add("--memory", type=mebibytes, default=1024, metavar="SIZE", help="of a node (default 1G)")
     add("--sized-for", type=mebibytes, metavar="SIZE", help="use the index of a node of this size")
@@ -86,10 +87,13 @@ def main(options: argparse.Namespace) -> None:
     print(f"{len(jobs)} x {jobs[0].name}: {ram.wall_s:.2f} s in RAM, {ram.cpu_s:.1f} s of CPU each")
     rows = []
     with ExitStack() as stack:
-        trials = [
-            Trial(build, jobs, stack.enter_context(sealed_indexes(build, jobs)), options)
-            for build in options.pagelend
-        ]
+
+        def indexes_for(build: Path) -> dict[Path, Path]:
+            if options.unsealed:
+                return {index: index for job in jobs if (index := job.index())}
+            return stack.enter_context(sealed_indexes(build, jobs))
+
+        trials = [Trial(build, jobs, indexes_for(build), options) for build in options.pagelend]
         for trial in trials * options.runs:
             for result in trial.run():
                 rows.append(summary.figures(trial.build, result, ram.wall_s))

@@ -27,6 +27,7 @@ def figures(build: Path, result: Result, ram_s: float) -> Row:
         "wait_us": page_waits_us(result.jobs),
         "cpu_s": result.cpu_s,
         "slump": result.slump and asdict(result.slump),
+        "disk": asdict(result.disk),
         "reports": reports,
     }
 
@@ -41,6 +42,8 @@ def text(row: Row) -> str:
         f"  faults: {listed(row['faults'], ',')}; {row['ahead']:,} of them ahead",
         f"  waits:  {row['waits']:,}; in us {listed(row['wait_us'], ',')}",
         f"  CPU s:  {listed(row['cpu_s'], '.1f')}",
+        "  disk:   {reads:,} reads of {read_mb:.0f} MB, 98% of it between {from_s:.1f} and"
+        " {until_s:.1f} s; {written_mb:.0f} MB written".format(**row["disk"]),
     ]
     if slump := row["slump"]:
         seconds = " ".join(f"{speed:.0%}" for speed in slump["seconds"][:SECONDS_SHOWN])

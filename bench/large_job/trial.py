@@ -13,6 +13,7 @@ from harness.cluster import local_cluster
 from harness.jobs import Job
 from harness.running import Allocation, Outcome
 
+from .disk import DiskUse, watch_disk
 from .failure import Slump, strike
 
 WARM_UP_PAIRS = 2_000
@@ -23,6 +24,7 @@ class Result:
     jobs: list[Outcome]
     cpu_s: dict[str, float]
     slump: Slump | None
+    disk: DiskUse
 
     @property
     def wall_s(self) -> float:
@@ -60,7 +62,7 @@ class Trial:
         settings = {name: getattr(options, name) for name in ("lend", "disk", "net_delay")}
         nodes = 1 + options.lenders
         with local_cluster(self.build, nodes, memory=f"{options.memory}M", **settings) as cluster:
-            if self.indexes and not options.cold:
+            if self.indexes and not (options.cold or options.unsealed):
                 self._warm_up(cluster)
             return self._measure(cluster, fail_at_s)
 
@@ -79,10 +81,11 @@ class Trial:
         running = self._start(cluster, self.jobs)
         # Nothing joins this thread, so an interruption takes the cluster down, which ends the jobs.
         finishing = ThreadPoolExecutor(1).submit(running.finish)
+        disk = ThreadPoolExecutor(1).submit(watch_disk, cluster, finishing)
         if fail_at_s is not None:
             how, victims = self.options.fail, self.options.victims
             slump = strike(cluster, running.jobs, finishing, how, victims, fail_at_s)
         done = finishing.result()
         after = cpu_clocks(owner, lenders)
         cpu_s = {kind: max(0, after[kind] - before[kind]) for kind in after}
-        return Result(done, {"job": sum(each.cpu_s for each in done), **cpu_s}, slump)
+        return Result(done, {"job": sum(each.cpu_s for each in done), **cpu_s}, slump, disk.result())
