@@ -2,6 +2,7 @@
 
 import math
 import mmap
+import os
 import random
 from collections.abc import Iterator
 from itertools import count, permutations
@@ -71,7 +72,8 @@ def taxonomy(fasta: Path) -> Iterator[genomes.Taxon]:
 
 
 def build_kraken2(fasta: Path, folder: Path) -> None:
-    genomes.build_kraken2(fasta, folder, list(taxonomy(fasta)), ("--fast-build", "--threads", 12))
+    options = ("--fast-build", "--threads", min(12, len(os.sched_getaffinity(0))))
+    genomes.build_kraken2(fasta, folder, list(taxonomy(fasta)), options)
 
 
 def build_minimap2(fasta: Path, folder: Path) -> None:
