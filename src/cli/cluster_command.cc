@@ -62,7 +62,11 @@ void add_up(CLI::App& cluster, const Shared& arguments) {
   up.add_flag("--always-borrow", options.always_borrow,
               "Use lenders even if the disk is quicker (implied by --disk none)");
   add_time_option(up, "--net-delay", options.injected.net_delay,
-                  "The shortest round trip (default 150us); 0 also lifts the 10 Gb/s limit");
+                  "The shortest round trip (default 150us); 0 also lifts the link's limit");
+  up.add_option("--link-speed", options.injected.link_gbps,
+                "Gb/s on each link, each way (default 10)")
+      ->type_name("GBPS")
+      ->check(CLI::Range(1U, Injected::kMaxLinkGbps));
   using enum Injected::Disk;
   add_choice_option(up, "--disk", options.injected.disk,
                     {{"hdd", hdd}, {"nvme", nvme}, {"none", none}},

@@ -86,6 +86,7 @@ ClusterLayout ClusterLayout::create(const fs::path& dir, const ClusterOptions& o
                          {"epoch_ns", options.epoch.count()},
                          {"net_delay_ns", options.injected.net_delay.count()},
                          {"disk", options.injected.disk},
+                         {"link_gbps", options.injected.link_gbps},
                          {"first_host", layout.first_.host},
                          {"port", layout.first_.port}};
   replace_text_file(dir / kDescription, to_text(description, 2) + '\n', 0644);
@@ -112,7 +113,9 @@ ClusterLayout ClusterLayout::open(const fs::path& dir) {
              .lend = description.at("lend"),
              .always_borrow = description.value("always_borrow", false),
              .epoch = time("epoch_ns"),
-             .injected = {.net_delay = time("net_delay_ns"), .disk = description.at("disk")}},
+             .injected = {.net_delay = time("net_delay_ns"),
+                          .disk = description.at("disk"),
+                          .link_gbps = description.value("link_gbps", Injected().link_gbps)}},
             {.host = description.at("first_host"), .port = description.at("port")}};
   } catch (const Json::exception& error) {
     throw std::runtime_error(

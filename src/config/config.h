@@ -34,10 +34,12 @@ struct Host {
 /// What a local cluster puts between its nodes and their network and disks.
 struct Injected {
   enum class Disk : uint8_t { none, nvme, hdd };
+  static constexpr unsigned kMaxLinkGbps = 800;
 
-  /// The shortest round trip. Zero also lifts the link's limit of 10 Gb/s.
+  /// The shortest round trip. Zero also lifts the link's limit.
   Duration net_delay = 150us;
   Disk disk = Disk::hdd;
+  unsigned link_gbps = 10;
 };
 
 /// All that one node is told. Whoever makes one has checked it.

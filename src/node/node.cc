@@ -8,7 +8,8 @@ namespace {
 std::optional<NetworkShape> network_shape(const Config& config) {
   if (!config.injected) return std::nullopt;
   if (config.injected->net_delay == 0us) return NetworkShape{0us, 0};
-  return NetworkShape{.round_trip = config.injected->net_delay};
+  return NetworkShape{.round_trip = config.injected->net_delay,
+                      .bits_a_second = uint64_t{config.injected->link_gbps} * std::giga::num};
 }
 
 DiskModel disk_model(const Config& config) {
