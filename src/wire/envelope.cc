@@ -97,11 +97,10 @@ std::optional<Envelope::Opened> Envelope::open(MutableBytes datagram) {
   const Key key = sender != nullptr && sender->sends_with && sender->sends_with->id == prefix.key_id
                       ? sender->sends_with->key
                       : header_key(cluster_key->key, prefix.from);
-  if (std::exchange(receiving_key_, key) != key) receiving_.set_key(key);
   const MutableBytes encrypted = datagram.subspan(sizeof prefix, prefix.header_bytes + kTagBytes);
   const MutableBytes header = encrypted.first(prefix.header_bytes);
-  if (!receiving_.decrypt({.low = prefix.nonce}, datagram.first(sizeof prefix), encrypted,
-                          header)) {
+  if (!aead_for(key).decrypt({.low = prefix.nonce}, datagram.first(sizeof prefix), encrypted,
+                             header)) {
     return reject(counters_.damaged);
   }
   if (prefix.kind != Kind::who) {
@@ -114,6 +113,13 @@ std::optional<Envelope::Opened> Envelope::open(MutableBytes datagram) {
                 .from = {{prefix.from_host, prefix.from_port}, prefix.from},
                 .header = header,
                 .payload = datagram.last(prefix.payload_bytes)};
+}
+
+Aead& Envelope::aead_for(const Key& key) {
+  std::optional<Schedule>& schedule = receiving_.at(std::to_integer<size_t>(key.front()));
+  if (!schedule) schedule.emplace(key);
+  if (std::exchange(schedule->key, key) != key) schedule->aead.set_key(key);
+  return schedule->aead;
 }
 
 Envelope::Correspondent* Envelope::find(const BootId& boot) {

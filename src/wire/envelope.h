@@ -56,8 +56,14 @@ class Envelope {
     ReplayWindow received;
     std::optional<ClusterKey> sends_with;
   };
+  struct Schedule {
+    explicit Schedule(const Key& key) : key(key), aead(key) {}
+    Key key;
+    Aead aead;
+  };
   using Correspondents = std::unordered_map<BootId, Correspondent, Hash>;
 
+  Aead& aead_for(const Key& key);
   Correspondent* find(const BootId& boot);
   Correspondent& remember(const BootId& boot);
 
@@ -67,8 +73,9 @@ class Envelope {
   /// The nonce. It is never reset, so none repeats even if a key leaves the ring and returns.
   uint64_t sent_ = 0;
   Aead sending_{Key{}};
-  Aead receiving_{Key{}};
-  Key receiving_key_{};
+  /// Setting a key up costs more than a header does. Each key has one place here, by its first
+  /// byte.
+  std::array<std::optional<Schedule>, 256> receiving_;
   Correspondents recent_;
   Correspondents earlier_;
 };
