@@ -7,7 +7,13 @@ namespace pagelend {
 /// How many cores the calling thread may run on.
 size_t usable_cores();
 
-/// How long those cores have been idle, added up. It grows in steps of 10 ms.
+/// How many the machine has.
+size_t online_cores();
+
+/// How many threads of the whole machine run or wait for a core at this instant.
+size_t runnable_threads();
+
+/// How long the usable cores have been idle, added up. It grows in steps of 10 ms.
 Duration idle_time_of_usable_cores();
 
 /// How long this thread has been ready to run but had no core. Zero if the kernel does not count

@@ -1,26 +1,33 @@
 #include "os/crowding.h"
 
+#include <algorithm>
 #include <utility>
-
-#include "os/cores.h"
 
 namespace pagelend {
 namespace {
 
 constexpr Duration kLookInterval = 4ms;
-/// A thread is crowded if it waits for a core for this part of the time.
+/// A thread is crowded if it waits for a core for this part of the time, as in a narrow cpuset.
 constexpr int kCrowdedPart = 5;
+constexpr Duration kCrowdedFor = 32ms;
+/// The count of runnable threads swings widely, so this many looks are averaged.
+constexpr double kLooksRecalled = 4;
 
 }  // namespace
 
-bool Crowding::crowded(Time now) {
-  const Duration passed = now - last_look_;
-  if (passed < (crowded_ ? 8 : 1) * kLookInterval) return crowded_;
-  last_look_ = now;
+double Crowding::spare_cores(Time now) {
+  if (now - last_look_ >= kLookInterval) look(now);
+  const double spare = static_cast<double>(online_cores_) - runnable_;
+  return now < crowded_until_ ? -1 : std::min(spare, static_cast<double>(usable_cores_ - 1));
+}
+
+void Crowding::look(Time now) {
+  const Duration passed = now - std::exchange(last_look_, now);
   const Duration waited = time_waited_for_core();
-  const Duration lately = waited - std::exchange(waited_, waited);
-  crowded_ = !crowded_ && lately > passed / kCrowdedPart;
-  return crowded_;
+  if (waited - std::exchange(waited_, waited) > passed / kCrowdedPart) {
+    crowded_until_ = now + kCrowdedFor;
+  }
+  runnable_ += (static_cast<double>(runnable_threads()) - runnable_) / kLooksRecalled;
 }
 
 }  // namespace pagelend

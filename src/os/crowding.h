@@ -1,21 +1,29 @@
 #pragma once
 
 #include "core/base/types.h"
+#include "os/cores.h"
 
 namespace pagelend {
 
-/// Tells one thread whether other work wants its core. Waiting for a core shows it, whatever the
-/// machine, the cpuset and the other work are. Being preempted does not: the scheduler often runs a
-/// woken thread on its waker's core, for some microseconds, although others are idle.
+/// Tells one thread whether other work wants the machine's cores, or its own. Being preempted does
+/// not show that: the scheduler often runs a woken thread on its waker's core, for some
+/// microseconds, although others are idle.
 class Crowding {
  public:
-  /// Cheap enough for every turn of a loop. Once true, it stays so for some 30 ms.
-  bool crowded(Time now);
+  /// The cores that have lately had nothing to run. It is negative if threads wait for a core.
+  /// Cheap enough for every turn of a loop.
+  double spare_cores(Time now);
 
  private:
+  void look(Time now);
+
+  size_t online_cores_ = online_cores();
+  size_t usable_cores_ = usable_cores();
+  /// The machine's threads that run or wait to, smoothed.
+  double runnable_ = 0;
   Time last_look_{};
   Duration waited_{};
-  bool crowded_ = false;
+  Time crowded_until_{};
 };
 
 }  // namespace pagelend

@@ -25,25 +25,28 @@ void EventLoop::run() {
 
 void EventLoop::turn() {
   const Time now = refresh_time();
-  const Time deadline = now < polling_.until() ? now : std::max(now, timers_.next_deadline());
-  if (deadline > now || !deputy_.on_duty()) deputy_.finish();
+  const bool polls = workers_.collect() || now < polling_.until();
+  const Time deadline = polls ? now : std::max(now, timers_.next_deadline());
   const Duration wait = deadline - now;
   const timespec timeout{.tv_sec = wait / 1s, .tv_nsec = (wait % 1s).count()};
   const int count = epoll_pwait2(epoll_.get(), events_.data(), events_.size(),
                                  deadline == kNever ? nullptr : &timeout, nullptr);
   // A process that was stopped reads what arrived meanwhile before it lets any deadline pass.
   if (count < 0 && errno == EINTR) return;
-  if (count == 0) deputy_.help();
+  const Time woke = refresh_time();
+  const bool has_work = count > 0 || timers_.next_deadline() <= woke;
+  if (!has_work) workers_.help();
   ready_ = std::span(events_).first(static_cast<size_t>(must(count, "epoll_pwait2")));
   for (; !ready_.empty(); ready_ = ready_.subspan(1)) {
     const epoll_event event = ready_.front();
     if (event.data.ptr == nullptr) continue;
     const auto handler = static_cast<Watch*>(event.data.ptr)->handler_;
-    refresh_time();
     (*handler)(event.events);
+    refresh_time();
   }
-  refresh_time();
   timers_.fire_due();
+  const Time done = refresh_time();
+  workers_.review(done, has_work ? done - (deadline > now ? woke : now) : 0ns);
 }
 
 void EventLoop::post(std::function<void()> task) {

@@ -5,13 +5,14 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "core/base/timers.h"
-#include "os/deputy.h"
 #include "os/fd.h"
 #include "os/polling.h"
+#include "os/worker_pool.h"
 
 namespace pagelend {
 
@@ -32,7 +33,7 @@ class EventLoop {
   void post(std::function<void()> task);
 
   Polling& polling() { return polling_; }
-  Deputy& deputy() { return deputy_; }
+  WorkerPool& workers() { return workers_; }
 
  private:
   friend class Watch;
@@ -46,8 +47,9 @@ class EventLoop {
   /// The events of this turn that are still to be handled. Each points to its watch, or is null.
   std::array<epoll_event, 64> events_{};
   std::span<epoll_event> ready_;
-  Polling polling_;
-  Deputy deputy_;
+  Crowding crowding_;
+  Polling polling_{crowding_};
+  WorkerPool workers_{crowding_};
   bool stopped_ = false;
   std::mutex posted_mutex_;
   std::vector<std::function<void()>> posted_;

@@ -11,6 +11,8 @@ namespace pagelend {
 /// others want its core.
 class Polling {
  public:
+  explicit Polling(Crowding& crowding) : crowding_(crowding) {}
+
   /// A job has faulted, or a volume's client has asked, and waits.
   void faulted(Time now);
   /// For a reply that is due sooner than a core can wake.
@@ -19,10 +21,10 @@ class Polling {
   Time until() const { return until_; }
 
  private:
+  Crowding& crowding_;
   Time last_fault_{};
   Duration usual_gap_ = 1ms;
   Time until_{};
-  Crowding crowding_;
 };
 
 }  // namespace pagelend

@@ -44,6 +44,7 @@ void Changes::apply() {
   const auto apply_any = [this](auto& change) { return apply(change); };
   for (size_t left = kMaxChangesAtOnce; !queue_.empty() && !given_up_; --left) {
     if (left == 0) apply_more_.ask();
+    loader_.withdraw();
     if (left == 0 || !std::visit(apply_any, queue_.front())) break;
     queue_.pop_front();
     loader_.forget_stale();

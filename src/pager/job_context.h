@@ -8,6 +8,7 @@
 #include "pager/chores.h"
 #include "pager/counters.h"
 #include "pager/errands.h"
+#include "pager/installer.h"
 #include "pager/leases.h"
 #include "pager/quota.h"
 #include "pager/slots.h"
@@ -33,6 +34,7 @@ struct PagerContext {
   DescriptorBudget descriptors;
   Errands errands{loop, descriptors};
   Chores chores{loop.timers()};
+  Installer installer{loop.workers()};
   TableBudget tables{cache.memory, cache.resident};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);
   PagerCounters counters;

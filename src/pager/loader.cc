@@ -10,6 +10,7 @@ Loader::Loader(JobContext& job, AddressSpace& space, Userfault& userfault)
     : job_(job),
       space_(space),
       userfault_(userfault),
+      installer_(job.node.installer),
       retry_(job.node.timers(), [this] { install_delayed(); }),
       wake_early_(job.node.timers(), [this] { wake_early(); }) {}
 
@@ -34,7 +35,7 @@ void Loader::join(PageRef page, bool writable, Time fault) {
   if (writable) expect_write(page);
   if (std::exchange(load.woken, false)) return;
   if (load.faults.size() < kMaxWaiters) load.faults.push_back(fault);
-  if (load.faults.size() > 1 || load.held) return;
+  if (load.faults.size() > 1 || load.outcome) return;
   const auto [set, index] = space_.stored(page);
   set.hurry(index);
 }
@@ -50,7 +51,7 @@ void Loader::plan_early_wake(const std::weak_ptr<Load>& load, Time fault) {
 
 void Loader::wake_early() {
   const auto load = to_wake_.lock();
-  if (!load || load->faults.size() > 1) return;
+  if (!load || load->faults.size() > 1 || load->outcome) return;
   load->woken = true;
   woken_ = load->range;
   userfault_.wake(woken_);
@@ -101,6 +102,11 @@ void Loader::prefetch_charged(std::span<const uintptr_t> addresses, Charge charg
   }
 }
 
+void Loader::pause() {
+  paused_ = true;
+  withdraw();
+}
+
 void Loader::resume() {
   if (std::exchange(paused_, false)) install_delayed();
 }
@@ -129,44 +135,50 @@ void Loader::arrived(Load& load, const Fetched& fetched) {
     job_.count(
         [&](PagingCounters& counters) { counters.waits_before_disk.add(fetched.before_disk); });
   }
-  if (install(load, fetched.bytes)) return;
-  load.held = std::make_unique<HeldPage>(job_.node.cache.memory, fetched.bytes);
-  delayed_.push_back(loads_.at(load.key));
-  if (!paused_) retry_.no_later_than(job_.node.now() + kRetryDelay);
+  install(load, fetched.bytes);
 }
 
-bool Loader::install(Load& load, Bytes bytes) {
+void Loader::install(Load& load, Bytes bytes) {
   const PageRef page = space_.table().at_key(load.key);
-  if (!page || page->state != State::loading || bytes.empty()) {
-    abandon(load, page);
-    return true;
-  }
-  if (paused_) return false;
-  const Range range = page.range();
-  const auto filled =
-      userfault_.fill(range, &bytes[range.start - page.origin()], load.writable, false);
-  if (filled.status == Userfault::Status::busy) return false;
-  if (filled.status != Userfault::Status::done) {
-    if (filled.status == Userfault::Status::failed) job_.fail(kNoMemoryForPage);
-    abandon(load, page);
-    return true;
-  }
+  if (!page || page->state != State::loading || bytes.empty()) return abandon(load, page);
+  if (paused_) return delay(loads_.at(load.key), bytes);
   // A thread that has caught up with its read-ahead would be woken for each page. Unless we know
   // that it waits, its fault is still unread, and is served when this batch of pages is in.
   // The same holds for one that was woken too soon.
-  if (!load.faults.empty() && !load.woken) {
-    job_.node.loop.deputy().delegate(
-        [userfault = userfault_, range]() mutable { userfault.wake(range); });
+  installer_.install(*this, userfault_,
+                     {.key = load.key,
+                      .range = page.range(),
+                      .offset = page.range().start - page.origin(),
+                      .writable = load.writable,
+                      .waiters = load.woken ? 0 : load.faults.size()},
+                     bytes);
+}
+
+void Loader::delay(const std::shared_ptr<Load>& load, Bytes bytes) {
+  if (!load->held) load->held = std::make_unique<HeldPage>(job_.node.cache.memory, bytes);
+  delayed_.push_back(load);
+  if (!paused_) retry_.no_later_than(job_.node.now() + kRetryDelay);
+}
+
+void Loader::installed(const Installer::Install& install, Userfault::Filled filled, Bytes bytes) {
+  const auto entry = loads_.find(install.key);
+  if (entry == loads_.end()) return;
+  if (filled.status == Userfault::Status::busy) return delay(entry->second, bytes);
+  Load& load = *entry->second;
+  const PageRef page = space_.table().at_key(load.key);
+  if (filled.status != Userfault::Status::done) {
+    if (filled.status == Userfault::Status::failed) job_.fail(kNoMemoryForPage);
+    return abandon(load, page);
   }
+  if (install.waiters == 0 && !load.faults.empty() && !load.woken) userfault_.wake(install.range);
   count(load, page);
   if (load.receipt) load.receipt->installed = true;
   const auto arrival =
       load.faults.empty() ? Residency::Arrival::prefetched : Residency::Arrival::demanded;
   space_.residency().arrive(page, State::clean, arrival, load.charge);
-  const bool dirty = load.writable || (filled.overlap && !page.chunk->file);
+  const bool dirty = install.writable || (filled.overlap && !page.chunk->file);
   loads_.erase(loads_.find(load.key));
   if (dirty) space_.make_dirty(page);
-  return true;
 }
 
 void Loader::count(const Load& load, PageRef page) {
@@ -194,14 +206,12 @@ void Loader::abandon(const Load& load, PageRef page) {
 }
 
 void Loader::install_delayed() {
-  bool busy = false;
   for (const std::weak_ptr<Load>& weak : std::exchange(delayed_, {})) {
     const auto load = weak.lock();
     if (!load) continue;
-    busy = busy || !install(*load, load->held->bytes());
-    if (busy) delayed_.push_back(weak);
+    // Once the kernel has refused one, it would refuse the rest.
+    delayed_.empty() ? install(*load, load->held->bytes()) : delayed_.push_back(weak);
   }
-  if (busy && !paused_) retry_.no_later_than(job_.node.now() + kRetryDelay);
 }
 
 }  // namespace pagelend::pager

@@ -4,6 +4,7 @@
 #include "pager/address_space.h"
 #include "pager/early_wake.h"
 #include "pager/held_page.h"
+#include "pager/installer.h"
 
 namespace pagelend::pager {
 
@@ -19,9 +20,12 @@ struct Receipt {
 };
 
 /// Fetches a process's stored pages and installs them.
-class Loader {
+class Loader final : Installer::Client {
  public:
   Loader(JobContext& job, AddressSpace& space, Userfault& userfault);
+  Loader(const Loader&) = delete;
+  Loader& operator=(const Loader&) = delete;
+  ~Loader() override { pause(); }
 
   /// Starts on an absent page whose source is not zeros. With `writable` it arrives dirty.
   /// `fault` is when a thread began to wait for it, if one does.
@@ -41,8 +45,14 @@ class Loader {
   bool is_worth_prefetching(uintptr_t address);
   size_t under_way() const { return loads_.size() + awaiting_memory_; }
 
+  /// The only safe way to read the userfaultfd: see Installer::read.
+  std::span<uffd_msg> read(std::span<uffd_msg> room) {
+    return installer_.read(*this, userfault_, room);
+  }
+  /// Takes back the pages that wait for a worker. Call it before a change to the address space.
+  void withdraw() { installer_.withdraw(*this); }
   /// While paused, the kernel's mappings have changed and ours have not, so nothing is installed.
-  void pause() { paused_ = true; }
+  void pause();
   void resume();
   bool paused() const { return paused_; }
   /// Gives up the loads of pages that are gone. Call it after a change to the address space.
@@ -58,7 +68,7 @@ class Loader {
     std::shared_ptr<Receipt> receipt;
     std::vector<Time> faults;
     /// These are set once it has arrived. It is held only if it could not be installed.
-    Outcome outcome{};
+    std::optional<Outcome> outcome;
     std::unique_ptr<HeldPage> held;
     /// Its one waiter has been woken early, and has not been seen to fault again.
     bool woken = false;
@@ -67,8 +77,9 @@ class Loader {
   void prefetch_charged(std::span<const uintptr_t> addresses, Charge charge, Urgency urgency,
                         bool writable, const std::shared_ptr<Receipt>& receipt);
   void arrived(Load& load, const Fetched& fetched);
-  /// False if it must be tried again. Otherwise the load is destroyed.
-  bool install(Load& load, Bytes bytes);
+  void install(Load& load, Bytes bytes);
+  void installed(const Installer::Install& install, Userfault::Filled filled, Bytes bytes) override;
+  void delay(const std::shared_ptr<Load>& load, Bytes bytes);
   void count(const Load& load, PageRef page);
   void abandon(const Load& load, PageRef page);
   void install_delayed();
@@ -78,6 +89,7 @@ class Loader {
   JobContext& job_;
   AddressSpace& space_;
   Userfault& userfault_;
+  Installer& installer_;
   /// By the page's key. Each holds a page's charge, so the node's memory bounds them.
   tsl::robin_map<uint64_t, std::shared_ptr<Load>> loads_;
   std::vector<std::weak_ptr<Load>> delayed_;

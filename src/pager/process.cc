@@ -183,7 +183,7 @@ void Process::read_messages() {
     if (next != Userfault::Next::fault) return agent_->orders().end_reading();
     most = 1;
   }
-  const std::span<uffd_msg> messages = userfault_.read(std::span(room).first(most));
+  const std::span<uffd_msg> messages = loader_.read(std::span(room).first(most));
   bool doorbell = false;
   for (const uffd_msg& message : messages) {
     const auto& about = message.arg;

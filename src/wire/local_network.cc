@@ -24,10 +24,10 @@ LocalNetwork::LocalNetwork(EventLoop& loop, UdpSocket& socket, NetworkShape shap
       due_(loop.timers(), [this] { deliver_due(); }),
       early_(loop.timers(), [this] { woke_early(); }),
       listen_(loop.timers(), [this] { socket_.listen(); }) {
-  socket_.on_leaving = restamp;
+  socket_.on_leaving(restamp);
 }
 
-// A request's round trip begins when it really leaves, however long it waited for the deputy.
+// A request's round trip begins when it really leaves, however long it waited for a worker.
 void LocalNetwork::restamp(MutableBytes datagram) {
   Stamps stamps = stamps_of(datagram);
   const Duration late = std::max<Duration>(std::chrono::steady_clock::now() - stamps.left, 0ns);

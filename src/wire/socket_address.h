@@ -19,4 +19,7 @@ inline sockaddr* generic(sockaddr_in& address) {
   return reinterpret_cast<sockaddr*>(&address);  // NOLINT(*-reinterpret-cast)
 }
 
+/// Room for a control message with one number.
+struct alignas(cmsghdr) Control : std::array<std::byte, CMSG_SPACE(sizeof(int))> {};
+
 }  // namespace pagelend

@@ -9,9 +9,6 @@
 namespace pagelend {
 namespace {
 
-/// Room for a control message with one number.
-struct alignas(cmsghdr) Control : std::array<std::byte, CMSG_SPACE(sizeof(int))> {};
-
 bool set_option(const Fd& socket, int level, int option, int value) {
   return setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
 }
@@ -59,8 +56,8 @@ UdpSocket::UdpSocket(EventLoop& loop, Address address, WireCounters& counters, R
     : timers_(loop.timers()),
       counters_(counters),
       receiver_(std::move(receiver)),
-      deputy_(loop.deputy()),
-      shared_(std::make_shared<Shared>(bind_socket(address))),
+      fd_(bind_socket(address)),
+      sender_(loop.workers(), fd(), counters.unsent),
       flush_(loop.timers(), [this] { flush(); }),
       readable_(loop, fd(), EPOLLIN, [this](uint32_t) { receive(); }) {
   for (size_t i = 0; i < kReceiveBatch; ++i) {
@@ -85,56 +82,18 @@ MutableBytes UdpSocket::prepare(size_t bytes) {
 
 void UdpSocket::send(const Address& to, const Outgoing& message) {
   const auto [start, bytes] = out_.parts.at(queued_);
-  const Bytes datagram(static_cast<std::byte*>(start), bytes);
+  const MutableBytes datagram(static_cast<std::byte*>(start), bytes);
   ++counters_.sent;
   counters_.sent_bytes += bytes;
-  if (const size_t room = paths_.room_for(bytes, to, timers_.now()); bytes > room) {
+  if (const size_t room = paths_.room_for(bytes, to, timers_.now());
+      bytes > room || message.any_order) {
     flush();
-    return send_pieces(to, cut(datagram, room, ++last_cut_));
-  }
-  if (message.any_order) {
-    flush();
-    return delegate(to, datagram);
+    return message.any_order ? sender_.send_soon(to, datagram, room)
+                             : sender_.send(to, datagram, room);
   }
   out_.addresses.at(queued_++) = to_socket_address(to);
   queued_bytes_ += bytes;
   flush_.no_later_than(Time{});
-}
-
-void UdpSocket::delegate(const Address& to, Bytes datagram) {
-  deputy_.delegate([shared = shared_, on_leaving = on_leaving, address = to_socket_address(to),
-                    bytes = std::vector(datagram.begin(), datagram.end())]() mutable {
-    if (on_leaving != nullptr) on_leaving(bytes);
-    const int fd = shared->fd.get();
-    if (sendto(fd, bytes.data(), bytes.size(), 0, generic(address), sizeof address) < 0) {
-      ++shared->unsent;
-    }
-  });
-  if (shared_->unsent > 0) counters_.unsent += shared_->unsent.exchange(0);
-}
-
-// The kernel or the network card makes packets of one call, unless the route is through IPsec or,
-// before Linux 6.11, through a card that makes no checksums.
-void UdpSocket::send_pieces(const Address& to, std::vector<Piece> pieces) {
-  std::vector<iovec> parts;
-  for (auto& [header, part] : pieces) {
-    parts.push_back({&header, sizeof header});
-    parts.push_back({const_cast<std::byte*>(part.data()), part.size()});  // NOLINT(*-const-cast)
-  }
-  sockaddr_in address = to_socket_address(to);
-  Control control{};
-  const msghdr all{&address, sizeof address, parts.data(), parts.size(), &control, sizeof control};
-  const auto each = static_cast<uint16_t>(sizeof(PieceHeader) + pieces.front().header.step);
-  cmsghdr* segment = CMSG_FIRSTHDR(&all);
-  segment->cmsg_len = CMSG_LEN(sizeof each);
-  segment->cmsg_level = SOL_UDP;
-  segment->cmsg_type = UDP_SEGMENT;
-  std::memcpy(CMSG_DATA(segment), &each, sizeof each);
-  if (sendmsg(fd(), &all, 0) >= 0) return;
-  for (size_t first = 0; first < parts.size(); first += 2) {
-    const msghdr one{&address, sizeof address, &parts[first], 2};
-    if (sendmsg(fd(), &one, 0) < 0) return void(++counters_.unsent);
-  }
 }
 
 void UdpSocket::flush() {

@@ -8,6 +8,7 @@
 #include "wire/link.h"
 #include "wire/paths.h"
 #include "wire/pieces.h"
+#include "wire/sender.h"
 
 namespace pagelend {
 
@@ -27,16 +28,16 @@ class UdpSocket final : public Link {
   Address address() const;
 
   MutableBytes prepare(size_t bytes) override;
-  /// A message that may be overtaken goes to the loop's deputy. Anything else leaves at the end of
-  /// the present batch of events, ahead of other deferred work.
+  /// A message that may be overtaken leaves at once, or goes to a worker. Anything else leaves at
+  /// the end of the present batch of events, ahead of other deferred work.
   void send(const Address& to, const Outgoing& message) override;
   void flush();
   /// Until `listen`, arrivals wait in the kernel and wake nobody.
   void stop_listening() { readable_.set_events(0); }
   void listen();
 
-  /// If set, it may change a message of the deputy's just before that leaves, on any thread.
-  void (*on_leaving)(MutableBytes datagram) = nullptr;
+  /// As Sender::on_leaving.
+  void on_leaving(Sender::Edit edit) { sender_.on_leaving = edit; }
 
  private:
   static constexpr size_t kSendBatch = 32;
@@ -56,30 +57,20 @@ class UdpSocket final : public Link {
     std::unique_ptr<std::array<std::byte, kBytes>> buffer;
   };
 
-  /// What the deputy's tasks share with the socket, and may outlive it with.
-  struct Shared {
-    Fd fd;
-    std::atomic<uint64_t> unsent = 0;
-  };
-
-  int fd() const { return shared_->fd.get(); }
-  void delegate(const Address& to, Bytes datagram);
-  void send_pieces(const Address& to, std::vector<Piece> pieces);
+  int fd() const { return fd_.get(); }
   void receive();
   void take(const Address& from, MutableBytes packet);
 
   Timers& timers_;
   WireCounters& counters_;
   Receiver receiver_;
-  Deputy& deputy_;
-  std::shared_ptr<Shared> shared_;
+  Fd fd_;
+  Sender sender_;
   Batch<kSendBatch, kSendBytes> out_;
   size_t queued_ = 0;
   size_t queued_bytes_ = 0;
   Batch<kReceiveBatch, kReceiveBatch * kReceiveBytes> in_;
   Paths paths_;
-  /// A restarted node does not begin with its last life's numbers.
-  uint32_t last_cut_ = std::random_device()();
   Joiner joiner_{kMaxDatagramBytes};
   Timer flush_;
   Watch readable_;

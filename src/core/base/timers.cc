@@ -14,7 +14,12 @@ void Timers::fire_due() {
 
 void Timer::start_at(Time deadline) {
   cancel();
-  place_ = timers_.queue_.emplace(deadline, this);
+  if (entry_) {
+    entry_.key() = deadline;
+    place_ = timers_.queue_.insert(std::move(entry_));
+  } else {
+    place_ = timers_.queue_.emplace(deadline, this);
+  }
   running_ = true;
 }
 
@@ -23,7 +28,7 @@ void Timer::no_later_than(Time deadline) {
 }
 
 void Timer::cancel() {
-  if (running_) timers_.queue_.erase(place_);
+  if (running_) entry_ = timers_.queue_.extract(place_);
   running_ = false;
 }
 

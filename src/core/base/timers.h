@@ -63,6 +63,8 @@ class Timer {
   Timers& timers_;
   std::function<void()> action_;
   Timers::Queue::iterator place_;
+  /// Its entry while that is out of the queue. Keeping it saves an allocation for each start.
+  Timers::Queue::node_type entry_;
   bool running_ = false;
 };
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "unit/os/stuck_deputy.h"
 #include "wire/udp_transport.h"
 
 namespace pagelend {
@@ -63,10 +62,10 @@ struct TransportTest : testing::Test {
   std::vector<Bytes> pages = std::vector<Bytes>(kMaxPagesInMessage, page);
 };
 
-TEST_F(TransportTest, WaitingForTheDeputyIsNoPartOfARoundTrip) {
+TEST_F(TransportTest, WaitingForAWorkerIsNoPartOfARoundTrip) {
   Node x(loop, key, NetworkShape{.round_trip = 20ms});
   Node y(loop, key, NetworkShape{.round_trip = 20ms});
-  const StuckDeputy stuck(loop.deputy());
+  loop.workers().fix_size(1, true);
   x.router.send(y.transport.self(), LoosePing{{1}});
   std::this_thread::sleep_for(30ms);
   const Time left = clock_now();
@@ -75,7 +74,7 @@ TEST_F(TransportTest, WaitingForTheDeputyIsNoPartOfARoundTrip) {
 }
 
 TEST_F(TransportTest, OnlyAMessageThatAllowsItIsOvertaken) {
-  const StuckDeputy stuck(loop.deputy());
+  loop.workers().fix_size(1, true);
   a.router.send(b.transport.self(), LoosePing{{3}});
   a.router.send(b.transport.self(), Ping{1});
   a.router.send(b.transport.self(), Ping{2}, pages);

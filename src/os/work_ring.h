@@ -1,0 +1,70 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+namespace pagelend {
+
+/// Tasks that the loop posts, any thread runs, and the loop then collects. It takes no lock and
+/// allocates nothing, and a task's storage is reused as it was left. Only `take` and `finish` may
+/// be called from other threads than the loop's.
+template <class Task, size_t kSlots>
+class WorkRing {
+ public:
+  /// The task that `post` would hand out, or null if the ring is full.
+  Task* vacancy() { return posted_ - collected_ < kSlots ? &slot(posted_) : nullptr; }
+  void post() { published_.store(++posted_, std::memory_order_release); }
+
+  bool has_waiting() const {
+    return taken_.load(std::memory_order_relaxed) < published_.load(std::memory_order_relaxed);
+  }
+  /// The oldest task that nobody has taken, or null.
+  Task* take() {
+    uint64_t next = taken_.load(std::memory_order_relaxed);
+    while (next < published_.load(std::memory_order_acquire)) {
+      if (taken_.compare_exchange_weak(next, next + 1, std::memory_order_relaxed)) {
+        return &slot(next);
+      }
+    }
+    return nullptr;
+  }
+  /// Gives a taken task back to the loop.
+  void finish(Task& task) {
+    static_cast<Slot&>(task).finished.store(true, std::memory_order_release);
+  }
+
+  /// Shows each finished task to `use`, which may post others, until that returns true for it.
+  template <class Use>
+  void collect(Use use) {
+    for (uint64_t at = collected_; at < posted_; ++at) {
+      Slot& each = slot(at);
+      if (!each.finished.load(std::memory_order_acquire)) continue;
+      each.finished.store(false, std::memory_order_relaxed);
+      each.spent = use(static_cast<Task&>(each));
+      if (!each.spent) each.finished.store(true, std::memory_order_relaxed);
+    }
+    for (; !empty() && slot(collected_).spent; ++collected_) slot(collected_).spent = false;
+  }
+  /// Whether every task has been collected.
+  bool empty() const { return collected_ == posted_; }
+
+ private:
+  static constexpr size_t kCacheLine = 64;
+
+  struct alignas(kCacheLine) Slot : Task {
+    std::atomic<bool> finished = false;
+    bool spent = false;
+  };
+
+  Slot& slot(uint64_t number) { return slots_.at(number % kSlots); }
+
+  std::array<Slot, kSlots> slots_;
+  uint64_t posted_ = 0;
+  uint64_t collected_ = 0;
+  alignas(kCacheLine) std::atomic<uint64_t> published_ = 0;
+  alignas(kCacheLine) std::atomic<uint64_t> taken_ = 0;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,111 @@
+#include "os/worker_pool.h"
+
+#include <immintrin.h>
+
+#include <algorithm>
+#include <csignal>
+#include <utility>
+
+namespace pagelend {
+namespace {
+
+/// Long enough to see some hundred tasks, and short beside a burst of read-ahead.
+constexpr Duration kReviewInterval = 2ms;
+
+Time now() { return std::chrono::steady_clock::now(); }
+
+}  // namespace
+
+void WorkerPool::add(Queue& queue) {
+  stop();
+  queues_.push_back(&queue);
+}
+
+void WorkerPool::remove(Queue& queue) {
+  stop();
+  std::erase(queues_, &queue);
+}
+
+bool WorkerPool::collect() {
+  bool unfinished = false;
+  for (Queue* queue : queues_) unfinished |= queue->collect();
+  return unfinished || on_duty();
+}
+
+void WorkerPool::help() {
+  if (on_duty() && !is_stalled_) return;
+  const Time began = now();
+  if (!run_any(0)) return;
+  const Duration spent = now() - began;
+  carried_by_loop_ += spent;
+  busy_ += spent;
+}
+
+void WorkerPool::review(Time now, Duration busy) {
+  busy_ += busy;
+  if (now - reviewed_ < kReviewInterval || is_fixed_) return;
+  const std::chrono::duration<double> length = now - std::exchange(reviewed_, now);
+  NodeLoad load{.deciding = (std::exchange(busy_, {}) - carried_by_loop_) / length};
+  Duration carried = std::exchange(carried_by_loop_, {});
+  for (Worker& worker : workers_) carried += Duration(worker.carried_ns.exchange(0));
+  load.carrying = carried / length;
+  // A node that would want no worker even with a core to spare need not look for one.
+  load.spare_cores = 1;
+  if (on_duty() || workers_wanted(0, load) > 0) load.spare_cores = crowding_.spare_cores(now);
+  resize(workers_wanted(on_duty_, load));
+}
+
+void WorkerPool::fix_size(size_t workers, bool stalled) {
+  stop();
+  is_fixed_ = true;
+  is_stalled_ = stalled;
+  resize(workers);
+}
+
+void WorkerPool::resize(size_t workers) {
+  if (workers == on_duty_ || on_duty_.exchange(static_cast<uint32_t>(workers)) > workers) return;
+  on_duty_.notify_all();
+  for (size_t number = 0; number < workers && !is_stalled_; ++number) {
+    std::jthread& thread = workers_.at(number).thread;
+    if (thread.joinable()) continue;
+    try {
+      thread = std::jthread([this, number](const std::stop_token& stop) { work(number, stop); });
+    } catch (const std::system_error&) {
+      on_duty_ = static_cast<uint32_t>(number);  // The node may have no more threads.
+      return;
+    }
+  }
+}
+
+void WorkerPool::stop() {
+  for (Worker& worker : workers_) worker.thread.request_stop();
+  on_duty_ = kMaxWorkers + 1;
+  on_duty_.notify_all();
+  for (Worker& worker : workers_) worker.thread = {};
+  on_duty_ = 0;
+}
+
+bool WorkerPool::run_any(size_t first) {
+  for (size_t i = 0; i < queues_.size(); ++i) {
+    if (queues_[(first + i) % queues_.size()]->run_one()) return true;
+  }
+  return false;
+}
+
+void WorkerPool::work(size_t number, const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "pagelend-worker");
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  for (size_t turn = number; !stop.stop_requested(); ++turn) {
+    if (const uint32_t on_duty = on_duty_; number >= on_duty) {
+      on_duty_.wait(on_duty);
+    } else if (const Time began = now(); run_any(turn)) {
+      workers_.at(number).carried_ns += (now() - began).count();
+    } else {
+      _mm_pause();
+    }
+  }
+}
+
+}  // namespace pagelend

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "os/work_ring.h"
+#include "os/worker_pool.h"
+
+namespace pagelend {
+
+/// Sends single datagrams on a socket, in pieces if the path needs that. Sending wakes the
+/// receiver, which can cost more than all the rest of a fault, so workers share the calls.
+class Sender final : WorkerPool::Queue {
+ public:
+  using Edit = void (*)(MutableBytes datagram);
+
+  /// Datagrams that the kernel would not take are added to `unsent`.
+  Sender(WorkerPool& workers, int socket, uint64_t& unsent);
+  Sender(const Sender&) = delete;
+  Sender& operator=(const Sender&) = delete;
+  ~Sender() override;
+
+  /// `room` is the most that one packet may carry.
+  void send(const Address& to, MutableBytes datagram, size_t room);
+  /// The same, but later datagrams may overtake it.
+  void send_soon(const Address& to, MutableBytes datagram, size_t room);
+
+  /// If set, it may change a datagram just before that leaves, on any thread.
+  Edit on_leaving = nullptr;
+
+ private:
+  struct Task {
+    Address to;
+    std::vector<std::byte> datagram;
+    size_t room = 0;
+    bool sent = false;
+  };
+
+  bool run_one() override;
+  bool collect() override;
+  bool transmit(const Address& to, MutableBytes datagram, size_t room);
+
+  WorkerPool& workers_;
+  int socket_;
+  uint64_t& unsent_;
+  /// A restarted node does not begin with its last life's numbers.
+  std::atomic<uint32_t> last_cut_ = std::random_device()();
+  WorkRing<Task, 32> ring_;
+};
+
+}  // namespace pagelend
