@@ -1,4 +1,5 @@
 #include "agent/hooks.h"
+#include "agent/lines.h"
 
 namespace pagelend::agent {
 
@@ -18,6 +19,7 @@ long after_fork(long child) {
   // A child's count starts at zero.
   if (process->forks > 0) --process->forks;
   if (child < 0) return child;
+  if (process->control == nullptr) forget_inherited_lines();
   Session().change_layout({}, job::kEverywhere, [] { return 0; });
   return child;
 }

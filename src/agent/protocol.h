@@ -70,6 +70,13 @@ enum class Kind : uint32_t {
   unrestricted_ring,
   /// Follows `control`, with the socket of the agent's Lifeline.
   lifeline,
+  // To an agent's thread, about lines. Each is answered by `lines_mapped`.
+  map_seats,
+  map_window,
+  map_stub,  ///< Fresh memory for code, at `number`.
+  unmap_window,
+  /// `number` is where lines::Layout starts, or 0 for a refusal. Stubs call the code at `process`.
+  lines_mapped,
   /// Never sent: it stands for a wait in which nothing came.
   idle,
 

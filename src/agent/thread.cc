@@ -15,6 +15,7 @@
 #include "agent/guards.h"
 #include "agent/last_thread.h"
 #include "agent/lifeline.h"
+#include "agent/lines.h"
 #include "agent/link.h"
 #include "agent/memory_anchor.h"
 #include "agent/process.h"
@@ -175,7 +176,7 @@ void serve(const Link& link, int userfaultfd) {
         threads.exit_if_alone();
         continue;
       default:
-        break;
+        if (serve_lines(link, request)) continue;
     }
     const std::span orders = std::span(process->control->orders).first(request.message.number);
     if ((kind != Kind::evict && kind != Kind::give_back) || (lifeline && !lifeline->arm())) {

@@ -1,4 +1,5 @@
-pagelend_library(pagelend_pager pagelend_admin pagelend_ahead pagelend_config pagelend_seal pagelend_store)
+pagelend_library(pagelend_pager pagelend_admin pagelend_ahead pagelend_config pagelend_lines
+                 pagelend_seal pagelend_store)
 add_dependencies(pagelend_pager pagelend_agent)
 
 # `pagelend run` judges its command as the agent judges the command's children.

@@ -55,6 +55,7 @@ void AddressSpace::unmap(Range range) {
 
 void AddressSpace::move(Range from, uintptr_t to) {
   unmap({to, to + from.bytes()});
+  if (residency_.observer != nullptr) residency_.observer->changing(from);
   for (Area area : areas_.within(from)) {
     area.range = {area.range.start - from.start + to, area.range.end - from.start + to};
     areas_.put(std::move(area));
@@ -69,6 +70,7 @@ void AddressSpace::move(Range from, uintptr_t to) {
 
 // Allocators discard the same chunks again and again, so these are split only to keep half a page.
 void AddressSpace::discard(Range range) {
+  if (residency_.observer != nullptr) residency_.observer->changing(range);
   for (const uintptr_t edge : {range.start, range.end}) {
     const PageRef page = table_.find(edge);
     if (page && page.range().start != edge && (page->touched || page->state != State::absent)) {
@@ -164,6 +166,7 @@ void AddressSpace::clear(PageRef page) {
 }
 
 void AddressSpace::clear_and_erase(Range range) {
+  if (residency_.observer != nullptr) residency_.observer->changing(range);
   split_at(range.start);
   split_at(range.end);
   for (Chunk* chunk : table_.overlapping(range)) {

@@ -89,6 +89,7 @@ void AgentLink::on_message(Parcel* parcel) {
     const int parked_files = hooks_.fork_gate(std::move(parcel->fd), parcel->message.number);
     return channel_->send({.kind = job::Kind::accepted}, {}, parked_files);
   }
+  if (parcel->message.kind == job::Kind::lines_mapped) return hooks_.lines_mapped(parcel->message);
   if (parcel->message.kind == job::Kind::read_events) return hooks_.progressed();
   if (parcel->message.kind != job::Kind::done || !orders_.busy()) return;
   const bool was_silent = !silence_.running();

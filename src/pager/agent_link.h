@@ -16,6 +16,7 @@ class AgentLink {
     std::function<void(bool whole)> ended;
     /// Gives the descriptor that goes with the answer.
     std::function<int(Fd userfault, uintptr_t page)> fork_gate;
+    std::function<void(const job::Message&)> lines_mapped;
   };
 
   /// Throws std::system_error.
@@ -23,6 +24,8 @@ class AgentLink {
             std::unique_ptr<Channel> channel, uint64_t process, Hooks hooks);
 
   Orders& orders() { return orders_; }
+  Channel& channel() { return *channel_; }
+  pid_t thread() const { return thread_; }
   /// Looks for work at the end of this batch of events.
   void wake() { work_.soon(); }
 

@@ -61,6 +61,7 @@ Age Residency::leave(PageRef page) {
   PL_CHECK(page->resident() && !page->ordered);
   const Age age = set_.age(page->use);
   if (page->use.resident != 0) unlist(page);
+  if (observer != nullptr) observer->leaving(page.range());
   page->state = Page::State::absent;
   leaving_ -= page->leaving ? 1 : 0;
   page->leaving = false;

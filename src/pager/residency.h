@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pager/job_context.h"
+#include "pager/page_observer.h"
 #include "pager/page_table.h"
 
 namespace pagelend::pager {
@@ -41,6 +42,8 @@ class Residency : private Residence {
   void charge_forgiven(size_t at_once, std::shared_ptr<void> pause);
   void unpark();
 
+  /// It may be null.
+  PageObserver* observer = nullptr;
   std::function<void(PageRef)> on_victim;
   /// Whether a clean page would be pushed.
   std::function<bool(PageRef)> needs_push;

@@ -1,0 +1,25 @@
+#pragma once
+
+// The agent's part in lines. The node patches a program's hot loads; the agent maps what the node
+// asks for, and reads lines for the stubs.
+
+#include "agent/link.h"
+#include "agent/system.h"
+
+namespace pagelend::agent {
+
+/// Carries out a request about lines, on the agent's thread. False if it is about something else.
+bool serve_lines(const Link& link, const Link::Received& request);
+
+/// Call it before mremap returns, so that memory which has lost its access stays without lines.
+void move_barred_lines(Range from, Range to);
+
+/// Call it before the program protects memory so, with no lock held. What may become unreadable
+/// gets no lines from then on. If the program can then change its code or make new code, this waits
+/// until the patches are gone for good.
+void prepare_lines_for(Range range, int protection, int key = -1);
+
+/// In a forked child, takes out the patches and the window that it has inherited.
+void forget_inherited_lines();
+
+}  // namespace pagelend::agent

@@ -1,0 +1,2 @@
+find_package(zydis REQUIRED)
+pagelend_library(pagelend_lines pagelend_os Zydis::Zydis)

@@ -1,0 +1,171 @@
+#include "lines/shared_window.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <bit>
+
+#include "core/base/check.h"
+
+namespace pagelend::lines {
+namespace {
+
+using job::kHalfBytes;
+
+constexpr size_t kWays = LineCache::kWays;
+constexpr uint64_t kTurns = uint64_t{1} << LineCache::kTurnBits;
+constexpr Range kAddresses{0, uint64_t{1} << AbsenceMap::kAddressBits};
+constexpr uint64_t kLeafBytes = uint64_t{1} << AbsenceMap::kLeafBits;
+constexpr uint64_t kWordBytes = 64 * kHalfBytes;
+
+uint64_t line_of(uint64_t tag) { return tag / kTurns; }
+
+/// The bits of a part of one word of the map.
+uint64_t mask_of(Range part) {
+  return ~uint64_t{0} >> (64 - part.bytes() / kHalfBytes) << (part.start / kHalfBytes % 64);
+}
+
+/// Visits the parts into which multiples of `unit` cut the range.
+template <class Visit>
+void for_each_part(Range range, uint64_t unit, Visit visit) {
+  for (uint64_t start = range.start; start < range.end;) {
+    const Range part = range.within({start, job::round_down(start, unit) + unit});
+    visit(part);
+    start = part.end;
+  }
+}
+
+}  // namespace
+
+SharedWindow::SharedFile::SharedFile(size_t bytes, int seals)
+    : fd(must(memfd_create("pagelend-lines", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create")),
+      bytes(bytes) {
+  must(ftruncate(fd.get(), static_cast<off_t>(bytes)), "ftruncate");
+  memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd.get(), 0);
+  must(memory == MAP_FAILED ? -1 : 0, "mmap");
+  PL_CHECK(fcntl(fd.get(), F_ADD_SEALS, seals | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) == 0);
+}
+
+SharedWindow::SharedFile::~SharedFile() { munmap(memory, bytes); }
+
+// A thread may pause in a stub while one window replaces another, so their turns start apart.
+SharedWindow::SharedWindow(size_t lines)
+    : window_(sizeof(Window), F_SEAL_FUTURE_WRITE),
+      seats_(sizeof(Seats), 0),
+      ways_(lines, std::random_device()() % kTurns),
+      orders_(lines / kWays, 0x76543210) {
+  window().cache.lines = static_cast<uint32_t>(lines);
+}
+
+void SharedWindow::mark_absent(Range range) {
+  AbsenceMap& map = window().map;
+  for_each_part(range.within(kAddresses), kWordBytes, [&](Range part) {
+    auto& leaf = map.directory[AbsenceMap::entry_of(part.start)];
+    if (leaf == 0 && leaves_ < AbsenceMap::kLeaves) leaf = leaves_++;
+    if (leaf != 0) map.words[map.bit_of(part.start) / 64] |= mask_of(part);
+  });
+}
+
+size_t SharedWindow::clear_marks(Range range) {
+  AbsenceMap& map = window().map;
+  size_t marks = 0;
+  for_each_part(range.within(kAddresses), kLeafBytes, [&](Range leaf) {
+    if (map.directory[AbsenceMap::entry_of(leaf.start)] == 0) return;
+    for_each_part(leaf, kWordBytes, [&](Range part) {
+      auto& word = map.words[map.bit_of(part.start) / 64];
+      const uint64_t set = word & mask_of(part);
+      if (set != 0) word &= ~set;
+      marks += std::popcount(set);
+    });
+  });
+  return marks;
+}
+
+// Only marked pages have lines.
+void SharedWindow::withdraw(Range range) {
+  if (clear_marks(range) == 0) return;
+  const Range gone{range.start >> kLineBits, range.end >> kLineBits};
+  if (gone.bytes() < lines() / kWays) {
+    for (uint64_t line = gone.start; line < gone.end; ++line) {
+      if (const auto way = way_of(line)) empty(*way);
+    }
+  } else {
+    for (size_t way = 0; way < lines(); ++way) {
+      if (gone.contains(line_of(ways_[way]))) empty(way);
+    }
+  }
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+}
+
+SharedWindow::Place SharedWindow::place(uint64_t line) {
+  PL_CHECK(line != 0 && kAddresses.contains(line << kLineBits) && is_absent(line << kLineBits));
+  const std::optional<size_t> found = way_of(line);
+  const size_t set = LineCache::set_of(line, lines());
+  const size_t way = found ? *found : set + (orders_[set / kWays] >> 28U);
+  use(way);
+  auto state = Place::State::fresh;
+  if (found) {
+    state = window().cache.tags[way] != 0 ? Place::State::filled : Place::State::awaited;
+  } else {
+    empty(way);
+    ways_[way] = line * kTurns + (ways_[way] + 1) % kTurns;
+  }
+  return {way * kTurns + ways_[way] % kTurns, state};
+}
+
+bool SharedWindow::has(uint64_t line) const {
+  const std::optional<size_t> way = way_of(line);
+  return way && window().cache.tags[*way] != 0;
+}
+
+void SharedWindow::expect_place(uint64_t line) const {
+  const size_t set = LineCache::set_of(line, lines());
+  __builtin_prefetch(&ways_[set]);
+  __builtin_prefetch(&ways_[set + kWays - 1]);
+  __builtin_prefetch(&window().cache.tags[set], 1);
+}
+
+void SharedWindow::fill(Ticket ticket, Bytes bytes) {
+  const std::optional<size_t> way = way_for(ticket);
+  LineCache& cache = window().cache;
+  if (!way || cache.tags[*way].load(std::memory_order_relaxed) != 0) return;
+  PL_CHECK(bytes.size() == kLineBytes);
+  std::atomic_thread_fence(std::memory_order_release);
+  std::memcpy(cache.bytes[*way].data(), bytes.data(), kLineBytes);
+  cache.tags[*way].store(ways_[*way], std::memory_order_release);
+}
+
+void SharedWindow::cancel(Ticket ticket) {
+  const std::optional<size_t> way = way_for(ticket);
+  if (way && window().cache.tags[*way] == 0) empty(*way);
+}
+
+std::optional<size_t> SharedWindow::way_of(uint64_t line) const {
+  const size_t set = LineCache::set_of(line, lines());
+  for (size_t way = set; way < set + kWays && line != 0; ++way) {
+    if (line_of(ways_[way]) == line) return way;
+  }
+  return std::nullopt;
+}
+
+std::optional<size_t> SharedWindow::way_for(Ticket ticket) const {
+  const size_t way = ticket / kTurns;
+  if (line_of(ways_[way]) == 0 || ways_[way] % kTurns != ticket % kTurns) return std::nullopt;
+  return way;
+}
+
+void SharedWindow::use(size_t way) {
+  uint32_t& order = orders_[way / kWays];
+  unsigned shift = 0;
+  while ((order >> shift) % 16 != way % kWays) shift += 4;
+  const uint64_t later = (uint64_t{1} << shift) - 1;
+  order =
+      static_cast<uint32_t>((order & ~(later << 4U | 15U)) | (order & later) << 4U | way % kWays);
+}
+
+void SharedWindow::empty(size_t way) {
+  window().cache.tags[way].store(0, std::memory_order_release);
+  ways_[way] %= kTurns;
+}
+
+}  // namespace pagelend::lines

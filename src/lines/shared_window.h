@@ -1,0 +1,85 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "agent/control.h"
+#include "core/base/types.h"
+#include "lines/window.h"
+#include "os/fd.h"
+
+namespace pagelend::lines {
+
+using job::Range;
+
+/// The daemon's side of one process's window and seats. One thread calls it.
+class SharedWindow {
+ public:
+  /// Names one way of the cache for as long as it is meant for one line.
+  using Ticket = uint64_t;
+  struct Place {
+    enum class State : uint8_t { fresh, awaited, filled };
+    Ticket ticket;
+    State state;
+  };
+
+  /// `lines` is a power of two, from 256 to LineCache::kMaxLines. Throws std::system_error.
+  explicit SharedWindow(size_t lines);
+
+  /// Nobody can write the window through its descriptor, or resize either file.
+  int window_fd() const { return window_.fd.get(); }
+  int seats_fd() const { return seats_.fd.get(); }
+  Window& window() const { return *static_cast<Window*>(window_.memory); }
+  Seats& seats() const { return *static_cast<Seats*>(seats_.memory); }
+  size_t lines() const { return ways_.size(); }
+
+  /// At most Window::kMaxPatches.
+  void add_patch(const Patch& patch) {
+    window().patches.at(window().patch_count) = patch;
+    ++window().patch_count;
+  }
+
+  bool is_absent(uint64_t address) const { return window().map.is_absent(address); }
+  /// `range` is whole pages of the kernel. What lies beyond the map's last leaf stays unmarked.
+  void mark_absent(Range range);
+  /// Clears the range's marks, drops its lines and voids their tickets.
+  void withdraw(Range range);
+
+  /// Finds the line's way, or else takes the one of its set that was used longest ago.
+  Place place(uint64_t line);
+  bool has(uint64_t line) const;
+  /// Starts to load what `place` will read for this line.
+  void expect_place(uint64_t line) const;
+  /// These do nothing if the ticket is void. `bytes` is one line.
+  void fill(Ticket ticket, Bytes bytes);
+  void cancel(Ticket ticket);
+
+ private:
+  struct SharedFile {
+    SharedFile(size_t bytes, int seals);
+    SharedFile(const SharedFile&) = delete;
+    SharedFile& operator=(const SharedFile&) = delete;
+    ~SharedFile();
+
+    Fd fd;
+    size_t bytes;
+    void* memory = nullptr;
+  };
+
+  std::optional<size_t> way_of(uint64_t line) const;
+  std::optional<size_t> way_for(Ticket ticket) const;
+  void use(size_t way);
+  void empty(size_t way);
+  /// Gives how many of them were set.
+  size_t clear_marks(Range range);
+
+  SharedFile window_;
+  SharedFile seats_;
+  /// The tag that each way has once it is filled. An empty way keeps only its turn.
+  std::vector<uint64_t> ways_;
+  /// For each set, its ways in order of use, four bits each, the latest lowest.
+  std::vector<uint32_t> orders_;
+  uint16_t leaves_ = 1;
+};
+
+}  // namespace pagelend::lines

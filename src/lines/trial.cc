@@ -1,0 +1,61 @@
+#include "lines/trial.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pagelend::lines {
+namespace {
+
+/// Below this many pages a second the pager keeps up, and a page takes little longer than a line.
+constexpr uint64_t kBusyPagesASecond = 8000;
+/// Pages that are written must come whole anyway.
+constexpr uint64_t kPagesForEachWritten = 4;
+constexpr Duration kJudgedOver = 200ms;
+/// That is time to patch further loads, and to ride out a lender's death.
+constexpr int kMaxStrikes = 5;
+/// Lines pay while they are this many times the pages that are still fetched, and not too rare.
+constexpr uint64_t kLinesForEachPage = 2;
+constexpr uint64_t kLeastLinesASecond = 1000;
+/// Once loads are patched, so many faults a second are worth a look for more.
+constexpr uint64_t kStallsForMore = 1000;
+constexpr Duration kLongestRest = 60s;
+
+bool reaches(uint64_t count, uint64_t a_second, Duration time) {
+  return count * (1s / 1us) >= a_second * static_cast<uint64_t>(time / 1us);
+}
+
+}  // namespace
+
+Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) {
+  if (has_patches) {
+    sum_.stalls += activity.stalls;
+    sum_.pages += activity.pages;
+    sum_.lines += activity.lines;
+    return now - since_ < kJudgedOver ? Step::wait : judge(now);
+  }
+  sum_ = {};
+  since_ = now;
+  strikes_ = 0;
+  const uint64_t remote = std::min(activity.pages, activity.remote_pages);
+  const bool is_busy = activity.stalls > 0 && reaches(remote, kBusyPagesASecond, kReviewInterval);
+  const bool mostly_reads = activity.written_pages * kPagesForEachWritten < remote;
+  return is_busy && mostly_reads && now >= next_survey_ ? Step::survey : Step::wait;
+}
+
+Trial::Step Trial::judge(Time now) {
+  const Activity sum = std::exchange(sum_, {});
+  const Duration time = now - std::exchange(since_, now);
+  const bool pays =
+      sum.lines >= kLinesForEachPage * sum.pages && reaches(sum.lines, kLeastLinesASecond, time);
+  strikes_ = pays ? 0 : strikes_ + 1;
+  if (strikes_ == kMaxStrikes) return Step::end;
+  return reaches(sum.stalls, kStallsForMore, time) && now >= next_survey_ ? Step::survey
+                                                                          : Step::wait;
+}
+
+void Trial::rest(Time now) {
+  next_survey_ = now + rest_;
+  rest_ = std::min(2 * rest_, kLongestRest);
+}
+
+}  // namespace pagelend::lines

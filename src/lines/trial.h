@@ -1,0 +1,42 @@
+#pragma once
+
+#include "core/base/types.h"
+
+namespace pagelend::lines {
+
+/// Decides when a process's loads are patched, and when that has not paid. It does no I/O.
+class Trial {
+ public:
+  /// What happened since the last review.
+  struct Activity {
+    /// Threads had to wait for a page that was no part of a stream.
+    uint64_t stalls = 0;
+    /// Pages that the process began to fetch, but for those promoted from lines.
+    uint64_t pages = 0;
+    uint64_t lines = 0;
+    /// These are of its whole job.
+    uint64_t remote_pages = 0;
+    uint64_t written_pages = 0;
+  };
+  enum class Step : uint8_t { wait, survey, end };
+
+  static constexpr Duration kReviewInterval = 25ms;
+  /// Loads are first patched only if they account for this much of the waiting.
+  static constexpr double kLeastShare = 0.6;
+
+  Step review(Time now, const Activity& activity, bool has_patches);
+  /// A survey has found nothing, or the patches have been taken out. Each time, the next try is
+  /// later.
+  void rest(Time now);
+
+ private:
+  Step judge(Time now);
+
+  Activity sum_;
+  Time since_;
+  Time next_survey_;
+  Duration rest_ = 50ms;
+  int strikes_ = 0;
+};
+
+}  // namespace pagelend::lines

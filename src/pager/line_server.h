@@ -1,0 +1,101 @@
+#pragma once
+
+#include "ahead/job_pages.h"
+#include "ahead/lines.h"
+#include "pager/absence_marks.h"
+
+namespace pagelend::pager {
+
+/// Fetches lines into one process's window: those that its scouts name, and those that its threads
+/// ask for in their seats. Where a line cannot be had, the thread takes the ordinary fault.
+class LineServer final : public ahead::JobLines {
+ public:
+  struct Hooks {
+    /// A thread waits for a line.
+    std::function<void(pid_t thread, const ahead::Stall&)> stalled;
+    /// Its line has come after this long.
+    std::function<void(Duration wait)> waited;
+    /// Whether a page can come in without another's leaving.
+    std::function<bool()> has_room;
+    /// Starts bringing in the page at this address. False if too many are on their way.
+    std::function<bool(uint64_t address)> prefetch;
+  };
+  struct Counts {
+    uint64_t fetched = 0;
+    /// Lines that no lender could give.
+    uint64_t refused = 0;
+    /// Pages that were fetched whole because their lines are much in demand.
+    uint64_t promoted = 0;
+  };
+
+  /// Throws std::system_error.
+  LineServer(EventLoop& loop, Chores& chores, pid_t process, AddressSpace& space, size_t lines,
+             Hooks hooks);
+  ~LineServer() override;
+
+  lines::SharedWindow& window() { return window_; }
+  AbsenceMarks& marks() { return marks_; }
+  /// Those since the last call.
+  Counts take_counts() { return std::exchange(counts_, {}); }
+
+  /// Looks at the seats, for as long as they are used. Threads take ordinary faults otherwise.
+  void listen();
+  /// If the thread has just waited in vain for a line near this address, when that began.
+  std::optional<Time> take_lost_wait(pid_t thread, uint64_t address);
+  /// Frees the seats of threads that may have ended.
+  void free_seats();
+
+  size_t want(std::span<const uint64_t> probes) override;
+  bool lacks(uint64_t probe) override;
+  size_t capacity() const override { return window_.lines(); }
+
+ private:
+  using Ticket = lines::SharedWindow::Ticket;
+  class Receiver;
+
+  struct Asked {
+    enum class State : uint8_t { not_absent, refused, present, under_way, fetching };
+    State state;
+    Ticket ticket = 0;
+  };
+  struct Waiter {
+    Ticket ticket;
+    size_t seat;
+    pid_t thread;
+    uint64_t address;
+    Time since;
+  };
+  /// A seat's latest request, and how many before it were close by.
+  struct Walk {
+    uint64_t address = 0;
+    uint32_t steps = 0;
+  };
+
+  Asked ask(uint64_t address, bool urgent);
+  void ask_beyond(uint64_t address, bool urgent);
+  bool promotes(uint64_t address, uint32_t weight);
+  void poll();
+  bool serve_seats();
+  void serve(size_t seat);
+  void arrived(Ticket ticket, Bytes line);
+  void give_up(const Waiter& waiter);
+  void wake(size_t seat);
+
+  EventLoop& loop_;
+  AddressSpace& space_;
+  Hooks hooks_;
+  lines::SharedWindow window_;
+  AbsenceMarks marks_;
+  std::shared_ptr<LineReceiver> receiver_;
+  /// At most one for each seat, the oldest first. So are those who waited in vain.
+  std::vector<Waiter> waiters_;
+  std::vector<Waiter> disappointed_;
+  std::array<Walk, lines::Seats::kCount> walks_{};
+  Counts counts_;
+  /// How much more may be fetched by lines before a page is promoted.
+  int64_t until_promotion_ = 0;
+  Time last_use_;
+  Timer poll_;
+};
+
+}  // namespace pagelend::pager
