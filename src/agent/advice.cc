@@ -44,7 +44,8 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
   const auto pass_on_and_tell = [&](Kind kind) {
     const Session session;
     const long result = pass_on();
-    if (result != -EINVAL) session.call(kind, range, advice);
+    const bool matters = !session.is_granted() || kind == Kind::page_out;
+    if (result != -EINVAL && matters) session.call(kind, range, advice);
     return result;
   };
   switch (advice) {

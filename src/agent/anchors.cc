@@ -9,7 +9,7 @@ namespace pagelend::agent {
 namespace {
 
 constexpr size_t kMaxAnchors = 8192;
-constexpr int kReserved = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+constexpr int kReserved = MAP_PRIVATE | MAP_ANONYMOUS;
 
 /// What is left of a mapping.
 struct Part {

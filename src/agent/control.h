@@ -54,6 +54,7 @@ struct Call {
     pin,        ///< Never evict these pages: they hold a thread's id.
     fork,       ///< Make room for a child.
     announce,   ///< A hook changes this range next, while another thread may be inside fork.
+    grant,      ///< `value` more bytes are about to become writable. It may start a takeover.
     will_need,
     page_out,
     hide,  ///< The range is about to lose all access. Gives how many pages must leave first.
@@ -123,6 +124,28 @@ struct Order {
   std::atomic<State> state;
 };
 
+/// How much a process may leave with the kernel.
+struct Grant {
+  /// The writable memory of the agent itself and of a small program's libraries.
+  static constexpr size_t kUnchargedBytes = size_t{4608} << 10U;
+
+  /// Who looks after its anonymous memory. It only ever passes from the kernel to the node.
+  enum class Holder : uint8_t { node, changing, kernel };
+
+  /// The most anonymous memory that a process of these sizes can come to have without a hook.
+  uint64_t needed_by(uint64_t writable, uint64_t anonymous) const {
+    return std::max(writable + std::min<uint64_t>(protected_bytes, anonymous), anonymous);
+  }
+
+  /// These two are set by the node.
+  std::atomic<Holder> holder;
+  std::atomic<uint64_t> bytes;
+  /// Counts the starts and the ends of hooks, so it is odd during one.
+  std::atomic<uint32_t> hooks;
+  /// All memory that has ever lost its write access, and may have kept its pages.
+  std::atomic<uint64_t> protected_bytes;
+};
+
 struct Control {
   /// A small node uses only a part of each.
   static constexpr size_t kMaxOrders = 256;
@@ -145,6 +168,7 @@ struct Control {
   std::atomic<uint8_t> needs_filter;
   /// Set by the agent: a clean page may have been written without a fault.
   std::atomic<uint8_t> distrusts_clean_pages;
+  Grant grant;
   Call call;
   std::array<Order, kMaxOrders> orders;
   alignas(kHalfBytes) std::array<std::byte, kBufferBytes> buffer;

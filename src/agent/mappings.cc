@@ -2,6 +2,7 @@
 
 #include "agent/anchors.h"
 #include "agent/files.h"
+#include "agent/grant.h"
 #include "agent/hooks.h"
 #include "agent/link.h"
 #include "agent/overcommit.h"
@@ -49,13 +50,20 @@ bool is_pageable(int flags) {
          (flags & (MAP_HUGETLB | MAP_GROWSDOWN)) == 0;
 }
 
-long page_anonymous(const Session& session, Range mapping, int flags) {
+// At a takeover the node knows the memory that it may page by its MAP_NORESERVE.
+long page_anonymous(const Session& session, Range mapping, int protection, int flags) {
   Range paged = mapping;
   if ((flags & MAP_STACK) != 0) {
     paged.end -= std::min(kStackTopBytes, mapping.bytes());
+    if (session.is_granted()) {
+      sys(SYS_mmap, paged.end, mapping.end - paged.end, protection,
+          (flags & ~(MAP_NORESERVE | MAP_FIXED_NOREPLACE)) | MAP_FIXED, -1, 0);
+    }
     advise({paged.end, mapping.end}, job::kNeverPagedAdvice);
   }
-  if (paged.empty() || session.call(Kind::map, paged) == 0) return static_cast<long>(mapping.start);
+  if (paged.empty() || session.is_granted() || session.call(Kind::map, paged) == 0) {
+    return static_cast<long>(mapping.start);
+  }
   sys(SYS_munmap, mapping.start, mapping.bytes());
   return -ENOMEM;
 }
@@ -79,6 +87,7 @@ bool raise_kernel_break(Range added) {
 bool move_kernel_break(const Session& session, uintptr_t to) {
   const Range between{std::min(to, kernel_break), std::max(to, kernel_break)};
   if (between.empty()) return true;
+  if (to > kernel_break && !is_absurd(between.bytes())) ask_for(session, between.bytes());
   const auto move = [&](uintptr_t address) {
     return session.change_layout(between, {}, [&] {
       return address > kernel_break ? raise_kernel_break(between)
@@ -86,7 +95,7 @@ bool move_kernel_break(const Session& session, uintptr_t to) {
     }) != 0;
   };
   if (!move(to)) return false;
-  if (to > kernel_break && session.call(Kind::map, between) != 0) {
+  if (to > kernel_break && !session.is_granted() && session.call(Kind::map, between) != 0) {
     move(kernel_break);
     return false;
   }
@@ -115,7 +124,9 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
   const Session session;
   const bool anonymous = is_pageable(flags);
   const bool read_only_file = (flags & MAP_ANONYMOUS) == 0 && protection == PROT_READ;
-  if (anonymous || read_only_file) flags &= ~(MAP_POPULATE | MAP_LOCKED);
+  if ((flags & MAP_TYPE) == MAP_PRIVATE && (protection & PROT_WRITE) != 0) ask_for(session, bytes);
+  if (anonymous || read_only_file) flags &= ~MAP_LOCKED;
+  if ((anonymous && !session.is_granted()) || read_only_file) flags &= ~MAP_POPULATE;
   if ((flags & MAP_TYPE) == MAP_PRIVATE && (flags & MAP_HUGETLB) == 0 &&
       ((protection & PROT_WRITE) == 0 || !is_absurd(bytes))) {
     flags |= MAP_NORESERVE;
@@ -125,7 +136,7 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
       (flags & MAP_FIXED) != 0 ? session.change_layout(pages_at(address, bytes), {}, map) : map();
   if (failed(start)) return explain_refusal(start);
   release_anchors(pages_at(start, bytes));
-  if (anonymous) return page_anonymous(session, pages_at(start, bytes), flags);
+  if (anonymous) return page_anonymous(session, pages_at(start, bytes), protection, flags);
   if (read_only_file) {
     page_file(session, pages_at(start, bytes), fd, offset, (flags & MAP_TYPE) != MAP_PRIVATE);
   }
@@ -150,6 +161,8 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   const Session session;
   const Range from = pages_at(address, bytes);
   if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) target = 0;
+  const size_t kept = (flags & MREMAP_DONTUNMAP) != 0 ? 0 : bytes;
+  if (new_bytes > kept) ask_for(session, new_bytes - kept);
   if (flags != 0 || new_bytes > bytes)
     unpage_files(session, bytes == 0 ? pages_at(address, new_bytes) : from);
   const long start = session.change_layout(from, pages_at(target, new_bytes), [&] {
@@ -159,7 +172,7 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   move_anchor(from, pages_at(start, new_bytes), (flags & MREMAP_DONTUNMAP) != 0);
   const Range added{start + from.bytes(), pages_at(start, new_bytes).end};
   // Even for nothing: a call shows the node that no event is late.
-  session.call(Kind::grow, added);
+  if (!session.is_granted()) session.call(Kind::grow, added);
   return start;
 }
 
@@ -168,14 +181,23 @@ long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) 
   if ((protection != PROT_READ || key != -1) && may_hold_paged_file(range)) {
     unpage_files(Session(), range);
   }
-  if ((protection & (PROT_READ | PROT_WRITE)) == 0) evict_before_hiding(range);
-  const long result = [&] {
+  const bool writable = (protection & PROT_WRITE) != 0;
+  const auto protect = [&] {
     // Eviction changes the protection of read-only pages, and then changes it back.
-    const SignalsBlocked signals;
-    const std::scoped_lock lock(process->layout);
-    return sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, address, bytes, protection, key);
-  }();
-  return (protection & PROT_WRITE) != 0 ? explain_refusal(result) : result;
+    process->layout.lock();
+    const long result =
+        sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, address, bytes, protection, key);
+    process->layout.unlock();
+    return writable ? explain_refusal(result) : result;
+  };
+  if (may_be_granted()) {
+    const Session session;
+    writable ? ask_for(session, bytes) : count_protected(session, bytes);
+    if (session.is_granted()) return protect();
+  }
+  if ((protection & (PROT_READ | PROT_WRITE)) == 0) evict_before_hiding(range);
+  const SignalsBlocked signals;
+  return protect();
 }
 
 long on_mprotect(uintptr_t address, size_t bytes, int protection) {

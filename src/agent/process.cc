@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 
 #include "agent/anchors.h"
+#include "agent/grant.h"
 #include "agent/libc.h"
 #include "agent/protocol.h"
 #include "agent/raw_calls.h"
@@ -36,6 +37,7 @@ void start_thread() {
     sys(SYS_futex, &process->started, FUTEX_WAIT_PRIVATE, 0, 0);
   }
   if (process->control == nullptr) give_up(process->failure);
+  follow_takeover();
 }
 
 }  // namespace
@@ -53,6 +55,7 @@ void attach_program() {
       sys(SYS_mmap, 0, sizeof(Process), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (failed(memory)) give_up("it has no address space left");
   advise(pages_at(memory, sizeof(Process)), MADV_WIPEONFORK);
+  advise(pages_at(memory, sizeof(Process)), MADV_NOHUGEPAGE);
   process = reinterpret_cast<Process*>(memory);
   reserve_anchors();
   const RawCalls raw_calls = raw_calls_of_program();
@@ -67,18 +70,21 @@ void attach_program() {
   const auto thread = reinterpret_cast<uintptr_t>(__builtin_thread_pointer());
   advise({round_down(thread, kHalfBytes), round_up(thread + kThreadBlockBytes, kHalfBytes)},
          job::kNeverPagedAdvice);
-  sys(SYS_prctl, PR_SET_THP_DISABLE, 1);
   sys(SYS_prctl, kSetMemoryMerge, 0);
   const SignalsBlocked signals;
   start_thread();
 }
 
 Session::Session() : lock_(process->calls) {
-  if (process->control != nullptr) return;
-  process->number = process->doorbell[0];
-  if (process->number == 0) give_up("its node's daemon has died");
-  start_thread();
+  if (process->control == nullptr) {
+    process->number = process->doorbell[0];
+    if (process->number == 0) give_up("its node's daemon has died");
+    start_thread();
+  }
+  enter_grant(*this);
 }
+
+Session::~Session() { leave_grant(); }
 
 int64_t Session::call(job::Call::Kind kind, Range range, uint64_t value) const {
   advise(pages_at(reinterpret_cast<uintptr_t>(process->doorbell), kHalfBytes), MADV_DONTNEED);
@@ -89,6 +95,7 @@ int64_t Session::call(job::Call::Kind kind, Range range, uint64_t value) const {
   ++call.number;
   [[maybe_unused]] const uint64_t answered = process->doorbell[0];
   std::atomic_thread_fence(std::memory_order_acquire);
+  follow_takeover();
   return call.result;
 }
 

@@ -30,6 +30,9 @@ struct Process {
   /// The agent's thread sets it once it has attached, or has said why not in `failure`.
   std::atomic<uint32_t> started;
   char failure[200];
+  /// No less than the process needs of its grant, or zero if that has not been counted yet.
+  uint64_t promised;
+  std::atomic<bool> has_small_pages;
 
   /// Missing unless a call has just been answered. It then starts with `number`.
   alignas(kHalfBytes) volatile uint64_t doorbell[kHalfBytes / sizeof(uint64_t)];
@@ -53,6 +56,12 @@ void attach_program();
 class Session {
  public:
   Session();
+  Session(const Session&) = delete;
+  Session& operator=(const Session&) = delete;
+  ~Session();
+
+  /// None of the process's memory is paged. Only a call can change that within a session.
+  bool is_granted() const { return process->control->grant.holder != job::Grant::Holder::node; }
 
   int64_t call(job::Call::Kind kind, Range range, uint64_t value = 0) const;
 
@@ -60,6 +69,7 @@ class Session {
   /// between, and cancels the orders that it has made stale.
   template <class Change>
   long change_layout(Range from, Range to, Change change) const {
+    if (is_granted()) return change();
     // A child may have its copy already, and the node must hear of it before this change.
     const Announcement announcement(*this, from);
     const std::scoped_lock lock(process->layout);

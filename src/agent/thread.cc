@@ -12,6 +12,7 @@
 
 #include "agent/eviction.h"
 #include "agent/folder.h"
+#include "agent/grant.h"
 #include "agent/guards.h"
 #include "agent/last_thread.h"
 #include "agent/lifeline.h"
@@ -189,6 +190,7 @@ void serve(const Link& link, int userfaultfd) {
     if (kind == Kind::give_back) {
       give_back(orders, request.fd);
     } else {
+      follow_takeover();
       const std::scoped_lock lock(process->layout);
       eviction.carry_out(orders);
     }

@@ -32,6 +32,12 @@ void Allocation::set_cap(size_t pages) {
   }
 }
 
+size_t Allocation::occupied() const {
+  size_t pages = held_;
+  for (const Quota* member : members_) pages -= member->unused_reserved();
+  return pages;
+}
+
 // Other members may hold it all in ways that cannot be evicted, and each must still get on.
 size_t Allocation::floor() const {
   constexpr size_t kEnoughToRun = 128;
@@ -76,7 +82,7 @@ void Allocation::trim(size_t pages) {
     const size_t spare = (*member)->held_ - std::min((*member)->held_, floor() - floor() / 4);
     Tenant& tenant = (*member)->tenant_;
     pages -= std::min(pages, tenant.evict(std::min(std::max<size_t>(pages, kRunPages), spare)));
-    if (tenant.staying() > 0) break;
+    if (tenant.staying() > 0 || tenant.reserved > 0) break;
   }
 }
 

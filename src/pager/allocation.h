@@ -18,6 +18,8 @@ class Allocation {
 
   size_t cap() const { return cap_; }
   size_t held() const { return held_; }
+  /// What is held, but for reservations that no anonymous memory takes up.
+  size_t occupied() const;
   /// Also divides it anew among the members.
   void set_cap(size_t pages);
 

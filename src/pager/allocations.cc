@@ -72,7 +72,7 @@ std::vector<std::shared_ptr<Allocation>> Allocations::around(const ucred& proces
 void Allocations::update(Watched& watched) {
   const auto allocation = watched.allocation.lock();
   const uint64_t used = watched.cgroup.unreclaimable();
-  const uint64_t others = used - std::min(used, allocation->held() * kPageBytes);
+  const uint64_t others = used - std::min(used, allocation->occupied() * kPageBytes);
   watched.others_bytes = std::max(others, watched.others_bytes / 16 * 15);
   allocation->set_cap(cap_pages(watched.cgroup.limit(), watched.others_bytes));
 }

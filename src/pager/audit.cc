@@ -5,24 +5,12 @@ namespace {
 
 constexpr Duration kInterval = 100ms;
 constexpr Duration kCloseInterval = 10ms;
-/// Of one mapping, for pages that are there already.
-constexpr size_t kMaxSearchedBytes = size_t{64} << 30U;
 constexpr size_t kMaxAdoptedAtOnce = 256;
 /// Of one mapping, to see whether it is worth a note.
 constexpr size_t kMaxSampledBytes = size_t{256} << 20U;
 /// What code, tables and small stacks usually take.
 constexpr size_t kUsualBytes = size_t{8} << 20U;
 constexpr size_t kWorthNotingBytes = size_t{4} << 20U;
-
-// The flags: watched, marked with kNeverPagedAdvice, wiped or omitted on fork, locked, a growing
-// stack.
-bool is_adoptable(const KernelMapping& mapping) {
-  constexpr size_t kMinBytes = size_t{256} << 10U;
-  return mapping.anonymous && mapping.writable && mapping.resident_bytes > 0 &&
-         mapping.range.bytes() >= kMinBytes &&
-         std::ranges::none_of(std::array{"um", "rr", "wf", "dc", "lo", "gd"},
-                              [&](const char* code) { return mapping.has_flag(code); });
-}
 
 std::string describe(const KernelMapping& mapping) {
   if (mapping.name == "[stack]") return "the main thread's stack";
@@ -40,71 +28,55 @@ bool is_worth_noting(pid_t pid, const KernelMapping& mapping) {
 
 }  // namespace
 
-Audit::Audit(JobContext& job, AddressSpace& space, Userfault& userfault, const Loader& loader,
-             pid_t pid, std::function<bool()> adopts)
+Audit::Audit(JobContext& job, AddressSpace& space, const Loader& loader, Adopter& adopter,
+             Grant& grant, pid_t pid, bool makes_raw_calls)
     : job_(job),
       space_(space),
-      userfault_(userfault),
       loader_(loader),
+      adopter_(adopter),
+      grant_(grant),
       pid_(pid),
-      adopts_(std::move(adopts)),
+      makes_raw_calls_(makes_raw_calls),
       explained_(kUsualBytes),
       check_(job.node.chores, [this] { check(); }),
       next_check_(job.node.timers(), [this] { check_.ask(); }) {
   next_check_.start_in(kCloseInterval);
 }
 
-// Runs `look` on another thread, and then hands its result to `use`.
 template <class Look, class Use>
 void Audit::look(Look look, Use use) {
   ++looking_;
-  const auto seen = std::make_shared<decltype(look())>();
-  job_.node.errands.run(
-      job_.user, [seen, look = std::move(look)] { *seen = look(); },
-      lifetime_.guard([this, seen, use = std::move(use)] {
-        --looking_;
-        use(*seen);
-      }));
+  job_.node.errands.fetch(job_.user, std::move(look),
+                          lifetime_.guard([this, use = std::move(use)](const auto& seen) {
+                            --looking_;
+                            use(seen);
+                          }));
 }
 
-// The few pages that faults fill meanwhile are left to the kernel.
-void Audit::adopt_growth_at(uintptr_t address) {
-  if (std::exchange(looking_at_growth_, true)) return;
-  const auto adopt_gap = [this, address](const std::vector<KernelMapping>& mappings) {
-    looking_at_growth_ = false;
-    for (const KernelMapping& mapping : mappings) {
-      if (!mapping.anonymous || !mapping.range.contains(address) || loader_.paused()) continue;
-      Range gap = mapping.range;
-      for (const Area& area : space_.areas().within(gap)) {
-        if (area.range.end <= address) gap.start = area.range.end;
-        if (area.range.start > address) gap.end = std::min(gap.end, area.range.start);
-      }
-      adopt(gap);
-    }
-  };
-  look([pid = pid_] { return read_mappings(pid, "maps"); }, adopt_gap);
-}
-
-size_t Audit::bytes_outside() const {
-  const auto [resident, page_tables] = size_of(pid_);
-  return page_tables + resident - std::min(resident, space_.residency().size() * kPageBytes);
+size_t Audit::bytes_outside(const ProcessSize& size) const {
+  const size_t charged = space_.residency().size() * kPageBytes +
+                         std::min(size.anonymous, grant_.pages() * kPageBytes) +
+                         std::min(size.resident - size.anonymous, reserved_file_bytes_);
+  return size.page_tables + size.resident - std::min(size.resident, charged);
 }
 
 void Audit::check() {
-  const size_t outside = bytes_outside();
+  const ProcessSize size = size_of(pid_);
+  grant_.review(size);
+  const size_t outside = bytes_outside(size);
   const size_t before = charged_;
   charge_for(outside);
-  next_check_.start_in(adopts_() || charged_ > before + kRunPages ? kCloseInterval : kInterval);
-  job_.peak_unpaged_bytes = std::max(job_.peak_unpaged_bytes, outside);
-  if (looking_ > 0 || loader_.paused()) return;
-  if (unsearched_.size() > 0) return search();
+  next_check_.start_in(makes_raw_calls_ || charged_ > before + kRunPages ? kCloseInterval
+                                                                         : kInterval);
+  job_.peak_unpaged_bytes = std::max(job_.peak_unpaged_bytes, outside - size.page_tables);
+  if (looking_ > 0 || loader_.paused() || adopter_.is_busy()) return;
   if (const auto unexplained = std::exchange(unexplained_, {})) {
     const size_t left = std::min(outside, *unexplained);
     explained_ = left + std::max(left / 2, kWorthNotingBytes);
   }
   if (outside <= explained_ || !belongs_to(pid_, job_.user)) return;
   // smaps walks all page tables, which takes long in a large process, so only adoption reads it.
-  look([pid = pid_, file = adopts_() ? "smaps" : "maps"] { return read_mappings(pid, file); },
+  look([pid = pid_, file = adopts() ? "smaps" : "maps"] { return read_mappings(pid, file); },
        [this, outside](const std::vector<KernelMapping>& mappings) {
          if (loader_.paused()) return;
          unexplained_ = outside;
@@ -133,20 +105,16 @@ void Audit::inspect(const std::vector<KernelMapping>& mappings) {
   size_t tried = 0;
   for (const KernelMapping& mapping : mappings) {
     if (mapping.executable || !space_.areas().within(mapping.range).empty()) continue;
-    if (adopts_() && is_adoptable(mapping)) {
+    if (adopts() && Adopter::suits_raw_programs(mapping)) {
       if (++tried > kMaxAdoptedAtOnce) {
         unexplained_.reset();
         break;
       }
-      if (adopt(mapping.range)) {
-        unsearched_.put(
-            {.range = mapping.range.within({0, mapping.range.start + kMaxSearchedBytes})});
-        continue;
-      }
+      if (adopter_.adopt(mapping.range)) continue;
     }
-    if (mapping.range.bytes() >= kWorthNotingBytes) large.push_back(mapping);
+    const bool is_granted = grant_.is_open() && mapping.anonymous;
+    if (!is_granted && mapping.range.bytes() >= kWorthNotingBytes) large.push_back(mapping);
   }
-  search();
   if (large.empty()) return;
   look(
       [pid = pid_, large = std::move(large)] {
@@ -159,28 +127,6 @@ void Audit::inspect(const std::vector<KernelMapping>& mappings) {
       [this](const std::vector<std::string>& names) {
         for (const std::string& name : names) job_.note(fmt::format("{} could not be paged", name));
       });
-}
-
-// Once it is watched, no page appears in it but through us.
-bool Audit::adopt(Range range) {
-  if (!space_.areas().within(range).empty() || !userfault_.watch(range)) return false;
-  space_.map({.range = range});
-  return true;
-}
-
-void Audit::search() {
-  if (unsearched_.size() == 0) return;
-  const Range range = unsearched_.within(unsearched_.first_part(job::kEverywhere, 1)).front().range;
-  const auto take = [this, range](const std::vector<uintptr_t>& halves) {
-    if (loader_.paused()) return;
-    for (const uintptr_t half : halves) {
-      const PageRef page = unsearched_.find(half) != nullptr ? space_.page_at(half) : PageRef{};
-      if (page && !page->touched) space_.residency().adopt(page, Page::State::dirty);
-    }
-    forget({range.start, halves.size() < kSlicePages ? range.end : halves.back() + kHalfBytes});
-    search();
-  };
-  look([pid = pid_, range] { return populated_halves(pid, range, kSlicePages); }, take);
 }
 
 }  // namespace pagelend::pager

@@ -28,6 +28,15 @@ class Errands {
   void run(uid_t user, std::function<void()> work, std::function<void()> done = {},
            size_t descriptors = kDescriptorsEach);
 
+  /// The same for work that gives a result, which is handed to `use`.
+  template <class Work, class Use>
+  void fetch(uid_t user, Work work, Use use) {
+    const auto result = std::make_shared<decltype(work())>();
+    run(
+        user, [result, work = std::move(work)] { *result = work(); },
+        [result, use = std::move(use)]() mutable { use(*result); });
+  }
+
   /// The object is destroyed by an errand. Drop its pointers on the loop's thread.
   template <class T>
   std::shared_ptr<T> keep(uid_t user, T object) {

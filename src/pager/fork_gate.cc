@@ -48,14 +48,16 @@ bool ForkGate::has_one_thread() const {
 }
 
 // smaps walks all page tables, which takes long in a large process.
-void ForkGate::inspect(Inspected done) {
-  const auto mappings = std::make_shared<std::vector<KernelMapping>>();
-  job_.node.errands.run(
-      job_.user, [mappings, pid = pid_] { *mappings = read_mappings(pid, "smaps"); },
-      lifetime_.guard([this, mappings, doubts = order_.take_doubts(), done = std::move(done)] {
-        inspected_.emplace_back([=] { done(*mappings, *doubts); });
-        finish_inspections();
-      }));
+void ForkGate::inspect(bool reads_mappings, Inspected done) {
+  auto finish = [this, doubts = order_.take_doubts(),
+                 done = std::move(done)](const std::vector<KernelMapping>& mappings) {
+    inspected_.emplace_back([=] { done(mappings, *doubts); });
+    finish_inspections();
+  };
+  if (!reads_mappings) return finish({});
+  job_.node.errands.fetch(
+      job_.user, [pid = pid_] { return read_mappings(pid, "smaps"); },
+      lifetime_.guard(std::move(finish)));
 }
 
 void ForkGate::finish_inspections() {

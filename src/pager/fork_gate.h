@@ -31,7 +31,8 @@ class ForkGate {
   /// The doubts are those of ForkOrder.
   using Inspected =
       std::function<void(const std::vector<KernelMapping>&, const std::vector<Range>& doubts)>;
-  void inspect(Inspected done);
+  /// Without `reads_mappings` it gets none, and may be called at once.
+  void inspect(bool reads_mappings, Inspected done);
   /// No fork returns until the last copy of the result has gone.
   std::shared_ptr<void> keep_closed();
 

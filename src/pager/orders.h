@@ -27,6 +27,7 @@ class Orders {
   Orders& operator=(const Orders&) = delete;
   ~Orders();
 
+  job::Grant& grant() { return control_->grant; }
   job::Call& call() { return control_->call; }
   const std::byte* buffer() const { return control_->buffer.data(); }
 

@@ -8,6 +8,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "pager/proc_threads.h"
+
 namespace pagelend::pager {
 
 std::string status_line(pid_t pid, std::string_view name) {
@@ -116,15 +118,27 @@ std::vector<uintptr_t> populated_halves(pid_t pid, Range range, size_t most) {
   return halves;
 }
 
+// The first thread may have exited, and then shows no memory.
+pid_t live_thread_of(pid_t pid) {
+  const auto has_memory = [](pid_t thread) { return !status_line(thread, "VmRSS:").empty(); };
+  if (has_memory(pid)) return pid;
+  const std::vector<pid_t> threads = threads_of(pid);
+  const auto found = std::ranges::find_if(threads, has_memory);
+  return found != threads.end() ? *found : pid;
+}
+
 ProcessSize size_of(pid_t pid) {
   ProcessSize size;
   std::ifstream text(fmt::format("/proc/{}/status", pid));
   for (std::string line; std::getline(text, line);) {
     const auto bytes = [&] { return std::strtoull(&line[line.find(':') + 1], nullptr, 10) * 1024; };
     if (line.starts_with("VmRSS:")) size.resident = bytes();
+    if (line.starts_with("RssAnon:")) size.anonymous = bytes();
+    if (line.starts_with("VmData:") || line.starts_with("VmStk:")) size.writable += bytes();
     if (line.starts_with("VmPTE:")) size.page_tables = bytes();
   }
-  return size;
+  const pid_t live = size.writable == 0 ? live_thread_of(pid) : pid;
+  return live == pid ? size : size_of(live);
 }
 
 }  // namespace pagelend::pager

@@ -39,8 +39,14 @@ std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file);
 struct ProcessSize {
   size_t resident = 0;
   size_t page_tables = 0;
+  /// The part of `resident` that no file backs.
+  size_t anonymous = 0;
+  /// Its private writable mappings and its stack, resident or not.
+  size_t writable = 0;
 };
 ProcessSize size_of(pid_t pid);
+/// One whose files in /proc show the process's memory.
+pid_t live_thread_of(pid_t pid);
 size_t locked_bytes(pid_t pid);
 /// Whether `user` may look into the process. A pid can pass to another user, by reuse or by setuid.
 bool belongs_to(pid_t pid, uid_t user);

@@ -26,10 +26,7 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
       evictor_(job, space_, [this] { agent_ ? agent_->wake() : void(); }),
       faults_(job, space_, userfault_, loader_,
               {.recall = [this](Range range) { return agent_->orders().recall(range); },
-               .unknown_memory =
-                   [this](uintptr_t address) {
-                     if (audit_) audit_->adopt_growth_at(address);
-                   },
+               .unknown_memory = [this](uintptr_t address) { adopter_.adopt_growth_at(address); },
                .wrote_to_file =
                    [this](uintptr_t address) {
                      agent_ ? agent_->give_back_written(address)
@@ -41,12 +38,17 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                    }}),
       calls_(job, space_, userfault_, loader_, evictor_),
       fork_room_(job, space_.residency()),
+      adopter_(job, space_, userfault_, loader_, [this](size_t pages) { grant_.spend(pages); }),
+      grant_(job, adopter_, program.makes_raw_calls,
+             {.answer = std::bind_front(&Process::answer, this),
+              .pass_on =
+                  [this](const Call& call) {
+                    changes_.add(call);
+                    changes_.apply();
+                  }}),
       changes_(job, space_, loader_,
                {.recall = [this](Range range) { return !agent_ || agent_->orders().recall(range); },
-                .vacating =
-                    [this](Range range) {
-                      if (audit_) audit_->forget(range);
-                    },
+                .vacating = [this](Range range) { adopter_.forget(range); },
                 .forked = std::bind_front(&Process::make_child, this),
                 .carry_out = std::bind_front(&Process::carry_out, this),
                 .applied = [this] { after_changes(); },
@@ -83,9 +85,14 @@ void Process::inherit(Process& parent) {
   faults_.inherit(parent.faults_);
   is_anchored_ = parent.agent_ ? parent.agent_->orders().is_anchored() : parent.is_anchored_;
   const auto pause = parent.fork_gate_ ? parent.fork_gate_->keep_closed() : nullptr;
-  if (!parent.fork_room_.pass_to(space_.residency(), pause)) end_job_if_exposed();
+  if (const size_t freed = grant_.inherit(parent.grant_); freed > 0) {
+    space_.residency().charge_forgiven(freed, pause);
+  } else if (!parent.fork_room_.pass_to(space_.residency(), pause)) {
+    end_job_if_exposed();
+  }
   if (!parent.fork_gate_) return follow_fork({}, {});
-  parent.fork_gate_->inspect(lifetime_.guard(std::bind_front(&Process::follow_fork, this)));
+  parent.fork_gate_->inspect(!grant_.is_kernels(),
+                             lifetime_.guard(std::bind_front(&Process::follow_fork, this)));
 }
 
 void Process::end_job_if_exposed() {
@@ -139,8 +146,9 @@ void Process::attach(std::unique_ptr<Channel> channel) {
                  AgentLink::Hooks{.progressed = [this] { changes_.apply(); },
                                   .ended = [this](bool whole) { on_agent_gone(whole, {}); },
                                   .fork_gate = std::bind_front(&Process::open_fork_gate, this)});
-  audit_.emplace(job_, space_, userfault_, loader_, pid(),
-                 [this] { return program_.makes_raw_calls; });
+  adopter_.attach(pid());
+  grant_.attach(agent_->orders().grant(), pid());
+  audit_.emplace(job_, space_, loader_, adopter_, grant_, pid(), program_.makes_raw_calls);
   run_ahead_.emplace(job_.node.scouts, pid(), ahead_pages_, job_.run_ahead);
   check_unattached_.cancel();
   give_back_wanted_files();
@@ -249,7 +257,8 @@ void Process::on_doorbell() {
   const job::Call& call = agent_->orders().call();
   const uint32_t number = call.number.load(std::memory_order_acquire);
   if (std::exchange(last_call_, number) == number) return;
-  changes_.add(Call{call.kind, call.range, call.value});
+  const Call copy{call.kind, call.range, call.value};
+  if (!grant_.intercept(copy)) changes_.add(copy);
 }
 
 void Process::after_changes() {
@@ -311,6 +320,8 @@ void Process::go_on_without_agent() {
   agent_->orders().finish();
   run_ahead_.reset();
   audit_.reset();
+  grant_.detach();
+  adopter_.attach(0);
   if (fork_gate_) gates_.add(Fd(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0)));
   fork_gate_.reset();
   end_job_if_exposed();

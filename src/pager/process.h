@@ -95,6 +95,8 @@ class Process {
   Faults faults_;
   Calls calls_;
   ForkRoom fork_room_;
+  Adopter adopter_;
+  Grant grant_;
   std::optional<AgentLink> agent_;
   std::optional<ForkGate> fork_gate_;
   std::optional<Audit> audit_;

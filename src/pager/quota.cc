@@ -1,6 +1,7 @@
 #include "pager/quota.h"
 
 #include "core/base/check.h"
+#include "pager/reservation.h"
 
 namespace pagelend::pager {
 namespace {
@@ -28,10 +29,12 @@ void Charge::spend_one() {
 
 Quota::Quota(Memory& memory, ResidentSet& resident, Caps caps)
     : memory_(memory),
+      resident_(resident),
       caps_(std::move(caps)),
       limit_(lowest(caps_, memory.limit())),
       tenant_(resident, limit_) {
   for (const auto& cap : caps_) cap->members_.push_back(this);
+  tenant_.asked_to_give = [this] { revoke_a_reservation(); };
 }
 
 Quota::~Quota() {
@@ -39,6 +42,48 @@ Quota::~Quota() {
     std::erase(cap->members_, this);
     cap->shrank(held_);
   }
+}
+
+size_t Quota::room() const {
+  size_t room = memory_.awaited() == 0 && waiters_.empty() ? memory_.room() : 0;
+  for (const auto& cap : caps_)
+    room = std::min(room, cap->cap() - std::min(cap->held(), cap->cap()));
+  return room;
+}
+
+void Quota::reserve(size_t pages) {
+  tenant_.reserved += pages;
+  force_charge(pages);
+  resident_.add_fixed(static_cast<ptrdiff_t>(pages));
+}
+
+void Quota::unreserve(size_t pages) {
+  tenant_.reserved -= pages;
+  release(pages);
+  resident_.add_fixed(-static_cast<ptrdiff_t>(pages));
+}
+
+// A small one is not worth a look at /proc, and counts as used.
+size_t Quota::unused_reserved() const {
+  constexpr size_t kSmallPages = 512;
+  size_t unused = 0;
+  for (const Reservation* each : reservations_) {
+    if (each->pages() < kSmallPages) continue;
+    const auto& count = each->hooks_.anonymous_pages;
+    unused += each->pages() - std::min(each->pages(), count ? count() : 0);
+  }
+  return unused;
+}
+
+// One goes at a time, since it may free enough. A small one beside much that is paged would free
+// little, and so a job's shell and its other helpers stay with the kernel.
+void Quota::revoke_a_reservation() {
+  if (std::ranges::any_of(reservations_, [](const Reservation* each) {
+        return each->revoked_ && each->pages() > 0;
+      }))
+    return;
+  Reservation& largest = **std::ranges::max_element(reservations_, {}, &Reservation::pages);
+  if (largest.pages() >= held_ / 16 || tenant_.reserved > tenant_.staying()) largest.revoke();
 }
 
 bool Quota::fits(size_t pages) const {

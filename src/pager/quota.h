@@ -11,6 +11,7 @@
 namespace pagelend::pager {
 
 class Quota;
+class Reservation;
 
 /// Pages charged to a job and not yet resident. What is not spent goes back.
 class Charge {
@@ -55,6 +56,13 @@ class Quota {
   /// Not part of `peak`. See Memory::excess.
   size_t peak_excess() const { return peak_excess_; }
 
+  /// What a Reservation could have, with a margin before anything would be evicted.
+  size_t spare() const { return room() - std::min(room(), margin()); }
+  /// The node or one of the job's caps is evicting, or about to.
+  bool is_short() const { return room() < margin() / 3 * 2; }
+  /// Reserved pages that no anonymous memory takes up. It reads /proc.
+  size_t unused_reserved() const;
+
   /// Empty if there is no room now.
   Charge try_charge(size_t pages);
   /// Calls `charged` once there is room, perhaps before returning, unless the quota is destroyed.
@@ -65,12 +73,18 @@ class Quota {
 
  private:
   friend class Allocation;
+  friend class Reservation;
 
   struct Waiter {
     size_t pages;
     Charged charged;
   };
 
+  size_t room() const;
+  size_t margin() const { return std::max<size_t>(limit_ / 32, 4 * kRunPages); }
+  void reserve(size_t pages);
+  void unreserve(size_t pages);
+  void revoke_a_reservation();
   bool fits(size_t pages) const;
   bool is_next(size_t pages) const;
   void count(size_t pages);
@@ -79,6 +93,7 @@ class Quota {
   void call_for_room();
 
   Memory& memory_;
+  ResidentSet& resident_;
   Caps caps_;
   size_t limit_;
   Tenant tenant_;
@@ -90,6 +105,7 @@ class Quota {
   size_t peak_ = 0;
   size_t peak_excess_ = 0;
   std::deque<Waiter> waiters_;
+  std::vector<Reservation*> reservations_;
   Lifetime lifetime_;
 };
 

@@ -37,6 +37,84 @@ SCENARIO(forks_while_threads_grow) {
   done = true;
 }
 
+/// Says "ready PID", and waits for a line or the end of the input.
+void pause_for_test() {
+  std::printf("ready %d\n", getpid());
+  EXPECT(std::fflush(stdout) == 0);
+  for (int letter = 0; letter != '\n' && letter != EOF;) letter = std::getchar();
+}
+
+/// Maps, grows, protects and unmaps memory, and checks it at each step.
+void rearrange(uint64_t tag) {
+  const size_t bytes = (1 + tag % 61) * kHalf;
+  char* memory = filled(bytes, tag);
+  memory = static_cast<char*>(mremap(memory, bytes, 3 * bytes, MREMAP_MAYMOVE));
+  EXPECT(memory != MAP_FAILED && holds(memory, bytes, tag) && holds(memory + bytes, 2 * bytes, 0));
+  fill(memory + bytes, bytes, ~tag);
+  EXPECT(madvise(memory, bytes, MADV_DONTNEED) == 0 && holds(memory, bytes, 0));
+  EXPECT(holds(memory + bytes, bytes, ~tag) && munmap(memory, 3 * bytes) == 0);
+}
+
+SCENARIO(small_mappings) {
+  for (uint64_t tag = 1; tag <= 5000; ++tag) rearrange(tag);
+  in_child([] { rearrange(7); });
+}
+
+char static_array[8 * kMiB];
+
+// Every kind of memory is in use, and changing, whenever the test has it taken over.
+SCENARIO(busy_with_40_mib) {
+  fill(static_array, sizeof static_array, 1);
+  void* by_break = sbrk(8 * kMiB);
+  fill(by_break, 8 * kMiB, 2);
+  char* huge = map(16 * kMiB);
+  madvise(huge, 16 * kMiB, MADV_HUGEPAGE);
+  fill(huge, 16 * kMiB, 3);
+  char* read_only = filled(4 * kMiB, 4);
+  EXPECT(mprotect(read_only, 4 * kMiB, PROT_READ) == 0);
+  char* only_read = map(4 * kMiB);
+  const auto check = [&] {
+    EXPECT(holds(static_array, sizeof static_array, 1) && holds(by_break, 8 * kMiB, 2));
+    EXPECT(holds(huge, 16 * kMiB, 3) && holds(read_only, 4 * kMiB, 4));
+    EXPECT(holds(only_read, 4 * kMiB, 0));
+  };
+  check();
+  std::atomic<bool> done = false;
+  std::jthread changer([&] {
+    for (uint64_t tag = 1; !done; ++tag) rearrange(tag);
+  });
+  std::jthread forker([&] {
+    while (!done && std::getenv("FORKS") != nullptr) in_child(check);
+  });
+  pause_for_test();
+  check();
+  done = true;
+}
+
+SCENARIO(fills_and_protects_200_mib) {
+  std::vector<char*> parts;
+  for (uint64_t tag = 1; tag <= 100; ++tag) {
+    parts.push_back(filled(2 * kMiB, tag));
+    EXPECT(mprotect(parts.back(), 2 * kMiB, PROT_READ) == 0);
+    EXPECT(resident_bytes() < 74 * kMiB);
+  }
+  for (size_t i = 0; i < parts.size(); ++i) EXPECT(holds(parts[i], 2 * kMiB, i + 1));
+}
+
+SCENARIO(frees_40_mib) {
+  char* memory = filled(40 * kMiB, 1);
+  pause_for_test();
+  EXPECT(munmap(memory, 40 * kMiB) == 0);
+  pause_for_test();
+}
+
+SCENARIO(maps_40_mib_and_uses_one) {
+  char* memory = map(40 * kMiB);
+  fill(memory, kMiB, 1);
+  pause_for_test();
+  EXPECT(holds(memory, kMiB, 1));
+}
+
 }  // namespace
 
 int main(int count, char** arguments) { return run_scenario(count, arguments); }

@@ -83,6 +83,7 @@ void Tenant::keep(ResidenceId residence, uint64_t key, PageUse& use) {
 }
 
 size_t Tenant::evict(size_t pages) {
+  if (reserved > 0) asked_to_give();
   Replacement::Victims victims;
   const size_t taken = policy_.take(pages, victims);
   set_.leaving_ += taken;
@@ -179,8 +180,8 @@ Tenant* ResidentSet::next_to_give(Need need) const {
   };
   Tenant* weakest = nullptr;
   for (Tenant* tenant : tenants_) {
-    if (tenant->staying() > 0 && (weakest == nullptr || claim(*tenant) < claim(*weakest)))
-      weakest = tenant;
+    const bool can_give = tenant->staying() > 0 || (need == Need::own && tenant->reserved > 0);
+    if (can_give && (weakest == nullptr || claim(*tenant) < claim(*weakest))) weakest = tenant;
   }
   return weakest;
 }
@@ -190,10 +191,12 @@ size_t ResidentSet::take(size_t wanted, Need need, Replacement::Victims& victims
   while (wanted > 0) {
     Tenant* tenant = next_to_give(need);
     if (tenant == nullptr) return 0;
+    if (need == Need::own && tenant->reserved > 0) tenant->asked_to_give();
+    if (tenant->staying() == 0) return 0;
     Replacement& policy = tenant->policy_;
     const size_t most = std::min(wanted, std::max(policy.staying() / 16, batch_));
     const size_t taken =
-        need == Need::own ? policy.take(most, victims) : policy.take_oldest(most, victims);
+        need != Need::guests ? policy.take(most, victims) : policy.take_oldest(most, victims);
     leaving_ += taken;
     wanted -= taken;
     if (taken == most) continue;
@@ -209,13 +212,14 @@ void ResidentSet::evict(const Replacement::Victims& victims) {
 
 void ResidentSet::evict_ahead() {
   const size_t missing = std::min(shortfall(), kMaxLeaving - std::min(leaving_, kMaxLeaving));
-  const size_t wanted =
-      (missing == 0 ? 0 : std::max(missing, batch_)) + std::exchange(to_unblock_, 0);
-  if (wanted + to_shed_ == 0) return;
+  const size_t wanted = missing == 0 ? 0 : std::max(missing, batch_);
+  if (wanted + to_unblock_ + to_shed_ == 0) return;
   evicted_at_ = context_.now();
   arrivals_ = 0;
   Replacement::Victims victims;
-  take(wanted, Need::own, victims);
+  take(wanted + to_unblock_, Need::own, victims);
+  if (const size_t overdue = std::exchange(to_unblock_, 0); victims.empty())
+    take(overdue, Need::overdue, victims);
   to_shed_ = take(to_shed_, Need::guests, victims);
   evict(victims);
 }

@@ -53,6 +53,10 @@ class Tenant {
   size_t charged = 0;
   /// Its share, if an administrator has given it one. Otherwise zero, for an equal share.
   size_t allocated = 0;
+  /// The part of `charged` that is left with the kernel. While there is any, `asked_to_give` is
+  /// called whenever the tenant is to lose pages, and sees that some can be evicted before long.
+  size_t reserved = 0;
+  std::function<void()> asked_to_give;
 
  private:
   friend class ResidentSet;
@@ -106,7 +110,8 @@ class ResidentSet {
 
  private:
   friend class Tenant;
-  enum class Need : uint8_t { own, guests };
+  /// An overdue need does not wait for a tenant whose memory is still the kernel's.
+  enum class Need : uint8_t { own, overdue, guests };
 
   void count_reuse(const PageUse& use);
   size_t shortfall() const;

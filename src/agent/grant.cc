@@ -1,0 +1,74 @@
+#include "agent/grant.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+
+#include <charconv>
+
+namespace pagelend::agent {
+namespace {
+
+using Holder = job::Grant::Holder;
+
+/// With less than this to spare, counting again and again would cost more than asking.
+constexpr size_t kWorthCountingBytes = size_t{256} << 10U;
+
+/// Grant::protected_bytes, which a forked child inherits here.
+uint64_t protected_bytes = 0;
+
+// The fields are pages: all, resident, of files, code, nothing, and writable.
+uint64_t count_needed() {
+  const long file = sys(SYS_open, "/proc/thread-self/statm", O_RDONLY | O_CLOEXEC);
+  char text[128];
+  const long bytes = sys(SYS_read, file, text, sizeof text);
+  sys(SYS_close, file);
+  if (bytes <= 0) return job::kEverywhere.end;
+  uint64_t fields[6] = {};
+  const char* at = text;
+  for (uint64_t& field : fields) {
+    if (at < text + bytes) at = std::from_chars(at, text + bytes, field).ptr + 1;
+  }
+  return process->control->grant.needed_by(fields[5] * kHalfBytes,
+                                           (fields[1] - fields[2]) * kHalfBytes);
+}
+
+}  // namespace
+
+// Only the kernel knows what an unmapping has freed, so nothing is taken off between two counts.
+void ask_for(const Session& session, size_t bytes) {
+  if (!session.is_granted()) return;
+  const job::Grant& grant = process->control->grant;
+  bytes = round_up(std::min(bytes, job::kEverywhere.end), kHalfBytes);
+  if (process->promised != 0 && (process->promised += bytes) <= grant.bytes) return;
+  process->promised = count_needed() + bytes;
+  if (process->promised + kWorthCountingBytes > grant.bytes)
+    session.call(job::Call::Kind::grant, {}, bytes);
+}
+
+void count_protected(const Session& /*session*/, size_t bytes) {
+  protected_bytes =
+      std::min(protected_bytes + std::min(bytes, job::kEverywhere.end), job::kEverywhere.end);
+  process->control->grant.protected_bytes = protected_bytes;
+}
+
+bool may_be_granted() {
+  return process->control == nullptr || process->control->grant.holder != Holder::node;
+}
+
+void enter_grant(const Session& session) {
+  job::Grant& grant = process->control->grant;
+  grant.protected_bytes.store(protected_bytes, std::memory_order_relaxed);
+  ++grant.hooks;
+  if (grant.holder == Holder::changing) session.call(job::Call::Kind::grant, {});
+  follow_takeover();
+}
+
+void leave_grant() { ++process->control->grant.hooks; }
+
+void follow_takeover() {
+  if (process->has_small_pages || may_be_granted()) return;
+  process->has_small_pages = true;
+  sys(SYS_prctl, PR_SET_THP_DISABLE, 1);
+}
+
+}  // namespace pagelend::agent

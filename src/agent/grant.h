@@ -1,0 +1,23 @@
+#pragma once
+
+// While a process's memory is the kernel's, its hooks tell the node nothing. They only keep all
+// that it could write within the grant that the node has reserved.
+
+#include "agent/process.h"
+
+namespace pagelend::agent {
+
+/// Call it before making this many more bytes writable. Afterwards the memory may be paged.
+void ask_for(const Session& session, size_t bytes);
+/// Call it before taking write access from memory, whose pages stay.
+void count_protected(const Session& session, size_t bytes);
+/// False once the process is known to be paged. It needs no session.
+bool may_be_granted();
+
+/// A session's start and end.
+void enter_grant(const Session& session);
+void leave_grant();
+/// Turns huge pages off once the process is paged, since eviction would only split them again.
+void follow_takeover();
+
+}  // namespace pagelend::agent

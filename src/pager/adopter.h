@@ -1,0 +1,62 @@
+#pragma once
+
+#include "pager/loader.h"
+#include "pager/proc_maps.h"
+
+namespace pagelend::pager {
+
+/// Starts to page anonymous memory that a process has already. It watches the memory first, after
+/// which no page appears in it but through the pager, and then searches it for those that are
+/// there.
+class Adopter {
+ public:
+  /// `prepay` is told how many pages are about to be charged.
+  Adopter(JobContext& job, AddressSpace& space, Userfault& userfault, const Loader& loader,
+          std::function<void(size_t pages)> prepay);
+
+  /// Nothing is adopted before this.
+  void attach(pid_t pid) { pid_ = pid; }
+  bool is_busy() const { return looking_ > 0 || unsearched_.size() > 0; }
+
+  /// Whether a program that maps memory by its own system calls may have this paged.
+  static bool suits_raw_programs(const KernelMapping& mapping);
+  /// False if any of it is paged already, or the kernel will not have it watched.
+  bool adopt(Range range);
+  /// Adopts all that the agent has mapped, `also`, and with `raw` what suits such programs. Then it
+  /// calls `done`.
+  void adopt_all(std::vector<Range> also, bool raw, std::function<void()> done);
+  /// A fault has shown that a mapping now reaches this far.
+  void adopt_growth_at(uintptr_t address);
+  /// What was in the range when we last looked is gone, or about to go.
+  void forget(Range range) { unsearched_.erase(range); }
+
+ private:
+  void read_all();
+  void watch_gaps(Range range);
+  void queue_search(Range range);
+  void go_on();
+  void take(const std::vector<Range>& searched, const std::vector<uintptr_t>& halves);
+  template <class Look, class Use>
+  void look(Look look, Use use);
+
+  JobContext& job_;
+  AddressSpace& space_;
+  Userfault& userfault_;
+  const Loader& loader_;
+  std::function<void(size_t)> prepay_;
+  pid_t pid_ = 0;
+  size_t looking_ = 0;
+  bool looking_at_growth_ = false;
+  /// What `adopt_all` was given, and has still to do.
+  std::vector<Range> also_;
+  bool raw_ = false;
+  bool must_read_all_ = false;
+  std::deque<KernelMapping> unwatched_;
+  std::function<void()> done_;
+  /// Adopted memory that may hold pages from before.
+  AreaMap unsearched_;
+  Timer go_on_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

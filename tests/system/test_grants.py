@@ -1,0 +1,116 @@
+"""Memory that fits stays with the kernel, until the node or a cap runs short."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, was_paged
+
+
+@pytest.fixture
+def sizes(built_program, work):
+    return copy_job_program(built_program, work, "sizes")
+
+
+@pytest.fixture
+def node(start_cluster):
+    return start_cluster(3, memory="128M", disk="none", net_delay=0)
+
+
+class Paused:
+    """A scenario that has reached its first pause."""
+
+    def __init__(self, cluster, command, report, **options):
+        self.report = report
+        pipe = subprocess.PIPE
+        self.run = subprocess.Popen(
+            cluster.job(0, command, report), stdin=pipe, stdout=pipe, text=True, **options
+        )
+        self.pid = int(self.run.stdout.readline().split()[1])
+
+    def anonymous_bytes(self):
+        status = Path(f"/proc/{self.pid}/status").read_text()
+        return int(status.partition("RssAnon:")[2].split()[0]) * 1024
+
+    def is_paged(self):
+        """One page of the agent's is always watched."""
+        return Path(f"/proc/{self.pid}/smaps").read_text().count(" uw") > 1
+
+    def go_on(self):
+        print(file=self.run.stdin, flush=True)
+        assert self.run.stdout.readline().startswith("ready")
+
+    def finish(self):
+        assert self.run.communicate(timeout=TIMEOUT)[0] == "passed\n"
+        return json.loads(self.report.read_text())
+
+
+def own_bytes(cluster):
+    return cluster.status()["nodes"][0]["own_bytes"]
+
+
+def eventually(condition):
+    deadline = time.monotonic() + TIMEOUT
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+def test_a_job_that_fits_takes_no_fault(node, work, sizes, ordinary_user):
+    done, report = run_job(node, work, [sizes, "small_mappings"], **ordinary_user)
+    assert (done.returncode, done.stderr) == (0, "")
+    assert sum(report["faults"].values()) == 0
+
+
+def test_its_memory_is_charged_and_comes_back_when_it_is_freed(node, work, sizes):
+    job = Paused(node, [sizes, "frees_40_mib"], work / "report")
+    assert not job.is_paged() and own_bytes(node) >= 39 * MIB
+    job.go_on()
+    eventually(lambda: own_bytes(node) < 16 * MIB)
+    assert not job.is_paged()
+    job.finish()
+
+
+@pytest.mark.parametrize("how", ["running", "forking", "stopped"])
+def test_jobs_are_taken_over_when_together_they_overflow(node, work, sizes, ordinary_user, how):
+    options = {
+        **ordinary_user,
+        "env": {**os.environ, **({"FORKS": "1"} if how == "forking" else {})},
+    }
+    jobs = []
+    for number in range(6):
+        jobs.append(Paused(node, [sizes, "busy_with_40_mib"], work / str(number), **options))
+        if number == 0:
+            assert how == "forking" or not jobs[0].is_paged()
+        if number == 0 and how == "stopped":
+            os.kill(jobs[0].pid, signal.SIGSTOP)
+    eventually(jobs[0].is_paged)
+    os.kill(jobs[0].pid, signal.SIGCONT)
+    if how == "running":
+        assert sum(job.anonymous_bytes() - MIB for job in jobs) <= 128 * MIB
+    reports = [job.finish() for job in jobs]
+    assert how == "stopped" or was_paged(reports[0])
+
+
+def test_memory_that_has_been_made_read_only_still_counts(start_cluster, work, sizes):
+    cluster = start_cluster(3, memory="64M", disk="none", net_delay=0)
+    done, report = run_job(cluster, work, [sizes, "fills_and_protects_200_mib"])
+    assert (done.returncode, done.stderr) == (0, "") and was_paged(report)
+
+
+def test_unused_mappings_give_way_to_a_job_that_needs_the_memory(start_cluster, work, sizes):
+    cluster = start_cluster(3, memory="128M", disk="none", net_delay=0)
+    sparse = [
+        Paused(cluster, [sizes, "maps_40_mib_and_uses_one"], work / name) for name in ("a", "b")
+    ]
+    assert not any(job.is_paged() for job in sparse)
+    needy = Paused(cluster, [sizes, "frees_40_mib"], work / "c")
+    assert any(job.is_paged() for job in sparse)
+    needy.go_on()
+    needy.finish()
+    for job in sparse:
+        assert sum(job.finish()["evictions"].values()) == 0
