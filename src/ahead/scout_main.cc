@@ -2,12 +2,23 @@
 
 #include <string>
 
+#include "ahead/scout/cgroups.h"
 #include "ahead/scout/job_thread.h"
 #include "ahead/scout/sandbox.h"
 #include "ahead/scout/scout.h"
 
 namespace pagelend::ahead {
 namespace {
+
+// Memory that the scout has by now stays the node's. A node in a container may have no way to
+// change cgroups, and its jobs are still far better off with scouts.
+void charge_to_job(pid_t process) {
+  try {
+    share_cpu_cgroups(process);
+  } catch (const std::system_error& error) {
+    (void)std::fprintf(stderr, "pagelend-scout: the node pays for this scout: %s\n", error.what());
+  }
+}
 
 [[noreturn]] void serve(pid_t process, pid_t own_id) {
   closefrom(STDERR_FILENO + 1);
@@ -19,6 +30,7 @@ namespace {
   // Opened last, this also shows that the id had not passed to another process's thread.
   const Fd maps = open_thread_file(process, thread, "maps");
   Scout scout(STDIN_FILENO, job, maps, sampler);
+  charge_to_job(process);
   enter_sandbox(STDIN_FILENO, {memory_fd, maps.get()});
   scout.serve();
   _exit(0);

@@ -178,6 +178,41 @@ def test_a_scout_is_confined(start):
     run.finish()
 
 
+def cgroups_of(pid):
+    """Maps each controller to the folder of the process's cgroup. That of cgroup v2 is ""."""
+    lines = [line.split(":", 2) for line in read(f"/proc/{pid}/cgroup").splitlines()]
+    return {
+        name: Path(f"/sys/fs/cgroup/{names}{path}")
+        for _, names, path in lines
+        for name in names.split(",")
+    }
+
+
+def test_a_scout_runs_in_its_jobs_cgroup(start_cluster, job_program, work):
+    own = cgroups_of("self")
+    controller = "cpuacct" if "cpuacct" in own else ""
+    folder = own[controller] / work.name
+    cluster = start_cluster(4, memory=MEMORY, disk="none")
+    try:
+        folder.mkdir()
+    except OSError:
+        pytest.skip("no cgroup can be made here")
+    enter = ["sh", "-c", f'echo $$ > {folder}/cgroup.procs && exec "$@"', "sh"]
+    command = cluster.job(0, [job_program, "independent", "48", str(10**9), "1"])
+    job = subprocess.Popen([*enter, *command], cwd=work)
+
+    def members():
+        return [read(f"/proc/{pid}/comm") for pid in read(folder / "cgroup.procs").split()]
+
+    try:
+        wait_for(lambda: "pagelend-scout\n" in members(), "a scout in the job's cgroup")
+    finally:
+        job.terminate()
+        job.wait()
+        wait_for(lambda: not members(), "the cgroup to be empty")
+        folder.rmdir()
+
+
 @pytest.mark.parametrize("blow", [signal.SIGKILL, signal.SIGSTOP])
 def test_the_job_does_not_depend_on_its_scout(start, blow):
     run = start(probes=60_000)
