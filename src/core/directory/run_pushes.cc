@@ -4,14 +4,15 @@ namespace pagelend {
 namespace {
 
 constexpr uint8_t kMaxDraws = 8;
-/// A push that fails may only have been lost, so a lender is not left at the first.
-constexpr uint8_t kMaxFailures = 3;
+/// A push that fails may only have been lost, so a lender is left only after more than two.
+constexpr size_t kMaxFailedPages = 2 * kMaxPagesInMessage;
 
 }  // namespace
 
 void RunPushes::push(Run run, std::vector<Frame> frames, std::vector<Peer> holders) {
-  runs_.try_emplace(run, Transit{.frames = std::move(frames), .avoided = std::move(holders)});
-  borrowing_.pushes.wake(*this);
+  const auto [place, is_new] =
+      runs_.try_emplace(run, Transit{.frames = std::move(frames), .avoided = std::move(holders)});
+  if (is_new) start_over(run, place->second);
 }
 
 const std::vector<Frame>* RunPushes::frames(Run run) const {
@@ -19,88 +20,48 @@ const std::vector<Frame>* RunPushes::frames(Run run) const {
   return found == runs_.end() ? nullptr : &found->second.frames;
 }
 
-bool RunPushes::push_some() {
-  const auto next = std::ranges::find_if(
-      runs_, [](const auto& each) { return !each.second.lender || each.second.unsent != 0; });
-  if (next == runs_.end()) return false;
-  auto& [run, transit] = *next;
-  if (transit.lender || draw_lender(run, transit)) {
-    send(run, transit);
-  } else if (transit.draws < kMaxDraws && questions_.ask(transit.frames.size(), 0)) {
-    return false;
-  } else {
-    finish(run, false);
+void RunPushes::start_over(Run run, Transit& transit) {
+  transit.lender.reset();
+  transit.taken = transit.failures = 0;
+  for (PageIndex index = run * kRunPages; const Frame& frame : transit.frames) {
+    withdraw(index);
+    queue(index++, frame, 0);
   }
-  questions_.start_over();
-  return true;
 }
 
-bool RunPushes::draw_lender(Run run, Transit& transit) {
-  std::erase_if(flights_, [&](const auto& flight) { return flight.second.run == run; });
-  while (transit.draws < kMaxDraws) {
-    const std::optional<Peer> lender = borrowing_.placement.draw(transit.frames.size(), 0);
+std::optional<Peer> RunPushes::choose_lender(PageIndex index, Age age) {
+  Transit& transit = runs_.at(index / kRunPages);
+  Placement& placement = borrowing().placement;
+  while (!transit.lender && transit.draws < kMaxDraws) {
+    const std::optional<Peer> lender = placement.draw(transit.frames.size(), age);
     if (!lender) break;
     ++transit.draws;
     if (std::ranges::count(transit.avoided, *lender) != 0 ||
-        borrowing_.links.health(*lender) != Health::answering) {
+        borrowing().links.health(*lender) != Health::answering) {
       continue;
     }
     // Part of a run is of no use, so the last pages may overdraw the budget.
     size_t spent = 0;
-    while (spent < transit.frames.size() && borrowing_.placement.spend(*lender, 0)) ++spent;
-    if (spent == 0) continue;
-    transit.lender = lender;
-    transit.unsent = transit.unanswered = Layout(set_).mask_of(run);
-    transit.failures = 0;
-    return true;
+    while (spent < transit.frames.size() && placement.spend(*lender, age)) ++spent;
+    if (spent > 0) transit.lender = lender;
   }
-  return false;
+  return transit.lender;
 }
 
-void RunPushes::send(Run run, Transit& transit) {
-  const size_t each = borrowing_.memory.hosted_page_bytes();
-  PushPages message{.set = set_, .shared = true};
-  Flight flight{run, *transit.lender, {}};
-  for (; transit.unsent != 0 && message.pages.size() < kMaxPagesInMessage;
-       transit.unsent &= transit.unsent - 1) {
-    const auto position = static_cast<PageIndex>(std::countr_zero(transit.unsent));
-    const PageIndex index = run * kRunPages + position;
-    cipher_.encrypt_for_lender(
-        {set_, index}, transit.frames[position].bytes(),
-        std::span(borrowing_.encrypted).subspan(message.pages.size() * each, each));
-    message.pages.push_back({index, 0});
-    flight.positions.push_back(position);
-  }
-  const Bytes encrypted = std::span(borrowing_.encrypted).first(message.pages.size() * each);
-  const Ticket ticket = borrowing_.pushes.send(*this, flight.lender, message, encrypted);
-  flights_.emplace(ticket, std::move(flight));
+void RunPushes::placed(PageIndex index, const Peer& /*lender*/, uint64_t /*version*/) {
+  Transit& transit = runs_.at(index / kRunPages);
+  if (++transit.taken == transit.frames.size()) finish(index / kRunPages, true);
 }
 
-void RunPushes::answered(Ticket ticket, uint8_t accepted) {
-  if (questions_.answered(ticket, accepted)) return;
-  const auto entry = flights_.extract(ticket);
-  if (entry.empty()) return;
-  const Flight& flight = entry.mapped();
-  Transit& transit = runs_.at(flight.run);
-  uint32_t refused = 0;
-  for (size_t i = 0; i < flight.positions.size(); ++i) {
-    const uint32_t bit = 1U << flight.positions[i];
-    const bool taken = (accepted >> i & 1U) != 0;
-    ++(taken ? borrowing_.counters.pushed : borrowing_.counters.refused);
-    if (taken) transit.unanswered &= ~bit;
-    if (!taken) refused |= bit;
-  }
-  if (transit.unanswered == 0) return finish(flight.run, true);
-  if (refused == 0) return;
-  transit.unsent |= refused;
-  if (++transit.failures == kMaxFailures) {
-    transit.avoided.push_back(flight.lender);
-    transit.lender.reset();
-  }
-  borrowing_.pushes.wake(*this);
+void RunPushes::failed(PageIndex index, const Peer& lender, uint8_t /*times*/) {
+  Transit& transit = runs_.at(index / kRunPages);
+  if (++transit.failures <= kMaxFailedPages) return;
+  transit.avoided.push_back(lender);
+  start_over(index / kRunPages, transit);
 }
 
 void RunPushes::finish(Run run, bool placed) {
+  for (PageIndex step = 0; !placed && step < kRunPages; ++step) withdraw(run * kRunPages + step);
   done_(run, std::move(runs_.extract(run).mapped().frames), placed);
 }
 

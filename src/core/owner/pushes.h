@@ -1,15 +1,12 @@
 #pragma once
 
-#include <map>
-
-#include "core/owner/room_questions.h"
+#include "core/owner/push_queue.h"
 
 namespace pagelend {
 
-/// One set's clean pages on their way to lenders. Neighbours go to one lender, so that its loss is
-/// repaired by long reads. A page stays in memory until a lender has taken it, or until a few have
-/// not.
-class Pushes : PushClient::Pusher {
+/// Places a private set's pages one by one. Neighbours go to one lender, so that its loss is
+/// repaired by long reads. A page is given up once a few lenders have not taken it.
+class Pushes : public PushQueue {
  public:
   /// What a set does with the results. These calls must not destroy `Pushes`.
   class Listener {
@@ -23,49 +20,30 @@ class Pushes : PushClient::Pusher {
   };
 
   Pushes(Borrowing& borrowing, const SetId& set, bool shared, PageCipher& cipher,
-         Listener& listener);
-  ~Pushes() override;
+         Listener& listener)
+      : PushQueue(borrowing, set, shared, cipher), listener_(listener) {}
 
   /// Does nothing if the page is on its way already.
-  void push(PageIndex index, Frame frame, Age age);
+  void push(PageIndex index, Frame frame, Age age) { queue(index, std::move(frame), age); }
   /// The listener hears nothing of the page, and no lender keeps it.
   void cancel(PageIndex index);
-  /// The page, if it is on its way.
-  Frame held(PageIndex index) const;
-  bool holds(PageIndex index) const { return waiting_.contains(index) || sent_.contains(index); }
-  size_t waiting() const { return waiting_.size(); }
-  size_t in_flight() const { return sent_.size(); }
 
  private:
-  struct Page {
-    Frame frame;
-    Age age = 0;
-    uint8_t tries = 0;
-    Ticket ticket = 0;
-    uint64_t version = 0;
-  };
-  struct Flight {
-    Peer lender;
-    std::vector<PushPages::Page> pages;
-  };
-  using Pages = std::map<PageIndex, Page>;
+  std::optional<Peer> choose_lender(PageIndex index, Age age) override;
+  bool may_follow(const Peer& lender, Age age) override { return spend(lender, age); }
+  uint64_t next_version(PageIndex index, const Peer& lender) override {
+    return listener_.next_version(index, lender);
+  }
+  void placed(PageIndex index, const Peer& lender, uint64_t version) override {
+    listener_.placed(index, lender, version);
+  }
+  void failed(PageIndex index, const Peer& lender, uint8_t times) override;
+  void unplaced(PageIndex /*index*/) override { ++borrowing().counters.not_placed; }
 
-  bool push_some() override;
-  void answered(Ticket ticket, uint8_t accepted) override;
-  std::optional<Peer> choose_lender(Pages::iterator first);
+  std::optional<Peer> draw_lender(PageIndex index, Age age);
   bool spend(const Peer& lender, Age age);
 
-  Borrowing& borrowing_;
-  SetId set_;
-  bool shared_;
-  PageCipher& cipher_;
   Listener& listener_;
-  Pages waiting_;
-  Pages sent_;
-  std::map<Ticket, Flight> flights_;
-  RoomQuestions questions_{borrowing_, *this};
-  /// Waiting pages leave in order of index, from here, wrapping around.
-  PageIndex cursor_ = 0;
   /// The extent that was last pushed and its lender, which the listener does not know of yet.
   std::optional<std::pair<PageIndex, Peer>> last_extent_;
 };
