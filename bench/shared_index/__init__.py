@@ -8,7 +8,13 @@ from . import experiments
 
 EXPERIMENTS = {
     each.__name__: each
-    for each in (experiments.cold, experiments.skew, experiments.churn, experiments.heap)
+    for each in (
+        experiments.cold,
+        experiments.skew,
+        experiments.churn,
+        experiments.heap,
+        experiments.passes,
+    )
 }
 
 
@@ -17,6 +23,7 @@ def add_options(parser: ArgumentParser) -> None:
     parser.add_argument("--readers", type=int, default=100, help="nodes with a job (100)")
     parser.add_argument("--idle", type=int, default=20, help="nodes without one (20)")
     parser.add_argument("--scale", type=float, default=1, help="of each job's reads (1)")
+    parser.add_argument("--memory", type=int, default=64, help="MiB of a node, for passes (64)")
 
 
 def main(options: Namespace) -> None:

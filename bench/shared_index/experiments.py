@@ -92,12 +92,38 @@ def heap(options: Namespace, work: Path) -> None:
     start_together(options, Bwa(scale=options.scale), work)
 
 
-def skew(options: Namespace, work: Path) -> None:
-    """Every reader fetches with Zipf keys, a third of which fall in one run."""
+def numbered_file(work: Path, size: int) -> Path:
     index = work / "numbered"
     with open(index, "wb") as file:
-        for page in range(90_000_000 // PAGE_BYTES):
+        for page in range(size // PAGE_BYTES):
             file.write(page.to_bytes(8, "little") + random.randbytes(PAGE_BYTES - 8))
+    return index
+
+
+def passes(options: Namespace, work: Path) -> None:
+    """Every reader passes over a file of 1.4 times a node: cold, and then warm."""
+    index = numbered_file(work, options.memory * 1_400_000)
+    script = Path(__file__).with_name("one_pass.py")
+    for order in ("forward", "shuffled"):
+        nodes = options.readers + options.idle
+        with local_cluster(options.pagelend, nodes, memory=f"{options.memory}M") as cluster:
+            cluster.call("seal", index)
+            for state in ("cold", "warm"):
+                command = [sys.executable, str(script), str(index), order]
+                jobs = [cluster.job(node, command) for node in range(options.readers)]
+                with ThreadPoolExecutor(len(jobs)) as pool:
+                    results = [out.split() for out in pool.map(subprocess.check_output, jobs)]
+                seconds, wait_ms = (max(map(float, column)) for column in zip(*results))
+                speed = index.stat().st_size / seconds / 1e6
+                show(
+                    f"{order}, {state}: slowest pass, longest wait",
+                    f"{speed:.0f} MB/s, {wait_ms:.0f} ms",
+                )
+
+
+def skew(options: Namespace, work: Path) -> None:
+    """Every reader fetches with Zipf keys, a third of which fall in one run."""
+    index = numbered_file(work, 90_000_000)
     with local_cluster(options.pagelend, options.readers + options.idle) as cluster:
         cluster.call("seal", index)
         command = [sys.executable, str(Path(__file__).with_name("reader.py")), str(index), "25"]
