@@ -133,9 +133,12 @@ void move_barred_lines(Range from, Range to) {
 }
 
 void prepare_lines_for(Range range, int protection, int key) {
-  constexpr timespec kPause{.tv_nsec = 1'000'000};
   if ((protection & PROT_READ) == 0 || key != -1) bar_lines(range);
-  if ((protection & PROT_EXEC) == 0 && !has_patch_in(range)) return;
+  if ((protection & PROT_EXEC) != 0 || has_patch_in(range)) end_lines();
+}
+
+void end_lines() {
+  constexpr timespec kPause{.tv_nsec = 1'000'000};
   handles_code = true;
   while (is_mapped()) {
     line_reader.seats().wants_end = 1;

@@ -14,10 +14,12 @@ bool serve_lines(const Link& link, const Link::Received& request);
 /// Call it before mremap returns, so that memory which has lost its access stays without lines.
 void move_barred_lines(Range from, Range to);
 
-/// Call it before the program protects memory so, with no lock held. What may become unreadable
-/// gets no lines from then on. If the program can then change its code or make new code, this waits
-/// until the patches are gone for good.
-void prepare_lines_for(Range range, int protection, int key = -1);
+/// Waits until the patches are gone for good. Call it with no lock held, before the program can
+/// make or change code.
+void end_lines();
+/// Call it before the program protects memory so. What may become unreadable gets no lines from
+/// then on. It may call `end_lines`.
+void prepare_lines_for(Range range, int protection, int key);
 
 /// In a forked child, takes out the patches and the window that it has inherited.
 void forget_inherited_lines();

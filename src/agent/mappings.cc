@@ -4,6 +4,7 @@
 #include "agent/files.h"
 #include "agent/grant.h"
 #include "agent/hooks.h"
+#include "agent/lines.h"
 #include "agent/link.h"
 #include "agent/overcommit.h"
 
@@ -121,6 +122,7 @@ void evict_before_hiding(Range range) {
 }  // namespace
 
 long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset) {
+  if ((protection & PROT_EXEC) != 0) end_lines();
   const Session session;
   const bool anonymous = is_pageable(flags);
   const bool read_only_file = (flags & MAP_ANONYMOUS) == 0 && protection == PROT_READ;
@@ -169,6 +171,7 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
     return sys(SYS_mremap, address, bytes, new_bytes, flags, target);
   });
   if (failed(start)) return (flags & MREMAP_MAYMOVE) != 0 ? explain_refusal(start) : start;
+  move_barred_lines(from, pages_at(start, new_bytes));
   move_anchor(from, pages_at(start, new_bytes), (flags & MREMAP_DONTUNMAP) != 0);
   const Range added{start + from.bytes(), pages_at(start, new_bytes).end};
   // Even for nothing: a call shows the node that no event is late.
@@ -178,6 +181,7 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
 
 long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) {
   const Range range = pages_at(address, bytes);
+  prepare_lines_for(range, protection, key);
   if ((protection != PROT_READ || key != -1) && may_hold_paged_file(range)) {
     unpage_files(Session(), range);
   }

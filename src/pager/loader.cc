@@ -19,6 +19,7 @@ void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
   auto load = std::make_shared<Load>(
       Load{page.key(), page.range(), std::move(charge), urgency, writable, std::move(receipt)});
   if (fault) load->faults.push_back(*fault);
+  if (PageObserver* observer = space_.residency().observer) observer->loading(page.range());
   page->state = State::loading;
   const std::weak_ptr<Load> weak = load;
   loads_.insert_or_assign(page.key(), std::move(load));

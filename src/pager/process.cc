@@ -35,6 +35,7 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                .stalled =
                    [this](pid_t thread, const ahead::Stall& stall) {
                      if (run_ahead_) run_ahead_->stalled(thread, stall);
+                     if (lines_) lines_->stalled();
                    }}),
       calls_(job, space_, userfault_, loader_, evictor_),
       fork_room_(job, space_.residency()),
@@ -142,14 +143,17 @@ int Process::open_fork_gate(Fd userfault, uintptr_t page) try {
 
 void Process::attach(std::unique_ptr<Channel> channel) {
   calls_.pid = channel->peer().pid;
-  agent_.emplace(job_, space_, evictor_, userfault_, std::move(channel), number_,
-                 AgentLink::Hooks{.progressed = [this] { changes_.apply(); },
-                                  .ended = [this](bool whole) { on_agent_gone(whole, {}); },
-                                  .fork_gate = std::bind_front(&Process::open_fork_gate, this)});
+  agent_.emplace(
+      job_, space_, evictor_, userfault_, std::move(channel), number_,
+      AgentLink::Hooks{.progressed = [this] { changes_.apply(); },
+                       .ended = [this](bool whole) { on_agent_gone(whole, {}); },
+                       .fork_gate = std::bind_front(&Process::open_fork_gate, this),
+                       .lines_mapped = [this](const auto& answer) { lines_->answered(answer); }});
   adopter_.attach(pid());
   grant_.attach(agent_->orders().grant(), pid());
   audit_.emplace(job_, space_, loader_, adopter_, grant_, pid(), program_.makes_raw_calls);
   run_ahead_.emplace(job_.node.scouts, pid(), ahead_pages_, job_.run_ahead);
+  lines_.emplace(job_, space_, ahead_pages_, *run_ahead_, *agent_, program_.makes_raw_calls);
   check_unattached_.cancel();
   give_back_wanted_files();
 }
@@ -191,6 +195,7 @@ void Process::read_messages() {
     if (next != Userfault::Next::fault) return agent_->orders().end_reading();
     most = 1;
   }
+  if (lines_) lines_->set_current(false);
   const std::span<uffd_msg> messages = loader_.read(std::span(room).first(most));
   bool doorbell = false;
   for (const uffd_msg& message : messages) {
@@ -220,16 +225,18 @@ void Process::read_messages() {
   if (fork_gate_) fork_gate_->settle();
   if (doorbell) on_doorbell();
   if (!changes_.empty()) changes_.apply();
+  if (lines_) lines_->set_current(changes_.empty());
   for (const uffd_msg& message : messages) {
     const auto& fault = message.arg.pagefault;
     if (message.event != UFFD_EVENT_PAGEFAULT || fault.address == program_.doorbell) continue;
     job_.node.loop.polling().faulted(job_.node.now());
     if ((fault.flags & UFFD_PAGEFAULT_FLAG_WP) == 0) loader_.heard_fault(fault.address);
+    const auto thread = static_cast<pid_t>(fault.feat.ptid);
     faults_.serve({.address = fault.address,
                    .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
                    .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0,
-                   .thread = static_cast<pid_t>(fault.feat.ptid),
-                   .seen = job_.node.now()});
+                   .thread = thread,
+                   .seen = lines_ ? lines_->wait_began(thread, fault.address) : job_.node.now()});
   }
 }
 
@@ -264,6 +271,7 @@ void Process::on_doorbell() {
 void Process::after_changes() {
   if (watch_) watch_->set_events(EPOLLIN);
   if (agent_) agent_->hold(!changes_.empty());
+  if (lines_) lines_->set_current(changes_.empty());
   faults_.serve_held();
   if (ending_ && !changes_.has_forks()) end(true);
 }
@@ -318,6 +326,7 @@ void Process::on_agent_gone(bool whole, Duration waited) {
 void Process::go_on_without_agent() {
   is_anchored_ = agent_->orders().is_anchored();
   agent_->orders().finish();
+  lines_.reset();
   run_ahead_.reset();
   audit_.reset();
   grant_.detach();

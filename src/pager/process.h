@@ -7,6 +7,7 @@
 #include "pager/faults.h"
 #include "pager/fork_gate.h"
 #include "pager/fork_room.h"
+#include "pager/process_lines.h"
 #include "pager/remains.h"
 
 namespace pagelend::pager {
@@ -102,6 +103,7 @@ class Process {
   std::optional<Audit> audit_;
   AheadPages ahead_pages_{space_, userfault_, loader_, job_.node.cache.epochs.placement()};
   std::optional<ahead::RunAhead> run_ahead_;
+  std::optional<ProcessLines> lines_;
   Changes changes_;
   uint32_t last_call_ = 0;
   /// Control::is_anchored, while it has no agent.

@@ -31,14 +31,14 @@ size_t pages_for(size_t lines) {
 }  // namespace
 
 ProcessLines::ProcessLines(JobContext& job, AddressSpace& space, ahead::JobPages& pages,
-                           ahead::RunAhead& run_ahead, AgentLink& agent)
+                           ahead::RunAhead& run_ahead, AgentLink& agent, bool makes_raw_calls)
     : job_(job),
       space_(space),
       pages_(pages),
       run_ahead_(run_ahead),
       patcher_(job.node.loop, job.node.errands, agent),
       // A thread finds its seat by reading its fs base.
-      is_refused_((getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0),
+      is_refused_(makes_raw_calls || (getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0),
       review_(job.node.timers(), [this] { review(); }) {
   space_.residency().observer = this;
 }

@@ -11,8 +11,9 @@ namespace pagelend::pager {
 /// all back. Until then, and whatever goes wrong, the process takes ordinary faults.
 class ProcessLines final : private PageObserver {
  public:
+  /// A program that makes memory system calls of its own gets none: its agent would not see them.
   ProcessLines(JobContext& job, AddressSpace& space, ahead::JobPages& pages,
-               ahead::RunAhead& run_ahead, AgentLink& agent);
+               ahead::RunAhead& run_ahead, AgentLink& agent, bool makes_raw_calls);
   ~ProcessLines() override;
 
   /// Call it with false before reading the userfaultfd, which lets a thread that has changed its

@@ -1,0 +1,368 @@
+// Programs whose one hot load probes a table that overflows their node. Each does something to that
+// table, or to the load, while lines are in use, and checks what it reads. They run plainly too.
+
+#include <pthread.h>
+#include <sys/syscall.h>
+#include <sys/time.h>
+#include <ucontext.h>
+
+#include <atomic>
+#include <chrono>
+#include <csetjmp>
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include "kit.h"
+
+// The load is three bytes long, so its jump borrows the instruction after it. It has a page to
+// itself, which a scenario makes writable.
+extern "C" uint64_t probe(const void* cell);
+extern "C" uint8_t probe_load[], probe_next[];
+asm(R"(
+  .text
+  .balign 4096
+  .globl probe, probe_load, probe_next
+probe:
+probe_load:
+  mov (%rdi), %rdx
+probe_next:
+  mov %rdx, %rax
+  ret
+  .balign 4096
+)");
+
+namespace {
+
+using namespace kit;
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kTableBytes = 3 * kOverflow;
+constexpr size_t kPage = 2 * kHalf;
+constexpr uint64_t kTableTag = 7;
+constexpr int kProbers = 12;
+
+bool is_patched() { return *static_cast<volatile uint8_t*>(probe_load) != 0x48; }
+
+void wait_until(const std::function<bool()>& condition) {
+  for (const auto end = Clock::now() + 60s; !condition(); std::this_thread::sleep_for(1ms)) {
+    EXPECT(Clock::now() < end);
+  }
+}
+
+bool probes_right(const char* memory, size_t offset, uint64_t tag) {
+  return probe(memory + offset) == word_of(tag, offset / 8);
+}
+
+/// Threads that probe a table at random for as long as this exists.
+class Probers {
+ public:
+  using Probe = uint64_t (*)(const void*);
+
+  explicit Probers(const char* table = filled(kTableBytes, kTableTag), Probe load = probe)
+      : table(table) {
+    for (int seed = 0; seed < kProbers; ++seed) {
+      threads_.emplace_back([=, this](const std::stop_token& stop) {
+        for (std::mt19937_64 random(seed); !stop.stop_requested(); ++probes) {
+          // One in eight is unaligned, and some of those span two lines or pages.
+          const size_t word = random() % (kTableBytes / 8 - 1);
+          const size_t shift = random() % 8 == 0 ? random() % 8 : 0;
+          const uint64_t both[] = {word_of(kTableTag, word), word_of(kTableTag, word + 1)};
+          const uint64_t value = load(table + 8 * word + shift);
+          EXPECT(std::memcmp(&value, reinterpret_cast<const char*>(both) + shift, 8) == 0);
+        }
+      });
+    }
+  }
+
+  const Probers& patched() const {
+    if (is_job()) wait_until(is_patched);
+    return *this;
+  }
+  void run_for(uint64_t count) const {
+    wait_until([this, goal = probes + count] { return probes >= goal; });
+  }
+
+  const char* const table;
+  std::atomic<uint64_t> probes = 0;
+
+ private:
+  std::vector<std::jthread> threads_;
+};
+
+/// Gives the offset of a word that has just been read from a line: its page is still absent.
+size_t read_from_line(char* memory, size_t bytes, uint64_t tag) {
+  size_t offset = 0;
+  wait_until([&] {
+    offset = (offset + 5 * kPage + 264) % bytes;
+    if (is_job() && is_present(memory + offset / kHalf * kHalf)) {
+      madvise(memory, bytes, MADV_PAGEOUT);
+      return false;
+    }
+    EXPECT(probes_right(memory, offset, tag));
+    return !is_job() || !is_present(memory + offset / kHalf * kHalf);
+  });
+  return offset;
+}
+
+constexpr size_t kVictimBytes = 64 * kPage;
+constexpr uint64_t kRounds = 12;
+
+/// `replace` gives the memory other content, and returns its tag.
+void replace_under_lines(const std::function<uint64_t(char*, uint64_t tag)>& replace) {
+  std::vector<char*> victims;
+  for (uint64_t tag = 1; tag <= kRounds; ++tag) victims.push_back(filled(kVictimBytes, tag));
+  const Probers probers;
+  probers.patched();
+  for (uint64_t tag = 1; char* victim : victims) {
+    const size_t offset = read_from_line(victim, kVictimBytes, tag);
+    const uint64_t new_tag = replace(victim, tag++);
+    EXPECT(probes_right(victim, offset, new_tag));
+    madvise(victim, kVictimBytes, MADV_PAGEOUT);
+    probers.run_for(200);
+    EXPECT(probes_right(victim, offset, new_tag));
+  }
+}
+
+SCENARIO(probes) { Probers().patched().run_for(100'000); }
+
+SCENARIO(probes_a_mapped_file) {
+  const int file = open("table", O_RDONLY);
+  Probers(map(kTableBytes, PROT_READ, MAP_PRIVATE, file)).patched().run_for(100'000);
+}
+
+SCENARIO(probes_a_file_that_it_has_read) {
+  constexpr size_t kShift = 16;
+  char* table = map(kTableBytes + kHalf) + kShift;
+  EXPECT(read(open("table", O_RDONLY), table, kTableBytes) == kTableBytes);
+  Probers(table).patched().run_for(100'000);
+}
+
+SCENARIO(makes_the_table) { close(make_file("table", kTableBytes, kTableTag)); }
+
+SCENARIO(probes_until_told) {
+  const Probers probers;
+  probers.patched().run_for(1000);
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  std::ignore = getchar();
+  probers.run_for(1000);
+}
+
+SCENARIO(writes) {
+  replace_under_lines([](char* victim, uint64_t tag) {
+    fill(victim, kVictimBytes, ~tag);
+    return ~tag;
+  });
+}
+
+SCENARIO(has_the_kernel_write) {
+  const int zeros = open("/dev/zero", O_RDONLY);
+  replace_under_lines([zeros](char* victim, uint64_t /*tag*/) {
+    EXPECT(read(zeros, victim, kVictimBytes) == kVictimBytes);
+    return 0;
+  });
+}
+
+SCENARIO(discards) {
+  replace_under_lines([](char* victim, uint64_t /*tag*/) {
+    EXPECT(madvise(victim, kVictimBytes, MADV_DONTNEED) == 0);
+    return 0;
+  });
+}
+
+// The call returns as soon as the node has read its event, and the next load follows at once.
+SCENARIO(discards_behind_the_library) {
+  replace_under_lines([raw = from_library()](char* victim, uint64_t /*tag*/) {
+    EXPECT(raw(SYS_madvise, victim, kVictimBytes, MADV_DONTNEED, 0, 0) == 0);
+    return 0;
+  });
+}
+
+SCENARIO(maps_over) {
+  replace_under_lines([](char* victim, uint64_t tag) {
+    const int sharing = tag % 2 == 0 ? MAP_SHARED : MAP_PRIVATE;
+    const int flags = MAP_ANONYMOUS | MAP_FIXED | sharing;
+    EXPECT(mmap(victim, kVictimBytes, kReadWrite, flags, -1, 0) == victim);
+    return 0;
+  });
+}
+
+SCENARIO(moves_over) {
+  std::vector<char*> others;
+  for (uint64_t tag = 1; tag <= kRounds; ++tag) others.push_back(filled(kVictimBytes, ~tag));
+  replace_under_lines([&](char* victim, uint64_t tag) {
+    constexpr int kFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
+    EXPECT(mremap(others[tag - 1], kVictimBytes, kVictimBytes, kFlags, victim) == victim);
+    return ~tag;
+  });
+}
+
+// A reader that has seen a count announced must find at least that in the cell.
+SCENARIO(writes_beside_readers) {
+  constexpr size_t kCells = 64;
+  auto* cells = reinterpret_cast<std::atomic<uint64_t>*>(filled(kCells * kPage, 1));
+  const auto cell = [&](size_t i) -> auto& { return cells[i * kPage / 8]; };
+  std::array<std::atomic<uint64_t>, kCells> announced{};
+  for (size_t i = 0; i < kCells; ++i) cell(i) = 0;
+  const Probers probers;
+  probers.patched();
+  const std::jthread reader([&](const std::stop_token& stop) {
+    for (size_t i = 0; !stop.stop_requested(); i = (i + 5) % kCells) {
+      const uint64_t least = announced[i];
+      EXPECT(probe(&cell(i)) >= least);
+    }
+  });
+  for (uint64_t count = 1; count <= 1000; ++count) {
+    const size_t i = count * 7 % kCells;
+    cell(i) = count;
+    announced[i] = count;
+    madvise(&cell(i), kPage, MADV_PAGEOUT);
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
+// It dies by SIGSEGV.
+SCENARIO(reads_what_it_has_protected) {
+  char* victim = filled(kVictimBytes, 1);
+  const Probers probers;
+  probers.patched();
+  const size_t offset = read_from_line(victim, kVictimBytes, 1);
+  EXPECT(mprotect(victim + offset / kHalf * kHalf, kHalf, PROT_NONE) == 0);
+  probe(victim + offset);
+}
+
+SCENARIO(reads_what_it_has_unmapped) {
+  char* victim = filled(kVictimBytes, 1);
+  const Probers probers;
+  probers.patched();
+  const size_t offset = read_from_line(victim, kVictimBytes, 1);
+  EXPECT(munmap(victim, kVictimBytes) == 0);
+  probe(victim + offset);
+}
+
+void fork_and_diverge(const std::function<pid_t()>& fork_somehow) {
+  char* victim = filled(kVictimBytes, 1);
+  const Probers probers;
+  probers.patched();
+  const size_t offset = read_from_line(victim, kVictimBytes, 1);
+  auto& is_rewritten =
+      *reinterpret_cast<std::atomic<bool>*>(map(kHalf, kReadWrite, MAP_SHARED | MAP_ANONYMOUS));
+  const pid_t child = fork_somehow();
+  if (child == 0) {
+    while (!is_rewritten) usleep(1000);
+    for (size_t at = 0; at < kVictimBytes; at += 8) EXPECT(probes_right(victim, at, 1));
+    *reinterpret_cast<uint64_t*>(victim + offset) = 5;
+    EXPECT(probe(victim + offset) == 5);
+    _exit(0);
+  }
+  fill(victim, kVictimBytes, 2);
+  read_from_line(victim, kVictimBytes, 2);
+  is_rewritten = true;
+  EXPECT(status_of(child) == 0 && probes_right(victim, offset, 2));
+}
+
+SCENARIO(forks) {
+  fork_and_diverge([] {
+    const pid_t child = fork();
+    EXPECT(child != 0 || !is_patched());
+    return child;
+  });
+}
+
+SCENARIO(forks_behind_the_library) {
+  fork_and_diverge([raw = from_library()] { return raw(SYS_fork, nullptr, 0, 0, 0, 0); });
+}
+
+SCENARIO(has_a_child_that_probes) {
+  const char* table = filled(kTableBytes, kTableTag);
+  Probers(table).patched();
+  in_child([table] { Probers(table).patched().run_for(20'000); });
+}
+
+const char* signalled_table = nullptr;
+sigjmp_buf escape;
+std::atomic<int> signals = 0;
+std::atomic<pid_t> forked = -1;
+
+// Nearly every signal finds the thread inside a stub, where it waits for a line.
+SCENARIO(takes_signals) {
+  constexpr int kSignals = 1500;
+  const Probers probers;
+  signalled_table = probers.patched().table;
+  signal(SIGUSR1, [](int /*signal*/) {
+    const int count = ++signals;
+    EXPECT(probes_right(signalled_table, count * size_t{52'008} % kTableBytes, kTableTag));
+    if (count % 500 == 1 && forked < 0) forked = _Fork();
+    if (count % 3 == 0) siglongjmp(escape, 1);
+  });
+  static std::atomic<bool> is_ready = false;
+  const std::jthread sender([main = pthread_self()] {
+    for (; signals < kSignals; usleep(400)) {
+      if (is_ready) pthread_kill(main, SIGUSR1);
+    }
+  });
+  static size_t offset = 0;
+  sigsetjmp(escape, 1);
+  for (is_ready = true; signals < kSignals;) {
+    offset = (offset + 8 * 1'000'003) % kTableBytes;
+    EXPECT(probes_right(signalled_table, offset, kTableTag));
+    if (forked == 0) _exit(0);
+  }
+  signal(SIGUSR1, SIG_IGN);
+  EXPECT(status_of(forked) == 0);
+}
+
+SCENARIO(catches_a_fault) {
+  const Probers probers;
+  probers.patched();
+  struct sigaction action = {};
+  action.sa_flags = SA_SIGINFO;
+  action.sa_sigaction = [](int /*signal*/, siginfo_t* /*info*/, void* context) {
+    const greg_t at = static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP];
+    EXPECT(at == reinterpret_cast<greg_t>(probe_load));
+    siglongjmp(escape, 1);
+  };
+  EXPECT(sigaction(SIGSEGV, &action, nullptr) == 0);
+  wait_until([] { return !is_patched(); });
+  probers.run_for(10'000);
+  EXPECT(sigsetjmp(escape, 1) == 1 || (probe(nullptr), false));
+}
+
+// The instruction after the load gets another encoding with the same meaning.
+SCENARIO(changes_its_code) {
+  const char* table = filled(kTableBytes, kTableTag);
+  Probers(table).patched();
+  EXPECT(mprotect(probe_load, kHalf, kReadWrite) == 0 && !is_patched());
+  std::memcpy(probe_next, "\x48\x8b\xc2", 3);
+  EXPECT(mprotect(probe_load, kHalf, PROT_READ | PROT_EXEC) == 0);
+  Probers(table).run_for(20'000);
+  EXPECT(!is_patched());
+}
+
+SCENARIO(generates_code) {
+  constexpr size_t kCodeBytes = 7;
+  const Probers probers;
+  probers.patched();
+  char* code = map(kHalf, kReadWrite | PROT_EXEC);
+  std::memcpy(code, probe_load, kCodeBytes);
+  Probers(probers.table, reinterpret_cast<Probers::Probe>(code)).run_for(20'000);
+  EXPECT(!is_patched() && std::memcmp(code, probe_load, kCodeBytes) == 0);
+}
+
+SCENARIO(stops_probing) {
+  Probers().patched();
+  wait_until([] { return !is_patched(); });
+}
+
+SCENARIO(is_left_alone) {
+  const Probers probers;
+  for (int round = 0; round < 50; ++round) {
+    probers.run_for(1000);
+    EXPECT(!is_patched());
+  }
+}
+
+}  // namespace
+
+int main(int count, char** arguments) { return kit::run_scenario(count, arguments); }

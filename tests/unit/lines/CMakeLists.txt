@@ -1,0 +1,1 @@
+pagelend_test(lines_test pagelend_lines)

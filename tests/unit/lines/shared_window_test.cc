@@ -1,0 +1,73 @@
+#include "lines/shared_window.h"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+
+namespace pagelend::lines {
+namespace {
+
+using State = SharedWindow::Place::State;
+
+constexpr Range kTable{0x7f00'3ff0'0000, 0x7f00'4010'0000};
+constexpr uint64_t kLine = kTable.start >> kLineBits;
+constexpr std::array<std::byte, kLineBytes> kBytes{};
+
+struct SharedWindowTest : testing::Test {
+  SharedWindowTest() { window.mark_absent(kTable); }
+  void fetch(uint64_t line) { window.fill(window.place(line).ticket, kBytes); }
+
+  SharedWindow window{1024};
+};
+
+TEST_F(SharedWindowTest, MarksJustTheRangeAcrossLeaves) {
+  window.withdraw({kTable.start + 4096, kTable.end - 4096});
+  for (uint64_t address = kTable.start - 8192; address < kTable.end + 8192; address += 4096) {
+    EXPECT_EQ(window.is_absent(address), address == kTable.start || address == kTable.end - 4096);
+  }
+  EXPECT_FALSE(window.is_absent(kTable.start + (uint64_t{1} << 30U)));
+}
+
+TEST_F(SharedWindowTest, WithdrawsTheLinesOfAPageOrOfEverything) {
+  for (const uint64_t line : {kLine + 15, kLine + 16}) fetch(line);
+  window.withdraw({kTable.start, kTable.start + 4096});
+  EXPECT_FALSE(window.has(kLine + 15));
+  EXPECT_TRUE(window.has(kLine + 16));
+  window.withdraw(job::kEverywhere);
+  EXPECT_FALSE(window.has(kLine + 16));
+}
+
+TEST_F(SharedWindowTest, DropsALineThatWasOnItsWayWhenItsPageWasWithdrawn) {
+  const SharedWindow::Ticket stale = window.place(kLine).ticket;
+  window.withdraw(kTable);
+  window.mark_absent(kTable);
+  for (int again = 0; again < 20; ++again) {
+    EXPECT_EQ(window.place(kLine).state, State::fresh);
+    window.fill(stale, kBytes);
+    EXPECT_FALSE(window.has(kLine));
+    window.cancel(window.place(kLine).ticket);
+  }
+}
+
+TEST_F(SharedWindowTest, KeepsALineThatIsNamedAgain) {
+  fetch(kLine);
+  fetch(kLine + 1);
+  for (uint64_t line = kLine + 2; line < kTable.end >> kLineBits; ++line) {
+    fetch(line);
+    ASSERT_EQ(window.place(kLine).state, State::filled);
+  }
+  EXPECT_FALSE(window.has(kLine + 1));
+}
+
+TEST_F(SharedWindowTest, CannotBeWrittenOrResizedThroughItsDescriptors) {
+  const int fd = window.window_fd();
+  EXPECT_EQ(mmap(nullptr, 4096, PROT_WRITE, MAP_SHARED, fd, 0), MAP_FAILED);
+  void* readable = mmap(nullptr, 4096, PROT_READ, MAP_SHARED, fd, 0);
+  EXPECT_NE(mprotect(readable, 4096, PROT_WRITE), 0);
+  munmap(readable, 4096);
+  EXPECT_LT(write(fd, "x", 1), 0);
+  EXPECT_LT(ftruncate(fd, 0), 0);
+  EXPECT_LT(ftruncate(window.seats_fd(), 0), 0);
+}
+
+}  // namespace
+}  // namespace pagelend::lines
