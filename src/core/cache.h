@@ -5,6 +5,7 @@
 #include "core/lender/lender.h"
 #include "core/memory/resident_set.h"
 #include "core/owner/owner.h"
+#include "core/replicas/replicator.h"
 
 namespace pagelend {
 
@@ -40,6 +41,7 @@ struct Cache {
   Epochs epochs;
   Owner owner;
   Directory directory;
+  Replicator replicator{context, lender, owner.borrowing().links, epochs.placement()};
 };
 
 }  // namespace pagelend

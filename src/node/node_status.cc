@@ -73,6 +73,7 @@ Json node_status(const Node& node) {
           {"own_bytes", (memory.own() - memory.excess()) * kPageBytes},
           {"excess_bytes", memory.excess() * kPageBytes},
           {"hosted_bytes", memory.hosted() * kPageBytes},
+          {"replica_bytes", memory.replicas() * kPageBytes},
           {"free_bytes", memory.room_to_host() * kPageBytes},
           {"lent_bytes", cache.owner.lent_pages() * kPageBytes},
           {"weight_bytes", cache.epochs.weight() * kPageBytes},

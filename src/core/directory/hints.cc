@@ -42,6 +42,12 @@ std::vector<Peer> Hints::holders(Run run) const {
   return peers;
 }
 
+std::optional<Peer> Hints::former_holder(Run run) const {
+  if (const auto lost = copies(run); !lost.empty()) return lost.front().holder;
+  const auto found = former_.find(run);
+  return found == former_.end() ? std::nullopt : std::optional(found->second);
+}
+
 bool Hints::loading(Run run) const {
   const Known& shard = shards_[layout_.shard_of(run).number];
   return node_.now() < shard.answered + kTrustSteady &&
@@ -126,6 +132,12 @@ void Hints::receive(const Peer& from, Entries& entries) {
   std::ranges::sort(entries.copies);
   entries.copies.erase(std::ranges::unique(entries.copies).begin(), entries.copies.end());
   std::ranges::sort(entries.loading);
+  for (const Entries::Copy& copy : shard.copies) {
+    if (!std::ranges::binary_search(entries.copies, copy.run, {}, &Entries::Copy::run)) {
+      former_[copy.run] = copy.holder;
+    }
+  }
+  for (const Entries::Copy& copy : entries.copies) former_.erase(copy.run);
   replace_copies(shard, std::move(entries.copies));
   shard.loading = std::move(entries.loading);
   shard.answered = now;

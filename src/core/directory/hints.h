@@ -18,6 +18,9 @@ class Hints {
   /// One of the run's holders, and never a lost one.
   std::optional<Peer> holder(Run run) const;
   std::vector<Peer> holders(Run run) const;
+  /// For a run without a holder: the last that it had, whose mirror may still serve it.
+  std::optional<Peer> former_holder(Run run) const;
+  void forget_former_holder(Run run) { former_.erase(run); }
   /// Whether some reader was loading the run.
   bool loading(Run run) const;
 
@@ -60,6 +63,7 @@ class Hints {
   std::function<bool()> can_copy_;
   std::vector<Known> shards_;
   std::map<Entries::Copy, Time> refuted_;
+  std::unordered_map<Run, Peer> former_;
   std::unordered_map<Peer, Holder, Hash> holders_;
   /// Fetches in the present epoch, which ends at `epoch_ends_`, and in the last.
   uint32_t fetches_ = 0;

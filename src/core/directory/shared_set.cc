@@ -35,12 +35,24 @@ bool SharedSet::fetch_line(const LineRequest& request,
   if (request.page >= layout_.pages()) return false;
   const Run run = request.page / kRunPages;
   const std::optional<Peer> holder = hints_.holder(run);
-  if (!holder) {
-    hints_.inquire(run);
+  const bool counts = ++lines_ % (kPageBytes / kLineBytes) == 0;
+  if (holder) {
+    if (counts) hints_.used(run, *holder);
+    return node_.borrowing.lines.ask(*this, *holder, 0, request, receiver);
+  }
+  const bool asking = hints_.inquire(run);
+  const auto lost = lost_copy(request.page);
+  if (!lost || node_.borrowing.mirrors.find(lost->lender, set_id(), request.page) == nullptr) {
     return false;
   }
-  if (++lines_ % (kPageBytes / kLineBytes) == 0) hints_.used(run, *holder);
-  return node_.borrowing.lines.ask(*this, *holder, 0, request, receiver);
+  if (counts && !asking) claims_.missed(run, true);
+  return node_.borrowing.lines.ask(*this, lost->lender, 0, request, receiver);
+}
+
+std::optional<Fetches::Copy> SharedSet::lost_copy(PageIndex index) {
+  const auto holder =
+      index < layout_.pages() ? hints_.former_holder(index / kRunPages) : std::nullopt;
+  return holder ? std::optional(Fetches::Copy{*holder}) : std::nullopt;
 }
 
 void SharedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {

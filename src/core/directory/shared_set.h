@@ -45,6 +45,8 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   bool is_current(PageIndex /*index*/, uint64_t /*version*/) const override { return true; }
   Frame held(PageIndex index) override { return share_->held(index); }
   Fetches::Whereabouts locate(PageIndex index, Urgency urgency) override;
+  std::optional<Fetches::Copy> lost_copy(PageIndex index) override;
+  void replica_failed(PageIndex index) override { hints_.forget_former_holder(index / kRunPages); }
   void failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) override;
   void arrived(PageIndex index, const Fetched& fetched, Urgency urgency) override;
 

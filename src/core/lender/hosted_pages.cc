@@ -4,9 +4,10 @@
 
 namespace pagelend {
 
-HostedPages::HostedPages(Timers& timers, Memory& memory)
+HostedPages::HostedPages(Timers& timers, Memory& memory, Kind kind)
     : timers_(timers),
       memory_(memory),
+      kind_(kind),
       arena_(timers, memory.limit(), memory.page_bytes(),
              [this](Arena::Cell from, Arena::Cell to) { moved(from, to); }) {}
 
@@ -19,6 +20,7 @@ void HostedPages::put(const Key& key, Bytes encrypted, Age age) {
   queues_.add(cell, age, timers_.now());
   arena_.write(cell, encrypted, encrypted.subspan(memory_.encrypted_page_bytes()));
   std::memcpy(pages_[cell].tag.data(), &encrypted[memory_.page_bytes()], kTagBytes);
+  if (changed) changed(key, true);
 }
 
 std::optional<HostedPages::Encrypted> HostedPages::get(const Key& key) {
@@ -34,6 +36,11 @@ std::optional<HostedPages::Encrypted> HostedPages::line(const SetId& set, LineNa
   if (!cell || name.line >= memory_.page_bytes() / kLineBytes) return std::nullopt;
   return Encrypted{arena_.bytes(*cell).subspan(name.line * kLineBytes, kLineBytes),
                    arena_.line_tags(*cell).subspan(name.line * kLineTagBytes, kLineTagBytes)};
+}
+
+std::array<Bytes, 3> HostedPages::as_stored(const Key& key) const {
+  const Arena::Cell cell = find(key).value();
+  return {arena_.bytes(cell), pages_[cell].tag, arena_.line_tags(cell)};
 }
 
 bool HostedPages::erase(const Key& key) {
@@ -129,11 +136,13 @@ Arena::Cell HostedPages::add(const Key& key) {
   run.cells.at(position) = cell;
   run.mask.pages |= 1U << position;
   ++set.second.pages;
-  memory_.set_hosted(++size_);
+  ++size_;
+  count();
   return cell;
 }
 
 void HostedPages::erase(Arena::Cell cell) {
+  if (changed) changed(key_of(cell), false);
   const Page& page = pages_[cell];
   Run& run = runs_[page.run];
   Set& set = run.set->second;
@@ -145,7 +154,12 @@ void HostedPages::erase(Arena::Cell cell) {
   if (--set.pages == 0) sets_.erase(SetId{run.set->first});
   queues_.remove(cell, timers_.now());
   arena_.give_back(cell);
-  memory_.set_hosted(--size_);
+  --size_;
+  count();
+}
+
+void HostedPages::count() {
+  kind_ == Kind::hosted ? memory_.set_hosted(size_) : memory_.set_replicas(size_);
 }
 
 void HostedPages::moved(Arena::Cell from, Arena::Cell to) {

@@ -24,7 +24,13 @@ class HostedPages {
   /// The ciphertext and the tag. They last until the next change.
   using Encrypted = std::array<Bytes, 2>;
 
-  HostedPages(Timers& timers, Memory& memory);
+  /// Which of the ledger's counts it keeps.
+  enum class Kind : uint8_t { hosted, replicas };
+
+  HostedPages(Timers& timers, Memory& memory, Kind kind = Kind::hosted);
+
+  /// A page has been stored, or else erased. It must not use these pages.
+  std::function<void(const Key&, bool stored)> changed;
 
   /// Replaces any page of that name. Without the tags of its lines, only the whole page is of use.
   void put(const Key& key, Bytes encrypted, Age age);
@@ -32,6 +38,8 @@ class HostedPages {
   std::optional<Encrypted> get(const Key& key);
   /// A line and its tag. This does not count as a use.
   std::optional<Encrypted> line(const SetId& set, LineName name) const;
+  /// A page that is here, in the form that `put` takes. This does not count as a use either.
+  std::array<Bytes, 3> as_stored(const Key& key) const;
   bool contains(const Key& key) const { return find(key).has_value(); }
   bool erase(const Key& key);
   /// Erases whole runs of the set until `pages` are gone. True if none is left.
@@ -75,10 +83,12 @@ class HostedPages {
   Arena::Cell add(const Key& key);
   void erase(Arena::Cell cell);
   void moved(Arena::Cell from, Arena::Cell to);
+  void count();
   Key key_of(Arena::Cell cell) const;
 
   Timers& timers_;
   Memory& memory_;
+  Kind kind_;
   DenseArena arena_;
   Sets sets_;
   std::deque<Run> runs_;

@@ -37,6 +37,7 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
 
 void Lender::set_terms(Terms terms) {
   terms_ = terms;
+  replicas_.keep_free(terms.intake > 0 ? terms.keep_free : memory_.limit());
   displaceable_ = ages().at_least(terms.displace_from);
 }
 
@@ -85,7 +86,8 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
   if (fetch.pages.size() > FetchPages::kMaxPages) return;
   const bool leased = leases_.owner_of(fetch.set) != nullptr;
   if (leased && !leases_.extend(fetch.set, from)) return;
-  FetchedPages reply{room_to_tell(), static_cast<uint32_t>(pages_.size(fetch.set))};
+  HostedPages& store = store_for(from, fetch.set);
+  FetchedPages reply{room_to_tell(), static_cast<uint32_t>(store.size(fetch.set))};
   std::array<Bytes, 2 * kMaxPagesInMessage> payload;
   size_t pieces = 0;
   const auto send = [&] {
@@ -96,7 +98,7 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
     reply.missing.clear();
   };
   for (const auto [ticket, index] : fetch.pages) {
-    if (const auto page = pages_.get({fetch.set, index})) {
+    if (const auto page = store.get({fetch.set, index})) {
       reply.found.push_back(ticket);
       for (const Bytes piece : *page) payload.at(pieces++) = piece;
       if (reply.found.size() == kMaxPagesInMessage) send();
@@ -118,7 +120,7 @@ void Lender::serve(const Peer& from, const FetchLines& fetch) {
   if (fetch.lines.size() > FetchLines::kMaxLines) return;
   const bool leased = leases_.owner_of(fetch.set) != nullptr;
   if (leased && !leases_.extend(fetch.set, from)) return;
-  const LineServer::Answer answer = lines_.answer(fetch);
+  const LineServer::Answer answer = lines_.answer(store_for(from, fetch.set), fetch);
   context_.router.send(from, answer.message, std::span(&answer.payload, 1));
   for (const PageIndex index : answer.sampled) {
     pages_.get({fetch.set, index});
@@ -144,6 +146,7 @@ void Lender::host(const Peer& from, const PushPages& push, Bytes payload) {
     ++counters_.accepted;
     if (push.shared && shared_page_stored) shared_page_stored(key);
   }
+  if (used_by) used_by(from);
   reservations_.used(from, push.pages.size());
   // A notice of a page's earlier life must not arrive after the news of this one.
   notices_.flush(from, push.set);
@@ -162,6 +165,12 @@ void Lender::release(const Peer& from, const ReleasePages& release) {
   for (const PageIndex index : release.pages) {
     if (pages_.erase({release.set, index})) ++counters_.released;
   }
+}
+
+HostedPages& Lender::store_for(const Peer& user, const SetId& set) {
+  if (HostedPages* replicas = replicas_.serve(set)) return *replicas;
+  if (used_by) used_by(user);
+  return pages_;
 }
 
 size_t Lender::spare() const {

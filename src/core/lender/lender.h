@@ -8,6 +8,7 @@
 #include "core/lender/page_lists.h"
 #include "core/lender/reservations.h"
 #include "core/memory/memory.h"
+#include "core/replicas/replicas.h"
 
 namespace pagelend {
 
@@ -55,6 +56,9 @@ class Lender {
   AgeHistogram ages() const { return pages_.ages(); }
   LenderCounters counters() const;
 
+  /// For the replicator: that node has just fetched or pushed.
+  std::function<void(const Peer&)> used_by;
+
   /// For the directory, which answers for shared sets.
   HostedPages& pages() { return pages_; }
   std::function<void(const HostedPages::Key&)> shared_page_stored;
@@ -71,6 +75,7 @@ class Lender {
   void host(const Peer& from, const PushPages& push, Bytes payload);
   void grant(const Peer& from, const AskRoom& ask);
   void release(const Peer& from, const ReleasePages& release);
+  HostedPages& store_for(const Peer& user, const SetId& set);
   size_t spare() const;
   bool make_room(Age newcomer);
   void drop(const HostedPages::Key& key);
@@ -83,7 +88,8 @@ class Lender {
   /// have.
   size_t displaceable_ = 0;
   HostedPages pages_;
-  LineServer lines_{pages_};
+  Replicas replicas_{context_, memory_, [this] { return room_to_tell(); }};
+  LineServer lines_;
   Leases leases_;
   Reservations reservations_;
   PageLists<DroppedPages> notices_;

@@ -6,13 +6,13 @@ namespace pagelend {
 
 // Every line is a miss in the processor's cache, so all are found and prefetched before any is
 // copied.
-LineServer::Answer LineServer::answer(const FetchLines& fetch) {
+LineServer::Answer LineServer::answer(const HostedPages& pages, const FetchLines& fetch) {
   constexpr size_t kCacheLineBytes = 64;
   Answer answer{.message = {.ticket = fetch.ticket}};
   std::array<HostedPages::Encrypted, FetchLines::kMaxLines> found;
   size_t count = 0;
   for (uint8_t position = 0; const LineName name : fetch.lines) {
-    if (const auto line = pages_.line(fetch.set, name)) {
+    if (const auto line = pages.line(fetch.set, name)) {
       const auto [ciphertext, tag] = found.at(count++) = *line;
       for (size_t at = 0; at < kLineBytes; at += kCacheLineBytes)
         __builtin_prefetch(&ciphertext[at]);

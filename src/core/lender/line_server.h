@@ -8,8 +8,6 @@ namespace pagelend {
 /// Cuts the lines that an owner asks for out of hosted pages.
 class LineServer {
  public:
-  explicit LineServer(HostedPages& pages) : pages_(pages) {}
-
   struct Answer {
     FetchedLines message;
     /// It lasts until the next call.
@@ -18,10 +16,9 @@ class LineServer {
     /// costs more than serving a line does.
     std::vector<PageIndex> sampled;
   };
-  Answer answer(const FetchLines& fetch);
+  Answer answer(const HostedPages& pages, const FetchLines& fetch);
 
  private:
-  HostedPages& pages_;
   std::vector<std::byte> payload_;
   size_t served_ = 0;
 };

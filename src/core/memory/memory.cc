@@ -116,6 +116,7 @@ void Memory::cap_hosted(size_t pages) {
 void Memory::drop_surplus_hosted() {
   const size_t allowed = std::min(lendable(), hosted_cap_);
   if (hosted_ > allowed) drop_hosted(hosted_ - allowed);
+  drop_surplus_replicas();
 }
 
 // A node that is evicting frees frames in bursts, and needs as many again a moment later. Each trip

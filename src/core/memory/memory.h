@@ -54,6 +54,8 @@ class Memory {
   /// The part of `own` that came unbidden, and for which room is still being made.
   size_t excess() const { return std::min(unbidden_, own_ - std::min(own_, usable())); }
   size_t hosted() const { return hosted_; }
+  /// Second copies of other lenders' pages. Their memory counts as free.
+  size_t replicas() const { return replicas_; }
 
   /// What charges may add up to: the limit, less a reserve for frames that cannot wait.
   size_t usable() const { return limit_ - reserve_; }
@@ -63,8 +65,9 @@ class Memory {
   size_t free() const { return lendable() - std::min(hosted_, lendable()); }
   /// The same with all of the reserve.
   size_t unused() const {
+    const size_t guests = hosted_ + replicas_;
     return limit_ -
-           std::min(own_ + hosted_ + hosted_ * line_tags_bytes(page_bytes_) / page_bytes_, limit_);
+           std::min(own_ + guests + guests * line_tags_bytes(page_bytes_) / page_bytes_, limit_);
   }
   /// What the callers of `charge` are waiting for.
   size_t awaited() const { return awaited_; }
@@ -107,12 +110,18 @@ class Memory {
   }
   void set_hosted(size_t pages) {
     if (std::exchange(hosted_, pages) >= pages) return;
+    drop_surplus_replicas();
     if (filled) filled();
     cool_frames();
+  }
+  void set_replicas(size_t pages) {
+    if (std::exchange(replicas_, pages) < pages) cool_frames();
   }
 
   /// Set by the lender: drops at least that many hosted pages before it returns.
   std::function<void(size_t pages)> drop_hosted;
+  /// Set by the replicas' store: less is free, and that many replicas must go before it returns.
+  std::function<void(size_t pages)> replicas_crowded;
   /// Set by the owner, whose leftovers lie in unused frames: called whenever those become fewer.
   std::function<void()> filled;
   /// The same for an emergency: it drops those that are the quickest to go, whatever their age. It
@@ -141,6 +150,9 @@ class Memory {
            (page_bytes_ + line_tags_bytes(page_bytes_));
   }
   void drop_surplus_hosted();
+  void drop_surplus_replicas() {
+    if (replicas_ > 0) replicas_crowded(replicas_ - std::min(replicas_, free()));
+  }
   void cool_frames();
   void serve_waiters();
   void serve_first_waiter();
@@ -152,6 +164,7 @@ class Memory {
   /// Since the last charge that found room.
   size_t unbidden_ = 0;
   size_t hosted_ = 0;
+  size_t replicas_ = 0;
   size_t hosted_cap_;
   size_t awaited_ = 0;
   std::deque<Waiter> waiters_;

@@ -4,6 +4,7 @@
 #include "core/owner/fetch_client.h"
 #include "core/owner/line_client.h"
 #include "core/owner/push_client.h"
+#include "core/replicas/known_mirrors.h"
 
 namespace pagelend {
 
@@ -31,7 +32,8 @@ struct Borrowing {
   Links links;
   FetchClient fetches;
   PushClient pushes;
-  LineClient lines{context, links, counters};
+  KnownMirrors mirrors{context, links};
+  LineClient lines{context, links, mirrors, counters};
   /// Room for one decrypted page, and for one message's encrypted pages. Each is used within a
   /// call.
   std::vector<std::byte> plain = std::vector<std::byte>(memory.page_bytes());

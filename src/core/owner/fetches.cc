@@ -84,6 +84,9 @@ void Fetches::look(PageIndex index, Pending& pending) {
                                             pending.urgency == Urgency::fault);
     if (borrowing_.links.health(pending.copy.lender) != Health::answering) overdue(index);
     if (choice_.start_sample()) disk_.sample(index);
+  } else if (const auto lost = locator_.lost_copy(index);
+             lost && ask_mirror(index, pending, *lost)) {
+    return;
   } else if (where.looking) {
     pending.looking = true;
   } else if (pending.urgency == Urgency::guess && !choice_.disk_is_quick()) {
@@ -102,9 +105,25 @@ void Fetches::found(PageIndex index, Bytes encrypted, size_t hosted) {
   }
 }
 
-// Read-ahead keeps waiting: a lender that is merely slow must not flood the disk.
+bool Fetches::ask_mirror(PageIndex index, Pending& pending, Copy copy) {
+  if (pending.replica != Replica::untried) return false;
+  const Mirror* mirror = borrowing_.mirrors.find(copy.lender, set_, index);
+  if (mirror == nullptr) return false;
+  borrowing_.fetches.cancel(pending.ticket);
+  pending.replica = Replica::asked;
+  pending.copy = {mirror->peer, copy.version};
+  pending.ticket = borrowing_.fetches.ask(*this, mirror->peer, mirror->name_of(set_), index,
+                                          pending.urgency == Urgency::fault);
+  return true;
+}
+
 void Fetches::overdue(PageIndex index) {
   Pending& pending = pending_.at(index);
+  if (!ask_mirror(index, pending, pending.copy)) hedge(index, pending);
+}
+
+// Read-ahead keeps waiting: a lender that is merely slow must not flood the disk.
+void Fetches::hedge(PageIndex index, Pending& pending) {
   if (pending.urgency != Urgency::fault || pending.on_disk) return;
   ++borrowing_.counters.hedged;
   turn_to_disk(index, pending);
@@ -116,7 +135,12 @@ void Fetches::fail(PageIndex index, Failure failure) {
   Pending& pending = pending_.at(index);
   pending.ticket = 0;
   pending.looking = !pending.on_disk;
-  locator_.failed(index, Copy{pending.copy}, failure);
+  if (pending.replica == Replica::asked) {
+    pending.replica = Replica::failed;
+    locator_.replica_failed(index);
+  } else {
+    locator_.failed(index, Copy{pending.copy}, failure);
+  }
   look_again(index);
 }
 
@@ -135,7 +159,9 @@ void Fetches::meet_deadlines() {
       deadline_.start_at(deadline.time);
       return;
     }
-    overdue(deadline.index);
+    Pending& pending = found->second;
+    if (pending.ticket != 0) ask_mirror(deadline.index, pending, pending.copy);
+    hedge(deadline.index, pending);
   }
 }
 

@@ -36,6 +36,9 @@ class Fetches : FetchClient::Asker {
     virtual Frame held(PageIndex index) = 0;
     /// Never names a lender that is lost, or a copy that has just `failed`.
     virtual Whereabouts locate(PageIndex index, Urgency urgency) = 0;
+    /// A copy whose lender is lost, and may have left a replica.
+    virtual std::optional<Copy> lost_copy(PageIndex index) = 0;
+    virtual void replica_failed(PageIndex /*index*/) {}
     virtual void failed(PageIndex index, const Copy& copy, Failure failure) = 0;
     /// The page has come, and its waiters are about to be told.
     virtual void arrived(PageIndex index, const Fetched& fetched, Urgency urgency) = 0;
@@ -61,6 +64,7 @@ class Fetches : FetchClient::Asker {
   void sample_disk(PageIndex index) { disk_.sample(index); }
 
  private:
+  enum class Replica : uint8_t { untried, asked, failed };
   struct Pending {
     uint64_t serial = 0;
     Urgency urgency = Urgency::guess;
@@ -70,6 +74,7 @@ class Fetches : FetchClient::Asker {
     Copy copy;
     Ticket ticket = 0;
     bool looking = false;
+    Replica replica = Replica::untried;
     bool on_disk = false;
     bool delivering = false;
     std::vector<FetchDone> waiters;
@@ -87,6 +92,8 @@ class Fetches : FetchClient::Asker {
 
   void raise(PageIndex index, Pending& pending, Urgency urgency);
   void look(PageIndex index, Pending& pending);
+  bool ask_mirror(PageIndex index, Pending& pending, Copy copy);
+  void hedge(PageIndex index, Pending& pending);
   void fail(PageIndex index, Failure failure);
   void turn_to_disk(PageIndex index, Pending& pending);
   void meet_deadlines();

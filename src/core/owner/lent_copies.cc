@@ -10,7 +10,12 @@ LentCopies::~LentCopies() {
 
 std::optional<Fetches::Copy> LentCopies::usable(PageIndex index) const {
   const HolderId id = holder_of(index);
-  if (id == 0 || lost(holders_[id])) return std::nullopt;
+  return id == 0 || lost(holders_[id]) ? std::nullopt : recorded(index);
+}
+
+std::optional<Fetches::Copy> LentCopies::recorded(PageIndex index) const {
+  const HolderId id = holder_of(index);
+  if (id == 0) return std::nullopt;
   return Fetches::Copy{holders_[id].lender, block_of(index).version(index)};
 }
 

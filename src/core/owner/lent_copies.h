@@ -23,6 +23,8 @@ class LentCopies {
 
   /// The copy, unless there is none or its lender is lost.
   std::optional<Fetches::Copy> usable(PageIndex index) const;
+  /// The same, even if its lender is lost.
+  std::optional<Fetches::Copy> recorded(PageIndex index) const;
   bool is_at(PageIndex index, const Peer& lender) const;
   std::optional<Peer> lender_of_run(PageIndex index) const;
   size_t size() const { return size_; }

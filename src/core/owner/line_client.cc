@@ -12,9 +12,11 @@ constexpr size_t kMaxClosedBatches = 512;
 
 }  // namespace
 
-LineClient::LineClient(Context& context, Links& links, OwnerCounters& counters)
+LineClient::LineClient(Context& context, Links& links, KnownMirrors& mirrors,
+                       OwnerCounters& counters)
     : context_(context),
       links_(links),
+      mirrors_(mirrors),
       counters_(counters),
       send_(context.timers, [this] { send_ready(); }),
       ask_again_(context.timers, [this] { ask_again(); }) {
@@ -25,16 +27,27 @@ LineClient::LineClient(Context& context, Links& links, OwnerCounters& counters)
 bool LineClient::ask(Source& source, const Peer& lender, uint64_t version,
                      const LineRequest& request, const std::shared_ptr<LineReceiver>& receiver) {
   if (!request.urgent && closed_.size() >= kMaxClosedBatches) return false;
-  Batch& batch = open_[lender];
-  if (batch.source != &source || batch.receiver != receiver) {
-    if (links_.health(lender) != Health::answering) return false;
+  const Line line{{request.page, request.line}, version, request.cookie};
+  if (add(source, {.peer = lender}, line, request.urgent, receiver)) return true;
+  const Mirror* mirror = mirrors_.find(lender, source.set_id(), request.page);
+  return mirror != nullptr && add(source, *mirror, line, request.urgent, receiver);
+}
+
+bool LineClient::add(Source& source, const Mirror& holder, const Line& line, bool urgent,
+                     const std::shared_ptr<LineReceiver>& receiver) {
+  Batch& batch = open_[holder.peer.boot.low ^ holder.id];
+  if (batch.source != &source || batch.receiver != receiver || batch.lender != holder.peer) {
+    if (links_.health(holder.peer) != Health::answering) return false;
     close(batch);
-    batch = {.source = &source, .lender = lender, .receiver = receiver};
+    batch = {.source = &source,
+             .lender = holder.peer,
+             .set = holder.name_of(source.set_id()),
+             .receiver = receiver};
     batch.lines.reserve(FetchLines::kMaxLines);
     send_.soon();
   }
-  batch.lines.push_back({{request.page, request.line}, version, request.cookie});
-  if (request.urgent && !std::exchange(batch.urgent, true)) send_.soon();
+  batch.lines.push_back(line);
+  if (urgent && !std::exchange(batch.urgent, true)) send_.soon();
   if (batch.lines.size() == FetchLines::kMaxLines) close(batch);
   return true;
 }
@@ -78,7 +91,7 @@ void LineClient::start(Batch batch) {
 }
 
 void LineClient::transmit(Ticket ticket, Batch& batch) {
-  FetchLines message{.ticket = ticket, .set = batch.source->set_id()};
+  FetchLines message{.ticket = ticket, .set = batch.set};
   message.lines.reserve(batch.lines.size());
   for (const Line& line : batch.lines) message.lines.push_back(line.name);
   ++batch.tries;

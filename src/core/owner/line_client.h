@@ -10,6 +10,7 @@
 #include "core/owner/links.h"
 #include "core/owner/page_set.h"
 #include "core/owner/window.h"
+#include "core/replicas/known_mirrors.h"
 
 namespace pagelend {
 
@@ -28,9 +29,10 @@ class LineClient {
     virtual bool is_current(PageIndex index, uint64_t version) const = 0;
   };
 
-  LineClient(Context& context, Links& links, OwnerCounters& counters);
+  LineClient(Context& context, Links& links, KnownMirrors& mirrors, OwnerCounters& counters);
 
-  /// As PageSet::fetch_line, for a page that the lender has in that version.
+  /// As PageSet::fetch_line, for a page that the lender has in that version. If it is not
+  /// answering, its mirror is asked.
   bool ask(Source& source, const Peer& lender, uint64_t version, const LineRequest& request,
            const std::shared_ptr<LineReceiver>& receiver);
   void leave(Source& source);
@@ -45,6 +47,8 @@ class LineClient {
     /// Null once it has left.
     Source* source = nullptr;
     Peer lender;
+    /// What the set is called there.
+    SetId set;
     std::shared_ptr<LineReceiver> receiver;
     std::vector<Line> lines;
     bool urgent = false;
@@ -55,6 +59,8 @@ class LineClient {
     size_t pages() const { return (lines.size() * kLineBytes + kPageBytes - 1) / kPageBytes; }
   };
 
+  bool add(Source& source, const Mirror& holder, const Line& line, bool urgent,
+           const std::shared_ptr<LineReceiver>& receiver);
   void close(Batch& batch);
   void send_ready();
   void start(Batch batch);
@@ -66,10 +72,12 @@ class LineClient {
 
   Context& context_;
   Links& links_;
+  KnownMirrors& mirrors_;
   OwnerCounters& counters_;
   Window window_;
-  /// Batches that still take lines, those that wait for their turn, and those that have been sent.
-  tsl::robin_map<Peer, Batch, Hash> open_;
+  /// Batches that still take lines, by a hash of where they go, those that wait for their turn, and
+  /// those that have been sent.
+  tsl::robin_map<uint64_t, Batch, Hash> open_;
   std::deque<Batch> closed_;
   std::map<Ticket, Batch> sent_;
   /// The batch whose receiver is being called.

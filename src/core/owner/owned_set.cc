@@ -34,14 +34,14 @@ void OwnedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
 
 bool OwnedSet::fetch_line(const LineRequest& request,
                           const std::shared_ptr<LineReceiver>& receiver) {
-  const auto copy = copies_.usable(request.page);
+  const auto copy = copies_.recorded(request.page);
   return copy && borrowing_.lines.ask(*this, copy->lender, copy->version, request, receiver);
 }
 
 PageCipher& OwnedSet::cipher() { return owner_.cipher_; }
 
 bool OwnedSet::is_current(PageIndex index, uint64_t version) const {
-  const auto copy = copies_.usable(index);
+  const auto copy = copies_.recorded(index);
   return copy && copy->version == version;
 }
 
@@ -199,9 +199,12 @@ bool OwnedSet::claim(PageIndex first, PageIndex end) {
 
 // A page that a fault has taken meanwhile is pushed when it is next evicted.
 void OwnedSet::loaded(PageIndex index, const Fetched& fetched) {
-  if (fetched.frame == nullptr || !away(index)) return;
+  if (fetched.bytes.empty() || !away(index) || has_place(index)) return;
   ++borrowing_.counters.refilled;
-  pushes_.push(index, *fetched.frame, 0);
+  pushes_.push(
+      index,
+      fetched.frame != nullptr ? *fetched.frame : borrowing_.memory.copy_to_frame(fetched.bytes),
+      0);
 }
 
 }  // namespace pagelend

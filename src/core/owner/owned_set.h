@@ -48,6 +48,9 @@ class OwnedSet : public PrivateSet,
   bool is_current(PageIndex index, uint64_t version) const override;
   Frame held(PageIndex index) override;
   Fetches::Whereabouts locate(PageIndex index, Urgency urgency) override;
+  std::optional<Fetches::Copy> lost_copy(PageIndex index) override {
+    return copies_.recorded(index);
+  }
   void failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) override;
   void arrived(PageIndex index, const Fetched& fetched, Urgency urgency) override;
 

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <unordered_map>
+
+#include "core/owner/links.h"
+#include "core/replicas/messages.h"
+
+namespace pagelend {
+
+/// The mirrors of the lenders that this node has used lately, as they last named them.
+class KnownMirrors {
+ public:
+  KnownMirrors(Context& context, const Links& links);
+
+  /// Where the lender would have put the page's replica. Null unless that node is answering.
+  const Mirror* find(const Peer& lender, const SetId& set, PageIndex index);
+
+ private:
+  struct Known {
+    Mirrors mirrors;
+    /// It has been named or looked for since the last sweep.
+    bool used = true;
+  };
+
+  const Links& links_;
+  std::unordered_map<Peer, Known, Hash> known_;
+  Timer sweep_;
+};
+
+}  // namespace pagelend

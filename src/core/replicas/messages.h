@@ -1,0 +1,73 @@
+#pragma once
+
+// A lender copies the pages that it hosts, still encrypted, to a few other lenders: its mirrors.
+// Whoever loses the lender asks those for the same pages, and checks them in the same way.
+
+#include "core/lender/messages.h"
+
+namespace pagelend {
+
+struct Mirror {
+  Peer peer;
+  /// Drawn anew each time that a lender starts to fill a mirror. Zero if there is none.
+  uint64_t id = 0;
+
+  /// What a set is called there.
+  SetId name_of(const SetId& set) const { return {set.high ^ id, set.low}; }
+  static auto fields(auto& self) { return std::tie(self.peer, self.id); }
+};
+
+/// From a lender to those who use it.
+struct Mirrors {
+  static constexpr uint8_t kType = 16;
+  static constexpr bool kIsReply = false;
+  /// A lost lender's load falls on this many others.
+  static constexpr size_t kCount = 4;
+
+  std::array<Mirror, kCount> all;
+
+  static size_t place_of(const SetId& set, PageIndex index) {
+    return mix(set.high + index / kRunPages) % kCount;
+  }
+  static auto fields(auto& self) { return std::tie(self.all); }
+};
+
+/// The payload has the pages as lenders keep them. It is answered by a MirrorState.
+struct PushReplicas {
+  static constexpr uint8_t kType = 17;
+  static constexpr bool kIsReply = false;
+
+  uint64_t mirror = 0;
+  /// As Mirror::name_of gives it.
+  SetId set;
+  /// With none, it only keeps the mirror alive.
+  std::vector<PageIndex> pages;
+  static auto fields(auto& self) { return std::tie(self.mirror, self.set, self.pages); }
+};
+
+struct MirrorState {
+  static constexpr uint8_t kType = 18;
+  static constexpr bool kIsReply = true;
+
+  uint64_t mirror = 0;
+  /// The replicas that this mirror has, and how many more the node takes.
+  uint32_t pages = 0;
+  uint32_t takes = 0;
+  /// As in PushedPages.
+  uint32_t room = 0;
+  static auto fields(auto& self) {
+    return std::tie(self.mirror, self.pages, self.takes, self.room);
+  }
+};
+
+using ReleaseReplicas = PageList<19>;
+
+struct EndMirror {
+  static constexpr uint8_t kType = 20;
+  static constexpr bool kIsReply = false;
+
+  uint64_t mirror = 0;
+  static auto fields(auto& self) { return std::tie(self.mirror); }
+};
+
+}  // namespace pagelend

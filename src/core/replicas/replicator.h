@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "core/epochs/placement.h"
+#include "core/lender/lender.h"
+#include "core/owner/links.h"
+#include "core/replicas/messages.h"
+
+namespace pagelend {
+
+/// Copies the pages that this node hosts to its mirrors, so that its death costs their owners no
+/// disk read. The owners' links and processors, which are the busy ones, do none of the work. Only
+/// pages that have stayed for a while are copied, so a job that rewrites its heap causes few.
+class Replicator {
+ public:
+  Replicator(Context& context, Lender& lender, Links& links, Placement& placement);
+
+ private:
+  using RunName = std::pair<SetId, uint32_t>;
+  struct RunHash {
+    size_t operator()(const RunName& name) const {
+      return mix(name.first.high + name.first.low * 3 + (uint64_t{name.second} << 32U));
+    }
+  };
+  /// Sets of a run's pages, as in RunMask.
+  struct Run {
+    uint32_t copied = 0;
+    /// Stored since the run's last turn.
+    uint32_t fresh = 0;
+    bool queued = false;
+  };
+  struct Progress {
+    size_t copied = 0;
+    size_t takes = 0;
+    Time started{};
+  };
+
+  void changed(const HostedPages::Key& key, bool stored);
+  void queue(const RunName& name, Run& run);
+  void take_turns();
+  /// Gives the pages that it has sent.
+  uint32_t copy(const RunName& name, uint32_t pages);
+  void review();
+  void receive(const Peer& from, const MirrorState& state);
+  void start(size_t place);
+  void end(size_t place);
+  void tell(const Peer& user);
+
+  Context& context_;
+  HostedPages& pages_;
+  Links& links_;
+  Placement& placement_;
+  Mirrors mirrors_;
+  std::array<Progress, Mirrors::kCount> progress_;
+  std::unordered_map<RunName, Run, RunHash> runs_;
+  /// Runs with pages to copy, each with the time of its turn.
+  std::deque<std::pair<Time, RunName>> queue_;
+  /// Those who have been told of the mirrors since the last review.
+  std::unordered_set<Peer, Hash> told_;
+  PageLists<ReleaseReplicas> releases_;
+  Timer turns_;
+  Timer review_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,97 @@
+#include "core/replicas/replicator.h"
+#include "small_cluster.h"
+
+namespace pagelend::test {
+namespace {
+
+constexpr PageIndex kLent = 1024;
+
+/// The first lender hosts everything, and the other two are its mirrors.
+class Replication : public SmallCluster {
+ protected:
+  Replication() {
+    mirrors.lenders = {placement.lenders[1], placement.lenders[2]};
+    placement.lenders.resize(1);
+    lend(kLent);
+    world.run_for(3s);
+    read(0);
+    world.run_for(1ms);
+  }
+  size_t replicas() const { return lenders[1]->memory.replicas() + lenders[2]->memory.replicas(); }
+  void kill_lender() {
+    first.reset();
+    placement.lenders = mirrors.lenders;
+    lenders[0].reset();
+  }
+
+  InTurn mirrors;
+  struct Replicating {
+    Replicating(LenderNode& node, Placement& placement)
+        : links(node.host.context(), placement, counters),
+          replicator(node.host.context(), node.lender, links, placement) {}
+    OwnerCounters counters;
+    Links links;
+    Replicator replicator;
+  };
+  std::optional<Replicating> first{std::in_place, *lenders[0], mirrors};
+};
+
+TEST_F(Replication, ADeadLendersPagesComeFromItsMirrorsAndGetANewPlace) {
+  ASSERT_EQ(replicas(), kLent);
+  kill_lender();
+  for (PageIndex index = 1; index < kLent / 2; ++index) {
+    EXPECT_NE(read(index), Outcome::disk) << index;
+  }
+  world.run_for(1s);
+  EXPECT_EQ(owner.counters().fetched_disk, 0);
+  EXPECT_GE(hosted(), kLent / 2);
+  world.run_for(40s);
+  EXPECT_EQ(replicas(), 0);
+  EXPECT_EQ(read(kLent - 1), Outcome::remote);
+}
+
+TEST_F(Replication, AnOlderReplicaIsNeverTakenForThePage) {
+  set->forget(7);
+  backing.file().set(7, 12345);
+  evict(7);
+  world.run_for(1ms);
+  kill_lender();
+  EXPECT_EQ(read(7), Outcome::disk);
+  EXPECT_EQ(owner.counters().rejected, 1);
+}
+
+TEST_F(Replication, ReplicasCountAsFreeMemoryAndGoFirst) {
+  Memory& mirror = lenders[1]->memory;
+  ASSERT_GT(mirror.replicas(), 100);
+  EXPECT_EQ(mirror.free(), kPages);
+  mirror.force_charge(kPages - 100);
+  EXPECT_LE(mirror.replicas(), 100);
+  EXPECT_LE(mirror.own() + mirror.replicas(), mirror.limit());
+}
+
+TEST_F(Replication, AMirrorThatLosesItsReplicasIsFilledAgain) {
+  Memory& mirror = lenders[1]->memory;
+  mirror.force_charge(mirror.usable());
+  ASSERT_LT(replicas(), kLent);
+  mirror.release(mirror.usable());
+  world.run_for(10s);
+  EXPECT_EQ(replicas(), kLent);
+}
+
+TEST_F(Replication, ReplicasGoWithTheirPages) {
+  set.reset();
+  world.run_for(200ms);
+  EXPECT_EQ(replicas(), 0);
+}
+
+TEST_F(Replication, PagesThatKeepChangingAreNotCopied) {
+  for (int round = 0; round < 20; ++round) {
+    for (PageIndex index = 0; index < kLent; ++index) set->forget(index);
+    lend(kLent);
+    world.run_for(200ms);
+    EXPECT_EQ(replicas(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace pagelend::test
