@@ -128,6 +128,7 @@ void Evictor::settle(const Orders::Order& order, Orders::State state, const std:
   if (state != Orders::State::evicted && (dirty || state != Orders::State::evicted_without_bytes)) {
     return state == Orders::State::cancelled ? space_.residency().keep(page) : refused(page);
   }
+  job_.node.patches.tick();
   refusals_ -= std::min(refusals_, kRefusalsForEachEviction);
   if (++evicted_since_fruitless_ > space_.residency().size() / 8) fruitless_rounds_ = 0;
   if (dirty) {
@@ -152,8 +153,9 @@ void Evictor::store_dirty(PageRef page, const std::byte* bytes) {
     page->source = Page::Source::zeros;
     job_.count([](PagingCounters& counters) { ++counters.evicted_zero; });
   } else {
-    const auto patched = followed && page.range().bytes() == kPageBytes
-                             ? job_.slots.patches().store(before.slot, {bytes, kPageBytes}, age)
+    const auto followed_slot = followed ? std::optional(before.slot) : std::nullopt;
+    const auto patched = page.range().bytes() == kPageBytes
+                             ? job_.slots.patches().store(followed_slot, {bytes, kPageBytes}, age)
                              : std::nullopt;
     page->slot = patched ? *patched : job_.scratch.store(frame_of(page, bytes), age);
     page->source = Page::Source::scratch;

@@ -14,6 +14,10 @@ constexpr double kLeastPaid = 0.25;
 constexpr double kOutcomesRecalled = 128;
 /// Even when they do not, one in this many is, or nothing would show that they now would.
 constexpr uint32_t kTrialPeriod = 64;
+/// A patch is written out when the node has evicted this many times its memory without using it.
+constexpr uint32_t kMemoriesUnused = 3;
+/// One is looked at for each so many evictions, which bounds the extra fetches and writes.
+constexpr uint32_t kEvictionsForEachLook = 4;
 
 template <class Record>
 Record read_record(Bytes bytes) {
@@ -30,11 +34,39 @@ void for_each_block(const Blocks& blocks, Visit visit) {
   }
 }
 
+/// Gives up once there are more than `most`.
+std::optional<Blocks> blocks_not_zero(Bytes page, size_t most) {
+  constexpr std::array<std::byte, kBlockBytes> kZeroBlock{};
+  Blocks blocks;
+  for (size_t at = 0, count = 0; at < blocks.size(); ++at) {
+    if (std::memcmp(&page[at * kBlockBytes], kZeroBlock.data(), kBlockBytes) == 0) continue;
+    if (++count > most) return std::nullopt;
+    blocks.set(at);
+  }
+  return blocks;
+}
+
 }  // namespace
 
+void Patches::Pool::tick() {
+  if (++evictions_ % kEvictionsForEachLook != 0 || pages_ == 0) return;
+  // Each member gets looks in proportion to its pages.
+  size_t draw = mix(evictions_) % pages_;
+  for (Patches* member : members_) {
+    if (draw < member->pages_) return member->write_out_if_unused();
+    draw -= member->pages_;
+  }
+}
+
+Patches::Patches(Memory& memory, Scratch& scratch, Pool& pool)
+    : memory_(memory), scratch_(scratch), pool_(pool) {
+  pool_.members_.push_back(this);
+}
+
 Patches::~Patches() {
-  pool_.pages -= pages_;
-  if (pages_ > 0) pool_.grew(-static_cast<ptrdiff_t>(pages_));
+  std::erase(pool_.members_, this);
+  pool_.pages_ -= pages_;
+  if (pages_ > 0) pool_.grew_(-static_cast<ptrdiff_t>(pages_));
 }
 
 // The resident page has the patch's bytes, and nobody else needs them.
@@ -45,12 +77,18 @@ bool Patches::follow_changes(Slot slot) {
   return true;
 }
 
-std::optional<Patches::Slot> Patches::store(Slot before, Bytes page, Age age) {
+std::optional<Patches::Slot> Patches::store(std::optional<Slot> before, Bytes page, Age age) {
+  if (const auto slot = before ? store_changes(*before, page, age) : std::nullopt) return slot;
+  const std::optional<Blocks> blocks = blocks_not_zero(page, most_blocks());
+  return blocks ? std::optional(add(kZeros, {*blocks, sketch(page).mac}, page)) : std::nullopt;
+}
+
+std::optional<Patches::Slot> Patches::store_changes(Slot before, Bytes page, Age age) {
   const Bytes found = watches_.find(before);
   if (found.empty()) return std::nullopt;
   const auto watch = read_record<Watch>(found);
   watches_.erase(before);
-  const Sketcher::Result now = (*sketcher_)(page);
+  const Sketcher::Result now = sketch(page);
   const Blocks blocks = watch.patched | now.sketch.changes_since(watch.sketch);
   const Slot base = base_of(before);
   // A base that no lender has would have to be pushed, and its bytes are gone.
@@ -60,15 +98,25 @@ std::optional<Patches::Slot> Patches::store(Slot before, Bytes page, Age age) {
   if (!pays) return std::nullopt;
   scratch_.retain(base);
   scratch_.pages().evicted(base, {}, age);
-  if (blocks.none()) return base;
+  return blocks.none() ? base : add(base, {blocks, now.mac}, page);
+}
+
+Patches::Slot Patches::add(Slot base, const PatchHeader& header, Bytes page) {
   if (free_slots_.empty()) {
     free_slots_.push_back(kFirstSlot + static_cast<Slot>(entries_.size()));
     entries_.emplace_back();
   }
   const Slot slot = free_slots_.back();
   free_slots_.pop_back();
-  entry_of(slot) = {base, 1};
-  put_patch(slot, {blocks, now.mac}, page);
+  entry_of(slot) = {base, 1, pool_.evictions_};
+  std::array<std::byte, sizeof header + kMaxBlocks * kBlockBytes> patch;  // NOLINT(*-member-init)
+  std::memcpy(patch.data(), &header, sizeof header);
+  size_t bytes = sizeof header;
+  for_each_block(header.blocks, [&](size_t offset) {
+    std::memcpy(&patch[std::exchange(bytes, bytes + kBlockBytes)], &page[offset], kBlockBytes);
+  });
+  patches_.put(slot, std::span(patch).first(bytes));
+  settle();
   return slot;
 }
 
@@ -77,35 +125,56 @@ void Patches::retain(Slot slot) {
 }
 
 void Patches::release(Slot slot) {
-  if (slot >= kFirstSlot && --entry_of(slot).references > 0) return;
-  const Slot base = base_of(slot);
-  // The number may come to mean another content.
+  if (slot < kFirstSlot) return release_base(slot);
+  if (--entry_of(slot).references > 0) return;
+  watches_.erase(slot);
+  patches_.erase(slot);
+  free_slots_.push_back(slot);
+  release_base(entry_of(slot).base);
+}
+
+// Its number may come to mean another content.
+void Patches::release_base(Slot base) {
   watches_.erase(base);
-  if (slot != base) {
-    watches_.erase(slot);
-    patches_.erase(slot);
-    free_slots_.push_back(slot);
-  }
   settle();
-  scratch_.release(base);
+  if (base != kZeros) scratch_.release(base);
 }
 
 void Patches::fetch(Slot slot, Urgency urgency, FetchDone done) {
   const Slot base = base_of(slot);
-  if (slot == base && !would_watch(slot))
+  if (base == kZeros) {
+    static constexpr std::array<std::byte, kPageBytes> kZeroPage{};
+    return rebuild(slot, base, {.outcome = Outcome::local, .bytes = kZeroPage}, done);
+  }
+  if (slot == base && !would_watch(slot)) {
     return scratch_.pages().fetch(slot, urgency, std::move(done));
+  }
   scratch_.pages().fetch(base, urgency,
                          [this, slot, base, done = std::move(done)](const Fetched& fetched) {
                            if (fetched.bytes.empty()) return done(fetched);
                            if (slot != base) return rebuild(slot, base, fetched, done);
-                           watch(slot, {(*sketcher_)(fetched.bytes).sketch, {}});
+                           watch(slot, {sketch(fetched.bytes).sketch, {}});
                            done(fetched);
                          });
 }
 
+void Patches::hurry(Slot slot) {
+  if (base_of(slot) != kZeros) scratch_.pages().hurry(base_of(slot));
+}
+
+bool Patches::wants_bytes(Slot slot) {
+  return base_of(slot) != kZeros && scratch_.pages().wants_bytes(base_of(slot));
+}
+
 void Patches::rebuild(Slot slot, Slot base, Fetched fetched, const FetchDone& done) {
+  Entry& entry = entry_of(slot);
+  if (entry.references == 0 || entry.base != base) return done({.outcome = Outcome::superseded});
+  entry.used = pool_.evictions_;
   const Bytes patch = patches_.find(slot);
-  if (patch.empty() || entry_of(slot).base != base) return done({.outcome = Outcome::superseded});
+  if (patch.empty()) {
+    if (would_watch(slot)) watch(slot, {sketch(fetched.bytes).sketch, {}});
+    return done(fetched);
+  }
   const auto header = read_record<PatchHeader>(patch);
   std::array<std::byte, kPageBytes> page;  // NOLINT(*-member-init)
   std::memcpy(page.data(), fetched.bytes.data(), kPageBytes);
@@ -113,7 +182,7 @@ void Patches::rebuild(Slot slot, Slot base, Fetched fetched, const FetchDone& do
   for_each_block(header.blocks, [&](size_t offset) {
     std::memcpy(&page[offset], std::exchange(next, next + kBlockBytes), kBlockBytes);
   });
-  const Sketcher::Result rebuilt = (*sketcher_)(page);
+  const Sketcher::Result rebuilt = sketch(page);
   if (rebuilt.mac != header.mac) return done({.outcome = Outcome::damaged});
   if (would_watch(slot)) watch(slot, {rebuilt.sketch, header.blocks});
   fetched.bytes = page;
@@ -121,27 +190,42 @@ void Patches::rebuild(Slot slot, Slot base, Fetched fetched, const FetchDone& do
   done(fetched);
 }
 
-// A lender that wants the page cannot be given its base, so the page becomes the base.
+// A lender that wants a patched page cannot be given its base, so the page becomes the base.
 void Patches::evicted(Slot slot, Frame frame, Age age) {
   if (!watches_.find(slot).empty()) learn(false);
   watches_.erase(slot);
   settle();
-  if (slot < kFirstSlot || !frame)
-    return scratch_.pages().evicted(base_of(slot), std::move(frame), age);
-  const auto header = read_record<PatchHeader>(patches_.find(slot));
-  if (header.blocks.none()) return scratch_.pages().evicted(base_of(slot), std::move(frame), age);
+  if (frame && !patches_.find(slot).empty()) return rebase(slot, std::move(frame), age);
+  if (base_of(slot) != kZeros) scratch_.pages().evicted(base_of(slot), std::move(frame), age);
+}
+
+void Patches::rebase(Slot slot, Frame frame, Age age) {
+  watches_.erase(slot);
   patches_.erase(slot);
-  put_patch(slot, {{}, header.mac}, {});
-  const Slot old = std::exchange(entry_of(slot).base, scratch_.store(std::move(frame), age));
-  watches_.erase(old);
-  settle();
-  scratch_.release(old);
+  release_base(std::exchange(entry_of(slot).base, scratch_.store(std::move(frame), age)));
+}
+
+// It is not worth a read from the disk.
+void Patches::write_out_if_unused() {
+  if (entries_.empty()) return;
+  const Slot slot = kFirstSlot + static_cast<Slot>(++hand_ % entries_.size());
+  if (pool_.evictions_ - entry_of(slot).used < kMemoriesUnused * memory_.limit() ||
+      patches_.find(slot).empty()) {
+    return;
+  }
+  fetch(slot, Urgency::guess, [this, slot](const Fetched& fetched) {
+    if (fetched.bytes.empty() || patches_.find(slot).empty()) return;
+    rebase(slot, memory_.copy_to_frame(fetched.bytes), 0);
+  });
+}
+
+Sketcher::Result Patches::sketch(Bytes page) {
+  if (!sketcher_) sketcher_ = std::make_unique<Sketcher>();
+  return (*sketcher_)(page);
 }
 
 bool Patches::would_watch(Slot slot) {
-  if (paid_ < kLeastPaid && ++unwatched_ % kTrialPeriod != 0) return false;
-  if (!sketcher_) sketcher_ = std::make_unique<Sketcher>();
-  return watches_.find(slot).empty();
+  return base_of(slot) != kZeros && (paid_ >= kLeastPaid || ++unwatched_ % kTrialPeriod == 0);
 }
 
 // Nothing has been charged for its frame, which must not take the node over its limit.
@@ -152,22 +236,11 @@ void Patches::watch(Slot slot, const Watch& watch) {
   settle();
 }
 
-void Patches::put_patch(Slot slot, const PatchHeader& header, Bytes page) {
-  std::array<std::byte, sizeof header + kMaxBlocks * kBlockBytes> patch;  // NOLINT(*-member-init)
-  std::memcpy(patch.data(), &header, sizeof header);
-  size_t bytes = sizeof header;
-  for_each_block(header.blocks, [&](size_t offset) {
-    std::memcpy(&patch[std::exchange(bytes, bytes + kBlockBytes)], &page[offset], kBlockBytes);
-  });
-  patches_.put(slot, std::span(patch).first(bytes));
-  settle();
-}
-
 // As the pool fills, only ever smaller patches are made, which save the most for their memory.
 size_t Patches::most_blocks() const {
   const size_t budget = std::min(memory_.limit() / kPoolPart, Shelves::kMaxFrames / 2);
-  if (pool_.pages >= budget) return 0;
-  return std::min(kMaxBlocks, 2 * kMaxBlocks * (budget - pool_.pages) / budget);
+  if (pool_.pages_ >= budget) return 0;
+  return std::min(kMaxBlocks, 2 * kMaxBlocks * (budget - pool_.pages_) / budget);
 }
 
 void Patches::learn(bool paid) { paid_ += ((paid ? 1 : 0) - paid_) / kOutcomesRecalled; }
@@ -177,8 +250,8 @@ void Patches::settle() {
   const size_t pages = watches_.frames() + patches_.frames();
   if (pages == pages_) return;
   const size_t more = pages - std::exchange(pages_, pages);
-  pool_.pages += more;
-  pool_.grew(static_cast<ptrdiff_t>(more));
+  pool_.pages_ += more;
+  pool_.grew_(static_cast<ptrdiff_t>(more));
 }
 
 }  // namespace pagelend

@@ -8,7 +8,8 @@ namespace pagelend {
 
 /// Stands in front of a job's Scratch, and spares it the pages that have changed only a little.
 /// Such a page is kept as the slot that it came from, whose copies on disk and at a lender stay as
-/// they are, and a patch in this node's memory. So it leaves as cheaply as a clean page.
+/// they are, and a patch in this node's memory. So it leaves as cheaply as a clean page. A page
+/// that is mostly zeros is a patch alone. A patch that stays unused is written out after all.
 ///
 /// Its slots are the Scratch's, and from kFirstSlot on its own. Core's thread only.
 class Patches : public PageSet {
@@ -18,14 +19,24 @@ class Patches : public PageSet {
   static constexpr Slot kFirstSlot = kEndOfSlots / 16 * 15;
 
   /// What the patches of all jobs on a node share.
-  struct Pool {
-    /// Called when they have taken that many more charged pages, or fewer.
-    std::function<void(ptrdiff_t pages)> grew;
-    size_t pages = 0;
+  class Pool {
+   public:
+    /// `grew` is called when they have taken that many more charged pages, or fewer.
+    explicit Pool(std::function<void(ptrdiff_t pages)> grew) : grew_(std::move(grew)) {}
+
+    size_t pages() const { return pages_; }
+    /// Call it for every page that the node evicts, which is the clock by which patches age.
+    void tick();
+
+   private:
+    friend class Patches;
+    std::function<void(ptrdiff_t pages)> grew_;
+    std::vector<Patches*> members_;
+    size_t pages_ = 0;
+    uint32_t evictions_ = 0;
   };
 
-  Patches(Memory& memory, Scratch& scratch, Pool& pool)
-      : memory_(memory), scratch_(scratch), pool_(pool) {}
+  Patches(Memory& memory, Scratch& scratch, Pool& pool);
   Patches(const Patches&) = delete;
   Patches& operator=(const Patches&) = delete;
   ~Patches() override;
@@ -33,26 +44,32 @@ class Patches : public PageSet {
   /// A resident page of this slot is about to be written. If true, keep its reference for `store`,
   /// and never fetch by that reference again. Otherwise release it.
   bool follow_changes(Slot slot);
-  /// Takes an evicted dirty page whose changes were followed, and gives a slot with one reference,
-  /// or nothing if it must be stored whole. `before` is still to be released.
-  std::optional<Slot> store(Slot before, Bytes page, Age age);
+  /// Takes an evicted dirty page, and gives a slot with one reference, or nothing if it must be
+  /// stored whole. `before` is its slot if its changes were followed, and is still to be released.
+  std::optional<Slot> store(std::optional<Slot> before, Bytes page, Age age);
 
   void retain(Slot slot);
   void release(Slot slot);
 
   void fetch(Slot slot, Urgency urgency, FetchDone done) override;
-  void hurry(Slot slot) override { scratch_.pages().hurry(base_of(slot)); }
+  void hurry(Slot slot) override;
   bool fetch_line(const LineRequest& request,
                   const std::shared_ptr<LineReceiver>& receiver) override {
     return request.page < kFirstSlot && scratch_.pages().fetch_line(request, receiver);
   }
-  bool wants_bytes(Slot slot) override { return scratch_.pages().wants_bytes(base_of(slot)); }
+  bool wants_bytes(Slot slot) override;
   void evicted(Slot slot, Frame frame, Age age) override;
 
  private:
+  /// The base of a patch that is alone.
+  static constexpr Slot kZeros = kEndOfSlots;
+
+  /// It has no patch once that has been written out, or while only dirty pages refer to it.
   struct Entry {
     Slot base = 0;
     uint32_t references = 0;
+    /// By the pool's clock.
+    uint32_t used = 0;
   };
   /// Of a resident page, as it was fetched.
   struct Watch {
@@ -68,10 +85,15 @@ class Patches : public PageSet {
 
   Entry& entry_of(Slot slot) { return entries_[slot - kFirstSlot]; }
   Slot base_of(Slot slot) { return slot < kFirstSlot ? slot : entry_of(slot).base; }
+  std::optional<Slot> store_changes(Slot before, Bytes page, Age age);
+  Slot add(Slot base, const PatchHeader& header, Bytes page);
   void rebuild(Slot slot, Slot base, Fetched fetched, const FetchDone& done);
+  void rebase(Slot slot, Frame frame, Age age);
+  void release_base(Slot base);
+  void write_out_if_unused();
+  Sketcher::Result sketch(Bytes page);
   bool would_watch(Slot slot);
   void watch(Slot slot, const Watch& watch);
-  void put_patch(Slot slot, const PatchHeader& header, Bytes page);
   size_t most_blocks() const;
   void learn(bool paid);
   void settle();
@@ -86,6 +108,8 @@ class Patches : public PageSet {
   Shelves watches_{memory_};
   Shelves patches_{memory_};
   size_t pages_ = 0;
+  /// Where the search for unused patches stands.
+  size_t hand_ = 0;
   /// The share of watched pages that have lately left as a patch.
   double paid_ = 1;
   uint32_t unwatched_ = 0;

@@ -9,7 +9,9 @@
 namespace pagelend {
 namespace {
 
+/// A larger tier is judged on more faults, so that a moment's luck does not empty it.
 constexpr uint64_t kFaultsInPeriod = 256;
+constexpr uint64_t kPagesForEachFault = 32;
 constexpr Duration kLongestPeriod = 500ms;
 constexpr uint64_t kFewestFaults = 16;
 /// A hit takes about a quarter as long as a fetch. The rest is a margin.
@@ -180,7 +182,8 @@ void CompressedTier::faulted(bool hit, bool caused) {
   period_.hits += hit ? 1 : 0;
   period_.caused += caused ? 1 : 0;
   if (!review_.running()) review_.start_in(kLongestPeriod);
-  if (++period_.faults == kFaultsInPeriod) review_.soon();
+  if (++period_.faults == std::max(kFaultsInPeriod, memory_.limit() / kPagesForEachFault))
+    review_.soon();
 }
 
 void CompressedTier::review() {

@@ -54,7 +54,7 @@ struct PatchesTest : testing::Test, Rig {
   PatchesTest() { owner.wants_bytes = false; }
 
   Frame frame_of(const Page& page) {
-    EXPECT_TRUE(run_until([this] { return memory.own() < pool.pages + memory.limit() / 16; }));
+    EXPECT_TRUE(run_until([this] { return memory.own() < pool.pages() + memory.limit() / 16; }));
     return memory.copy_to_frame(page.content);
   }
 
@@ -64,7 +64,7 @@ struct PatchesTest : testing::Test, Rig {
       return patches.evicted(*page.slot, with_bytes ? frame_of(page) : Frame(), 0);
     }
     const std::optional<Slot> before = page.slot;
-    page.slot = before ? patches.store(*before, page.content, 0) : std::nullopt;
+    page.slot = patches.store(before, page.content, 0);
     if (!page.slot) page.slot = scratch.store(frame_of(page), 0);
     if (before) patches.release(*before);
   }
@@ -110,33 +110,52 @@ TEST_F(PatchesTest, SmallChangesAreNeverWritten) {
   EXPECT_EQ(scratch.counters().stored_pages, 100);
 }
 
+TEST_F(PatchesTest, ASparsePageIsAPatchAloneUntilItStaysUnused) {
+  std::vector<Page> pages(200);
+  for (Page& page : pages) write(page, 20);
+  for (Page& page : pages) evict(page);
+  for (size_t evictions = 0; evictions < 4 * memory.limit(); ++evictions) {
+    pool.tick();
+    read(pages[0]);
+    evict(pages[0]);
+  }
+  EXPECT_EQ(scratch.counters().stored_pages, 199);
+  EXPECT_EQ(pool.pages(), 1);
+  for (Page& page : pages) read(page);
+}
+
 TEST_F(PatchesTest, TheyKeepToAnEighthOfTheNode) {
   std::vector<Page> pages = evicted_pages(memory.limit());
   for (int round = 0; round < 3; ++round) {
     for (Page& page : pages) {
       write(page, 8);
       evict(page);
-      ASSERT_LE(pool.pages, memory.limit() / 8);
+      ASSERT_LE(pool.pages(), memory.limit() / 8);
     }
   }
-  EXPECT_GT(pool.pages, memory.limit() / 16);
+  EXPECT_GT(pool.pages(), memory.limit() / 16);
 }
 
 TEST_F(PatchesTest, PagesThatAreOnlyReadAreSoonNotWatched) {
   std::vector<Page> pages = evicted_pages(1000);
   for (Page& page : pages) read(page);
-  EXPECT_GT(pool.pages, 30);
+  EXPECT_GT(pool.pages(), 30);
   for (Page& page : pages) evict(page);
   for (Page& page : pages) read(page);
-  EXPECT_LE(pool.pages, 1);
+  EXPECT_LE(pool.pages(), 1);
 }
 
 TEST_F(PatchesTest, EveryCopyOfAForkedPageKeepsItsOwnContent) {
-  std::vector<Page> pages = evicted_pages(30);
+  owner.lender = FakeOwner::Lender::answering;
+  std::vector<Page> pages = evicted_pages(20);
+  pages.resize(30);
   for (int step = 0; step < 30000; ++step) {
     Page& page = pages[random() % pages.size()];
     const uint64_t choice = random() % 16;
-    if (choice == 0) {
+    if (step % 500 == 499) {
+      for (size_t evictions = 0; evictions < 4 * memory.limit(); ++evictions) pool.tick();
+      run_for(1s);
+    } else if (choice == 0) {
       const Page parent = pages[random() % pages.size()];
       if (parent.slot) patches.retain(*parent.slot);
       if (page.slot) patches.release(*page.slot);
