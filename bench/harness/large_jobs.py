@@ -97,6 +97,12 @@ class RandomWrites(TableJob):
     read_count = 7_500_000
 
 
+class SparseWrites(TableJob):
+    program = "sparse-writes"
+    verb = "count"
+    read_count = 2_400_000
+
+
 class DependentReads(TableJob):
     program = "dependent-reads"
     verb = "chase"

@@ -23,6 +23,7 @@ KINDS: dict[str, type[large_jobs.LargeJob]] = {
     "bwa": large_jobs.Bwa,
     "megahit": large_jobs.Megahit,
     "random-writes": large_jobs.RandomWrites,
+    "sparse-writes": large_jobs.SparseWrites,
     "dependent-reads": large_jobs.DependentReads,
 }
 KRAKEN2_PAIRS = 200_000

@@ -1,8 +1,9 @@
 // Does a fixed amount of work on a hash table that cannot be compressed.
 //
-//   pagelend-table update|chase MIB THREADS STEPS SEED
+//   pagelend-table update|count|chase MIB THREADS STEPS SEED
 //
 // `update` counts a sample of the k-mers of a random sequence, as a sketching program does.
+// `count` does the same in a table that starts empty, and so stays mostly zeros.
 // `chase` makes reads whose addresses each depend on the last value read.
 // The file `answer` gets a checksum, which does not depend on how the threads were scheduled.
 // The file `progress` gets a line 50 times a second, with the steps done so far.
@@ -44,12 +45,13 @@ uint64_t sum_of(uint64_t tasks, size_t threads, const std::function<uint64_t(uin
 /// Open addressing with linear probing. A cell holds a key above a count, and is free if that is 0.
 class Table {
  public:
-  /// Three quarters of the cells start in use, as if by earlier samples.
-  Table(uint64_t mib, size_t threads)
+  /// Unless it is `empty`, three quarters of the cells start in use, as if by earlier samples.
+  Table(uint64_t mib, size_t threads, bool empty)
       : size_((mib << 20) / sizeof(uint64_t)),
         threads_(threads),
         cells_(std::make_unique_for_overwrite<uint64_t[]>(size_)) {
-    for_all_cells([&](uint64_t at) { return cells_[at] = mix(at) & (~kCountMask | 3); });
+    for_all_cells(
+        [&](uint64_t at) { return cells_[at] = empty ? 0 : mix(at) & (~kCountMask | 3); });
   }
 
   void count(uint64_t hash) {
@@ -115,10 +117,10 @@ uint64_t chase(Table& table, uint64_t state) {
 
 int main(int argc, char** argv) try {
   const std::vector<std::string> words(argv, argv + argc);
-  if (argc != 6 || (words[1] != "update" && words[1] != "chase")) {
-    throw std::invalid_argument("expected: update|chase MIB THREADS STEPS SEED");
+  if (argc != 6 || (words[1] != "update" && words[1] != "count" && words[1] != "chase")) {
+    throw std::invalid_argument("expected: update|count|chase MIB THREADS STEPS SEED");
   }
-  const bool updating = words[1] == "update";
+  const bool updating = words[1] != "chase";
   const uint64_t mib = std::stoull(words[2]);
   const size_t threads = std::stoul(words[3]);
   const uint64_t tasks = std::stoull(words[4]) / kStepsATask;
@@ -132,7 +134,7 @@ int main(int argc, char** argv) try {
       std::this_thread::sleep_for(std::chrono::milliseconds(20));
     }
   });
-  Table table(mib, threads);
+  Table table(mib, threads, words[1] == "count");
   const uint64_t sum = sum_of(tasks, threads, [&](uint64_t task) {
     const uint64_t result = (updating ? update : chase)(table, mix(seed + task));
     steps += kStepsATask;
