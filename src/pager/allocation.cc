@@ -5,10 +5,13 @@
 namespace pagelend::pager {
 namespace {
 
-/// Eviction starts this far below the cap, so that a fault seldom waits for it.
-constexpr size_t kHeadroom = 2 * kRunPages;
 /// At one time. It asks again while it is past the cap.
 constexpr size_t kMaxLeaving = 4096;
+
+size_t batch_for(size_t cap) { return std::max<size_t>(eviction_batch(cap), kRunPages); }
+
+/// Eviction starts this far below the cap, so that a fault seldom waits for it.
+size_t headroom_for(size_t cap) { return 2 * batch_for(cap); }
 
 }  // namespace
 
@@ -21,7 +24,7 @@ Allocation::Allocation(Timers& timers, size_t cap_pages, bool entitles)
 // What a small member leaves unused is the larger ones' share.
 void Allocation::set_cap(size_t pages) {
   cap_ = pages;
-  if (crowded_ || held_ + kHeadroom > cap_) balance_.soon();
+  if (crowded_ || held_ + headroom_for(cap_) > cap_) balance_.soon();
   if (!entitles_) return;
   sort_members();
   size_t left = cap_;
@@ -50,7 +53,7 @@ bool Allocation::admits(const Quota& member, size_t pages) const {
 
 void Allocation::grew(size_t pages) {
   held_ += pages;
-  if (held_ + kHeadroom > cap_) balance_.soon();
+  if (held_ + headroom_for(cap_) > cap_) balance_.soon();
 }
 
 void Allocation::shrank(size_t pages) {
@@ -71,8 +74,8 @@ void Allocation::balance() {
     member->serve_waiters();
     return !member->waiters_.empty() && !admits(*member, member->waiters_.front().pages);
   });
-  if (held_ + kHeadroom <= cap_ && !crowded_) return;
-  trim(std::clamp(held_ + kHeadroom, cap_ + 1, cap_ + kMaxLeaving) - cap_);
+  if (held_ + headroom_for(cap_) <= cap_ && !crowded_) return;
+  trim(std::clamp(held_ + headroom_for(cap_), cap_ + 1, cap_ + kMaxLeaving) - cap_);
   if (crowded_ || held_ > cap_) balance_.no_later_than(timers_.now() + (crowded_ ? 1ms : 10ms));
 }
 
@@ -81,7 +84,7 @@ void Allocation::trim(size_t pages) {
   for (auto member = members_.rbegin(); member != members_.rend() && pages > 0; ++member) {
     const size_t spare = (*member)->held_ - std::min((*member)->held_, floor() - floor() / 4);
     Tenant& tenant = (*member)->tenant_;
-    pages -= std::min(pages, tenant.evict(std::min(std::max<size_t>(pages, kRunPages), spare)));
+    pages -= std::min(pages, tenant.evict(std::min(std::max(pages, batch_for(cap_)), spare)));
     if (tenant.staying() > 0 || tenant.reserved > 0) break;
   }
 }

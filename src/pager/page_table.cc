@@ -25,11 +25,17 @@ Chunk part_of(const Chunk& model, Range range, size_t& skipped) {
 }  // namespace
 
 PageRef PageTable::find(uintptr_t address) {
-  auto found = chunks_.upper_bound(address);
-  if (found == chunks_.begin()) return {};
-  --found;
-  if (!found->second.range.contains(address)) return {};
-  return {&found->second, (address - found->second.origin) / kPageBytes};
+  for (const uintptr_t start : {address, address - Chunk::kMaxBytes}) {
+    Chunk* chunk = shortcut_at(start);
+    if (chunk == nullptr || !chunk->range.contains(address)) continue;
+    return {chunk, (address - chunk->origin) / kPageBytes};
+  }
+  const auto after = chunks_.upper_bound(address);
+  if (after == chunks_.begin()) return {};
+  Chunk& chunk = std::prev(after)->second;
+  if (!chunk.range.contains(address)) return {};
+  shortcut_at(chunk.range.start) = &chunk;
+  return {&chunk, (address - chunk.origin) / kPageBytes};
 }
 
 PageRef PageTable::at_key(uint64_t key) {
@@ -104,6 +110,7 @@ void PageTable::cut(Chunk& chunk, uintptr_t address) {
 }
 
 void PageTable::move(Chunk& chunk, uintptr_t start) {
+  shortcut_at(chunk.range.start) = nullptr;
   auto node = chunks_.extract(chunk.range.start);
   node.key() = start;
   const uintptr_t distance = start - chunk.range.start;
@@ -115,6 +122,7 @@ void PageTable::move(Chunk& chunk, uintptr_t start) {
 void PageTable::erase(Chunk& chunk) {
   bytes_ -= bytes_of(chunk);
   by_id_.erase(chunk.id);
+  shortcut_at(chunk.range.start) = nullptr;
   chunks_.erase(chunks_.find(chunk.range.start));
 }
 
@@ -127,6 +135,7 @@ Chunk& PageTable::insert(Chunk chunk) {
   const auto [place, inserted] = chunks_.emplace(start, std::move(chunk));
   PL_CHECK(inserted);
   by_id_.emplace(last_id_, &place->second);
+  if (chunks_.size() > shortcuts_.size()) shortcuts_.assign(2 * shortcuts_.size(), nullptr);
   bytes_ += bytes_of(place->second);
   return place->second;
 }

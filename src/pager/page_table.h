@@ -110,11 +110,17 @@ class PageTable {
 
  private:
   Chunk& insert(Chunk chunk);
+  Chunk*& shortcut_at(uintptr_t address) {
+    return shortcuts_[address / Chunk::kMaxBytes & (shortcuts_.size() - 1)];
+  }
 
   size_t& bytes_;
   /// By the start of their range.
   std::map<uintptr_t, Chunk> chunks_;
   tsl::robin_map<uint64_t, Chunk*> by_id_;
+  /// A cache of `chunks_`, whose search misses the processor's caches a dozen times. A chunk can
+  /// be only at the place of its start. Its size is a power of two.
+  std::vector<Chunk*> shortcuts_ = std::vector<Chunk*>(1);
   uint64_t last_id_ = 0;
 };
 
