@@ -14,7 +14,7 @@ namespace pagelend::job {
 inline constexpr const char* kSocketName = "jobs.sock";
 /// Holds the job's token, in hexadecimal, in the environment of each of its processes.
 inline constexpr const char* kTokenVariable = "PAGELEND_JOB";
-inline constexpr uint32_t kProtocolVersion = 2;
+inline constexpr uint32_t kProtocolVersion = 3;
 inline constexpr size_t kMaxTextBytes = 32768;
 /// The exit status of a job that pagelend could not start, or had to end.
 inline constexpr int kFailureStatus = 125;

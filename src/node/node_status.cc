@@ -8,7 +8,8 @@ namespace pagelend {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwnerCounters, fetched_local, fetched_remote, fetched_disk,
                                    wasted_fetches, rejected, asked_again, hedged, pushed, refused,
-                                   not_placed, dropped, moved, refilled, lenders_lost)
+                                   not_placed, dropped, moved, refilled, fetched_lines,
+                                   lenders_lost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LenderCounters, accepted, refused, served, missed, released,
                                    displaced, reclaimed, returned, abandoned)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochCounters, plans, coordinated, takeovers, renewals, messages)

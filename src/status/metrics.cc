@@ -27,6 +27,7 @@ const std::vector<Metric>& metrics() {
        "Memory that jobs took beyond the pager's reach, for which room is being made.",
        "/excess_bytes"},
       {"hosted_bytes", "Pages hosted for other nodes.", "/hosted_bytes"},
+      {"replica_bytes", "Second copies of other lenders' pages, in free memory.", "/replica_bytes"},
       {"free_bytes", "Memory that could host more pages.", "/free_bytes"},
       {"lent_bytes", "The node's private pages that lenders hold.", "/lent_bytes"},
       {"weight_bytes", "What the node offered to take in this epoch.", "/weight_bytes"},

@@ -18,7 +18,8 @@ using AllMessages =
     std::tuple<FetchPages, FetchedPages, PushPages, PushedPages, ReleasePages, DroppedPages,
                RenewLease, LeaseRenewed, ReturnedPages, Probe, Probed, AskRoom, RoomGranted, Poll,
                Working, Report, Plan, AskPlan, AskRoster, RosterPart, Hello, Join, Announce,
-               AskHolder, LookUp, Entries, GiveUpRun, DropRun, RetireRun, Vacancy>;
+               AskHolder, LookUp, Entries, GiveUpRun, DropRun, RetireRun, Vacancy, FetchLines,
+               FetchedLines, Mirrors, PushReplicas, MirrorState, ReleaseReplicas, EndMirror>;
 
 constexpr size_t kBytes = 32;
 constexpr size_t kNodes = 4;

@@ -17,6 +17,9 @@ namespace pagelend {
 class Replicator {
  public:
   Replicator(Context& context, Lender& lender, Links& links, Placement& placement);
+  Replicator(const Replicator&) = delete;
+  Replicator& operator=(const Replicator&) = delete;
+  ~Replicator() { pages_.changed = nullptr; }
 
  private:
   using RunName = std::pair<SetId, uint32_t>;

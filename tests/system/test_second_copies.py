@@ -1,0 +1,42 @@
+"""While memory is plentiful, a lost lender costs a job no disk read."""
+
+import pytest
+from heap_job import heap_command, heap_job
+
+from pagelend.cluster import wait_for
+
+
+def total(cluster, field):
+    return sum(node.get(field, 0) for node in cluster.nodes())
+
+
+@pytest.mark.parametrize("failure", ["kill", "pause"])
+def test_a_lost_lenders_pages_come_from_its_mirrors(start_cluster, failure):
+    cluster = start_cluster(6, memory="32M", disk="hdd")
+    with heap_job(cluster.job(0, heap_command(64))) as job:
+        job.check()
+        wait_for(
+            lambda: total(cluster, "replica_bytes") == total(cluster, "hosted_bytes") > 32 << 20,
+            "second copies",
+        )
+        job.check()
+        before = cluster.nodes()
+        fullest = max(before, key=lambda node: node["hosted_bytes"])
+        getattr(cluster, failure)(fullest["id"])
+        job.check()
+        read = cluster.nodes()[0]["owner"]["fetched_disk"] - before[0]["owner"]["fetched_disk"]
+        assert read * 8192 < fullest["hosted_bytes"] / 10
+    wait_for(lambda: total(cluster, "hosted_bytes") == 0, "the job's pages to go")
+
+
+def test_second_copies_take_no_room_from_hosted_pages(start_cluster):
+    cluster = start_cluster(4, memory="32M", disk="none", net_delay=0)
+    with heap_job(cluster.job(0, heap_command(48))) as first:
+        wait_for(lambda: total(cluster, "replica_bytes") > 8 << 20, "second copies")
+        with heap_job(cluster.job(0, heap_command(80))) as second:
+            second.check()
+            first.check()
+            for node in cluster.nodes():
+                held = node["own_bytes"] + node["hosted_bytes"] + node["replica_bytes"]
+                assert held <= node["memory_bytes"]
+            assert total(cluster, "hosted_bytes") > 80 << 20
