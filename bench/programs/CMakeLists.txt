@@ -11,3 +11,6 @@ target_link_libraries(pagelend-table PRIVATE Threads::Threads)
 add_executable(pagelend-sort-suffixes sort_suffixes.cc)
 target_compile_options(pagelend-sort-suffixes PRIVATE -fopenmp)
 target_link_options(pagelend-sort-suffixes PRIVATE -fopenmp)
+
+add_executable(pagelend-memory-calls memory_calls.cc)
+target_link_libraries(pagelend-memory-calls PRIVATE Threads::Threads)

@@ -28,12 +28,17 @@ long guard(Range range) {
 // Nothing is evicted between the node's forgetting the content and the kernel's. What the kernel
 // has agreed to free is emptied at once, since the node would not hear when the kernel took it.
 long discard(const Session& session, Range range, int advice) {
-  return session.change_layout(range, {}, [&] {
+  job::Grant& grant = process->control->grant;
+  grant.discard_start = range.start;
+  grant.discard_end = range.end;
+  const long discarded = session.change_layout(range, {}, [&] {
     if (advice == kInstallGuard) return guard(range);
     const long result = advise(range, advice);
     if (advice == MADV_FREE && result == 0) advise(range, MADV_DONTNEED);
     return result;
   });
+  grant.discard_end = 0;
+  return discarded;
 }
 
 long on_madvise(uintptr_t address, size_t bytes, int advice) {
@@ -44,7 +49,7 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
   const auto pass_on_and_tell = [&](Kind kind) {
     const Session session;
     const long result = pass_on();
-    const bool matters = !session.is_granted() || kind == Kind::page_out;
+    const bool matters = !session.is_granted() || kind != Kind::will_need;
     if (result != -EINVAL && matters) session.call(kind, range, advice);
     return result;
   };

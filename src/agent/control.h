@@ -61,6 +61,8 @@ struct Call {
   };
   /// Added to the offset of `map_file`.
   static constexpr uint64_t kSharedMapping = 1;
+  /// The value of `fork` if the process has never had a page that must stay writable.
+  static constexpr uint64_t kMayProtect = 1;
 
   /// Counts calls, and is written last.
   std::atomic<uint32_t> number;
@@ -126,24 +128,30 @@ struct Order {
 
 /// How much a process may leave with the kernel.
 struct Grant {
-  /// The writable memory of the agent itself and of a small program's libraries.
-  static constexpr size_t kUnchargedBytes = size_t{4608} << 10U;
+  /// What a small program's libraries, its stack and its first heap take.
+  static constexpr size_t kUnchargedBytes = size_t{1} << 20U;
 
   /// Who looks after its anonymous memory. It only ever passes from the kernel to the node.
   enum class Holder : uint8_t { node, changing, kernel };
 
   /// The most anonymous memory that a process of these sizes can come to have without a hook.
   uint64_t needed_by(uint64_t writable, uint64_t anonymous) const {
+    writable -= std::min<uint64_t>(agent_bytes, writable);
     return std::max(writable + std::min<uint64_t>(protected_bytes, anonymous), anonymous);
   }
 
   /// These two are set by the node.
   std::atomic<Holder> holder;
   std::atomic<uint64_t> bytes;
+  /// The agent's own writable memory, of which it touches little.
+  std::atomic<uint64_t> agent_bytes;
   /// Counts the starts and the ends of hooks, so it is odd during one.
   std::atomic<uint32_t> hooks;
   /// All memory that has ever lost its write access, and may have kept its pages.
   std::atomic<uint64_t> protected_bytes;
+  /// What a hook is discarding at present.
+  std::atomic<uintptr_t> discard_start;
+  std::atomic<uintptr_t> discard_end;
 };
 
 struct Control {

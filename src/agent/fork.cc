@@ -1,3 +1,4 @@
+#include "agent/held_pages.h"
 #include "agent/hooks.h"
 #include "agent/lines.h"
 
@@ -6,7 +7,7 @@ namespace pagelend::agent {
 void before_fork() {
   if (process == nullptr) return;
   const Session session;
-  session.call(job::Call::Kind::fork, {});
+  session.call(job::Call::Kind::fork, {}, has_held_pages() ? 0 : job::Call::kMayProtect);
   // An eviction that is under way may have made read-only memory writable. Later ones do not.
   const std::scoped_lock lock(process->layout);
   ++process->forks;

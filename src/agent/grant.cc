@@ -58,6 +58,7 @@ bool may_be_granted() {
 void enter_grant(const Session& session) {
   job::Grant& grant = process->control->grant;
   grant.protected_bytes.store(protected_bytes, std::memory_order_relaxed);
+  grant.agent_bytes.store(sizeof(Process) + own_data().bytes(), std::memory_order_relaxed);
   ++grant.hooks;
   if (grant.holder == Holder::changing) session.call(job::Call::Kind::grant, {});
   follow_takeover();

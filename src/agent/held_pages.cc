@@ -25,7 +25,10 @@ void each_counter(uintptr_t start, size_t bytes, Visit visit) {
 // A batch that starts after the count has risen sees it. One that started before is waited for.
 void hold_pages(const void* start, size_t bytes) {
   if (process == nullptr) return;
-  if (!is_used) is_used = true;
+  if (!is_used) {
+    const Session no_fork_is_protecting;
+    is_used = true;
+  }
   each_counter(reinterpret_cast<uintptr_t>(start), bytes, [](auto& count) { ++count; });
   if (!process->layout.is_locked()) return;
   const SignalsBlocked signals;
@@ -39,6 +42,8 @@ void release_pages(const void* start, size_t bytes) {
     }
   });
 }
+
+bool has_held_pages() { return is_used; }
 
 void keep_held_pages(std::span<job::Order> orders) {
   if (!is_used) return;

@@ -14,6 +14,8 @@ namespace pagelend::agent {
 /// them. Holds are counted, and any thread may take one, in a signal handler too.
 void hold_pages(const void* start, size_t bytes);
 void release_pages(const void* start, size_t bytes);
+/// Whether any page has ever been held. It does not change within a Session.
+bool has_held_pages();
 
 /// Turns down the orders that would evict a held page. The agent's thread calls it at the start of
 /// each batch, holding Process::layout.

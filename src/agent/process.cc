@@ -45,6 +45,11 @@ void start_thread() {
 constinit Process* process = nullptr;
 constinit bool makes_raw_calls = false;
 
+Range own_data() {
+  return {round_down(reinterpret_cast<uintptr_t>(__bss_start), kHalfBytes),
+          round_up(reinterpret_cast<uintptr_t>(_end), kHalfBytes)};
+}
+
 void give_up(const char* reason) {
   say({"this process cannot be paged: ", reason});
   for (;;) sys(SYS_exit_group, job::kFailureStatus);
@@ -63,16 +68,17 @@ void attach_program() {
   for (const Range site : raw_calls.ring_sites) {
     if (!site.empty() && restricts_rings()) divert_ring_site(site);
   }
-  advise({round_down(reinterpret_cast<uintptr_t>(__bss_start), kHalfBytes),
-          round_up(reinterpret_cast<uintptr_t>(_end), kHalfBytes)},
-         job::kNeverPagedAdvice);
+  advise(own_data(), job::kNeverPagedAdvice);
   // The kernel reads the first thread's list of robust mutexes here, when that thread has died.
   const auto thread = reinterpret_cast<uintptr_t>(__builtin_thread_pointer());
   advise({round_down(thread, kHalfBytes), round_up(thread + kThreadBlockBytes, kHalfBytes)},
          job::kNeverPagedAdvice);
   sys(SYS_prctl, kSetMemoryMerge, 0);
-  const SignalsBlocked signals;
-  start_thread();
+  {
+    const SignalsBlocked signals;
+    start_thread();
+  }
+  const Session tells_its_sizes;
 }
 
 Session::Session() : lock_(process->calls) {

@@ -49,6 +49,8 @@ extern constinit bool makes_raw_calls;  // NOLINT(*-dynamic-static-initializers)
 
 /// Makes a new program part of its job, or exits with a message.
 void attach_program();
+/// This library's zeroed data.
+Range own_data();
 [[noreturn]] void give_up(const char* reason);
 
 /// The time in which one of the program's threads may talk to the node. No signal handler runs

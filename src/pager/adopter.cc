@@ -8,11 +8,6 @@ constexpr size_t kMaxSearchedBytes = size_t{1} << 40U;
 constexpr size_t kMaxWatchedAtOnce = 64;
 constexpr size_t kSliceHalves = 2 * kSlicePages;
 
-// The agent marks what it maps with MAP_NORESERVE.
-bool is_agents(const KernelMapping& mapping) {
-  return mapping.anonymous && mapping.has_flag("nr") && !mapping.has_flag("gd");
-}
-
 // Memory that has only been read shows no resident bytes, but a write to it would cause no fault.
 bool may_hold_pages(const KernelMapping& mapping) {
   return mapping.writable || mapping.resident_bytes > 0;
@@ -21,7 +16,7 @@ bool may_hold_pages(const KernelMapping& mapping) {
 }  // namespace
 
 Adopter::Adopter(JobContext& job, AddressSpace& space, Userfault& userfault, const Loader& loader,
-                 std::function<void(size_t)> prepay)
+                 std::function<bool()> prepay)
     : job_(job),
       space_(space),
       userfault_(userfault),
@@ -70,7 +65,7 @@ void Adopter::read_all() {
        [this](const std::vector<KernelMapping>& mappings) {
          must_read_all_ = false;
          for (KernelMapping mapping : mappings) {
-           if (is_agents(mapping) || (raw_ && suits_raw_programs(mapping))) {
+           if (mapping.is_agents() || (raw_ && suits_raw_programs(mapping))) {
              unwatched_.push_back(std::move(mapping));
              continue;
            }
@@ -112,15 +107,21 @@ void Adopter::adopt_growth_at(uintptr_t address) {
       job_.user, [pid = pid_] { return read_mappings(pid, "maps"); }, lifetime_.guard(adopt_gap));
 }
 
+void Adopter::avoid(Range range) {
+  constexpr size_t kMaxAvoided = 4096;
+  avoided_.put({.range = avoided_.size() < kMaxAvoided ? range : job::kEverywhere});
+}
+
 void Adopter::queue_search(Range range) {
   unsearched_.put({.range = range.within({0, range.start + kMaxSearchedBytes})});
   go_on_.soon();
 }
 
 void Adopter::go_on() {
-  if (looking_ > 0) return;
+  if (looking_ > 0 || awaits_room_) return;
   if (loader_.paused()) return go_on_.start_in(kRetryDelay);
   if (must_read_all_) return read_all();
+  if (!take_found()) return;
   for (size_t left = kMaxWatchedAtOnce; !unwatched_.empty(); unwatched_.pop_front()) {
     if (left-- == 0) return go_on_.start_in(1ns);
     const KernelMapping& mapping = unwatched_.front();
@@ -144,7 +145,14 @@ void Adopter::go_on() {
           }
           return halves;
         },
-        std::bind_front(&Adopter::take, this, ranges));
+        [this, ranges](const std::vector<uintptr_t>& halves) {
+          found_.assign(halves.begin(), halves.end());
+          const uintptr_t end =
+              halves.size() < kSliceHalves ? job::kEverywhere.end : halves.back() + kHalfBytes;
+          for (const Range range : ranges) {
+            if (range.start < end) searched_.push_back(range.within({0, end}));
+          }
+        });
   }
   if (!done_) return;
   // A child's fork must be known to have come before the end, so that it does the same.
@@ -152,18 +160,32 @@ void Adopter::go_on() {
   std::exchange(done_, {})();
 }
 
-void Adopter::take(const std::vector<Range>& searched, const std::vector<uintptr_t>& halves) {
-  for (const uintptr_t half : halves) {
+bool Adopter::take_found() {
+  for (; !found_.empty(); found_.pop_front()) {
+    const uintptr_t half = found_.front();
     const PageRef page = unsearched_.find(half) != nullptr ? space_.page_at(half) : PageRef{};
     if (!page || page->touched || page.chunk->file) continue;
-    prepay_(1);
+    if (avoided_.size() > 0 && !avoided_.within(page.range()).empty()) continue;
+    if (room_.pages() > 0) {
+      room_.split_off_one();
+    } else if (!prepay_() && !space_.residency().parked()) {
+      await_room();
+      return false;
+    }
     space_.residency().adopt(page, Page::State::dirty);
   }
-  const uintptr_t end =
-      halves.size() < kSliceHalves ? job::kEverywhere.end : halves.back() + kHalfBytes;
-  for (const Range range : searched) {
-    if (range.start < end) forget(range.within({0, end}));
-  }
+  room_ = {};
+  for (const Range range : std::exchange(searched_, {})) forget(range);
+  return true;
+}
+
+void Adopter::await_room() {
+  awaits_room_ = true;
+  job_.quota.charge(job_.quota.longest_run(), lifetime_.guard([this](Charge charge) {
+    awaits_room_ = false;
+    room_ = std::move(charge);
+    go_on_.soon();
+  }));
 }
 
 }  // namespace pagelend::pager

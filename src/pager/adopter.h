@@ -10,9 +10,9 @@ namespace pagelend::pager {
 /// there.
 class Adopter {
  public:
-  /// `prepay` is told how many pages are about to be charged.
+  /// `prepay` is called before a page is charged. If it gives false, room is made for that first.
   Adopter(JobContext& job, AddressSpace& space, Userfault& userfault, const Loader& loader,
-          std::function<void(size_t pages)> prepay);
+          std::function<bool()> prepay);
 
   /// Nothing is adopted before this.
   void attach(pid_t pid) { pid_ = pid; }
@@ -29,13 +29,18 @@ class Adopter {
   void adopt_growth_at(uintptr_t address);
   /// What was in the range when we last looked is gone, or about to go.
   void forget(Range range) { unsearched_.erase(range); }
+  /// A discard is under way there, and nothing will tell when it has ended. Pages that it is about
+  /// to empty must not be saved, so none that is there already is ever adopted.
+  void avoid(Range range);
 
  private:
   void read_all();
   void watch_gaps(Range range);
   void queue_search(Range range);
   void go_on();
-  void take(const std::vector<Range>& searched, const std::vector<uintptr_t>& halves);
+  /// False if some must wait for room.
+  bool take_found();
+  void await_room();
   template <class Look, class Use>
   void look(Look look, Use use);
 
@@ -43,7 +48,7 @@ class Adopter {
   AddressSpace& space_;
   Userfault& userfault_;
   const Loader& loader_;
-  std::function<void(size_t)> prepay_;
+  std::function<bool()> prepay_;
   pid_t pid_ = 0;
   size_t looking_ = 0;
   bool looking_at_growth_ = false;
@@ -55,6 +60,12 @@ class Adopter {
   std::function<void()> done_;
   /// Adopted memory that may hold pages from before.
   AreaMap unsearched_;
+  AreaMap avoided_;
+  /// The last search's result, until all of it has been taken.
+  std::deque<uintptr_t> found_;
+  std::vector<Range> searched_;
+  Charge room_;
+  bool awaits_room_ = false;
   Timer go_on_;
   Lifetime lifetime_;
 };

@@ -17,15 +17,18 @@ constexpr Duration kSettled = 2s;
 
 }  // namespace
 
-Grant::Grant(JobContext& job, Adopter& adopter, bool makes_raw_calls, Hooks hooks)
+Grant::Grant(JobContext& job, Adopter& adopter, Userfault& userfault, bool makes_raw_calls,
+             Hooks hooks)
     : job_(job),
       adopter_(adopter),
+      userfault_(userfault),
       makes_raw_calls_(makes_raw_calls),
       hooks_(std::move(hooks)),
       reservation_(job.node.timers(), job.quota,
                    {.revoke = [this] { take_over(); },
-                    .anonymous_pages = [this] { return anonymous_pages(); }}),
+                    .anonymous_pages = [this] { return own_pages_in(size_of(pid_)); }}),
       for_children_(job.node.timers(), job.quota, {.revoke = [this] { take_over(); }}),
+      shared_blocks_(job.node.timers(), job.quota, userfault, [this] { take_over(); }),
       grew_at_(job.node.now()),
       await_hooks_(job.node.timers(), [this] { await_hooks(); }),
       expire_forks_(job.node.timers(), [this] {
@@ -36,6 +39,7 @@ Grant::Grant(JobContext& job, Adopter& adopter, bool makes_raw_calls, Hooks hook
 size_t Grant::inherit(Grant& parent) {
   forked_ = true;
   arrays_ = parent.arrays_;
+  shared_blocks_.inherit(parent.shared_blocks_);
   if (parent.forks_ > 0) {
     reservation_.take_from(parent.for_children_, parent.for_children_.pages() / parent.forks_--);
   } else if (parent.is_open()) {
@@ -66,10 +70,36 @@ void Grant::detach() {
   take_over();
 }
 
-void Grant::publish() {
+void Grant::publish(size_t pages) {
   if (shared_ == nullptr) return;
-  shared_->bytes = job::Grant::kUnchargedBytes + pages() * kPageBytes;
+  shared_->bytes = job::Grant::kUnchargedBytes + (pages + shared_blocks_.pages()) * kPageBytes;
   shared_->holder = holder_;
+}
+
+bool Grant::prepay() {
+  const bool has_any = pages() > 0;
+  spend(1);
+  return has_any || shared_blocks_.pages() == 0;
+}
+
+// During a takeover the thread waits until every page has been charged.
+bool Grant::intercept_write(uintptr_t address) {
+  if (is_kernels() && !shared_blocks_.unshare(address, reservation_)) take_over();
+  return is_kernels() || shared_blocks_.pages() > 0;
+}
+
+// A hook's discard ends before a takeover starts, and a raw call's may not.
+void Grant::discarding(Range range) {
+  if (!is_open()) return;
+  const bool by_hook = shared_ != nullptr &&
+                       Range{shared_->discard_start, shared_->discard_end}.within(range) == range;
+  if (!by_hook) adopter_.avoid(range);
+}
+
+void Grant::forget(Range range) {
+  if (!shared_blocks_.forget(range) || shared_ == nullptr) return;
+  publish();
+  review(size_of(pid_));
 }
 
 bool Grant::intercept(const Call& call) {
@@ -77,7 +107,7 @@ bool Grant::intercept(const Call& call) {
   if (!is_open()) return false;
   call_ = call;
   if (!is_kernels() || std::ranges::count(kNeedThePager, call.kind) > 0 ||
-      reservation_.is_growing() || for_children_.is_growing()) {
+      reservation_.is_growing() || for_children_.is_growing() || shared_blocks_.is_protecting()) {
     take_over();
   } else if (call.kind == Kind::map) {
     if (arrays_.size() < kMaxArrays) arrays_.push_back(call.range);
@@ -85,11 +115,12 @@ bool Grant::intercept(const Call& call) {
   } else if (call.kind == Kind::grant) {
     cover(std::min(call.value, job::kEverywhere.end));
   } else if (call.kind == Kind::fork) {
-    reserve_for_child();
+    prepare_fork(call.value == job::Call::kMayProtect);
   } else if (call.kind == Kind::lock) {
     finish(locked_bytes(pid_) + call.range.bytes() <= job_.quota.limit() * kPageBytes / 8, 1);
   } else {
     call_.reset();
+    if (call.kind == Kind::on_fork) forget(call.range);
     return false;
   }
   return true;
@@ -97,15 +128,17 @@ bool Grant::intercept(const Call& call) {
 
 size_t Grant::pages_for(const ProcessSize& size, size_t more_bytes) const {
   const size_t bytes = shared_->needed_by(size.writable, size.anonymous) + more_bytes;
-  return round_up(bytes - std::min(bytes, job::Grant::kUnchargedBytes), kPageBytes) / kPageBytes;
+  const size_t covered = job::Grant::kUnchargedBytes + shared_blocks_.pages() * kPageBytes;
+  return round_up(bytes - std::min(bytes, covered), kPageBytes) / kPageBytes;
 }
 
 size_t Grant::slack_for(size_t pages) const {
   return std::min(pages / 8 + kLeastSlackPages, job_.quota.spare() / 16);
 }
 
-size_t Grant::anonymous_pages() const {
-  return pid_ != 0 ? size_of(pid_).anonymous / kPageBytes : 0;
+size_t Grant::own_pages_in(const ProcessSize& size) const {
+  return size.anonymous / kPageBytes -
+         std::min(size.anonymous / kPageBytes, shared_blocks_.pages());
 }
 
 // Without /proc nothing is known of its size.
@@ -117,6 +150,17 @@ void Grant::cover(size_t more_bytes) {
   const size_t wanted = needed + std::min(slack_for(needed), job_.quota.spare() - missing);
   if (wanted <= pages()) return finish(true);
   reservation_.grow(wanted - pages(), [this](bool fits) { finish(fits); });
+}
+
+// Protection costs a look at every page, and a fault for each block that is written afterwards. A
+// small part of the node's spare memory is cheaper.
+void Grant::prepare_fork(bool may_protect) {
+  const size_t own = own_pages_in(size_of(pid_));
+  if (!may_protect || own < std::max(job_.quota.spare() / 32, 4 * kLeastSlackPages))
+    return reserve_for_child();
+  shared_blocks_.protect(job_.node.errands, job_.user, pid_, reservation_, [this] {
+    if (is_kernels()) reserve_for_child();
+  });
 }
 
 void Grant::reserve_for_child() {
@@ -148,7 +192,7 @@ void Grant::count_used(size_t pages) {
 void Grant::review(const ProcessSize& size) {
   if (!is_kernels() || call_ || size.writable == 0) return;
   const size_t needed = pages_for(size, 0);
-  count_used(std::min(size.anonymous / kPageBytes, needed));
+  count_used(std::min(own_pages_in(size), needed));
   if (needed > pages()) {
     return finish(reservation_.try_grow(needed - pages()));
   }
@@ -173,7 +217,7 @@ void Grant::shrink_to_need() {
   const ProcessSize size = size_of(pid_);
   const size_t needed = size.writable != 0 ? pages_for(size, 0) : pages();
   const size_t kept = std::min(needed + slack_for(needed), pages());
-  shared_->bytes = job::Grant::kUnchargedBytes + kept * kPageBytes;
+  publish(kept);
   if (hooks % 2 == 0 && shared_->hooks == hooks) spend(pages() - kept);
   publish();
 }
@@ -190,15 +234,23 @@ void Grant::take_over() {
 void Grant::await_hooks() {
   const Duration waited = job_.node.now() - revoked_at_;
   const bool must_wait = shared_ == nullptr || (shared_->hooks % 2 == 1 && !call_);
-  if (must_wait && waited < kMaxHookTime) return await_hooks_.start_in(kRetryDelay + waited / 4);
-  if (shared_ == nullptr) return spend(pages());
+  if ((must_wait && waited < kMaxHookTime) || shared_blocks_.is_protecting()) {
+    return await_hooks_.start_in(kRetryDelay + std::min(waited, kMaxHookTime) / 4);
+  }
+  if (shared_ == nullptr) return release_all();
   count_used(0);
   adopter_.adopt_all(arrays_, makes_raw_calls_, [this] { on_taken_over(); });
 }
 
+void Grant::release_all() {
+  spend(pages());
+  shared_blocks_.clear();
+  userfault_.wake_all();
+}
+
 void Grant::on_taken_over() {
   holder_ = Holder::node;
-  spend(pages());
+  release_all();
   publish();
   if (const auto call = std::exchange(call_, {})) hooks_.pass_on(*call);
 }

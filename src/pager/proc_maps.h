@@ -28,6 +28,8 @@ struct KernelMapping {
 
   /// A two-letter code of the line VmFlags.
   bool has_flag(std::string_view code) const { return flags.find(code) != std::string::npos; }
+  /// The agent marks the anonymous memory that may be paged with MAP_NORESERVE.
+  bool is_agents() const { return anonymous && has_flag("nr") && !has_flag("gd"); }
 };
 
 std::vector<KernelMapping> parse_mappings(std::istream& text);

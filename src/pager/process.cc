@@ -10,6 +10,12 @@ namespace {
 constexpr Duration kUnattachedInterval = 500ms;
 constexpr Duration kMaxDeathWait = 100ms;
 
+Range emptied_by(const uffd_msg& event) {
+  const auto& remap = event.arg.remap;
+  if (event.event == UFFD_EVENT_REMAP) return {remap.from, remap.from + remap.len};
+  return {event.arg.remove.start, event.arg.remove.end};
+}
+
 }  // namespace
 
 Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program program,
@@ -39,8 +45,8 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                    }}),
       calls_(job, space_, userfault_, loader_, evictor_),
       fork_room_(job, space_.residency()),
-      adopter_(job, space_, userfault_, loader_, [this](size_t pages) { grant_.spend(pages); }),
-      grant_(job, adopter_, program.makes_raw_calls,
+      adopter_(job, space_, userfault_, loader_, [this] { return grant_.prepay(); }),
+      grant_(job, adopter_, userfault_, program.makes_raw_calls,
              {.answer = std::bind_front(&Process::answer, this),
               .pass_on =
                   [this](const Call& call) {
@@ -202,13 +208,15 @@ void Process::read_messages() {
     const auto& about = message.arg;
     if (message.event == UFFD_EVENT_PAGEFAULT) {
       doorbell |= about.pagefault.address == program_.doorbell;
+    } else if (message.event == UFFD_EVENT_REMOVE) {
+      on_discard({about.remove.start, about.remove.end});
+    } else if (message.event != UFFD_EVENT_FORK && grant_.is_kernels()) {
+      grant_.forget(emptied_by(message));
     } else if (message.event == UFFD_EVENT_UNMAP) {
       const Range range{about.remove.start, about.remove.end};
       keep_agent_off(range, job::Order::kUnmapped);
       if (fork_gate_) fork_gate_->order().emptied(range);
       changes_.add(Changes::Unmapped{range});
-    } else if (message.event == UFFD_EVENT_REMOVE) {
-      on_discard({about.remove.start, about.remove.end});
     } else if (message.event == UFFD_EVENT_REMAP) {
       const auto& remap = about.remap;
       keep_agent_off({remap.from, remap.from + remap.len}, job::Order::kMoved);
@@ -230,11 +238,13 @@ void Process::read_messages() {
     const auto& fault = message.arg.pagefault;
     if (message.event != UFFD_EVENT_PAGEFAULT || fault.address == program_.doorbell) continue;
     job_.node.loop.polling().faulted(job_.node.now());
-    if ((fault.flags & UFFD_PAGEFAULT_FLAG_WP) == 0) loader_.heard_fault(fault.address);
+    const bool protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0;
+    if (protection && grant_.intercept_write(fault.address)) continue;
+    if (!protection) loader_.heard_fault(fault.address);
     const auto thread = static_cast<pid_t>(fault.feat.ptid);
     faults_.serve({.address = fault.address,
                    .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
-                   .protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0,
+                   .protection = protection,
                    .thread = thread,
                    .seen = lines_ ? lines_->wait_began(thread, fault.address) : job_.node.now()});
   }
@@ -250,6 +260,8 @@ void Process::keep_agent_off(Range range, uint8_t event) {
 
 void Process::on_discard(Range range) {
   if (range.start == program_.doorbell) return;
+  grant_.discarding(range);
+  if (grant_.is_kernels()) return grant_.forget(range);
   if (fork_gate_) fork_gate_->order().emptied(range);
   if (agent_) agent_->orders().mark(range, 0);
   changes_.add(Changes::Discarded{range});

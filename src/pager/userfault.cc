@@ -58,6 +58,16 @@ std::span<uffd_msg> Userfault::read(std::span<uffd_msg> room) {
   return room.first(static_cast<size_t>(std::max<ssize_t>(bytes, 0)) / sizeof(uffd_msg));
 }
 
+bool Userfault::watch_writes(Range range) {
+  uffdio_register request{.range = kernel_range(range), .mode = UFFDIO_REGISTER_MODE_WP};
+  return ioctl(fd(), UFFDIO_REGISTER, &request) == 0;
+}
+
+bool Userfault::write_protect(Range range) {
+  uffdio_writeprotect request{.range = kernel_range(range), .mode = UFFDIO_WRITEPROTECT_MODE_WP};
+  return ioctl(fd(), UFFDIO_WRITEPROTECT, &request) == 0;
+}
+
 bool Userfault::watch(Range range) {
   uffdio_register request{.range = kernel_range(range),
                           .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP};

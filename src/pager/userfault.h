@@ -51,6 +51,9 @@ class Userfault {
   std::span<uffd_msg> read(std::span<uffd_msg> room);
 
   bool watch(Range range);
+  /// The same for writes to what `write_protect` covers, and for no missing page.
+  bool watch_writes(Range range);
+  bool write_protect(Range range);
   void unwatch(Range range);
   /// Fills what is missing, and wakes the threads that wait for it.
   /// Without `wakes`, that is left to the caller.

@@ -115,6 +115,48 @@ SCENARIO(maps_40_mib_and_uses_one) {
   EXPECT(holds(memory, kMiB, 1));
 }
 
+/// Eight children share 48 MiB with their parent, and all go on together after the pause.
+void pool(const std::function<void(char*, size_t, uint64_t child)>& work) {
+  constexpr size_t kBytes = 48 * kMiB;
+  char* heap = filled(kBytes, 1);
+  int start[2];
+  EXPECT(pipe(start) == 0);
+  std::vector<pid_t> children;
+  for (uint64_t child = 2; child < 10; ++child) {
+    children.push_back(start_child([&] {
+      char nothing = 0;
+      EXPECT(close(start[1]) == 0 && holds(heap, kBytes, 1) && read(start[0], &nothing, 1) == 0);
+      work(heap, kBytes, child);
+    }));
+  }
+  pause_for_test();
+  EXPECT(close(start[1]) == 0);
+  for (const pid_t child : children) EXPECT(status_of(child) == 0);
+  EXPECT(holds(heap, kBytes, 1));
+}
+
+SCENARIO(pool_writes_a_little) {
+  pool([](char* heap, size_t bytes, uint64_t child) {
+    EXPECT(holds(heap, bytes, 1));
+    fill(heap + child * 4 * kMiB, kHalf, child);
+    EXPECT(holds(heap + child * 4 * kMiB, kHalf, child) && munmap(heap, bytes) == 0);
+  });
+}
+
+SCENARIO(pool_writes_all) {
+  pool([](char* heap, size_t bytes, uint64_t child) {
+    if (child % 4 == 0) EXPECT(madvise(heap, bytes, MADV_DONTNEED) == 0);
+    if (child % 4 == 1) {
+      heap = static_cast<char*>(
+          mremap(heap, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, map(bytes, PROT_NONE)));
+    }
+    EXPECT(holds(heap, bytes, child % 4 == 0 ? 0 : 1));
+    fill(heap, bytes, child);
+    usleep(500000);
+    EXPECT(holds(heap, bytes, child));
+  });
+}
+
 }  // namespace
 
 int main(int count, char** arguments) { return run_scenario(count, arguments); }

@@ -1,5 +1,6 @@
 """Memory that fits stays with the kernel, until the node or a cap runs short."""
 
+import contextlib
 import json
 import os
 import signal
@@ -114,3 +115,35 @@ def test_unused_mappings_give_way_to_a_job_that_needs_the_memory(start_cluster, 
     needy.finish()
     for job in sparse:
         assert sum(job.finish()["evictions"].values()) == 0
+
+
+def family_bytes(parent):
+    """The anonymous memory of a process and its children, with each page counted once."""
+    total = 0
+    with contextlib.suppress(OSError, IndexError):
+        children = Path(f"/proc/{parent}/task/{parent}/children").read_text().split()
+        for pid in [parent, *children]:
+            text = Path(f"/proc/{pid}/smaps_rollup").read_text()
+            total += int(text.partition("Pss_Anon:")[2].split()[0]) * 1024
+    return total
+
+
+def test_a_forked_page_is_charged_once_until_it_is_written(start_cluster, work, sizes):
+    cluster = start_cluster(2, memory="256M", disk="none", net_delay=0)
+    pool = Paused(cluster, [sizes, "pool_writes_a_little"], work / "report")
+    report = pool.finish()
+    assert sum(report["faults"].values()) == sum(report["evictions"].values()) == 0
+    assert 48 * MIB < report["peak_resident_bytes"] < 220 * MIB
+
+
+def test_a_pool_that_writes_what_it_shares_stays_within_the_node(start_cluster, work, sizes):
+    cluster = start_cluster(4, memory="256M", disk="none", net_delay=0)
+    pool = Paused(cluster, [sizes, "pool_writes_all"], work / "report")
+    assert own_bytes(cluster) < 220 * MIB
+    print(file=pool.run.stdin, flush=True)
+    peak, deadline = 0, time.monotonic() + TIMEOUT
+    while pool.run.poll() is None and time.monotonic() < deadline:
+        peak = max(peak, min(family_bytes(pool.pid), family_bytes(pool.pid)))
+    report = pool.finish()
+    assert was_paged(report) and report["peak_excess_bytes"] == 0
+    assert 128 * MIB < peak <= (256 + 9) * MIB
