@@ -61,14 +61,17 @@ bool anchor(Range mapping, int fd) {
   return true;
 }
 
-void release_anchors(Range range) {
+bool release_anchors(Range range) {
+  bool any = false;
   for (Part& part : all_parts()) {
     if (!part.range.overlaps(range)) continue;
     const Part before = std::exchange(part, {});
     add({before.range.start, range.start}, before.anchor);
     add({range.end, before.range.end}, before.anchor);
     drop_use(before.anchor);
+    any = true;
   }
+  return any;
 }
 
 void move_anchor(Range from, Range to, bool keeps_from) {

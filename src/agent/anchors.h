@@ -14,8 +14,8 @@ void reserve_anchors();
 /// Keeps the open file as long as any of `mapping` is mapped. False if the process has too many.
 bool anchor(Range mapping, int fd);
 
-/// What was mapped in the range has gone.
-void release_anchors(Range range);
+/// What was mapped in the range has gone. False if none of it had an anchor.
+bool release_anchors(Range range);
 
 /// mremap has made `to` of the mapping at `from`.
 void move_anchor(Range from, Range to, bool keeps_from);

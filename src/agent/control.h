@@ -44,17 +44,19 @@ inline constexpr int kNeverPagedAdvice = MADV_RANDOM;
 /// events. The node sets `result` and resolves the fault.
 struct Call {
   enum class Kind : uint32_t {
-    map,        ///< Page this fresh anonymous memory.
-    map_file,   ///< Fill this fresh anonymous memory from the offered file, at offset `value`.
-    grow,       ///< mremap added this to the mapping before it.
-    import,     ///< Read the offered file into this, from byte `value`. Gives an ImportResult.
-    give_back,  ///< Return the files mapped here to the kernel.
-    on_fork,    ///< `value` is MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK or MADV_KEEPONFORK.
-    lock,       ///< The result is 1 if the range may be locked in memory.
-    pin,        ///< Never evict these pages: they hold a thread's id.
-    fork,       ///< Make room for a child.
-    announce,   ///< A hook changes this range next, while another thread may be inside fork.
-    grant,      ///< `value` more bytes are about to become writable. It may start a takeover.
+    map,           ///< Page this fresh anonymous memory.
+    map_file,      ///< Fill this fresh anonymous memory from the offered file, at offset `value`.
+    grow,          ///< mremap added this to the mapping before it.
+    import,        ///< Read the offered file into this, from byte `value`. Gives an ImportResult.
+    give_back,     ///< Return the files mapped here to the kernel.
+    leave_file,    ///< The kernel's mapping of the offered file stays here while it fits.
+    forget_files,  ///< Such mappings have gone from here.
+    on_fork,       ///< `value` is MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK or MADV_KEEPONFORK.
+    lock,          ///< The result is 1 if the range may be locked in memory.
+    pin,           ///< Never evict these pages: they hold a thread's id.
+    fork,          ///< Make room for a child.
+    announce,      ///< A hook changes this range next, while another thread may be inside fork.
+    grant,         ///< `value` more bytes are about to become writable. It may start a takeover.
     will_need,
     page_out,
     hide,  ///< The range is about to lose all access. Gives how many pages must leave first.
@@ -154,6 +156,21 @@ struct Grant {
   std::atomic<uintptr_t> discard_end;
 };
 
+/// A request to the agent's thread, to put watched memory in the place of a mapping.
+struct StandIn {
+  /// The protection that the agent gives a paged file.
+  static constexpr int kForFile = -1;
+
+  Range range;
+  /// In the descriptor that comes with the request, if one does.
+  uint64_t offset;
+  int protection;
+  bool omitted_on_fork;
+  /// Set by the agent: where it has made the memory, and whether that has reached its place.
+  Range spare;
+  uint8_t is_placed;
+};
+
 struct Control {
   /// A small node uses only a part of each.
   static constexpr size_t kMaxOrders = 256;
@@ -178,6 +195,7 @@ struct Control {
   std::atomic<uint8_t> distrusts_clean_pages;
   Grant grant;
   Call call;
+  StandIn stand_in;
   std::array<Order, kMaxOrders> orders;
   alignas(kHalfBytes) std::array<std::byte, kBufferBytes> buffer;
 };

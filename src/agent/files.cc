@@ -1,11 +1,11 @@
 #include "agent/files.h"
 
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include "agent/anchors.h"
 #include "agent/offer.h"
+#include "agent/stand_in.h"
 
 namespace pagelend::agent {
 namespace {
@@ -29,14 +29,6 @@ bool any_stretch(Range range, Visit visit) {
   return false;
 }
 
-// Only writable memory can be moved out. Its pages are write-protected all the same, but it would
-// count against a limit on the program's data.
-int stand_in_protection() {
-  rlimit data{};
-  sys(SYS_getrlimit, RLIMIT_DATA, &data);
-  return data.rlim_cur == RLIM_INFINITY ? PROT_READ | PROT_WRITE : PROT_READ;
-}
-
 }  // namespace
 
 void page_file(const Session& session, Range mapping, int fd, off_t offset, bool shared) {
@@ -57,8 +49,12 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
     return note("a locked file that is mapped past its end could not be paged");
   }
   if (!anchor(mapping, fd)) return note("a process has mapped too many files to page them all");
-  const Link::Received answer = offer(session, {.kind = job::Kind::offer_file}, fd, has_tail);
-  if (answer.message.kind != job::Kind::accepted) return release_anchors(mapping);
+  const Link::Received answer =
+      offer(session, {.kind = job::Kind::offer_file, .number = has_tail ? 0 : range.bytes()}, fd,
+            has_tail);
+  if (answer.message.kind != job::Kind::accepted) return void(release_anchors(mapping));
+  any_stretch(range, [](auto& word, uint64_t bit) { return (word |= bit) == 0; });
+  if (answer.message.number != 0) return void(session.call(job::Call::Kind::leave_file, range));
   if (has_tail) {
     sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ,
         (shared ? MAP_SHARED : MAP_PRIVATE) | MAP_FIXED, answer.fd, offset + range.bytes());
@@ -70,7 +66,6 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (failed(spare)) return;
   const Range from = pages_at(spare, range.bytes());
-  any_stretch(range, [](auto& word, uint64_t bit) { return (word |= bit) == 0; });
   const int64_t paged = session.call(job::Call::Kind::map_file, from,
                                      offset + (shared ? job::Call::kSharedMapping : 0));
   session.change_layout(from, range, [&] {
@@ -80,6 +75,10 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
                                                  MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
     return moved ? 0 : sys(SYS_munmap, spare, from.bytes());
   });
+}
+
+void forget_files(const Session& session, Range range) {
+  if (release_anchors(range)) session.call(job::Call::Kind::forget_files, range);
 }
 
 void unpage_files(const Session& session, Range range) {

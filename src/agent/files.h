@@ -7,8 +7,11 @@
 namespace pagelend::agent {
 
 /// Replaces the kernel's fresh read-only mapping of a file by paged memory with the same content.
-/// If the node declines, the kernel's mapping stays.
+/// If it fits the node, that may happen later. If the node declines, the kernel's mapping stays.
 void page_file(const Session& session, Range mapping, int fd, off_t offset, bool shared);
+
+/// What was mapped in the range has gone.
+void forget_files(const Session& session, Range range);
 
 /// Puts the kernel's own mappings back in place of any paged files in the range.
 void unpage_files(const Session& session, Range range);

@@ -137,7 +137,7 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
   const long start =
       (flags & MAP_FIXED) != 0 ? session.change_layout(pages_at(address, bytes), {}, map) : map();
   if (failed(start)) return explain_refusal(start);
-  release_anchors(pages_at(start, bytes));
+  forget_files(session, pages_at(start, bytes));
   if (anonymous) return page_anonymous(session, pages_at(start, bytes), protection, flags);
   if (read_only_file) {
     page_file(session, pages_at(start, bytes), fd, offset, (flags & MAP_TYPE) != MAP_PRIVATE);
@@ -155,7 +155,7 @@ long on_munmap(uintptr_t address, size_t bytes) {
   const Range range = pages_at(address, bytes);
   const long result =
       session.change_layout(range, {}, [&] { return sys(SYS_munmap, address, bytes); });
-  if (!failed(result)) release_anchors(range);
+  if (!failed(result)) forget_files(session, range);
   return result;
 }
 

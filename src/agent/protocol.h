@@ -42,12 +42,14 @@ enum class Kind : uint32_t {
   report,        ///< The text is JSON.
 
   // From an agent, each with the job's token.
-  want_device,   ///< Answered by `accepted`, with /dev/userfaultfd if there is one.
-  join,          ///< A new program: its userfaultfd, and its doorbell in `number`.
-  join_raw,      ///< The same, for a program that makes memory system calls of its own.
-  claim,         ///< A forked child, by the `process` that its doorbell showed.
-  offer_seal,    ///< The seal of the file that follows on this connection. It has no answer.
-  offer_file,    ///< A descriptor for the process's next Call::Kind::map_file.
+  want_device,  ///< Answered by `accepted`, with /dev/userfaultfd if there is one.
+  join,         ///< A new program: its userfaultfd, and its doorbell in `number`.
+  join_raw,     ///< The same, for a program that makes memory system calls of its own.
+  claim,        ///< A forked child, by the `process` that its doorbell showed.
+  offer_seal,   ///< The seal of the file that follows on this connection. It has no answer.
+  /// A descriptor for the process's next Call::Kind::map_file. If a mapping of `number` bytes can
+  /// stay the kernel's, the answer's `number` is 1, and Call::Kind::leave_file follows instead.
+  offer_file,
   offer_import,  ///< The same for Call::Kind::import, whose offset is `number` past a half page.
   note,          ///< The text goes into the job's report.
 
@@ -77,6 +79,8 @@ enum class Kind : uint32_t {
   unmap_window,
   /// `number` is where lines::Layout starts, or 0 for a refusal. Stubs call the code at `process`.
   lines_mapped,
+  /// Carry out Control::stand_in. Answered by `done`.
+  stand_in,
   /// Never sent: it stands for a wait in which nothing came.
   idle,
 

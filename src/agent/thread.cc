@@ -20,6 +20,7 @@
 #include "agent/link.h"
 #include "agent/memory_anchor.h"
 #include "agent/process.h"
+#include "agent/stand_in.h"
 #include "agent/userfaultfd.h"
 
 namespace pagelend::agent {
@@ -172,6 +173,12 @@ void serve(const Link& link, int userfaultfd) {
         continue;
       case Kind::unsupervised:
         supervised = false;
+        continue;
+      case Kind::stand_in:
+        if (lifeline && !lifeline->arm()) return;
+        place_stand_in(process->control->stand_in, request.fd, userfaultfd);
+        if (lifeline) lifeline->disarm();
+        link.send({.kind = Kind::done});
         continue;
       case Kind::idle:
         threads.exit_if_alone();

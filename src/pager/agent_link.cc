@@ -68,6 +68,22 @@ void AgentLink::give_back_written(uintptr_t address) {
   give_back({}, {});
 }
 
+void AgentLink::borrow(std::function<void()> lent) {
+  borrower_ = std::move(lent);
+  wake();
+}
+
+void AgentLink::end_loan() {
+  is_lent_ = false;
+  wake();
+}
+
+void AgentLink::post_stand_in(int image) {
+  orders_.post(job::Kind::stand_in, {}, {}, image);
+  posted_ = job_.node.now();
+  silence_.start_in(kLookInterval);
+}
+
 // The pid is that of whoever connected, which may have been long ago. A process that is spared
 // here is killed by its agent, once the channel closes.
 void AgentLink::kill() {
@@ -101,9 +117,11 @@ void AgentLink::on_message(Parcel* parcel) {
 }
 
 void AgentLink::work() {
-  if (orders_.busy() || held_) return;
+  if (orders_.busy() || held_ || is_lent_) return;
   if (evictor_.is_fruitless()) rest();
   if (!post_give_back()) {
+    is_lent_ = borrower_ && thread_ != 0;
+    if (is_lent_) return std::exchange(borrower_, {})();
     if (is_spared()) {
       park();
       return unpark_.start_in(kRestWhenSpared);

@@ -37,6 +37,13 @@ class AgentLink {
   void give_back(Range range, std::function<void()> done);
   /// The same for the file that is mapped at this address.
   void give_back_written(uintptr_t address);
+  /// Calls `lent` from the loop once the agent is idle. It then gets no other work until
+  /// `end_loan`.
+  void borrow(std::function<void()> lent);
+  void end_loan();
+  /// For the borrower. The orders are busy until the agent has carried out Orders::stand_in.
+  void post_stand_in(int image);
+  const ucred& peer() const { return channel_->peer(); }
   void tell_unsupervised() { channel_->send({.kind = job::Kind::unsupervised}); }
   void kill();
   /// The agent may have dropped what a raw system call had just put in its way.
@@ -73,6 +80,8 @@ class AgentLink {
   Range to_give_back_;
   uintptr_t written_ = 0;
   std::function<void()> given_back_;
+  std::function<void()> borrower_;
+  bool is_lent_ = false;
   Time posted_;
   Timer work_;
   Timer silence_;

@@ -17,9 +17,8 @@ class Audit {
   Audit& operator=(const Audit&) = delete;
   ~Audit() { set_charge(0); }
 
-  /// This many more bytes of the process's mapped files are charged by a Reservation. Negative to
-  /// undo.
-  void left_with_kernel(ptrdiff_t bytes) { reserved_file_bytes_ += static_cast<size_t>(bytes); }
+  /// Gives the bytes of the process's mapped files that a Reservation pays for.
+  std::function<size_t()> left_with_kernel;
 
  private:
   size_t bytes_outside(const ProcessSize& size) const;
@@ -38,7 +37,6 @@ class Audit {
   Grant& grant_;
   pid_t pid_;
   bool makes_raw_calls_;
-  size_t reserved_file_bytes_ = 0;
   /// Bytes outside the pager that call for no closer look.
   size_t explained_;
   size_t charged_ = 0;

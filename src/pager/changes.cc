@@ -32,7 +32,23 @@ void Changes::await_calm() {
 }
 
 void Changes::drop_calls() {
-  std::erase_if(queue_, [](const Change& change) { return std::holds_alternative<Call>(change); });
+  std::erase_if(queue_, [](const Change& change) {
+    return std::holds_alternative<Call>(change) || std::holds_alternative<Step>(change);
+  });
+}
+
+// They become steps that do nothing, since erasing them could move the step that is running.
+void Changes::forget_replacement(Range range, Range spare) {
+  for (Change& change : queue_) {
+    const auto* unmapped = std::get_if<Unmapped>(&change);
+    const auto* discarded = std::get_if<Discarded>(&change);
+    const auto* moved = std::get_if<Moved>(&change);
+    if ((unmapped != nullptr && (unmapped->range == range || unmapped->range == spare)) ||
+        (discarded != nullptr && discarded->range == spare) ||
+        (moved != nullptr && moved->from == spare)) {
+      change = Step{[] { return true; }};
+    }
+  }
 }
 
 bool Changes::has_forks() const {

@@ -49,11 +49,17 @@ class Changes {
     std::optional<Child> child;
     Range uncopied = job::kEverywhere;
   };
-  using Change = std::variant<Unmapped, Discarded, Moved, Forked, Call>;
+  /// Work of the node's own. It is called at each `apply` until it gives true.
+  struct Step {
+    std::function<bool()> advance;
+  };
+  using Change = std::variant<Unmapped, Discarded, Moved, Forked, Call, Step>;
 
   Changes(JobContext& job, AddressSpace& space, Loader& loader, Hooks hooks);
 
   void add(Change change);
+  /// For a Step: drops the events of the agent's making memory at `spare` and moving it to `range`.
+  void forget_replacement(Range range, Range spare);
   /// For when nobody is left to answer.
   void drop_calls();
   /// Applies as many as it can now. Call it again when the agent has finished a batch.
@@ -69,6 +75,7 @@ class Changes {
   bool apply(Moved& change);
   bool apply(Forked& change);
   bool apply(const Call& call);
+  static bool apply(const Step& step) { return step.advance(); }
   void await_calm();
   bool give_up();
   bool advance(Range& left, Range slice);

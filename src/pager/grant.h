@@ -39,6 +39,8 @@ class Grant {
   void attach(job::Grant& shared, pid_t pid);
   void detach();
 
+  /// Has the pager take the process over, unless it has. That is done once it is no longer open.
+  void take_over();
   /// False if the call is for the pager to carry out now.
   bool intercept(const Call& call);
   /// False if the pager is to serve this write to protected memory.
@@ -67,7 +69,6 @@ class Grant {
   void finish(bool fits, int64_t result = 0);
   bool is_wasteful() const;
   void shrink_to_need();
-  void take_over();
   void await_hooks();
   void release_all();
   void on_taken_over();

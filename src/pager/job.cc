@@ -35,12 +35,18 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
                .quota = {node.cache.memory, node.cache.resident, std::move(caps)},
                .scratch = {node.timers(), node.cache.memory, node.disk, node.compressed,
                            [this](const std::string& reason) { fail(reason); }}},
-      files_(context_, {.writer_appeared =
-                            [this] {
-                              for (const auto& [number, process] : processes_)
-                                process->give_back_wanted_files();
-                            },
-                        .tell_keeper = std::bind_front(&Job::tell_keeper, this)}),
+      files_(context_, node.kernel_files,
+             {.writer_appeared =
+                  [this] {
+                    for (const auto& [number, process] : processes_)
+                      process->give_back_wanted_files();
+                  },
+              .take_over =
+                  [this] {
+                    for (const auto& [number, process] : processes_)
+                      process->take_over().page_due_files();
+                  },
+              .tell_keeper = std::bind_front(&Job::tell_keeper, this)}),
       remains_(context_, [this] { reap_.soon(); }),
       survivors_(context_, token, [this] { reap_.soon(); }),
       gates_(node.loop, node.timers(), survivors_),
@@ -92,17 +98,21 @@ void Job::tell_keeper(const job::Message& message, int fd) {
   runner_->send(message, {}, fd);
 }
 
-void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file) {
+void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t bytes) {
   channel->set_handler([](const Parcel*) {});
-  auto answer = [this, channel = std::move(channel), process](const auto& prepared) {
+  auto answer = [this, channel = std::move(channel), process](MappedFiles::Answer decided) {
     const auto found = processes_.find(process);
-    auto mapped = found != processes_.end() ? files_.open(prepared) : nullptr;
-    if (!mapped) return channel->refuse("the file cannot be paged");
-    channel->send({.kind = Kind::accepted}, {}, mapped->fd());
-    found->second->offer(std::move(mapped));
+    if (found == processes_.end() || (!decided.paged && !decided.left)) {
+      return channel->refuse("the file cannot be paged");
+    }
+    if (decided.left) {
+      channel->send({.kind = Kind::accepted, .number = 1});
+      return found->second->take_over().offer(std::move(decided.left));
+    }
+    channel->send({.kind = Kind::accepted}, {}, decided.paged->fd());
+    found->second->offer(std::move(decided.paged));
   };
-  prepare_for_mapping(context_, with_seal(process, std::move(file)),
-                      lifetime_.guard(std::move(answer)));
+  files_.offer(with_seal(process, std::move(file)), bytes, std::move(answer));
 }
 
 void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift) {

@@ -25,7 +25,7 @@ class Job {
   void claim(std::unique_ptr<Channel>& channel, uint64_t process);
   /// Takes the descriptor, for the process's next offer.
   void offer_seal(uint64_t process, Fd& seal);
-  void offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file);
+  void offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t bytes);
   void offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift);
   void note(std::string_view text) { context_.note(text); }
   void fail(const std::string& reason);

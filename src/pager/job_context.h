@@ -9,6 +9,7 @@
 #include "pager/counters.h"
 #include "pager/errands.h"
 #include "pager/installer.h"
+#include "pager/kernel_files.h"
 #include "pager/leases.h"
 #include "pager/quota.h"
 #include "pager/slots.h"
@@ -31,6 +32,7 @@ struct PagerContext {
   FileDisk& disk;
   SealOpener& seals;
   Leases leases = Leases(loop);
+  KernelFileUsers kernel_files;
   DescriptorBudget descriptors;
   Errands errands{loop, descriptors};
   Chores chores{loop.timers()};

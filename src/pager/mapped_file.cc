@@ -1,7 +1,6 @@
 #include "pager/mapped_file.h"
 
 #include "config/units.h"
-#include "pager/offers.h"
 
 namespace pagelend::pager {
 
@@ -57,6 +56,74 @@ void MappedFile::on_writer() {
   job_.note(fmt::format("{} went back to the kernel: it got a writer", file_->name));
   overdue_.start_in(lease_break_time() * 4 / 9);
   writer_appeared_.soon();
+}
+
+MappedFiles::MappedFiles(JobContext& job, KernelFileUsers& users, FileHooks hooks)
+    : job_(job),
+      users_(users),
+      hooks_(std::move(hooks)),
+      give_back_(std::exchange(hooks_.writer_appeared, [this] { on_writer(); })),
+      recent_(job) {}
+
+void MappedFiles::offer(Offer offer, size_t bytes, std::function<void(Answer)> done) {
+  auto paged = [done](std::shared_ptr<MappedFile> file) { done({.paged = std::move(file)}); };
+  if (bytes == 0 || bytes / kPageBytes > job_.quota.limit())
+    return page(std::move(offer), false, paged);
+  auto examined = [this, bytes, paged, done = std::move(done)](const auto& file) {
+    auto left = leave(file, bytes);
+    left ? done({.left = std::move(left)}) : page(offer_of(*file), false, paged);
+  };
+  prepare_for_leaving(job_, std::move(offer), lifetime_.guard(std::move(examined)));
+}
+
+void MappedFiles::page(Offer offer, bool is_mapped,
+                       std::function<void(std::shared_ptr<MappedFile>)> done) {
+  auto prepared = [this, is_mapped, done = std::move(done)](const auto& file) {
+    const KernelMapping::File name = file->name_in_proc;
+    auto mapped = open(file);
+    if (mapped && is_mapped) mapped->set_name_in_proc(name);
+    done(std::move(mapped));
+  };
+  prepare_for_mapping(job_, std::move(offer), is_mapped, lifetime_.guard(std::move(prepared)));
+}
+
+std::shared_ptr<KernelMappings::Mapping> MappedFiles::leave(
+    const std::shared_ptr<OfferedFile>& file, size_t bytes) {
+  if (!file->why_not.empty()) return nullptr;
+  std::erase_if(left_, [](const auto& known) { return known.expired(); });
+  const auto known = std::ranges::find_if(left_, [&](const auto& each) {
+    return each.lock()->file().id() == file->id() && !each.lock()->is_revoked();
+  });
+  std::shared_ptr<KernelFile> left = known != left_.end() ? known->lock() : nullptr;
+  if (!left) {
+    auto ticket =
+        job_.node.descriptors.take_for_file(job_.user, file->descriptors(), file->bytes());
+    if (!ticket) return nullptr;
+    left = std::make_shared<KernelFile>(job_.node.timers(), users_, job_.quota, file,
+                                        std::move(ticket));
+    left->take_over = [this, weak = std::weak_ptr(left)] { take_over(weak.lock()); };
+    left_.push_back(left);
+  }
+  return left->add_mapping(bytes) ? std::make_shared<KernelMappings::Mapping>(left, bytes)
+                                  : nullptr;
+}
+
+void MappedFiles::take_over(const std::shared_ptr<KernelFile>& file) {
+  page(offer_of(file->file()), true, [this, weak = std::weak_ptr(file)](auto paged) {
+    if (const auto left = weak.lock()) left->page_as(std::move(paged));
+    hooks_.take_over();
+  });
+}
+
+// A mapping that is still the kernel's need not hold the writer up. Each timer that calls this
+// belongs to a file that may go.
+void MappedFiles::on_writer() {
+  const std::function<void()> give_back = give_back_;
+  for (const auto& known : left_) {
+    const auto left = known.lock();
+    if (left && left->paged() && left->paged()->is_wanted()) left->page_as(nullptr);
+  }
+  give_back();
 }
 
 std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>& file) {

@@ -4,7 +4,8 @@
 
 #include "agent/protocol.h"
 #include "pager/job_context.h"
-#include "pager/offered_file.h"
+#include "pager/kernel_files.h"
+#include "pager/offers.h"
 #include "pager/unsealed_pages.h"
 
 namespace pagelend::pager {
@@ -17,6 +18,8 @@ std::string sealing_advice(const OfferedFile& file);
 struct FileHooks {
   /// Gives back to the kernel the files that writers wait for.
   std::function<void()> writer_appeared;
+  /// Pages the mappings of files that were left with the kernel, and are ready.
+  std::function<void()> take_over;
   /// Sends a message to the job's keeper, with a descriptor unless that is negative.
   std::function<void(const job::Message&, int fd)> tell_keeper;
 };
@@ -32,6 +35,9 @@ class MappedFile {
 
   PageSet& pages() { return is_sealed() ? *sealed_ : *unsealed_; }
   uint64_t bytes() const { return file_->bytes(); }
+  const std::string& name() const { return file_->name; }
+  const KernelMapping::File& name_in_proc() const { return file_->name_in_proc; }
+  void set_name_in_proc(KernelMapping::File name) { file_->name_in_proc = std::move(name); }
   std::string damage() const { return file_->damage(); }
   bool is_sealed() const { return !unsealed_; }
   /// The only descriptor of the file that the job may be given.
@@ -63,19 +69,37 @@ class MappedFile {
 /// The files that one job has mapped, each once however often it is mapped.
 class MappedFiles {
  public:
-  MappedFiles(JobContext& job, FileHooks hooks)
-      : job_(job), hooks_(std::move(hooks)), recent_(job) {}
+  /// One of these is set, or else a note in the job's report says why the file cannot be paged.
+  struct Answer {
+    std::shared_ptr<MappedFile> paged;
+    std::shared_ptr<KernelMappings::Mapping> left;
+  };
 
-  /// `file` has been prepared. Null, with a note in the job's report, if it cannot be paged.
-  std::shared_ptr<MappedFile> open(const std::shared_ptr<OfferedFile>& file);
+  MappedFiles(JobContext& job, KernelFileUsers& users, FileHooks hooks);
+
+  /// Decides about a mapping of `bytes`, where 0 means that it cannot stay the kernel's. `done` is
+  /// called later, unless this has been destroyed.
+  void offer(Offer offer, size_t bytes, std::function<void(Answer)> done);
   void note_unsealed() const;
 
  private:
+  void page(Offer offer, bool is_mapped, std::function<void(std::shared_ptr<MappedFile>)> done);
+  std::shared_ptr<MappedFile> open(const std::shared_ptr<OfferedFile>& file);
+  std::shared_ptr<KernelMappings::Mapping> leave(const std::shared_ptr<OfferedFile>& file,
+                                                 size_t bytes);
+  void take_over(const std::shared_ptr<KernelFile>& file);
+  void on_writer();
+
   JobContext& job_;
+  KernelFileUsers& users_;
   FileHooks hooks_;
+  std::function<void()> give_back_;
   RecentFiles recent_;
   std::map<OfferedFile::Id, std::weak_ptr<MappedFile>> files_;
   size_t sweep_at_ = 64;
+  /// Some have expired.
+  std::vector<std::weak_ptr<KernelFile>> left_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

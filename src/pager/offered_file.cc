@@ -1,6 +1,7 @@
 #include "pager/offered_file.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include "seal/file_system.h"
 #include "store/file_disk.h"
@@ -58,6 +59,7 @@ void OfferedFile::find_seal(Seal::Trust trust) try {
 void OfferedFile::secure(const FileDisk& disk) {
   constexpr const char* kJustChanged = "it has just changed";
   require(!seal || seal->file() == FileIdentity::of(status), kJustChanged);
+  shown_seal = {};
   const FileSystem system(shown.get());
   if (!system.shows_every_writer()) {
     if (!seal) {
@@ -76,6 +78,21 @@ void OfferedFile::secure(const FileDisk& disk) {
   for_job = std::move(jobs);
   is_leased = true;
   shown = {};
+}
+
+// Beside a seal, the agent has opened the file anew already.
+void OfferedFile::keep_for_later() {
+  if (!shown_seal) shown = open_anew(shown);
+}
+
+// On Btrfs and overlayfs it is not what stat gives.
+void OfferedFile::find_name_in_proc() {
+  void* mapped = mmap(nullptr, kHalfBytes, PROT_NONE, MAP_PRIVATE, for_job.get(), 0);
+  must(mapped == MAP_FAILED ? -1 : 0, "the node cannot map it");
+  for (const KernelMapping& mapping : read_mappings(getpid(), "maps")) {
+    if (mapping.range.contains(reinterpret_cast<uintptr_t>(mapped))) name_in_proc = mapping.file;
+  }
+  munmap(mapped, kHalfBytes);
 }
 
 std::string OfferedFile::damage() const {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "pager/proc_maps.h"
 #include "seal/seal.h"
 
 namespace pagelend {
@@ -25,6 +26,10 @@ struct OfferedFile {
   void find_seal(Seal::Trust trust);
   /// Leases it where a lease can be trusted. Elsewhere it needs a seal.
   void secure(const FileDisk& disk);
+
+  /// Makes `shown` a descriptor that keeps none of the job's locks, to prepare the file by later.
+  void keep_for_later();
+  void find_name_in_proc();
 
   /// Whether its lease shows that it is as it was. It waits for no server.
   bool is_unchanged() const;
@@ -47,6 +52,7 @@ struct OfferedFile {
   bool is_leased = false;
   Fd content;
   Fd for_job;
+  KernelMapping::File name_in_proc;
   bool has_true_ctime = false;
   std::optional<Seal> seal;
   /// The first such message, if any, and why it has no seal that counts.

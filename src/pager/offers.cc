@@ -15,19 +15,23 @@ void prepare(JobContext& job, Offer offer, std::function<void(OfferedFile&)> ste
     } catch (const std::runtime_error& error) {
       offered.why_not = error.what();
     }
-    offered.shown_seal = {};
   };
   job.node.errands.run(job.user, work, [file, done = std::move(done)] { done(file); });
 }
 
 }  // namespace
 
+void prepare_for_leaving(JobContext& job, Offer offer, Prepared done) {
+  prepare(job, std::move(offer), &OfferedFile::keep_for_later, std::move(done));
+}
+
 // A node that shares nothing needs a seal only in place of a lease.
-void prepare_for_mapping(JobContext& job, Offer offer, Prepared done) {
+void prepare_for_mapping(JobContext& job, Offer offer, bool is_mapped, Prepared done) {
   const auto steps = [&disk = job.node.disk, trust = job.node.seals.trust_of(job.user),
-                      shares = job.node.seals.shares()](OfferedFile& offered) {
+                      shares = job.node.seals.shares(), is_mapped](OfferedFile& offered) {
     if (shares || !FileSystem(offered.shown.get()).shows_every_writer()) offered.find_seal(trust);
     offered.secure(disk);
+    if (is_mapped) offered.find_name_in_proc();
   };
   prepare(job, std::move(offer), steps, std::move(done));
 }

@@ -100,7 +100,8 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
     case Kind::offer_seal:
       return job.offer_seal(message.process, parcel.fd);
     case Kind::offer_file:
-      return job.offer_file(std::move(channel), message.process, std::move(parcel.fd));
+      return job.offer_file(std::move(channel), message.process, std::move(parcel.fd),
+                            message.number);
     case Kind::offer_import:
       return job.offer_import(std::move(channel), message.process, std::move(parcel.fd),
                               message.number);

@@ -28,9 +28,8 @@ std::vector<KernelMapping> parse_mappings(std::istream& text) {
       std::istringstream fields(line);
       char dash = 0;
       std::string access;
-      std::string skipped;
-      fields >> std::hex >> mapping.range.start >> dash >> mapping.range.end >> std::dec >>
-          access >> skipped >> mapping.file.first >> mapping.file.second >> std::ws;
+      fields >> std::hex >> mapping.range.start >> dash >> mapping.range.end >> access >>
+          mapping.offset >> std::dec >> mapping.file.first >> mapping.file.second >> std::ws;
       std::getline(fields, mapping.name);
       mapping.writable = access.find('w') != std::string::npos;
       mapping.executable = access.find('x') != std::string::npos;
@@ -38,6 +37,10 @@ std::vector<KernelMapping> parse_mappings(std::istream& text) {
       mapping.anonymous = mapping.file.second == 0 && !mapping.shared;
     } else if (!mappings.empty() && line.starts_with("Rss:")) {
       mappings.back().resident_bytes = std::strtoull(&line[4], nullptr, 10) * 1024;
+    } else if (!mappings.empty() && (line.starts_with("Anonymous:") || line.starts_with("Swap:"))) {
+      mappings.back().own_bytes += std::strtoull(&line[line.find(':') + 1], nullptr, 10) * 1024;
+    } else if (!mappings.empty() && line.starts_with("ProtectionKey:")) {
+      mappings.back().protection_key = std::strtoul(&line[line.find(':') + 1], nullptr, 10);
     } else if (!mappings.empty() && line.starts_with("VmFlags:")) {
       mappings.back().flags = line.substr(8);
     }

@@ -17,6 +17,7 @@ struct KernelMapping {
 
   Range range;
   File file;
+  uint64_t offset = 0;
   bool writable = false;
   bool executable = false;
   bool shared = false;
@@ -24,6 +25,9 @@ struct KernelMapping {
   std::string name;
   /// These are in smaps only.
   size_t resident_bytes = 0;
+  /// Anonymous or swapped out.
+  size_t own_bytes = 0;
+  unsigned long protection_key = 0;
   std::string flags;
 
   /// A two-letter code of the line VmFlags.

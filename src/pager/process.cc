@@ -60,6 +60,10 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                 .carry_out = std::bind_front(&Process::carry_out, this),
                 .applied = [this] { after_changes(); },
                 .has_event = [this] { return userfault_.has_event(); }}),
+      take_over_(job.node.timers(), space_, grant_,
+                 {.note = [this](std::string_view text) { job_.note(text); },
+                  .paging = [this] { faults_.suspect_files(); },
+                  .paged = [this] { give_back_wanted_files(); }}),
       hear_call_(job.node.timers(),
                  [this] {
                    on_doorbell();
@@ -90,6 +94,7 @@ std::optional<Changes::Child> Process::make_child(Userfault userfault) {
 void Process::inherit(Process& parent) {
   start();
   faults_.inherit(parent.faults_);
+  take_over_.inherit(parent.take_over_);
   is_anchored_ = parent.agent_ ? parent.agent_->orders().is_anchored() : parent.is_anchored_;
   const auto pause = parent.fork_gate_ ? parent.fork_gate_->keep_closed() : nullptr;
   if (const size_t freed = grant_.inherit(parent.grant_); freed > 0) {
@@ -160,6 +165,9 @@ void Process::attach(std::unique_ptr<Channel> channel) {
   audit_.emplace(job_, space_, loader_, adopter_, grant_, pid(), program_.makes_raw_calls);
   run_ahead_.emplace(job_.node.scouts, pid(), ahead_pages_, job_.run_ahead);
   lines_.emplace(job_, space_, ahead_pages_, *run_ahead_, *agent_, program_.makes_raw_calls);
+  audit_->left_with_kernel = [this] { return take_over_.left_bytes(); };
+  take_over_.use(
+      &remapper_.emplace(job_.node.loop, job_.node.errands, *agent_, userfault_, changes_));
   check_unattached_.cancel();
   give_back_wanted_files();
 }
@@ -289,6 +297,7 @@ void Process::after_changes() {
 }
 
 void Process::carry_out(const Call& call) {
+  take_over_.follow(call);
   if (call.kind == job::Call::Kind::fork) return fork_room_.make([this] { answer(0); });
   if (call.kind == job::Call::Kind::announce) {
     if (fork_gate_) fork_gate_->order().announce(call.range);
@@ -346,6 +355,9 @@ void Process::go_on_without_agent() {
   if (fork_gate_) gates_.add(Fd(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0)));
   fork_gate_.reset();
   end_job_if_exposed();
+  if (remapper_->is_midway()) job_.fail("a process was killed while another shared its pages");
+  take_over_.use(nullptr);
+  remapper_.reset();
   agent_.reset();
   changes_.drop_calls();
   evictor_.keep_all();

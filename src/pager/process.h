@@ -9,6 +9,7 @@
 #include "pager/fork_room.h"
 #include "pager/process_lines.h"
 #include "pager/remains.h"
+#include "pager/take_over.h"
 
 namespace pagelend::pager {
 
@@ -45,6 +46,7 @@ class Process {
   AddressSpace& space() { return space_; }
   Evictor& evictor() { return evictor_; }
   Loader& loader() { return loader_; }
+  TakeOver& take_over() { return take_over_; }
 
   /// Begins to read its userfaultfd.
   void start();
@@ -105,6 +107,8 @@ class Process {
   std::optional<ahead::RunAhead> run_ahead_;
   std::optional<ProcessLines> lines_;
   Changes changes_;
+  std::optional<Remapper> remapper_;
+  TakeOver take_over_;
   uint32_t last_call_ = 0;
   /// Control::is_anchored, while it has no agent.
   bool is_anchored_ = false;

@@ -54,11 +54,13 @@ def mirror(cluster, work):
 
 def test_an_unsealed_file_on_fuse_is_left_to_the_kernel(cluster, mirror, work):
     (work / ".index.pagelend-seal").unlink()
+    os.truncate(work / "index", 4 * len(CONTENT))  # It must not fit.
+    right = f"{zlib.crc32((work / 'index').read_bytes())}\n"
     _, index = mirror()
     done, report = run_job(cluster, work, [sys.executable, "-c", WAYS["map"], index])
-    assert done.stdout == SUM
+    assert done.stdout == right
     assert any("index could not be paged: its file system can hide" in n for n in report["notes"])
-    assert run_job(cluster, work, [sys.executable, "-c", WAYS["read"], index])[0].stdout == SUM
+    assert run_job(cluster, work, [sys.executable, "-c", WAYS["read"], index])[0].stdout == right
     assert cluster.nodes()[0]["shared"] == []
 
 

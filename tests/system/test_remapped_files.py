@@ -11,11 +11,20 @@ from pager_kit import MIB, run_job
 PAGES = 4 * MIB // 8192
 
 JOB = """
-import hashlib, mmap, os, sys, time
+import ctypes, hashlib, mmap, os, sys, time
 
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+
+# A mapping that reaches past the file's end is paged although it fits.
 def digest():
-    with open("file", "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapped:
-        return hashlib.sha256(mapped).hexdigest()
+    size = os.path.getsize("file")
+    with open("file", "rb") as file:
+        start = libc.mmap(None, size + 4096, 1, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
+    try:
+        return hashlib.sha256((ctypes.c_char * size).from_address(start)).hexdigest()
+    finally:
+        libc.munmap(ctypes.c_void_p(start), size + 4096)
 
 def leave(_):
     pass

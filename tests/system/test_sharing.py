@@ -32,8 +32,8 @@ def seal_of(path):
     return path.with_name(f".{path.name}.pagelend-seal")
 
 
-def write_index(path, seed):
-    path.write_bytes(random.Random(seed).randbytes(SIZE))
+def write_index(path, seed, size=SIZE):
+    path.write_bytes(random.Random(seed).randbytes(size))
     return path
 
 
@@ -92,7 +92,7 @@ def replace(path):
 
 
 def truncate(path):
-    os.truncate(path, SIZE // 2)
+    os.truncate(path, SIZE - 2**18)
 
 
 def edit(path):
@@ -128,11 +128,11 @@ def test_a_damaged_seal_costs_only_the_sharing(cluster, work):
 @pytest.mark.parametrize("seal", ["none", "damaged", "good"])
 def test_wrong_bits_at_a_files_first_read_end_the_job(start_cluster, work, seal):
     cluster = start_cluster(1, memory="64M", disk="none")
-    path = write_index(work / "index", 1)
+    path = write_index(work / "index", 1, 3 * SIZE)
     if seal != "none":
         cluster.call("seal", path)
     if seal == "damaged":
-        overwrite(seal_of(path), 1000, bytes(seal_of(path).stat().st_size - 1000))
+        overwrite(seal_of(path), 3000, bytes(seal_of(path).stat().st_size - 3000))
     cluster.fault(0, corrupt_reads=True)
     command = cluster.job(0, [sys.executable, "-c", MAP_AND_HASH, path])
     done = subprocess.run(command, capture_output=True, text=True, timeout=120)

@@ -1,0 +1,43 @@
+#include "agent/stand_in.h"
+
+#include <sys/resource.h>
+
+#include "agent/system.h"
+#include "agent/userfaultfd.h"
+
+namespace pagelend::agent {
+
+// Only writable memory can be moved out. Its pages are write-protected all the same, but it would
+// count against a limit on the program's data.
+int stand_in_protection() {
+  rlimit data{};
+  sys(SYS_getrlimit, RLIMIT_DATA, &data);
+  return data.rlim_cur == RLIM_INFINITY ? PROT_READ | PROT_WRITE : PROT_READ;
+}
+
+// It is set up elsewhere and moved into place, so that no system call can see it unwatched.
+void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
+  const size_t bytes = request.range.bytes();
+  const long spare = sys(SYS_mmap, 0, bytes, PROT_NONE,
+                         MAP_PRIVATE | MAP_NORESERVE | (image < 0 ? MAP_ANONYMOUS : 0), image,
+                         image < 0 ? 0 : request.offset);
+  sys(SYS_close, image);
+  if (failed(spare)) return;
+  request.spare = pages_at(spare, bytes);
+  uffdio_register watch{.range = {request.spare.start, bytes},
+                        .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP |
+                                (image < 0 ? 0 : UFFDIO_REGISTER_MODE_MINOR)};
+  const int protection =
+      request.protection == job::StandIn::kForFile ? stand_in_protection() : request.protection;
+  // A debugger or a scout that looked before it was watched has left zeros there.
+  const bool placed = !failed(sys(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &watch)) &&
+                      !failed(advise(request.spare, MADV_DONTNEED)) &&
+                      (!request.omitted_on_fork || !failed(advise(request.spare, MADV_DONTFORK))) &&
+                      !failed(sys(SYS_mprotect, spare, bytes, protection)) &&
+                      !failed(sys(SYS_mremap, spare, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED,
+                                  request.range.start));
+  if (!placed) sys(SYS_munmap, spare, bytes);
+  request.is_placed = placed ? 1 : 0;
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "agent/control.h"
+
+namespace pagelend::agent {
+
+/// Carries out the request on the agent's thread, while the node holds all others still. `image` is
+/// the memory to map, or negative for anonymous memory. It is closed.
+void place_stand_in(job::StandIn& request, int image, int userfaultfd);
+
+/// The protection of anonymous memory that stands in for a read-only file.
+int stand_in_protection();
+
+}  // namespace pagelend::agent

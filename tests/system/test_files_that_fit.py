@@ -1,0 +1,172 @@
+"""A mapped file that fits stays the kernel's, and is paged once memory runs short."""
+
+import os
+import random
+import signal
+import subprocess
+import sys
+import zlib
+
+import pytest
+from pager_kit import MIB, run, run_job, start_job
+
+from pagelend.cluster import wait_for
+
+SIZE = 24 * MIB
+CONTENT = random.Random(1).randbytes(SIZE)
+SUM = str(zlib.crc32(CONTENT))
+# It maps the file, and then runs each line of its input.
+MAPPER = """
+import ctypes, mmap, os, sys, threading, zlib
+libc = ctypes.CDLL(None)
+libc.mmap.restype = libc.syscall.restype = ctypes.c_void_p
+fd, size = os.open(sys.argv[1], os.O_RDONLY), os.path.getsize(sys.argv[1])
+start = libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_PRIVATE, fd, ctypes.c_long(0))
+data, at = (ctypes.c_char * size).from_address(start), ctypes.c_void_p(start)
+zlib.crc32(data)
+print("ready", os.getpid(), flush=True)
+for line in sys.stdin:
+    print(eval(line), flush=True)
+"""
+OVERFLOW = "len(heap := os.urandom(80 << 20))"
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3, memory="64M", disk="none", net_delay=0)
+
+
+@pytest.fixture
+def index(work):
+    (work / "index").write_bytes(CONTENT)
+    return work / "index"
+
+
+class Mapper:
+    def __init__(self, cluster, index, **options):
+        self.index = index
+        self.job, self.pid = start_job(cluster, [sys.executable, "-c", MAPPER, index], **options)
+
+    def ask(self, expression):
+        print(expression, file=self.job.stdin, flush=True)
+        return self.job.stdout.readline().strip()
+
+    def is_the_kernels(self):
+        with open(f"/proc/{self.pid}/maps") as maps:
+            return any(str(self.index) in line and " r--p " in line for line in maps)
+
+    def finish(self):
+        assert self.job.communicate("", 60) == ("", "") and self.job.returncode == 0
+
+
+def own_mib(cluster):
+    return cluster.nodes()[0]["own_bytes"] / MIB
+
+
+def test_many_jobs_pay_for_it_once_until_the_last_has_unmapped_it(cluster, index, ordinary_user):
+    mappers = [Mapper(cluster, index, **user) for user in ({}, ordinary_user, {})]
+    with_file = own_mib(cluster)
+    assert all(mapper.is_the_kernels() for mapper in mappers)
+    for mapper in mappers:
+        assert mapper.ask("zlib.crc32(data)") == SUM
+        assert own_mib(cluster) > with_file - 8
+        assert mapper.ask("libc.munmap(at, size)") == "0"
+    assert 20 < with_file - own_mib(cluster) < 32
+    assert cluster.nodes()[0]["disk"]["read_bytes"] == 0
+    for mapper in mappers:
+        mapper.finish()
+
+
+@pytest.mark.parametrize("sealed", [False, True])
+def test_it_is_paged_under_its_readers_when_the_heap_overflows(cluster, index, sealed):
+    if sealed:
+        cluster.call("seal", index)
+    mapper = Mapper(cluster, index)
+    mapper.ask("(sums := [], stop := [])")
+    mapper.ask(
+        "(read := lambda: any(sums.append(zlib.crc32(data)) for _ in iter(lambda: stop, [1])))"
+    )
+    mapper.ask("[thread.start() for thread in [threading.Thread(target=read) for _ in range(3)]]")
+    mapper.ask(OVERFLOW)
+    assert not mapper.is_the_kernels()
+    assert mapper.ask("stop.append(1) or {*sums, zlib.crc32(data)}") == f"{{{SUM}}}"
+    assert (cluster.nodes()[0]["directory"]["from_disk"] > 0) == sealed
+    with open(index, "r+b") as file:
+        file.write(b"new")
+    assert mapper.ask("data[:3]") == "b'new'"
+    mapper.finish()
+
+
+def test_a_jobs_cap_counts_it(cluster, index, work):
+    script = MAPPER.replace("sys.stdin", '["len(h := os.urandom(20 << 20))", "zlib.crc32(data)"]')
+    job = cluster.job(0, [sys.executable, "-c", script, index], work / "report")
+    job[2:2] = ["--memory", "40M"]
+    assert run(job).stdout.split()[-1] == SUM
+    assert cluster.nodes()[0]["disk"]["read_bytes"] >= SIZE
+
+
+def test_a_forked_child_is_taken_over_too(cluster, index, work):
+    script = """
+import mmap, os, sys, zlib
+data = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+pipe = os.pipe()
+if os.fork() == 0:
+    os.read(pipe[0], 1)
+    print(zlib.crc32(data), sum(" r--s " in m and sys.argv[1] in m for m in open("/proc/self/maps")))
+else:
+    heap = os.urandom(100 << 20)
+    os.write(pipe[1], b".")
+    os.wait()
+"""
+    done, _ = run_job(cluster, work, [sys.executable, "-c", script, index])
+    assert done.stdout == f"{SUM} 0\n"
+
+
+@pytest.mark.parametrize("still_open", [False, True])
+def test_its_lease_and_seal_are_checked_when_it_is_taken_over(cluster, index, still_open):
+    cluster.call("seal", index)
+    mapper = Mapper(cluster, index)
+    with open(index, "r+b", 0) as file:
+        file.write(b"one")
+        if not still_open:
+            file.close()
+        mapper.ask(OVERFLOW)
+        assert (mapper.is_the_kernels(), mapper.ask("data[:3]")) == (still_open, "b'one'")
+        if still_open:
+            os.pwrite(file.fileno(), b"two", 0)
+            assert mapper.ask("data[:3]") == "b'two'"
+    assert cluster.nodes()[0]["directory"]["from_disk"] == 0
+    mapper.finish()
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "raw(9, at, 8192, 3, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | 0x10, -1, 0)",
+        "raw(10, at, 8192, 3)",
+    ],
+)
+def test_what_a_raw_call_has_changed_is_left_alone(cluster, index, built_program, change):
+    mapper = Mapper(cluster, index)
+    mapper.ask(f"(call := ctypes.CDLL('{built_program.parent}/job_raw_library').raw_call)")
+    mapper.ask(
+        "(raw := lambda *all: call(*(x if x is at else ctypes.c_long(x) for x in (*all, 0, 0)[:6])))"
+    )
+    mapper.ask(f"{change}, ctypes.memset(at, 65, 3), raw(10, at, 8192, 1)")
+    mapper.ask(OVERFLOW)
+    assert mapper.ask("data[:3]") == "b'AAA'"
+    assert mapper.ask("zlib.crc32(data[8192:])") == str(zlib.crc32(CONTENT[8192:]))
+    mapper.finish()
+
+
+def test_a_stopped_job_holds_up_no_other_and_is_taken_over_when_it_goes_on(start_cluster, index):
+    cluster = start_cluster(2, memory="40M", disk="none", net_delay=0)
+    mapper = Mapper(cluster, index)
+    assert mapper.is_the_kernels()
+    os.kill(mapper.pid, signal.SIGSTOP)
+    other = cluster.job(0, [sys.executable, "-c", f"import os; print({OVERFLOW})"])
+    assert subprocess.check_output(other, timeout=60) == b"83886080\n"
+    os.kill(mapper.pid, signal.SIGCONT)
+    wait_for(lambda: not mapper.is_the_kernels(), "the file to be paged")
+    assert mapper.ask("zlib.crc32(data)") == SUM
+    mapper.finish()
