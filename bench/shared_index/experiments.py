@@ -100,25 +100,37 @@ def numbered_file(work: Path, size: int) -> Path:
     return index
 
 
+def pass_command(index: Path, order: str) -> list[str]:
+    return [sys.executable, str(Path(__file__).with_name("one_pass.py")), str(index), order]
+
+
+def show_passes(name: str, cluster: Cluster, nodes: int, index: Path, order: str) -> None:
+    jobs = [cluster.job(node, pass_command(index, order)) for node in range(nodes)]
+    with ThreadPoolExecutor(nodes) as pool:
+        results = [output.split() for output in pool.map(subprocess.check_output, jobs)]
+    seconds, page_ms, mib_ms = (max(map(float, column)) for column in zip(*results))
+    speed = index.stat().st_size / seconds / 1e6
+    show(name, f"{speed:.0f} MB/s; longest page {page_ms:.0f} ms, longest MiB {mib_ms:.0f} ms")
+
+
 def passes(options: Namespace, work: Path) -> None:
-    """Every reader passes over a file of 1.4 times a node: cold, and then warm."""
+    """Every reader passes over a file of 1.4 times a node. The slowest is shown."""
     index = numbered_file(work, options.memory * 1_400_000)
-    script = Path(__file__).with_name("one_pass.py")
-    for order in ("forward", "shuffled"):
-        nodes = options.readers + options.idle
-        with local_cluster(options.pagelend, nodes, memory=f"{options.memory}M") as cluster:
-            cluster.call("seal", index)
-            for state in ("cold", "warm"):
-                command = [sys.executable, str(script), str(index), order]
-                jobs = [cluster.job(node, command) for node in range(options.readers)]
-                with ThreadPoolExecutor(len(jobs)) as pool:
-                    results = [out.split() for out in pool.map(subprocess.check_output, jobs)]
-                seconds, wait_ms = (max(map(float, column)) for column in zip(*results))
-                speed = index.stat().st_size / seconds / 1e6
-                show(
-                    f"{order}, {state}: slowest pass, longest wait",
-                    f"{speed:.0f} MB/s, {wait_ms:.0f} ms",
-                )
+    nodes, memory = options.readers + options.idle, f"{options.memory}M"
+    with local_cluster(options.pagelend, nodes, memory=memory) as cluster:
+        cluster.call("seal", index)
+        for state in ("cold", "warm", "warm again"):
+            show_passes(state, cluster, options.readers, index, "forward")
+    with local_cluster(options.pagelend, nodes + 1, memory=memory) as cluster:
+        command = cluster.job(nodes, pass_command(index, "shuffled"))
+        others = [subprocess.Popen(command, stdout=subprocess.DEVNULL) for _ in range(6)]
+        time.sleep(0.3)
+        show_passes(
+            "cold, while a node's 6 jobs read at random", cluster, options.readers, index, "forward"
+        )
+        for other in others:
+            other.terminate()
+            other.wait()
 
 
 def skew(options: Namespace, work: Path) -> None:

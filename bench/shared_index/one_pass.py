@@ -1,4 +1,5 @@
-"""Reads each page of a mapped file once, and prints its seconds and its longest wait in ms.
+"""Reads each page of a mapped file once, and prints its seconds and its longest waits in ms:
+for a page, and for a MiB of pages.
 
 one_pass.py FILE ORDER: ORDER is "forward" or "shuffled". Each page starts with its own number.
 """
@@ -7,8 +8,10 @@ import mmap
 import random
 import sys
 import time
+from array import array
 
 PAGE_BYTES = 8192
+PAGES_IN_MIB = 128
 
 
 def main() -> None:
@@ -17,14 +20,16 @@ def main() -> None:
     pages = list(range(len(index) // PAGE_BYTES))
     if sys.argv[2] == "shuffled":
         random.shuffle(pages)
-    began = last = time.monotonic()
-    longest = 0.0
+    times = array("d", [time.monotonic()])
     for page in pages:
         if int.from_bytes(index[page * PAGE_BYTES : page * PAGE_BYTES + 8], "little") != page:
             sys.exit(f"wrong data in page {page}")
-        now = time.monotonic()
-        longest, last = max(longest, now - last), now
-    print(last - began, longest * 1000)
+        times.append(time.monotonic())
+    longest_ms = (
+        1000 * max(times[at] - times[at - pages] for at in range(pages, len(times)))
+        for pages in (1, PAGES_IN_MIB)
+    )
+    print(times[-1] - times[0], *longest_ms)
 
 
 if __name__ == "__main__":
