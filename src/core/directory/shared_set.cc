@@ -5,6 +5,9 @@ namespace {
 
 /// How long read-ahead waits for some node to load a run.
 constexpr Duration kLoadPatience = 100ms;
+/// The same once the job has caught up with it. A load that its node's faults do not hold up takes
+/// less, even behind three others.
+constexpr Duration kStalledPatience = 32ms;
 constexpr Duration kBetweenLooks = 2ms;
 
 }  // namespace
@@ -88,16 +91,25 @@ bool SharedSet::worth_waiting(PageIndex index, Urgency urgency) {
   }
   const bool asking = hints_.inquire(run);
   if (urgency == Urgency::guess) return false;
-  const bool patient = node_.now() < detour(index).since + kLoadPatience;
+  const bool patient = node_.now() < detour(index).until;
   if (asking) return patient;
+  if (urgency == Urgency::fault) hasten_span(run);
   claims_.missed(run, urgency == Urgency::fault);
   return patient && urgency == Urgency::ahead && (hints_.loading(run) || claims_.can_load()) &&
          home_answers;
 }
 
+void SharedSet::hasten_span(Run run) {
+  const PageIndex first = run / Layout::kSpanRuns * Backing::kMaxReadPages;
+  for (auto each = detours_.lower_bound(first);
+       each != detours_.end() && each->first - first < Backing::kMaxReadPages; ++each) {
+    each->second.until = std::min(each->second.until, node_.now() + kStalledPatience);
+  }
+}
+
 SharedSet::Detour& SharedSet::detour(PageIndex index) {
   look_again_.no_later_than(node_.now() + kBetweenLooks);
-  return detours_.try_emplace(index, Detour{node_.now()}).first->second;
+  return detours_.try_emplace(index, Detour{node_.now() + kLoadPatience}).first->second;
 }
 
 // A page that fails its check once was damaged on its way. If it fails twice, the holder's kernel

@@ -36,7 +36,8 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
  private:
   /// A fetch that did not go straight to a holder that had the page.
   struct Detour {
-    Time since;
+    /// It waits for other nodes until then at most.
+    Time until;
     bool rejected = false;
   };
 
@@ -52,6 +53,7 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
 
   Detour& detour(PageIndex index);
   bool worth_waiting(PageIndex index, Urgency urgency);
+  void hasten_span(Run run);
   void look_again();
 
   Surroundings& node_;

@@ -25,7 +25,7 @@ Refill::Refill(Borrowing& borrowing, ResidentSet& resident)
           std::clamp<size_t>(borrowing.memory.limit() / 64, kRunPages, Backing::kMaxReadPages)))),
       most_background_loads_(std::clamp<size_t>(borrowing.memory.limit() * 3 / 64 / buffer_pages_,
                                                 1, kMaxBackgroundLoads)),
-      most_buffers_(std::max<size_t>(borrowing.memory.limit() / 8 / buffer_pages_, 1)),
+      most_pages_(std::max<size_t>(borrowing.memory.limit() / 8, buffer_pages_)),
       turns_(borrowing.context.timers, [this] { give_turns(); }) {}
 
 void Refill::wake(BulkLoader& loader) {
@@ -36,24 +36,22 @@ void Refill::wake(BulkLoader& loader) {
 
 void Refill::begin_load(bool background) {
   spare_pages_ -= buffer_pages_;
-  ++loads_;
   background_loads_ += background ? 1 : 0;
 }
 
 void Refill::release(size_t pages) {
+  charged_pages_ -= pages;
   borrowing_.memory.release(pages);
   resident_.add_fixed(-static_cast<ptrdiff_t>(pages));
 }
 
 void Refill::end_load(bool background) {
-  --loads_;
   background_loads_ -= background ? 1 : 0;
   turns_.soon();
 }
 
 void Refill::cancel_load(bool background) {
   spare_pages_ += buffer_pages_;
-  --loads_;
   background_loads_ -= background ? 1 : 0;
 }
 
@@ -91,13 +89,14 @@ bool Refill::recently_rested() const {
 // One buffer is awaited at a time, so a fault waits for memory behind one at most.
 void Refill::keep_buffers(size_t wanted) {
   if (wanted == 0) return release(std::exchange(spare_pages_, 0));
-  if (awaited_pages_ > 0 ||
-      spare_pages_ / buffer_pages_ >= std::min(wanted, most_buffers_ - loads_)) {
+  if (awaited_pages_ > 0 || spare_pages_ >= wanted * buffer_pages_ ||
+      charged_pages_ + buffer_pages_ > most_pages_) {
     return;
   }
   Memory& memory = borrowing_.memory;
   const auto charged = [this] {
     awaited_pages_ -= kRunPages;
+    charged_pages_ += kRunPages;
     spare_pages_ += kRunPages;
     resident_.add_fixed(kRunPages);
     turns_.soon();

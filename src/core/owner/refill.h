@@ -55,9 +55,10 @@ class Refill {
   ResidentSet& resident_;
   PageIndex buffer_pages_;
   size_t most_background_loads_;
-  size_t most_buffers_;
-  size_t loads_ = 0;
+  size_t most_pages_;
   size_t background_loads_ = 0;
+  /// All that it has charged, and the part of that which no load has taken.
+  size_t charged_pages_ = 0;
   size_t spare_pages_ = 0;
   size_t awaited_pages_ = 0;
   std::optional<uint64_t> not_placed_;
