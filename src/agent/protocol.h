@@ -40,6 +40,7 @@ enum class Kind : uint32_t {
   forget_lease,  ///< That file is paged no more.
   finish,        ///< The command has exited, leaving others if `number` is 1. Answered by `report`.
   report,        ///< The text is JSON.
+  forgo_lines,   ///< No load of the job is to be patched. It comes before the command starts.
 
   // From an agent, each with the job's token.
   want_device,  ///< Answered by `accepted`, with /dev/userfaultfd if there is one.

@@ -20,6 +20,7 @@ struct RunOptions {
   std::string report;
   std::string memory;
   bool swap = false;
+  bool no_lines = false;
   std::vector<std::string> command;
 };
 
@@ -65,6 +66,7 @@ int run(const RunOptions& options) {
   const SwapFloor swap(run_dir, cap_bytes);
   const Launch launch(options.command, swap, options.swap);
   Supervisor supervisor(run_dir, cap_bytes, launch.has_agent());
+  if (options.no_lines && launch.has_agent()) supervisor.forgo_lines();
   Fd file;
   if (!options.report.empty()) {
     file = Fd(must(open(options.report.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
@@ -98,6 +100,8 @@ void add_run_command(CLI::App& app) {
   command->add_flag(
       "--swap", options->swap,
       "Pages it by kernel swap alone, without the agent. It then outlives the daemon");
+  command->add_flag("--no-lines", options->no_lines,
+                    "Fetches only whole pages for it, and never patches its code");
   const auto words =
       add_words_option(*command, "COMMAND", "The command and its arguments, after --");
   command->positionals_at_end();

@@ -55,6 +55,8 @@ Supervisor::Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool h
   token_ = answer->message.token;
 }
 
+void Supervisor::forgo_lines() { pager::send_parcel(node_.get(), {.kind = Kind::forgo_lines}); }
+
 Supervisor::Ending Supervisor::run(const Launch& launch) {
   raise_descriptor_limit();
   prctl(PR_SET_CHILD_SUBREAPER, 1);

@@ -38,7 +38,7 @@ void for_each_part(Range range, uint64_t unit, Visit visit) {
 }  // namespace
 
 SharedWindow::SharedFile::SharedFile(size_t bytes, int seals)
-    : fd(must(memfd_create("pagelend-lines", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create")),
+    : fd(must(memfd_create(kFileName, MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create")),
       bytes(bytes) {
   must(ftruncate(fd.get(), static_cast<off_t>(bytes)), "ftruncate");
   memory = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED, fd.get(), 0);

@@ -11,6 +11,9 @@
 
 namespace pagelend::lines {
 
+/// The name of the files that hold a Window and Seats.
+inline constexpr const char* kFileName = "pagelend-lines";
+
 inline constexpr unsigned kLineBits = 8;
 inline constexpr size_t kLineBytes = size_t{1} << kLineBits;
 

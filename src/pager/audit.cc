@@ -1,5 +1,7 @@
 #include "pager/audit.h"
 
+#include "lines/window.h"
+
 namespace pagelend::pager {
 namespace {
 
@@ -105,6 +107,7 @@ void Audit::inspect(const std::vector<KernelMapping>& mappings) {
   size_t tried = 0;
   for (const KernelMapping& mapping : mappings) {
     if (mapping.executable || !space_.areas().within(mapping.range).empty()) continue;
+    if (mapping.name.find(lines::kFileName) != std::string::npos) continue;
     if (adopts() && Adopter::suits_raw_programs(mapping)) {
       if (++tried > kMaxAdoptedAtOnce) {
         unexplained_.reset();

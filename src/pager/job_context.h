@@ -98,6 +98,7 @@ struct JobContext {
   Slots slots{*this, node.timers()};
   PagingCounters counters;
   ahead::Counters run_ahead;
+  bool may_use_lines = true;
   std::set<std::string> notes;
   /// Pages that would be resident with unlimited memory.
   size_t touched_pages = 0;

@@ -13,7 +13,8 @@ using Place = lines::SharedWindow::Place;
 
 /// A probe often goes on through the next few cells, and a scout that reads zeros cannot tell.
 constexpr uint64_t kReachBytes = 128;
-/// While the loop is awake it looks at the seats in every turn, and else this often.
+/// How often the loop looks at the seats while it is awake anyway, and while it must wake for it.
+constexpr Duration kBusyPollInterval = 5us;
 constexpr Duration kPollInterval = 30us;
 constexpr Duration kListenFor = 5ms;
 /// A set that is destroyed leaves its lines unanswered.
@@ -148,7 +149,7 @@ void LineServer::poll() {
     waiters_.erase(waiters_.begin());
   }
   if (is_idle) window_.window().is_listening = 1;
-  poll_.start_in(loop_.polling().until() > now ? 1ns : kPollInterval);
+  poll_.start_in(loop_.polling().until() > now ? kBusyPollInterval : kPollInterval);
 }
 
 bool LineServer::serve_seats() {

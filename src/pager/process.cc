@@ -165,7 +165,9 @@ void Process::attach(std::unique_ptr<Channel> channel) {
   audit_.emplace(job_, space_, loader_, adopter_, grant_, pid(), program_.makes_raw_calls);
   run_ahead_.emplace(job_.node.scouts, pid(), ahead_pages_, job_.run_ahead);
   lines_.emplace(job_, space_, ahead_pages_, *run_ahead_, *agent_, program_.makes_raw_calls);
-  audit_->left_with_kernel = [this] { return take_over_.left_bytes(); };
+  audit_->left_with_kernel = [this] {
+    return take_over_.left_bytes() + (lines_ ? lines_->bytes() : 0);
+  };
   take_over_.use(
       &remapper_.emplace(job_.node.loop, job_.node.errands, *agent_, userfault_, changes_));
   check_unattached_.cancel();

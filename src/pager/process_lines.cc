@@ -103,7 +103,7 @@ void ProcessLines::review() {
   const Trial::Step step = trial_.review(job_.node.now(), activity, server_.has_value());
   if (server_ && (step == Trial::Step::end || must_end())) return end();
   if (step != Trial::Step::survey) return;
-  if (is_refused_ || hazard_of(patcher_.process()) != Hazard::none ||
+  if (is_refused_ || !job_.may_use_lines || hazard_of(patcher_.process()) != Hazard::none ||
       !has_variable(patcher_.process(), "PAGELEND_LINES=on")) {
     return trial_.rest(job_.node.now());
   }

@@ -23,6 +23,8 @@ class ProcessLines final : private PageObserver {
   void stalled();
   /// When the thread that has faulted began to wait, which is earlier if it asked for a line first.
   Time wait_began(pid_t thread, uint64_t address);
+  /// What the job is charged for the window.
+  size_t bytes() const { return charge_.pages() * kPageBytes; }
   void answered(const job::Message& answer) { patcher_.answered(answer); }
 
  private:

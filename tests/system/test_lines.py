@@ -1,0 +1,103 @@
+"""A job whose loads are patched to read lines does just what it does in a plain run."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+from pager_kit import TIMEOUT, copy_job_program, run, run_job, start_job
+
+os.environ["PAGELEND_LINES"] = "on"
+
+
+@pytest.fixture
+def job(built_program, work):
+    copy_job_program(built_program, work, "raw_library")
+    return copy_job_program(built_program, work, "line_scenarios")
+
+
+@pytest.fixture
+def lending(start_cluster):
+    return start_cluster(9, memory="32M", disk="none")
+
+
+def as_plain_run(cluster, job, scenario, **options):
+    """Gives the report of a job that has ended as a plain run does."""
+    plain = run([job, scenario], cwd=job.parent)
+    done, report = run_job(cluster, job.parent, [job, scenario], **options)
+    assert (done.returncode, done.stdout, done.stderr) == (plain.returncode, plain.stdout, "")
+    assert plain.returncode == (-signal.SIGSEGV if scenario.startswith("reads_what") else 0)
+    return report
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        "writes",
+        "writes_beside_readers",
+        "has_the_kernel_write",
+        "discards",
+        "discards_behind_the_library",
+        "maps_over",
+        "moves_over",
+        "reads_what_it_has_protected",
+        "reads_what_it_has_unmapped",
+        "forks",
+        "forks_behind_the_library",
+        "has_a_child_that_probes",
+        "takes_signals",
+        "catches_a_fault",
+        "changes_its_code",
+        "generates_code",
+        "stops_probing",
+    ],
+)
+def test_a_patched_program_that(lending, job, scenario):
+    assert as_plain_run(lending, job, scenario)["lines"]["patched_loads"] > 0
+
+
+def test_an_ordinary_users_heap_is_read_by_lines_which_count_as_misses(lending, job, ordinary_user):
+    report = as_plain_run(lending, job, "probes", **{**ordinary_user, "cwd": job.parent})
+    lines = report["lines"]
+    assert lines["fetched"] > 30_000 and lines["awaited"] > 0
+    assert report["faults"]["remote"] >= lines["awaited"] <= report["wait_us"]["count"]
+    assert report["peak_resident_bytes"] <= 32 << 20
+    assert report["notes"] == []
+
+
+@pytest.mark.parametrize(
+    "scenario, sealed",
+    [
+        ("probes_a_mapped_file", True),
+        ("probes_a_mapped_file", False),
+        ("probes_a_file_that_it_has_read", True),
+    ],
+)
+def test_a_file_is_read_by_lines(lending, job, scenario, sealed):
+    assert run([job, "makes_the_table"], cwd=job.parent).returncode == 0
+    if sealed:
+        (job.parent / "table").chmod(0o444)
+        lending.call("seal", job.parent / "table")
+    assert as_plain_run(lending, job, scenario)["lines"]["fetched"] > 30_000
+
+
+def test_a_user_can_turn_lines_off(lending, job):
+    words = lending.job(0, [job, "is_left_alone"])
+    words.insert(words.index("--"), "--no-lines")
+    assert run(words).stdout == "passed\n"
+
+
+@pytest.mark.parametrize("failure", ["kill", "pause"])
+def test_lost_lenders_cost_only_time(lending, job, failure):
+    running, _ = start_job(lending, [job, "probes_until_told"])
+    getattr(lending, failure)(*range(1, 6))
+    assert running.communicate("\n", TIMEOUT) == ("passed\n", "")
+
+
+def test_a_debugger_can_break_at_the_load_and_on_the_bytes_that_its_jump_borrows(lending, job):
+    running, pid = start_job(lending, [job, "probes_until_told"])
+    steps = ["tbreak *probe_next", "continue", "tbreak *probe_load", "continue", "x/2i $pc"]
+    gdb = ["gdb", "-nx", "-batch", "-p", pid, *(f"-ex={step}" for step in steps)]
+    shown = run(gdb, stdin=subprocess.DEVNULL).stdout
+    assert "mov    (%rdi),%rdx" in shown and "mov    %rdx,%rax" in shown
+    assert running.communicate("\n", TIMEOUT) == ("passed\n", "")

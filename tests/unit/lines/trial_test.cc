@@ -1,0 +1,56 @@
+#include "lines/trial.h"
+
+#include <gtest/gtest.h>
+
+namespace pagelend::lines {
+namespace {
+
+using Step = Trial::Step;
+
+constexpr Trial::Activity kBusy{.stalls = 500, .pages = 500, .remote_pages = 500};
+
+struct TrialTest : testing::Test {
+  /// Gives the first step in that time other than waiting.
+  Step go_on(Duration time, const Trial::Activity& activity, bool has_patches) {
+    for (const Time end = now + time; now < end;) {
+      now += Trial::kReviewInterval;
+      const Step step = trial.review(now, activity, has_patches);
+      if (step != Step::wait) return step;
+    }
+    return Step::wait;
+  }
+
+  Time now = Time() + 1h;
+  Trial trial;
+};
+
+TEST_F(TrialTest, LooksOnlyAtAProcessThatReadsManyScatteredPagesFromLenders) {
+  EXPECT_EQ(go_on(1s, {.stalls = 50, .pages = 50, .remote_pages = 50}, false), Step::wait);
+  EXPECT_EQ(go_on(1s, {.stalls = 500, .pages = 500}, false), Step::wait);
+  EXPECT_EQ(go_on(1s, {.pages = 500, .remote_pages = 500}, false), Step::wait);
+  EXPECT_EQ(
+      go_on(1s, {.stalls = 500, .pages = 500, .remote_pages = 500, .written_pages = 400}, false),
+      Step::wait);
+  EXPECT_EQ(go_on(1s, kBusy, false), Step::survey);
+}
+
+TEST_F(TrialTest, KeepsPatchesThatPayAndEndsOthers) {
+  go_on(1s, kBusy, false);
+  EXPECT_EQ(go_on(10s, {.pages = 10, .lines = 5000}, true), Step::wait);
+  EXPECT_EQ(go_on(500ms, {.pages = 500, .lines = 500}, true), Step::wait);
+  EXPECT_EQ(go_on(1s, {.pages = 500, .lines = 500}, true), Step::end);
+  go_on(1s, kBusy, false);
+  EXPECT_EQ(go_on(2s, {}, true), Step::end);
+}
+
+TEST_F(TrialTest, LooksEverMoreSeldomWhereItFindsNothing) {
+  int surveys = 0;
+  for (const Time end = now + 10min; now < end; ++surveys) {
+    ASSERT_EQ(go_on(2min, kBusy, false), Step::survey);
+    trial.rest(now);
+  }
+  EXPECT_LT(surveys, 25);
+}
+
+}  // namespace
+}  // namespace pagelend::lines
