@@ -7,8 +7,11 @@ namespace pagelend {
 namespace {
 
 constexpr Duration kLookInterval = 4ms;
-/// A thread is crowded if it waits for a core for this part of the time, as in a narrow cpuset.
-constexpr int kCrowdedPart = 5;
+/// In a cpuset, a thread is crowded if it waits for a core for this part of the time. With the
+/// whole machine, runnable threads tell more, and only a quota of CPU time makes it wait much in
+/// spite of them.
+constexpr int kCrowdedPartInCpuset = 5;
+constexpr int kCrowdedPart = 2;
 constexpr Duration kCrowdedFor = 32ms;
 /// The count of runnable threads swings widely, so this many looks are averaged.
 constexpr double kLooksRecalled = 4;
@@ -24,7 +27,8 @@ double Crowding::spare_cores(Time now) {
 void Crowding::look(Time now) {
   const Duration passed = now - std::exchange(last_look_, now);
   const Duration waited = time_waited_for_core();
-  if (waited - std::exchange(waited_, waited) > passed / kCrowdedPart) {
+  const int part = usable_cores_ < online_cores_ ? kCrowdedPartInCpuset : kCrowdedPart;
+  if (waited - std::exchange(waited_, waited) > passed / part) {
     crowded_until_ = now + kCrowdedFor;
   }
   runnable_ += (static_cast<double>(runnable_threads()) - runnable_) / kLooksRecalled;

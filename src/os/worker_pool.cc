@@ -1,7 +1,5 @@
 #include "os/worker_pool.h"
 
-#include <immintrin.h>
-
 #include <algorithm>
 #include <csignal>
 #include <utility>
@@ -34,9 +32,7 @@ bool WorkerPool::collect() {
 
 void WorkerPool::help() {
   if (on_duty() && !is_stalled_) return;
-  const Time began = now();
-  if (!run_any(0)) return;
-  const Duration spent = now() - began;
+  const Duration spent = run_any(0);
   carried_by_loop_ += spent;
   busy_ += spent;
 }
@@ -85,11 +81,13 @@ void WorkerPool::stop() {
   on_duty_ = 0;
 }
 
-bool WorkerPool::run_any(size_t first) {
+Duration WorkerPool::run_any(size_t first) {
   for (size_t i = 0; i < queues_.size(); ++i) {
-    if (queues_[(first + i) % queues_.size()]->run_one()) return true;
+    Queue& queue = *queues_[(first + i) % queues_.size()];
+    if (!queue.has_work()) continue;
+    if (const Time began = now(); queue.run_one()) return now() - began;
   }
-  return false;
+  return 0ns;
 }
 
 void WorkerPool::work(size_t number, const std::stop_token& stop) {
@@ -100,10 +98,10 @@ void WorkerPool::work(size_t number, const std::stop_token& stop) {
   for (size_t turn = number; !stop.stop_requested(); ++turn) {
     if (const uint32_t on_duty = on_duty_; number >= on_duty) {
       on_duty_.wait(on_duty);
-    } else if (const Time began = now(); run_any(turn)) {
-      workers_.at(number).carried_ns += (now() - began).count();
+    } else if (const Duration spent = run_any(turn); spent > 0ns) {
+      workers_.at(number).carried_ns += spent.count();
     } else {
-      _mm_pause();
+      std::this_thread::yield();
     }
   }
 }

@@ -19,6 +19,8 @@ class WorkerPool {
   class Queue {
    public:
     virtual ~Queue() = default;
+    /// Whether `run_one` is worth a try. Any thread may ask.
+    virtual bool has_work() const = 0;
     /// Runs a task on the calling thread, which may be any. False if none could be run.
     virtual bool run_one() = 0;
     /// Takes in the results, on the loop's thread. False once no task is left.
@@ -62,7 +64,8 @@ class WorkerPool {
 
   void resize(size_t workers);
   void stop();
-  bool run_any(size_t first);
+  /// The time that the task took, if there was one.
+  Duration run_any(size_t first);
   void work(size_t number, const std::stop_token& stop);
 
   Crowding& crowding_;

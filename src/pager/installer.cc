@@ -12,6 +12,8 @@ using Status = Userfault::Status;
 
 /// A copy takes 3 µs. A worker that needs longer has lost its core, and the loop has other work.
 constexpr Duration kLongestWaitToRead = 10us;
+/// Each read holds the workers up, so faults are left to gather for this long while they work.
+constexpr Duration kBetweenReads = 20us;
 
 Time now() { return std::chrono::steady_clock::now(); }
 
@@ -48,12 +50,13 @@ void Installer::install(Client& client, Userfault& userfault, const Install& ins
 std::span<uffd_msg> Installer::read(Client& client, Userfault& userfault,
                                     std::span<uffd_msg> room) {
   if (ring_.empty()) return userfault.read(room);
-  if (!close_gate(now() + kLongestWaitToRead)) return {};
+  if (now() < next_read_ || !close_gate(now() + kLongestWaitToRead)) return {};
   report(&client);
   const std::span<uffd_msg> messages = userfault.read(room);
   const auto is_event = [](const uffd_msg& each) { return each.event != UFFD_EVENT_PAGEFAULT; };
   if (std::ranges::any_of(messages, is_event)) refuse_waiting(client);
   open_gate();
+  next_read_ = now() + kBetweenReads;
   return messages;
 }
 
@@ -65,8 +68,11 @@ void Installer::withdraw(Client& client) {
   open_gate();
 }
 
+bool Installer::has_work() const {
+  return ring_.has_waiting() && (gate_.load(std::memory_order_relaxed) & kClosed) == 0;
+}
+
 bool Installer::run_one() {
-  if (!ring_.has_waiting() || (gate_.load(std::memory_order_relaxed) & kClosed) != 0) return false;
   const bool passed = (gate_.fetch_add(1, std::memory_order_acquire) & kClosed) == 0;
   Task* task = passed ? ring_.take() : nullptr;
   std::optional<Userfault> to_wake;

@@ -39,9 +39,9 @@ class Installer final : WorkerPool::Queue {
 
   /// The client hears of the result once, perhaps before this returns.
   void install(Client& client, Userfault& userfault, const Install& install, Bytes page);
-  /// As Userfault::read, but gives nothing while a worker is slow to finish. Every page that was
-  /// installed before the messages were read has been reported, and after an event no install of
-  /// the client's is left.
+  /// As Userfault::read, but gives nothing if that would hold the workers up for long or often.
+  /// Every page that was installed before the messages were read has been reported, and after an
+  /// event no install of the client's is left.
   std::span<uffd_msg> read(Client& client, Userfault& userfault, std::span<uffd_msg> room);
   /// Ends the client's installs, one way or the other, before it returns.
   void withdraw(Client& client);
@@ -57,6 +57,7 @@ class Installer final : WorkerPool::Queue {
   /// The gate's other bits count the threads that are past it.
   static constexpr uint32_t kClosed = 1U << 31U;
 
+  bool has_work() const override;
   bool run_one() override;
   bool collect() override;
   /// False if a worker is still past the gate by then, which stays closed all the same.
@@ -67,7 +68,8 @@ class Installer final : WorkerPool::Queue {
   void refuse_waiting(const Client& client);
 
   WorkerPool& workers_;
-  WorkRing<Task, 64> ring_;
+  Time next_read_{};
+  WorkRing<Task, 32> ring_;
   alignas(64) std::atomic<uint32_t> gate_ = 0;
 };
 

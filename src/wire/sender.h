@@ -33,6 +33,7 @@ class Sender final : WorkerPool::Queue {
     bool sent = false;
   };
 
+  bool has_work() const override { return ring_.has_waiting(); }
   bool run_one() override;
   bool collect() override;
   bool transmit(const Address& to, MutableBytes datagram, size_t room);

@@ -23,6 +23,7 @@ class Squares final : public WorkerPool::Queue {
     ring_.post();
     return true;
   }
+  bool has_work() const override { return ring_.has_waiting(); }
   bool run_one() override {
     Task* task = ring_.take();
     if (task == nullptr) return false;

@@ -1,0 +1,109 @@
+#include "pager/installer.h"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+
+#include <map>
+
+#include "os/event_loop.h"
+
+namespace pagelend::pager {
+namespace {
+
+using Status = Userfault::Status;
+
+/// Pages of this process, under a real userfaultfd.
+struct InstallerTest : testing::Test, Installer::Client {
+  static constexpr size_t kPages = 16;
+
+  void SetUp() override {
+    const Fd device(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC));
+    userfault = Userfault(Fd(ioctl(device.get(), USERFAULTFD_IOC_NEW, O_CLOEXEC | O_NONBLOCK)));
+    if (!userfault.enable()) GTEST_SKIP() << "this user may not have a userfaultfd";
+    ASSERT_TRUE(userfault.watch({range_of(0).start, range_of(kPages).start}));
+  }
+  void TearDown() override {
+    userfault.unwatch({range_of(0).start, range_of(kPages).start});
+    munmap(memory, kPages * kPageBytes);
+  }
+
+  Range range_of(size_t number) const {
+    const uintptr_t start = std::bit_cast<uintptr_t>(memory) + number * kPageBytes;
+    return {start, start + kPageBytes};
+  }
+  void install(size_t number) {
+    results.erase(number);
+    installer.install(*this, userfault, {.key = number, .range = range_of(number), .waiters = 1},
+                      page);
+  }
+  void installed(const Installer::Install& install, Userfault::Filled filled,
+                 Bytes /*page*/) override {
+    EXPECT_TRUE(results.emplace(install.key, filled.status).second);
+  }
+  size_t present_pages() const {
+    std::array<unsigned char, 2 * kPages> halves{};
+    mincore(memory, kPages * kPageBytes, halves.data());
+    return static_cast<size_t>(std::ranges::count(halves, 1)) / 2;
+  }
+  /// Another thread discards all pages. `meanwhile` is repeated until its event has been read.
+  void discard(const std::function<void()>& meanwhile) {
+    const std::jthread discarder([this] { madvise(memory, kPages * kPageBytes, MADV_DONTNEED); });
+    std::array<uffd_msg, 4> room{};
+    do meanwhile();
+    while (installer.read(*this, userfault, room).empty());
+  }
+  void drain() {
+    WorkerPool& workers = loop.workers();
+    workers.fix_size(0);
+    while (workers.collect()) workers.help();
+  }
+
+  void* memory =
+      mmap(nullptr, kPages* kPageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  const std::vector<std::byte> page = std::vector(kPageBytes, std::byte{7});
+  Userfault userfault{Fd()};
+  EventLoop loop;
+  Installer installer{loop.workers()};
+  std::map<uint64_t, Status> results;
+};
+
+TEST_F(InstallerTest, AWorkerInstallsThePageAndWakesItsThread) {
+  loop.workers().fix_size(2);
+  std::byte seen{};
+  std::jthread reader([&] { seen = static_cast<volatile std::byte*>(memory)[kPageBytes + 5]; });
+  std::array<uffd_msg, 4> room{};
+  while (installer.read(*this, userfault, room).empty()) std::this_thread::yield();
+  install(1);
+  reader.join();
+  drain();
+  EXPECT_EQ(seen, std::byte{7});
+  EXPECT_EQ(results.at(1), Status::done);
+}
+
+TEST_F(InstallerTest, AnInstallThatWaitsWhenAnEventIsReadNeverHappens) {
+  loop.workers().fix_size(1, true);
+  install(3);
+  discard([] {});
+  EXPECT_EQ(results.at(3), Status::busy);
+  drain();
+  EXPECT_EQ(present_pages(), 0);
+}
+
+TEST_F(InstallerTest, NoPageOutlivesADiscardThatRacesWithWorkers) {
+  loop.workers().fix_size(3);
+  for (size_t number = 0; number < kPages; ++number) results[number] = Status::done;
+  for (int round = 0; round < 300; ++round) {
+    discard([this] {
+      for (size_t number = 0; number < kPages; ++number) {
+        if (results.contains(number)) install(number);
+      }
+    });
+    ASSERT_EQ(results.size(), kPages);
+    ASSERT_EQ(present_pages(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace pagelend::pager
