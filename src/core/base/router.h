@@ -21,7 +21,7 @@ struct Outgoing {
   std::span<const Bytes> payload;
   /// Whether this completes a round trip. The network of a local cluster delays such messages.
   bool is_reply = false;
-  /// It is short, and later messages lose nothing by overtaking it.
+  /// Later messages lose nothing by overtaking it, so another thread may send it.
   bool any_order = false;
 };
 

@@ -34,6 +34,7 @@ struct FetchPages {
 struct FetchedPages {
   static constexpr uint8_t kType = 2;
   static constexpr bool kIsReply = true;
+  static constexpr bool kAnyOrder = true;
 
   uint32_t room = 0;
   /// How many pages of the set the lender has.
@@ -62,6 +63,7 @@ struct FetchLines {
 struct FetchedLines {
   static constexpr uint8_t kType = 15;
   static constexpr bool kIsReply = true;
+  static constexpr bool kAnyOrder = true;
 
   Ticket ticket = 0;
   /// Positions in the request, in order.
