@@ -149,6 +149,9 @@ void Patches::fetch(Slot slot, Urgency urgency, FetchDone done) {
   if (slot == base && !would_watch(slot)) {
     return scratch_.pages().fetch(slot, urgency, std::move(done));
   }
+  // The patch has long left the processor's caches, and can come back while the page does.
+  const Bytes patch = patches_.find(slot);
+  for (size_t at = 0; at < patch.size(); at += 64) __builtin_prefetch(&patch[at], 0, 2);
   scratch_.pages().fetch(base, urgency,
                          [this, slot, base, done = std::move(done)](const Fetched& fetched) {
                            if (fetched.bytes.empty()) return done(fetched);

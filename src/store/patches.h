@@ -101,7 +101,7 @@ class Patches : public PageSet {
   Memory& memory_;
   Scratch& scratch_;
   Pool& pool_;
-  /// It has 16 KiB of keys, which a job that fetches nothing does without.
+  /// It has 8 KiB of key, which a job that fetches nothing does without.
   std::unique_ptr<Sketcher> sketcher_;
   std::deque<Entry> entries_;
   std::vector<Slot> free_slots_;

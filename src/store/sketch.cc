@@ -1,49 +1,63 @@
 #include "store/sketch.h"
 
-#include <immintrin.h>
-
 #include <algorithm>
 #include <cstdlib>
+#include <cstring>
 
 namespace pagelend {
 namespace {
 
-// NOLINTBEGIN(portability-simd-intrinsics)
+using Half [[gnu::vector_size(kBlockBytes / 2)]] = long long;
+using Block [[gnu::vector_size(kBlockBytes)]] = long long;
 
-__m128i load(const std::byte* bytes) {
-  return _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes));
+// The instructions are written out, since their intrinsics could not be shared by both widths.
+
+/// Makes each pair of words their carry-less product.
+[[gnu::always_inline]] inline void multiply(Half& words) {
+  asm("pclmulqdq $0x10, %0, %0" : "+x"(words));
+}
+[[gnu::target("avx2")]] inline void multiply(Block& words) {
+  asm("vpclmulqdq $0x10, %0, %0, %0" : "+x"(words));
 }
 
-/// The carry-less product of two words, each added to its part of the key.
-[[gnu::target("pclmul")]] __m128i product(__m128i words, const std::byte* key) {
-  const __m128i keyed = words ^ load(key);
-  return _mm_clmulepi64_si128(keyed, keyed, 0x10);
+/// Adds up its products, modulo x^64 + x^4 + x^3 + x + 1, which makes them those of a field.
+template <class Lanes>
+[[gnu::always_inline]] inline uint64_t reduce(const Lanes& sums) {
+  uint64_t low = 0;
+  uint64_t high = 0;
+  for (size_t i = 0; i < sizeof sums / sizeof low; i += 2) {
+    low ^= static_cast<uint64_t>(sums[i]);
+    high ^= static_cast<uint64_t>(sums[i + 1]);
+  }
+  high ^= high >> 60U ^ high >> 61U ^ high >> 63U;
+  return low ^ high ^ high << 1U ^ high << 3U ^ high << 4U;
 }
 
-/// Modulo x^64 + x^4 + x^3 + x + 1, which makes the products those of a field.
-[[gnu::target("pclmul")]] uint64_t reduce(__m128i sum) {
-  const __m128i modulus = _mm_cvtsi64_si128(0x1b);
-  const __m128i high = _mm_clmulepi64_si128(sum, modulus, 0x01);
-  return static_cast<uint64_t>(
-      _mm_cvtsi128_si64(sum ^ high ^ _mm_clmulepi64_si128(high, modulus, 0x01)));
-}
-
-[[gnu::target("pclmul")]] Sketcher::Result hash(const std::byte* page, const std::byte* key,
-                                                const std::byte* mac_key) {
+// The key moved on by one block is as good as another key, by Toeplitz's construction.
+template <class Lanes>
+[[gnu::always_inline]] inline Sketcher::Result hash(const std::byte* page, const std::byte* key) {
   Sketcher::Result result{};
-  __m128i columns[kBlocksInRow] = {};
-  __m128i whole{};
-  size_t at = 0;
+  Lanes columns[kBlocksInRow] = {};
+  Lanes whole{};
   for (uint64_t& row : result.sketch.rows) {
-    __m128i sum{};
-    for (__m128i& column : columns) {
-      const __m128i low = load(page + at);
-      const __m128i high = load(page + at + 16);
-      const __m128i block = product(low, key + at) ^ product(high, key + at + 16);
-      whole ^= product(low, mac_key + at) ^ product(high, mac_key + at + 16);
-      sum ^= block;
-      column ^= block;
-      at += kBlockBytes;
+    Lanes sum{};
+#pragma GCC unroll 16
+    for (Lanes& column : columns) {
+      for (size_t done = 0; done < kBlockBytes; done += sizeof(Lanes)) {
+        Lanes words[3];
+        std::memcpy(&words[0], page + done, sizeof(Lanes));
+        std::memcpy(&words[1], key + done, sizeof(Lanes));
+        std::memcpy(&words[2], key + done + kBlockBytes, sizeof(Lanes));
+        words[1] ^= words[0];
+        words[2] ^= words[0];
+        multiply(words[1]);
+        multiply(words[2]);
+        sum ^= words[1];
+        column ^= words[1];
+        whole ^= words[2];
+      }
+      page += kBlockBytes;
+      key += kBlockBytes;
     }
     row = reduce(sum);
   }
@@ -52,7 +66,10 @@ __m128i load(const std::byte* bytes) {
   return result;
 }
 
-// NOLINTEND(portability-simd-intrinsics)
+[[gnu::target("avx2")]] Sketcher::Result hash_whole_blocks(const std::byte* page,
+                                                           const std::byte* key) {
+  return hash<Block>(page, key);
+}
 
 }  // namespace
 
@@ -78,10 +95,15 @@ Blocks Sketch::changes_since(const Sketch& before) const {
   return changed;
 }
 
-Sketcher::Sketcher() { arc4random_buf(keys_.data(), sizeof keys_); }  // NOLINT(*-member-init)
+Sketcher::Sketcher() { arc4random_buf(key_.data(), key_.size()); }
 
 Sketcher::Result Sketcher::operator()(Bytes page) const {
-  return hash(page.data(), keys_[0].data(), keys_[1].data());
+  return __builtin_cpu_supports("vpclmulqdq") ? hash_whole_blocks(page.data(), key_.data())
+                                              : by_half_blocks(page);
+}
+
+Sketcher::Result Sketcher::by_half_blocks(Bytes page) const {
+  return hash<Half>(page.data(), key_.data());
 }
 
 }  // namespace pagelend

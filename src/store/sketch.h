@@ -23,22 +23,23 @@ struct Sketch {
   std::array<uint64_t, kBlocksInRow> columns;
 };
 
-/// Hashes by CLNH, under random keys that never leave it. Two different rows, columns or pages get
-/// the same hash with a chance of 2^-64, whatever their content.
+/// Hashes by CLNH, under a random key that never leaves it. Two different rows, columns or pages
+/// get the same hash with a chance of 2^-64, whatever their content.
 class Sketcher {
  public:
   struct Result {
     Sketch sketch;
-    /// Of the whole page, under a key of its own.
+    /// Of the whole page, and independent of the sketch.
     uint64_t mac;
   };
 
   Sketcher();
   Result operator()(Bytes page) const;
+  /// The same result, as processors before 2020 get it.
+  Result by_half_blocks(Bytes page) const;
 
  private:
-  using Key = std::array<std::byte, kPageBytes>;
-  alignas(16) std::array<Key, 2> keys_;
+  alignas(kBlockBytes) std::array<std::byte, kPageBytes + kBlockBytes> key_{};
 };
 
 }  // namespace pagelend

@@ -35,6 +35,8 @@ TEST(Sketch, NamesEveryChangedBlockAndFewOthers) {
     const Blocks named = sketcher(page).sketch.changes_since(sketcher(old).sketch);
     ASSERT_EQ(named & changed, changed);
     ASSERT_EQ(sketcher(page).mac == sketcher(old).mac, changed.none());
+    ASSERT_EQ(sketcher(page).mac, sketcher.by_half_blocks(page).mac);
+    ASSERT_TRUE(sketcher(page).sketch.changes_since(sketcher.by_half_blocks(page).sketch).none());
     if (changed.count() > 4) continue;
     changed_blocks += changed.count();
     named_blocks += named.count();
