@@ -24,12 +24,12 @@ Cores affinity() {
 }
 
 /// The number that starts a word of a short file in /proc, or zero. Words count from zero.
-int64_t number_in(const Fd& file, size_t word) {
+double number_in(const Fd& file, size_t word) {
   std::array<char, 128> buffer{};
   std::string_view text(buffer.data(),
                         std::max<ssize_t>(pread(file.get(), buffer.data(), buffer.size(), 0), 0));
   for (; word > 0; --word) text.remove_prefix(text.find(' ') + 1);
-  int64_t number = 0;
+  double number = 0;
   std::from_chars(text.begin(), text.end(), number);
   return number;
 }
@@ -40,9 +40,9 @@ size_t usable_cores() { return CPU_COUNT_S(sizeof(Cores), affinity().data()); }
 
 size_t online_cores() { return static_cast<size_t>(sysconf(_SC_NPROCESSORS_ONLN)); }
 
-size_t runnable_threads() {
-  static const Fd file(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
-  return static_cast<size_t>(number_in(file, 3));
+Duration idle_time_of_machine() {
+  static const Fd file(open("/proc/uptime", O_RDONLY | O_CLOEXEC));
+  return std::chrono::duration_cast<Duration>(number_in(file, 1) * 1s);
 }
 
 Duration idle_time_of_usable_cores() {
@@ -64,7 +64,7 @@ Duration idle_time_of_usable_cores() {
 
 Duration time_waited_for_core() {
   thread_local const Fd file(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
-  return number_in(file, 1) * 1ns;
+  return std::chrono::duration_cast<Duration>(number_in(file, 1) * 1ns);
 }
 
 }  // namespace pagelend

@@ -10,8 +10,9 @@ size_t usable_cores();
 /// How many the machine has.
 size_t online_cores();
 
-/// How many threads of the whole machine run or wait for a core at this instant.
-size_t runnable_threads();
+/// How long all of those have been idle, added up. It grows in steps of 10 ms, and is quick to
+/// read.
+Duration idle_time_of_machine();
 
 /// How long the usable cores have been idle, added up. It grows in steps of 10 ms.
 Duration idle_time_of_usable_cores();

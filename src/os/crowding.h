@@ -10,7 +10,7 @@ namespace pagelend {
 /// microseconds, although others are idle.
 class Crowding {
  public:
-  /// The cores that have lately had nothing to run. It is negative if threads wait for a core.
+  /// The cores that have lately had nothing to run. It is negative on a machine that is full.
   /// Cheap enough for every turn of a loop.
   double spare_cores(Time now);
 
@@ -19,8 +19,8 @@ class Crowding {
 
   size_t online_cores_ = online_cores();
   size_t usable_cores_ = usable_cores();
-  /// The machine's threads that run or wait to, smoothed.
-  double runnable_ = 0;
+  double idle_cores_ = 0;
+  Duration idle_time_{};
   Time last_look_{};
   Duration waited_{};
   Time crowded_until_{};

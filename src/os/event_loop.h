@@ -11,6 +11,7 @@
 
 #include "core/base/timers.h"
 #include "os/fd.h"
+#include "os/futex_waker.h"
 #include "os/polling.h"
 #include "os/worker_pool.h"
 
@@ -34,6 +35,7 @@ class EventLoop {
 
   Polling& polling() { return polling_; }
   WorkerPool& workers() { return workers_; }
+  FutexWaker& futexes() { return futexes_; }
 
  private:
   friend class Watch;
@@ -50,6 +52,7 @@ class EventLoop {
   Crowding crowding_;
   Polling polling_{crowding_};
   WorkerPool workers_{crowding_};
+  FutexWaker futexes_{workers_};
   bool stopped_ = false;
   std::mutex posted_mutex_;
   std::vector<std::function<void()>> posted_;

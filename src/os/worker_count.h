@@ -10,7 +10,7 @@ struct NodeLoad {
   double deciding = 0;
   /// Tasks that workers can run, whichever thread ran them.
   double carrying = 0;
-  /// Cores that nothing else wanted. It is negative if threads waited for one.
+  /// Cores that nothing else wanted. It is negative on a machine that is full.
   double spare_cores = 0;
 };
 
@@ -31,7 +31,7 @@ constexpr size_t workers_wanted(size_t on_duty, const NodeLoad& load) {
   const bool needless = on_duty == 1 ? load.deciding + load.carrying < kComfortable ||
                                            load.carrying < kWorthAWorker / 2
                                      : load.carrying < kComfortable * (workers - 1);
-  if (needless || load.spare_cores < -0.5) return on_duty - 1;
+  if (needless || load.spare_cores < 0) return on_duty - 1;
   return on_duty + (has_core && load.carrying > kFull * workers ? 1 : 0);
 }
 

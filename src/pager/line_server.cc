@@ -1,8 +1,5 @@
 #include "pager/line_server.h"
 
-#include <linux/futex.h>
-#include <sys/syscall.h>
-
 #include <bit>
 
 namespace pagelend::pager {
@@ -231,7 +228,7 @@ std::optional<Time> LineServer::take_lost_wait(pid_t thread, uint64_t address) {
 
 void LineServer::wake(size_t seat) {
   std::atomic<uint32_t>& is_waiting = window_.seats().seats[seat].is_waiting;
-  if (is_waiting.exchange(0) != 0) syscall(SYS_futex, &is_waiting, FUTEX_WAKE, INT32_MAX);
+  if (is_waiting.exchange(0) != 0) loop_.futexes().wake(&is_waiting);
 }
 
 void LineServer::free_seats() {
