@@ -26,7 +26,7 @@ Guide::Guide(Timers& timers, JobPages& pages, const Allowance& allowance, Counte
 // A stall that the scout has not foreseen means that it is behind, lost or finished. One that it
 // has shows how far the thread has come.
 std::optional<Order> Guide::stalled(const Stall& stall) {
-  if (line_guide_.stalled_at_probe(stall.address)) return stalled_at_probe(stall);
+  if (line_guide_.stalled_at_probe(stall)) return order_at_probe(stall);
   ++misses_;
   if (!stall.under_way) payoff_.missed(timers_.now());
   const bool audited = settle_audits(stall.page);
@@ -37,7 +37,7 @@ std::optional<Order> Guide::stalled(const Stall& stall) {
   path_.clear();
   late_.clear();
   found_ = 0;
-  running_ = payoff_.affordable();
+  running_ = line_guide_.lead() > 0 || payoff_.affordable();
   if (!running_) return std::nullopt;
   ++counters_.runs;
   order_ = {.run = order_.run + 1,
@@ -49,15 +49,13 @@ std::optional<Order> Guide::stalled(const Stall& stall) {
 }
 
 // Only the scout knows the probes that it has yet to report, so it decides whether to start again.
-std::optional<Order> Guide::stalled_at_probe(const Stall& stall) {
-  payoff_.missed(timers_.now());
-  payoff_.stalled();
-  if (!payoff_.affordable()) return std::nullopt;
+Order Guide::order_at_probe(const Stall& stall) {
   order_.depth = found_ + lead();
   order_.fault_address = stall.address;
   order_.probe_lead = line_guide_.lead();
   Order order = order_;
   order.at_probe = 1;
+  order.unasked = stall.under_way ? 0 : 1;
   order.registers = stall.registers;
   return order;
 }
@@ -84,9 +82,10 @@ std::optional<Order> Guide::go_deeper() {
 
 void Guide::reported(const Report& report, std::span<const Sighting> sightings) {
   const Duration busy(report.busy_ns);
-  payoff_.worked(busy, Duration(report.delayed_ns));
+  order_.probe_lead > 0 ? line_guide_.worked(busy)
+                        : payoff_.worked(busy, Duration(report.delayed_ns));
   counters_.scout_time += busy;
-  payoff_.lines_used(line_guide_.followed(report.followed));
+  line_guide_.followed(report.followed);
   const size_t probes = std::min<size_t>(report.probes, sightings.size());
   counters_.lines += line_guide_.named(sightings.last(probes));
   if (report.run != order_.run) return;

@@ -53,7 +53,7 @@ class Guide {
   static inline const Lines kNoLines;
 
   uint32_t lead() const;
-  std::optional<Order> stalled_at_probe(const Stall& stall);
+  Order order_at_probe(const Stall& stall);
   bool pass_to(uint64_t page);
   std::optional<Order> go_deeper();
   bool settle_audits(std::optional<uint64_t> faulted_page);

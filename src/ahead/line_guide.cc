@@ -9,9 +9,10 @@ namespace {
 /// Blind runs go on if, over this many stalls, they have saved a few for each. A scout that sees
 /// the data does as well as that.
 constexpr uint32_t kTrialStalls = 256;
-constexpr size_t kLeastSavedForStall = 2;
+constexpr double kLeastSavedForStall = 2;
+constexpr Duration kWorthOfStall = 200us;
 constexpr uint32_t kMinPause = 4 * kTrialStalls;
-constexpr uint32_t kMaxPause = 256 * kTrialStalls;
+constexpr uint32_t kMaxPause = 32 * kTrialStalls;
 /// A probe may need two lines, and lines that await their use get a third of the capacity.
 constexpr double kCapacityForProbe = 6;
 constexpr double kMinLead = 64;
@@ -20,13 +21,15 @@ constexpr double kMemory = 4096;
 
 }  // namespace
 
-bool LineGuide::stalled_at_probe(uint64_t address) {
-  const auto covers = [&](const PatchedLoad& load) { return load.covers(address); };
+bool LineGuide::stalled_at_probe(const Stall& stall) {
+  const auto covers = [&](const PatchedLoad& load) { return load.covers(stall.address); };
   if (std::ranges::none_of(lines_.loads, covers)) return false;
   if (pause_ > 0) return --pause_ == 0;
-  if (++stalls_ < kTrialStalls) return true;
+  if (stall.under_way || ++stalls_ < kTrialStalls) return true;
   stalls_ = 0;
-  const bool pays = std::exchange(saved_, 0) >= kTrialStalls * kLeastSavedForStall;
+  const bool pays = saved_ >= kTrialStalls * kLeastSavedForStall && busy_ < saved_ * kWorthOfStall;
+  saved_ = 0;
+  busy_ = {};
   next_pause_ = pays ? 0 : std::clamp(2 * next_pause_, kMinPause, kMaxPause);
   pause_ = next_pause_;
   return pays;
@@ -58,10 +61,6 @@ size_t LineGuide::named(std::span<const Sighting> probes) {
   return fetched;
 }
 
-size_t LineGuide::followed(uint32_t probes) {
-  const auto saved = static_cast<size_t>(lacking_ * std::min(probes, kMaxProbeLead));
-  saved_ += saved;
-  return saved;
-}
+void LineGuide::followed(uint32_t probes) { saved_ += lacking_ * std::min(probes, kMaxProbeLead); }
 
 }  // namespace pagelend::ahead

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "ahead/job_pages.h"
 #include "ahead/lines.h"
 #include "ahead/messages.h"
 
@@ -25,7 +26,7 @@ class LineGuide {
   explicit LineGuide(const Lines& lines) : lines_(lines) {}
 
   /// Call it for each stall. True if a blind scout should have foreseen this one.
-  bool stalled_at_probe(uint64_t address);
+  bool stalled_at_probe(const Stall& stall);
 
   /// By how many probes the scout may lead its thread. Zero if it is not to run blind.
   uint32_t lead() const;
@@ -33,8 +34,10 @@ class LineGuide {
   /// Returns how many lines the sink began to fetch.
   size_t named(std::span<const Sighting> probes);
 
-  /// The thread has passed this many more of the probes. Returns about how many stalls that saved.
-  size_t followed(uint32_t probes);
+  /// The thread has passed this many more of the probes.
+  void followed(uint32_t probes);
+  /// The scout has run blind for this long.
+  void worked(Duration busy) { busy_ += busy; }
 
  private:
   const Lines& lines_;
@@ -44,7 +47,8 @@ class LineGuide {
   double lacking_ = 0.5;
   /// In the present trial of blind runs.
   uint32_t stalls_ = 0;
-  size_t saved_ = 0;
+  double saved_ = 0;
+  Duration busy_{};
   /// Stalls to pass before the next trial, and how many the next failure will cost.
   uint32_t pause_ = 0;
   uint32_t next_pause_ = 0;

@@ -19,7 +19,7 @@ inline constexpr size_t kScoutDataBytes = size_t{256} << 10U;
 inline constexpr uint64_t kSmallPageBytes = 4096;
 
 /// The most probes by which a blind run leads its thread: some milliseconds of the thread's work.
-inline constexpr uint32_t kMaxProbeLead = 8192;
+inline constexpr uint32_t kMaxProbeLead = 4096;
 
 /// Ends the scout's present run and starts another, from the fault at which its thread stands.
 /// With the present run's number, it lets that run go deeper.
@@ -32,7 +32,9 @@ struct Order {
   uint32_t probe_lead = 0;
   /// Not 0 if the fault is at a probe. The run goes on if it has named that one, and otherwise
   /// starts again under the same number.
-  uint32_t at_probe = 0;
+  uint16_t at_probe = 0;
+  /// Not 0 if the line of that probe had not been asked for.
+  uint16_t unasked = 0;
   /// Without them, the scout takes those of the thread's latest page fault.
   std::optional<Registers> registers;
 };

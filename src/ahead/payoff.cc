@@ -60,8 +60,6 @@ void Payoff::guess_arrived() {
   earn(std::chrono::duration_cast<Duration>(wait_ * (saved * kWorthOfWaiting * urgency())));
 }
 
-void Payoff::lines_used(size_t count) { earn(wait_ * static_cast<int64_t>(count)); }
-
 // Short times count for more. On a machine with no core left the others are waits for one, and
 // scouts that earned by those would keep it so.
 void Payoff::timed_fetch(Duration wait) {

@@ -29,8 +29,6 @@ class Payoff {
   /// `delayed` is how long the scout waited for a core meanwhile.
   void worked(Duration busy, Duration delayed);
   void guess_arrived();
-  /// The thread has used this many lines that were fetched for it.
-  void lines_used(size_t count);
   /// How long a fetch takes that waits for no other.
   void timed_fetch(Duration wait);
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <array>
+#include <charconv>
 #include <filesystem>
 #include <fstream>
 
@@ -14,6 +15,20 @@ bool is_device(std::string_view line) {
   if (path.starts_with("/dev/zero") || path.starts_with("/dev/shm/")) return false;
   return path.starts_with("/dev/") || path.starts_with("/sys/") ||
          line.find("[vfio") != std::string_view::npos;
+}
+
+void for_each_line(const Fd& file, const auto& visit) {
+  std::array<char, 4096> piece{};
+  std::string text;
+  for (off_t offset = 0;;) {
+    const ssize_t got = pread(file.get(), piece.data(), piece.size(), offset);
+    if (got <= 0) return;
+    offset += got;
+    text.append(piece.data(), got);
+    for (size_t end = 0; (end = text.find('\n')) != std::string::npos; text.erase(0, end + 1)) {
+      visit(std::string_view(text).substr(0, end));
+    }
+  }
 }
 
 }  // namespace
@@ -37,18 +52,24 @@ Fd open_thread_file(pid_t process, pid_t thread, std::string_view name) {
   return Fd(must(open(path.c_str(), O_RDONLY | O_CLOEXEC), "cannot open {}", path));
 }
 
-bool maps_a_device(const Fd& maps) {
-  std::array<char, 4096> piece{};
-  std::string text;
-  for (off_t offset = 0;;) {
-    const ssize_t got = pread(maps.get(), piece.data(), piece.size(), offset);
-    if (got <= 0) return false;
-    offset += got;
-    text.append(piece.data(), got);
-    for (size_t end = 0; (end = text.find('\n')) != std::string::npos; text.erase(0, end + 1)) {
-      if (is_device(std::string_view(text).substr(0, end))) return true;
+std::vector<uint64_t> images_in(const Fd& maps) {
+  std::vector<uint64_t> images;
+  uint64_t first_byte = 0;
+  for_each_line(maps, [&](std::string_view line) {
+    if (line.find('/') == std::string_view::npos) return;
+    if (line.find("p 00000000 ") != std::string_view::npos) {
+      std::from_chars(line.begin(), line.end(), first_byte, 16);
     }
-  }
+    const bool is_code = line.find(" r-xp ") != std::string_view::npos;
+    if (is_code && first_byte != 0) images.push_back(std::exchange(first_byte, 0));
+  });
+  return images;
+}
+
+bool maps_a_device(const Fd& maps) {
+  bool found = false;
+  for_each_line(maps, [&](std::string_view line) { found |= is_device(line); });
+  return found;
 }
 
 }  // namespace pagelend::ahead

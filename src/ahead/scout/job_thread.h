@@ -2,6 +2,8 @@
 
 #include <sys/types.h>
 
+#include <vector>
+
 #include "os/fd.h"
 
 namespace pagelend::ahead {
@@ -12,6 +14,9 @@ pid_t find_thread(pid_t process, pid_t own_id);
 
 /// Opens a file under /proc/PROCESS/task/THREAD, so the thread belongs to the process, or throws.
 Fd open_thread_file(pid_t process, pid_t thread, std::string_view name);
+
+/// Where the text of a /proc maps file shows the first byte of a file that also has code mapped.
+std::vector<uint64_t> images_in(const Fd& maps);
 
 /// Whether the text of a /proc maps file shows a device, where even a read can have an effect.
 bool maps_a_device(const Fd& maps);

@@ -70,6 +70,7 @@ void Machine::forget_code() {
 
 void Machine::start(const Registers& registers) {
   memory_.clear();
+  allocator_.clear();
   detours_.start_run();
   state_.registers = registers;
   state_.registers.flags &= kInheritedFlags;
@@ -120,6 +121,9 @@ bool Machine::serve_exit() {
     case ExitKind::fill:
       run_string_operation();
       return go_to_rip();
+    case ExitKind::allocate:
+      allocator_.serve(static_cast<Allocator::Call>(exit.operand), state_.registers);
+      return go_to_rip();
     case ExitKind::branch:
       return serve_branch();
     case ExitKind::jump:
@@ -158,13 +162,17 @@ bool Machine::go_to_rip(bool link) {
 
 const uint8_t* Machine::code_for(uint64_t rip) {
   if (const auto known = blocks_.find(rip); known != blocks_.end()) return known->second;
+  const uint8_t* code = code_.getCurr();
+  if (const std::optional<Allocator::Call> call = allocator_.call_at(rip)) {
+    code_.exit({ExitKind::allocate, static_cast<uint8_t>(*call)});
+    return blocks_[rip] = code;
+  }
   std::vector<Instruction> block = decode_block(job_, rip, patched_);
   if (block.empty()) return nullptr;
   for (Instruction& instruction : block) {
     const auto load = std::ranges::find(patched_, instruction.address, &PatchedLoad::address);
     if (blind_ && load != patched_.end()) instruction.blind = &*load;
   }
-  const uint8_t* code = code_.getCurr();
   translate(block, code_);
   return blocks_[rip] = code;
 }
@@ -175,17 +183,15 @@ void Machine::run_string_operation() {
   const size_t element = state_.exit.size;
   const uint64_t bytes = element * (state_.exit.operand != 0 ? std::exchange(general[kRcx], 0) : 1);
   const uint64_t to = std::exchange(general[kRdi], general[kRdi] + bytes);
-  const uint64_t from = copies ? std::exchange(general[kRsi], general[kRsi] + bytes) : 0;
+  const uint64_t kept = std::min(bytes, kMaxStringBytes);
+  if (copies) return memory_.copy(to, std::exchange(general[kRsi], general[kRsi] + bytes), kept);
 
-  std::array<std::byte, kLineBytes> piece{};
-  if (!copies) {
-    for (size_t at = 0; at < piece.size(); at += element) {
-      std::memcpy(&piece[at], &general[kRax], element);
-    }
+  std::array<std::byte, kLineBytes> piece;  // NOLINT(*-member-init): it is filled at once.
+  for (size_t at = 0; at < std::min(kept, piece.size()); at += element) {
+    std::memcpy(&piece[at], &general[kRax], element);
   }
-  for (uint64_t done = 0; done < std::min(bytes, kMaxStringBytes); done += piece.size()) {
-    const size_t size = std::min(bytes - done, piece.size());
-    if (copies) std::copy_n(memory_.access(from + done, size, false), size, piece.data());
+  for (uint64_t done = 0; done < kept; done += piece.size()) {
+    const size_t size = std::min(kept - done, piece.size());
     std::copy_n(piece.data(), size, memory_.access(to + done, size, true));
   }
 }

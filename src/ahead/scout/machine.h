@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "ahead/scout/allocator.h"
 #include "ahead/scout/code_buffer.h"
 #include "ahead/scout/detours.h"
 #include "ahead/scout/shadow_memory.h"
@@ -16,6 +17,10 @@ class Machine {
 
   /// Calls `sighted` from within `run`, for each line of memory that it first uses or writes.
   Machine(const JobMemory& job, std::function<void(Sighting)> sighted);
+
+  /// Runs do without the `malloc` of the program or library that is loaded at `image`, if it has
+  /// one. Call it before the first run.
+  void replace_allocator(uint64_t image) { allocator_.replace_in(job_, image); }
 
   /// Runs take the program's own code in place of these patches. Ends the present run.
   void set_patched(std::span<const PatchedLoad> loads);
@@ -45,6 +50,7 @@ class Machine {
   MachineState& state_;
   Detours detours_;
   ShadowMemory memory_;
+  Allocator allocator_{memory_};
   std::unordered_map<uint64_t, const uint8_t*> blocks_;
   std::vector<PatchedLoad> patched_;
   bool blind_ = false;

@@ -36,13 +36,13 @@ struct JumpSlot {
   uint64_t rip = LineSlot::kNoLine;
   const uint8_t* code = nullptr;
 };
-using JumpTable = std::array<std::array<JumpSlot, 2>, 2048>;
+using JumpTable = std::array<std::array<JumpSlot, 2>, 1024>;
 
 /// The addresses that patched loads have read in blind runs. New ones overwrite the oldest.
 struct ProbeLog {
   uint64_t count = 0;
   /// It is not cleared, so it takes no memory in a scout that never runs blind.
-  std::array<uint64_t, size_t{1} << 14U> addresses;
+  std::array<uint64_t, size_t{1} << 13U> addresses;
 };
 
 /// Why translated code stopped. `Registers::rip` says where the program stands or goes next.
@@ -54,7 +54,8 @@ enum class ExitKind : uint8_t {
   jump,    ///< An indirect branch that is not in the jump table, or no fuel is left.
   copy,    ///< `rep movs` of `size` bytes an element, or one `movs` if `operand` is 0.
   fill,    ///< The same for `stos`.
-  refused,  ///< A system call, or another instruction that a scout does not run.
+  allocate,  ///< The start of a function that `Allocator` replaces, which `operand` names.
+  refused,   ///< A system call, or another instruction that a scout does not run.
 };
 
 struct Exit {

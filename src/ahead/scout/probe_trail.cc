@@ -10,6 +10,8 @@ namespace {
 constexpr uint64_t kMaxOverrun = 1024;
 /// A load that walks through memory is named once for each stretch of this size.
 constexpr uint64_t kStretchBytes = 64;
+constexpr uint64_t kQuickSuccession = 32;
+constexpr int kLossesToTellAgain = 3;
 
 }  // namespace
 
@@ -23,11 +25,18 @@ size_t ProbeTrail::tell(std::span<Sighting> into) {
   return filled;
 }
 
-std::optional<uint32_t> ProbeTrail::follow(uint64_t address) {
+std::optional<uint32_t> ProbeTrail::follow(uint64_t address, bool unasked) {
   passed_ = log_.count - std::min(lead(), log_.addresses.size());
   for (uint64_t number = passed_; number < log_.count; ++number) {
-    if (address - at(number) < kMaxOverrun) return number - std::exchange(passed_, number);
+    if (address - at(number) >= kMaxOverrun) continue;
+    const uint64_t passed = number - std::exchange(passed_, number);
+    losses_ = unasked && number < told_ && passed < kQuickSuccession ? losses_ + 1 : 0;
+    if (losses_ == kLossesToTellAgain) told_ = passed_;
+    // A thread that has left the trail can come near one of so many probes by chance.
+    const bool is_sure = std::exchange(was_on_trail_, true) && address == at(number);
+    return is_sure ? passed : 0;
   }
+  was_on_trail_ = false;
   return std::nullopt;
 }
 

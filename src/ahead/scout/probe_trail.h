@@ -23,9 +23,10 @@ class ProbeTrail {
   /// Fills `into` with probes that the daemon has not been told, and returns how many.
   size_t tell(std::span<Sighting> into);
 
-  /// The thread has faulted at this address. Returns how many more probes it has passed, or nothing
-  /// if it has left the trail.
-  std::optional<uint32_t> follow(uint64_t address);
+  /// The thread has faulted at this address. Returns how many more probes it has surely passed, or
+  /// nothing if it has left the trail. If it keeps finding that lines have not been asked for, the
+  /// node has lost them, and all are told again.
+  std::optional<uint32_t> follow(uint64_t address, bool unasked);
 
  private:
   uint64_t at(uint64_t number) const { return log_.addresses[number % log_.addresses.size()]; }
@@ -33,6 +34,9 @@ class ProbeTrail {
   const ProbeLog& log_;
   uint64_t passed_ = 0;
   uint64_t told_ = 0;
+  /// Stalls in quick succession, for lines that had been named and were not asked for.
+  int losses_ = 0;
+  bool was_on_trail_ = false;
 };
 
 }  // namespace pagelend::ahead

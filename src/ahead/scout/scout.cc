@@ -39,6 +39,9 @@ Scout::Scout(int socket, const JobMemory& job, const Fd& maps, const FaultSample
       machine_(job, [this](Sighting seen) { sight(seen); }) {}
 
 void Scout::serve() {
+  if (!job_has_device()) {
+    for (const uint64_t image : images_in(maps_)) machine_.replace_allocator(image);
+  }
   Patches patches;
   Order order;
   while (true) {
@@ -74,7 +77,8 @@ std::optional<FaultSampler::Fault> Scout::stall_of(const Order& order) const {
 // passed its last probe.
 bool Scout::follow(const Order& order) {
   const auto fault = stall_of(order);
-  const std::optional<uint32_t> passed = fault ? trail_.follow(fault->address) : std::nullopt;
+  const std::optional<uint32_t> passed =
+      fault ? trail_.follow(fault->address, order.unasked != 0) : std::nullopt;
   report_.followed += passed.value_or(0);
   return passed && (!has_ended() || trail_.lead() > kMinProbeBatch);
 }

@@ -29,6 +29,15 @@ std::byte* ShadowMemory::access(uint64_t address, size_t size, bool write) {
   return copy + (address - start);
 }
 
+void ShadowMemory::copy(uint64_t to, uint64_t from, size_t size) {
+  Copy piece;  // NOLINT(*-member-init): it is filled before it is read.
+  for (size_t done = 0; done < size; done += piece.size()) {
+    const size_t part = std::min(size - done, piece.size());
+    std::copy_n(access(from + done, part, false), part, piece.data());
+    std::copy_n(piece.data(), part, access(to + done, part, true));
+  }
+}
+
 void ShadowMemory::clear() {
   for (size_t i = 0; i < std::min(taken_, kLines); ++i) drop(lines_[i]);
   taken_ = 0;

@@ -20,6 +20,8 @@ class ShadowMemory {
   /// Where these bytes are, until the next call. `size` is at most a line.
   std::byte* access(uint64_t address, size_t size, bool write);
 
+  void copy(uint64_t to, uint64_t from, size_t size);
+
   /// Forgets every copy.
   void clear();
 

@@ -41,6 +41,7 @@ class FakeJob : public JobPages, public JobLines {
   bool expect_use(uint64_t /*address*/, bool /*write*/) override { return true; }
 
   size_t want(std::span<const uint64_t> probes) override {
+    if (present.size() > 2 * kCapacity) present.clear();
     present.insert(probes.begin(), probes.end());
     most_present = std::max(most_present, present.size());
     return probes.size();
@@ -87,7 +88,7 @@ class BlindScoutTest : public testing::Test {
       if (!job_.present.extract(address_of(cell))) {
         ++stalls;
         Registers registers{.rip = lines_.loads[0].address};
-        registers.general = {0, cell, probes, 0, 0, 0, state_, address_of(0)};
+        registers.general = {0, cell, kForever, 0, 0, 0, state_, address_of(0)};
         registers.general[9] = dependent ? ~uint64_t{0} : 0;
         stall({.address = address_of(cell), .registers = registers});
       }
@@ -100,6 +101,8 @@ class BlindScoutTest : public testing::Test {
   Counters counters_;
 
  private:
+  static constexpr uint64_t kForever = uint64_t{1} << 40U;
+
   uint64_t address_of(size_t cell) const {
     return reinterpret_cast<uint64_t>(table_.data() + cell);
   }
@@ -130,8 +133,17 @@ class BlindScoutTest : public testing::Test {
 
 TEST_F(BlindScoutTest, NamesNearlyEveryProbeOnceAndKeepsItsLead) {
   EXPECT_LT(play(300'000, false), 1000);
-  EXPECT_THAT(counters_.lines, testing::AllOf(testing::Gt(299'000), testing::Lt(303'000)));
+  EXPECT_THAT(counters_.lines, testing::AllOf(testing::Gt(299'000), testing::Lt(305'000)));
   EXPECT_LT(job_.most_present, FakeJob::kCapacity);
+}
+
+TEST_F(BlindScoutTest, NamesLinesAgainThatTheNodeHasLost) {
+  size_t stalls = 0;
+  for (int round = 0; round < 30; ++round) {
+    stalls += play(10'000, false);
+    job_.present.clear();
+  }
+  EXPECT_LT(stalls, 1200);
 }
 
 TEST_F(BlindScoutTest, OpensItsEyesWhereAddressesDependOnTheData) {
