@@ -44,6 +44,7 @@ class UnsealedPages : public PageSet, private Backing {
     ReadDone done;
   };
 
+  bool belongs_to_job() const override { return true; }
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override;
 

@@ -17,6 +17,7 @@ class ScratchFile : public Backing {
   void write(PageIndex first, std::vector<Frame> frames, DiskDone done);
   void discard(PageIndex first, PageIndex count, DiskDone done);
 
+  bool belongs_to_job() const override { return true; }
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override;
 

@@ -36,6 +36,7 @@ AgeHistogram Budget::report() { return reported_ = demand_.take(context_.now());
 
 void Budget::adopt(const Plan& plan) {
   totals_ = plan.totals;
+  admission_.adopt(plan.round.number, plan.admitted);
   contested_ = totals_.shortage || totals_.demand > totals_.weight;
   fleeting_ = totals_.shortage && plan.hurry;
   // Places that were earned while victims were too old would otherwise all be taken at once.

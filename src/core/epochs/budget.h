@@ -36,6 +36,7 @@ class Budget final : public Placement {
   bool scarce() const override;
   bool full() const override;
   bool fleeting() const override { return fleeting_; }
+  Admission* admission() override { return &admission_; }
 
  private:
   struct Account {
@@ -89,6 +90,7 @@ class Budget final : public Placement {
   /// Reading pages from disk for free memory is worth it from this much credit.
   size_t bulk_;
   const Roster& roster_;
+  Admission admission_{context_.self.boot};
   Demand demand_;
   AgeHistogram reported_;
   Totals totals_;

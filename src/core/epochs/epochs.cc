@@ -8,7 +8,8 @@ Duration default_epoch(uint64_t memory_bytes) {
 
 Epochs::Epochs(Context& context, Memory& memory, ResidentSet& resident, Lender& lender,
                EpochOptions options)
-    : pace_{options.epoch},
+    : timers_(context.timers),
+      pace_{options.epoch},
       lend_(options.lend),
       link_(context, options.epoch),
       roster_(context.self),
@@ -29,7 +30,10 @@ Peer Epochs::coordinator() const {
 
 std::pair<Summary, size_t> Epochs::report(Age cutoff) {
   Summary summary = offer_.review(cutoff);
-  if (lend_) summary.demand = PackedAges::of(budget_.report());
+  if (lend_) {
+    summary.demand = PackedAges::of(budget_.report());
+    summary.starved = budget_.admission()->report(timers_.now());
+  }
   return {summary, offer_.weight()};
 }
 

@@ -65,6 +65,7 @@ class Epochs final : private Rounds::Listener {
   void planned(const Plan& plan) override;
   void renew();
 
+  Timers& timers_;
   Pace pace_;
   bool lend_;
   ControlLink link_;

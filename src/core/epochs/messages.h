@@ -146,6 +146,8 @@ struct Plan {
 
   Round round;
   Age cutoff = kAgeBuckets;
+  /// Starved jobs of a later rank wait.
+  Rank admitted = kLastRank;
   Totals totals;
   std::vector<Pick> sample;
   RosterNews roster;
@@ -157,7 +159,7 @@ struct Plan {
   bool hurry = false;
 
   static auto fields(auto& self) {
-    return std::tie(self.round, self.cutoff, self.totals, self.sample, self.roster,
+    return std::tie(self.round, self.cutoff, self.admitted, self.totals, self.sample, self.roster,
                     self.next_number, self.next_cutoff, self.heir, self.hurry);
   }
 };

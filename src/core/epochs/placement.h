@@ -4,6 +4,7 @@
 
 #include "core/base/ages.h"
 #include "core/base/types.h"
+#include "core/epochs/admission.h"
 
 namespace pagelend {
 
@@ -45,6 +46,9 @@ class Placement {
   virtual bool full() const { return false; }
   /// Whether free memory will soon be taken, by victims or by its node's next job.
   virtual bool fleeting() const { return false; }
+
+  /// Null if jobs do not take turns in a shortage.
+  virtual Admission* admission() { return nullptr; }
 };
 
 }  // namespace pagelend

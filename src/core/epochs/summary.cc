@@ -36,6 +36,7 @@ Summary& Summary::operator+=(const Summary& other) {
   passing += other.passing;
   held = sum(held, other.held);
   demand = sum(demand, other.demand);
+  merge(starved, other.starved);
   return *this;
 }
 

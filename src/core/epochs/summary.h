@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/base/ages.h"
+#include "core/epochs/admission.h"
 
 namespace pagelend {
 
@@ -50,12 +51,14 @@ struct Summary {
   PackedAges held;
   /// Evictions an epoch that want more lent memory than their owners free, by the victim's age.
   PackedAges demand;
+  std::vector<StarvedJobs> starved;
 
   /// All memory that is on offer.
   uint64_t pool() const { return free + held.unpack().total(); }
   Summary& operator+=(const Summary& other);
   static auto fields(auto& self) {
-    return std::tie(self.nodes, self.free, self.lasting, self.passing, self.held, self.demand);
+    return std::tie(self.nodes, self.free, self.lasting, self.passing, self.held, self.demand,
+                    self.starved);
   }
 };
 

@@ -36,6 +36,9 @@ class Backing {
   virtual void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
                     ReadDone done) = 0;
 
+  /// Whether the pages are a job's. A job ends, so in a shortage it can wait for its turn.
+  virtual bool belongs_to_job() const { return false; }
+
   static constexpr PageIndex kMaxReadPages = 128;
 };
 

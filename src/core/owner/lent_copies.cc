@@ -4,9 +4,7 @@
 
 namespace pagelend {
 
-LentCopies::~LentCopies() {
-  for (const auto& [lender, id] : ids_) borrowing_.context.router.send(lender, RenewLease{set_, 0});
-}
+LentCopies::~LentCopies() { release_all(); }
 
 std::optional<Fetches::Copy> LentCopies::usable(PageIndex index) const {
   const HolderId id = holder_of(index);
@@ -54,7 +52,7 @@ uint64_t LentCopies::next_version(PageIndex index, const Peer& lender) {
 }
 
 void LentCopies::record(PageIndex index, const Peer& lender, uint64_t version) {
-  if (version != block_of(index).version(index)) {
+  if (!blocks_.contains(index / Block::kPages) || version != block_of(index).version(index)) {
     return borrowing_.pushes.release(lender, set_, index);
   }
   auto id = ids_.find(lender);
@@ -89,6 +87,17 @@ void LentCopies::release(PageIndex index) {
     if (!lost(holders_[id])) borrowing_.placement.freed(holders_[id].lender, 1);
   }
   erase(index);
+}
+
+// A new era is drawn for each block, so no version comes back.
+void LentCopies::release_all() {
+  for (const auto& [lender, id] : std::exchange(ids_, {})) {
+    borrowing_.context.router.send(lender, RenewLease{set_, 0});
+  }
+  blocks_.clear();
+  holders_.resize(1);
+  free_holders_.clear();
+  size_ = 0;
 }
 
 void LentCopies::write_off(const Peer& lender) {

@@ -39,6 +39,8 @@ class LentCopies {
   void erase(PageIndex index);
   /// Forgets the copy and tells its lender.
   void release(PageIndex index);
+  /// Gives up every copy, and tells the lenders.
+  void release_all();
   /// The lender has none of the copies that are recorded at it.
   void write_off(const Peer& lender);
 

@@ -17,9 +17,12 @@ OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
       fetches_(borrowing_, id, owner.cipher_, backing, *this),
       loader_(owner.refill(), fetches_, *this) {
   owner_.sets_.emplace(id, this);
+  Admission* admission = borrowing_.placement.admission();
+  if (admission != nullptr && backing.belongs_to_job()) admission->join(*this);
 }
 
 OwnedSet::~OwnedSet() {
+  if (Admission* admission = borrowing_.placement.admission()) admission->leave(*this);
   borrowing_.lines.leave(*this);
   owner_.leftovers_.erase(id_);
   owner_.sets_.erase(id_);
@@ -28,7 +31,7 @@ OwnedSet::~OwnedSet() {
 void OwnedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
   if (urgency == Urgency::fault && is_hole(index)) loader_.widen(index);
   // A guess may be skipped, so the page is back only once it has arrived.
-  if (urgency != Urgency::guess && away(index)) away_[index] = false;
+  if (urgency != Urgency::guess) set_away(index, false);
   fetches_.fetch(index, urgency, std::move(done));
 }
 
@@ -46,13 +49,13 @@ bool OwnedSet::is_current(PageIndex index, uint64_t version) const {
 }
 
 bool OwnedSet::wants_bytes(PageIndex index) {
-  return fetches_.choice().worth_pushing() && !has_place(index) &&
+  return !waiting_ && fetches_.choice().worth_pushing() && !has_place(index) &&
          (borrowing_.placement.full() || borrowing_.placement.would_place(0));
 }
 
 void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
   on_disk(index, 1);
-  if (has_place(index)) return;
+  if (waiting_ || has_place(index)) return;
   SourceChoice& choice = fetches_.choice();
   if (choice.start_sample()) {
     // A page that has just been written may still be in the drive's cache.
@@ -67,7 +70,7 @@ void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
 }
 
 void OwnedSet::place(PageIndex index, Frame frame, Age age) {
-  if (frame && borrowing_.placement.would_place(age)) {
+  if (frame && !waiting_ && borrowing_.placement.would_place(age)) {
     pushes_.push(index, std::move(frame), age);
   } else {
     ++borrowing_.counters.not_placed;
@@ -76,11 +79,22 @@ void OwnedSet::place(PageIndex index, Frame frame, Age age) {
 
 void OwnedSet::on_disk(PageIndex first, PageIndex count) {
   if (away_.size() < size_t{first} + count) away_.resize(size_t{first} + count);
-  std::fill_n(away_.begin() + first, count, true);
+  for (PageIndex step = 0; step < count; ++step) set_away(first + step, true);
+}
+
+void OwnedSet::set_away(PageIndex index, bool is_away) {
+  if (away(index) == is_away) return;
+  away_[index] = is_away;
+  is_away ? ++away_count_ : --away_count_;
+}
+
+void OwnedSet::set_waiting(bool waiting) {
+  waiting_ = waiting;
+  if (waiting) copies_.release_all();
 }
 
 void OwnedSet::forget(PageIndex index) {
-  if (away(index)) away_[index] = false;
+  set_away(index, false);
   copies_.release(index);
   pushes_.cancel(index);
   owner_.leftovers_.erase(id_, index);
@@ -149,7 +163,7 @@ void OwnedSet::failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failu
 }
 
 void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency) {
-  if (urgency == Urgency::guess && away(index)) away_[index] = false;
+  if (urgency == Urgency::guess) set_away(index, false);
   if (fetched.outcome == Outcome::remote) copies_.served(index, fetched.hosted);
   if (fetched.outcome == Outcome::remote && borrowing_.placement.scarce()) {
     copies_.release(index);
@@ -157,7 +171,9 @@ void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency)
     duplicates_.suspect(index);
   }
   if (fetched.outcome == Outcome::disk && urgency == Urgency::fault) {
-    if (fetches_.choice().worth_refilling()) loader_.missed(index);
+    if (!fetches_.choice().worth_refilling()) return;
+    ++disk_faults_;
+    loader_.missed(index);
   }
 }
 
@@ -180,7 +196,7 @@ bool OwnedSet::is_hole(PageIndex index) const {
 
 // Only free memory is refilled. Displacing others' pages would only make holes elsewhere.
 BulkLoader::Room OwnedSet::room() const {
-  const bool free = borrowing_.placement.would_place(kAgeBuckets - 1);
+  const bool free = !waiting_ && borrowing_.placement.would_place(kAgeBuckets - 1);
   return free && !fetches_.choice().disk_is_quick() ? BulkLoader::Room::free
                                                     : BulkLoader::Room::none;
 }

@@ -15,7 +15,8 @@ class OwnedSet : public PrivateSet,
                  Fetches::Locator,
                  Pushes::Listener,
                  BulkLoader::Source,
-                 LineClient::Source {
+                 LineClient::Source,
+                 Admission::Applicant {
  public:
   OwnedSet(Owner& owner, const SetId& id, Backing& backing);
   ~OwnedSet() override;
@@ -40,7 +41,7 @@ class OwnedSet : public PrivateSet,
 
   /// Once an epoch: renews leases and, if idle memory is short, frees copies of resident pages.
   void maintain();
-  size_t lent_pages() const { return copies_.size(); }
+  size_t lent_pages() const override { return copies_.size(); }
 
  private:
   const SetId& set_id() const override { return id_; }
@@ -69,6 +70,11 @@ class OwnedSet : public PrivateSet,
   void loaded(PageIndex index, const Fetched& fetched) override;
   void earn(size_t pages);
 
+  size_t take_disk_faults() override { return std::exchange(disk_faults_, 0); }
+  size_t evicted_pages() const override { return away_count_; }
+  void set_waiting(bool waiting) override;
+
+  void set_away(PageIndex index, bool is_away);
   bool away(PageIndex index) const { return index < away_.size() && away_[index]; }
   bool has_place(PageIndex index) const;
   bool is_hole(PageIndex index) const;
@@ -77,6 +83,10 @@ class OwnedSet : public PrivateSet,
   Borrowing& borrowing_;
   SetId id_;
   std::vector<bool> away_;
+  size_t away_count_ = 0;
+  size_t disk_faults_ = 0;
+  /// For its turn, in a shortage.
+  bool waiting_ = false;
   LentCopies copies_;
   Duplicates duplicates_;
   Pushes pushes_;

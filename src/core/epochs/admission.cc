@@ -1,0 +1,88 @@
+#include "core/epochs/admission.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace pagelend {
+namespace {
+
+/// They take 400 bytes of a report, and only in a shortage.
+constexpr size_t kMaxListed = 24;
+/// With a fault this often, a thread spends a quarter of its time waiting for a hard disk.
+constexpr Duration kStarvedBetweenFaults = 32ms;
+/// A shorter time tells too little, so the last verdict stands.
+constexpr Duration kShortestLook = 100ms;
+
+uint32_t saturated(uint64_t pages) {
+  return static_cast<uint32_t>(std::min<uint64_t>(pages, std::numeric_limits<uint32_t>::max()));
+}
+
+StarvedJobs joined(const StarvedJobs& older, const StarvedJobs& younger) {
+  const double share = younger.evicted / (1.0 + older.evicted + younger.evicted);
+  return {older.rank +
+              static_cast<Rank>(std::round(share * static_cast<double>(younger.rank - older.rank))),
+          saturated(uint64_t{older.evicted} + younger.evicted),
+          saturated(uint64_t{older.lent} + younger.lent)};
+}
+
+}  // namespace
+
+void merge(std::vector<StarvedJobs>& into, const std::vector<StarvedJobs>& others) {
+  into.insert(into.end(), others.begin(), others.end());
+  std::ranges::sort(into, {}, &StarvedJobs::rank);
+  while (into.size() > kMaxListed) {
+    auto smallest = into.begin();
+    for (auto each = into.begin(); each + 1 != into.end(); ++each) {
+      if (joined(each[0], each[1]).evicted < joined(smallest[0], smallest[1]).evicted)
+        smallest = each;
+    }
+    *smallest = joined(smallest[0], smallest[1]);
+    into.erase(smallest + 1);
+  }
+}
+
+// The oldest is admitted even if it does not fit, so that it has what there is.
+Rank choose_admitted(const std::vector<StarvedJobs>& starved, uint64_t free_pages) {
+  uint64_t room = free_pages;
+  for (const StarvedJobs& jobs : starved) room += jobs.lent;
+  Rank admitted = kLastRank;
+  for (const StarvedJobs& jobs : starved) {
+    if (jobs.evicted > room) return std::min(admitted, jobs.rank);
+    room -= jobs.evicted;
+    admitted = jobs.rank;
+  }
+  return kLastRank;
+}
+
+void Admission::join(Applicant& applicant) {
+  entries_.push_back({&applicant, epoch_ << 16U | tie_breaker_});
+}
+
+void Admission::leave(Applicant& applicant) {
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.applicant == &applicant; });
+}
+
+std::vector<StarvedJobs> Admission::report(Time now) {
+  const Duration passed = now - reported_;
+  if (passed >= kShortestLook) reported_ = now;
+  std::vector<StarvedJobs> starved;
+  for (auto& [applicant, rank, is_starved] : entries_) {
+    if (passed >= kShortestLook) {
+      is_starved = std::cmp_greater(applicant->take_disk_faults(), passed / kStarvedBetweenFaults);
+    }
+    if (!is_starved) continue;
+    merge(starved,
+          {{rank, saturated(applicant->evicted_pages()), saturated(applicant->lent_pages())}});
+  }
+  return starved;
+}
+
+void Admission::adopt(uint64_t epoch, Rank admitted) {
+  epoch_ = epoch;
+  for (const Entry& entry : entries_) {
+    entry.applicant->set_waiting(entry.starved && entry.rank > admitted);
+  }
+}
+
+}  // namespace pagelend

@@ -1,0 +1,70 @@
+#pragma once
+
+// A job that lacks a place for even one page in a hundred runs at the disk's speed. So a shortage
+// is not shared equally: the oldest jobs get places for all their pages and finish, while the
+// others give theirs up and wait on the disk. Each becomes the oldest in time.
+
+#include <limits>
+#include <vector>
+
+#include "core/base/types.h"
+
+namespace pagelend {
+
+/// The place in the queue, lowest first: the epoch in which a job began, and a tie-breaker.
+using Rank = uint64_t;
+inline constexpr Rank kLastRank = std::numeric_limits<Rank>::max();
+
+/// One or more jobs that the disk is holding back.
+struct StarvedJobs {
+  /// Their mean, by size.
+  Rank rank = 0;
+  /// Their evicted pages, and those of them that lenders have.
+  uint32_t evicted = 0;
+  uint32_t lent = 0;
+  static auto fields(auto& self) { return std::tie(self.rank, self.evicted, self.lent); }
+};
+
+/// Keeps the list in order of rank, and short, by joining the smallest neighbours.
+void merge(std::vector<StarvedJobs>& into, const std::vector<StarvedJobs>& others);
+
+/// The last rank for which there is room, if starved jobs of a later one give theirs up.
+Rank choose_admitted(const std::vector<StarvedJobs>& starved, uint64_t free_pages);
+
+/// One node's part: it reports its starved jobs, and tells them whose turn it is.
+class Admission {
+ public:
+  /// One set of a job's pages.
+  class Applicant {
+   public:
+    virtual ~Applicant() = default;
+    /// Its faults that have gone to a slow disk since the last call.
+    virtual size_t take_disk_faults() = 0;
+    virtual size_t evicted_pages() const = 0;
+    virtual size_t lent_pages() const = 0;
+    /// While it waits, it lends nothing.
+    virtual void set_waiting(bool waiting) = 0;
+  };
+
+  explicit Admission(const BootId& self) : tie_breaker_(static_cast<uint16_t>(self.low)) {}
+
+  void join(Applicant& applicant);
+  void leave(Applicant& applicant);
+
+  std::vector<StarvedJobs> report(Time now);
+  void adopt(uint64_t epoch, Rank admitted);
+
+ private:
+  struct Entry {
+    Applicant* applicant;
+    Rank rank;
+    bool starved = false;
+  };
+
+  uint16_t tie_breaker_;
+  uint64_t epoch_ = 0;
+  Time reported_{};
+  std::vector<Entry> entries_;
+};
+
+}  // namespace pagelend

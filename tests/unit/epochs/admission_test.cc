@@ -1,0 +1,58 @@
+#include "core/epochs/admission.h"
+
+#include <gtest/gtest.h>
+
+namespace pagelend {
+namespace {
+
+TEST(Admission, NobodyWaitsWhileThereIsRoomForAll) {
+  EXPECT_EQ(choose_admitted({{1, 100, 20}, {2, 100, 30}}, 150), kLastRank);
+  EXPECT_EQ(choose_admitted({}, 0), kLastRank);
+}
+
+TEST(Admission, TheOldestGetWhatTheYoungestHave) {
+  const std::vector<StarvedJobs> starved{{1, 100, 50}, {2, 100, 50}, {3, 100, 50}, {4, 100, 50}};
+  EXPECT_EQ(choose_admitted(starved, 0), 2);
+  EXPECT_EQ(choose_admitted(starved, 100), 3);
+}
+
+TEST(Admission, TheOldestIsAdmittedEvenIfItCanNeverFit) {
+  EXPECT_EQ(choose_admitted({{7, 1000, 10}, {8, 100, 10}}, 0), 7);
+}
+
+TEST(Admission, ALongListStaysShortAndDecidesNearlyTheSame) {
+  std::vector<StarvedJobs> all;
+  for (Rank step = 0; step < 400; ++step) merge(all, {{step * 7 % 400 + 1, 120, 100}});
+  EXPECT_LE(all.size(), 24);
+  const Rank exact = 400 * 100 / 120;
+  EXPECT_NEAR(static_cast<double>(choose_admitted(all, 0)), exact, 40);
+}
+
+struct Job : Admission::Applicant {
+  size_t take_disk_faults() override { return faults; }
+  size_t evicted_pages() const override { return 100; }
+  size_t lent_pages() const override { return 60; }
+  void set_waiting(bool now) override { waiting = now; }
+  size_t faults = 0;
+  bool waiting = false;
+};
+
+TEST(Admission, OnlyAYoungerJobThatTheDiskHoldsBackWaitsAndOnlyUntilItsTurn) {
+  Admission admission(BootId{1, 2});
+  std::array<Job, 3> jobs;
+  for (uint64_t epoch = 0; epoch < jobs.size(); ++epoch) {
+    admission.adopt(epoch, kLastRank);
+    admission.join(jobs.at(epoch));
+  }
+  jobs[0].faults = jobs[1].faults = 100;
+  jobs[2].faults = 5;
+  admission.adopt(3, choose_admitted(admission.report(Time(1s)), 0));
+  EXPECT_EQ(std::tuple(jobs[0].waiting, jobs[1].waiting, jobs[2].waiting),
+            std::tuple(false, true, false));
+  admission.leave(jobs[0]);
+  admission.adopt(4, choose_admitted(admission.report(Time(2s)), 0));
+  EXPECT_FALSE(jobs[1].waiting);
+}
+
+}  // namespace
+}  // namespace pagelend
