@@ -129,11 +129,12 @@ void Faults::wait_for_memory(const Fault& fault, size_t pages) {
   if (awaiting_memory_ == kMaxWaiting) return hold_briefly(fault);
   ++awaiting_memory_;
   waiting_.insert(fault);
-  job_.quota.charge(pages, lifetime_.guard([this, fault](Charge charge) {
+  const auto charged = [this, fault](Charge charge) {
     --awaiting_memory_;
     waiting_.erase(fault);
     serve(fault, std::move(charge));
-  }));
+  };
+  job_.quota.charge(pages, lifetime_.guard(charged), true);
 }
 
 // The kernel reports a discard before it empties the memory, and does not say when it has. So only

@@ -101,12 +101,13 @@ Charge Quota::try_charge(size_t pages) {
   return {*this, pages};
 }
 
-void Quota::charge(size_t pages, Charged charged) {
+void Quota::charge(size_t pages, Charged charged, bool urgent) {
   if (is_next(pages)) {
-    ask_node(pages, std::move(charged));
+    ask_node(pages, std::move(charged), urgent);
     return;
   }
-  waiters_.push_back({pages, std::move(charged)});
+  waiters_.insert(urgent ? std::ranges::find(waiters_, false, &Waiter::urgent) : waiters_.end(),
+                  {pages, std::move(charged), urgent});
   call_for_room();
 }
 
@@ -138,7 +139,7 @@ void Quota::count(size_t pages) {
   for (const auto& cap : caps_) cap->grew(pages);
 }
 
-void Quota::ask_node(size_t pages, Charged charged) {
+void Quota::ask_node(size_t pages, Charged charged, bool urgent) {
   asked_ += pages;
   count(pages);
   auto granted = [this, pages, charged = std::move(charged)] {
@@ -149,7 +150,7 @@ void Quota::ask_node(size_t pages, Charged charged) {
   };
   auto guarded =
       lifetime_.guard(std::move(granted), [&memory = memory_, pages] { memory.release(pages); });
-  if (memory_.awaited() > 0 && tenant_.is_well_within_share()) {
+  if (memory_.awaited() > 0 && (urgent || tenant_.is_well_within_share())) {
     return memory_.charge_ahead(pages, std::move(guarded));
   }
   memory_.charge(pages, std::move(guarded));
@@ -159,7 +160,7 @@ void Quota::serve_waiters() {
   while (!waiters_.empty() && fits(waiters_.front().pages)) {
     Waiter waiter = std::move(waiters_.front());
     waiters_.pop_front();
-    ask_node(waiter.pages, std::move(waiter.charged));
+    ask_node(waiter.pages, std::move(waiter.charged), waiter.urgent);
   }
   call_for_room();
 }

@@ -66,7 +66,8 @@ class Quota {
   /// Empty if there is no room now.
   Charge try_charge(size_t pages);
   /// Calls `charged` once there is room, perhaps before returning, unless the quota is destroyed.
-  void charge(size_t pages, Charged charged);
+  /// An `urgent` charge, for which a thread waits, goes ahead of read-ahead's.
+  void charge(size_t pages, Charged charged, bool urgent = false);
   void force_charge(size_t pages);
   void charge_unbidden(size_t pages);
   void release(size_t pages);
@@ -78,6 +79,7 @@ class Quota {
   struct Waiter {
     size_t pages;
     Charged charged;
+    bool urgent;
   };
 
   size_t room() const;
@@ -88,7 +90,7 @@ class Quota {
   bool fits(size_t pages) const;
   bool is_next(size_t pages) const;
   void count(size_t pages);
-  void ask_node(size_t pages, Charged charged);
+  void ask_node(size_t pages, Charged charged, bool urgent);
   void serve_waiters();
   void call_for_room();
 
