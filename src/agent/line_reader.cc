@@ -25,6 +25,14 @@ void copy_words(void* to, const void* from, size_t bytes) {
   }
 }
 
+void count_use(size_t set, uint64_t tag) {
+  Seats& seats = line_reader.seats();
+  std::atomic<uint16_t>& counted = seats.counted[set / LineCache::kWays];
+  if (counted == static_cast<uint16_t>(tag)) return;
+  counted.store(static_cast<uint16_t>(tag), std::memory_order_relaxed);
+  seats.lines_used += LineCache::kWays;
+}
+
 // The node withdraws lines before it sets `is_current` again, so the tag is checked after that. A
 // signal handler may have forked meanwhile, so the mapping is checked last.
 bool copy_from_cache(std::byte* to, Range from) {
@@ -36,6 +44,7 @@ bool copy_from_cache(std::byte* to, Range from) {
     const uint64_t tag = cache.tags[way];
     if (tag >> LineCache::kTurnBits != line || tag == 0) continue;
     copy_words(to, &cache.bytes[way][from.start % kLineBytes], from.bytes());
+    if (way == set) count_use(set, tag);
     std::atomic_thread_fence(std::memory_order_acquire);
     for (int spins = 0; window.is_current == 0; ++spins) {
       if (spins == kSpinsForCurrent) return false;

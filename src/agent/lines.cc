@@ -1,10 +1,8 @@
 #include "agent/lines.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 
-#include <cstring>
-
+#include "agent/code_patches.h"
 #include "agent/line_reader.h"
 
 namespace pagelend::agent {
@@ -18,8 +16,8 @@ using lines::Layout;
 constexpr uintptr_t kPreferredBase = uintptr_t{0x2a5d} << 32U;
 constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
-/// The program makes or changes code, which it might copy from patched code.
-constinit std::atomic<bool> handles_code = false;
+/// See `end_lines`.
+constinit std::atomic<bool> has_ended = false;
 /// The window may be there while `is_mapped` is 0, which is how a child knows that it is not its
 /// own.
 constinit std::atomic<bool> has_window = false;
@@ -50,20 +48,22 @@ bool map_seats(int fd) {
   return map_part(Layout::kSeats, sizeof(lines::Seats), PROT_READ | PROT_WRITE, fd);
 }
 
+// Where a patch cannot be taken out, its stub stays in use, and finds nothing absent.
 void unmap_window() {
   if (line_reader.base == 0) return;
+  for (const lines::Patch& patch : line_reader.window().known_patches()) set_patch(patch, false);
   line_reader.is_mapped() = 0;
   map_part(Layout::kWindow, sizeof(lines::Window), PROT_READ, -1);
   map_seats(-1);
   has_window = false;
 }
 
-// A thread that sets `handles_code` looks at `is_mapped` next, so one of the two sees the other.
+// A thread that sets `has_ended` looks at `is_mapped` next, so one of the two sees the other.
 bool map_window(int fd) {
   has_window = true;
   if (!map_part(Layout::kWindow, sizeof(lines::Window), PROT_READ, fd)) return false;
   line_reader.is_mapped() = 1;
-  return !handles_code;
+  return !has_ended;
 }
 
 bool map_stub(uintptr_t address) {
@@ -80,25 +80,11 @@ void bar_lines(Range range) {
 
 bool is_mapped() { return line_reader.base != 0 && line_reader.is_mapped() != 0; }
 
-// A short load's jump ends in the instructions that follow it.
 bool has_patch_in(Range range) {
   return is_mapped() &&
          std::ranges::any_of(line_reader.window().known_patches(), [&](const lines::Patch& patch) {
-           return range.overlaps({patch.address, patch.address + lines::Patch::kMaxBytes});
+           return range.overlaps({patch.address, patch.address + patch.span()});
          });
-}
-
-// If that fails, the stubs stay, and find nothing absent.
-void take_out_patches() {
-  const long memory = sys(SYS_open, "/proc/self/mem", O_RDWR | O_CLOEXEC);
-  for (const lines::Patch& patch : line_reader.window().known_patches()) {
-    uint8_t code[lines::Patch::kMaxBytes];
-    if (sys(SYS_pread64, memory, code, patch.length, patch.address) == patch.length &&
-        std::memcmp(code, patch.patched.data(), patch.length) == 0) {
-      sys(SYS_pwrite64, memory, patch.original.data(), patch.length, patch.address);
-    }
-  }
-  sys(SYS_close, memory);
 }
 
 }  // namespace
@@ -107,13 +93,17 @@ bool serve_lines(const Link& link, const Link::Received& request) {
   bool done = false;
   switch (request.message.kind) {
     case Kind::map_seats:
-      done = request.fd >= 0 && !handles_code && reserve() && map_seats(request.fd);
+      done = request.fd >= 0 && !has_ended && reserve() && map_seats(request.fd);
       break;
     case Kind::map_window:
       done = request.fd >= 0 && line_reader.base != 0 && map_window(request.fd);
       break;
     case Kind::map_stub:
       done = map_stub(request.message.number);
+      break;
+    case Kind::set_patch:
+      done = is_mapped() && !has_ended &&
+             set_patch(line_reader.window().known_patches()[request.message.number], true);
       break;
     case Kind::unmap_window:
       unmap_window();
@@ -139,7 +129,7 @@ void prepare_lines_for(Range range, int protection, int key) {
 
 void end_lines() {
   constexpr timespec kPause{.tv_nsec = 1'000'000};
-  handles_code = true;
+  has_ended = true;
   while (is_mapped()) {
     line_reader.seats().wants_end = 1;
     sys(SYS_nanosleep, &kPause, nullptr);
@@ -147,9 +137,7 @@ void end_lines() {
 }
 
 void forget_inherited_lines() {
-  if (!has_window || is_mapped()) return;
-  take_out_patches();
-  unmap_window();
+  if (has_window && !is_mapped()) unmap_window();
 }
 
 }  // namespace pagelend::agent

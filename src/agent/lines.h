@@ -15,7 +15,7 @@ bool serve_lines(const Link& link, const Link::Received& request);
 void move_barred_lines(Range from, Range to);
 
 /// Waits until the patches are gone for good. Call it with no lock held, before the program can
-/// make or change code.
+/// make or change code, or see where one of its loads has faulted.
 void end_lines();
 /// Call it before the program protects memory so. What may become unreadable gets no lines from
 /// then on. It may call `end_lines`.

@@ -76,8 +76,9 @@ enum class Kind : uint32_t {
   // To an agent's thread, about lines. Each is answered by `lines_mapped`.
   map_seats,
   map_window,
-  map_stub,  ///< Fresh memory for code, at `number`.
-  unmap_window,
+  map_stub,      ///< Fresh memory for code, at `number`.
+  set_patch,     ///< The window's patch of this `number`.
+  unmap_window,  ///< It takes the patches out first.
   /// `number` is where lines::Layout starts, or 0 for a refusal. Stubs call the code at `process`.
   lines_mapped,
   /// Carry out Control::stand_in. Answered by `done`.

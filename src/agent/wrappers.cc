@@ -4,10 +4,12 @@
 #include <linux/sched.h>
 #include <unistd.h>
 
+#include "agent/code_patches.h"
 #include "agent/futexes.h"
 #include "agent/hooks.h"
 #include "agent/last_thread.h"
 #include "agent/libc.h"
+#include "agent/lines.h"
 
 namespace pagelend::agent {
 namespace {
@@ -69,6 +71,19 @@ WRAPPER(pthread_attr_setstack, (long attributes, long stack, long bytes)) {
   const int error = NEXT(pthread_attr_setstack, attributes, stack, bytes);
   if (error == 0) on_thread_stack(stack + bytes);
   return error;
+}
+
+WRAPPER(sigaction, (int number, const struct sigaction* action, long before)) {
+  if ((number == SIGSEGV || number == SIGBUS) && action != nullptr &&
+      action->sa_handler != SIG_DFL && action->sa_handler != SIG_IGN) {
+    end_lines();
+  }
+  return NEXT(sigaction, number, reinterpret_cast<long>(action), before);
+}
+
+WRAPPER(dlclose, (long library)) {
+  const Unloading unloading;
+  return NEXT(dlclose, library);
 }
 
 // NOLINTEND(*-reserved-identifier, *-macro-parentheses, *-use-anonymous-namespace)

@@ -40,10 +40,9 @@ class Load {
   uint64_t address() const { return address_; }
   const Code& code() const { return code_; }
   /// The bytes on which a patch depends, whichever jump it is.
-  job::Range span() const {
-    return {address_, address_ + info_.length + (info_.length < kJumpBytes ? kJumpBytes - 1 : 0)};
-  }
+  job::Range span() const { return {address_, address_ + Patch{.length = info_.length}.span()}; }
 
+  /// None if one store cannot replace the load.
   std::vector<Jump> jumps() const;
   /// `target` is one of the jump's.
   Patch patch(const Jump& jump, uint64_t target) const;
@@ -51,7 +50,7 @@ class Load {
   Stub stub(uint64_t target, Agent agent) const;
 
  private:
-  static constexpr size_t kJumpBytes = 5;
+  static constexpr size_t kJumpBytes = Patch::kJumpBytes;
 
   Load() = default;
   bool is_movable() const;

@@ -53,7 +53,11 @@ SharedWindow::SharedWindow(size_t lines)
     : window_(sizeof(Window), F_SEAL_FUTURE_WRITE),
       seats_(sizeof(Seats), 0),
       ways_(lines, std::random_device()() % kTurns),
-      orders_(lines / kWays, 0x76543210) {
+      orders_(lines / kWays) {
+  // The sets start with different ways, since the use of the first is taken as a sample.
+  for (size_t set = 0; set < orders_.size(); ++set) {
+    orders_[set] = std::rotl(0x76543210U, static_cast<int>(set % kWays * 4));
+  }
   window().cache.lines = static_cast<uint32_t>(lines);
 }
 

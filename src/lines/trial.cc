@@ -12,10 +12,12 @@ constexpr uint64_t kBusyPagesASecond = 8000;
 constexpr uint64_t kPagesForEachWritten = 4;
 constexpr Duration kJudgedOver = 200ms;
 /// That is time to patch further loads, and to ride out a lender's death.
-constexpr int kMaxStrikes = 5;
-/// Lines pay while they are this many times the pages that are still fetched, and not too rare.
+constexpr int kMaxStrikes = 4;
+/// Lines pay while they are this many times the pages that are still fetched, and the process gets
+/// through its misses no slower than it did without them.
 constexpr uint64_t kLinesForEachPage = 2;
-constexpr uint64_t kLeastLinesASecond = 1000;
+/// The pace follows about this many reviews.
+constexpr double kMemory = 4;
 /// Once loads are patched, so many faults a second are worth a look for more.
 constexpr uint64_t kStallsForMore = 1000;
 constexpr Duration kLongestRest = 60s;
@@ -37,7 +39,10 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
   since_ = now;
   strikes_ = 0;
   const uint64_t remote = std::min(activity.pages, activity.remote_pages);
-  const bool is_busy = activity.stalls > 0 && reaches(remote, kBusyPagesASecond, kReviewInterval);
+  pace_ += (static_cast<double>(remote) - pace_) / kMemory;
+  const bool is_busy =
+      activity.stalls > 0 &&
+      reaches(std::min(remote, static_cast<uint64_t>(pace_)), kBusyPagesASecond, kReviewInterval);
   const bool mostly_reads = activity.written_pages * kPagesForEachWritten < remote;
   return is_busy && mostly_reads && now >= next_survey_ ? Step::survey : Step::wait;
 }
@@ -46,7 +51,8 @@ Trial::Step Trial::judge(Time now) {
   const Activity sum = std::exchange(sum_, {});
   const Duration time = now - std::exchange(since_, now);
   const bool pays =
-      sum.lines >= kLinesForEachPage * sum.pages && reaches(sum.lines, kLeastLinesASecond, time);
+      sum.lines >= kLinesForEachPage * sum.pages &&
+      static_cast<double>(sum.lines + sum.pages) >= pace_ * (1.0 * time / kReviewInterval);
   strikes_ = pays ? 0 : strikes_ + 1;
   if (strikes_ == kMaxStrikes) return Step::end;
   return reaches(sum.stalls, kStallsForMore, time) && now >= next_survey_ ? Step::survey
@@ -56,6 +62,11 @@ Trial::Step Trial::judge(Time now) {
 void Trial::rest(Time now) {
   next_survey_ = now + rest_;
   rest_ = std::min(2 * rest_, kLongestRest);
+}
+
+void Trial::ended(Time now) {
+  next_survey_ = now + rest_after_end_;
+  rest_after_end_ = std::min(4 * rest_after_end_, kLongestRest);
 }
 
 }  // namespace pagelend::lines

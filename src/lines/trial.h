@@ -13,6 +13,7 @@ class Trial {
     uint64_t stalls = 0;
     /// Pages that the process began to fetch, but for those promoted from lines.
     uint64_t pages = 0;
+    /// Lines that were used, and would each have been a fault.
     uint64_t lines = 0;
     /// These are of its whole job.
     uint64_t remote_pages = 0;
@@ -25,9 +26,10 @@ class Trial {
   static constexpr double kLeastShare = 0.6;
 
   Step review(Time now, const Activity& activity, bool has_patches);
-  /// A survey has found nothing, or the patches have been taken out. Each time, the next try is
-  /// later.
+  /// A survey has found nothing. Each time, the next is later.
   void rest(Time now);
+  /// The patches have been taken out. Each time, the next try is much later.
+  void ended(Time now);
 
  private:
   Step judge(Time now);
@@ -36,6 +38,9 @@ class Trial {
   Time since_;
   Time next_survey_;
   Duration rest_ = 50ms;
+  Duration rest_after_end_ = 1s;
+  /// How many pages a review the process got through before it was patched.
+  double pace_ = 0;
   int strikes_ = 0;
 };
 

@@ -3,6 +3,7 @@
 // The memory through which a process reads lines: parts of pages that it does not have. The agent,
 // the daemon and the scouts all include this.
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstddef>
@@ -69,6 +70,13 @@ struct LineCache {
 /// A load that may have been replaced by a jump to a stub. No byte beyond the load's own changes.
 struct Patch {
   static constexpr size_t kMaxBytes = 15;
+  static constexpr size_t kJumpBytes = 5;
+  /// The bytes that change lie within one of these.
+  static constexpr size_t kCacheLineBytes = 64;
+
+  size_t changed_bytes() const { return std::min<size_t>(length, kJumpBytes); }
+  /// The bytes that it may depend on. A short load's jump ends in the code that follows.
+  size_t span() const { return length < kJumpBytes ? length + kJumpBytes - 1 : length; }
 
   uint64_t address = 0;
   uint8_t length = 0;
@@ -129,6 +137,12 @@ struct Seats {
   /// Set by the agent: the program is about to change its code, or to make some.
   std::atomic<uint32_t> wants_end;
   std::array<Seat, kCount> seats;
+
+  /// Lines that have been read at least once. Only the first way of each set counts, for all of
+  /// them.
+  alignas(64) std::atomic<uint64_t> lines_used;
+  /// The low bits of the tag that was last counted for each set.
+  alignas(64) std::array<std::atomic<uint16_t>, LineCache::kMaxLines / LineCache::kWays> counted;
 };
 
 /// Where these lie in a process, from the address that its agent has reserved for them.

@@ -44,6 +44,11 @@ bool read_at(const Fd& memory, uint64_t address, std::span<uint8_t> bytes) {
          std::ssize(bytes);
 }
 
+bool write_at(const Fd& memory, uint64_t address, std::span<const uint8_t> bytes) {
+  return pwrite(memory.get(), bytes.data(), bytes.size(), static_cast<off_t>(address)) ==
+         std::ssize(bytes);
+}
+
 // A thread that sleeps outside any system call shows "-1", its stack pointer and its address.
 std::vector<uint64_t> sample_waits(pid_t process) {
   std::vector<uint64_t> samples;
@@ -149,19 +154,22 @@ Survey survey_waits(const ucred& process, const std::vector<HotLoad>& known) {
   return survey;
 }
 
-bool edit_code(const ucred& process, std::span<const CodeEdit> edits) {
-  const Fd memory = open_memory(process);
-  return std::ranges::all_of(edits, [&](const CodeEdit& edit) {
-    std::vector<uint8_t> found(edit.expected.size());
-    return read_at(memory, edit.address, found) && found == edit.expected &&
-           pwrite(memory.get(), edit.bytes.data(), edit.bytes.size(),
-                  static_cast<off_t>(edit.address)) == std::ssize(edit.bytes);
-  });
+bool write_stub(const ucred& process, uint64_t address, std::span<const uint8_t> code) {
+  return write_at(open_memory(process), address, code);
 }
 
-bool is_held_by_debugger(pid_t process) {
-  return std::ranges::all_of(threads_of(process),
-                             [](pid_t thread) { return is_stopped(thread) || has_exited(thread); });
+bool unpatch_if_stopped(const ucred& process, std::span<const lines::Patch> patches) {
+  const auto is_still = [](pid_t thread) { return is_stopped(thread) || has_exited(thread); };
+  const Fd memory = open_memory(process);
+  if (!std::ranges::all_of(threads_of(process.pid), is_still)) return false;
+  for (const lines::Patch& patch : patches) {
+    std::vector<uint8_t> found(patch.length);
+    if (read_at(memory, patch.address, found) &&
+        std::equal(found.begin(), found.end(), patch.patched.begin())) {
+      write_at(memory, patch.address, std::span(patch.original).first(patch.length));
+    }
+  }
+  return true;
 }
 
 }  // namespace pagelend::pager

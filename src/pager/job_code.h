@@ -38,16 +38,10 @@ struct Survey {
 /// Watches for some milliseconds where the threads wait. `known` loads keep their places.
 Survey survey_waits(const ucred& process, const std::vector<HotLoad>& known);
 
-/// A change to the code, made only if `expected` is what is there.
-struct CodeEdit {
-  uint64_t address = 0;
-  std::vector<uint8_t> expected;
-  std::vector<uint8_t> bytes;
-};
-/// Stops at the first edit that fails, and then gives false.
-bool edit_code(const ucred& process, std::span<const CodeEdit> edits);
+/// `address` is in memory that the agent has just mapped for it.
+bool write_stub(const ucred& process, uint64_t address, std::span<const uint8_t> code);
 
-/// Whether a debugger has stopped all its threads.
-bool is_held_by_debugger(pid_t process);
+/// Takes out those of the patches that are in place. False, and does nothing, if a thread runs.
+bool unpatch_if_stopped(const ucred& process, std::span<const lines::Patch> patches);
 
 }  // namespace pagelend::pager

@@ -26,6 +26,8 @@ constexpr int64_t kLinesForPageInRoom = 8;
 constexpr int64_t kLinesForPageInPlace = 1024;
 /// A line that no scout foresaw counts as this many, since its thread waits as long as for a page.
 constexpr uint32_t kUnforeseenWeight = 32;
+/// Missed pages are remembered for as long as it takes to replace 1% of the memory.
+constexpr size_t kLinesForMissedPage = 128;
 
 }  // namespace
 
@@ -49,6 +51,7 @@ LineServer::LineServer(EventLoop& loop, Chores& chores, pid_t process, AddressSp
       window_(lines),
       marks_(chores, process, space, window_),
       receiver_(std::make_shared<Receiver>(*this)),
+      missed_pages_(lines / kLinesForMissedPage),
       poll_(loop.timers(), [this] { poll(); }) {}
 
 // The process may keep the window, and must find nothing usable in it.
@@ -57,6 +60,12 @@ LineServer::~LineServer() {
   marks_.set_current(false);
   window_.window().is_listening = 0;
   for (size_t seat = 0; seat < lines::Seats::kCount; ++seat) wake(seat);
+}
+
+LineServer::Counts LineServer::take_counts() {
+  const uint64_t used = window_.seats().lines_used.exchange(0);
+  counts_.used = used - std::min(used, std::exchange(repeats_, 0));
+  return std::exchange(counts_, {});
 }
 
 size_t LineServer::want(std::span<const uint64_t> probes) {
@@ -109,7 +118,6 @@ LineServer::Asked LineServer::ask(uint64_t address, bool urgent) {
     return {fresh ? fetching : under_way, ticket};
   }
   window_.cancel(ticket);
-  ++counts_.refused;
   return {refused};
 }
 
@@ -189,6 +197,8 @@ void LineServer::serve(size_t seat) {
   hooks_.stalled(waiter.thread, {address, round_down(address, lines::kLineBytes),
                                  asked.state != fetching, registers});
   if (asked.state != fetching) return;
+  const uint64_t page = address / kPageBytes;
+  repeats_ += std::exchange(missed_pages_[mix(page) % missed_pages_.size()], page) == page ? 1 : 0;
   ask_beyond(address, true);
   // The thread goes on to fault on the page, which it finds on its way.
   if (promotes(address, kUnforeseenWeight)) arrived(asked.ticket, {});

@@ -22,8 +22,9 @@ class LineServer final : public ahead::JobLines {
   };
   struct Counts {
     uint64_t fetched = 0;
-    /// Lines that no lender could give.
-    uint64_t refused = 0;
+    /// About how many lines were read for the first time, but for those whose page had just missed.
+    /// Without lines, each would have been a fault.
+    uint64_t used = 0;
     /// Pages that were fetched whole because their lines are much in demand.
     uint64_t promoted = 0;
   };
@@ -36,7 +37,7 @@ class LineServer final : public ahead::JobLines {
   lines::SharedWindow& window() { return window_; }
   AbsenceMarks& marks() { return marks_; }
   /// Those since the last call.
-  Counts take_counts() { return std::exchange(counts_, {}); }
+  Counts take_counts();
 
   /// Looks at the seats, for as long as they are used. Threads take ordinary faults otherwise.
   void listen();
@@ -92,6 +93,9 @@ class LineServer final : public ahead::JobLines {
   std::vector<Waiter> disappointed_;
   std::array<Walk, lines::Seats::kCount> walks_{};
   Counts counts_;
+  /// The pages of recent unforeseen lines, by a hash, and how often one has come again.
+  std::vector<uint64_t> missed_pages_;
+  uint64_t repeats_ = 0;
   /// How much more may be fetched by lines before a page is promoted.
   int64_t until_promotion_ = 0;
   Time last_use_;

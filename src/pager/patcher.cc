@@ -7,13 +7,8 @@ namespace {
 
 using job::Kind;
 
-/// A debugger stops every thread soon after it attaches. Tracers such as strace never do.
-constexpr Duration kLongestAttach = 1s;
-constexpr Duration kLookInterval = 2ms;
-
-std::vector<uint8_t> first_of(std::span<const uint8_t> code, size_t bytes) {
-  return {code.begin(), code.begin() + static_cast<ptrdiff_t>(bytes)};
-}
+/// A debugger takes much longer than this from stopping the threads to setting a breakpoint.
+constexpr Duration kLookInterval = 5ms;
 
 }  // namespace
 
@@ -31,11 +26,10 @@ std::vector<ahead::PatchedLoad> Patcher::loads() const {
 void Patcher::survey(std::function<void(Survey)> done) {
   std::vector<HotLoad> known;
   for (const Site& site : sites_) known.push_back(site.hot);
-  const auto survey = std::make_shared<Survey>();
-  errands_.run(
+  errands_.fetch(
       channel_.peer().uid,
-      [survey, process = channel_.peer(), known] { *survey = survey_waits(process, known); },
-      lifetime_.guard([survey, done = std::move(done)] { done(*survey); }));
+      [process = channel_.peer(), known] { return survey_waits(process, known); },
+      lifetime_.guard(std::move(done)));
 }
 
 void Patcher::open(lines::SharedWindow& window, std::function<void(bool opened)> done) {
@@ -51,77 +45,70 @@ void Patcher::open(lines::SharedWindow& window, std::function<void(bool opened)>
 }
 
 void Patcher::patch(std::vector<HotLoad> loads, std::function<void()> done) {
-  const auto unmapped = std::ranges::find_if(
-      loads, [this](const HotLoad& hot) { return site_at(hot.load.address()) == nullptr; });
-  if (unmapped == loads.end() || sites_.size() == lines::Window::kMaxPatches) {
-    return write_jumps(loads, std::move(done));
-  }
-  ask({.kind = Kind::map_stub, .number = round_down(unmapped->target, kHalfBytes)}, -1,
-      [this, loads, place = unmapped - loads.begin(), done](const job::Message& answer) mutable {
-        const HotLoad& hot = loads[place];
-        if (answer.number != 0) {
-          auto [code, fallback] = hot.load.stub(hot.target, agent_);
-          sites_.push_back({hot, hot.load.patch(hot.jump, hot.target), fallback, std::move(code)});
-          window_->add_patch(sites_.back().patch);
-        } else {
-          loads.erase(loads.begin() + place);
-        }
-        patch(std::move(loads), std::move(done));
+  if (loads.empty()) return done();
+  const HotLoad hot = loads.front();
+  loads.erase(loads.begin());
+  const auto go_on = [this, loads = std::move(loads), done = std::move(done)] {
+    patch(loads, done);
+  };
+  const auto site = std::ranges::find(sites_, hot.load.address(),
+                                      [](const Site& site) { return site.patch.address; });
+  site != sites_.end() ? write_jump(site - sites_.begin(), go_on) : add_site(hot, go_on);
+}
+
+void Patcher::add_site(const HotLoad& hot, std::function<void()> done) {
+  if (sites_.size() == lines::Window::kMaxPatches) return done();
+  const lines::Load::Stub stub = hot.load.stub(hot.target, agent_);
+  const auto written = [this, hot, fallback = stub.fallback, done](bool is_written) {
+    if (!is_written) return done();
+    sites_.push_back({hot, hot.load.patch(hot.jump, hot.target), fallback});
+    window_->add_patch(sites_.back().patch);
+    write_jump(sites_.size() - 1, done);
+  };
+  ask({.kind = Kind::map_stub, .number = round_down(hot.target, kHalfBytes)}, -1,
+      [=, this](const job::Message& answer) {
+        if (answer.number == 0) return done();
+        errands_.fetch(
+            channel_.peer().uid,
+            [process = channel_.peer(), hot, stub] {
+              return write_stub(process, hot.target, stub.code);
+            },
+            lifetime_.guard(written));
       });
 }
 
-// A patch replaces one instruction, so no thread that is held can stand in the middle of it.
-void Patcher::write_jumps(const std::vector<HotLoad>& loads, std::function<void()> done) {
-  std::vector<Site*> sites;
-  std::vector<Edits> groups;
-  for (const HotLoad& hot : loads) {
-    Site* site = site_at(hot.load.address());
-    if (site == nullptr || site->is_patched) continue;
-    const lines::Patch& patch = site->patch;
-    sites.push_back(site);
-    groups.push_back({{.address = site->hot.target, .bytes = site->stub},
-                      {patch.address, first_of(patch.original, hot.load.span().bytes()),
-                       first_of(patch.patched, patch.length)}});
-  }
-  hold_threads([=, this](bool held) {
-    edit(held ? groups : std::vector<Edits>(), [=](const std::vector<bool>& made) {
-      for (size_t i = 0; i < made.size(); ++i) sites[i]->is_patched = made[i];
-      done();
-    });
-  });
+void Patcher::write_jump(size_t site, std::function<void()> done) {
+  if (sites_[site].is_patched) return done();
+  ask({.kind = Kind::set_patch, .number = site}, -1,
+      [this, site, done = std::move(done)](const job::Message& answer) {
+        sites_[site].is_patched = answer.number != 0;
+        done();
+      });
 }
 
 void Patcher::close(std::function<void()> done) {
-  closed_ = std::move(done);
-  closing_since_ = loop_.timers().now();
-  if (loads().empty()) return unmap_window();
-  if (hazard_of(process()) == Hazard::traced) return unpatch_under_debugger();
-  hold_threads([this](bool held) { held ? unpatch() : unpatch_under_debugger(); });
-}
-
-void Patcher::unpatch_under_debugger() {
-  if (is_held_by_debugger(process())) return unpatch();
-  if (loop_.timers().now() - closing_since_ > kLongestAttach) return unmap_window();
-  await_debugger_.start_in(kLookInterval);
-}
-
-// Where the jump is no longer found, the code has been unmapped.
-void Patcher::unpatch() {
-  std::vector<Edits> groups;
-  for (Site& site : sites_) {
-    const lines::Patch& patch = site.patch;
-    if (!std::exchange(site.is_patched, false)) continue;
-    groups.push_back({{patch.address, first_of(patch.patched, patch.length),
-                       first_of(patch.original, patch.length)}});
-  }
-  edit(std::move(groups), [this](const std::vector<bool>& /*made*/) { unmap_window(); });
-}
-
-void Patcher::unmap_window() {
-  hold_.reset();
-  window_ = nullptr;
+  look_for_debugger_.start_in(kLookInterval);
   ask({.kind = Kind::unmap_window}, -1,
-      [this](const job::Message& /*answer*/) { std::exchange(closed_, {})(); });
+      [this, done = std::move(done)](const job::Message& /*answer*/) {
+        look_for_debugger_.cancel();
+        for (Site& site : sites_) site.is_patched = false;
+        window_ = nullptr;
+        done();
+      });
+}
+
+// A debugger stops the agent's thread with the others, so the patches come out from outside.
+void Patcher::look_for_debugger() {
+  constexpr Duration kWhileUntraced = 5 * kLookInterval;
+  if (hazard_of(process()) != Hazard::traced) return look_for_debugger_.start_in(kWhileUntraced);
+  std::vector<lines::Patch> patches;
+  for (const Site& site : sites_) patches.push_back(site.patch);
+  errands_.fetch(
+      channel_.peer().uid,
+      [process = channel_.peer(), patches] { return unpatch_if_stopped(process, patches); },
+      lifetime_.guard([this](bool was_stopped) {
+        if (!was_stopped && window_ != nullptr) look_for_debugger_.start_in(kLookInterval);
+      }));
 }
 
 void Patcher::answered(const job::Message& answer) {
@@ -135,31 +122,6 @@ void Patcher::ask(const job::Message& request, int fd,
                   std::function<void(const job::Message&)> answered) {
   unanswered_.push_back(std::move(answered));
   channel_.send(request, {}, fd);
-}
-
-Patcher::Site* Patcher::site_at(uint64_t address) {
-  const auto found =
-      std::ranges::find(sites_, address, [](const Site& site) { return site.patch.address; });
-  return found != sites_.end() ? &*found : nullptr;
-}
-
-void Patcher::hold_threads(std::function<void(bool held)> done) {
-  hold_ = std::make_shared<ThreadHold>(loop_, errands_, channel_.peer(), link_.thread(),
-                                       std::move(done));
-}
-
-// The errand keeps the hold, so that the threads stay still until it has written, come what may.
-void Patcher::edit(std::vector<Edits> groups, std::function<void(const std::vector<bool>&)> done) {
-  const auto made = std::make_shared<std::vector<bool>>();
-  errands_.run(
-      channel_.peer().uid,
-      [made, process = channel_.peer(), groups = std::move(groups)] {
-        for (const Edits& edits : groups) made->push_back(edit_code(process, edits));
-      },
-      [hold = std::move(hold_), done = lifetime_.guard(std::move(done)), made]() mutable {
-        hold.reset();
-        done(*made);
-      });
 }
 
 }  // namespace pagelend::pager

@@ -36,7 +36,7 @@ ProcessLines::ProcessLines(JobContext& job, AddressSpace& space, ahead::JobPages
       space_(space),
       pages_(pages),
       run_ahead_(run_ahead),
-      patcher_(job.node.loop, job.node.errands, agent),
+      patcher_(job.node.timers(), job.node.errands, agent.channel()),
       // A thread finds its seat by reading its fs base.
       is_refused_(makes_raw_calls || (getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0),
       review_(job.node.timers(), [this] { review(); }) {
@@ -93,7 +93,7 @@ void ProcessLines::review() {
       counters.evicted_dirty - std::exchange(written_before_, counters.evicted_dirty);
   if (server_) {
     const LineServer::Counts counts = server_->take_counts();
-    activity.lines = counts.fetched;
+    activity.lines = counts.used;
     activity.pages -= std::min(activity.pages, counts.promoted);
     job_.count([&](PagingCounters& total) { total.lines += counts.fetched; });
     if (++reviews_ % kReviewsOfSeat == 0) server_->free_seats();
@@ -178,7 +178,7 @@ void ProcessLines::end() {
     run_ahead_.use_lines(nullptr, {});
     server_.reset();
     set_charge({});
-    trial_.rest(job_.node.now());
+    trial_.ended(job_.node.now());
     is_busy_ = false;
   });
 }

@@ -2,6 +2,7 @@
 
 #include "ahead/run_ahead.h"
 #include "lines/trial.h"
+#include "pager/agent_link.h"
 #include "pager/line_server.h"
 #include "pager/patcher.h"
 

@@ -324,9 +324,28 @@ SCENARIO(catches_a_fault) {
     siglongjmp(escape, 1);
   };
   EXPECT(sigaction(SIGSEGV, &action, nullptr) == 0);
-  wait_until([] { return !is_patched(); });
-  probers.run_for(10'000);
   EXPECT(sigsetjmp(escape, 1) == 1 || (probe(nullptr), false));
+  probers.run_for(10'000);
+  EXPECT(!is_patched());
+}
+
+SCENARIO(catches_faults_the_old_way) {
+  const Probers probers;
+  probers.patched();
+  signal(SIGBUS, [](int /*signal*/) { _exit(1); });
+  wait_until([] { return !is_patched(); });
+}
+
+// Stopping a thread, as ptrace does, would cut its write short.
+SCENARIO(waits_in_a_long_write) {
+  static char bytes[256 << 10];
+  int ends[2];
+  EXPECT(pipe(ends) == 0);
+  const std::jthread writer([&] { EXPECT(write(ends[1], bytes, sizeof bytes) == sizeof bytes); });
+  Probers().patched();
+  wait_until([] { return !is_patched(); });
+  char part[kHalf];
+  for (size_t left = sizeof bytes; left > 0;) left -= read(ends[0], part, sizeof part);
 }
 
 // The instruction after the load gets another encoding with the same meaning.

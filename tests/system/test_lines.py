@@ -47,6 +47,8 @@ def as_plain_run(cluster, job, scenario, **options):
         "has_a_child_that_probes",
         "takes_signals",
         "catches_a_fault",
+        "catches_faults_the_old_way",
+        "waits_in_a_long_write",
         "changes_its_code",
         "generates_code",
         "stops_probing",

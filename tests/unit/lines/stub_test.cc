@@ -174,6 +174,7 @@ TEST_F(StubTest, LeavesEveryRegisterAsTheLoadWould) {
     const State expected = harness.run(before);
 
     const std::vector<Load::Jump> jumps = load.jumps();
+    if (jumps.empty()) continue;
     const Load::Jump jump = jumps[random_() % jumps.size()];
     const uint64_t target = jump.targets.start + random_() % jump.targets.bytes();
     if (Range{uintptr_t(code_) - kHalfBytes, page.end}.contains(target)) continue;

@@ -43,6 +43,14 @@ TEST_F(TrialTest, KeepsPatchesThatPayAndEndsOthers) {
   EXPECT_EQ(go_on(2s, {}, true), Step::end);
 }
 
+TEST_F(TrialTest, EndsPatchesUnderWhichTheProcessIsSlower) {
+  for (int review = 0; review < 20; ++review) go_on(1s, kBusy, false);
+  EXPECT_EQ(go_on(10s, {.lines = 550}, true), Step::wait);
+  EXPECT_EQ(go_on(2s, {.lines = 450}, true), Step::end);
+  trial.ended(now);
+  EXPECT_EQ(go_on(900ms, kBusy, false), Step::wait);
+}
+
 TEST_F(TrialTest, LooksEverMoreSeldomWhereItFindsNothing) {
   int surveys = 0;
   for (const Time end = now + 10min; now < end; ++surveys) {
