@@ -20,9 +20,14 @@ struct RunOptions {
   std::string report;
   std::string memory;
   bool swap = false;
-  bool no_lines = false;
+  std::string lines = "auto";
   std::vector<std::string> command;
 };
+
+std::map<std::string, job::LineUse> line_uses() {
+  using enum job::LineUse;
+  return {{"auto", while_quicker}, {"always", always}, {"off", never}};
+}
 
 uint64_t cap_of(const RunOptions& options) {
   const uint64_t allocated = allocated_bytes();
@@ -66,7 +71,7 @@ int run(const RunOptions& options) {
   const SwapFloor swap(run_dir, cap_bytes);
   const Launch launch(options.command, swap, options.swap);
   Supervisor supervisor(run_dir, cap_bytes, launch.has_agent());
-  if (options.no_lines && launch.has_agent()) supervisor.forgo_lines();
+  if (launch.has_agent()) supervisor.set_lines(line_uses().at(options.lines));
   Fd file;
   if (!options.report.empty()) {
     file = Fd(must(open(options.report.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
@@ -100,8 +105,11 @@ void add_run_command(CLI::App& app) {
   command->add_flag(
       "--swap", options->swap,
       "Pages it by kernel swap alone, without the agent. It then outlives the daemon");
-  command->add_flag("--no-lines", options->no_lines,
-                    "Fetches only whole pages for it, and never patches its code");
+  command
+      ->add_option("--lines", options->lines,
+                   "Patches its hot loads to fetch parts of pages: while that is quicker (auto, "
+                   "the default), always, or never (off)")
+      ->check(CLI::IsMember(line_uses()));
   const auto words =
       add_words_option(*command, "COMMAND", "The command and its arguments, after --");
   command->positionals_at_end();

@@ -55,7 +55,9 @@ Supervisor::Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool h
   token_ = answer->message.token;
 }
 
-void Supervisor::forgo_lines() { pager::send_parcel(node_.get(), {.kind = Kind::forgo_lines}); }
+void Supervisor::set_lines(job::LineUse use) {
+  pager::send_parcel(node_.get(), {.kind = Kind::set_lines, .number = static_cast<uint64_t>(use)});
+}
 
 Supervisor::Ending Supervisor::run(const Launch& launch) {
   raise_descriptor_limit();

@@ -25,8 +25,8 @@ class Supervisor {
   /// A job without the agent needs nothing of the daemon.
   Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool has_agent);
 
-  /// Call it before `run`, to have none of the job's loads patched.
-  void forgo_lines();
+  /// Call it before `run`, for a job with the agent.
+  void set_lines(job::LineUse use);
 
   /// Returns once the command has exited. Afterwards no signal is blocked.
   Ending run(const Launch& launch);

@@ -44,7 +44,8 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
       activity.stalls > 0 &&
       reaches(std::min(remote, static_cast<uint64_t>(pace_)), kBusyPagesASecond, kReviewInterval);
   const bool mostly_reads = activity.written_pages * kPagesForEachWritten < remote;
-  return is_busy && mostly_reads && now >= next_survey_ ? Step::survey : Step::wait;
+  const bool is_promising = insists ? remote > 0 : is_busy && mostly_reads;
+  return is_promising && now >= next_survey_ ? Step::survey : Step::wait;
 }
 
 Trial::Step Trial::judge(Time now) {
@@ -53,7 +54,7 @@ Trial::Step Trial::judge(Time now) {
   const bool pays =
       sum.lines >= kLinesForEachPage * sum.pages &&
       static_cast<double>(sum.lines + sum.pages) >= pace_ * (1.0 * time / kReviewInterval);
-  strikes_ = pays ? 0 : strikes_ + 1;
+  strikes_ = (insists ? sum.lines + sum.pages > 0 : pays) ? 0 : strikes_ + 1;
   if (strikes_ == kMaxStrikes) return Step::end;
   return reaches(sum.stalls, kStallsForMore, time) && now >= next_survey_ ? Step::survey
                                                                           : Step::wait;
@@ -61,7 +62,7 @@ Trial::Step Trial::judge(Time now) {
 
 void Trial::rest(Time now) {
   next_survey_ = now + rest_;
-  rest_ = std::min(2 * rest_, kLongestRest);
+  rest_ = std::min(2 * rest_, insists ? kJudgedOver : kLongestRest);
 }
 
 void Trial::ended(Time now) {

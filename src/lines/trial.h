@@ -31,6 +31,9 @@ class Trial {
   /// The patches have been taken out. Each time, the next try is much later.
   void ended(Time now);
 
+  /// Loads are patched however few pages they miss, and stay so for as long as they read lines.
+  bool insists = false;
+
  private:
   Step judge(Time now);
 

@@ -166,8 +166,8 @@ void Job::on_runner(const Parcel* parcel) {
     runner_.reset();
     survivors_.hunt();
     kill_all();
-  } else if (parcel->message.kind == Kind::forgo_lines) {
-    context_.may_use_lines = false;
+  } else if (parcel->message.kind == Kind::set_lines) {
+    context_.line_use = static_cast<job::LineUse>(parcel->message.number);
   } else if (parcel->message.kind == Kind::finish && !reported_) {
     left_others_ = parcel->message.number != 0;
     for (const auto& [number, process] : processes_) {

@@ -3,6 +3,7 @@
 #include <set>
 #include <string>
 
+#include "agent/protocol.h"
 #include "ahead/run_ahead.h"
 #include "core/cache.h"
 #include "pager/chores.h"
@@ -98,7 +99,7 @@ struct JobContext {
   Slots slots{*this, node.timers()};
   PagingCounters counters;
   ahead::Counters run_ahead;
-  bool may_use_lines = true;
+  job::LineUse line_use = job::LineUse::while_quicker;
   std::set<std::string> notes;
   /// Pages that would be resident with unlimited memory.
   size_t touched_pages = 0;

@@ -100,11 +100,14 @@ void ProcessLines::review() {
   }
   if (server_ || is_busy_ || activity.stalls > 0) review_.start_in(Trial::kReviewInterval);
   if (is_busy_) return;
+  trial_.insists = job_.line_use == job::LineUse::always;
   const Trial::Step step = trial_.review(job_.node.now(), activity, server_.has_value());
   if (server_ && (step == Trial::Step::end || must_end())) return end();
   if (step != Trial::Step::survey) return;
-  if (is_refused_ || !job_.may_use_lines || hazard_of(patcher_.process()) != Hazard::none ||
-      !has_variable(patcher_.process(), "PAGELEND_LINES=on")) {
+  if (is_refused_ || job_.line_use == job::LineUse::never ||
+      hazard_of(patcher_.process()) != Hazard::none ||
+      (job_.line_use != job::LineUse::always &&
+       !has_variable(patcher_.process(), "PAGELEND_LINES=on"))) {
     return trial_.rest(job_.node.now());
   }
   is_busy_ = true;

@@ -1,13 +1,10 @@
 """A job whose loads are patched to read lines does just what it does in a plain run."""
 
-import os
 import signal
 import subprocess
 
 import pytest
 from pager_kit import TIMEOUT, copy_job_program, run, run_job, start_job
-
-os.environ["PAGELEND_LINES"] = "on"
 
 
 @pytest.fixture
@@ -18,7 +15,12 @@ def job(built_program, work):
 
 @pytest.fixture
 def lending(start_cluster):
-    return start_cluster(9, memory="32M", disk="none")
+    """Its jobs keep their patches even where pages would be quicker, unless `lines` is changed."""
+    cluster = start_cluster(9, memory="32M", disk="none")
+    cluster.lines = "always"
+    target = cluster.target
+    cluster.target = lambda node: [*target(node), "--lines", cluster.lines]
+    return cluster
 
 
 def as_plain_run(cluster, job, scenario, **options):
@@ -84,9 +86,8 @@ def test_a_file_is_read_by_lines(lending, job, scenario, sealed):
 
 
 def test_a_user_can_turn_lines_off(lending, job):
-    words = lending.job(0, [job, "is_left_alone"])
-    words.insert(words.index("--"), "--no-lines")
-    assert run(words).stdout == "passed\n"
+    lending.lines = "off"
+    assert as_plain_run(lending, job, "is_left_alone")["lines"]["patched_loads"] == 0
 
 
 @pytest.mark.parametrize("failure", ["kill", "pause"])
