@@ -17,6 +17,8 @@ QUICK = {
     "nbd": volumes.random_reads,
 }
 ON_REQUEST = {
+    "threads": patterns.threads,
+    "crowded": patterns.crowded,
     "kraken2-mapped": programs.kraken2_mapped,
     "kraken2-off": programs.kraken2_without_lending,
     "nvme": programs.nvme,

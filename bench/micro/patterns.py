@@ -1,10 +1,14 @@
 """Rows that run pagelend-access, a checked walk over data that cannot be compressed."""
 
 import json
+import os
 import subprocess
 from argparse import Namespace
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+
+from pagelend.cluster import Word
 
 from harness import proc
 from harness.cache import BUILD
@@ -18,6 +22,7 @@ PAGE_BYTES = 8192
 RANDOM_MIB = 90
 LINK_MB_S = 1250
 DISK_MB_S = 200
+LARGE_NODE_MIB = 2048
 REMOTE_US = 100  # No reply comes sooner than 150 us, so a quicker access was not remote.
 
 
@@ -71,6 +76,23 @@ def faults(options: Namespace) -> Figures:
             yield f"{whose}faults/s, {threads} threads", done.misses_a_second
             cpu_us = 1e6 * done.cpu_s / (done.misses_a_second * done.seconds)
             yield f"{whose}CPU us a fault, {threads} threads", cpu_us
+
+
+def threads(options: Namespace) -> Figures:
+    """Dependent reads on a large node, without the time that filling the heap takes."""
+    mib = LARGE_NODE_MIB * 7 // 5
+    for count in (8, 32):
+        done = paged_walk(options, "random", mib, count, memory=f"{LARGE_NODE_MIB}M")
+        yield f"faults/s, {count} threads", done.pages_a_second * (1 - LARGE_NODE_MIB / mib)
+
+
+def crowded(options: Namespace) -> Figures:
+    """Dependent, skewed reads by a job of four threads for each core."""
+    jobs = len(os.sched_getaffinity(0))
+    program: list[Word] = [BUILD / "pagelend-access", "skewed", RANDOM_MIB, 4, options.seconds]
+    with local_cluster(options.pagelend, 3 * jobs) as cluster, ThreadPoolExecutor(jobs) as pool:
+        walks = pool.map(lambda node: walk(cluster.job(node, program), RANDOM_MIB), range(jobs))
+        yield "reads/s", sum(done.pages_a_second for done in walks)
 
 
 def latency(options: Namespace) -> Figures:

@@ -1,6 +1,6 @@
 // Walks a heap of incompressible data in one pattern, checks what it reads and times itself.
 //
-//   pagelend-access random|sequential|rewrite MIB THREADS SECONDS
+//   pagelend-access random|skewed|sequential|rewrite MIB THREADS SECONDS
 //
 // It fills the heap, warms up, prints "measuring", and ends with one line of JSON.
 
@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 #include <cstdint>
 #include <cstdlib>
 #include <ctime>
@@ -28,7 +29,8 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr size_t kPageBytes = 8192;
 constexpr size_t kPageWords = kPageBytes / sizeof(uint64_t);
-constexpr size_t kLongestWaitUs = 2000;  // Longer waits share the last bucket.
+constexpr size_t kLongestWaitUs = 2000;     // Longer waits share the last bucket.
+constexpr size_t kScatter = 2'654'435'761;  // A prime, so that ranks map onto all pages.
 constexpr Seconds kWarmUp{3};
 
 /// One thread's view of the heap. Each step touches one page.
@@ -44,6 +46,15 @@ class Walker {
   void random() {
     const uint64_t value = read(state_ % heap_.size());
     state_ = mix(state_ ^ value);
+  }
+
+  /// The same, but a tenth of the pages, scattered over the heap, get over half of the reads.
+  void skewed() {
+    const size_t pages = heap_.size() / kPageWords;
+    const double uniform = static_cast<double>(state_ >> 11) * 0x1p-53;
+    const auto rank = static_cast<size_t>(std::pow(uniform, 4) * static_cast<double>(pages));
+    const size_t page = rank * kScatter % pages;
+    state_ = mix(state_ ^ read(page * kPageWords + state_ % kPageWords));
   }
 
   /// Reads both 4 KB halves of the next page.
@@ -138,15 +149,16 @@ void measure(Pattern pattern, size_t bytes, size_t threads, Seconds length) {
 
 int main(int argc, char** argv) try {
   const std::map<std::string, Pattern> patterns{{"random", &Walker::random},
+                                                {"skewed", &Walker::skewed},
                                                 {"sequential", &Walker::sequential},
                                                 {"rewrite", &Walker::rewrite}};
   if (argc != 5 || !patterns.contains(argv[1])) {
-    throw std::invalid_argument("expected: random|sequential|rewrite MIB THREADS SECONDS");
+    throw std::invalid_argument("expected: random|skewed|sequential|rewrite MIB THREADS SECONDS");
   }
   const Pattern pattern = patterns.at(argv[1]);
   const size_t threads = std::stoul(argv[3]);
-  if (threads == 0 || (threads > 1 && pattern != &Walker::random)) {
-    throw std::invalid_argument("random takes one thread or more, and the others exactly one");
+  if (threads == 0 || (threads > 1 && pattern != &Walker::random && pattern != &Walker::skewed)) {
+    throw std::invalid_argument("random and skewed take one thread or more, and the others one");
   }
   measure(pattern, std::stoul(argv[2]) << 20, threads, Seconds(std::stod(argv[4])));
 } catch (const std::exception& error) {
