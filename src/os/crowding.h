@@ -20,9 +20,9 @@ class Crowding {
   size_t online_cores_ = online_cores();
   size_t usable_cores_ = usable_cores();
   double idle_cores_ = 0;
-  Duration idle_time_{};
-  Time last_look_{};
-  Duration waited_{};
+  Duration idle_time_ = idle_time_of_machine();
+  Time last_look_ = std::chrono::steady_clock::now();
+  Duration waited_ = time_waited_for_core();
   Time crowded_until_{};
 };
 
