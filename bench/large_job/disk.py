@@ -12,7 +12,7 @@ SAMPLE_S = 0.2
 
 @dataclass(frozen=True)
 class DiskUse:
-    """The first and the last hundredth of the bytes were read before `from_s` and after `until_s`."""
+    """98% of the bytes were read between `from_s` and `until_s`."""
 
     reads: int
     read_mb: float

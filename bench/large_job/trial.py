@@ -88,4 +88,6 @@ class Trial:
         done = finishing.result()
         after = cpu_clocks(owner, lenders)
         cpu_s = {kind: max(0, after[kind] - before[kind]) for kind in after}
-        return Result(done, {"job": sum(each.cpu_s for each in done), **cpu_s}, slump, disk.result())
+        return Result(
+            done, {"job": sum(each.cpu_s for each in done), **cpu_s}, slump, disk.result()
+        )

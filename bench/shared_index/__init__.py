@@ -24,6 +24,7 @@ def add_options(parser: ArgumentParser) -> None:
     parser.add_argument("--idle", type=int, default=20, help="nodes without one (20)")
     parser.add_argument("--scale", type=float, default=1, help="of each job's reads (1)")
     parser.add_argument("--memory", type=int, default=64, help="MiB of a node, for passes (64)")
+    parser.add_argument("--net-delay", default="150us", help="for passes (150us)")
 
 
 def main(options: Namespace) -> None:

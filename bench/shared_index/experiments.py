@@ -116,12 +116,13 @@ def show_passes(name: str, cluster: Cluster, nodes: int, index: Path, order: str
 def passes(options: Namespace, work: Path) -> None:
     """Every reader passes over a file of 1.4 times a node. The slowest is shown."""
     index = numbered_file(work, options.memory * 1_400_000)
-    nodes, memory = options.readers + options.idle, f"{options.memory}M"
-    with local_cluster(options.pagelend, nodes, memory=memory) as cluster:
+    nodes = options.readers + options.idle
+    settings = {"memory": f"{options.memory}M", "net_delay": options.net_delay}
+    with local_cluster(options.pagelend, nodes, **settings) as cluster:
         cluster.call("seal", index)
         for state in ("cold", "warm", "warm again"):
             show_passes(state, cluster, options.readers, index, "forward")
-    with local_cluster(options.pagelend, nodes + 1, memory=memory) as cluster:
+    with local_cluster(options.pagelend, nodes + 1, **settings) as cluster:
         command = cluster.job(nodes, pass_command(index, "shuffled"))
         others = [subprocess.Popen(command, stdout=subprocess.DEVNULL) for _ in range(6)]
         time.sleep(0.3)

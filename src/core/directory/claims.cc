@@ -45,10 +45,10 @@ void Claims::missed(Run run, bool fault) {
 }
 
 std::map<PageIndex, Claims::Claim>::iterator Claims::claim_of(Run run) {
-  auto found = claims_.upper_bound(run * kRunPages);
-  const bool has =
-      found != claims_.begin() && std::ranges::binary_search((--found)->second.runs, run);
-  return has ? found : claims_.end();
+  const auto next = claims_.upper_bound(run * kRunPages);
+  if (next == claims_.begin()) return claims_.end();
+  const auto found = std::prev(next);
+  return std::ranges::binary_search(found->second.runs, run) ? found : claims_.end();
 }
 
 bool Claims::covers_fault(Run run) {
