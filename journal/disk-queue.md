@@ -52,4 +52,5 @@ request grows instead, once refill has had nothing for 50 ms. `bench/run scale f
 | The holes of its run of 32 pages | 7.2 |
 | **Those of its extent, up to 1 MiB** | 2.3, 2.5 |
 
-Four such reads share the disk's speed, so each takes up to 21 ms instead of 8.
+Four such reads share the disk's speed, so each takes up to 21 ms instead of 8. [The cold start](cold-start.md) later dropped
+the wait of 50 ms, and gave shared sets the same.
