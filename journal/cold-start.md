@@ -39,6 +39,9 @@ and we kept the check. After a lender's death, 32 threads of dependent reads had
 A 64 MB node gives loads an eighth of its memory. In the simulator that keeps 16 threads within 1.5 sequential reads. With 32 it
 loaded at about a quarter of the disk's speed, when last tried with slightly less memory for loads.
 
+On 64 MB nodes, 40 readers that start kraken2 together read the index 1.05 times, as before. But the most that was held of it rose from
+1.37 and 1.38 times its size to 1.79 and 1.61, for a reason that we have not found. With no idle node it fell, from 1.46 and 1.39 to 1.29 and 1.20.
+
 ## A stream behind another node's load
 
 Passes over a cold file showed no wait of over 47 ms for a page, with up to eight readers. The stall appeared only when another
