@@ -1,5 +1,7 @@
 #include <sys/mman.h>
+#include <sys/prctl.h>
 
+#include "agent/grant.h"
 #include "agent/guards.h"
 #include "agent/hooks.h"
 #include "agent/link.h"
@@ -28,7 +30,7 @@ long guard(Range range) {
 // Nothing is evicted between the node's forgetting the content and the kernel's. What the kernel
 // has agreed to free is emptied at once, since the node would not hear when the kernel took it.
 long discard(const Session& session, Range range, int advice) {
-  job::Grant& grant = process->control->grant;
+  job::Grant& grant = own_grant();
   grant.discard_start = range.start;
   grant.discard_end = range.end;
   const long discarded = session.change_layout(range, {}, [&] {
@@ -77,6 +79,7 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
 }
 
 long on_prctl(int option, long a, long b, long c, long d) {
+  if (option == PR_SET_SECCOMP) attach_now();
   return sys(SYS_prctl, option, option == kSetMemoryMerge ? 0 : a, b, c, d);
 }
 

@@ -12,6 +12,7 @@
 #include "agent/link.h"
 #include "agent/reads.h"
 #include "agent/rings.h"
+#include "agent/thread.h"
 #include "agent/tools.h"
 
 // libc's record of the break, on which sbrk relies.
@@ -88,6 +89,8 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_exit: return to(on_thread_exit);
     case SYS_execve: return to(on_execve);
     case SYS_execveat: return to(on_execveat);
+    case SYS_chroot: case SYS_landlock_restrict_self: case SYS_pivot_root: case SYS_seccomp:
+      attach_now(); break;
     default: break;
   }
   // clang-format on
@@ -115,14 +118,19 @@ void patch(std::initializer_list<Redirect> redirects) {
 __attribute__((constructor)) void start(int count, char** arguments, char** environment) {
   if (!membership.read(environment) || is_emulated()) return;
   const char* program = count > 0 ? arguments[0] : "a program";
-  if (!confirm_job(environment)) {
+  int device = -1;
+  if (!confirm_job(environment, device)) {
     return say(
         {program, " is not paged: the job that its environment names is over, or elsewhere"});
   }
+  const bool is_pageable = can_page(device);
+  sys(SYS_close, device);
   patch({redirect<on_execve>("execve"), redirect<on_fexecve>("fexecve"),
          redirect<on_execveat>("execveat")});
   if (has_sanitizer()) return warn_unpaged(program, "its sanitizer maps memory by itself");
   attach_program();
+  // Attaching says what is wrong, and the program must not have done anything by then.
+  if (!is_pageable) attach_now();
   const auto forked = [] { after_fork(0); };
   pthread_atfork(before_fork, forked, forked);
   patch({redirect<on_mmap>("mmap"), redirect<on_munmap>("munmap"), redirect<on_mremap>("mremap"),

@@ -7,6 +7,7 @@ namespace pagelend::agent {
 void before_fork() {
   if (process == nullptr) return;
   const Session session;
+  if (process->control == nullptr) return;
   session.call(job::Call::Kind::fork, {}, has_held_pages() ? 0 : job::Call::kMayProtect);
   // An eviction that is under way may have made read-only memory writable. Later ones do not.
   const std::scoped_lock lock(process->layout);
@@ -20,7 +21,10 @@ long after_fork(long child) {
   // A child's count starts at zero.
   if (process->forks > 0) --process->forks;
   if (child < 0) return child;
-  if (process->control == nullptr) forget_inherited_lines();
+  if (process->control == nullptr) {
+    if (process->owner == 0) process->owner = sys(SYS_getpid);
+    forget_inherited_lines();
+  }
   Session().change_layout({}, job::kEverywhere, [] { return 0; });
   return child;
 }

@@ -13,6 +13,11 @@ using Holder = job::Grant::Holder;
 /// With less than this to spare, counting again and again would cost more than asking.
 constexpr size_t kWorthCountingBytes = size_t{256} << 10U;
 
+/// What a process may have, of its own and again of files, before it is attached. That counts as
+/// its code.
+constexpr size_t kUnattachedBytes = size_t{3} << 20U;
+size_t shared_bytes = 0;
+
 /// Grant::protected_bytes, which a forked child inherits here.
 uint64_t protected_bytes = 0;
 
@@ -28,16 +33,19 @@ uint64_t count_needed() {
   for (uint64_t& field : fields) {
     if (at < text + bytes) at = std::from_chars(at, text + bytes, field).ptr + 1;
   }
-  return process->control->grant.needed_by(fields[5] * kHalfBytes,
-                                           (fields[1] - fields[2]) * kHalfBytes);
+  return own_grant().needed_by(fields[5] * kHalfBytes, (fields[1] - fields[2]) * kHalfBytes);
 }
 
 }  // namespace
 
+job::Grant& own_grant() {
+  return process->control != nullptr ? process->control->grant : process->first_grant;
+}
+
 // Only the kernel knows what an unmapping has freed, so nothing is taken off between two counts.
 void ask_for(const Session& session, size_t bytes) {
   if (!session.is_granted()) return;
-  const job::Grant& grant = process->control->grant;
+  const job::Grant& grant = own_grant();
   bytes = round_up(std::min(bytes, job::kEverywhere.end), kHalfBytes);
   if (process->promised != 0 && (process->promised += bytes) <= grant.bytes) return;
   process->promised = count_needed() + bytes;
@@ -48,7 +56,13 @@ void ask_for(const Session& session, size_t bytes) {
 void count_protected(const Session& /*session*/, size_t bytes) {
   protected_bytes =
       std::min(protected_bytes + std::min(bytes, job::kEverywhere.end), job::kEverywhere.end);
-  process->control->grant.protected_bytes = protected_bytes;
+  own_grant().protected_bytes = protected_bytes;
+}
+
+void count_shared(const Session& session, size_t bytes) {
+  if (process->control != nullptr) return;
+  shared_bytes += std::min(bytes, job::kEverywhere.end);
+  if (shared_bytes > kUnattachedBytes) session.attach();
 }
 
 bool may_be_granted() {
@@ -56,7 +70,8 @@ bool may_be_granted() {
 }
 
 void enter_grant(const Session& session) {
-  job::Grant& grant = process->control->grant;
+  job::Grant& grant = own_grant();
+  if (process->control == nullptr) grant.bytes.store(kUnattachedBytes, std::memory_order_relaxed);
   grant.protected_bytes.store(protected_bytes, std::memory_order_relaxed);
   grant.agent_bytes.store(sizeof(Process) + own_data().bytes(), std::memory_order_relaxed);
   ++grant.hooks;
@@ -64,7 +79,7 @@ void enter_grant(const Session& session) {
   follow_takeover();
 }
 
-void leave_grant() { ++process->control->grant.hooks; }
+void leave_grant() { ++own_grant().hooks; }
 
 void follow_takeover() {
   if (process->has_small_pages || may_be_granted()) return;

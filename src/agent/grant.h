@@ -7,10 +7,14 @@
 
 namespace pagelend::agent {
 
+job::Grant& own_grant();
+
 /// Call it before making this many more bytes writable. Afterwards the memory may be paged.
 void ask_for(const Session& session, size_t bytes);
 /// Call it before taking write access from memory, whose pages stay.
 void count_protected(const Session& session, size_t bytes);
+/// Call it before mapping a file or shared memory, which the node watches from outside.
+void count_shared(const Session& session, size_t bytes);
 /// False once the process is known to be paged. It needs no session.
 bool may_be_granted();
 

@@ -65,11 +65,23 @@ void* find_symbol(const link_map& object, const char* name) {
   return is_resolver ? reinterpret_cast<void* (*)()>(address)() : address;
 }
 
-// movabs $replacement, %rax; jmp *%rax. Functions are 16 bytes apart, and this takes 12.
-bool write_jump(void* function, void* replacement) {
-  unsigned char jump[12] = {0x48, 0xb8, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xe0};
+/// Functions are 16 bytes apart.
+constexpr size_t kJumpBytes = 12;
+
+// movabs $replacement, %rax; jmp *%rax.
+void write_jump(void* function, void* replacement) {
+  unsigned char jump[kJumpBytes] = {0x48, 0xb8, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xe0};
   std::memcpy(jump + 2, &replacement, sizeof replacement);
-  return write_code(function, jump, sizeof jump);
+  std::memcpy(function, jump, sizeof jump);
+}
+
+template <class Write>
+bool while_writable(Range code, Write write) {
+  code.start = round_down(code.start, kHalfBytes);
+  if (failed(sys(SYS_mprotect, code.start, code.bytes(), PROT_READ | PROT_WRITE | PROT_EXEC)))
+    return false;
+  write();
+  return !failed(sys(SYS_mprotect, code.start, code.bytes(), PROT_READ | PROT_EXEC));
 }
 
 const link_map* find_agent() {
@@ -80,11 +92,7 @@ const link_map* find_agent() {
 
 bool write_code(void* to, const void* code, size_t bytes) {
   const auto address = reinterpret_cast<uintptr_t>(to);
-  const uintptr_t page = round_down(address, kHalfBytes);
-  const size_t reach = address + bytes - page;
-  if (failed(sys(SYS_mprotect, page, reach, PROT_READ | PROT_WRITE | PROT_EXEC))) return false;
-  std::memcpy(to, code, bytes);
-  return !failed(sys(SYS_mprotect, page, reach, PROT_READ | PROT_EXEC));
+  return while_writable({address, address + bytes}, [&] { std::memcpy(to, code, bytes); });
 }
 
 // dlsym does not look into what was loaded with RTLD_LOCAL. dl_iterate_phdr locks the list.
@@ -129,10 +137,17 @@ void* find_in_libc(const char* name) {
   return libc != nullptr ? find_symbol(*libc, name) : nullptr;
 }
 
+// One change of protection serves them all.
 bool redirect_libc(std::span<const Redirect> redirects) {
-  return std::ranges::all_of(redirects, [](const Redirect& redirect) {
-    void* function = find_in_libc(redirect.name);
-    return function != nullptr && write_jump(function, redirect.replacement);
+  Range code{UINTPTR_MAX, 0};
+  for (const Redirect& redirect : redirects) {
+    const auto function = reinterpret_cast<uintptr_t>(find_in_libc(redirect.name));
+    if (function == 0) return false;
+    code = {std::min(code.start, function), std::max(code.end, function + kJumpBytes)};
+  }
+  return while_writable(code, [&] {
+    for (const Redirect& redirect : redirects)
+      write_jump(find_in_libc(redirect.name), redirect.replacement);
   });
 }
 

@@ -43,10 +43,12 @@ char* find_entry(char* const* environment, std::string_view name) {
 bool names_job(const char* entry) { return entry != nullptr && *value_of(entry) != '\0'; }
 
 // The entry stays in its place, since some runtimes find the kernel's vector by counting entries.
-bool confirm_job(char** environment) {
+bool confirm_job(char** environment, int& device) {
   const Link link;
   link.send({.kind = job::Kind::want_device});
-  const job::Message answer = link.receive(false).message;
+  const Link::Received received = link.receive();
+  const job::Message& answer = received.message;
+  device = received.fd;
   if (answer.kind == job::Kind::accepted || answer.number == job::kNodeIsFull) return true;
   *const_cast<char*>(value_of(find_entry(environment, job::kTokenVariable))) = '\0';
   return false;

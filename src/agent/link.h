@@ -25,7 +25,8 @@ char* find_entry(char* const* environment, std::string_view name);
 bool names_job(const char* entry);
 /// Whether the node is there and knows the job. If not, the environment has outlived its job, as
 /// one that sbatch has saved does, and it is changed so that it names none.
-bool confirm_job(char** environment);
+/// `device` is set to /dev/userfaultfd, for the caller to close, or to a negative number.
+bool confirm_job(char** environment, int& device);
 
 /// A blocking connection to the node's job socket. Any thread may use one, the agent's included.
 class Link {

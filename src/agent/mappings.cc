@@ -126,6 +126,11 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
   const Session session;
   const bool anonymous = is_pageable(flags);
   const bool read_only_file = (flags & MAP_ANONYMOUS) == 0 && protection == PROT_READ;
+  if (!anonymous) count_shared(session, bytes);
+  // No fork may meet the attaching, so that comes before a second thread. A thread's stack starts
+  // without access or is large, unlike the one that posix_spawn maps.
+  if ((flags & MAP_STACK) != 0 && (protection == PROT_NONE || bytes > kStackTopBytes))
+    session.attach();
   if ((flags & MAP_TYPE) == MAP_PRIVATE && (protection & PROT_WRITE) != 0) ask_for(session, bytes);
   if (anonymous || read_only_file) flags &= ~MAP_LOCKED;
   if ((anonymous && !session.is_granted()) || read_only_file) flags &= ~MAP_POPULATE;

@@ -32,8 +32,8 @@ bool is_locked(int fd) {
   return !failed(sys(SYS_fcntl, fd, F_OFD_GETLK, &lock)) && lock.l_type != F_UNLCK;
 }
 
-Link::Received offer(const Session& /*session*/, job::Message message, int fd,
-                     bool takes_nodes_fd) {
+Link::Received offer(const Session& session, job::Message message, int fd, bool takes_nodes_fd) {
+  if (!session.attach()) return {};
   char in_proc[40] = "/proc/thread-self/fd/";
   std::to_chars(in_proc + std::strlen(in_proc), std::end(in_proc), fd);
   message.process = process->number;

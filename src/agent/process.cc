@@ -3,9 +3,11 @@
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include "agent/anchors.h"
 #include "agent/grant.h"
+#include "agent/guards.h"
 #include "agent/libc.h"
 #include "agent/protocol.h"
 #include "agent/raw_calls.h"
@@ -23,6 +25,12 @@ namespace {
 /// The start of libc's record of a thread, which has its id and its robust list.
 constexpr size_t kThreadBlockBytes = 1024;
 
+/// The node does not watch the main stack of a process that is not attached.
+constexpr size_t kUsualStackBytes = size_t{8} << 20U;
+
+/// This process is attached, or the one that it was forked from was.
+bool is_known_to_node = false;
+
 // The thread is unknown to libc, so a program with one thread keeps its fast paths. It inherits the
 // caller's signal mask, in which everything is blocked.
 void start_thread() {
@@ -37,7 +45,7 @@ void start_thread() {
     sys(SYS_futex, &process->started, FUTEX_WAIT_PRIVATE, 0, 0);
   }
   if (process->control == nullptr) give_up(process->failure);
-  follow_takeover();
+  is_known_to_node = true;
 }
 
 }  // namespace
@@ -74,15 +82,19 @@ void attach_program() {
   advise({round_down(thread, kHalfBytes), round_up(thread + kThreadBlockBytes, kHalfBytes)},
          job::kNeverPagedAdvice);
   sys(SYS_prctl, kSetMemoryMerge, 0);
-  {
-    const SignalsBlocked signals;
-    start_thread();
-  }
-  const Session tells_its_sizes;
+  process->owner = sys(SYS_getpid);
+  try_to_refuse_raw_guards();
+  rlimit stack{};
+  sys(SYS_getrlimit, RLIMIT_STACK, &stack);
+  if (makes_raw_calls || stack.rlim_cur > kUsualStackBytes) attach_now();
+}
+
+void attach_now() {
+  if (process != nullptr && process->control == nullptr) Session().attach();
 }
 
 Session::Session() : lock_(process->calls) {
-  if (process->control == nullptr) {
+  if (process->control == nullptr && is_known_to_node) {
     process->number = process->doorbell[0];
     if (process->number == 0) give_up("its node's daemon has died");
     start_thread();
@@ -92,7 +104,16 @@ Session::Session() : lock_(process->calls) {
 
 Session::~Session() { leave_grant(); }
 
+bool Session::attach() const {
+  if (process->control != nullptr) return true;
+  if (process->owner != 0 && process->owner != sys(SYS_getpid)) return false;
+  start_thread();
+  enter_grant(*this);
+  return true;
+}
+
 int64_t Session::call(job::Call::Kind kind, Range range, uint64_t value) const {
+  if (!attach()) return 0;
   advise(pages_at(reinterpret_cast<uintptr_t>(process->doorbell), kHalfBytes), MADV_DONTNEED);
   job::Call& call = process->control->call;
   call.kind = kind;

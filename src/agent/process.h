@@ -30,6 +30,10 @@ struct Process {
   /// The agent's thread sets it once it has attached, or has said why not in `failure`.
   std::atomic<uint32_t> started;
   char failure[200];
+  /// The process whose memory this is. Zero in a child of a raw fork, until its first session.
+  long owner;
+  /// It stands in for Control::grant while the process is too small to be attached.
+  job::Grant first_grant;
   /// No less than the process needs of its grant, or zero if that has not been counted yet.
   uint64_t promised;
   std::atomic<bool> has_small_pages;
@@ -47,14 +51,17 @@ extern constinit Process* process;  // NOLINT(*-dynamic-static-initializers)
 /// The program makes memory system calls of its own, so the node must look for its mappings.
 extern constinit bool makes_raw_calls;  // NOLINT(*-dynamic-static-initializers)
 
-/// Makes a new program part of its job, or exits with a message.
+/// Makes a new program part of its job, or exits with a message. Most programs are short and small,
+/// so each is attached to the node only when it grows, starts a thread or needs the node otherwise.
 void attach_program();
+/// Call it before anything that could keep the process from attaching later, or hide its growth.
+void attach_now();
 /// This library's zeroed data.
 Range own_data();
 [[noreturn]] void give_up(const char* reason);
 
 /// The time in which one of the program's threads may talk to the node. No signal handler runs
-/// meanwhile. A forked child is attached by its first session.
+/// meanwhile. A child of an attached process is attached by its first session.
 class Session {
  public:
   Session();
@@ -63,7 +70,12 @@ class Session {
   ~Session();
 
   /// None of the process's memory is paged. Only a call can change that within a session.
-  bool is_granted() const { return process->control->grant.holder != job::Grant::Holder::node; }
+  bool is_granted() const {
+    return process->control == nullptr ||
+           process->control->grant.holder != job::Grant::Holder::node;
+  }
+  /// Attaches the process if need be, as `call` does. False in a child of vfork, which cannot.
+  bool attach() const;
 
   int64_t call(job::Call::Kind kind, Range range, uint64_t value = 0) const;
 

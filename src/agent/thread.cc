@@ -50,6 +50,15 @@ int make_userfaultfd(int device) {
                                      : sys(SYS_ioctl, device, USERFAULTFD_IOC_NEW, kFlags));
 }
 
+/// Below where programs are loaded. If anything is there, the process is merely attached at once.
+constexpr uintptr_t kUnmappedAddress = 0x100000;
+
+// A kernel that knows the request finds nothing to move.
+bool can_move(int userfaultfd, uintptr_t empty) {
+  MoveRequest probe{.to = empty, .from = empty + kHalfBytes, .bytes = kHalfBytes};
+  return sys(SYS_ioctl, userfaultfd, kMoveIoctl, &probe) == -ENOENT;
+}
+
 bool introduce(const Link& link, Userfaultfds& fds) {
   const bool forked = process->number != 0;
   link.send({.kind = Kind::want_device});
@@ -92,11 +101,7 @@ bool attach(const Link& link, Userfaultfds& fds) {
   if (failed(sys(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &special))) {
     return fail("its userfaultfd does not work");
   }
-  // A kernel that knows the request finds nothing to move.
-  MoveRequest probe{.to = special.range.start + kHalfBytes,
-                    .from = special.range.start + 2 * kHalfBytes,
-                    .bytes = kHalfBytes};
-  if (sys(SYS_ioctl, userfaultfd, kMoveIoctl, &probe) != -ENOENT) {
+  if (!can_move(userfaultfd, special.range.start + kHalfBytes)) {
     return fail(
         "this kernel cannot move pages safely: upgrade to Linux 6.8 or later, or turn kernel swap "
         "on (pagelend swap on)");
@@ -207,6 +212,15 @@ void serve(const Link& link, int userfaultfd) {
 }
 
 }  // namespace
+
+bool can_page(int device) {
+  const int userfaultfd = make_userfaultfd(device);
+  uffdio_api api{.api = UFFD_API};
+  const bool works =
+      sys(SYS_ioctl, userfaultfd, UFFDIO_API, &api) == 0 && can_move(userfaultfd, kUnmappedAddress);
+  sys(SYS_close, userfaultfd);
+  return works;
+}
 
 int run_agent_thread(void* /*unused*/) {
   process->pid = sys(SYS_getpid);

@@ -7,4 +7,7 @@ namespace pagelend::agent {
 /// neither see nor close. It touches no paged memory, and nothing thread-local.
 int run_agent_thread(void* unused);
 
+/// Whether the kernel gives this process a userfaultfd that can move pages.
+bool can_page(int device);
+
 }  // namespace pagelend::agent

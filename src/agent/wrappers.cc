@@ -59,13 +59,31 @@ WRAPPER(clone, (int (*function)(void*), long stack, int flags, void* argument, l
                 long tls, long child_id)) {
   const bool forks = (flags & CLONE_VM) == 0 && function != nullptr;
   if ((flags & CLONE_CHILD_CLEARTID) != 0) keep_thread_id(child_id);
-  if (forks) before_fork();
+  forks ? before_fork() : attach_now();
   CloneStart start{function, argument};
   const int child =
       NEXT(clone, reinterpret_cast<long>(forks ? start_clone : function), stack, flags,
            reinterpret_cast<long>(forks ? &start : argument), parent_id, tls, child_id);
   return forks ? static_cast<int>(after_fork(child)) : child;
 }
+
+/// Each could keep a process from attaching later. Or it would hide its growth.
+#define ATTACH_BEFORE(symbol)                         \
+  WRAPPER(symbol, (long a, long b, long c, long d)) { \
+    attach_now();                                     \
+    return NEXT(symbol, a, b, c, d);                  \
+  }
+
+ATTACH_BEFORE(chroot)
+ATTACH_BEFORE(prlimit)
+ATTACH_BEFORE(prlimit64)
+ATTACH_BEFORE(seteuid)
+ATTACH_BEFORE(setresuid)
+ATTACH_BEFORE(setreuid)
+ATTACH_BEFORE(setrlimit)
+ATTACH_BEFORE(setrlimit64)
+ATTACH_BEFORE(setuid)
+ATTACH_BEFORE(shmget)
 
 WRAPPER(pthread_attr_setstack, (long attributes, long stack, long bytes)) {
   const int error = NEXT(pthread_attr_setstack, attributes, stack, bytes);

@@ -11,6 +11,9 @@ using Status = Userfault::Status;
 /// Several threads can fault on a page at once, so one fault does not show that it is missing.
 constexpr uint8_t kSurprisesToBelieve = 16;
 
+/// Fewer first touches in a chunk may be all that it ever gets, as at the top of a stack.
+constexpr ptrdiff_t kScatteredTouches = 4;
+
 Range half_at(uintptr_t address) {
   return {round_down(address, kHalfBytes), round_down(address, kHalfBytes) + kHalfBytes};
 }
@@ -147,12 +150,18 @@ void Faults::fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge)
     due.pages /= 2;
     pages = Streaks::run_from(faulted, due, is_untouched);
   }
+  const Status status = fill_run(pages, faulted, charge);
+  if (status == Status::busy) hold_briefly(fault);
+  if (!faulted->resident()) return;
+  first_touches_.record(pages.range(), due.pages);
+  if (due.pages == 1) fill_around(faulted);
+}
+
+Status Faults::fill_run(Streaks::Run pages, PageRef faulted, Charge& charge) {
   const Range run = pages.range();
   const auto filled = userfault_.fill_with_zeros(run);
-  if (filled.status == Status::failed) return job_.fail(kNoMemoryForPage);
-  if (filled.status == Status::busy) hold_briefly(fault);
-  if (!filled.progress) return;
-  first_touches_.record(run, due.pages);
+  if (filled.status == Status::failed) job_.fail(kNoMemoryForPage);
+  if (!filled.progress) return filled.status;
   for (PageRef page = pages.first; page && page.index <= pages.last.index; page = page.next()) {
     const uint64_t halves = page.range().bytes() == kPageBytes ? 3 : 1;
     const size_t half = (page.range().start - run.start) / kHalfBytes;
@@ -165,6 +174,25 @@ void Faults::fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge)
   job_.count([&](PagingCounters& counters) {
     counters.local += pages.last.index - pages.first.index + 1;
   });
+  return filled.status;
+}
+
+// While the node has room, a table that is being filled in no order gets a run for each fault.
+void Faults::fill_around(PageRef faulted) {
+  if (job_.quota.spare() < job_.quota.limit() / 8 || space_.residency().parked()) return;
+  Chunk& chunk = *faulted.chunk;
+  const auto touched =
+      std::ranges::count_if(chunk.pages, [](const Page& page) { return page.touched; });
+  if (touched < kScatteredTouches || !userfault_.watches_as_one(chunk.range)) return;
+  const size_t start = round_down(faulted.index, kRunPages);
+  for (PageRef page{&chunk, start}; page && page.index < start + kRunPages; page = page.next()) {
+    if (!is_untouched(page)) continue;
+    const Streaks::Run run =
+        Streaks::run_from(page, {start + kRunPages - page.index}, is_untouched);
+    Charge charge = job_.quota.try_charge(run.last.index - run.first.index + 1);
+    if (charge.pages() == 0 || fill_run(run, faulted, charge) != Status::done) return;
+    page = run.last;
+  }
 }
 
 void Faults::make_writable(const Fault& fault, PageRef faulted) {

@@ -75,6 +75,8 @@ class Faults {
   void serve_absent(const Fault& fault, PageRef page, Charge charge);
   void wait_for_memory(const Fault& fault, size_t pages);
   void fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge);
+  Userfault::Status fill_run(Streaks::Run pages, PageRef faulted, Charge& charge);
+  void fill_around(PageRef faulted);
   void make_writable(const Fault& fault, PageRef faulted);
   void serve_surprise(const Fault& fault, PageRef page);
 

@@ -37,7 +37,6 @@ Grant::Grant(JobContext& job, Adopter& adopter, Userfault& userfault, bool makes
       }) {}
 
 size_t Grant::inherit(Grant& parent) {
-  forked_ = true;
   arrays_ = parent.arrays_;
   shared_blocks_.inherit(parent.shared_blocks_);
   if (parent.forks_ > 0) {
@@ -53,13 +52,10 @@ size_t Grant::inherit(Grant& parent) {
   return in_vain;
 }
 
-// A new program has mapped nothing yet, so without room it is paged from the start.
 void Grant::attach(job::Grant& shared, pid_t pid) {
   shared_ = &shared;
   pid_ = pid;
-  const size_t slack = slack_for(pages());
-  if (is_kernels() && (slack == 0 || !reservation_.try_grow(slack)) && !forked_)
-    holder_ = Holder::node;
+  if (is_kernels()) reservation_.try_grow(slack_for(pages()));
   publish();
   if (holder_ == Holder::changing) await_hooks_.soon();
 }

@@ -79,7 +79,6 @@ class Grant {
   bool makes_raw_calls_;
   Hooks hooks_;
   Holder holder_ = Holder::kernel;
-  bool forked_ = false;
   job::Grant* shared_ = nullptr;
   pid_t pid_ = 0;
   /// The program's large static arrays, which the kernel has mapped and nothing marks.

@@ -60,6 +60,7 @@ SCENARIO(small_mappings) {
   in_child([] { rearrange(7); });
 }
 
+#ifdef WITH_STATIC_ARRAY
 char static_array[8 * kMiB];
 
 // Every kind of memory is in use, and changing, whenever the test has it taken over.
@@ -89,6 +90,13 @@ SCENARIO(busy_with_40_mib) {
   pause_for_test();
   check();
   done = true;
+}
+
+#endif
+
+SCENARIO(grows_in_an_empty_root) {
+  EXPECT(chroot("empty") == 0);
+  churn();
 }
 
 SCENARIO(fills_and_protects_200_mib) {

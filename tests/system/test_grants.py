@@ -71,13 +71,16 @@ def test_its_memory_is_charged_and_comes_back_when_it_is_freed(node, work, sizes
     job = Paused(node, [sizes, "frees_40_mib"], work / "report")
     assert not job.is_paged() and own_bytes(node) >= 39 * MIB
     job.go_on()
-    eventually(lambda: own_bytes(node) < 16 * MIB)
+    eventually(lambda: own_bytes(node) < 8 * MIB)
     assert not job.is_paged()
     job.finish()
 
 
 @pytest.mark.parametrize("how", ["running", "forking", "stopped"])
-def test_jobs_are_taken_over_when_together_they_overflow(node, work, sizes, ordinary_user, how):
+def test_jobs_are_taken_over_when_together_they_overflow(
+    node, work, built_program, ordinary_user, how
+):
+    sizes = copy_job_program(built_program, work, "sizes_with_array")
     options = {
         **ordinary_user,
         "env": {**os.environ, **({"FORKS": "1"} if how == "forking" else {})},
@@ -104,7 +107,7 @@ def test_memory_that_has_been_made_read_only_still_counts(start_cluster, work, s
 
 
 def test_unused_mappings_give_way_to_a_job_that_needs_the_memory(start_cluster, work, sizes):
-    cluster = start_cluster(3, memory="128M", disk="none", net_delay=0)
+    cluster = start_cluster(3, memory="104M", disk="none", net_delay=0)
     sparse = [
         Paused(cluster, [sizes, "maps_40_mib_and_uses_one"], work / name) for name in ("a", "b")
     ]
@@ -147,3 +150,17 @@ def test_a_pool_that_writes_what_it_shares_stays_within_the_node(start_cluster, 
     report = pool.finish()
     assert was_paged(report) and report["peak_excess_bytes"] == 0
     assert 128 * MIB < peak <= (256 + 9) * MIB
+
+
+def test_short_programs_never_attach(node, work, ordinary_user):
+    script = "for i in $(seq 50); do /bin/echo $i; done | tail -1; ls /proc/$$/task | wc -l"
+    prefix = ["prlimit", f"--stack={8 * MIB}"]
+    done, report = run_job(node, work, ["sh", "-c", script], prefix=prefix, **ordinary_user)
+    assert (done.stdout, report["processes"]) == ("50\n1\n", 0)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root may change its root")
+def test_a_small_program_that_changes_its_root_is_paged_when_it_grows(cluster, work, sizes):
+    (work / "empty").mkdir()
+    done, report = run_job(cluster, work, [sizes, "grows_in_an_empty_root"])
+    assert (done.returncode, done.stderr) == (0, "") and was_paged(report)
