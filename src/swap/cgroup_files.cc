@@ -41,10 +41,10 @@ std::vector<pid_t> processes_in(const fs::path& cgroup) {
   return {std::istream_iterator<pid_t>(list), {}};
 }
 
-std::vector<fs::path> cgroups_in(const fs::path& cgroup) {
+std::vector<fs::path> folders_in(const fs::path& folder) {
   std::vector<fs::path> children;
   std::error_code gone;
-  for (fs::directory_iterator entry(cgroup, gone), end; entry != end; entry.increment(gone)) {
+  for (fs::directory_iterator entry(folder, gone), end; entry != end; entry.increment(gone)) {
     if (entry->is_directory(gone)) children.push_back(entry->path());
   }
   return children;

@@ -20,7 +20,7 @@ uint64_t read_entry(const std::filesystem::path& file, std::string_view key);
 /// Sets errno if it fails.
 bool write_word(const std::filesystem::path& file, std::string_view word);
 std::vector<pid_t> processes_in(const std::filesystem::path& cgroup);
-std::vector<std::filesystem::path> cgroups_in(const std::filesystem::path& cgroup);
+std::vector<std::filesystem::path> folders_in(const std::filesystem::path& folder);
 bool lies_within(const std::filesystem::path& cgroup, const std::filesystem::path& outer);
 
 }  // namespace pagelend::swap

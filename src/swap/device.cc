@@ -14,6 +14,7 @@
 #include "pager/proc_maps.h"
 #include "swap/blocks.h"
 #include "swap/fuse_file.h"
+#include "swap/processes.h"
 
 namespace pagelend::swap {
 namespace {
@@ -104,10 +105,8 @@ void Device::write_header() const {
 
 std::string Device::failure() const {
   if (counters_->failure[0] != 0) return counters_->failure.data();
-  // A dying process loses this link before its files, so no job can see an error before we know.
-  std::error_code gone;
-  std::ignore = std::filesystem::read_symlink(fmt::format("/proc/{}/exe", server_), gone);
-  return gone == std::errc::no_such_file_or_directory ? "its server was killed" : "";
+  // No job can see an error of the server's death before we know of it.
+  return is_exiting(server_) ? "its server was killed" : "";
 }
 
 bool Device::is_on() const { return std::ranges::count(areas_in_use(), name_) > 0; }

@@ -25,14 +25,14 @@ void Fence::enclose(const fs::path& cgroup, const std::set<fs::path>& jobs) cons
                       return lies_within(job, cgroup);
                     }));
   if (on_the_way || root_.v1) {
-    for (const fs::path& child : cgroups_in(cgroup)) enclose(child, jobs);
+    for (const fs::path& child : folders_in(cgroup)) enclose(child, jobs);
   }
   on_the_way ? open(cgroup) : close(cgroup);
 }
 
 void Fence::lift(const fs::path& cgroup) const {
   open(cgroup);
-  for (const fs::path& child : cgroups_in(cgroup)) lift(child);
+  for (const fs::path& child : folders_in(cgroup)) lift(child);
 }
 
 void Fence::close(const fs::path& cgroup) const {

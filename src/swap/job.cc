@@ -1,13 +1,12 @@
 #include "swap/job.h"
 
-#include <fstream>
+#include <fmt/core.h>
 
 #include "swap/cgroup_files.h"
+#include "swap/processes.h"
 
 namespace pagelend::swap {
 namespace {
-
-namespace fs = std::filesystem;
 
 /// Code and tables come on top of a node's memory, and take about this much a process.
 constexpr uint64_t kProcessBytes = uint64_t{4} << 20U;
@@ -45,15 +44,6 @@ Json waits_since(const WaitHistogram& before, const WaitHistogram& now) {
             {"max", quantile(1)}}}};
 }
 
-std::vector<pid_t> children_of(pid_t parent) {
-  std::vector<pid_t> children;
-  for (const fs::path& thread : cgroups_in(fmt::format("/proc/{}/task", parent))) {
-    std::ifstream list(thread / "children");
-    for (pid_t child = 0; list >> child;) children.push_back(child);
-  }
-  return children;
-}
-
 }  // namespace
 
 Job::Job(Terms terms, std::unique_ptr<JobCgroup> cgroup, const ServerCounters& device)
@@ -85,6 +75,8 @@ void Job::look(Time now, uint64_t transit) {
 }
 
 void Job::hold_to(uint64_t share) {
+  // A job that is held to its own cap must not look as if it wanted more.
+  share_ = share;
   share = std::max(std::min(share, terms_.cap_bytes), kMinLimitBytes);
   peak_limit_ = std::max(peak_limit_, share);
   const uint64_t next_cut = std::min(limit_, charged_ - std::min(charged_, kMaxCutBytes));
@@ -94,21 +86,16 @@ void Job::hold_to(uint64_t share) {
 }
 
 void Job::look_for_escapes() {
-  if (cgroup_ && !terms_.companions.empty()) look_for_escapes(terms_.companions.back());
-}
-
-void Job::look_for_escapes(pid_t parent) {
-  for (const pid_t child : children_of(parent)) {
-    const std::string process = std::to_string(child);
-    const fs::path cgroup = cgroup_of(child).path;
+  if (!cgroup_ || terms_.companions.empty()) return;
+  for (std::vector<pid_t> unvisited{terms_.companions.back()}; !unvisited.empty();) {
+    const pid_t process = unvisited.back();
+    unvisited.pop_back();
+    std::ranges::copy(children_of(process), std::back_inserter(unvisited));
+    if (std::ranges::count(terms_.companions, process) > 0) continue;
+    if (lies_within(cgroup_of(process).path, cgroup_->path())) continue;
     // Under cgroup v1 a process that is exiting is shown at the root.
-    const bool runs = !read_word("/proc/" + process + "/cmdline").empty();
-    const bool accompanies = std::ranges::count(terms_.companions, child) > 0;
-    if (runs && !accompanies && !lies_within(cgroup, cgroup_->path()) &&
-        escaped_.size() < kMaxEscapes) {
-      escaped_.insert(read_word("/proc/" + process + "/comm"));
-    }
-    look_for_escapes(child);
+    if (is_exiting(process) || escaped_.size() == kMaxEscapes) continue;
+    escaped_.insert(read_word(fmt::format("/proc/{}/comm", process)));
   }
 }
 

@@ -28,6 +28,7 @@ class Job {
   Time last_seen() const { return last_seen_; }
   /// The part of its memory that counts against its share, when it was last looked at.
   uint64_t used() const { return needed_ - std::min(needed_, allowance_); }
+  uint64_t share() const { return share_; }
 
   /// Measures the job, and notices if it is over or stuck. `transit` is as in transit_bytes.
   void look(Time now, uint64_t transit);
@@ -40,8 +41,6 @@ class Job {
   Json report(const ServerCounters& device) const;
 
  private:
-  void look_for_escapes(pid_t parent);
-
   Terms terms_;
   std::unique_ptr<JobCgroup> cgroup_;
   ServerCounters device_at_start_;
@@ -52,6 +51,7 @@ class Job {
   uint64_t charged_ = 0;
   uint64_t needed_ = 0;
   uint64_t swapped_ = 0;
+  uint64_t share_ = 0;
   uint64_t limit_ = UINT64_MAX;
   uint64_t peak_limit_ = 0;
   uint64_t peak_needed_ = 0;

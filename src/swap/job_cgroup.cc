@@ -26,11 +26,11 @@ uint64_t read_bytes(const fs::path& file) {
 
 void add_processes(const fs::path& cgroup, std::vector<pid_t>& all) {
   std::ranges::copy(processes_in(cgroup), std::back_inserter(all));
-  for (const fs::path& child : cgroups_in(cgroup)) add_processes(child, all);
+  for (const fs::path& child : folders_in(cgroup)) add_processes(child, all);
 }
 
 bool remove_cgroups(const fs::path& cgroup) {
-  for (const fs::path& child : cgroups_in(cgroup)) remove_cgroups(child);
+  for (const fs::path& child : folders_in(cgroup)) remove_cgroups(child);
   return rmdir(cgroup.c_str()) == 0 || errno == ENOENT;
 }
 

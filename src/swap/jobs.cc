@@ -1,10 +1,9 @@
 #include "swap/jobs.h"
 
-#include <fstream>
-
 #include "admin/client.h"
 #include "pager/proc_maps.h"
 #include "swap/cgroup_files.h"
+#include "swap/processes.h"
 #include "swap/protocol.h"
 #include "swap/shares.h"
 
@@ -13,21 +12,13 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Jobs that grow at the same time can pass the node's memory by what they touch in this time.
+/// A job that outgrows its share swaps needlessly for this long.
 constexpr Duration kBalanceInterval = 50ms;
 /// A new cgroup can swap for this long, and only if the machine runs out of memory meanwhile.
 constexpr Duration kPatrolInterval = 1s;
 /// For the report of a job whose `pagelend run` has been killed or stopped.
 constexpr Duration kKeepReport = 5s;
 constexpr size_t kMaxNameBytes = 64;
-
-pid_t parent_of(pid_t pid) {
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line, '\0');
-  constexpr std::string_view kBeforeParent = ") S ";
-  const size_t at = line.rfind(')');
-  return at == std::string::npos ? 0 : std::stoi(line.substr(at + kBeforeParent.size()));
-}
 
 std::vector<pid_t> ancestors_of(const Caller& caller, size_t most) {
   std::vector<pid_t> ancestors;
@@ -120,7 +111,7 @@ void Jobs::balance() {
   const Time now = timers_.now();
   const uint64_t transit = transit_bytes(node_.memory_bytes);
   std::vector<Job*> running;
-  std::vector<uint64_t> used;
+  std::vector<Demand> demands;
   uint64_t swap_bytes = 0;
   uint64_t agent_bytes = 0;
   for (auto& [name, entry] : jobs_) {
@@ -128,11 +119,11 @@ void Jobs::balance() {
     job.look(now, transit);
     if (job.cgroup() == nullptr) continue;
     running.push_back(&job);
-    used.push_back(job.used());
+    demands.push_back({job.used(), job.share(), job.terms().has_agent});
     (job.terms().has_agent ? agent_bytes : swap_bytes) += job.used();
   }
   charge_node(swap_bytes + (swap_bytes > 0 ? transit / 2 : 0), agent_bytes);
-  const std::vector<uint64_t> shares = shares_of(node_.memory_bytes - transit, used);
+  const std::vector<uint64_t> shares = shares_of(node_.memory_bytes - transit, demands);
   for (size_t i = 0; i < running.size(); ++i) running[i]->hold_to(shares[i]);
 
   std::erase_if(jobs_, [now](const auto& each) {

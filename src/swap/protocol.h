@@ -28,7 +28,7 @@ inline constexpr const char* kJobCgroupPrefix = "pagelend-job-";
 /// The part of a node that cgroups do not get. Half of it is for pages on their way to the disk,
 /// and half for the daemon's.
 inline uint64_t transit_bytes(uint64_t memory_bytes) {
-  return std::clamp(memory_bytes / 8, uint64_t{1} << 20U, uint64_t{64} << 20U);
+  return std::clamp(memory_bytes / 16, uint64_t{1} << 20U, uint64_t{64} << 20U);
 }
 
 }  // namespace pagelend::swap

@@ -1,32 +1,42 @@
 #include "swap/shares.h"
 
 #include <algorithm>
-#include <numeric>
 
 namespace pagelend::swap {
+namespace {
 
-std::vector<uint64_t> shares_of(uint64_t pool, std::span<const uint64_t> used) {
-  std::vector<size_t> smallest_first(used.size());
-  std::iota(smallest_first.begin(), smallest_first.end(), 0);
-  std::ranges::sort(smallest_first, {}, [&](size_t job) { return used[job]; });
+/// Jobs that are not growing keep this part of the pool free between them, to start growing in.
+constexpr uint64_t kHeadroomPart = 32;
 
-  // The level to which the pool fills if this job wants everything, and the others what they use.
-  const auto level_for = [&](size_t job) {
-    uint64_t left = pool;
-    size_t sharing = used.size();
-    for (const size_t other : smallest_first) {
-      if (other == job) continue;
-      if (used[other] >= left / sharing) break;
-      left -= used[other];
-      --sharing;
-    }
-    return left / sharing;
-  };
-  const uint64_t total = std::reduce(used.begin(), used.end());
+/// The most that any job gets, if each has the lesser of that and what it wants.
+uint64_t level_of(uint64_t pool, std::vector<uint64_t> wants) {
+  std::ranges::sort(wants);
+  for (size_t sharing = wants.size(); const uint64_t want : wants) {
+    if (want >= pool / sharing) return pool / sharing;
+    pool -= want;
+    --sharing;
+  }
+  return UINT64_MAX;
+}
+
+}  // namespace
+
+std::vector<uint64_t> shares_of(uint64_t pool, std::span<const Demand> jobs) {
   std::vector<uint64_t> shares;
-  shares.reserve(used.size());
-  for (size_t job = 0; job < used.size(); ++job) {
-    shares.push_back(std::max(level_for(job), total <= pool ? used[job] + pool - total : 0));
+  shares.reserve(jobs.size());
+  for (const Demand& job : jobs) {
+    const uint64_t headroom = pool / kHeadroomPart / jobs.size();
+    const bool is_pressed = job.used + headroom / 2 >= job.share;
+    shares.push_back((is_pressed ? 2 * job.used : job.used) + headroom);
+  }
+  const uint64_t level = level_of(pool, shares);
+  uint64_t left = pool;
+  for (uint64_t& share : shares) {
+    share = std::min(share, level);
+    left -= share;
+  }
+  for (size_t i = 0; i < jobs.size(); ++i) {
+    shares[i] += jobs[i].is_bounded ? left : left / jobs.size();
   }
   return shares;
 }

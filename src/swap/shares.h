@@ -6,8 +6,16 @@
 
 namespace pagelend::swap {
 
-/// How far each job may grow, given what each uses now: into whatever is free, and beyond that to
-/// its max-min fair share, at the cost of the largest.
-std::vector<uint64_t> shares_of(uint64_t pool, std::span<const uint64_t> used);
+struct Demand {
+  uint64_t used = 0;
+  /// Its last share. Zero for a new job.
+  uint64_t share = 0;
+  /// Something else keeps such jobs within the pool together, so each may have all that is free.
+  bool is_bounded = false;
+};
+
+/// Divides the pool by max-min fairness. Each job asks for a little more than it uses, or for twice
+/// as much if it has reached its share, and what is left over is divided equally.
+std::vector<uint64_t> shares_of(uint64_t pool, std::span<const Demand> jobs);
 
 }  // namespace pagelend::swap

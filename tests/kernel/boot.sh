@@ -51,6 +51,7 @@ modprobe --dirname "$kernel" --set-version "$version" --show-depends --all \
 echo "$PWD" >"$initrd/etc/repository"
 ln -s "$kernel/lib/modules" "$initrd/etc/all-modules"
 cat >"$initrd/etc/run-tests" <<END
+touch /results/begun
 cd ${PWD@Q}
 cp ${kernel@Q}/{,usr/}sbin/* /usr/sbin
 modprobe --all fuse loop
@@ -61,15 +62,19 @@ ${*@Q}
 END
 (cd "$initrd" && find . | cpio --quiet --create --format newc --owner 0:0) >"$run/initrd.cpio"
 truncate --size 12G "$run/disk"
-mkfs.ext4 -q "$run/disk"
 
 share() { echo "local,path=$1,mount_tag=$2,security_model=none,multidevs=remap"; }
-timeout --foreground "${SECONDS_AT_MOST:-3000}" \
-  qemu-system-x86_64 -nodefaults -display none -no-reboot -serial stdio \
-  -accel tcg -cpu max -smp "$(($(nproc) < 4 ? $(nproc) : 4))" -m 900M \
-  -kernel "$kernel/boot/vmlinuz-$version" -initrd "$run/initrd.cpio" \
-  -append "console=ttyS0 quiet panic=-1" \
-  -drive "file=$run/disk,format=raw,if=virtio,cache=unsafe" \
-  -virtfs "$(share /usr usr),readonly=on" -virtfs "$(share "$PWD" repository),readonly=on" \
-  -virtfs "$(share "$run/results" results)" </dev/null
+# QEMU now and then crashes a kernel that patches itself as it boots, before the command has begun.
+for _ in 1 2 3; do
+  mkfs.ext4 -q -F "$run/disk"
+  timeout --foreground "${SECONDS_AT_MOST:-3000}" \
+    qemu-system-x86_64 -nodefaults -display none -no-reboot -serial stdio \
+    -accel tcg -cpu max -smp "$(($(nproc) < 4 ? $(nproc) : 4))" -m 900M \
+    -kernel "$kernel/boot/vmlinuz-$version" -initrd "$run/initrd.cpio" \
+    -append "console=ttyS0 quiet panic=-1" \
+    -drive "file=$run/disk,format=raw,if=virtio,cache=unsafe" \
+    -virtfs "$(share /usr usr),readonly=on" -virtfs "$(share "$PWD" repository),readonly=on" \
+    -virtfs "$(share "$run/results" results)" </dev/null
+  [[ ! -e $run/results/begun ]] || break
+done
 [[ -e $run/results/passed ]]

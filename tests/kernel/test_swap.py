@@ -181,6 +181,15 @@ def test_two_jobs_divide_the_node(swapping, work):
             assert all(kilobytes(job.pid, "status", "VmRSS") > 4 << 10 for job in (first, second))
 
 
+def test_jobs_that_start_together_are_not_each_promised_the_node(swapping, work):
+    name = "memory.high" if V2 else "memory.limit_in_bytes"
+    with contextlib.ExitStack() as jobs:
+        for _ in range(3):
+            jobs.enter_context(hold(swapping, work, "holder_static", "heap", 1))
+        limits = [int((cgroup / name).read_text()) for cgroup in CGROUPS.rglob("pagelend-job-*")]
+    assert len(limits) == 3 and sum(limits) <= NODE_MB * MB
+
+
 def test_a_finished_jobs_pages_leave_the_lenders(swapping, work):
     def hosted():
         return sum(node["hosted_bytes"] for node in swapping.nodes())

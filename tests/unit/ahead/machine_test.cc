@@ -15,6 +15,9 @@ namespace {
 
 using Function = uint64_t (*)(uint64_t);
 
+/// Above AddressSanitizer's shadow, and below every heap.
+constexpr uint64_t kUnmapped = uint64_t{3} << 44U;
+
 /// Runs functions of this very process as a scout would.
 class MachineTest : public testing::Test {
  protected:
@@ -120,7 +123,6 @@ TEST_F(MachineTest, SeesItsOwnStoresAndLeavesTheOriginalAlone) {
 }
 
 TEST_F(MachineTest, ReadsZerosFromMissingPagesAndReportsThemInOrder) {
-  constexpr uint64_t kUnmapped = uint64_t{1} << 40U;
   const Function probe = [](uint64_t base) {
     uint64_t sum = 1;
     for (const int page : {7, 2, 9}) {
@@ -134,7 +136,6 @@ TEST_F(MachineTest, ReadsZerosFromMissingPagesAndReportsThemInOrder) {
 }
 
 TEST_F(MachineTest, ReportsAStoreThatFollowsALoad) {
-  constexpr uint64_t kUnmapped = uint64_t{1} << 40U;
   const Function copy = [](uint64_t base) {
     auto* words = reinterpret_cast<volatile uint64_t*>(base);
     words[1] = words[0] + words[kPageBytes];
@@ -146,7 +147,6 @@ TEST_F(MachineTest, ReportsAStoreThatFollowsALoad) {
 }
 
 TEST_F(MachineTest, LearnsToPassACheckOfMissingData) {
-  constexpr uint64_t kUnmapped = uint64_t{1} << 40U;
   const Function verify = [](uint64_t base) {
     for (uint64_t page = 1; page <= 100; ++page) {
       if (*reinterpret_cast<volatile uint64_t*>(base + page * kPageBytes) != page) std::abort();

@@ -2,30 +2,53 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+#include <random>
+
 namespace pagelend::swap {
 namespace {
 
 using testing::ElementsAre;
 
-std::vector<uint64_t> shares(const std::vector<uint64_t>& used) { return shares_of(100, used); }
+constexpr uint64_t kPool = 9600;
 
-TEST(Shares, AJobAloneMayHaveAll) {
-  EXPECT_THAT(shares({0}), ElementsAre(100));
-  EXPECT_THAT(shares({150}), ElementsAre(100));
+/// The shares after some turns in which each job takes what it needs, or else its share.
+std::vector<uint64_t> settle(std::vector<Demand> jobs, const std::vector<uint64_t>& needs,
+                             int turns) {
+  std::vector<uint64_t> shares;
+  while (turns-- > 0) {
+    shares = shares_of(kPool, jobs);
+    EXPECT_LE(std::reduce(shares.begin(), shares.end()), kPool);
+    for (size_t i = 0; i < jobs.size(); ++i) jobs[i] = {std::min(needs[i], shares[i]), shares[i]};
+  }
+  return shares;
 }
 
-TEST(Shares, EachMayGrowIntoWhatIsFree) {
-  EXPECT_THAT(shares({10, 20, 5}), ElementsAre(75, 85, 70));
+TEST(Shares, AJobAloneHasAll) {
+  EXPECT_THAT(settle({{}}, {10}, 1), ElementsAre(kPool));
+  EXPECT_THAT(settle({{2 * kPool, kPool}}, {2 * kPool}, 1), ElementsAre(kPool));
 }
 
-TEST(Shares, ANewcomerGetsItsPartOfAFullNode) {
-  EXPECT_THAT(shares({100, 0}), ElementsAre(100, 50));
-  EXPECT_THAT(shares({100, 30}), ElementsAre(70, 50));
-  EXPECT_THAT(shares({70, 50}), ElementsAre(50, 50));
+TEST(Shares, ANewcomerSoonHasItsPartOfAFullNode) {
+  EXPECT_THAT(settle({{kPool, kPool}, {}}, {kPool, kPool}, 6), ElementsAre(kPool / 2, kPool / 2));
 }
 
 TEST(Shares, TheLargeDivideWhatTheSmallLeave) {
-  EXPECT_THAT(shares({10, 80, 60}), ElementsAre(33, 45, 45));
+  EXPECT_THAT(settle({{}, {}, {}}, {500, kPool, kPool}, 10), ElementsAre(600, 4500, 4500));
+}
+
+TEST(Shares, JobsThatThePagerBoundsMayEachHaveWhatIsFree) {
+  const std::vector<Demand> jobs(2, {1000, kPool, true});
+  EXPECT_THAT(shares_of(kPool, jobs), ElementsAre(8450, 8450));
+}
+
+TEST(Shares, NeverPassThePool) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 1000; ++trial) {
+    std::vector<uint64_t> needs(1 + random() % 20);
+    for (uint64_t& need : needs) need = random() % (kPool >> (random() % 6));
+    settle(std::vector<Demand>(needs.size()), needs, 8);
+  }
 }
 
 }  // namespace
