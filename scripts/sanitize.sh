@@ -20,7 +20,7 @@ build address address,undefined unit-tests pagelend-sim
 run_tests address 'Trials\.KeepEveryPromise'
 build/address/pagelend-sim check --seeds 500 --threads "$cores" || status=1
 
-build thread thread unit-tests pagelend pagelend_agent job_scenarios
+build thread thread unit-tests
 # These run on one thread. A scout runs the C library's own code, which the sanitizer replaces.
 run_tests thread '^(directory|epochs|owner|replacement|sim)_test|MachineTest'
 exit $status
