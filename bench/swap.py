@@ -12,7 +12,7 @@ from harness.jobs import Bwa, Job, Kraken2, Minimap2
 from harness.running import RunningJob
 
 PROGRAMS: dict[str, type[Job]] = {"kraken2": Kraken2, "bwa": Bwa, "minimap2": Minimap2}
-WAYS = ("agent", "agent+swap", "swap")
+WAYS = ("agent", "swap")
 
 
 @dataclass

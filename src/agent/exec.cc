@@ -8,7 +8,6 @@
 #include "agent/link.h"
 #include "agent/loadable.h"
 #include "config/config.h"
-#include "swap/protocol.h"
 
 namespace pagelend::agent {
 namespace {
@@ -23,16 +22,6 @@ long execute(int folder, const char* path, char* const* arguments, char* const* 
   return sys(SYS_execveat, folder, path, arguments, environment, flags);
 }
 
-// The kernel then pages whatever we cannot.
-bool is_held_by_swap() {
-  char cgroups[2048] = {};
-  const long file = sys(SYS_openat, AT_FDCWD, "/proc/self/cgroup", O_RDONLY | O_CLOEXEC);
-  if (failed(file)) return false;
-  sys(SYS_read, file, cgroups, sizeof cgroups - 1);
-  sys(SYS_close, file);
-  return std::strstr(cgroups, swap::kJobCgroupPrefix) != nullptr;
-}
-
 }  // namespace
 
 // A program may empty or replace its child's environment. The child stays in the job all the same.
@@ -41,7 +30,7 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
   const char* reason = why_not_loadable(folder, path, flags);
   if (reason == kGainsPrivileges && has_paid_for_filter()) {
     say({path, " gains no privileges: start it from the job's shell script"});
-  } else if (reason != nullptr && !is_held_by_swap()) {
+  } else if (reason != nullptr) {
     warn_unpaged(path, reason);
   }
   const char* preload = find_entry(environment, kPreload);

@@ -9,7 +9,6 @@
 #include "config/machine_memory.h"
 #include "pager/allocations.h"
 #include "pager/datagrams.h"
-#include "swap/client.h"
 
 namespace pagelend {
 namespace {
@@ -69,7 +68,7 @@ Launch::Launch(std::vector<std::string> command, const SwapFloor& swap, bool pre
         kCannotRun, fmt::format("{} cannot be paged: {}, and kernel swap is off (pagelend swap on)",
                                 program_, reason));
   }
-  if (reason == nullptr && (!swap.is_on() || swap::kernel_suits_agent())) agent_ = find_agent();
+  if (reason == nullptr && !swap.is_the_only_way()) agent_ = find_agent();
   sigprocmask(SIG_SETMASK, nullptr, &blocked_);
   sigaction(SIGCHLD, nullptr, &on_child_);
   getrlimit(RLIMIT_NOFILE, &descriptors_);
@@ -79,7 +78,7 @@ pid_t Launch::start(const fs::path& run_dir, const job::Token& token) const {
   const pid_t child = must(fork(), "cannot start {}", program_);
   if (child != 0) return child;
 
-  swap_.enter(has_agent());
+  if (!has_agent()) swap_.enter();
   setenv(kRunDirVariable, run_dir.c_str(), 1);
   if (has_agent()) {
     std::string preload = variable("LD_PRELOAD");

@@ -11,6 +11,7 @@
 #include "agent/protocol.h"
 #include "cli/run_summary.h"
 #include "config/units.h"
+#include "swap/cgroup_files.h"
 #include "swap/client.h"
 #include "swap/protocol.h"
 
@@ -36,54 +37,53 @@ void warn_of_unpaged_memory(Json& report) {
     if (note.ends_with("could not be paged")) which += note + "; ";
   }
   warn(report, fmt::format("a process had {} outside the node's memory limit: {}kernel swap would "
-                           "page it (pagelend swap on)",
+                           "page it (pagelend run --swap)",
                            format_size(unpaged), which));
 }
 
 }  // namespace
 
 SwapFloor::SwapFloor(const std::filesystem::path& run_dir, uint64_t cap_bytes)
-    : service_(swap::service_dir(run_dir)), cap_bytes_(cap_bytes), on_(swap::is_on(run_dir)) {
+    : service_(swap::service_dir(run_dir)),
+      cap_bytes_(cap_bytes),
+      on_(std::getenv(job::kTokenVariable) == nullptr && swap::is_on(run_dir)) {
   if (on_) name_ = fmt::format("{}-{}", getpid(), std::random_device()());
 }
 
-void SwapFloor::enter(bool has_agent) const {
-  if (!on_) return;
+bool SwapFloor::is_the_only_way() const {
+  return on_ && (!swap::kernel_suits_agent() || swap::cgroup_of(getpid()).path.native().find(
+                                                    swap::kJobCgroupPrefix) != std::string::npos);
+}
+
+void SwapFloor::enter() const {
   try {
     admin_call(service_, swap::kEnterVerb,
-               {{"name", name_},
-                {"cap_bytes", cap_bytes_},
-                {"has_agent", has_agent},
-                {"companions", kCompanions}});
+               {{"name", name_}, {"cap_bytes", cap_bytes_}, {"companions", kCompanions}});
   } catch (const std::exception& error) {
     fmt::print(stderr, "pagelend: the job cannot use kernel swap: {}\n", error.what());
-    if (!has_agent) _exit(job::kFailureStatus);
+    _exit(job::kFailureStatus);
   }
 }
 
 Json SwapFloor::figures() const {
-  if (!on_) return Json::object();
   const auto answers = admin_call_all({{service_, swap::kReportVerb, {{"name", name_}}}}, 10s);
   return answers[0].result.is_object() ? answers[0].result : Json::object();
 }
 
 std::string SwapFloor::account(Json& report, bool has_agent, int wait_status) const {
-  Json swap = figures();
-  report["way"] = !has_agent ? "swap" : swap.empty() ? "agent" : "agent+swap";
-  if (swap.empty()) {
-    if (!on_) warn_of_unpaged_memory(report);
+  report["way"] = has_agent ? "agent" : "swap";
+  if (has_agent) {
+    warn_of_unpaged_memory(report);
     return {};
   }
+  Json swap = figures();
+  if (swap.empty()) return {};
   std::string failure = swap["error"];
   const Json escaped = swap["escaped"];
   swap.erase("error");
   swap.erase("escaped");
-  if (!report.contains("notes")) report["notes"] = Json::array();
-  if (has_agent) {
-    report["swap"] = swap;
-  } else {
-    report.update(swap);
-  }
+  report["notes"] = Json::array();
+  report.update(swap);
   for (const std::string name : escaped) {
     warn(report, name + " left the job's cgroup, and kernel swap did not hold it to the limit");
   }

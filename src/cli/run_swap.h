@@ -6,17 +6,20 @@
 
 namespace pagelend {
 
-/// A job's use of kernel swap, which takes whatever the agent does not page. With swap off on the
-/// node, it does nothing.
+/// A job's use of kernel swap, which pages it in place of the agent. The two never share a job: on
+/// Linux 6.12, pages that the agent evicted after the kernel had swapped them came back wrong.
 class SwapFloor {
  public:
   /// `cap_bytes` is zero for none.
   SwapFloor(const std::filesystem::path& run_dir, uint64_t cap_bytes);
 
+  /// It counts as off inside a job that has the agent.
   bool is_on() const { return on_; }
+  /// It is on, and the kernel is too old for the agent or we are inside a job that swaps.
+  bool is_the_only_way() const;
 
-  /// Call it in the command's process, before the exec. It exits if the job has no other way.
-  void enter(bool has_agent) const;
+  /// Call it in the command's process, before the exec. It exits if that fails.
+  void enter() const;
 
   /// Says in the report which way the job was paged, with swap's figures, and names on standard
   /// error what escaped. Gives the reason if swap had to end the job.

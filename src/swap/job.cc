@@ -8,8 +8,6 @@
 namespace pagelend::swap {
 namespace {
 
-/// Code and tables come on top of a node's memory, and take about this much a process.
-constexpr uint64_t kProcessBytes = uint64_t{4} << 20U;
 /// With less, a program's code and its next few pages chase each other out.
 constexpr uint64_t kMinLimitBytes = uint64_t{4} << 20U;
 /// Lowering a limit waits for the swapping, and other jobs wait for us.
@@ -49,16 +47,13 @@ Json waits_since(const WaitHistogram& before, const WaitHistogram& now) {
 Job::Job(Terms terms, std::unique_ptr<JobCgroup> cgroup, const ServerCounters& device)
     : terms_(std::move(terms)), cgroup_(std::move(cgroup)), device_at_start_(device) {}
 
-void Job::look(Time now, uint64_t transit) {
+void Job::look(Time now) {
   if (!cgroup_) return;
-  const size_t processes = cgroup_->processes().size();
   if (failure_.empty() && cgroup_->killed_for_memory() > 0) {
     failure_ = "the kernel killed one of its processes for lack of memory";
   }
-  if (processes == 0 && cgroup_->remove()) return cgroup_.reset();
+  if (cgroup_->processes().empty() && cgroup_->remove()) return cgroup_.reset();
   if (!failure_.empty()) cgroup_->kill();
-  // The pager may fill the whole node, and only what it cannot see should make the kernel swap.
-  allowance_ = terms_.has_agent ? processes * kProcessBytes + transit : 0;
   charged_ = cgroup_->charged();
   needed_ = cgroup_->needed();
   const uint64_t swapped = cgroup_->swapped();
@@ -80,7 +75,7 @@ void Job::hold_to(uint64_t share) {
   share = std::max(std::min(share, terms_.cap_bytes), kMinLimitBytes);
   peak_limit_ = std::max(peak_limit_, share);
   const uint64_t next_cut = std::min(limit_, charged_ - std::min(charged_, kMaxCutBytes));
-  const uint64_t limit = std::max(share + allowance_, next_cut);
+  const uint64_t limit = std::max(share, next_cut);
   if (limit != limit_ || charged_ > limit) cgroup_->set_limit(limit);
   limit_ = limit;
 }

@@ -16,22 +16,19 @@ class Job {
     /// The command's nearest ancestors, which accompany it. The last adopts the job's orphans.
     std::vector<pid_t> companions;
     uint64_t cap_bytes = 0;
-    /// The agent pages what it can, and swap takes the rest.
-    bool has_agent = false;
   };
 
   Job(Terms terms, std::unique_ptr<JobCgroup> cgroup, const ServerCounters& device);
 
-  const Terms& terms() const { return terms_; }
   /// Null once the job is over.
   const JobCgroup* cgroup() const { return cgroup_.get(); }
   Time last_seen() const { return last_seen_; }
-  /// The part of its memory that counts against its share, when it was last looked at.
-  uint64_t used() const { return needed_ - std::min(needed_, allowance_); }
+  /// Its memory when it was last looked at.
+  uint64_t used() const { return needed_; }
   uint64_t share() const { return share_; }
 
-  /// Measures the job, and notices if it is over or stuck. `transit` is as in transit_bytes.
-  void look(Time now, uint64_t transit);
+  /// Measures the job, and notices if it is over or stuck.
+  void look(Time now);
   void hold_to(uint64_t share);
   /// Notes those of the companions' descendants that have left the job's cgroup.
   void look_for_escapes();
@@ -47,7 +44,6 @@ class Job {
   Time last_seen_{};
   /// When it last fitted its limit, or swapped something in or out.
   Time last_progress_{};
-  uint64_t allowance_ = 0;
   uint64_t charged_ = 0;
   uint64_t needed_ = 0;
   uint64_t swapped_ = 0;

@@ -46,7 +46,7 @@ void Jobs::enter(const Json& request, const Caller& caller) {
   const Name name{caller.uid, request.at("name")};
   const uint64_t cap_bytes = request.at("cap_bytes");
   const Job::Terms terms{caller.uid, ancestors_of(caller, request.at("companions")),
-                         cap_bytes != 0 ? cap_bytes : UINT64_MAX, request.at("has_agent")};
+                         cap_bytes != 0 ? cap_bytes : UINT64_MAX};
   if (name.second.size() > kMaxNameBytes || jobs_.contains(name)) {
     throw std::runtime_error("the job's name is too long, or taken");
   }
@@ -92,7 +92,7 @@ Json Jobs::report(const Json& request, const Caller& caller) {
   }
   Job& job = found->second.job;
   job.look_for_escapes();
-  job.look(timers_.now(), transit_bytes(node_.memory_bytes));
+  job.look(timers_.now());
   found->second.reported = true;
   return job.report(device_);
 }
@@ -112,17 +112,16 @@ void Jobs::balance() {
   const uint64_t transit = transit_bytes(node_.memory_bytes);
   std::vector<Job*> running;
   std::vector<Demand> demands;
-  uint64_t swap_bytes = 0;
-  uint64_t agent_bytes = 0;
+  uint64_t used = 0;
   for (auto& [name, entry] : jobs_) {
     Job& job = entry.job;
-    job.look(now, transit);
+    job.look(now);
     if (job.cgroup() == nullptr) continue;
     running.push_back(&job);
-    demands.push_back({job.used(), job.share(), job.terms().has_agent});
-    (job.terms().has_agent ? agent_bytes : swap_bytes) += job.used();
+    demands.push_back({job.used(), job.share()});
+    used += job.used();
   }
-  charge_node(swap_bytes + (swap_bytes > 0 ? transit / 2 : 0), agent_bytes);
+  charge_node(used > 0 ? used + transit / 2 : 0);
   const std::vector<uint64_t> shares = shares_of(node_.memory_bytes - transit, demands);
   for (size_t i = 0; i < running.size(); ++i) running[i]->hold_to(shares[i]);
 
@@ -134,8 +133,8 @@ void Jobs::balance() {
 }
 
 // A daemon that is down has nothing to give up, and its successor is told at the next turn.
-void Jobs::charge_node(uint64_t swap_bytes, uint64_t agent_bytes) const {
-  const Json use{{"swap_bytes", swap_bytes}, {"agent_bytes", agent_bytes}};
+void Jobs::charge_node(uint64_t bytes) const {
+  const Json use{{"bytes", bytes}};
   admin_call_all({{node_.run_dir, kChargeVerb, use}}, kBalanceInterval);
 }
 

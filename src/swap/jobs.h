@@ -37,7 +37,7 @@ class Jobs {
   const Job* job_of(pid_t process) const;
   std::unique_ptr<JobCgroup> make_cgroup(MemoryCgroup starters);
   void balance();
-  void charge_node(uint64_t swap_bytes, uint64_t agent_bytes) const;
+  void charge_node(uint64_t bytes) const;
   void patrol();
 
   Timers& timers_;

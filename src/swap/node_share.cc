@@ -29,10 +29,7 @@ NodeShare::NodeShare(EventLoop& loop, Cache& cache, const FileDisk& disk, AdminS
   });
   admin.on(kChargeVerb, [this](const Json& request, const Caller& caller) {
     caller.require_admin();
-    // What the pager has resident for the agent's jobs is charged already.
-    const size_t with_agent = request.at("agent_bytes").get<uint64_t>() / kPageBytes;
-    const size_t unseen = with_agent - std::min(with_agent, memory_.own() - charged_);
-    const size_t pages = request.at("swap_bytes").get<uint64_t>() / kPageBytes + unseen;
+    const size_t pages = request.at("bytes").get<uint64_t>() / kPageBytes;
     const uint64_t memory_bytes = memory_.limit() * kPageBytes;
     charge(std::min(pages, (memory_bytes - transit_bytes(memory_bytes) / 2) / kPageBytes));
     lapse_.start_in(kLapse);

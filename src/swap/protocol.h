@@ -14,7 +14,7 @@ inline constexpr const char* kChargeVerb = "swap_charge";
 inline std::filesystem::path service_dir(const std::filesystem::path& run_dir) {
   return run_dir / "swap";
 }
-/// Moves the caller into a new job's cgroup. It takes `name`, `cap_bytes`, `has_agent` and the
+/// Moves the caller into a new job's cgroup. It takes `name`, `cap_bytes` and the
 /// number of `companions`.
 inline constexpr const char* kEnterVerb = "enter";
 /// Gives the report of the caller's job `name`.

@@ -35,9 +35,7 @@ std::vector<uint64_t> shares_of(uint64_t pool, std::span<const Demand> jobs) {
     share = std::min(share, level);
     left -= share;
   }
-  for (size_t i = 0; i < jobs.size(); ++i) {
-    shares[i] += jobs[i].is_bounded ? left : left / jobs.size();
-  }
+  for (uint64_t& share : shares) share += left / jobs.size();
   return shares;
 }
 

@@ -10,8 +10,6 @@ struct Demand {
   uint64_t used = 0;
   /// Its last share. Zero for a new job.
   uint64_t share = 0;
-  /// Something else keeps such jobs within the pool together, so each may have all that is free.
-  bool is_bounded = false;
 };
 
 /// Divides the pool by max-min fairness. Each job asks for a little more than it uses, or for twice

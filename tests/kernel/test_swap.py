@@ -25,7 +25,6 @@ NODE_MB = 16
 ALLOWANCE = 10 * MB
 CGROUPS = Path("/sys/fs/cgroup")
 V2 = (CGROUPS / "cgroup.controllers").exists()
-WITH_AGENT = "agent+swap" if KERNEL >= (6, 8) else "swap"
 
 
 def swap(cluster, verb, *words):
@@ -93,11 +92,12 @@ def held_within(limit):
     assert limit / 3 < max(sizes) <= limit
 
 
-def hold(cluster, work, program, *words, prefix=(), **how):
+def hold(cluster, work, program, *words, prefix=(), options=(), **how):
     """A running holder. Its report is in `work` once it has ended."""
     if not (work / program).exists():
         shutil.copy(BUILD / f"job_{program}", work / program)
     command = cluster.job(0, [work / program, *words], work / "report")
+    command[2:2] = options
     return heap_job(
         [*prefix, *command], **{**NOBODY, "cwd": work, "stderr": subprocess.PIPE, **how}
     )
@@ -120,18 +120,18 @@ def unlimit_stack():
 def test_three_times_the_node_is_held_within_it(swapping, work, program, kind):
     if program == "holder_musl":
         shell(f"musl-gcc -O2 {Path(__file__).parent}/holder.c -o {work}/{program}")
+    # The agent would take a dynamic program, and cannot know what memory it will use.
+    options = ["--swap"] if program == "holder" and KERNEL >= (6, 8) else []
+    how = {"options": options, "preexec_fn": unlimit_stack}
     with held_within(NODE_MB * MB + ALLOWANCE):
-        with hold(swapping, work, program, kind, 3 * NODE_MB, 2, preexec_fn=unlimit_stack) as job:
+        with hold(swapping, work, program, kind, 3 * NODE_MB, 2, **how) as job:
             job.check()
             resident = kilobytes(job.pid, "smaps_rollup", "Pss") << 10
             wait_for(lambda: swapping.nodes()[0]["own_bytes"] > resident - ALLOWANCE, "the charge")
             report, errors = finish(job, work)
     assert (report["exit_status"], errors) == (0, "")
-    assert report["way"] == (WITH_AGENT if program == "holder" else "swap")
-    if kind == "heap" and report["way"] == "agent+swap":
-        assert report["swap"]["peak_swapped_bytes"] < MB, "the agent's pages were paged twice"
-    elif kind != "file":
-        assert report.get("swap", report)["faults"]["remote"] > 2000
+    assert report["way"] == "swap"
+    assert kind == "file" or report["faults"]["remote"] > 2000
 
 
 @pytest.mark.parametrize(
@@ -145,6 +145,8 @@ def test_a_real_program(swapping, work, command):
     (work / "input").write_text("".join(f"x{w} a b | c d\n" for w in words))
     plain = shell(f"{command} | md5sum", cwd=work)
     run = " ".join(swapping.job(0, [], work / "report"))
+    if "|" in command:
+        run = run.replace(" run ", " run --swap ")
     with held_within(NODE_MB * MB + ALLOWANCE * (2 if "|" in command else 1)):
         done = attempt(f"{AS_NOBODY} {run} {command} | md5sum", cwd=work)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain)
@@ -152,24 +154,13 @@ def test_a_real_program(swapping, work, command):
 
 
 @needs_the_agent
-@pytest.mark.parametrize(
-    "scenario",
-    ["memory_model 1 2 600"]
-    + [f"scenarios {name}" for name in ("pinned_writes", "fork_and_write_everything", "direct_io")],
-)
-def test_the_kernel_swaps_the_agents_pages_too(swapping, work, scenario):
-    """The test keeps asking it to, as a large shared segment in the job would."""
-    for name in (scenario.split()[0], "raw_library"):
-        shutil.copy(BUILD / f"job_{name}", work)
-    command = swapping.job(0, [work / f"job_{scenario}"], work / "report")
-    job = subprocess.Popen(" ".join(command).split(), stderr=subprocess.PIPE, cwd=work)
-    while job.poll() is None:
-        for cgroup in CGROUPS.rglob("pagelend-job-*"):
-            with contextlib.suppress(OSError):
-                (cgroup / ("memory.reclaim" if V2 else "memory.force_empty")).write_text("4M")
-        time.sleep(0.5 if V2 else 0.05)
-    assert (job.returncode, job.stderr.read()) == (0, b"")
-    assert status(swapping)["written"] > 500
+def test_a_job_with_the_agent_never_swaps_and_names_what_escapes(swapping, work):
+    with hold(swapping, work, "holder", "shared", 3 * NODE_MB) as job:
+        job.check()
+        time.sleep(1)
+        report, errors = finish(job, work)
+    assert (report["way"], status(swapping)["written"]) == ("agent", 0)
+    assert "outside the node's memory limit" in errors and "--swap" in errors
 
 
 def test_two_jobs_divide_the_node(swapping, work):
@@ -295,6 +286,7 @@ def test_a_process_that_leaves_its_cgroup_is_named(swapping, work):
     root = CGROUPS if V2 else CGROUPS / "memory"
     script = f"(echo 0 >{root}/cgroup.procs; exec sleep 3); true"
     command = swapping.job(0, ["sh", "-c", script], work / "report")
+    command.insert(2, "--swap")
     done = subprocess.run(command, capture_output=True, text=True)
     assert done.returncode == 0 and "sleep left the job's cgroup" in done.stderr
     assert "sleep left" in json.loads((work / "report").read_text())["notes"][-1]

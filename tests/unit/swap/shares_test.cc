@@ -37,11 +37,6 @@ TEST(Shares, TheLargeDivideWhatTheSmallLeave) {
   EXPECT_THAT(settle({{}, {}, {}}, {500, kPool, kPool}, 10), ElementsAre(600, 4500, 4500));
 }
 
-TEST(Shares, JobsThatThePagerBoundsMayEachHaveWhatIsFree) {
-  const std::vector<Demand> jobs(2, {1000, kPool, true});
-  EXPECT_THAT(shares_of(kPool, jobs), ElementsAre(8450, 8450));
-}
-
 TEST(Shares, NeverPassThePool) {
   std::mt19937 random(1);
   for (int trial = 0; trial < 1000; ++trial) {
