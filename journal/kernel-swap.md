@@ -54,7 +54,7 @@ The test fills two sources of 2 MiB, and copies them in turn by `process_vm_writ
 | The same with the agent's buffer locked | Still wrong |
 | The same on a quick, plain loop device | Right in 8 of 8 |
 | No agent, on our device | Right in 180 rounds |
-| Linux 7.3, not emulated, with nothing forcing the agent to evict the sources | Right in 400 rounds |
+| Linux 7.3, not emulated, with nothing forcing the agent to evict the sources | Right in 1,600 rounds |
 
 A checksum of every block in the server never differed. That leaves `UFFDIO_MOVE` of swapped pages on a slow
 device, the emulator, or the agent's staging, and it is not known which. By reading, `release_by_reclaim` and

@@ -5,6 +5,8 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 cores=${JOBS:-$(nproc)}
 status=0
+# A scout gives its thread a signal stack of its own, which the sanitizer would try to unmap.
+export ASAN_OPTIONS=use_sigaltstack=0
 
 build() {
   cmake -S . -B "build/$1" -G Ninja -DSANITIZE="$2" >/dev/null
@@ -22,5 +24,5 @@ build/address/pagelend-sim check --seeds 500 --threads "$cores" || status=1
 
 build thread thread unit-tests
 # These run on one thread. A scout runs the C library's own code, which the sanitizer replaces.
-run_tests thread '^(directory|epochs|owner|replacement|sim)_test|MachineTest'
+run_tests thread '^(directory|epochs|owner|replacement|sim)_test|MachineTest|ScoutTest'
 exit $status
