@@ -116,12 +116,22 @@ void AddressSpace::copy_from(AddressSpace& parent, Range slice) {
     if (!has_room()) return;
     const Area& whole = *parent.areas_.find(area.range.start);
     if (whole.range.start == area.range.start) areas_.put(whole);
-    for (const Chunk* model : parent.table_.overlapping(area.range)) {
+    for (Chunk* model : parent.table_.overlapping(area.range)) {
       if (!has_room()) return;
       Chunk& chunk = table_.copy(*model, model->range.within(area.range));
-      for (PageRef page{&chunk}; page; page = page.next()) take_over(page);
+      for (PageRef page{&chunk}; page; page = page.next()) {
+        take_over(page);
+        if (page->state == State::dirty) count_forked(page);
+      }
+      model->forked_pages = chunk.forked_pages;
     }
   }
+  if (among_twins_ && !parent.among_twins_) parent.among_twins_ = job_.twins.join();
+}
+
+void AddressSpace::count_forked(PageRef page) {
+  if (page.chunk->forked_pages < Chunk::kMaxPages) ++page.chunk->forked_pages;
+  if (!among_twins_) among_twins_ = job_.twins.join();
 }
 
 bool AddressSpace::has_scratch_pages() {

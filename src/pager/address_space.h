@@ -44,6 +44,8 @@ class AddressSpace {
   /// parent's slices in turn.
   void copy_from(AddressSpace& parent, Range slice);
   bool has_scratch_pages();
+  /// A relative by fork has this dirty page too.
+  void count_forked(PageRef page);
 
  private:
   void split_at(uintptr_t address);
@@ -60,6 +62,7 @@ class AddressSpace {
   size_t counted_bytes_ = 0;
   PageTable table_;
   Residency residency_;
+  std::shared_ptr<void> among_twins_;
 };
 
 }  // namespace pagelend::pager

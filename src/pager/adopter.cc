@@ -52,30 +52,30 @@ bool Adopter::adopt(Range range) {
   return true;
 }
 
-void Adopter::adopt_all(std::vector<Range> also, bool raw, std::function<void()> done) {
-  also_ = std::move(also);
-  raw_ = raw;
+void Adopter::adopt_all(Everything everything, std::function<void()> done) {
+  everything_ = std::move(everything);
   done_ = std::move(done);
   must_read_all_ = true;
   go_on();
 }
 
 void Adopter::read_all() {
-  look([pid = pid_] { return read_mappings(pid, "smaps"); },
-       [this](const std::vector<KernelMapping>& mappings) {
-         must_read_all_ = false;
-         for (KernelMapping mapping : mappings) {
-           if (mapping.is_agents() || (raw_ && suits_raw_programs(mapping))) {
-             unwatched_.push_back(std::move(mapping));
-             continue;
-           }
-           const Range whole = mapping.range;
-           for (const Range part : also_) {
-             mapping.range = whole.within(part);
-             if (mapping.anonymous && !mapping.range.empty()) unwatched_.push_back(mapping);
-           }
-         }
-       });
+  look(
+      [pid = pid_] { return read_mappings(pid, "smaps"); },
+      [this](const std::vector<KernelMapping>& mappings) {
+        must_read_all_ = false;
+        for (KernelMapping mapping : mappings) {
+          if (mapping.is_agents() || (everything_.makes_raw_calls && suits_raw_programs(mapping))) {
+            unwatched_.push_back(std::move(mapping));
+            continue;
+          }
+          const Range whole = mapping.range;
+          for (const Range part : everything_.also) {
+            mapping.range = whole.within(part);
+            if (mapping.anonymous && !mapping.range.empty()) unwatched_.push_back(mapping);
+          }
+        }
+      });
 }
 
 // A child that was forked in the middle of this has a part already, and perhaps only in our tables.
@@ -173,6 +173,7 @@ bool Adopter::take_found() {
       return false;
     }
     space_.residency().adopt(page, Page::State::dirty);
+    if (everything_.is_shared) space_.count_forked(page);
   }
   room_ = {};
   for (const Range range : std::exchange(searched_, {})) forget(range);

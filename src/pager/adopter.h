@@ -22,9 +22,14 @@ class Adopter {
   static bool suits_raw_programs(const KernelMapping& mapping);
   /// False if any of it is paged already, or the kernel will not have it watched.
   bool adopt(Range range);
-  /// Adopts all that the agent has mapped, `also`, and with `raw` what suits such programs. Then it
-  /// calls `done`.
-  void adopt_all(std::vector<Range> also, bool raw, std::function<void()> done);
+  struct Everything {
+    /// What is adopted besides the agent's mappings.
+    std::vector<Range> also;
+    bool makes_raw_calls = false;
+    /// Relatives by fork have many of its pages too.
+    bool is_shared = false;
+  };
+  void adopt_all(Everything everything, std::function<void()> done);
   /// A fault has shown that a mapping now reaches this far.
   void adopt_growth_at(uintptr_t address);
   /// What was in the range when we last looked is gone, or about to go.
@@ -53,8 +58,7 @@ class Adopter {
   size_t looking_ = 0;
   bool looking_at_growth_ = false;
   /// What `adopt_all` was given, and has still to do.
-  std::vector<Range> also_;
-  bool raw_ = false;
+  Everything everything_;
   bool must_read_all_ = false;
   std::deque<KernelMapping> unwatched_;
   std::function<void()> done_;

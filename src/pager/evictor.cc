@@ -157,11 +157,18 @@ void Evictor::store_dirty(PageRef page, const std::byte* bytes) {
     const auto patched = page.range().bytes() == kPageBytes
                              ? job_.slots.patches().store(followed_slot, {bytes, kPageBytes}, age)
                              : std::nullopt;
-    page->slot = patched ? *patched : job_.scratch.store(frame_of(page, bytes), age);
+    page->slot = patched ? *patched : store_whole(page, bytes, age);
     page->source = Page::Source::scratch;
     job_.count([](PagingCounters& counters) { ++counters.evicted_dirty; });
   }
   if (followed) job_.slots.release(before.slot);
+}
+
+Scratch::Slot Evictor::store_whole(PageRef page, const std::byte* bytes, Age age) {
+  const auto store = [&] { return job_.scratch.store(frame_of(page, bytes), age); };
+  if (page.chunk->forked_pages == 0 || page.range().bytes() != kPageBytes) return store();
+  --page.chunk->forked_pages;
+  return job_.twins.find_or({bytes, kPageBytes}, store);
 }
 
 Frame Evictor::frame_of(PageRef page, const std::byte* bytes) {

@@ -34,6 +34,7 @@ class Evictor {
   void settle(const Orders::Order& order, Orders::State state, const std::byte* buffer);
   void refused(PageRef page);
   void store_dirty(PageRef page, const std::byte* bytes);
+  Scratch::Slot store_whole(PageRef page, const std::byte* bytes, Age age);
   Frame frame_of(PageRef page, const std::byte* bytes);
 
   JobContext& job_;

@@ -235,7 +235,8 @@ void Grant::await_hooks() {
   }
   if (shared_ == nullptr) return release_all();
   count_used(0);
-  adopter_.adopt_all(arrays_, makes_raw_calls_, [this] { on_taken_over(); });
+  adopter_.adopt_all({arrays_, makes_raw_calls_, shared_blocks_.pages() > 0},
+                     [this] { on_taken_over(); });
 }
 
 void Grant::release_all() {

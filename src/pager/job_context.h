@@ -15,6 +15,7 @@
 #include "pager/quota.h"
 #include "pager/slots.h"
 #include "pager/table_budget.h"
+#include "pager/twins.h"
 #include "seal/opener.h"
 #include "store/compressed/tier.h"
 #include "store/file_disk.h"
@@ -97,6 +98,7 @@ struct JobContext {
   /// What the tables of its processes and files take.
   TableBudget::Account tables{node.tables, user, [this] { fail(kTooManyTables); }};
   Slots slots{*this, node.timers()};
+  Twins twins{node.timers(), slots.patches(), tables, quota.limit()};
   PagingCounters counters;
   ahead::Counters run_ahead;
   job::LineUse line_use = job::LineUse::while_quicker;

@@ -53,6 +53,8 @@ struct Chunk {
   std::shared_ptr<MappedFile> file;
   /// Page 0's index in the file.
   PageIndex file_page = 0;
+  /// This many of its next dirty victims may have a twin in a relative by fork.
+  uint8_t forked_pages = 0;
   std::vector<Page> pages;
 };
 

@@ -124,7 +124,9 @@ SCENARIO(maps_40_mib_and_uses_one) {
 }
 
 /// Eight children share 48 MiB with their parent, and all go on together after the pause.
-void pool(const std::function<void(char*, size_t, uint64_t child)>& work) {
+void pool(
+    const std::function<void(char*, size_t, uint64_t child)>& work,
+    const std::function<void()>& meanwhile = [] {}) {
   constexpr size_t kBytes = 48 * kMiB;
   char* heap = filled(kBytes, 1);
   int start[2];
@@ -139,6 +141,7 @@ void pool(const std::function<void(char*, size_t, uint64_t child)>& work) {
   }
   pause_for_test();
   EXPECT(close(start[1]) == 0);
+  meanwhile();
   for (const pid_t child : children) EXPECT(status_of(child) == 0);
   EXPECT(holds(heap, kBytes, 1));
 }
@@ -149,6 +152,25 @@ SCENARIO(pool_writes_a_little) {
     fill(heap + child * 4 * kMiB, kHalf, child);
     EXPECT(holds(heap + child * 4 * kMiB, kHalf, child) && munmap(heap, bytes) == 0);
   });
+}
+
+SCENARIO(pool_is_paged_out) {
+  int paged_out[2];
+  int go_on[2];
+  EXPECT(pipe(paged_out) == 0 && pipe(go_on) == 0);
+  char nothing = 0;
+  pool(
+      [&](char* heap, size_t bytes, uint64_t /*child*/) {
+        EXPECT(close(go_on[1]) == 0 && madvise(heap, bytes, MADV_PAGEOUT) == 0);
+        while (resident_bytes() > 16 * kMiB) usleep(1000);
+        EXPECT(write(paged_out[1], &nothing, 1) == 1 && read(go_on[0], &nothing, 1) == 0);
+        EXPECT(holds(heap, bytes, 1));
+      },
+      [&] {
+        for (int child = 0; child < 8; ++child) EXPECT(read(paged_out[0], &nothing, 1) == 1);
+        pause_for_test();
+        EXPECT(close(go_on[1]) == 0);
+      });
 }
 
 SCENARIO(pool_writes_all) {

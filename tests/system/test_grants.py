@@ -164,3 +164,14 @@ def test_a_small_program_that_changes_its_root_is_paged_when_it_grows(cluster, w
     (work / "empty").mkdir()
     done, report = run_job(cluster, work, [sizes, "grows_in_an_empty_root"])
     assert (done.returncode, done.stderr) == (0, "") and was_paged(report)
+
+
+@pytest.mark.parametrize("memory", ["32M", "128M"], ids=["paged at the fork", "taken over later"])
+def test_a_forked_page_is_written_and_lent_once(start_cluster, work, sizes, memory):
+    cluster = start_cluster(5, memory=memory, disk="none", net_delay=0)
+    pool = Paused(cluster, [sizes, "pool_is_paged_out"], work / "report")
+    pool.go_on()
+    node = cluster.status()["nodes"][0]
+    report = pool.finish()
+    assert report["evictions"]["dirty"] * 8192 > 56 * MIB
+    assert max(node["disk"]["written_bytes"], node["lent_bytes"]) < 56 * MIB
