@@ -66,6 +66,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--lend", choices=("on", "off"), default="on")
     add("--disk", choices=("hdd", "nvme", "none"), default="hdd")
     add("--net-delay", default="150us", metavar="TIME")
+    add("--link-speed", type=positive, metavar="GBPS", help="(default 10)")
     add("--fail", choices=FAILURES, help="what befalls the fullest lender in the middle of the job")
     add("--victims", type=positive, default=1, help="how many lenders it befalls (default 1)")
     add("--at", type=float, metavar="S", help="when (default: halfway, by an undisturbed run)")

@@ -60,6 +60,8 @@ class Trial:
     def _on_fresh_cluster(self, fail_at_s: float | None) -> Result:
         options = self.options
         settings = {name: getattr(options, name) for name in ("lend", "disk", "net_delay")}
+        if options.link_speed:  # Release 0.1.0 has no such option.
+            settings["link_speed"] = options.link_speed
         nodes = 1 + options.lenders
         with local_cluster(self.build, nodes, memory=f"{options.memory}M", **settings) as cluster:
             if self.indexes and not (options.cold or options.unsealed):
