@@ -14,25 +14,31 @@ struct NodeLoad {
   double spare_cores = 0;
 };
 
-inline constexpr size_t kMaxWorkers = 6;
+/// Decides how many workers are on duty. A worker polls, and so costs a whole core. It comes only
+/// when the threads on duty are full, and goes once the others could do its work.
+///
+/// A loop that has workers takes its events in small batches, and looks busier than it would be
+/// alone. So all workers leave after a stint, and return only if the loop is then full again.
+class WorkerCount {
+ public:
+  static constexpr size_t kMost = 6;
 
-/// How many workers should be on duty next. A worker polls, and so costs a whole core. It comes
-/// only when the threads on duty are nearly full, and goes once the others could do its work.
-constexpr size_t workers_wanted(size_t on_duty, const NodeLoad& load) {
-  constexpr double kFull = 0.85;
-  constexpr double kComfortable = 0.7;
-  /// A smaller share of the loop's work is not worth a core.
-  constexpr double kWorthAWorker = 0.25;
-  const auto workers = static_cast<double>(on_duty);
-  const bool has_core = load.spare_cores >= 1 && on_duty < kMaxWorkers;
-  if (on_duty == 0) {
-    return has_core && load.deciding + load.carrying > kFull && load.carrying > kWorthAWorker;
-  }
-  const bool needless = on_duty == 1 ? load.deciding + load.carrying < kComfortable ||
-                                           load.carrying < kWorthAWorker / 2
-                                     : load.carrying < kComfortable * (workers - 1);
-  if (needless || load.spare_cores < 0) return on_duty - 1;
-  return on_duty + (has_core && load.carrying > kFull * workers ? 1 : 0);
-}
+  /// Call it at even intervals. It gives the count for the next one.
+  size_t review(const NodeLoad& load);
+
+ private:
+  /// In reviews. Each stint is twice as long as the last, if the workers were missed at once.
+  static constexpr size_t kShortestStint = 4;
+  static constexpr size_t kLongestStint = 64;
+
+  size_t start(const NodeLoad& load);
+  size_t adjust(const NodeLoad& load) const;
+
+  size_t on_duty_ = 0;
+  /// Those whose stint ended at the last review.
+  size_t relieved_ = 0;
+  size_t stint_ = kShortestStint;
+  size_t served_ = 0;
+};
 
 }  // namespace pagelend

@@ -7,8 +7,8 @@
 namespace pagelend {
 namespace {
 
-/// Long enough to see some hundred tasks, and short beside a burst of read-ahead.
-constexpr Duration kReviewInterval = 2ms;
+/// A burst of work that is shorter than this is not worth a worker.
+constexpr Duration kReviewInterval = 8ms;
 
 Time now() { return std::chrono::steady_clock::now(); }
 
@@ -45,10 +45,9 @@ void WorkerPool::review(Time now, Duration busy) {
   Duration carried = std::exchange(carried_by_loop_, {});
   for (Worker& worker : workers_) carried += Duration(worker.carried_ns.exchange(0));
   load.carrying = carried / length;
-  // A node that would want no worker even with a core to spare need not look for one.
-  load.spare_cores = 1;
-  if (on_duty() || workers_wanted(0, load) > 0) load.spare_cores = crowding_.spare_cores(now);
-  resize(workers_wanted(on_duty_, load));
+  // A node that has carried nothing need not look for a core.
+  if (carried > 0ns) load.spare_cores = crowding_.spare_cores(now);
+  resize(count_.review(load));
 }
 
 void WorkerPool::fix_size(size_t workers, bool stalled) {
@@ -75,7 +74,7 @@ void WorkerPool::resize(size_t workers) {
 
 void WorkerPool::stop() {
   for (Worker& worker : workers_) worker.thread.request_stop();
-  on_duty_ = kMaxWorkers + 1;
+  on_duty_ = WorkerCount::kMost + 1;
   on_duty_.notify_all();
   for (Worker& worker : workers_) worker.thread = {};
   on_duty_ = 0;

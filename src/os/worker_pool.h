@@ -69,12 +69,13 @@ class WorkerPool {
   void work(size_t number, const std::stop_token& stop);
 
   Crowding& crowding_;
+  WorkerCount count_;
   Time reviewed_{};
   Duration busy_{};
   Duration carried_by_loop_{};
   bool is_fixed_ = false;
   bool is_stalled_ = false;
-  std::array<Worker, kMaxWorkers> workers_;
+  std::array<Worker, WorkerCount::kMost> workers_;
   /// It changes only while no worker exists.
   std::vector<Queue*> queues_;
   /// Workers with a lower number poll, and the others sleep.

@@ -78,24 +78,42 @@ TEST(WorkerPool, TheLoopDoesWhatNoWorkerHasTaken) {
 }
 
 TEST(WorkerCount, OnlyAFullLoopWithMuchToHandOverAndASpareCoreGetsAWorker) {
-  EXPECT_EQ(workers_wanted(0, {.deciding = 0.4, .carrying = 0.6, .spare_cores = 3}), 1);
-  EXPECT_EQ(workers_wanted(0, {.deciding = 0.2, .carrying = 0.4, .spare_cores = 3}), 0);
-  EXPECT_EQ(workers_wanted(0, {.deciding = 0.9, .carrying = 0.1, .spare_cores = 3}), 0);
-  EXPECT_EQ(workers_wanted(0, {.deciding = 0.4, .carrying = 0.6, .spare_cores = 0}), 0);
+  EXPECT_EQ(WorkerCount().review({.deciding = 0.4, .carrying = 0.6, .spare_cores = 3}), 1);
+  EXPECT_EQ(WorkerCount().review({.deciding = 0.4, .carrying = 0.5, .spare_cores = 3}), 0);
+  EXPECT_EQ(WorkerCount().review({.deciding = 0.9, .carrying = 0.1, .spare_cores = 3}), 0);
+  EXPECT_EQ(WorkerCount().review({.deciding = 0.4, .carrying = 0.6, .spare_cores = 0}), 0);
+}
+
+/// The mean count over a thousand reviews, after as many to settle.
+double mean_count(WorkerCount& count, const NodeLoad& alone, const NodeLoad& helped) {
+  constexpr int kReviews = 1000;
+  double sum = 0;
+  size_t workers = 0;
+  for (int review = -kReviews; review < kReviews; ++review) {
+    workers = count.review(workers == 0 ? alone : helped);
+    if (review >= 0) sum += static_cast<double>(workers);
+  }
+  return sum / kReviews;
 }
 
 TEST(WorkerCount, FollowsTheLoadUpAndDown) {
-  const auto settled = [](size_t workers, NodeLoad load) {
-    for (size_t review = 0; review < 2 * kMaxWorkers; ++review) {
-      workers = workers_wanted(workers, load);
-    }
-    return workers;
-  };
-  EXPECT_EQ(settled(0, {.deciding = 0.7, .carrying = 2.2, .spare_cores = 9}), 3);
-  EXPECT_EQ(settled(0, {.deciding = 0.7, .carrying = 50, .spare_cores = 99}), kMaxWorkers);
-  EXPECT_EQ(settled(5, {.deciding = 0.7, .carrying = 0.5, .spare_cores = 9}), 1);
-  EXPECT_EQ(settled(5, {.spare_cores = 9}), 0);
-  EXPECT_EQ(settled(3, {.deciding = 0.7, .carrying = 2.2, .spare_cores = -1}), 0);
+  const NodeLoad full{.deciding = 0.4, .carrying = 0.6, .spare_cores = 9};
+  WorkerCount count;
+  EXPECT_NEAR(mean_count(count, full, {.deciding = 1, .carrying = 2.2, .spare_cores = 9}), 3, 0.1);
+  EXPECT_NEAR(mean_count(count, full, {.deciding = 1, .carrying = 50, .spare_cores = 9}), 6, 0.2);
+  EXPECT_NEAR(mean_count(count, full, {.deciding = 1, .carrying = 0.5, .spare_cores = 9}), 1, 0.1);
+  EXPECT_EQ(mean_count(count, {.spare_cores = 9}, {.spare_cores = 9}), 0);
+}
+
+TEST(WorkerCount, WorkersLeaveAFullMachineAndALoopThatManagesAlone) {
+  const NodeLoad full{.deciding = 0.4, .carrying = 0.6, .spare_cores = 9};
+  const NodeLoad helped{.deciding = 1, .carrying = 1.5, .spare_cores = 9};
+  const NodeLoad crowded{.deciding = 1, .carrying = 1.5, .spare_cores = -1};
+  WorkerCount count;
+  ASSERT_GT(mean_count(count, full, helped), 1);
+  EXPECT_EQ(mean_count(count, crowded, crowded), 0);
+  ASSERT_GT(mean_count(count, full, helped), 1);
+  EXPECT_EQ(mean_count(count, {.deciding = 0.4, .carrying = 0.4, .spare_cores = 9}, helped), 0);
 }
 
 }  // namespace
