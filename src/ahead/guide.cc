@@ -19,6 +19,7 @@ Guide::Guide(Timers& timers, JobPages& pages, const Allowance& allowance, Counte
       pages_(pages),
       allowance_(allowance),
       counters_(counters),
+      lines_(lines),
       payoff_(seed),
       line_guide_(lines),
       fetch_more_(timers, [this] { fetch_guesses(); }) {}
@@ -29,9 +30,11 @@ std::optional<Order> Guide::stalled(const Stall& stall) {
   if (line_guide_.stalled_at_probe(stall)) return order_at_probe(stall);
   ++misses_;
   if (!stall.under_way) payoff_.missed(timers_.now());
-  const bool audited = settle_audits(stall.page);
-  const bool on_path = pass_to(stall.page);
+  const uint64_t page = stall.registers ? pages_.evicted(stall.address).value_or(0) : stall.page;
+  const bool audited = settle_audits(page);
+  const bool on_path = pass_to(page);
   if (stall.under_way || (audited ? running_ || in_flight_ > 0 : on_path)) return go_deeper();
+  payoff_.set_load(allowance_.load);
   payoff_.stalled();
   guesses_.clear();
   path_.clear();
@@ -40,9 +43,12 @@ std::optional<Order> Guide::stalled(const Stall& stall) {
   running_ = line_guide_.lead() > 0 || payoff_.affordable();
   if (!running_) return std::nullopt;
   ++counters_.runs;
+  payoff_.started_run();
   order_ = {.run = order_.run + 1,
             .depth = lead(),
             .fault_address = stall.address,
+            .patience_ns = as_nanoseconds(payoff_.patience()),
+            .price_ns = as_nanoseconds(payoff_.price()),
             .probe_lead = line_guide_.lead(),
             .registers = stall.registers};
   return order_;
@@ -95,7 +101,7 @@ void Guide::reported(const Report& report, std::span<const Sighting> sightings) 
     const std::optional<uint64_t> page = pages_.evicted(sighting.address);
     const bool written = sighting.written != 0 && payoff_.trust() == Trust::full;
     if (page && guesses_.size() < kHorizon) {
-      guesses_.push_back({*page, written});
+      guesses_.push_back({*page, written, sighting.line != 0 ? uint64_t{sighting.address} : 0});
       if (path_.size() < kHorizon) path_.push_back(*page);
     } else if (!page && payoff_.trust() != Trust::none &&
                !pages_.expect_use(sighting.address, written) && late_.size() < kMaxLate) {
@@ -112,7 +118,7 @@ bool Guide::settle_audits(std::optional<uint64_t> faulted_page) {
     const bool right = audit.page == faulted_page;
     if (!right && misses_ < audit.deadline) return false;
     // Read-ahead or another thread has fetched it, which shows nothing.
-    if (!right && !pages_.evicted(audit.page)) return true;
+    if (!right && !is_lacking(audit.page, audit.probe)) return true;
     found |= right;
     payoff_.audited(right);
     ++counters_.audits;
@@ -120,6 +126,11 @@ bool Guide::settle_audits(std::optional<uint64_t> faulted_page) {
     return true;
   });
   return found;
+}
+
+bool Guide::is_lacking(uint64_t page, uint64_t probe) const {
+  if (probe != 0 && lines_.sink != nullptr) return lines_.sink->lacks(probe);
+  return pages_.evicted(page).has_value();
 }
 
 bool Guide::under_audit(uint64_t page) const {
@@ -139,15 +150,23 @@ void Guide::fetch_guesses() {
       pages_.expect_use(guess.page, guess.written);
       continue;
     }
-    if (under_audit(guess.page)) continue;
+    const bool as_line = guess.probe != 0 && lines_.sink != nullptr;
+    if (under_audit(guess.page) || (as_line && !is_lacking(guess.page, guess.probe))) continue;
     ++misses_;
     if (payoff_.wants_audit(timers_.now())) {
       settle_audits(std::nullopt);
-      audits_.push_back({guess.page, misses_ + kHorizon});
+      audits_.push_back({guess.page, guess.probe, misses_ + kHorizon});
     } else if (payoff_.trust() != Trust::none) {
-      fetch(guess);
+      as_line ? fetch_line(guess.probe) : fetch(guess);
     }
   }
+}
+
+void Guide::fetch_line(uint64_t probe) {
+  if (lines_.sink->want({&probe, 1}) == 0) return;
+  ++counters_.lines;
+  payoff_.missed(timers_.now());
+  payoff_.guess_arrived();
 }
 
 void Guide::fetch(Guess guess) {

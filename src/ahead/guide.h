@@ -20,6 +20,8 @@ struct Allowance {
   uint32_t depth = kMaxDepth;
   /// The most guesses that are fetched at once. A fault waits behind them on the link.
   size_t window = kMaxWindow;
+  /// The share of the machine's cores that have been busy lately.
+  double load = 0;
 
   static constexpr uint32_t kMinDepth = 32;
   static constexpr uint32_t kMaxDepth = 256;
@@ -43,9 +45,12 @@ class Guide {
   struct Guess {
     uint64_t page;
     bool written;
+    /// If it is not 0, only the line with this address is needed.
+    uint64_t probe = 0;
   };
   struct Audit {
     uint64_t page;
+    uint64_t probe;
     /// The guess was wrong if the thread has not faulted on it when `misses_` reaches this.
     uint64_t deadline;
   };
@@ -57,14 +62,17 @@ class Guide {
   bool pass_to(uint64_t page);
   std::optional<Order> go_deeper();
   bool settle_audits(std::optional<uint64_t> faulted_page);
+  bool is_lacking(uint64_t page, uint64_t probe) const;
   bool under_audit(uint64_t page) const;
   void fetch_guesses();
+  void fetch_line(uint64_t probe);
   void fetch(Guess guess);
 
   Timers& timers_;
   JobPages& pages_;
   const Allowance& allowance_;
   Counters& counters_;
+  const Lines& lines_;
   Payoff payoff_;
   LineGuide line_guide_;
   /// The latest.

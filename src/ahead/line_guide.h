@@ -40,11 +40,15 @@ class LineGuide {
   void worked(Duration busy) { busy_ += busy; }
 
  private:
+  static constexpr uint32_t kMinLead = 16;
+
   const Lines& lines_;
   std::vector<uint64_t> wanted_;
   size_t since_held_back_ = 0;
   /// The share of recent probes that lacked their line.
   double lacking_ = 0.5;
+  /// The lead that the thread has earned by following its scout. Wrong lines cost the node dearly.
+  uint32_t earned_lead_ = kMinLead;
   /// In the present trial of blind runs.
   uint32_t stalls_ = 0;
   double saved_ = 0;

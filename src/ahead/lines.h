@@ -18,6 +18,8 @@ struct PatchedLoad {
   /// The memory of which it reads lines.
   uint64_t start = 0;
   uint64_t end = 0;
+  /// Where the process has its window, with the lines that have been fetched.
+  uint64_t window = 0;
 
   bool covers(uint64_t data) const { return data - start < end - start; }
 };

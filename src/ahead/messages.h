@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -7,6 +8,7 @@
 
 #include "ahead/lines.h"
 #include "ahead/registers.h"
+#include "core/base/types.h"
 
 /// What the daemon and a scout say to each other, one message a packet, on a socket that is the
 /// scout's standard input.
@@ -21,6 +23,8 @@ inline constexpr uint64_t kSmallPageBytes = 4096;
 /// The most probes by which a blind run leads its thread: some milliseconds of the thread's work.
 inline constexpr uint32_t kMaxProbeLead = 4096;
 
+inline uint32_t as_nanoseconds(Duration time) { return std::clamp<Duration>(time, 0s, 1s).count(); }
+
 /// Ends the scout's present run and starts another, from the fault at which its thread stands.
 /// With the present run's number, it lets that run go deeper.
 struct Order {
@@ -28,6 +32,10 @@ struct Order {
   /// The run pauses once it has found this many missing pages.
   uint32_t depth = 0;
   uint64_t fault_address = 0;
+  /// The run ends when it has found nothing for this long.
+  uint32_t patience_ns = 0;
+  /// The work that finding one page is worth.
+  uint32_t price_ns = 0;
   /// If it is not 0 the run is blind, and pauses when it leads the thread by this many probes.
   uint32_t probe_lead = 0;
   /// Not 0 if the fault is at a probe. The run goes on if it has named that one, and otherwise
@@ -49,9 +57,11 @@ struct Patches {
 
 /// A page that the run used. It may be sighted again when the run first writes to it.
 struct Sighting {
-  uint64_t address : 62 = 0;
+  uint64_t address : 61 = 0;
   uint64_t missing : 1 = 0;
   uint64_t written : 1 = 0;
+  /// A patched load lacked only the line with this exact address.
+  uint64_t line : 1 = 0;
 };
 
 /// The scout runs the job's code, so the daemon trusts nothing in a report. The packet ends after

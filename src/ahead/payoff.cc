@@ -10,14 +10,22 @@ namespace {
 /// while the job's own core stands idle, and a stall also costs the job two wake-ups that the node
 /// does not see. On a busy machine those take as long as the fetch.
 constexpr double kWorthOfWaiting = 4;
-/// That holds for a thread whose misses would take this part of its time, and less for others.
+/// Above this load, a thread that wakes often finds a scout on its core. With no core to spare, a
+/// guess is worth little more than the work that a stall takes.
+constexpr double kLightLoad = 0.35;
+/// In waits.
+constexpr double kPatience = 1.25;
+/// All that holds for a thread whose misses would take this part of its time, and less for others.
 constexpr double kMostlyWaiting = 0.4;
 /// A wrong guess costs this part of a wait: the link, the daemon's time and the page it displaces.
 constexpr double kCostOfWrongGuess = 0.5;
 constexpr double kLeastAccuracy = 0.45;
 constexpr double kFullAccuracy = 0.75;
-/// The part of a stall that may go into runs which earn nothing.
-constexpr int kTrialDivisor = 32;
+/// A thread whose runs keep earning nothing spends this part of its waits on more of them.
+constexpr double kMaxTrialDivisor = 256;
+constexpr double kTrialGrowth = 1.05;
+/// What the node pays to wake a scout and hear from it.
+constexpr Duration kCostOfOrder = 15us;
 /// An audit that succeeds costs one wait, so audits are about this many waits apart.
 constexpr int kWaitsBetweenAudits = 64;
 constexpr uint32_t kMaxAuditPeriod = 4096;
@@ -30,6 +38,16 @@ constexpr int kLongMemory = 64;
 Trust Payoff::trust() const {
   if (accuracy_ >= kFullAccuracy) return Trust::full;
   return accuracy_ >= kLeastAccuracy ? Trust::some : Trust::none;
+}
+
+Duration Payoff::price() const {
+  const double crowding = std::max(load_ / kLightLoad, 1.0);
+  return std::chrono::duration_cast<Duration>(wait_ * (kWorthOfWaiting / (crowding * crowding)));
+}
+
+// A thread is several times as quick as its scout, and overtakes it soon after its own wait.
+Duration Payoff::patience() const {
+  return std::chrono::duration_cast<Duration>(wait_ * kPatience);
 }
 
 void Payoff::missed(Time now) {
@@ -46,7 +64,14 @@ double Payoff::urgency() const {
 }
 
 void Payoff::stalled() {
-  earn(std::chrono::duration_cast<Duration>(wait_ * (urgency() / kTrialDivisor)));
+  earn(std::chrono::duration_cast<Duration>(wait_ * (urgency() / trial_divisor_)));
+}
+
+void Payoff::started_run() {
+  const bool is_trial = credit_ < wait_;
+  trial_divisor_ =
+      is_trial ? std::min(trial_divisor_ * kTrialGrowth, kMaxTrialDivisor) : kMinTrialDivisor;
+  earn(-kCostOfOrder);
 }
 
 void Payoff::worked(Duration busy, Duration delayed) {
@@ -57,7 +82,7 @@ void Payoff::worked(Duration busy, Duration delayed) {
 
 void Payoff::guess_arrived() {
   const double saved = accuracy_ - (1 - accuracy_) * kCostOfWrongGuess;
-  earn(std::chrono::duration_cast<Duration>(wait_ * (saved * kWorthOfWaiting * urgency())));
+  earn(std::chrono::duration_cast<Duration>(price() * (saved * urgency())));
 }
 
 // Short times count for more. On a machine with no core left the others are waits for one, and

@@ -21,11 +21,19 @@ class Payoff {
   /// Whether the account allows another run.
   bool affordable() const { return credit_ > Duration::zero(); }
   Trust trust() const;
+  /// The scout's work that a right guess is worth.
+  Duration price() const;
+  /// How long a run should go on without a find.
+  Duration patience() const;
+
+  /// The share of the machine's cores that have been busy lately.
+  void set_load(double load) { load_ = load; }
 
   /// The thread has stalled, or a guess has spared it that.
   void missed(Time now);
   /// Every stall earns a little, which keeps trying run-ahead on a program that may change.
   void stalled();
+  void started_run();
   /// `delayed` is how long the scout waited for a core meanwhile.
   void worked(Duration busy, Duration delayed);
   void guess_arrived();
@@ -41,10 +49,14 @@ class Payoff {
   void earn(Duration amount);
 
   static constexpr Duration kMaxCredit = 100ms;
+  static constexpr double kMinTrialDivisor = 32;
   static constexpr uint32_t kMinAuditPeriod = 8;
 
   Random random_;
-  Duration credit_ = kMaxCredit / 2;
+  Duration credit_ = kMaxCredit / 8;
+  /// A stall earns this part of a wait. It grows with each run that only stalls have paid for.
+  double trial_divisor_ = kMinTrialDivisor;
+  double load_ = 0;
   Duration wait_ = 150us;
   Duration between_misses_ = wait_;
   Time last_miss_{};

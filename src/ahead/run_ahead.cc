@@ -54,6 +54,7 @@ RunAhead::~RunAhead() = default;
 
 void RunAhead::stalled(pid_t thread, const Stall& stall) {
   if (!review_.running()) review_.start_in(kReviewPeriod);
+  pool_.sample_load();
   Thread& stalling = threads_[thread];
   if (++stalling.stalls >= kStallsForScout && !stalling.escort) start_scout(thread, stalling);
   if (stalling.escort) stalling.escort->stalled(stall);

@@ -15,6 +15,8 @@ constexpr size_t kPagesPerScout = 40 * kScoutPages;
 constexpr size_t kScoutsPerCore = 2;
 /// Guesses that await their use take at most this part of the memory. More would be evicted first.
 constexpr size_t kLeadDivisor = 32;
+/// The kernel counts idle time in steps of a fifth of this.
+constexpr Duration kSampleInterval = 50ms;
 
 }  // namespace
 
@@ -24,7 +26,17 @@ ScoutPool::ScoutPool(EventLoop& loop, Memory& memory, ResidentSet& resident)
       resident_(resident),
       program_(std::filesystem::read_symlink("/proc/self/exe").replace_filename("pagelend-scout")),
       max_scouts_(
-          std::min<size_t>(memory.limit() / kPagesPerScout, kScoutsPerCore * usable_cores())) {}
+          std::min<size_t>(memory.limit() / kPagesPerScout, kScoutsPerCore * usable_cores())),
+      cores_(static_cast<int64_t>(online_cores())) {}
+
+void ScoutPool::sample_load() {
+  const Time now = loop_.timers().now();
+  if (now - sampled_at_ < kSampleInterval) return;
+  const Duration all = (now - std::exchange(sampled_at_, now)) * cores_;
+  const Duration idle_before = std::exchange(idle_, idle_time_of_machine());
+  const double load = std::clamp(1 - 1.0 * (idle_ - idle_before) / all, 0.0, 1.0);
+  allowance_.load += (load - allowance_.load) / 2;
+}
 
 ScoutPool::Seat::Seat(ScoutPool& pool) : pool_(pool) {
   ++pool_.scouts_;

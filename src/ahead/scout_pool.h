@@ -18,6 +18,9 @@ class ScoutPool {
   const std::filesystem::path& program() const { return program_; }
   const Allowance& allowance() const { return allowance_; }
 
+  /// Call it at each stall, to keep the allowance up to date.
+  void sample_load();
+
   bool full() const { return scouts_ >= max_scouts_; }
 
   /// One scout's share, for as long as this exists.
@@ -46,6 +49,9 @@ class ScoutPool {
   size_t max_scouts_;
   size_t scouts_ = 0;
   Allowance allowance_;
+  int64_t cores_;
+  Time sampled_at_{};
+  Duration idle_{};
 };
 
 }  // namespace pagelend::ahead

@@ -16,8 +16,10 @@ std::vector<ahead::PatchedLoad> Patcher::loads() const {
   std::vector<ahead::PatchedLoad> loads;
   for (const Site& site : sites_) {
     if (!site.is_patched) continue;
-    loads.push_back(
-        {.address = site.patch.address, .length = site.patch.length, .fallback = site.fallback});
+    loads.push_back({.address = site.patch.address,
+                     .length = site.patch.length,
+                     .fallback = site.fallback,
+                     .window = agent_.window});
     std::ranges::copy(site.patch.original, loads.back().original.begin());
   }
   return loads;

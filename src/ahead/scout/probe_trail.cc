@@ -16,9 +16,8 @@ constexpr int kLossesToTellAgain = 3;
 }  // namespace
 
 size_t ProbeTrail::tell(std::span<Sighting> into) {
-  told_ = log_.count - std::min(untold(), log_.addresses.size());
   size_t filled = 0;
-  for (; told_ < log_.count && filled < into.size(); ++told_) {
+  for (; untold() > 0 && filled < into.size(); ++told_) {
     if (filled > 0 && at(told_) / kStretchBytes == at(told_ - 1) / kStretchBytes) continue;
     into[filled++] = {.address = at(told_)};
   }
@@ -31,7 +30,7 @@ std::optional<uint32_t> ProbeTrail::follow(uint64_t address, bool unasked) {
     if (address - at(number) >= kMaxOverrun) continue;
     const uint64_t passed = number - std::exchange(passed_, number);
     losses_ = unasked && number < told_ && passed < kQuickSuccession ? losses_ + 1 : 0;
-    if (losses_ == kLossesToTellAgain) told_ = passed_;
+    told_ = losses_ == kLossesToTellAgain ? passed_ : std::max(told_, passed_);
     // A thread that has left the trail can come near one of so many probes by chance.
     const bool is_sure = std::exchange(was_on_trail_, true) && address == at(number);
     return is_sure ? passed : 0;

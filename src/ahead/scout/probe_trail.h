@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 
@@ -18,7 +19,12 @@ class ProbeTrail {
 
   uint64_t count() const { return log_.count; }
   uint64_t lead() const { return log_.count - passed_; }
-  uint64_t untold() const { return log_.count - told_; }
+  /// The daemon is told no probe that is further ahead of the thread than this.
+  void set_limit(uint32_t lead) { limit_ = lead; }
+  bool is_at_limit() const { return lead() > limit_; }
+  uint64_t untold() const {
+    return std::max(std::min(log_.count, passed_ + limit_), told_) - told_;
+  }
 
   /// Fills `into` with probes that the daemon has not been told, and returns how many.
   size_t tell(std::span<Sighting> into);
@@ -34,6 +40,7 @@ class ProbeTrail {
   const ProbeLog& log_;
   uint64_t passed_ = 0;
   uint64_t told_ = 0;
+  uint32_t limit_ = 0;
   /// Stalls in quick succession, for lines that had been named and were not asked for.
   int losses_ = 0;
   bool was_on_trail_ = false;

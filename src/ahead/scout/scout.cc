@@ -28,8 +28,6 @@ Duration work_so_far() {
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
-uint32_t as_nanoseconds(Duration time) { return std::clamp<Duration>(time, 0s, 1s).count(); }
-
 }  // namespace
 
 Scout::Scout(int socket, const JobMemory& job, const Fd& maps, const FaultSampler& sampler)
@@ -60,6 +58,7 @@ void Scout::serve() {
 
 void Scout::obey(const Order& order) {
   last_report_ = now();
+  trail_.set_limit(order.probe_lead);
   machine_.set_blind(order.probe_lead > 0);
   const bool is_new = std::exchange(report_.run, order.run) != order.run;
   if (is_new || (order.at_probe != 0 && !follow(order))) start(order);
@@ -84,32 +83,42 @@ bool Scout::follow(const Order& order) {
 }
 
 void Scout::start(const Order& order) {
-  found_ = 0;
+  report_.found = found_ = 0;
   trail_.restart();
   probe_batch_ = kMinProbeBatch;
   // The latest fault is another if the thread has gone on, or stands inside a system call.
   const auto fault = stall_of(order);
   const uint64_t page = order.fault_address - order.fault_address % kSmallPageBytes;
   const bool stands = fault && fault->address - page < kSmallPageBytes;
-  barren_ = stands && !job_has_device() ? 0 : kMaxBarrenSlices;
+  site_ = stands && order.probe_lead == 0 ? fault->registers.rip : 0;
+  price_ = Duration(order.price_ns);
+  const bool may_run = stands && (site_ == 0 || sites_.may_run(site_, price_)) && !job_has_device();
+  barren_ = may_run ? 0 : kMaxBarrenSlices;
   if (has_ended()) return;
   machine_.start(fault->registers);
+  first_probe_ = fault->address;
   seen_.fill({});
   seen(page) = {.address = page, .missing = 1};
 }
 
 void Scout::explore(const Order& order) {
   const auto finds = [this] { return found_ + trail_.count(); };
-  while (found_ < order.depth && trail_.lead() <= order.probe_lead && !has_ended()) {
+  Time last_find = now();
+  while (found_ < order.depth && !trail_.is_at_limit() && !has_ended()) {
     const uint64_t before = finds();
     const bool stuck = machine_.run(kSliceFuel) == Machine::Status::stuck;
     barren_ = stuck ? kMaxBarrenSlices : finds() == before ? barren_ + 1 : 0;
+    const Time time = now();
+    if (barren_ == 0) last_find = time;
+    if (order.probe_lead == 0 && time - last_find > Duration(order.patience_ns)) {
+      barren_ = kMaxBarrenSlices;
+    }
     if (stuck || order_waits()) return;
     if (trail_.untold() >= probe_batch_) {
       probe_batch_ = std::min(2 * probe_batch_, kMaxProbeBatch);
       send_report();
     }
-    if (has_news_ && now() - last_report_ > kReportInterval) send_report();
+    if (has_news_ && time - last_report_ > kReportInterval) send_report();
   }
 }
 
@@ -131,6 +140,12 @@ bool Scout::order_waits() const {
 Sighting& Scout::seen(uint64_t page) { return seen_[page / kSmallPageBytes % seen_.size()]; }
 
 void Scout::sight(Sighting sighting) {
+  if (sighting.line != 0) {
+    // The thread itself has asked for the line at which the run starts.
+    if (sighting.address == std::exchange(first_probe_, 0)) return;
+    ++found_;
+    return add_to_report(sighting);
+  }
   sighting.address -= sighting.address % kSmallPageBytes;
   Sighting& earlier = seen(sighting.address);
   if (earlier.address != sighting.address) {
@@ -143,17 +158,22 @@ void Scout::sight(Sighting sighting) {
   } else {
     return;
   }
-  has_news_ |= earlier.missing != 0;
-  report_.sightings[sightings_++] = earlier;
+  add_to_report(earlier);
+}
+
+void Scout::add_to_report(Sighting sighting) {
+  has_news_ |= sighting.missing != 0;
+  report_.sightings[sightings_++] = sighting;
   if (sightings_ == kMaxPagesInReport) send_report();
 }
 
 void Scout::send_report(bool paused) {
   const Time time = now();
   report_.ended = has_ended() ? 1 : 0;
-  report_.found = found_;
+  const uint32_t finds = found_ - std::exchange(report_.found, found_);
   const Duration work = work_so_far();
   const Duration busy = work - std::exchange(work_at_last_report_, work);
+  if (site_ != 0) sites_.earn(site_, finds * price_ - busy, price_);
   report_.busy_ns = as_nanoseconds(busy);
   report_.delayed_ns = as_nanoseconds(time - std::exchange(last_report_, time) - busy);
   has_news_ = false;

@@ -4,6 +4,7 @@
 #include "ahead/scout/fault_sampler.h"
 #include "ahead/scout/machine.h"
 #include "ahead/scout/probe_trail.h"
+#include "ahead/scout/sites.h"
 
 namespace pagelend::ahead {
 
@@ -26,6 +27,7 @@ class Scout {
   bool order_waits() const;
   Sighting& seen(uint64_t page);
   void sight(Sighting sighting);
+  void add_to_report(Sighting sighting);
   void send_report(bool paused = false);
 
   int socket_;
@@ -35,8 +37,14 @@ class Scout {
   ProbeTrail trail_{machine_.probes()};
   /// How many probes make the next report worth sending.
   size_t probe_batch_ = 0;
+  Sites sites_;
+  /// The instruction from which the present run started, or 0 if the run is blind, and what each of
+  /// its finds is worth.
+  uint64_t site_ = 0;
+  Duration price_{};
   Report report_;
   size_t sightings_ = 0;
+  uint64_t first_probe_ = 0;
   uint32_t found_ = 0;
   /// Slices in a row that have found nothing.
   int barren_ = 0;

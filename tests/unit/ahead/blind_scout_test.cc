@@ -146,11 +146,12 @@ TEST_F(BlindScoutTest, NamesLinesAgainThatTheNodeHasLost) {
   EXPECT_LT(stalls, 1200);
 }
 
-TEST_F(BlindScoutTest, OpensItsEyesWhereAddressesDependOnTheData) {
-  play(300, true);
+TEST_F(BlindScoutTest, WastesFewLinesWhereAddressesDependOnTheData) {
+  // The first trials come in quick succession.
+  play(50'000, true);
   const uint64_t wasted = counters_.lines;
-  play(900, true);
-  EXPECT_EQ(counters_.lines, wasted);
+  EXPECT_GT(play(50'000, true), 49'000);
+  EXPECT_LT(counters_.lines - wasted, 7000);
 }
 
 TEST_F(BlindScoutTest, GoesBlindAgainWhenTheProgramChanges) {

@@ -114,6 +114,13 @@ TEST_F(GuideTest, ASmallGainIsGivenUpWhenCoresAreScarce) {
   EXPECT_LT(play(50'000, 1, 32, 400us), 50'000 * 150us / 4);
 }
 
+TEST_F(GuideTest, OnlyALargeGainIsKeptOnABusyMachine) {
+  allowance_.load = 1;
+  const Duration elapsed = play(50'000, 1, 2, 400us);
+  EXPECT_LT(counters_.scout_time, elapsed / 50);
+  EXPECT_LT(play(100'000, 1, 32, 400us), 100'000 * 150us / 4);
+}
+
 TEST_F(GuideTest, ASmallGainIsGivenUpForAThreadThatSeldomWaits) {
   work_ = 2ms;
   play(50'000, 1, 2, 400us);

@@ -1,5 +1,6 @@
 #include "ahead/scout/machine.h"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sys/mman.h>
@@ -43,6 +44,12 @@ class MachineTest : public testing::Test {
     }
   }
 
+  void replace_allocator() {
+    Dl_info library{};
+    dladdr(dlsym(RTLD_DEFAULT, "malloc"), &library);
+    machine_.replace_allocator(reinterpret_cast<uint64_t>(library.dli_fbase));
+  }
+
   std::vector<uint64_t> missing_;
   std::vector<uint64_t> written_;
 
@@ -82,6 +89,31 @@ TEST_F(MachineTest, RunsTheLibrariesWithTheirVectorsAndFloatingPoint) {
       sum = mix(sum + std::hash<std::string_view>()(key) + static_cast<uint64_t>(value * 1e6));
     }
     return sum;
+  });
+}
+
+TEST_F(MachineTest, AllocatesWithoutTheJobsHeapOrASystemCall) {
+  replace_allocator();
+  expect_same_as_native([](uint64_t seed) {
+    // NOLINTBEGIN(*-no-malloc): these are the functions under test.
+    Random random(seed);
+    std::map<uint64_t, uint64_t> table;
+    void* volatile large = std::malloc(size_t{1} << 30U);
+    std::free(large);
+    uint64_t* grown = nullptr;
+    for (size_t i = 0; i < 300; ++i) {
+      auto* zeroed = static_cast<volatile uint64_t*>(std::calloc(3, sizeof(uint64_t)));
+      grown = static_cast<uint64_t*>(std::realloc(grown, (i + 1) * sizeof *grown));
+      grown[i] = random() + zeroed[2];
+      zeroed[2] = i;
+      std::free(const_cast<uint64_t*>(zeroed));
+      table[random() % 64] += grown[i / 2];
+      table.erase(random() % 64);
+    }
+    std::free(grown);
+    // NOLINTEND(*-no-malloc)
+    for (const auto& [key, value] : table) seed = mix(seed + key) + value;
+    return seed;
   });
 }
 
