@@ -109,6 +109,7 @@ void add_run_command(CLI::App& app) {
       ->add_option("--lines", options->lines,
                    "Patches its hot loads to fetch parts of pages: while that is quicker (auto, "
                    "the default), always, or never (off)")
+      ->envname("PAGELEND_LINES")
       ->check(CLI::IsMember(line_uses()));
   const auto words =
       add_words_option(*command, "COMMAND", "The command and its arguments, after --");

@@ -18,10 +18,12 @@ std::string paging_lines(const nlohmann::json& report) {
   const uint64_t remote = report["faults"]["remote"];
   const uint64_t disk = report["faults"]["disk"];
   if (remote + disk == 0) return {};
+  const uint64_t parts = report["lines"]["fetched"];
   std::string lines = fmt::format(
-      "pagelend: {} pages came from other nodes and {} from disk, in a run of {:.1f} s.\n"
+      "pagelend: {} pages{} came from other nodes and {} from disk, in a run of {:.1f} s.\n"
       "pagelend: Threads waited {} in all: median {}, p99 {}, longest {}.\n",
-      remote, disk, report["wall_s"].get<double>(), time_of(waits["total"]), time_of(waits["p50"]),
+      remote - parts, parts > 0 ? fmt::format(" and {} lines", parts) : "", disk,
+      report["wall_s"].get<double>(), time_of(waits["total"]), time_of(waits["p50"]),
       time_of(waits["p99"]), time_of(waits["max"]));
   const uint64_t touched = report["peak_touched_bytes"];
   const uint64_t resident = report["peak_resident_bytes"];

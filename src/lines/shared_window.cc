@@ -20,6 +20,9 @@ constexpr uint64_t kWordBytes = 64 * kHalfBytes;
 
 uint64_t line_of(uint64_t tag) { return tag / kTurns; }
 
+// The job's cores have copies, which a plain prefetch would leave valid.
+void prefetch_for_writing(const void* address) { asm volatile("prefetchw (%0)" : : "r"(address)); }
+
 /// The bits of a part of one word of the map.
 uint64_t mask_of(Range part) {
   return ~uint64_t{0} >> (64 - part.bytes() / kHalfBytes) << (part.start / kHalfBytes % 64);
@@ -126,7 +129,17 @@ void SharedWindow::expect_place(uint64_t line) const {
   const size_t set = LineCache::set_of(line, lines());
   __builtin_prefetch(&ways_[set]);
   __builtin_prefetch(&ways_[set + kWays - 1]);
-  __builtin_prefetch(&window().cache.tags[set], 1);
+  __builtin_prefetch(&orders_[set / kWays]);
+  prefetch_for_writing(&window().cache.tags[set]);
+}
+
+void SharedWindow::expect_fill(Ticket ticket) const {
+  const size_t way = ticket / kTurns;
+  __builtin_prefetch(&ways_[way]);
+  prefetch_for_writing(&window().cache.tags[way]);
+  for (size_t offset = 0; offset < kLineBytes; offset += 64) {
+    prefetch_for_writing(&window().cache.bytes[way][offset]);
+  }
 }
 
 void SharedWindow::fill(Ticket ticket, Bytes bytes) {

@@ -50,6 +50,8 @@ class SharedWindow {
   bool has(uint64_t line) const;
   /// Starts to load what `place` will read for this line.
   void expect_place(uint64_t line) const;
+  /// Starts to load what `fill` will write.
+  void expect_fill(Ticket ticket) const;
   /// These do nothing if the ticket is void. `bytes` is one line.
   void fill(Ticket ticket, Bytes bytes);
   void cancel(Ticket ticket);

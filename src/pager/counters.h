@@ -46,7 +46,7 @@ struct PagingCounters {
   /// Faults on first writes to clean pages.
   uint64_t write_faults = 0;
 
-  /// Lines that came from lenders. Those that a thread waited for count in `remote` too.
+  /// Lines that came from lenders. They count in `remote` too.
   uint64_t lines = 0;
   uint64_t lines_awaited = 0;
   uint64_t patched_loads = 0;

@@ -9,7 +9,7 @@ using lines::kLineBits;
 using Place = lines::SharedWindow::Place;
 
 /// A probe often goes on through the next few cells, and a scout that reads zeros cannot tell.
-constexpr uint64_t kReachBytes = 128;
+constexpr uint64_t kReachBytes = 64;
 /// How often the loop looks at the seats while it is awake anyway, and while it must wake for it.
 constexpr Duration kBusyPollInterval = 5us;
 constexpr Duration kPollInterval = 30us;
@@ -52,7 +52,8 @@ LineServer::LineServer(EventLoop& loop, Chores& chores, pid_t process, AddressSp
       marks_(chores, process, space, window_),
       receiver_(std::make_shared<Receiver>(*this)),
       missed_pages_(lines / kLinesForMissedPage),
-      poll_(loop.timers(), [this] { poll(); }) {}
+      poll_(loop.timers(), [this] { poll(); }),
+      settle_(loop.timers(), [this] { settle_arrivals(0); }) {}
 
 // The process may keep the window, and must find nothing usable in it.
 LineServer::~LineServer() {
@@ -78,9 +79,9 @@ size_t LineServer::want(std::span<const uint64_t> probes) {
     for (; count < absent.size() && !probes.empty(); probes = probes.subspan(1)) {
       const uint64_t probe = probes.front();
       if (!window_.is_absent(probe) && !window_.is_absent(probe + kReachBytes)) continue;
-      window_.expect_place(probe >> kLineBits);
       absent[count++] = probe;
     }
+    prepare(std::span(absent).first(count));
     for (const uint64_t probe : std::span(absent).first(count)) {
       const Asked::State state = ask(probe, false).state;
       if (state == refused) hooks_.prefetch(probe);
@@ -90,6 +91,15 @@ size_t LineServer::want(std::span<const uint64_t> probes) {
   }
   serve_seats();
   return lacking;
+}
+
+// Each probe misses the processor's caches several times. This lets those misses overlap.
+void LineServer::prepare(std::span<const uint64_t> probes) {
+  for (const uint64_t probe : probes) {
+    window_.expect_place(probe >> kLineBits);
+    window_.expect_place((probe + kReachBytes) >> kLineBits);
+    if (const PageRef page = space_.table().find(probe)) __builtin_prefetch(&page->slot);
+  }
 }
 
 bool LineServer::lacks(uint64_t probe) {
@@ -201,10 +211,27 @@ void LineServer::serve(size_t seat) {
   repeats_ += std::exchange(missed_pages_[mix(page) % missed_pages_.size()], page) == page ? 1 : 0;
   ask_beyond(address, true);
   // The thread goes on to fault on the page, which it finds on its way.
-  if (promotes(address, kUnforeseenWeight)) arrived(asked.ticket, {});
+  if (promotes(address, kUnforeseenWeight)) settle(asked.ticket, {});
 }
 
 void LineServer::arrived(Ticket ticket, Bytes line) {
+  if (line.size() != lines::kLineBytes) return settle(ticket, {});
+  window_.expect_fill(ticket);
+  settle_arrivals(arrivals_.size() - 1);
+  Arrival& arrival = arrivals_[arrived_++ % arrivals_.size()];
+  arrival.ticket = ticket;
+  std::memcpy(arrival.bytes.data(), line.data(), lines::kLineBytes);
+  if (!settle_.running()) settle_.soon();
+}
+
+void LineServer::settle_arrivals(size_t left) {
+  while (arrived_ - settled_ > left) {
+    const Arrival& arrival = arrivals_[settled_++ % arrivals_.size()];
+    settle(arrival.ticket, arrival.bytes);
+  }
+}
+
+void LineServer::settle(Ticket ticket, Bytes line) {
   line.empty() ? window_.cancel(ticket) : window_.fill(ticket, line);
   counts_.fetched += line.empty() ? 0 : 1;
   if (std::ranges::find(waiters_, ticket, &Waiter::ticket) == waiters_.end()) return;

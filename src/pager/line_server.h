@@ -66,6 +66,10 @@ class LineServer final : public ahead::JobLines {
     uint64_t address;
     Time since;
   };
+  struct Arrival {
+    Ticket ticket;
+    std::array<std::byte, lines::kLineBytes> bytes;
+  };
   /// A seat's latest request, and how many before it were close by.
   struct Walk {
     uint64_t address = 0;
@@ -78,7 +82,11 @@ class LineServer final : public ahead::JobLines {
   void poll();
   bool serve_seats();
   void serve(size_t seat);
+  void prepare(std::span<const uint64_t> probes);
   void arrived(Ticket ticket, Bytes line);
+  /// Until only this many are left.
+  void settle_arrivals(size_t left);
+  void settle(Ticket ticket, Bytes line);
   void give_up(const Waiter& waiter);
   void wake(size_t seat);
 
@@ -92,6 +100,11 @@ class LineServer final : public ahead::JobLines {
   std::vector<Waiter> waiters_;
   std::vector<Waiter> disappointed_;
   std::array<Walk, lines::Seats::kCount> walks_{};
+  /// A line waits here while the processor fetches its place in the cache. The two counts only
+  /// grow.
+  std::array<Arrival, 8> arrivals_{};
+  size_t arrived_ = 0;
+  size_t settled_ = 0;
   Counts counts_;
   /// The pages of recent unforeseen lines, by a hash, and how often one has come again.
   std::vector<uint64_t> missed_pages_;
@@ -100,6 +113,7 @@ class LineServer final : public ahead::JobLines {
   int64_t until_promotion_ = 0;
   Time last_use_;
   Timer poll_;
+  Timer settle_;
 };
 
 }  // namespace pagelend::pager

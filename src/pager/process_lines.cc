@@ -5,8 +5,6 @@
 
 #include <bit>
 
-#include "pager/proc_maps.h"
-
 namespace pagelend::pager {
 namespace {
 
@@ -95,7 +93,11 @@ void ProcessLines::review() {
     const LineServer::Counts counts = server_->take_counts();
     activity.lines = counts.used;
     activity.pages -= std::min(activity.pages, counts.promoted);
-    job_.count([&](PagingCounters& total) { total.lines += counts.fetched; });
+    job_.count([&](PagingCounters& total) {
+      total.lines += counts.fetched;
+      total.remote += counts.fetched;
+    });
+    remote_before_ = counters.remote;
     if (++reviews_ % kReviewsOfSeat == 0) server_->free_seats();
   }
   if (server_ || is_busy_ || activity.stalls > 0) review_.start_in(Trial::kReviewInterval);
@@ -105,9 +107,7 @@ void ProcessLines::review() {
   if (server_ && (step == Trial::Step::end || must_end())) return end();
   if (step != Trial::Step::survey) return;
   if (is_refused_ || job_.line_use == job::LineUse::never ||
-      hazard_of(patcher_.process()) != Hazard::none ||
-      (job_.line_use != job::LineUse::always &&
-       !has_variable(patcher_.process(), "PAGELEND_LINES=on"))) {
+      hazard_of(patcher_.process()) != Hazard::none) {
     return trial_.rest(job_.node.now());
   }
   is_busy_ = true;
@@ -135,7 +135,6 @@ void ProcessLines::use(const Survey& survey) {
 void ProcessLines::open(const std::vector<HotLoad>& loads) try {
   const auto waited = [this](Duration wait) {
     job_.count([wait](PagingCounters& counters) {
-      ++counters.remote;
       ++counters.lines_awaited;
       counters.waits.add(wait);
     });

@@ -18,6 +18,12 @@ MEMORY = 32 * MB
 PTRACE_SEIZE = 0x4206
 
 
+@pytest.fixture(autouse=True)
+def whole_pages(monkeypatch):
+    """Patched loads would take over from the scouts' pages. test_lines.py has those."""
+    monkeypatch.setenv("PAGELEND_LINES", "off")
+
+
 @pytest.fixture(scope="session")
 def job_program(program):
     built = program.with_name("ahead_job")

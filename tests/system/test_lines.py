@@ -10,7 +10,7 @@ from pager_kit import TIMEOUT, copy_job_program, run, run_job, start_job
 @pytest.fixture
 def job(built_program, work):
     copy_job_program(built_program, work, "raw_library")
-    return copy_job_program(built_program, work, "line_scenarios")
+    return copy_job_program(built_program, work, "probers")
 
 
 @pytest.fixture
@@ -64,7 +64,8 @@ def test_an_ordinary_users_heap_is_read_by_lines_which_count_as_misses(lending, 
     report = as_plain_run(lending, job, "probes", **{**ordinary_user, "cwd": job.parent})
     lines = report["lines"]
     assert lines["fetched"] > 30_000 and lines["awaited"] > 0
-    assert report["faults"]["remote"] >= lines["awaited"] <= report["wait_us"]["count"]
+    assert report["faults"]["remote"] > lines["fetched"]
+    assert report["wait_us"]["count"] > lines["awaited"]
     assert report["peak_resident_bytes"] <= 32 << 20
     assert report["notes"] == []
 
@@ -83,6 +84,11 @@ def test_a_file_is_read_by_lines(lending, job, scenario, sealed):
         (job.parent / "table").chmod(0o444)
         lending.call("seal", job.parent / "table")
     assert as_plain_run(lending, job, scenario)["lines"]["fetched"] > 30_000
+
+
+def test_a_job_that_asks_for_nothing_is_patched(start_cluster, job):
+    cluster = start_cluster(9, memory="32M", disk="none", net_delay=0)
+    assert as_plain_run(cluster, job, "probes")["lines"]["patched_loads"] > 0
 
 
 def test_a_user_can_turn_lines_off(lending, job):
