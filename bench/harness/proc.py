@@ -42,11 +42,18 @@ def address_spaces(pids: Iterable[int]) -> list[int]:
     return kept
 
 
+def _resident_bytes(pid: int) -> int:
+    """Shared memory is divided among those that have it. Code counts in full for each."""
+    rows = (line.split() for line in read(Path(f"/proc/{pid}/smaps_rollup")).splitlines()[1:])
+    kib = {row[0]: int(row[1]) for row in rows}
+    status = (line.split() for line in read(Path(f"/proc/{pid}/status")).splitlines())
+    unshared = sum(int(row[1]) for row in status if row[0] in ("RssAnon:", "RssFile:"))
+    return (unshared + kib.get("Pss_Shmem:", 0)) << 10
+
+
 def page_data_bytes(pids: Iterable[int]) -> int:
     """What the processes have resident, beyond each one's allowance for code and tables."""
-    sizes = (read(Path(f"/proc/{pid}/statm")).split() for pid in address_spaces(pids))
-    resident = (int(fields[1]) * os.sysconf("SC_PAGE_SIZE") for fields in sizes if fields)
-    return sum(max(0, size - CODE_AND_TABLES) for size in resident)
+    return sum(max(0, _resident_bytes(pid) - CODE_AND_TABLES) for pid in address_spaces(pids))
 
 
 def _sum_of_times(pids: Iterable[int], columns: slice) -> float:

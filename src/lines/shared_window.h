@@ -29,6 +29,11 @@ class SharedWindow {
   /// Nobody can write the window through its descriptor, or resize either file.
   int window_fd() const { return window_.fd.get(); }
   int seats_fd() const { return seats_.fd.get(); }
+  /// Call it once the process has mapped both files.
+  void close_descriptors() {
+    window_.fd = {};
+    seats_.fd = {};
+  }
   Window& window() const { return *static_cast<Window*>(window_.memory); }
   Seats& seats() const { return *static_cast<Seats*>(seats_.memory); }
   size_t lines() const { return ways_.size(); }

@@ -150,6 +150,7 @@ void ProcessLines::open(const std::vector<HotLoad>& loads) try {
                                     .prefetch = std::bind_front(&ProcessLines::prefetch, this)});
   server_->marks().set_current(is_current_);
   patcher_.open(server_->window(), [this, loads](bool opened) {
+    server_->window().close_descriptors();
     is_refused_ = !opened;
     opened ? patch(loads) : end();
   });
