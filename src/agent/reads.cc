@@ -12,6 +12,7 @@
 #include "agent/guards.h"
 #include "agent/libc.h"
 #include "agent/offer.h"
+#include "agent/page_map.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -40,13 +41,14 @@ bool read_fully(int fd, Range range, off_t offset) {
 
 // The node does not know of all memory that is present, such as what a raw MADV_FREE has left.
 bool read_into_present(int fd, Range range, off_t offset) {
-  unsigned char present[1024];
+  const PageMap page_map;
+  uint64_t entries[256];
   for (uintptr_t at = range.start; at < range.end;) {
-    const size_t count = std::min(sizeof present, (range.end - at) / kHalfBytes);
-    if (failed(sys(SYS_mincore, at, count * kHalfBytes, present))) return false;
+    const size_t count = std::min(std::size(entries), (range.end - at) / kHalfBytes);
+    if (!page_map.read(pages_at(at, count * kHalfBytes), entries)) return false;
     for (size_t i = 0; i < count; ++i, at += kHalfBytes) {
       const auto position = static_cast<off_t>(offset + (at - range.start));
-      if ((present[i] & 1U) != 0 && !read_fully(fd, pages_at(at, kHalfBytes), position)) {
+      if (PageMap::has_content(entries[i]) && !read_fully(fd, pages_at(at, kHalfBytes), position)) {
         return false;
       }
     }

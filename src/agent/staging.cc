@@ -25,18 +25,12 @@ uintptr_t address_of(const std::byte* bytes) { return reinterpret_cast<uintptr_t
 
 Range all_staging() { return pages_at(address_of(process->staging), sizeof process->staging); }
 
-// Undoes MADV_FREE by writing to a page without changing it. A futex operation fails on a missing
-// page, where any other write would wait for the node.
-void touch(const std::byte* half) {
+// Undoes MADV_FREE by writing to a page without changing it, and is false if the kernel has freed
+// it. A futex operation fails on a missing page, where any other write would wait for the node.
+bool touch(const std::byte* half) {
   uint32_t unawaited = 0;
-  sys(SYS_futex, &unawaited, FUTEX_WAKE_OP_PRIVATE, 0, 0, half,
-      FUTEX_OP(FUTEX_OP_OR, 0, FUTEX_OP_CMP_EQ, 0));
-}
-
-bool is_present(const std::byte* half) {
-  unsigned char present = 1;
-  sys(SYS_mincore, half, kHalfBytes, &present);
-  return (present & 1U) != 0;
+  return sys(SYS_futex, &unawaited, FUTEX_WAKE_OP_PRIVATE, 0, 0, half,
+             FUTEX_OP(FUTEX_OP_OR, 0, FUTEX_OP_CMP_EQ, 0)) != -EFAULT;
 }
 
 // A new page waits in a queue of the processor that filled it, which is a reference too. The kernel
@@ -177,21 +171,19 @@ void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool cle
   lacks_pipe_ |= dirty && !copied;
   if (clean) advise(used(kClean), MADV_FREE);
   const bool reclaims[kZones] = {copied, clean, false};
-  unsigned char present[2 * kZoneHalves];
-  std::memset(present, 1, sizeof present);
+  uint64_t entries[2 * kZoneHalves];
+  bool known[kZones] = {};
   for (const Zone zone : {kDirty, kClean}) {
     if (!reclaims[zone]) continue;
     advise(used(zone), MADV_PAGEOUT);
-    sys(SYS_mincore, used(zone).start, used(zone).bytes(), &present[zone * kZoneHalves]);
+    known[zone] = page_map_.read(used(zone), &entries[zone * kZoneHalves]);
   }
   watch(true);
   for (Victim& victim : victims) {
-    if (victim.fate != Fate::staged) continue;
-    if ((present[(victim.staged - process->staging) / kHalfBytes] & 1U) != 0) {
-      touch(victim.staged);
-      if (is_present(victim.staged)) continue;
-    }
-    victim.fate = Fate::gone;
+    if (victim.fate != Fate::staged || !(zone_of(victim) == kDirty ? dirty : clean)) continue;
+    const size_t half = (victim.staged - process->staging) / kHalfBytes;
+    const bool freed = known[zone_of(victim)] && !PageMap::has_content(entries[half]);
+    if (freed || !touch(victim.staged)) victim.fate = Fate::gone;
   }
 }
 

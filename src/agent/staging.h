@@ -3,6 +3,7 @@
 #include <span>
 
 #include "agent/kernel_users.h"
+#include "agent/page_map.h"
 
 namespace pagelend::agent {
 
@@ -70,6 +71,7 @@ class Staging {
   /// A sandbox has refused vmsplice.
   bool lacks_pipe_ = false;
   KernelUsers kernel_users_;
+  PageMap page_map_;
 };
 
 }  // namespace pagelend::agent
