@@ -8,7 +8,7 @@
 #include "core/base/cipher.h"
 #include "core/base/types.h"
 
-struct gcm_key_data;
+struct gcm_key_data;  // NOLINT(readability-identifier-naming): the library names it.
 
 namespace pagelend {
 
