@@ -6,6 +6,7 @@
 #include <sys/uio.h>
 
 #include <cstring>
+#include <utility>
 
 #include "agent/process.h"
 #include "agent/userfaultfd.h"
@@ -117,6 +118,8 @@ long Staging::take(std::span<Victim> run) {
   const Zone zone = zone_of(run.front());
   const long bytes =
       move(userfaultfd_, {run.front().address, run.back().range().end}, used(zone).end);
+  // A debugger has left a page there.
+  littered_ |= bytes == -EEXIST;
   if (bytes < 0) return bytes;
   const std::span taken = run.first(bytes / kHalfBytes);
   for (Victim& victim : taken) {
@@ -152,6 +155,7 @@ void Staging::release(std::span<Victim> victims) {
     if (again) empty_page_queues();
     release_by_reclaim(victims, dirty, clean);
   }
+  littered_ |= any_in(kDirty) || any_in(kClean);
   if ((reclaims_dirty && !lacks_pipe_) || !any_in(kDirty)) return;
   // A policy for only a part would split the mapping, and a move cannot cross mappings.
   int calls_left = failed(migrate(all_staging(), 0)) ? 0 : kMaxMigrations;
@@ -167,6 +171,8 @@ void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool cle
     if (victim.fate == Fate::staged && zone_of(victim) == kDirty) to_copy[count++] = &victim;
   }
   watch(false);
+  if (!used(kOfFiles).empty()) advise(used(kOfFiles), MADV_DONTNEED);
+  used_bytes_[kOfFiles] = 0;
   const bool copied = dirty && free_and_copy({to_copy, count});
   lacks_pipe_ |= dirty && !copied;
   if (clean) advise(used(kClean), MADV_FREE);
@@ -219,11 +225,13 @@ long Staging::put_back(const Victim& victim) const {
       0L, move(userfaultfd_, pages_at(address_of(victim.staged), kHalfBytes), victim.address));
 }
 
-// It is emptied even after no move: a debugger may have left a page there, which refuses them all.
+// Each change of registration holds up all of the process's faults and installs.
 void Staging::clear() {
-  watch(false);
-  advise(all_staging(), MADV_DONTNEED);
-  watch(true);
+  if (std::exchange(littered_, false) || !used(kOfFiles).empty()) {
+    watch(false);
+    advise(all_staging(), MADV_DONTNEED);
+    watch(true);
+  }
   std::ranges::fill(used_bytes_, 0);
 }
 

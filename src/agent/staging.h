@@ -68,6 +68,8 @@ class Staging {
 
   int userfaultfd_;
   size_t used_bytes_[kZones] = {};
+  /// It may hold pages that are neither of files nor freed by the check.
+  bool littered_ = false;
   /// A sandbox has refused vmsplice.
   bool lacks_pipe_ = false;
   KernelUsers kernel_users_;
