@@ -12,6 +12,8 @@ struct NodeLoad {
   double carrying = 0;
   /// Cores that nothing else wanted. It is negative on a machine that is full.
   double spare_cores = 0;
+  /// Bytes a second that were sent, received or installed.
+  double progress = 0;
 };
 
 /// Decides how many workers are on duty. A worker polls, and so costs a whole core. It comes only
@@ -19,6 +21,7 @@ struct NodeLoad {
 ///
 /// A loop that has workers takes its events in small batches, and looks busier than it would be
 /// alone. So all workers leave after a stint, and return only if the loop is then full again.
+/// If the node got on little faster with them, something else holds it up, and they rest first.
 class WorkerCount {
  public:
   static constexpr size_t kMost = 6;
@@ -32,6 +35,7 @@ class WorkerCount {
   static constexpr size_t kLongestStint = 64;
 
   size_t start(const NodeLoad& load);
+  void end_stint();
   size_t adjust(const NodeLoad& load) const;
 
   size_t on_duty_ = 0;
@@ -39,6 +43,12 @@ class WorkerCount {
   size_t relieved_ = 0;
   size_t stint_ = kShortestStint;
   size_t served_ = 0;
+  size_t rest_ = 0;
+  /// Progress in the review before this stint, and summed over the stint.
+  double before_ = 0;
+  double during_ = 0;
+  /// Recent stints' progress against that before them. Workers start with the benefit of the doubt.
+  double gain_ = 1.5;
 };
 
 }  // namespace pagelend

@@ -45,6 +45,7 @@ void WorkerPool::review(Time now, Duration busy) {
   Duration carried = std::exchange(carried_by_loop_, {});
   for (Worker& worker : workers_) carried += Duration(worker.carried_ns.exchange(0));
   load.carrying = carried / length;
+  load.progress = static_cast<double>(std::exchange(progress_, 0)) / length.count();
   // A node that has carried nothing need not look for a core.
   if (carried > 0ns) load.spare_cores = crowding_.spare_cores(now);
   resize(count_.review(load));

@@ -46,6 +46,9 @@ class WorkerPool {
     carried_by_loop_ += std::chrono::steady_clock::now() - began;
   }
 
+  /// Counts work done, whoever does it. This tells whether workers pay.
+  void progressed(size_t bytes) { progress_ += bytes; }
+
   /// Collects all queues' results. While that is true, the loop must not sleep.
   bool collect();
   /// Runs a task that no worker has taken, for a loop that has nothing else to do.
@@ -73,6 +76,7 @@ class WorkerPool {
   Time reviewed_{};
   Duration busy_{};
   Duration carried_by_loop_{};
+  size_t progress_ = 0;
   bool is_fixed_ = false;
   bool is_stalled_ = false;
   std::array<Worker, WorkerCount::kMost> workers_;

@@ -32,6 +32,7 @@ Installer::Installer(WorkerPool& workers) : workers_(workers) { workers_.add(*th
 Installer::~Installer() { workers_.remove(*this); }
 
 void Installer::install(Client& client, Userfault& userfault, const Install& install, Bytes page) {
+  workers_.progressed(page.size());
   if (Task* task = workers_.on_duty() ? ring_.vacancy() : nullptr) {
     task->client = &client;
     task->userfault = userfault;

@@ -54,6 +54,7 @@ UdpSocket::Batch<kCount, kBytes>::Batch()
 
 UdpSocket::UdpSocket(EventLoop& loop, Address address, WireCounters& counters, Receiver receiver)
     : timers_(loop.timers()),
+      workers_(loop.workers()),
       counters_(counters),
       receiver_(std::move(receiver)),
       fd_(bind_socket(address)),
@@ -85,6 +86,7 @@ void UdpSocket::send(const Address& to, const Outgoing& message) {
   const MutableBytes datagram(static_cast<std::byte*>(start), bytes);
   ++counters_.sent;
   counters_.sent_bytes += bytes;
+  workers_.progressed(bytes);
   if (const size_t room = paths_.room_for(bytes, to, timers_.now());
       bytes > room || message.any_order) {
     flush();
@@ -145,6 +147,7 @@ void UdpSocket::take(const Address& from, MutableBytes packet) {
   }
   ++counters_.received;
   counters_.received_bytes += packet.size();
+  workers_.progressed(packet.size());
   receiver_(from, packet);
 }
 

@@ -62,6 +62,7 @@ class UdpSocket final : public Link {
   void take(const Address& from, MutableBytes packet);
 
   Timers& timers_;
+  WorkerPool& workers_;
   WireCounters& counters_;
   Receiver receiver_;
   Fd fd_;

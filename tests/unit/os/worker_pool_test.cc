@@ -85,7 +85,9 @@ TEST(WorkerCount, OnlyAFullLoopWithMuchToHandOverAndASpareCoreGetsAWorker) {
 }
 
 /// The mean count over a thousand reviews, after as many to settle.
-double mean_count(WorkerCount& count, const NodeLoad& alone, const NodeLoad& helped) {
+double mean_count(WorkerCount& count, NodeLoad alone, NodeLoad helped, double gain = 1.5) {
+  alone.progress = 5e8;
+  helped.progress = gain * alone.progress;
   constexpr int kReviews = 1000;
   double sum = 0;
   size_t workers = 0;
@@ -103,6 +105,13 @@ TEST(WorkerCount, FollowsTheLoadUpAndDown) {
   EXPECT_NEAR(mean_count(count, full, {.deciding = 1, .carrying = 50, .spare_cores = 9}), 6, 0.2);
   EXPECT_NEAR(mean_count(count, full, {.deciding = 1, .carrying = 0.5, .spare_cores = 9}), 1, 0.1);
   EXPECT_EQ(mean_count(count, {.spare_cores = 9}, {.spare_cores = 9}), 0);
+}
+
+TEST(WorkerCount, WorkersThatGainLittleMostlyRestAndReturnOnceTheyPay) {
+  const NodeLoad full{.deciding = 0.4, .carrying = 0.6, .spare_cores = 9};
+  WorkerCount count;
+  EXPECT_LT(mean_count(count, full, full, 1.05), 0.15);
+  EXPECT_GT(mean_count(count, full, full, 1.3), 0.9);
 }
 
 TEST(WorkerCount, WorkersLeaveAFullMachineAndALoopThatManagesAlone) {
