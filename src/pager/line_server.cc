@@ -21,9 +21,11 @@ constexpr Duration kLongestWait = 30ms;
 constexpr uint32_t kStepsOfWalk = 3;
 
 /// One page is fetched whole for this many lines, so that pages become resident in proportion to
-/// their use. A page costs about as much as 20 lines, and 50 if another must leave for it.
-constexpr int64_t kLinesForPageInRoom = 8;
+/// their use. With the eviction, a page costs about as much as 50 lines.
 constexpr int64_t kLinesForPageInPlace = 1024;
+/// Free memory is filled by whole runs and at once, since every page in it spares lines from then
+/// on.
+constexpr int64_t kLinesForRunInRoom = 32;
 /// A line that no scout foresaw counts as this many, since its thread waits as long as for a page.
 constexpr uint32_t kUnforeseenWeight = 32;
 /// Missed pages are remembered for as long as it takes to replace 1% of the memory.
@@ -84,7 +86,7 @@ size_t LineServer::want(std::span<const uint64_t> probes) {
     prepare(std::span(absent).first(count));
     for (const uint64_t probe : std::span(absent).first(count)) {
       const Asked::State state = ask(probe, false).state;
-      if (state == refused) hooks_.prefetch(probe);
+      if (state == refused) hooks_.prefetch(probe, 1);
       if (state == refused || state == fetching) ++lacking;
       if (state != refused && (state != fetching || !promotes(probe, 1))) ask_beyond(probe, false);
     }
@@ -139,10 +141,11 @@ void LineServer::ask_beyond(uint64_t address, bool urgent) {
 bool LineServer::promotes(uint64_t address, uint32_t weight) {
   until_promotion_ -= weight;
   if (until_promotion_ > 0) return false;
-  until_promotion_ = hooks_.has_room() ? kLinesForPageInRoom : kLinesForPageInPlace;
-  const bool promoted = hooks_.prefetch(address);
-  counts_.promoted += promoted ? 1 : 0;
-  return promoted;
+  const bool has_room = hooks_.has_room();
+  until_promotion_ = has_room ? kLinesForRunInRoom : kLinesForPageInPlace;
+  const size_t promoted = hooks_.prefetch(address, has_room ? kRunPages : 1);
+  counts_.promoted += promoted;
+  return promoted > 0;
 }
 
 void LineServer::listen() {

@@ -17,8 +17,9 @@ class LineServer final : public ahead::JobLines {
     std::function<void(Duration wait)> waited;
     /// Whether a page can come in without another's leaving.
     std::function<bool()> has_room;
-    /// Starts bringing in the page at this address. False if too many are on their way.
-    std::function<bool(uint64_t address)> prefetch;
+    /// Starts bringing in the aligned run of this many pages that has the address. Gives how many
+    /// it has asked for, which is none while too many are on their way.
+    std::function<size_t(uint64_t address, size_t pages)> prefetch;
   };
   struct Counts {
     uint64_t fetched = 0;

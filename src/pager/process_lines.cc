@@ -13,7 +13,11 @@ using lines::Trial;
 /// The cache takes at most this part of the job's memory.
 constexpr size_t kCacheDivisor = 24;
 constexpr size_t kMinLines = 256;
+/// Single pages on their way, and pages of runs. The link carries the latter in 3 ms.
 constexpr size_t kMaxPrefetching = 64;
+constexpr size_t kMaxFilling = 512;
+/// Runs leave this part of the job's memory spare, for its heap to grow into.
+constexpr size_t kHeadroomDivisor = 32;
 constexpr uint64_t kReviewsOfSeat = 40;
 
 size_t lines_for(const Quota& quota) {
@@ -140,7 +144,7 @@ void ProcessLines::open(const std::vector<HotLoad>& loads) try {
     });
   };
   const auto has_room = [this] {
-    return job_.quota.try_charge(job_.quota.limit() / 32).pages() > 0;
+    return job_.quota.spare() > job_.quota.limit() / kHeadroomDivisor;
   };
   server_.emplace(job_.node.loop, job_.node.chores, patcher_.process(), space_,
                   lines_for(job_.quota),
@@ -199,12 +203,19 @@ void ProcessLines::on_stall(pid_t thread, const ahead::Stall& stall) {
   run_ahead_.stalled(thread, stall);
 }
 
-bool ProcessLines::prefetch(uint64_t address) {
-  if (prefetching_ == kMaxPrefetching || !pages_.evicted(address)) return false;
-  ++prefetching_;
-  pages_.prefetch(address, Urgency::ahead, false,
-                  lifetime_.guard([this](bool /*installed*/) { --prefetching_; }));
-  return true;
+size_t ProcessLines::prefetch(uint64_t address, size_t pages) {
+  const size_t most = pages == 1 ? kMaxPrefetching : job_.quota.limit() / kHeadroomDivisor;
+  if (prefetching_ + pages > std::clamp(most, kMaxPrefetching, kMaxFilling)) return 0;
+  const uint64_t start = address - address / kPageBytes % pages * kPageBytes;
+  size_t asked = 0;
+  for (uint64_t page = start; page < start + pages * kPageBytes; page += kPageBytes) {
+    if (!pages_.evicted(page)) continue;
+    ++asked;
+    ++prefetching_;
+    pages_.prefetch(page, pages == 1 ? Urgency::ahead : Urgency::guess, false,
+                    lifetime_.guard([this](bool /*installed*/) { --prefetching_; }));
+  }
+  return asked;
 }
 
 void ProcessLines::set_charge(Charge charge) {

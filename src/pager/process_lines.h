@@ -40,7 +40,7 @@ class ProcessLines final : private PageObserver {
   void patch(const std::vector<HotLoad>& loads);
   void end();
   void on_stall(pid_t thread, const ahead::Stall& stall);
-  bool prefetch(uint64_t address);
+  size_t prefetch(uint64_t address, size_t pages);
   void set_charge(Charge charge);
 
   JobContext& job_;
