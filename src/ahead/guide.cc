@@ -5,9 +5,6 @@
 namespace pagelend::ahead {
 namespace {
 
-/// Bounds the queue of guesses. A thread that has not used a guess this many misses later never
-/// will.
-constexpr size_t kHorizon = size_t{2} * Allowance::kMaxDepth;
 /// About one batch of evictions.
 constexpr size_t kMaxLate = 32;
 
@@ -70,6 +67,12 @@ uint32_t Guide::lead() const {
   return payoff_.trust() == Trust::full ? allowance_.depth : Allowance::kMinDepth;
 }
 
+// Bounds the queue of guesses. A thread that has not used a guess this many misses later never
+// will.
+size_t Guide::horizon() const {
+  return size_t{2} * std::max(allowance_.depth, Allowance::kUsualDepth);
+}
+
 // Returns whether the page lay on the run's path.
 bool Guide::pass_to(uint64_t page) {
   const auto found = std::ranges::find(path_, page);
@@ -100,9 +103,9 @@ void Guide::reported(const Report& report, std::span<const Sighting> sightings) 
   for (const Sighting sighting : sightings.first(sightings.size() - probes)) {
     const std::optional<uint64_t> page = pages_.evicted(sighting.address);
     const bool written = sighting.written != 0 && payoff_.trust() == Trust::full;
-    if (page && guesses_.size() < kHorizon) {
+    if (page && guesses_.size() < horizon()) {
       guesses_.push_back({*page, written, sighting.line != 0 ? uint64_t{sighting.address} : 0});
-      if (path_.size() < kHorizon) path_.push_back(*page);
+      if (path_.size() < horizon()) path_.push_back(*page);
     } else if (!page && payoff_.trust() != Trust::none &&
                !pages_.expect_use(sighting.address, written) && late_.size() < kMaxLate) {
       late_.push_back({sighting.address, written});
@@ -155,7 +158,7 @@ void Guide::fetch_guesses() {
     ++misses_;
     if (payoff_.wants_audit(timers_.now())) {
       settle_audits(std::nullopt);
-      audits_.push_back({guess.page, guess.probe, misses_ + kHorizon});
+      audits_.push_back({guess.page, guess.probe, misses_ + horizon()});
     } else if (payoff_.trust() != Trust::none) {
       as_line ? fetch_line(guess.probe) : fetch(guess);
     }

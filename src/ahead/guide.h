@@ -17,14 +17,15 @@ namespace pagelend::ahead {
 /// What one scout may ask of the node. It changes as scouts come and go.
 struct Allowance {
   /// The most missing pages by which a run leads. They must stay until the thread gets there.
-  uint32_t depth = kMaxDepth;
+  uint32_t depth = kUsualDepth;
   /// The most guesses that are fetched at once. A fault waits behind them on the link.
   size_t window = kMaxWindow;
   /// The share of the machine's cores that have been busy lately.
   double load = 0;
 
   static constexpr uint32_t kMinDepth = 32;
-  static constexpr uint32_t kMaxDepth = 256;
+  static constexpr uint32_t kUsualDepth = 256;
+  static constexpr uint32_t kMaxDepth = 1024;
   static constexpr size_t kMinWindow = 8;
   static constexpr size_t kMaxWindow = 48;
 };
@@ -58,6 +59,7 @@ class Guide {
   static inline const Lines kNoLines;
 
   uint32_t lead() const;
+  size_t horizon() const;
   Order order_at_probe(const Stall& stall);
   bool pass_to(uint64_t page);
   std::optional<Order> go_deeper();

@@ -15,6 +15,10 @@ constexpr size_t kPagesPerScout = 40 * kScoutPages;
 constexpr size_t kScoutsPerCore = 2;
 /// Guesses that await their use take at most this part of the memory. More would be evicted first.
 constexpr size_t kLeadDivisor = 32;
+/// All scouts' fetches together take this part of the memory, since each needs a page to be evicted
+/// first. The most is a millisecond of a 10 Gb/s link, which a fault may have to wait behind.
+constexpr size_t kWindowsDivisor = 256;
+constexpr size_t kMaxWindows = 192;
 /// The kernel counts idle time in steps of a fifth of this.
 constexpr Duration kSampleInterval = 50ms;
 
@@ -59,7 +63,9 @@ void ScoutPool::share_out() {
   const size_t shares = std::max<size_t>(scouts_, 1);
   allowance_.depth = std::clamp<size_t>(memory_.limit() / kLeadDivisor / shares,
                                         Allowance::kMinDepth, Allowance::kMaxDepth);
-  allowance_.window = std::max(Allowance::kMaxWindow / shares, Allowance::kMinWindow);
+  const size_t windows =
+      std::clamp(memory_.limit() / kWindowsDivisor, Allowance::kMaxWindow, kMaxWindows);
+  allowance_.window = std::clamp(windows / shares, Allowance::kMinWindow, Allowance::kMaxWindow);
 }
 
 }  // namespace pagelend::ahead

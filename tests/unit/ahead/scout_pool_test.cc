@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "sim/world/host.h"
 
 namespace pagelend::ahead {
@@ -39,6 +41,21 @@ TEST_F(ScoutPoolTest, ASeatThatIsGivenUpWhileItWaitsLeavesNoCharge) {
   }
   make_room();
   EXPECT_EQ(memory_.room(), 100);
+}
+
+TEST_F(ScoutPoolTest, ScoutsOfALargeNodeMayAskForMore) {
+  Memory large(host_.context().timers, size_t{1} << 17U, kPageBytes);
+  ResidentSet resident(host_.context(), large);
+  ScoutPool large_pool(loop_, large, resident);
+  std::list<ScoutPool::Seat> seats;
+  for (int i = 0; i < 8; ++i) {
+    seats.emplace_back(pool_);
+    seats.emplace_back(large_pool);
+  }
+  EXPECT_EQ(pool_.allowance().window, 8);
+  EXPECT_EQ(pool_.allowance().depth, 32);
+  EXPECT_EQ(large_pool.allowance().window, 24);
+  EXPECT_EQ(large_pool.allowance().depth, 512);
 }
 
 }  // namespace
