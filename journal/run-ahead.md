@@ -219,3 +219,88 @@ went from 48.7 to 38.1 s, but kraken2 from 16.3 to 20.7 and MEGAHIT from 88 to 9
 hour. The generous night ran first, just after the inputs were written, which may have cost it something.
 Virtual cores that look idle are evidently not free there. The account was kept, since it spares one job
 a large loss, and the others' share of it is spread out.
+
+## Scouts for lines
+
+With pages, kraken2's scout paid a `pread` for each probe. Its later addresses do not depend on the
+table, so a *blind* run reads zeros at a patched load and only logs the address. That costs 0.5 µs a
+probe, about what the thread itself takes, and eight scouts work for a quarter of the job's time.
+
+Figures from here on are single runs unless it says otherwise. They are `bench/run large-job` with
+`--disk none`, 4 lenders and less work, or the night's jobs run the same way. The 8-core VM drifted by a
+quarter between equal runs, and the 32-core machine had a load of 25 to 55. Counts are firmer than times.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who knows which lines are absent? | A map that scouts share; or the node filters every probe | The node, which has the map anyway. A scout needs nothing shared with it. |
+| How do probes travel? | A ring in shared memory; the socket, 512 to a message | The socket. A ring needs a doorbell too, and 14 million probes make 27,000 messages. The ring was not built. |
+| How far has the thread come? | A counter that the patch writes; a line held back, on which the thread stalls | Held back, one in each half of the lead. The patch stays a plain read. |
+| Who decides to start again? | The node, as for pages; the scout | The scout, since the thread may stall on a probe that is still in its batch. |
+
+The first version passed its unit tests and took 11 to 49 s for kraken2, where RAM takes 1 to 2. Traces showed three faults.
+
+- **Runs died in `malloc`.** A run copies the heap piecemeal while its thread changes it, and with zeros
+  the two allocate differently. So glibc found a corrupt heap and aborted, after some 300 probes. Growing
+  an arena is a system call, which ended most other runs. A prototype that ran on the stalled thread
+  itself could not show this. Runs now have their own allocator.
+- **Named lines were lost,** and the thread then stalled on each in turn. The scout took that for a
+  failure of blindness. It now names them again.
+- **The account shut the scout down** after one costly run, and sent no more orders, so it never heard
+  that the thread had followed. Blind runs now have an account of their own.
+
+With those mended, one thread's scout started 11 times in 100,000 pairs, not 1,870, and 200,000 pairs took 10.7 s
+against 1.8 in RAM. The rest is the node's fetching of 10 million lines.
+
+A thread that has left the trail can stall near one of 4,096 probes by chance, which looked like
+progress. Only an exact address after another hit now counts. And on a chain of pointers, each failed
+trial named thousands of wrong lines, so the lead starts at 16 and has to be earned.
+
+## Aligners with many threads
+
+I set out to make their scouts cheaper, and found that they should mostly rest.
+
+| 8 threads on 8 cores, 1 GB node: seconds (machine's CPU) | bwa, 9,000 pairs | minimap2 |
+|---|---|---|
+| Pages, no scouts | 10.8 (48) | 23.6 (77), 22,000 pairs |
+| Pages, 8 scouts | 14.2 (75) | 26.0 (101) |
+| Pages, 4 scouts | 19.1 (98) | 24.7 (93) |
+| Pages, 8 scouts under `SCHED_IDLE` | 18.5 (104) | 25.7 (107) |
+| Lines, no scouts | 7.5 (28) | 21.3 (61), 33,000 pairs |
+| Lines, scouts that see fetched lines and ask for lines, never resting | 9.4 (56) | 20.3 (94) |
+
+Scouts halve the waits or better, but each wait grows by as much, probably since a thread that wakes finds a
+scout on its core. On 32 cores minimap2 with lines took 18 s with scouts and 31 s without, at unequal loads.
+
+A scout of bwa spends 70% of its time in `pread`, at about 3 µs each, where one alone takes 1.2. Every
+call takes the job's `mmap_lock` and counts a user of its memory, so eight scouts fight over two cache
+lines. A run of 1 ms sees 265 pages and finds 2 missing ones.
+
+No way was found to read a private heap directly from another process. `fork` keeps evicted pages
+alive, `process_vm_readv` takes the same lock, and each address depends on the last, so reads cannot be batched.
+Copies kept across runs were not built: only a quarter of lines recur. Mapping a node's one copy of a shared
+index would work for mapped files, but bwa and minimap2 read theirs into the heap.
+
+| Tried, on bwa alone on 64 MB | Seconds | Scout's time |
+|---|---|---|
+| Before | 16.3 | 14.3 |
+| The run's own `malloc` | 17.6 | 16.6 |
+| And a run ends two waits after its last find, not after 20 slices | 17.1 | 14.9 |
+| And an account for each instruction that stalls | 16.8 | 14.4 |
+| **And it ends after 1.2 waits** | 16.2 | 12.1 |
+| Lines of 256 B in the scout, with two waits | 18.4 | 15.2 |
+| A guess is worth 1.5 waits, not 4, with two waits | 28.0 | 0.9 |
+
+So the savings are about 15% of the scout, near the noise. The accounts for instructions rest on a trace: in
+minimap2 one instruction took a tenth of the scouts' time, and 90% of its runs found nothing. In bwa three
+took a quarter, for a third of the usual yield.
+
+The last row was my wrong guess. A scout that takes longer for a page than the wait that it saves still
+pays while cores are idle, and harms when they are not. So the worth of a guess now falls with the square of
+the machine's load, from 4 waits to half of one. Beside eight busy threads on the 8 cores, the scouts of
+bwa, minimap2 and a chain of pointers then worked for 1 to 2 s each in all. `SCHED_IDLE` gained nothing, and could
+leave a starved scout holding the job's `mmap_lock`.
+
+## Windows
+
+Eight scouts on a 1 GB node shared the 48 fetches that suit one on 64 MB. With 192, and leads of 512 pages,
+random writes on the busy 32-core machine went from 19.1 to 10.6 s, and from 14.3 to 9.4 s with no regard for the load.
