@@ -77,7 +77,7 @@ class BlindScoutTest : public testing::Test {
     const Patches patches{1, {lines_.loads[0]}};
     send(socket_.get(), &patches, sizeof patches, 0);
   }
-  ~BlindScoutTest() override { socket_ = Fd(); }
+  void TearDown() override { socket_ = Fd(); }
 
   /// Returns how often the thread stalls.
   size_t play(uint64_t probes, bool dependent) {

@@ -95,7 +95,7 @@ TEST_F(MachineTest, RunsTheLibrariesWithTheirVectorsAndFloatingPoint) {
 TEST_F(MachineTest, AllocatesWithoutTheJobsHeapOrASystemCall) {
   replace_allocator();
   expect_same_as_native([](uint64_t seed) {
-    // NOLINTBEGIN(*-no-malloc): these are the functions under test.
+    // NOLINTBEGIN(*-no-malloc,*-realloc-usage): these are the functions under test.
     Random random(seed);
     std::map<uint64_t, uint64_t> table;
     void* volatile large = std::malloc(size_t{1} << 30U);
@@ -111,7 +111,7 @@ TEST_F(MachineTest, AllocatesWithoutTheJobsHeapOrASystemCall) {
       table.erase(random() % 64);
     }
     std::free(grown);
-    // NOLINTEND(*-no-malloc)
+    // NOLINTEND(*-no-malloc,*-realloc-usage)
     for (const auto& [key, value] : table) seed = mix(seed + key) + value;
     return seed;
   });
