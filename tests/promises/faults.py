@@ -5,7 +5,7 @@ import signal
 import time
 
 from .loads import HANG_S, in_thread
-from .schedule import DEATHS, PARTITIONS, RETRY_S
+from .schedule import DEATHS, PARTITIONS, RACK, RETRY_S
 
 
 class Injector:
@@ -37,7 +37,7 @@ class Injector:
             self.record.note("fault", began=began, **vars(fault))
 
     def method(self, kind):
-        if kind in DEATHS:
+        if kind in (*DEATHS, RACK):
             return self.death
         if kind in PARTITIONS:
             return self.partition

@@ -1,5 +1,6 @@
 """Keeps clients at work on a cluster's nodes, and records how each one ends."""
 
+import copy
 import fcntl
 import itertools
 import json
@@ -36,6 +37,9 @@ class Style:
     seconds: tuple[float, float] = (1, 5)
     loading: float = 0.4  # The share of jobs that read the sealed file into their heap.
     loads_own: bool = False  # Half of those read their own file instead, and then rewrite it.
+    file_mib: int = 8  # Of their own file.
+    always: tuple[str, ...] = ()  # Options that every job gets.
+    lines: tuple[str, ...] = ()  # Each job draws one for `pagelend run --lines`.
 
 
 def is_unlocked(path):
@@ -50,16 +54,25 @@ def is_unlocked(path):
 class Jobs:
     """Runs one job at a time for each caller. Any thread may call."""
 
-    def __init__(self, cluster, record, user=None):
+    def __init__(self, cluster, record):
         self.cluster = cluster
-        self.user = pwd.getpwnam(user) if user else pwd.getpwuid(os.geteuid())
-        credentials = {"user": user, "group": self.user.pw_gid, "extra_groups": []}
-        self.as_user = credentials if user else {}
+        self.user = pwd.getpwuid(os.geteuid())
+        self.as_user = {}
+        self.prefix = []
         self.record = record
         self.client = cluster.program.parent / "promise_job"
         self.numbers = itertools.count()
         self.running = {}
-        self.give(record.jobs)
+        record.jobs.chmod(0o777)
+
+    def of(self, user, prefix=()):
+        """The same, for jobs that `user` runs, through the command `prefix`."""
+        jobs = copy.copy(self)
+        jobs.prefix = prefix
+        if user:
+            jobs.user = pwd.getpwnam(user)
+            jobs.as_user = {"user": user, "group": jobs.user.pw_gid, "extra_groups": []}
+        return jobs
 
     def give(self, path):
         os.chown(path, self.user.pw_uid, self.user.pw_gid)
@@ -75,7 +88,7 @@ class Jobs:
     def call(self, *words):
         subprocess.run(list(map(str, words)), check=True, capture_output=True, timeout=HANG_S)
 
-    def run(self, node, command, answer=None, **facts):
+    def run(self, node, command, answer=None, lines=None, **facts):
         """`answer` gives the digest of the output, from the job's folder."""
         with tempfile.TemporaryDirectory(dir=self.record.folder) as name:
             folder = Path(name)
@@ -84,9 +97,11 @@ class Jobs:
             began = time.monotonic()
             with open(folder / "log", "w") as log:
                 paged = self.cluster.job(node, command, report)
+                paged[2:2] = ["--lines", lines] if lines else []
+                paged[:0] = self.prefix
                 job = subprocess.Popen(paged, cwd=folder, stdout=log, stderr=log, **self.as_user)
             ended = threading.Event()
-            self.running[ended] = node
+            self.running[ended] = (node, job.pid)
             try:
                 status = job.wait(2 * HANG_S)
                 if "number" in facts:
@@ -112,13 +127,13 @@ class Jobs:
             )
             return status
 
-    def run_stamped(self, node, *options, load=None, maps=(), fits=False):
+    def run_stamped(self, node, *options, load=None, maps=(), fits=False, lines=None):
         number = next(self.numbers)
         command = [self.client, "run", "--record", self.record.jobs / str(number), *options]
         command += ["--load", load["path"]] if load else []
         command += [word for file in maps for word in ("--map", file["path"])]
         stamps = [file["stamp"] if file else 0 for file in (load, *maps)]
-        return self.run(node, command, number=number, stamps=stamps, fits=fits)
+        return self.run(node, command, number=number, stamps=stamps, fits=fits, lines=lines)
 
     def run_genomics(self, node, job):
         command = job.command(job.index())
@@ -126,7 +141,10 @@ class Jobs:
 
     def on(self, node):
         """An event for each of the node's jobs, set when all of its processes have gone."""
-        return [job for job, where in list(self.running.items()) if where == node]
+        return [job for job, (where, _) in list(self.running.items()) if where == node]
+
+    def pids_on(self, node):
+        return [pid for where, pid in list(self.running.values()) if where == node]
 
 
 class StampedJobs:
@@ -142,7 +160,7 @@ class StampedJobs:
         self.path = Path(shared["path"]).with_name(f"file{number}")
 
     def rewrite(self):
-        mib = FILE_MIB if self.style.loads_own else 8
+        mib = FILE_MIB if self.style.loads_own else self.style.file_mib
         own = self.jobs.stamp(self.path, mib, self.draw.getrandbits(62) + 1)
         self.jobs.give(self.path)
         os.utime(self.path, (1_000_000_000, 1_000_000_000))
@@ -160,7 +178,9 @@ class StampedJobs:
         if style.loads_own:
             load, maps = load and draw.choice((load, own)), []
         options += ["--rewrite", self.path, *(o for o in style.options if draw.random() < 0.8)]
-        return self.jobs.run_stamped(self.node, *options, load=load, maps=maps)
+        options += style.always
+        lines = draw.choice(style.lines) if style.lines else None
+        return self.jobs.run_stamped(self.node, *options, load=load, maps=maps, lines=lines)
 
 
 def repeat(job, stop):
@@ -190,6 +210,7 @@ class Volume:
     def connect(self):
         self.uri = self.uri or self.cluster.create_volume(self.node, "checked", f"{VOLUME_MIB}M")
         if self.restored:
+            append(self.log, disk="offer", served=self.knock())
             self.cluster.call("volume", "accept-loss", *self.cluster.target(self.node), "checked")
             self.restored = False
         script = Path(__file__).parent / "clients" / "volume.py"
@@ -197,8 +218,9 @@ class Volume:
         self.client = subprocess.Popen(list(map(str, words)))
 
     def knock(self):
-        """Makes the node open the volume, whether or not it can."""
-        subprocess.run(["nbdinfo", "--size", self.uri], capture_output=True, timeout=HANG_S)
+        """Makes the node open the volume, and tells whether it could."""
+        command = ["nbdinfo", "--size", self.uri]
+        return subprocess.run(command, capture_output=True, timeout=HANG_S).returncode == 0
 
     def wait(self):
         try:

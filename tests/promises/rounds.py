@@ -12,7 +12,7 @@ from pathlib import Path
 from harness.jobs import Bwa, Kraken2, Kraken2Mapped, Minimap2
 from pagelend.cluster import Cluster, wait_for
 
-from . import schedule
+from . import memory, schedule
 from .ethernet import Ethernet
 from .faults import Injector
 from .loads import FILE_MIB, Jobs, StampedJobs, Style, Volume, in_thread, repeat
@@ -36,7 +36,10 @@ class Round:
     kinds: tuple[str, ...] = schedule.KINDS
     spare_owners: bool = False  # Faults of the process and the disk then hit only lenders.
     style: Style = Style()
-    user: str | None = None  # Who runs the jobs, if not root.
+    users: tuple[str | None, ...] = ()  # Who run the jobs, in turn. None is root.
+    cgroup_mib: int = 0  # One limit for all the jobs.
+    gap_s: float = schedule.MEAN_GAP_S
+    reaches: tuple[str, ...] = ()  # Counts of the checker's that show the round to be worth its name.
     one_core: bool = False  # So that a lender's own job leaves it none.
     watch_s: float = 0.5  # Between statuses.
     cluster: type = Cluster
@@ -58,6 +61,15 @@ def without(*kinds):
 
 MANY_THREADS = Style(threads=(4, 16, 16), options=("--hurry", "--remap"))
 READERS = Style(threads=(1, 4, 16), options=("--hurry",), write_percents=(0, 0, 5))
+PROBERS = Style(
+    threads=(8, 16, 32),
+    options=("--signals", "--remap"),
+    always=("--probe", "--hurry"),
+    write_percents=(0, 1, 5),
+    seconds=(3, 8),
+    lines=("always", "always", "auto"),
+)
+LIGHT = Style(threads=(1, 4, 16), options=("--light", "--sparse", "--hurry", "--thorough"))
 
 ROUNDS = {
     "mixed": Round(8, job_nodes=(0, 1, 2), volume_nodes=(2, 3)),
@@ -96,7 +108,7 @@ ROUNDS = {
     "unsealed": Round(
         0,
         job_nodes=(0, 1, 2),
-        style=Style(heap_mib=2, options=("--remap",), seals=False),
+        style=Style(heap_mib=2, options=("--remap",), seals=False, file_mib=FILE_MIB),
         always_borrow=False,
         kinds=("corrupt-reads", "pause"),
     ),
@@ -104,7 +116,7 @@ ROUNDS = {
         6,
         job_nodes=(0, 1, 2),
         style=Style(options=("--remap", "--compressible", "--thorough")),
-        user="nobody",
+        users=("nobody",),
     ),
     "large": Round(
         4,
@@ -154,6 +166,98 @@ ROUNDS = {
         kinds=("demand", "repeat", "spike", "one-way"),
         one_core=True,
     ),
+    "witnesses": Round(
+        6,
+        volume_nodes=(0, 1),
+        kinds=("older-disk", "older-disk", "power-loss", "repeat", "reorder"),
+        gap_s=0.4,
+        reaches=("old disks that had to be refused",),
+    ),
+    "truncated": Round(
+        4,
+        job_nodes=(0, 1, 1),
+        style=Style(threads=(1, 4), always=("--remap", "--truncate"), file_mib=FILE_MIB),
+        spare_owners=True,
+        reaches=("files cut under their mapping",),
+    ),
+    "robust": Round(
+        4,
+        job_nodes=(0, 1),
+        style=Style(threads=(2, 4, 16), options=("--hurry",), always=("--robust",)),
+        spare_owners=True,
+        reaches=("mutexes whose holder exited",),
+    ),
+    "cgroup": Round(
+        4,
+        job_nodes=(0, 0, 0, 0),
+        memory="256M",
+        cgroup_mib=160,
+        style=Style(heap_mib=64, options=("--hurry", "--remap", "--thorough")),
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+        reaches=("jobs that evicted",),
+    ),
+    "late": Round(
+        4,
+        job_nodes=(0, 0, 1),
+        memory="160M",
+        style=Style(
+            options=("--grow-mib=200", "--thorough", "--remap", "--robust"), seconds=(0.2, 2)
+        ),
+        spare_owners=True,
+        reaches=("jobs taken over as they grew",),
+    ),
+    "patches": Round(
+        4,
+        job_nodes=(0, 1, 2, 2),
+        style=LIGHT,
+        spare_owners=True,
+        reaches=("dirty pages that were never written",),
+    ),
+    "mirrors": Round(
+        12,
+        job_nodes=(0, 1),
+        volume_nodes=(2,),
+        style=replace(READERS, options=("--hurry", "--light"), seconds=(4, 10)),
+        kinds=(schedule.RACK, "kill", "kill", "long-pause", "partition", "bad-network", "demand"),
+        spare_owners=True,
+        gap_s=0.6,
+        reaches=("statuses with second copies",),
+    ),
+    "shortage": Round(
+        2,
+        job_nodes=(0, 1, 2, 3),
+        disk="hdd",
+        always_borrow=False,
+        style=replace(READERS, threads=(4,), heap_mib=28, seconds=(3, 6)),
+        kinds=("kill", "pause", "one-way", "bad-network", "repeat", "demand"),
+        spare_owners=True,
+        gap_s=0.5,
+    ),
+    "one-copy": Round(
+        4,
+        job_nodes=(0, 0, 0, 0),
+        memory="32M",
+        users=(None, "nobody", "daemon"),
+        style=replace(READERS, options=("--hurry", "--remap", "--thorough"), loading=0.8),
+        spare_owners=True,
+        reaches=("readings with one copy of an index",),
+    ),
+    "lines": Round(
+        6,
+        job_nodes=(0, 1),
+        style=PROBERS,
+        spare_owners=True,
+        reaches=("loads redirected", "lines fetched"),
+    ),
+    "user-lines": Round(
+        6,
+        job_nodes=(0, 0, 1),
+        memory="32M",
+        users=("nobody", "daemon"),
+        style=replace(PROBERS, options=(*PROBERS.options, "--truncate"), file_mib=FILE_MIB),
+        reaches=("loads redirected", "lines fetched"),
+    ),
     "many": Round(117, job_nodes=(0, 1), volume_nodes=(2,)),
     "ethernet": Round(
         4,
@@ -185,6 +289,13 @@ def note_status(cluster, record):
 def watch(cluster, record, stop, pause_s):
     while not stop.wait(pause_s):
         note_status(cluster, record)
+
+
+def watch_memory(jobs, nodes, stop):
+    while not stop.wait(0.25):
+        for node in jobs.cluster.nodes():
+            if node["up"] and node["id"] in nodes:
+                memory.note_memory(jobs.record, node, [node["pid"], *jobs.pids_on(node["id"])])
 
 
 def united(status):
@@ -228,13 +339,14 @@ def use_earlier_release(plan, jobs, volumes, shared):
     cluster.up()
 
 
-def job_loads(plan, jobs, shared, seed):
+def job_loads(plan, jobs, shared, seed, prefix):
     loads = [functools.partial(jobs.run_genomics, *pair) for pair in enumerate(plan.genomics)]
     for node in plan.page_out_nodes:
         options = ("--page-out", "--heap-mib", 1, "--seconds", 2, "--seed", seed)
         loads.append(functools.partial(jobs.run_stamped, node, *options))
     for number, node in enumerate(plan.job_nodes):
-        loads.append(StampedJobs(jobs, number, node, shared, seed, plan.style))
+        user = plan.users[number % len(plan.users)] if plan.users else None
+        loads.append(StampedJobs(jobs.of(user, prefix), number, node, shared, seed, plan.style))
     return loads
 
 
@@ -260,18 +372,26 @@ def cores_of(plan):
 def play(plan, record, seed, faults):
     owners = plan.owners()
     lenders = list(range(len(owners), len(owners) + plan.lenders))
-    drawn = schedule.draw_schedule(seed, faults, owners, lenders, plan.kinds, plan.spare_owners)
+    drawn = schedule.draw_schedule(
+        seed, faults, owners, lenders, plan.kinds, plan.spare_owners, plan.gap_s
+    )
     for job in plan.genomics:
         job.plain()
     size = len(owners) + len(lenders)
     options = {"memory": plan.memory, "disk": plan.disk, "always_borrow": plan.always_borrow}
-    program = installed(record) if plan.user else PROGRAM
+    program = installed(record) if plan.users else PROGRAM
     folder = record.folder / "cluster"
-    with cores_of(plan), plan.cluster(program, folder, size, **options) as cluster:
+    limit = memory.cgroup(record.folder.name, plan.cgroup_mib)
+    with (
+        cores_of(plan),
+        limit if plan.cgroup_mib else contextlib.nullcontext(()) as prefix,
+        plan.cluster(program, folder, size, **options) as cluster,
+    ):
+        local = plan.cluster is Cluster
         record.note(
-            "round", seed=seed, lenders=plan.lenders, local=plan.cluster is Cluster, **options
+            "round", seed=seed, lenders=plan.lenders, local=local, reaches=plan.reaches, **options
         )
-        jobs = Jobs(cluster, record, plan.user)
+        jobs = Jobs(cluster, record)
         volumes = {node: Volume(cluster, record, node, seed) for node in plan.volume_nodes}
         shared = jobs.stamp(cluster.dir / "shared", FILE_MIB, seed + 1)
         if plan.earlier:
@@ -281,9 +401,11 @@ def play(plan, record, seed, faults):
         for volume in volumes.values():
             volume.connect()
         stop = threading.Event()
-        loads = job_loads(plan, jobs, shared, seed)
+        loads = job_loads(plan, jobs, shared, seed, prefix)
         threads = [in_thread(record, repeat, load, stop) for load in loads]
         threads.append(in_thread(record, watch, cluster, record, stop, plan.watch_s))
+        if local:
+            threads.append(in_thread(record, watch_memory, jobs, owners, stop))
         injector = Injector(cluster, record, jobs, volumes)
         injector.run(drawn)
         settle(cluster, record)

@@ -12,6 +12,7 @@ PACKETS = ("loss", "late", "spike", "repeat", "reorder", "damage", "bad-network"
 DISKS = ("disk-full", "fail-reads", "fail-writes", "fail-syncs", "corrupt-reads")
 CLAIMS = ("demand", "drain")
 KINDS = DEATHS + STALLS + PARTITIONS + PACKETS + DISKS + CLAIMS
+RACK = "kill-rack"  # Half of the lenders die at once. Only rounds that name it have it.
 LENGTHS_S = {"long-pause": (2, 4), "spike": (0.02, 0.06)}
 
 
@@ -28,7 +29,7 @@ class Fault:
         if self.kind in PARTITIONS:
             return {"network"}
         parts = ["conditions"] if self.kind in PACKETS else ["process"]
-        parts += ["conditions"] if self.kind in DISKS + DEATHS else []
+        parts += ["conditions"] if self.kind in (*DISKS, *DEATHS, RACK) else []
         return {(part, node) for part in parts for node in self.nodes}
 
 
@@ -51,6 +52,8 @@ def options_of(kind, draw):
 
 def nodes_of(kind, draw, owners, lenders, spare_owners):
     everyone = owners + lenders
+    if kind == RACK:
+        return draw.sample(lenders, len(lenders) // 2)
     if kind in PARTITIONS + PACKETS:
         return draw.sample(everyone, draw.randint(1, len(everyone) // 2))
     hits_owner = kind not in CLAIMS and not spare_owners and draw.random() < 0.5
@@ -59,7 +62,7 @@ def nodes_of(kind, draw, owners, lenders, spare_owners):
     return draw.sample(lenders, 1 if kind in CLAIMS else draw.choice((1, 1, 1, 2)))
 
 
-def draw_schedule(seed, count, owners, lenders, kinds, spare_owners):
+def draw_schedule(seed, count, owners, lenders, kinds, spare_owners, gap_s=MEAN_GAP_S):
     """Deals the kinds from a shuffled deck, so that a short schedule has them all too."""
     draw = random.Random(f"{seed}/faults")
     faults, deck, busy_until, now = [], [], {}, 2.0
@@ -69,10 +72,10 @@ def draw_schedule(seed, count, owners, lenders, kinds, spare_owners):
         for_s = draw.uniform(*LENGTHS_S.get(kind, (0.05, 1.2)))
         fault = Fault(kind, now, for_s, nodes_of(kind, draw, owners, lenders, spare_owners))
         if any(busy_until.get(part, -1) >= now for part in fault.holds()):
-            now += MEAN_GAP_S / 10
+            now += gap_s / 10
             continue
         fault.options = options_of(deck.pop(), draw)
         busy_until.update(dict.fromkeys(fault.holds(), now + for_s))
         faults.append(fault)
-        now += draw.expovariate(1 / MEAN_GAP_S)
+        now += draw.expovariate(1 / gap_s)
     return faults

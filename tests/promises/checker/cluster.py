@@ -1,9 +1,11 @@
 """Judges what `pagelend status` said during and after the faults."""
 
-from ..schedule import DEATHS
+from ..schedule import DEATHS, RACK, STALLS
 from .verdict import EVIDENCE, MEMORY, NEWEST, ONLY_SPEED, RECOVERY
 
 RECOVERY_S = 5  # Ten epochs of a local cluster.
+CODE_BYTES = 10_000_000  # What a process may have on top of its node's memory.
+TABLES_SHARE = 0.005
 
 
 def last_status_of_each_boot(record, verdict):
@@ -15,6 +17,7 @@ def last_status_of_each_boot(record, verdict):
             verdict.require(used <= node["memory_bytes"], MEMORY, what)
             verdict.counts["statuses"] += 1
             verdict.counts["statuses with an excess"] += node["excess_bytes"] > 0
+            verdict.counts["statuses with second copies"] += node["replica_bytes"] > 0
             same_start = boots.get(node["boot"], node)["pid"] == node["pid"]
             verdict.require(same_start, NEWEST, f"node {node['id']} used a boot id again")
             boots[node["boot"]] = node
@@ -25,12 +28,36 @@ def check_deaths(statuses, excuses, verdict):
     """A lender that crashes ends no job, and the next restart would hide it."""
     for event in statuses:
         for node in (node for node in event["status"]["nodes"] if node["state"] == "down"):
-            killed = excuses.kinds(node["id"], event["began"], event["t"]) & set(DEATHS)
+            killed = excuses.kinds(node["id"], event["began"], event["t"]) & {*DEATHS, RACK}
             verdict.require(killed, ONLY_SPEED, f"node {node['id']} died before {event['t']}")
 
 
+def check_memory(readings, excuses, verdict):
+    """The readings are of /proc, so they do not rely on what the node counts."""
+    for reading in readings:
+        verdict.counts["readings of a node's memory"] += 1
+        verdict.counts["readings with one copy of an index"] += reading["index_bytes"] > 0
+        if excuses.kinds(reading["node"], reading["began"] - RECOVERY_S, reading["t"]) & set(STALLS):
+            continue
+        over = reading["bytes"] - reading["limit"] * (1 + TABLES_SHARE)
+        each = round(over / reading["processes"])
+        verdict.at_most("bytes a process on top of its node's memory", each)
+        verdict.require(each < CODE_BYTES, MEMORY, f"/proc showed {reading}")
+
+
+def count_unwritten(jobs, boots, verdict):
+    """They were kept as patches, or compressed."""
+    reports = [job["report"] for job in jobs if "evictions" in job["report"]]
+    dirty = sum(report["evictions"]["dirty"] for report in reports)
+    written = sum(node["disk"]["written_bytes"] for node in boots) // 8192
+    verdict.counts["dirty pages that were never written"] += max(0, dirty - written)
+
+
 def check_cluster(record, excuses, verdict):
-    for node in last_status_of_each_boot(record, verdict):
+    boots = last_status_of_each_boot(record, verdict)
+    check_memory(record.events("memory"), excuses, verdict)
+    count_unwritten(record.events("job"), boots, verdict)
+    for node in boots:
         verdict.counts["pages from lenders"] += node["owner"]["fetched_remote"]
         verdict.counts["pages from their own node"] += node["faults"]["local"]
         verdict.counts["pages from disk"] += node["owner"]["fetched_disk"]
@@ -43,6 +70,8 @@ def check_cluster(record, excuses, verdict):
     for event in record.events("round"):
         source = "pages from lenders" if event["lenders"] else "pages from disk"
         verdict.require(verdict.counts[source], EVIDENCE, f"no {source}")
+        for count in event["reaches"]:
+            verdict.require(verdict.counts[count], EVIDENCE, f"no {count}")
         if event["local"]:  # A site's status cannot tell a dead node from a silent one.
             check_deaths(record.events("status"), excuses, verdict)
     for event in record.events("earlier seal"):

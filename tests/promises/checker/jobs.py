@@ -1,5 +1,6 @@
 """Replays each job's accesses on a model of its memory, and judges how the job ended."""
 
+import errno
 import signal
 import struct
 
@@ -7,9 +8,10 @@ from ..schedule import DEATHS, DISKS, STALLS
 from .verdict import CLEAR_END, MEMORY, NEWEST, ONLY_SPEED, OWN_DEMAND
 
 ENTRY = struct.Struct("<QQIIIHBx")
-READ, WRITE, DISCARD, FORK, DONE, REWRITE = range(6)
+READ, WRITE, DISCARD, FORK, DONE, REWRITE, TRUNCATE, INHERIT, GROW = range(9)
 GARBLED = 2**64 - 1
-NAMES = {0: "zeros", GARBLED: "garbled bytes"}
+MISSING = 2**64 - 2
+NAMES = {0: "zeros", GARBLED: "garbled bytes", MISSING: "beyond the end of the file"}
 ORPHAN = 2**32 - 1  # The process that outlives its command.
 ENDED = 125
 UNCHARGED_BYTES = 8 << 20  # Of what a process has outside the pager.
@@ -30,12 +32,15 @@ def replay(job, accesses, verdict):
     """Returns the job's processes that did not get to their end."""
     stamps = list(job["stamps"])
     heaps = {0: {}}
+    ends = {}  # Of files that have been cut.
     reads = 0
     for _, stamp, cell, _, process, region, act in accesses:
         heap = heaps[process]
         if act == READ:
             reads += 1
             expected = stamps[region] if region else heap.get(cell, stamps[0])
+            if ends and cell >= ends.get(region, cell + 1):
+                expected = MISSING
             if stamp != expected:
                 place = f"job {job['number']}, process {process}, region {region}, cell {cell}"
                 got, wanted = (NAMES.get(x, x) for x in (stamp, expected))
@@ -49,7 +54,17 @@ def replay(job, accesses, verdict):
             verdict.counts["children left behind" if stamp == ORPHAN else "forks"] += 1
         elif act == REWRITE:
             stamps[region] = stamp
+            ends.pop(region, None)
             verdict.counts["files rewritten by their job"] += 1
+        elif act == TRUNCATE:
+            ends[region] = cell
+            verdict.counts["files cut under their mapping"] += 1
+        elif act == INHERIT:
+            what = f"job {job['number']}, mutex {cell}: a lock gave {stamp} after its holder's exit"
+            verdict.require(stamp == errno.EOWNERDEAD, NEWEST, what)
+            verdict.counts["mutexes whose holder exited"] += 1
+        elif act == GROW:
+            verdict.counts["jobs taken over as they grew"] += stamp
         else:
             del heaps[process]
     verdict.counts["job reads"] += reads
@@ -92,6 +107,10 @@ def check_report(job, verdict):
     peak, limit = report["peak_resident_bytes"], report["limit_bytes"]
     verdict.require(peak <= limit, MEMORY, f"{who} had {peak} bytes resident, of {limit}")
     verdict.counts["pages fetched ahead"] += report["prefetched"]
+    verdict.counts["jobs that evicted"] += any(report["evictions"].values())
+    verdict.counts["loads redirected"] += report["lines"]["patched_loads"]
+    verdict.counts["lines fetched"] += report["lines"]["fetched"]
+    verdict.at_most("a job's wait for a page, in ms", report["wait_us"]["max"] // 1000)
     if job.get("fits"):
         misses = report["faults"]["remote"] + report["faults"]["disk"]
         verdict.require(misses == 0, OWN_DEMAND, f"{who} fits, but missed {misses} pages")

@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from ..schedule import DEATHS, DISKS, RETRY_S
+from ..schedule import DEATHS, DISKS, PARTITIONS, RETRY_S
 
 SHOWN = 5
 
@@ -21,6 +21,10 @@ class Verdict:
     def __init__(self):
         self.broken = defaultdict(list)
         self.counts = Counter()
+        self.maxima = Counter()
+
+    def at_most(self, name, value):
+        self.maxima[name] = max(self.maxima[name], value)
 
     def require(self, condition, promise, what):
         if not condition:
@@ -31,11 +35,13 @@ class Verdict:
 
     def add(self, other):
         self.counts.update(other.counts)
+        self.maxima |= other.maxima
         for promise, cases in other.broken.items():
             self.broken[promise] += cases
 
     def __str__(self):
         lines = [", ".join(f"{name} {count:,}" for name, count in sorted(self.counts.items()))]
+        lines += [f"  At most {value:,}: {name}" for name, value in sorted(self.maxima.items())]
         for promise, cases in self.broken.items():
             lines += [f"BROKEN {promise}: {case}" for case in cases[:SHOWN]]
             lines += [f"BROKEN {promise}: {len(cases) - SHOWN} more"] * (len(cases) > SHOWN)
@@ -54,6 +60,16 @@ class Excuses:
             for fault in self.faults
             if node in fault["nodes"] and fault["began"] <= ended and began <= fault["t"]
         }
+
+    def silenced_witnesses(self, node, began, ended):
+        """Whether all three that hear of each commit may have missed it, or forgotten it."""
+        during = [f for f in self.faults if f["began"] <= ended and began <= f["t"]]
+        lossy = [fault for fault in during if fault["kind"] not in ("repeat", "reorder", *DISKS)]
+        is_cut_off = any(
+            fault["kind"] in PARTITIONS or (fault["kind"] not in DEATHS and node in fault["nodes"])
+            for fault in lossy
+        )
+        return is_cut_off or len({n for fault in lossy for n in fault["nodes"]} - {node}) >= 3
 
     def volume_error(self, node, op, began, ended):
         if self.kinds(node, began, ended) & {*DEATHS, *DISKS}:

@@ -9,6 +9,7 @@ from collections import defaultdict
 from .verdict import NEWEST, ONLY_SPEED, SAVED
 
 CELLS_IN_PAGE = 4
+TELLING_S = 0.05
 BLANK = frozenset({0})
 
 
@@ -42,16 +43,30 @@ class VolumeModel:
         self.pending = {}
         self.writes = {}
         self.copy = None
+        self.commits = []  # When those since the copy were answered.
 
     def take(self, line):
-        if "disk" in line:
+        if "served" in line:
+            self.offered_old_disk(line)
+        elif "disk" in line:
             self.disk_changed(line["disk"])
         elif "op" in line:
             self.sent(line)
         elif "error" in line:
             self.failed(self.pending.pop(line["id"]), line)
         else:
-            self.answered(self.pending.pop(line["id"]), line["got"])
+            request = self.pending.pop(line["id"])
+            self.commits += [line["t"]] if request["op"] == "write" and request["fua"] else []
+            self.answered(request, line["got"])
+
+    def offered_old_disk(self, line):
+        """Witnesses are told after the answer, so a node may die with its last commits untold."""
+        told = [at for at in self.commits if at < self.commits[-1] - TELLING_S]
+        self.verdict.counts["old disks refused"] += not line["served"]
+        if told and not self.excuses.silenced_witnesses(self.node, told[-1], line["t"]):
+            self.verdict.counts["old disks that had to be refused"] += 1
+            what = f"volume {self.node} was served from an old disk at {line['t']}"
+            self.verdict.require(not line["served"], SAVED, what)
 
     def disk_changed(self, how):
         self.verdict.counts["volume crashes"] += how == "crash"
@@ -59,6 +74,7 @@ class VolumeModel:
             self.lasting = blank()
         elif how == "copy":
             self.copy = self.lasting.copy()
+            self.commits = []
         elif how == "restore":
             self.lasting = self.copy
         self.now = self.lasting.copy()

@@ -2,9 +2,11 @@
 // read should give.
 
 #include <sys/mman.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 
 #include <CLI/CLI.hpp>
+#include <csignal>
 #include <filesystem>
 #include <memory>
 #include <random>
@@ -13,7 +15,9 @@
 #include <vector>
 
 #include "agent/system.h"
+#include "held_mutexes.h"
 #include "job_record.h"
+#include "looks.h"
 #include "pinned_writes.h"
 
 namespace promises {
@@ -44,6 +48,13 @@ struct Options {
   bool executable = false;
   bool pinned = false;
   bool orphan = false;
+  bool light = false;
+  bool sparse = false;
+  bool probe = false;
+  bool signals = false;
+  bool truncate = false;
+  bool robust = false;
+  uint32_t grow_mib = 0;
   std::string rewrite;
   std::string load;
   std::vector<std::string> map;
@@ -65,6 +76,18 @@ void stamp_file(const std::string& path, uint32_t mib, uint64_t stamp) {
   close(fd);
 }
 
+void set_alarm_mask(int how) {
+  sigset_t alarm;
+  sigemptyset(&alarm);
+  sigaddset(&alarm, SIGALRM);
+  pthread_sigmask(how, &alarm, nullptr);
+}
+
+void set_alarm() {
+  const itimerval once{.it_value = {.tv_usec = 500}};
+  setitimer(ITIMER_REAL, &once, nullptr);
+}
+
 class Job {
  public:
   explicit Job(const Options& options)
@@ -72,28 +95,34 @@ class Job {
     const size_t cells = size_t{options.heap_mib} * kCellsInMib;
     regions_.push_back(map_zeros(nullptr, shift() + cells).subspan(shift()));
     prepare_pins();
+    if (options.robust) mutexes_ = std::make_unique<HeldMutexes>(options.threads);
     for (const auto& path : options.map) regions_.push_back(map_file(path));
   }
 
   void run() {
     fill();
+    if (options_.signals) take_signals();
     const uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
     for (uint32_t round = 0; round < options_.rounds && now_us() < end; ++round) {
       options_.page_out ? page_out() : scatter();
+      if (options_.grow_mib > 0 && !has_grown_ && random_() % 8 == 0) beside_readers(&Job::grow);
       if (options_.remap) remap();
       if (round < 8 && !options_.load.empty() && options_.load == options_.rewrite &&
           random_() % 4 == 0) {
         stamp_file(options_.load, options_.heap_mib, random_());  // The heap must not change.
       }
       if (!options_.reshape) continue;
+      if (options_.probe) beside_readers(&Job::discard_under_probes);
       discard();
-      if (round % 4 == 0) fork_child();
+      if (round % 4 == 0) options_.probe ? beside_readers(&Job::fork_child) : fork_child();
     }
     finish();
   }
 
  private:
   std::span<Cell> heap() const { return regions_[0]; }
+  // A signal handler reads the heap's last eighth, so nothing changes that.
+  uint32_t changing_cells() const { return heap().size() / 8 * (options_.signals ? 7 : 8); }
   uint32_t shift() const { return options_.shifted ? 1 : 0; }
 
   void prepare_pins() {
@@ -130,8 +159,26 @@ class Job {
     return {began, stamp_of(seen, cell), cell, wait, process_, region, Act::read};
   }
 
+  // A cell's probes mostly go to one word, so that they meet the lines of earlier ones.
+  Entry look(uint16_t region, uint32_t cell, uint64_t draw) const {
+    if (!options_.probe) return read(region, cell);
+    const uint32_t word = (draw % 4 == 0 ? draw / 4 : noise(cell, 1)) % Cell().size();
+    const uint64_t stamp = probe(regions_[region][cell], cell, word);
+    return {0, stamp, cell, 0, process_, region, Act::read};
+  }
+
+  uint64_t stamp_for(uint32_t cell, uint64_t draw) const {
+    if (options_.probe) return draw & kPlainMask;
+    // One write in 64 is of another kind, so that pages pass between the ways of keeping them.
+    if ((options_.light || options_.sparse) && draw >> 58 != 0) {
+      const bool is_sparse = options_.sparse && (!options_.light || cell / 64 % 4 == 0);
+      return (draw & ~kKindMask) | (is_sparse ? kSparse : kLight);
+    }
+    return options_.compressible ? draw | kCompressible : draw & ~kCompressible;
+  }
+
   Entry write(uint32_t cell, uint64_t draw) const {
-    const uint64_t stamp = options_.compressible ? draw | kCompressible : draw & ~kCompressible;
+    const uint64_t stamp = stamp_for(cell, draw);
     const Cell content = stamped(stamp, cell);
     const uint64_t began = clock();
     if (pins_) {
@@ -162,26 +209,93 @@ class Job {
   }
 
   // Thread t has the cells t, t + threads, and so on. A quarter of the accesses go to a few pages.
-  void scatter_as(uint32_t thread, uint64_t seed) const {
+  void scatter_as(uint32_t thread, uint64_t seed, uint32_t cells, uint32_t write_percent) const {
     std::mt19937_64 random(seed);
     std::array<Entry, kRoundAccesses> accesses;
-    for (Entry& access : accesses) {
-      const auto region = static_cast<uint16_t>(random() % 2 == 0 ? 0 : random() % regions_.size());
-      const uint64_t range = random() % 4 == 0 ? kHot : regions_[region].size();
-      const uint32_t cell = random() % (range / options_.threads) * options_.threads + thread;
-      const bool writes = region == 0 && random() % 100 < options_.write_percent;
-      access = writes ? write(cell, random()) : read(region, cell);
+    for (size_t count = 0; Entry & access : accesses) {
+      auto region = static_cast<uint16_t>(random() % 2 == 0 ? 0 : random() % regions_.size());
+      const uint64_t size = region == 0 ? cells : regions_[region].size();
+      const uint64_t range = random() % 4 == 0 ? kHot : size;
+      uint32_t cell = random() % (range / options_.threads) * options_.threads + thread;
+      if (options_.probe && count > 8 && random() % 4 == 0) {
+        const Entry& earlier = accesses[count - 1 - random() % std::min<size_t>(count, 32)];
+        std::tie(region, cell) = std::tie(earlier.region, earlier.cell);
+      }
+      const bool writes = region == 0 && random() % 100 < write_percent;
+      access = writes ? write(cell, random()) : look(region, cell, options_.probe ? random() : 0);
+      // Or its old lines would have left the cache before the page left memory.
+      if (writes && options_.probe) evict(heap()[cell]);
       if (!options_.hurry) note(access);
+      ++count;
     }
     if (options_.hurry) record_.append(accesses);
   }
 
-  void scatter() {
+  // The threads use the mapped files and the heap's first `cells`.
+  std::vector<std::jthread> start_threads(uint32_t cells, uint32_t write_percent) {
     std::vector<std::jthread> threads;
     threads.reserve(options_.threads);
     for (uint32_t thread = 0; thread < options_.threads; ++thread) {
-      threads.emplace_back([this, thread, seed = random_()] { scatter_as(thread, seed); });
+      threads.emplace_back([=, this, seed = random_()] {
+        if (options_.signals) set_alarm_mask(SIG_UNBLOCK);
+        scatter_as(thread, seed, cells, write_percent);
+      });
     }
+    return threads;
+  }
+
+  void scatter() {
+    start_threads(changing_cells(), options_.write_percent);
+    if (mutexes_) abandon_mutexes();
+  }
+
+  // Threads read the heap's first half meanwhile.
+  void beside_readers(void (Job::*change)()) {
+    const auto readers = start_threads(heap().size() / 2, 0);
+    (this->*change)();
+  }
+
+  // Each thread exits with a mutex locked, whose page has had every chance to leave.
+  void abandon_mutexes() {
+    std::vector<std::jthread> threads;
+    for (uint32_t thread = 0; thread < options_.threads; ++thread) {
+      threads.emplace_back([this, thread, seed = random_()] {
+        mutexes_->hold(thread);
+        scatter_as(thread, seed, changing_cells(), options_.write_percent);
+        mutexes_->evict(thread);
+        usleep(seed % 2000);
+      });
+    }
+    threads.clear();
+    for (uint32_t thread = 0; thread < options_.threads; ++thread) {
+      const auto result = static_cast<uint64_t>(mutexes_->inherit(thread));
+      note({.stamp = result, .cell = thread, .act = Act::inherit});
+      mutexes_->evict(thread);
+    }
+  }
+
+  // The handler interrupts threads anywhere, and probes too.
+  void take_signals() const {
+    static const Job* job = this;
+    set_alarm_mask(SIG_BLOCK);
+    std::signal(SIGALRM, [](int /*signal*/) {
+      const int error = errno;
+      const uint64_t draw = noise(now_us(), 1);
+      const uint32_t first = job->changing_cells();
+      job->note(job->look(0, first + draw % (job->heap().size() - first), draw >> 32));
+      set_alarm();
+      errno = error;
+    });
+    set_alarm();
+  }
+
+  // The process comes to need more than its node has.
+  void grow() {
+    const bool was_paged = is_paged(heap()[0]);
+    const auto more = map_zeros(nullptr, size_t{options_.grow_mib} * kCellsInMib);
+    for (uint32_t cell = 0; cell < more.size(); cell += 2) more[cell] = stamped(1, cell);
+    note({.stamp = !was_paged && is_paged(heap()[0]) ? 1U : 0U, .act = Act::grow});
+    has_grown_ = true;
   }
 
   // Lends version after version of the same pages, so that a late packet can carry an old one.
@@ -198,6 +312,7 @@ class Job {
     for (const std::string& path : options_.map) {
       ++region;
       const uint64_t when = path == options_.rewrite ? random_() % 16 : UINT64_MAX;
+      if (when >= 12 && when < 16 && options_.truncate) truncate(region);
       if (when == 0) {
         rewrite(region);
         scatter();
@@ -208,10 +323,25 @@ class Job {
     }
   }
 
+  // The file is cut under its mapping, and then written in full.
+  void truncate(uint16_t region) {
+    wait_for_child();
+    const uint32_t cells = regions_[region].size();
+    const uint32_t left = 2 * (random_() % (cells / 2));
+    std::filesystem::resize_file(options_.rewrite, left * sizeof(Cell));
+    note({.cell = left, .region = region, .act = Act::truncate});
+    for (int step = 0; step < 100; ++step) {
+      const uint32_t cell = random_() % (step % 2 == 0 ? cells : kHot);
+      note({.stamp = read_by_kernel(regions_[region][cell], cell), .cell = cell, .region = region});
+    }
+    rewrite(region);
+    scatter();
+  }
+
   // The file keeps its size and time.
   void rewrite(uint16_t region) {
     wait_for_child();
-    const uint64_t stamp = random_();
+    const uint64_t stamp = random_() & (options_.probe ? kPlainMask : UINT64_MAX);
     const auto time = std::filesystem::last_write_time(options_.rewrite);
     stamp_file(options_.rewrite, regions_[region].size() / kCellsInMib, stamp);
     std::filesystem::last_write_time(options_.rewrite, time);
@@ -221,7 +351,21 @@ class Job {
   // Makes addresses recur. The range may start or end in the middle of an 8 KB page.
   void discard() {
     const uint32_t cells = 2 * (1 + random_() % (options_.discard_kib / 4));
-    const uint32_t first = shift() + 2 * (random_() % ((heap().size() - cells) / 2));
+    discard(shift() + 2 * (random_() % ((changing_cells() - cells) / 2)), cells);
+  }
+
+  void discard_under_probes() {
+    constexpr uint32_t kCells = 16;
+    const uint32_t half = heap().size() / 2;
+    for (int step = 0; step < 4; ++step) {
+      const uint32_t first = half + shift() + 2 * (random_() % ((changing_cells() - half) / 2 - 9));
+      for (uint32_t cell = first; cell < first + kCells; ++cell) note(look(0, cell, 1));
+      discard(first, kCells);
+      for (uint32_t cell = first; cell < first + kCells; ++cell) note(look(0, cell, 1));
+    }
+  }
+
+  void discard(uint32_t first, uint32_t cells) {
     if (random_() % 2 == 0) {
       map_zeros(&heap()[first], cells);
     } else {
@@ -241,6 +385,7 @@ class Job {
     process_ = children_;
     random_.seed(seed);
     prepare_pins();
+    if (options_.signals) set_alarm();
     scatter();
     discard();
     scatter();
@@ -283,6 +428,8 @@ class Job {
   std::mt19937_64 random_;
   std::vector<std::span<Cell>> regions_;
   std::unique_ptr<PinnedWrites> pins_;
+  std::unique_ptr<HeldMutexes> mutexes_;
+  bool has_grown_ = false;
   uint32_t process_ = 0;
   uint32_t children_ = 0;
   pid_t child_ = 0;
@@ -316,6 +463,14 @@ int main(int argc, char** argv) try {
   run->add_flag("--executable", options.executable, "Make the heap executable");
   run->add_flag("--pinned", options.pinned, "Write by process_vm_writev, and O_DIRECT in a ring");
   run->add_flag("--orphan", options.orphan, "Leave behind a child of a raw fork");
+  run->add_flag("--light", options.light, "Change only a few words of a cell");
+  run->add_flag("--sparse", options.sparse, "Write cells that are nearly all zeros");
+  run->add_flag("--probe", options.probe, "Read single words through one load, also while forking");
+  run->add_flag("--signals", options.signals, "Read in a signal handler too");
+  run->add_flag("--truncate", options.truncate,
+                "At times cut the rewritten file under its mapping");
+  run->add_flag("--robust", options.robust, "Have threads exit while they hold robust mutexes");
+  run->add_option("--grow-mib", options.grow_mib, "In some round, take this much more memory");
   run->add_option("--load", options.load, "Fill the heap by reading this file");
   run->add_option("--map", options.map, "Read these files through mappings too");
   run->callback([&] { promises::Job(options).run(); });

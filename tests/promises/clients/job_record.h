@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <array>
+#include <cerrno>
 #include <chrono>
 #include <cstdint>
 #include <cstdio>
@@ -26,17 +28,34 @@ using Cell = std::array<uint64_t, 256>;
 
 constexpr uint64_t kZeros = 0;
 constexpr uint64_t kGarbled = UINT64_MAX;
-constexpr uint64_t kCompressible = uint64_t{1} << 63;
+constexpr uint64_t kMissing = UINT64_MAX - 1;
 
-// Content that names both its write and its place. It cannot be compressed unless the stamp has
-// that bit, and then shrinks to between a 16th and a half.
+// A stamp's highest bits choose its content. Plain content has none of them.
+constexpr uint64_t kCompressible = uint64_t{1} << 63;  // It shrinks to between a 16th and a half.
+constexpr uint64_t kKindMask = uint64_t{0xffff} << 48;
+constexpr uint64_t kLight = uint64_t{0x7fff} << 48;   // All of these differ in a few words only.
+constexpr uint64_t kSparse = uint64_t{0x7ffe} << 48;  // It is zeros but for a few words.
+constexpr uint64_t kPlainMask = (uint64_t{1} << 62) - 1;
+
+// It is 0 for a cell's first word.
+inline uint64_t noise(uint32_t number, uint32_t word) {
+  uint64_t state = word == 0 ? 0 : (uint64_t{number} << 8 | word) * 0x9e3779b97f4a7c15;
+  state = (state ^ (state >> 32)) * 6364136223846793005;
+  return state ^ (state >> 29);
+}
+
+// Content that names both its write and its place. Each word of plain content does so alone.
 inline Cell stamped(uint64_t stamp, uint32_t number) {
   Cell cell{stamp};
-  uint64_t state = stamp ^ (number * 0x9e3779b97f4a7c15);
+  const uint64_t kind = stamp & kKindMask;
   const size_t period = (stamp & kCompressible) != 0 ? 16 + stamp % 112 : cell.size();
-  for (size_t word = 1; word < cell.size(); ++word) {
-    state = state * 6364136223846793005 + 1442695040888963407;
-    cell[word] = word < period ? state ^ (state >> 29) : cell[word - period];
+  for (uint32_t word = 1; word < cell.size(); ++word) {
+    const bool is_stamped = (kind != kLight && kind != kSparse) || word == 1 + stamp % 255;
+    if (word >= period) {
+      cell[word] = cell[word - period];
+    } else if (is_stamped || kind == kLight) {
+      cell[word] = noise(number, word) ^ (is_stamped ? stamp : 0);
+    }
   }
   return cell;
 }
@@ -46,17 +65,27 @@ inline uint64_t stamp_of(const Cell& cell, uint32_t number) {
   return cell == stamped(cell[0], number) ? cell[0] : kGarbled;
 }
 
+// Asks that the cell's page leave memory.
+inline void evict(Cell& cell) {
+  constexpr size_t kPage = 8192;
+  Cell* first = &cell - reinterpret_cast<uintptr_t>(&cell) % kPage / sizeof cell;
+  // Half of the page may lie before the heap's mapping, or after it.
+  require(madvise(first, kPage, MADV_PAGEOUT) == 0 || errno == ENOMEM, "madvise");
+}
+
 inline uint64_t now_us() {
   const auto time = std::chrono::steady_clock::now().time_since_epoch();
   return std::chrono::duration_cast<std::chrono::microseconds>(time).count();
 }
 
-enum class Act : uint8_t { read, write, discard, fork, done, rewrite };
+enum class Act : uint8_t { read, write, discard, fork, done, rewrite, truncate, inherit, grow };
 
 // checker/jobs.py reads this layout.
 struct alignas(32) Entry {
   uint64_t began_us = 0;
-  uint64_t stamp = 0;  // For discard, the number of cells. For fork, the child's number.
+  // For discard, the number of cells. For fork, the child's number. For inherit, the lock's result.
+  // For grow, whether the heap was paged only afterwards.
+  uint64_t stamp = 0;
   uint32_t cell = 0;
   uint32_t wait_us = 0;
   uint32_t process = 0;

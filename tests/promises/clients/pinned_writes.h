@@ -22,14 +22,16 @@ class PinnedWrites {
       through_disk(to, content);
       return;
     }
+    if (content[0] % 32 == 1) {
+      through_pread(to, content);
+      return;
+    }
     const iovec from{&content, sizeof content};
     const iovec into{&to, sizeof to};
     require(process_vm_writev(getpid(), &from, 1, &into, 1, 0) == sizeof to, "process_vm_writev");
   }
 
  private:
-  static constexpr size_t kPage = 8192;
-
   void through_disk(Cell& to, const Cell& content) {
     alignas(sizeof(Cell)) const Cell aligned = content;
     io_uring_sqe request{.opcode = IORING_OP_READ, .fd = file_, .len = sizeof to};
@@ -38,10 +40,21 @@ class PinnedWrites {
     require(pwrite(file_, &aligned, sizeof aligned, 0) == sizeof aligned, "pwrite");
     ring_.submit(request);
     // Or a page would hardly ever be a victim while it is pinned.
-    require(madvise(&to - request.addr % kPage / sizeof to, kPage, MADV_PAGEOUT) == 0, "madvise");
+    evict(to);
     const int result = ring_.result();
     errno = -result;
     require(result == sizeof to, "a ring's read");
+  }
+
+  // The disk also reads the cell back, so a stale page under its pin would spoil the cell.
+  void through_pread(Cell& to, const Cell& content) {
+    alignas(sizeof(Cell)) const Cell aligned = content;
+    const std::scoped_lock alone(mutex_);
+    for (const Cell* from : {&aligned, static_cast<const Cell*>(&to)}) {
+      require(pwrite(file_, from, sizeof to, 0) == sizeof to, "pwrite");
+      require(pread(file_, &to, sizeof to, 0) == sizeof to, "pread");
+      evict(to);
+    }
   }
 
   int file_;

@@ -1,0 +1,49 @@
+#pragma once
+
+// Ways to look at a cell other than by copying it.
+
+#include <fstream>
+
+#include "job_record.h"
+
+namespace promises {
+
+// Every probe goes through this one load, as a hash table's do.
+[[gnu::noinline]] inline uint64_t hot_load(const uint64_t* word) {
+  return *static_cast<const volatile uint64_t*>(word);
+}
+
+// Gives the stamp that one word of a plain cell names.
+inline uint64_t probe(const Cell& cell, uint32_t number, uint32_t word) {
+  const uint64_t value = hot_load(&cell[word]);
+  return value == 0 ? kZeros : value ^ noise(number, word);
+}
+
+// The kernel reads the cell, so that one beyond the end of its file is an error and not a signal.
+inline uint64_t read_by_kernel(const Cell& cell, uint32_t number) {
+  std::array<int, 2> ends{};
+  require(pipe(ends.data()) == 0, "pipe");
+  Cell seen{};
+  const bool exists = write(ends[1], &cell, sizeof cell) == sizeof cell;
+  require(exists ? read(ends[0], &seen, sizeof seen) == sizeof seen : errno == EFAULT, "pipe");
+  close(ends[0]);
+  close(ends[1]);
+  return exists ? stamp_of(seen, number) : kMissing;
+}
+
+// Whether a userfaultfd serves the cell's missing pages.
+inline bool is_paged(const Cell& cell) {
+  const auto address = reinterpret_cast<uintptr_t>(&cell);
+  std::ifstream mappings("/proc/self/smaps");
+  bool is_inside = false;
+  for (std::string line; std::getline(mappings, line);) {
+    if (is_inside && line.starts_with("VmFlags:")) return line.find(" um") != std::string::npos;
+    char* rest = nullptr;
+    const uintptr_t start = std::strtoull(line.c_str(), &rest, 16);
+    if (*rest == '-')
+      is_inside = start <= address && address < std::strtoull(rest + 1, nullptr, 16);
+  }
+  return false;
+}
+
+}  // namespace promises
