@@ -155,6 +155,8 @@ inline std::map<std::string, void (*)()>& scenarios() {
 
 inline int run_scenario(int count, char** arguments) {
   EXPECT(count == 2);
+  // Memory and files that fit are left to the kernel. After this, none do.
+  if (std::getenv("FILL_THE_NODE") != nullptr) filled(kOverflow, 98);
   scenarios().at(arguments[1])();
   std::puts("passed");
   return 0;

@@ -233,6 +233,7 @@ ROUNDS = {
         kinds=("kill", "pause", "one-way", "bad-network", "repeat", "demand"),
         spare_owners=True,
         gap_s=0.5,
+        reaches=("jobs that gave up their turn",),
     ),
     "one-copy": Round(
         4,
@@ -247,6 +248,7 @@ ROUNDS = {
         6,
         job_nodes=(0, 1),
         style=PROBERS,
+        kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=("loads redirected", "lines fetched"),
     ),

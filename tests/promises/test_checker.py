@@ -3,7 +3,7 @@
 import pytest
 
 from .checker import jobs
-from .checker.cluster import check_deaths
+from .checker.cluster import check_deaths, check_memory
 from .checker.jobs import DISCARD, DONE, FORK, READ, REWRITE, WRITE, check_failure, replay
 from .checker.verdict import CLEAR_END, MEMORY, NEWEST, ONLY_SPEED, SAVED, Excuses, Verdict
 from .checker.volumes import VolumeModel
@@ -67,6 +67,36 @@ def test_a_rewritten_file_has_its_new_content(stamp, broken):
     acts = [(READ, 5), (REWRITE, 6), (READ, stamp)]
     verdict = Verdict()
     replay({"number": 0, "stamps": [0, 5]}, [(0, s, 0, 0, 0, 1, act) for act, s in acts], verdict)
+    assert list(verdict.broken) == broken
+
+
+@pytest.mark.parametrize(("stamp", "broken"), [(jobs.MISSING, []), (5, [NEWEST])])
+def test_a_cut_file_has_lost_its_end(stamp, broken):
+    acts = [(jobs.TRUNCATE, 2, 0), (READ, 1, 5), (READ, 2, stamp)]
+    accesses = [(0, stamp, cell, 0, 0, 1, act) for act, cell, stamp in acts]
+    verdict = Verdict()
+    replay({"number": 0, "stamps": [0, 5]}, accesses, verdict)
+    assert list(verdict.broken) == broken
+
+
+@pytest.mark.parametrize(
+    ("served", "kind", "broken"), [(False, "kill", []), (True, "kill", [SAVED]), (True, "loss", [])]
+)
+def test_an_old_disk_is_refused_if_a_witness_can_know(served, kind, broken):
+    verdict = Verdict()
+    model = VolumeModel(0, Excuses([{"kind": kind, "nodes": [0], "began": 0, "t": 9}]), verdict)
+    saves = write(1, fua=True) + write(2, fua=True)
+    history = [{"disk": "copy"}, *saves, {"disk": "restore"}, {"disk": "offer", "served": served}]
+    for now, line in enumerate(history):
+        model.take({"t": now, **line})
+    assert list(verdict.broken) == broken
+
+
+@pytest.mark.parametrize(("mib", "broken"), [(30, []), (40, [MEMORY])])
+def test_only_code_and_tables_come_on_top_of_a_nodes_memory(mib, broken):
+    sizes = {"limit": 16 << 20, "bytes": mib << 20, "index_bytes": 0}
+    verdict = Verdict()
+    check_memory([{"node": 0, "began": 1, "t": 2, "processes": 2, **sizes}], Excuses([]), verdict)
     assert list(verdict.broken) == broken
 
 

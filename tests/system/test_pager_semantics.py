@@ -21,6 +21,14 @@ NOT_OVERFLOWING = {"writer_came_first", "file_is_truncated", "own_thread_stack"}
 MAY_BE_ENDED = {"library_moves_while_others_move"}
 
 
+@pytest.fixture(params=["empty_node", "full_node"])
+def node_state(request, monkeypatch):
+    """On an empty node, the kernel itself serves whatever a scenario does before it overflows."""
+    if request.param == "full_node":
+        monkeypatch.setenv("FILL_THE_NODE", "1")
+
+
+@pytest.mark.usefixtures("node_state")
 @pytest.mark.parametrize("program_name, name", SCENARIOS, ids=[name for _, name in SCENARIOS])
 def test_scenario(cluster, built_program, work, ordinary_user, program_name, name):
     command = [copy_job_program(built_program, work, program_name), name]
@@ -33,6 +41,8 @@ def test_scenario(cluster, built_program, work, ordinary_user, program_name, nam
         assert (done.returncode, done.stdout) == (125, "") and "raw system call" in report["error"]
         assert "does not hold" not in done.stderr
         return
+    if name == "locks_outlast_a_mapping":  # It says so if the node has had time to notice.
+        done.stderr = re.sub("pagelend: .* a locked file that is mapped past its end .*\n", "", done.stderr)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)
     assert name in NOT_OVERFLOWING or sum(report["evictions"].values()) > 0
 

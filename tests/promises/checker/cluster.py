@@ -1,5 +1,7 @@
 """Judges what `pagelend status` said during and after the faults."""
 
+import itertools
+
 from ..schedule import DEATHS, RACK, STALLS
 from .verdict import EVIDENCE, MEMORY, NEWEST, ONLY_SPEED, RECOVERY
 
@@ -53,10 +55,22 @@ def count_unwritten(jobs, boots, verdict):
     verdict.counts["dirty pages that were never written"] += max(0, dirty - written)
 
 
+def count_turns(statuses, verdict):
+    """A job has had to wait if it gave back all that it had lent, and no lender was lost."""
+    for before, after in itertools.pairwise(event["status"]["nodes"] for event in statuses):
+        for old, new in zip(before, after, strict=False):
+            if old["up"] and new["up"] and new["jobs"] and new["own_bytes"] > new["memory_bytes"] / 2:
+                same = all(old[name] == new[name] for name in ("boot", "jobs_started", "members"))
+                gave_all = new["lent_bytes"] == 0 and old["lent_bytes"] > 1 << 20
+                lost = new["owner"]["lenders_lost"] > old["owner"]["lenders_lost"]
+                verdict.counts["jobs that gave up their turn"] += same and gave_all and not lost
+
+
 def check_cluster(record, excuses, verdict):
     boots = last_status_of_each_boot(record, verdict)
     check_memory(record.events("memory"), excuses, verdict)
     count_unwritten(record.events("job"), boots, verdict)
+    count_turns(record.events("status"), verdict)
     for node in boots:
         verdict.counts["pages from lenders"] += node["owner"]["fetched_remote"]
         verdict.counts["pages from their own node"] += node["faults"]["local"]

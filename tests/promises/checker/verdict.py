@@ -40,7 +40,7 @@ class Verdict:
             self.broken[promise] += cases
 
     def __str__(self):
-        lines = [", ".join(f"{name} {count:,}" for name, count in sorted(self.counts.items()))]
+        lines = [", ".join(f"{name} {n:,}" for name, n in sorted(self.counts.items()) if n)]
         lines += [f"  At most {value:,}: {name}" for name, value in sorted(self.maxima.items())]
         for promise, cases in self.broken.items():
             lines += [f"BROKEN {promise}: {case}" for case in cases[:SHOWN]]
