@@ -39,7 +39,7 @@ class Round:
     users: tuple[str | None, ...] = ()  # Who run the jobs, in turn. None is root.
     cgroup_mib: int = 0  # One limit for all the jobs.
     gap_s: float = schedule.MEAN_GAP_S
-    reaches: tuple[str, ...] = ()  # Counts of the checker's that show the round to be worth its name.
+    reaches: tuple[str, ...] = ()  # Counts that show that it ran what it is for.
     one_core: bool = False  # So that a lender's own job leaves it none.
     watch_s: float = 0.5  # Between statuses.
     cluster: type = Cluster

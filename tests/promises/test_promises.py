@@ -9,7 +9,16 @@ from .checker import Verdict, check
 from .record import Record
 from .schedule import KINDS
 
-FAULTS = {"mixed": len(KINDS), "full": 5, "crashes": 8, "stale": 20, "compressed": 5, "genomics": 6, "lines": 10, "patches": 5}
+FAULTS = {
+    "mixed": len(KINDS),
+    "full": 5,
+    "crashes": 8,
+    "stale": 20,
+    "compressed": 5,
+    "genomics": 6,
+    "lines": 10,
+    "patches": 5,
+}
 
 
 @pytest.mark.parametrize("name", FAULTS)

@@ -42,7 +42,9 @@ def test_scenario(cluster, built_program, work, ordinary_user, program_name, nam
         assert "does not hold" not in done.stderr
         return
     if name == "locks_outlast_a_mapping":  # It says so if the node has had time to notice.
-        done.stderr = re.sub("pagelend: .* a locked file that is mapped past its end .*\n", "", done.stderr)
+        done.stderr = re.sub(
+            "pagelend: .* a locked file that is mapped past its end .*\n", "", done.stderr
+        )
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)
     assert name in NOT_OVERFLOWING or sum(report["evictions"].values()) > 0
 

@@ -39,7 +39,9 @@ def check_memory(readings, excuses, verdict):
     for reading in readings:
         verdict.counts["readings of a node's memory"] += 1
         verdict.counts["readings with one copy of an index"] += reading["index_bytes"] > 0
-        if excuses.kinds(reading["node"], reading["began"] - RECOVERY_S, reading["t"]) & set(STALLS):
+        if excuses.kinds(reading["node"], reading["began"] - RECOVERY_S, reading["t"]) & set(
+            STALLS
+        ):
             continue
         over = reading["bytes"] - reading["limit"] * (1 + TABLES_SHARE)
         each = round(over / reading["processes"])
@@ -59,7 +61,12 @@ def count_turns(statuses, verdict):
     """A job has had to wait if it gave back all that it had lent, and no lender was lost."""
     for before, after in itertools.pairwise(event["status"]["nodes"] for event in statuses):
         for old, new in zip(before, after, strict=False):
-            if old["up"] and new["up"] and new["jobs"] and new["own_bytes"] > new["memory_bytes"] / 2:
+            if (
+                old["up"]
+                and new["up"]
+                and new["jobs"]
+                and new["own_bytes"] > new["memory_bytes"] / 2
+            ):
                 same = all(old[name] == new[name] for name in ("boot", "jobs_started", "members"))
                 gave_all = new["lent_bytes"] == 0 and old["lent_bytes"] > 1 << 20
                 lost = new["owner"]["lenders_lost"] > old["owner"]["lenders_lost"]

@@ -258,6 +258,7 @@ class Job {
   // Each thread exits with a mutex locked, whose page has had every chance to leave.
   void abandon_mutexes() {
     std::vector<std::jthread> threads;
+    threads.reserve(options_.threads);
     for (uint32_t thread = 0; thread < options_.threads; ++thread) {
       threads.emplace_back([this, thread, seed = random_()] {
         mutexes_->hold(thread);
