@@ -13,6 +13,8 @@ namespace {
 /// Locales and the like stay with the kernel, up to this much a process: they count as its code.
 constexpr size_t kUnpagedBytes = size_t{1} << 20U;
 size_t unpaged_bytes = 0;
+/// Those that count no more once they are unmapped. An empty one is unused.
+Range unpaged[64];
 
 /// A bit for each stretch of addresses where a file has ever been paged. Stretches share bits.
 constexpr size_t kStretchBytes = size_t{16} << 20U;
@@ -40,6 +42,8 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
   if (range.bytes() == kHalfBytes) return;
   if (unpaged_bytes + range.bytes() <= kUnpagedBytes) {
     unpaged_bytes += range.bytes();
+    Range* unused = std::ranges::find_if(unpaged, &Range::empty);
+    if (unused != std::end(unpaged)) *unused = range;
     return;
   }
   // That tail is mapped by the descriptor that would give the range back, so that the kernel then
@@ -78,6 +82,11 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
 }
 
 void forget_files(const Session& session, Range range) {
+  for (Range& file : unpaged) {
+    if (file.empty() || file.within(range) != file) continue;
+    unpaged_bytes -= file.bytes();
+    file = {};
+  }
   if (release_anchors(range)) session.call(job::Call::Kind::forget_files, range);
 }
 
