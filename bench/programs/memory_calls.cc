@@ -30,6 +30,7 @@ uint64_t first_touches(size_t words) {
   uint64_t* memory = map(std::max(words, kPages * kPageWords));
   {
     std::vector<std::jthread> threads;
+    threads.reserve(kThreads);
     for (size_t first = 0; first < kThreads; ++first) {
       threads.emplace_back([=] {
         for (size_t i = first; i < kPages; i += kThreads)

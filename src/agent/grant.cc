@@ -47,7 +47,10 @@ void ask_for(const Session& session, size_t bytes) {
   if (!session.is_granted()) return;
   const job::Grant& grant = own_grant();
   bytes = round_up(std::min(bytes, job::kEverywhere.end), kHalfBytes);
-  if (process->promised != 0 && (process->promised += bytes) <= grant.bytes) return;
+  if (process->promised != 0 && process->promised + bytes <= grant.bytes) {
+    process->promised += bytes;
+    return;
+  }
   process->promised = count_needed() + bytes;
   if (process->promised + kWorthCountingBytes > grant.bytes)
     session.call(job::Call::Kind::grant, {}, bytes);

@@ -16,7 +16,7 @@ bool may_hold_pages(const KernelMapping& mapping) {
 }  // namespace
 
 Adopter::Adopter(JobContext& job, AddressSpace& space, Userfault& userfault, const Loader& loader,
-                 std::function<bool()> prepay)
+                 std::function<bool(uintptr_t)> prepay)
     : job_(job),
       space_(space),
       userfault_(userfault),
@@ -118,7 +118,7 @@ void Adopter::queue_search(Range range) {
 }
 
 void Adopter::go_on() {
-  if (looking_ > 0 || awaits_room_) return;
+  if (looking_ > 0) return;
   if (loader_.paused()) return go_on_.start_in(kRetryDelay);
   if (must_read_all_) return read_all();
   if (!take_found()) return;
@@ -166,11 +166,9 @@ bool Adopter::take_found() {
     const PageRef page = unsearched_.find(half) != nullptr ? space_.page_at(half) : PageRef{};
     if (!page || page->touched || page.chunk->file) continue;
     if (avoided_.size() > 0 && !avoided_.within(page.range()).empty()) continue;
-    if (room_.pages() > 0) {
+    if (!prepay_(half) && !space_.residency().parked()) {
+      if (!has_room()) return false;
       room_.split_off_one();
-    } else if (!prepay_() && !space_.residency().parked()) {
-      await_room();
-      return false;
     }
     space_.residency().adopt(page, Page::State::dirty);
     if (everything_.is_shared) space_.count_forked(page);
@@ -180,13 +178,25 @@ bool Adopter::take_found() {
   return true;
 }
 
-void Adopter::await_room() {
-  awaits_room_ = true;
-  job_.quota.charge(job_.quota.longest_run(), lifetime_.guard([this](Charge charge) {
-    awaits_room_ = false;
-    room_ = std::move(charge);
-    go_on_.soon();
-  }));
+// The node may be full of nothing but reservations that wait as this one does. A few pages are then
+// adopted all the same, so that there is something to evict. They are in memory already.
+bool Adopter::has_room() {
+  constexpr Duration kPatience = 20ms;
+  constexpr size_t kFewPages = 256;
+  if (room_.pages() > 0) return true;
+  if (!asked_at_) {
+    asked_at_ = job_.node.now();
+    job_.quota.charge(job_.quota.longest_run(), lifetime_.guard([this](Charge charge) {
+      asked_at_.reset();
+      room_ = std::move(charge);
+      go_on_.soon();
+    }));
+  } else if (job_.node.now() - *asked_at_ >= kPatience && space_.residency().size() < kFewPages) {
+    job_.quota.charge_unbidden(kFewPages);
+    room_ = Charge(job_.quota, kFewPages);
+  }
+  if (room_.pages() == 0) go_on_.no_later_than(job_.node.now() + kPatience / 4);
+  return room_.pages() > 0;
 }
 
 }  // namespace pagelend::pager

@@ -12,7 +12,7 @@ class Adopter {
  public:
   /// `prepay` is called before a page is charged. If it gives false, room is made for that first.
   Adopter(JobContext& job, AddressSpace& space, Userfault& userfault, const Loader& loader,
-          std::function<bool()> prepay);
+          std::function<bool(uintptr_t)> prepay);
 
   /// Nothing is adopted before this.
   void attach(pid_t pid) { pid_ = pid; }
@@ -45,7 +45,7 @@ class Adopter {
   void go_on();
   /// False if some must wait for room.
   bool take_found();
-  void await_room();
+  bool has_room();
   template <class Look, class Use>
   void look(Look look, Use use);
 
@@ -53,7 +53,7 @@ class Adopter {
   AddressSpace& space_;
   Userfault& userfault_;
   const Loader& loader_;
-  std::function<bool()> prepay_;
+  std::function<bool(uintptr_t)> prepay_;
   pid_t pid_ = 0;
   size_t looking_ = 0;
   bool looking_at_growth_ = false;
@@ -69,7 +69,7 @@ class Adopter {
   std::deque<uintptr_t> found_;
   std::vector<Range> searched_;
   Charge room_;
-  bool awaits_room_ = false;
+  std::optional<Time> asked_at_;
   Timer go_on_;
   Lifetime lifetime_;
 };

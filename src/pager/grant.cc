@@ -72,16 +72,17 @@ void Grant::publish(size_t pages) {
   shared_->holder = holder_;
 }
 
-bool Grant::prepay() {
-  const bool has_any = pages() > 0;
+bool Grant::prepay(uintptr_t address) {
+  shared_blocks_.give_up_to(address, reservation_);
+  if (shared_blocks_.holds(address)) return false;
   spend(1);
-  return has_any || shared_blocks_.pages() == 0;
+  return true;
 }
 
-// During a takeover the thread waits until every page has been charged.
+// During a takeover the thread waits until the whole block has been charged.
 bool Grant::intercept_write(uintptr_t address) {
   if (is_kernels() && !shared_blocks_.unshare(address, reservation_)) take_over();
-  return is_kernels() || shared_blocks_.pages() > 0;
+  return is_kernels() || shared_blocks_.is_protecting() || shared_blocks_.holds(address);
 }
 
 // A hook's discard ends before a takeover starts, and a raw call's may not.

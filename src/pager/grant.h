@@ -29,9 +29,10 @@ class Grant {
   bool is_open() const { return holder_ != Holder::node; }
   /// What is reserved for it, alone or with its relatives.
   size_t covered_pages() const { return pages() + shared_blocks_.pages(); }
-  /// Gives up the reservation for one page that is being adopted. False if the page is one that
-  /// the process shares, which takes no memory of its own until room has been made.
-  bool prepay();
+  /// Gives up the reservation for one page that is being adopted, in the order of addresses. False
+  /// if the page is one that the process shares, which takes no memory of its own until room has
+  /// been made.
+  bool prepay(uintptr_t address);
 
   /// Call it for a forked child. Gives the pages that were reserved for it in vain, and are free.
   size_t inherit(Grant& parent);

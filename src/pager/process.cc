@@ -45,7 +45,8 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                    }}),
       calls_(job, space_, userfault_, loader_, evictor_),
       fork_room_(job, space_.residency()),
-      adopter_(job, space_, userfault_, loader_, [this] { return grant_.prepay(); }),
+      adopter_(job, space_, userfault_, loader_,
+               [this](uintptr_t at) { return grant_.prepay(at); }),
       grant_(job, adopter_, userfault_, program.makes_raw_calls,
              {.answer = std::bind_front(&Process::answer, this),
               .pass_on =

@@ -34,7 +34,7 @@ Quota::Quota(Memory& memory, ResidentSet& resident, Caps caps)
       limit_(lowest(caps_, memory.limit())),
       tenant_(resident, limit_) {
   for (const auto& cap : caps_) cap->members_.push_back(this);
-  tenant_.asked_to_give = [this] { revoke_a_reservation(); };
+  tenant_.asked_to_give = [this] { return revoke_a_reservation(); };
 }
 
 Quota::~Quota() {
@@ -77,13 +77,13 @@ size_t Quota::unused_reserved() const {
 
 // One goes at a time, since it may free enough. A small one beside much that is paged would free
 // little, and so a job's shell and its other helpers stay with the kernel.
-void Quota::revoke_a_reservation() {
-  if (std::ranges::any_of(reservations_, [](const Reservation* each) {
-        return each->revoked_ && each->pages() > 0;
-      }))
-    return;
+bool Quota::revoke_a_reservation() {
+  const auto is_going = [](const Reservation* each) { return each->revoked_ && each->pages() > 0; };
+  if (std::ranges::any_of(reservations_, is_going)) return false;
   Reservation& largest = **std::ranges::max_element(reservations_, {}, &Reservation::pages);
-  if (largest.pages() >= held_ / 16 || tenant_.reserved > tenant_.staying()) largest.revoke();
+  if (largest.pages() < held_ / 16 && tenant_.reserved <= tenant_.staying()) return false;
+  largest.revoke();
+  return true;
 }
 
 bool Quota::fits(size_t pages) const {

@@ -86,7 +86,7 @@ class Quota {
   size_t margin() const { return std::max<size_t>(limit_ / 32, 4 * kRunPages); }
   void reserve(size_t pages);
   void unreserve(size_t pages);
-  void revoke_a_reservation();
+  bool revoke_a_reservation();
   bool fits(size_t pages) const;
   bool is_next(size_t pages) const;
   void count(size_t pages);

@@ -109,6 +109,24 @@ bool SharedBlocks::unshare(uintptr_t address, Reservation& own) {
   return true;
 }
 
+bool SharedBlocks::holds(uintptr_t address) const {
+  return blocks_.contains(round_down(address, kBlockBytes));
+}
+
+void SharedBlocks::give_up_to(uintptr_t address, Reservation& own) {
+  uintptr_t end = round_down(address, kBlockBytes);
+  if (const auto found = blocks_.find(end);
+      found != blocks_.end() && found->second.use_count() == 1) {
+    const size_t pages = std::exchange(found->second->pages, 0);
+    own.take_from(family_->reservation, pages);
+    pages_ -= pages;
+    end += kBlockBytes;
+  }
+  if (blocks_.empty() || blocks_.begin()->first >= end) return;
+  forget({0, end});
+  userfault_.wake_all();
+}
+
 bool SharedBlocks::forget(Range range) {
   if (protecting_)
     spoilt_ = {std::min(spoilt_.start, range.start), std::max(spoilt_.end, range.end)};

@@ -30,6 +30,10 @@ class SharedBlocks {
                std::function<void()> done);
   /// A thread waits to write here. False if `own` cannot grow by the block, and it still waits.
   bool unshare(uintptr_t address, Reservation& own);
+  bool holds(uintptr_t address) const;
+  /// The pager has charged all below this address to the process, so the blocks there are given
+  /// up. So is the one at the address if nobody else has it, whose pages pass to `own`.
+  void give_up_to(uintptr_t address, Reservation& own);
   /// The range has been unmapped, moved or emptied. False if nothing was shared there.
   bool forget(Range range);
   void clear();

@@ -11,6 +11,8 @@ constexpr size_t kMaxLeaving = 16384;
 constexpr Duration kLongestBlock = 100ms;
 /// A few round trips.
 constexpr Duration kSettling = 1ms;
+/// By then a tenant that was asked for its reserved memory usually has pages to evict.
+constexpr Duration kTakeoverTime = 50ms;
 /// Volumes see every use of their pages, so after this long without one they have no share.
 constexpr Duration kIdleAfter = 2s;
 
@@ -171,7 +173,7 @@ size_t ResidentSet::share_of(const Tenant& tenant, size_t equal_share) const {
   return tenant.allocated != 0 ? tenant.allocated : equal_share;
 }
 
-Tenant* ResidentSet::next_to_give(Need need) const {
+Tenant* ResidentSet::next_to_give(Need need, bool counts_reserved) const {
   const size_t equal = equal_share();
   const auto claim = [&](const Tenant& tenant) {
     if (need == Need::guests)
@@ -180,7 +182,7 @@ Tenant* ResidentSet::next_to_give(Need need) const {
   };
   Tenant* weakest = nullptr;
   for (Tenant* tenant : tenants_) {
-    const bool can_give = tenant->staying() > 0 || (need == Need::own && tenant->reserved > 0);
+    const bool can_give = tenant->staying() > 0 || (counts_reserved && tenant->reserved > 0);
     if (can_give && (weakest == nullptr || claim(*tenant) < claim(*weakest))) weakest = tenant;
   }
   return weakest;
@@ -189,14 +191,21 @@ Tenant* ResidentSet::next_to_give(Need need) const {
 // The tenant is chosen anew for each batch, so that none is taken far below its share.
 size_t ResidentSet::take(size_t wanted, Need need, Replacement::Victims& victims) {
   while (wanted > 0) {
-    Tenant* tenant = next_to_give(need);
+    Tenant* tenant = next_to_give(need, need == Need::own);
     if (tenant == nullptr) return 0;
-    if (need == Need::own && tenant->reserved > 0) tenant->asked_to_give();
-    if (tenant->staying() == 0) return 0;
+    if (need == Need::own && tenant->reserved > 0 && tenant->asked_to_give()) {
+      tenant->awaited_until_ = context_.now() + kTakeoverTime;
+    }
+    if (tenant->staying() == 0 && context_.now() < tenant->awaited_until_) {
+      evict_.no_later_than(tenant->awaited_until_);
+      return 0;
+    }
+    if (tenant->staying() == 0) tenant = next_to_give(need, false);
+    if (tenant == nullptr) return 0;
     Replacement& policy = tenant->policy_;
     const size_t most = std::min(wanted, std::max(policy.staying() / 16, batch_));
     const size_t taken =
-        need != Need::guests ? policy.take(most, victims) : policy.take_oldest(most, victims);
+        need == Need::own ? policy.take(most, victims) : policy.take_oldest(most, victims);
     leaving_ += taken;
     wanted -= taken;
     if (taken == most) continue;
@@ -217,9 +226,7 @@ void ResidentSet::evict_ahead() {
   evicted_at_ = context_.now();
   arrivals_ = 0;
   Replacement::Victims victims;
-  take(wanted + to_unblock_, Need::own, victims);
-  if (const size_t overdue = std::exchange(to_unblock_, 0); victims.empty())
-    take(overdue, Need::overdue, victims);
+  take(wanted + std::exchange(to_unblock_, 0), Need::own, victims);
   to_shed_ = take(to_shed_, Need::guests, victims);
   evict(victims);
 }

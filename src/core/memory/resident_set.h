@@ -54,9 +54,10 @@ class Tenant {
   /// Its share, if an administrator has given it one. Otherwise zero, for an equal share.
   size_t allocated = 0;
   /// The part of `charged` that is left with the kernel. While there is any, `asked_to_give` is
-  /// called whenever the tenant is to lose pages, and sees that some can be evicted before long.
+  /// called whenever the tenant is to lose pages, and says whether it has just begun to have some
+  /// of that paged.
   size_t reserved = 0;
-  std::function<void()> asked_to_give;
+  std::function<bool()> asked_to_give;
 
  private:
   friend class ResidentSet;
@@ -66,6 +67,8 @@ class Tenant {
   ResidentSet& set_;
   Replacement policy_;
   Time active_at_{};
+  /// Until then no other tenant gives in its place.
+  Time awaited_until_{};
 };
 
 /// The ages of a node's own resident pages, and the choice of how many go and whose. It evicts a
@@ -110,8 +113,7 @@ class ResidentSet {
 
  private:
   friend class Tenant;
-  /// An overdue need does not wait for a tenant whose memory is still the kernel's.
-  enum class Need : uint8_t { own, overdue, guests };
+  enum class Need : uint8_t { own, guests };
 
   void count_reuse(const PageUse& use);
   size_t shortfall() const;
@@ -120,7 +122,7 @@ class ResidentSet {
   size_t equal_share() const;
   size_t share_of(const Tenant& tenant, size_t equal_share) const;
   /// For own demand it is the one furthest beyond its share, and for guests the longest idle.
-  Tenant* next_to_give(Need need) const;
+  Tenant* next_to_give(Need need, bool counts_reserved) const;
   /// Adds victims, and gives how many more a later turn could find.
   size_t take(size_t wanted, Need need, Replacement::Victims& victims);
   void evict(const Replacement::Victims& victims);
