@@ -216,29 +216,9 @@ void Process::read_messages() {
   const std::span<uffd_msg> messages = loader_.read(std::span(room).first(most));
   bool doorbell = false;
   for (const uffd_msg& message : messages) {
-    const auto& about = message.arg;
-    if (message.event == UFFD_EVENT_PAGEFAULT) {
-      doorbell |= about.pagefault.address == program_.doorbell;
-    } else if (message.event == UFFD_EVENT_REMOVE) {
-      on_discard({about.remove.start, about.remove.end});
-    } else if (message.event != UFFD_EVENT_FORK && grant_.is_kernels()) {
-      grant_.forget(emptied_by(message));
-    } else if (message.event == UFFD_EVENT_UNMAP) {
-      const Range range{about.remove.start, about.remove.end};
-      keep_agent_off(range, job::Order::kUnmapped);
-      if (fork_gate_) fork_gate_->order().emptied(range);
-      changes_.add(Changes::Unmapped{range});
-    } else if (message.event == UFFD_EVENT_REMAP) {
-      const auto& remap = about.remap;
-      keep_agent_off({remap.from, remap.from + remap.len}, job::Order::kMoved);
-      const Range from{remap.from, remap.from + remap.len};
-      if (fork_gate_) fork_gate_->order().moved(from, {remap.to, remap.to + remap.len});
-      changes_.add(Changes::Moved{from, remap.to});
-    } else if (message.event == UFFD_EVENT_FORK) {
-      if (fork_gate_) fork_gate_->hold();
-      if (agent_) agent_->orders().mark(job::kEverywhere, job::Order::kForked);
-      changes_.add(Changes::Forked{survivors_.hold(Fd(static_cast<int>(about.fork.ufd)))});
-    }
+    if (message.event != UFFD_EVENT_PAGEFAULT) on_event(message);
+    doorbell |=
+        message.event == UFFD_EVENT_PAGEFAULT && message.arg.pagefault.address == program_.doorbell;
   }
   if (agent_) agent_->orders().end_reading();
   if (fork_gate_) fork_gate_->settle();
@@ -246,19 +226,47 @@ void Process::read_messages() {
   if (!changes_.empty()) changes_.apply();
   if (lines_) lines_->set_current(changes_.empty());
   for (const uffd_msg& message : messages) {
-    const auto& fault = message.arg.pagefault;
-    if (message.event != UFFD_EVENT_PAGEFAULT || fault.address == program_.doorbell) continue;
-    job_.node.loop.polling().faulted(job_.node.now());
-    const bool protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0;
-    if (protection && grant_.intercept_write(fault.address)) continue;
-    if (!protection) loader_.heard_fault(fault.address);
-    const auto thread = static_cast<pid_t>(fault.feat.ptid);
-    faults_.serve({.address = fault.address,
-                   .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
-                   .protection = protection,
-                   .thread = thread,
-                   .seen = lines_ ? lines_->wait_began(thread, fault.address) : job_.node.now()});
+    on_fault(message);
   }
+}
+
+void Process::on_event(const uffd_msg& message) {
+  const auto& about = message.arg;
+  if (message.event == UFFD_EVENT_REMOVE) {
+    on_discard({about.remove.start, about.remove.end});
+  } else if (message.event != UFFD_EVENT_FORK && grant_.is_kernels()) {
+    grant_.forget(emptied_by(message));
+  } else if (message.event == UFFD_EVENT_UNMAP) {
+    const Range range{about.remove.start, about.remove.end};
+    keep_agent_off(range, job::Order::kUnmapped);
+    if (fork_gate_) fork_gate_->order().emptied(range);
+    changes_.add(Changes::Unmapped{range});
+  } else if (message.event == UFFD_EVENT_REMAP) {
+    const auto& remap = about.remap;
+    keep_agent_off({remap.from, remap.from + remap.len}, job::Order::kMoved);
+    const Range from{remap.from, remap.from + remap.len};
+    if (fork_gate_) fork_gate_->order().moved(from, {remap.to, remap.to + remap.len});
+    changes_.add(Changes::Moved{from, remap.to});
+  } else if (message.event == UFFD_EVENT_FORK) {
+    if (fork_gate_) fork_gate_->hold();
+    if (agent_) agent_->orders().mark(job::kEverywhere, job::Order::kForked);
+    changes_.add(Changes::Forked{survivors_.hold(Fd(static_cast<int>(about.fork.ufd)))});
+  }
+}
+
+void Process::on_fault(const uffd_msg& message) {
+  const auto& fault = message.arg.pagefault;
+  if (message.event != UFFD_EVENT_PAGEFAULT || fault.address == program_.doorbell) return;
+  job_.node.loop.polling().faulted(job_.node.now());
+  const bool protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0;
+  if (protection && grant_.intercept_write(fault.address)) return;
+  if (!protection) loader_.heard_fault(fault.address);
+  const auto thread = static_cast<pid_t>(fault.feat.ptid);
+  faults_.serve({.address = fault.address,
+                 .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
+                 .protection = protection,
+                 .thread = thread,
+                 .seen = lines_ ? lines_->wait_began(thread, fault.address) : job_.node.now()});
 }
 
 // The C library's calls wait for the agent's batch, and events wait for its moves. That leaves a

@@ -70,6 +70,9 @@ class Process {
   /// Ends the job if the process has no agent, and could read zeros once the daemon has died.
   void end_job_if_exposed();
   void read_messages();
+  void on_event(const uffd_msg& message);
+  /// Other messages are ignored.
+  void on_fault(const uffd_msg& message);
   void keep_agent_off(Range range, uint8_t event);
   void on_discard(Range range);
   void on_doorbell();

@@ -6,13 +6,13 @@ Residency::Residency(JobContext& job, PageTable& table)
     : job_(job),
       set_(job.quota.tenant()),
       table_(table),
-      id_(job.node.cache.resident.attach(*this)),
+      id_(set_.attach(*this)),
       settle_(job.node.chores, [this] { settle(); }),
       charge_rest_(job.node.timers(), [this] { charge_rest(); }) {}
 
 Residency::~Residency() {
   PL_CHECK(size_ == 0);
-  job_.node.cache.resident.detach(id_);
+  set_.detach(id_);
 }
 
 void Residency::arrive(PageRef page, Page::State state, Arrival arrival, Charge& charge) {

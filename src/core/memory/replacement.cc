@@ -23,12 +23,15 @@ uint8_t check_of(const PageUse& use) { return static_cast<uint8_t>(mix(use.mark)
 
 }  // namespace
 
-Replacement::Replacement(Timers& timers, const std::vector<Residence*>& residences,
-                         size_t memory_pages)
+Replacement::Replacement(Timers& timers, size_t memory_pages)
     : timers_(timers),
-      residences_(residences),
       classes_(memory_pages),
       stale_allowance_(std::clamp<size_t>(memory_pages / 256, 1, 64)) {}
+
+void Replacement::set_residence(ResidenceId id, Residence* residence) {
+  if (id >= residences_.size()) residences_.resize(id + 1);
+  residences_[id] = residence;
+}
 
 void Replacement::add(ResidenceId residence, uint64_t key, PageUse& use) {
   PL_CHECK(use.resident == 0);
@@ -39,7 +42,7 @@ void Replacement::add(ResidenceId residence, uint64_t key, PageUse& use) {
 }
 
 void Replacement::remove(PageUse& use) {
-  PL_CHECK(use.resident == 1);
+  PL_CHECK(use.resident == 1 && leaving_ >= use.leaving);
   leaving_ -= use.leaving;
   --size_;
   if (use.leaving == 1) classes_.evicted(use, timers_.now());

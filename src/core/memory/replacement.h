@@ -18,7 +18,10 @@ class Replacement {
   using Victims = std::map<ResidenceId, std::vector<uint64_t>>;
 
   /// `memory_pages` is the most that the tenant can have.
-  Replacement(Timers& timers, const std::vector<Residence*>& residences, size_t memory_pages);
+  Replacement(Timers& timers, size_t memory_pages);
+
+  /// Null for one that has gone. Its entries stay behind, and its id may pass to another tenant.
+  void set_residence(ResidenceId id, Residence* residence);
 
   size_t size() const { return size_; }
   /// Victims that have been neither removed nor kept.
@@ -50,7 +53,8 @@ class Replacement {
   bool may_look();
 
   Timers& timers_;
-  const std::vector<Residence*>& residences_;
+  /// By id. Null for those of other tenants.
+  std::vector<Residence*> residences_;
   /// Every page waits here first, so that it is used before it can be evicted.
   PageQueue newcomers_;
   PageClasses classes_;

@@ -35,19 +35,24 @@ ResidentSet::ResidentSet(Context& context, Memory& memory)
   };
 }
 
-ResidenceId ResidentSet::attach(Residence& residence) {
-  auto place = std::find(residences_.begin(), residences_.end(), nullptr);
-  if (place == residences_.end()) place = residences_.insert(place, nullptr);
+ResidenceId Tenant::attach(Residence& residence) {
+  std::vector<Residence*>& all = set_.residences_;
+  auto place = std::find(all.begin(), all.end(), nullptr);
+  if (place == all.end()) place = all.insert(place, nullptr);
   *place = &residence;
-  PL_CHECK(residences_.size() <= std::numeric_limits<ResidenceId>::max());
-  return static_cast<ResidenceId>(place - residences_.begin());
+  PL_CHECK(all.size() <= std::numeric_limits<ResidenceId>::max());
+  const auto id = static_cast<ResidenceId>(place - all.begin());
+  policy_.set_residence(id, &residence);
+  return id;
 }
 
-void ResidentSet::detach(ResidenceId residence) { residences_[residence] = nullptr; }
+void Tenant::detach(ResidenceId residence) {
+  set_.residences_[residence] = nullptr;
+  policy_.set_residence(residence, nullptr);
+}
 
 Tenant::Tenant(ResidentSet& set, size_t cap_pages)
-    : set_(set),
-      policy_(set.context_.timers, set.residences_, std::min(cap_pages, set.memory_.limit())) {
+    : set_(set), policy_(set.context_.timers, std::min(cap_pages, set.memory_.limit())) {
   set_.tenants_.push_back(this);
 }
 

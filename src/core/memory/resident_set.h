@@ -29,6 +29,10 @@ class Tenant {
   /// Its pages have been removed first.
   ~Tenant();
 
+  ResidenceId attach(Residence& residence);
+  /// The residence has removed its pages first.
+  void detach(ResidenceId residence);
+
   void add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arrival);
   /// The resident page was seen in use.
   void touch(PageUse& use);
@@ -81,11 +85,9 @@ class ResidentSet {
 
   ResidentSet(Context& context, Memory& memory);
 
-  ResidenceId attach(Residence& residence);
-  /// The residence has removed its pages first.
-  void detach(ResidenceId residence);
-
   /// These are for pages that belong to no job, which together are one tenant.
+  ResidenceId attach(Residence& residence) { return common_.attach(residence); }
+  void detach(ResidenceId residence) { common_.detach(residence); }
   void add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arrival) {
     common_.add(residence, key, use, arrival);
   }

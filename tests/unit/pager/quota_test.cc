@@ -19,7 +19,7 @@ struct QuotaTest : testing::Test {
   struct Job : Residence {
     explicit Job(QuotaTest& test, Quota::Caps caps = {})
         : test(test), quota(test.memory, test.resident, std::move(caps)) {}
-    ~Job() override { test.resident.detach(id); }
+    ~Job() override { quota.tenant().detach(id); }
 
     void use(uint64_t key) {
       if (uses[key].resident == 1) return;
@@ -44,7 +44,7 @@ struct QuotaTest : testing::Test {
 
     QuotaTest& test;
     Quota quota;
-    ResidenceId id = test.resident.attach(*this);
+    ResidenceId id = quota.tenant().attach(*this);
     std::vector<PageUse> uses{4 * kLimit};
     size_t misses = 0;
   };
@@ -125,6 +125,22 @@ TEST_F(QuotaTest, AJobWithinItsShareKeepsEveryPage) {
   for (int pass = 0; pass < 3; ++pass) hog.use_first(3000);
   EXPECT_EQ(small.size(), 450);
   EXPECT_GE(hog.size(), 500);
+}
+
+// The first job's queues still name the process that has gone, whose id the second now has.
+TEST_F(QuotaTest, AJobNeverEvictsFromAnotherThatHasTheIdOfItsOldProcess) {
+  Job first(*this);
+  first.use_first(400);
+  for (uint64_t key = 0; key < 400; ++key) first.quota.tenant().remove(first.uses[key]);
+  first.quota.release(400);
+  const ResidenceId old_id = first.id;
+  first.quota.tenant().detach(old_id);
+  Job second(*this);
+  ASSERT_EQ(second.id, old_id);
+  first.id = first.quota.tenant().attach(first);
+  second.use_first(400);
+  EXPECT_EQ(first.quota.tenant().evict(400), 0);
+  EXPECT_EQ(second.size(), 400);
 }
 
 TEST_F(QuotaTest, AJobWithinItsAllocationKeepsMoreThanAnEqualShare) {
