@@ -14,6 +14,8 @@ using Status = Userfault::Status;
 constexpr Duration kLongestWaitToRead = 10us;
 /// Each read holds the workers up, so faults are left to gather for this long while they work.
 constexpr Duration kBetweenReads = 20us;
+/// The buffers count among a node's tables, which get 0.5% of its memory.
+constexpr size_t kPagesForEachBuffer = 512;
 
 Time now() { return std::chrono::steady_clock::now(); }
 
@@ -27,16 +29,22 @@ bool wakes(const Install& install, Userfault::Filled filled) {
 
 }  // namespace
 
-Installer::Installer(WorkerPool& workers) : workers_(workers) { workers_.add(*this); }
+Installer::Installer(WorkerPool& workers, size_t memory_pages)
+    : workers_(workers),
+      buffers_(std::clamp<size_t>(memory_pages / kPagesForEachBuffer, 1, kMostWaiting)) {
+  workers_.add(*this);
+}
 
 Installer::~Installer() { workers_.remove(*this); }
 
 void Installer::install(Client& client, Userfault& userfault, const Install& install, Bytes page) {
   workers_.progressed(page.size());
-  if (Task* task = workers_.on_duty() ? ring_.vacancy() : nullptr) {
+  if (Task* task = workers_.on_duty() && !buffers_.empty() ? ring_.vacancy() : nullptr) {
     task->client = &client;
     task->userfault = userfault;
     task->install = install;
+    task->page = std::move(buffers_.back());
+    buffers_.pop_back();
     task->page.assign(page.begin(), page.end());
     return ring_.post();
   }
@@ -107,10 +115,11 @@ bool Installer::close_gate(Time give_up) {
 }
 
 void Installer::report(const Client* client) {
-  ring_.collect([client](Task& task) {
+  ring_.collect([this, client](Task& task) {
     if (client != nullptr && task.client != client) return false;
     task.client->installed(task.install, task.filled, task.page);
     task.userfault.reset();
+    buffers_.push_back(std::move(task.page));
     return true;
   });
 }

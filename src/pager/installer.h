@@ -32,7 +32,8 @@ class Installer final : WorkerPool::Queue {
     virtual void installed(const Install& install, Userfault::Filled filled, Bytes page) = 0;
   };
 
-  explicit Installer(WorkerPool& workers);
+  /// The node has `memory_pages`, in proportion to which pages may wait for a worker.
+  Installer(WorkerPool& workers, size_t memory_pages);
   Installer(const Installer&) = delete;
   Installer& operator=(const Installer&) = delete;
   ~Installer() override;
@@ -54,6 +55,7 @@ class Installer final : WorkerPool::Queue {
     std::vector<std::byte> page;
     Userfault::Filled filled;
   };
+  static constexpr size_t kMostWaiting = 32;
   /// The gate's other bits count the threads that are past it.
   static constexpr uint32_t kClosed = 1U << 31U;
 
@@ -69,7 +71,10 @@ class Installer final : WorkerPool::Queue {
 
   WorkerPool& workers_;
   Time next_read_{};
-  WorkRing<Task, 32> ring_;
+  /// Room for the pages that wait. Each gets its memory when first used, and the last is used
+  /// first.
+  std::vector<std::vector<std::byte>> buffers_;
+  WorkRing<Task, kMostWaiting> ring_;
   alignas(64) std::atomic<uint32_t> gate_ = 0;
 };
 

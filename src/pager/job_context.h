@@ -38,7 +38,7 @@ struct PagerContext {
   DescriptorBudget descriptors;
   Errands errands{loop, descriptors};
   Chores chores{loop.timers()};
-  Installer installer{loop.workers()};
+  Installer installer{loop.workers(), cache.memory.limit()};
   TableBudget tables{cache.memory, cache.resident};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);
   PagerCounters counters;

@@ -65,7 +65,7 @@ struct InstallerTest : testing::Test, Installer::Client {
   const std::vector<std::byte> page = std::vector(kPageBytes, std::byte{7});
   Userfault userfault{Fd()};
   EventLoop loop;
-  Installer installer{loop.workers()};
+  Installer installer{loop.workers(), 1U << 20U};
   std::map<uint64_t, Status> results;
 };
 
