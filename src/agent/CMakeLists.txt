@@ -5,6 +5,6 @@ set_target_properties(pagelend_agent PROPERTIES OUTPUT_NAME pagelend-agent CXX_V
                                                 VISIBILITY_INLINES_HIDDEN ON)
 target_compile_options(pagelend_agent PRIVATE -fno-exceptions -fno-rtti -fno-threadsafe-statics
                                               -fno-stack-protector -fno-sanitize=all)
-set_source_files_properties(line_reader.cc PROPERTIES COMPILE_OPTIONS "-O2;-mgeneral-regs-only")
+set_source_files_properties(line_reader.cc PROPERTIES COMPILE_OPTIONS "-O2;$<$<CXX_COMPILER_ID:Clang>:-mno-implicit-float>")
 target_link_options(pagelend_agent PRIVATE -fno-sanitize=all LINKER:--as-needed,-z,now,-z,initfirst,-z,defs)
 install(TARGETS pagelend_agent DESTINATION ${CMAKE_INSTALL_LIBDIR}/pagelend)

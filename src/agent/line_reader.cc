@@ -1,4 +1,8 @@
-// This file is compiled for general registers only, since stubs save no others.
+// This file is compiled for general registers only, since stubs save no others. Clang cannot read
+// the standard headers in that mode, and gets a flag with the same effect instead.
+#ifndef __clang__
+#pragma GCC target("general-regs-only")
+#endif
 
 #include "agent/line_reader.h"
 

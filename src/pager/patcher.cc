@@ -27,6 +27,7 @@ std::vector<ahead::PatchedLoad> Patcher::loads() const {
 
 void Patcher::survey(std::function<void(Survey)> done) {
   std::vector<HotLoad> known;
+  known.reserve(sites_.size());
   for (const Site& site : sites_) known.push_back(site.hot);
   errands_.fetch(
       channel_.peer().uid,
@@ -34,7 +35,7 @@ void Patcher::survey(std::function<void(Survey)> done) {
       lifetime_.guard(std::move(done)));
 }
 
-void Patcher::open(lines::SharedWindow& window, std::function<void(bool opened)> done) {
+void Patcher::open(lines::SharedWindow& window, const std::function<void(bool opened)>& done) {
   window_ = &window;
   for (const Site& site : sites_) window.add_patch(site.patch);
   ask({.kind = Kind::map_seats}, window.seats_fd(), [=, this](const job::Message& seats) {
@@ -58,7 +59,7 @@ void Patcher::patch(std::vector<HotLoad> loads, std::function<void()> done) {
   site != sites_.end() ? write_jump(site - sites_.begin(), go_on) : add_site(hot, go_on);
 }
 
-void Patcher::add_site(const HotLoad& hot, std::function<void()> done) {
+void Patcher::add_site(const HotLoad& hot, const std::function<void()>& done) {
   if (sites_.size() == lines::Window::kMaxPatches) return done();
   const lines::Load::Stub stub = hot.load.stub(hot.target, agent_);
   const auto written = [this, hot, fallback = stub.fallback, done](bool is_written) {
@@ -104,6 +105,7 @@ void Patcher::look_for_debugger() {
   constexpr Duration kWhileUntraced = 5 * kLookInterval;
   if (hazard_of(process()) != Hazard::traced) return look_for_debugger_.start_in(kWhileUntraced);
   std::vector<lines::Patch> patches;
+  patches.reserve(sites_.size());
   for (const Site& site : sites_) patches.push_back(site.patch);
   errands_.fetch(
       channel_.peer().uid,

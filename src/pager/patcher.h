@@ -26,7 +26,7 @@ class Patcher {
 
   void survey(std::function<void(Survey)> done);
   /// Has the agent map the window, which must last until `close` is done.
-  void open(lines::SharedWindow& window, std::function<void(bool opened)> done);
+  void open(lines::SharedWindow& window, const std::function<void(bool opened)>& done);
   /// Patches those that it can. The window is open.
   void patch(std::vector<HotLoad> loads, std::function<void()> done);
   /// Takes the patches out, and has the agent unmap the window.
@@ -45,7 +45,7 @@ class Patcher {
 
   void ask(const job::Message& request, int fd, std::function<void(const job::Message&)> answered);
   /// These call `done` whether they succeed or not.
-  void add_site(const HotLoad& hot, std::function<void()> done);
+  void add_site(const HotLoad& hot, const std::function<void()>& done);
   void write_jump(size_t site, std::function<void()> done);
   void look_for_debugger();
 

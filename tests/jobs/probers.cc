@@ -34,7 +34,7 @@ probe_next:
 
 namespace {
 
-using namespace kit;
+using namespace kit;  // NOLINT(google-build-using-namespace)
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
@@ -353,7 +353,7 @@ SCENARIO(changes_its_code) {
   const char* table = filled(kTableBytes, kTableTag);
   Probers(table).patched();
   EXPECT(mprotect(probe_load, kHalf, kReadWrite) == 0 && !is_patched());
-  std::memcpy(probe_next, "\x48\x8b\xc2", 3);
+  std::ranges::copy(std::array<uint8_t, 3>{0x48, 0x8b, 0xc2}, probe_next);
   EXPECT(mprotect(probe_load, kHalf, PROT_READ | PROT_EXEC) == 0);
   Probers(table).run_for(20'000);
   EXPECT(!is_patched());

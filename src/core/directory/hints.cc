@@ -26,7 +26,8 @@ std::span<const Entries::Copy> Hints::copies(Run run) const {
   if (places_.empty()) places_.resize(layout_.runs());
   uint16_t& place = places_[run % places_.size()];
   if (place >= all.size() || all[place].run != run || (place > 0 && all[place - 1].run == run)) {
-    place = static_cast<uint16_t>(std::ranges::lower_bound(all, run, {}, &Entries::Copy::run) - all.begin());
+    place = static_cast<uint16_t>(std::ranges::lower_bound(all, run, {}, &Entries::Copy::run) -
+                                  all.begin());
   }
   size_t count = 0;
   while (place + count < all.size() && all[place + count].run == run) ++count;

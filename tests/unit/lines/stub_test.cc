@@ -102,7 +102,7 @@ class StubTest : public testing::Test {
   /// All that a jump from its middle can reach.
   static constexpr size_t kReach = size_t{1} << 32U;
 
-  ~StubTest() override { munmap(space_, kReach + 4 * kHalfBytes); }
+  void TearDown() override { munmap(space_, kReach + 4 * kHalfBytes); }
 
   static void make_usable(uint8_t* start, size_t bytes) {
     ASSERT_EQ(
