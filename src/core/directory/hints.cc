@@ -19,19 +19,9 @@ Hints::Hints(Surroundings& node, const SetId& set, uint32_t reader, std::functio
       can_copy_(std::move(can_copy)),
       shards_(layout_.shards()) {}
 
-static_assert(Entries::kMaxCopies <= UINT16_MAX);
-
 std::span<const Entries::Copy> Hints::copies(Run run) const {
-  const std::span<const Entries::Copy> all = shards_[layout_.shard_of(run).number].copies;
-  if (places_.empty()) places_.resize(layout_.runs());
-  uint16_t& place = places_[run % places_.size()];
-  if (place >= all.size() || all[place].run != run || (place > 0 && all[place - 1].run == run)) {
-    place = static_cast<uint16_t>(std::ranges::lower_bound(all, run, {}, &Entries::Copy::run) -
-                                  all.begin());
-  }
-  size_t count = 0;
-  while (place + count < all.size() && all[place + count].run == run) ++count;
-  return all.subspan(place, count);
+  return std::ranges::equal_range(shards_[layout_.shard_of(run).number].copies, run, {},
+                                  &Entries::Copy::run);
 }
 
 // Choosing the holder that this reader has asked least lets a popular run's copies even out the

@@ -62,8 +62,6 @@ class Hints {
   uint32_t reader_;
   std::function<bool()> can_copy_;
   std::vector<Known> shards_;
-  /// Where each run's copies were last found in its shard, since a search costs more than a line.
-  mutable std::vector<uint16_t> places_;
   std::map<Entries::Copy, Time> refuted_;
   std::unordered_map<Run, Peer> former_;
   std::unordered_map<Peer, Holder, Hash> holders_;

@@ -9,9 +9,6 @@ namespace {
 constexpr uint8_t kMaxTries = 2;
 /// The link carries these in about 15 ms. Later lines would come after their thread needs them.
 constexpr size_t kMaxClosedBatches = 512;
-/// While this many batches are in flight, others wait until they are full. A message costs both
-/// ends as much as dozens of lines.
-constexpr size_t kEnoughInFlight = 4;
 
 }  // namespace
 
@@ -51,10 +48,7 @@ bool LineClient::add(Source& source, const Mirror& holder, const Line& line, boo
   }
   batch.lines.push_back(line);
   if (urgent && !std::exchange(batch.urgent, true)) send_.soon();
-  if (batch.lines.size() == FetchLines::kMaxLines) {
-    close(batch);
-    send_.soon();
-  }
+  if (batch.lines.size() == FetchLines::kMaxLines) close(batch);
   return true;
 }
 
@@ -79,9 +73,8 @@ void LineClient::send_ready() {
   for (; !closed_.empty() && (closed_.front().urgent || window_.open()); closed_.pop_front()) {
     start(std::move(closed_.front()));
   }
-  const bool has_few_in_flight = sent_.size() < kEnoughInFlight;
   for (auto each = open_.begin(); each != open_.end();) {
-    if (each->second.urgent || (has_few_in_flight && window_.open())) {
+    if (each->second.urgent || window_.open()) {
       start(std::move(each.value()));
       each = open_.erase(each);
     } else {
