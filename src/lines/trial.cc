@@ -11,11 +11,13 @@ constexpr uint64_t kBusyPagesASecond = 8000;
 /// Pages that are written must come whole anyway.
 constexpr uint64_t kPagesForEachWritten = 4;
 constexpr Duration kJudgedOver = 200ms;
-/// That is time to patch further loads, and to ride out a lender's death.
+/// That is time to ride out a lender's death.
 constexpr int kMaxStrikes = 4;
 /// Lines pay while they are this many times the pages that are still fetched, and the process gets
-/// through its misses no slower than it did without them.
+/// through its misses at nearly its earlier pace. That counted wrong guesses too, and took more
+/// CPU.
 constexpr uint64_t kLinesForEachPage = 2;
+constexpr double kLeastPace = 0.75;
 /// The pace follows about this many reviews.
 constexpr double kMemory = 4;
 /// Once loads are patched, so many faults a second are worth a look for more.
@@ -29,35 +31,38 @@ bool reaches(uint64_t count, uint64_t a_second, Duration time) {
 }  // namespace
 
 Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) {
+  const bool may_survey = now >= next_survey_;
   if (has_patches) {
-    sum_.stalls += activity.stalls;
     sum_.pages += activity.pages;
     sum_.lines += activity.lines;
-    return now - since_ < kJudgedOver ? Step::wait : judge(now);
+    if (now - since_ >= kJudgedOver && !judge(now)) return Step::end;
+    const bool still_faults = reaches(activity.stalls, kStallsForMore, kReviewInterval);
+    return still_faults && may_survey ? Step::survey : Step::wait;
   }
-  sum_ = {};
-  since_ = now;
-  strikes_ = 0;
-  const uint64_t remote = std::min(activity.pages, activity.remote_pages);
-  pace_ += (static_cast<double>(remote) - pace_) / kMemory;
-  const bool is_busy =
-      activity.stalls > 0 &&
-      reaches(std::min(remote, static_cast<uint64_t>(pace_)), kBusyPagesASecond, kReviewInterval);
-  const bool mostly_reads = activity.written_pages * kPagesForEachWritten < remote;
-  const bool is_promising = insists ? remote > 0 : is_busy && mostly_reads;
-  return is_promising && now >= next_survey_ ? Step::survey : Step::wait;
+  const uint64_t scattered =
+      std::min({activity.pages, activity.remote_pages, activity.stalls + activity.scouted_pages});
+  pace_ += (static_cast<double>(scattered) - pace_) / kMemory;
+  const bool is_busy = reaches(std::min(scattered, static_cast<uint64_t>(pace_)), kBusyPagesASecond,
+                               kReviewInterval);
+  const bool mostly_reads = activity.written_pages * kPagesForEachWritten < scattered;
+  const bool is_promising = insists ? scattered > 0 : is_busy && mostly_reads;
+  return is_promising && may_survey ? Step::survey : Step::wait;
 }
 
-Trial::Step Trial::judge(Time now) {
+bool Trial::judge(Time now) {
   const Activity sum = std::exchange(sum_, {});
-  const Duration time = now - std::exchange(since_, now);
-  const bool pays =
-      sum.lines >= kLinesForEachPage * sum.pages &&
-      static_cast<double>(sum.lines + sum.pages) >= pace_ * (1.0 * time / kReviewInterval);
+  const double reviews = 1.0 * (now - std::exchange(since_, now)) / kReviewInterval;
+  const bool pays = sum.lines >= kLinesForEachPage * sum.pages &&
+                    static_cast<double>(sum.lines + sum.pages) >= kLeastPace * pace_ * reviews;
   strikes_ = (insists ? sum.lines + sum.pages > 0 : pays) ? 0 : strikes_ + 1;
-  if (strikes_ == kMaxStrikes) return Step::end;
-  return reaches(sum.stalls, kStallsForMore, time) && now >= next_survey_ ? Step::survey
-                                                                          : Step::wait;
+  return strikes_ < kMaxStrikes;
+}
+
+void Trial::patched(Time now) {
+  sum_ = {};
+  since_ = next_survey_ = now;
+  rest_ = kFirstRest;
+  strikes_ = 0;
 }
 
 void Trial::rest(Time now) {

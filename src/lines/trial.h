@@ -17,6 +17,7 @@ class Trial {
     uint64_t lines = 0;
     /// These are of its whole job.
     uint64_t remote_pages = 0;
+    uint64_t scouted_pages = 0;
     uint64_t written_pages = 0;
   };
   enum class Step : uint8_t { wait, survey, end };
@@ -28,6 +29,8 @@ class Trial {
   Step review(Time now, const Activity& activity, bool has_patches);
   /// A survey has found nothing. Each time, the next is later.
   void rest(Time now);
+  /// More loads have been patched. Those that read the same lines next show only now.
+  void patched(Time now);
   /// The patches have been taken out. Each time, the next try is much later.
   void ended(Time now);
 
@@ -35,14 +38,17 @@ class Trial {
   bool insists = false;
 
  private:
-  Step judge(Time now);
+  static constexpr Duration kFirstRest = 50ms;
+
+  /// False once the patches have failed too often in a row.
+  bool judge(Time now);
 
   Activity sum_;
   Time since_;
   Time next_survey_;
-  Duration rest_ = 50ms;
+  Duration rest_ = kFirstRest;
   Duration rest_after_end_ = 1s;
-  /// How many pages a review the process got through before it was patched.
+  /// How many scattered pages a review the process got through before it was patched.
   double pace_ = 0;
   int strikes_ = 0;
 };

@@ -76,6 +76,7 @@ void ProcessLines::stalled() {
   if (!review_.running() && !is_refused_) {
     activity_ = {};
     remote_before_ = job_.counters.remote;
+    scouted_before_ = job_.run_ahead.prefetched;
     written_before_ = job_.counters.evicted_dirty;
     review_.start_in(Trial::kReviewInterval);
   }
@@ -91,6 +92,8 @@ void ProcessLines::review() {
   Trial::Activity activity = std::exchange(activity_, {});
   const PagingCounters& counters = job_.counters;
   activity.remote_pages = counters.remote - std::exchange(remote_before_, counters.remote);
+  const uint64_t scouted = job_.run_ahead.prefetched;
+  activity.scouted_pages = scouted - std::exchange(scouted_before_, scouted);
   activity.written_pages =
       counters.evicted_dirty - std::exchange(written_before_, counters.evicted_dirty);
   if (server_) {
@@ -170,7 +173,7 @@ void ProcessLines::patch(const std::vector<HotLoad>& loads) {
       if (known != before.end()) load = *known;
     }
     if (loads_.empty()) return end();
-    if (loads_.size() == before.size()) trial_.rest(job_.node.now());
+    loads_.size() > before.size() ? trial_.patched(job_.node.now()) : trial_.rest(job_.node.now());
     job_.count(
         [&](PagingCounters& counters) { counters.patched_loads += loads_.size() - before.size(); });
     run_ahead_.use_lines(&*server_, loads_);

@@ -36,17 +36,20 @@ TEST_F(TrialTest, LooksOnlyAtAProcessThatReadsManyScatteredPagesFromLenders) {
 
 TEST_F(TrialTest, KeepsPatchesThatPayAndEndsOthers) {
   go_on(1s, kBusy, false);
+  trial.patched(now);
   EXPECT_EQ(go_on(10s, {.pages = 10, .lines = 5000}, true), Step::wait);
   EXPECT_EQ(go_on(500ms, {.pages = 500, .lines = 500}, true), Step::wait);
   EXPECT_EQ(go_on(1s, {.pages = 500, .lines = 500}, true), Step::end);
   go_on(1s, kBusy, false);
+  trial.patched(now);
   EXPECT_EQ(go_on(2s, {}, true), Step::end);
 }
 
 TEST_F(TrialTest, EndsPatchesUnderWhichTheProcessIsSlower) {
   for (int review = 0; review < 20; ++review) go_on(1s, kBusy, false);
-  EXPECT_EQ(go_on(10s, {.lines = 550}, true), Step::wait);
-  EXPECT_EQ(go_on(2s, {.lines = 450}, true), Step::end);
+  trial.patched(now);
+  EXPECT_EQ(go_on(10s, {.lines = 400}, true), Step::wait);
+  EXPECT_EQ(go_on(2s, {.lines = 350}, true), Step::end);
   trial.ended(now);
   EXPECT_EQ(go_on(900ms, kBusy, false), Step::wait);
 }
