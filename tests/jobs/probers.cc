@@ -3,7 +3,7 @@
 
 #include <pthread.h>
 #include <sys/syscall.h>
-#include <sys/time.h>
+#include <sys/uio.h>
 #include <ucontext.h>
 
 #include <atomic>
@@ -219,6 +219,30 @@ SCENARIO(writes_beside_readers) {
     announced[i] = count;
     madvise(&cell(i), kPage, MADV_PAGEOUT);
     std::this_thread::sleep_for(1ms);
+  }
+}
+
+// A pipe holds the second half of each page, so only the first leaves. The page then counts as
+// absent, and its second half is written without a fault.
+SCENARIO(writes_to_halves_that_stayed) {
+  constexpr size_t kPages = 12;
+  const Probers probers;
+  probers.patched();
+  char* mapping = filled((kPages + 1) * kPage, 1);
+  char* halves = mapping + (reinterpret_cast<uintptr_t>(mapping) + kHalf) % kPage;
+  halves += halves == mapping ? kPage : 0;
+  int ends[2];
+  EXPECT(pipe(ends) == 0);
+  for (size_t page = 0; page < kPages; ++page) {
+    const iovec held{halves + page * kPage, kHalf};
+    EXPECT(vmsplice(ends[1], &held, 1, 0) == kHalf);
+  }
+  madvise(mapping, (kPages + 1) * kPage, MADV_PAGEOUT);
+  for (uint64_t count = 1; count <= 10 * kPages; ++count) {
+    probers.run_for(200);
+    auto* cell = reinterpret_cast<uint64_t*>(halves + count % kPages * kPage);
+    *cell = count;
+    EXPECT(probe(cell) == count);
   }
 }
 

@@ -37,6 +37,7 @@ def as_plain_run(cluster, job, scenario, **options):
     [
         "writes",
         "writes_beside_readers",
+        "writes_to_halves_that_stayed",
         "has_the_kernel_write",
         "discards",
         "discards_behind_the_library",
