@@ -9,6 +9,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "cli/run_descendants.h"
 #include "cli/run_inheritance.h"
 #include "cli/run_terminal.h"
 #include "pager/proc_maps.h"
@@ -56,13 +57,19 @@ class Relay::Process {
   Process(int socket, pid_t run, pid_t command)
       : socket_(socket), command_(command), run_leads_(run == getpgrp()) {}
 
-  void follow_command() {
+  void follow_command(const Fd& keeper) {
     TerminalLoan terminal(command_, run_leads_);
     const Fd command = pager::open_process(command_);
-    close_all_but({socket_, terminal.fd(), command.get()});
+    close_all_but({socket_, terminal.fd(), command.get(), keeper.get()});
     for (;;) {
-      std::array<pollfd, 2> ready{{{command.get(), POLLIN}, {socket_, POLLIN}}};
+      std::array<pollfd, 3> ready{
+          {{command.get(), POLLIN}, {socket_, POLLIN}, {keeper.get(), POLLIN}}};
       poll(ready.data(), ready.size(), terminal.fd() >= 0 ? kLookMilliseconds : -1);
+      // A small program has no agent that would end it, and nobody else may be left to.
+      if (ready[2].revents != 0) {
+        prctl(PR_SET_CHILD_SUBREAPER, 1);
+        return kill_descendants();
+      }
       if (ready[0].revents != 0) return;
       if (ready[1].revents != 0) answer();
       terminal.follow_command();
@@ -110,6 +117,7 @@ Relay::Started Relay::start(const std::function<pid_t()>& start_command) const {
   must(pipe2(ends.data(), O_CLOEXEC), "pipe");
   const Fd reader(ends[0]);
   Fd writer(ends[1]);
+  const Fd keeper = pager::open_process(getpid());
   const pid_t relay = must(fork(), "cannot start a process");
   // A negative errno, if it could not be started.
   pid_t command = -ESRCH;
@@ -131,7 +139,7 @@ Relay::Started Relay::start(const std::function<pid_t()>& start_command) const {
   std::ignore = write(writer.get(), &command, sizeof command);
   if (command < 0) _exit(0);
   take_own_name();
-  Process(theirs_.get(), run_, command).follow_command();
+  Process(theirs_.get(), run_, command).follow_command(keeper);
   _exit(0);
 }
 

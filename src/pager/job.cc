@@ -164,6 +164,7 @@ void Job::attach(Process& process, std::unique_ptr<Channel> channel) {
 void Job::on_runner(const Parcel* parcel) {
   if (parcel == nullptr) {
     runner_.reset();
+    if (!reported_ || left_others_) survivors_.kill_unattached();
     survivors_.hunt();
     kill_all();
   } else if (parcel->message.kind == Kind::set_lines) {

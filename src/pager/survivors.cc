@@ -11,6 +11,15 @@ namespace {
 
 constexpr Duration kMaxPause = 10s;
 
+// The pidfd comes first, so that a pid which passes to another process meanwhile does no harm.
+void kill_all_with(const std::string& mark, uid_t user) {
+  for (const pid_t pid : all_processes()) {
+    const Fd process = open_process(pid);
+    if (!belongs_to(pid, user) || !has_variable(pid, mark)) continue;
+    syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0);
+  }
+}
+
 }  // namespace
 
 Survivors::Survivors(JobContext& job, const job::Token& token, std::function<void()> gone)
@@ -46,17 +55,18 @@ bool Survivors::any_left() {
   return !held_.empty();
 }
 
-// The pidfd comes first, so that a pid which passes to another process meanwhile does no harm.
 void Survivors::kill_marked() {
   if (!any_left()) return;
-  const auto search = [mark = mark_, user = job_.user] {
-    for (const pid_t pid : all_processes()) {
-      const Fd process = open_process(pid);
-      if (!belongs_to(pid, user) || !has_variable(pid, mark)) continue;
-      syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0);
-    }
-  };
-  job_.node.errands.run(job_.user, search, lifetime_.guard([this] { hunt(); }));
+  job_.node.errands.run(job_.user, std::bind_front(kill_all_with, mark_, job_.user),
+                        lifetime_.guard([this] { hunt(); }));
+}
+
+// The second round finds what was forked during the first.
+void Survivors::kill_unattached() const {
+  job_.node.errands.run(job_.user, [mark = mark_, user = job_.user] {
+    kill_all_with(mark, user);
+    kill_all_with(mark, user);
+  });
 }
 
 }  // namespace pagelend::pager

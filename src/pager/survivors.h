@@ -24,6 +24,8 @@ class Survivors {
   /// For when the keeper has gone. From now on, as long as any memory lives, it kills the user's
   /// processes that have the job's token in their environment.
   void hunt();
+  /// Kills them once in any case, since a small program has no userfaultfd to show that it lives.
+  void kill_unattached() const;
   bool empty() const { return held_.empty(); }
 
  private:

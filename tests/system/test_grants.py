@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, was_paged
+from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, run_job, start_job, was_paged
 
 
 @pytest.fixture
@@ -175,3 +175,21 @@ def test_a_forked_page_is_written_and_lent_once(start_cluster, work, sizes, memo
     report = pool.finish()
     assert report["evictions"]["dirty"] * 8192 > 56 * MIB
     assert max(node["disk"]["written_bytes"], node["lent_bytes"]) < 56 * MIB
+
+
+@pytest.mark.parametrize("daemon_too", [False, True])
+def test_programs_that_never_attached_end_with_their_keeper(cluster, ordinary_user, daemon_too):
+    """One that has left its parent is the daemon's to find, and the rest are the relay's."""
+    script = (
+        "sleep 1000 & echo ready $!; wait"
+        if daemon_too
+        else "(sleep 1000 & echo ready $!); sleep 1000"
+    )
+    job, sleeper = start_job(cluster, ["sh", "-c", script], **ordinary_user)
+    keeper = int(Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split()[0])
+    victims = [job.pid, keeper] + [cluster.nodes()[0]["pid"]] * daemon_too
+    for sent in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in victims:
+            os.kill(pid, sent)
+    eventually(lambda: is_gone(sleeper))
+    job.communicate(timeout=TIMEOUT)
