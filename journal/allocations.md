@@ -47,3 +47,10 @@ pages from every ordinary job for no gain in safety.
 Room for a child is made before the fork, and other threads can fault in more before the kernel copies. The
 difference was charged by force. Stopping those threads' faults would deadlock, since one may hold a lock that `fork` needs.
 So the fork itself waits at its gate, before the child has run, until the difference has been charged in the ordinary way.
+
+## What went wrong
+
+Each job's queues named processes by ids that the whole node shared and reused. A stale entry could so match another
+job's page, one time in 256, and both jobs' counts of victims then drifted until the node stopped evicting. Six jobs that
+forked all the time showed it within seconds. We first blamed the takeover of shared memory, which had a lesser fault of its
+own, and found the cause only by printing the counts. A policy now knows only its own job's processes.
