@@ -1,6 +1,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
+#include "agent/files.h"
 #include "agent/grant.h"
 #include "agent/guards.h"
 #include "agent/hooks.h"
@@ -30,6 +31,7 @@ long guard(Range range) {
 // Nothing is evicted between the node's forgetting the content and the kernel's. What the kernel
 // has agreed to free is emptied at once, since the node would not hear when the kernel took it.
 long discard(const Session& session, Range range, int advice) {
+  if (advice == MADV_FREE || advice == kInstallGuard) unshare_heap(session, range);
   job::Grant& grant = own_grant();
   grant.discard_start = range.start;
   grant.discard_end = range.end;
@@ -50,6 +52,7 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
   if (address % kHalfBytes != 0 || range.empty()) return pass_on();
   const auto pass_on_and_tell = [&](Kind kind) {
     const Session session;
+    if (advice == MADV_WIPEONFORK) unshare_heap(session, range);
     const long result = pass_on();
     const bool matters = !session.is_granted() || kind != Kind::will_need;
     if (result != -EINVAL && matters) session.call(kind, range, advice);

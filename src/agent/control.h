@@ -51,6 +51,7 @@ struct Call {
     give_back,     ///< Return the files mapped here to the kernel.
     leave_file,    ///< The kernel's mapping of the offered file stays here while it fits.
     forget_files,  ///< Such mappings have gone from here.
+    unshare,       ///< The heap here must be anonymous memory, and no image.
     on_fork,       ///< `value` is MADV_DONTFORK, MADV_DOFORK, MADV_WIPEONFORK or MADV_KEEPONFORK.
     lock,          ///< The result is 1 if the range may be locked in memory.
     pin,           ///< Never evict these pages: they hold a thread's id.

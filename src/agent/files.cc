@@ -57,7 +57,7 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
       offer(session, {.kind = job::Kind::offer_file, .number = has_tail ? 0 : range.bytes()}, fd,
             has_tail);
   if (answer.message.kind != job::Kind::accepted) return void(release_anchors(mapping));
-  any_stretch(range, [](auto& word, uint64_t bit) { return (word |= bit) == 0; });
+  expect_paged_file(range);
   if (answer.message.number != 0) return void(session.call(job::Call::Kind::leave_file, range));
   if (has_tail) {
     sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ,
@@ -92,6 +92,14 @@ void forget_files(const Session& session, Range range) {
 
 void unpage_files(const Session& session, Range range) {
   if (may_hold_paged_file(range)) session.call(job::Call::Kind::give_back, range);
+}
+
+void expect_paged_file(Range range) {
+  any_stretch(range, [](auto& word, uint64_t bit) { return (word |= bit) == 0; });
+}
+
+void unshare_heap(const Session& session, Range range) {
+  if (may_hold_paged_file(range)) session.call(job::Call::Kind::unshare, range);
 }
 
 bool may_hold_paged_file(Range range) {

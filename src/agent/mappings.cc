@@ -7,6 +7,7 @@
 #include "agent/lines.h"
 #include "agent/link.h"
 #include "agent/overcommit.h"
+#include "agent/split_remap.h"
 
 namespace pagelend::agent {
 namespace {
@@ -173,7 +174,9 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   if (flags != 0 || new_bytes > bytes)
     unpage_files(session, bytes == 0 ? pages_at(address, new_bytes) : from);
   const long start = session.change_layout(from, pages_at(target, new_bytes), [&] {
-    return sys(SYS_mremap, address, bytes, new_bytes, flags, target);
+    const long moved = sys(SYS_mremap, address, bytes, new_bytes, flags, target);
+    return moved == -EFAULT && may_be_split() ? remap_in_pieces(from, new_bytes, flags, target)
+                                              : moved;
   });
   if (failed(start)) return (flags & MREMAP_MAYMOVE) != 0 ? explain_refusal(start) : start;
   move_barred_lines(from, pages_at(start, new_bytes));

@@ -9,6 +9,8 @@
 #include <optional>
 
 #include "agent/buffer_check.h"
+#include "agent/files.h"
+#include "agent/grant.h"
 #include "agent/guards.h"
 #include "agent/libc.h"
 #include "agent/offer.h"
@@ -22,7 +24,8 @@ using Result = job::ImportResult;
 using Read = ssize_t(int, void*, size_t);
 using Pread = ssize_t(int, void*, size_t, off_t);
 
-/// The last file that the node declined, so that streaming it costs one question.
+/// The last file that the node declined, so that streaming it costs one question. The answer may
+/// change once the process is paged.
 std::atomic<uint64_t> declined;
 
 constinit Found<Read, find_in_libc> libc_read("read");
@@ -59,7 +62,8 @@ bool read_into_present(int fd, Range range, off_t offset) {
 Imported import(int fd, const struct stat& file, Range buffer, off_t offset) {
   const Range whole{round_up(buffer.start + 1, kHalfBytes), round_down(buffer.end - 1, kHalfBytes)};
   const uint64_t position = offset + (whole.start - buffer.start);
-  const uint64_t identity = file.st_ino ^ (file.st_dev << 40U) ^ (file.st_ctim.tv_nsec << 20U);
+  const uint64_t identity = file.st_ino ^ (file.st_dev << 40U) ^ (file.st_ctim.tv_nsec << 20U) ^
+                            (may_be_granted() ? 1U << 31U : 0);
   if (declined == identity || !is_writable_throughout(buffer, fd, offset)) return {};
   const Session session;
   const job::Message message{.kind = job::Kind::offer_import, .number = position % kHalfBytes};
@@ -68,6 +72,7 @@ Imported import(int fd, const struct stat& file, Range buffer, off_t offset) {
     return {};
   }
   if (!refuse_raw_guards()) return {};
+  expect_paged_file(whole);
   const int64_t answer = session.call(job::Call::Kind::import, whole, position);
   if (answer <= 0) return {};
   const auto result = std::bit_cast<Result>(answer);

@@ -2,7 +2,8 @@
 
 #include <sys/resource.h>
 
-#include "agent/system.h"
+#include "agent/process.h"
+#include "agent/split_remap.h"
 #include "agent/userfaultfd.h"
 
 namespace pagelend::agent {
@@ -17,6 +18,10 @@ int stand_in_protection() {
 
 // It is set up elsewhere and moved into place, so that no system call can see it unwatched.
 void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
+  // A hook may have been told that its range holds no image, and be about to make its system call.
+  if (image >= 0 && (process->calls.is_held() || process->layout.is_held())) {
+    return void(sys(SYS_close, image));
+  }
   const size_t bytes = request.range.bytes();
   const long spare = sys(SYS_mmap, 0, bytes, PROT_NONE,
                          MAP_PRIVATE | MAP_NORESERVE | (image < 0 ? MAP_ANONYMOUS : 0), image,
@@ -37,6 +42,7 @@ void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
                       !failed(sys(SYS_mremap, spare, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED,
                                   request.range.start));
   if (!placed) sys(SYS_munmap, spare, bytes);
+  if (placed && image >= 0) note_split();
   request.is_placed = placed ? 1 : 0;
 }
 

@@ -66,6 +66,7 @@ class Lock {
     while (word_.exchange(kAwaited) != 0) sys(SYS_futex, &word_, FUTEX_WAIT_PRIVATE, kAwaited, 0);
   }
   bool is_locked() const { return word_ != 0; }
+  bool is_held() const { return word_ != 0; }
   void unlock() {
     if (word_.exchange(0) == kAwaited) sys(SYS_futex, &word_, FUTEX_WAKE_PRIVATE, 1);
   }

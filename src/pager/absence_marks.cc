@@ -65,17 +65,18 @@ void AbsenceMarks::mark(Chunk& chunk, Range part) {
   constexpr uint64_t kPresentOrSwapped = uint64_t{3} << 62U;
   std::array<uint64_t, Chunk::kMaxBytes / kHalfBytes> room;  // NOLINT(*-member-init)
   const std::span entries = std::span(room).first(part.bytes() / kHalfBytes);
+  const bool is_read_only = PageRef{&chunk}.is_read_only();
   bool has_asked = false;
   for (size_t i = 0; i < entries.size(); ++i) {
     const Range half{part.start + i * kHalfBytes, part.start + (i + 1) * kHalfBytes};
     if (!is_stored_only({&chunk, (half.start - chunk.origin) / kPageBytes})) continue;
-    if (!chunk.file && !std::exchange(has_asked, true) &&
+    if (!is_read_only && !std::exchange(has_asked, true) &&
         pread(pagemap_.get(), entries.data(), entries.size_bytes(),
               static_cast<off_t>(part.start / kHalfBytes * sizeof(uint64_t))) !=
             static_cast<ssize_t>(entries.size_bytes())) {
       return;
     }
-    if (chunk.file || (entries[i] & kPresentOrSwapped) == 0) window_.mark_absent(half);
+    if (is_read_only || (entries[i] & kPresentOrSwapped) == 0) window_.mark_absent(half);
   }
 }
 

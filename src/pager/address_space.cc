@@ -27,7 +27,7 @@ PageRef AddressSpace::page_at(uintptr_t address) {
 
 Stored AddressSpace::stored(PageRef page) {
   if (page->source == Source::scratch) return job_.slots.stored(page->slot);
-  return {page.chunk->file->pages(), static_cast<PageIndex>(page.chunk->file_page + page.index)};
+  return {page.chunk->file->pages(), page.file_page()};
 }
 
 void AddressSpace::make_dirty(PageRef page) {
@@ -99,6 +99,30 @@ void AddressSpace::refer_to_slots(Range range, uintptr_t origin, Scratch::Slot f
         table_.copy(model, range.within({model.origin, model.origin + Chunk::kMaxBytes}));
     for (PageRef page{&chunk}; page; page = page.next()) take_over(page);
   }
+}
+
+void AddressSpace::set_image_of_pages(const Area& slice) {
+  if (residency_.observer != nullptr) residency_.observer->changing(slice.range);
+  split_at(slice.range.start);
+  split_at(slice.range.end);
+  for (Chunk* chunk : table_.overlapping(slice.range)) {
+    for (PageRef page{chunk}; page; page = page.next()) {
+      if (page->resident()) residency_.leave(page);
+      page->state = State::absent;
+    }
+    chunk->image = slice.image;
+    if (chunk->file) continue;
+    chunk->file_page = static_cast<PageIndex>(slice.within(chunk->range).offset / kPageBytes);
+  }
+}
+
+void AddressSpace::set_image_of_areas(const Area& area) {
+  for (Area part : areas_.within(area.range)) {
+    part.image = area.image;
+    part.offset = area.within(part.range).offset;
+    areas_.put(std::move(part));
+  }
+  has_room();
 }
 
 void AddressSpace::set_fork_advice(Range range, int advice) {

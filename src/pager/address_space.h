@@ -38,6 +38,10 @@ class AddressSpace {
   /// Makes anonymous memory absent pages that refer to consecutive slots. The first starts at
   /// `origin`.
   void refer_to_slots(Range range, uintptr_t origin, Scratch::Slot first);
+  /// These two follow a stand-in that has replaced `area`, and maps `area.image` or else none. The
+  /// first is for each slice in turn, whose pages are then absent.
+  void set_image_of_pages(const Area& slice);
+  void set_image_of_areas(const Area& area);
   /// `advice` is one of madvise's that concern fork.
   void set_fork_advice(Range range, int advice);
   /// Makes an empty address space a copy of `parent`, and parks it. Call it for each of the

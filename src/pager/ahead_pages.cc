@@ -22,7 +22,7 @@ bool AheadPages::expect_use(uint64_t address, bool write) {
   if (!page->resident() || page->ordered) return !page->ordered;
   space_.residency().keep(page);
   space_.residency().touch(page);
-  if (write && page->state == Page::State::clean && !page.chunk->file && !loader_.paused()) {
+  if (write && page->state == Page::State::clean && !page.is_read_only() && !loader_.paused()) {
     // If that fails, the write faults after all.
     space_.make_dirty(page);
     userfault_.make_writable(page.range());

@@ -4,8 +4,9 @@ namespace pagelend::pager {
 namespace {
 
 bool can_join(const Area& low, const Area& high) {
-  return low.range.end == high.range.start && !low.file && !high.file &&
-         low.wiped_on_fork == high.wiped_on_fork && low.omitted_on_fork == high.omitted_on_fork;
+  return low.range.end == high.range.start && !low.file && !high.file && !low.image &&
+         !high.image && low.wiped_on_fork == high.wiped_on_fork &&
+         low.omitted_on_fork == high.omitted_on_fork;
 }
 
 }  // namespace
@@ -46,6 +47,7 @@ Range AreaMap::first_part(Range range, size_t areas) const {
 
 void AreaMap::put(Area area) {
   erase(area.range);
+  if (area.image) ++version_of_images_;
   if (const auto low = areas_.find(area.range.start);
       low != areas_.end() && can_join(low->second, area)) {
     area.range.start = low->second.range.start;
@@ -65,6 +67,7 @@ void AreaMap::erase(Range range) {
        at != areas_.end() && at->second.range.overlaps(range);) {
     const Area area = std::move(at->second);
     at = areas_.erase(at);
+    if (area.image) ++version_of_images_;
     for (const Range rest : {Range{0, range.start}, Range{range.end, job::kEverywhere.end}}) {
       if (area.range.overlaps(rest)) areas_.emplace(area.range.within(rest).end, area.within(rest));
     }

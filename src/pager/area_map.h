@@ -8,6 +8,7 @@
 
 namespace pagelend::pager {
 
+class Image;
 class MappedFile;
 
 /// A stretch of a process's addresses that is paged.
@@ -18,7 +19,9 @@ struct Area {
   Range range;
   /// Null for anonymous memory.
   std::shared_ptr<MappedFile> file;
-  /// Of `range.start` in the file.
+  /// Null while its pages are the process's own.
+  std::shared_ptr<Image> image;
+  /// Of `range.start` in the file, and in the image.
   uint64_t offset = 0;
   bool shared = false;
   bool wiped_on_fork = false;
@@ -36,6 +39,8 @@ class AreaMap {
   std::vector<Area> within(Range range) const;
   /// The range up to where more than this many areas would overlap it.
   Range first_part(Range range, size_t areas) const;
+  /// It is 0 until an area has had an image, and changes whenever such an area does.
+  uint64_t version_of_images() const { return version_of_images_; }
   size_t size() const { return areas_.size(); }
 
   /// Replaces whatever it overlaps.
@@ -45,6 +50,7 @@ class AreaMap {
  private:
   /// By the end of their range.
   std::map<uintptr_t, Area> areas_;
+  uint64_t version_of_images_ = 0;
 };
 
 }  // namespace pagelend::pager

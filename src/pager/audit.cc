@@ -56,7 +56,7 @@ void Audit::look(Look look, Use use) {
 }
 
 size_t Audit::bytes_outside(const ProcessSize& size) const {
-  const size_t charged = space_.residency().size() * kPageBytes +
+  const size_t charged = (space_.residency().size() + space_.residency().shared()) * kPageBytes +
                          std::min(size.anonymous, grant_.covered_pages() * kPageBytes) +
                          std::min(size.resident - size.anonymous, left_with_kernel());
   return size.page_tables + size.resident - std::min(size.resident, charged);

@@ -86,7 +86,7 @@ int64_t Calls::import(const Call& call) {
 
 int64_t Calls::grow(Range range) {
   const Area* below = space_.areas().find(range.start - 1);
-  if (below == nullptr || below->file) return 0;
+  if (below == nullptr || below->file || below->image) return 0;
   Area added = *below;
   added.range = range;
   return map(added);

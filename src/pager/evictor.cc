@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "pager/image.h"
+
 namespace pagelend::pager {
 namespace {
 
@@ -23,10 +25,25 @@ bool all_zero(const std::byte* bytes, size_t size) {
 Evictor::Evictor(JobContext& job, AddressSpace& space, std::function<void()> has_work)
     : job_(job), space_(space) {
   space_.residency().on_victim = [this, has_work = std::move(has_work)](PageRef page) {
+    if (page.chunk->image) return evict_from_image(page);
     victims_.push_back(page.key());
     has_work();
   };
   space_.residency().needs_push = std::bind_front(&Evictor::needs_push, this);
+}
+
+// It needs no agent. The page stays charged until the image has punched it.
+void Evictor::evict_from_image(PageRef page) {
+  Image& image = *page.chunk->image;
+  const bool is_first = image.has(page.file_page());
+  const Image::Eviction eviction = image.evict(page.file_page());
+  if (eviction == Image::Eviction::claimed) return space_.residency().keep(page);
+  if (eviction == Image::Eviction::absent) return void(space_.residency().leave(page));
+  if (!is_first) return;
+  const auto [set, index] = space_.stored(page);
+  Frame frame = set.wants_bytes(index) ? job_.node.cache.memory.take_frame() : Frame();
+  if (frame && !image.files()->read(page.file_page(), frame.bytes())) frame = {};
+  set.evicted(index, std::move(frame), job_.quota.tenant().age(page->use));
 }
 
 bool Evictor::needs_push(PageRef page) {

@@ -31,6 +31,7 @@ class Evictor {
 
  private:
   bool needs_push(PageRef page);
+  void evict_from_image(PageRef page);
   void settle(const Orders::Order& order, Orders::State state, const std::byte* buffer);
   void refused(PageRef page);
   void store_dirty(PageRef page, const std::byte* bytes);

@@ -45,6 +45,11 @@ void Faults::serve(const Fault& fault, Charge charge) {
     hooks_.wrote_to_file(fault.address);
     return hold(fault);
   }
+  if (page.chunk->image && !page.chunk->file &&
+      (fault.write || fault.protection || page->source == Page::Source::zeros)) {
+    hooks_.changed_image(page.range());
+    return hold(fault);
+  }
   if (fault.protection && is_untouched(page)) {
     if (userfault_.make_writable(page.range()) == Status::busy) hold_briefly(fault);
     return;
@@ -106,13 +111,14 @@ void Faults::serve_unknown(const Fault& fault) {
 
 bool Faults::is_anonymous_growth(Range half) {
   const Area* below = space_.areas().below(half.start);
-  return unknown_risk_ == kGrewFile && below != nullptr && !below->file &&
+  return unknown_risk_ == kGrewFile && below != nullptr && !below->file && !below->image &&
          userfault_.watches_as_one({below->range.end - kHalfBytes, half.end});
 }
 
 void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
+  const bool is_in_image = page.chunk->image && page.chunk->image->has(page.file_page());
   if (!space_.residency().may_grow()) return hold(fault);
-  if (charge.pages() == 0) {
+  if (charge.pages() == 0 && !is_in_image) {
     const size_t pages =
         is_untouched(page) ? first_touches_.due(page.range(), job_.quota.longest_run()).pages : 1;
     charge = job_.quota.try_charge(pages);
@@ -122,8 +128,9 @@ void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
   const uintptr_t origin = page.origin();
   const bool cold = page.chunk->file && !page.chunk->file->is_sealed() && !page->touched;
   report_stall(fault, page, false);
-  const bool writable = !page.chunk->file && (fault.write || write_habit_.expects_write(origin));
-  loader_.load(page, charge.split_off_one(), Urgency::fault, writable, fault.seen);
+  const bool writable = !page.is_read_only() && (fault.write || write_habit_.expects_write(origin));
+  loader_.load(page, is_in_image ? Charge() : charge.split_off_one(), Urgency::fault, writable,
+               fault.seen);
   streams_.missed(fault.address, origin, fault.write);
   if (cold) streams_.read_on(origin);
 }
@@ -214,6 +221,14 @@ void Faults::make_writable(const Fault& fault, PageRef faulted) {
 
 // The page counts as resident. Either the fault is stale, or the process has dropped the page.
 void Faults::serve_surprise(const Fault& fault, PageRef page) {
+  if (const auto& image = page.chunk->image) {
+    if (!image->has(page.file_page())) {
+      space_.residency().leave(page);
+    } else if (userfault_.map_image(page.range()).status == Status::busy) {
+      return hold_briefly(fault);
+    }
+    return userfault_.wake(page.range());
+  }
   if (page.chunk->file) {
     if (page->surprised() == kSurprisesToBelieve) space_.residency().leave(page);
     return userfault_.wake(page.range());

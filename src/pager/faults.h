@@ -36,6 +36,8 @@ class Faults {
     std::function<void(uintptr_t)> unknown_memory;
     /// The mapping must go back to the kernel, which then refuses the write in its usual way.
     std::function<void(uintptr_t address)> wrote_to_file;
+    /// The heap here maps an image, and must be made private before the fault can be served.
+    std::function<void(Range)> changed_image;
     /// A thread has to wait for a fetch.
     std::function<void(pid_t thread, const ahead::Stall&)> stalled;
   };

@@ -5,7 +5,8 @@ namespace {
 
 bool is_anonymous(const AreaMap& areas, Range range) {
   size_t bytes = 0;
-  for (const Area& area : areas.within(range)) bytes += area.file ? 0 : area.range.bytes();
+  for (const Area& area : areas.within(range))
+    bytes += area.file || area.image ? 0 : area.range.bytes();
   return bytes == range.bytes();
 }
 

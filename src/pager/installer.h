@@ -4,6 +4,7 @@
 
 #include "os/work_ring.h"
 #include "os/worker_pool.h"
+#include "pager/image_files.h"
 #include "pager/userfault.h"
 
 namespace pagelend::pager {
@@ -15,6 +16,13 @@ namespace pagelend::pager {
 /// event. Workers pass a gate for this, which the loop closes to read.
 class Installer final : WorkerPool::Queue {
  public:
+  class Client;
+  /// Where another process maps the same page of an image. It hears nothing of the result.
+  struct AlsoMapped {
+    const Client* client;
+    Userfault* userfault;
+    Range range;
+  };
   struct Install {
     /// For the client.
     uint64_t key = 0;
@@ -24,6 +32,10 @@ class Installer final : WorkerPool::Queue {
     bool writable = false;
     /// How many threads are known to wait. With none, nobody is woken.
     size_t waiters = 0;
+    /// If set, the range maps this page of an image. Any bytes are written there first.
+    const ImageFiles* image = nullptr;
+    PageIndex image_page = 0;
+    std::vector<AlsoMapped> also;
   };
   class Client {
    public:

@@ -9,6 +9,7 @@
 #include "pager/chores.h"
 #include "pager/counters.h"
 #include "pager/errands.h"
+#include "pager/image_catalog.h"
 #include "pager/installer.h"
 #include "pager/kernel_files.h"
 #include "pager/leases.h"
@@ -37,6 +38,7 @@ struct PagerContext {
   KernelFileUsers kernel_files;
   DescriptorBudget descriptors;
   Errands errands{loop, descriptors};
+  ImageCatalog images{loop, errands, descriptors, cache.memory, cache.resident};
   Chores chores{loop.timers()};
   Installer installer{loop.workers(), cache.memory.limit()};
   TableBudget tables{cache.memory, cache.resident};

@@ -22,12 +22,55 @@ void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
   if (PageObserver* observer = space_.residency().observer) observer->loading(page.range());
   page->state = State::loading;
   const std::weak_ptr<Load> weak = load;
-  loads_.insert_or_assign(page.key(), std::move(load));
-  const auto [set, index] = space_.stored(page);
-  set.fetch(index, urgency, [this, weak](const Fetched& fetched) {
-    if (const auto current = weak.lock()) arrived(*current, fetched);
-  });
+  loads_.insert_or_assign(page.key(), load);
+  if (page.chunk->image) {
+    load->claim = std::make_unique<Image::Claim>(
+        page.chunk->image, page.file_page(), static_cast<Image::Claim::Client&>(*this), page.key());
+    resume(page.key());
+  } else {
+    fetch(load, page);
+  }
+  load.reset();
   if (fault) plan_early_wake(weak, *fault);
+}
+
+void Loader::fetch(const std::shared_ptr<Load>& load, PageRef page) {
+  const auto [set, index] = space_.stored(page);
+  set.fetch(index, load->faults.empty() ? load->urgency : Urgency::fault,
+            [this, weak = std::weak_ptr(load)](const Fetched& fetched) {
+              if (const auto current = weak.lock()) arrived(*current, fetched);
+            });
+}
+
+void Loader::resume(uint64_t key) {
+  const std::shared_ptr<Load> load = loads_.at(key);
+  const PageRef page = space_.table().at_key(key);
+  if (!page || page->state != State::loading) return abandon(*load, page);
+  const Image::Claim::Step step = load->claim->ask();
+  if (step == Image::Claim::Step::fetch) return fetch(load, page);
+  if (step == Image::Claim::Step::map) return arrived(*load, {.outcome = Outcome::local});
+  if (!load->faults.empty()) load->claim->hurry();
+}
+
+void Loader::hurry(uint64_t key) {
+  const PageRef page = space_.table().at_key(key);
+  if (!page || page->state != State::loading) return;
+  const auto [set, index] = space_.stored(page);
+  set.hurry(index);
+}
+
+bool Loader::map_if_resident(uintptr_t address) {
+  if (paused_ || !is_worth_prefetching(address)) return false;
+  const PageRef page = space_.page_at(address);
+  if (!page || !page.chunk->image || !page.chunk->image->has(page.file_page())) return false;
+  load(page, {}, Urgency::guess, false);
+  return true;
+}
+
+Installer::AlsoMapped Loader::expect_mapping(PageRef page) {
+  if (PageObserver* observer = space_.residency().observer) observer->loading(page.range());
+  space_.residency().share(page);
+  return {this, &userfault_, page.range()};
 }
 
 void Loader::join(PageRef page, bool writable, Time fault) {
@@ -37,8 +80,7 @@ void Loader::join(PageRef page, bool writable, Time fault) {
   if (std::exchange(load.woken, false)) return;
   if (load.faults.size() < kMaxWaiters) load.faults.push_back(fault);
   if (load.faults.size() > 1 || load.outcome) return;
-  const auto [set, index] = space_.stored(page);
-  set.hurry(index);
+  load.claim ? load.claim->hurry() : hurry(load.key);
 }
 
 // It takes a loop that is awake, and has no other page to attend to meanwhile.
@@ -64,7 +106,7 @@ void Loader::heard_fault(uintptr_t address) {
   early_.too_soon();
 }
 
-void Loader::expect_write(PageRef page) { loads_.at(page.key())->writable |= !page.chunk->file; }
+void Loader::expect_write(PageRef page) { loads_.at(page.key())->writable |= !page.is_read_only(); }
 
 void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable,
                       const std::shared_ptr<Receipt>& receipt) {
@@ -99,7 +141,7 @@ void Loader::prefetch_charged(std::span<const uintptr_t> addresses, Charge charg
     if (charge.pages() == 0 || !is_worth_prefetching(address)) continue;
     const PageRef page = space_.page_at(address);
     if (page)
-      load(page, charge.split_off_one(), urgency, writable && !page.chunk->file, {}, receipt);
+      load(page, charge.split_off_one(), urgency, writable && !page.is_read_only(), {}, receipt);
   }
 }
 
@@ -141,22 +183,45 @@ void Loader::arrived(Load& load, const Fetched& fetched) {
 
 void Loader::install(Load& load, Bytes bytes) {
   const PageRef page = space_.table().at_key(load.key);
-  if (!page || page->state != State::loading || bytes.empty()) return abandon(load, page);
+  if (!page || page->state != State::loading) return abandon(load, page);
+  Image* image = load.claim ? &load.claim->image() : nullptr;
+  if (image != nullptr && image->has(page.file_page())) {
+    if (bytes.empty() && load.outcome != Outcome::remote && load.outcome != Outcome::disk)
+      load.outcome = Outcome::local;
+    bytes = {};
+  } else if (bytes.empty()) {
+    return abandon(load, page);
+  } else if (image != nullptr && content_of(page, job_.slots)->file.lock()->has_damaged_seal) {
+    unvouched(page.range());
+    return abandon(load, page);
+  }
   if (paused_) return delay(loads_.at(load.key), bytes);
   // A thread that has caught up with its read-ahead would be woken for each page. Unless we know
   // that it waits, its fault is still unread, and is served when this batch of pages is in.
   // The same holds for one that was woken too soon.
-  installer_.install(*this, userfault_,
-                     {.key = load.key,
-                      .range = page.range(),
-                      .offset = page.range().start - page.origin(),
-                      .writable = load.writable,
-                      .waiters = load.woken ? 0 : load.faults.size()},
-                     bytes);
+  installer_.install(
+      *this, userfault_,
+      {.key = load.key,
+       .range = page.range(),
+       .offset = page.range().start - page.origin(),
+       .writable = load.writable,
+       .waiters = load.woken ? 0 : load.faults.size(),
+       .image = image != nullptr ? image->files().get() : nullptr,
+       .image_page = page.file_page(),
+       .also = image != nullptr && !bytes.empty() ? image->expect(page.file_page())
+                                                  : std::vector<Installer::AlsoMapped>{}},
+      bytes);
 }
 
 void Loader::delay(const std::shared_ptr<Load>& load, Bytes bytes) {
-  if (!load->held) load->held = std::make_unique<HeldPage>(job_.node.cache.memory, bytes);
+  // Other processes must not wait for this one.
+  if (load->claim && !bytes.empty()) {
+    if (!load->claim->image().files()->write(load->claim->index(), bytes))
+      return job_.fail(kNoMemoryForPage);
+    load->claim->publish();
+  }
+  if (!load->held && !load->claim)
+    load->held = std::make_unique<HeldPage>(job_.node.cache.memory, bytes);
   delayed_.push_back(load);
   if (!paused_) retry_.no_later_than(job_.node.now() + kRetryDelay);
 }
@@ -167,17 +232,25 @@ void Loader::installed(const Installer::Install& install, Userfault::Filled fill
   if (filled.status == Userfault::Status::busy) return delay(entry->second, bytes);
   Load& load = *entry->second;
   const PageRef page = space_.table().at_key(load.key);
+  if (load.claim && filled.status != Userfault::Status::failed) load.claim->publish();
   if (filled.status != Userfault::Status::done) {
     if (filled.status == Userfault::Status::failed) job_.fail(kNoMemoryForPage);
     return abandon(load, page);
   }
   if (install.waiters == 0 && !load.faults.empty() && !load.woken) userfault_.wake(install.range);
-  count(load, page);
+  const bool is_charged = load.charge.pages() > 0;
+  if (is_charged || !load.faults.empty()) count(load, page);
   if (load.receipt) load.receipt->installed = true;
   const auto arrival =
       load.faults.empty() ? Residency::Arrival::prefetched : Residency::Arrival::demanded;
-  space_.residency().arrive(page, State::clean, arrival, load.charge);
-  const bool dirty = install.writable || (filled.overlap && !page.chunk->file);
+  if (load.claim && (!is_charged || load.claim->image().is_held(page.file_page()) ||
+                     load.claim->pass_on(!load.faults.empty()))) {
+    space_.residency().share(page);
+  } else {
+    space_.residency().arrive(page, State::clean, arrival, load.charge);
+  }
+  if (!load.claim) loaded_privately(page);
+  const bool dirty = install.writable || (filled.overlap && !page.is_read_only());
   loads_.erase(loads_.find(load.key));
   if (dirty) space_.make_dirty(page);
 }
@@ -211,7 +284,8 @@ void Loader::install_delayed() {
     const auto load = weak.lock();
     if (!load) continue;
     // Once the kernel has refused one, it would refuse the rest.
-    delayed_.empty() ? install(*load, load->held->bytes()) : delayed_.push_back(weak);
+    delayed_.empty() ? install(*load, load->held ? load->held->bytes() : Bytes())
+                     : delayed_.push_back(weak);
   }
 }
 

@@ -4,6 +4,7 @@
 #include "pager/address_space.h"
 #include "pager/early_wake.h"
 #include "pager/held_page.h"
+#include "pager/image.h"
 #include "pager/installer.h"
 
 namespace pagelend::pager {
@@ -20,7 +21,7 @@ struct Receipt {
 };
 
 /// Fetches a process's stored pages and installs them.
-class Loader final : Installer::Client {
+class Loader final : Installer::Client, Image::Claim::Client {
  public:
   Loader(JobContext& job, AddressSpace& space, Userfault& userfault);
   Loader(const Loader&) = delete;
@@ -43,6 +44,11 @@ class Loader final : Installer::Client {
   void prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable = false,
                 const std::shared_ptr<Receipt>& receipt = {});
   bool is_worth_prefetching(uintptr_t address);
+  /// Maps the page if it is absent here and its image has it, which takes no charge.
+  bool map_if_resident(uintptr_t address);
+  /// Another process's install is about to map this absent page of an image.
+  Installer::AlsoMapped expect_mapping(PageRef page);
+  const Image::Claim::Client* as_client() const { return this; }
   size_t under_way() const { return loads_.size() + awaiting_memory_; }
 
   /// The only safe way to read the userfaultfd: see Installer::read.
@@ -58,6 +64,11 @@ class Loader final : Installer::Client {
   /// Gives up the loads of pages that are gone. Call it after a change to the address space.
   void forget_stale();
 
+  /// Called for each page that has been loaded as the process's own.
+  std::function<void(PageRef)> loaded_privately = [](PageRef) {};
+  /// The file behind this range has a damaged seal, so its pages must reach no image.
+  std::function<void(Range)> unvouched;
+
  private:
   struct Load {
     uint64_t key;
@@ -72,10 +83,15 @@ class Loader final : Installer::Client {
     std::unique_ptr<HeldPage> held;
     /// Its one waiter has been woken early, and has not been seen to fault again.
     bool woken = false;
+    /// For a page of an image.
+    std::unique_ptr<Image::Claim> claim;
   };
 
   void prefetch_charged(std::span<const uintptr_t> addresses, Charge charge, Urgency urgency,
                         bool writable, const std::shared_ptr<Receipt>& receipt);
+  void fetch(const std::shared_ptr<Load>& load, PageRef page);
+  void resume(uint64_t key) override;
+  void hurry(uint64_t key) override;
   void arrived(Load& load, const Fetched& fetched);
   void install(Load& load, Bytes bytes);
   void installed(const Installer::Install& install, Userfault::Filled filled, Bytes bytes) override;

@@ -14,6 +14,7 @@ MappedFile::MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file,
     : job_(job),
       ticket_(std::move(ticket)),
       file_(std::move(file)),
+      content_(content_of(file_, 0)),
       writer_appeared_(job.node.timers(), hooks.writer_appeared),
       overdue_(job.node.timers(),
                [this] {
@@ -23,6 +24,7 @@ MappedFile::MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file,
                }),
       hooks_(hooks),
       recent_(recent) {
+  content_.mapped = this;
   if (file_->is_leased) {
     lease_.emplace(job.node.leases, *file_, [this] { on_writer(); });
     hooks_.tell_keeper(
@@ -65,6 +67,7 @@ MappedFiles::MappedFiles(JobContext& job, KernelFileUsers& users, FileHooks hook
       give_back_(std::exchange(hooks_.writer_appeared, [this] { on_writer(); })),
       recent_(job) {}
 
+// NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
 void MappedFiles::offer(Offer offer, size_t bytes, std::function<void(Answer)> done) {
   auto paged = [done](std::shared_ptr<MappedFile> file) { done({.paged = std::move(file)}); };
   if (bytes == 0 || bytes / kPageBytes > job_.quota.limit())
@@ -115,15 +118,15 @@ void MappedFiles::take_over(const std::shared_ptr<KernelFile>& file) {
   });
 }
 
-// A mapping that is still the kernel's need not hold the writer up. Each timer that calls this
-// belongs to a file that may go.
+// NOLINTEND(*NewDeleteLeaks)
+
+// A mapping that is still the kernel's need not hold the writer up.
 void MappedFiles::on_writer() {
-  const std::function<void()> give_back = give_back_;
   for (const auto& known : left_) {
     const auto left = known.lock();
     if (left && left->paged() && left->paged()->is_wanted()) left->page_as(nullptr);
   }
-  give_back();
+  give_back_();
 }
 
 std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>& file) {

@@ -34,6 +34,7 @@ class MappedFile {
   ~MappedFile();
 
   PageSet& pages() { return is_sealed() ? *sealed_ : *unsealed_; }
+  const Content& content() const { return content_; }
   uint64_t bytes() const { return file_->bytes(); }
   const std::string& name() const { return file_->name; }
   const KernelMapping::File& name_in_proc() const { return file_->name_in_proc; }
@@ -55,6 +56,7 @@ class MappedFile {
   JobContext& job_;
   DescriptorBudget::Ticket ticket_;
   std::shared_ptr<OfferedFile> file_;
+  Content content_;
   /// Its action may destroy this file, which a lease's own callback must not.
   Timer writer_appeared_;
   Timer overdue_;

@@ -53,6 +53,8 @@ struct OfferedFile {
   Fd content;
   Fd for_job;
   KernelMapping::File name_in_proc;
+  /// Some of its pages have been read without the seal's check.
+  bool has_damaged_seal = false;
   bool has_true_ctime = false;
   std::optional<Seal> seal;
   /// The first such message, if any, and why it has no seal that counts.

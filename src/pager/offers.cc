@@ -25,6 +25,8 @@ void prepare_for_leaving(JobContext& job, Offer offer, Prepared done) {
   prepare(job, std::move(offer), &OfferedFile::keep_for_later, std::move(done));
 }
 
+Offer offer_of(OfferedFile& file) { return {std::move(file.shown), std::move(file.shown_seal)}; }
+
 // A node that shares nothing needs a seal only in place of a lease.
 void prepare_for_mapping(JobContext& job, Offer offer, bool is_mapped, Prepared done) {
   const auto steps = [&disk = job.node.disk, trust = job.node.seals.trust_of(job.user),
@@ -53,7 +55,11 @@ std::unique_ptr<PageSet> open_shared(JobContext& job, const std::shared_ptr<Offe
                                      size_t shift) {
   return job.node.seals.open({.seal = {file, &file->seal.value()},
                               .content = open_content(job, file),
-                              .is_unchanged = [file] { return file->is_unchanged(); }},
+                              .is_unchanged =
+                                  [file] {
+                                    file->has_damaged_seal = true;
+                                    return file->is_unchanged();
+                                  }},
                              shift);
 }
 

@@ -16,9 +16,7 @@ struct Offer {
 
 /// It is only examined, and `offer_of` gives its descriptors back.
 void prepare_for_leaving(JobContext& job, Offer offer, Prepared done);
-inline Offer offer_of(OfferedFile& file) {
-  return {std::move(file.shown), std::move(file.shown_seal)};
-}
+Offer offer_of(OfferedFile& file);
 /// With `is_mapped`, it must be recognised among a process's mappings.
 void prepare_for_mapping(JobContext& job, Offer offer, bool is_mapped, Prepared done);
 /// It is leased only if it has a seal, and is none of the `known` files.

@@ -19,6 +19,7 @@ Chunk part_of(const Chunk& model, Range range, size_t& skipped) {
   return {.range = range,
           .origin = model.origin + skipped * kPageBytes,
           .file = model.file,
+          .image = model.image,
           .file_page = static_cast<PageIndex>(model.file_page + skipped)};
 }
 
@@ -76,6 +77,7 @@ PageRef PageTable::create(const Area& area, uintptr_t address) {
   const uintptr_t before = position % Chunk::kMaxBytes;
   const Chunk whole{.origin = address - before,
                     .file = area.file,
+                    .image = area.image,
                     .file_page = static_cast<PageIndex>((position - before) / kPageBytes)};
   Range range = area.range.within(
       {address - std::min(before, address), address + (Chunk::kMaxBytes - before)});

@@ -51,7 +51,8 @@ struct Chunk {
   /// Where page 0 starts: at `range.start`, or half a page before.
   uintptr_t origin = 0;
   std::shared_ptr<MappedFile> file;
-  /// Page 0's index in the file.
+  std::shared_ptr<Image> image;
+  /// Page 0's index in the file, and in the image.
   PageIndex file_page = 0;
   /// This many of its next dirty victims may have a twin in a relative by fork.
   uint8_t forked_pages = 0;
@@ -72,6 +73,9 @@ struct PageRef {
   uint64_t key() const { return chunk->id * Chunk::kMaxPages + index; }
   uintptr_t origin() const { return chunk->origin + index * kPageBytes; }
   Range range() const { return chunk->range.within({origin(), origin() + kPageBytes}); }
+  PageIndex file_page() const { return static_cast<PageIndex>(chunk->file_page + index); }
+  /// Whether it never becomes dirty where it is.
+  bool is_read_only() const { return chunk->file || chunk->image; }
   /// Empty at the end of the chunk.
   PageRef next() const {
     return index + 1 < chunk->pages.size() ? PageRef{chunk, index + 1} : PageRef{};

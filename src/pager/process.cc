@@ -38,6 +38,7 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                      agent_ ? agent_->give_back_written(address)
                             : job_.fail("it wrote to a read-only mapping of a file");
                    },
+               .changed_image = [this](Range range) { images_.unshare(range, {}); },
                .stalled =
                    [this](pid_t thread, const ahead::Stall& stall) {
                      if (run_ahead_) run_ahead_->stalled(thread, stall);
@@ -65,6 +66,14 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                  {.note = [this](std::string_view text) { job_.note(text); },
                   .paging = [this] { faults_.suspect_files(); },
                   .paged = [this] { give_back_wanted_files(); }}),
+      images_(
+          job.node.images, job.node.chores, space_, loader_,
+          {.user = job.user,
+           .slots = job.slots,
+           .note = [&job](std::string_view text) { job.note(text); },
+           .fail = job.fail,
+           .evicted =
+               [&job] { job.count([](PagingCounters& counters) { ++counters.evicted_clean; }); }}),
       hear_call_(job.node.timers(),
                  [this] {
                    on_doorbell();
@@ -96,6 +105,7 @@ void Process::inherit(Process& parent) {
   start();
   faults_.inherit(parent.faults_);
   take_over_.inherit(parent.take_over_);
+  images_.follow_areas();
   is_anchored_ = parent.agent_ ? parent.agent_->orders().is_anchored() : parent.is_anchored_;
   const auto pause = parent.fork_gate_ ? parent.fork_gate_->keep_closed() : nullptr;
   if (const size_t freed = grant_.inherit(parent.grant_); freed > 0) {
@@ -171,6 +181,7 @@ void Process::attach(std::unique_ptr<Channel> channel) {
   };
   take_over_.use(
       &remapper_.emplace(job_.node.loop, job_.node.errands, *agent_, userfault_, changes_));
+  images_.use(&*remapper_, std::bind_front(&Process::may_share, this));
   check_unattached_.cancel();
   give_back_wanted_files();
 }
@@ -303,8 +314,17 @@ void Process::after_changes() {
   if (watch_) watch_->set_events(EPOLLIN);
   if (agent_) agent_->hold(!changes_.empty());
   if (lines_) lines_->set_current(changes_.empty());
+  if (changes_.empty()) images_.follow_areas();
   faults_.serve_held();
   if (ending_ && !changes_.has_forks()) end(true);
+}
+
+// A raw mremap cannot span two kinds of memory, and a device would go on reading the old pages.
+bool Process::may_share(const Content& content) {
+  faults_.suspect_files();
+  return content.mapped != nullptr ||
+         (!program_.makes_raw_calls && !agent_->orders().distrusts_clean_pages() &&
+          std::strtoull(status_line(pid(), "VmPin:").c_str(), nullptr, 10) == 0);
 }
 
 void Process::carry_out(const Call& call) {
@@ -315,8 +335,11 @@ void Process::carry_out(const Call& call) {
     return answer(0);
   }
   if (call.kind == job::Call::Kind::give_back) {
-    return agent_->give_back(call.range, [this] { answer(0); });
+    return images_.unshare(call.range,
+                           [this, call] { agent_->give_back(call.range, [this] { answer(0); }); });
   }
+  if (call.kind == job::Call::Kind::unshare)
+    return images_.unshare(call.range, [this] { answer(0); });
   answer(calls_.carry_out(call));
 }
 
@@ -336,6 +359,9 @@ void Process::ring_back() {
 // A child that was forked behind the C library's back has no agent, and says nothing when it exits.
 void Process::check_unattached() {
   if (userfault_.is_dead()) return end(true);
+  if (images_.is_stuck()) {
+    job_.fail("a child that it forked behind the C library's back wrote to a shared index");
+  }
   if (!space_.residency().may_grow()) {
     job_.fail("a child that it forked behind the C library's back needs memory, and cannot evict");
   }
@@ -368,6 +394,7 @@ void Process::go_on_without_agent() {
   end_job_if_exposed();
   if (remapper_->is_midway()) job_.fail("a process was killed while another shared its pages");
   take_over_.use(nullptr);
+  images_.use(nullptr);
   remapper_.reset();
   agent_.reset();
   changes_.drop_calls();

@@ -7,6 +7,7 @@
 #include "pager/faults.h"
 #include "pager/fork_gate.h"
 #include "pager/fork_room.h"
+#include "pager/process_images.h"
 #include "pager/process_lines.h"
 #include "pager/remains.h"
 #include "pager/take_over.h"
@@ -46,6 +47,7 @@ class Process {
   AddressSpace& space() { return space_; }
   Evictor& evictor() { return evictor_; }
   Loader& loader() { return loader_; }
+  bool is_paged() const { return !grant_.is_kernels(); }
   TakeOver& take_over() { return take_over_; }
 
   /// Begins to read its userfaultfd.
@@ -77,6 +79,7 @@ class Process {
   void on_discard(Range range);
   void on_doorbell();
   void after_changes();
+  bool may_share(const Content& content);
   void carry_out(const Call& call);
   void answer(int64_t result);
   void ring_back();
@@ -112,6 +115,7 @@ class Process {
   Changes changes_;
   std::optional<Remapper> remapper_;
   TakeOver take_over_;
+  ProcessImages images_;
   uint32_t last_call_ = 0;
   /// Control::is_anchored, while it has no agent.
   bool is_anchored_ = false;

@@ -1,5 +1,7 @@
 #include "pager/residency.h"
 
+#include "pager/image.h"
+
 namespace pagelend::pager {
 
 Residency::Residency(JobContext& job, PageTable& table)
@@ -18,6 +20,7 @@ Residency::~Residency() {
 void Residency::arrive(PageRef page, Page::State state, Arrival arrival, Charge& charge) {
   PL_CHECK(!page->resident());
   charge.spend_one();
+  if (page.chunk->image) page.chunk->image->add_holder(page.file_page());
   if (!parked_ && page->use.evicted == 1) learn_from_return(page, arrival);
   page->state = state;
   if (page->source == Page::Source::file) page->slot = 0;
@@ -43,6 +46,7 @@ void Residency::learn_from_return(PageRef page, Arrival arrival) {
 }
 
 void Residency::adopt(PageRef page, Page::State state) {
+  if (page.chunk->image) return share(page);
   if (parked_) {
     ++forgiven_;
     ++parked_limit_;
@@ -51,6 +55,24 @@ void Residency::adopt(PageRef page, Page::State state) {
   }
   Charge charge(job_.quota, 1);
   arrive(page, state, Arrival::prefetched, charge);
+}
+
+void Residency::share(PageRef page) {
+  page->state = Page::State::clean;
+  page->use.is_shared = 1;
+  if (!page->touched) job_.add_touched(1);
+  page->touched = true;
+  ++shared_;
+}
+
+bool Residency::take_charge(PageRef page, Arrival arrival) {
+  Charge charge = parked_ ? Charge() : job_.quota.try_charge(1);
+  if (charge.pages() == 0) return false;
+  page->state = Page::State::absent;
+  page->use.is_shared = 0;
+  --shared_;
+  arrive(page, Page::State::clean, arrival, charge);
+  return true;
 }
 
 void Residency::touch(PageRef page) {
@@ -63,6 +85,12 @@ Age Residency::leave(PageRef page) {
   if (page->use.resident != 0) unlist(page);
   if (observer != nullptr) observer->leaving(page.range());
   page->state = Page::State::absent;
+  if (page->use.is_shared != 0) {
+    page->use.is_shared = 0;
+    --shared_;
+    return age;
+  }
+  if (page.chunk->image) page.chunk->image->remove_holder(page.file_page());
   leaving_ -= page->leaving ? 1 : 0;
   page->leaving = false;
   --size_;
@@ -73,7 +101,7 @@ Age Residency::leave(PageRef page) {
 }
 
 void Residency::choose(PageRef page) {
-  if (page->leaving) return;
+  if (page->leaving || page->use.is_shared != 0) return;
   page->leaving = true;
   ++leaving_;
   on_victim(page);
@@ -165,7 +193,8 @@ void Residency::settle() {
     Chunk* chunk = table_.following(hand_);
     hand_ = chunk->range.end;
     for (PageRef page{chunk}; page; page = page.next()) {
-      if (!page->resident() || (page->use.resident != 0) != parked_) continue;
+      if (!page->resident() || page->use.is_shared != 0 || (page->use.resident != 0) != parked_)
+        continue;
       parked_ ? unlist(page) : list(page, Arrival::prefetched);
     }
   }

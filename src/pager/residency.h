@@ -18,6 +18,8 @@ class Residency : private Residence {
   ~Residency() override;
 
   size_t size() const { return size_; }
+  /// Resident pages of images that another process is charged for. They are not part of `size`.
+  size_t shared() const { return shared_; }
   size_t leaving() const { return leaving_; }
   bool parked() const { return parked_; }
   /// Some of its resident pages are not charged.
@@ -29,6 +31,10 @@ class Residency : private Residence {
   void arrive(PageRef page, Page::State state, Arrival arrival, Charge& charge);
   /// The same for a page that is in memory already. While parked, it costs nothing.
   void adopt(PageRef page, Page::State state);
+  /// The same for a page of an image, which the process does not become the holder of.
+  void share(PageRef page);
+  /// It becomes the holder of such a page after all, if it can evict and its job has room.
+  bool take_charge(PageRef page, Arrival arrival);
   void touch(PageRef page);
   /// Makes it absent, and gives the time since its last use.
   Age leave(PageRef page);
@@ -67,6 +73,7 @@ class Residency : private Residence {
   PageTable& table_;
   ResidentSet::ResidenceId id_;
   size_t size_ = 0;
+  size_t shared_ = 0;
   /// Those in the node's set. Parking and unparking move them a slice at a time, from `hand_` on.
   size_t listed_ = 0;
   uintptr_t hand_ = 0;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "pager/content.h"
 #include "pager/import.h"
 #include "store/patches.h"
 
@@ -17,15 +18,22 @@ class Slots {
   /// An import and the slot of its page 0. It lasts at least as long as this pointer.
   struct Imported {
     Imported(JobContext& job, const std::shared_ptr<OfferedFile>& file, size_t shift, Slot slot)
-        : import(job, file, shift), first(slot) {}
+        : import(job, file, shift), first(slot), content(pager::content_of(file, shift)) {
+      content.first_slot = slot;
+    }
     Import import;
     Slot first;
+    Content content;
     size_t references = 0;
   };
 
   Slots(JobContext& job, Timers& timers);
 
   Stored stored(Slot slot);
+  /// Null unless it is an import's.
+  const Content* content_of(Slot slot) {
+    return slot < kFirstImported ? nullptr : &imported_at(slot).content;
+  }
   void retain(Slot slot);
   void release(Slot slot);
   /// As in Patches.

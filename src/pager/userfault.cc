@@ -12,7 +12,11 @@ namespace {
 using Status = Userfault::Status;
 
 /// The lowest address that can be mapped, to the highest without five-level page tables.
-constexpr Range kAllMappable{0x10000, 0x7ffffffff000};
+constexpr Range kAllMappable{Userfault::kProbed, 0x7ffffffff000};
+
+/// Nothing of the daemon's is mapped here. Lower addresses are refused before the range is looked
+/// at.
+constexpr uintptr_t kNeverMapped = 0x10000;
 
 Status status_of(int error) {
   switch (error) {
@@ -34,6 +38,14 @@ uffdio_range kernel_range(Range range) { return {range.start, range.bytes()}; }
 Status probe(int userfaultfd, Range range = {kAllMappable.start, kAllMappable.start + kHalfBytes}) {
   uffdio_continue request{.range = kernel_range(range)};
   return ioctl(userfaultfd, UFFDIO_CONTINUE, &request) == 0 ? Status::done : status_of(errno);
+}
+
+// Where it may be an image, UFFDIO_CONTINUE would map whatever that holds. This copy cannot be
+// made.
+Status probe_any(int userfaultfd, Range range) {
+  uffdio_copy request{.dst = range.start, .src = kNeverMapped, .len = range.bytes()};
+  ioctl(userfaultfd, UFFDIO_COPY, &request);
+  return status_of(errno);
 }
 
 }  // namespace
@@ -80,19 +92,16 @@ void Userfault::unwatch(Range range) {
 }
 
 // The kernel fills within one mapping at a time, and mprotect splits mappings without an event.
-Userfault::Filled Userfault::fill(Range range, const std::byte* bytes, bool writable, bool wakes) {
+template <class Request>
+Userfault::Filled Userfault::fill_by(Range range, Request request) {
   Filled filled;
   size_t step = range.bytes();
   for (uintptr_t at = range.start; at < range.end && filled.status == Status::done;) {
-    uffdio_copy copy{
-        .dst = at,
-        .src = reinterpret_cast<uintptr_t>(bytes + (at - range.start)),
-        .len = std::min(step, range.end - at),
-        .mode = (writable ? 0 : UFFDIO_COPY_MODE_WP) | (wakes ? 0 : UFFDIO_COPY_MODE_DONTWAKE)};
-    ioctl(fd(), UFFDIO_COPY, &copy);
-    if (copy.copy > 0) {
+    const size_t asked = std::min(step, range.end - at);
+    const int64_t done = request(Range{at, at + asked});
+    if (done > 0) {
       filled.progress = true;
-      for (const uintptr_t end = at + static_cast<size_t>(copy.copy); at < end; at += kHalfBytes) {
+      for (const uintptr_t end = at + static_cast<size_t>(done); at < end; at += kHalfBytes) {
         const size_t half = (at - range.start) / kHalfBytes;
         if (half < 64) filled.halves |= uint64_t{1} << half;
       }
@@ -100,14 +109,37 @@ Userfault::Filled Userfault::fill(Range range, const std::byte* bytes, bool writ
     } else if (errno == EEXIST) {
       filled.overlap = true;
       at += kHalfBytes;
-    } else if (errno == ENOENT && copy.len > kHalfBytes) {
-      step = round_up(copy.len / 2, kHalfBytes);
+    } else if (errno == ENOENT && asked > kHalfBytes) {
+      step = round_up(asked / 2, kHalfBytes);
     } else {
       filled.status = status_of(errno);
     }
   }
   if (filled.overlap || filled.status == Status::unmapped) wake(range);
   return filled;
+}
+
+Userfault::Filled Userfault::fill(Range range, const std::byte* bytes, bool writable, bool wakes) {
+  return fill_by(range, [&](Range part) {
+    uffdio_copy copy{
+        .dst = part.start,
+        .src = reinterpret_cast<uintptr_t>(bytes + (part.start - range.start)),
+        .len = part.bytes(),
+        .mode = (writable ? 0 : UFFDIO_COPY_MODE_WP) | (wakes ? 0 : UFFDIO_COPY_MODE_DONTWAKE)};
+    ioctl(fd(), UFFDIO_COPY, &copy);
+    return copy.copy;
+  });
+}
+
+Userfault::Filled Userfault::map_image(Range range) {
+  /// UFFDIO_CONTINUE_MODE_WP, of Linux 6.3.
+  constexpr uint64_t kWriteProtected = 2;
+  return fill_by(range, [&](Range part) {
+    uffdio_continue request{.range = kernel_range(part),
+                            .mode = UFFDIO_CONTINUE_MODE_DONTWAKE | kWriteProtected};
+    ioctl(fd(), UFFDIO_CONTINUE, &request);
+    return request.mapped;
+  });
 }
 
 Userfault::Filled Userfault::fill_with_zeros(Range range, bool wakes) {
@@ -140,12 +172,12 @@ bool Userfault::is_dead() const { return probe(fd()) == Status::dead; }
 
 bool Userfault::has_event() { return probe(fd()) == Status::busy; }
 
-Status Userfault::status_at(Range range) { return probe(fd(), range); }
+Status Userfault::status_at(Range range) { return probe_any(fd(), range); }
 
 bool Userfault::watches_as_one(Range range) { return probe(fd(), range) != Status::unmapped; }
 
 bool Userfault::watches(Range range) {
-  if (watches_as_one(range)) return true;
+  if (status_at(range) != Status::unmapped) return true;
   if (range.bytes() == kHalfBytes) return false;
   const uintptr_t middle = round_down(range.start + range.bytes() / 2, kHalfBytes);
   return watches({range.start, middle}) && watches({middle, range.end});

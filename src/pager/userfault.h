@@ -58,6 +58,8 @@ class Userfault {
   /// Fills what is missing, and wakes the threads that wait for it.
   /// Without `wakes`, that is left to the caller.
   Filled fill(Range range, const std::byte* bytes, bool writable, bool wakes = true);
+  /// Maps pages that an image has, write-protected, and wakes nobody.
+  Filled map_image(Range range);
   /// At most kMaxZeroBytes, writable.
   Filled fill_with_zeros(Range range, bool wakes = true);
   Status make_writable(Range range);
@@ -73,9 +75,15 @@ class Userfault {
   /// One of the kernel's mappings has all of it, and is watched. Also true while `has_event`.
   bool watches_as_one(Range range);
 
+  /// The address that `has_event` and `is_dead` ask about, which must never map an image.
+  static constexpr uintptr_t kProbed = 0x10000;
   static constexpr size_t kMaxZeroBytes = 64 * kHalfBytes;
 
  private:
+  /// `request` fills part of the range, and gives the bytes that it has, or 0 with errno set.
+  template <class Request>
+  Filled fill_by(Range range, Request request);
+
   std::shared_ptr<Fd> fd_;
 };
 

@@ -83,9 +83,7 @@ def test_it_is_paged_under_its_readers_when_the_heap_overflows(cluster, index, s
         cluster.call("seal", index)
     mapper = Mapper(cluster, index)
     mapper.ask("(sums := [], stop := [])")
-    mapper.ask(
-        "(read := lambda: any(sums.append(zlib.crc32(data)) for _ in iter(lambda: stop, [1])))"
-    )
+    mapper.ask("(read := lambda: any(sums.append(zlib.crc32(data)) for _ in iter(stop.copy, [1])))")
     mapper.ask("[thread.start() for thread in [threading.Thread(target=read) for _ in range(3)]]")
     mapper.ask(OVERFLOW)
     assert not mapper.is_the_kernels()
@@ -112,7 +110,8 @@ data = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
 pipe = os.pipe()
 if os.fork() == 0:
     os.read(pipe[0], 1)
-    print(zlib.crc32(data), sum(" r--s " in m and sys.argv[1] in m for m in open("/proc/self/maps")))
+    maps = open("/proc/self/maps")
+    print(zlib.crc32(data), sum(" r--s " in line and sys.argv[1] in line for line in maps))
 else:
     heap = os.urandom(100 << 20)
     os.write(pipe[1], b".")
@@ -150,7 +149,7 @@ def test_what_a_raw_call_has_changed_is_left_alone(cluster, index, built_program
     mapper = Mapper(cluster, index)
     mapper.ask(f"(call := ctypes.CDLL('{built_program.parent}/job_raw_library').raw_call)")
     mapper.ask(
-        "(raw := lambda *all: call(*(x if x is at else ctypes.c_long(x) for x in (*all, 0, 0)[:6])))"
+        "(raw := lambda *a: call(*(x if x is at else ctypes.c_long(x) for x in (*a, 0, 0)[:6])))"
     )
     mapper.ask(f"{change}, ctypes.memset(at, 65, 3), raw(10, at, 8192, 1)")
     mapper.ask(OVERFLOW)

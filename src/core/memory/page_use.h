@@ -17,6 +17,8 @@ struct [[gnu::packed]] PageUse {
   uint32_t evicted : 1 = 0;
   /// How it was taken from its class: a PageClasses::Way.
   uint32_t way : 2 = 0;
+  /// For the front door: the page is resident, and somebody else's to evict.
+  uint32_t is_shared : 1 = 0;
   /// While it is queued, the ticket of its entry. From its eviction on, when that was.
   uint32_t mark : 24 = 0;
   /// How soon it has come back after its evictions. Zero if it never has.

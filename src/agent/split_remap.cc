@@ -1,0 +1,56 @@
+#include "agent/split_remap.h"
+
+#include <sys/mman.h>
+
+#include "agent/process.h"
+
+namespace pagelend::agent {
+namespace {
+
+std::atomic<bool> is_split;
+
+// Nothing tells where the kernel's mappings end, but it refuses a range that spans two.
+bool move_pieces(Range from, uintptr_t to, int flags) {
+  if (from.empty()) return true;
+  const long moved = sys(SYS_mremap, from.start, from.bytes(), from.bytes(), flags, to);
+  if (moved != -EFAULT || from.bytes() == kHalfBytes) return !failed(moved);
+  const size_t low = round_down(from.bytes() / 2, kHalfBytes);
+  return move_pieces({from.start, from.start + low}, to, flags) &&
+         move_pieces({from.start + low, from.end}, to + low, flags);
+}
+
+}  // namespace
+
+bool may_be_split() { return is_split; }
+void note_split() { is_split = true; }
+
+// The last page carries the growth. It goes first, since only that step may lack memory.
+long remap_in_pieces(Range from, size_t new_bytes, int flags, uintptr_t target) {
+  new_bytes = round_up(new_bytes, kHalfBytes);
+  if (from.empty() || failed(sys(SYS_msync, from.start, from.bytes(), MS_ASYNC))) return -EFAULT;
+  const Range kept = from.within(pages_at(from.start, new_bytes));
+  const uintptr_t last = kept.end - kHalfBytes;
+  const size_t last_bytes = kHalfBytes + (new_bytes - kept.bytes());
+  if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) {
+    const long grown = sys(SYS_mremap, last, kHalfBytes, last_bytes, 0);
+    if (!failed(grown)) return static_cast<long>(from.start);
+    if (flags == 0) return grown;
+  }
+  const bool is_fixed = (flags & MREMAP_FIXED) != 0;
+  const long to = is_fixed ? static_cast<long>(target)
+                           : sys(SYS_mmap, target, new_bytes, PROT_NONE,
+                                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (failed(to)) return to;
+  flags |= MREMAP_FIXED;
+  const long grown = sys(SYS_mremap, last, kHalfBytes, last_bytes, flags, to + (last - from.start));
+  if (failed(grown)) {
+    if (!is_fixed) sys(SYS_munmap, to, new_bytes);
+    return grown;
+  }
+  if (!move_pieces({kept.start, last}, to, flags))
+    give_up("the kernel has moved only a part of its memory");
+  if (kept != from) sys(SYS_munmap, kept.end, from.end - kept.end);
+  return to;
+}
+
+}  // namespace pagelend::agent
