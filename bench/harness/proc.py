@@ -1,8 +1,11 @@
 """What /proc says of processes: the view from outside, which trusts no report."""
 
+import contextlib
 import ctypes
+import glob
 import os
 import time
+from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -42,18 +45,34 @@ def address_spaces(pids: Iterable[int]) -> list[int]:
     return kept
 
 
-def _resident_bytes(pid: int) -> int:
-    """Shared memory is divided among those that have it. Code counts in full for each."""
-    rows = (line.split() for line in read(Path(f"/proc/{pid}/smaps_rollup")).splitlines()[1:])
-    kib = {row[0]: int(row[1]) for row in rows}
-    status = (line.split() for line in read(Path(f"/proc/{pid}/status")).splitlines())
-    unshared = sum(int(row[1]) for row in status if row[0] in ("RssAnon:", "RssFile:"))
-    return (unshared + kib.get("Pss_Shmem:", 0)) << 10
+def sizes(pid: int, file: str) -> Counter[str]:
+    """The fields of `status` or `smaps_rollup` that are sizes, in bytes."""
+    rows = (line.split() for line in read(Path(f"/proc/{pid}/{file}")).splitlines())
+    return Counter({row[0][:-1]: int(row[1]) << 10 for row in rows if row[2:] == ["kB"]})
+
+
+def memory_files(pids: Iterable[int]) -> list[tuple[str, int]]:
+    """The name and bytes of each memfd that the processes have open."""
+    files = {}
+    for pid in pids:
+        for link in glob.glob(f"/proc/{pid}/fd/*"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                file = os.stat(link)
+                if (name := os.readlink(link)).startswith("/memfd:") and os.stat(link) == file:
+                    files[file.st_ino] = (name, file.st_blocks * 512)
+    return list(files.values())
 
 
 def page_data_bytes(pids: Iterable[int]) -> int:
-    """What the processes have resident, beyond each one's allowance for code and tables."""
-    return sum(max(0, _resident_bytes(pid) - CODE_AND_TABLES) for pid in address_spaces(pids))
+    """What the processes have resident, beyond each one's allowance for code and tables. Shared
+    memory counts once, and so do the pages of a memfd that nobody maps."""
+    spaces = address_spaces(pids)
+    total = mapped = 0
+    for pid in spaces:
+        shared, own = sizes(pid, "smaps_rollup")["Pss_Shmem"], sizes(pid, "status")
+        total += max(0, own["RssAnon"] + own["RssFile"] + shared - CODE_AND_TABLES)
+        mapped += shared
+    return total + max(0, sum(size for _, size in memory_files(spaces)) - mapped)
 
 
 def _sum_of_times(pids: Iterable[int], columns: slice) -> float:

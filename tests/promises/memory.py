@@ -1,13 +1,11 @@
 """Limits a round's jobs by a cgroup, and measures a node's memory from outside."""
 
 import contextlib
-import os
 import time
 from pathlib import Path
 
+from harness import proc
 from pagelend.cluster import wait_for
-
-GONE = (FileNotFoundError, ProcessLookupError)
 
 
 @contextlib.contextmanager
@@ -26,44 +24,16 @@ def cgroup(name, mib):
         folder.rmdir()
 
 
-def family(pid):
-    found = [pid]
-    with contextlib.suppress(*GONE):
-        for thread in os.listdir(f"/proc/{pid}/task"):
-            with contextlib.suppress(*GONE):
-                children = Path(f"/proc/{pid}/task/{thread}/children").read_text().split()
-                found += [member for child in children for member in family(int(child))]
-    return found
-
-
-def proportional_bytes(pid):
-    """Leaves out shared memory, whose files are counted whole."""
-    with contextlib.suppress(*GONE):
-        lines = Path(f"/proc/{pid}/smaps_rollup").read_text().splitlines()[1:]
-        kib = {name: int(size) for name, size, _ in map(str.split, lines)}
-        return (kib.get("Pss:", 0) - kib.get("Pss_Shmem:", 0)) << 10
-    return 0
-
-
-def memory_files(pid):
-    """The name and size of each, by inode."""
-    files = {}
-    with contextlib.suppress(*GONE):
-        for link in Path(f"/proc/{pid}/fd").iterdir():
-            with contextlib.suppress(*GONE):
-                file = link.stat()
-                if (name := os.readlink(link)).startswith("/memfd:") and link.stat() == file:
-                    files[file.st_ino] = (name, file.st_blocks * 512)
-    return files
-
-
 def measure(roots):
-    pids = [pid for root in roots for pid in family(root)]
-    files = {inode: file for pid in pids for inode, file in memory_files(pid).items()}
+    """Shared memory is counted by its files, since nobody need have it mapped."""
+    pids = [pid for root in roots for pid in proc.family(root)]
+    files = proc.memory_files(pids)
+    sizes = [proc.sizes(pid, "smaps_rollup") for pid in pids]
+    unshared = sum(each["Pss"] - each["Pss_Shmem"] for each in sizes)
     return {
-        "processes": len(pids),
-        "bytes": sum(map(proportional_bytes, pids)) + sum(size for _, size in files.values()),
-        "index_bytes": sum(size for name, size in files.values() if "pagelend-image" in name),
+        "processes": max(1, len(pids)),
+        "bytes": unshared + sum(size for _, size in files),
+        "index_bytes": sum(size for name, size in files if "pagelend-image" in name),
     }
 
 
