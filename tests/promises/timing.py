@@ -1,6 +1,7 @@
 """What lost lenders cost a job, under the test conditions. The figures need a quiet machine."""
 
 import contextlib
+import functools
 import os
 import signal
 import statistics
@@ -75,14 +76,17 @@ def silence_fullest(cluster, how, count, verdict):
     SILENCES[how](cluster, victims)
 
 
-def outage(verdict, how, count, threads, heap_mib=90, **options):
+def outage(verdict, how, count, threads, heap_mib=90, lines=None, **options):
     """Silences lenders for longer than a job needs, while it reads its heap at random."""
     with checked_jobs(verdict, **options) as jobs:
         accesses = jobs.record.jobs / "0"
         warm = (heap_mib * CELLS_IN_MIB + 2000) * ENTRY.size
         work = ("--heap-mib", heap_mib, "--threads", threads, "--seconds", 3)
-        job = in_thread(jobs.record, jobs.run_stamped, 0, *work)
+        work += ("--probe",) if lines else ()
+        job = in_thread(jobs.record, functools.partial(jobs.run_stamped, lines=lines), 0, *work)
         wait_for(lambda: accesses.exists() and accesses.stat().st_size > warm, "the job", 120)
+        if lines:
+            wait_for(lambda: jobs.cluster.nodes()[0]["owner"]["fetched_lines"], "lines")
         began_us = time.monotonic() * 1e6
         silence_fullest(jobs.cluster, how, count, verdict)
         job.join(OUTAGE_S)
@@ -103,13 +107,14 @@ def outage(verdict, how, count, threads, heap_mib=90, **options):
 
 
 def measure_waits(verdict):
-    print("fault", "lenders", "threads", *(field.name for field in fields(Waits)), sep=" | ")
-    for count, threads in ((1, 1), (1, 8), (len(LENDERS), 1)):
+    print("fault", "lenders", "threads", "lines", *(field.name for field in fields(Waits)), sep=" | ")
+    cases = [(1, 1, None), (1, 8, None), (len(LENDERS), 1, None)]
+    for count, threads, lines in (*cases, (1, 8, "always"), (len(LENDERS), 2, "always")):
         for how in SILENCES:
-            waits = outage(verdict, how, count, threads)
+            waits = outage(verdict, how, count, threads, lines=lines)
             figures = (round(figure, 1) for figure in astuple(waits))
-            print(how, count, threads, *figures, sep=" | ", flush=True)
-            what = f"{how}, {count} lenders, {threads} threads: {waits}"
+            print(how, count, threads, lines or "auto", *figures, sep=" | ", flush=True)
+            what = f"{how}, {count} lenders, {threads} threads, lines {lines}: {waits}"
             in_time = waits.longest <= DEADLINE_MS + waits.queue_max + DISK_MS
             verdict.require(in_time and waits.before_disk_max <= DEADLINE_MS, ONLY_SPEED, what)
             verdict.require(waits.before_disk_p999 < BEFORE_DISK_P999_MS, ONLY_SPEED, what)

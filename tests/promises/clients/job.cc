@@ -163,8 +163,10 @@ class Job {
   Entry look(uint16_t region, uint32_t cell, uint64_t draw) const {
     if (!options_.probe) return read(region, cell);
     const uint32_t word = (draw % 4 == 0 ? draw / 4 : noise(cell, 1)) % Cell().size();
+    const uint64_t began = clock();
     const uint64_t stamp = probe(regions_[region][cell], cell, word);
-    return {0, stamp, cell, 0, process_, region, Act::read};
+    const auto wait = static_cast<uint32_t>(clock() - began);
+    return {began, stamp, cell, wait, process_, region, Act::read};
   }
 
   uint64_t stamp_for(uint32_t cell, uint64_t draw) const {
