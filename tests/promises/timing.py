@@ -107,7 +107,9 @@ def outage(verdict, how, count, threads, heap_mib=90, lines=None, **options):
 
 
 def measure_waits(verdict):
-    print("fault", "lenders", "threads", "lines", *(field.name for field in fields(Waits)), sep=" | ")
+    print(
+        "fault", "lenders", "threads", "lines", *(field.name for field in fields(Waits)), sep=" | "
+    )
     cases = [(1, 1, None), (1, 8, None), (len(LENDERS), 1, None)]
     for count, threads, lines in (*cases, (1, 8, "always"), (len(LENDERS), 2, "always")):
         for how in SILENCES:
