@@ -173,6 +173,19 @@ SCENARIO(pool_is_paged_out) {
       });
 }
 
+// The kernel cannot wait for a protected page when it marks a dead owner's mutex.
+SCENARIO(owner_dies_after_a_fork) {
+  auto* mutex = reinterpret_cast<pthread_mutex_t*>(filled(48 * kMiB, 1) + 24 * kMiB);
+  pthread_mutexattr_t robust{};
+  EXPECT(pthread_mutexattr_setrobust(&robust, PTHREAD_MUTEX_ROBUST) == 0);
+  EXPECT(pthread_mutex_init(mutex, &robust) == 0);
+  std::jthread([mutex] {
+    EXPECT(pthread_mutex_lock(mutex) == 0);
+    in_child([] {});
+  }).join();
+  EXPECT(pthread_mutex_trylock(mutex) == EOWNERDEAD);
+}
+
 SCENARIO(pool_writes_all) {
   pool([](char* heap, size_t bytes, uint64_t child) {
     if (child % 4 == 0) EXPECT(madvise(heap, bytes, MADV_DONTNEED) == 0);

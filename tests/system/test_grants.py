@@ -193,3 +193,10 @@ def test_programs_that_never_attached_end_with_their_keeper(cluster, ordinary_us
             os.kill(pid, sent)
     eventually(lambda: is_gone(sleeper))
     job.communicate(timeout=TIMEOUT)
+
+
+def test_a_fork_protects_no_mutex_whose_owner_may_die(start_cluster, work, sizes):
+    cluster = start_cluster(1, memory="256M", disk="none", net_delay=0)
+    done, report = run_job(cluster, work, [sizes, "owner_dies_after_a_fork"])
+    assert (done.returncode, done.stderr) == (0, "")
+    assert sum(report["faults"].values()) == 0
