@@ -22,7 +22,7 @@ counting of the agent's own discards.
 | A write fault, pagemap's exclusive bit, `fork`, soft-dirty bits | By the source they count mappings or pins, never references. |
 | Adding 1,022 references, so that one more looks like a pin to the move | A thousand calls a page. |
 | `MADV_COLLAPSE`, which counts references | It needs huge pages, and copies 2 MB. |
-| **`MADV_FREE`, `MADV_PAGEOUT` and `mincore` on the moved pages** | Chosen. 175 µs for 128 halves, against 46 µs for dropping them unchecked. |
+| **`MADV_FREE`, `MADV_PAGEOUT` and a look at which of the moved pages are left** | Chosen. 175 µs for 128 halves, against 46 µs for dropping them unchecked. |
 | **`mbind` with `MPOL_LOCAL` and `MPOL_MF_STRICT`**, which migrates each page even within its node, and fails on a reference | Chosen where the first is not enough. 1,400 to 2,200 µs for 128 halves and 6,200 µs for 1,024, much of it a wait for every processor. |
 
 Those figures are from a 32-core AMD EPYC VM with Linux 7.3, at a load of 17.
@@ -66,8 +66,8 @@ The kernel moves only between mappings of equal protection and key, and only wri
 | `mremap` with `MREMAP_DONTUNMAP`, which takes any protection | The node must read its event, so other events cannot be held off, and a raw call could put other memory in the way. |
 | **A staging area of the same protection, and write access for the moment of the move** | Chosen. The userfaultfd's write protection holds up any write meanwhile. `mprotect` and `fork` wait for the batch. |
 
-Nothing can hold up a read, so memory without access is evicted before `mprotect` takes the access away. The test
-machines have no protection keys, so that path has run only with the default key.
+Nothing can hold up a read, so memory without access is evicted before `mprotect` takes the access away. Filling zeros
+ahead of a first touch stops at the mapping's end for the same reason.
 
 Two races with raw system calls are left. A raw `mprotect` of the same read-only page in that moment is undone, so a
 lawful write then raises SIGSEGV. And the node, which reads only faults while the agent moves, can read an event in place of
