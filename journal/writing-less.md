@@ -40,8 +40,7 @@ a run of 88 s. Free writes would save it about 3%, and the best encoding saves l
 differ. Neither compression nor a log of changes was built. Both would also end "slot i is page i of
 the file", which is what keeps a lost lender's pages in a few long reads.
 
-This should be looked at again for a job that really keeps its disk busy with compressible pages, such
-as many threads updating a sparse table. Compression did pay inside the node: see
+Many threads that update a large table do keep the disk busy, and have [patches](patches.md). Compression did pay inside the node: see
 [compressed-tier.md](compressed-tier.md).
 
 ## Where SPAdes did lose time
