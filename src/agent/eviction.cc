@@ -129,6 +129,7 @@ void Eviction::take(Victims victims) {
   for (Victim& victim : victims) {
     if (is_untried(victim) && victim.order->events != 0) victim.fate = Fate::busy;
   }
+  staging_.begin();
   for_each_run(victims, is_untried, [&](Victims run) {
     if (is_paged(range_of(run))) staging_.take(run);
     // A page's halves may lie in different mappings, and one may be missing, shared or pinned.

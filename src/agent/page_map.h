@@ -23,6 +23,7 @@ class PageMap {
   }
   /// The top two bits mean present and swapped.
   static bool has_content(uint64_t entry) { return entry >> 62U != 0; }
+  static bool is_swapped(uint64_t entry) { return entry >> 62U == 1; }
 
  private:
   long file_;

@@ -3,8 +3,10 @@
 #include <cpuid.h>
 #include <fcntl.h>
 #include <linux/mempolicy.h>
+#include <sys/sysinfo.h>
 #include <sys/uio.h>
 
+#include <bitset>
 #include <cstring>
 #include <utility>
 
@@ -26,12 +28,24 @@ uintptr_t address_of(const std::byte* bytes) { return reinterpret_cast<uintptr_t
 
 Range all_staging() { return pages_at(address_of(process->staging), sizeof process->staging); }
 
-// Undoes MADV_FREE by writing to a page without changing it, and is false if the kernel has freed
-// it. A futex operation fails on a missing page, where any other write would wait for the node.
-bool touch(const std::byte* half) {
+// Undoes MADV_FREE and swapping by writing to a page without changing it. A futex operation fails
+// on a page that is missing or write-protected, where any other write would wait for the node.
+bool touch(uintptr_t half) {
   uint32_t unawaited = 0;
   return sys(SYS_futex, &unawaited, FUTEX_WAKE_OP_PRIVATE, 0, 0, half,
              FUTEX_OP(FUTEX_OP_OR, 0, FUTEX_OP_CMP_EQ, 0)) != -EFAULT;
+}
+
+// A swapped page keeps its frame for as long as anything refers to it.
+bool has_frame(uintptr_t half) {
+  unsigned char resident = 1;
+  sys(SYS_mincore, half, kHalfBytes, &resident);
+  return (resident & 1U) != 0;
+}
+
+bool machine_has_swap() {
+  struct sysinfo machine = {};
+  return failed(sys(SYS_sysinfo, &machine)) || machine.totalswap > 0;
 }
 
 // A new page waits in a queue of the processor that filled it, which is a reference too. The kernel
@@ -45,6 +59,9 @@ void empty_page_queues() {
 long migrate(Range range, unsigned flags) {
   return sys(SYS_mbind, range.start, range.bytes(), MPOL_LOCAL, nullptr, 0, flags);
 }
+
+// A policy for only a part would split the mapping, and a move cannot cross mappings.
+bool allow_migration() { return !failed(migrate(all_staging(), 0)); }
 
 void allow_every_key() {
   unsigned unused = 0;
@@ -114,10 +131,27 @@ bool Staging::are_neighbours(const Victim& earlier, const Victim& later) {
   return later.address == earlier.range().end && zone_of(later) == zone_of(earlier);
 }
 
+// The kernel unmaps a page for swapping even if it still refers to it. MADV_FREE and mbind take no
+// notice of such a page, and older kernels go wrong when they map one that has been moved.
+void Staging::swap_in(Range range, bool from_device) const {
+  if (!has_swap_) return;
+  uint64_t entries[kZoneHalves] = {};
+  const bool known = page_map_.read(range, entries);
+  for (size_t i = 0; i < range.bytes() / kHalfBytes; ++i) {
+    const uintptr_t half = range.start + i * kHalfBytes;
+    if (!known || (PageMap::is_swapped(entries[i]) && (from_device || has_frame(half))))
+      touch(half);
+  }
+}
+
+void Staging::begin() { has_swap_ = machine_has_swap(); }
+
 long Staging::take(std::span<Victim> run) {
   const Zone zone = zone_of(run.front());
-  const long bytes =
-      move(userfaultfd_, {run.front().address, run.back().range().end}, used(zone).end);
+  const Range from{run.front().address, run.back().range().end};
+  swap_in(from, std::ranges::any_of(
+                    run, [](const Victim& victim) { return victim.order->task != Task::drop; }));
+  const long bytes = move(userfaultfd_, from, used(zone).end);
   // A debugger has left a page there.
   littered_ |= bytes == -EEXIST;
   if (bytes < 0) return bytes;
@@ -147,7 +181,10 @@ void Staging::release(std::span<Victim> victims) {
   const bool trusts_clean = any_in(kClean) && !kernel_users_.has_merged_pages();
   if (!trusts_clean && any_in(kClean)) process->control->distrusts_clean_pages = 1;
 
-  const bool reclaims_dirty = any_in(kDirty) && !kernel_users_.may_write_unmarked();
+  // MADV_FREE drops a page that has just been unmapped for swapping, and with it a write that is
+  // still to come.
+  const bool reclaims_dirty =
+      any_in(kDirty) && !kernel_users_.may_write_unmarked() && !(has_swap_ && allow_migration());
   for (const bool again : {false, true}) {
     const bool dirty = reclaims_dirty && !lacks_pipe_ && any_in(kDirty);
     const bool clean = trusts_clean && any_in(kClean);
@@ -157,8 +194,7 @@ void Staging::release(std::span<Victim> victims) {
   }
   littered_ |= any_in(kDirty) || any_in(kClean);
   if ((reclaims_dirty && !lacks_pipe_) || !any_in(kDirty)) return;
-  // A policy for only a part would split the mapping, and a move cannot cross mappings.
-  int calls_left = failed(migrate(all_staging(), 0)) ? 0 : kMaxMigrations;
+  int calls_left = allow_migration() ? kMaxMigrations : 0;
   release_by_migration(victims, calls_left);
 }
 
@@ -189,7 +225,7 @@ void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool cle
     if (victim.fate != Fate::staged || !(zone_of(victim) == kDirty ? dirty : clean)) continue;
     const size_t half = (victim.staged - process->staging) / kHalfBytes;
     const bool freed = known[zone_of(victim)] && !PageMap::has_content(entries[half]);
-    if (freed || !touch(victim.staged)) victim.fate = Fate::gone;
+    if (freed || !touch(address_of(victim.staged))) victim.fate = Fate::gone;
   }
 }
 
@@ -206,23 +242,38 @@ void Staging::release_by_migration(std::span<Victim> victims, int& calls_left) c
              std::max(range.end, address_of(victim.staged) + kHalfBytes)};
   }
   if (range.empty()) return;
+  swap_in(range, false);
   const bool alone = calls_left-- > 0 && !failed(migrate(range, MPOL_MF_MOVE | MPOL_MF_STRICT));
   if (!alone && calls_left > 0 && range.bytes() > kHalfBytes) {
     release_by_migration(victims.first(victims.size() / 2), calls_left);
     release_by_migration(victims.subspan(victims.size() / 2), calls_left);
     return;
   }
+  // Only this thread maps a staged page again, so one that is mapped now was not passed over.
+  uint64_t entries[kZoneHalves] = {};
+  if (has_swap_) page_map_.read(range, entries);
+  std::bitset<kZoneHalves> passed_over;
+  for (size_t i = 0; i < range.bytes() / kHalfBytes; ++i) {
+    passed_over[i] = PageMap::is_swapped(entries[i]) && has_frame(range.start + i * kHalfBytes);
+  }
   for (Victim& victim : victims) {
     if (!is_wanted(victim)) continue;
     // A child that is forked before a page is back gets this copy.
     std::memcpy(victim.copy(), victim.staged, kHalfBytes);
-    if (alone) victim.fate = Fate::gone;
+    const size_t half = (address_of(victim.staged) - range.start) / kHalfBytes;
+    if (alone && !passed_over[half]) victim.fate = Fate::gone;
   }
 }
 
+// A page that was read while it was on its way to swap counts as shared, until it is written.
 long Staging::put_back(const Victim& victim) const {
-  return std::min(
-      0L, move(userfaultfd_, pages_at(address_of(victim.staged), kHalfBytes), victim.address));
+  constexpr int kMaxTries = 100;
+  const Range from = pages_at(address_of(victim.staged), kHalfBytes);
+  for (int tries = 1;; ++tries) {
+    if (has_swap_) touch(from.start);
+    const long moved = move(userfaultfd_, from, victim.address);
+    if (moved != -EBUSY || !has_swap_ || tries == kMaxTries) return std::min(0L, moved);
+  }
 }
 
 // Each change of registration holds up all of the process's faults and installs.

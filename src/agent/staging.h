@@ -41,6 +41,8 @@ class Staging {
  public:
   explicit Staging(int userfaultfd);
 
+  /// Comes before the first `take` of a batch.
+  void begin();
   /// Whether one move can take `later` with `earlier`.
   static bool are_neighbours(const Victim& earlier, const Victim& later);
   /// Gives how many of the neighbours are now `staged`, or a negative errno if none is.
@@ -62,6 +64,8 @@ class Staging {
 
   static Zone zone_of(const Victim& victim);
   Range used(Zone zone) const;
+  /// Maps the swapped pages that are still in memory, and the others too if `from_device`.
+  void swap_in(Range range, bool from_device) const;
   void watch(bool wanted) const;
   void release_by_migration(std::span<Victim> victims, int& calls_left) const;
   void release_by_reclaim(std::span<Victim> victims, bool dirty, bool clean);
@@ -70,6 +74,7 @@ class Staging {
   size_t used_bytes_[kZones] = {};
   /// It may hold pages that are neither of files nor freed by the check.
   bool littered_ = false;
+  bool has_swap_ = false;
   /// A sandbox has refused vmsplice.
   bool lacks_pipe_ = false;
   KernelUsers kernel_users_;

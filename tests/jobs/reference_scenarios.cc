@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "kit.h"
@@ -44,10 +45,41 @@ void evict(char* memory, size_t bytes) {
   churn();
 }
 
+/// Quicker than `evict`, and not certain.
+void evict_briefly(char* memory, size_t bytes) {
+  madvise(memory, bytes, MADV_PAGEOUT);
+  usleep(20'000);
+}
+
 std::jthread repeat(const std::function<void()>& step) {
   return std::jthread([=](const std::stop_token& stop) {
     for (; !stop.stop_requested(); usleep(100)) step();
   });
+}
+
+// The kernel passes over a new page until the processor that filled it has emptied its queue.
+void unmap_for_swapping(SystemCall call, char* memory) {
+  const int nodes[1] = {};
+  syscall(SYS_move_pages, 0, 0, nullptr, nodes, nullptr, 0);
+  EXPECT(call(SYS_madvise, memory, kHeldBytes, MADV_PAGEOUT, 0, 0) == 0);
+}
+
+/// Those in which a userfaultfd is told of missing pages.
+std::vector<std::pair<char*, size_t>> watched_mappings() {
+  std::vector<std::pair<char*, size_t>> watched;
+  std::pair<char*, size_t> last;
+  std::ifstream text("/proc/self/smaps");
+  for (std::string line; std::getline(text, line);) {
+    void* start = nullptr;
+    void* end = nullptr;
+    if (std::sscanf(line.c_str(), "%p-%p", &start, &end) == 2) {
+      last = {static_cast<char*>(start), static_cast<char*>(end) - static_cast<char*>(start)};
+    }
+    if (line.starts_with("VmFlags:") && line.find(" um ") != std::string::npos) {
+      watched.push_back(last);
+    }
+  }
+  return watched;
 }
 
 void expect_paged() { EXPECT(!is_job() || resident_bytes() < 24 * kMiB); }
@@ -68,6 +100,29 @@ void hold_while_evicting(bool clean) {
   }
 }
 
+// Every mapping is swapped again and again, the one that pages pass on their way out too.
+void swap_all_while_evicting(bool holder_follows) {
+  const SystemCall call = from_library();
+  constexpr size_t kBytes = 4 * kHeldBytes;
+  char* memory = map(2 * kBytes);
+  char* clean = memory + kBytes;
+  fill(clean, kBytes, 99);
+  evict_briefly(clean, kBytes);
+  std::vector<std::pair<char*, size_t>> mappings = watched_mappings();
+  if (!is_job()) mappings.emplace_back(memory, 2 * kBytes);
+  const std::jthread kernel = repeat([&] {
+    for (const auto& [start, bytes] : mappings) call(SYS_madvise, start, bytes, MADV_PAGEOUT, 0, 0);
+  });
+  for (uint64_t round = 1; round <= 60; ++round) {
+    fill(memory, kBytes, round);
+    const Holder holder(memory);
+    evict_briefly(memory, 2 * kBytes);
+    EXPECT(holds(memory, kBytes, round) && holds(clean, kBytes, 99));
+    fill(memory, kHeldBytes, ~round);
+    EXPECT(holder.sees(~round) || !holder_follows);
+  }
+}
+
 void protect_a_table(int protection) {
   char* table = filled(2 * kOverflow, 3);
   EXPECT(mprotect(table, 2 * kOverflow, protection) == 0);
@@ -84,6 +139,28 @@ void protect_a_table(int protection) {
 SCENARIO(pipe_holds_dirty_pages) { hold_while_evicting(false); }
 
 SCENARIO(pipe_holds_clean_pages) { hold_while_evicting(true); }
+
+// The kernel unmaps them for swapping, and keeps them for their holder's sake.
+SCENARIO(pipe_holds_swapped_pages) {
+  const SystemCall call = from_library();
+  char* memory = filled(kHeldBytes, 1);
+  for (uint64_t round = 2; round <= 21; ++round) {
+    evict_briefly(memory, kHeldBytes);
+    EXPECT(holds(memory, kHeldBytes, round - 1));
+    // In every other round they are dirty.
+    if (round % 2 == 0) fill(memory, kHeldBytes, ~round);
+    const Holder holder(memory);
+    unmap_for_swapping(call, memory);
+    evict_briefly(memory, kHeldBytes);
+    fill(memory, kHeldBytes, round);
+    EXPECT(holder.sees(round));
+  }
+}
+
+SCENARIO(keep_swapping_all) { swap_all_while_evicting(false); }
+
+// On zram the kernel itself copies a page that is written on its way out, and leaves the holder.
+SCENARIO(keep_swapping_held_pages) { swap_all_while_evicting(true); }
 
 // Some forks come while a page is away, and must not leave the child a hole.
 SCENARIO(fork_while_held_pages_are_put_back) {

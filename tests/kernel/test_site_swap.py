@@ -1,4 +1,4 @@
-"""A site's own swap device takes pages that the agent then evicts."""
+"""A site's own swap takes pages that the agent then evicts. Each program checks what it reads."""
 
 import contextlib
 import shutil
@@ -7,38 +7,65 @@ import time
 from pathlib import Path
 
 import pytest
-from guest import BUILD, needs_the_agent, shell
+from guest import BUILD, SECONDS_A_COMMAND, needs_the_agent, shell
+
+pytestmark = needs_the_agent
 
 GROUP = Path("/sys/fs/cgroup/swapped")
+DEVICES = {
+    # A page has left by the time that the kernel has chosen it.
+    "zram0": "modprobe zram && echo 128M >/sys/block/zram0/disksize",
+    # A page takes 2 ms each way, and is in the swap cache meanwhile.
+    "nullb0": "modprobe null_blk gb=1 memory_backed=1 irqmode=2 completion_nsec=2000000",
+}
 
 
-@pytest.fixture
-def slow_swap(work):
-    """A page that is on its way to it can be mapped again, and taken again at once."""
-    shell(f"dd if=/dev/zero of={work}/swap bs=1M count=64 && chmod 600 {work}/swap")
-    device = shell(f"mkswap -q {work}/swap && losetup --find --show {work}/swap").strip()
-    number = Path(f"/sys/block/{Path(device).name}/dev").read_text().strip()
-    shell(f"swapon {device} && echo +io +memory >{GROUP.parent}/cgroup.subtree_control")
-    GROUP.mkdir()
-    (GROUP / "io.max").write_text(f"{number} riops=1000 wiops=1000")
-    yield
-    shell(f"swapoff {device} && losetup -d {device} && rmdir {GROUP}")
+@pytest.fixture(scope="module", params=DEVICES)
+def site_swap(request):
+    device = f"/dev/{request.param}"
+    shell(f"{DEVICES[request.param]} && mkswap -q {device} && swapon {device}")
+    shell(f"echo +memory >{GROUP.parent}/cgroup.subtree_control && mkdir {GROUP}")
+    yield request.param
+    shell(f"swapoff {device} && rmdir {GROUP}")
 
 
-@needs_the_agent
-@pytest.mark.parametrize("scenario", ["pinned_writes", "library_opens_for_direct_io"])
-def test_swapped_pages_are_evicted_with_their_own_bytes(slow_swap, start_cluster, work, scenario):
-    for name in ("scenarios", "raw_library"):
+def pages_swapped_out():
+    return int(dict(map(str.split, Path("/proc/vmstat").read_text().splitlines()))["pswpout"])
+
+
+def run_job(cluster, work, arguments, first="true", meanwhile=lambda: None):
+    program, *words = arguments.split()
+    for name in (program, "raw_library"):
         shutil.copy(BUILD / f"job_{name}", work)
-    command = start_cluster(3, "16M").job(0, [work / "job_scenarios", scenario])
+    command = cluster.job(0, [work / f"job_{program}", *words])
     command.insert(2, "--memory=5M")
-    enter = ["sh", "-c", f'echo $$ >{GROUP}/cgroup.procs && exec "$@"', "sh"]
-    job = subprocess.Popen([*enter, *command], stderr=subprocess.PIPE, cwd=work)
-    most_swapped = 0
+    script = f'{first} && echo $$ >{GROUP}/cgroup.procs && exec "$@"'
+    before, deadline = pages_swapped_out(), time.monotonic() + SECONDS_A_COMMAND
+    job = subprocess.Popen(
+        ["unshare", "--mount", "sh", "-c", script, "sh", *command], stderr=subprocess.PIPE, cwd=work
+    )
     while job.poll() is None:
-        with contextlib.suppress(OSError):
-            (GROUP / "memory.reclaim").write_text("4M swappiness=200")
-        most_swapped = max(most_swapped, int((GROUP / "memory.swap.current").read_text()))
+        if time.monotonic() > deadline:
+            (GROUP / "cgroup.kill").write_text("1")
+        meanwhile()
         time.sleep(0.3)
     assert (job.returncode, job.stderr.read()) == (0, b"")
-    assert most_swapped > 1 << 20
+    assert pages_swapped_out() > before
+
+
+@pytest.mark.parametrize("hidden", ["nothing", "9p"])
+@pytest.mark.parametrize("name", ["pipe_holds_swapped_pages", "keep_swapping"])
+def test_held_pages_stay(site_swap, start_cluster, work, name, hidden):
+    """The guest has 9p loaded, which by itself changes how the agent checks a page."""
+    hide = f"grep -v {hidden} /proc/filesystems >types && mount --bind types /proc/filesystems"
+    if name == "keep_swapping":
+        name += "_all" if site_swap == "zram0" else "_held_pages"
+    run_job(start_cluster(3, "16M"), work, f"scenarios {name}", first=hide)
+
+
+def test_the_whole_job_is_swapped_again_and_again(site_swap, start_cluster, work):
+    def reclaim():
+        with contextlib.suppress(BlockingIOError):
+            (GROUP / "memory.reclaim").write_text("4M")
+
+    run_job(start_cluster(3, "16M"), work, "memory_model 1 2 100", meanwhile=reclaim)
