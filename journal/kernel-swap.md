@@ -56,6 +56,34 @@ The test fills two sources of 2 MiB, and copies them in turn by `process_vm_writ
 | No agent, on our device | Right in 180 rounds |
 | Linux 7.3, not emulated, with nothing forcing the agent to evict the sources | Right in 1,600 rounds |
 
-A checksum of every block in the server never differed. That leaves `UFFDIO_MOVE` of swapped pages on a slow
-device, the emulator, or the agent's staging, and it is not known which. By reading, `release_by_reclaim` and
-`read_into_present` also trust `mincore`, which takes a swapped page for a missing one. So a job now goes one way only.
+A checksum of every block in the server never differed. The mode was removed before the cause was known, so a job goes
+one way only. But a site's own swap reaches the agent's pages in the same way.
+
+## An agent job on a machine with swap
+
+The first suspects were the kernel's moves of swap entries, which have had several faults, and the emulator. Both were
+innocent. The even distance was the clue: the agent's buffer has a slot for each 8 KiB page, so the bytes were those of
+an earlier eviction. There were three faults, all ours, and all appear on Linux 7.3 without emulation.
+
+| Fault | How it was shown | Fix |
+|---|---|---|
+| A staged dirty page was touched, and counted as gone if `mincore` then missed it. The kernel could swap it out in between, before it had been copied. | A trace on 6.12: the touch succeeded, and pagemap then said swapped. `keep_swapping_all` on zram gave wrong bytes in 2 runs of 5. | Ask pagemap, and judge only the pages that were reclaimed. `read_into_present` asks pagemap too. |
+| The kernel unmaps a page for swapping even while a pipe or a direct read holds it. `mbind` passes over it and `MADV_FREE` drops it, so it counted as gone. | `pipe_holds_swapped_pages` and `keep_swapping_held_pages` each failed in 10 runs of 10. | Map it again before the move. After `mbind`, a page that is unmapped but still has its frame goes back. |
+| A page that is read on its way to zram counts as shared, so the move back was refused, and the job was ended. | `memory_model` under `memory.reclaim` on 6.12. | Write to it first, and try again. |
+
+On zram the kernel itself parts a page from its holder if the page is written on its way out: a plain run of
+`keep_swapping_held_pages` fails in 6 of 8 there, and in none on a swap file. So that scenario is not run on zram.
+
+| How to check a dirty page where there is swap | Result |
+|---|---|
+| Swap it in, and then use `MADV_FREE` as usual | The kernel can unmap it again in between, and the loss cannot be undone. It remains for containers that refuse `mbind`. |
+| Lock the staged pages | `MADV_FREE` refuses locked memory. |
+| Use `mbind` only once swapping has been seen | The first burst would still have the hole. |
+| **Use `mbind` whenever the machine has swap** | Chosen, since that check keeps the page. |
+
+Clean pages keep the quick check. Their holders only read, so the worst that the race can do is to show a pipe the
+bytes that it was given. A clean page that is wholly in swap has no holder, and is dropped without being read.
+
+A machine without swap pays one `sysinfo` call a batch. With idle zram on two cores,
+`bench/run large-job random-writes --memory 128M --threads 2 --steps 200000 --lenders 3 --no-cap` took 5.5, 10.6 and
+4.4 s, against 4.9, 3.9 and 6.1 s without: too noisy to put a figure on.

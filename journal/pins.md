@@ -29,7 +29,8 @@ Those figures are from a 32-core AMD EPYC VM with Linux 7.3, at a load of 17.
 
 The first check destroys the page that passes it, so the copy comes first, and a write between the two is noticed only
 if the writer marks the page. NFS and Ceph do. Lustre and 9p do not, and no ordering closes that window: only a check
-that keeps the page does. So `mbind` is used whenever `/proc/filesystems` has a type that we do not know to be safe.
+that keeps the page does. So `mbind` is used whenever `/proc/filesystems` has a type that we do not know to be safe,
+and on a machine [with swap](kernel-swap.md#an-agent-job-on-a-machine-with-swap).
 Watching for `O_DIRECT` descriptors would be narrower, but misses raw calls, descriptors that are passed in, and file
 systems that choose direct reads by themselves.
 
