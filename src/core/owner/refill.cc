@@ -17,7 +17,7 @@ constexpr Duration kLongestRest = 3200ms;
 }  // namespace
 
 // Loads in the background take under a sixteenth of the node. Those that faults wait for may take
-// an eighth of a small one.
+// a quarter of a small one, since each of up to 32 threads needs a buffer.
 Refill::Refill(Borrowing& borrowing, ResidentSet& resident)
     : borrowing_(borrowing),
       resident_(resident),
@@ -25,7 +25,7 @@ Refill::Refill(Borrowing& borrowing, ResidentSet& resident)
           std::clamp<size_t>(borrowing.memory.limit() / 64, kRunPages, Backing::kMaxReadPages)))),
       most_background_loads_(std::clamp<size_t>(borrowing.memory.limit() * 3 / 64 / buffer_pages_,
                                                 1, kMaxBackgroundLoads)),
-      most_pages_(std::max<size_t>(borrowing.memory.limit() / 8, buffer_pages_)),
+      most_pages_(std::max<size_t>(borrowing.memory.limit() / 4, buffer_pages_)),
       turns_(borrowing.context.timers, [this] { give_turns(); }) {}
 
 void Refill::wake(BulkLoader& loader) {

@@ -9,7 +9,7 @@ using BusyDisk = ReadingCluster;
 
 TEST_F(BusyDisk, ManyThreadsLoadASetAtNearlyTheDisksSpeed) {
   constexpr Duration kSequentialRead = kSetPages * kPageBytes * 1ns * 5;
-  for (const int threads : {2, 3, 4, 8, 16}) {
+  for (const int threads : {2, 3, 4, 8, 16, 32}) {
     nodes.clear();
     start(1, 4);
     Node& reader = *nodes[0];
