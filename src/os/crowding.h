@@ -13,6 +13,8 @@ class Crowding {
   /// The cores that have lately had nothing to run. It is negative on a machine that is full.
   /// Cheap enough for every turn of a loop.
   double spare_cores(Time now);
+  /// Whether the machine has much to spare, and the thread has hardly had to wait for its own core.
+  bool is_quiet(Time now);
 
  private:
   void look(Time now);
@@ -23,6 +25,7 @@ class Crowding {
   Duration idle_time_ = idle_time_of_machine();
   Time last_look_ = std::chrono::steady_clock::now();
   Duration waited_ = time_waited_for_core();
+  Time disturbed_until_{};
   Time crowded_until_{};
 };
 

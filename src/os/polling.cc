@@ -12,7 +12,7 @@ constexpr Duration kLongestPoll = 400us;
 void Polling::faulted(Time now) {
   const Duration gap = std::min(now - std::exchange(last_fault_, now), 2 * kLongestPoll);
   usual_gap_ += (gap - usual_gap_) / 8;
-  if (usual_gap_ < kLongestPoll && crowding_.spare_cores(now) > 0) {
+  if (usual_gap_ < kLongestPoll && crowding_.is_quiet(now)) {
     stay_awake_until(now + kLongestPoll);
   }
 }
