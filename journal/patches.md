@@ -51,7 +51,8 @@ Whole jobs, old and new in turn. The aim was four times as fast, and it is misse
 | `sparse-writes` | 39.1; 41.4; 40.2 s | 22.3; 22.7; 22.7 s | 7.5 GB; 1 MB |
 
 The old build is bound by its disk and the new one by a processor, so only the new one follows the VM's drift: an earlier run
-took 73.7 s. Patches and their hashes take 5% to 9% of the node, which costs 16% more fetches.
+took 73.7 s. Later, while the host took 9% of the VM's time, a build that had done three million updates in 31 s needed 63 s,
+and b1170b3 had not finished them in 100 s. Patches and their hashes take 5% to 9% of the node, which costs 16% more fetches.
 
 On a 64 MB node, with and without patches, kraken2 has 444,500 and 443,500 misses, and bwa 94,600 and 90,900. Neither's time changes.
 
