@@ -111,7 +111,7 @@ def measure_waits(verdict):
         "fault", "lenders", "threads", "lines", *(field.name for field in fields(Waits)), sep=" | "
     )
     cases = [(1, 1, None), (1, 8, None), (len(LENDERS), 1, None)]
-    for count, threads, lines in (*cases, (1, 8, "always"), (len(LENDERS), 2, "always")):
+    for count, threads, lines in (*cases, (1, 8, "always"), (len(LENDERS), 8, "always")):
         for how in SILENCES:
             waits = outage(verdict, how, count, threads, lines=lines)
             figures = (round(figure, 1) for figure in astuple(waits))
