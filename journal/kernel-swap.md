@@ -74,15 +74,15 @@ an earlier eviction. There were three faults, all ours, and all appear on Linux 
 On zram the kernel itself parts a page from its holder if the page is written on its way out: a plain run of
 `keep_swapping_held_pages` fails in 6 of 8 there, and in none on a swap file. So that scenario is not run on zram.
 
-| How to check a dirty page where there is swap | Result |
+| How to check a page where there is swap | Result |
 |---|---|
 | Swap it in, and then use `MADV_FREE` as usual | The kernel can unmap it again in between, and the loss cannot be undone. It remains for containers that refuse `mbind`. |
 | Lock the staged pages | `MADV_FREE` refuses locked memory. |
 | Use `mbind` only once swapping has been seen | The first burst would still have the hole. |
 | **Use `mbind` whenever the machine has swap** | Chosen, since that check keeps the page. |
 
-Clean pages keep the quick check. Their holders only read, so the worst that the race can do is to show a pipe the
-bytes that it was given. A clean page that is wholly in swap has no holder, and is dropped without being read.
+At first clean pages kept the quick check, since their holders only read. But a pipe then missed a later write, which
+it sees in a plain run. A clean page that is wholly in swap has no holder, and is dropped without being read.
 
 A machine without swap pays one `sysinfo` call a batch. With idle zram on two cores,
 `bench/run large-job random-writes --memory 128M --threads 2 --steps 200000 --lenders 3 --no-cap` took 5.5, 10.6 and

@@ -181,21 +181,24 @@ void Staging::release(std::span<Victim> victims) {
   const bool trusts_clean = any_in(kClean) && !kernel_users_.has_merged_pages();
   if (!trusts_clean && any_in(kClean)) process->control->distrusts_clean_pages = 1;
 
-  // MADV_FREE drops a page that has just been unmapped for swapping, and with it a write that is
-  // still to come.
-  const bool reclaims_dirty =
-      any_in(kDirty) && !kernel_users_.may_write_unmarked() && !(has_swap_ && allow_migration());
+  // MADV_FREE drops a page that has just been unmapped for swapping, whoever refers to it.
+  const bool reclaims = !has_swap_ || !allow_migration();
+  const bool reclaims_dirty = reclaims && any_in(kDirty) && !kernel_users_.may_write_unmarked();
   for (const bool again : {false, true}) {
     const bool dirty = reclaims_dirty && !lacks_pipe_ && any_in(kDirty);
-    const bool clean = trusts_clean && any_in(kClean);
+    const bool clean = reclaims && trusts_clean && any_in(kClean);
     if (!dirty && !clean) break;
     if (again) empty_page_queues();
     release_by_reclaim(victims, dirty, clean);
   }
   littered_ |= any_in(kDirty) || any_in(kClean);
+  if (!reclaims && trusts_clean) {
+    int calls_left = kMaxMigrations;
+    release_by_migration(victims, kClean, calls_left);
+  }
   if ((reclaims_dirty && !lacks_pipe_) || !any_in(kDirty)) return;
   int calls_left = allow_migration() ? kMaxMigrations : 0;
-  release_by_migration(victims, calls_left);
+  release_by_migration(victims, kDirty, calls_left);
 }
 
 // MADV_FREE marks a page as clean, and MADV_PAGEOUT then frees it only if it still is and nothing
@@ -231,9 +234,9 @@ void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool cle
 
 // This is several times slower than reclaiming, but the copy comes after the last reference has
 // gone. The kernel does not say which page it could not migrate, so the search halves the victims.
-void Staging::release_by_migration(std::span<Victim> victims, int& calls_left) const {
-  const auto is_wanted = [](const Victim& victim) {
-    return victim.fate == Fate::staged && zone_of(victim) == kDirty;
+void Staging::release_by_migration(std::span<Victim> victims, Zone zone, int& calls_left) const {
+  const auto is_wanted = [zone](const Victim& victim) {
+    return victim.fate == Fate::staged && zone_of(victim) == zone;
   };
   Range range{UINTPTR_MAX, 0};
   for (const Victim& victim : victims) {
@@ -245,8 +248,8 @@ void Staging::release_by_migration(std::span<Victim> victims, int& calls_left) c
   swap_in(range, false);
   const bool alone = calls_left-- > 0 && !failed(migrate(range, MPOL_MF_MOVE | MPOL_MF_STRICT));
   if (!alone && calls_left > 0 && range.bytes() > kHalfBytes) {
-    release_by_migration(victims.first(victims.size() / 2), calls_left);
-    release_by_migration(victims.subspan(victims.size() / 2), calls_left);
+    release_by_migration(victims.first(victims.size() / 2), zone, calls_left);
+    release_by_migration(victims.subspan(victims.size() / 2), zone, calls_left);
     return;
   }
   // Only this thread maps a staged page again, so one that is mapped now was not passed over.
@@ -259,7 +262,7 @@ void Staging::release_by_migration(std::span<Victim> victims, int& calls_left) c
   for (Victim& victim : victims) {
     if (!is_wanted(victim)) continue;
     // A child that is forked before a page is back gets this copy.
-    std::memcpy(victim.copy(), victim.staged, kHalfBytes);
+    if (zone == kDirty) std::memcpy(victim.copy(), victim.staged, kHalfBytes);
     const size_t half = (address_of(victim.staged) - range.start) / kHalfBytes;
     if (alone && !passed_over[half]) victim.fate = Fate::gone;
   }

@@ -67,7 +67,7 @@ class Staging {
   /// Maps the swapped pages that are still in memory, and the others too if `from_device`.
   void swap_in(Range range, bool from_device) const;
   void watch(bool wanted) const;
-  void release_by_migration(std::span<Victim> victims, int& calls_left) const;
+  void release_by_migration(std::span<Victim> victims, Zone zone, int& calls_left) const;
   void release_by_reclaim(std::span<Victim> victims, bool dirty, bool clean);
 
   int userfaultfd_;

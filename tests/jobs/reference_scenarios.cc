@@ -115,6 +115,8 @@ void swap_all_while_evicting(bool holder_follows) {
   });
   for (uint64_t round = 1; round <= 60; ++round) {
     fill(memory, kBytes, round);
+    // In every other round the held pages are clean.
+    if (round % 2 == 0) evict_briefly(memory, kHeldBytes);
     const Holder holder(memory);
     evict_briefly(memory, 2 * kBytes);
     EXPECT(holds(memory, kBytes, round) && holds(clean, kBytes, 99));
