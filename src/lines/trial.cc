@@ -6,7 +6,11 @@
 namespace pagelend::lines {
 namespace {
 
-/// Below this many pages a second the pager keeps up, and a page takes little longer than a line.
+/// A thread that does nothing but wait for pages gets through more than this, even on a busy
+/// machine.
+constexpr uint64_t kLeastPagesASecond = 1000;
+/// Below this many a second the pager keeps up, and a page takes little longer than a line. Lines
+/// then pay only if scouts foresee them, which multiplies the pace.
 constexpr uint64_t kBusyPagesASecond = 8000;
 /// Pages that are written must come whole anyway.
 constexpr uint64_t kPagesForEachWritten = 4;
@@ -18,6 +22,7 @@ constexpr int kMaxStrikes = 4;
 /// CPU.
 constexpr uint64_t kLinesForEachPage = 2;
 constexpr double kLeastPace = 0.75;
+constexpr double kLeastPaceIfCalm = 2;
 /// The pace follows about this many reviews.
 constexpr double kMemory = 4;
 /// Once loads are patched, so many faults a second are worth a look for more.
@@ -42,8 +47,8 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
   const uint64_t scattered =
       std::min({activity.pages, activity.remote_pages, activity.stalls + activity.scouted_pages});
   pace_ += (static_cast<double>(scattered) - pace_) / kMemory;
-  const bool is_busy = reaches(std::min(scattered, static_cast<uint64_t>(pace_)), kBusyPagesASecond,
-                               kReviewInterval);
+  const bool is_busy = reaches(std::min(scattered, static_cast<uint64_t>(pace_)),
+                               kLeastPagesASecond, kReviewInterval);
   const bool mostly_reads = activity.written_pages * kPagesForEachWritten < scattered;
   const bool is_promising = insists ? scattered > 0 : is_busy && mostly_reads;
   return is_promising && may_survey ? Step::survey : Step::wait;
@@ -52,8 +57,10 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
 bool Trial::judge(Time now) {
   const Activity sum = std::exchange(sum_, {});
   const double reviews = 1.0 * (now - std::exchange(since_, now)) / kReviewInterval;
+  const bool was_busy = reaches(static_cast<uint64_t>(pace_), kBusyPagesASecond, kReviewInterval);
+  const double least = (was_busy ? kLeastPace : kLeastPaceIfCalm) * pace_ * reviews;
   const bool pays = sum.lines >= kLinesForEachPage * sum.pages &&
-                    static_cast<double>(sum.lines + sum.pages) >= kLeastPace * pace_ * reviews;
+                    static_cast<double>(sum.lines + sum.pages) >= least;
   strikes_ = (insists ? sum.lines + sum.pages > 0 : pays) ? 0 : strikes_ + 1;
   return strikes_ < kMaxStrikes;
 }

@@ -20,7 +20,7 @@ using lines::Load;
 constexpr size_t kSamples = 96;
 constexpr size_t kMinSamples = 16;
 constexpr Duration kSampleInterval = 200us;
-constexpr Duration kLongestSurvey = 40ms;
+constexpr Duration kLongestSurvey = 100ms;
 constexpr double kLeastShare = 0.04;
 
 /// The kernel maps nothing lower.

@@ -25,7 +25,7 @@ struct TrialTest : testing::Test {
 };
 
 TEST_F(TrialTest, LooksOnlyAtAProcessThatReadsManyScatteredPagesFromLenders) {
-  EXPECT_EQ(go_on(1s, {.stalls = 50, .pages = 50, .remote_pages = 50}, false), Step::wait);
+  EXPECT_EQ(go_on(1s, {.stalls = 10, .pages = 10, .remote_pages = 10}, false), Step::wait);
   EXPECT_EQ(go_on(1s, {.stalls = 500, .pages = 500}, false), Step::wait);
   EXPECT_EQ(go_on(1s, {.pages = 500, .remote_pages = 500}, false), Step::wait);
   EXPECT_EQ(
@@ -52,6 +52,14 @@ TEST_F(TrialTest, EndsPatchesUnderWhichTheProcessIsSlower) {
   EXPECT_EQ(go_on(2s, {.lines = 350}, true), Step::end);
   trial.ended(now);
   EXPECT_EQ(go_on(900ms, kBusy, false), Step::wait);
+}
+
+TEST_F(TrialTest, KeepsASlowProcessPatchedOnlyIfItBecomesMuchQuicker) {
+  constexpr Trial::Activity kCalm{.stalls = 100, .pages = 100, .remote_pages = 100};
+  for (int review = 0; review < 20; ++review) EXPECT_EQ(go_on(1s, kCalm, false), Step::survey);
+  trial.patched(now);
+  EXPECT_EQ(go_on(10s, {.lines = 300}, true), Step::wait);
+  EXPECT_EQ(go_on(2s, {.lines = 120}, true), Step::end);
 }
 
 TEST_F(TrialTest, LooksEverMoreSeldomWhereItFindsNothing) {

@@ -1,0 +1,88 @@
+# Lines
+
+## The problem
+
+kraken2 with 8 threads, on a table of 1.4 times its 1 GB node, took 31 times as long as in RAM. Each of its 5.6 million
+misses needs 4 bytes and moved 8 KB, which alone takes 34 s on a link of 10 Gb/s. No tuning of the pager could get below that.
+One instruction makes all of those misses.
+
+Figures are from 8-core VMs with nine nodes on each, by `bench/run large-job`, and from one run unless a range is given. Such a VM
+drifts by up to 40%: the same job took 3.3 to 5.3 s in RAM.
+
+## How a load gets its bytes without its page
+
+| Option | Result |
+|---|---|
+| A signal for each load, which emulates it | A throw-away program took 36 to 46 s. Signals end at half a million a second. |
+| **A jump to a stub in the load's place** | 12.3 to 13.5 s for the whole job, loading included. |
+
+The jump is five bytes, and kraken2's load is four. Moving the next instruction into the stub too is unsafe, since a branch
+or a waiting thread may stand there. So the jump borrows the next bytes unchanged, and the stub goes where they happen to point.
+
+## How the jump is written
+
+| Option | Result |
+|---|---|
+| Hold all threads by `ptrace`, and write through `/proc` (867979d) | Worked. But a stop cuts a blocked `write` short, and a default must not make a careless program lose output. |
+| Two bytes that loop, then the rest, then the first two | Not built: a fork in between leaves the child looping. |
+| **One compare-and-swap by the agent's thread, inside one cache line** | Chosen. A load that straddles 64 bytes is not patched. This rests on how processors behave, since the manuals ask more of code that another core changes. |
+
+## How a thread waits
+
+A fault on the load would wake the daemon, but could be answered only with a page. A doorbell page needs a system call and an
+event to rearm. So the thread writes its registers into shared memory and sleeps on a futex, and the daemon polls. Nothing has to
+wake the daemon: 5 ms after the last request it says that it has stopped listening, and the next miss is an ordinary fault.
+
+## What could give old bytes
+
+Each of these has a scenario in `tests/jobs/probers.cc` that fails without its guard.
+
+- `munmap` and `madvise` return as soon as the daemon has *read* their event, before it has acted. So the whole cache is
+  switched off around every read of the userfaultfd.
+- "Absent" in the daemon's tables does not mean absent. Half of a page can stay behind its eviction and be written without
+  a fault. The first plan was to have eviction report that, but an abandoned load and a fork do the same. So the kernel's
+  `pagemap` is asked before a writable page is marked.
+- `mprotect` raises no event. The agent keeps a list of what it has made unreadable.
+
+## When it pays
+
+The first rule kept the patches while lines outnumbered pages. That cannot see a program get slower. The present one compares
+misses got through each second, before and after. Its first form took the pace just after an index had been streamed in, and
+gave bwa 0.8 s, in which a few of the 28 loads that it needs were found: it dropped patches that gained 1.7 times.
+
+At first a process had to fetch 8,000 pages a second to be tried. On a crowded machine scouts give up, kraken2 falls to 4,000,
+and it never got the lines that would have cured it: over 60 s against 4 to 7 s.
+
+| 8 threads, 1 GB | Pages only | Lines |
+|---|---|---|
+| bwa, 14,000 pairs | 26.1 and 30.0 s | 15.5 and 16.8 s |
+| minimap2, 80,000 pairs, before the present rule | 68.9 s | 59.6 s |
+| Dependent reads, 800,000, with filling the table | 20.0 s | 15.8 s |
+
+## Tuning, on kraken2
+
+| Change | Whole job |
+|---|---|
+| First run. Scouts died inside `malloc`, and a thread then waited for every line. | 94 s |
+| Scouts with their own `malloc` | 17.9 s |
+| Prefetching the cache's memory eight lines ahead of writing it | 13.3 s |
+| A cache of 8 MB instead of 32, to fit the processor's. It was a wrong guess: 25% more lines were fetched. | 15.9 s |
+| The same, fetching 64 bytes past a probe instead of 128 | 14.1 s |
+| Mapped table: promoting single pages while memory is free; runs of 32 | 17.8 to 19.8 s; 15.5 s |
+| Mapped table: fuller packets, and no search for a run's holder (1565f6d, removed) | 16.6 s |
+
+## What is left
+
+The mapped table misses the aim of 5 times RAM, at 6 to 7 times: its plain run loads nothing, and takes 2.2 to 2.8 s. The link would
+carry its 7.4 million lines and 120,000 pages in 2.4 s. The daemon's one thread is full throughout. It spends 4 s filling the node,
+and then 1.5 µs a line, in a flat profile:
+
+| Share | Where |
+|---|---|
+| 20% | The kernel's clearing of fresh pages for the job's heap, which is slow in a VM |
+| 13% | Waking lenders and threads |
+| 25% | Misses of the processor's caches: the line's place, the page's entry and its holder |
+| 5% | Checking and decrypting |
+
+The next step is a worker for each process that owns its cache, and so takes naming, receiving and filling off the loop.
+Huge pages for the cache might save 7%.
