@@ -9,9 +9,9 @@ namespace {
 /// A thread that does nothing but wait for pages gets through more than this, even on a busy
 /// machine.
 constexpr uint64_t kLeastPagesASecond = 1000;
-/// Below this many a second the pager keeps up, and a page takes little longer than a line. Lines
-/// then pay only if scouts foresee them, which multiplies the pace.
-constexpr uint64_t kBusyPagesASecond = 8000;
+/// It takes several threads to stall this often. With fewer the pager keeps up, and a page takes
+/// little longer than a line, and stays. Lines then pay only if scouts multiply the pace.
+constexpr uint64_t kBusyStallsASecond = 12000;
 /// Pages that are written must come whole anyway.
 constexpr uint64_t kPagesForEachWritten = 4;
 constexpr Duration kJudgedOver = 200ms;
@@ -42,27 +42,33 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
     sum_.lines += activity.lines;
     if (now - since_ >= kJudgedOver && !judge(now)) return Step::end;
     const bool still_faults = reaches(activity.stalls, kStallsForMore, kReviewInterval);
-    return still_faults && may_survey ? Step::survey : Step::wait;
+    return still_faults && (insists || was_busy() || has_paid_) && may_survey ? Step::survey
+                                                                              : Step::wait;
   }
   const uint64_t scattered =
       std::min({activity.pages, activity.remote_pages, activity.stalls + activity.scouted_pages});
   pace_ += (static_cast<double>(scattered) - pace_) / kMemory;
-  const bool is_busy = reaches(std::min(scattered, static_cast<uint64_t>(pace_)),
-                               kLeastPagesASecond, kReviewInterval);
+  stall_pace_ += (static_cast<double>(activity.stalls) - stall_pace_) / kMemory;
+  const bool misses_often = reaches(std::min(scattered, static_cast<uint64_t>(pace_)),
+                                    kLeastPagesASecond, kReviewInterval);
   const bool mostly_reads = activity.written_pages * kPagesForEachWritten < scattered;
-  const bool is_promising = insists ? scattered > 0 : is_busy && mostly_reads;
+  const bool is_promising = insists ? scattered > 0 : misses_often && mostly_reads;
   return is_promising && may_survey ? Step::survey : Step::wait;
 }
 
 bool Trial::judge(Time now) {
   const Activity sum = std::exchange(sum_, {});
   const double reviews = 1.0 * (now - std::exchange(since_, now)) / kReviewInterval;
-  const bool was_busy = reaches(static_cast<uint64_t>(pace_), kBusyPagesASecond, kReviewInterval);
-  const double least = (was_busy ? kLeastPace : kLeastPaceIfCalm) * pace_ * reviews;
+  const double least = (was_busy() ? kLeastPace : kLeastPaceIfCalm) * pace_ * reviews;
   const bool pays = sum.lines >= kLinesForEachPage * sum.pages &&
                     static_cast<double>(sum.lines + sum.pages) >= least;
+  has_paid_ |= pays;
   strikes_ = (insists ? sum.lines + sum.pages > 0 : pays) ? 0 : strikes_ + 1;
-  return strikes_ < kMaxStrikes;
+  return strikes_ < (has_paid_ || was_busy() ? kMaxStrikes : kMaxStrikes - 1);
+}
+
+bool Trial::was_busy() const {
+  return reaches(static_cast<uint64_t>(stall_pace_), kBusyStallsASecond, kReviewInterval);
 }
 
 void Trial::patched(Time now) {
@@ -78,6 +84,7 @@ void Trial::rest(Time now) {
 }
 
 void Trial::ended(Time now) {
+  if (!std::exchange(has_paid_, false) && !insists) rest_after_end_ *= 4;
   next_survey_ = now + rest_after_end_;
   rest_after_end_ = std::min(4 * rest_after_end_, kLongestRest);
 }

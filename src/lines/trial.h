@@ -42,6 +42,7 @@ class Trial {
 
   /// False once the patches have failed too often in a row.
   bool judge(Time now);
+  bool was_busy() const;
 
   Activity sum_;
   Time since_;
@@ -50,6 +51,9 @@ class Trial {
   Duration rest_after_end_ = 1s;
   /// How many scattered pages a review the process got through before it was patched.
   double pace_ = 0;
+  double stall_pace_ = 0;
+  /// At some time since the first of the present patches.
+  bool has_paid_ = false;
   int strikes_ = 0;
 };
 
