@@ -32,6 +32,9 @@ The node finds the memory in `smaps`, by the `MAP_NORESERVE` that the agent sets
 and a stopped process can be taken over. Marking what must *not* be paged, by `MADV_RANDOM`, would have exempted every
 hash table whose program gives that advice.
 
+Jobs that overflow gain nothing from their start in the kernel. Random writes on a node of 256 MiB took 4.25 to 4.61 s with
+grants (bf85c55) and 4.17 to 4.40 s just before, in three alternated runs. minimap2 on 1 GiB took 37.3 s in one run, against 35.6 and 36.4.
+
 ## Fork
 
 A large parent is write-protected in blocks of 2 MiB, which are reserved once for the family. The first write to a block
@@ -47,7 +50,7 @@ A pool over a heap that overflows therefore stays much slower than threads. That
 ## Short processes
 
 Attaching a process takes a thread, two userfaultfds, a ring and several round trips. 2,000 runs of `echo` took 9.9 s against
-2.6. A program now attaches when it passes 3 MiB or starts a thread, which gave 3.6 s against 2.5. It still asks once whether
+2.6. A program now attaches when it passes 3 MiB or starts a thread, which gave 3.6 s against 2.5, and in a later set of runs 6.0 against 3.1. It still asks once whether
 its job exists, since a stale environment must be found before the program has done anything.
 
 ## First touches of a paged process
