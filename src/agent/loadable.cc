@@ -14,7 +14,7 @@ namespace {
 constexpr int kMaxScriptDepth = 4;
 
 bool changes_user(long file) {
-  struct stat status {};
+  struct stat status{};
   sys(SYS_fstat, file, &status);
   return ((status.st_mode & S_ISUID) != 0 && status.st_uid != sys(SYS_getuid)) ||
          ((status.st_mode & S_ISGID) != 0 && status.st_gid != sys(SYS_getgid)) ||

@@ -22,7 +22,7 @@ inline Overcommit overcommit_policy() {
 }
 
 inline uint64_t ram_and_swap_bytes() {
-  struct sysinfo machine {};
+  struct sysinfo machine{};
   sys(SYS_sysinfo, &machine);
   return (machine.totalram + machine.totalswap) * machine.mem_unit;
 }

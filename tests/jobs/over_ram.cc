@@ -12,7 +12,7 @@ using namespace kit;  // NOLINT(google-build-using-namespace)
 constexpr size_t kPieces = 64;
 
 size_t too_much() {
-  struct sysinfo machine {};
+  struct sysinfo machine{};
   sysinfo(&machine);
   const size_t bytes = (machine.totalram + machine.totalswap) * machine.mem_unit / 2 * 3;
   return bytes - bytes % (kPieces * kHalf);

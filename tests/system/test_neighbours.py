@@ -15,7 +15,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, run_job, start_job
+from pager_kit import MIB, PROTOCOL_VERSION, TIMEOUT, run_job, start_job
 
 from pagelend.cluster import wait_for
 
@@ -52,7 +52,7 @@ class Agent:
             connection.connect(self.path)
         finally:
             os.seteuid(before)
-        message = struct.pack("II16sQQ", kind, 2, self.token, self.process, 0)
+        message = struct.pack("II16sQQ", kind, PROTOCOL_VERSION, self.token, self.process, 0)
         socket.send_fds(connection, [message], files)
         answer, received, _, _ = socket.recv_fds(connection, 4096, 1)
         kind, _, token, process, _ = struct.unpack_from("II16sQQ", answer)

@@ -8,7 +8,16 @@ import struct
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, copy_job_program, TIMEOUT, is_gone, parent_of, run_job, start_job
+from pager_kit import (
+    MIB,
+    PROTOCOL_VERSION,
+    copy_job_program,
+    TIMEOUT,
+    is_gone,
+    parent_of,
+    run_job,
+    start_job,
+)
 
 from pagelend.cluster import wait_for
 
@@ -132,7 +141,7 @@ def connect(cluster):
 
 
 def test_bad_messages_on_the_job_socket(cluster, work, scenarios):
-    def message(kind, token=bytes(16), version=2, process=0, number=0):
+    def message(kind, token=bytes(16), version=PROTOCOL_VERSION, process=0, number=0):
         return struct.pack("II16sQQ", kind, version, token, process, number)
 
     silent = [connect(cluster) for _ in range(20)]
@@ -145,7 +154,7 @@ def test_bad_messages_on_the_job_socket(cluster, work, scenarios):
             good = message(
                 dice.randrange(20),
                 dice.choice([token, dice.randbytes(16)]),
-                dice.choice([2, 2, 2, 1]),
+                dice.choice([PROTOCOL_VERSION] * 3 + [1]),
                 dice.getrandbits(64),
                 dice.getrandbits(dice.choice([12, 64])),
             )
