@@ -49,13 +49,13 @@ bool OwnedSet::is_current(PageIndex index, uint64_t version) const {
 }
 
 bool OwnedSet::wants_bytes(PageIndex index) {
-  return !waiting_ && fetches_.choice().worth_pushing() && !has_place(index) &&
-         (borrowing_.placement.full() || borrowing_.placement.would_place(0));
+  return fetches_.choice().worth_pushing() && !has_place(index) &&
+         (borrowing_.placement.full() || (!waiting_ && borrowing_.placement.would_place(0)));
 }
 
 void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
   on_disk(index, 1);
-  if (waiting_ || has_place(index)) return;
+  if (has_place(index)) return;
   SourceChoice& choice = fetches_.choice();
   if (choice.start_sample()) {
     // A page that has just been written may still be in the drive's cache.
