@@ -121,6 +121,7 @@ void Lender::serve(const Peer& from, const FetchLines& fetch) {
   const bool leased = leases_.owner_of(fetch.set) != nullptr;
   if (leased && !leases_.extend(fetch.set, from)) return;
   const LineServer::Answer answer = lines_.answer(store_for(from, fetch.set), fetch);
+  ++counters_.line_requests;
   context_.router.send(from, answer.message, std::span(&answer.payload, 1));
   for (const PageIndex index : answer.sampled) {
     pages_.get({fetch.set, index});

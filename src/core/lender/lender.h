@@ -31,12 +31,13 @@ struct LenderCounters {
   uint64_t accepted = 0;
   uint64_t refused = 0;
   uint64_t served = 0;
-  uint64_t missed = 0;     ///< Asked for, but not here.
-  uint64_t released = 0;   ///< Dropped at their owner's word.
-  uint64_t displaced = 0;  ///< Dropped for another guest.
-  uint64_t reclaimed = 0;  ///< Dropped for this node's own demand.
-  uint64_t returned = 0;   ///< Given back ahead of this node's own demand, or to drain it.
-  uint64_t abandoned = 0;  ///< Dropped because their owner fell silent.
+  uint64_t line_requests = 0;  ///< Not pages: messages that asked for lines.
+  uint64_t missed = 0;         ///< Asked for, but not here.
+  uint64_t released = 0;       ///< Dropped at their owner's word.
+  uint64_t displaced = 0;      ///< Dropped for another guest.
+  uint64_t reclaimed = 0;      ///< Dropped for this node's own demand.
+  uint64_t returned = 0;       ///< Given back ahead of this node's own demand, or to drain it.
+  uint64_t abandoned = 0;      ///< Dropped because their owner fell silent.
 };
 
 /// Hosts other nodes' encrypted pages. It may refuse or drop any page at any time, and tells the

@@ -33,7 +33,7 @@ ServingLimit::ServingLimit(Timers& timers, Node& node, size_t memory_pages)
 // giving up pages because of them would bring the same pages back as more pushes.
 uint64_t ServingLimit::take_traffic() {
   const LenderCounters before = std::exchange(counted_, node_.counters());
-  return counted_.served - before.served +
+  return counted_.served - before.served + counted_.line_requests - before.line_requests +
          std::min(counted_.accepted - before.accepted, counted_.released - before.released);
 }
 
