@@ -242,6 +242,7 @@ ROUNDS = {
         users=(None, "nobody", "daemon"),
         style=replace(READERS, options=("--hurry", "--remap", "--thorough"), loading=0.8),
         kinds=without(*schedule.DISKS),
+        watch_s=0.01,  # An eviction from the copy takes its frames only for a moment.
         spare_owners=True,
         reaches=("readings with one copy of an index",),
     ),
