@@ -69,9 +69,12 @@ MappedFiles::MappedFiles(JobContext& job, KernelFileUsers& users, FileHooks hook
 
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
 void MappedFiles::offer(Offer offer, size_t bytes, std::function<void(Answer)> done) {
-  auto paged = [done](std::shared_ptr<MappedFile> file) { done({.paged = std::move(file)}); };
-  if (bytes == 0 || bytes / kPageBytes > job_.quota.limit())
+  const std::function<void(std::shared_ptr<MappedFile>)> paged = [done](auto file) {
+    done({.paged = std::move(file)});
+  };
+  if (bytes == 0 || bytes / kPageBytes > job_.quota.limit()) {
     return page(std::move(offer), false, paged);
+  }
   auto examined = [this, bytes, paged, done = std::move(done)](const auto& file) {
     auto left = leave(file, bytes);
     left ? done({.left = std::move(left)}) : page(offer_of(*file), false, paged);

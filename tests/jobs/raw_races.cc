@@ -75,13 +75,13 @@ namespace {
 // Gives a mapping of a whole file, of which only the first half was mapped through the C library.
 char* grown_file() {
   churn();
-  char* mapped = map(2 * kMiB, PROT_READ, MAP_SHARED, make_file("index", 4 * kMiB, 4));
+  char* mapped = map(kOverflow, PROT_READ, MAP_SHARED, make_file("index", 2 * kOverflow, 4));
   return reinterpret_cast<char*>(
-      from_library()(SYS_mremap, mapped, 2 * kMiB, 4 * kMiB, MREMAP_MAYMOVE, 0));
+      from_library()(SYS_mremap, mapped, kOverflow, 2 * kOverflow, MREMAP_MAYMOVE, 0));
 }
 
 void check_last_word(const char* mapped) {
-  constexpr size_t kLast = 4 * kMiB / 8 - 1;
+  constexpr size_t kLast = 2 * kOverflow / 8 - 1;
   EXPECT(reinterpret_cast<const uint64_t*>(mapped)[kLast] == word_of(4, kLast));
 }
 
@@ -97,7 +97,7 @@ SCENARIO(library_grows_a_file_that_goes_back) {
 
 SCENARIO(library_grows_a_file_and_unmaps_its_start) {
   char* mapped = grown_file();
-  EXPECT(munmap(mapped, 2 * kMiB) == 0);
+  EXPECT(munmap(mapped, kOverflow) == 0);
   check_last_word(mapped);
 }
 

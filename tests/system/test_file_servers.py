@@ -66,8 +66,10 @@ def test_an_unsealed_file_on_fuse_is_left_to_the_kernel(cluster, mirror, work):
 
 @pytest.mark.parametrize("way, operation", [("map", "statfs"), ("map", "flush"), ("read", "flush")])
 def test_a_hung_server_holds_up_no_other_job(cluster, mirror, work, ordinary_user, way, operation):
+    (work / "big").write_bytes(4 * CONTENT)  # The node looks less closely at a file that fits.
     server, index = mirror(operation)
-    victim = subprocess.Popen(cluster.job(0, [sys.executable, "-c", WAYS[way], index]))
+    big = Path(index).with_name("big")
+    victim = subprocess.Popen(cluster.job(0, [sys.executable, "-c", WAYS[way], big]))
     try:
         assert server.stdout.readline() == "hung\n"
         assert cluster.nodes()[0]["up"]

@@ -76,7 +76,7 @@ print("opened")
 
 def test_a_file_cannot_go_back_under_a_debugger(cluster, work):
     ptrace_seize = 0x4206
-    (work / "index").write_bytes(os.urandom(2 << 20))
+    (work / "index").write_bytes(os.urandom(32 << 20))
     job, pid = start_job(cluster, ["/usr/bin/python3", "-c", MAP_AND_WRITE], cwd=work)
     assert ctypes.CDLL(None).ptrace(ptrace_seize, pid, None, None) == 0
     print(file=job.stdin, flush=True)

@@ -9,11 +9,17 @@ import pytest
 
 MIB = 1 << 20
 
+# A mapping that reaches past its file's end is paged although it fits.
 SUM_FILES = """
-import mmap, sys, zlib
+import ctypes, mmap, os, sys, zlib
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
 for path in sys.argv[1:]:
-    with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapped:
-        print(zlib.crc32(mapped))
+    size = os.path.getsize(path)
+    with open(path, "rb") as file:
+        start = libc.mmap(None, size + 4096, 1, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
+    print(zlib.crc32((ctypes.c_char * size).from_address(start)))
+    libc.munmap(ctypes.c_void_p(start), size + 4096)
 """
 
 
