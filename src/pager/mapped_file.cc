@@ -79,10 +79,10 @@ void MappedFiles::offer(Offer offer, size_t bytes, std::function<void(Answer)> d
     auto left = leave(file, bytes);
     left ? done({.left = std::move(left)}) : page(offer_of(*file), false, paged);
   };
-  prepare_for_leaving(job_, std::move(offer), lifetime_.guard(std::move(examined)));
+  prepare_for_leaving(job_, offer, lifetime_.guard(std::move(examined)));
 }
 
-void MappedFiles::page(Offer offer, bool is_mapped,
+void MappedFiles::page(Offer&& offer, bool is_mapped,
                        std::function<void(std::shared_ptr<MappedFile>)> done) {
   auto prepared = [this, is_mapped, done = std::move(done)](const auto& file) {
     const KernelMapping::File name = file->name_in_proc;
@@ -90,7 +90,7 @@ void MappedFiles::page(Offer offer, bool is_mapped,
     if (mapped && is_mapped) mapped->set_name_in_proc(name);
     done(std::move(mapped));
   };
-  prepare_for_mapping(job_, std::move(offer), is_mapped, lifetime_.guard(std::move(prepared)));
+  prepare_for_mapping(job_, offer, is_mapped, lifetime_.guard(std::move(prepared)));
 }
 
 std::shared_ptr<KernelMappings::Mapping> MappedFiles::leave(

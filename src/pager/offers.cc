@@ -21,14 +21,14 @@ void prepare(JobContext& job, Offer offer, std::function<void(OfferedFile&)> ste
 
 }  // namespace
 
-void prepare_for_leaving(JobContext& job, Offer offer, Prepared done) {
+void prepare_for_leaving(JobContext& job, Offer& offer, Prepared done) {
   prepare(job, std::move(offer), &OfferedFile::keep_for_later, std::move(done));
 }
 
 Offer offer_of(OfferedFile& file) { return {std::move(file.shown), std::move(file.shown_seal)}; }
 
 // A node that shares nothing needs a seal only in place of a lease.
-void prepare_for_mapping(JobContext& job, Offer offer, bool is_mapped, Prepared done) {
+void prepare_for_mapping(JobContext& job, Offer& offer, bool is_mapped, Prepared done) {
   const auto steps = [&disk = job.node.disk, trust = job.node.seals.trust_of(job.user),
                       shares = job.node.seals.shares(), is_mapped](OfferedFile& offered) {
     if (shares || !FileSystem(offered.shown.get()).shows_every_writer()) offered.find_seal(trust);

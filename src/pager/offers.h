@@ -14,11 +14,12 @@ struct Offer {
   Fd seal;
 };
 
-/// It is only examined, and `offer_of` gives its descriptors back.
-void prepare_for_leaving(JobContext& job, Offer offer, Prepared done);
+/// These take the offer's descriptors. For leaving, it is only examined, and `offer_of` gives its
+/// descriptors back.
+void prepare_for_leaving(JobContext& job, Offer& offer, Prepared done);
 Offer offer_of(OfferedFile& file);
 /// With `is_mapped`, it must be recognised among a process's mappings.
-void prepare_for_mapping(JobContext& job, Offer offer, bool is_mapped, Prepared done);
+void prepare_for_mapping(JobContext& job, Offer& offer, bool is_mapped, Prepared done);
 /// It is leased only if it has a seal, and is none of the `known` files.
 void prepare_for_import(JobContext& job, Offer offer, std::set<OfferedFile::Id> known,
                         Prepared done);
