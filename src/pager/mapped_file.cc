@@ -69,28 +69,24 @@ MappedFiles::MappedFiles(JobContext& job, KernelFileUsers& users, FileHooks hook
 
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
 void MappedFiles::offer(Offer offer, size_t bytes, std::function<void(Answer)> done) {
-  const std::function<void(std::shared_ptr<MappedFile>)> paged = [done](auto file) {
-    done({.paged = std::move(file)});
-  };
+  const Prepared paged = opening([done](auto file) { done({.paged = std::move(file)}); });
   if (bytes == 0 || bytes / kPageBytes > job_.quota.limit()) {
-    return page(std::move(offer), false, paged);
+    return prepare_for_mapping(job_, offer, paged);
   }
   auto examined = [this, bytes, paged, done = std::move(done)](const auto& file) {
     auto left = leave(file, bytes);
-    left ? done({.left = std::move(left)}) : page(offer_of(*file), false, paged);
+    left ? done({.left = std::move(left)}) : prepare_again(job_, *file, false, paged);
   };
   prepare_for_leaving(job_, offer, lifetime_.guard(std::move(examined)));
 }
 
-void MappedFiles::page(Offer&& offer, bool is_mapped,
-                       std::function<void(std::shared_ptr<MappedFile>)> done) {
-  auto prepared = [this, is_mapped, done = std::move(done)](const auto& file) {
-    const KernelMapping::File name = file->name_in_proc;
+// The job may have the file paged already, under an offer that did not need its name in /proc.
+Prepared MappedFiles::opening(std::function<void(std::shared_ptr<MappedFile>)> done) {
+  return lifetime_.guard([this, done = std::move(done)](const std::shared_ptr<OfferedFile>& file) {
     auto mapped = open(file);
-    if (mapped && is_mapped) mapped->set_name_in_proc(name);
+    if (mapped && !file->name_in_proc.first.empty()) mapped->set_name_in_proc(file->name_in_proc);
     done(std::move(mapped));
-  };
-  prepare_for_mapping(job_, offer, is_mapped, lifetime_.guard(std::move(prepared)));
+  });
 }
 
 std::shared_ptr<KernelMappings::Mapping> MappedFiles::leave(
@@ -115,10 +111,10 @@ std::shared_ptr<KernelMappings::Mapping> MappedFiles::leave(
 }
 
 void MappedFiles::take_over(const std::shared_ptr<KernelFile>& file) {
-  page(offer_of(file->file()), true, [this, weak = std::weak_ptr(file)](auto paged) {
-    if (const auto left = weak.lock()) left->page_as(std::move(paged));
-    hooks_.take_over();
-  });
+  prepare_again(job_, file->file(), true, opening([this, weak = std::weak_ptr(file)](auto paged) {
+                  if (const auto left = weak.lock()) left->page_as(std::move(paged));
+                  hooks_.take_over();
+                }));
 }
 
 // NOLINTEND(*NewDeleteLeaks)

@@ -85,7 +85,8 @@ class MappedFiles {
   void note_unsealed() const;
 
  private:
-  void page(Offer&& offer, bool is_mapped, std::function<void(std::shared_ptr<MappedFile>)> done);
+  /// Opens the file once it has been prepared, and passes it on.
+  Prepared opening(std::function<void(std::shared_ptr<MappedFile>)> done);
   std::shared_ptr<MappedFile> open(const std::shared_ptr<OfferedFile>& file);
   std::shared_ptr<KernelMappings::Mapping> leave(const std::shared_ptr<OfferedFile>& file,
                                                  size_t bytes);

@@ -19,16 +19,8 @@ void prepare(JobContext& job, Offer offer, std::function<void(OfferedFile&)> ste
   job.node.errands.run(job.user, work, [file, done = std::move(done)] { done(file); });
 }
 
-}  // namespace
-
-void prepare_for_leaving(JobContext& job, Offer& offer, Prepared done) {
-  prepare(job, std::move(offer), &OfferedFile::keep_for_later, std::move(done));
-}
-
-Offer offer_of(OfferedFile& file) { return {std::move(file.shown), std::move(file.shown_seal)}; }
-
 // A node that shares nothing needs a seal only in place of a lease.
-void prepare_for_mapping(JobContext& job, Offer& offer, bool is_mapped, Prepared done) {
+void prepare_for_paging(JobContext& job, Offer offer, bool is_mapped, Prepared done) {
   const auto steps = [&disk = job.node.disk, trust = job.node.seals.trust_of(job.user),
                       shares = job.node.seals.shares(), is_mapped](OfferedFile& offered) {
     if (shares || !FileSystem(offered.shown.get()).shows_every_writer()) offered.find_seal(trust);
@@ -36,6 +28,21 @@ void prepare_for_mapping(JobContext& job, Offer& offer, bool is_mapped, Prepared
     if (is_mapped) offered.find_name_in_proc();
   };
   prepare(job, std::move(offer), steps, std::move(done));
+}
+
+}  // namespace
+
+void prepare_for_leaving(JobContext& job, Offer& offer, Prepared done) {
+  prepare(job, std::move(offer), &OfferedFile::keep_for_later, std::move(done));
+}
+
+void prepare_for_mapping(JobContext& job, Offer& offer, Prepared done) {
+  prepare_for_paging(job, std::move(offer), false, std::move(done));
+}
+
+void prepare_again(JobContext& job, OfferedFile& left, bool is_mapped, Prepared done) {
+  prepare_for_paging(job, {std::move(left.shown), std::move(left.shown_seal)}, is_mapped,
+                     std::move(done));
 }
 
 // No writer of an unsealed file ever meets a lease.

@@ -14,12 +14,12 @@ struct Offer {
   Fd seal;
 };
 
-/// These take the offer's descriptors. For leaving, it is only examined, and `offer_of` gives its
-/// descriptors back.
+/// These take the offer's descriptors. For leaving with the kernel, the file is only examined.
 void prepare_for_leaving(JobContext& job, Offer& offer, Prepared done);
-Offer offer_of(OfferedFile& file);
-/// With `is_mapped`, it must be recognised among a process's mappings.
-void prepare_for_mapping(JobContext& job, Offer& offer, bool is_mapped, Prepared done);
+void prepare_for_mapping(JobContext& job, Offer& offer, Prepared done);
+/// For a file that has been prepared for leaving, and is to be paged after all. With `is_mapped`,
+/// it must be recognised among a process's mappings.
+void prepare_again(JobContext& job, OfferedFile& left, bool is_mapped, Prepared done);
 /// It is leased only if it has a seal, and is none of the `known` files.
 void prepare_for_import(JobContext& job, Offer offer, std::set<OfferedFile::Id> known,
                         Prepared done);
