@@ -84,6 +84,11 @@ On zram the kernel itself parts a page from its holder if the page is written on
 At first clean pages kept the quick check, since their holders only read. But a pipe then missed a later write, which
 it sees in a plain run. A clean page that is wholly in swap has no holder, and is dropped without being read.
 
-A machine without swap pays one `sysinfo` call a batch. With idle zram on two cores,
-`bench/run large-job random-writes --memory 128M --threads 2 --steps 200000 --lenders 3 --no-cap` took 5.5, 10.6 and
-4.4 s, against 4.9, 3.9 and 6.1 s without: too noisy to put a figure on.
+A machine without swap pays one `sysinfo` call a batch. These are the seconds of alternating runs on two cores, by
+`bench/run large-job JOB --memory 128M --threads 2 --steps 200000 --lenders 3 --no-cap`. Larger machines were not
+timed, and there `mbind` waits for more processors.
+
+| Job | No swap | Idle zram |
+|---|---|---|
+| `random-writes` | 5.6, 5.3, 5.5 | 5.4, 5.9, 6.5 |
+| `dependent-reads` | 9.4, 9.5, 8.9 | 11.7, 9.5, 9.5 |

@@ -7,11 +7,13 @@ import time
 from pathlib import Path
 
 import pytest
-from guest import BUILD, SECONDS_A_COMMAND, needs_the_agent, shell
+from guest import BUILD, needs_the_agent, shell
 
 pytestmark = needs_the_agent
 
 GROUP = Path("/sys/fs/cgroup/swapped")
+# The longest job takes two minutes, and twice that on a busy host.
+SECONDS_TO_HANG = 600
 DEVICES = {
     # A page has left by the time that the kernel has chosen it.
     "zram0": "modprobe zram && echo 128M >/sys/block/zram0/disksize",
@@ -40,7 +42,7 @@ def run_job(cluster, work, arguments, first="true", meanwhile=lambda: None):
     command = cluster.job(0, [work / f"job_{program}", *words])
     command.insert(2, "--memory=5M")
     script = f'{first} && echo $$ >{GROUP}/cgroup.procs && exec "$@"'
-    before, deadline = pages_swapped_out(), time.monotonic() + SECONDS_A_COMMAND
+    before, deadline = pages_swapped_out(), time.monotonic() + SECONDS_TO_HANG
     job = subprocess.Popen(
         ["unshare", "--mount", "sh", "-c", script, "sh", *command], stderr=subprocess.PIPE, cwd=work
     )
