@@ -53,6 +53,10 @@ gave bwa 0.8 s, in which a few of the 28 loads that it needs were found: it drop
 At first a process had to fetch 8,000 pages a second to be tried. On a crowded machine scouts give up, kraken2 falls to 4,000,
 and it never got the lines that would have cured it: over 60 s against 4 to 7 s.
 
+The pace has a blind spot: a page stays and a line does not, so a program with locality misses more often under lines, at the
+same pace. With one thread on 64 MB, minimap2 took 23.6 s against 13.0, and bwa over 60 s against 32. So holding the pace is enough
+only for a process whose many threads keep the pager busy. Any other must double it.
+
 | 8 threads, 1 GB | Pages only | Lines |
 |---|---|---|
 | bwa, 14,000 pairs | 26.1 and 30.0 s | 15.5 and 16.8 s |
