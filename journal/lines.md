@@ -55,7 +55,9 @@ and it never got the lines that would have cured it: over 60 s against 4 to 7 s.
 
 The pace has a blind spot: a page stays and a line does not, so a program with locality misses more often under lines, at the
 same pace. With one thread on 64 MB, minimap2 took 23.6 s against 13.0, and bwa over 60 s against 32. So holding the pace is enough
-only for a process whose many threads keep the pager busy. Any other must double it.
+only for a process whose many threads keep the pager busy. Any other must double it. With that rule, and with
+lines and without run side by side, kraken2 takes 3.4 s against 10.8 there, minimap2 16.5 against 15.4, and bwa 23.4 against 19.8.
+bwa read under 2,000 lines, but its scout fetched a third as many pages. Whether the trials cause that is not known.
 
 | 8 threads, 1 GB | Pages only | Lines |
 |---|---|---|
