@@ -41,7 +41,8 @@ void Evictor::evict_from_image(PageRef page) {
   if (eviction == Image::Eviction::absent) return void(space_.residency().leave(page));
   if (!is_first) return;
   const auto [set, index] = space_.stored(page);
-  Frame frame = set.wants_bytes(index) ? job_.node.cache.memory.take_frame() : Frame();
+  Memory& memory = job_.node.cache.memory;
+  Frame frame = set.wants_bytes(index) && memory.can_spare_frame() ? memory.take_frame() : Frame();
   if (frame && !image.files()->read(page.file_page(), frame.bytes())) frame = {};
   set.evicted(index, std::move(frame), job_.quota.tenant().age(page->use));
 }

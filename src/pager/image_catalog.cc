@@ -49,16 +49,28 @@ void ImageCatalog::make_image(const std::string& content, uint64_t bytes, uid_t 
   DescriptorBudget::Ticket ticket =
       descriptors_.take_for_file(user, ImageFiles::kDescriptors, bytes);
   if (!ticket) return made(content, nullptr, "the user has too many files mapped on this node");
-  memory_.force_charge(overhead);
-  resident_.add_fixed(static_cast<ptrdiff_t>(overhead));
   overhead_ += overhead;
-  const std::shared_ptr<void> charge(nullptr,
-                                     lifetime_.guard([this, overhead, ticket](void* /*none*/) {
-                                       overhead_ -= overhead;
-                                       resident_.add_fixed(-static_cast<ptrdiff_t>(overhead));
-                                       memory_.release(overhead);
-                                     }));
+  const auto release = lifetime_.guard([this, overhead, ticket](void* /*none*/) {
+    overhead_ -= overhead;
+    resident_.add_fixed(-static_cast<ptrdiff_t>(overhead));
+    memory_.release(overhead);
+  });
+  charge_overhead(overhead, [this, content, bytes, user, release] {
+    make_files(content, bytes, user, {nullptr, release});
+  });
+}
 
+void ImageCatalog::charge_overhead(size_t pages, const std::function<void()>& charged) {
+  if (pages == 0) return charged();
+  const size_t run = std::min<size_t>(pages, kRunPages);
+  memory_.charge(run, lifetime_.guard([this, pages, run, charged] {
+    resident_.add_fixed(static_cast<ptrdiff_t>(run));
+    charge_overhead(pages - run, charged);
+  }));
+}
+
+void ImageCatalog::make_files(const std::string& content, uint64_t bytes, uid_t user,
+                              const std::shared_ptr<void>& charge) {
   const std::shared_ptr<Making> making = errands_.keep(user, Making{});
   const auto work = [&making = *making, bytes] {
     try {

@@ -37,6 +37,9 @@ class ImageCatalog {
   };
 
   void make_image(const std::string& content, uint64_t bytes, uid_t user);
+  void charge_overhead(size_t pages, const std::function<void()>& charged);
+  void make_files(const std::string& content, uint64_t bytes, uid_t user,
+                  const std::shared_ptr<void>& charge);
   void made(const std::string& content, const std::shared_ptr<Image>& image,
             std::string_view why_not);
 

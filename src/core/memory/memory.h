@@ -69,6 +69,8 @@ class Memory {
     return limit_ -
            std::min(own_ + guests + guests * line_tags_bytes(page_bytes_) / page_bytes_, limit_);
   }
+  /// Whether a frame that is not needed, but would save time, leaves half of the reserve.
+  bool can_spare_frame() const { return own_ < usable() + reserve_ / 2; }
   /// What the callers of `charge` are waiting for.
   size_t awaited() const { return awaited_; }
 
