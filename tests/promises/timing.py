@@ -82,7 +82,8 @@ def outage(verdict, how, count, threads, heap_mib=90, lines=None, **options):
         accesses = jobs.record.jobs / "0"
         warm = (heap_mib * CELLS_IN_MIB + 2000) * ENTRY.size
         work = ("--heap-mib", heap_mib, "--threads", threads, "--seconds", 3)
-        work += ("--probe",) if lines else ()
+        # Threads that mostly wait for their record get no lines.
+        work += ("--probe", "--hurry", "--timed") if lines else ()
         job = in_thread(jobs.record, functools.partial(jobs.run_stamped, lines=lines), 0, *work)
         wait_for(lambda: accesses.exists() and accesses.stat().st_size > warm, "the job", 120)
         if lines:

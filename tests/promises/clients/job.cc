@@ -41,6 +41,7 @@ struct Options {
   uint32_t discard_kib = 256;
   bool page_out = false;
   bool hurry = false;
+  bool timed = false;
   bool compressible = false;
   bool thorough = false;
   bool remap = false;
@@ -150,7 +151,7 @@ class Job {
     record_.append({&entry, 1});
   }
 
-  uint64_t clock() const { return options_.hurry ? 0 : now_us(); }
+  uint64_t clock() const { return options_.hurry && !options_.timed ? 0 : now_us(); }
 
   Entry read(uint16_t region, uint32_t cell) const {
     const uint64_t began = clock();
@@ -458,6 +459,7 @@ int main(int argc, char** argv) try {
   run->add_option("--discard-kib", options.discard_kib, "The most at a time");
   run->add_flag("--thorough", options.thorough, "Some children read all of their heap");
   run->add_flag("--hurry", options.hurry, "Time nothing, and record at the end of each round");
+  run->add_flag("--timed", options.timed, "Time each access even in a hurry");
   run->add_flag("--compressible", options.compressible, "Write cells that can be compressed");
   run->add_flag("--remap", options.remap, "Map the files again after each round");
   run->add_option("--rewrite", options.rewrite, "At times rewrite this file, mapped or loaded");
