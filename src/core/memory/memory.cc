@@ -11,7 +11,7 @@ constexpr size_t kMaxReservePages = 1024;
 // Address space only: for the evictions that are under way when frames become short. Each process
 // may have 32, and the arena's further blocks hold those of half a million.
 constexpr size_t kSpareFrames = 65536;
-// Free frames that may stay resident on top of the limit, and within it.
+// Free frames that may stay resident on top of the limit (a small node has fewer), and within it.
 constexpr size_t kWarmFrames = 64;
 constexpr size_t kMaxSpareWarmFrames = 512;
 
@@ -124,7 +124,7 @@ void Memory::drop_surplus_hosted() {
 void Memory::cool_frames() {
   const size_t uncharged = frames_.taken() - charged_frames_;
   const size_t spare = room() < limit_ / 8 ? unused() - std::min(unused(), uncharged) : 0;
-  frames_.cool(kWarmFrames + std::min(spare, kMaxSpareWarmFrames));
+  frames_.cool(std::min(reserve_, kWarmFrames) + std::min(spare, kMaxSpareWarmFrames));
 }
 
 void Memory::serve_waiters() {
