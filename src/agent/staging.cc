@@ -181,9 +181,10 @@ void Staging::release(std::span<Victim> victims) {
   const bool trusts_clean = any_in(kClean) && !kernel_users_.has_merged_pages();
   if (!trusts_clean && any_in(kClean)) process->control->distrusts_clean_pages = 1;
 
-  // MADV_FREE drops a page that has just been unmapped for swapping, whoever refers to it.
+  // MADV_FREE drops a page that has just been unmapped for swapping, whoever refers to it. A
+  // clean page has no writer, so that is safe for it, but it is the last resort.
   const bool reclaims = !has_swap_ || !allow_migration();
-  const bool reclaims_dirty = reclaims && any_in(kDirty) && !kernel_users_.may_write_unmarked();
+  const bool reclaims_dirty = !has_swap_ && any_in(kDirty) && !kernel_users_.may_write_unmarked();
   for (const bool again : {false, true}) {
     const bool dirty = reclaims_dirty && !lacks_pipe_ && any_in(kDirty);
     const bool clean = reclaims && trusts_clean && any_in(kClean);

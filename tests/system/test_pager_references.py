@@ -78,3 +78,12 @@ def test_a_call_that_pins_more_than_its_job_may_have_ends_it(cluster, scenarios)
     """It pins 4 MiB at a time."""
     done = run_small_job(cluster, "2M", [scenarios, "long_call_with_a_signal_waiting"])
     assert done.returncode == 125 and "locked or pinned" in done.stderr
+
+
+def test_no_dirty_page_is_reclaimed_beside_swap_where_mbind_is_refused(cluster, work, scenarios):
+    """A direct read from NFS could be lost there. A failing sysinfo counts as swap."""
+    refusals = ["-e", "trace=mbind,sysinfo", "-e", "inject=mbind,sysinfo:error=EPERM"]
+    trace = ["strace", "-f", "--seccomp-bpf", "-o", work / "calls", *refusals]
+    done, report = run_job(cluster, work, [scenarios, "pipe_holds_dirty_pages"], prefix=trace)
+    assert done.returncode == 125 and "cannot leave" in done.stderr
+    assert report["evictions"]["dirty"] == 0
