@@ -18,8 +18,9 @@ run_tests() {
 }
 
 build address address,undefined unit-tests pagelend-sim
-# That test runs its seeds one after another. The simulator runs the same ones on all cores.
-run_tests address 'Trials\.KeepEveryPromise'
+# The first runs its seeds one after another, and the simulator runs the same ones on all cores.
+# The second is about the C library's allocator, which the sanitizer replaces.
+run_tests address 'Trials\.KeepEveryPromise|MachineTest\.AllocatesWithoutTheJobsHeap'
 build/address/pagelend-sim check --seeds 500 --threads "$cores" || status=1
 
 build thread thread unit-tests
