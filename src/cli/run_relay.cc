@@ -71,8 +71,9 @@ class Relay::Process {
         return kill_descendants();
       }
       if (ready[0].revents != 0) return;
-      if (ready[1].revents != 0) answer();
+      // A reader that is continued before it has the terminal may stop itself for good.
       terminal.follow_command();
+      if (ready[1].revents != 0) answer();
     }
   }
 
