@@ -35,3 +35,13 @@ its CPU time, so the keeper's protocol did not change.
 ## What is left
 
 A command that has left the group gets a signal twice if it is also sent to every process of the job.
+
+## Ctrl-Z and `fg` under `timeout`
+
+The terminal test once hung after `fg`. A loop of stops and continues showed why.
+
+| Order after `fg` | Failures |
+|---|---|
+| Pass SIGCONT on, then lend the terminal and continue again | 1 in under 600 rounds: the reader saw itself in the background, and its SIGTTIN came after the second SIGCONT |
+| Lend and continue, then pass SIGCONT on | 6 in under 2,400: the second SIGCONT cancelled the next Ctrl-Z |
+| **Lend, then pass on the only SIGCONT** | 1 in under 3,600: a Ctrl-Z typed within milliseconds of `fg` was lost. We did not find why. |

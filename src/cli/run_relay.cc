@@ -71,14 +71,13 @@ class Relay::Process {
         return kill_descendants();
       }
       if (ready[0].revents != 0) return;
-      // A reader that is continued before it has the terminal may stop itself for good.
+      if (ready[1].revents != 0) answer(terminal);
       terminal.follow_command();
-      if (ready[1].revents != 0) answer();
     }
   }
 
  private:
-  void answer() {
+  void answer(TerminalLoan& terminal) {
     Question question{};
     if (recv(socket_, &question, sizeof question, 0) != sizeof question) {
       socket_ = -1;
@@ -86,6 +85,7 @@ class Relay::Process {
     }
     const siginfo_t copy = take_signal(question.number, question.is_owed ? kSweepTime : timespec{});
     const bool to_group = copy.si_signo != 0 && copy.si_pid == question.sender;
+    if (question.number == SIGCONT) terminal.before_continuing();
     if (question.sender != command_ && question.sender != getpid()) deliver(question, to_group);
     send(socket_, &to_group, sizeof to_group, MSG_NOSIGNAL);
   }

@@ -27,15 +27,24 @@ TerminalLoan::~TerminalLoan() {
 void TerminalLoan::follow_command() {
   const pid_t group = getpgid(command_);
   if (!terminal_ || group == getpgrp()) return;
-  if (tcgetpgrp(fd()) == getpgrp() && tcsetpgrp(fd(), group) == 0) {
-    borrower_ = group;
-    // It may have been stopped for reading too early.
-    killpg(group, SIGCONT);
-  }
+  // It may have been stopped for reading too early.
+  if (!is_stopped_ && lend(group)) killpg(group, SIGCONT);
   // The shell takes the terminal back only when it sees `pagelend run` stop.
   siginfo_t stop{};
   waitid(P_PID, command_, &stop, WSTOPPED | WNOHANG);
-  if (stop.si_pid != 0 && stop.si_status != SIGSTOP) killpg(0, stop.si_status);
+  if (stop.si_pid == 0 || stop.si_status == SIGSTOP) return;
+  is_stopped_ = true;
+  killpg(0, stop.si_status);
+}
+
+void TerminalLoan::before_continuing() {
+  if (std::exchange(is_stopped_, false)) lend(getpgid(command_));
+}
+
+bool TerminalLoan::lend(pid_t group) {
+  if (tcgetpgrp(fd()) != getpgrp() || tcsetpgrp(fd(), group) != 0) return false;
+  borrower_ = group;
+  return true;
 }
 
 }  // namespace pagelend

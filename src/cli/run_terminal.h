@@ -23,11 +23,17 @@ class TerminalLoan {
   int fd() const { return terminal_.get(); }
   /// Nothing reports a change of group, so call it regularly.
   void follow_command();
+  /// Call it before passing SIGCONT on. A reader that is continued without the terminal may stop
+  /// itself for good, and a second SIGCONT may cancel the user's next Ctrl-Z.
+  void before_continuing();
 
  private:
+  bool lend(pid_t group);
+
   pid_t command_;
   Fd terminal_;
   pid_t borrower_ = 0;
+  bool is_stopped_ = false;
 };
 
 }  // namespace pagelend

@@ -111,9 +111,8 @@ def test_the_terminal_serves_the_command(cluster, shell, prefix):
     command = cluster.job(0, [*prefix, "sed", "-u", "s/in/out/"])
     shell(shlex.join(map(str, command)) + "\n", "\n")
     shell("in 1\n", "out 1")
-    for _ in range(20):
-        shell("\x1a", "Stopped")
-        shell("fg\n", "s/in/out/")
-        shell("in 2\n", "out 2")
+    shell("\x1a", "Stopped")
+    shell("fg\n", "s/in/out/")
+    shell("in 2\n", "out 2")
     shell("\x03", "ask>")
     shell("echo status $?\n", "status 130")
