@@ -40,7 +40,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr size_t kTableBytes = 3 * kOverflow;
 constexpr size_t kPage = 2 * kHalf;
-constexpr uint64_t kTableTag = 7;
+/// A small tag would give words that compress, and the node might then keep the whole table.
+constexpr uint64_t kTableTag = 0xd1342543de82ef95;
 constexpr int kProbers = 12;
 
 bool is_patched() { return *static_cast<volatile uint8_t*>(probe_load) != 0x48; }

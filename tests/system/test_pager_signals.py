@@ -107,11 +107,15 @@ def shell():
 
 
 @pytest.mark.parametrize("prefix", [[], ["timeout", "100"]], ids=["same_group", "own_group"])
-def test_the_terminal_serves_the_command(cluster, shell, prefix):
-    command = cluster.job(0, [*prefix, "sed", "-u", "s/in/out/"])
+def test_the_terminal_serves_the_command(cluster, work, shell, prefix):
+    script = 'echo $$ > "$0" && exec sed -u s/in/out/'
+    command = cluster.job(0, [*prefix, "sh", "-c", script, work / "pid"])
     shell(shlex.join(map(str, command)) + "\n", "\n")
     shell("in 1\n", "out 1")
     shell("\x1a", "Stopped")
+    # The shell has seen only its own child stop. Until the reader has too, it could take a key.
+    stat = Path(f"/proc/{int((work / 'pid').read_text())}/stat")
+    wait_for(lambda: "(sed) T" in stat.read_text(), "the reader to stop")
     shell("fg\n", "s/in/out/")
     shell("in 2\n", "out 2")
     shell("\x03", "ask>")

@@ -11,7 +11,14 @@ def test_far_lenders_are_left_alone(start_cluster, always):
     cluster = start_cluster(4, memory="32M", disk="nvme", net_delay="2ms", always_borrow=always)
     wait_for(lambda: all(node["weight_bytes"] for node in cluster.nodes()), "offers")
     with heap_job(cluster.job(0, heap_command(48))) as job:
-        for _ in range(3):
+
+        def borrows_most():
             job.check()
-        owner = cluster.nodes()[0]["owner"]
-    assert (owner["fetched_remote"] > owner["fetched_disk"]) == always
+            owner = cluster.nodes()[0]["owner"]
+            return owner["fetched_remote"] > owner["fetched_disk"]
+
+        # The real disk underneath may be slow for one sample, and the next comes 2 s later.
+        wait_for(lambda: borrows_most() == always, "the right source")
+        job.check()
+        job.check()
+        assert borrows_most() == always
