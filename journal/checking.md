@@ -180,6 +180,11 @@ recent cell at every fourth access. The mutants `lines` and `patches` were each 
 | Finding | How often | Outcome |
 |---|---|---|
 | Four jobs in one cgroup all stopped for good, with no message. `perf` showed their allocation looking for victims every millisecond and asking for none. | The first run of `cgroup` | One job's policy could take another's page, and the counts wrapped. Fixed in 7396dde. |
+| A node was 1 to 48 pages over its limit while jobs shared one copy of an index. | 2 of 9 runs of `one-copy`, and `imports` on a busy machine | Frames for evictions from the copy were taken without room. Fixed in 5ed1aff, and not seen since. |
+| A job that forks has an excess of up to 2.1 MiB on a node of 16, with no stop and little unpaged memory. | 3 of 9 runs of `imports`, and 4 of 5,851 jobs at 073b092 | **Open.** In one logged case `Residency::settle` charged 596 pages of a process unbidden. The guess is a child that has more pages than its fork made room for, and starts to run before the rest are charged. |
+| A command outlives its job if `pagelend run`, the keeper and the relay are all killed as it starts. | 23 of 200 tries, and never with one of them spared | **Open.** It was first seen when sanitizers filled a cgroup. The check then took the survivor's reads of a rewritten file for wrong ones. |
+| In a cgroup, `limit_bytes` is the cap at the job's start, so its peak can later be higher. | Once, in that same run | **Open.** |
+| Under `--lines always`, a probing job of three seconds got no lines. | 3 of 13 jobs | The cause is not known. `run waits` starts another job, since no lender has been silenced yet. |
 
 Reports have no count of patches, turns or fetches from mirrors. The checker infers the first two, from dirty evictions that
 were never written and from a job that gives back all that it has lent. A build that logged those places confirmed them:
@@ -196,7 +201,7 @@ were never written and from a job that gives back all that it has lent. A build 
 | Test | Change | Judgement |
 |---|---|---|
 | `test_pager_semantics.py` | None in the text. But what fits is now left to the kernel, so a scenario such as `file_is_truncated` passed without the pager. | **Had become weaker.** Each scenario now runs on a full node too. One may then warn of a file that it maps past its end. |
-| `busy_disk_test` | It was written with up to 32 threads, and landed with 16. | **Cut in order to pass.** With 32, 6,464 of 10,986 pages are loaded in the time allowed. |
+| `busy_disk_test` | It was written with up to 32 threads, and landed with 16. | **Cut in order to pass.** With 32, 6,464 of 10,986 pages were loaded in the time allowed. The product was fixed, and the 32 are back. |
 | `bench/harness/proc.py` | Shared memory counts by its proportional size. | **Had become weaker:** it missed a memfd's pages that nobody maps. They count now. |
 | `promises/loads.py` | It accepted the loss after every old disk, and so never saw a refusal. | As strict as before, but blind to the new promise. It now asks for the volume first. |
 | The round `unsealed` | None in the text, but its file of 8 MiB now fits. | The file has 24 MiB. The mutant `checksum` is caught again. |
@@ -207,6 +212,8 @@ were never written and from a job that gives back all that it has lent. A build 
 | `test_ahead.py` | It turns lines off. | As strict for scouts. The rounds and `test_lines.py` have the default. |
 | The old kernel's round and variants, and two `kernel_reclaims` scenarios | Removed with the slow way of eviction. | Right. Such a kernel is refused, which a test shows, and forks during an eviction have new scenarios. |
 | `deputy_test`, and the tests of `Quota` and `TableBudget` | Moved to the parts that replace them. | As strict, except that a worker's rest is now tested as policy, without threads. |
+| `trial_test` | Patches are tried at a lower pace, and kept at a somewhat lower one. | Looser, as the rule now is on purpose. It is about speed only. |
+| `test_store.py`, `raw_races.cc`, `test_site_swap.py` | Files no longer fit, and swap is on devices that let the test end. | As strict. Any swapped page now counts as evidence, where 1 MiB was needed. |
 | The mutant `keeper` | It also removes the ring that keeps userfaultfds open. | Right: either safeguard alone prevents the zeros. |
 
 To find tests that pass without paging, ten files of system tests ran with each test's fetched pages logged, and those with none ran
