@@ -214,6 +214,8 @@ were never written and from a job that gives back all that it has lent. A build 
 | `deputy_test`, and the tests of `Quota` and `TableBudget` | Moved to the parts that replace them. | As strict, except that a worker's rest is now tested as policy, without threads. |
 | `trial_test` | Patches are tried at a lower pace, and kept at a somewhat lower one. | Looser, as the rule now is on purpose. It is about speed only. |
 | `test_store.py`, `raw_races.cc`, `test_site_swap.py` | Files no longer fit, and swap is on devices that let the test end. | As strict. Any swapped page now counts as evidence, where 1 MiB was needed. |
+| `test_quick_disk.py` | The node may take 30 s, not three passes, to prefer the quicker source. It must then keep to it. | Looser, in speed only: nothing now bounds how soon it learns. |
+| `test_pager_signals.py`, `probers.cc` | They wait for the reader to stop, and use a table that cannot be compressed. | As strict. |
 | The mutant `keeper` | It also removes the ring that keeps userfaultfds open. | Right: either safeguard alone prevents the zeros. |
 
 To find tests that pass without paging, ten files of system tests ran with each test's fetched pages logged, and those with none ran
