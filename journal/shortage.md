@@ -34,6 +34,11 @@ A report lists at most 24 entries, and joins neighbours beyond that. A joined en
 hundreds of joins that moved jobs ever later, and a unit test with 400 jobs missed the right cutoff by over a tenth. It now takes
 their mean.
 
+## What it cost a full cluster
+
+A job that waited for its turn also gave up its [leftovers](leftovers.md), which cost nobody else anything. The full-cluster gate
+caught it: `random` was 4.2% slower than without lending, and `rewrite` 11.3%. With leftovers kept they are 0.0% and 2.6%.
+
 ## Not done
 
 The simulator's traffic never waits for a page, so its jobs take no turns, and the rule has not been tried at 800 nodes. A job
