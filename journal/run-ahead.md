@@ -300,6 +300,11 @@ the machine's load, from 4 waits to half of one. Beside eight busy threads on th
 bwa, minimap2 and a chain of pointers then worked for 1 to 2 s each in all. `SCHED_IDLE` gained nothing, and could
 leave a starved scout holding the job's `mmap_lock`.
 
+The lower worth at first went to the scout's accounts for each instruction too. Beside 26 busy threads on 32 cores, three of four
+jobs of independent probes then never got a page ahead, and took 5.8 s instead of 1.2: a cold first run could not pay, and the two
+accounts' trials multiplied. Now the load lowers only what the thread's account earns. All 16 jobs take 1.3 to 1.4 s there.
+Beside 40 busy threads, 2 of 16 still never start. The figures with eight busy threads were not taken again.
+
 ## Windows
 
 Eight scouts on a 1 GB node shared the 48 fetches that suit one on 64 MB. With 192, and leads of 512 pages,

@@ -41,8 +41,7 @@ Trust Payoff::trust() const {
 }
 
 Duration Payoff::price() const {
-  const double crowding = std::max(load_ / kLightLoad, 1.0);
-  return std::chrono::duration_cast<Duration>(wait_ * (kWorthOfWaiting / (crowding * crowding)));
+  return std::chrono::duration_cast<Duration>(wait_ * kWorthOfWaiting);
 }
 
 // A thread is several times as quick as its scout, and overtakes it soon after its own wait.
@@ -82,7 +81,8 @@ void Payoff::worked(Duration busy, Duration delayed) {
 
 void Payoff::guess_arrived() {
   const double saved = accuracy_ - (1 - accuracy_) * kCostOfWrongGuess;
-  earn(std::chrono::duration_cast<Duration>(price() * (saved * urgency())));
+  const double crowding = std::max(load_ / kLightLoad, 1.0);
+  earn(std::chrono::duration_cast<Duration>(price() * (saved * urgency() / (crowding * crowding))));
 }
 
 // Short times count for more. On a machine with no core left the others are waits for one, and

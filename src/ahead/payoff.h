@@ -21,7 +21,7 @@ class Payoff {
   /// Whether the account allows another run.
   bool affordable() const { return credit_ > Duration::zero(); }
   Trust trust() const;
-  /// The scout's work that a right guess is worth.
+  /// The scout's work that a right guess is worth while cores are idle.
   Duration price() const;
   /// How long a run should go on without a find.
   Duration patience() const;
