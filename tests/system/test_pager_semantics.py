@@ -19,6 +19,12 @@ SCENARIOS = [
 NOT_OVERFLOWING = {"writer_came_first", "file_is_truncated", "own_thread_stack"}
 # Their raw calls can come at a moment when the node cannot follow them.
 MAY_BE_ENDED = {"library_moves_while_others_move"}
+# A write sends their file back to the kernel. They say so if the node has had time to notice.
+GIVING_BACK = {
+    "another_process_writes",
+    "write_to_a_read_only_page_that_is_on_its_way",
+    "write_to_read_only_file_mapping",
+}
 
 
 @pytest.fixture(params=["empty_node", "full_node"])
@@ -45,6 +51,8 @@ def test_scenario(cluster, built_program, work, ordinary_user, program_name, nam
         done.stderr = re.sub(
             "pagelend: .* a locked file that is mapped past its end .*\n", "", done.stderr
         )
+    if name in GIVING_BACK:
+        done.stderr = re.sub("pagelend: .* outside the node's memory limit: .*\n", "", done.stderr)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)
     assert name in NOT_OVERFLOWING or sum(report["evictions"].values()) > 0
 
