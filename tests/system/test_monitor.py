@@ -99,8 +99,14 @@ def test_the_live_page_follows_the_cluster(start_cluster, browser):
             )
 
         wait_for(draws_waits, "a line of page waits")
-        webdriver.ActionChains(browser).move_to_element(find("#memory div")[0]).perform()
-        assert re.match(r"node0: 3\d\.\d MiB own, .* jobs: 1", find("#detail")[0].text)
+
+        def describes_the_owner():  # One sample may come just after a batch of evictions.
+            job.check()
+            for node in (1, 0):
+                webdriver.ActionChains(browser).move_to_element(find("#memory div")[node]).perform()
+            return re.match(r"node0: 3\d\.\d MiB own, .* jobs: 1", find("#detail")[0].text)
+
+        wait_for(describes_the_owner, "the details of a full node")
 
         dead = cluster.status()["coordinator"] or 5
         cluster.kill(dead)
