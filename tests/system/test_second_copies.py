@@ -34,9 +34,10 @@ def test_second_copies_take_no_room_from_hosted_pages(start_cluster):
     with heap_job(cluster.job(0, heap_command(48))) as first:
         wait_for(lambda: total(cluster, "replica_bytes") > 8 << 20, "second copies")
         with heap_job(cluster.job(0, heap_command(80))) as second:
+            # Once both read, memory is short, and the younger job may give its pages up.
+            wait_for(lambda: total(cluster, "hosted_bytes") > 80 << 20, "full lenders")
             second.check()
             first.check()
             for node in cluster.nodes():
                 held = node["own_bytes"] + node["hosted_bytes"] + node["replica_bytes"]
                 assert held <= node["memory_bytes"]
-            assert total(cluster, "hosted_bytes") > 80 << 20
