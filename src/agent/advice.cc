@@ -20,8 +20,8 @@ long guard(Range range) {
     advise(range, MADV_DONTNEED);
     return install_guard(range);
   }
-  if (range.bytes() == kHalfBytes) return result;
-  const uintptr_t middle = round_down(range.start + range.bytes() / 2, kHalfBytes);
+  if (range.bytes() == kOsPageBytes) return result;
+  const uintptr_t middle = round_down(range.start + range.bytes() / 2, kOsPageBytes);
   const long low = guard({range.start, middle});
   return low == 0 || low == -ENOMEM ? guard({middle, range.end}) : low;
 }
@@ -49,7 +49,7 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
   const auto pass_on = [&] { return sys(SYS_madvise, address, bytes, advice); };
   const Range range = pages_at(address, bytes);
   if (advice == kInstallGuard && bytes == 0) return install_guard(range);
-  if (address % kHalfBytes != 0 || range.empty()) return pass_on();
+  if (address % kOsPageBytes != 0 || range.empty()) return pass_on();
   const auto pass_on_and_tell = [&](Kind kind) {
     const Session session;
     if (advice == MADV_WIPEONFORK) unshare_heap(session, range);
@@ -87,7 +87,7 @@ long on_prctl(int option, long a, long b, long c, long d) {
 }
 
 long on_mlock2(uintptr_t address, size_t bytes, unsigned flags) {
-  const Range range{round_down(address, kHalfBytes), round_up(address + bytes, kHalfBytes)};
+  const Range range{round_down(address, kOsPageBytes), round_up(address + bytes, kOsPageBytes)};
   if (!range.empty() && Session().call(Kind::lock, range) == 0) return 0;
   return sys(SYS_mlock2, address, bytes, flags);
 }

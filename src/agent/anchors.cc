@@ -24,7 +24,7 @@ uint16_t uses[kMaxAnchors];
 Part parts[2 * kMaxAnchors];
 size_t parts_ever_used = 0;
 
-uintptr_t address_of(size_t anchor) { return reservation + anchor * kHalfBytes; }
+uintptr_t address_of(size_t anchor) { return reservation + anchor * kOsPageBytes; }
 
 std::span<Part> all_parts() { return {parts, parts_ever_used}; }
 
@@ -41,20 +41,20 @@ void add(Range range, size_t anchor) {
 
 void drop_use(size_t anchor) {
   if (--uses[anchor] > 0) return;
-  sys(SYS_mmap, address_of(anchor), kHalfBytes, PROT_NONE, kReserved | MAP_FIXED, -1, 0);
+  sys(SYS_mmap, address_of(anchor), kOsPageBytes, PROT_NONE, kReserved | MAP_FIXED, -1, 0);
 }
 
 }  // namespace
 
 void reserve_anchors() {
-  reservation = sys(SYS_mmap, 0, kMaxAnchors * kHalfBytes, PROT_NONE, kReserved, -1, 0);
+  reservation = sys(SYS_mmap, 0, kMaxAnchors * kOsPageBytes, PROT_NONE, kReserved, -1, 0);
 }
 
 bool anchor(Range mapping, int fd) {
   const size_t free = std::ranges::find(uses, 0) - uses;
   if (failed(reservation) || free == kMaxAnchors ||
-      failed(
-          sys(SYS_mmap, address_of(free), kHalfBytes, PROT_NONE, MAP_PRIVATE | MAP_FIXED, fd, 0))) {
+      failed(sys(SYS_mmap, address_of(free), kOsPageBytes, PROT_NONE, MAP_PRIVATE | MAP_FIXED, fd,
+                 0))) {
     return false;
   }
   add(mapping, free);

@@ -61,10 +61,10 @@ bool probe_guards(Range buffer, Probe probe) {
   constexpr uint64_t kSwapped = uint64_t{1} << 62U;
   const ProcFile pagemap("/proc/thread-self/pagemap");
   uint64_t room[256];
-  for (uintptr_t at = round_up(buffer.start, kHalfBytes); at < buffer.end;) {
-    const std::span<uint64_t> entries = pagemap.read(std::span<uint64_t>(room), at / kHalfBytes);
+  for (uintptr_t at = round_up(buffer.start, kOsPageBytes); at < buffer.end;) {
+    const std::span<uint64_t> entries = pagemap.read(std::span<uint64_t>(room), at / kOsPageBytes);
     if (entries.empty()) return false;
-    for (size_t i = 0; i < entries.size() && at < buffer.end; ++i, at += kHalfBytes) {
+    for (size_t i = 0; i < entries.size() && at < buffer.end; ++i, at += kOsPageBytes) {
       const bool suspect =
           (entries[i] & kGuard) != 0 || (entries[i] & (kSwapped | kWriteProtected)) == kSwapped;
       if (suspect && !probe(at)) return false;

@@ -29,8 +29,9 @@ bool is_at(uintptr_t address, const uint8_t* expected, size_t bytes) {
 // One store inside a cache line replaces one instruction, so every thread runs the old or the new.
 // The second mprotect interrupts the other cores, which then fetch the code anew.
 bool replace(uintptr_t address, const uint8_t* code, size_t bytes) {
-  const uintptr_t page = round_down(address, kHalfBytes);
-  if (failed(sys(SYS_mprotect, page, kHalfBytes, PROT_READ | PROT_WRITE | PROT_EXEC))) return false;
+  const uintptr_t page = round_down(address, kOsPageBytes);
+  if (failed(sys(SYS_mprotect, page, kOsPageBytes, PROT_READ | PROT_WRITE | PROT_EXEC)))
+    return false;
   const uintptr_t line_end = round_down(address, Patch::kCacheLineBytes) + Patch::kCacheLineBytes;
   const uintptr_t start = std::min(address, line_end - sizeof(uint64_t));
   auto* word = reinterpret_cast<uint64_t*>(start);
@@ -43,7 +44,7 @@ bool replace(uintptr_t address, const uint8_t* code, size_t bytes) {
       break;
     }
   }
-  sys(SYS_mprotect, page, kHalfBytes, PROT_READ | PROT_EXEC);
+  sys(SYS_mprotect, page, kOsPageBytes, PROT_READ | PROT_EXEC);
   return true;
 }
 

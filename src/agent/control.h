@@ -13,7 +13,7 @@
 namespace pagelend::job {
 
 /// The kernel's page, of which pagelend's is two.
-inline constexpr size_t kHalfBytes = 4096;
+inline constexpr size_t kOsPageBytes = 4096;
 
 constexpr uintptr_t round_down(uintptr_t value, size_t unit) { return value - value % unit; }
 constexpr uintptr_t round_up(uintptr_t value, size_t unit) {
@@ -104,7 +104,7 @@ struct Order {
   enum class Task : uint8_t { drop, copy_and_drop, take_dirty, map_private, map_shared };
 
   /// The bits of `events`. A half is emptied by a discard or by unmapping.
-  static constexpr uint8_t emptied_at(uintptr_t half) { return 1U << (half / kHalfBytes % 2); }
+  static constexpr uint8_t emptied_at(uintptr_t half) { return 1U << (half / kOsPageBytes % 2); }
   static constexpr uint8_t kUnmapped = 4;
   static constexpr uint8_t kMoved = 8;
   static constexpr uint8_t kForked = 16;
@@ -175,7 +175,7 @@ struct StandIn {
 struct Control {
   /// A small node uses only a part of each.
   static constexpr size_t kMaxOrders = 256;
-  static constexpr size_t kBufferBytes = 2 * kMaxOrders * kHalfBytes;
+  static constexpr size_t kBufferBytes = 2 * kMaxOrders * kOsPageBytes;
 
   /// A thread that unmaps memory waits until the node has read the event, and the kernel moves no
   /// page meanwhile. So as long as reading events and moving take turns, and the node cancels
@@ -198,7 +198,7 @@ struct Control {
   Call call;
   StandIn stand_in;
   std::array<Order, kMaxOrders> orders;
-  alignas(kHalfBytes) std::array<std::byte, kBufferBytes> buffer;
+  alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
 };
 
 }  // namespace pagelend::job

@@ -104,8 +104,8 @@ int page_static_data(dl_phdr_info* object, size_t /*size*/, void* /*unused*/) {
   for (const Elf64_Phdr& part : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
     if (part.p_type != PT_LOAD || part.p_memsz < part.p_filesz + kMinPagedStaticBytes) continue;
     const uintptr_t start = object->dlpi_addr + part.p_vaddr;
-    Session().call(job::Call::Kind::map, {round_up(start + part.p_filesz, kHalfBytes),
-                                          round_up(start + part.p_memsz, kHalfBytes)});
+    Session().call(job::Call::Kind::map, {round_up(start + part.p_filesz, kOsPageBytes),
+                                          round_up(start + part.p_memsz, kOsPageBytes)});
   }
   return 0;
 }

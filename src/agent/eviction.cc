@@ -83,7 +83,7 @@ State outcome_of(const Order& order, std::span<Victim> halves) {
   for (const Victim& half : halves) {
     if (half.staged != nullptr) continue;
     if (order.task != Task::take_dirty) return State::evicted_without_bytes;
-    std::memset(half.copy(), 0, kHalfBytes);
+    std::memset(half.copy(), 0, kOsPageBytes);
   }
   return State::evicted;
 }
@@ -107,7 +107,7 @@ void Eviction::carry_out(std::span<Order> orders) {
   for (Order& order : orders) {
     if (!has_turn || order.events != 0) order.leave_posted(State::cancelled);
     if (!order.leave_posted(State::claimed)) continue;
-    for (uintptr_t half = order.range.start; half < order.range.end; half += kHalfBytes) {
+    for (uintptr_t half = order.range.start; half < order.range.end; half += kOsPageBytes) {
       room[count++] = {&order, half};
     }
   }
@@ -117,7 +117,7 @@ void Eviction::carry_out(std::span<Order> orders) {
   if (any_is(victims, Fate::unmatched)) take_unmatched(victims);
   while (!victims.empty()) {
     Order& order = *victims.front().order;
-    const Victims halves = victims.first(order.range.bytes() / kHalfBytes);
+    const Victims halves = victims.first(order.range.bytes() / kOsPageBytes);
     order.state = damaged_ ? State::damaged : outcome_of(order, halves);
     victims = victims.subspan(halves.size());
   }

@@ -39,7 +39,7 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
   // What lies past the file's end stays the kernel's, and raises SIGBUS.
   const Range range = mapping.within(pages_at(mapping.start, file.st_size - offset));
   // Half a page is not worth the descriptors and the anchor that paging it would take.
-  if (range.bytes() == kHalfBytes) return;
+  if (range.bytes() == kOsPageBytes) return;
   if (unpaged_bytes + range.bytes() <= kUnpagedBytes) {
     unpaged_bytes += range.bytes();
     Range* unused = std::ranges::find_if(unpaged, &Range::empty);

@@ -12,7 +12,7 @@ namespace {
 
 // Unlike a write of our own, it does no harm at a bad address.
 void make_writable(uintptr_t word) {
-  advise(pages_at(round_down(word, kHalfBytes), kHalfBytes), MADV_POPULATE_WRITE);
+  advise(pages_at(round_down(word, kOsPageBytes), kOsPageBytes), MADV_POPULATE_WRITE);
 }
 
 uint32_t* word_to_write(int operation, uint32_t* first, uint32_t* second) {
@@ -74,7 +74,7 @@ long on_futex(uint32_t* word, int operation, long value, long timeout, uint32_t*
 
 void keep_thread_id(uintptr_t address) {
   if (process == nullptr || address == 0) return;
-  Session().call(job::Call::Kind::pin, pages_at(round_down(address, kHalfBytes), kHalfBytes));
+  Session().call(job::Call::Kind::pin, pages_at(round_down(address, kOsPageBytes), kOsPageBytes));
   make_writable(address);
 }
 

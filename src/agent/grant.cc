@@ -33,7 +33,7 @@ uint64_t count_needed() {
   for (uint64_t& field : fields) {
     if (at < text + bytes) at = std::from_chars(at, text + bytes, field).ptr + 1;
   }
-  return own_grant().needed_by(fields[5] * kHalfBytes, (fields[1] - fields[2]) * kHalfBytes);
+  return own_grant().needed_by(fields[5] * kOsPageBytes, (fields[1] - fields[2]) * kOsPageBytes);
 }
 
 }  // namespace
@@ -46,7 +46,7 @@ job::Grant& own_grant() {
 void ask_for(const Session& session, size_t bytes) {
   if (!session.is_granted()) return;
   const job::Grant& grant = own_grant();
-  bytes = round_up(std::min(bytes, job::kEverywhere.end), kHalfBytes);
+  bytes = round_up(std::min(bytes, job::kEverywhere.end), kOsPageBytes);
   if (process->promised != 0 && process->promised + bytes <= grant.bytes) {
     process->promised += bytes;
     return;

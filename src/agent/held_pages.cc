@@ -15,7 +15,7 @@ std::atomic<bool> is_used;
 
 template <class Visit>
 void each_counter(uintptr_t start, size_t bytes, Visit visit) {
-  for (uintptr_t page = start / kHalfBytes; page <= (start + bytes - 1) / kHalfBytes; ++page) {
+  for (uintptr_t page = start / kOsPageBytes; page <= (start + bytes - 1) / kOsPageBytes; ++page) {
     visit(holds[page % kCounters]);
   }
 }

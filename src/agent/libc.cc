@@ -77,7 +77,7 @@ void write_jump(void* function, void* replacement) {
 
 template <class Write>
 bool while_writable(Range code, Write write) {
-  code.start = round_down(code.start, kHalfBytes);
+  code.start = round_down(code.start, kOsPageBytes);
   if (failed(sys(SYS_mprotect, code.start, code.bytes(), PROT_READ | PROT_WRITE | PROT_EXEC)))
     return false;
   write();

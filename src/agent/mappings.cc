@@ -153,7 +153,8 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
 
 void on_thread_stack(uintptr_t top) {
   if (process == nullptr) return;
-  Session().call(Kind::pin, {round_down(top - kHalfBytes, kHalfBytes), round_up(top, kHalfBytes)});
+  Session().call(Kind::pin,
+                 {round_down(top - kOsPageBytes, kOsPageBytes), round_up(top, kOsPageBytes)});
 }
 
 long on_munmap(uintptr_t address, size_t bytes) {
@@ -220,14 +221,14 @@ long on_brk(uintptr_t wanted) {
   const Session session;
   if (first_break == 0) {
     first_break = program_break = sys(SYS_brk, 0);
-    kernel_break = round_up(first_break, kHalfBytes);
+    kernel_break = round_up(first_break, kOsPageBytes);
   }
   if (wanted < first_break || wanted > job::kEverywhere.end)
     return static_cast<long>(program_break);
   if (move_kernel_break(session, round_up(wanted, kBreakStepBytes)) ||
-      move_kernel_break(session, round_up(wanted, kHalfBytes))) {
-    const Range freed{round_up(wanted, kHalfBytes),
-                      std::min(round_up(program_break, kHalfBytes), kernel_break)};
+      move_kernel_break(session, round_up(wanted, kOsPageBytes))) {
+    const Range freed{round_up(wanted, kOsPageBytes),
+                      std::min(round_up(program_break, kOsPageBytes), kernel_break)};
     if (!freed.empty()) discard(session, freed, MADV_DONTNEED_LOCKED);
     program_break = wanted;
   } else {

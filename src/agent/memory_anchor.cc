@@ -15,7 +15,7 @@ bool anchor_to_memory(int file) {
   if (failed(ring)) return false;
   remember_as_restricted(static_cast<int>(ring));
   const bool anchored = sys(SYS_io_uring_register, ring, IORING_REGISTER_FILES, &file, 1) == 0 &&
-                        !failed(sys(SYS_mmap, 0, kHalfBytes, PROT_NONE, MAP_SHARED, ring, 0));
+                        !failed(sys(SYS_mmap, 0, kOsPageBytes, PROT_NONE, MAP_SHARED, ring, 0));
   sys(SYS_close, ring);
   return anchored;
 }

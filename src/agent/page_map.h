@@ -17,8 +17,8 @@ class PageMap {
 
   /// Gives an entry for each half. False if the process may not look, having changed its user.
   bool read(Range range, uint64_t* entries) const {
-    const auto bytes = static_cast<long>(range.bytes() / kHalfBytes * sizeof *entries);
-    return sys(SYS_pread64, file_, entries, bytes, range.start / kHalfBytes * sizeof *entries) ==
+    const auto bytes = static_cast<long>(range.bytes() / kOsPageBytes * sizeof *entries);
+    return sys(SYS_pread64, file_, entries, bytes, range.start / kOsPageBytes * sizeof *entries) ==
            bytes;
   }
   /// The top two bits mean present and swapped.

@@ -54,8 +54,8 @@ constinit Process* process = nullptr;
 constinit bool makes_raw_calls = false;
 
 Range own_data() {
-  return {round_down(reinterpret_cast<uintptr_t>(__bss_start), kHalfBytes),
-          round_up(reinterpret_cast<uintptr_t>(_end), kHalfBytes)};
+  return {round_down(reinterpret_cast<uintptr_t>(__bss_start), kOsPageBytes),
+          round_up(reinterpret_cast<uintptr_t>(_end), kOsPageBytes)};
 }
 
 void give_up(const char* reason) {
@@ -79,7 +79,7 @@ void attach_program() {
   advise(own_data(), job::kNeverPagedAdvice);
   // The kernel reads the first thread's list of robust mutexes here, when that thread has died.
   const auto thread = reinterpret_cast<uintptr_t>(__builtin_thread_pointer());
-  advise({round_down(thread, kHalfBytes), round_up(thread + kThreadBlockBytes, kHalfBytes)},
+  advise({round_down(thread, kOsPageBytes), round_up(thread + kThreadBlockBytes, kOsPageBytes)},
          job::kNeverPagedAdvice);
   sys(SYS_prctl, kSetMemoryMerge, 0);
   process->owner = sys(SYS_getpid);
@@ -114,7 +114,7 @@ bool Session::attach() const {
 
 int64_t Session::call(job::Call::Kind kind, Range range, uint64_t value) const {
   if (!attach()) return 0;
-  advise(pages_at(reinterpret_cast<uintptr_t>(process->doorbell), kHalfBytes), MADV_DONTNEED);
+  advise(pages_at(reinterpret_cast<uintptr_t>(process->doorbell), kOsPageBytes), MADV_DONTNEED);
   job::Call& call = process->control->call;
   call.kind = kind;
   call.range = range;

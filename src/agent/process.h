@@ -39,12 +39,12 @@ struct Process {
   std::atomic<bool> has_small_pages;
 
   /// Missing unless a call has just been answered. It then starts with `number`.
-  alignas(kHalfBytes) volatile uint64_t doorbell[kHalfBytes / sizeof(uint64_t)];
+  alignas(kOsPageBytes) volatile uint64_t doorbell[kOsPageBytes / sizeof(uint64_t)];
   /// Pages are moved here on their way out. Each of three kinds has room for a whole batch.
-  std::byte staging[3 * job::Control::kMaxOrders * 2 * kHalfBytes];
+  std::byte staging[3 * job::Control::kMaxOrders * 2 * kOsPageBytes];
   /// Never touched. The node watches it with a second userfaultfd, which so hears of every fork.
-  std::byte fork_gate[kHalfBytes];
-  std::byte stack[32 * kHalfBytes];
+  std::byte fork_gate[kOsPageBytes];
+  std::byte stack[32 * kOsPageBytes];
 };
 /// Null outside a job.
 extern constinit Process* process;  // NOLINT(*-dynamic-static-initializers)

@@ -47,11 +47,12 @@ bool read_into_present(int fd, Range range, off_t offset) {
   const PageMap page_map;
   uint64_t entries[256];
   for (uintptr_t at = range.start; at < range.end;) {
-    const size_t count = std::min(std::size(entries), (range.end - at) / kHalfBytes);
-    if (!page_map.read(pages_at(at, count * kHalfBytes), entries)) return false;
-    for (size_t i = 0; i < count; ++i, at += kHalfBytes) {
+    const size_t count = std::min(std::size(entries), (range.end - at) / kOsPageBytes);
+    if (!page_map.read(pages_at(at, count * kOsPageBytes), entries)) return false;
+    for (size_t i = 0; i < count; ++i, at += kOsPageBytes) {
       const auto position = static_cast<off_t>(offset + (at - range.start));
-      if (PageMap::has_content(entries[i]) && !read_fully(fd, pages_at(at, kHalfBytes), position)) {
+      if (PageMap::has_content(entries[i]) &&
+          !read_fully(fd, pages_at(at, kOsPageBytes), position)) {
         return false;
       }
     }
@@ -60,13 +61,14 @@ bool read_into_present(int fd, Range range, off_t offset) {
 }
 
 Imported import(int fd, const struct stat& file, Range buffer, off_t offset) {
-  const Range whole{round_up(buffer.start + 1, kHalfBytes), round_down(buffer.end - 1, kHalfBytes)};
+  const Range whole{round_up(buffer.start + 1, kOsPageBytes),
+                    round_down(buffer.end - 1, kOsPageBytes)};
   const uint64_t position = offset + (whole.start - buffer.start);
   const uint64_t identity = file.st_ino ^ (file.st_dev << 40U) ^ (file.st_ctim.tv_nsec << 20U) ^
                             (may_be_granted() ? 1U << 31U : 0);
   if (declined == identity || !is_writable_throughout(buffer, fd, offset)) return {};
   const Session session;
-  const job::Message message{.kind = job::Kind::offer_import, .number = position % kHalfBytes};
+  const job::Message message{.kind = job::Kind::offer_import, .number = position % kOsPageBytes};
   if (offer(session, message, fd, false).message.kind != job::Kind::accepted) {
     declined = identity;
     return {};
@@ -76,8 +78,8 @@ Imported import(int fd, const struct stat& file, Range buffer, off_t offset) {
   const int64_t answer = session.call(job::Call::Kind::import, whole, position);
   if (answer <= 0) return {};
   const auto result = std::bit_cast<Result>(answer);
-  const uintptr_t start = whole.start + result.skipped * kHalfBytes;
-  return {{start, start + result.imported * kHalfBytes}, start + result.fitting * kHalfBytes};
+  const uintptr_t start = whole.start + result.skipped * kOsPageBytes;
+  return {{start, start + result.imported * kOsPageBytes}, start + result.fitting * kOsPageBytes};
 }
 
 /// The count of bytes read, or nothing if the whole read is the kernel's to do.
@@ -98,7 +100,7 @@ std::optional<ssize_t> pread_shared(int fd, void* data, size_t bytes, off_t offs
     return std::nullopt;
   }
   // In order, pages come at the link's speed. The program's own first touches would each wait.
-  for (uintptr_t at = shared.start; at < fits_until; at += kHalfBytes) {
+  for (uintptr_t at = shared.start; at < fits_until; at += kOsPageBytes) {
     *reinterpret_cast<const volatile char*>(at);
   }
   return bytes;

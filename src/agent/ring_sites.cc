@@ -43,10 +43,10 @@ namespace {
 // Just below the program, where a short jump reaches it.
 unsigned char* map_page_nearby() {
   constexpr int kMaxTries = 64;
-  uintptr_t address = round_down(getauxval(AT_PHDR), kHalfBytes);
+  uintptr_t address = round_down(getauxval(AT_PHDR), kOsPageBytes);
   for (int tries = 0; tries < kMaxTries; ++tries) {
-    address -= kHalfBytes;
-    const long page = sys(SYS_mmap, address, kHalfBytes, PROT_READ | PROT_EXEC,
+    address -= kOsPageBytes;
+    const long page = sys(SYS_mmap, address, kOsPageBytes, PROT_READ | PROT_EXEC,
                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
     if (!failed(page)) return reinterpret_cast<unsigned char*>(page);
   }

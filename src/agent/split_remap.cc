@@ -13,8 +13,8 @@ std::atomic<bool> is_split;
 bool move_pieces(Range from, uintptr_t to, int flags) {
   if (from.empty()) return true;
   const long moved = sys(SYS_mremap, from.start, from.bytes(), from.bytes(), flags, to);
-  if (moved != -EFAULT || from.bytes() == kHalfBytes) return !failed(moved);
-  const size_t low = round_down(from.bytes() / 2, kHalfBytes);
+  if (moved != -EFAULT || from.bytes() == kOsPageBytes) return !failed(moved);
+  const size_t low = round_down(from.bytes() / 2, kOsPageBytes);
   return move_pieces({from.start, from.start + low}, to, flags) &&
          move_pieces({from.start + low, from.end}, to + low, flags);
 }
@@ -26,13 +26,13 @@ void note_split() { is_split = true; }
 
 // The last page carries the growth. It goes first, since only that step may lack memory.
 long remap_in_pieces(Range from, size_t new_bytes, int flags, uintptr_t target) {
-  new_bytes = round_up(new_bytes, kHalfBytes);
+  new_bytes = round_up(new_bytes, kOsPageBytes);
   if (from.empty() || failed(sys(SYS_msync, from.start, from.bytes(), MS_ASYNC))) return -EFAULT;
   const Range kept = from.within(pages_at(from.start, new_bytes));
-  const uintptr_t last = kept.end - kHalfBytes;
-  const size_t last_bytes = kHalfBytes + (new_bytes - kept.bytes());
+  const uintptr_t last = kept.end - kOsPageBytes;
+  const size_t last_bytes = kOsPageBytes + (new_bytes - kept.bytes());
   if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) {
-    const long grown = sys(SYS_mremap, last, kHalfBytes, last_bytes, 0);
+    const long grown = sys(SYS_mremap, last, kOsPageBytes, last_bytes, 0);
     if (!failed(grown)) return static_cast<long>(from.start);
     if (flags == 0) return grown;
   }
@@ -42,7 +42,8 @@ long remap_in_pieces(Range from, size_t new_bytes, int flags, uintptr_t target) 
                                  MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (failed(to)) return to;
   flags |= MREMAP_FIXED;
-  const long grown = sys(SYS_mremap, last, kHalfBytes, last_bytes, flags, to + (last - from.start));
+  const long grown =
+      sys(SYS_mremap, last, kOsPageBytes, last_bytes, flags, to + (last - from.start));
   if (failed(grown)) {
     if (!is_fixed) sys(SYS_munmap, to, new_bytes);
     return grown;

@@ -20,7 +20,7 @@ using Fate = Victim::Fate;
 using Task = job::Order::Task;
 
 constexpr size_t kZoneBytes = sizeof(Process::staging) / 3;
-constexpr size_t kZoneHalves = kZoneBytes / kHalfBytes;
+constexpr size_t kZoneHalves = kZoneBytes / kOsPageBytes;
 /// Each takes about a millisecond. What they have not cleared of suspicion is put back.
 constexpr int kMaxMigrations = 12;
 
@@ -39,7 +39,7 @@ bool touch(uintptr_t half) {
 // A swapped page keeps its frame for as long as anything refers to it.
 bool has_frame(uintptr_t half) {
   unsigned char resident = 1;
-  sys(SYS_mincore, half, kHalfBytes, &resident);
+  sys(SYS_mincore, half, kOsPageBytes, &resident);
   return (resident & 1U) != 0;
 }
 
@@ -84,16 +84,17 @@ long move(int userfaultfd, Range from, uintptr_t to) {
 bool free_and_copy(std::span<Victim*> dirty, const int (&pipe)[2]) {
   while (!dirty.empty()) {
     size_t count = 1;
-    while (count < dirty.size() && dirty[count]->staged == dirty[count - 1]->staged + kHalfBytes) {
+    while (count < dirty.size() &&
+           dirty[count]->staged == dirty[count - 1]->staged + kOsPageBytes) {
       ++count;
     }
-    const iovec from{dirty.front()->staged, count * kHalfBytes};
+    const iovec from{dirty.front()->staged, count * kOsPageBytes};
     const long held = sys(SYS_vmsplice, pipe[1], &from, 1, SPLICE_F_NONBLOCK);
     if (held <= 0) return false;
     advise(pages_at(address_of(dirty.front()->staged), held), MADV_FREE);
     iovec to[kZoneHalves];
-    count = held / kHalfBytes;
-    for (size_t i = 0; i < count; ++i) to[i] = {dirty[i]->copy(), kHalfBytes};
+    count = held / kOsPageBytes;
+    for (size_t i = 0; i < count; ++i) to[i] = {dirty[i]->copy(), kOsPageBytes};
     if (sys(SYS_readv, pipe[0], to, count) != held) return false;
     dirty = dirty.subspan(count);
   }
@@ -104,7 +105,7 @@ bool free_and_copy(std::span<Victim*> dirty, const int (&pipe)[2]) {
 bool free_and_copy(std::span<Victim*> dirty) {
   int pipe[2] = {-1, -1};
   sys(SYS_pipe2, pipe, O_CLOEXEC);
-  sys(SYS_fcntl, pipe[0], F_SETPIPE_SZ, dirty.size() * kHalfBytes);
+  sys(SYS_fcntl, pipe[0], F_SETPIPE_SZ, dirty.size() * kOsPageBytes);
   const bool copied = free_and_copy(dirty, pipe);
   for (const int end : pipe) sys(SYS_close, end);
   return copied;
@@ -137,8 +138,8 @@ void Staging::swap_in(Range range, bool from_device) const {
   if (!has_swap_) return;
   uint64_t entries[kZoneHalves] = {};
   const bool known = page_map_.read(range, entries);
-  for (size_t i = 0; i < range.bytes() / kHalfBytes; ++i) {
-    const uintptr_t half = range.start + i * kHalfBytes;
+  for (size_t i = 0; i < range.bytes() / kOsPageBytes; ++i) {
+    const uintptr_t half = range.start + i * kOsPageBytes;
     if (!known || (PageMap::is_swapped(entries[i]) && (from_device || has_frame(half))))
       touch(half);
   }
@@ -155,13 +156,13 @@ long Staging::take(std::span<Victim> run) {
   // A debugger has left a page there.
   littered_ |= bytes == -EEXIST;
   if (bytes < 0) return bytes;
-  const std::span taken = run.first(bytes / kHalfBytes);
+  const std::span taken = run.first(bytes / kOsPageBytes);
   for (Victim& victim : taken) {
     victim.staged = reinterpret_cast<std::byte*>(used(zone).end);
     victim.fate = Fate::staged;
-    used_bytes_[zone] += kHalfBytes;
+    used_bytes_[zone] += kOsPageBytes;
     if (victim.order->task == Task::copy_and_drop) {
-      std::memcpy(victim.copy(), victim.staged, kHalfBytes);
+      std::memcpy(victim.copy(), victim.staged, kOsPageBytes);
     }
   }
   return std::ssize(taken);
@@ -227,7 +228,7 @@ void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool cle
   watch(true);
   for (Victim& victim : victims) {
     if (victim.fate != Fate::staged || !(zone_of(victim) == kDirty ? dirty : clean)) continue;
-    const size_t half = (victim.staged - process->staging) / kHalfBytes;
+    const size_t half = (victim.staged - process->staging) / kOsPageBytes;
     const bool freed = known[zone_of(victim)] && !PageMap::has_content(entries[half]);
     if (freed || !touch(address_of(victim.staged))) victim.fate = Fate::gone;
   }
@@ -243,12 +244,12 @@ void Staging::release_by_migration(std::span<Victim> victims, Zone zone, int& ca
   for (const Victim& victim : victims) {
     if (!is_wanted(victim)) continue;
     range = {std::min(range.start, address_of(victim.staged)),
-             std::max(range.end, address_of(victim.staged) + kHalfBytes)};
+             std::max(range.end, address_of(victim.staged) + kOsPageBytes)};
   }
   if (range.empty()) return;
   swap_in(range, false);
   const bool alone = calls_left-- > 0 && !failed(migrate(range, MPOL_MF_MOVE | MPOL_MF_STRICT));
-  if (!alone && calls_left > 0 && range.bytes() > kHalfBytes) {
+  if (!alone && calls_left > 0 && range.bytes() > kOsPageBytes) {
     release_by_migration(victims.first(victims.size() / 2), zone, calls_left);
     release_by_migration(victims.subspan(victims.size() / 2), zone, calls_left);
     return;
@@ -257,14 +258,14 @@ void Staging::release_by_migration(std::span<Victim> victims, Zone zone, int& ca
   uint64_t entries[kZoneHalves] = {};
   if (has_swap_) page_map_.read(range, entries);
   std::bitset<kZoneHalves> passed_over;
-  for (size_t i = 0; i < range.bytes() / kHalfBytes; ++i) {
-    passed_over[i] = PageMap::is_swapped(entries[i]) && has_frame(range.start + i * kHalfBytes);
+  for (size_t i = 0; i < range.bytes() / kOsPageBytes; ++i) {
+    passed_over[i] = PageMap::is_swapped(entries[i]) && has_frame(range.start + i * kOsPageBytes);
   }
   for (Victim& victim : victims) {
     if (!is_wanted(victim)) continue;
     // A child that is forked before a page is back gets this copy.
-    if (zone == kDirty) std::memcpy(victim.copy(), victim.staged, kHalfBytes);
-    const size_t half = (address_of(victim.staged) - range.start) / kHalfBytes;
+    if (zone == kDirty) std::memcpy(victim.copy(), victim.staged, kOsPageBytes);
+    const size_t half = (address_of(victim.staged) - range.start) / kOsPageBytes;
     if (alone && !passed_over[half]) victim.fate = Fate::gone;
   }
 }
@@ -272,7 +273,7 @@ void Staging::release_by_migration(std::span<Victim> victims, Zone zone, int& ca
 // A page that was read while it was on its way to swap counts as shared, until it is written.
 long Staging::put_back(const Victim& victim) const {
   constexpr int kMaxTries = 100;
-  const Range from = pages_at(address_of(victim.staged), kHalfBytes);
+  const Range from = pages_at(address_of(victim.staged), kOsPageBytes);
   for (int tries = 1;; ++tries) {
     if (has_swap_) touch(from.start);
     const long moved = move(userfaultfd_, from, victim.address);

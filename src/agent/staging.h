@@ -20,7 +20,7 @@ struct Victim {
     put_back,
   };
 
-  Range range() const { return {address, address + kHalfBytes}; }
+  Range range() const { return {address, address + kOsPageBytes}; }
   /// Where the node expects its bytes.
   std::byte* copy() const;
 

@@ -20,7 +20,7 @@
 
 namespace pagelend::agent {
 
-using job::kHalfBytes;
+using job::kOsPageBytes;
 using job::Range;
 using job::round_down;
 using job::round_up;
@@ -51,7 +51,7 @@ inline long advise(Range range, int advice) {
 
 /// The whole pages that a system call's address and length stand for.
 inline Range pages_at(uintptr_t start, size_t bytes) {
-  return {start, start + round_up(bytes, kHalfBytes)};
+  return {start, start + round_up(bytes, kOsPageBytes)};
 }
 
 /// Prints one line, made of `parts`, by default on standard error.

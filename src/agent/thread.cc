@@ -55,7 +55,7 @@ constexpr uintptr_t kUnmappedAddress = 0x100000;
 
 // A kernel that knows the request finds nothing to move.
 bool can_move(int userfaultfd, uintptr_t empty) {
-  MoveRequest probe{.to = empty, .from = empty + kHalfBytes, .bytes = kHalfBytes};
+  MoveRequest probe{.to = empty, .from = empty + kOsPageBytes, .bytes = kOsPageBytes};
   return sys(SYS_ioctl, userfaultfd, kMoveIoctl, &probe) == -ENOENT;
 }
 
@@ -78,7 +78,7 @@ bool introduce(const Link& link, Userfaultfds& fds) {
               fds.pages);
   } else {
     // The page still belongs to the gate that the child has inherited.
-    sys(SYS_mmap, process->fork_gate, kHalfBytes, PROT_READ | PROT_WRITE,
+    sys(SYS_mmap, process->fork_gate, kOsPageBytes, PROT_READ | PROT_WRITE,
         MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
   }
   link.send({.kind = Kind::fork_gate,
@@ -101,7 +101,7 @@ bool attach(const Link& link, Userfaultfds& fds) {
   if (failed(sys(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &special))) {
     return fail("its userfaultfd does not work");
   }
-  if (!can_move(userfaultfd, special.range.start + kHalfBytes)) {
+  if (!can_move(userfaultfd, special.range.start + kOsPageBytes)) {
     return fail(
         "this kernel cannot move pages safely: upgrade to Linux 6.8 or later, or turn kernel swap "
         "on (pagelend swap on)");

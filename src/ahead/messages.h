@@ -27,7 +27,7 @@ inline uint32_t as_nanoseconds(Duration time) { return std::clamp<Duration>(time
 
 /// Ends the scout's present run and starts another, from the fault at which its thread stands.
 /// With the present run's number, it lets that run go deeper.
-struct Order {
+struct Command {
   uint32_t run = 0;
   /// The run pauses once it has found this many missing pages.
   uint32_t depth = 0;
@@ -47,7 +47,7 @@ struct Order {
   std::optional<Registers> registers;
 };
 
-/// Replaces the loads that the scout knows to be patched. Its size tells it from an order.
+/// Replaces the loads that the scout knows to be patched. Its size tells it from a command.
 struct Patches {
   static constexpr size_t kMaxLoads = 32;
 
@@ -72,7 +72,7 @@ struct Report {
   uint32_t run = 0;
   /// Not 0 if the run cannot go deeper.
   uint32_t ended = 0;
-  /// The missing pages that it has found so far, which is what an order's depth counts.
+  /// The missing pages that it has found so far, which is what a command's depth counts.
   uint32_t found = 0;
   /// How long the scout has worked since its last report, and how long it has waited for a core.
   uint32_t busy_ns = 0;
@@ -81,7 +81,7 @@ struct Report {
   uint32_t followed = 0;
   /// How many of the sightings, at the end, are probes.
   uint32_t probes = 0;
-  /// Not 0 in the last report that an order brings.
+  /// Not 0 in the last report that a command brings.
   uint32_t paused = 0;
   std::array<Sighting, kMaxSightings> sightings;
 };

@@ -26,7 +26,7 @@ constexpr double kMaxTrialDivisor = 256;
 constexpr double kTrialGrowth = 1.05;
 /// What the node pays to wake a scout and hear from it.
 constexpr Duration kCostOfOrder = 15us;
-/// An audit that succeeds costs one wait, so audits are about this many waits apart.
+/// A spot check that succeeds costs one wait, so checks are about this many waits apart.
 constexpr int kWaitsBetweenAudits = 64;
 constexpr uint32_t kMaxAuditPeriod = 4096;
 /// Estimates follow about this many of their latest samples.

@@ -15,15 +15,15 @@ constexpr uint32_t kMaxPause = 1024;
 
 }  // namespace
 
-/// A scout and its guide.
+/// A scout and its policy.
 class RunAhead::Escort {
  public:
   Escort(RunAhead& parent, const ScoutPool& pool, pid_t thread, std::function<void()> lost)
       : lines_(parent.lines_),
-        guide_(pool.loop().timers(), parent.pages_, pool.allowance(), parent.counters_, thread,
-               lines_),
+        policy_(pool.loop().timers(), parent.pages_, pool.allowance(), parent.counters_, thread,
+                lines_),
         scout_(pool.loop(), pool.program(), parent.process_, thread,
-               std::bind_front(&Guide::reported, &guide_), std::move(lost)) {
+               std::bind_front(&ScoutPolicy::reported, &policy_), std::move(lost)) {
     ++lines_.scouts;
   }
   Escort(const Escort&) = delete;
@@ -32,14 +32,14 @@ class RunAhead::Escort {
 
   void stalled(const Stall& stall) {
     if (told_ != lines_.version && scout_.send(lines_.loads)) told_ = lines_.version;
-    if (const std::optional<Order> order = guide_.stalled(stall)) scout_.send(*order);
+    if (const std::optional<Command> command = policy_.stalled(stall)) scout_.send(*command);
   }
 
  private:
   Lines& lines_;
   /// The version of the patched loads that the scout knows.
   uint32_t told_ = 0;
-  Guide guide_;
+  ScoutPolicy policy_;
   ScoutProcess scout_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "ahead/guide.h"
+#include "ahead/scout_policy.h"
 #include "core/memory/resident_set.h"
 #include "os/event_loop.h"
 

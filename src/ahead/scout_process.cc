@@ -49,8 +49,8 @@ ScoutProcess::~ScoutProcess() {
   std::thread([pid = pid_] { waitpid(pid, nullptr, 0); }).detach();
 }
 
-void ScoutProcess::send(const Order& order) const {
-  ::send(socket_.get(), &order, sizeof order, MSG_DONTWAIT | MSG_NOSIGNAL);
+void ScoutProcess::send(const Command& command) const {
+  ::send(socket_.get(), &command, sizeof command, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
 bool ScoutProcess::send(std::span<const PatchedLoad> loads) const {

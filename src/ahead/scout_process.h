@@ -22,8 +22,8 @@ class ScoutProcess {
   ScoutProcess& operator=(const ScoutProcess&) = delete;
   ~ScoutProcess();
 
-  /// Never blocks. A scout that is not reading loses the order.
-  void send(const Order& order) const;
+  /// Never blocks. A scout that is not reading loses the command.
+  void send(const Command& command) const;
   /// False if it was lost. Loads beyond the most that a scout takes are left out.
   bool send(std::span<const PatchedLoad> loads) const;
 

@@ -8,7 +8,7 @@
 
 #include "cli/run_summary.h"
 #include "os/fd.h"
-#include "pager/proc_maps.h"
+#include "pager/linux/proc_maps.h"
 
 namespace pagelend {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "cli/run_descendants.h"
 #include "cli/run_inheritance.h"
-#include "pager/datagrams.h"
+#include "pager/linux/datagrams.h"
 
 namespace pagelend {
 namespace {

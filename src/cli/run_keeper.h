@@ -6,7 +6,7 @@
 #include "cli/run_launch.h"
 #include "cli/run_leases.h"
 #include "cli/run_relay.h"
-#include "pager/userfault.h"
+#include "pager/linux/userfault.h"
 
 namespace pagelend {
 

@@ -7,8 +7,8 @@
 #include "agent/loadable.h"
 #include "config/config.h"
 #include "config/machine_memory.h"
-#include "pager/allocations.h"
-#include "pager/datagrams.h"
+#include "pager/limits/allocations.h"
+#include "pager/linux/datagrams.h"
 
 namespace pagelend {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/run_leases.h"
 
-#include "pager/leases.h"
+#include "pager/files/file_leases.h"
 
 namespace pagelend {
 namespace {

@@ -3,7 +3,7 @@
 #include <chrono>
 #include <map>
 
-#include "pager/datagrams.h"
+#include "pager/linux/datagrams.h"
 
 namespace pagelend {
 

@@ -12,7 +12,7 @@
 #include "cli/run_descendants.h"
 #include "cli/run_inheritance.h"
 #include "cli/run_terminal.h"
-#include "pager/proc_maps.h"
+#include "pager/linux/proc_maps.h"
 
 namespace pagelend {
 namespace {

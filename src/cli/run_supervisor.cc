@@ -11,7 +11,7 @@
 #include "cli/run_inheritance.h"
 #include "cli/run_keeper.h"
 #include "os/descriptor_limit.h"
-#include "pager/proc_maps.h"
+#include "pager/linux/proc_maps.h"
 
 namespace pagelend {
 namespace {

@@ -3,7 +3,7 @@
 #include "cli/run_launch.h"
 #include "cli/run_relay.h"
 #include "core/base/types.h"
-#include "pager/datagrams.h"
+#include "pager/linux/datagrams.h"
 
 namespace pagelend {
 

@@ -10,13 +10,13 @@
 namespace pagelend::lines {
 namespace {
 
-using job::kHalfBytes;
+using job::kOsPageBytes;
 
 constexpr size_t kWays = LineCache::kWays;
 constexpr uint64_t kTurns = uint64_t{1} << LineCache::kTurnBits;
 constexpr Range kAddresses{0, uint64_t{1} << AbsenceMap::kAddressBits};
 constexpr uint64_t kLeafBytes = uint64_t{1} << AbsenceMap::kLeafBits;
-constexpr uint64_t kWordBytes = 64 * kHalfBytes;
+constexpr uint64_t kWordBytes = 64 * kOsPageBytes;
 
 uint64_t line_of(uint64_t tag) { return tag / kTurns; }
 
@@ -25,7 +25,7 @@ void prefetch_for_writing(const void* address) { asm volatile("prefetchw (%0)" :
 
 /// The bits of a part of one word of the map.
 uint64_t mask_of(Range part) {
-  return ~uint64_t{0} >> (64 - part.bytes() / kHalfBytes) << (part.start / kHalfBytes % 64);
+  return ~uint64_t{0} >> (64 - part.bytes() / kOsPageBytes) << (part.start / kOsPageBytes % 64);
 }
 
 /// Visits the parts into which multiples of `unit` cut the range.

@@ -105,7 +105,7 @@ class StubWriter : public Xbyak::CodeGenerator {
 
 Load::Stub Load::stub(uint64_t target, Agent agent) const {
   const uint64_t next = address_ + info_.length;
-  std::vector<uint8_t> bytes(job::kHalfBytes);
+  std::vector<uint8_t> bytes(job::kOsPageBytes);
   StubWriter code(bytes, target, operands_[memory_]);
   Xbyak::Label absent;
   Xbyak::Label plain;

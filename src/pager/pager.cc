@@ -4,8 +4,8 @@
 #include <sys/random.h>
 
 #include "admin/listener.h"
-#include "pager/allocations.h"
-#include "pager/job.h"
+#include "pager/jobs/job.h"
+#include "pager/limits/allocations.h"
 
 namespace pagelend {
 namespace {
@@ -63,8 +63,8 @@ void Pager::Lobby::admit(ClientSocket socket, const ucred& peer) {
                 "the user has too many processes on the node");
     return;
   }
-  auto channel = std::make_unique<Channel>(context_.loop, context_.errands, std::move(socket), peer,
-                                           std::move(ticket));
+  auto channel = std::make_unique<Channel>(context_.loop, context_.blocking, std::move(socket),
+                                           peer, std::move(ticket));
   channel->set_handler([this, key = channel.get()](Parcel* parcel) {
     std::unique_ptr<Channel>& visitor = visitors_.at(key);
     if (parcel != nullptr) on_message(visitor, *parcel);

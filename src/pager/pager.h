@@ -5,7 +5,7 @@
 
 #include "core/cache.h"
 #include "os/event_loop.h"
-#include "pager/counters.h"
+#include "pager/paging/counters.h"
 
 namespace pagelend {
 

@@ -7,7 +7,7 @@
 
 #include "admin/client.h"
 #include "admin/unix_socket.h"
-#include "pager/proc_maps.h"
+#include "pager/linux/proc_maps.h"
 #include "swap/device.h"
 #include "swap/protocol.h"
 

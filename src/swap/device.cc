@@ -11,7 +11,7 @@
 
 #include <fstream>
 
-#include "pager/proc_maps.h"
+#include "pager/linux/proc_maps.h"
 #include "swap/blocks.h"
 #include "swap/fuse_file.h"
 #include "swap/processes.h"

@@ -1,7 +1,7 @@
 #include "swap/jobs.h"
 
 #include "admin/client.h"
-#include "pager/proc_maps.h"
+#include "pager/linux/proc_maps.h"
 #include "swap/cgroup_files.h"
 #include "swap/processes.h"
 #include "swap/protocol.h"

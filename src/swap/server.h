@@ -3,7 +3,7 @@
 #include <filesystem>
 
 #include "os/fd.h"
-#include "pager/counters.h"
+#include "pager/paging/counters.h"
 #include "store/disk.h"
 
 namespace pagelend::swap {

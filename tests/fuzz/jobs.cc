@@ -11,8 +11,8 @@
 namespace pagelend::fuzz {
 namespace {
 
-using job::kHalfBytes;
 using job::Kind;
+using job::kOsPageBytes;
 using pager::Parcel;
 using pager::receive_parcel;
 using pager::send_parcel;
@@ -37,11 +37,11 @@ struct Files {
 };
 
 job::Range heap_part(Input& input) {
-  const size_t halves = Puppet::kHeap.bytes() / kHalfBytes;
+  const size_t halves = Puppet::kHeap.bytes() / kOsPageBytes;
   const size_t first = input.one_in(2) ? input.below(halves) : input.below(4);
   const size_t count = 1 + input.below(input.one_of<size_t>({4, 256, 1024}));
-  const uintptr_t start = Puppet::kHeap.start + first * kHalfBytes;
-  return Puppet::kHeap.within({start, start + count * kHalfBytes});
+  const uintptr_t start = Puppet::kHeap.start + first * kOsPageBytes;
+  return Puppet::kHeap.within({start, start + count * kOsPageBytes});
 }
 
 class HostileJob {
@@ -57,7 +57,7 @@ class HostileJob {
     process_ = answer.message.process;
     control_ = static_cast<job::Control*>(
         mmap(nullptr, sizeof *control_, PROT_READ | PROT_WRITE, MAP_SHARED, answer.fd.get(), 0));
-    uffdio_register doorbell{.range = {Puppet::kDoorbell, kHalfBytes},
+    uffdio_register doorbell{.range = {Puppet::kDoorbell, kOsPageBytes},
                              .mode = UFFDIO_REGISTER_MODE_MISSING};
     ioctl(puppet_.userfault.get(), UFFDIO_REGISTER, &doorbell);
     call(job::Call::Kind::map, Puppet::kHeap, 0);
@@ -126,7 +126,7 @@ class HostileJob {
                  .number = shift},
                 {}, files().any(input_).get());
     await(socket);
-    const uint64_t offset = input_.usually(input_.below(1600) * kHalfBytes + shift);
+    const uint64_t offset = input_.usually(input_.below(1600) * kOsPageBytes + shift);
     return call(imports ? job::Call::Kind::import : job::Call::Kind::map_file, heap_part(input_),
                 offset);
   }

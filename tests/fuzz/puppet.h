@@ -11,7 +11,7 @@
 
 #include "agent/control.h"
 #include "fuzz/surroundings.h"
-#include "pager/datagrams.h"
+#include "pager/linux/datagrams.h"
 
 namespace pagelend::fuzz {
 
@@ -74,7 +74,7 @@ class Puppet {
     syscall(SYS_close_range, 3, strings - 1, 0);
     syscall(SYS_close_range, strings + 1, ~0U, 0);
     act(Act::remap, kHeap);
-    act(Act::remap, {kDoorbell, kDoorbell + job::kHalfBytes});
+    act(Act::remap, {kDoorbell, kDoorbell + job::kOsPageBytes});
     job::Message message;
     const long fd = syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK | UFFD_USER_MODE_ONLY);
     syscall(SYS_sendmsg, strings, job::Datagram(message, nullptr, 0).to_send(static_cast<int>(fd)),
@@ -88,7 +88,7 @@ class Puppet {
 
   __attribute__((no_sanitize("address"))) static void act(Act what, job::Range range) {
     const auto byte_at = [](uintptr_t at) { return reinterpret_cast<volatile char*>(at); };
-    if (what == Act::ring) range = {kDoorbell, kDoorbell + job::kHalfBytes};
+    if (what == Act::ring) range = {kDoorbell, kDoorbell + job::kOsPageBytes};
     const size_t bytes = range.bytes();
     if (what == Act::drop || what == Act::ring) {
       syscall(SYS_madvise, range.start, bytes, MADV_DONTNEED);
@@ -102,7 +102,7 @@ class Puppet {
       syscall(SYS_mmap, range.start, bytes, PROT_READ | PROT_WRITE,
               MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
     }
-    for (uintptr_t at = range.start; at < range.end; at += job::kHalfBytes) {
+    for (uintptr_t at = range.start; at < range.end; at += job::kOsPageBytes) {
       if (what == Act::write) *byte_at(at) = 1;
       if (what == Act::read || what == Act::ring) (void)*byte_at(at);
     }

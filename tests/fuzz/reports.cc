@@ -1,7 +1,7 @@
-// Whatever a scout reports, its guide fetches only evicted pages, and only a window at a time.
+// Whatever a scout reports, its policy fetches only evicted pages, and only a window at a time.
 #include <set>
 
-#include "ahead/guide.h"
+#include "ahead/scout_policy.h"
 #include "fuzz/input.h"
 
 namespace pagelend::fuzz {
@@ -27,7 +27,7 @@ struct Pages : JobPages {
   bool answers_at_once = false;
 };
 
-void report(Guide& guide, Input& input, uint32_t run) {
+void report(ScoutPolicy& policy, Input& input, uint32_t run) {
   Report report{.run = static_cast<uint32_t>(input.usually(run)),
                 .ended = input.any<uint8_t>() % 2U,
                 .found = static_cast<uint32_t>(input.usually(0)),
@@ -37,7 +37,7 @@ void report(Guide& guide, Input& input, uint32_t run) {
   uint64_t bits = input.number() * kPageBytes;
   const uint64_t step = input.usually(kPageBytes);
   for (Sighting& sighting : sightings) sighting = std::bit_cast<Sighting>(bits += step);
-  guide.reported(report, sightings);
+  policy.reported(report, sightings);
 }
 
 }  // namespace
@@ -47,14 +47,15 @@ void run(Input& input) {
   Pages pages;
   const Allowance allowance;
   Counters counters;
-  std::optional<Guide> guide(std::in_place, timers, pages, allowance, counters, input.number());
+  std::optional<ScoutPolicy> policy(std::in_place, timers, pages, allowance, counters,
+                                    input.number());
   for (uint32_t run = 0; !input.empty(); timers.fire_due()) {
     switch (input.below(5)) {
       case 0: {
         const uint64_t page = input.number() * kPageBytes;
-        const auto order = guide->stalled({page, page, input.one_in(4)});
-        if (!order || order->run == run) break;
-        PL_CHECK(order->run == ++run && order->depth <= Allowance::kMaxDepth);
+        const auto command = policy->stalled({page, page, input.one_in(4)});
+        if (!command || command->run == run) break;
+        PL_CHECK(command->run == ++run && command->depth <= Allowance::kMaxDepth);
         break;
       }
       case 1:
@@ -66,10 +67,10 @@ void run(Input& input) {
         pages.answers_at_once = input.one_in(4);
         break;
       default:
-        report(*guide, input, run);
+        report(*policy, input, run);
     }
   }
-  guide.reset();
+  policy.reset();
   for (const auto& arrived : pages.pending) arrived(true);
 }
 

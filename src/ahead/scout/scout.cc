@@ -9,7 +9,7 @@
 namespace pagelend::ahead {
 namespace {
 
-/// A slice takes about 30 µs. Between two, the scout reports and looks for a new order.
+/// A slice takes about 30 µs. Between two, the scout reports and looks for a new command.
 constexpr int64_t kSliceFuel = 2000;
 /// A run ends after this many slices in a row that find no missing page.
 constexpr int kMaxBarrenSlices = 20;
@@ -41,57 +41,57 @@ void Scout::serve() {
     for (const uint64_t image : images_in(maps_)) machine_.replace_allocator(image);
   }
   Patches patches;
-  Order order;
+  Command command;
   while (true) {
     const ssize_t size = recv(socket_, &patches, sizeof patches, 0);
     if (size == sizeof patches) {
       machine_.set_patched({patches.loads.data(), patches.count});
       barren_ = kMaxBarrenSlices;
-    } else if (size == sizeof order) {
-      std::memcpy(static_cast<void*>(&order), &patches, sizeof order);
-      if (!order_waits()) obey(order);
+    } else if (size == sizeof command) {
+      std::memcpy(static_cast<void*>(&command), &patches, sizeof command);
+      if (!order_waits()) obey(command);
     } else {
       return;
     }
   }
 }
 
-void Scout::obey(const Order& order) {
+void Scout::obey(const Command& command) {
   last_report_ = now();
-  trail_.set_limit(order.probe_lead);
-  machine_.set_blind(order.probe_lead > 0);
-  const bool is_new = std::exchange(report_.run, order.run) != order.run;
-  if (is_new || (order.at_probe != 0 && !follow(order))) start(order);
+  trail_.set_limit(command.probe_lead);
+  machine_.set_blind(command.probe_lead > 0);
+  const bool is_new = std::exchange(report_.run, command.run) != command.run;
+  if (is_new || (command.at_probe != 0 && !follow(command))) start(command);
   if (trail_.untold() > 0) send_report();
-  explore(order);
+  explore(command);
   send_report(true);
 }
 
-std::optional<FaultSampler::Fault> Scout::stall_of(const Order& order) const {
-  if (order.registers) return FaultSampler::Fault{order.fault_address, *order.registers};
+std::optional<FaultSampler::Fault> Scout::stall_of(const Command& command) const {
+  if (command.registers) return FaultSampler::Fault{command.fault_address, *command.registers};
   return sampler_.latest();
 }
 
 // Returns whether the run is still worth going on with. One that has ended is, until the thread has
 // passed its last probe.
-bool Scout::follow(const Order& order) {
-  const auto fault = stall_of(order);
+bool Scout::follow(const Command& command) {
+  const auto fault = stall_of(command);
   const std::optional<uint32_t> passed =
-      fault ? trail_.follow(fault->address, order.unasked != 0) : std::nullopt;
+      fault ? trail_.follow(fault->address, command.unasked != 0) : std::nullopt;
   report_.followed += passed.value_or(0);
   return passed && (!has_ended() || trail_.lead() > kMinProbeBatch);
 }
 
-void Scout::start(const Order& order) {
+void Scout::start(const Command& command) {
   report_.found = found_ = 0;
   trail_.restart();
   probe_batch_ = kMinProbeBatch;
   // The latest fault is another if the thread has gone on, or stands inside a system call.
-  const auto fault = stall_of(order);
-  const uint64_t page = order.fault_address - order.fault_address % kSmallPageBytes;
+  const auto fault = stall_of(command);
+  const uint64_t page = command.fault_address - command.fault_address % kSmallPageBytes;
   const bool stands = fault && fault->address - page < kSmallPageBytes;
-  site_ = stands && order.probe_lead == 0 ? fault->registers.rip : 0;
-  price_ = Duration(order.price_ns);
+  site_ = stands && command.probe_lead == 0 ? fault->registers.rip : 0;
+  price_ = Duration(command.price_ns);
   const bool may_run = stands && (site_ == 0 || sites_.may_run(site_, price_)) && !job_has_device();
   barren_ = may_run ? 0 : kMaxBarrenSlices;
   if (has_ended()) return;
@@ -101,16 +101,16 @@ void Scout::start(const Order& order) {
   seen(page) = {.address = page, .missing = 1};
 }
 
-void Scout::explore(const Order& order) {
+void Scout::explore(const Command& command) {
   const auto finds = [this] { return found_ + trail_.count(); };
   Time last_find = now();
-  while (found_ < order.depth && !trail_.is_at_limit() && !has_ended()) {
+  while (found_ < command.depth && !trail_.is_at_limit() && !has_ended()) {
     const uint64_t before = finds();
     const bool stuck = machine_.run(kSliceFuel) == Machine::Status::stuck;
     barren_ = stuck ? kMaxBarrenSlices : finds() == before ? barren_ + 1 : 0;
     const Time time = now();
     if (barren_ == 0) last_find = time;
-    if (order.probe_lead == 0 && time - last_find > Duration(order.patience_ns)) {
+    if (command.probe_lead == 0 && time - last_find > Duration(command.patience_ns)) {
       barren_ = kMaxBarrenSlices;
     }
     if (stuck || order_waits()) return;
@@ -133,8 +133,8 @@ bool Scout::job_has_device() {
 }
 
 bool Scout::order_waits() const {
-  Order order;
-  return recv(socket_, &order, sizeof order, MSG_PEEK | MSG_DONTWAIT) >= 0;
+  Command command;
+  return recv(socket_, &command, sizeof command, MSG_PEEK | MSG_DONTWAIT) >= 0;
 }
 
 Sighting& Scout::seen(uint64_t page) { return seen_[page / kSmallPageBytes % seen_.size()]; }

@@ -17,11 +17,11 @@ class Scout {
   void serve();
 
  private:
-  void obey(const Order& order);
-  std::optional<FaultSampler::Fault> stall_of(const Order& order) const;
-  bool follow(const Order& order);
-  void start(const Order& order);
-  void explore(const Order& order);
+  void obey(const Command& command);
+  std::optional<FaultSampler::Fault> stall_of(const Command& command) const;
+  bool follow(const Command& command);
+  void start(const Command& command);
+  void explore(const Command& command);
   bool has_ended() const;
   bool job_has_device();
   bool order_waits() const;

@@ -32,7 +32,7 @@ Holdings::Holdings(Surroundings& node, Lender& lender)
   lender.shared_page_served = [this](const auto& key) { served(key); };
   lender.shared_page_dropped = [this](const auto& key) { drop(key.set, key.index / kRunPages); };
   lender.find_elsewhere = [this](const auto& key) {
-    Keeper* found = keeper(key.set);
+    Store* found = store(key.set);
     return found != nullptr ? found->encrypted(key.index) : Bytes{};
   };
   Router& router = node.context().router;
@@ -47,14 +47,14 @@ Holdings::Holdings(Surroundings& node, Lender& lender)
   router.on<RetireRun>([this](const Peer&, auto& order, Bytes) { retire(order.set, order.run); });
 }
 
-void Holdings::set_keeper(const SetId& set, Keeper* keeper) {
-  keepers_.erase(set);
-  if (keeper != nullptr) keepers_.emplace(set, keeper);
+void Holdings::set_store(const SetId& set, Store* store) {
+  stores_.erase(set);
+  if (store != nullptr) stores_.emplace(set, store);
 }
 
-Holdings::Keeper* Holdings::keeper(const SetId& set) const {
-  const auto found = keepers_.find(set);
-  return found == keepers_.end() ? nullptr : found->second;
+Holdings::Store* Holdings::store(const SetId& set) const {
+  const auto found = stores_.find(set);
+  return found == stores_.end() ? nullptr : found->second;
 }
 
 Holdings::HeldShard* Holdings::find(const ShardId& id) {
@@ -73,7 +73,7 @@ void Holdings::stored(const HostedPages::Key& key) {
     return;
   }
   add(key.set, run);
-  if (Keeper* found = keeper(key.set)) found->hosted(run);
+  if (Store* found = store(key.set)) found->hosted(run);
 }
 
 void Holdings::served(const HostedPages::Key& key) {
@@ -109,7 +109,7 @@ void Holdings::retire(const SetId& set, Run run) {
   const ShardId id = Layout(set).shard_of(run);
   find(id)->runs.erase(run);
   changed(id);
-  if (Keeper* found = keeper(set)) found->retire(run);
+  if (Store* found = store(set)) found->retire(run);
   retired_.push_back({node_.now() + node_.epoch * 5 / 4, {set, run}});
   drop_retired_.no_later_than(retired_.front().first);
 }
@@ -125,7 +125,7 @@ void Holdings::drop_retired() {
 void Holdings::drop(const SetId& set, Run run) {
   const ShardId id = Layout(set).shard_of(run);
   erase_hosted(set, run);
-  if (Keeper* found = keeper(set)) found->drop(run);
+  if (Store* found = store(set)) found->drop(run);
   if (HeldShard* shard = find(id); shard != nullptr && shard->runs.erase(run) != 0) changed(id);
 }
 
@@ -152,7 +152,7 @@ void Holdings::members_changed() {
 void Holdings::announce(const ShardId& id) {
   const std::array<Peer, 2> homes = node_.homes(id);
   std::set<Peer> listeners(homes.begin(), homes.end());
-  Announce message{.shard = id, .reads = keeper(id.set) != nullptr};
+  Announce message{.shard = id, .reads = store(id.set) != nullptr};
   if (HeldShard* shard = find(id)) {
     for (const Peer& former : std::exchange(shard->told, homes)) {
       if (former.boot) listeners.insert(former);
@@ -189,7 +189,7 @@ void Holdings::end_epoch() {
 // No lease ends a shared set, and owners load nothing in bulk while memory is scarce. So a set that
 // nobody uses gives up a quarter of its runs each epoch until that is over.
 void Holdings::make_way(const SetId& set, const HeldSet& held) {
-  if (keeper(set) != nullptr) return;
+  if (store(set) != nullptr) return;
   std::vector<Run> runs;
   for (const auto& [number, shard] : held.shards) {
     for (const auto& [run, served] : shard.runs) runs.push_back(run);

@@ -13,9 +13,9 @@ namespace pagelend {
 class Holdings {
  public:
   /// A local reader's store of runs.
-  class Keeper {
+  class Store {
    public:
-    virtual ~Keeper() = default;
+    virtual ~Store() = default;
     /// The lender now has this run of the set. This must not change the lender's pages.
     virtual void hosted(Run run) = 0;
     /// The run is still served, but is about to be dropped.
@@ -28,8 +28,8 @@ class Holdings {
   Holdings(Surroundings& node, Lender& lender);
 
   /// At most one for a set. Null takes it away.
-  void set_keeper(const SetId& set, Keeper* keeper);
-  /// The run is now whole, with the lender or the keeper.
+  void set_store(const SetId& set, Store* store);
+  /// The run is now whole, with the lender or the store.
   void add(const SetId& set, Run run);
   bool holds(const SetId& set, Run run);
   /// Takes the run out of the directory, and drops it once readers' hints have caught up.
@@ -60,7 +60,7 @@ class Holdings {
   };
   using RunName = std::pair<SetId, Run>;
 
-  Keeper* keeper(const SetId& set) const;
+  Store* store(const SetId& set) const;
   HeldShard* find(const ShardId& id);
   void stored(const HostedPages::Key& key);
   void served(const HostedPages::Key& key);
@@ -74,7 +74,7 @@ class Holdings {
   Surroundings& node_;
   HostedPages& pages_;
   std::map<SetId, HeldSet> sets_;
-  std::map<SetId, Keeper*> keepers_;
+  std::map<SetId, Store*> stores_;
   /// Runs that are still arriving, and those that already were when this epoch began.
   std::set<RunName> arriving_;
   std::set<RunName> overdue_;

@@ -30,12 +30,12 @@ Share::Share(Surroundings& node, Holdings& holdings, const SetId& set,
       adoptions_(node.context().timers),
       leave_(node.context().timers, [this] { leave(); }),
       review_(node.context().timers, [this] { review(); }) {
-  holdings_.set_keeper(set, this);
+  holdings_.set_store(set, this);
   review_.start_in(node.epoch);
 }
 
 Share::~Share() {
-  holdings_.set_keeper(layout_.set(), nullptr);
+  holdings_.set_store(layout_.set(), nullptr);
   node_.kept_runs -= kept_.size() + retired_.size();
 }
 

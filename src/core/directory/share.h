@@ -9,7 +9,7 @@ namespace pagelend {
 /// has room. If none has and several nodes read the set, each keeps a small share in its own
 /// memory, so that busy nodes serve each other. Every frame given to it has passed the seal's
 /// check.
-class Share : Holdings::Keeper {
+class Share : Holdings::Store {
  public:
   Share(Surroundings& node, Holdings& holdings, const SetId& set,
         std::unique_ptr<PageCipher> cipher, std::string name, std::function<void()> finished);

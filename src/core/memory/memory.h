@@ -124,7 +124,8 @@ class Memory {
   std::function<void(size_t pages)> drop_hosted;
   /// Set by the replicas' store: less is free, and that many replicas must go before it returns.
   std::function<void(size_t pages)> replicas_crowded;
-  /// Set by the owner, whose leftovers lie in unused frames: called whenever those become fewer.
+  /// Set by the owner, whose victim cache lies in unused frames: called whenever those become
+  /// fewer.
   std::function<void()> filled;
   /// The same for an emergency: it drops those that are the quickest to go, whatever their age. It
   /// also frees the memory of the first `doomed`, all of which the caller must shed before long.

@@ -24,7 +24,7 @@ OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
 OwnedSet::~OwnedSet() {
   if (Admission* admission = borrowing_.placement.admission()) admission->leave(*this);
   borrowing_.lines.leave(*this);
-  owner_.leftovers_.erase(id_);
+  owner_.victim_cache_.erase(id_);
   owner_.sets_.erase(id_);
 }
 
@@ -65,7 +65,7 @@ void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
   if (!choice.worth_pushing()) return;
   if (frame) choice.pushed();
   if (frame && borrowing_.placement.full())
-    return owner_.leftovers_.keep(id_, index, frame.bytes(), age);
+    return owner_.victim_cache_.keep(id_, index, frame.bytes(), age);
   place(index, std::move(frame), age);
 }
 
@@ -97,7 +97,7 @@ void OwnedSet::forget(PageIndex index) {
   set_away(index, false);
   copies_.release(index);
   pushes_.cancel(index);
-  owner_.leftovers_.erase(id_, index);
+  owner_.victim_cache_.erase(id_, index);
   fetches_.supersede(index);
 }
 
@@ -145,7 +145,7 @@ void OwnedSet::maintain() {
 
 Frame OwnedSet::held(PageIndex index) {
   const Frame frame = pushes_.held(index);
-  return frame ? frame : owner_.leftovers_.take(id_, index);
+  return frame ? frame : owner_.victim_cache_.take(id_, index);
 }
 
 Fetches::Whereabouts OwnedSet::locate(PageIndex index, Urgency /*urgency*/) {
@@ -187,7 +187,7 @@ void OwnedSet::earn(size_t pages) {
 }
 
 bool OwnedSet::has_place(PageIndex index) const {
-  return copies_.usable(index) || pushes_.holds(index) || owner_.leftovers_.holds(id_, index);
+  return copies_.usable(index) || pushes_.holds(index) || owner_.victim_cache_.holds(id_, index);
 }
 
 bool OwnedSet::is_hole(PageIndex index) const {

@@ -8,10 +8,10 @@ Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement&
              PageCipher& cipher, Duration epoch)
     : borrowing_(context, memory, placement),
       refill_(borrowing_, resident),
-      leftovers_(borrowing_,
-                 [this](const SetId& set, PageIndex index, Frame frame, Age age) {
-                   sets_.at(set)->place(index, std::move(frame), age);
-                 }),
+      victim_cache_(borrowing_,
+                    [this](const SetId& set, PageIndex index, Frame frame, Age age) {
+                      sets_.at(set)->place(index, std::move(frame), age);
+                    }),
       cipher_(cipher),
       epoch_(epoch),
       maintain_(context.timers, [this] {

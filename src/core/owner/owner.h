@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "core/owner/leftovers.h"
 #include "core/owner/page_set.h"
 #include "core/owner/refill.h"
+#include "core/owner/victim_cache.h"
 
 namespace pagelend {
 
@@ -30,7 +30,7 @@ class Owner : public SetOpener {
 
   Borrowing borrowing_;
   Refill refill_;
-  Leftovers leftovers_;
+  VictimCache victim_cache_;
   PageCipher& cipher_;
   Duration epoch_;
   std::map<SetId, OwnedSet*> sets_;

@@ -13,10 +13,10 @@ std::string failed_sync(std::error_code error) {
   return fmt::format("a sync failed: {}", error.message());
 }
 
-class Loader : public std::enable_shared_from_this<Loader> {
+class LogReader : public std::enable_shared_from_this<LogReader> {
  public:
-  Loader(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file, Slot file_slots,
-         ImageLoaded done)
+  LogReader(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file, Slot file_slots,
+            ImageLoaded done)
       : memory_(memory),
         file_(disk, file),
         file_slots_(file_slots),
@@ -172,7 +172,7 @@ void mend_root(Memory& memory, LogFile& file, Image& image, DiskDone done) {
 void load_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file,
                 uint64_t file_bytes, ImageLoaded done) {
   const auto slots = static_cast<Slot>(std::min<uint64_t>(file_bytes / kPageBytes, INT32_MAX));
-  std::make_shared<Loader>(memory, disk, file, slots, std::move(done))->read_roots();
+  std::make_shared<LogReader>(memory, disk, file, slots, std::move(done))->read_roots();
 }
 
 }  // namespace pagelend::volume

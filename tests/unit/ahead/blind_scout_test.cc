@@ -5,8 +5,8 @@
 #include <set>
 #include <thread>
 
-#include "ahead/guide.h"
 #include "ahead/scout/scout.h"
+#include "ahead/scout_policy.h"
 
 // Sums the cells that a linear congruential sequence picks: rdi is a table of 2^20 cells, rsi the
 // sequence's state, and rdx the number of probes. With r9 = -1 each cell also changes the state.
@@ -54,7 +54,7 @@ class FakeJob : public JobPages, public JobLines {
   size_t most_present = 0;
 };
 
-/// Plays a thread whose load is patched, with a real scout and its guide.
+/// Plays a thread whose load is patched, with a real scout and its policy.
 class BlindScoutTest : public testing::Test {
  protected:
   BlindScoutTest() {
@@ -108,14 +108,14 @@ class BlindScoutTest : public testing::Test {
   }
 
   void stall(const Stall& stall) {
-    const std::optional<Order> order = guide_.stalled(stall);
-    if (!order) return;
-    send(socket_.get(), &*order, sizeof *order, 0);
+    const std::optional<Command> command = policy_.stalled(stall);
+    if (!command) return;
+    send(socket_.get(), &*command, sizeof *command, 0);
     Report report;
     do {
       const ssize_t size = recv(socket_.get(), &report, sizeof report, 0);
       report.busy_ns = report.delayed_ns = 0;
-      guide_.reported(
+      policy_.reported(
           report,
           std::span(report.sightings).first((size - kReportHeaderBytes) / sizeof(Sighting)));
     } while (report.paused == 0);
@@ -126,7 +126,7 @@ class BlindScoutTest : public testing::Test {
   Timers timers_;
   Allowance allowance_;
   Lines lines_{.sink = &job_};
-  Guide guide_{timers_, job_, allowance_, counters_, 1, lines_};
+  ScoutPolicy policy_{timers_, job_, allowance_, counters_, 1, lines_};
   Fd socket_;
   std::jthread scout_;
 };

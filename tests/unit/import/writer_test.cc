@@ -1,7 +1,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
-#include "pager/offers.h"
+#include "pager/files/offers.h"
 #include "seal/sealer.h"
 #include "unit/pager/live_job.h"
 

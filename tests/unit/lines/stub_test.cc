@@ -12,7 +12,7 @@
 namespace pagelend::lines {
 namespace {
 
-using job::kHalfBytes;
+using job::kOsPageBytes;
 
 constexpr uint64_t kStatusFlags = 0x8d5;
 constexpr uint64_t kDirectionFlag = 0x400;
@@ -51,7 +51,7 @@ read_operand(StubFrame& frame, uintptr_t /*address*/, size_t bytes) {
 /// Loads a State, runs the instruction at `site` and saves the State again.
 class Harness : public Xbyak::CodeGenerator {
  public:
-  Harness(uint8_t* room, std::span<const uint8_t> instruction) : CodeGenerator(kHalfBytes, room) {
+  Harness(uint8_t* room, std::span<const uint8_t> instruction) : CodeGenerator(kOsPageBytes, room) {
     const std::array kept{rbx, rbp, r12, r13, r14, r15, rdi};
     for (const Xbyak::Reg64& name : kept) push(name);
     for (int i = 0; i < 16; ++i)
@@ -102,12 +102,12 @@ class StubTest : public testing::Test {
   /// All that a jump from its middle can reach.
   static constexpr size_t kReach = size_t{1} << 32U;
 
-  void TearDown() override { munmap(space_, kReach + 4 * kHalfBytes); }
+  void TearDown() override { munmap(space_, kReach + 4 * kOsPageBytes); }
 
   static void make_usable(uint8_t* start, size_t bytes) {
-    ASSERT_EQ(
-        mprotect(start - uintptr_t(start) % kHalfBytes, bytes, PROT_READ | PROT_WRITE | PROT_EXEC),
-        0);
+    ASSERT_EQ(mprotect(start - uintptr_t(start) % kOsPageBytes, bytes,
+                       PROT_READ | PROT_WRITE | PROT_EXEC),
+              0);
   }
 
   Load::Code random_code() {
@@ -142,17 +142,17 @@ class StubTest : public testing::Test {
   }
 
   Random random_{1};
-  uint8_t* space_ = static_cast<uint8_t*>(mmap(nullptr, kReach + 4 * kHalfBytes, PROT_NONE,
+  uint8_t* space_ = static_cast<uint8_t*>(mmap(nullptr, kReach + 4 * kOsPageBytes, PROT_NONE,
                                                MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
   uint8_t* code_ = space_ + kReach / 2;
-  uint8_t* data_ = code_ + kHalfBytes;
+  uint8_t* data_ = code_ + kOsPageBytes;
   SharedWindow window_{256};
 };
 
 TEST_F(StubTest, LeavesEveryRegisterAsTheLoadWould) {
   if (!__builtin_cpu_supports("bmi2")) GTEST_SKIP() << "the processor lacks some of the loads";
-  make_usable(code_, 2 * kHalfBytes);
-  const Range page{uintptr_t(data_), uintptr_t(data_) + kHalfBytes};
+  make_usable(code_, 2 * kOsPageBytes);
+  const Range page{uintptr_t(data_), uintptr_t(data_) + kOsPageBytes};
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
   std::map<ZydisMnemonic, int> tried;
@@ -177,7 +177,7 @@ TEST_F(StubTest, LeavesEveryRegisterAsTheLoadWould) {
     if (jumps.empty()) continue;
     const Load::Jump jump = jumps[random_() % jumps.size()];
     const uint64_t target = jump.targets.start + random_() % jump.targets.bytes();
-    if (Range{uintptr_t(code_) - kHalfBytes, page.end}.contains(target)) continue;
+    if (Range{uintptr_t(code_) - kOsPageBytes, page.end}.contains(target)) continue;
     const Load::Stub stub =
         load.stub(target, {uintptr_t(&window_.window()), uintptr_t(read_operand)});
     make_usable(reinterpret_cast<uint8_t*>(target), Layout::kStubMappingBytes);

@@ -1,8 +1,8 @@
-#include "pager/changes.h"
+#include "pager/paging/changes.h"
 
 #include <gtest/gtest.h>
 
-#include "pager/remains.h"
+#include "pager/jobs/space_reaper.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {
@@ -27,8 +27,8 @@ struct LateEventTest : testing::Test, LiveJob {
     }
   }
 
-  Remains remains{job, [] {}};
-  Remains::Space space = remains.create({});
+  SpaceReaper reaper{job, [] {}};
+  SpaceReaper::Space space = reaper.create({});
   Userfault userfault{Fd()};
   Loader loader{job, *space, userfault};
   Changes changes{job,

@@ -1,4 +1,4 @@
-#include "pager/installer.h"
+#include "pager/paging/installer.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

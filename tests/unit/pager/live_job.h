@@ -1,7 +1,7 @@
 #pragma once
 
 #include "fuzz/live_node.h"
-#include "pager/job_context.h"
+#include "pager/jobs/job_context.h"
 
 namespace pagelend::pager {
 

@@ -3,13 +3,13 @@
 #include <sstream>
 
 #include "agent/raw_calls.h"
-#include "pager/counters.h"
-#include "pager/descriptors.h"
-#include "pager/early_wake.h"
-#include "pager/page_table.h"
-#include "pager/proc_maps.h"
-#include "pager/streaks.h"
-#include "pager/write_habit.h"
+#include "pager/limits/descriptors.h"
+#include "pager/linux/proc_maps.h"
+#include "pager/paging/counters.h"
+#include "pager/paging/page_table.h"
+#include "pager/prefetch/early_wake.h"
+#include "pager/prefetch/streaks.h"
+#include "pager/prefetch/write_habit.h"
 
 namespace pagelend::pager {
 namespace {
@@ -73,13 +73,13 @@ TEST(AreaMap, AgreesWithAnArrayOfHalves) {
   for (int step = 0; step < 5000; ++step) {
     const size_t first = 1 + random() % 180;
     const size_t count = 1 + random() % 15;
-    const Range range{first * kHalfBytes, (first + count) * kHalfBytes};
+    const Range range{first * kOsPageBytes, (first + count) * kOsPageBytes};
     const auto kind = static_cast<int>(random() % 3);
     kind == 0 ? areas.erase(range) : areas.put({.range = range, .wiped_on_fork = kind == 2});
     std::fill_n(model.begin() + first, count, kind);
     size_t runs = 0;
     for (size_t half = 1; half < model.size(); ++half) {
-      const Area* area = areas.find(half * kHalfBytes);
+      const Area* area = areas.find(half * kOsPageBytes);
       ASSERT_EQ(area == nullptr ? 0 : 1 + area->wiped_on_fork, model[half]);
       runs += model[half] != 0 && model[half] != model[half - 1] ? 1 : 0;
     }

@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
-#include "pager/fork_room.h"
-#include "pager/remains.h"
-#include "pager/unsealed_pages.h"
+#include "pager/files/unsealed_pages.h"
+#include "pager/jobs/space_reaper.h"
+#include "pager/limits/fork_room.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {
@@ -28,8 +28,8 @@ struct ForkRoomTest : testing::Test, LiveJob {
   }
 
   static constexpr uintptr_t kStart = Chunk::kMaxBytes;
-  Remains remains{job, [] {}};
-  Remains::Space space = remains.create({});
+  SpaceReaper reaper{job, [] {}};
+  SpaceReaper::Space space = reaper.create({});
   ForkRoom room{job, space->residency()};
   bool ready = false;
 };

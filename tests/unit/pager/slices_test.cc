@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "pager/remains.h"
+#include "pager/jobs/space_reaper.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {
@@ -23,12 +23,12 @@ struct SlicesTest : testing::Test, LiveJob {
   size_t candidates() const { return cache.resident.size(); }
 
   bool emptied = false;
-  Remains remains{job, [this] { emptied = true; }};
-  Remains::Space space = remains.create({});
+  SpaceReaper reaper{job, [this] { emptied = true; }};
+  SpaceReaper::Space space = reaper.create({});
 };
 
 TEST_F(SlicesTest, ACopyInSlicesHasEveryPageAndTheSameAreas) {
-  const Remains::Space child = remains.create({});
+  const SpaceReaper::Space child = reaper.create({});
   for (Range left = job::kEverywhere; !left.empty();) {
     const Range slice = space->first_slice(left);
     const size_t before = child->residency().size();
@@ -87,17 +87,17 @@ TEST_F(SlicesTest, SplittingAChunkChargesNoPageTwice) {
   EXPECT_EQ(cache.memory.own(), peak - 1);
 }
 
-TEST(Chores, TakeTurnsAndLeaveTheLoopItsOwn) {
+TEST(Slicer, TakeTurnsAndLeaveTheLoopItsOwn) {
   Timers timers;
-  Chores chores(timers);
+  Slicer slicer(timers);
   std::string order;
-  const auto slow_step = [&order](Chore& chore, char name) {
+  const auto slow_step = [&order](SlicedTask& task, char name) {
     usleep(1000);
     order += name;
-    chore.ask();
+    task.ask();
   };
-  Chore first(chores, [&] { slow_step(first, 'a'); });
-  Chore second(chores, [&] { slow_step(second, 'b'); });
+  SlicedTask first(slicer, [&] { slow_step(first, 'a'); });
+  SlicedTask second(slicer, [&] { slow_step(second, 'b'); });
   first.ask();
   second.ask();
   for (const char* expected : {"a", "ab", "aba"}) {

@@ -1,0 +1,193 @@
+#include "ahead/scout_policy.h"
+
+#include <algorithm>
+
+namespace pagelend::ahead {
+namespace {
+
+/// About one batch of evictions.
+constexpr size_t kMaxLate = 32;
+
+}  // namespace
+
+ScoutPolicy::ScoutPolicy(Timers& timers, JobPages& pages, const Allowance& allowance,
+                         Counters& counters, uint64_t seed, const Lines& lines)
+    : timers_(timers),
+      pages_(pages),
+      allowance_(allowance),
+      counters_(counters),
+      lines_(lines),
+      payoff_(seed),
+      line_policy_(lines),
+      fetch_more_(timers, [this] { fetch_guesses(); }) {}
+
+// A stall that the scout has not foreseen means that it is behind, lost or finished. One that it
+// has shows how far the thread has come.
+std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
+  if (line_policy_.stalled_at_probe(stall)) return command_at_probe(stall);
+  ++misses_;
+  if (!stall.under_way) payoff_.missed(timers_.now());
+  const uint64_t page = stall.registers ? pages_.evicted(stall.address).value_or(0) : stall.page;
+  const bool audited = settle_audits(page);
+  const bool on_path = pass_to(page);
+  if (stall.under_way || (audited ? running_ || in_flight_ > 0 : on_path)) return go_deeper();
+  payoff_.set_load(allowance_.load);
+  payoff_.stalled();
+  guesses_.clear();
+  path_.clear();
+  late_.clear();
+  found_ = 0;
+  running_ = line_policy_.lead() > 0 || payoff_.affordable();
+  if (!running_) return std::nullopt;
+  ++counters_.runs;
+  payoff_.started_run();
+  command_ = {.run = command_.run + 1,
+              .depth = lead(),
+              .fault_address = stall.address,
+              .patience_ns = as_nanoseconds(payoff_.patience()),
+              .price_ns = as_nanoseconds(payoff_.price()),
+              .probe_lead = line_policy_.lead(),
+              .registers = stall.registers};
+  return command_;
+}
+
+// Only the scout knows the probes that it has yet to report, so it decides whether to start again.
+Command ScoutPolicy::command_at_probe(const Stall& stall) {
+  command_.depth = found_ + lead();
+  command_.fault_address = stall.address;
+  command_.probe_lead = line_policy_.lead();
+  Command command = command_;
+  command.at_probe = 1;
+  command.unasked = stall.under_way ? 0 : 1;
+  command.registers = stall.registers;
+  return command;
+}
+
+uint32_t ScoutPolicy::lead() const {
+  return payoff_.trust() == Trust::full ? allowance_.depth : Allowance::kMinDepth;
+}
+
+// Bounds the queue of guesses. A thread that has not used a guess this many misses later never
+// will.
+size_t ScoutPolicy::horizon() const {
+  return size_t{2} * std::max(allowance_.depth, Allowance::kUsualDepth);
+}
+
+// Returns whether the page lay on the run's path.
+bool ScoutPolicy::pass_to(uint64_t page) {
+  const auto found = std::ranges::find(path_, page);
+  if (found == path_.end()) return false;
+  path_.erase(path_.begin(), found + 1);
+  return true;
+}
+
+// A new run would leave the link idle for some round trips, and go over old ground.
+std::optional<Command> ScoutPolicy::go_deeper() {
+  const uint32_t depth = found_ - std::min<uint32_t>(found_, path_.size()) + lead();
+  if (!running_ || !payoff_.affordable() || depth < command_.depth + lead() / 4)
+    return std::nullopt;
+  command_.depth = depth;
+  return command_;
+}
+
+void ScoutPolicy::reported(const Report& report, std::span<const Sighting> sightings) {
+  const Duration busy(report.busy_ns);
+  command_.probe_lead > 0 ? line_policy_.worked(busy)
+                          : payoff_.worked(busy, Duration(report.delayed_ns));
+  counters_.scout_time += busy;
+  line_policy_.followed(report.followed);
+  const size_t probes = std::min<size_t>(report.probes, sightings.size());
+  counters_.lines += line_policy_.named(sightings.last(probes));
+  if (report.run != command_.run) return;
+  running_ &= report.ended == 0;
+  found_ = report.found;
+  for (const Sighting sighting : sightings.first(sightings.size() - probes)) {
+    const std::optional<uint64_t> page = pages_.evicted(sighting.address);
+    const bool written = sighting.written != 0 && payoff_.trust() == Trust::full;
+    if (page && guesses_.size() < horizon()) {
+      guesses_.push_back({*page, written, sighting.line != 0 ? uint64_t{sighting.address} : 0});
+      if (path_.size() < horizon()) path_.push_back(*page);
+    } else if (!page && payoff_.trust() != Trust::none &&
+               !pages_.expect_use(sighting.address, written) && late_.size() < kMaxLate) {
+      late_.push_back({sighting.address, written});
+    }
+  }
+  fetch_guesses();
+}
+
+// Returns whether the page was under a spot check.
+bool ScoutPolicy::settle_audits(std::optional<uint64_t> faulted_page) {
+  bool found = false;
+  std::erase_if(spot_checks_, [&](const SpotCheck& check) {
+    const bool right = check.page == faulted_page;
+    if (!right && misses_ < check.deadline) return false;
+    // Read-ahead or another thread has fetched it, which shows nothing.
+    if (!right && !is_lacking(check.page, check.probe)) return true;
+    found |= right;
+    payoff_.audited(right);
+    ++counters_.audits;
+    counters_.audits_right += right ? 1 : 0;
+    return true;
+  });
+  return found;
+}
+
+bool ScoutPolicy::is_lacking(uint64_t page, uint64_t probe) const {
+  if (probe != 0 && lines_.sink != nullptr) return lines_.sink->lacks(probe);
+  return pages_.evicted(page).has_value();
+}
+
+bool ScoutPolicy::under_audit(uint64_t page) const {
+  return std::ranges::find(spot_checks_, page, &SpotCheck::page) != spot_checks_.end();
+}
+
+void ScoutPolicy::fetch_guesses() {
+  std::erase_if(late_, [this](Guess late) {
+    const std::optional<uint64_t> page = pages_.evicted(late.page);
+    if (page) guesses_.push_front({*page, late.written});
+    return page || pages_.expect_use(late.page, late.written);
+  });
+  while (!guesses_.empty() && in_flight_ < allowance_.window) {
+    const Guess guess = guesses_.front();
+    guesses_.pop_front();
+    if (!pages_.evicted(guess.page)) {
+      pages_.expect_use(guess.page, guess.written);
+      continue;
+    }
+    const bool as_line = guess.probe != 0 && lines_.sink != nullptr;
+    if (under_audit(guess.page) || (as_line && !is_lacking(guess.page, guess.probe))) continue;
+    ++misses_;
+    if (payoff_.wants_audit(timers_.now())) {
+      settle_audits(std::nullopt);
+      spot_checks_.push_back({guess.page, guess.probe, misses_ + horizon()});
+    } else if (payoff_.trust() != Trust::none) {
+      as_line ? fetch_line(guess.probe) : fetch(guess);
+    }
+  }
+}
+
+void ScoutPolicy::fetch_line(uint64_t probe) {
+  if (lines_.sink->want({&probe, 1}) == 0) return;
+  ++counters_.lines;
+  payoff_.missed(timers_.now());
+  payoff_.guess_arrived();
+}
+
+void ScoutPolicy::fetch(Guess guess) {
+  const bool trusted = payoff_.trust() == Trust::full;
+  const auto arrived = [this, asked = timers_.now(), alone = in_flight_++ == 0](bool installed) {
+    --in_flight_;
+    if (!guesses_.empty() || !late_.empty()) fetch_more_.soon();
+    if (!installed) return;
+    ++counters_.prefetched;
+    // It had not left the node, so hardly a wait is saved.
+    if (asked == timers_.now()) return;
+    payoff_.missed(timers_.now());
+    payoff_.guess_arrived();
+    if (alone) payoff_.timed_fetch(timers_.now() - asked);
+  };
+  pages_.prefetch(guess.page, trusted ? Urgency::ahead : Urgency::guess, guess.written,
+                  lifetime_.guard(arrived));
+}
+
+}  // namespace pagelend::ahead

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "ahead/counters.h"
+#include "ahead/job_pages.h"
+#include "ahead/line_scout_policy.h"
+#include "ahead/messages.h"
+#include "ahead/payoff.h"
+#include "core/base/lifetime.h"
+#include "core/base/timers.h"
+
+namespace pagelend::ahead {
+
+/// What one scout may ask of the node. It changes as scouts come and go.
+struct Allowance {
+  /// The most missing pages by which a run leads. They must stay until the thread gets there.
+  uint32_t depth = kUsualDepth;
+  /// The most guesses that are fetched at once. A fault waits behind them on the link.
+  size_t window = kMaxWindow;
+  /// The share of the machine's cores that have been busy lately.
+  double load = 0;
+
+  static constexpr uint32_t kMinDepth = 32;
+  static constexpr uint32_t kUsualDepth = 256;
+  static constexpr uint32_t kMaxDepth = 1024;
+  static constexpr size_t kMinWindow = 8;
+  static constexpr size_t kMaxWindow = 48;
+};
+
+/// Directs the scout of one thread: when it starts a run, and what is fetched of the pages that it
+/// reports. Does no I/O.
+class ScoutPolicy {
+ public:
+  ScoutPolicy(Timers& timers, JobPages& pages, const Allowance& allowance, Counters& counters,
+              uint64_t seed, const Lines& lines = kNoLines);
+
+  /// Returns the command for the scout, if any.
+  std::optional<Command> stalled(const Stall& stall);
+
+  void reported(const Report& report, std::span<const Sighting> sightings);
+
+ private:
+  struct Guess {
+    uint64_t page;
+    bool written;
+    /// If it is not 0, only the line with this address is needed.
+    uint64_t probe = 0;
+  };
+  struct SpotCheck {
+    uint64_t page;
+    uint64_t probe;
+    /// The guess was wrong if the thread has not faulted on it when `misses_` reaches this.
+    uint64_t deadline;
+  };
+
+  static inline const Lines kNoLines;
+
+  uint32_t lead() const;
+  size_t horizon() const;
+  Command command_at_probe(const Stall& stall);
+  bool pass_to(uint64_t page);
+  std::optional<Command> go_deeper();
+  bool settle_audits(std::optional<uint64_t> faulted_page);
+  bool is_lacking(uint64_t page, uint64_t probe) const;
+  bool under_audit(uint64_t page) const;
+  void fetch_guesses();
+  void fetch_line(uint64_t probe);
+  void fetch(Guess guess);
+
+  Timers& timers_;
+  JobPages& pages_;
+  const Allowance& allowance_;
+  Counters& counters_;
+  const Lines& lines_;
+  Payoff payoff_;
+  LineScoutPolicy line_policy_;
+  /// The latest.
+  Command command_;
+  /// The run can go deeper.
+  bool running_ = false;
+  /// Pages that the present run has found and that are not yet being fetched, in order of need.
+  std::deque<Guess> guesses_;
+  /// Its guesses that the thread is not known to have reached, and how many pages it has found.
+  std::deque<uint64_t> path_;
+  uint32_t found_ = 0;
+  /// Pages that the run used just as they were being evicted.
+  std::vector<Guess> late_;
+  std::deque<SpotCheck> spot_checks_;
+  size_t in_flight_ = 0;
+  /// Stalls and guesses so far.
+  uint64_t misses_ = 0;
+  Timer fetch_more_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::ahead

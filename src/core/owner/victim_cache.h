@@ -1,0 +1,58 @@
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "core/owner/borrowing.h"
+
+namespace pagelend {
+
+/// Clean victims that stay on their own node for as long as they can, in the frames that it keeps
+/// free for pages in transit and for evicting ahead. When all idle memory is taken, each spares
+/// some page from being on disk only. They are not charged. The oldest are passed on just before
+/// their frames are needed, and dropped if demand comes faster, so nothing ever waits for them.
+class VictimCache {
+ public:
+  /// Never called from within a charge.
+  using PassOn = std::function<void(const SetId& set, PageIndex index, Frame frame, Age age)>;
+
+  VictimCache(Borrowing& borrowing, PassOn pass_on);
+  VictimCache(const VictimCache&) = delete;
+  VictimCache& operator=(const VictimCache&) = delete;
+  ~VictimCache() { memory_.filled = nullptr; }
+
+  /// Keeps a copy of a page that is not here yet.
+  void keep(const SetId& set, PageIndex index, Bytes page, Age age);
+  bool holds(const SetId& set, PageIndex index) const { return places_.contains({set, index}); }
+  /// Removes the page, and gives it as a charged frame if it was here.
+  Frame take(const SetId& set, PageIndex index);
+  void erase(const SetId& set, PageIndex index);
+  void erase(const SetId& set);
+  size_t size() const { return pages_.size(); }
+
+ private:
+  using Key = std::pair<SetId, PageIndex>;
+  struct Page {
+    Key key;
+    Frame frame;
+    Age age = 0;
+  };
+  using Places = std::map<Key, std::list<Page>::iterator>;
+
+  void give_way();
+  size_t surplus() const;
+  void pass_on_surplus();
+  Places::iterator erase(Places::iterator place);
+
+  Borrowing& borrowing_;
+  Memory& memory_;
+  PassOn pass_on_;
+  size_t reserve_;
+  /// The frames that are left empty for demand that comes during a push. Each drop widens it.
+  double margin_ = 0;
+  std::list<Page> pages_;
+  Places places_;
+  Timer timer_;
+};
+
+}  // namespace pagelend

@@ -1,0 +1,112 @@
+#include "pager/files/file_leases.h"
+
+#include <fcntl.h>
+#include <sys/eventfd.h>
+#include <sys/inotify.h>
+
+#include <atomic>
+#include <csignal>
+#include <fstream>
+
+namespace pagelend::pager {
+namespace {
+
+constexpr Duration kLookInterval = 10ms;
+
+std::atomic<int> signalled_fd = -1;
+
+void on_signal(int /*signal*/) {
+  const int error = errno;
+  eventfd_write(signalled_fd, 1);
+  errno = error;
+}
+
+/// False if it only tells of watches that have ended. The events of a file carry no name.
+bool read_changes(int inotify) {
+  bool any = false;
+  for (inotify_event event{}; read(inotify, &event, sizeof event) > 0;)
+    any |= event.mask != IN_IGNORED;
+  return any;
+}
+
+}  // namespace
+
+Duration lease_break_time() {
+  constexpr int kDefault = 45;
+  int seconds = 0;
+  std::ifstream("/proc/sys/fs/lease-break-time") >> seconds;
+  return std::chrono::seconds(seconds > 0 ? std::min(seconds, kDefault) : kDefault);
+}
+
+bool is_lease_intact(int file, uint64_t bytes) {
+  struct stat status{};
+  return fcntl(file, F_GETLEASE) == F_RDLCK && fstat(file, &status) == 0 &&
+         std::cmp_equal(status.st_size, bytes);
+}
+
+FileLeases::FileLeases(EventLoop& loop)
+    : loop_(loop),
+      signalled_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
+      watch_(loop, signalled_.get(), EPOLLIN, [this](uint32_t) { check_all(); }),
+      look_(loop.timers(), [this] { check_all(); }) {
+  signalled_fd = signalled_.get();
+  struct sigaction action{};
+  action.sa_handler = on_signal;
+  action.sa_flags = SA_RESTART;
+  sigaction(SIGIO, &action, nullptr);
+  sigaddset(&action.sa_mask, SIGIO);
+  pthread_sigmask(SIG_UNBLOCK, &action.sa_mask, nullptr);
+}
+
+FileLeases::~FileLeases() { signalled_fd = -1; }
+
+int FileLeases::notice_changes_to(int file) {
+  if (!changed_) changed_ = Fd(inotify_init1(IN_CLOEXEC | IN_NONBLOCK));
+  if (changed_ && !watch_changed_) {
+    watch_changed_.emplace(loop_, changed_.get(), EPOLLIN, [this](uint32_t) {
+      if (read_changes(changed_.get())) check_all();
+    });
+  }
+  const int number =
+      inotify_add_watch(changed_.get(), fmt::format("/proc/self/fd/{}", file).c_str(), IN_MODIFY);
+  if (number < 0) look_.no_later_than(loop_.timers().now() + kLookInterval);
+  return *noticed_.insert(number);
+}
+
+void FileLeases::stop_noticing(int number) {
+  noticed_.erase(noticed_.find(number));
+  if (!noticed_.contains(number)) inotify_rm_watch(changed_.get(), number);
+}
+
+void FileLeases::check_all() {
+  eventfd_t ignored = 0;
+  eventfd_read(signalled_.get(), &ignored);
+  if (noticed_.contains(-1)) look_.start_in(kLookInterval);
+  for (FileLease* lease : leases_) {
+    const OfferedFile& file = lease->file_;
+    if (lease->is_wanted_ || is_lease_intact(file.content.get(), file.bytes())) continue;
+    lease->is_wanted_ = true;
+    lease->wanted_();
+  }
+}
+
+FileLease::FileLease(FileLeases& leases, const OfferedFile& file, std::function<void()> wanted)
+    : leases_(leases),
+      file_(file),
+      wanted_(std::move(wanted)),
+      noticed_(leases.notice_changes_to(file.content.get())) {
+  if (!is_lease_intact(file.content.get(), file.bytes())) {
+    leases_.stop_noticing(noticed_);
+    throw std::system_error(EAGAIN, std::generic_category());
+  }
+  leases_.leases_.insert(this);
+}
+
+// The descriptors are closed only later, and a writer may be waiting.
+FileLease::~FileLease() {
+  for (const Fd* each : {&file_.content, &file_.for_job}) fcntl(each->get(), F_SETLEASE, F_UNLCK);
+  leases_.stop_noticing(noticed_);
+  leases_.leases_.erase(this);
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <set>
+
+#include "os/event_loop.h"
+#include "pager/files/offered_file.h"
+
+namespace pagelend::pager {
+
+class FileLease;
+
+/// How long the kernel makes a writer wait for a lease, up to its default of 45 s.
+Duration lease_break_time();
+
+/// Hears from the kernel that somebody wants to write a leased file, by SIGIO, or has emptied one
+/// with `O_RDONLY | O_TRUNC`, which breaks no lease, by inotify. One a process.
+class FileLeases {
+ public:
+  explicit FileLeases(EventLoop& loop);
+  FileLeases(const FileLeases&) = delete;
+  FileLeases& operator=(const FileLeases&) = delete;
+  ~FileLeases();
+
+ private:
+  friend class FileLease;
+
+  /// Gives inotify's number for the file, or a negative one if the kernel has none left.
+  int notice_changes_to(int file);
+  void stop_noticing(int number);
+  void check_all();
+
+  EventLoop& loop_;
+  Fd signalled_;
+  Watch watch_;
+  /// It is made when it is first needed: a user gets 128, and a local cluster has more nodes.
+  Fd changed_;
+  std::optional<Watch> watch_changed_;
+  /// Once for each lease, since those of one file get the same number.
+  std::multiset<int> noticed_;
+  /// Runs while some file has no such number.
+  Timer look_;
+  std::set<FileLease*> leases_;
+};
+
+/// A read lease: whoever opens the file for writing, or truncates it, waits until it is destroyed.
+class FileLease {
+ public:
+  /// Takes over the leases of `file`, which outlives it. Throws std::system_error if a writer has
+  /// appeared already. `wanted` is called from the loop when one does, and must not destroy a
+  /// lease.
+  FileLease(FileLeases& leases, const OfferedFile& file, std::function<void()> wanted);
+  FileLease(const FileLease&) = delete;
+  FileLease& operator=(const FileLease&) = delete;
+  ~FileLease();
+
+  bool is_wanted() const { return is_wanted_; }
+
+ private:
+  friend class FileLeases;
+
+  FileLeases& leases_;
+  const OfferedFile& file_;
+  std::function<void()> wanted_;
+  int noticed_;
+  bool is_wanted_ = false;
+};
+
+/// Whether no writer waits for the descriptor's lease or has got past it, and the file still has
+/// that size.
+bool is_lease_intact(int file, uint64_t bytes);
+
+}  // namespace pagelend::pager

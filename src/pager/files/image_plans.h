@@ -1,0 +1,22 @@
+#pragma once
+
+// The plans by which a process's addresses come to map an image, and cease to.
+
+#include "pager/paging/content.h"
+#include "pager/unpaged/remapper.h"
+
+namespace pagelend::pager {
+
+/// Maps the image wherever the process has a megabyte or more of the content, unwritten. `space`
+/// outlives the replacements.
+std::vector<Remapper::Replacement> plan_sharing(AddressSpace& space, const Content& content,
+                                                const std::shared_ptr<Image>& image,
+                                                const std::vector<KernelMapping>& actual);
+
+/// Puts private memory in the place of `area`, which maps an image. `refused` is called if the
+/// kernel does not. Empty if the mappings there are not all that, and nothing else.
+std::vector<Remapper::Replacement> plan_unsharing(AddressSpace& space, const Area& area,
+                                                  const std::vector<KernelMapping>& actual,
+                                                  const std::function<void()>& refused);
+
+}  // namespace pagelend::pager

@@ -1,0 +1,123 @@
+#include "pager/files/import.h"
+
+#include "pager/files/offers.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr size_t kMaxRescuing = 3 * size_t{Backing::kMaxReadPages};
+constexpr size_t kReadsOfEachBeforeCopy = 3;
+/// In sizes of the file. A copy that is made only for speed must not be what fills the disk.
+constexpr uint64_t kFreeSpaceForCopy = 4;
+
+}  // namespace
+
+Import::Import(JobContext& job, std::shared_ptr<OfferedFile> file, size_t shift)
+    : job_(job),
+      ticket_(job.node.descriptors.take_for_file(job.user, file->descriptors(), file->bytes())),
+      shift_(shift),
+      file_(std::move(file)),
+      rescue_(job.node.timers(), [this] { rescue(); }),
+      overdue_(job.node.timers(), [this] {
+        job_.fail("a sealed file that it had read is about to be written, and is too big to copy");
+      }) {
+  if (!ticket_) throw std::runtime_error("the user has too many files open on this node");
+  if (!job.tables.has_plenty_for(shared_table_bytes(file_bytes()))) {
+    throw std::runtime_error("the user's tables are full");
+  }
+  if (file_->is_leased) lease_.emplace(job.node.leases, *file_, [this] { on_writer(); });
+  shared_ = open_shared(job, file_, shift);
+  used_.resize((file_bytes() - shift + kPageBytes - 1) / kPageBytes);
+  job.tables.add(shared_table_bytes(file_bytes()));
+}
+
+Import::~Import() {
+  job_.tables.remove(shared_table_bytes(file_bytes()));
+  job_.node.cache.memory.release(charged_);
+  for (const auto& slot : rescued_) {
+    if (slot) job_.scratch.release(*slot);
+  }
+}
+
+void Import::use(PageIndex first, PageIndex count) {
+  std::fill_n(used_.begin() + first, count, true);
+}
+
+Stored Import::stored(PageIndex index) {
+  const std::optional<Scratch::Slot> slot = rescued_.empty() ? std::nullopt : rescued_[index];
+  return slot ? Stored{job_.scratch.pages(), *slot} : Stored{*this, index};
+}
+
+void Import::fetch(PageIndex index, Urgency urgency, FetchDone done) {
+  ++fetching_;
+  shared_->fetch(index, urgency, [this, done = std::move(done)](const Fetched& fetched) {
+    --fetching_;
+    if (fetched.outcome == Outcome::damaged) job_.fail(file_->damage());
+    if (fetched.outcome == Outcome::disk && shared_->prefers_disk()) count_quick_read();
+    if (!rescued_.empty()) rescue_.soon();
+    done(fetched);
+  });
+}
+
+// A shifted page takes reading and checking two of the file's, and one in the scratch only itself.
+// The copy is made once that has cost about as much as copying does.
+void Import::count_quick_read() {
+  if (shift_ == 0 || ++quick_reads_ != kReadsOfEachBeforeCopy * pages()) return;
+  const FileDisk& disk = job_.node.disk;
+  if (disk.serves(file_->status.st_dev) && disk.free_bytes() / kFreeSpaceForCopy > file_bytes()) {
+    start_rescue();
+  }
+}
+
+void Import::on_writer() {
+  overdue_.start_in(lease_break_time() * 8 / 9);
+  start_rescue();
+}
+
+void Import::start_rescue() {
+  rescued_.resize(used_.size());
+  rescue_.soon();
+}
+
+void Import::rescue() {
+  Memory& memory = job_.node.cache.memory;
+  const size_t most = std::clamp<size_t>(memory.limit() / 16, kRunPages, kMaxRescuing);
+  while (rescuing_ + kRunPages <= most) {
+    while (next_ < pages() && !used_[next_]) ++next_;
+    if (next_ >= pages()) break;
+    rescuing_ += kRunPages;
+    const PageIndex first = std::exchange(next_, next_ + kRunPages);
+    memory.charge(kRunPages, lifetime_.guard([this, first] { rescue_run(first); },
+                                             [&memory] { memory.release(kRunPages); }));
+  }
+  if (rescuing_ > 0 || fetching_ > 0) return;
+  overdue_.cancel();
+  shared_.reset();
+  lease_.reset();
+}
+
+void Import::rescue_run(PageIndex first) {
+  Memory& memory = job_.node.cache.memory;
+  const auto finish = [this, &memory] {
+    --rescuing_;
+    --charged_;
+    memory.release(1);
+    rescue_.soon();
+  };
+  charged_ += kRunPages;
+  for (PageIndex index = first; index < first + kRunPages; ++index) {
+    if (index >= pages() || !used_[index]) {
+      finish();
+      continue;
+    }
+    shared_->fetch(index, Urgency::ahead, [this, &memory, index, finish](const Fetched& page) {
+      if (page.bytes.empty())
+        return job_.fail("a sealed file that it had read could not be copied");
+      finish();
+      rescued_[index] = job_.scratch.store(
+          page.frame != nullptr ? *page.frame : memory.copy_to_frame(page.bytes), 0);
+    });
+  }
+}
+
+}  // namespace pagelend::pager

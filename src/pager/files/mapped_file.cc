@@ -1,0 +1,170 @@
+#include "pager/files/mapped_file.h"
+
+#include "config/units.h"
+
+namespace pagelend::pager {
+
+std::string sealing_advice(const OfferedFile& file) {
+  return fmt::format("'pagelend seal' would let nodes share {} ({}): {}", file.name,
+                     format_size(file.bytes()), file.why_unsealed);
+}
+
+MappedFile::MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file,
+                       DescriptorBudget::Ticket ticket, RecentFiles& recent, const FileHooks& hooks)
+    : job_(job),
+      ticket_(std::move(ticket)),
+      file_(std::move(file)),
+      content_(content_of(file_, 0)),
+      writer_appeared_(job.node.timers(), hooks.writer_appeared),
+      overdue_(job.node.timers(),
+               [this] {
+                 job_.fail(fmt::format(
+                     "{} is about to be written, and a stopped process of the job has it mapped",
+                     file_->name));
+               }),
+      hooks_(hooks),
+      recent_(recent) {
+  content_.mapped = this;
+  if (file_->is_leased) {
+    lease_.emplace(job.node.leases, *file_, [this] { on_writer(); });
+    hooks_.tell_keeper(
+        {.kind = job::Kind::watch_lease, .process = static_cast<uint64_t>(fd()), .number = bytes()},
+        fd());
+  }
+  if (file_->seal) {
+    sealed_ = open_shared(job, file_, 0);
+    job.tables.add(shared_table_bytes(bytes()));
+  } else {
+    unsealed_ = recent.open(file_);
+  }
+}
+
+MappedFile::~MappedFile() {
+  if (lease_)
+    hooks_.tell_keeper({.kind = job::Kind::forget_lease, .process = static_cast<uint64_t>(fd())},
+                       -1);
+  note_if_unsealed();
+  if (sealed_) job_.tables.remove(shared_table_bytes(bytes()));
+  if (unsealed_ && !is_wanted()) recent_.close(std::move(unsealed_), *file_);
+}
+
+void MappedFile::note_if_unsealed() const {
+  if (is_sealed() || bytes() < kWorthSealingBytes || disk_reads * kPageBytes < bytes() / 8) return;
+  job_.note(sealing_advice(*file_));
+}
+
+// Should the daemon stall, the keeper ends the job a little later.
+void MappedFile::on_writer() {
+  job_.note(fmt::format("{} went back to the kernel: it got a writer", file_->name));
+  overdue_.start_in(lease_break_time() * 4 / 9);
+  writer_appeared_.soon();
+}
+
+MappedFiles::MappedFiles(JobContext& job, KernelFileUsers& users, FileHooks hooks)
+    : job_(job),
+      users_(users),
+      hooks_(std::move(hooks)),
+      give_back_(std::exchange(hooks_.writer_appeared, [this] { on_writer(); })),
+      recent_(job) {}
+
+// NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
+void MappedFiles::offer(Offer offer, size_t bytes, std::function<void(Answer)> done) {
+  const Prepared paged = opening([done](auto file) { done({.paged = std::move(file)}); });
+  if (bytes == 0 || bytes / kPageBytes > job_.quota.limit()) {
+    return prepare_for_mapping(job_, offer, paged);
+  }
+  auto examined = [this, bytes, paged, done = std::move(done)](const auto& file) {
+    auto left = leave(file, bytes);
+    left ? done({.left = std::move(left)}) : prepare_again(job_, *file, false, paged);
+  };
+  prepare_for_leaving(job_, offer, lifetime_.guard(std::move(examined)));
+}
+
+// The job may have the file paged already, under an offer that did not need its name in /proc.
+Prepared MappedFiles::opening(std::function<void(std::shared_ptr<MappedFile>)> done) {
+  return lifetime_.guard([this, done = std::move(done)](const std::shared_ptr<OfferedFile>& file) {
+    auto mapped = open(file);
+    if (mapped && !file->name_in_proc.first.empty()) mapped->set_name_in_proc(file->name_in_proc);
+    done(std::move(mapped));
+  });
+}
+
+std::shared_ptr<KernelMappings::Mapping> MappedFiles::leave(
+    const std::shared_ptr<OfferedFile>& file, size_t bytes) {
+  if (!file->why_not.empty()) return nullptr;
+  std::erase_if(left_, [](const auto& known) { return known.expired(); });
+  const auto known = std::ranges::find_if(left_, [&](const auto& each) {
+    return each.lock()->file().id() == file->id() && !each.lock()->is_revoked();
+  });
+  std::shared_ptr<KernelFile> left = known != left_.end() ? known->lock() : nullptr;
+  if (!left) {
+    auto ticket =
+        job_.node.descriptors.take_for_file(job_.user, file->descriptors(), file->bytes());
+    if (!ticket) return nullptr;
+    left = std::make_shared<KernelFile>(job_.node.timers(), users_, job_.quota, file,
+                                        std::move(ticket));
+    left->take_over = [this, weak = std::weak_ptr(left)] { take_over(weak.lock()); };
+    left_.push_back(left);
+  }
+  return left->add_mapping(bytes) ? std::make_shared<KernelMappings::Mapping>(left, bytes)
+                                  : nullptr;
+}
+
+void MappedFiles::take_over(const std::shared_ptr<KernelFile>& file) {
+  prepare_again(job_, file->file(), true, opening([this, weak = std::weak_ptr(file)](auto paged) {
+                  if (const auto left = weak.lock()) left->page_as(std::move(paged));
+                  hooks_.take_over();
+                }));
+}
+
+// NOLINTEND(*NewDeleteLeaks)
+
+// A mapping that is still the kernel's need not hold the writer up.
+void MappedFiles::on_writer() {
+  for (const auto& known : left_) {
+    const auto left = known.lock();
+    if (left && left->paged() && left->paged()->is_wanted()) left->page_as(nullptr);
+  }
+  give_back_();
+}
+
+std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>& file) {
+  const auto decline = [&](std::string_view reason) {
+    job_.note(fmt::format("{} could not be paged: {}", file->name, reason));
+    return nullptr;
+  };
+  if (!file->why_not.empty()) return decline(file->why_not);
+
+  if (files_.size() >= sweep_at_) {
+    std::erase_if(files_, [](const auto& entry) { return entry.second.expired(); });
+    sweep_at_ = 2 * files_.size() + 64;
+  }
+  std::weak_ptr<MappedFile>& known = files_[file->id()];
+  if (auto mapped = known.lock())
+    return mapped->is_wanted() ? decline(OfferedFile::kHasWriter) : mapped;
+
+  const size_t table_bytes = file->seal ? shared_table_bytes(file->bytes())
+                                        : UnsealedPages::table_bytes_for(file->bytes());
+  if (!job_.tables.has_plenty_for(table_bytes)) recent_.clear();
+  if (!job_.tables.has_plenty_for(table_bytes)) {
+    return decline("the user's jobs have mapped more than a node of this size can track");
+  }
+  DescriptorBudget::Ticket ticket =
+      job_.node.descriptors.take_for_file(job_.user, file->descriptors(), file->bytes());
+  if (!ticket) return decline("the user has too many files mapped on this node");
+  try {
+    auto mapped = std::make_shared<MappedFile>(job_, file, std::move(ticket), recent_, hooks_);
+    known = mapped;
+    return mapped;
+  } catch (const std::system_error&) {
+    return decline(OfferedFile::kHasWriter);
+  }
+}
+
+void MappedFiles::note_unsealed() const {
+  for (const auto& [id, known] : files_) {
+    if (const auto mapped = known.lock()) mapped->note_if_unsealed();
+  }
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,108 @@
+#pragma once
+
+#include <map>
+
+#include "agent/protocol.h"
+#include "pager/files/offers.h"
+#include "pager/files/unsealed_pages.h"
+#include "pager/jobs/job_context.h"
+#include "pager/unpaged/kernel_files.h"
+
+namespace pagelend::pager {
+
+inline constexpr uint64_t kWorthSealingBytes = uint64_t{8} << 20U;
+
+std::string sealing_advice(const OfferedFile& file);
+
+/// What a job does for its mapped files.
+struct FileHooks {
+  /// Gives back to the kernel the files that writers wait for.
+  std::function<void()> writer_appeared;
+  /// Pages the mappings of files that were left with the kernel, and are ready.
+  std::function<void()> take_over;
+  /// Sends a message to the job's keeper, with a descriptor unless that is negative.
+  std::function<void(const job::Message&, int fd)> tell_keeper;
+};
+
+/// A file that a job has mapped read-only. While this exists, a lease keeps writers waiting, or
+/// else the job gets only what matches the seal.
+class MappedFile {
+ public:
+  /// Throws std::system_error if a writer has appeared. `hooks` outlive it.
+  MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file, DescriptorBudget::Ticket ticket,
+             RecentFiles& recent, const FileHooks& hooks);
+  ~MappedFile();
+
+  PageSet& pages() { return is_sealed() ? *sealed_ : *unsealed_; }
+  const Content& content() const { return content_; }
+  uint64_t bytes() const { return file_->bytes(); }
+  const std::string& name() const { return file_->name; }
+  const KernelMapping::File& name_in_proc() const { return file_->name_in_proc; }
+  void set_name_in_proc(KernelMapping::File name) { file_->name_in_proc = std::move(name); }
+  std::string damage() const { return file_->damage(); }
+  bool is_sealed() const { return !unsealed_; }
+  /// The only descriptor of the file that the job may be given.
+  int fd() const { return file_->for_job.get(); }
+  /// A writer is waiting for every mapping of it to go back to the kernel.
+  bool is_wanted() const { return lease_ && lease_->is_wanted(); }
+
+  /// Says in the job's report what sealing would have saved, if anything.
+  void note_if_unsealed() const;
+  uint64_t disk_reads = 0;
+
+ private:
+  void on_writer();
+
+  JobContext& job_;
+  DescriptorBudget::Ticket ticket_;
+  std::shared_ptr<OfferedFile> file_;
+  Content content_;
+  /// Its action may destroy this file, which a lease's own callback must not.
+  Timer writer_appeared_;
+  Timer overdue_;
+  std::optional<FileLease> lease_;
+  const FileHooks& hooks_;
+  RecentFiles& recent_;
+  /// One of these is set.
+  std::unique_ptr<PageSet> sealed_;
+  std::unique_ptr<UnsealedPages> unsealed_;
+};
+
+/// The files that one job has mapped, each once however often it is mapped.
+class MappedFiles {
+ public:
+  /// One of these is set, or else a note in the job's report says why the file cannot be paged.
+  struct Answer {
+    std::shared_ptr<MappedFile> paged;
+    std::shared_ptr<KernelMappings::Mapping> left;
+  };
+
+  MappedFiles(JobContext& job, KernelFileUsers& users, FileHooks hooks);
+
+  /// Decides about a mapping of `bytes`, where 0 means that it cannot stay the kernel's. `done` is
+  /// called later, unless this has been destroyed.
+  void offer(Offer offer, size_t bytes, std::function<void(Answer)> done);
+  void note_unsealed() const;
+
+ private:
+  /// Opens the file once it has been prepared, and passes it on.
+  Prepared opening(std::function<void(std::shared_ptr<MappedFile>)> done);
+  std::shared_ptr<MappedFile> open(const std::shared_ptr<OfferedFile>& file);
+  std::shared_ptr<KernelMappings::Mapping> leave(const std::shared_ptr<OfferedFile>& file,
+                                                 size_t bytes);
+  void take_over(const std::shared_ptr<KernelFile>& file);
+  void on_writer();
+
+  JobContext& job_;
+  KernelFileUsers& users_;
+  FileHooks hooks_;
+  std::function<void()> give_back_;
+  RecentFiles recent_;
+  std::map<OfferedFile::Id, std::weak_ptr<MappedFile>> files_;
+  size_t sweep_at_ = 64;
+  /// Some have expired.
+  std::vector<std::weak_ptr<KernelFile>> left_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

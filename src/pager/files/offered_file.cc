@@ -1,0 +1,113 @@
+#include "pager/files/offered_file.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include "seal/file_system.h"
+#include "store/file_disk.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr uint64_t kMaxFileBytes = uint64_t{4} << 40U;
+
+void require(bool condition, const char* otherwise) {
+  if (!condition) throw std::runtime_error(otherwise);
+}
+
+std::string path_of(const Fd& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
+
+Fd open_anew(const Fd& file) {
+  return Fd(must(open(path_of(file).c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK),
+                 "the node cannot open it"));
+}
+
+/// `owner` is the process that hears of a writer, or 0 for none.
+Fd with_lease(Fd file, pid_t owner) {
+  // The signal would otherwise be meant for this thread, and get lost.
+  must(fcntl(file.get(), F_SETOWN, getpid()), "the node cannot lease it");
+  const int result = fcntl(file.get(), F_SETLEASE, F_RDLCK);
+  require(result == 0 || errno != EAGAIN, OfferedFile::kHasWriter);
+  must(result, "its file system gives no read lease");
+  must(fcntl(file.get(), F_SETOWN, owner), "the node cannot lease it");
+  return file;
+}
+
+}  // namespace
+
+void OfferedFile::examine() {
+  name = std::filesystem::read_symlink(path_of(shown));
+  const int flags = fcntl(shown.get(), F_GETFL);
+  const int access = flags & (O_ACCMODE | O_PATH);
+  require(access != O_RDWR, kHasWriter);
+  require(access == O_RDONLY, "it is not open for reading");
+  status = fresh_status(shown.get());
+  require(S_ISREG(status.st_mode), "it is not a regular file");
+  require(bytes() <= kMaxFileBytes, "it is over 4 TiB");
+  // A memfd has writers that no lease knows of.
+  require(status.st_nlink > 0 || fcntl(shown.get(), F_GET_SEALS) < 0, kHasWriter);
+  // The files in /proc have no size, and what they show depends on who opened them.
+  require(bytes() > 0, "it is empty");
+}
+
+void OfferedFile::find_seal(Seal::Trust trust) try {
+  seal.emplace(shown.get(), trust, std::move(shown_seal));
+} catch (const std::runtime_error& error) {
+  why_unsealed = error.what();
+}
+
+void OfferedFile::secure(const FileDisk& disk) {
+  constexpr const char* kJustChanged = "it has just changed";
+  require(!seal || seal->file() == FileIdentity::of(status), kJustChanged);
+  shown_seal = {};
+  const FileSystem system(shown.get());
+  if (!system.shows_every_writer()) {
+    if (!seal) {
+      throw std::runtime_error("its file system can hide a writer, so it needs a seal, and " +
+                               why_unsealed);
+    }
+    content = disk.reopen(shown.get());
+    for_job = std::move(shown);
+    return;
+  }
+  Fd ours = with_lease(disk.reopen(open_anew(shown).get()), getpid());
+  Fd jobs = with_lease(open_anew(shown), 0);
+  require(FileIdentity::of(fresh_status(ours.get())) == FileIdentity::of(status), kJustChanged);
+  has_true_ctime = system.has_true_ctime();
+  content = std::move(ours);
+  for_job = std::move(jobs);
+  is_leased = true;
+  shown = {};
+}
+
+// Beside a seal, the agent has opened the file anew already.
+void OfferedFile::keep_for_later() {
+  if (!shown_seal) shown = open_anew(shown);
+}
+
+// On Btrfs and overlayfs it is not what stat gives.
+void OfferedFile::find_name_in_proc() {
+  void* mapped = mmap(nullptr, kOsPageBytes, PROT_NONE, MAP_PRIVATE, for_job.get(), 0);
+  must(mapped == MAP_FAILED ? -1 : 0, "the node cannot map it");
+  for (const KernelMapping& mapping : read_mappings(getpid(), "maps")) {
+    if (mapping.range.contains(reinterpret_cast<uintptr_t>(mapped))) name_in_proc = mapping.file;
+  }
+  munmap(mapped, kOsPageBytes);
+}
+
+std::string OfferedFile::damage() const {
+  return fmt::format(
+      "a page of {} could not be read: the file has changed, or its disk failed or returned other "
+      "bytes",
+      name);
+}
+
+// A lease that a writer waits for looks like one that the kernel has taken away.
+bool OfferedFile::is_unchanged() const {
+  struct stat now{};
+  return is_leased && fstat(content.get(), &now) == 0 && now.st_size == status.st_size &&
+         (fcntl(content.get(), F_GETLEASE) == F_RDLCK ||
+          FileIdentity::of(now).mtime_ns == FileIdentity::of(status).mtime_ns);
+}
+
+}  // namespace pagelend::pager

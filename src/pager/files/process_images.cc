@@ -1,0 +1,145 @@
+#include "pager/files/process_images.h"
+
+namespace pagelend::pager {
+namespace {
+
+/// One load in this many is looked at. It is prime, so that no stride hides a file.
+constexpr size_t kLoadsASample = 31;
+/// Changing over stops the process for a millisecond or more, and so do this many loads.
+constexpr size_t kFirstSamples = 4;
+constexpr size_t kMaxSetbacks = 24;
+
+}  // namespace
+
+ProcessImages::ProcessImages(ImageCatalog& catalog, Slicer& slicer, AddressSpace& space,
+                             Loader& loader, Job job)
+    : catalog_(catalog), slicer_(slicer), space_(space), loader_(loader), job_(std::move(job)) {
+  loader_.loaded_privately = std::bind_front(&ProcessImages::loaded, this);
+  loader_.unvouched = [this](Range range) { unshare(range, {}, true); };
+}
+
+// The loader reports its last pages when it is destroyed.
+ProcessImages::~ProcessImages() { loader_.pause(); }
+
+void ProcessImages::use(Remapper* remapper, std::function<bool(const Content&)> may_share) {
+  remapper_ = remapper;
+  may_share_ = std::move(may_share);
+  if (remapper_ != nullptr && !to_unshare_.empty()) start_unsharing();
+}
+
+void ProcessImages::loaded(PageRef page) {
+  if (++loads_ % kLoadsASample != 0 || remapper_ == nullptr) return;
+  const Content* content = content_of(page, job_.slots);
+  if (content == nullptr) return;
+  if (!readers_.contains(content->file)) {
+    std::erase_if(readers_, [](const auto& entry) { return entry.first.expired(); });
+  }
+  readers_.try_emplace(content->file, *this, *content).first->second.loaded_some();
+}
+
+bool ProcessImages::Reader::is_reading() const {
+  const auto file = content_.file.lock();
+  return file && !file->has_damaged_seal;
+}
+
+void ProcessImages::Reader::loaded_some() {
+  if (++samples_ < asks_at_ + (kFirstSamples << process_.setbacks_) || is_planned_ || !is_reading())
+    return;
+  asks_at_ = samples_;
+  process_.catalog_.ask(content_.name, uint64_t{content_.pages} * kPageBytes, process_.job_.user,
+                        *this);
+}
+
+void ProcessImages::Reader::share(const std::shared_ptr<Image>& image) {
+  if (process_.remapper_ == nullptr || std::exchange(is_planned_, true)) return;
+  process_.remapper_->add([self = std::weak_ptr(self_), image](const auto& actual) {
+    const auto reader = self.lock();
+    return reader ? (*reader)->plan(image, actual) : std::vector<Remapper::Replacement>{};
+  });
+}
+
+std::vector<Remapper::Replacement> ProcessImages::Reader::plan(
+    const std::shared_ptr<Image>& image, const std::vector<KernelMapping>& actual) {
+  is_planned_ = false;
+  std::vector<Remapper::Replacement> replacements;
+  if (is_reading() && process_.may_share_(content_)) {
+    replacements = plan_sharing(process_.space_, content_, image, actual);
+  }
+  // What is still private may have to stay so, and looking for it is not free.
+  asks_at_ = replacements.empty() ? 2 * samples_ + 64 : samples_;
+  return replacements;
+}
+
+void ProcessImages::Reader::cannot_share(std::string_view reason) {
+  asks_at_ = 2 * samples_ + 1024;
+  if (const auto file = content_.file.lock()) {
+    process_.job_.note(fmt::format("each process has its own copy of {}: {}", file->name, reason));
+  }
+}
+
+void ProcessImages::follow_areas() {
+  const uint64_t version = space_.areas().version_of_images();
+  if (std::exchange(followed_version_, version) != version) update_mappers();
+  for (auto& [image, mapper] : mappers_) mapper.go_on();
+}
+
+void ProcessImages::update_mappers() {
+  std::map<const Image*, std::vector<Area>> by_image;
+  for (Area& area : space_.areas().within(job::kEverywhere)) {
+    if (area.image) by_image[area.image.get()].push_back(std::move(area));
+  }
+  std::erase_if(mappers_, [&](const auto& entry) { return !by_image.contains(entry.first); });
+  for (const auto& [image, areas] : by_image) {
+    mappers_.try_emplace(image, areas.front().image, space_, loader_, slicer_, job_.evicted)
+        .first->second.set_areas(areas);
+  }
+}
+
+std::vector<Area> ProcessImages::areas_to_unshare(const Unsharing& wanted) const {
+  std::vector<Area> areas;
+  for (const Area& part : space_.areas().within(wanted.range)) {
+    if (part.image && (wanted.files_too || !part.file))
+      areas.push_back(*space_.areas().find(part.range.start));
+  }
+  return areas;
+}
+
+void ProcessImages::unshare(Range range, std::function<void()> done, bool files_too) {
+  Unsharing wanted{range, files_too, std::move(done)};
+  const std::vector<Area> areas =
+      space_.areas().version_of_images() == 0 ? std::vector<Area>{} : areas_to_unshare(wanted);
+  if (areas.empty()) return wanted.done ? wanted.done() : void();
+  const auto covers = [&](const Unsharing& other) {
+    return other.range.within(range) == range && other.files_too == files_too;
+  };
+  if (!wanted.done && std::ranges::any_of(to_unshare_, covers)) return;
+  wanted.range = {areas.front().range.start, areas.back().range.end};
+  to_unshare_.push_back(std::move(wanted));
+  if (remapper_ != nullptr && to_unshare_.size() == 1) start_unsharing();
+}
+
+void ProcessImages::start_unsharing() {
+  const auto refused = [this] {
+    job_.fail(
+        "it changes an index that it shares with other processes, and the node cannot give it its "
+        "own copy; is a debugger attached, or has a device been reading that memory?");
+  };
+  const auto plan = [this, refused](const std::vector<KernelMapping>& actual) {
+    std::vector<Remapper::Replacement> all;
+    for (const Area& area : areas_to_unshare(to_unshare_.front())) {
+      const auto replacements = plan_unsharing(space_, area, actual, refused);
+      if (replacements.empty()) refused();
+      std::ranges::copy(replacements, std::back_inserter(all));
+    }
+    return all;
+  };
+  remapper_->add(plan, [this] {
+    setbacks_ = std::min(setbacks_ + 1, kMaxSetbacks);
+    const Unsharing finished = std::move(to_unshare_.front());
+    to_unshare_.pop_front();
+    if (!to_unshare_.empty()) start_unsharing();
+    if (finished.done) finished.done();
+  });
+}
+
+}  // namespace pagelend::pager

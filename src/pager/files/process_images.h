@@ -1,0 +1,92 @@
+#pragma once
+
+#include "pager/files/image_catalog.h"
+#include "pager/files/image_mapper.h"
+#include "pager/files/image_plans.h"
+
+namespace pagelend::pager {
+
+/// Decides where one process maps images. It starts with private pages, maps the image once it has
+/// loaded many that another process loads too, and goes back where it writes to its heap.
+class ProcessImages {
+ public:
+  struct Job {
+    uid_t user;
+    Slots& slots;
+    std::function<void(std::string_view)> note;
+    std::function<void(const std::string&)> fail;
+    /// Counts a clean page as evicted.
+    std::function<void()> evicted;
+  };
+
+  ProcessImages(ImageCatalog& catalog, Slicer& slicer, AddressSpace& space, Loader& loader,
+                Job job);
+  ProcessImages(const ProcessImages&) = delete;
+  ProcessImages& operator=(const ProcessImages&) = delete;
+  ~ProcessImages();
+
+  /// Null while the process has no agent. `may_share` is asked with its threads held.
+  void use(Remapper* remapper, std::function<bool(const Content&)> may_share = {});
+  /// Call it after the process's areas have changed.
+  void follow_areas();
+
+  /// Makes private again the areas of the heap that overlap the range, and then calls `done`, if
+  /// there is one. With `files_too`, for mapped files as well.
+  void unshare(Range range, std::function<void()> done, bool files_too = false);
+  /// A thread waits for that, and the process has no agent.
+  bool is_stuck() const { return remapper_ == nullptr && !to_unshare_.empty(); }
+
+ private:
+  class Reader final : public ImageCatalog::Reader {
+   public:
+    Reader(ProcessImages& process, Content content)
+        : process_(process), content_(std::move(content)) {}
+    Reader(const Reader&) = delete;
+    Reader& operator=(const Reader&) = delete;
+    ~Reader() override { process_.catalog_.remove(content_.name, *this); }
+
+    bool is_reading() const override;
+    void loaded_some();
+
+   private:
+    std::vector<Remapper::Replacement> plan(const std::shared_ptr<Image>& image,
+                                            const std::vector<KernelMapping>& actual);
+    void share(const std::shared_ptr<Image>& image) override;
+    void cannot_share(std::string_view reason) override;
+
+    ProcessImages& process_;
+    Content content_;
+    size_t samples_ = 0;
+    size_t asks_at_ = 0;
+    bool is_planned_ = false;
+    /// A plan may outlast it.
+    std::shared_ptr<Reader*> self_ = std::make_shared<Reader*>(this);
+  };
+  struct Unsharing {
+    Range range;
+    bool files_too;
+    std::function<void()> done;
+  };
+
+  void loaded(PageRef page);
+  std::vector<Area> areas_to_unshare(const Unsharing& wanted) const;
+  void update_mappers();
+  void start_unsharing();
+
+  ImageCatalog& catalog_;
+  Slicer& slicer_;
+  AddressSpace& space_;
+  Loader& loader_;
+  Job job_;
+  Remapper* remapper_ = nullptr;
+  std::function<bool(const Content&)> may_share_;
+  size_t loads_ = 0;
+  /// How often it has had to unshare, which makes it slower to share again.
+  size_t setbacks_ = 0;
+  std::map<std::weak_ptr<const OfferedFile>, Reader, std::owner_less<>> readers_;
+  uint64_t followed_version_ = 0;
+  std::map<const Image*, ImageMapper> mappers_;
+  std::deque<Unsharing> to_unshare_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,94 @@
+#include "pager/files/unsealed_pages.h"
+
+#include "pager/files/offers.h"
+
+namespace pagelend::pager {
+namespace {
+
+/// A mapping of a file up to this size is likely to end before any of its pages is evicted.
+constexpr uint64_t kMaxSmallFileBytes = uint64_t{8} << 20U;
+constexpr size_t kMaxKeptFiles = 64;
+constexpr Duration kKeptFor = 10s;
+/// A read that waits for the next mapping holds up the refill of other sets.
+constexpr Duration kLongestStuck = 50ms;
+/// Such pages go only to memory that nobody else wants, and are the first to leave it.
+constexpr Age kOldest = kAgeBuckets - 1;
+
+}  // namespace
+
+UnsealedPages::UnsealedPages(JobContext& job, const OfferedFile& file, std::function<void()> stuck)
+    : job_(job),
+      device_(file.status.st_dev),
+      identity_(FileIdentity::of(file.status)),
+      lends_at_once_(file.has_true_ctime && file.bytes() <= kMaxSmallFileBytes),
+      stuck_(std::move(stuck)),
+      pages_(job.node.cache.owner.open(*this)) {
+  pages_->on_disk(0, static_cast<PageIndex>((file.bytes() + kPageBytes - 1) / kPageBytes));
+  job.tables.add(table_bytes_for(identity_.size));
+}
+
+UnsealedPages::~UnsealedPages() { job_.tables.remove(table_bytes_for(identity_.size)); }
+
+bool UnsealedPages::belong_to(const OfferedFile& file) const {
+  return file.status.st_dev == device_ && FileIdentity::of(file.status) == identity_;
+}
+
+void UnsealedPages::attach(const std::shared_ptr<OfferedFile>& file) {
+  file_.emplace(job_.node.disk, open_content(job_, file), [file] { return file->is_unchanged(); });
+  for (Read& waiting : std::exchange(waiting_, {})) {
+    read(std::move(waiting.pages), std::move(waiting.precedence), std::move(waiting.done));
+  }
+}
+
+void UnsealedPages::fetch(PageIndex index, Urgency urgency, FetchDone done) {
+  if (!lends_at_once_) return pages_->fetch(index, urgency, std::move(done));
+  pages_->fetch(index, urgency, [this, index, done = std::move(done)](const Fetched& fetched) {
+    // The frame stays until a lender has answered, beside the page that the job gets.
+    if (fetched.outcome == Outcome::disk && job_.node.cache.memory.room() > 0 &&
+        job_.node.cache.owner.borrowing().placement.would_place(kOldest)) {
+      pages_->evicted(index, *fetched.frame, kOldest);
+    }
+    done(fetched);
+  });
+}
+
+void UnsealedPages::read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
+                         ReadDone done) {
+  if (file_) return file_->read(std::move(pages), std::move(precedence), std::move(done));
+  waiting_.push_back({std::move(pages), std::move(precedence), std::move(done)});
+  stuck_();
+}
+
+RecentFiles::RecentFiles(JobContext& job)
+    : job_(job), review_(job.node.timers(), [this] { review(); }) {}
+
+std::unique_ptr<UnsealedPages> RecentFiles::open(const std::shared_ptr<OfferedFile>& file) {
+  const auto found =
+      std::ranges::find_if(kept_, [&](const Kept& kept) { return kept.pages->belong_to(*file); });
+  std::unique_ptr<UnsealedPages> pages;
+  if (found != kept_.end()) {
+    pages = std::move(found->pages);
+    kept_.erase(found);
+  } else {
+    pages = std::make_unique<UnsealedPages>(
+        job_, *file, [this] { review_.no_later_than(job_.node.now() + kLongestStuck); });
+  }
+  pages->attach(file);
+  return pages;
+}
+
+void RecentFiles::close(std::unique_ptr<UnsealedPages> pages, const OfferedFile& file) {
+  if (!file.has_true_ctime || FileIdentity::of(file.status).rest_of_tick() > 0ns) return;
+  pages->detach();
+  if (kept_.size() == kMaxKeptFiles) kept_.pop_front();
+  kept_.push_back({std::move(pages), job_.node.now() + kKeptFor});
+  review_.no_later_than(kept_.front().until);
+}
+
+void RecentFiles::review() {
+  kept_.remove_if(
+      [this](const Kept& kept) { return kept.until <= job_.node.now() || kept.pages->is_stuck(); });
+  if (!kept_.empty()) review_.start_at(kept_.front().until);
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,90 @@
+#include "pager/jobs/fork_gate.h"
+
+#include "pager/linux/proc_threads.h"
+#include "pager/paging/loader.h"
+
+namespace pagelend::pager {
+namespace {
+
+Userfault watching(Fd fresh, Range page) {
+  Userfault userfault(std::move(fresh));
+  const bool works = userfault.enable() && (userfault.watch(page) || userfault.is_dead());
+  must(works ? 0 : -1, "its userfaultfd does not work");
+  return userfault;
+}
+
+}  // namespace
+
+ForkGate::ForkGate(JobContext& job, pid_t pid, Fd userfault, uintptr_t page, Userfault& pages,
+                   InheritedGates& children)
+    : job_(job),
+      pid_(pid),
+      userfault_(watching(std::move(userfault), {page, page + kOsPageBytes})),
+      pages_(pages),
+      children_(children),
+      finish_inspections_(job.node.timers(), [this] { finish_inspections(); }),
+      watch_(job.node.loop, userfault_.fd(), EPOLLIN, [this](uint32_t events) {
+        (events & EPOLLERR) != 0 ? job_.fail(kTampered) : let_pass();
+      }) {}
+
+// A fork marks both userfaultfds before it unlocks the mappings. The program's only thread cannot
+// overtake itself, although it may have gone on to a fork before we look.
+void ForkGate::settle() {
+  if (!order_.is_unsettled()) return;
+  if (!pages_.has_event()) return order_.calm();
+  if (!userfault_.has_event() || (order_.has_recent() && has_one_thread()))
+    order_.no_fork_is_late();
+}
+
+void ForkGate::hold() {
+  if (order_.has_recent() && has_one_thread()) order_.no_fork_is_late();
+  order_.forked();
+  ++held_;
+}
+
+// The second thread is the agent's.
+bool ForkGate::has_one_thread() const {
+  return threads_of(pid_).size() == 2 && memory_sharers(pid_, pid_).empty();
+}
+
+// smaps walks all page tables, which takes long in a large process.
+void ForkGate::inspect(bool reads_mappings, Inspected done) {
+  auto finish = [this, doubts = order_.take_doubts(),
+                 done = std::move(done)](const std::vector<KernelMapping>& mappings) {
+    inspected_.emplace_back([=] { done(mappings, *doubts); });
+    finish_inspections();
+  };
+  if (!reads_mappings) return finish({});
+  job_.node.blocking.fetch(
+      job_.user, [pid = pid_] { return read_mappings(pid, "smaps"); },
+      lifetime_.guard(std::move(finish)));
+}
+
+void ForkGate::finish_inspections() {
+  if (pages_.has_event()) return finish_inspections_.start_in(kRetryDelay);
+  order_.calm();
+  for (const auto& finish : std::exchange(inspected_, {})) {
+    finish();
+    end_hold();
+  }
+}
+
+std::shared_ptr<void> ForkGate::keep_closed() {
+  ++held_;
+  return {this, lifetime_.guard([](ForkGate* gate) { gate->end_hold(); })};
+}
+
+void ForkGate::end_hold() {
+  if (--held_ == 0) watch_.set_events(EPOLLIN);
+}
+
+void ForkGate::let_pass() {
+  if (held_ > 0) return watch_.set_events(0);
+  std::array<uffd_msg, 8> room{};
+  for (const uffd_msg& message : userfault_.read(room)) {
+    if (message.event != UFFD_EVENT_FORK) continue;
+    children_.add(Fd(static_cast<int>(message.arg.fork.ufd)));
+  }
+}
+
+}  // namespace pagelend::pager

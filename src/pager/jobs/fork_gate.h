@@ -1,0 +1,59 @@
+#pragma once
+
+#include "pager/jobs/inherited_gates.h"
+#include "pager/jobs/job_context.h"
+#include "pager/linux/proc_maps.h"
+#include "pager/paging/fork_order.h"
+
+namespace pagelend::pager {
+
+/// Holds a process inside fork until its mappings have been read. No event reports MADV_WIPEONFORK
+/// or MADV_DONTFORK, and either side of a fork may change them as soon as it runs.
+///
+/// A fork waits for each of the process's userfaultfds in turn, in the order of their addresses.
+/// The gate is a second one, on a page above the doorbell, whose event is left unread meanwhile.
+class ForkGate {
+ public:
+  /// Throws std::system_error if `userfault` is not new, or the page cannot be watched. `pages`
+  /// is the process's first userfaultfd.
+  ForkGate(JobContext& job, pid_t pid, Fd userfault, uintptr_t page, Userfault& pages,
+           InheritedGates& children);
+
+  int fd() const { return userfault_.fd(); }
+
+  /// It must hear of each of the first userfaultfd's events, and `settle` must follow them.
+  ForkOrder& order() { return order_; }
+  void settle();
+
+  /// Call it as soon as the process's first userfaultfd has told of a fork.
+  void hold();
+  /// Calls `done` later, and then ends one `hold`. It gets no mappings if /proc has none to show.
+  /// The doubts are those of ForkOrder.
+  using Inspected =
+      std::function<void(const std::vector<KernelMapping>&, const std::vector<Range>& doubts)>;
+  /// Without `reads_mappings` it gets none, and may be called at once.
+  void inspect(bool reads_mappings, Inspected done);
+  /// No fork returns until the last copy of the result has gone.
+  std::shared_ptr<void> keep_closed();
+
+ private:
+  bool has_one_thread() const;
+  void finish_inspections();
+  void end_hold();
+  void let_pass();
+
+  JobContext& job_;
+  pid_t pid_;
+  Userfault userfault_;
+  Userfault& pages_;
+  InheritedGates& children_;
+  ForkOrder order_;
+  /// They wait until no event is on its way.
+  std::vector<std::function<void()>> inspected_;
+  Timer finish_inspections_;
+  size_t held_ = 0;
+  Watch watch_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,53 @@
+#pragma once
+
+#include "pager/jobs/job_context.h"
+#include "pager/linux/datagrams.h"
+#include "pager/linux/parked_files.h"
+#include "pager/linux/userfault.h"
+
+namespace pagelend::pager {
+
+/// Keeps each of a job's userfaultfds open until its memory is dead, also after the job has been
+/// ended, and in ParkedFiles even after the daemon's death. A process without an agent is not known
+/// by its pid, and would otherwise read zeros.
+class HeldUserfaults {
+ public:
+  /// `gone` is called when a hunt has left none.
+  HeldUserfaults(JobContext& job, const job::Token& token, std::function<void()> gone);
+
+  int parked_files() const { return parked_.socket(); }
+
+  /// Call it before the process can run.
+  Userfault hold(Fd userfault);
+  /// Its memory is dead, or none of it is watched any more.
+  void let_go(int userfault) { held_.erase(userfault); }
+  /// For when the keeper has gone. From now on, as long as any memory lives, it kills the user's
+  /// processes that have the job's token in their environment.
+  void hunt();
+  /// Kills them once in any case, since a small program has no userfaultfd to show that it lives.
+  void kill_unattached() const;
+  bool empty() const { return held_.empty(); }
+
+ private:
+  struct Held {
+    Userfault userfault;
+    DescriptorBudget::Ticket ticket;
+  };
+
+  bool park(int userfault);
+  bool any_left();
+  void kill_marked();
+
+  JobContext& job_;
+  std::string mark_;
+  std::function<void()> gone_;
+  ParkedFiles parked_;
+  DescriptorBudget::Ticket sockets_;
+  /// By descriptor.
+  std::map<int, Held> held_;
+  Duration pause_ = 20ms;
+  Timer kill_marked_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,226 @@
+#include "pager/jobs/job.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/random.h>
+
+#include <nlohmann/json.hpp>
+
+#include "pager/jobs/report.h"
+
+namespace pagelend::pager {
+namespace {
+
+using job::Kind;
+
+/// Its gate, a copy of its userfaultfd on the way to the keeper, its lifeline and a handle to kill
+/// it by. HeldUserfaults counts the userfaultfd itself.
+constexpr size_t kDescriptorsAProcess = 4;
+constexpr size_t kMaxProcesses = 8192;
+
+uint64_t secret_number() {
+  uint64_t number = 0;
+  must(getrandom(&number, sizeof number, 0), "getrandom");
+  return number | 1U;
+}
+
+}  // namespace
+
+Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& token,
+         Quota::Caps caps, std::function<void()> over)
+    : runner_(std::move(runner)),
+      over_(std::move(over)),
+      context_{.node = node,
+               .user = runner_->peer().uid,
+               .fail = [this](const std::string& reason) { fail(reason); },
+               .quota = {node.cache.memory, node.cache.resident, std::move(caps)},
+               .scratch = {node.timers(), node.cache.memory, node.disk, node.compressed,
+                           [this](const std::string& reason) { fail(reason); }}},
+      files_(context_, node.kernel_files,
+             {.writer_appeared =
+                  [this] {
+                    for (const auto& [number, process] : processes_)
+                      process->give_back_wanted_files();
+                  },
+              .take_over =
+                  [this] {
+                    for (const auto& [number, process] : processes_)
+                      process->take_over().page_due_files();
+                  },
+              .tell_keeper = std::bind_front(&Job::tell_keeper, this)}),
+      reaper_(context_, [this] { reap_.soon(); }),
+      held_userfaults_(context_, token, [this] { reap_.soon(); }),
+      gates_(node.loop, node.timers(), held_userfaults_),
+      reap_(node.timers(), [this] { reap(); }) {
+  ++node.counters.jobs_started;
+  ++node.counters.jobs_running;
+  runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
+  runner_->send({.kind = Kind::accepted, .token = token});
+}
+
+Job::~Job() { --context_.node.counters.jobs_running; }
+
+void Job::join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program program) {
+  Userfault fresh = held_userfaults_.hold(std::move(userfault));
+  if (!fresh.enable()) {
+    held_userfaults_.let_go(fresh.fd());
+    return channel->refuse("the node cannot set up its userfaultfd; see 'pagelend doctor'");
+  }
+  Process* process = add_process(std::move(fresh), program);
+  if (process == nullptr) return channel->refuse("its job has been ended");
+  process->start();
+  attach(*process, std::move(channel));
+}
+
+void Job::claim(std::unique_ptr<Channel>& channel, uint64_t process) {
+  const auto found = processes_.find(process);
+  if (killed_ || found == processes_.end() || !found->second->awaits_agent()) {
+    return channel->refuse("its job has been ended");
+  }
+  channel->send({.kind = Kind::userfaultfd}, {}, found->second->userfault_fd());
+  attach(*found->second, std::move(channel));
+}
+
+void Job::offer_seal(uint64_t process, Fd& seal) {
+  if (processes_.contains(process)) {
+    seals_[process] = context_.node.blocking.keep(context_.user, std::move(seal));
+  }
+}
+
+Offer Job::with_seal(uint64_t process, Fd file) {
+  const auto seal = seals_.extract(process);
+  return {std::move(file), seal ? std::move(*seal.mapped()) : Fd()};
+}
+
+void Job::tell_keeper(const job::Message& message, int fd) {
+  if (!runner_) return;
+  if (message.kind == Kind::forget_lease && runner_->withdraw(Kind::watch_lease, message.process))
+    return;
+  runner_->send(message, {}, fd);
+}
+
+void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t bytes) {
+  channel->set_handler([](const Parcel*) {});
+  auto answer = [this, channel = std::move(channel), process](MappedFiles::Answer decided) {
+    const auto found = processes_.find(process);
+    if (found == processes_.end() || (!decided.paged && !decided.left)) {
+      return channel->refuse("the file cannot be paged");
+    }
+    if (decided.left) {
+      channel->send({.kind = Kind::accepted, .number = 1});
+      return found->second->take_over().offer(std::move(decided.left));
+    }
+    channel->send({.kind = Kind::accepted}, {}, decided.paged->fd());
+    found->second->offer(std::move(decided.paged));
+  };
+  files_.offer(with_seal(process, std::move(file)), bytes, std::move(answer));
+}
+
+void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift) {
+  channel->set_handler([](const Parcel*) {});
+  auto answer = [this, channel = std::move(channel), process, shift](const auto& prepared) {
+    const auto found = processes_.find(process);
+    // The buffer has been paid for. Unless as much again is spare, an index's other files or other
+    // jobs may well overflow the node, and a private copy would then have to be written out.
+    const bool fits = found != processes_.end() && !found->second->is_paged() &&
+                      prepared->bytes() / kPageBytes <= context_.quota.spare();
+    if (fits) return channel->refuse("it fits");
+    auto imported = found != processes_.end() ? context_.slots.import(prepared, shift) : nullptr;
+    if (!imported) return channel->refuse("the file cannot be shared");
+    channel->send({.kind = Kind::accepted});
+    found->second->offer(std::move(imported));
+  };
+  prepare_for_import(context_, with_seal(process, std::move(file)),
+                     context_.slots.imported_files(shift), lifetime_.guard(std::move(answer)));
+}
+
+// The keeper holds each userfaultfd too, so that none closes before its process is dead.
+Process* Job::add_process(Userfault userfault, Process::Program program) {
+  const uint64_t number = secret_number();
+  if (runner_) runner_->send({.kind = Kind::hold, .process = number}, {}, userfault.fd());
+  DescriptorBudget::Ticket ticket =
+      context_.node.descriptors.take(context_.user, kDescriptorsAProcess);
+  if (!ticket || processes_.size() == kMaxProcesses) fail("it has too many processes for its node");
+  if (killed_) return nullptr;
+  ++processes_started_;
+  const Process::Hooks hooks{.forked =
+                                 [this](const Process& parent, Userfault forked) {
+                                   return add_process(std::move(forked), parent.program());
+                                 },
+                             .ended =
+                                 [this](const Process& process) {
+                                   ended_.push_back(process.number());
+                                   reap_.soon();
+                                 }};
+  auto process =
+      std::make_unique<Process>(context_, number, std::move(userfault), program,
+                                reaper_.create(std::move(ticket)), held_userfaults_, gates_, hooks);
+  return processes_.emplace(number, std::move(process)).first->second.get();
+}
+
+void Job::attach(Process& process, std::unique_ptr<Channel> channel) {
+  try {
+    process.attach(std::move(channel));
+    if (left_others_) process.tell_unsupervised();
+  } catch (const std::system_error& error) {
+    fail(fmt::format("the node cannot take another of its processes: {}", error.what()));
+  }
+}
+
+void Job::on_runner(const Parcel* parcel) {
+  if (parcel == nullptr) {
+    runner_.reset();
+    if (!reported_ || left_others_) held_userfaults_.kill_unattached();
+    held_userfaults_.hunt();
+    kill_all();
+  } else if (parcel->message.kind == Kind::set_lines) {
+    context_.line_use = static_cast<job::LineUse>(parcel->message.number);
+  } else if (parcel->message.kind == Kind::finish && !reported_) {
+    left_others_ = parcel->message.number != 0;
+    for (const auto& [number, process] : processes_) {
+      if (left_others_) process->tell_unsupervised();
+    }
+    send_report();
+  }
+}
+
+void Job::send_report() {
+  if (std::exchange(reported_, true)) return;
+  files_.note_unsealed();
+  context_.slots.note_unsealed();
+  nlohmann::json report = report_of(context_);
+  report["processes"] = processes_started_;
+  runner_->send({.kind = Kind::report},
+                report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+}
+
+void Job::fail(const std::string& reason) {
+  if (killed_) return;
+  spdlog::warn("ended a job of user {}: {:?}", context_.user, reason);
+  ++context_.node.counters.jobs_failed;
+  if (runner_) {
+    runner_->refuse(reason);
+    send_report();
+  }
+  kill_all();
+}
+
+void Job::kill_all() {
+  killed_ = true;
+  for (const auto& [number, process] : processes_) process->kill();
+  reap_.soon();
+}
+
+void Job::reap() {
+  for (const uint64_t number : std::exchange(ended_, {})) {
+    if (const auto ended = processes_.extract(number)) {
+      held_userfaults_.let_go(ended.mapped()->userfault_fd());
+    }
+    seals_.erase(number);
+    if (!runner_ || killed_ || runner_->withdraw(Kind::hold, number)) continue;
+    runner_->send({.kind = Kind::let_go, .process = number});
+  }
+  if (killed_) processes_.clear();
+  if (!runner_ && reaper_.empty() && held_userfaults_.empty()) over_();
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "core/base/lifetime.h"
+#include "pager/files/mapped_file.h"
+#include "pager/files/offers.h"
+#include "pager/jobs/held_userfaults.h"
+#include "pager/jobs/process.h"
+
+namespace pagelend::pager {
+
+/// One `pagelend run`: a command and all its descendants. It lasts until its keeper and the last of
+/// its processes have gone.
+class Job {
+ public:
+  /// `runner` leads to its keeper. `over` is called from the loop, and destroys the job later.
+  Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& token,
+      Quota::Caps caps, std::function<void()> over);
+  Job(const Job&) = delete;
+  Job& operator=(const Job&) = delete;
+  ~Job();
+
+  /// These answer an agent's message. The first two take the channel if they accept, and offers are
+  /// answered later.
+  void join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program program);
+  void claim(std::unique_ptr<Channel>& channel, uint64_t process);
+  /// Takes the descriptor, for the process's next offer.
+  void offer_seal(uint64_t process, Fd& seal);
+  void offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t bytes);
+  void offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift);
+  void note(std::string_view text) { context_.note(text); }
+  void fail(const std::string& reason);
+
+ private:
+  Process* add_process(Userfault userfault, Process::Program program);
+  void attach(Process& process, std::unique_ptr<Channel> channel);
+  Offer with_seal(uint64_t process, Fd file);
+  void tell_keeper(const job::Message& message, int fd);
+  void on_runner(const Parcel* parcel);
+  void send_report();
+  void kill_all();
+  void reap();
+
+  std::unique_ptr<Channel> runner_;
+  std::function<void()> over_;
+  JobContext context_;
+  MappedFiles files_;
+  SpaceReaper reaper_;
+  HeldUserfaults held_userfaults_;
+  InheritedGates gates_;
+  std::map<uint64_t, std::unique_ptr<Process>> processes_;
+  /// By process, until the offer of its file.
+  std::map<uint64_t, std::shared_ptr<Fd>> seals_;
+  std::vector<uint64_t> ended_;
+  uint64_t processes_started_ = 0;
+  bool reported_ = false;
+  /// The command has exited, and what it has left running goes on.
+  bool left_others_ = false;
+  bool killed_ = false;
+  Timer reap_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "pager/jobs/channel.h"
+#include "pager/linux/userfault.h"
+
+namespace pagelend::pager {
+
+/// The memory that the node shares with one agent, and the one batch of orders that it is working
+/// on.
+class Orders {
+ public:
+  using State = job::Order::State;
+  struct Entry {
+    Range range;
+    uint64_t offset = 0;
+    job::Order::Task task{};
+    bool of_file = false;
+    /// For the caller.
+    uint64_t key = 0;
+  };
+  /// Called once for each order. The state comes from the agent, and may be anything.
+  using Settle = std::function<void(const Entry&, State)>;
+
+  /// Sends the memory on `channel`. Throws std::system_error.
+  Orders(Timers& timers, Channel& channel, uint64_t process);
+  Orders(const Orders&) = delete;
+  Orders& operator=(const Orders&) = delete;
+  ~Orders();
+
+  job::Grant& grant() { return control_->grant; }
+  job::Call& call() { return control_->call; }
+  job::StandIn& stand_in() { return control_->stand_in; }
+  const std::byte* buffer() const { return control_->buffer.data(); }
+
+  bool is_anchored() const { return control_->is_anchored != 0; }
+  bool needs_filter() const { return control_->needs_filter != 0; }
+  bool distrusts_clean_pages() const { return control_->distrusts_clean_pages != 0; }
+  bool busy() const { return busy_; }
+  /// The userfaultfd is read only between these two. While the agent is moving pages, events should
+  /// stay unread until it says so.
+  enum class Readable : uint8_t { everything, faults, nothing };
+  Readable begin_reading();
+  void end_reading();
+  /// While reading: other memory may now be in the range. Cancels the orders there, and is false if
+  /// the agent may drop, or has dropped, what has taken their place.
+  bool keep_off(Range range);
+  /// While reading: tells the agent of an event in the range. `event` is one of job::Order's bits,
+  /// or 0 for a discard.
+  void mark(Range range, uint8_t event);
+  /// At most Control::kMaxOrders, and only when not busy. They are sorted by address. `file` goes
+  /// with Kind::give_back.
+  void post(job::Kind kind, std::vector<Entry> orders, Settle settle, int file = -1);
+  /// Cancels the orders that overlap the range. False if the agent has begun on one of them.
+  bool recall(Range range);
+  /// The agent has finished, or died. Settles the rest; false if it was in the middle of one.
+  bool finish();
+
+ private:
+  void settle(size_t index, State state);
+
+  Channel& channel_;
+  job::Control* control_;
+  bool busy_ = false;
+  job::Kind kind_{};
+  /// An order's range is emptied once it is settled.
+  std::vector<Entry> orders_;
+  /// The agent could take whatever is mapped at its orders, when reading began.
+  bool exposed_ = false;
+  Settle settle_;
+  Timer free_buffer_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,416 @@
+#include "pager/jobs/process.h"
+
+#include <fcntl.h>
+
+#include "pager/files/mapped_file.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr Duration kUnattachedInterval = 500ms;
+constexpr Duration kMaxDeathWait = 100ms;
+
+Range emptied_by(const uffd_msg& event) {
+  const auto& remap = event.arg.remap;
+  if (event.event == UFFD_EVENT_REMAP) return {remap.from, remap.from + remap.len};
+  return {event.arg.remove.start, event.arg.remove.end};
+}
+
+}  // namespace
+
+Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program program,
+                 SpaceReaper::Space space, HeldUserfaults& held_userfaults, InheritedGates& gates,
+                 Hooks hooks)
+    : job_(job),
+      number_(number),
+      userfault_(std::move(userfault)),
+      program_(program),
+      held_userfaults_(held_userfaults),
+      gates_(gates),
+      hooks_(std::move(hooks)),
+      own_space_(std::move(space)),
+      loader_(job, space_, userfault_),
+      evictor_(job, space_, [this] { agent_ ? agent_->wake() : void(); }),
+      faults_(job, space_, userfault_, loader_,
+              {.recall = [this](Range range) { return agent_->orders().recall(range); },
+               .unknown_memory = [this](uintptr_t address) { adopter_.adopt_growth_at(address); },
+               .wrote_to_file =
+                   [this](uintptr_t address) {
+                     agent_ ? agent_->give_back_written(address)
+                            : job_.fail("it wrote to a read-only mapping of a file");
+                   },
+               .changed_image = [this](Range range) { images_.unshare(range, {}); },
+               .stalled =
+                   [this](pid_t thread, const ahead::Stall& stall) {
+                     if (run_ahead_) run_ahead_->stalled(thread, stall);
+                     if (lines_) lines_->stalled();
+                   }}),
+      calls_(job, space_, userfault_, loader_, evictor_),
+      fork_room_(job, space_.residency()),
+      adopter_(job, space_, userfault_, loader_,
+               [this](uintptr_t at) { return grant_.prepay(at); }),
+      grant_(job, adopter_, userfault_, program.makes_raw_calls,
+             {.answer = std::bind_front(&Process::answer, this),
+              .pass_on =
+                  [this](const Call& call) {
+                    changes_.add(call);
+                    changes_.apply();
+                  }}),
+      changes_(job, space_, loader_,
+               {.recall = [this](Range range) { return !agent_ || agent_->orders().recall(range); },
+                .vacating = [this](Range range) { adopter_.forget(range); },
+                .forked = std::bind_front(&Process::make_child, this),
+                .carry_out = std::bind_front(&Process::carry_out, this),
+                .applied = [this] { after_changes(); },
+                .has_event = [this] { return userfault_.has_event(); }}),
+      take_over_(job.node.timers(), space_, grant_,
+                 {.note = [this](std::string_view text) { job_.note(text); },
+                  .paging = [this] { faults_.suspect_files(); },
+                  .paged = [this] { give_back_wanted_files(); }}),
+      images_(
+          job.node.images, job.node.slicer, space_, loader_,
+          {.user = job.user,
+           .slots = job.slots,
+           .note = [&job](std::string_view text) { job.note(text); },
+           .fail = job.fail,
+           .evicted =
+               [&job] { job.count([](PagingCounters& counters) { ++counters.evicted_clean; }); }}),
+      hear_call_(job.node.timers(),
+                 [this] {
+                   on_doorbell();
+                   changes_.apply();
+                 }),
+      ring_back_(job.node.timers(), [this] { ring_back(); }),
+      check_unattached_(job.node.timers(), [this] { check_unattached(); }) {}
+
+void Process::start() {
+  watch_.emplace(job_.node.loop, userfault_.fd(), EPOLLIN, [this](uint32_t events) {
+    // The kernel reports an error on a userfaultfd that the job has made blocking.
+    (events & EPOLLERR) != 0 ? job_.fail(kTampered) : read_messages();
+  });
+  check_unattached_.start_in(kUnattachedInterval);
+}
+
+Process::~Process() {
+  loader_.pause();
+  if (agent_) agent_->orders().finish();
+}
+
+std::optional<Changes::Child> Process::make_child(Userfault userfault) {
+  Process* child = hooks_.forked(*this, std::move(userfault));
+  if (child == nullptr) return std::nullopt;
+  return Changes::Child{&child->space_, [this, child] { child->inherit(*this); }};
+}
+
+void Process::inherit(Process& parent) {
+  start();
+  faults_.inherit(parent.faults_);
+  take_over_.inherit(parent.take_over_);
+  images_.follow_areas();
+  is_anchored_ = parent.agent_ ? parent.agent_->orders().is_anchored() : parent.is_anchored_;
+  const auto pause = parent.fork_gate_ ? parent.fork_gate_->keep_closed() : nullptr;
+  if (const size_t freed = grant_.inherit(parent.grant_); freed > 0) {
+    space_.residency().charge_again(freed, pause);
+  } else if (!parent.fork_room_.pass_to(space_.residency(), pause)) {
+    end_job_if_exposed();
+  }
+  if (!parent.fork_gate_) return follow_fork({}, {});
+  parent.fork_gate_->inspect(!grant_.is_kernels(),
+                             lifetime_.guard(std::bind_front(&Process::follow_fork, this)));
+}
+
+void Process::end_job_if_exposed() {
+  if (is_anchored_) return;
+  const bool maps_files = std::ranges::any_of(space_.areas().within(job::kEverywhere),
+                                              [](const Area& area) { return bool(area.file); });
+  if (!maps_files && !space_.has_scratch_pages()) return;
+  job_.fail(
+      "a child that was made behind the C library's back needs evicted pages, which is safe only "
+      "where the job may use io_uring");
+}
+
+// Without the parent's mappings, all that is safe is to leave what the child has with the kernel.
+void Process::follow_fork(const std::vector<KernelMapping>& parents,
+                          const std::vector<Range>& doubts) {
+  for (const Range range : doubts) {
+    faults_.suspect_fork();
+    changes_.add(Changes::Unmapped{range});
+  }
+  if (parents.empty()) {
+    if (userfault_.is_dead()) return;
+    if (space_.has_scratch_pages()) {
+      job_.fail("it forked with pages evicted, and the node could not see the parent's mappings");
+    }
+    changes_.add(Changes::Discarded{job::kEverywhere});
+    return changes_.apply();
+  }
+  for (const KernelMapping& mapping : parents) {
+    const Range range = mapping.range;
+    space_.set_fork_advice(range, mapping.has_flag("wf") ? MADV_WIPEONFORK : MADV_KEEPONFORK);
+    space_.set_fork_advice(range, mapping.has_flag("dc") ? MADV_DONTFORK : MADV_DOFORK);
+  }
+  for (const Area& area : space_.areas().within(job::kEverywhere)) {
+    if (area.omitted_on_fork) changes_.add(Changes::Unmapped{area.range});
+    if (area.wiped_on_fork) changes_.add(Changes::Discarded{area.range});
+  }
+  changes_.apply();
+}
+
+int Process::open_fork_gate(Fd userfault, uintptr_t page) try {
+  if (!fork_gate_) fork_gate_.emplace(job_, pid(), std::move(userfault), page, userfault_, gates_);
+  return held_userfaults_.parked_files();
+} catch (const std::system_error& error) {
+  job_.fail(error.what());
+  return -1;
+}
+
+void Process::attach(std::unique_ptr<Channel> channel) {
+  calls_.pid = channel->peer().pid;
+  agent_.emplace(
+      job_, space_, evictor_, userfault_, std::move(channel), number_,
+      AgentLink::Hooks{.progressed = [this] { changes_.apply(); },
+                       .ended = [this](bool whole) { on_agent_gone(whole, {}); },
+                       .fork_gate = std::bind_front(&Process::open_fork_gate, this),
+                       .lines_mapped = [this](const auto& answer) { lines_->answered(answer); }});
+  adopter_.attach(pid());
+  grant_.attach(agent_->orders().grant(), pid());
+  unpaged_watch_.emplace(job_, space_, loader_, adopter_, grant_, pid(), program_.makes_raw_calls);
+  run_ahead_.emplace(job_.node.scouts, pid(), ahead_pages_, job_.run_ahead);
+  lines_.emplace(job_, space_, ahead_pages_, *run_ahead_, *agent_, program_.makes_raw_calls);
+  unpaged_watch_->left_with_kernel = [this] {
+    return take_over_.left_bytes() + (lines_ ? lines_->bytes() : 0);
+  };
+  take_over_.use(
+      &remapper_.emplace(job_.node.loop, job_.node.blocking, *agent_, userfault_, changes_));
+  images_.use(&*remapper_, std::bind_front(&Process::may_share, this));
+  check_unattached_.cancel();
+  give_back_wanted_files();
+}
+
+void Process::offer(std::shared_ptr<MappedFile> file) {
+  calls_.offered = std::move(file);
+  faults_.suspect_files();
+}
+
+void Process::give_back_wanted_files() {
+  if (calls_.offered && calls_.offered->is_wanted()) calls_.offered.reset();
+  if (agent_) agent_->give_back({}, {});
+}
+
+void Process::tell_unsupervised() {
+  if (agent_) agent_->tell_unsupervised();
+}
+
+// Closing the userfaultfd of a process that is still dying walks its page tables, or frees them.
+void Process::kill() {
+  const bool has_gate = fork_gate_ && !userfault_.is_dead();
+  if (agent_) agent_->kill();
+  watch_.reset();
+  if (!has_gate) return;
+  Fd copy(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0));
+  last_to_close_ = job_.node.blocking.keep(job_.user, std::move(copy));
+}
+
+// The kernel hands out faults before events, but a thread that caused an event has moved on by now.
+void Process::read_messages() {
+  std::array<uffd_msg, 64> room;  // NOLINT(*-member-init): the kernel fills it.
+  size_t most = room.size();
+  const auto readable = agent_ ? agent_->orders().begin_reading() : Orders::Readable::everything;
+  if (readable != Orders::Readable::everything) {
+    // A page is put back in microseconds, but its process may have been stopped just then.
+    const auto next =
+        readable == Orders::Readable::faults ? userfault_.next() : Userfault::Next::event;
+    if (next == Userfault::Next::event) watch_->set_events(0);
+    if (next != Userfault::Next::fault) return agent_->orders().end_reading();
+    most = 1;
+  }
+  if (lines_) lines_->set_current(false);
+  const std::span<uffd_msg> messages = loader_.read(std::span(room).first(most));
+  bool doorbell = false;
+  for (const uffd_msg& message : messages) {
+    if (message.event != UFFD_EVENT_PAGEFAULT) on_event(message);
+    doorbell |=
+        message.event == UFFD_EVENT_PAGEFAULT && message.arg.pagefault.address == program_.doorbell;
+  }
+  if (agent_) agent_->orders().end_reading();
+  if (fork_gate_) fork_gate_->settle();
+  if (doorbell) on_doorbell();
+  if (!changes_.empty()) changes_.apply();
+  if (lines_) lines_->set_current(changes_.empty());
+  for (const uffd_msg& message : messages) {
+    on_fault(message);
+  }
+}
+
+void Process::on_event(const uffd_msg& message) {
+  const auto& about = message.arg;
+  if (message.event == UFFD_EVENT_REMOVE) {
+    on_discard({about.remove.start, about.remove.end});
+  } else if (message.event != UFFD_EVENT_FORK && grant_.is_kernels()) {
+    grant_.forget(emptied_by(message));
+  } else if (message.event == UFFD_EVENT_UNMAP) {
+    const Range range{about.remove.start, about.remove.end};
+    keep_agent_off(range, job::Order::kUnmapped);
+    if (fork_gate_) fork_gate_->order().emptied(range);
+    changes_.add(Changes::Unmapped{range});
+  } else if (message.event == UFFD_EVENT_REMAP) {
+    const auto& remap = about.remap;
+    keep_agent_off({remap.from, remap.from + remap.len}, job::Order::kMoved);
+    const Range from{remap.from, remap.from + remap.len};
+    if (fork_gate_) fork_gate_->order().moved(from, {remap.to, remap.to + remap.len});
+    changes_.add(Changes::Moved{from, remap.to});
+  } else if (message.event == UFFD_EVENT_FORK) {
+    if (fork_gate_) fork_gate_->hold();
+    if (agent_) agent_->orders().mark(job::kEverywhere, job::Order::kForked);
+    changes_.add(Changes::Forked{held_userfaults_.hold(Fd(static_cast<int>(about.fork.ufd)))});
+  }
+}
+
+void Process::on_fault(const uffd_msg& message) {
+  const auto& fault = message.arg.pagefault;
+  if (message.event != UFFD_EVENT_PAGEFAULT || fault.address == program_.doorbell) return;
+  job_.node.loop.polling().faulted(job_.node.now());
+  const bool protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0;
+  if (protection && grant_.intercept_write(fault.address)) return;
+  if (!protection) loader_.heard_fault(fault.address);
+  const auto thread = static_cast<pid_t>(fault.feat.ptid);
+  faults_.serve({.address = fault.address,
+                 .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
+                 .protection = protection,
+                 .thread = thread,
+                 .seen = lines_ ? lines_->wait_began(thread, fault.address) : job_.node.now()});
+}
+
+// The C library's calls wait for the agent's batch, and events wait for its moves. That leaves a
+// raw call's event that is read in place of a fault.
+void Process::keep_agent_off(Range range, uint8_t event) {
+  if (!agent_) return;
+  agent_->orders().mark(range, event);
+  if (!agent_->orders().keep_off(range)) agent_->end_damaged_job();
+}
+
+void Process::on_discard(Range range) {
+  if (range.start == program_.doorbell) return;
+  grant_.discarding(range);
+  if (grant_.is_kernels()) return grant_.forget(range);
+  if (fork_gate_) fork_gate_->order().emptied(range);
+  if (agent_) agent_->orders().mark(range, 0);
+  changes_.add(Changes::Discarded{range});
+}
+
+// A call may be about addresses that another thread has just left, so it waits for that one's
+// event.
+void Process::on_doorbell() {
+  if (!agent_) return ring_back();
+  if (userfault_.has_event()) return hear_call_.start_in(kRetryDelay);
+  if (fork_gate_) fork_gate_->order().calm();
+  const job::Call& call = agent_->orders().call();
+  const uint32_t number = call.number.load(std::memory_order_acquire);
+  if (std::exchange(last_call_, number) == number) return;
+  const Call copy{call.kind, call.range, call.value};
+  if (!grant_.intercept(copy)) changes_.add(copy);
+}
+
+void Process::after_changes() {
+  if (watch_) watch_->set_events(EPOLLIN);
+  if (agent_) agent_->hold(!changes_.empty());
+  if (lines_) lines_->set_current(changes_.empty());
+  if (changes_.empty()) images_.follow_areas();
+  faults_.serve_held();
+  if (ending_ && !changes_.has_forks()) end(true);
+}
+
+// A raw mremap cannot span two kinds of memory, and a device would go on reading the old pages.
+bool Process::may_share(const Content& content) {
+  faults_.suspect_files();
+  return content.mapped != nullptr ||
+         (!program_.makes_raw_calls && !agent_->orders().distrusts_clean_pages() &&
+          std::strtoull(status_line(pid(), "VmPin:").c_str(), nullptr, 10) == 0);
+}
+
+void Process::carry_out(const Call& call) {
+  take_over_.follow(call);
+  if (call.kind == job::Call::Kind::fork) return fork_room_.make([this] { answer(0); });
+  if (call.kind == job::Call::Kind::announce) {
+    if (fork_gate_) fork_gate_->order().announce(call.range);
+    return answer(0);
+  }
+  if (call.kind == job::Call::Kind::give_back) {
+    return images_.unshare(call.range,
+                           [this, call] { agent_->give_back(call.range, [this] { answer(0); }); });
+  }
+  if (call.kind == job::Call::Kind::unshare)
+    return images_.unshare(call.range, [this] { answer(0); });
+  answer(calls_.carry_out(call));
+}
+
+void Process::answer(int64_t result) {
+  if (agent_) agent_->orders().call().result = result;
+  ring_back();
+}
+
+void Process::ring_back() {
+  std::array<uint64_t, kOsPageBytes / sizeof(uint64_t)> page{number_};
+  const auto filled = userfault_.fill({program_.doorbell, program_.doorbell + kOsPageBytes},
+                                      std::as_bytes(std::span(page)).data(), true);
+  if (filled.status == Userfault::Status::busy) ring_back_.start_in(kRetryDelay);
+  if (filled.status == Userfault::Status::failed) job_.fail(kNoMemoryForPage);
+}
+
+// A child that was forked behind the C library's back has no agent, and says nothing when it exits.
+void Process::check_unattached() {
+  if (userfault_.is_dead()) return end(true);
+  if (images_.is_stuck()) {
+    job_.fail("a child that it forked behind the C library's back wrote to a shared index");
+  }
+  if (!space_.residency().may_grow()) {
+    job_.fail("a child that it forked behind the C library's back needs memory, and cannot evict");
+  }
+  check_unattached_.start_in(kUnattachedInterval);
+}
+
+// The other threads may take a moment longer to go, and a child made with CLONE_VM may stay.
+void Process::on_agent_gone(bool whole, Duration waited) {
+  if (userfault_.is_dead()) return end(whole);
+  if (waited > kMaxDeathWait) {
+    if (!whole) return job_.fail("a process was killed while another shared its pages");
+    return go_on_without_agent();
+  }
+  watch_.reset();
+  const Duration wait = waited + kRetryDelay;
+  await_death_.emplace(job_.node.timers(), [=, this] { on_agent_gone(whole, waited + wait); });
+  await_death_->start_in(wait);
+}
+
+void Process::go_on_without_agent() {
+  is_anchored_ = agent_->orders().is_anchored();
+  agent_->orders().finish();
+  lines_.reset();
+  run_ahead_.reset();
+  unpaged_watch_.reset();
+  grant_.detach();
+  adopter_.attach(0);
+  if (fork_gate_) gates_.add(Fd(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0)));
+  fork_gate_.reset();
+  end_job_if_exposed();
+  if (remapper_->is_midway()) job_.fail("a process was killed while another shared its pages");
+  take_over_.use(nullptr);
+  images_.use(nullptr);
+  remapper_.reset();
+  agent_.reset();
+  changes_.drop_calls();
+  evictor_.keep_all();
+  space_.residency().park();
+  start();
+  changes_.apply();
+}
+
+void Process::end(bool whole) {
+  watch_.reset();
+  if (!whole && changes_.has_forks())
+    job_.fail("a process was killed while its new child needed its pages");
+  ending_ = whole && changes_.has_forks();
+  ending_ ? changes_.apply_later() : hooks_.ended(*this);
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,133 @@
+#pragma once
+
+#include "pager/files/process_images.h"
+#include "pager/jobs/agent_link.h"
+#include "pager/jobs/fork_gate.h"
+#include "pager/jobs/space_reaper.h"
+#include "pager/limits/fork_room.h"
+#include "pager/lines/process_lines.h"
+#include "pager/paging/changes.h"
+#include "pager/paging/faults.h"
+#include "pager/prefetch/ahead_pages.h"
+#include "pager/unpaged/take_over.h"
+#include "pager/unpaged/unpaged_watch.h"
+
+namespace pagelend::pager {
+
+/// One address space of a job, from its start to its end. It reads the userfaultfd, and passes on
+/// faults, the kernel's events and the agent's calls. Faults wait while changes do.
+class Process {
+ public:
+  struct Hooks {
+    /// Gives a new process for the child's userfaultfd, or null. Until it has been started, it is
+    /// destroyed only together with its parent.
+    std::function<Process*(const Process& parent, Userfault)> forked;
+    /// The process may be destroyed, but not before this returns.
+    std::function<void(Process&)> ended;
+  };
+
+  /// What a forked child has in common with its parent.
+  struct Program {
+    uintptr_t doorbell = 0;
+    /// It bypasses libc, so we look for its mappings.
+    bool makes_raw_calls = false;
+  };
+
+  /// `number` is the secret by which a forked child claims it.
+  Process(JobContext& job, uint64_t number, Userfault userfault, Program program,
+          SpaceReaper::Space space, HeldUserfaults& held_userfaults, InheritedGates& gates,
+          Hooks hooks);
+  ~Process();
+
+  uint64_t number() const { return number_; }
+  Program program() const { return program_; }
+  int userfault_fd() const { return userfault_.fd(); }
+  /// Zero until it is attached.
+  pid_t pid() const { return calls_.pid; }
+  bool awaits_agent() const { return watch_ && !agent_; }
+  AddressSpace& space() { return space_; }
+  Evictor& evictor() { return evictor_; }
+  Loader& loader() { return loader_; }
+  bool is_paged() const { return !grant_.is_kernels(); }
+  TakeOver& take_over() { return take_over_; }
+
+  /// Begins to read its userfaultfd.
+  void start();
+  /// `channel` leads to the agent's thread. Throws std::system_error.
+  void attach(std::unique_ptr<Channel> channel);
+  void offer(std::shared_ptr<MappedFile> file);
+  void offer(std::shared_ptr<Slots::Imported> file) { calls_.offered_import = std::move(file); }
+  /// A writer waits for one of the job's files.
+  void give_back_wanted_files();
+  /// `pagelend run` has exited, and the process goes on.
+  void tell_unsupervised();
+  /// Kills it if it is attached, and serves it no more.
+  void kill();
+
+ private:
+  std::optional<Changes::Child> make_child(Userfault userfault);
+  /// The address space is a copy of the parent's now.
+  void inherit(Process& parent);
+  int open_fork_gate(Fd userfault, uintptr_t page);
+  void follow_fork(const std::vector<KernelMapping>& parents, const std::vector<Range>& doubts);
+  /// Ends the job if the process has no agent, and could read zeros once the daemon has died.
+  void end_job_if_exposed();
+  void read_messages();
+  void on_event(const uffd_msg& message);
+  /// Other messages are ignored.
+  void on_fault(const uffd_msg& message);
+  void keep_agent_off(Range range, uint8_t event);
+  void on_discard(Range range);
+  void on_doorbell();
+  void after_changes();
+  bool may_share(const Content& content);
+  void carry_out(const Call& call);
+  void answer(int64_t result);
+  void ring_back();
+  void check_unattached();
+  void on_agent_gone(bool whole, Duration waited);
+  void go_on_without_agent();
+  void end(bool whole);
+
+  JobContext& job_;
+  uint64_t number_;
+  /// A copy of its gate's userfaultfd once it has been killed, for the blocking pool to close last.
+  std::shared_ptr<Fd> last_to_close_;
+  Userfault userfault_;
+  Program program_;
+  HeldUserfaults& held_userfaults_;
+  InheritedGates& gates_;
+  Hooks hooks_;
+  SpaceReaper::Space own_space_;
+  AddressSpace& space_ = *own_space_;
+  Loader loader_;
+  Evictor evictor_;
+  Faults faults_;
+  Calls calls_;
+  ForkRoom fork_room_;
+  Adopter adopter_;
+  Grant grant_;
+  std::optional<AgentLink> agent_;
+  std::optional<ForkGate> fork_gate_;
+  std::optional<UnpagedWatch> unpaged_watch_;
+  AheadPages ahead_pages_{space_, userfault_, loader_, job_.node.cache.epochs.placement()};
+  std::optional<ahead::RunAhead> run_ahead_;
+  std::optional<ProcessLines> lines_;
+  Changes changes_;
+  std::optional<Remapper> remapper_;
+  TakeOver take_over_;
+  ProcessImages images_;
+  uint32_t last_call_ = 0;
+  /// Control::is_anchored, while it has no agent.
+  bool is_anchored_ = false;
+  /// It has ended, and its children are still to be copied from it.
+  bool ending_ = false;
+  Timer hear_call_;
+  Timer ring_back_;
+  Timer check_unattached_;
+  std::optional<Timer> await_death_;
+  std::optional<Watch> watch_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,92 @@
+#include "pager/limits/allocation.h"
+
+#include "pager/limits/quota.h"
+
+namespace pagelend::pager {
+namespace {
+
+/// At one time. It asks again while it is past the cap.
+constexpr size_t kMaxLeaving = 4096;
+
+size_t batch_for(size_t cap) { return std::max<size_t>(eviction_batch(cap), kRunPages); }
+
+/// Eviction starts this far below the cap, so that a fault seldom waits for it.
+size_t headroom_for(size_t cap) { return 2 * batch_for(cap); }
+
+}  // namespace
+
+Allocation::Allocation(Timers& timers, size_t cap_pages, bool entitles)
+    : timers_(timers),
+      cap_(cap_pages),
+      entitles_(entitles),
+      balance_(timers, [this] { balance(); }) {}
+
+// What a small member leaves unused is the larger ones' share.
+void Allocation::set_cap(size_t pages) {
+  cap_ = pages;
+  if (crowded_ || held_ + headroom_for(cap_) > cap_) balance_.soon();
+  if (!entitles_) return;
+  sort_members();
+  size_t left = cap_;
+  for (size_t i = 0; i < members_.size(); ++i) {
+    const size_t share = left / (members_.size() - i);
+    members_[i]->tenant_.allocated = share;
+    left -= std::min(share, members_[i]->held_);
+  }
+}
+
+size_t Allocation::occupied() const {
+  size_t pages = held_;
+  for (const Quota* member : members_) pages -= member->unused_reserved();
+  return pages;
+}
+
+// Other members may hold it all in ways that cannot be evicted, and each must still get on.
+size_t Allocation::floor() const {
+  constexpr size_t kEnoughToRun = 128;
+  return members_.size() > 1 ? kEnoughToRun : 0;
+}
+
+bool Allocation::admits(const Quota& member, size_t pages) const {
+  return held_ + pages <= cap_ || member.held_ + pages <= floor();
+}
+
+void Allocation::grew(size_t pages) {
+  held_ += pages;
+  if (held_ + headroom_for(cap_) > cap_) balance_.soon();
+}
+
+void Allocation::shrank(size_t pages) {
+  held_ -= pages;
+  if (crowded_) balance_.soon();
+}
+
+void Allocation::await() {
+  if (!std::exchange(crowded_, true)) balance_.soon();
+}
+
+void Allocation::sort_members() { std::ranges::sort(members_, {}, &Quota::held_); }
+
+void Allocation::balance() {
+  sort_members();
+  crowded_ = true;
+  crowded_ = std::ranges::any_of(members_, [this](Quota* member) {
+    member->serve_waiters();
+    return !member->waiters_.empty() && !admits(*member, member->waiters_.front().pages);
+  });
+  if (held_ + headroom_for(cap_) <= cap_ && !crowded_) return;
+  trim(std::clamp(held_ + headroom_for(cap_), cap_ + 1, cap_ + kMaxLeaving) - cap_);
+  if (crowded_ || held_ > cap_) balance_.no_later_than(timers_.now() + (crowded_ ? 1ms : 10ms));
+}
+
+void Allocation::trim(size_t pages) {
+  for (const Quota* member : members_) pages -= std::min(pages, member->tenant_.leaving());
+  for (auto member = members_.rbegin(); member != members_.rend() && pages > 0; ++member) {
+    const size_t spare = (*member)->held_ - std::min((*member)->held_, floor() - floor() / 4);
+    Tenant& tenant = (*member)->tenant_;
+    pages -= std::min(pages, tenant.evict(std::min(std::max(pages, batch_for(cap_)), spare)));
+    if (tenant.staying() > 0 || tenant.reserved > 0) break;
+  }
+}
+
+}  // namespace pagelend::pager

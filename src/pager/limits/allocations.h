@@ -1,0 +1,48 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <map>
+#include <memory>
+
+#include "config/machine_memory.h"
+#include "pager/limits/allocation.h"
+
+namespace pagelend::pager {
+
+/// Finds the allocations that a new job shares with others, and keeps their caps up to date with
+/// what else runs in their cgroups.
+class Allocations {
+ public:
+  /// `root` holds proc and sys.
+  Allocations(Timers& timers, size_t node_pages, std::filesystem::path root = "/");
+
+  /// Gives one for each memory limit above the process, outermost first. `step` is the Slurm step
+  /// that it says it is in, if `step_bytes` is not zero. The caller joins them all at once.
+  std::vector<std::shared_ptr<Allocation>> around(const ucred& process, const std::string& step,
+                                                  uint64_t step_bytes);
+
+ private:
+  struct Watched {
+    std::weak_ptr<Allocation> allocation;
+    MemoryCgroup cgroup;
+    /// What the cgroup holds besides its jobs' charges. It follows a fall slowly.
+    uint64_t others_bytes = 0;
+  };
+
+  void update(Watched& watched);
+  void update_all();
+
+  Timers& timers_;
+  size_t node_pages_;
+  std::filesystem::path root_;
+  std::map<std::filesystem::path, Watched> cgroups_;
+  std::map<std::pair<uid_t, std::string>, std::weak_ptr<Allocation>> steps_;
+  Timer update_;
+};
+
+/// What may be resident in an allocation of this size, which also has to hold code, stacks and
+/// `others_bytes` of programs that are no jobs.
+uint64_t usable_bytes(uint64_t limit_bytes, uint64_t others_bytes = 0);
+
+}  // namespace pagelend::pager

@@ -1,0 +1,175 @@
+#include "pager/limits/quota.h"
+
+#include "core/base/check.h"
+#include "pager/unpaged/reservation.h"
+
+namespace pagelend::pager {
+namespace {
+
+size_t lowest(const Quota::Caps& caps, size_t limit) {
+  for (const auto& cap : caps) limit = std::min(limit, cap->cap());
+  return limit;
+}
+
+}  // namespace
+
+Charge::~Charge() {
+  if (pages_ > 0) quota_->release(pages_);
+}
+
+Charge Charge::split_off_one() {
+  spend_one();
+  return {*quota_, 1};
+}
+
+void Charge::spend_one() {
+  PL_CHECK(pages_ > 0);
+  --pages_;
+}
+
+Quota::Quota(Memory& memory, ResidentSet& resident, Caps caps)
+    : memory_(memory),
+      resident_(resident),
+      caps_(std::move(caps)),
+      limit_(lowest(caps_, memory.limit())),
+      tenant_(resident, limit_) {
+  for (const auto& cap : caps_) cap->members_.push_back(this);
+  tenant_.asked_to_give = [this] { return revoke_a_reservation(); };
+}
+
+Quota::~Quota() {
+  for (const auto& cap : caps_) {
+    std::erase(cap->members_, this);
+    cap->shrank(held_);
+  }
+}
+
+size_t Quota::room() const {
+  size_t room = memory_.awaited() == 0 && waiters_.empty() ? memory_.room() : 0;
+  for (const auto& cap : caps_)
+    room = std::min(room, cap->cap() - std::min(cap->held(), cap->cap()));
+  return room;
+}
+
+void Quota::reserve(size_t pages) {
+  tenant_.reserved += pages;
+  force_charge(pages);
+  resident_.add_fixed(static_cast<ptrdiff_t>(pages));
+}
+
+void Quota::unreserve(size_t pages) {
+  tenant_.reserved -= pages;
+  release(pages);
+  resident_.add_fixed(-static_cast<ptrdiff_t>(pages));
+}
+
+// A small one is not worth a look at /proc, and counts as used.
+size_t Quota::unused_reserved() const {
+  constexpr size_t kSmallPages = 512;
+  size_t unused = 0;
+  for (const Reservation* each : reservations_) {
+    if (each->pages() < kSmallPages) continue;
+    const auto& count = each->hooks_.anonymous_pages;
+    unused += each->pages() - std::min(each->pages(), count ? count() : 0);
+  }
+  return unused;
+}
+
+// One goes at a time, since it may free enough. A small one beside much that is paged would free
+// little, and so a job's shell and its other helpers stay with the kernel.
+bool Quota::revoke_a_reservation() {
+  const auto is_going = [](const Reservation* each) { return each->revoked_ && each->pages() > 0; };
+  if (std::ranges::any_of(reservations_, is_going)) return false;
+  Reservation& largest = **std::ranges::max_element(reservations_, {}, &Reservation::pages);
+  if (largest.pages() < held_ / 16 && tenant_.reserved <= tenant_.staying()) return false;
+  largest.revoke();
+  return true;
+}
+
+bool Quota::fits(size_t pages) const {
+  return std::ranges::all_of(caps_, [&](const auto& cap) { return cap->admits(*this, pages); });
+}
+
+bool Quota::is_next(size_t pages) const {
+  return waiters_.empty() && std::ranges::none_of(caps_, &Allocation::crowded_) && fits(pages);
+}
+
+Charge Quota::try_charge(size_t pages) {
+  if (!is_next(pages) || !memory_.try_charge(pages)) return {};
+  unbidden_ = 0;
+  count(pages);
+  return {*this, pages};
+}
+
+void Quota::charge(size_t pages, Charged charged, bool urgent) {
+  if (is_next(pages)) {
+    ask_node(pages, std::move(charged), urgent);
+    return;
+  }
+  waiters_.insert(urgent ? std::ranges::find(waiters_, false, &Waiter::urgent) : waiters_.end(),
+                  {pages, std::move(charged), urgent});
+  call_for_room();
+}
+
+void Quota::force_charge(size_t pages) {
+  memory_.force_charge(pages);
+  count(pages);
+}
+
+void Quota::charge_unbidden(size_t pages) {
+  memory_.charge_unbidden(pages);
+  unbidden_ += pages;
+  count(pages);
+}
+
+void Quota::release(size_t pages) {
+  held_ -= pages;
+  tenant_.charged = held_ - asked_;
+  memory_.release(pages);
+  for (const auto& cap : caps_) cap->shrank(pages);
+}
+
+void Quota::count(size_t pages) {
+  held_ += pages;
+  const size_t has = held_ - asked_;
+  const size_t excess = std::min(unbidden_, has - std::min(has, limit()));
+  peak_ = std::max(peak_, has - excess);
+  peak_excess_ = std::max(peak_excess_, excess);
+  tenant_.charged = has;
+  for (const auto& cap : caps_) cap->grew(pages);
+}
+
+void Quota::ask_node(size_t pages, Charged charged, bool urgent) {
+  asked_ += pages;
+  count(pages);
+  auto granted = [this, pages, charged = std::move(charged)] {
+    asked_ -= pages;
+    count(0);
+    if (held_ <= limit()) unbidden_ = 0;
+    charged({*this, pages});
+  };
+  auto guarded =
+      lifetime_.guard(std::move(granted), [&memory = memory_, pages] { memory.release(pages); });
+  if (memory_.awaited() > 0 && (urgent || tenant_.is_well_within_share())) {
+    return memory_.charge_ahead(pages, std::move(guarded));
+  }
+  memory_.charge(pages, std::move(guarded));
+}
+
+void Quota::serve_waiters() {
+  while (!waiters_.empty() && fits(waiters_.front().pages)) {
+    Waiter waiter = std::move(waiters_.front());
+    waiters_.pop_front();
+    ask_node(waiter.pages, std::move(waiter.charged), waiter.urgent);
+  }
+  call_for_room();
+}
+
+void Quota::call_for_room() {
+  if (waiters_.empty()) return;
+  for (const auto& cap : caps_) {
+    if (cap->crowded_ || !cap->admits(*this, waiters_.front().pages)) cap->await();
+  }
+}
+
+}  // namespace pagelend::pager

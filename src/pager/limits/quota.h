@@ -1,0 +1,114 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <memory>
+
+#include "core/base/lifetime.h"
+#include "core/memory/resident_set.h"
+#include "pager/limits/allocation.h"
+
+namespace pagelend::pager {
+
+class Quota;
+class Reservation;
+
+/// Pages charged to a job and not yet resident. What is not spent goes back.
+class Charge {
+ public:
+  Charge() = default;
+  Charge(Quota& quota, size_t pages) : quota_(&quota), pages_(pages) {}
+  Charge(Charge&& other) noexcept : quota_(other.quota_), pages_(std::exchange(other.pages_, 0)) {}
+  Charge& operator=(Charge other) noexcept {
+    std::swap(quota_, other.quota_);
+    std::swap(pages_, other.pages_);
+    return *this;
+  }
+  ~Charge();
+
+  size_t pages() const { return pages_; }
+  Charge split_off_one();
+  /// The page is now resident, and Residency releases it.
+  void spend_one();
+
+ private:
+  Quota* quota_ = nullptr;
+  size_t pages_ = 0;
+};
+
+/// One job's part of the node's memory, held under the caps of its allocations.
+class Quota {
+ public:
+  using Charged = std::function<void(Charge)>;
+  using Caps = std::vector<std::shared_ptr<Allocation>>;
+
+  Quota(Memory& memory, ResidentSet& resident, Caps caps);
+  Quota(const Quota&) = delete;
+  Quota& operator=(const Quota&) = delete;
+  ~Quota();
+
+  Tenant& tenant() { return tenant_; }
+  /// The most that the job can have: its lowest cap when it started, or the node's limit.
+  size_t limit() const { return limit_; }
+  /// The most to ask for at once.
+  size_t longest_run() const { return std::clamp<size_t>(limit() / 256, 1, kRunPages); }
+  size_t peak() const { return peak_; }
+  /// Not part of `peak`. See Memory::excess.
+  size_t peak_excess() const { return peak_excess_; }
+
+  /// What a Reservation could have, with a margin before anything would be evicted.
+  size_t spare() const { return room() - std::min(room(), margin()); }
+  /// The node or one of the job's caps is evicting, or about to.
+  bool is_short() const { return room() < margin() / 3 * 2; }
+  /// Reserved pages that no anonymous memory takes up. It reads /proc.
+  size_t unused_reserved() const;
+
+  /// Empty if there is no room now.
+  Charge try_charge(size_t pages);
+  /// Calls `charged` once there is room, perhaps before returning, unless the quota is destroyed.
+  /// An `urgent` charge, for which a thread waits, goes ahead of read-ahead's.
+  void charge(size_t pages, Charged charged, bool urgent = false);
+  void force_charge(size_t pages);
+  void charge_unbidden(size_t pages);
+  void release(size_t pages);
+
+ private:
+  friend class Allocation;
+  friend class Reservation;
+
+  struct Waiter {
+    size_t pages;
+    Charged charged;
+    bool urgent;
+  };
+
+  size_t room() const;
+  size_t margin() const { return std::max<size_t>(limit_ / 32, 4 * kRunPages); }
+  void reserve(size_t pages);
+  void unreserve(size_t pages);
+  bool revoke_a_reservation();
+  bool fits(size_t pages) const;
+  bool is_next(size_t pages) const;
+  void count(size_t pages);
+  void ask_node(size_t pages, Charged charged, bool urgent);
+  void serve_waiters();
+  void call_for_room();
+
+  Memory& memory_;
+  ResidentSet& resident_;
+  Caps caps_;
+  size_t limit_;
+  Tenant tenant_;
+  /// Includes what has been asked of the node.
+  size_t held_ = 0;
+  size_t asked_ = 0;
+  /// Since the last charge that found room.
+  size_t unbidden_ = 0;
+  size_t peak_ = 0;
+  size_t peak_excess_ = 0;
+  std::deque<Waiter> waiters_;
+  std::vector<Reservation*> reservations_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,175 @@
+#include "pager/lines/job_code.h"
+
+#include <fcntl.h>
+
+#include <csignal>
+#include <fstream>
+#include <map>
+#include <thread>
+
+#include "pager/linux/proc_maps.h"
+#include "pager/linux/proc_threads.h"
+
+namespace pagelend::pager {
+namespace {
+
+using lines::Layout;
+using lines::Load;
+
+/// These many samples tell a load's share to within a few percent.
+constexpr size_t kSamples = 96;
+constexpr size_t kMinSamples = 16;
+constexpr Duration kSampleInterval = 200us;
+constexpr Duration kLongestSurvey = 100ms;
+constexpr double kLeastShare = 0.04;
+
+/// The kernel maps nothing lower.
+constexpr uint64_t kLowestAddress = 0x10000;
+/// What is left free for the main stack to grow into.
+constexpr uint64_t kStackRoom = uint64_t{1} << 30U;
+
+// The pid may have passed to another user's process. The descriptor stays with the memory that it
+// was opened on, so the check comes after it.
+Fd open_memory(const ucred& process) {
+  for (const pid_t thread : threads_of(process.pid)) {
+    if (has_exited(thread)) continue;
+    Fd memory(open(fmt::format("/proc/{}/mem", thread).c_str(), O_RDWR | O_CLOEXEC));
+    if (memory && belongs_to(thread, process.uid)) return memory;
+  }
+  return {};
+}
+
+bool read_at(const Fd& memory, uint64_t address, std::span<uint8_t> bytes) {
+  return pread(memory.get(), bytes.data(), bytes.size(), static_cast<off_t>(address)) ==
+         std::ssize(bytes);
+}
+
+bool write_at(const Fd& memory, uint64_t address, std::span<const uint8_t> bytes) {
+  return pwrite(memory.get(), bytes.data(), bytes.size(), static_cast<off_t>(address)) ==
+         std::ssize(bytes);
+}
+
+// A thread that sleeps outside any system call shows "-1", its stack pointer and its address.
+std::vector<uint64_t> sample_waits(pid_t process) {
+  std::vector<uint64_t> samples;
+  const Time end = std::chrono::steady_clock::now() + kLongestSurvey;
+  while (samples.size() < kSamples && std::chrono::steady_clock::now() < end) {
+    for (const pid_t thread : threads_of(process)) {
+      std::ifstream text(fmt::format("/proc/{}/task/{}/syscall", process, thread));
+      long call = 0;
+      uint64_t address = 0;
+      if (text >> call >> std::hex >> address >> address && call < 0) samples.push_back(address);
+    }
+    std::this_thread::sleep_for(kSampleInterval);
+  }
+  return samples;
+}
+
+bool is_files_code(const std::vector<KernelMapping>& mappings, Range range) {
+  return std::ranges::any_of(mappings, [&](const KernelMapping& mapping) {
+    return mapping.range.within(range) == range && mapping.executable && !mapping.writable &&
+           !mapping.shared && !mapping.anonymous;
+  });
+}
+
+/// The unmapped addresses, but for those that the heap and the stack may grow into.
+std::vector<Range> gaps_between(const std::vector<KernelMapping>& mappings) {
+  std::vector<Range> gaps;
+  uint64_t start = kLowestAddress;
+  bool follows_heap = false;
+  for (const KernelMapping& mapping : mappings) {
+    const bool is_stack = mapping.name == "[stack]";
+    if (!follows_heap) gaps.push_back({start, mapping.range.start - (is_stack ? kStackRoom : 0)});
+    if (is_stack) break;
+    start = mapping.range.end;
+    follows_heap = mapping.name == "[heap]";
+  }
+  return gaps;
+}
+
+// The stub takes the lowest place that it can, since the kernel fills gaps from the top.
+std::optional<HotLoad> place_stub(const Load& load, std::vector<Range>& gaps) {
+  for (const Load::Jump& jump : load.jumps()) {
+    for (Range& gap : gaps) {
+      const uint64_t target = std::max(gap.start, jump.targets.start);
+      const uint64_t start = round_down(target, kOsPageBytes);
+      const uint64_t end = start + Layout::kStubMappingBytes;
+      if (!jump.targets.contains(target) || end > gap.end) continue;
+      const Range rest{end, std::exchange(gap.end, start)};
+      gaps.push_back(rest);
+      return HotLoad{load, jump, target};
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Hazard hazard_of(pid_t process) {
+  constexpr uint64_t kFaultSignals = 1U << (SIGSEGV - 1U) | 1U << (SIGBUS - 1U);
+  const auto tracer =
+      static_cast<pid_t>(std::strtol(status_line(process, "TracerPid:").c_str(), nullptr, 10));
+  const bool is_ours = access(fmt::format("/proc/self/task/{}", tracer).c_str(), F_OK) == 0;
+  if (tracer != 0 && !is_ours && !has_exited(tracer)) return Hazard::traced;
+  const uint64_t caught = std::strtoull(status_line(process, "SigCgt:").c_str(), nullptr, 16);
+  return (caught & kFaultSignals) != 0 ? Hazard::catches_faults : Hazard::none;
+}
+
+Survey survey_waits(const ucred& process, const std::vector<HotLoad>& known) {
+  const Fd memory = open_memory(process);
+  const std::vector<uint64_t> samples =
+      memory ? sample_waits(process.pid) : std::vector<uint64_t>();
+  if (samples.size() < kMinSamples) return {};
+  std::map<uint64_t, double> shares;
+  for (const uint64_t address : samples)
+    shares[address] += 1.0 / static_cast<double>(samples.size());
+  std::multimap<double, uint64_t, std::greater<>> hottest;
+  for (const auto& [address, share] : shares) hottest.emplace(share, address);
+
+  const std::vector<KernelMapping> mappings = read_mappings(process.pid, "maps");
+  std::vector<Range> gaps = gaps_between(mappings);
+  Survey survey;
+  for (const auto& [share, address] : hottest) {
+    Load::Code code{};
+    if (share < kLeastShare || !is_files_code(mappings, {address, address + code.size()}) ||
+        !read_at(memory, address, code)) {
+      continue;
+    }
+    const std::optional<Load> load = Load::decode(address, code);
+    if (!load) continue;
+    const auto overlaps = [&](const HotLoad& other) {
+      return other.load.span().overlaps(load->span());
+    };
+    const auto earlier = std::ranges::find_if(known, overlaps);
+    std::optional<HotLoad> hot;
+    if (earlier != known.end()) {
+      if (earlier->load.address() == address && earlier->load.code() == code) hot = *earlier;
+    } else if (std::ranges::none_of(survey.loads, overlaps)) {
+      hot = place_stub(*load, gaps);
+    }
+    if (!hot) continue;
+    survey.loads.push_back(*hot);
+    survey.share += share;
+  }
+  return survey;
+}
+
+bool write_stub(const ucred& process, uint64_t address, std::span<const uint8_t> code) {
+  return write_at(open_memory(process), address, code);
+}
+
+bool unpatch_if_stopped(const ucred& process, std::span<const lines::Patch> patches) {
+  const auto is_still = [](pid_t thread) { return is_stopped(thread) || has_exited(thread); };
+  const Fd memory = open_memory(process);
+  if (!std::ranges::all_of(threads_of(process.pid), is_still)) return false;
+  for (const lines::Patch& patch : patches) {
+    std::vector<uint8_t> found(patch.length);
+    if (read_at(memory, patch.address, found) &&
+        std::equal(found.begin(), found.end(), patch.patched.begin())) {
+      write_at(memory, patch.address, std::span(patch.original).first(patch.length));
+    }
+  }
+  return true;
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,47 @@
+#pragma once
+
+// Reads and changes the code of a job's process. All but `hazard_of` may block, and belong in the
+// blocking pool.
+
+#include <sys/socket.h>
+
+#include <vector>
+
+#include "lines/load.h"
+
+namespace pagelend::pager {
+
+/// Why a process's loads should not be patched now.
+enum class Hazard : uint8_t {
+  none,
+  /// A breakpoint could land on the bytes that a short load's jump borrows.
+  traced,
+  /// A handler may look at where a fault happened, and would find a stub.
+  catches_faults,
+};
+Hazard hazard_of(pid_t process);
+
+/// A load at which threads often wait for a page, with a free place that a jump from it reaches.
+struct HotLoad {
+  lines::Load load;
+  lines::Load::Jump jump;
+  uint64_t target = 0;
+};
+
+struct Survey {
+  /// Only those in code that the process has mapped from a file, the hottest first.
+  std::vector<HotLoad> loads;
+  /// The part of the threads' waiting for pages that is at these loads.
+  double share = 0;
+};
+
+/// Watches for some milliseconds where the threads wait. `known` loads keep their places.
+Survey survey_waits(const ucred& process, const std::vector<HotLoad>& known);
+
+/// `address` is in memory that the agent has just mapped for it.
+bool write_stub(const ucred& process, uint64_t address, std::span<const uint8_t> code);
+
+/// Takes out those of the patches that are in place. False, and does nothing, if a thread runs.
+bool unpatch_if_stopped(const ucred& process, std::span<const lines::Patch> patches);
+
+}  // namespace pagelend::pager

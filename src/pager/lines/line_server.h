@@ -1,0 +1,120 @@
+#pragma once
+
+#include "ahead/job_pages.h"
+#include "ahead/lines.h"
+#include "pager/lines/absence_marks.h"
+
+namespace pagelend::pager {
+
+/// Fetches lines into one process's window: those that its scouts name, and those that its threads
+/// ask for in their seats. Where a line cannot be had, the thread takes the ordinary fault.
+class LineServer final : public ahead::JobLines {
+ public:
+  struct Hooks {
+    /// A thread waits for a line.
+    std::function<void(pid_t thread, const ahead::Stall&)> stalled;
+    /// Its line has come after this long.
+    std::function<void(Duration wait)> waited;
+    /// Whether a page can come in without another's leaving.
+    std::function<bool()> has_room;
+    /// Starts bringing in the aligned run of this many pages that has the address. Gives how many
+    /// it has asked for, which is none while too many are on their way.
+    std::function<size_t(uint64_t address, size_t pages)> prefetch;
+  };
+  struct Counts {
+    uint64_t fetched = 0;
+    /// About how many lines were read for the first time, but for those whose page had just missed.
+    /// Without lines, each would have been a fault.
+    uint64_t used = 0;
+    /// Pages that were fetched whole because their lines are much in demand.
+    uint64_t promoted = 0;
+  };
+
+  /// Throws std::system_error.
+  LineServer(EventLoop& loop, Slicer& slicer, pid_t process, AddressSpace& space, size_t lines,
+             Hooks hooks);
+  ~LineServer() override;
+
+  lines::SharedWindow& window() { return window_; }
+  AbsenceMarks& marks() { return marks_; }
+  /// Those since the last call.
+  Counts take_counts();
+
+  /// Looks at the seats, for as long as they are used. Threads take ordinary faults otherwise.
+  void listen();
+  /// If the thread has just waited in vain for a line near this address, when that began.
+  std::optional<Time> take_lost_wait(pid_t thread, uint64_t address);
+  /// Frees the seats of threads that may have ended.
+  void free_seats();
+
+  size_t want(std::span<const uint64_t> probes) override;
+  bool lacks(uint64_t probe) override;
+  size_t capacity() const override { return window_.lines(); }
+
+ private:
+  using Ticket = lines::SharedWindow::Ticket;
+  class Receiver;
+
+  struct Asked {
+    enum class State : uint8_t { not_absent, refused, present, under_way, fetching };
+    State state;
+    Ticket ticket = 0;
+  };
+  struct Waiter {
+    Ticket ticket;
+    size_t seat;
+    pid_t thread;
+    uint64_t address;
+    Time since;
+  };
+  struct Arrival {
+    Ticket ticket;
+    std::array<std::byte, lines::kLineBytes> bytes;
+  };
+  /// A seat's latest request, and how many before it were close by.
+  struct Walk {
+    uint64_t address = 0;
+    uint32_t steps = 0;
+  };
+
+  Asked ask(uint64_t address, bool urgent);
+  void ask_beyond(uint64_t address, bool urgent);
+  bool promotes(uint64_t address, uint32_t weight);
+  void poll();
+  bool serve_seats();
+  void serve(size_t seat);
+  void prepare(std::span<const uint64_t> probes);
+  void arrived(Ticket ticket, Bytes line);
+  /// Until only this many are left.
+  void settle_arrivals(size_t left);
+  void settle(Ticket ticket, Bytes line);
+  void give_up(const Waiter& waiter);
+  void wake(size_t seat);
+
+  EventLoop& loop_;
+  AddressSpace& space_;
+  Hooks hooks_;
+  lines::SharedWindow window_;
+  AbsenceMarks marks_;
+  std::shared_ptr<LineReceiver> receiver_;
+  /// At most one for each seat, the oldest first. So are those who waited in vain.
+  std::vector<Waiter> waiters_;
+  std::vector<Waiter> disappointed_;
+  std::array<Walk, lines::Seats::kCount> walks_{};
+  /// A line waits here while the processor fetches its place in the cache. The two counts only
+  /// grow.
+  std::array<Arrival, 8> arrivals_{};
+  size_t arrived_ = 0;
+  size_t settled_ = 0;
+  Counts counts_;
+  /// The pages of recent unforeseen lines, by a hash, and how often one has come again.
+  std::vector<uint64_t> missed_pages_;
+  uint64_t repeats_ = 0;
+  /// How much more may be fetched by lines before a page is promoted.
+  int64_t until_promotion_ = 0;
+  Time last_use_;
+  Timer poll_;
+  Timer settle_;
+};
+
+}  // namespace pagelend::pager

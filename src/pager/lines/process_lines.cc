@@ -1,0 +1,229 @@
+#include "pager/lines/process_lines.h"
+
+#include <asm/hwcap2.h>
+#include <sys/auxv.h>
+
+#include <bit>
+
+namespace pagelend::pager {
+namespace {
+
+using lines::Trial;
+
+/// The cache takes at most this part of the job's memory.
+constexpr size_t kCacheDivisor = 24;
+constexpr size_t kMinLines = 256;
+/// Single pages on their way, and pages of runs. The link carries the latter in 3 ms.
+constexpr size_t kMaxPrefetching = 64;
+constexpr size_t kMaxFilling = 512;
+/// Runs leave this part of the job's memory spare, for its heap to grow into.
+constexpr size_t kHeadroomDivisor = 32;
+constexpr uint64_t kReviewsOfSeat = 40;
+
+size_t lines_for(const Quota& quota) {
+  const size_t lines = quota.limit() * kPageBytes / kCacheDivisor / lines::kLineBytes;
+  return std::clamp(std::bit_floor(lines), kMinLines, lines::LineCache::kMaxLines);
+}
+
+// Each line has its tag twice, in the window and in the daemon.
+size_t pages_for(size_t lines) {
+  return round_up(lines * (lines::kLineBytes + 2 * sizeof(uint64_t)), kPageBytes) / kPageBytes;
+}
+
+}  // namespace
+
+ProcessLines::ProcessLines(JobContext& job, AddressSpace& space, ahead::JobPages& pages,
+                           ahead::RunAhead& run_ahead, AgentLink& agent, bool makes_raw_calls)
+    : job_(job),
+      space_(space),
+      pages_(pages),
+      run_ahead_(run_ahead),
+      patcher_(job.node.timers(), job.node.blocking, agent.channel()),
+      // A thread finds its seat by reading its fs base.
+      is_refused_(makes_raw_calls || (getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0),
+      review_(job.node.timers(), [this] { review(); }) {
+  space_.residency().observer = this;
+}
+
+ProcessLines::~ProcessLines() {
+  space_.residency().observer = nullptr;
+  if (server_) run_ahead_.use_lines(nullptr, {});
+  set_charge({});
+}
+
+void ProcessLines::set_current(bool is_current) {
+  is_current_ = is_current;
+  if (server_) server_->marks().set_current(is_current);
+}
+
+void ProcessLines::changing(Range range) {
+  if (!server_) return;
+  server_->marks().withdraw(range);
+  server_->marks().review(range);
+}
+
+void ProcessLines::loading(Range page) {
+  ++activity_.pages;
+  if (server_) server_->marks().withdraw(page);
+}
+
+void ProcessLines::leaving(Range page) {
+  if (server_) server_->marks().review(page);
+}
+
+void ProcessLines::stalled() {
+  if (server_) server_->listen();
+  if (!review_.running() && !is_refused_) {
+    activity_ = {};
+    remote_before_ = job_.counters.remote;
+    scouted_before_ = job_.run_ahead.prefetched;
+    written_before_ = job_.counters.evicted_dirty;
+    review_.start_in(Trial::kReviewInterval);
+  }
+  ++activity_.stalls;
+}
+
+Time ProcessLines::wait_began(pid_t thread, uint64_t address) {
+  return (server_ ? server_->take_lost_wait(thread, address) : std::nullopt)
+      .value_or(job_.node.now());
+}
+
+void ProcessLines::review() {
+  Trial::Activity activity = std::exchange(activity_, {});
+  const PagingCounters& counters = job_.counters;
+  activity.remote_pages = counters.remote - std::exchange(remote_before_, counters.remote);
+  const uint64_t scouted = job_.run_ahead.prefetched;
+  activity.scouted_pages = scouted - std::exchange(scouted_before_, scouted);
+  activity.written_pages =
+      counters.evicted_dirty - std::exchange(written_before_, counters.evicted_dirty);
+  if (server_) {
+    const LineServer::Counts counts = server_->take_counts();
+    activity.lines = counts.used;
+    activity.pages -= std::min(activity.pages, counts.promoted);
+    job_.count([&](PagingCounters& total) {
+      total.lines += counts.fetched;
+      total.remote += counts.fetched;
+    });
+    remote_before_ = counters.remote;
+    if (++reviews_ % kReviewsOfSeat == 0) server_->free_seats();
+  }
+  if (server_ || is_busy_ || activity.stalls > 0) review_.start_in(Trial::kReviewInterval);
+  if (is_busy_) return;
+  trial_.insists = job_.line_use == job::LineUse::always;
+  const Trial::Step step = trial_.review(job_.node.now(), activity, server_.has_value());
+  if (server_ && (step == Trial::Step::end || must_end())) return end();
+  if (step != Trial::Step::survey) return;
+  if (is_refused_ || job_.line_use == job::LineUse::never ||
+      hazard_of(patcher_.process()) != Hazard::none) {
+    return trial_.rest(job_.node.now());
+  }
+  is_busy_ = true;
+  patcher_.survey([this](const Survey& survey) { use(survey); });
+}
+
+bool ProcessLines::must_end() {
+  is_refused_ |= server_->window().seats().wants_end != 0;
+  return is_refused_ || hazard_of(patcher_.process()) != Hazard::none;
+}
+
+void ProcessLines::use(const Survey& survey) {
+  if (server_ && !survey.loads.empty()) return patch(survey.loads);
+  if (survey.share < Trial::kLeastShare) {
+    is_busy_ = false;
+    return trial_.rest(job_.node.now());
+  }
+  const auto charged = [this, loads = survey.loads](Charge charge) {
+    set_charge(std::move(charge));
+    open(loads);
+  };
+  job_.quota.charge(pages_for(lines_for(job_.quota)), lifetime_.guard(charged));
+}
+
+void ProcessLines::open(const std::vector<HotLoad>& loads) try {
+  const auto waited = [this](Duration wait) {
+    job_.count([wait](PagingCounters& counters) {
+      ++counters.lines_awaited;
+      counters.waits.add(wait);
+    });
+  };
+  const auto has_room = [this] {
+    return job_.quota.spare() > job_.quota.limit() / kHeadroomDivisor;
+  };
+  server_.emplace(job_.node.loop, job_.node.slicer, patcher_.process(), space_,
+                  lines_for(job_.quota),
+                  LineServer::Hooks{.stalled = std::bind_front(&ProcessLines::on_stall, this),
+                                    .waited = waited,
+                                    .has_room = has_room,
+                                    .prefetch = std::bind_front(&ProcessLines::prefetch, this)});
+  server_->marks().set_current(is_current_);
+  patcher_.open(server_->window(), [this, loads](bool opened) {
+    server_->window().close_descriptors();
+    is_refused_ = !opened;
+    opened ? patch(loads) : end();
+  });
+} catch (const std::system_error&) {
+  end();
+}
+
+void ProcessLines::patch(const std::vector<HotLoad>& loads) {
+  patcher_.patch(loads, [this] {
+    const std::vector<ahead::PatchedLoad> before = std::exchange(loads_, patcher_.loads());
+    for (ahead::PatchedLoad& load : loads_) {
+      const auto known = std::ranges::find(before, load.address, &ahead::PatchedLoad::address);
+      if (known != before.end()) load = *known;
+    }
+    if (loads_.empty()) return end();
+    loads_.size() > before.size() ? trial_.patched(job_.node.now()) : trial_.rest(job_.node.now());
+    job_.count(
+        [&](PagingCounters& counters) { counters.patched_loads += loads_.size() - before.size(); });
+    run_ahead_.use_lines(&*server_, loads_);
+    is_busy_ = false;
+  });
+}
+
+void ProcessLines::end() {
+  is_busy_ = true;
+  patcher_.close([this] {
+    loads_.clear();
+    run_ahead_.use_lines(nullptr, {});
+    server_.reset();
+    set_charge({});
+    trial_.ended(job_.node.now());
+    is_busy_ = false;
+  });
+}
+
+// Scouts hear which memory a load reads only once it has missed there.
+void ProcessLines::on_stall(pid_t thread, const ahead::Stall& stall) {
+  const auto load = std::ranges::find(loads_, stall.registers->rip, &ahead::PatchedLoad::address);
+  if (load == loads_.end()) return;
+  const Area* area = load->covers(stall.address) ? nullptr : space_.areas().find(stall.address);
+  if (area != nullptr) {
+    load->start = load->end == 0 ? area->range.start : std::min(load->start, area->range.start);
+    load->end = std::max(load->end, area->range.end);
+    run_ahead_.use_lines(&*server_, loads_);
+  }
+  run_ahead_.stalled(thread, stall);
+}
+
+size_t ProcessLines::prefetch(uint64_t address, size_t pages) {
+  const size_t most = pages == 1 ? kMaxPrefetching : job_.quota.limit() / kHeadroomDivisor;
+  if (prefetching_ + pages > std::clamp(most, kMaxPrefetching, kMaxFilling)) return 0;
+  const uint64_t start = address - address / kPageBytes % pages * kPageBytes;
+  size_t asked = 0;
+  for (uint64_t page = start; page < start + pages * kPageBytes; page += kPageBytes) {
+    if (!pages_.evicted(page)) continue;
+    ++asked;
+    ++prefetching_;
+    pages_.prefetch(page, pages == 1 ? Urgency::ahead : Urgency::guess, false,
+                    lifetime_.guard([this](bool /*installed*/) { --prefetching_; }));
+  }
+  return asked;
+}
+
+void ProcessLines::set_charge(Charge charge) {
+  job_.node.cache.resident.add_fixed(static_cast<ptrdiff_t>(charge.pages() - charge_.pages()));
+  charge_ = std::move(charge);
+}
+
+}  // namespace pagelend::pager

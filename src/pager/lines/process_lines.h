@@ -1,0 +1,72 @@
+#pragma once
+
+#include "ahead/run_ahead.h"
+#include "lines/trial.h"
+#include "pager/jobs/agent_link.h"
+#include "pager/lines/line_server.h"
+#include "pager/lines/patcher.h"
+
+namespace pagelend::pager {
+
+/// Gives one process lines while they pay: it has the hot loads patched, serves them, and takes it
+/// all back. Until then, and whatever goes wrong, the process takes ordinary faults.
+class ProcessLines final : private PageObserver {
+ public:
+  /// A program that makes memory system calls of its own gets none: its agent would not see them.
+  ProcessLines(JobContext& job, AddressSpace& space, ahead::JobPages& pages,
+               ahead::RunAhead& run_ahead, AgentLink& agent, bool makes_raw_calls);
+  ~ProcessLines() override;
+
+  /// Call it with false before reading the userfaultfd, which lets a thread that has changed its
+  /// mappings go on, and with true once all changes have been applied.
+  void set_current(bool is_current);
+  /// A thread has to wait for a page that is no part of a stream.
+  void stalled();
+  /// When the thread that has faulted began to wait, which is earlier if it asked for a line first.
+  Time wait_began(pid_t thread, uint64_t address);
+  /// What the job is charged for the window.
+  size_t bytes() const { return charge_.pages() * kPageBytes; }
+  void answered(const job::Message& answer) { patcher_.answered(answer); }
+
+ private:
+  void changing(Range range) override;
+  void loading(Range page) override;
+  void leaving(Range page) override;
+
+  void review();
+  bool must_end();
+  void use(const Survey& survey);
+  void open(const std::vector<HotLoad>& loads);
+  void patch(const std::vector<HotLoad>& loads);
+  void end();
+  void on_stall(pid_t thread, const ahead::Stall& stall);
+  size_t prefetch(uint64_t address, size_t pages);
+  void set_charge(Charge charge);
+
+  JobContext& job_;
+  AddressSpace& space_;
+  ahead::JobPages& pages_;
+  ahead::RunAhead& run_ahead_;
+  /// For the window.
+  Charge charge_;
+  std::optional<LineServer> server_;
+  Patcher patcher_;
+  std::vector<ahead::PatchedLoad> loads_;
+  lines::Trial trial_;
+  lines::Trial::Activity activity_;
+  /// The job's counters at the last review.
+  uint64_t remote_before_ = 0;
+  uint64_t scouted_before_ = 0;
+  uint64_t written_before_ = 0;
+  uint64_t reviews_ = 0;
+  size_t prefetching_ = 0;
+  bool is_current_ = true;
+  /// The patcher is at work.
+  bool is_busy_ = false;
+  /// The agent has refused, and always will.
+  bool is_refused_ = false;
+  Timer review_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,147 @@
+#include "pager/linux/proc_maps.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "pager/linux/proc_threads.h"
+
+namespace pagelend::pager {
+
+std::string status_line(pid_t pid, std::string_view name) {
+  std::ifstream text(fmt::format("/proc/{}/status", pid));
+  for (std::string line; std::getline(text, line);) {
+    if (line.starts_with(name)) return line.substr(name.size());
+  }
+  return {};
+}
+
+std::vector<KernelMapping> parse_mappings(std::istream& text) {
+  std::vector<KernelMapping> mappings;
+  for (std::string line; std::getline(text, line);) {
+    if (line.find('-') < line.find(' ')) {
+      KernelMapping& mapping = mappings.emplace_back();
+      std::istringstream fields(line);
+      char dash = 0;
+      std::string access;
+      fields >> std::hex >> mapping.range.start >> dash >> mapping.range.end >> access >>
+          mapping.offset >> std::dec >> mapping.file.first >> mapping.file.second >> std::ws;
+      std::getline(fields, mapping.name);
+      mapping.writable = access.find('w') != std::string::npos;
+      mapping.executable = access.find('x') != std::string::npos;
+      mapping.shared = access.find('s') != std::string::npos;
+      mapping.anonymous = mapping.file.second == 0 && !mapping.shared;
+    } else if (!mappings.empty() && line.starts_with("Rss:")) {
+      mappings.back().resident_bytes = std::strtoull(&line[4], nullptr, 10) * 1024;
+    } else if (!mappings.empty() && (line.starts_with("Anonymous:") || line.starts_with("Swap:"))) {
+      mappings.back().own_bytes += std::strtoull(&line[line.find(':') + 1], nullptr, 10) * 1024;
+    } else if (!mappings.empty() && line.starts_with("ProtectionKey:")) {
+      mappings.back().protection_key = std::strtoul(&line[line.find(':') + 1], nullptr, 10);
+    } else if (!mappings.empty() && line.starts_with("VmFlags:")) {
+      mappings.back().flags = line.substr(8);
+    }
+  }
+  return mappings;
+}
+
+// The first thread may have exited, and then shows none.
+std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file) {
+  std::error_code gone;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), gone), end;
+       thread != end; thread.increment(gone)) {
+    std::ifstream text(thread->path() / file);
+    if (auto mappings = parse_mappings(text); !mappings.empty()) return mappings;
+  }
+  return {};
+}
+
+size_t locked_bytes(pid_t pid) {
+  return std::strtoull(status_line(pid, "VmLck:\t").c_str(), nullptr, 10) * 1024;
+}
+
+bool belongs_to(pid_t pid, uid_t user) {
+  struct stat status{};
+  return user == 0 ||
+         (stat(fmt::format("/proc/{}/mem", pid).c_str(), &status) == 0 && status.st_uid == user);
+}
+
+bool is_stopped(pid_t pid) {
+  const std::string state = status_line(pid, "State:\t");
+  return state.starts_with('T') || state.starts_with('t');
+}
+
+Fd open_process(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
+
+std::vector<pid_t> all_processes() { return tasks_in("/proc"); }
+
+std::vector<pid_t> tasks_in(const std::string& folder) {
+  std::vector<pid_t> pids;
+  std::error_code unknown;
+  for (std::filesystem::directory_iterator entry(folder, unknown), end; entry != end;
+       entry.increment(unknown)) {
+    const long pid = std::strtol(entry->path().filename().c_str(), nullptr, 10);
+    if (pid > 0) pids.push_back(static_cast<pid_t>(pid));
+  }
+  return pids;
+}
+
+std::vector<pid_t> children_of(pid_t parent) {
+  std::vector<pid_t> pids = all_processes();
+  std::erase_if(
+      pids, [parent](pid_t pid) { return status_line(pid, "PPid:\t") != std::to_string(parent); });
+  return pids;
+}
+
+bool has_variable(pid_t pid, std::string_view entry) {
+  std::ifstream text(fmt::format("/proc/{}/environ", pid));
+  for (std::string other; std::getline(text, other, '\0');) {
+    if (other == entry) return true;
+  }
+  return false;
+}
+
+std::vector<uintptr_t> populated_halves(pid_t pid, Range range, size_t most) {
+  constexpr uint64_t kPresentOrSwapped = uint64_t{3} << 62U;
+  const Fd pagemap(open(fmt::format("/proc/{}/pagemap", pid).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<uint64_t, 2048> entries{};
+  std::vector<uintptr_t> halves;
+  for (uintptr_t at = range.start; at < range.end && halves.size() < most;) {
+    const size_t count = std::min(entries.size(), (range.end - at) / kOsPageBytes);
+    const auto bytes = static_cast<ssize_t>(count * sizeof(uint64_t));
+    const auto offset = static_cast<off_t>(at / kOsPageBytes * sizeof(uint64_t));
+    if (pread(pagemap.get(), entries.data(), bytes, offset) != bytes) break;
+    for (size_t i = 0; i < count; ++i, at += kOsPageBytes) {
+      if ((entries[i] & kPresentOrSwapped) != 0 && halves.size() < most) halves.push_back(at);
+    }
+  }
+  return halves;
+}
+
+// The first thread may have exited, and then shows no memory.
+pid_t live_thread_of(pid_t pid) {
+  const auto has_memory = [](pid_t thread) { return !status_line(thread, "VmRSS:").empty(); };
+  if (has_memory(pid)) return pid;
+  const std::vector<pid_t> threads = threads_of(pid);
+  const auto found = std::ranges::find_if(threads, has_memory);
+  return found != threads.end() ? *found : pid;
+}
+
+ProcessSize size_of(pid_t pid) {
+  ProcessSize size;
+  std::ifstream text(fmt::format("/proc/{}/status", pid));
+  for (std::string line; std::getline(text, line);) {
+    const auto bytes = [&] { return std::strtoull(&line[line.find(':') + 1], nullptr, 10) * 1024; };
+    if (line.starts_with("VmRSS:")) size.resident = bytes();
+    if (line.starts_with("RssAnon:")) size.anonymous = bytes();
+    if (line.starts_with("VmData:") || line.starts_with("VmStk:")) size.writable += bytes();
+    if (line.starts_with("VmPTE:")) size.page_tables = bytes();
+  }
+  const pid_t live = size.writable == 0 ? live_thread_of(pid) : pid;
+  return live == pid ? size : size_of(live);
+}
+
+}  // namespace pagelend::pager

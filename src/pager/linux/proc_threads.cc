@@ -1,0 +1,55 @@
+#include "pager/linux/proc_threads.h"
+
+#include <fmt/format.h>
+#include <linux/kcmp.h>
+#include <sys/syscall.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "pager/linux/proc_maps.h"
+
+namespace pagelend::pager {
+
+std::vector<pid_t> threads_of(pid_t process) {
+  return tasks_in(fmt::format("/proc/{}/task", process));
+}
+
+std::vector<pid_t> memory_sharers(pid_t process, pid_t thread) {
+  std::vector<pid_t> others = all_processes();
+  std::erase_if(others, [&](pid_t other) {
+    return other == process || syscall(SYS_kcmp, thread, other, KCMP_VM, 0, 0) != 0;
+  });
+  return others;
+}
+
+pid_t own_id_of(pid_t thread) {
+  const std::string ids = "\t" + status_line(thread, "NSpid:\t");
+  return static_cast<pid_t>(std::strtol(ids.c_str() + ids.rfind('\t'), nullptr, 10));
+}
+
+bool has_exited(pid_t thread) {
+  const std::string state = status_line(thread, "State:\t");
+  return state.empty() || state.starts_with('Z') || state.starts_with('X');
+}
+
+Duration running_time(pid_t thread) {
+  // The two times follow this many fields after the thread's name.
+  constexpr int kEarlierFields = 11;
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread)), line, '\0');
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  for (int field = 0; field < kEarlierFields; ++field) fields >> line;
+  long user = 0;
+  long system = 0;
+  fields >> user >> system;
+  return (user + system) * 10ms;
+}
+
+std::optional<long> sleeping_call(pid_t thread) {
+  long call = 0;
+  if (std::ifstream(fmt::format("/proc/{}/syscall", thread)) >> call) return call;
+  return std::nullopt;
+}
+
+}  // namespace pagelend::pager

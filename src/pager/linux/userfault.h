@@ -1,0 +1,92 @@
+#pragma once
+
+#include <linux/userfaultfd.h>
+
+#include <memory>
+#include <span>
+
+#include "agent/control.h"
+#include "os/fd.h"
+
+namespace pagelend::pager {
+
+using job::kOsPageBytes;
+using job::Range;
+using job::round_down;
+using job::round_up;
+
+inline constexpr const char* kTampered = "it tampered with its userfaultfd";
+
+/// One process's userfaultfd. No call throws, since the process can change or die at any time.
+class Userfault {
+ public:
+  enum class Status : uint8_t {
+    done,
+    busy,      ///< The kernel has an event for us, or the process has yet to act on one. Try again.
+    unmapped,  ///< An event will say so.
+    dead,
+    failed,
+  };
+  struct Filled {
+    Status status = Status::done;
+    /// Some of the range is now present that was not.
+    bool progress = false;
+    /// Some of it was present already, and has been left as it was.
+    bool overlap = false;
+    /// A bit for each of the range's first 64 halves that this call has filled.
+    uint64_t halves = 0;
+  };
+
+  explicit Userfault(Fd fd) : fd_(std::make_shared<Fd>(std::move(fd))) {}
+  int fd() const { return fd_->get(); }
+
+  /// Sets up a descriptor that a job has sent. False if it is no new userfaultfd.
+  bool enable();
+
+  /// What reading one message would give. Only a signal to the faulting thread makes `fault` wrong.
+  enum class Next : uint8_t { nothing, fault, event };
+  Next next();
+
+  /// The messages that are waiting, as many as fit.
+  std::span<uffd_msg> read(std::span<uffd_msg> room);
+
+  bool watch(Range range);
+  /// The same for writes to what `write_protect` covers, and for no missing page.
+  bool watch_writes(Range range);
+  bool write_protect(Range range);
+  void unwatch(Range range);
+  /// Fills what is missing, and wakes the threads that wait for it.
+  /// Without `wakes`, that is left to the caller.
+  Filled fill(Range range, const std::byte* bytes, bool writable, bool wakes = true);
+  /// Maps pages that an image has, write-protected, and wakes nobody.
+  Filled map_image(Range range);
+  /// At most kMaxZeroBytes, writable.
+  Filled fill_with_zeros(Range range, bool wakes = true);
+  Status make_writable(Range range);
+  void wake(Range range);
+  void wake_all();
+  bool is_dead() const;
+  /// A thread has changed the mappings, and its event is unread or has only just been read.
+  bool has_event();
+  /// False if the kernel has unmapped some of it, which it does not always report.
+  bool watches(Range range);
+  /// Does nothing, and gives `failed` or `done` if one watched mapping has the whole range.
+  Status status_at(Range range);
+  /// One of the kernel's mappings has all of it, and is watched. Also true while `has_event`.
+  bool watches_as_one(Range range);
+
+  /// The address that `has_event` and `is_dead` ask about, which must never map an image.
+  static constexpr uintptr_t kProbed = 0x10000;
+  static constexpr size_t kMaxZeroBytes = 64 * kOsPageBytes;
+
+ private:
+  /// `request` fills part of the range, and gives the bytes that it has, or 0 with errno set.
+  template <class Request>
+  Filled fill_by(Range range, Request request);
+
+  std::shared_ptr<Fd> fd_;
+};
+
+bool is_userfaultfd(int fd);
+
+}  // namespace pagelend::pager

@@ -1,0 +1,224 @@
+#include "pager/paging/address_space.h"
+
+#include "pager/files/mapped_file.h"
+
+namespace pagelend::pager {
+namespace {
+
+using State = Page::State;
+using Source = Page::Source;
+
+constexpr size_t kMaxAreas = 262144;
+constexpr size_t kSliceAreas = 512;
+constexpr size_t kBytesAnArea = 2 * sizeof(Area);
+
+}  // namespace
+
+AddressSpace::AddressSpace(JobContext& job)
+    : job_(job), table_(table_bytes_), residency_(job, table_) {}
+
+AddressSpace::~AddressSpace() { unmap(job::kEverywhere); }
+
+PageRef AddressSpace::page_at(uintptr_t address) {
+  if (const PageRef page = table_.find(address)) return page;
+  const Area* area = areas_.find(address);
+  return area != nullptr && has_room() ? table_.create(*area, address) : PageRef{};
+}
+
+Stored AddressSpace::stored(PageRef page) {
+  if (page->source == Source::scratch) return job_.slots.stored(page->slot);
+  return {page.chunk->file->pages(), page.file_page()};
+}
+
+void AddressSpace::make_dirty(PageRef page) {
+  page->state = State::dirty;
+  const bool had_slot = page->source == Source::scratch;
+  if (had_slot && job_.slots.follow_changes(page->slot)) return;
+  page->source = Source::zeros;
+  if (had_slot) job_.slots.release(page->slot);
+}
+
+Range AddressSpace::first_slice(Range range) const {
+  return areas_.first_part(table_.first_part(range, kSliceChunks), kSliceAreas);
+}
+
+void AddressSpace::map(const Area& area) {
+  clear_and_erase(area.range);
+  if (has_room()) areas_.put(area);
+}
+
+void AddressSpace::unmap(Range range) {
+  clear_and_erase(range);
+  areas_.erase(range);
+  count_tables();
+}
+
+void AddressSpace::move(Range from, uintptr_t to) {
+  unmap({to, to + from.bytes()});
+  if (residency_.observer != nullptr) residency_.observer->changing(from);
+  for (Area area : areas_.within(from)) {
+    area.range = {area.range.start - from.start + to, area.range.end - from.start + to};
+    areas_.put(std::move(area));
+  }
+  split_at(from.start);
+  split_at(from.end);
+  for (Chunk* chunk : table_.overlapping(from)) {
+    table_.move(*chunk, chunk->range.start - from.start + to);
+  }
+  has_room();
+}
+
+// Allocators discard the same chunks again and again, so these are split only to keep half a page.
+void AddressSpace::discard(Range range) {
+  if (residency_.observer != nullptr) residency_.observer->changing(range);
+  for (const uintptr_t edge : {range.start, range.end}) {
+    const PageRef page = table_.find(edge);
+    if (page && page.range().start != edge && (page->touched || page->state != State::absent)) {
+      split_at(edge);
+    }
+  }
+  for (Chunk* chunk : table_.overlapping(range)) {
+    if (chunk->range.within(range).bytes() == chunk->range.bytes()) {
+      clear_and_erase(chunk->range);
+      continue;
+    }
+    for (PageRef page{chunk}; page; page = page.next()) {
+      if (page.range().overlaps(range)) clear(page);
+    }
+  }
+  count_tables();
+}
+
+void AddressSpace::refer_to_slots(Range range, uintptr_t origin, Scratch::Slot first) {
+  clear_and_erase(range);
+  for (Chunk model{.origin = origin}; model.origin < range.end && has_room();
+       model.origin += Chunk::kMaxBytes) {
+    model.pages.assign(Chunk::kMaxPages, Page{.source = Source::scratch, .touched = true});
+    for (Page& page : model.pages) page.slot = first++;
+    Chunk& chunk =
+        table_.copy(model, range.within({model.origin, model.origin + Chunk::kMaxBytes}));
+    for (PageRef page{&chunk}; page; page = page.next()) take_over(page);
+  }
+}
+
+void AddressSpace::set_image_of_pages(const Area& slice) {
+  if (residency_.observer != nullptr) residency_.observer->changing(slice.range);
+  split_at(slice.range.start);
+  split_at(slice.range.end);
+  for (Chunk* chunk : table_.overlapping(slice.range)) {
+    for (PageRef page{chunk}; page; page = page.next()) {
+      if (page->resident()) residency_.leave(page);
+      page->state = State::absent;
+    }
+    chunk->image = slice.image;
+    if (chunk->file) continue;
+    chunk->file_page = static_cast<PageIndex>(slice.within(chunk->range).offset / kPageBytes);
+  }
+}
+
+void AddressSpace::set_image_of_areas(const Area& area) {
+  for (Area part : areas_.within(area.range)) {
+    part.image = area.image;
+    part.offset = area.within(part.range).offset;
+    areas_.put(std::move(part));
+  }
+  has_room();
+}
+
+void AddressSpace::set_fork_advice(Range range, int advice) {
+  for (Area area : areas_.within(range)) {
+    const bool omits = advice == MADV_DONTFORK || advice == MADV_DOFORK;
+    const bool given = advice == MADV_DONTFORK || advice == MADV_WIPEONFORK;
+    bool& flag = omits ? area.omitted_on_fork : area.wiped_on_fork;
+    if (std::exchange(flag, given) != given && has_room()) areas_.put(std::move(area));
+  }
+}
+
+void AddressSpace::copy_from(AddressSpace& parent, Range slice) {
+  residency_.park();
+  for (const Area& area : parent.areas_.within(slice)) {
+    if (!has_room()) return;
+    const Area& whole = *parent.areas_.find(area.range.start);
+    if (whole.range.start == area.range.start) areas_.put(whole);
+    for (Chunk* model : parent.table_.overlapping(area.range)) {
+      if (!has_room()) return;
+      Chunk& chunk = table_.copy(*model, model->range.within(area.range));
+      for (PageRef page{&chunk}; page; page = page.next()) {
+        take_over(page);
+        if (page->state == State::dirty) count_forked(page);
+      }
+      model->forked_pages = chunk.forked_pages;
+    }
+  }
+  if (among_twins_ && !parent.among_twins_) parent.among_twins_ = job_.twins.join();
+}
+
+void AddressSpace::count_forked(PageRef page) {
+  if (page.chunk->forked_pages < Chunk::kMaxPages) ++page.chunk->forked_pages;
+  if (!among_twins_) among_twins_ = job_.twins.join();
+}
+
+bool AddressSpace::has_scratch_pages() {
+  return std::ranges::any_of(table_.overlapping(job::kEverywhere), [](const Chunk* chunk) {
+    return std::ranges::any_of(chunk->pages,
+                               [](Page page) { return page.source == Source::scratch; });
+  });
+}
+
+// The pages from `address` on get new keys, so they are counted anew. They leave before they
+// arrive, or they would be charged twice meanwhile, and keep their slots until then.
+void AddressSpace::split_at(uintptr_t address) {
+  const PageRef first = table_.find(address);
+  if (!first || first.chunk->range.start == address) return;
+  Chunk& rest = table_.copy(*first.chunk, {address, first.chunk->range.end});
+  const PageRef replaced = first.origin() == address ? first : first.next();
+  for (PageRef page = replaced; page; page = page.next()) {
+    if (page->resident()) residency_.leave(page);
+  }
+  for (PageRef page{&rest}; page; page = page.next()) take_over(page);
+  for (PageRef page = replaced; page; page = page.next()) clear(page);
+  table_.cut(*first.chunk, address);
+  has_room();
+}
+
+// Makes a copied entry a page in its own right.
+void AddressSpace::take_over(PageRef page) {
+  const Page model = *page;
+  *page = Page{
+      .slot = model.slot, .source = model.source, .touched = model.touched, .pinned = model.pinned};
+  if (model.touched) job_.add_touched(1);
+  if (model.source == Source::scratch) job_.slots.retain(model.slot);
+  if (model.resident()) residency_.adopt(page, model.state);
+}
+
+void AddressSpace::clear(PageRef page) {
+  if (page->resident()) residency_.leave(page);
+  if (page->touched) job_.add_touched(-1);
+  const Page before = *page;
+  *page = Page{.source = page.chunk->file ? Source::file : Source::zeros};
+  if (before.source == Source::scratch) job_.slots.release(before.slot);
+}
+
+void AddressSpace::clear_and_erase(Range range) {
+  if (residency_.observer != nullptr) residency_.observer->changing(range);
+  split_at(range.start);
+  split_at(range.end);
+  for (Chunk* chunk : table_.overlapping(range)) {
+    for (PageRef page{chunk}; page; page = page.next()) clear(page);
+    table_.erase(*chunk);
+  }
+}
+
+void AddressSpace::count_tables() {
+  const size_t bytes = table_bytes_ + areas_.size() * kBytesAnArea;
+  job_.tables.add(bytes - std::exchange(counted_bytes_, bytes));
+}
+
+bool AddressSpace::has_room() {
+  count_tables();
+  if (areas_.size() < kMaxAreas) return job_.tables.make_room();
+  job_.fail("one of its processes has more mappings than the node can track");
+  return false;
+}
+
+}  // namespace pagelend::pager

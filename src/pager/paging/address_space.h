@@ -1,0 +1,72 @@
+#pragma once
+
+#include "pager/paging/residency.h"
+
+namespace pagelend::pager {
+
+/// What one process has mapped, and where each page's content is. It follows the kernel's mappings
+/// and makes no system call. Before a change, the caller recalls the agent's orders for every page
+/// within a chunk's length of the range, and it makes a long change in slices.
+class AddressSpace {
+ public:
+  explicit AddressSpace(JobContext& job);
+  AddressSpace(const AddressSpace&) = delete;
+  AddressSpace& operator=(const AddressSpace&) = delete;
+  ~AddressSpace();
+
+  const AreaMap& areas() const { return areas_; }
+  PageTable& table() { return table_; }
+  Residency& residency() { return residency_; }
+
+  /// Empty if the address is not paged, or the job has been ended for the size of its tables.
+  PageRef page_at(uintptr_t address);
+  /// Where a page is whose source is not zeros.
+  Stored stored(PageRef page);
+  /// The resident page is about to be written, so its stored copies are dead.
+  void make_dirty(PageRef page);
+
+  /// As much of the range's start as can be walked at once. Not empty, unless the range is.
+  Range first_slice(Range range) const;
+
+  /// Replaces whatever is there with untouched pages.
+  void map(const Area& area);
+  void unmap(Range range);
+  /// The pages go to `to`, clear of `from`, which stays mapped and is untouched again.
+  void move(Range from, uintptr_t to);
+  /// The pages are untouched again.
+  void discard(Range range);
+  /// Makes anonymous memory absent pages that refer to consecutive slots. The first starts at
+  /// `origin`.
+  void refer_to_slots(Range range, uintptr_t origin, Scratch::Slot first);
+  /// These two follow a stand-in that has replaced `area`, and maps `area.image` or else none. The
+  /// first is for each slice in turn, whose pages are then absent.
+  void set_image_of_pages(const Area& slice);
+  void set_image_of_areas(const Area& area);
+  /// `advice` is one of madvise's that concern fork.
+  void set_fork_advice(Range range, int advice);
+  /// Makes an empty address space a copy of `parent`, and parks it. Call it for each of the
+  /// parent's slices in turn.
+  void copy_from(AddressSpace& parent, Range slice);
+  bool has_scratch_pages();
+  /// A relative by fork has this dirty page too.
+  void count_forked(PageRef page);
+
+ private:
+  void split_at(uintptr_t address);
+  void take_over(PageRef page);
+  void clear(PageRef page);
+  void clear_and_erase(Range range);
+  void count_tables();
+  bool has_room();
+
+  JobContext& job_;
+  AreaMap areas_;
+  /// What the table takes, and what we have told the job's account for it and the areas.
+  size_t table_bytes_ = 0;
+  size_t counted_bytes_ = 0;
+  PageTable table_;
+  Residency residency_;
+  std::shared_ptr<void> among_twins_;
+};
+
+}  // namespace pagelend::pager

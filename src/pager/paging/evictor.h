@@ -1,0 +1,54 @@
+#pragma once
+
+#include "pager/jobs/orders.h"
+#include "pager/paging/address_space.h"
+
+namespace pagelend::pager {
+
+/// Turns a process's victims into orders for its agent, and passes on what comes back: dirty pages
+/// to the scratch file, clean ones to their set.
+class Evictor {
+ public:
+  /// `has_work` is called when `post` should be, and does not call it at once.
+  Evictor(JobContext& job, AddressSpace& space, std::function<void()> has_work);
+
+  /// Posts the next batch, if there are victims. The orders are not busy.
+  void post(Orders& orders);
+  /// There are victims, and the program has never asked for an eviction itself.
+  bool has_victims_unasked() const { return !victims_.empty() && !asked_; }
+  /// Keeps every victim that has no order yet.
+  void keep_all();
+
+  /// Chooses victims on the job's own account: this many, unless they are hard to find.
+  void trim(size_t pages);
+  void page_out(Range range);
+
+  /// Whether the agent has lately refused more pages than the process has. Asking starts a new
+  /// count.
+  bool is_fruitless();
+  /// How often that has been so since an eighth of its pages last left.
+  size_t fruitless_rounds() const { return fruitless_rounds_; }
+
+ private:
+  bool needs_push(PageRef page);
+  void evict_from_image(PageRef page);
+  void settle(const Orders::Entry& order, Orders::State state, const std::byte* buffer);
+  void refused(PageRef page);
+  void store_dirty(PageRef page, const std::byte* bytes);
+  Scratch::Slot store_whole(PageRef page, const std::byte* bytes, Age age);
+  Frame frame_of(PageRef page, const std::byte* bytes);
+
+  JobContext& job_;
+  AddressSpace& space_;
+  /// Keys. At most one for each resident page counts.
+  std::deque<uint64_t> victims_;
+  bool asked_ = false;
+  uintptr_t hand_ = 0;
+  size_t refusals_ = 0;
+  /// Victims that have stayed, and for which a sweep is to find others.
+  size_t to_replace_ = 0;
+  size_t evicted_since_fruitless_ = 0;
+  size_t fruitless_rounds_ = 0;
+};
+
+}  // namespace pagelend::pager

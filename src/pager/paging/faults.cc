@@ -1,0 +1,242 @@
+#include "pager/paging/faults.h"
+
+#include "pager/files/mapped_file.h"
+
+namespace pagelend::pager {
+namespace {
+
+using State = Page::State;
+using Status = Userfault::Status;
+
+/// Several threads can fault on a page at once, so one fault does not show that it is missing.
+constexpr uint8_t kSurprisesToBelieve = 16;
+
+/// Fewer first touches in a chunk may be all that it ever gets, as at the top of a stack.
+constexpr ptrdiff_t kScatteredTouches = 4;
+
+Range half_at(uintptr_t address) {
+  return {round_down(address, kOsPageBytes), round_down(address, kOsPageBytes) + kOsPageBytes};
+}
+
+bool is_untouched(PageRef page) {
+  return page->state == State::absent && page->source == Page::Source::zeros;
+}
+
+}  // namespace
+
+Faults::Faults(JobContext& job, AddressSpace& space, Userfault& userfault, Loader& loader,
+               Hooks hooks)
+    : job_(job),
+      space_(space),
+      userfault_(userfault),
+      loader_(loader),
+      hooks_(std::move(hooks)),
+      streams_(job.quota, space, loader),
+      retry_(job.node.timers(), [this] { serve_held(); }) {}
+
+void Faults::serve(const Fault& fault, Charge charge) {
+  if (waiting_.contains(fault)) return;
+  if (loader_.paused()) return hold(fault);
+  const PageRef page = space_.page_at(fault.address);
+  if (!page) return serve_unknown(fault);
+  if (page->ordered && !hooks_.recall(page.range())) return hold(fault);
+  if (fault.protection && page->source == Page::Source::file) {
+    job_.note("it wrote to a file that it had mapped read-only, which the kernel then refused");
+    hooks_.wrote_to_file(fault.address);
+    return hold(fault);
+  }
+  if (page.chunk->image && !page.chunk->file &&
+      (fault.write || fault.protection || page->source == Page::Source::zeros)) {
+    hooks_.changed_image(page.range());
+    return hold(fault);
+  }
+  if (fault.protection && is_untouched(page)) {
+    if (userfault_.make_writable(page.range()) == Status::busy) hold_briefly(fault);
+    return;
+  }
+  if (page->state == State::absent) return serve_absent(fault, page, std::move(charge));
+  if (page->state == State::loading) {
+    const uintptr_t origin = page.origin();
+    report_stall(fault, page, true);
+    loader_.join(page, fault.write, fault.seen);
+    return streams_.met(fault.address, origin, fault.write);
+  }
+  space_.residency().keep(page);
+  if (fault.protection) return make_writable(fault, page);
+  const uintptr_t origin = page.origin();
+  report_stall(fault, page, true);
+  serve_surprise(fault, page);
+  streams_.met(fault.address, origin, fault.write);
+}
+
+// A scout would get ahead of a stream, and fetch singly what that fetches in runs.
+void Faults::report_stall(const Fault& fault, PageRef page, bool under_way) {
+  if (streams_.is_streaming()) return;
+  hooks_.stalled(fault.thread, {fault.address, page.range().start, under_way});
+}
+
+void Faults::serve_held() {
+  if (loader_.paused()) return;
+  if (std::exchange(overflowed_, false)) userfault_.wake_all();
+  for (const Fault& fault : std::exchange(held_, {})) {
+    waiting_.erase(fault);
+    serve(fault);
+  }
+}
+
+void Faults::hold(const Fault& fault) {
+  if (held_.size() == kMaxWaiting) return void(overflowed_ = true);
+  held_.push_back(fault);
+  waiting_.insert(fault);
+}
+
+void Faults::hold_briefly(const Fault& fault) {
+  hold(fault);
+  retry_.no_later_than(job_.node.now() + kRetryDelay);
+}
+
+// Filling the page proves that the address is still ours: a raw mremap has made a mapping longer.
+void Faults::serve_unknown(const Fault& fault) {
+  const Range half = half_at(fault.address);
+  if (unknown_risk_ != nullptr && !is_anonymous_growth(half)) {
+    const Status status = userfault_.status_at(half);
+    if (status == Status::busy) return hold_briefly(fault);
+    if (status == Status::unmapped || status == Status::dead) return userfault_.wake(half);
+    return job_.fail(unknown_risk_);
+  }
+  const auto filled = userfault_.fill_with_zeros(half);
+  if (filled.status == Status::busy) return hold_briefly(fault);
+  if (filled.progress) hooks_.unknown_memory(fault.address);
+}
+
+bool Faults::is_anonymous_growth(Range half) {
+  const Area* below = space_.areas().below(half.start);
+  return unknown_risk_ == kGrewFile && below != nullptr && !below->file && !below->image &&
+         userfault_.watches_as_one({below->range.end - kOsPageBytes, half.end});
+}
+
+void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
+  const bool is_in_image = page.chunk->image && page.chunk->image->has(page.file_page());
+  if (!space_.residency().may_grow()) return hold(fault);
+  if (charge.pages() == 0 && !is_in_image) {
+    const size_t pages =
+        is_untouched(page) ? first_touches_.due(page.range(), job_.quota.longest_run()).pages : 1;
+    charge = job_.quota.try_charge(pages);
+    if (charge.pages() == 0) return wait_for_memory(fault, pages);
+  }
+  if (is_untouched(page)) return fill_with_zeros(fault, page, std::move(charge));
+  const uintptr_t origin = page.origin();
+  const bool cold = page.chunk->file && !page.chunk->file->is_sealed() && !page->touched;
+  report_stall(fault, page, false);
+  const bool writable = !page.is_read_only() && (fault.write || write_habit_.expects_write(origin));
+  loader_.load(page, is_in_image ? Charge() : charge.split_off_one(), Urgency::fault, writable,
+               fault.seen);
+  streams_.missed(fault.address, origin, fault.write);
+  if (cold) streams_.read_on(origin);
+}
+
+void Faults::wait_for_memory(const Fault& fault, size_t pages) {
+  if (awaiting_memory_ == kMaxWaiting) return hold_briefly(fault);
+  ++awaiting_memory_;
+  waiting_.insert(fault);
+  const auto charged = [this, fault](Charge charge) {
+    --awaiting_memory_;
+    waiting_.erase(fault);
+    serve(fault, std::move(charge));
+  };
+  job_.quota.charge(pages, lifetime_.guard(charged), true);
+}
+
+// The kernel reports a discard before it empties the memory, and does not say when it has. So only
+// pages that we have filled whole count as resident: evicting another could save what is to vanish.
+void Faults::fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge) {
+  Streaks::Due due{charge.pages(), first_touches_.due(faulted.range(), 1).down};
+  Streaks::Run pages = Streaks::run_from(faulted, due, is_untouched);
+  // The next mapping may be a reserve without access, from which no page could be evicted.
+  while (due.pages > 1 && !userfault_.watches_as_one(pages.range())) {
+    due.pages /= 2;
+    pages = Streaks::run_from(faulted, due, is_untouched);
+  }
+  const Status status = fill_run(pages, faulted, charge);
+  if (status == Status::busy) hold_briefly(fault);
+  if (!faulted->resident()) return;
+  first_touches_.record(pages.range(), due.pages);
+  if (due.pages == 1) fill_around(faulted);
+}
+
+Status Faults::fill_run(Streaks::Run pages, PageRef faulted, Charge& charge) {
+  const Range run = pages.range();
+  const auto filled = userfault_.fill_with_zeros(run);
+  if (filled.status == Status::failed) job_.fail(kNoMemoryForPage);
+  if (!filled.progress) return filled.status;
+  for (PageRef page = pages.first; page && page.index <= pages.last.index; page = page.next()) {
+    const uint64_t halves = page.range().bytes() == kPageBytes ? 3 : 1;
+    const size_t half = (page.range().start - run.start) / kOsPageBytes;
+    if ((filled.halves >> half & halves) != halves) continue;
+    const bool demanded = page.index == faulted.index;
+    space_.residency().arrive(
+        page, State::dirty,
+        demanded ? Residency::Arrival::demanded : Residency::Arrival::prefetched, charge);
+  }
+  job_.count([&](PagingCounters& counters) {
+    counters.local += pages.last.index - pages.first.index + 1;
+  });
+  return filled.status;
+}
+
+// While the node has room, a table that is being filled in no order gets a run for each fault.
+void Faults::fill_around(PageRef faulted) {
+  if (job_.quota.spare() < job_.quota.limit() / 8 || space_.residency().parked()) return;
+  Chunk& chunk = *faulted.chunk;
+  const auto touched =
+      std::ranges::count_if(chunk.pages, [](const Page& page) { return page.touched; });
+  if (touched < kScatteredTouches || !userfault_.watches_as_one(chunk.range)) return;
+  const size_t start = round_down(faulted.index, kRunPages);
+  for (PageRef page{&chunk, start}; page && page.index < start + kRunPages; page = page.next()) {
+    if (!is_untouched(page)) continue;
+    const Streaks::Run run =
+        Streaks::run_from(page, {start + kRunPages - page.index}, is_untouched);
+    Charge charge = job_.quota.try_charge(run.last.index - run.first.index + 1);
+    if (charge.pages() == 0 || fill_run(run, faulted, charge) != Status::done) return;
+    page = run.last;
+  }
+}
+
+void Faults::make_writable(const Fault& fault, PageRef faulted) {
+  const Streaks::Due due = first_writes_.due(faulted.range(), job_.quota.longest_run());
+  space_.residency().touch(faulted);
+  write_habit_.wrote(faulted.origin());
+  // Two neighbours in a row may be chance, and a wrong guess costs a write to the disk.
+  const Streaks::Run pages =
+      Streaks::run_from(faulted, due.pages > 2 ? due : Streaks::Due{},
+                        [](PageRef page) { return page->state == State::clean && !page->leaving; });
+  for (PageRef page = pages.first; page && page.index <= pages.last.index; page = page.next()) {
+    space_.make_dirty(page);
+  }
+  const Range run = pages.range();
+  if (userfault_.make_writable(run) == Status::busy) return hold_briefly(fault);
+  first_writes_.record(run, due.pages);
+  job_.count([](PagingCounters& counters) { ++counters.write_faults; });
+}
+
+// The page counts as resident. Either the fault is stale, or the process has dropped the page.
+void Faults::serve_surprise(const Fault& fault, PageRef page) {
+  if (const auto& image = page.chunk->image) {
+    if (!image->has(page.file_page())) {
+      space_.residency().leave(page);
+    } else if (userfault_.map_image(page.range()).status == Status::busy) {
+      return hold_briefly(fault);
+    }
+    return userfault_.wake(page.range());
+  }
+  if (page.chunk->file) {
+    if (page->surprised() == kSurprisesToBelieve) space_.residency().leave(page);
+    return userfault_.wake(page.range());
+  }
+  const auto filled = userfault_.fill_with_zeros(half_at(fault.address));
+  if (filled.status == Status::busy) hold_briefly(fault);
+  if (filled.status == Status::failed) job_.fail(kNoMemoryForPage);
+  if (filled.progress) space_.make_dirty(page);
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <tsl/robin_set.h>
+#include "ahead/job_pages.h"
+
+#include "pager/paging/loader.h"
+#include "pager/prefetch/streaks.h"
+#include "pager/prefetch/streams.h"
+#include "pager/prefetch/write_habit.h"
+
+namespace pagelend::pager {
+
+struct Fault {
+  uintptr_t address = 0;
+  bool write = false;
+  /// The page was present, and write-protected.
+  bool protection = false;
+  /// In the process's own pid namespace.
+  pid_t thread = 0;
+  Time seen;
+
+  bool operator==(const Fault& other) const {
+    return address == other.address && thread == other.thread && write == other.write &&
+           protection == other.protection;
+  }
+};
+
+/// Serves one process's page faults. A fault may be stale by the time that it is served: waking its
+/// thread is always right, since that faults again if it has to.
+class Faults {
+ public:
+  struct Hooks {
+    /// Cancels the agent's order for a page. False if it is too late.
+    std::function<bool(Range)> recall;
+    /// A fault has come from memory that we were not told of.
+    std::function<void(uintptr_t)> unknown_memory;
+    /// The mapping must go back to the kernel, which then refuses the write in its usual way.
+    std::function<void(uintptr_t address)> wrote_to_file;
+    /// The heap here maps an image, and must be made private before the fault can be served.
+    std::function<void(Range)> changed_image;
+    /// A thread has to wait for a fetch.
+    std::function<void(pid_t thread, const ahead::Stall&)> stalled;
+  };
+
+  Faults(JobContext& job, AddressSpace& space, Userfault& userfault, Loader& loader, Hooks hooks);
+
+  void serve(const Fault& fault, Charge charge = {});
+  /// Call it when the agent has finished a batch, the loader has resumed or the process is
+  /// unparked.
+  void serve_held();
+
+  /// Memory that is watched and has no area is taken for fresh zeros, which a raw mremap has added
+  /// to a mapping. From now on it may be something else, so a fault on it ends the job.
+  void suspect_files() { unknown_risk_ = unknown_risk_ != nullptr ? unknown_risk_ : kGrewFile; }
+  void suspect_fork() { unknown_risk_ = kOvertookFork; }
+  void inherit(const Faults& parent) { unknown_risk_ = parent.unknown_risk_; }
+
+ private:
+  static constexpr char kGrewFile[] = "it grew a file mapping behind the C library's back";
+  static constexpr char kOvertookFork[] =
+      "a child needs memory that a raw system call changed while another thread was inside fork";
+
+  bool is_anonymous_growth(Range half);
+  /// Of faults that wait for memory, and again of those that are held.
+  static constexpr size_t kMaxWaiting = 4096;
+
+  struct HashOfFault {
+    size_t operator()(const Fault& fault) const {
+      return mix(fault.address + static_cast<uint64_t>(fault.thread));
+    }
+  };
+
+  void report_stall(const Fault& fault, PageRef page, bool under_way);
+  void hold(const Fault& fault);
+  void hold_briefly(const Fault& fault);
+  void serve_unknown(const Fault& fault);
+  void serve_absent(const Fault& fault, PageRef page, Charge charge);
+  void wait_for_memory(const Fault& fault, size_t pages);
+  void fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge);
+  Userfault::Status fill_run(Streaks::Run pages, PageRef faulted, Charge& charge);
+  void fill_around(PageRef faulted);
+  void make_writable(const Fault& fault, PageRef faulted);
+  void serve_surprise(const Fault& fault, PageRef page);
+
+  JobContext& job_;
+  AddressSpace& space_;
+  Userfault& userfault_;
+  Loader& loader_;
+  Hooks hooks_;
+  Streams streams_;
+  WriteHabit write_habit_;
+  Streaks first_touches_;
+  Streaks first_writes_;
+  std::vector<Fault> held_;
+  size_t awaiting_memory_ = 0;
+  /// The faults of both kinds. A system call that has a signal waiting cannot sleep, and repeats
+  /// its fault a million times a second.
+  tsl::robin_set<Fault, HashOfFault> waiting_;
+  /// Some faults have been dropped, so every thread must be woken to fault again.
+  bool overflowed_ = false;
+  /// Why unknown memory may not be zeros, or null.
+  const char* unknown_risk_ = nullptr;
+  Timer retry_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,44 @@
+#include "pager/paging/fork_order.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr size_t kMaxRanges = 4096;
+
+void add(std::vector<Range>& ranges, Range range) {
+  ranges.size() < kMaxRanges ? ranges.push_back(range) : ranges.assign(1, job::kEverywhere);
+}
+
+}  // namespace
+
+void ForkOrder::emptied(Range range) {
+  if (range.within(announced_) != range) add(recent_, range);
+}
+
+// A late unmap only leaves the child an area that it cannot touch, and a discard takes effect after
+// its event has been read. But a late move has put other pages at its target.
+void ForkOrder::moved(Range from, Range to) {
+  if (from.within(announced_) != from) {
+    add(recent_, from);
+    add(recent_, to);
+  }
+  for (const auto& doubts : unsettled_) add(*doubts, to);
+}
+
+void ForkOrder::forked() {
+  untaken_.push_back(unsettled_.emplace_back(std::make_shared<std::vector<Range>>(recent_)));
+}
+
+void ForkOrder::calm() {
+  recent_.clear();
+  unsettled_.clear();
+}
+
+std::shared_ptr<std::vector<Range>> ForkOrder::take_doubts() {
+  if (untaken_.empty()) return std::make_shared<std::vector<Range>>();
+  auto doubts = std::move(untaken_.front());
+  untaken_.pop_front();
+  return doubts;
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "pager/linux/userfault.h"
+
+namespace pagelend::pager {
+
+/// The kernel queues a fork's event only after it has unlocked the mappings, so another thread's
+/// change can be reported on the wrong side of it. This collects, for each child, the addresses
+/// where that may have happened. The node does not know what the child has there.
+class ForkOrder {
+ public:
+  /// The agent's hook is about to change this range, or has finished if it is empty. Any fork that
+  /// is reported later copied the memory while that call was under way, so either order is right.
+  void announce(Range range) { announced_ = range; }
+
+  /// These are the events, as they are read.
+  void emptied(Range range);
+  void moved(Range from, Range to);
+  void forked();
+
+  /// No fork has copied the memory and is still to be reported.
+  void no_fork_is_late() { recent_.clear(); }
+  /// No event at all is on its way.
+  void calm();
+  bool has_recent() const { return !recent_.empty(); }
+  /// Whether `no_fork_is_late` or `calm` would make a difference.
+  bool is_unsettled() const { return !recent_.empty() || !unsettled_.empty(); }
+
+  /// Gives the doubts of the oldest fork that has not had them. They are complete after `calm`.
+  std::shared_ptr<std::vector<Range>> take_doubts();
+
+ private:
+  Range announced_;
+  std::vector<Range> recent_;
+  std::deque<std::shared_ptr<std::vector<Range>>> untaken_;
+  /// Those of the forks since the last calm.
+  std::vector<std::shared_ptr<std::vector<Range>>> unsettled_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,127 @@
+#pragma once
+
+#include "core/base/lifetime.h"
+#include "pager/files/image.h"
+#include "pager/paging/address_space.h"
+#include "pager/paging/held_page.h"
+#include "pager/paging/installer.h"
+#include "pager/prefetch/early_wake.h"
+
+namespace pagelend::pager {
+
+/// Calls `done` when its last owner lets go, which is when a prefetch is over.
+struct Receipt {
+  explicit Receipt(std::function<void(bool installed)> done) : done(std::move(done)) {}
+  Receipt(const Receipt&) = delete;
+  Receipt& operator=(const Receipt&) = delete;
+  ~Receipt() { done(installed); }
+
+  std::function<void(bool installed)> done;
+  bool installed = false;
+};
+
+/// Fetches a process's stored pages and installs them.
+class Loader final : Installer::Client, Image::Claim::Client {
+ public:
+  Loader(JobContext& job, AddressSpace& space, Userfault& userfault);
+  Loader(const Loader&) = delete;
+  Loader& operator=(const Loader&) = delete;
+  ~Loader() override { pause(); }
+
+  /// Starts on an absent page whose source is not zeros. With `writable` it arrives dirty.
+  /// `fault` is when a thread began to wait for it, if one does.
+  void load(PageRef page, Charge charge, Urgency urgency, bool writable,
+            std::optional<Time> fault = {}, std::shared_ptr<Receipt> receipt = {});
+  /// A thread has been waiting, since `fault`, for a page that is loading.
+  void join(PageRef page, bool writable, Time fault);
+  /// Call it for each fault on a missing page, before that is served.
+  void heard_fault(uintptr_t address);
+  /// The loading page is to arrive dirty.
+  void expect_write(PageRef page);
+
+  /// Loads those of the pages at these addresses that are stored and absent, once there is
+  /// memory for them.
+  void prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable = false,
+                const std::shared_ptr<Receipt>& receipt = {});
+  bool is_worth_prefetching(uintptr_t address);
+  /// Maps the page if it is absent here and its image has it, which takes no charge.
+  bool map_if_resident(uintptr_t address);
+  /// Another process's install is about to map this absent page of an image.
+  Installer::AlsoMapped expect_mapping(PageRef page);
+  const Image::Claim::Client* as_client() const { return this; }
+  size_t under_way() const { return loads_.size() + awaiting_memory_; }
+
+  /// The only safe way to read the userfaultfd: see Installer::read.
+  std::span<uffd_msg> read(std::span<uffd_msg> room) {
+    return installer_.read(*this, userfault_, room);
+  }
+  /// Takes back the pages that wait for a worker. Call it before a change to the address space.
+  void withdraw() { installer_.withdraw(*this); }
+  /// While paused, the kernel's mappings have changed and ours have not, so nothing is installed.
+  void pause();
+  void resume();
+  bool paused() const { return paused_; }
+  /// Gives up the loads of pages that are gone. Call it after a change to the address space.
+  void forget_stale();
+
+  /// Called for each page that has been loaded as the process's own.
+  std::function<void(PageRef)> loaded_privately = [](PageRef) {};
+  /// The file behind this range has a damaged seal, so its pages must reach no image.
+  std::function<void(Range)> unvouched;
+
+ private:
+  struct Load {
+    uint64_t key;
+    Range range;
+    Charge charge;
+    Urgency urgency;
+    bool writable;
+    std::shared_ptr<Receipt> receipt;
+    std::vector<Time> faults;
+    /// These are set once it has arrived. It is held only if it could not be installed.
+    std::optional<Outcome> outcome;
+    std::unique_ptr<HeldPage> held;
+    /// Its one waiter has been woken early, and has not been seen to fault again.
+    bool woken = false;
+    /// For a page of an image.
+    std::unique_ptr<Image::Claim> claim;
+  };
+
+  void prefetch_charged(std::span<const uintptr_t> addresses, Charge charge, Urgency urgency,
+                        bool writable, const std::shared_ptr<Receipt>& receipt);
+  void fetch(const std::shared_ptr<Load>& load, PageRef page);
+  void resume(uint64_t key) override;
+  void hurry(uint64_t key) override;
+  void arrived(Load& load, const Fetched& fetched);
+  void install(Load& load, Bytes bytes);
+  void installed(const Installer::Install& install, Userfault::Filled filled, Bytes bytes) override;
+  void delay(const std::shared_ptr<Load>& load, Bytes bytes);
+  void count(const Load& load, PageRef page);
+  void abandon(const Load& load, PageRef page);
+  void install_delayed();
+  void plan_early_wake(const std::weak_ptr<Load>& load, Time fault);
+  void wake_early();
+
+  JobContext& job_;
+  AddressSpace& space_;
+  Userfault& userfault_;
+  Installer& installer_;
+  /// By the page's key. Each holds a page's charge, so the node's memory bounds them.
+  tsl::robin_map<uint64_t, std::shared_ptr<Load>> loads_;
+  std::vector<std::weak_ptr<Load>> delayed_;
+  size_t awaiting_memory_ = 0;
+  bool paused_ = false;
+  Timer retry_;
+  EarlyWake early_;
+  std::weak_ptr<Load> to_wake_;
+  Range woken_;
+  Timer wake_early_;
+  Lifetime lifetime_;
+};
+
+/// How soon to try again when the kernel is busy with an event.
+inline constexpr Duration kRetryDelay = 50us;
+inline constexpr const char* kNoMemoryForPage =
+    "the kernel has no memory for one of its pages: its cgroup's limit is too low";
+
+}  // namespace pagelend::pager

@@ -1,0 +1,208 @@
+#include "pager/paging/residency.h"
+
+#include "pager/files/image.h"
+
+namespace pagelend::pager {
+
+Residency::Residency(JobContext& job, PageTable& table)
+    : job_(job),
+      set_(job.quota.tenant()),
+      table_(table),
+      id_(set_.attach(*this)),
+      settle_(job.node.slicer, [this] { settle(); }),
+      charge_rest_(job.node.timers(), [this] { charge_rest(); }) {}
+
+Residency::~Residency() {
+  PL_CHECK(size_ == 0);
+  set_.detach(id_);
+}
+
+void Residency::arrive(PageRef page, Page::State state, Arrival arrival, Charge& charge) {
+  PL_CHECK(!page->resident());
+  charge.spend_one();
+  if (page.chunk->image) page.chunk->image->add_holder(page.file_page());
+  if (!parked_ && page->use.evicted == 1) learn_from_return(page, arrival);
+  page->state = state;
+  if (page->source == Page::Source::file) page->slot = 0;
+  if (!page->touched) job_.add_touched(1);
+  page->touched = true;
+  ++size_;
+  parked_ ? count_parked() : list(page, arrival);
+}
+
+// The policy goes by each page's history, and is slow to follow a program that turns from one array
+// to another. While its victims often come straight back, each of them vouches for its chunk.
+void Residency::learn_from_return(PageRef page, Arrival arrival) {
+  constexpr double kOften = 0.2;
+  constexpr int kMemory = 64;
+  const bool regretted = arrival == Arrival::demanded && set_.has_just_left(page->use);
+  regrets_ += ((regretted ? 1 : 0) - regrets_) / kMemory;
+  if (!regretted || regrets_ < kOften) return;
+  for (PageRef near{page.chunk}; near; near = near.next()) {
+    if (!near->resident() || near->ordered || near->use.touched == 1) continue;
+    keep(near);
+    touch(near);
+  }
+}
+
+void Residency::adopt(PageRef page, Page::State state) {
+  if (page.chunk->image) return share(page);
+  if (parked_) {
+    ++uncharged_;
+    ++parked_limit_;
+  } else {
+    job_.quota.force_charge(1);
+  }
+  Charge charge(job_.quota, 1);
+  arrive(page, state, Arrival::prefetched, charge);
+}
+
+void Residency::share(PageRef page) {
+  page->state = Page::State::clean;
+  page->use.is_shared = 1;
+  if (!page->touched) job_.add_touched(1);
+  page->touched = true;
+  ++shared_;
+}
+
+bool Residency::take_charge(PageRef page, Arrival arrival) {
+  Charge charge = parked_ ? Charge() : job_.quota.try_charge(1);
+  if (charge.pages() == 0) return false;
+  page->state = Page::State::absent;
+  page->use.is_shared = 0;
+  --shared_;
+  arrive(page, Page::State::clean, arrival, charge);
+  return true;
+}
+
+void Residency::touch(PageRef page) {
+  if (page->use.resident != 0) set_.touch(page->use);
+}
+
+Age Residency::leave(PageRef page) {
+  PL_CHECK(page->resident() && !page->ordered);
+  const Age age = set_.age(page->use);
+  if (page->use.resident != 0) unlist(page);
+  if (observer != nullptr) observer->leaving(page.range());
+  page->state = Page::State::absent;
+  if (page->use.is_shared != 0) {
+    page->use.is_shared = 0;
+    --shared_;
+    return age;
+  }
+  if (page.chunk->image) page.chunk->image->remove_holder(page.file_page());
+  leaving_ -= page->leaving ? 1 : 0;
+  page->leaving = false;
+  --size_;
+  // A victim moves into a frame, which must take the place of a charge.
+  uncharged_ > (parked_ ? 0 : size_) ? void(--uncharged_) : job_.quota.release(1);
+  count_parked();
+  return age;
+}
+
+void Residency::choose(PageRef page) {
+  if (page->leaving || page->use.is_shared != 0) return;
+  page->leaving = true;
+  ++leaving_;
+  on_victim(page);
+}
+
+void Residency::keep(PageRef page) {
+  if (!page->leaving) return;
+  page->leaving = false;
+  --leaving_;
+  if (page->use.leaving != 0) set_.keep(id_, page.key(), page->use);
+}
+
+void Residency::park() {
+  if (parked_) return;
+  parked_ = true;
+  const size_t limit = job_.node.cache.memory.limit();
+  parked_limit_ = size_ + job_.quota.limit() / 8;
+  const size_t taken = job_.node.parked_pages + job_.node.tables.charged_pages();
+  const size_t allowed = limit / 2 - std::min(limit / 2, taken);
+  const size_t surplus = size_ - uncharged_ - std::min(size_ - uncharged_, allowed);
+  uncharged_ += surplus;
+  job_.quota.release(surplus);
+  count_parked();
+  hand_ = 0;
+  settle();
+}
+
+void Residency::charge_again(size_t at_once, std::shared_ptr<void> pause) {
+  at_once = std::min(at_once, uncharged_);
+  uncharged_ -= at_once;
+  job_.quota.force_charge(at_once);
+  count_parked();
+  pause_ = std::move(pause);
+  charge_rest();
+}
+
+void Residency::charge_rest() {
+  if (uncharged_ == 0 || !parked_) return pause_.reset();
+  job_.quota.charge(std::min(uncharged_, job_.quota.longest_run()),
+                    lifetime_.guard([this](Charge charge) {
+                      for (; charge.pages() > 0 && uncharged_ > 0; --uncharged_) charge.spend_one();
+                      count_parked();
+                      charge_rest_.soon();
+                    }));
+}
+
+void Residency::unpark() {
+  if (!std::exchange(parked_, false)) return;
+  count_parked();
+  hand_ = 0;
+  settle();
+}
+
+PageUse* Residency::use_of(uint64_t key) {
+  const PageRef page = table_.at_key(key);
+  return page ? &page->use : nullptr;
+}
+
+void Residency::evict(std::span<const uint64_t> keys) {
+  for (const uint64_t key : keys) {
+    const PageRef page = table_.at_key(key);
+    if (parked_) set_.keep(id_, key, page->use);
+    parked_ ? unlist(page) : choose(page);
+  }
+}
+
+Residence::Cost Residency::cost_of(uint64_t key) {
+  const PageRef page = table_.at_key(key);
+  if (page->state != Page::State::clean) return Cost::write;
+  return needs_push(page) ? Cost::push : Cost::nothing;
+}
+
+void Residency::list(PageRef page, Arrival arrival) {
+  ++listed_;
+  set_.add(id_, page.key(), page->use, arrival);
+}
+
+void Residency::unlist(PageRef page) {
+  --listed_;
+  set_.remove(page->use);
+}
+
+// Each charge may have to drop a hosted page, so those are made in slices too.
+void Residency::settle() {
+  const size_t due = parked_ ? 0 : std::min(uncharged_, kSlicePages);
+  uncharged_ -= due;
+  if (due > 0) job_.quota.charge_unbidden(due);
+  for (size_t left = kSliceChunks; left > 0 && !settled(); --left) {
+    Chunk* chunk = table_.following(hand_);
+    hand_ = chunk->range.end;
+    for (PageRef page{chunk}; page; page = page.next()) {
+      if (!page->resident() || page->use.is_shared != 0 || (page->use.resident != 0) != parked_)
+        continue;
+      parked_ ? unlist(page) : list(page, Arrival::prefetched);
+    }
+  }
+  if (!settled() || (!parked_ && uncharged_ > 0)) settle_.ask();
+}
+
+void Residency::count_parked() {
+  job_.node.set_fixed(job_.node.parked_pages, counted_parked_, parked_ ? size_ - uncharged_ : 0);
+}
+
+}  // namespace pagelend::pager

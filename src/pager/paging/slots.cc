@@ -1,0 +1,82 @@
+#include "pager/paging/slots.h"
+
+#include "pager/files/mapped_file.h"
+#include "pager/jobs/job_context.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr size_t kMaxImports = 64;
+constexpr size_t kMaxUnsealed = 8;
+/// A job that streams a file into one buffer after another keeps its import, and its hints.
+constexpr Duration kLinger = 1s;
+
+}  // namespace
+
+Slots::Slots(JobContext& job, Timers& timers)
+    : job_(job),
+      patches_(job.node.cache.memory, job.scratch, job.node.patches),
+      sweep_(timers, [this] { sweep(); }) {}
+
+Stored Slots::stored(Slot slot) {
+  if (slot < kFirstImported) return {patches_, slot};
+  Imported& imported = imported_at(slot);
+  return imported.import.stored(slot - imported.first);
+}
+
+void Slots::retain(Slot slot) {
+  if (slot < kFirstImported) return patches_.retain(slot);
+  ++imported_at(slot).references;
+}
+
+void Slots::release(Slot slot) {
+  if (slot < kFirstImported) return patches_.release(slot);
+  if (--imported_at(slot).references == 0) sweep_.no_later_than(job_.node.now() + kLinger);
+}
+
+std::set<OfferedFile::Id> Slots::imported_files(size_t shift) const {
+  std::set<OfferedFile::Id> files;
+  for (const auto& [first, imported] : imports_) {
+    const Import& import = imported->import;
+    if (import.is_open() && import.shift() == shift) files.insert(import.file_id());
+  }
+  return files;
+}
+
+std::shared_ptr<Slots::Imported> Slots::import(const std::shared_ptr<OfferedFile>& file,
+                                               size_t shift) {
+  if (!file->why_not.empty() || shift >= std::min(kPageBytes, file->bytes())) return nullptr;
+  for (const auto& [first, imported] : imports_) {
+    const Import& import = imported->import;
+    if (import.is_open() && import.shift() == shift && import.file_id() == file->id())
+      return imported;
+  }
+  if (!file->why_unsealed.empty() && file->bytes() >= kWorthSealingBytes &&
+      unsealed_.size() < kMaxUnsealed) {
+    unsealed_.insert(sealing_advice(*file));
+  }
+  if (!file->seal || imports_.size() == kMaxImports) return nullptr;
+  const Imported* last = imports_.empty() ? nullptr : imports_.rbegin()->second.get();
+  const Slot first = last != nullptr ? last->first + last->import.pages() : kFirstImported;
+  sweep_.no_later_than(job_.node.now() + kLinger);
+  try {
+    auto imported = std::make_shared<Imported>(job_, file, shift, first);
+    if (imported->import.pages() > std::numeric_limits<Slot>::max() - first) return nullptr;
+    return imports_[first] = std::move(imported);
+  } catch (const std::runtime_error&) {
+    return nullptr;
+  }
+}
+
+void Slots::sweep() {
+  std::erase_if(imports_, [](const auto& entry) {
+    return entry.second->references == 0 && entry.second.use_count() == 1;
+  });
+}
+
+void Slots::note_unsealed() {
+  if (job_.counters.evicted_dirty * kPageBytes < kWorthSealingBytes) return;
+  for (const std::string& advice : unsealed_) job_.note(advice);
+}
+
+}  // namespace pagelend::pager

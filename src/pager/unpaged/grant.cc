@@ -1,0 +1,256 @@
+#include "pager/unpaged/grant.h"
+
+namespace pagelend::pager {
+namespace {
+
+using Kind = job::Call::Kind;
+
+/// Enough for a small program never to ask.
+constexpr size_t kLeastSlackPages = (size_t{2} << 20U) / kPageBytes;
+constexpr size_t kMaxArrays = 256;
+/// After that a fork is taken to have failed.
+constexpr Duration kKeepForChild = 2s;
+/// A hook that takes longer belongs to a stopped process, and a child that does has no agent.
+constexpr Duration kMaxHookTime = 500ms;
+/// A program that has not grown for this long will not soon use the rest of what it has mapped.
+constexpr Duration kSettled = 2s;
+
+}  // namespace
+
+Grant::Grant(JobContext& job, Adopter& adopter, Userfault& userfault, bool makes_raw_calls,
+             Hooks hooks)
+    : job_(job),
+      adopter_(adopter),
+      userfault_(userfault),
+      makes_raw_calls_(makes_raw_calls),
+      hooks_(std::move(hooks)),
+      reservation_(job.node.timers(), job.quota,
+                   {.revoke = [this] { take_over(); },
+                    .anonymous_pages = [this] { return own_pages_in(size_of(pid_)); }}),
+      for_children_(job.node.timers(), job.quota, {.revoke = [this] { take_over(); }}),
+      shared_blocks_(job.node.timers(), job.quota, userfault, [this] { take_over(); }),
+      grew_at_(job.node.now()),
+      await_hooks_(job.node.timers(), [this] { await_hooks(); }),
+      expire_forks_(job.node.timers(), [this] {
+        forks_ = 0;
+        for_children_.shrink(SIZE_MAX);
+      }) {}
+
+size_t Grant::inherit(Grant& parent) {
+  arrays_ = parent.arrays_;
+  shared_blocks_.inherit(parent.shared_blocks_);
+  if (parent.forks_ > 0) {
+    reservation_.take_from(parent.for_children_, parent.for_children_.pages() / parent.forks_--);
+  } else if (parent.is_open()) {
+    reservation_.try_grow(parent.pages());
+  }
+  if (parent.holder_ == Holder::changing) take_over();
+  if (parent.is_open()) return 0;
+  holder_ = Holder::node;
+  const size_t in_vain = pages();
+  spend(in_vain);
+  return in_vain;
+}
+
+void Grant::attach(job::Grant& shared, pid_t pid) {
+  shared_ = &shared;
+  pid_ = pid;
+  if (is_kernels()) reservation_.try_grow(slack_for(pages()));
+  publish();
+  if (holder_ == Holder::changing) await_hooks_.soon();
+}
+
+void Grant::detach() {
+  shared_ = nullptr;
+  call_.reset();
+  take_over();
+}
+
+void Grant::publish(size_t pages) {
+  if (shared_ == nullptr) return;
+  shared_->bytes = job::Grant::kUnchargedBytes + (pages + shared_blocks_.pages()) * kPageBytes;
+  shared_->holder = holder_;
+}
+
+bool Grant::prepay(uintptr_t address) {
+  shared_blocks_.give_up_to(address, reservation_);
+  if (shared_blocks_.holds(address)) return false;
+  spend(1);
+  return true;
+}
+
+// During a takeover the thread waits until the whole block has been charged.
+bool Grant::intercept_write(uintptr_t address) {
+  if (is_kernels() && !shared_blocks_.unshare(address, reservation_)) take_over();
+  return is_kernels() || shared_blocks_.is_protecting() || shared_blocks_.holds(address);
+}
+
+// A hook's discard ends before a takeover starts, and a raw call's may not.
+void Grant::discarding(Range range) {
+  if (!is_open()) return;
+  const bool by_hook = shared_ != nullptr &&
+                       Range{shared_->discard_start, shared_->discard_end}.within(range) == range;
+  if (!by_hook) adopter_.avoid(range);
+}
+
+void Grant::forget(Range range) {
+  if (!shared_blocks_.forget(range) || shared_ == nullptr) return;
+  publish();
+  review(size_of(pid_));
+}
+
+bool Grant::intercept(const Call& call) {
+  constexpr std::array kNeedThePager{Kind::map_file, Kind::import, Kind::pin, Kind::page_out};
+  if (!is_open()) return false;
+  call_ = call;
+  if (!is_kernels() || std::ranges::count(kNeedThePager, call.kind) > 0 ||
+      reservation_.is_growing() || for_children_.is_growing() || shared_blocks_.is_protecting()) {
+    take_over();
+  } else if (call.kind == Kind::map) {
+    if (arrays_.size() < kMaxArrays) arrays_.push_back(call.range);
+    cover(0);
+  } else if (call.kind == Kind::grant) {
+    cover(std::min(call.value, job::kEverywhere.end));
+  } else if (call.kind == Kind::fork) {
+    prepare_fork(call.value == job::Call::kMayProtect);
+  } else if (call.kind == Kind::lock) {
+    finish(locked_bytes(pid_) + call.range.bytes() <= job_.quota.limit() * kPageBytes / 8, 1);
+  } else {
+    call_.reset();
+    if (call.kind == Kind::on_fork) forget(call.range);
+    return false;
+  }
+  return true;
+}
+
+size_t Grant::pages_for(const ProcessSize& size, size_t more_bytes) const {
+  const size_t bytes = shared_->needed_by(size.writable, size.anonymous) + more_bytes;
+  const size_t covered = job::Grant::kUnchargedBytes + shared_blocks_.pages() * kPageBytes;
+  return round_up(bytes - std::min(bytes, covered), kPageBytes) / kPageBytes;
+}
+
+size_t Grant::slack_for(size_t pages) const {
+  return std::min(pages / 8 + kLeastSlackPages, job_.quota.spare() / 16);
+}
+
+size_t Grant::own_pages_in(const ProcessSize& size) const {
+  return size.anonymous / kPageBytes -
+         std::min(size.anonymous / kPageBytes, shared_blocks_.pages());
+}
+
+// Without /proc nothing is known of its size.
+void Grant::cover(size_t more_bytes) {
+  const ProcessSize size = size_of(pid_);
+  const size_t needed = pages_for(size, more_bytes);
+  const size_t missing = needed - std::min(needed, pages());
+  if (size.writable == 0 || missing > job_.quota.spare()) return take_over();
+  const size_t wanted = needed + std::min(slack_for(needed), job_.quota.spare() - missing);
+  if (wanted <= pages()) return finish(true);
+  reservation_.grow(wanted - pages(), [this](bool fits) { finish(fits); });
+}
+
+// Protection costs a look at every page, and a fault for each block that is written afterwards. A
+// small part of the node's spare memory is cheaper.
+void Grant::prepare_fork(bool may_protect) {
+  const size_t own = own_pages_in(size_of(pid_));
+  if (!may_protect || own < std::max(job_.quota.spare() / 32, 4 * kLeastSlackPages))
+    return reserve_for_child();
+  shared_blocks_.protect(job_.node.blocking, job_.user, pid_, reservation_, [this] {
+    if (is_kernels()) reserve_for_child();
+  });
+}
+
+void Grant::reserve_for_child() {
+  const ProcessSize size = size_of(pid_);
+  if (size.writable == 0) return take_over();
+  const size_t before = for_children_.pages();
+  for_children_.grow(pages_for(size, 0), [this, before](bool fits) {
+    if (fits && is_kernels()) {
+      ++forks_;
+    } else {
+      for_children_.shrink(for_children_.pages() - std::min(before, for_children_.pages()));
+    }
+    expire_forks_.start_in(kKeepForChild);
+    finish(fits);
+  });
+}
+
+void Grant::finish(bool fits, int64_t result) {
+  if (!fits || !is_kernels()) return take_over();
+  publish();
+  if (std::exchange(call_, {})) hooks_.answer(result);
+}
+
+void Grant::count_used(size_t pages) {
+  if (pages > used_pages_) grew_at_ = job_.node.now();
+  job_.add_touched(static_cast<ptrdiff_t>(pages - std::exchange(used_pages_, pages)));
+}
+
+void Grant::review(const ProcessSize& size) {
+  if (!is_kernels() || call_ || size.writable == 0) return;
+  const size_t needed = pages_for(size, 0);
+  count_used(std::min(own_pages_in(size), needed));
+  if (needed > pages()) {
+    return finish(reservation_.try_grow(needed - pages()));
+  }
+  if (pages() > needed + 2 * slack_for(needed)) return shrink_to_need();
+  if (is_wasteful()) take_over();
+}
+
+// Paged, it would be charged only for what it touches.
+bool Grant::is_wasteful() const {
+  const Memory& memory = job_.node.cache.memory;
+  const size_t unused = pages() - used_pages_;
+  if (job_.quota.is_short()) {
+    return unused > std::min(std::max(used_pages_, kLeastSlackPages), job_.quota.limit() / 32);
+  }
+  const bool guests_want_it = memory.hosted() > 0 && memory.free() < memory.limit() / 32;
+  return guests_want_it && unused > memory.limit() / 8 && job_.node.now() - grew_at_ > kSettled;
+}
+
+// A hook that starts after the lower limit has been published obeys it. Any other spoils the try.
+void Grant::shrink_to_need() {
+  const uint32_t hooks = shared_->hooks;
+  const ProcessSize size = size_of(pid_);
+  const size_t needed = size.writable != 0 ? pages_for(size, 0) : pages();
+  const size_t kept = std::min(needed + slack_for(needed), pages());
+  publish(kept);
+  if (hooks % 2 == 0 && shared_->hooks == hooks) spend(pages() - kept);
+  publish();
+}
+
+void Grant::take_over() {
+  if (!is_kernels()) return;
+  holder_ = Holder::changing;
+  revoked_at_ = job_.node.now();
+  publish();
+  await_hooks_.soon();
+}
+
+// Once the hook that is under way has ended or called, every other waits for us.
+void Grant::await_hooks() {
+  const Duration waited = job_.node.now() - revoked_at_;
+  const bool must_wait = shared_ == nullptr || (shared_->hooks % 2 == 1 && !call_);
+  if ((must_wait && waited < kMaxHookTime) || shared_blocks_.is_protecting()) {
+    return await_hooks_.start_in(kRetryDelay + std::min(waited, kMaxHookTime) / 4);
+  }
+  if (shared_ == nullptr) return release_all();
+  count_used(0);
+  adopter_.adopt_all({arrays_, makes_raw_calls_, shared_blocks_.pages() > 0},
+                     [this] { on_taken_over(); });
+}
+
+void Grant::release_all() {
+  spend(pages());
+  shared_blocks_.clear();
+  userfault_.wake_all();
+}
+
+void Grant::on_taken_over() {
+  holder_ = Holder::node;
+  release_all();
+  publish();
+  if (const auto call = std::exchange(call_, {})) hooks_.pass_on(*call);
+}
+
+}  // namespace pagelend::pager

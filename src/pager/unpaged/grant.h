@@ -1,0 +1,102 @@
+#pragma once
+
+#include "pager/jobs/calls.h"
+#include "pager/unpaged/adopter.h"
+#include "pager/unpaged/shared_blocks.h"
+
+namespace pagelend::pager {
+
+/// Leaves a process's anonymous memory with the kernel for as long as all that it could write fits
+/// in the node. That much is reserved, and the agent asks before it maps more. When it does not
+/// fit, or the memory is wanted back, the pager takes the process over for good.
+class Grant {
+ public:
+  struct Hooks {
+    /// These end a call that `intercept` has taken: by its result, or by having it carried out.
+    std::function<void(int64_t)> answer;
+    std::function<void(const Call&)> pass_on;
+  };
+
+  Grant(JobContext& job, Adopter& adopter, Userfault& userfault, bool makes_raw_calls, Hooks hooks);
+
+  Grant(const Grant&) = delete;
+  Grant& operator=(const Grant&) = delete;
+  ~Grant() { count_used(0); }
+
+  /// None of the process's memory is paged.
+  bool is_kernels() const { return holder_ == Holder::kernel; }
+  /// The memory is, or is still, the kernel's in part.
+  bool is_open() const { return holder_ != Holder::node; }
+  /// What is reserved for it, alone or with its relatives.
+  size_t covered_pages() const { return pages() + shared_blocks_.pages(); }
+  /// Gives up the reservation for one page that is being adopted, in the order of addresses. False
+  /// if the page is one that the process shares, which takes no memory of its own until room has
+  /// been made.
+  bool prepay(uintptr_t address);
+
+  /// Call it for a forked child. Gives the pages that were reserved for it in vain, and are free.
+  size_t inherit(Grant& parent);
+  /// `shared` lasts until `detach`.
+  void attach(job::Grant& shared, pid_t pid);
+  void detach();
+
+  /// Has the pager take the process over, unless it has. That is done once it is no longer open.
+  void take_over();
+  /// False if the call is for the pager to carry out now.
+  bool intercept(const Call& call);
+  /// False if the pager is to serve this write to protected memory.
+  bool intercept_write(uintptr_t address);
+  /// What was in the range has gone, or is no longer shared with children.
+  void forget(Range range);
+  /// The kernel has reported that it is about to empty the range.
+  void discarding(Range range);
+  /// Call it now and then. It follows growth that no hook has seen, and gives back what is unused.
+  void review(const ProcessSize& size);
+
+ private:
+  using Holder = job::Grant::Holder;
+
+  size_t pages() const { return reservation_.pages(); }
+  void spend(size_t pages) { reservation_.shrink(pages); }
+  size_t pages_for(const ProcessSize& size, size_t more_bytes) const;
+  size_t slack_for(size_t pages) const;
+  size_t own_pages_in(const ProcessSize& size) const;
+  void count_used(size_t pages);
+  void publish(size_t pages);
+  void publish() { publish(pages()); }
+  void cover(size_t more_bytes);
+  void prepare_fork(bool may_protect);
+  void reserve_for_child();
+  void finish(bool fits, int64_t result = 0);
+  bool is_wasteful() const;
+  void shrink_to_need();
+  void await_hooks();
+  void release_all();
+  void on_taken_over();
+
+  JobContext& job_;
+  Adopter& adopter_;
+  Userfault& userfault_;
+  bool makes_raw_calls_;
+  Hooks hooks_;
+  Holder holder_ = Holder::kernel;
+  job::Grant* shared_ = nullptr;
+  pid_t pid_ = 0;
+  /// The program's large static arrays, which the kernel has mapped and nothing marks.
+  std::vector<Range> arrays_;
+  /// The call that waits for us.
+  std::optional<Call> call_;
+  Reservation reservation_;
+  Reservation for_children_;
+  SharedBlocks shared_blocks_;
+  /// Threads that are about to fork.
+  size_t forks_ = 0;
+  /// Its part of JobContext::touched_pages, and when that last rose.
+  size_t used_pages_ = 0;
+  Time grew_at_;
+  Time revoked_at_;
+  Timer await_hooks_;
+  Timer expire_forks_;
+};
+
+}  // namespace pagelend::pager

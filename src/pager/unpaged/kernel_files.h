@@ -1,0 +1,97 @@
+#pragma once
+
+// A read-only mapping of a file that fits stays the kernel's: its pages are the page cache's, which
+// all processes share. The node only sets their memory aside, until that runs short.
+
+#include <list>
+#include <map>
+
+#include "pager/files/offered_file.h"
+#include "pager/linux/proc_maps.h"
+#include "pager/unpaged/reservation.h"
+
+namespace pagelend::pager {
+
+class KernelFile;
+class MappedFile;
+
+/// Which of a node's jobs have left each file with the kernel. The first pays for all.
+using KernelFileUsers = std::map<std::pair<dev_t, ino_t>, std::list<KernelFile*>>;
+
+/// A file that one job has left with the kernel.
+class KernelFile {
+ public:
+  /// `file` has been examined.
+  KernelFile(Timers& timers, KernelFileUsers& users, Quota& quota,
+             std::shared_ptr<OfferedFile> file, std::shared_ptr<void> descriptors);
+  KernelFile(const KernelFile&) = delete;
+  KernelFile& operator=(const KernelFile&) = delete;
+  ~KernelFile();
+
+  /// Called once, from the loop, when the job must give up the memory. It leads to `page_as`.
+  std::function<void()> take_over;
+
+  OfferedFile& file() { return *file_; }
+  /// Sets memory aside for one more mapping, unless that would take an eviction.
+  bool add_mapping(size_t bytes);
+  void remove_mapping(size_t bytes);
+
+  bool is_revoked() const { return is_revoked_; }
+  /// Its lease or seal has been checked again. Null if it cannot be paged, or has a writer by now.
+  void page_as(std::shared_ptr<MappedFile> paged);
+  const std::shared_ptr<MappedFile>& paged() const { return paged_; }
+
+ private:
+  std::list<KernelFile*>& users() { return all_users_.at(key_); }
+  /// What all users need.
+  size_t needed_pages();
+  /// For the first user: makes its reservation that, or has the file paged for all.
+  void settle();
+  void revoke();
+  void stop_paying();
+
+  KernelFileUsers& all_users_;
+  KernelFileUsers::key_type key_;
+  std::shared_ptr<OfferedFile> file_;
+  uint64_t file_bytes_;
+  std::shared_ptr<void> descriptors_;
+  Quota& quota_;
+  size_t mapped_bytes_ = 0;
+  /// It is among the users as long as it has this.
+  std::optional<Reservation> reservation_;
+  bool is_revoked_ = false;
+  std::shared_ptr<MappedFile> paged_;
+  Timer take_over_;
+  Timer stop_paying_;
+};
+
+/// Where one process has such files mapped, as far as the agent's hooks have said.
+class KernelMappings {
+ public:
+  /// One call of mmap. It stays paid for until its last part has gone, in forked children too.
+  struct Mapping {
+    Mapping(std::shared_ptr<KernelFile> file, size_t bytes) : file(std::move(file)), bytes(bytes) {}
+    Mapping(const Mapping&) = delete;
+    Mapping& operator=(const Mapping&) = delete;
+    ~Mapping() { file->remove_mapping(bytes); }
+
+    std::shared_ptr<KernelFile> file;
+    size_t bytes;
+  };
+  struct Part {
+    Range range;
+    std::shared_ptr<Mapping> mapping;
+  };
+
+  void add(Range range, std::shared_ptr<Mapping> mapping);
+  void erase(Range range);
+  /// Those whose files are ready to be paged.
+  std::vector<Part> due() const;
+  size_t bytes() const;
+
+ private:
+  /// The agent has at most a few thousand.
+  std::vector<Part> parts_;
+};
+
+}  // namespace pagelend::pager

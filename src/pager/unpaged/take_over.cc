@@ -1,0 +1,92 @@
+#include "pager/unpaged/take_over.h"
+
+#include "pager/files/mapped_file.h"
+
+namespace pagelend::pager {
+namespace {
+
+// A private mapping that has been written to has pages of its own.
+bool shows_only(const KernelMapping& mapping, const MappedFile& file) {
+  return mapping.file == file.name_in_proc() && mapping.has_flag("rd") && !mapping.writable &&
+         !mapping.executable && mapping.own_bytes == 0 && mapping.protection_key == 0;
+}
+
+std::vector<Area> areas_in(Range range, const std::shared_ptr<MappedFile>& file,
+                           const std::vector<KernelMapping>& actual) {
+  std::vector<Area> areas;
+  auto mapping = std::ranges::upper_bound(actual, range.start, {},
+                                          [](const KernelMapping& each) { return each.range.end; });
+  for (; mapping != actual.end() && mapping->range.overlaps(range); ++mapping) {
+    const Area area = Area{.range = mapping->range,
+                           .file = file,
+                           .offset = mapping->offset,
+                           .shared = mapping->shared,
+                           .omitted_on_fork = mapping->has_flag("dc")}
+                          .within(range);
+    const bool is_in_file =
+        area.offset + area.range.bytes() <= round_up(file->bytes(), kOsPageBytes);
+    if (is_in_file && shows_only(*mapping, *file)) areas.push_back(area);
+  }
+  return areas;
+}
+
+}  // namespace
+
+TakeOver::TakeOver(Timers& timers, AddressSpace& space, Grant& grant, Hooks hooks)
+    : space_(space),
+      grant_(grant),
+      hooks_(std::move(hooks)),
+      await_heap_(timers, [this] { page_due_files(); }) {}
+
+void TakeOver::use(Remapper* remapper) {
+  remapper_ = remapper;
+  page_due_files();
+}
+
+void TakeOver::follow(const Call& call) {
+  using Kind = job::Call::Kind;
+  if (call.kind == Kind::give_back || call.kind == Kind::forget_files) mappings_.erase(call.range);
+  if (call.kind != Kind::leave_file) return;
+  auto mapping = std::exchange(offered_, {});
+  if (!mapping || mapping->bytes != call.range.bytes()) return;
+  const bool is_due = mapping->file->paged() != nullptr;
+  mappings_.add(call.range, std::move(mapping));
+  if (is_due) page_due_files();
+}
+
+// The agent tells the node of forks and the like only once the heap is paged.
+void TakeOver::page_due_files() {
+  if (remapper_ == nullptr || mappings_.due().empty()) return;
+  grant_.take_over();
+  if (grant_.is_open()) return await_heap_.start_in(1ms);
+  hooks_.paging();
+  remapper_->add(std::bind_front(&TakeOver::plan, this));
+}
+
+std::vector<Remapper::Replacement> TakeOver::plan(const std::vector<KernelMapping>& actual) {
+  std::vector<Remapper::Replacement> replacements;
+  for (const KernelMappings::Part& part : mappings_.due()) {
+    mappings_.erase(part.range);
+    const std::shared_ptr<MappedFile> file = part.mapping->file->paged();
+    const auto decline = [this, file](std::string_view reason) {
+      hooks_.note(fmt::format("{} could not be paged: {}", file->name(), reason));
+    };
+    if (actual.empty()) decline("the node cannot trace the process that maps it");
+    for (const Area& area : areas_in(part.range, file, actual)) {
+      // The part keeps the memory set aside until the kernel has let go of it.
+      const auto finish = [this, area, part, decline](bool placed) {
+        placed ? space_.map(area) : decline("the kernel refused another mapping");
+        hooks_.paged();
+        return true;
+      };
+      replacements.push_back({.range = area.range,
+                              .protection = job::StandIn::kForFile,
+                              .omitted_on_fork = area.omitted_on_fork,
+                              .is_still_wanted = [file] { return !file->is_wanted(); },
+                              .finish = finish});
+    }
+  }
+  return replacements;
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "pager/unpaged/grant.h"
+#include "pager/unpaged/kernel_files.h"
+#include "pager/unpaged/remapper.h"
+
+namespace pagelend::pager {
+
+/// Follows the mappings of files that one process has left with the kernel, and pages them when
+/// they are due. One that a raw system call has changed, or that cannot be replaced, stays the
+/// kernel's and is no longer paid for.
+class TakeOver {
+ public:
+  struct Hooks {
+    std::function<void(std::string_view)> note;
+    /// A file is about to be paged, and then it has been.
+    std::function<void()> paging;
+    std::function<void()> paged;
+  };
+
+  TakeOver(Timers& timers, AddressSpace& space, Grant& grant, Hooks hooks);
+
+  void inherit(const TakeOver& parent) { mappings_ = parent.mappings_; }
+  /// Null while the process has no agent.
+  void use(Remapper* remapper);
+  /// For the process's next Call::Kind::leave_file.
+  void offer(std::shared_ptr<KernelMappings::Mapping> mapping) { offered_ = std::move(mapping); }
+  /// Call it for each call of the agent's.
+  void follow(const Call& call);
+  void page_due_files();
+  size_t left_bytes() const { return mappings_.bytes(); }
+
+ private:
+  std::vector<Remapper::Replacement> plan(const std::vector<KernelMapping>& actual);
+
+  AddressSpace& space_;
+  Grant& grant_;
+  Hooks hooks_;
+  Remapper* remapper_ = nullptr;
+  KernelMappings mappings_;
+  std::shared_ptr<KernelMappings::Mapping> offered_;
+  Timer await_heap_;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,135 @@
+#include "pager/unpaged/unpaged_watch.h"
+
+#include "lines/window.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr Duration kInterval = 100ms;
+constexpr Duration kCloseInterval = 10ms;
+constexpr size_t kMaxAdoptedAtOnce = 256;
+/// Of one mapping, to see whether it is worth a note.
+constexpr size_t kMaxSampledBytes = size_t{256} << 20U;
+/// What code, tables and small stacks usually take.
+constexpr size_t kUsualBytes = size_t{8} << 20U;
+constexpr size_t kWorthNotingBytes = size_t{4} << 20U;
+
+std::string describe(const KernelMapping& mapping) {
+  if (mapping.name == "[stack]") return "the main thread's stack";
+  if (mapping.anonymous) return "memory that was not mapped through the C library";
+  if (mapping.shared && mapping.writable) return fmt::format("the shared memory {}", mapping.name);
+  return fmt::format("the kernel's mapping of {}", mapping.name);
+}
+
+bool is_worth_noting(pid_t pid, const KernelMapping& mapping) {
+  if (mapping.range.bytes() > kMaxSampledBytes && !mapping.anonymous) return true;
+  const size_t enough = kWorthNotingBytes / kOsPageBytes;
+  const Range sample = mapping.range.within({0, mapping.range.start + kMaxSampledBytes});
+  return populated_halves(pid, sample, enough).size() == enough;
+}
+
+}  // namespace
+
+UnpagedWatch::UnpagedWatch(JobContext& job, AddressSpace& space, const Loader& loader,
+                           Adopter& adopter, Grant& grant, pid_t pid, bool makes_raw_calls)
+    : job_(job),
+      space_(space),
+      loader_(loader),
+      adopter_(adopter),
+      grant_(grant),
+      pid_(pid),
+      makes_raw_calls_(makes_raw_calls),
+      explained_(kUsualBytes),
+      check_(job.node.slicer, [this] { check(); }),
+      next_check_(job.node.timers(), [this] { check_.ask(); }) {
+  next_check_.start_in(kCloseInterval);
+}
+
+template <class Look, class Use>
+void UnpagedWatch::look(Look look, Use use) {
+  ++looking_;
+  job_.node.blocking.fetch(job_.user, std::move(look),
+                           lifetime_.guard([this, use = std::move(use)](const auto& seen) {
+                             --looking_;
+                             use(seen);
+                           }));
+}
+
+size_t UnpagedWatch::bytes_outside(const ProcessSize& size) const {
+  const size_t charged = (space_.residency().size() + space_.residency().shared()) * kPageBytes +
+                         std::min(size.anonymous, grant_.covered_pages() * kPageBytes) +
+                         std::min(size.resident - size.anonymous, left_with_kernel());
+  return size.page_tables + size.resident - std::min(size.resident, charged);
+}
+
+void UnpagedWatch::check() {
+  const ProcessSize size = size_of(pid_);
+  grant_.review(size);
+  const size_t outside = bytes_outside(size);
+  const size_t before = charged_;
+  charge_for(outside);
+  next_check_.start_in(makes_raw_calls_ || charged_ > before + kRunPages ? kCloseInterval
+                                                                         : kInterval);
+  job_.peak_unpaged_bytes = std::max(job_.peak_unpaged_bytes, outside - size.page_tables);
+  if (looking_ > 0 || loader_.paused() || adopter_.is_busy()) return;
+  if (const auto unexplained = std::exchange(unexplained_, {})) {
+    const size_t left = std::min(outside, *unexplained);
+    explained_ = left + std::max(left / 2, kWorthNotingBytes);
+  }
+  if (outside <= explained_ || !belongs_to(pid_, job_.user)) return;
+  // smaps walks all page tables, which takes long in a large process, so only adoption reads it.
+  look([pid = pid_, file = adopts() ? "smaps" : "maps"] { return read_mappings(pid, file); },
+       [this, outside](const std::vector<KernelMapping>& mappings) {
+         if (loader_.paused()) return;
+         unexplained_ = outside;
+         inspect(mappings);
+       });
+}
+
+void UnpagedWatch::charge_for(size_t outside_bytes) {
+  const auto room = [&](size_t limit, size_t charged) {
+    return 3 * limit / 8 - (charged - charged_);
+  };
+  set_charge(std::min({(outside_bytes - std::min(outside_bytes, kUsualBytes)) / kPageBytes,
+                       room(job_.quota.limit(), job_.unpaged_pages),
+                       room(job_.node.cache.memory.limit(), job_.node.unpaged_pages)}));
+}
+
+void UnpagedWatch::set_charge(size_t pages) {
+  if (pages > charged_) job_.quota.charge_unbidden(pages - charged_);
+  if (pages < charged_) job_.quota.release(charged_ - pages);
+  job_.unpaged_pages += pages - charged_;
+  job_.node.set_fixed(job_.node.unpaged_pages, charged_, pages);
+}
+
+void UnpagedWatch::inspect(const std::vector<KernelMapping>& mappings) {
+  std::vector<KernelMapping> large;
+  size_t tried = 0;
+  for (const KernelMapping& mapping : mappings) {
+    if (mapping.executable || !space_.areas().within(mapping.range).empty()) continue;
+    if (mapping.name.find(lines::kFileName) != std::string::npos) continue;
+    if (adopts() && Adopter::suits_raw_programs(mapping)) {
+      if (++tried > kMaxAdoptedAtOnce) {
+        unexplained_.reset();
+        break;
+      }
+      if (adopter_.adopt(mapping.range)) continue;
+    }
+    const bool is_granted = grant_.is_open() && mapping.anonymous;
+    if (!is_granted && mapping.range.bytes() >= kWorthNotingBytes) large.push_back(mapping);
+  }
+  if (large.empty()) return;
+  look(
+      [pid = pid_, large = std::move(large)] {
+        std::vector<std::string> names;
+        for (const KernelMapping& mapping : large) {
+          if (is_worth_noting(pid, mapping)) names.push_back(describe(mapping));
+        }
+        return names;
+      },
+      [this](const std::vector<std::string>& names) {
+        for (const std::string& name : names) job_.note(fmt::format("{} could not be paged", name));
+      });
+}
+
+}  // namespace pagelend::pager

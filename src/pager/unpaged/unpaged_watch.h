@@ -1,0 +1,52 @@
+#pragma once
+
+#include "pager/unpaged/grant.h"
+
+namespace pagelend::pager {
+
+/// Compares a process's size, as /proc gives it, with what the pager has put there. What cannot be
+/// paged is charged to the job all the same, up to three eighths of its memory, and is named in the
+/// job's report. Mappings are read in the blocking pool, since that can take long and waits for the
+/// process.
+class UnpagedWatch {
+ public:
+  /// If the program makes raw calls, anonymous memory that is found outside the pager is adopted.
+  UnpagedWatch(JobContext& job, AddressSpace& space, const Loader& loader, Adopter& adopter,
+               Grant& grant, pid_t pid, bool makes_raw_calls);
+
+  UnpagedWatch(const UnpagedWatch&) = delete;
+  UnpagedWatch& operator=(const UnpagedWatch&) = delete;
+  ~UnpagedWatch() { set_charge(0); }
+
+  /// Gives the bytes of the process's mapped files that a Reservation pays for.
+  std::function<size_t()> left_with_kernel;
+
+ private:
+  size_t bytes_outside(const ProcessSize& size) const;
+  bool adopts() const { return makes_raw_calls_ && !grant_.is_open(); }
+  void check();
+  void charge_for(size_t outside_bytes);
+  void set_charge(size_t pages);
+  template <class Look, class Use>
+  void look(Look look, Use use);
+  void inspect(const std::vector<KernelMapping>& mappings);
+
+  JobContext& job_;
+  AddressSpace& space_;
+  const Loader& loader_;
+  Adopter& adopter_;
+  Grant& grant_;
+  pid_t pid_;
+  bool makes_raw_calls_;
+  /// Bytes outside the pager that call for no closer look.
+  size_t explained_;
+  size_t charged_ = 0;
+  /// While an inspection is under way, the bytes that called for it.
+  std::optional<size_t> unexplained_;
+  size_t looking_ = 0;
+  SlicedTask check_;
+  Timer next_check_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager
