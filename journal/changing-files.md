@@ -31,9 +31,21 @@ seal's name, is no mount point, and is not on an overlay, which anybody can moun
 The keeper cannot share the daemon's lease: whoever holds that descriptor can choose the signal that
 it sends to the daemon. Its own has no owner, so it looks once a second.
 
-fanotify is the only way to make the truncation wait, but its event does not carry the open's flags,
-and every open of the index on the machine would then wait for the daemon, for ever if that stalls. So a
-moment remains in which a job reads what the file held just before. POSIX leaves that open undefined.
+## The moment after `O_RDONLY | O_TRUNC`
+
+Until inotify's event has been heard, a job can read what the file held, where a plain run would die of SIGBUS. We looked
+for a way to close that moment. None was built, and these are judged from the kernel's source.
+
+| Option | Why not |
+|---|---|
+| fanotify's permission event on each open | The event lacks the open's flags, and every open of the index on the machine would wait for us. An open that was let through just before the file was paged still truncates afterwards, so the moment only shrinks. |
+| A delegation (`F_SETDELEG`, Linux 6.19) | The truncating open fails with EAGAIN, so a correct program outside the job breaks. Renaming or removing the file would also end its paging. |
+| Denying writes, as for a running program | Every writer gets ETXTBSY instead of waiting. |
+
+We then asked what the job can read in that moment. The file has no bytes, and cannot get any: writing or growing it breaks the
+lease, and waits until the mapping has gone back. A page that comes from the disk is refused if the file's size has changed. So
+the job never reads a byte that a plain run would read differently. Only its SIGBUS is late, and POSIX leaves both that open and
+that access unspecified. `test_leased_files.py` holds the moment open by stopping the daemon, and shows both halves.
 
 ## Descriptors
 

@@ -44,6 +44,34 @@ def test_a_file_that_is_emptied_without_a_writer_goes_back(cluster, index, offse
     assert job.returncode == -signal.SIGBUS
 
 
+@pytest.mark.parametrize("refill", [b"b", b"\0"])
+def test_an_emptied_file_gets_no_new_bytes_before_it_has_gone_back(cluster, index, refill):
+    job, pid = start_job(cluster, [sys.executable, "-c", READER, index])
+    daemon = cluster.nodes()[0]["pid"]
+    os.kill(daemon, signal.SIGSTOP)
+    try:
+        os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
+        with pytest.raises(BlockingIOError):
+            os.open(index, os.O_WRONLY | os.O_NONBLOCK)
+    finally:
+        os.kill(daemon, signal.SIGCONT)
+    index.write_bytes(refill * SIZE) if refill == b"b" else os.truncate(index, SIZE)
+    assert job.communicate(f"{4 * MIB - 1}\n", 60)[0] == f"{refill[0]}\n"
+
+
+def test_a_job_that_reads_on_while_its_file_is_emptied_gets_no_other_byte(cluster, index):
+    reader = READER.replace("print(data[int(input())])", "") + (
+        "while True:\n"
+        "    for at in range(0, len(data), 1 << 16):\n"
+        "        assert data[at] == 97\n"
+    )
+    job, _ = start_job(cluster, [sys.executable, "-c", reader, index])
+    wait_for(lambda: cluster.nodes()[0]["faults"]["remote"] > 100, "its pages to come and go")
+    os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
+    errors = job.communicate("", 60)[1]
+    assert job.returncode in (-signal.SIGBUS, 125) and "Assertion" not in errors
+
+
 def test_the_keeper_ends_the_job_before_a_writer_gets_past_a_stalled_daemon(cluster, index):
     job, pid = start_job(cluster, [sys.executable, "-c", READER, index])
     daemon = cluster.nodes()[0]["pid"]
