@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
+#include "admin/client.h"
 #include "cli/options.h"
 #include "cli/run_summary.h"
 #include "cli/run_supervisor.h"
@@ -14,12 +15,14 @@ namespace pagelend {
 namespace {
 
 constexpr uint64_t kMinCapBytes = uint64_t{2} << 20U;
+constexpr Duration kAnswerTimeout = 10s;
 
 struct RunOptions {
   Target target;
   std::string report;
   std::string memory;
   bool swap = false;
+  bool or_unpaged = false;
   std::string lines = "auto";
   std::vector<std::string> command;
 };
@@ -65,8 +68,21 @@ void pass_on_signal(int signal) {
   (void)raise(signal);
 }
 
-int run(const RunOptions& options) {
+int run_unpaged(const std::vector<std::string>& command, const char* reason) {
+  fmt::print(stderr, "pagelend: this job runs unpaged: {}\n", reason);
+  std::vector<char*> words(command.size() + 1);
+  std::ranges::transform(command, words.begin(),
+                         [](const std::string& word) { return const_cast<char*>(word.c_str()); });
+  execvp(words[0], words.data());
+  const int status = errno == ENOENT ? 127 : 126;
+  std::perror(words[0]);
+  return status;
+}
+
+int run(const RunOptions& options, bool& has_started) {
   const std::filesystem::path run_dir = options.target.run_dir();
+  // A daemon that hangs would otherwise keep the job waiting.
+  if (options.or_unpaged) admin_call(run_dir, "status", Json::object(), kAnswerTimeout);
   const uint64_t cap_bytes = cap_of(options);
   const SwapFloor swap(run_dir, cap_bytes);
   const Launch launch(options.command, swap, options.swap);
@@ -77,6 +93,7 @@ int run(const RunOptions& options) {
     file = Fd(must(open(options.report.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
                    "cannot write {}", options.report));
   }
+  has_started = true;
   Supervisor::Ending ending = supervisor.run(launch);
   nlohmann::json report = nlohmann::json::parse(ending.report.empty() ? "{}" : ending.report);
   const std::string swap_failure = swap.account(report, launch.has_agent(), ending.wait_status);
@@ -105,6 +122,8 @@ void add_run_command(CLI::App& app) {
   command->add_flag(
       "--swap", options->swap,
       "Pages it by kernel swap alone, without the agent. It then outlives the daemon");
+  command->add_flag("--or-unpaged", options->or_unpaged,
+                    "If the node is down or cannot page it, runs it unpaged, with a warning");
   command
       ->add_option("--lines", options->lines,
                    "Patches its hot loads to fetch parts of pages: while that is quicker (auto, "
@@ -117,9 +136,12 @@ void add_run_command(CLI::App& app) {
   command->callback([options, words] {
     options->command = words();
     int status = 0;
+    bool has_started = false;
     try {
-      status = run(*options);
+      status = run(*options, has_started);
     } catch (const std::exception& error) {
+      if (options->or_unpaged && !has_started)
+        throw CLI::RuntimeError(run_unpaged(options->command, error.what()));
       fmt::print(stderr, "pagelend: {}\n", error.what());
       const auto* failure = dynamic_cast<const RunFailure*>(&error);
       status = failure != nullptr ? failure->status : job::kFailureStatus;

@@ -5,6 +5,7 @@ import json
 import os
 import random
 import shutil
+import shlex
 import socket
 import subprocess
 
@@ -35,6 +36,8 @@ Prolog={folder}/prolog
 Epilog={folder}/epilog
 NodeName={host} NodeAddr=127.0.0.1 CPUs=2 RealMemory=1000
 PartitionName=all Nodes=ALL Default=YES
+PartitionName=paged Nodes=ALL
+PlugStackConfig={folder}/plugstack.conf
 """
 
 needs_slurm = pytest.mark.skipif(
@@ -67,6 +70,8 @@ def as_user(site, program, work):
     folder.mkdir()
     host = socket.gethostname().partition(".")[0]
     (folder / "slurm.conf").write_text(SLURM_CONF.format(host=host, folder=folder))
+    plugin = next(program.parents[1].rglob("slurm-plugin.so"))
+    (folder / "plugstack.conf").write_text(f"optional {plugin} partitions=night,paged\n")
     for hook in ("prolog", "epilog"):
         installed = program.parents[1] / "share/pagelend/slurm" / hook
         (folder / hook).write_text(
@@ -124,6 +129,47 @@ def test_the_hooks_stop_lending_for_a_job_and_never_drain_the_node(as_user, prog
     site.kill()
     subprocess.run([*as_user, "srun", "true"], check=True, timeout=60)
     wait_for(lambda: node_state(as_user) == "idle", "Slurm's node to be idle again")
+
+
+def slurm(as_user, *words):
+    return subprocess.run([*as_user, *words], capture_output=True, text=True, timeout=120, input="")
+
+
+@needs_slurm
+def test_one_setting_pages_the_scripts_and_steps_of_a_partition(as_user, site, work):
+    heap = shlex.join(heap_command(150))
+    (work / "script").write_text(
+        f"#!/bin/bash\necho | {heap}\necho | srun {heap}\ngreet 'a  b'\nexit 7\n"
+    )
+    function = 'BASH_FUNC_greet%%=() { echo "hello $1"; }'
+    batch = ["env", function, "sbatch", "--wait", "-p", "paged", "--mem=100M", "-o", "out"]
+    assert slurm(as_user, *batch, "script").returncode == 7
+    lines = (work / "out").read_text().splitlines()
+    assert [line for line in lines if not line.startswith("ready")] == [
+        "right",
+        "right",
+        "hello a  b",
+    ]
+    node = site.nodes()[0]
+    assert node["jobs_started"] == 2 and node["owner"]["fetched_remote"] > 0
+
+    shutil.copy("/usr/bin/printenv", work / "only-here")
+    assert slurm(as_user, "srun", "-p", "paged", "only-here", "PAGELEND_JOB").stdout
+    assert not slurm(as_user, "srun", "-p", "all", "only-here", "PAGELEND_JOB").stdout
+    spared = ["env", "PAGELEND_SLURM=off", "srun", "-p", "paged"]
+    assert not slurm(as_user, *spared, "only-here", "PAGELEND_JOB").stdout
+
+
+@needs_slurm
+def test_such_jobs_run_unpaged_with_a_warning_if_they_cannot_be_paged(as_user, site):
+    static = slurm(as_user, "srun", "-p", "paged", "/sbin/ldconfig", "--version")
+    assert static.returncode == 0 and "ldconfig" in static.stdout
+    assert "this job runs unpaged" in static.stderr and "static" in static.stderr
+
+    site.kill()
+    done = slurm(as_user, "srun", "-p", "paged", "sh", "-c", "echo right; exit 3")
+    assert (done.returncode, done.stdout) == (3, "right\n")
+    assert "this job runs unpaged" in done.stderr
 
 
 def test_the_snakemake_rule_gives_the_output_of_a_plain_run(start_cluster, program, work):

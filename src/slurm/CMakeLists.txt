@@ -1,0 +1,12 @@
+# The plugin is loaded into Slurm, which accepts it only if it was built for the same release.
+add_library(slurm_plugin MODULE plugin.cc)
+set_target_properties(slurm_plugin PROPERTIES OUTPUT_NAME slurm-plugin PREFIX "")
+target_compile_options(slurm_plugin PRIVATE -fno-sanitize=all)
+target_link_options(slurm_plugin PRIVATE -fno-sanitize=all)
+
+add_executable(slurm-task task.cc)
+file(RELATIVE_PATH program /${CMAKE_INSTALL_LIBDIR}/pagelend /${CMAKE_INSTALL_BINDIR}/pagelend)
+target_compile_definitions(slurm-task PRIVATE PAGELEND_PROGRAM="${program}")
+
+add_dependencies(pagelend slurm_plugin slurm-task)
+install(TARGETS slurm_plugin slurm-task DESTINATION ${CMAKE_INSTALL_LIBDIR}/pagelend)
