@@ -4,17 +4,11 @@
 #include "pager/files/file_leases.h"
 #include "pager/files/offered_file.h"
 #include "pager/limits/descriptors.h"
-#include "store/scratch.h"
+#include "pager/paging/slots.h"
 
 namespace pagelend::pager {
 
 struct JobContext;
-
-/// A page's place in a set.
-struct Stored {
-  PageSet& set;
-  PageIndex index;
-};
 
 /// A sealed file that a job has read into its heap, where the file's shared pages stand in for the
 /// copy. The heap must not change with the file, so a writer waits until they are in the scratch.

@@ -31,13 +31,14 @@ Range longest_absent(PageTable& table, Range range) {
 /// What more can be resident before anything has to be evicted.
 size_t room_in_bytes(const JobContext& job) {
   const size_t limit = job.quota.limit() - job.quota.limit() / 16;
-  return std::min(limit - std::min(limit, job.touched_pages), job.node.cache.memory.room()) *
+  return std::min(limit - std::min(limit, job.status.touched_pages()),
+                  job.node.cache.memory.room()) *
          kPageBytes;
 }
 
 }  // namespace
 
-job::ImportResult import_into(JobContext& job, AddressSpace& space, Slots::Imported& file,
+job::ImportResult import_into(JobContext& job, AddressSpace& space, Imports::Imported& file,
                               Range range, uint64_t offset) {
   Import& import = file.import;
   if (!import.is_open() || range.bytes() > job::ImportResult::kMaxBytes ||

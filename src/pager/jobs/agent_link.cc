@@ -139,7 +139,8 @@ void AgentLink::work() {
 bool AgentLink::is_spared() const {
   if (!orders_.needs_filter() || !evictor_.has_victims_unasked()) return false;
   const size_t pages = space_.residency().size();
-  return pages <= kMaxSparedPages && job_.node.parked_pages + pages <= job_.quota.limit() / 16;
+  return pages <= kMaxSparedPages &&
+         job_.node.parked_pages.total() + pages <= job_.quota.limit() / 16;
 }
 
 void AgentLink::on_silence() {

@@ -28,7 +28,7 @@ class Calls {
   /// The file for the next `map_file`.
   std::shared_ptr<MappedFile> offered;
   /// The file for the next `import`.
-  std::shared_ptr<Slots::Imported> offered_import;
+  std::shared_ptr<Imports::Imported> offered_import;
   pid_t pid = 0;
 
  private:

@@ -29,12 +29,13 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
          Quota::Caps caps, std::function<void()> over)
     : runner_(std::move(runner)),
       over_(std::move(over)),
-      context_{.node = node,
-               .user = runner_->peer().uid,
-               .fail = [this](const std::string& reason) { fail(reason); },
-               .quota = {node.cache.memory, node.cache.resident, std::move(caps)},
-               .scratch = {node.timers(), node.cache.memory, node.disk, node.compressed,
-                           [this](const std::string& reason) { fail(reason); }}},
+      context_{
+          .node = node,
+          .user = runner_->peer().uid,
+          .status = {node.counters.paging, [this](const std::string& reason) { fail(reason); }},
+          .quota = {node.cache.memory, node.cache.resident, std::move(caps)},
+          .scratch = {node.timers(), node.cache.memory, node.disk, node.compressed,
+                      [this](const std::string& reason) { fail(reason); }}},
       files_(context_, node.kernel_files,
              {.writer_appeared =
                   [this] {
@@ -124,13 +125,13 @@ void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd fi
     const bool fits = found != processes_.end() && !found->second->is_paged() &&
                       prepared->bytes() / kPageBytes <= context_.quota.spare();
     if (fits) return channel->refuse("it fits");
-    auto imported = found != processes_.end() ? context_.slots.import(prepared, shift) : nullptr;
+    auto imported = found != processes_.end() ? context_.imports.import(prepared, shift) : nullptr;
     if (!imported) return channel->refuse("the file cannot be shared");
     channel->send({.kind = Kind::accepted});
     found->second->offer(std::move(imported));
   };
   prepare_for_import(context_, with_seal(process, std::move(file)),
-                     context_.slots.imported_files(shift), lifetime_.guard(std::move(answer)));
+                     context_.imports.imported_files(shift), lifetime_.guard(std::move(answer)));
 }
 
 // The keeper holds each userfaultfd too, so that none closes before its process is dead.
@@ -186,7 +187,7 @@ void Job::on_runner(const Parcel* parcel) {
 void Job::send_report() {
   if (std::exchange(reported_, true)) return;
   files_.note_unsealed();
-  context_.slots.note_unsealed();
+  context_.imports.note_unsealed();
   nlohmann::json report = report_of(context_);
   report["processes"] = processes_started_;
   runner_->send({.kind = Kind::report},

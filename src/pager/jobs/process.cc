@@ -72,7 +72,7 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
           {.user = job.user,
            .slots = job.slots,
            .note = [&job](std::string_view text) { job.note(text); },
-           .fail = job.fail,
+           .fail = [&job](const std::string& reason) { job.fail(reason); },
            .evicted =
                [&job] { job.count([](PagingCounters& counters) { ++counters.evicted_clean; }); }}),
       hear_call_(job.node.timers(),

@@ -56,7 +56,7 @@ class Process {
   /// `channel` leads to the agent's thread. Throws std::system_error.
   void attach(std::unique_ptr<Channel> channel);
   void offer(std::shared_ptr<MappedFile> file);
-  void offer(std::shared_ptr<Slots::Imported> file) { calls_.offered_import = std::move(file); }
+  void offer(std::shared_ptr<Imports::Imported> file) { calls_.offered_import = std::move(file); }
   /// A writer waits for one of the job's files.
   void give_back_wanted_files();
   /// `pagelend run` has exited, and the process goes on.

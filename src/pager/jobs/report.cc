@@ -26,7 +26,7 @@ nlohmann::json buckets_of(const WaitHistogram& waits) {
 }  // namespace
 
 nlohmann::json report_of(const JobContext& job) {
-  const PagingCounters& counters = job.counters;
+  const PagingCounters& counters = job.status.counters();
   return {
       {"faults", {{"local", counters.local}, {"remote", counters.remote}, {"disk", counters.disk}}},
       {"prefetched", counters.prefetched},
@@ -52,10 +52,10 @@ nlohmann::json report_of(const JobContext& job) {
       {"wait_before_disk_us", summary_of(counters.waits_before_disk)},
       {"limit_bytes", job.quota.limit() * kPageBytes},
       {"peak_resident_bytes", job.quota.peak() * kPageBytes},
-      {"peak_touched_bytes", job.peak_touched_pages * kPageBytes},
+      {"peak_touched_bytes", job.status.peak_touched_pages() * kPageBytes},
       {"peak_excess_bytes", job.quota.peak_excess() * kPageBytes},
       {"peak_unpaged_bytes", job.peak_unpaged_bytes},
-      {"notes", job.notes},
+      {"notes", job.status.notes()},
   };
 }
 

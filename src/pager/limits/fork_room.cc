@@ -83,7 +83,7 @@ void ForkRoom::take(Charge charge) {
 
 void ForkRoom::set_pages(size_t pages) {
   if (pages < pages_) job_.quota.release(pages_ - pages);
-  job_.node.set_fixed(job_.node.fork_pages, pages_, pages);
+  job_.node.fork_pages.set(pages_, pages);
 }
 
 }  // namespace pagelend::pager

@@ -47,6 +47,8 @@ class Quota {
   Quota& operator=(const Quota&) = delete;
   ~Quota();
 
+  /// The ledger of the whole node.
+  Memory& memory() const { return memory_; }
   Tenant& tenant() { return tenant_; }
   /// The most that the job can have: its lowest cap when it started, or the node's limit.
   size_t limit() const { return limit_; }

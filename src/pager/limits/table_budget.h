@@ -32,6 +32,7 @@ class TableBudget {
     /// While a limit is passed, ends the largest job of the user who has most. False once that was
     /// this one.
     bool make_room();
+    const TableBudget& budget() const { return budget_; }
 
    private:
     void count(size_t bytes);

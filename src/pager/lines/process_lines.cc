@@ -75,9 +75,9 @@ void ProcessLines::stalled() {
   if (server_) server_->listen();
   if (!review_.running() && !is_refused_) {
     activity_ = {};
-    remote_before_ = job_.counters.remote;
+    remote_before_ = job_.status.counters().remote;
     scouted_before_ = job_.run_ahead.prefetched;
-    written_before_ = job_.counters.evicted_dirty;
+    written_before_ = job_.status.counters().evicted_dirty;
     review_.start_in(Trial::kReviewInterval);
   }
   ++activity_.stalls;
@@ -90,7 +90,7 @@ Time ProcessLines::wait_began(pid_t thread, uint64_t address) {
 
 void ProcessLines::review() {
   Trial::Activity activity = std::exchange(activity_, {});
-  const PagingCounters& counters = job_.counters;
+  const PagingCounters& counters = job_.status.counters();
   activity.remote_pages = counters.remote - std::exchange(remote_before_, counters.remote);
   const uint64_t scouted = job_.run_ahead.prefetched;
   activity.scouted_pages = scouted - std::exchange(scouted_before_, scouted);

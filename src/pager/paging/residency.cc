@@ -119,7 +119,7 @@ void Residency::park() {
   parked_ = true;
   const size_t limit = job_.node.cache.memory.limit();
   parked_limit_ = size_ + job_.quota.limit() / 8;
-  const size_t taken = job_.node.parked_pages + job_.node.tables.charged_pages();
+  const size_t taken = job_.node.parked_pages.total() + job_.node.tables.charged_pages();
   const size_t allowed = limit / 2 - std::min(limit / 2, taken);
   const size_t surplus = size_ - uncharged_ - std::min(size_ - uncharged_, allowed);
   uncharged_ += surplus;
@@ -202,7 +202,7 @@ void Residency::settle() {
 }
 
 void Residency::count_parked() {
-  job_.node.set_fixed(job_.node.parked_pages, counted_parked_, parked_ ? size_ - uncharged_ : 0);
+  job_.node.parked_pages.set(counted_parked_, parked_ ? size_ - uncharged_ : 0);
 }
 
 }  // namespace pagelend::pager

@@ -1,12 +1,16 @@
 #pragma once
 
-#include <map>
-
-#include "pager/files/import.h"
 #include "pager/paging/content.h"
+#include "pager/paging/twins.h"
 #include "store/patches.h"
 
 namespace pagelend::pager {
+
+/// A page's place in a set.
+struct Stored {
+  PageSet& set;
+  PageIndex index;
+};
 
 /// What a slot in a job's page tables refers to: a page of its scratch, perhaps with a patch, or,
 /// from kFirstImported on, of a file that it has imported. Both kinds hold one content for as long
@@ -14,50 +18,46 @@ namespace pagelend::pager {
 class Slots {
  public:
   using Slot = Scratch::Slot;
-
-  /// An import and the slot of its page 0. It lasts at least as long as this pointer.
-  struct Imported {
-    Imported(JobContext& job, const std::shared_ptr<OfferedFile>& file, size_t shift, Slot slot)
-        : import(job, file, shift), first(slot), content(pager::content_of(file, shift)) {
-      content.first_slot = slot;
-    }
-    Import import;
-    Slot first;
-    Content content;
-    size_t references = 0;
-  };
-
-  Slots(JobContext& job, Timers& timers);
-
-  Stored stored(Slot slot);
-  /// Null unless it is an import's.
-  const Content* content_of(Slot slot) {
-    return slot < kFirstImported ? nullptr : &imported_at(slot).content;
-  }
-  void retain(Slot slot);
-  void release(Slot slot);
-  /// As in Patches.
-  bool follow_changes(Slot slot) { return slot < kFirstImported && patches_.follow_changes(slot); }
-  Patches& patches() { return patches_; }
-
-  /// `file` has been prepared. Null if it cannot be imported.
-  std::shared_ptr<Imported> import(const std::shared_ptr<OfferedFile>& file, size_t shift);
-  /// Those for which `import` needs no seal and no lease at present.
-  std::set<OfferedFile::Id> imported_files(size_t shift) const;
-  /// Says in the job's report which of the files that it read would have been worth sealing.
-  void note_unsealed();
-
- private:
   static constexpr Slot kFirstImported = Patches::kEndOfSlots;
 
-  Imported& imported_at(Slot slot) { return *std::prev(imports_.upper_bound(slot))->second; }
-  void sweep();
+  /// Looks after the slots from kFirstImported on.
+  class OfFiles {
+   public:
+    virtual ~OfFiles() = default;
+    virtual Stored stored(Slot slot) = 0;
+    virtual const Content& content_of(Slot slot) = 0;
+    virtual void retain(Slot slot) = 0;
+    virtual void release(Slot slot) = 0;
+  };
 
-  JobContext& job_;
-  Patches patches_;
-  std::map<Slot, std::shared_ptr<Imported>> imports_;
-  std::set<std::string> unsealed_;
-  Timer sweep_;
+  /// `imports` is null for a job that imports nothing.
+  Slots(Scratch& scratch, Patches& patches, Twins& twins, OfFiles* imports)
+      : scratch_(scratch), patches_(patches), twins_(twins), imports_(imports) {}
+
+  Stored stored(Slot slot) {
+    return slot < kFirstImported ? Stored{patches_, slot} : imports_->stored(slot);
+  }
+  /// Null unless it is an import's.
+  const Content* content_of(Slot slot) {
+    return slot < kFirstImported ? nullptr : &imports_->content_of(slot);
+  }
+  void retain(Slot slot) { slot < kFirstImported ? patches_.retain(slot) : imports_->retain(slot); }
+  void release(Slot slot) {
+    slot < kFirstImported ? patches_.release(slot) : imports_->release(slot);
+  }
+  /// As in Patches.
+  bool follow_changes(Slot slot) { return slot < kFirstImported && patches_.follow_changes(slot); }
+
+  /// These three give new slots.
+  Scratch& scratch() { return scratch_; }
+  Patches& patches() { return patches_; }
+  Twins& twins() { return twins_; }
+
+ private:
+  Scratch& scratch_;
+  Patches& patches_;
+  Twins& twins_;
+  OfFiles* imports_;
 };
 
 }  // namespace pagelend::pager

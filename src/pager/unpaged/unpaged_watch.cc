@@ -92,14 +92,14 @@ void UnpagedWatch::charge_for(size_t outside_bytes) {
   };
   set_charge(std::min({(outside_bytes - std::min(outside_bytes, kUsualBytes)) / kPageBytes,
                        room(job_.quota.limit(), job_.unpaged_pages),
-                       room(job_.node.cache.memory.limit(), job_.node.unpaged_pages)}));
+                       room(job_.node.cache.memory.limit(), job_.node.unpaged_pages.total())}));
 }
 
 void UnpagedWatch::set_charge(size_t pages) {
   if (pages > charged_) job_.quota.charge_unbidden(pages - charged_);
   if (pages < charged_) job_.quota.release(charged_ - pages);
   job_.unpaged_pages += pages - charged_;
-  job_.node.set_fixed(job_.node.unpaged_pages, charged_, pages);
+  job_.node.unpaged_pages.set(charged_, pages);
 }
 
 void UnpagedWatch::inspect(const std::vector<KernelMapping>& mappings) {

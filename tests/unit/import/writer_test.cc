@@ -18,7 +18,7 @@ struct WriterTest : testing::Test, LiveJob {
     std::filesystem::permissions(path, std::filesystem::perms::owner_all);
     seal_file(path, 1, [](uint64_t) {});
     prepare_for_import(job, {Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))}, {},
-                       [this](const auto& file) { imported = job.slots.import(file, 0); });
+                       [this](const auto& file) { imported = job.imports.import(file, 0); });
     ASSERT_TRUE(turn_until(live.loop, [this] { return imported != nullptr; }));
     imported->import.use(0, imported->import.pages());
   }
@@ -31,7 +31,7 @@ struct WriterTest : testing::Test, LiveJob {
 
   fuzz::Folder folder{std::filesystem::current_path()};
   std::filesystem::path path = folder.path() / "index";
-  std::shared_ptr<Slots::Imported> imported;
+  std::shared_ptr<Imports::Imported> imported;
 };
 
 TEST_F(WriterTest, GetsInOnceTheHeapHasItsOwnCopy) {

@@ -17,7 +17,7 @@ struct LiveJob {
   JobContext job{
       .node = node,
       .user = geteuid(),
-      .fail = [this](const std::string& reason) { failure = reason; },
+      .status = {node.counters.paging, [this](const std::string& reason) { failure = reason; }},
       .quota = {cache.memory, cache.resident, {std::make_shared<Allocation>(timers, 256)}},
       .scratch = {timers, cache.memory, node.disk, cache.owner, [](const auto&) {}}};
 };

@@ -39,12 +39,12 @@ TEST_F(ForkRoomTest, ALargeProcessThatIsStoppedWaitsAndHoldsNoRoom) {
   ASSERT_FALSE(forks_within(10ms));
   space->residency().park();
   ASSERT_FALSE(forks_within(50ms));
-  EXPECT_EQ(node.fork_pages, 0);
+  EXPECT_EQ(node.fork_pages.total(), 0);
 
   space->residency().unpark();
   space->discard({kStart, kStart + 100 * kPageBytes});
   ASSERT_TRUE(forks_within(5s));
-  EXPECT_EQ(node.fork_pages, 100);
+  EXPECT_EQ(node.fork_pages.total(), 100);
   EXPECT_LE(job.quota.peak(), job.quota.limit());
 }
 
@@ -55,7 +55,7 @@ TEST_F(ForkRoomTest, ASmallProcessThatIsStoppedGetsItsRoomFromOthers) {
   ASSERT_FALSE(forks_within(50ms));
   others = {};
   ASSERT_TRUE(forks_within(5s));
-  EXPECT_EQ(node.fork_pages, 50);
+  EXPECT_EQ(node.fork_pages.total(), 50);
 }
 
 /// A small file, on a node that has an idle lender.

@@ -45,7 +45,7 @@ TEST_F(SlicesTest, AnEndedProcessIsClearedInLaterTurns) {
   EXPECT_EQ(cache.memory.own(), kChunks);
   ASSERT_TRUE(turn_until(live.loop, [this] { return emptied; }));
   EXPECT_EQ(cache.memory.own(), 0);
-  EXPECT_EQ(job.touched_pages, 0);
+  EXPECT_EQ(job.status.touched_pages(), 0);
 }
 
 TEST_F(SlicesTest, AnEndedProcessIsNotAskedAboutItsVictims) {
@@ -74,7 +74,7 @@ TEST_F(SlicesTest, ParkingMayTurnRoundHalfWay) {
   EXPECT_EQ(candidates(), kSliceChunks);
   ASSERT_TRUE(turn_until(live.loop, [this] { return candidates() == kChunks - 100; }));
   EXPECT_EQ(cache.memory.own(), kChunks - 100);
-  EXPECT_EQ(node.parked_pages, 0);
+  EXPECT_EQ(node.parked_pages.total(), 0);
 }
 
 TEST_F(SlicesTest, SplittingAChunkChargesNoPageTwice) {

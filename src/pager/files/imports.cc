@@ -1,4 +1,4 @@
-#include "pager/paging/slots.h"
+#include "pager/files/imports.h"
 
 #include "pager/files/mapped_file.h"
 #include "pager/jobs/job_context.h"
@@ -13,28 +13,19 @@ constexpr Duration kLinger = 1s;
 
 }  // namespace
 
-Slots::Slots(JobContext& job, Timers& timers)
-    : job_(job),
-      patches_(job.node.cache.memory, job.scratch, job.node.patches),
-      sweep_(timers, [this] { sweep(); }) {}
+Imports::Imports(JobContext& job, Timers& timers)
+    : job_(job), sweep_(timers, [this] { sweep(); }) {}
 
-Stored Slots::stored(Slot slot) {
-  if (slot < kFirstImported) return {patches_, slot};
+Stored Imports::stored(Slot slot) {
   Imported& imported = imported_at(slot);
   return imported.import.stored(slot - imported.first);
 }
 
-void Slots::retain(Slot slot) {
-  if (slot < kFirstImported) return patches_.retain(slot);
-  ++imported_at(slot).references;
-}
-
-void Slots::release(Slot slot) {
-  if (slot < kFirstImported) return patches_.release(slot);
+void Imports::release(Slot slot) {
   if (--imported_at(slot).references == 0) sweep_.no_later_than(job_.node.now() + kLinger);
 }
 
-std::set<OfferedFile::Id> Slots::imported_files(size_t shift) const {
+std::set<OfferedFile::Id> Imports::imported_files(size_t shift) const {
   std::set<OfferedFile::Id> files;
   for (const auto& [first, imported] : imports_) {
     const Import& import = imported->import;
@@ -43,8 +34,8 @@ std::set<OfferedFile::Id> Slots::imported_files(size_t shift) const {
   return files;
 }
 
-std::shared_ptr<Slots::Imported> Slots::import(const std::shared_ptr<OfferedFile>& file,
-                                               size_t shift) {
+std::shared_ptr<Imports::Imported> Imports::import(const std::shared_ptr<OfferedFile>& file,
+                                                   size_t shift) {
   if (!file->why_not.empty() || shift >= std::min(kPageBytes, file->bytes())) return nullptr;
   for (const auto& [first, imported] : imports_) {
     const Import& import = imported->import;
@@ -57,7 +48,7 @@ std::shared_ptr<Slots::Imported> Slots::import(const std::shared_ptr<OfferedFile
   }
   if (!file->seal || imports_.size() == kMaxImports) return nullptr;
   const Imported* last = imports_.empty() ? nullptr : imports_.rbegin()->second.get();
-  const Slot first = last != nullptr ? last->first + last->import.pages() : kFirstImported;
+  const Slot first = last != nullptr ? last->first + last->import.pages() : Slots::kFirstImported;
   sweep_.no_later_than(job_.node.now() + kLinger);
   try {
     auto imported = std::make_shared<Imported>(job_, file, shift, first);
@@ -68,14 +59,14 @@ std::shared_ptr<Slots::Imported> Slots::import(const std::shared_ptr<OfferedFile
   }
 }
 
-void Slots::sweep() {
+void Imports::sweep() {
   std::erase_if(imports_, [](const auto& entry) {
     return entry.second->references == 0 && entry.second.use_count() == 1;
   });
 }
 
-void Slots::note_unsealed() {
-  if (job_.counters.evicted_dirty * kPageBytes < kWorthSealingBytes) return;
+void Imports::note_unsealed() {
+  if (job_.status.counters().evicted_dirty * kPageBytes < kWorthSealingBytes) return;
   for (const std::string& advice : unsealed_) job_.note(advice);
 }
 

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "pager/files/import.h"
+#include "pager/paging/slots.h"
+
+namespace pagelend::pager {
+
+/// The files that one job has imported, and the slots that stand for their pages.
+class Imports final : public Slots::OfFiles {
+ public:
+  using Slot = Slots::Slot;
+
+  /// An import and the slot of its page 0. It lasts at least as long as this pointer.
+  struct Imported {
+    Imported(JobContext& job, const std::shared_ptr<OfferedFile>& file, size_t shift, Slot slot)
+        : import(job, file, shift), first(slot), content(pager::content_of(file, shift)) {
+      content.first_slot = slot;
+    }
+    Import import;
+    Slot first;
+    Content content;
+    size_t references = 0;
+  };
+
+  Imports(JobContext& job, Timers& timers);
+
+  /// `file` has been prepared. Null if it cannot be imported.
+  std::shared_ptr<Imported> import(const std::shared_ptr<OfferedFile>& file, size_t shift);
+  /// Those for which `import` needs no seal and no lease at present.
+  std::set<OfferedFile::Id> imported_files(size_t shift) const;
+  /// Says in the job's report which of the files that it read would have been worth sealing.
+  void note_unsealed();
+
+ private:
+  Stored stored(Slot slot) override;
+  const Content& content_of(Slot slot) override { return imported_at(slot).content; }
+  void retain(Slot slot) override { ++imported_at(slot).references; }
+  void release(Slot slot) override;
+  Imported& imported_at(Slot slot) { return *std::prev(imports_.upper_bound(slot))->second; }
+  void sweep();
+
+  JobContext& job_;
+  std::map<Slot, std::shared_ptr<Imported>> imports_;
+  std::set<std::string> unsealed_;
+  Timer sweep_;
+};
+
+}  // namespace pagelend::pager

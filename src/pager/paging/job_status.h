@@ -1,0 +1,53 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+
+#include "pager/paging/counters.h"
+
+namespace pagelend::pager {
+
+/// What a job's user is told: its counters, some notes, and why the job was ended.
+class JobStatus {
+ public:
+  /// `fail` ends the job, and destroys nothing before it has returned.
+  JobStatus(PagingCounters& node_counters, std::function<void(const std::string& reason)> fail)
+      : node_counters_(node_counters), fail_(std::move(fail)) {}
+
+  void fail(const std::string& reason) const { fail_(reason); }
+
+  /// Applies `count` to the job's counters and to the node's.
+  template <class Count>
+  void count(Count count) {
+    count(counters_);
+    count(node_counters_);
+  }
+  const PagingCounters& counters() const { return counters_; }
+
+  /// Adds a line to the report, unless it is there already or there are too many.
+  void note(std::string_view text) {
+    constexpr size_t kMaxNotes = 24;
+    constexpr size_t kMaxNoteBytes = 400;
+    if (notes_.size() < kMaxNotes) notes_.emplace(text.substr(0, kMaxNoteBytes));
+  }
+  const std::set<std::string>& notes() const { return notes_; }
+
+  /// Touched pages are those that would be resident with unlimited memory.
+  void add_touched(ptrdiff_t pages) {
+    touched_pages_ += static_cast<size_t>(pages);
+    peak_touched_pages_ = std::max(peak_touched_pages_, touched_pages_);
+  }
+  size_t touched_pages() const { return touched_pages_; }
+  size_t peak_touched_pages() const { return peak_touched_pages_; }
+
+ private:
+  PagingCounters& node_counters_;
+  std::function<void(const std::string&)> fail_;
+  PagingCounters counters_;
+  std::set<std::string> notes_;
+  size_t touched_pages_ = 0;
+  size_t peak_touched_pages_ = 0;
+};
+
+}  // namespace pagelend::pager
