@@ -1,10 +1,12 @@
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/wait.h>
 
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
 #include "admin/client.h"
+#include "admin/job_facts.h"
 #include "cli/options.h"
 #include "cli/run_summary.h"
 #include "cli/run_supervisor.h"
@@ -84,9 +86,12 @@ int run(const RunOptions& options, bool& has_started) {
   // A daemon that hangs would otherwise keep the job waiting.
   if (options.or_unpaged) admin_call(run_dir, "status", Json::object(), kAnswerTimeout);
   const uint64_t cap_bytes = cap_of(options);
-  const SwapFloor swap(run_dir, cap_bytes);
+  const std::string description =
+      fmt::format("{}\n{:.{}}", slurm_step().name, fmt::to_string(fmt::join(options.command, " ")),
+                  JobFacts::kMaxCommandBytes);
+  const SwapFloor swap(run_dir, cap_bytes, description);
   const Launch launch(options.command, swap, options.swap);
-  Supervisor supervisor(run_dir, cap_bytes, launch.has_agent());
+  Supervisor supervisor(run_dir, cap_bytes, launch.has_agent(), description);
   if (launch.has_agent()) supervisor.set_lines(line_uses().at(options.lines));
   Fd file;
   if (!options.report.empty()) {

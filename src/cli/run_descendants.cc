@@ -6,7 +6,7 @@
 
 #include <csignal>
 
-#include "cli/run_summary.h"
+#include "admin/job_facts.h"
 #include "os/fd.h"
 #include "pager/linux/proc_maps.h"
 

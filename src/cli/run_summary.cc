@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "admin/job_facts.h"
 #include "config/units.h"
 
 namespace pagelend {
@@ -46,12 +47,6 @@ std::string summary_of_job(const nlohmann::json& report) {
     summary += fmt::format("pagelend: Note: {}.\n", printable(note));
   }
   return summary;
-}
-
-std::string printable(std::string text) {
-  std::ranges::replace_if(
-      text, [](unsigned char letter) { return letter < ' ' || letter == 0x7f; }, '?');
-  return text;
 }
 
 }  // namespace pagelend

@@ -8,7 +8,4 @@ namespace pagelend {
 /// A job's report in a few lines, for people. Empty if the job never waited and there are no notes.
 std::string summary_of_job(const nlohmann::json& report);
 
-/// `text` without anything that a terminal would act on.
-std::string printable(std::string text);
-
 }  // namespace pagelend

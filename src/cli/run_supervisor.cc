@@ -7,6 +7,7 @@
 #include <sys/wait.h>
 
 #include "admin/unix_socket.h"
+#include "cli/run_advice.h"
 #include "cli/run_descendants.h"
 #include "cli/run_inheritance.h"
 #include "cli/run_keeper.h"
@@ -36,7 +37,8 @@ void unblock_signals() {
 
 }  // namespace
 
-Supervisor::Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool has_agent)
+Supervisor::Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool has_agent,
+                       const std::string& description)
     : run_dir_(std::move(run_dir)) {
   if (!has_agent) return;
   try {
@@ -44,9 +46,9 @@ Supervisor::Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool h
   } catch (const std::system_error& error) {
     throw RunFailure(job::kFailureStatus, fmt::format("the node is not running: {}", error.what()));
   }
-  const SlurmStep step = slurm_step();
-  pager::send_parcel(node_.get(), {.kind = Kind::start, .process = step.bytes, .number = cap_bytes},
-                     step.name);
+  pager::send_parcel(node_.get(),
+                     {.kind = Kind::start, .process = slurm_step().bytes, .number = cap_bytes},
+                     description);
   const auto answer = await_parcel(node_.get());
   if (!answer || answer->message.kind != Kind::accepted) {
     throw RunFailure(job::kFailureStatus, fmt::format("the node did not take the job: {}",
@@ -88,12 +90,14 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
 
 void Supervisor::follow_keeper(int signals) {
   const Fd keeper = pager::open_process(keeper_);
+  WaitAdvice advice(run_dir_);
   while (!done_) {
     std::array<pollfd, 4> ready{{{keeper.get(), POLLIN},
                                  {to_keeper_.get(), POLLIN},
                                  {relay_.is_ready() ? signals : -1, POLLIN},
                                  {relay_.greeting(), POLLIN}}};
-    poll(ready.data(), ready.size(), -1);
+    poll(ready.data(), ready.size(), advice.milliseconds_to_next_look());
+    advice.look_if_due();
     if (ready[2].revents != 0) on_signal(signals);
     if (ready[3].revents != 0) relay_.hear_greeting();
     if (const auto parcel = pager::receive_parcel(to_keeper_.get())) {

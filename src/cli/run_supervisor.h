@@ -22,8 +22,9 @@ class Supervisor {
   };
 
   /// Starts a job on the node. `cap_bytes` is zero for none. Throws RunFailure.
-  /// A job without the agent needs nothing of the daemon.
-  Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool has_agent);
+  /// A job without the agent needs nothing of the daemon. `description` is for JobFacts.
+  Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool has_agent,
+             const std::string& description);
 
   /// Call it before `run`, for a job with the agent.
   void set_lines(job::LineUse use);

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "admin/client.h"
+#include "admin/job_facts.h"
 #include "agent/protocol.h"
 #include "cli/run_summary.h"
 #include "config/units.h"
@@ -43,9 +44,11 @@ void warn_of_unpaged_memory(Json& report) {
 
 }  // namespace
 
-SwapFloor::SwapFloor(const std::filesystem::path& run_dir, uint64_t cap_bytes)
+SwapFloor::SwapFloor(const std::filesystem::path& run_dir, uint64_t cap_bytes,
+                     std::string description)
     : service_(swap::service_dir(run_dir)),
       cap_bytes_(cap_bytes),
+      description_(std::move(description)),
       on_(std::getenv(job::kTokenVariable) == nullptr && swap::is_on(run_dir)) {
   if (on_) name_ = fmt::format("{}-{}", getpid(), std::random_device()());
 }
@@ -58,7 +61,10 @@ bool SwapFloor::is_the_only_way() const {
 void SwapFloor::enter() const {
   try {
     admin_call(service_, swap::kEnterVerb,
-               {{"name", name_}, {"cap_bytes", cap_bytes_}, {"companions", kCompanions}});
+               {{"name", name_},
+                {"description", description_},
+                {"cap_bytes", cap_bytes_},
+                {"companions", kCompanions}});
   } catch (const std::exception& error) {
     fmt::print(stderr, "pagelend: the job cannot use kernel swap: {}\n", error.what());
     _exit(job::kFailureStatus);

@@ -11,7 +11,7 @@ namespace pagelend {
 class SwapFloor {
  public:
   /// `cap_bytes` is zero for none.
-  SwapFloor(const std::filesystem::path& run_dir, uint64_t cap_bytes);
+  SwapFloor(const std::filesystem::path& run_dir, uint64_t cap_bytes, std::string description);
 
   /// It counts as off inside a job that has the agent.
   bool is_on() const { return on_; }
@@ -30,6 +30,7 @@ class SwapFloor {
 
   std::filesystem::path service_;
   uint64_t cap_bytes_;
+  std::string description_;
   bool on_;
   std::string name_;
 };

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "status/job_list.h"
 #include "status/totals.h"
 #include "status/waits.h"
 
@@ -44,6 +45,7 @@ Json sample_between(const Json& before, const Json& after, Duration elapsed) {
 void History::add(Json status, Time now) {
   if (!latest_.is_null()) samples_.push_back(sample_between(latest_, status, now - latest_time_));
   if (samples_.size() > kMaxSamples) samples_.pop_front();
+  jobs_ = job_list(status);
   latest_ = std::move(status);
   latest_time_ = now;
 }
@@ -60,6 +62,7 @@ Json History::for_page() const {
   return {{"epoch", latest_.at("epoch")},
           {"coordinator", latest_.at("coordinator")},
           {"nodes", std::move(nodes)},
+          {"jobs", jobs_},
           {"samples", samples_}};
 }
 

@@ -20,6 +20,7 @@ class History {
 
  private:
   Json latest_;
+  Json jobs_;
   Time latest_time_{};
   std::deque<Json> samples_;
 };

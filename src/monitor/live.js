@@ -118,6 +118,19 @@ function drawMoves(live) {
   }));
 }
 
+function drawJobs({ jobs }) {
+  jobs.sort((a, b) => b.waiting_share - a.waiting_share);
+  byId("job-list").replaceChildren(...jobs.map((job) => {
+    const row = document.createElement("tr");
+    const sizes = [job.touched_bytes, job.resident_bytes, job.lent_bytes].map(size);
+    const waiting = `${(100 * job.waiting_share).toFixed(0)}%`;
+    for (const text of [job.node, job.user, job.slurm_id, ...sizes, waiting, job.command]) {
+      row.insertCell().textContent = text;
+    }
+    return row;
+  }));
+}
+
 async function refresh() {
   try {
     const response = await fetch("live.json", { signal: AbortSignal.timeout(5 * REFRESH_MS) });
@@ -127,6 +140,7 @@ async function refresh() {
     drawMaps(live);
     drawChart(byId("waits"), live.samples, ["p999", "p99", "p50"], 2, wait);
     drawChart(byId("faults"), live.samples, ["disk", "remote"], 0, count);
+    drawJobs(live);
     drawMoves(live);
     byId("trouble").hidden = true;
   } catch (error) {

@@ -6,15 +6,21 @@
 
 namespace pagelend {
 
-Controls::Controls(Node& node)
+Controls::Controls(Node& node, const swap::NodeShare& swap)
     : node_(node),
+      swap_(swap),
       expected_(node.cache),
       survey_(node.loop.timers(), node.router, node.config.hosts) {
   node.router.on<StatusRequest>([this](const Peer& from, StatusRequest& request, Bytes) {
-    const StatusReply reply{request, to_text(status())};
+    const StatusReply reply{request, status_for_survey()};
     if (reply.status.size() <= StatusReply::kMaxStatusBytes) node_.router.send(from, reply);
   });
   node.admin.on("status", [this](const Json&, const Caller&) { return status(); });
+  node.admin.on(kOwnJobVerb, [this](const Json&, const Caller& caller) {
+    const std::vector<JobFacts> all = jobs();
+    const auto own = std::ranges::find(all, caller.pid, &JobFacts::pid);
+    return own != all.end() ? Json(*own) : Json();
+  });
   node.admin.on_slow("survey", [this](const Json&, const Caller&, const AdminServer::Reply& reply) {
     survey(reply);
   });
@@ -44,10 +50,33 @@ Controls::Controls(Node& node)
   });
 }
 
+std::vector<JobFacts> Controls::jobs() const {
+  std::vector<JobFacts> jobs = swap_.jobs();
+  std::ranges::stable_sort(jobs, std::greater(), &JobFacts::touched_bytes);
+  return jobs;
+}
+
 Json Controls::status() const {
+  constexpr size_t kMostListed = 256;
   Json status = node_status(node_);
   status["expected_jobs"] = expected_.size();
+  status["jobs"] = status["jobs"].get<size_t>() + swap_.jobs().size();
+  std::vector<JobFacts> listed = jobs();
+  listed.resize(std::min(listed.size(), kMostListed));
+  status["job_list"] = listed;
   return status;
+}
+
+// The smallest jobs are left out until it fits in one message.
+std::string Controls::status_for_survey() const {
+  Json status = this->status();
+  auto& listed = status["job_list"].get_ref<Json::array_t&>();
+  std::string text = to_text(status);
+  while (text.size() > StatusReply::kMaxStatusBytes && !listed.empty()) {
+    listed.resize(listed.size() * 3 / 4);
+    text = to_text(status);
+  }
+  return text;
 }
 
 void Controls::survey(const AdminServer::Reply& reply) {

@@ -3,19 +3,23 @@
 #include "node/expected_jobs.h"
 #include "node/node.h"
 #include "status/survey.h"
+#include "swap/node_share.h"
 
 namespace pagelend {
 
 /// Answers an administrator's requests: status, survey, drain, expect and set_keys.
 class Controls {
  public:
-  explicit Controls(Node& node);
+  Controls(Node& node, const swap::NodeShare& swap);
 
  private:
+  std::vector<JobFacts> jobs() const;
   Json status() const;
+  std::string status_for_survey() const;
   void survey(const AdminServer::Reply& reply);
 
   Node& node_;
+  const swap::NodeShare& swap_;
   ExpectedJobs expected_;
   Survey survey_;
 };

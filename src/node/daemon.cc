@@ -56,7 +56,7 @@ struct Daemon {
       : run_claim(claim_folder(config.run_dir, 0755)),
         store_claim(claim_folder(config.store_dir, 0700)),
         node(loop, config),
-        controls(node),
+        controls(node, swap_share),
         end_on_signal(loop, signals.get(), EPOLLIN, [this](uint32_t) {
           end_on_signal.set_events(0);
           node.volumes.shut_down([this] { loop.stop(); });
@@ -76,8 +76,8 @@ struct Daemon {
   Fd store_claim;
   EventLoop loop;
   Node node;
-  Controls controls;
   swap::NodeShare swap_share{loop, node.cache, node.disk, node.admin, node.config.run_dir};
+  Controls controls;
   OwnCores own_cores{node};
   Watch end_on_signal;
 };

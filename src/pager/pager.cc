@@ -119,7 +119,8 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
 void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, const Parcel& request) {
   job::Token token;
   must(getrandom(&token, sizeof token, 0), "getrandom");
-  auto caps = allocations_.around(runner->peer(), request.text, request.message.process);
+  const std::string step = request.text.substr(0, request.text.find('\n'));
+  auto caps = allocations_.around(runner->peer(), step, request.message.process);
   if (request.message.number != 0) {
     caps.push_back(std::make_shared<pager::Allocation>(
         context_.timers(), std::max(request.message.number / kPageBytes, kMinCapPages)));

@@ -35,6 +35,7 @@ Json conform(Json answer) {
   if (!answer["state"].is_string()) answer["state"] = "up";
   if (!answer["boot"].is_string()) answer.erase("boot");
   if (!answer["epoch"].is_number_unsigned()) answer.erase("epoch");
+  if (!answer["job_list"].is_array()) answer.erase("job_list");
   Json parts = Json::array();
   std::ranges::copy_if(answer["shared"], std::back_inserter(parts), is_shared_part);
   answer["shared"] = std::move(parts);

@@ -35,6 +35,7 @@ class Staging : public PageSet {
   }
   bool wants_bytes(PageIndex slot) override { return !holds(slot) && set_->wants_bytes(slot); }
   void evicted(PageIndex slot, Frame frame, Age age) override;
+  size_t lent_pages() const override { return set_->lent_pages(); }
 
  private:
   struct Held {

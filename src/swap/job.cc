@@ -45,7 +45,12 @@ Json waits_since(const WaitHistogram& before, const WaitHistogram& now) {
 }  // namespace
 
 Job::Job(Terms terms, std::unique_ptr<JobCgroup> cgroup, const ServerCounters& device)
-    : terms_(std::move(terms)), cgroup_(std::move(cgroup)), device_at_start_(device) {}
+    : terms_(std::move(terms)), cgroup_(std::move(cgroup)), device_at_start_(device) {
+  facts_ = {.pid = terms_.companions.empty() ? 0 : parent_of(terms_.companions.back()),
+            .uid = terms_.user,
+            .way = "swap"};
+  facts_.describe(terms_.description);
+}
 
 void Job::look(Time now) {
   if (!cgroup_) return;
@@ -56,6 +61,7 @@ void Job::look(Time now) {
   if (!failure_.empty()) cgroup_->kill();
   charged_ = cgroup_->charged();
   needed_ = cgroup_->needed();
+  major_faults_ = cgroup_->major_faults();
   const uint64_t swapped = cgroup_->swapped();
   if (std::exchange(swapped_, swapped) != swapped || charged_ <= limit_) last_progress_ = now;
   if (now - last_progress_ > kMaxStall) {
@@ -115,6 +121,24 @@ Json Job::report(const ServerCounters& device) const {
   report["escaped"] = escaped_;
   report["error"] = failure_;
   return report;
+}
+
+JobFacts Job::facts(const ServerCounters& device) {
+  const ServerCounters& start = device_at_start_;
+  const auto reads = static_cast<double>(device.waits.count() - start.waits.count());
+  const double part = reads > 0 ? std::min(1.0, static_cast<double>(major_faults_) / reads) : 0;
+  const auto part_of = [part](uint64_t all) {
+    return static_cast<uint64_t>(part * static_cast<double>(all));
+  };
+  facts_.wall_us = (std::max(last_seen_, started_) - started_) / 1us;
+  if (cgroup_) facts_.cpu_us = cpu_.total(cgroup_->processes()) / 1us;
+  facts_.wait_us = part_of((device.waits.sum() - start.waits.sum()) / 1us);
+  facts_.resident_bytes = needed_;
+  facts_.touched_bytes = needed_ + swapped_;
+  facts_.lent_bytes = swapped_;
+  facts_.remote_faults = part_of(device.remote - start.remote);
+  facts_.disk_faults = part_of(device.disk - start.disk);
+  return facts_;
 }
 
 }  // namespace pagelend::swap

@@ -2,7 +2,8 @@
 
 #include <set>
 
-#include "admin/protocol.h"
+#include "admin/job_facts.h"
+#include "os/cpu_meter.h"
 #include "swap/job_cgroup.h"
 #include "swap/server.h"
 
@@ -16,6 +17,7 @@ class Job {
     /// The command's nearest ancestors, which accompany it. The last adopts the job's orphans.
     std::vector<pid_t> companions;
     uint64_t cap_bytes = 0;
+    std::string description;
   };
 
   Job(Terms terms, std::unique_ptr<JobCgroup> cgroup, const ServerCounters& device);
@@ -36,11 +38,20 @@ class Job {
 
   /// Its figures of reads are those of the whole device while the job ran.
   Json report(const ServerCounters& device) const;
+  /// The device does not know whose pages it serves, so the job's part of its waits and reads is
+  /// estimated from the job's major faults. For the same reason `lent_bytes` is all that it has
+  /// swapped out.
+  JobFacts facts(const ServerCounters& device);
+  const std::string& failure() const { return failure_; }
 
  private:
   Terms terms_;
   std::unique_ptr<JobCgroup> cgroup_;
   ServerCounters device_at_start_;
+  JobFacts facts_;
+  CpuMeter cpu_;
+  uint64_t major_faults_ = 0;
+  Time started_ = Time::clock::now();
   Time last_seen_{};
   /// When it last fitted its limit, or swapped something in or out.
   Time last_progress_{};

@@ -108,6 +108,10 @@ uint64_t JobCgroup::swapped() const {
                     : read_bytes(path() / "memory.swap.current");
 }
 
+uint64_t JobCgroup::major_faults() const {
+  return read_entry(path() / "memory.stat", "pgmajfault");
+}
+
 uint64_t JobCgroup::killed_for_memory() const {
   return read_entry(path() / (cgroup_.v1 ? "memory.oom_control" : "memory.events"), "oom_kill");
 }

@@ -53,6 +53,7 @@ class JobCgroup {
   uint64_t charged() const;
   uint64_t needed() const { return cgroup_.needed(); }
   uint64_t swapped() const;
+  uint64_t major_faults() const;
   uint64_t killed_for_memory() const;
 
  private:

@@ -46,7 +46,7 @@ void Jobs::enter(const Json& request, const Caller& caller) {
   const Name name{caller.uid, request.at("name")};
   const uint64_t cap_bytes = request.at("cap_bytes");
   const Job::Terms terms{caller.uid, ancestors_of(caller, request.at("companions")),
-                         cap_bytes != 0 ? cap_bytes : UINT64_MAX};
+                         cap_bytes != 0 ? cap_bytes : UINT64_MAX, request.value("description", "")};
   if (name.second.size() > kMaxNameBytes || jobs_.contains(name)) {
     throw std::runtime_error("the job's name is too long, or taken");
   }
@@ -116,6 +116,10 @@ void Jobs::balance() {
   for (auto& [name, entry] : jobs_) {
     Job& job = entry.job;
     job.look(now);
+    if (job.cgroup() == nullptr && !std::exchange(entry.logged, true)) {
+      job.facts(device_).log_as_finished(job.failure());
+      patrol_.soon();
+    }
     if (job.cgroup() == nullptr) continue;
     running.push_back(&job);
     demands.push_back({job.used(), job.share()});
@@ -126,7 +130,7 @@ void Jobs::balance() {
   for (size_t i = 0; i < running.size(); ++i) running[i]->hold_to(shares[i]);
 
   std::erase_if(jobs_, [now](const auto& each) {
-    const auto& [job, reported] = each.second;
+    const auto& [job, reported, logged] = each.second;
     return job.cgroup() == nullptr && (reported || now - job.last_seen() > kKeepReport);
   });
   if (!jobs_.empty()) balance_.start_at(Time::clock::now() + kBalanceInterval);
@@ -136,6 +140,17 @@ void Jobs::balance() {
 void Jobs::charge_node(uint64_t bytes) const {
   const Json use{{"bytes", bytes}};
   admin_call_all({{node_.run_dir, kChargeVerb, use}}, kBalanceInterval);
+}
+
+void Jobs::list_jobs() {
+  constexpr size_t kMostListed = 256;  // More might not fit in one request.
+  Json jobs = Json::array();
+  for (auto& [name, entry] : jobs_) {
+    if (entry.job.cgroup() != nullptr && jobs.size() < kMostListed) {
+      jobs.push_back(entry.job.facts(device_));
+    }
+  }
+  admin_call_all({{node_.run_dir, kJobsVerb, {{"jobs", jobs}}}}, kBalanceInterval);
 }
 
 void Jobs::patrol() {
@@ -148,6 +163,7 @@ void Jobs::patrol() {
     entry.job.look_for_escapes();
   }
   fence_.enclose(cgroups);
+  list_jobs();
   patrol_.start_in(kPatrolInterval);
 }
 

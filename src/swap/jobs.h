@@ -31,6 +31,7 @@ class Jobs {
   struct Entry {
     Job job;
     bool reported = false;
+    bool logged = false;
   };
 
   /// Null if the process is in no job.
@@ -38,6 +39,7 @@ class Jobs {
   std::unique_ptr<JobCgroup> make_cgroup(MemoryCgroup starters);
   void balance();
   void charge_node(uint64_t bytes) const;
+  void list_jobs();
   void patrol();
 
   Timers& timers_;

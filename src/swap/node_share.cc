@@ -16,7 +16,10 @@ NodeShare::NodeShare(EventLoop& loop, Cache& cache, const FileDisk& disk, AdminS
     : memory_(cache.memory),
       resident_(cache.resident),
       pages_(loop, memory_, cache.owner, run_dir / kPageSocket),
-      lapse_(loop.timers(), [this] { charge(0); }) {
+      lapse_(loop.timers(), [this] {
+        charge(0);
+        jobs_.clear();
+      }) {
   admin.on(kFactsVerb, [this, &disk](const Json&, const Caller& caller) {
     caller.require_admin();
     const DiskModel& model = disk.model();
@@ -27,6 +30,12 @@ NodeShare::NodeShare(EventLoop& loop, Cache& cache, const FileDisk& disk, AdminS
                 {"at_once", model.at_once},
                 {"bytes_per_second", model.bytes_per_second}};
   });
+  admin.on(kJobsVerb, [this](const Json& request, const Caller& caller) {
+    caller.require_admin();
+    jobs_ = request.at("jobs");
+    lapse_.start_in(kLapse);
+    return Json::object();
+  });
   admin.on(kChargeVerb, [this](const Json& request, const Caller& caller) {
     caller.require_admin();
     const size_t pages = request.at("bytes").get<uint64_t>() / kPageBytes;
@@ -35,6 +44,18 @@ NodeShare::NodeShare(EventLoop& loop, Cache& cache, const FileDisk& disk, AdminS
     lapse_.start_in(kLapse);
     return Json::object();
   });
+}
+
+std::vector<JobFacts> NodeShare::jobs() const {
+  double swapped = 0;
+  for (const JobFacts& job : jobs_) swapped += static_cast<double>(job.lent_bytes);
+  const auto lent = static_cast<double>(pages_.lent_pages() * kPageBytes);
+  const double part = swapped > lent ? lent / swapped : 1;
+  std::vector<JobFacts> jobs = jobs_;
+  for (JobFacts& job : jobs) {
+    job.lent_bytes = static_cast<uint64_t>(part * static_cast<double>(job.lent_bytes));
+  }
+  return jobs;
 }
 
 void NodeShare::charge(size_t pages) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "admin/job_facts.h"
 #include "admin/server.h"
 #include "core/cache.h"
 #include "store/file_disk.h"
@@ -14,6 +15,9 @@ class NodeShare {
   NodeShare(EventLoop& loop, Cache& cache, const FileDisk& disk, AdminServer& admin,
             const std::filesystem::path& run_dir);
 
+  /// The lent pages of the device are divided among them by what each has swapped out.
+  std::vector<JobFacts> jobs() const;
+
  private:
   void charge(size_t pages);
 
@@ -21,6 +25,7 @@ class NodeShare {
   ResidentSet& resident_;
   PageCache pages_;
   size_t charged_ = 0;
+  std::vector<JobFacts> jobs_;
   Timer lapse_;
 };
 

@@ -29,6 +29,8 @@ class PageCache::Session : Backing {
     for (auto& [ticket, read] : reads_) read.done(std::move(read.pages));
   }
 
+  size_t lent_pages() const { return set_->lent_pages(); }
+
  private:
   struct Read {
     std::vector<PageRead> pages;
@@ -115,5 +117,7 @@ void PageCache::accept_server() {
   if (peer_of(socket.get()).uid != geteuid()) return;
   session_ = std::make_unique<Session>(*this, std::move(socket));
 }
+
+size_t PageCache::lent_pages() const { return session_ ? session_->lent_pages() : 0; }
 
 }  // namespace pagelend::swap

@@ -17,6 +17,8 @@ class PageCache {
   PageCache& operator=(const PageCache&) = delete;
   ~PageCache();
 
+  size_t lent_pages() const;
+
  private:
   class Session;
 

@@ -9,12 +9,13 @@ namespace pagelend::swap {
 // Verbs of the daemon's admin socket, for the swap service.
 inline constexpr const char* kFactsVerb = "swap_facts";
 inline constexpr const char* kChargeVerb = "swap_charge";
+inline constexpr const char* kJobsVerb = "swap_jobs";
 
 /// The swap service has an admin socket of its own in this folder, with the verbs below.
 inline std::filesystem::path service_dir(const std::filesystem::path& run_dir) {
   return run_dir / "swap";
 }
-/// Moves the caller into a new job's cgroup. It takes `name`, `cap_bytes` and the
+/// Moves the caller into a new job's cgroup. It takes `name`, `description`, `cap_bytes` and the
 /// number of `companions`.
 inline constexpr const char* kEnterVerb = "enter";
 /// Gives the report of the caller's job `name`.

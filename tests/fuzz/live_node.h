@@ -39,7 +39,8 @@ struct LiveNode {
   Folder store_dir{"/dev/shm"};
   EventLoop loop;
   Node node;
-  Controls controls{node};
+  swap::NodeShare swap_share{loop, node.cache, node.disk, node.admin, node.config.run_dir};
+  Controls controls{node, swap_share};
 };
 
 }  // namespace pagelend::fuzz

@@ -15,6 +15,8 @@ from pagelend.cluster import Cluster
 from pagelend.site import Site
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+# On a busy machine any job may wait for long, and tests compare what it prints with a plain run.
+os.environ["PAGELEND_ADVICE"] = "off"
 
 
 @pytest.fixture(scope="session")

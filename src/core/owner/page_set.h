@@ -88,6 +88,8 @@ class PageSet {
   /// The front door no longer has the page, which the backing store has, unchanged. `frame` holds
   /// it or is empty. `age` is the time since its last use.
   virtual void evicted(PageIndex index, Frame frame, Age age) = 0;
+  /// Its private pages that lenders hold.
+  virtual size_t lent_pages() const { return 0; }
   /// Whether it is known to read its disk by choice, although lenders could serve.
   virtual bool prefers_disk() const { return false; }
 };

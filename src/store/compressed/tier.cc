@@ -64,6 +64,7 @@ class CompressedTier::Set : public PrivateSet {
   }
 
   void hurry(PageIndex index) override { behind_->hurry(index); }
+  size_t lent_pages() const override { return behind_->lent_pages(); }
 
   bool fetch_line(const LineRequest& request,
                   const std::shared_ptr<LineReceiver>& receiver) override {

@@ -1,0 +1,41 @@
+#include "admin/job_facts.h"
+
+#include <spdlog/spdlog.h>
+
+namespace pagelend {
+
+void JobFacts::describe(std::string_view text) {
+  constexpr size_t kMaxIdBytes = 48;
+  const size_t end_of_id = std::min(text.find('\n'), text.size());
+  slurm_id = printable(std::string(text.substr(0, std::min(end_of_id, kMaxIdBytes))));
+  if (slurm_id.ends_with('.')) slurm_id.pop_back();  // A batch script has no step.
+  text.remove_prefix(std::min(end_of_id + 1, text.size()));
+  command = printable(std::string(text.substr(0, kMaxCommandBytes)));
+}
+
+double JobFacts::waiting_share() const {
+  const auto waited = static_cast<double>(wait_us);
+  return waited > 0 ? waited / (waited + static_cast<double>(cpu_us)) : 0;
+}
+
+void JobFacts::log_as_finished(std::string_view ending) const {
+  spdlog::info(
+      "job finished: uid={} slurm_id={:?} way={} wall_s={:.1f} wait_s={:.1f} remote={} disk={} "
+      "error={:?} command={:?}",
+      uid, slurm_id, way, static_cast<double>(wall_us) / 1e6, static_cast<double>(wait_us) / 1e6,
+      remote_faults, disk_faults, ending, command);
+}
+
+// In UTF-8, 0xc2 starts the second range of control characters.
+std::string printable(std::string text) {
+  for (size_t at = 0; at < text.size(); ++at) {
+    const auto letter = static_cast<uint8_t>(text[at]);
+    if (letter < ' ' || letter == 0x7f) text[at] = '?';
+    if (letter == 0xc2 && (static_cast<uint8_t>(text[at + 1]) & 0xe0U) == 0x80) {
+      text.replace(at, 2, "?");
+    }
+  }
+  return text;
+}
+
+}  // namespace pagelend

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "admin/protocol.h"
+
+namespace pagelend {
+
+/// Gives the JobFacts of the job that the caller, a `pagelend run`, has started, or null.
+inline constexpr const char* kOwnJobVerb = "own_job";
+
+/// What is told of a running job, whichever way it is paged. docs/monitoring.md has the meanings.
+struct JobFacts {
+  static constexpr size_t kMaxCommandBytes = 160;
+
+  /// Of its `pagelend run`.
+  pid_t pid = 0;
+  uid_t uid = 0;
+  std::string command;
+  std::string slurm_id;
+  std::string way;
+  uint64_t wall_us = 0;
+  uint64_t cpu_us = 0;
+  uint64_t wait_us = 0;
+  uint64_t resident_bytes = 0;
+  uint64_t touched_bytes = 0;
+  uint64_t lent_bytes = 0;
+  uint64_t remote_faults = 0;
+  uint64_t disk_faults = 0;
+  /// Those disk faults that lenders could not have served, since no node had read the page.
+  uint64_t first_reads = 0;
+  /// Whether it has read a large file from disk that a seal would let nodes share.
+  bool wants_seal = false;
+
+  /// Takes what `pagelend run` has said of its job: the Slurm id, a newline and the command.
+  void describe(std::string_view text);
+  /// The part of its threads' time that went on waiting for pages instead of computing.
+  double waiting_share() const;
+  /// Writes the job's line in the log. `ending` says why it was ended, if it was.
+  void log_as_finished(std::string_view ending) const;
+};
+
+// NOLINTNEXTLINE(*-identifier-length)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFacts, pid, uid, command, slurm_id, way, wall_us, cpu_us,
+                                   wait_us, resident_bytes, touched_bytes, lent_bytes,
+                                   remote_faults, disk_faults, first_reads, wants_seal)
+
+/// Users' text, made safe for a terminal.
+std::string printable(std::string text);
+
+}  // namespace pagelend

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <vector>
+
+#include "core/base/types.h"
+
+namespace pagelend {
+
+/// Adds up the CPU time of a changing set of processes. What one uses after it was last seen is
+/// missed.
+class CpuMeter {
+ public:
+  /// Takes two system calls for each process.
+  Duration total(const std::vector<pid_t>& processes);
+
+ private:
+  std::map<pid_t, Duration> seen_;
+  Duration total_{};
+};
+
+}  // namespace pagelend
