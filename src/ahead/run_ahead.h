@@ -21,6 +21,8 @@ class RunAhead {
   /// and is null if there are none.
   void use_lines(JobLines* sink, std::vector<PatchedLoad> loads);
 
+  const Counters& counters() const { return counters_; }
+
  private:
   class Escort;
   struct Thread {

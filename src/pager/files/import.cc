@@ -1,6 +1,6 @@
 #include "pager/files/import.h"
 
-#include "pager/files/offers.h"
+#include "pager/files/file_access.h"
 
 namespace pagelend::pager {
 namespace {
@@ -12,30 +12,37 @@ constexpr uint64_t kFreeSpaceForCopy = 4;
 
 }  // namespace
 
-Import::Import(JobContext& job, std::shared_ptr<OfferedFile> file, size_t shift)
-    : job_(job),
-      ticket_(job.node.descriptors.take_for_file(job.user, file->descriptors(), file->bytes())),
+Import::Import(Timers& timers, Memory& memory, FileAccess& access, Scratch& scratch,
+               TableBudget::Account& tables, JobStatus& status, std::shared_ptr<OfferedFile> file,
+               size_t shift)
+    : memory_(memory),
+      access_(access),
+      scratch_(scratch),
+      tables_(tables),
+      status_(status),
+      ticket_(access.ticket_for(*file)),
       shift_(shift),
       file_(std::move(file)),
-      rescue_(job.node.timers(), [this] { rescue(); }),
-      overdue_(job.node.timers(), [this] {
-        job_.fail("a sealed file that it had read is about to be written, and is too big to copy");
+      rescue_(timers, [this] { rescue(); }),
+      overdue_(timers, [this] {
+        status_.fail(
+            "a sealed file that it had read is about to be written, and is too big to copy");
       }) {
   if (!ticket_) throw std::runtime_error("the user has too many files open on this node");
-  if (!job.tables.has_plenty_for(shared_table_bytes(file_bytes()))) {
+  if (!tables.has_plenty_for(shared_table_bytes(file_bytes()))) {
     throw std::runtime_error("the user's tables are full");
   }
-  if (file_->is_leased) lease_.emplace(job.node.leases, *file_, [this] { on_writer(); });
-  shared_ = open_shared(job, file_, shift);
+  if (file_->is_leased) lease_.emplace(access.leases(), *file_, [this] { on_writer(); });
+  shared_ = access.open_shared(file_, shift);
   used_.resize((file_bytes() - shift + kPageBytes - 1) / kPageBytes);
-  job.tables.add(shared_table_bytes(file_bytes()));
+  tables.add(shared_table_bytes(file_bytes()));
 }
 
 Import::~Import() {
-  job_.tables.remove(shared_table_bytes(file_bytes()));
-  job_.node.cache.memory.release(charged_);
+  tables_.remove(shared_table_bytes(file_bytes()));
+  memory_.release(charged_);
   for (const auto& slot : rescued_) {
-    if (slot) job_.scratch.release(*slot);
+    if (slot) scratch_.release(*slot);
   }
 }
 
@@ -45,14 +52,14 @@ void Import::use(PageIndex first, PageIndex count) {
 
 Stored Import::stored(PageIndex index) {
   const std::optional<Scratch::Slot> slot = rescued_.empty() ? std::nullopt : rescued_[index];
-  return slot ? Stored{job_.scratch.pages(), *slot} : Stored{*this, index};
+  return slot ? Stored{scratch_.pages(), *slot} : Stored{*this, index};
 }
 
 void Import::fetch(PageIndex index, Urgency urgency, FetchDone done) {
   ++fetching_;
   shared_->fetch(index, urgency, [this, done = std::move(done)](const Fetched& fetched) {
     --fetching_;
-    if (fetched.outcome == Outcome::damaged) job_.fail(file_->damage());
+    if (fetched.outcome == Outcome::damaged) status_.fail(file_->damage());
     if (fetched.outcome == Outcome::disk && shared_->prefers_disk()) count_quick_read();
     if (!rescued_.empty()) rescue_.soon();
     done(fetched);
@@ -63,7 +70,7 @@ void Import::fetch(PageIndex index, Urgency urgency, FetchDone done) {
 // The copy is made once that has cost about as much as copying does.
 void Import::count_quick_read() {
   if (shift_ == 0 || ++quick_reads_ != kReadsOfEachBeforeCopy * pages()) return;
-  const FileDisk& disk = job_.node.disk;
+  const FileDisk& disk = access_.disk();
   if (disk.serves(file_->status.st_dev) && disk.free_bytes() / kFreeSpaceForCopy > file_bytes()) {
     start_rescue();
   }
@@ -80,7 +87,7 @@ void Import::start_rescue() {
 }
 
 void Import::rescue() {
-  Memory& memory = job_.node.cache.memory;
+  Memory& memory = memory_;
   const size_t most = std::clamp<size_t>(memory.limit() / 16, kRunPages, kMaxRescuing);
   while (rescuing_ + kRunPages <= most) {
     while (next_ < pages() && !used_[next_]) ++next_;
@@ -97,7 +104,7 @@ void Import::rescue() {
 }
 
 void Import::rescue_run(PageIndex first) {
-  Memory& memory = job_.node.cache.memory;
+  Memory& memory = memory_;
   const auto finish = [this, &memory] {
     --rescuing_;
     --charged_;
@@ -112,10 +119,10 @@ void Import::rescue_run(PageIndex first) {
     }
     shared_->fetch(index, Urgency::ahead, [this, &memory, index, finish](const Fetched& page) {
       if (page.bytes.empty())
-        return job_.fail("a sealed file that it had read could not be copied");
+        return status_.fail("a sealed file that it had read could not be copied");
       finish();
-      rescued_[index] = job_.scratch.store(
-          page.frame != nullptr ? *page.frame : memory.copy_to_frame(page.bytes), 0);
+      rescued_[index] =
+          scratch_.store(page.frame != nullptr ? *page.frame : memory.copy_to_frame(page.bytes), 0);
     });
   }
 }

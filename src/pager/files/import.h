@@ -1,14 +1,15 @@
 #pragma once
 
 #include "core/base/lifetime.h"
+#include "pager/files/file_access.h"
 #include "pager/files/file_leases.h"
 #include "pager/files/offered_file.h"
 #include "pager/limits/descriptors.h"
+#include "pager/limits/table_budget.h"
+#include "pager/paging/job_status.h"
 #include "pager/paging/slots.h"
 
 namespace pagelend::pager {
-
-struct JobContext;
 
 /// A sealed file that a job has read into its heap, where the file's shared pages stand in for the
 /// copy. The heap must not change with the file, so a writer waits until they are in the scratch.
@@ -18,7 +19,9 @@ class Import : private PageSet {
  public:
   /// `file` is sealed, and has been prepared. Page i starts at byte `shift` + i × the page size.
   /// Throws std::runtime_error if it cannot be shared after all.
-  Import(JobContext& job, std::shared_ptr<OfferedFile> file, size_t shift);
+  Import(Timers& timers, Memory& memory, FileAccess& access, Scratch& scratch,
+         TableBudget::Account& tables, JobStatus& status, std::shared_ptr<OfferedFile> file,
+         size_t shift);
   ~Import() override;
 
   OfferedFile::Id file_id() const { return file_->id(); }
@@ -49,7 +52,11 @@ class Import : private PageSet {
   void rescue();
   void rescue_run(PageIndex first);
 
-  JobContext& job_;
+  Memory& memory_;
+  FileAccess& access_;
+  Scratch& scratch_;
+  TableBudget::Account& tables_;
+  JobStatus& status_;
   DescriptorBudget::Ticket ticket_;
   size_t shift_;
   std::shared_ptr<OfferedFile> file_;

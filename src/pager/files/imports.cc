@@ -1,7 +1,6 @@
 #include "pager/files/imports.h"
 
 #include "pager/files/mapped_file.h"
-#include "pager/jobs/job_context.h"
 
 namespace pagelend::pager {
 namespace {
@@ -13,8 +12,15 @@ constexpr Duration kLinger = 1s;
 
 }  // namespace
 
-Imports::Imports(JobContext& job, Timers& timers)
-    : job_(job), sweep_(timers, [this] { sweep(); }) {}
+Imports::Imports(Timers& timers, Memory& memory, FileAccess& access, Scratch& scratch,
+                 TableBudget::Account& tables, JobStatus& status)
+    : timers_(timers),
+      memory_(memory),
+      access_(access),
+      scratch_(scratch),
+      tables_(tables),
+      status_(status),
+      sweep_(timers, [this] { sweep(); }) {}
 
 Stored Imports::stored(Slot slot) {
   Imported& imported = imported_at(slot);
@@ -22,7 +28,7 @@ Stored Imports::stored(Slot slot) {
 }
 
 void Imports::release(Slot slot) {
-  if (--imported_at(slot).references == 0) sweep_.no_later_than(job_.node.now() + kLinger);
+  if (--imported_at(slot).references == 0) sweep_.no_later_than(timers_.now() + kLinger);
 }
 
 std::set<OfferedFile::Id> Imports::imported_files(size_t shift) const {
@@ -49,9 +55,9 @@ std::shared_ptr<Imports::Imported> Imports::import(const std::shared_ptr<Offered
   if (!file->seal || imports_.size() == kMaxImports) return nullptr;
   const Imported* last = imports_.empty() ? nullptr : imports_.rbegin()->second.get();
   const Slot first = last != nullptr ? last->first + last->import.pages() : Slots::kFirstImported;
-  sweep_.no_later_than(job_.node.now() + kLinger);
+  sweep_.no_later_than(timers_.now() + kLinger);
   try {
-    auto imported = std::make_shared<Imported>(job_, file, shift, first);
+    auto imported = std::make_shared<Imported>(*this, file, shift, first);
     if (imported->import.pages() > std::numeric_limits<Slot>::max() - first) return nullptr;
     return imports_[first] = std::move(imported);
   } catch (const std::runtime_error&) {
@@ -66,8 +72,8 @@ void Imports::sweep() {
 }
 
 void Imports::note_unsealed() {
-  if (job_.status.counters().evicted_dirty * kPageBytes < kWorthSealingBytes) return;
-  for (const std::string& advice : unsealed_) job_.note(advice);
+  if (status_.counters().evicted_dirty * kPageBytes < kWorthSealingBytes) return;
+  for (const std::string& advice : unsealed_) status_.note(advice);
 }
 
 }  // namespace pagelend::pager

@@ -3,7 +3,10 @@
 #include <map>
 #include <set>
 
+#include "pager/files/file_access.h"
 #include "pager/files/import.h"
+#include "pager/limits/table_budget.h"
+#include "pager/paging/job_status.h"
 #include "pager/paging/slots.h"
 
 namespace pagelend::pager {
@@ -15,8 +18,11 @@ class Imports final : public Slots::OfFiles {
 
   /// An import and the slot of its page 0. It lasts at least as long as this pointer.
   struct Imported {
-    Imported(JobContext& job, const std::shared_ptr<OfferedFile>& file, size_t shift, Slot slot)
-        : import(job, file, shift), first(slot), content(pager::content_of(file, shift)) {
+    Imported(Imports& all, const std::shared_ptr<OfferedFile>& file, size_t shift, Slot slot)
+        : import(all.timers_, all.memory_, all.access_, all.scratch_, all.tables_, all.status_,
+                 file, shift),
+          first(slot),
+          content(pager::content_of(file, shift)) {
       content.first_slot = slot;
     }
     Import import;
@@ -25,7 +31,8 @@ class Imports final : public Slots::OfFiles {
     size_t references = 0;
   };
 
-  Imports(JobContext& job, Timers& timers);
+  Imports(Timers& timers, Memory& memory, FileAccess& access, Scratch& scratch,
+          TableBudget::Account& tables, JobStatus& status);
 
   /// `file` has been prepared. Null if it cannot be imported.
   std::shared_ptr<Imported> import(const std::shared_ptr<OfferedFile>& file, size_t shift);
@@ -42,7 +49,12 @@ class Imports final : public Slots::OfFiles {
   Imported& imported_at(Slot slot) { return *std::prev(imports_.upper_bound(slot))->second; }
   void sweep();
 
-  JobContext& job_;
+  Timers& timers_;
+  Memory& memory_;
+  FileAccess& access_;
+  Scratch& scratch_;
+  TableBudget::Account& tables_;
+  JobStatus& status_;
   std::map<Slot, std::shared_ptr<Imported>> imports_;
   std::set<std::string> unsealed_;
   Timer sweep_;

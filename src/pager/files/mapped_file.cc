@@ -9,16 +9,18 @@ std::string sealing_advice(const OfferedFile& file) {
                      format_size(file.bytes()), file.why_unsealed);
 }
 
-MappedFile::MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file,
+MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account& tables,
+                       JobStatus& status, std::shared_ptr<OfferedFile> file,
                        DescriptorBudget::Ticket ticket, RecentFiles& recent, const FileHooks& hooks)
-    : job_(job),
+    : tables_(tables),
+      status_(status),
       ticket_(std::move(ticket)),
       file_(std::move(file)),
       content_(content_of(file_, 0)),
-      writer_appeared_(job.node.timers(), hooks.writer_appeared),
-      overdue_(job.node.timers(),
+      writer_appeared_(timers, hooks.writer_appeared),
+      overdue_(timers,
                [this] {
-                 job_.fail(fmt::format(
+                 status_.fail(fmt::format(
                      "{} is about to be written, and a stopped process of the job has it mapped",
                      file_->name));
                }),
@@ -26,14 +28,14 @@ MappedFile::MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file,
       recent_(recent) {
   content_.mapped = this;
   if (file_->is_leased) {
-    lease_.emplace(job.node.leases, *file_, [this] { on_writer(); });
+    lease_.emplace(access.leases(), *file_, [this] { on_writer(); });
     hooks_.tell_keeper(
         {.kind = job::Kind::watch_lease, .process = static_cast<uint64_t>(fd()), .number = bytes()},
         fd());
   }
   if (file_->seal) {
-    sealed_ = open_shared(job, file_, 0);
-    job.tables.add(shared_table_bytes(bytes()));
+    sealed_ = access.open_shared(file_, 0);
+    tables.add(shared_table_bytes(bytes()));
   } else {
     unsealed_ = recent.open(file_);
   }
@@ -44,40 +46,46 @@ MappedFile::~MappedFile() {
     hooks_.tell_keeper({.kind = job::Kind::forget_lease, .process = static_cast<uint64_t>(fd())},
                        -1);
   note_if_unsealed();
-  if (sealed_) job_.tables.remove(shared_table_bytes(bytes()));
+  if (sealed_) tables_.remove(shared_table_bytes(bytes()));
   if (unsealed_ && !is_wanted()) recent_.close(std::move(unsealed_), *file_);
 }
 
 void MappedFile::note_if_unsealed() const {
   if (is_sealed() || bytes() < kWorthSealingBytes || disk_reads * kPageBytes < bytes() / 8) return;
-  job_.note(sealing_advice(*file_));
+  status_.note(sealing_advice(*file_));
 }
 
 // Should the daemon stall, the keeper ends the job a little later.
 void MappedFile::on_writer() {
-  job_.note(fmt::format("{} went back to the kernel: it got a writer", file_->name));
+  status_.note(fmt::format("{} went back to the kernel: it got a writer", file_->name));
   overdue_.start_in(lease_break_time() * 4 / 9);
   writer_appeared_.soon();
 }
 
-MappedFiles::MappedFiles(JobContext& job, KernelFileUsers& users, FileHooks hooks)
-    : job_(job),
+MappedFiles::MappedFiles(Timers& timers, FileAccess& access, Quota& quota,
+                         TableBudget::Account& tables, JobStatus& status, KernelFileUsers& users,
+                         RecentFiles& recent, FileHooks hooks)
+    : timers_(timers),
+      access_(access),
+      quota_(quota),
+      tables_(tables),
+      status_(status),
       users_(users),
       hooks_(std::move(hooks)),
       give_back_(std::exchange(hooks_.writer_appeared, [this] { on_writer(); })),
-      recent_(job) {}
+      recent_(recent) {}
 
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
 void MappedFiles::offer(Offer offer, size_t bytes, std::function<void(Answer)> done) {
   const Prepared paged = opening([done](auto file) { done({.paged = std::move(file)}); });
-  if (bytes == 0 || bytes / kPageBytes > job_.quota.limit()) {
-    return prepare_for_mapping(job_, offer, paged);
+  if (bytes == 0 || bytes / kPageBytes > quota_.limit()) {
+    return access_.prepare_for_mapping(offer, paged);
   }
   auto examined = [this, bytes, paged, done = std::move(done)](const auto& file) {
     auto left = leave(file, bytes);
-    left ? done({.left = std::move(left)}) : prepare_again(job_, *file, false, paged);
+    left ? done({.left = std::move(left)}) : access_.prepare_again(*file, false, paged);
   };
-  prepare_for_leaving(job_, offer, lifetime_.guard(std::move(examined)));
+  access_.prepare_for_leaving(offer, lifetime_.guard(std::move(examined)));
 }
 
 // The job may have the file paged already, under an offer that did not need its name in /proc.
@@ -98,11 +106,9 @@ std::shared_ptr<KernelMappings::Mapping> MappedFiles::leave(
   });
   std::shared_ptr<KernelFile> left = known != left_.end() ? known->lock() : nullptr;
   if (!left) {
-    auto ticket =
-        job_.node.descriptors.take_for_file(job_.user, file->descriptors(), file->bytes());
+    auto ticket = access_.ticket_for(*file);
     if (!ticket) return nullptr;
-    left = std::make_shared<KernelFile>(job_.node.timers(), users_, job_.quota, file,
-                                        std::move(ticket));
+    left = std::make_shared<KernelFile>(timers_, users_, quota_, file, std::move(ticket));
     left->take_over = [this, weak = std::weak_ptr(left)] { take_over(weak.lock()); };
     left_.push_back(left);
   }
@@ -111,10 +117,10 @@ std::shared_ptr<KernelMappings::Mapping> MappedFiles::leave(
 }
 
 void MappedFiles::take_over(const std::shared_ptr<KernelFile>& file) {
-  prepare_again(job_, file->file(), true, opening([this, weak = std::weak_ptr(file)](auto paged) {
-                  if (const auto left = weak.lock()) left->page_as(std::move(paged));
-                  hooks_.take_over();
-                }));
+  access_.prepare_again(file->file(), true, opening([this, weak = std::weak_ptr(file)](auto paged) {
+                          if (const auto left = weak.lock()) left->page_as(std::move(paged));
+                          hooks_.take_over();
+                        }));
 }
 
 // NOLINTEND(*NewDeleteLeaks)
@@ -130,7 +136,7 @@ void MappedFiles::on_writer() {
 
 std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>& file) {
   const auto decline = [&](std::string_view reason) {
-    job_.note(fmt::format("{} could not be paged: {}", file->name, reason));
+    status_.note(fmt::format("{} could not be paged: {}", file->name, reason));
     return nullptr;
   };
   if (!file->why_not.empty()) return decline(file->why_not);
@@ -145,15 +151,15 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
 
   const size_t table_bytes = file->seal ? shared_table_bytes(file->bytes())
                                         : UnsealedPages::table_bytes_for(file->bytes());
-  if (!job_.tables.has_plenty_for(table_bytes)) recent_.clear();
-  if (!job_.tables.has_plenty_for(table_bytes)) {
+  if (!tables_.has_plenty_for(table_bytes)) recent_.clear();
+  if (!tables_.has_plenty_for(table_bytes)) {
     return decline("the user's jobs have mapped more than a node of this size can track");
   }
-  DescriptorBudget::Ticket ticket =
-      job_.node.descriptors.take_for_file(job_.user, file->descriptors(), file->bytes());
+  DescriptorBudget::Ticket ticket = access_.ticket_for(*file);
   if (!ticket) return decline("the user has too many files mapped on this node");
   try {
-    auto mapped = std::make_shared<MappedFile>(job_, file, std::move(ticket), recent_, hooks_);
+    auto mapped = std::make_shared<MappedFile>(timers_, access_, tables_, status_, file,
+                                               std::move(ticket), recent_, hooks_);
     known = mapped;
     return mapped;
   } catch (const std::system_error&) {

@@ -3,9 +3,12 @@
 #include <map>
 
 #include "agent/protocol.h"
-#include "pager/files/offers.h"
+#include "pager/files/file_access.h"
 #include "pager/files/unsealed_pages.h"
-#include "pager/jobs/job_context.h"
+#include "pager/limits/quota.h"
+#include "pager/limits/table_budget.h"
+#include "pager/paging/content.h"
+#include "pager/paging/job_status.h"
 #include "pager/unpaged/kernel_files.h"
 
 namespace pagelend::pager {
@@ -29,7 +32,8 @@ struct FileHooks {
 class MappedFile {
  public:
   /// Throws std::system_error if a writer has appeared. `hooks` outlive it.
-  MappedFile(JobContext& job, std::shared_ptr<OfferedFile> file, DescriptorBudget::Ticket ticket,
+  MappedFile(Timers& timers, FileAccess& access, TableBudget::Account& tables, JobStatus& status,
+             std::shared_ptr<OfferedFile> file, DescriptorBudget::Ticket ticket,
              RecentFiles& recent, const FileHooks& hooks);
   ~MappedFile();
 
@@ -53,7 +57,8 @@ class MappedFile {
  private:
   void on_writer();
 
-  JobContext& job_;
+  TableBudget::Account& tables_;
+  JobStatus& status_;
   DescriptorBudget::Ticket ticket_;
   std::shared_ptr<OfferedFile> file_;
   Content content_;
@@ -77,7 +82,8 @@ class MappedFiles {
     std::shared_ptr<KernelMappings::Mapping> left;
   };
 
-  MappedFiles(JobContext& job, KernelFileUsers& users, FileHooks hooks);
+  MappedFiles(Timers& timers, FileAccess& access, Quota& quota, TableBudget::Account& tables,
+              JobStatus& status, KernelFileUsers& users, RecentFiles& recent, FileHooks hooks);
 
   /// Decides about a mapping of `bytes`, where 0 means that it cannot stay the kernel's. `done` is
   /// called later, unless this has been destroyed.
@@ -93,11 +99,15 @@ class MappedFiles {
   void take_over(const std::shared_ptr<KernelFile>& file);
   void on_writer();
 
-  JobContext& job_;
+  Timers& timers_;
+  FileAccess& access_;
+  Quota& quota_;
+  TableBudget::Account& tables_;
+  JobStatus& status_;
   KernelFileUsers& users_;
   FileHooks hooks_;
   std::function<void()> give_back_;
-  RecentFiles recent_;
+  RecentFiles& recent_;
   std::map<OfferedFile::Id, std::weak_ptr<MappedFile>> files_;
   size_t sweep_at_ = 64;
   /// Some have expired.

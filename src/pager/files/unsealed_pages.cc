@@ -1,6 +1,6 @@
 #include "pager/files/unsealed_pages.h"
 
-#include "pager/files/offers.h"
+#include "pager/files/file_access.h"
 
 namespace pagelend::pager {
 namespace {
@@ -16,25 +16,31 @@ constexpr Age kOldest = kAgeBuckets - 1;
 
 }  // namespace
 
-UnsealedPages::UnsealedPages(JobContext& job, const OfferedFile& file, std::function<void()> stuck)
-    : job_(job),
+UnsealedPages::UnsealedPages(Memory& memory, Owner& owner, FileAccess& access,
+                             TableBudget::Account& tables, const OfferedFile& file,
+                             std::function<void()> stuck)
+    : memory_(memory),
+      owner_(owner),
+      access_(access),
+      tables_(tables),
       device_(file.status.st_dev),
       identity_(FileIdentity::of(file.status)),
       lends_at_once_(file.has_true_ctime && file.bytes() <= kMaxSmallFileBytes),
       stuck_(std::move(stuck)),
-      pages_(job.node.cache.owner.open(*this)) {
+      pages_(owner.open(*this)) {
   pages_->on_disk(0, static_cast<PageIndex>((file.bytes() + kPageBytes - 1) / kPageBytes));
-  job.tables.add(table_bytes_for(identity_.size));
+  tables.add(table_bytes_for(identity_.size));
 }
 
-UnsealedPages::~UnsealedPages() { job_.tables.remove(table_bytes_for(identity_.size)); }
+UnsealedPages::~UnsealedPages() { tables_.remove(table_bytes_for(identity_.size)); }
 
 bool UnsealedPages::belong_to(const OfferedFile& file) const {
   return file.status.st_dev == device_ && FileIdentity::of(file.status) == identity_;
 }
 
 void UnsealedPages::attach(const std::shared_ptr<OfferedFile>& file) {
-  file_.emplace(job_.node.disk, open_content(job_, file), [file] { return file->is_unchanged(); });
+  file_.emplace(access_.disk(), access_.open_content(file),
+                [file] { return file->is_unchanged(); });
   for (Read& waiting : std::exchange(waiting_, {})) {
     read(std::move(waiting.pages), std::move(waiting.precedence), std::move(waiting.done));
   }
@@ -44,8 +50,8 @@ void UnsealedPages::fetch(PageIndex index, Urgency urgency, FetchDone done) {
   if (!lends_at_once_) return pages_->fetch(index, urgency, std::move(done));
   pages_->fetch(index, urgency, [this, index, done = std::move(done)](const Fetched& fetched) {
     // The frame stays until a lender has answered, beside the page that the job gets.
-    if (fetched.outcome == Outcome::disk && job_.node.cache.memory.room() > 0 &&
-        job_.node.cache.owner.borrowing().placement.would_place(kOldest)) {
+    if (fetched.outcome == Outcome::disk && memory_.room() > 0 &&
+        owner_.borrowing().placement.would_place(kOldest)) {
       pages_->evicted(index, *fetched.frame, kOldest);
     }
     done(fetched);
@@ -59,8 +65,14 @@ void UnsealedPages::read(std::vector<PageRead> pages, std::shared_ptr<const Prec
   stuck_();
 }
 
-RecentFiles::RecentFiles(JobContext& job)
-    : job_(job), review_(job.node.timers(), [this] { review(); }) {}
+RecentFiles::RecentFiles(Timers& timers, Memory& memory, Owner& owner, FileAccess& access,
+                         TableBudget::Account& tables)
+    : timers_(timers),
+      memory_(memory),
+      owner_(owner),
+      access_(access),
+      tables_(tables),
+      review_(timers, [this] { review(); }) {}
 
 std::unique_ptr<UnsealedPages> RecentFiles::open(const std::shared_ptr<OfferedFile>& file) {
   const auto found =
@@ -70,8 +82,9 @@ std::unique_ptr<UnsealedPages> RecentFiles::open(const std::shared_ptr<OfferedFi
     pages = std::move(found->pages);
     kept_.erase(found);
   } else {
-    pages = std::make_unique<UnsealedPages>(
-        job_, *file, [this] { review_.no_later_than(job_.node.now() + kLongestStuck); });
+    pages = std::make_unique<UnsealedPages>(memory_, owner_, access_, tables_, *file, [this] {
+      review_.no_later_than(timers_.now() + kLongestStuck);
+    });
   }
   pages->attach(file);
   return pages;
@@ -81,13 +94,13 @@ void RecentFiles::close(std::unique_ptr<UnsealedPages> pages, const OfferedFile&
   if (!file.has_true_ctime || FileIdentity::of(file.status).rest_of_tick() > 0ns) return;
   pages->detach();
   if (kept_.size() == kMaxKeptFiles) kept_.pop_front();
-  kept_.push_back({std::move(pages), job_.node.now() + kKeptFor});
+  kept_.push_back({std::move(pages), timers_.now() + kKeptFor});
   review_.no_later_than(kept_.front().until);
 }
 
 void RecentFiles::review() {
   kept_.remove_if(
-      [this](const Kept& kept) { return kept.until <= job_.node.now() || kept.pages->is_stuck(); });
+      [this](const Kept& kept) { return kept.until <= timers_.now() || kept.pages->is_stuck(); });
   if (!kept_.empty()) review_.start_at(kept_.front().until);
 }
 

@@ -2,8 +2,10 @@
 
 #include <list>
 
+#include "core/owner/owner.h"
+#include "pager/files/file_access.h"
 #include "pager/files/offered_file.h"
-#include "pager/jobs/job_context.h"
+#include "pager/limits/table_budget.h"
 #include "store/unsealed_file.h"
 
 namespace pagelend::pager {
@@ -16,7 +18,8 @@ class UnsealedPages : public PageSet, private Backing {
   static size_t table_bytes_for(uint64_t file_bytes) { return file_bytes / 1000; }
 
   /// `stuck` is called when a read has to wait for the file to be attached.
-  UnsealedPages(JobContext& job, const OfferedFile& file, std::function<void()> stuck);
+  UnsealedPages(Memory& memory, Owner& owner, FileAccess& access, TableBudget::Account& tables,
+                const OfferedFile& file, std::function<void()> stuck);
   ~UnsealedPages() override;
 
   /// Whether these are the pages of that file as it is now. It has been leased.
@@ -48,7 +51,10 @@ class UnsealedPages : public PageSet, private Backing {
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override;
 
-  JobContext& job_;
+  Memory& memory_;
+  Owner& owner_;
+  FileAccess& access_;
+  TableBudget::Account& tables_;
   dev_t device_;
   FileIdentity identity_;
   /// Whether a page is lent as soon as it has been read.
@@ -63,7 +69,8 @@ class UnsealedPages : public PageSet, private Backing {
 /// others can tell nothing of it.
 class RecentFiles {
  public:
-  explicit RecentFiles(JobContext& job);
+  RecentFiles(Timers& timers, Memory& memory, Owner& owner, FileAccess& access,
+              TableBudget::Account& tables);
 
   /// The pages of a leased file, attached to it.
   std::unique_ptr<UnsealedPages> open(const std::shared_ptr<OfferedFile>& file);
@@ -79,7 +86,11 @@ class RecentFiles {
 
   void review();
 
-  JobContext& job_;
+  Timers& timers_;
+  Memory& memory_;
+  Owner& owner_;
+  FileAccess& access_;
+  TableBudget::Account& tables_;
   Timer review_;
   /// The oldest first.
   std::list<Kept> kept_;

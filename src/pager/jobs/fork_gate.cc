@@ -15,16 +15,17 @@ Userfault watching(Fd fresh, Range page) {
 
 }  // namespace
 
-ForkGate::ForkGate(JobContext& job, pid_t pid, Fd userfault, uintptr_t page, Userfault& pages,
-                   InheritedGates& children)
-    : job_(job),
+ForkGate::ForkGate(EventLoop& loop, BlockingCalls blocking, JobStatus& status, pid_t pid,
+                   Fd userfault, uintptr_t page, Userfault& pages, InheritedGates& children)
+    : blocking_(blocking),
+      status_(status),
       pid_(pid),
       userfault_(watching(std::move(userfault), {page, page + kOsPageBytes})),
       pages_(pages),
       children_(children),
-      finish_inspections_(job.node.timers(), [this] { finish_inspections(); }),
-      watch_(job.node.loop, userfault_.fd(), EPOLLIN, [this](uint32_t events) {
-        (events & EPOLLERR) != 0 ? job_.fail(kTampered) : let_pass();
+      finish_inspections_(loop.timers(), [this] { finish_inspections(); }),
+      watch_(loop, userfault_.fd(), EPOLLIN, [this](uint32_t events) {
+        (events & EPOLLERR) != 0 ? status_.fail(kTampered) : let_pass();
       }) {}
 
 // A fork marks both userfaultfds before it unlocks the mappings. The program's only thread cannot
@@ -55,9 +56,8 @@ void ForkGate::inspect(bool reads_mappings, Inspected done) {
     finish_inspections();
   };
   if (!reads_mappings) return finish({});
-  job_.node.blocking.fetch(
-      job_.user, [pid = pid_] { return read_mappings(pid, "smaps"); },
-      lifetime_.guard(std::move(finish)));
+  blocking_.fetch([pid = pid_] { return read_mappings(pid, "smaps"); },
+                  lifetime_.guard(std::move(finish)));
 }
 
 void ForkGate::finish_inspections() {

@@ -1,9 +1,10 @@
 #pragma once
 
 #include "pager/jobs/inherited_gates.h"
-#include "pager/jobs/job_context.h"
+#include "pager/linux/blocking_calls.h"
 #include "pager/linux/proc_maps.h"
 #include "pager/paging/fork_order.h"
+#include "pager/paging/job_status.h"
 
 namespace pagelend::pager {
 
@@ -16,8 +17,8 @@ class ForkGate {
  public:
   /// Throws std::system_error if `userfault` is not new, or the page cannot be watched. `pages`
   /// is the process's first userfaultfd.
-  ForkGate(JobContext& job, pid_t pid, Fd userfault, uintptr_t page, Userfault& pages,
-           InheritedGates& children);
+  ForkGate(EventLoop& loop, BlockingCalls blocking, JobStatus& status, pid_t pid, Fd userfault,
+           uintptr_t page, Userfault& pages, InheritedGates& children);
 
   int fd() const { return userfault_.fd(); }
 
@@ -42,7 +43,8 @@ class ForkGate {
   void end_hold();
   void let_pass();
 
-  JobContext& job_;
+  BlockingCalls blocking_;
+  JobStatus& status_;
   pid_t pid_;
   Userfault userfault_;
   Userfault& pages_;

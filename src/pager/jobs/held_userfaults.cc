@@ -22,18 +22,22 @@ void kill_all_with(const std::string& mark, uid_t user) {
 
 }  // namespace
 
-HeldUserfaults::HeldUserfaults(JobContext& job, const job::Token& token, std::function<void()> gone)
-    : job_(job),
+HeldUserfaults::HeldUserfaults(Timers& timers, BlockingCalls blocking,
+                               DescriptorBudget& descriptors, JobStatus& status,
+                               const job::Token& token, std::function<void()> gone)
+    : blocking_(blocking),
+      descriptors_(descriptors),
+      status_(status),
       mark_(fmt::format("{}={}", job::kTokenVariable, to_text(token))),
       gone_(std::move(gone)),
-      parked_(job.node.blocking, job.user),
-      sockets_(job.node.descriptors.overdraw(job.user, 2)),
-      kill_marked_(job.node.timers(), [this] { kill_marked(); }) {}
+      parked_(blocking),
+      sockets_(descriptors.overdraw(blocking.user(), 2)),
+      kill_marked_(timers, [this] { kill_marked(); }) {}
 
 Userfault HeldUserfaults::hold(Fd userfault) {
   Userfault held(std::move(userfault));
-  held_.emplace(held.fd(), Held{held, job_.node.descriptors.overdraw(job_.user, 1)});
-  if (!park(held.fd())) job_.fail("the node cannot keep another of its userfaultfds");
+  held_.emplace(held.fd(), Held{held, descriptors_.overdraw(blocking_.user(), 1)});
+  if (!park(held.fd())) status_.fail("the node cannot keep another of its userfaultfds");
   return held;
 }
 
@@ -57,13 +61,13 @@ bool HeldUserfaults::any_left() {
 
 void HeldUserfaults::kill_marked() {
   if (!any_left()) return;
-  job_.node.blocking.run(job_.user, std::bind_front(kill_all_with, mark_, job_.user),
-                         lifetime_.guard([this] { hunt(); }));
+  blocking_.run(std::bind_front(kill_all_with, mark_, blocking_.user()),
+                lifetime_.guard([this] { hunt(); }));
 }
 
 // The second round finds what was forked during the first.
 void HeldUserfaults::kill_unattached() const {
-  job_.node.blocking.run(job_.user, [mark = mark_, user = job_.user] {
+  blocking_.run([mark = mark_, user = blocking_.user()] {
     kill_all_with(mark, user);
     kill_all_with(mark, user);
   });

@@ -1,9 +1,11 @@
 #pragma once
 
-#include "pager/jobs/job_context.h"
+#include "agent/protocol.h"
+#include "pager/linux/blocking_calls.h"
 #include "pager/linux/datagrams.h"
 #include "pager/linux/parked_files.h"
 #include "pager/linux/userfault.h"
+#include "pager/paging/job_status.h"
 
 namespace pagelend::pager {
 
@@ -13,7 +15,8 @@ namespace pagelend::pager {
 class HeldUserfaults {
  public:
   /// `gone` is called when a hunt has left none.
-  HeldUserfaults(JobContext& job, const job::Token& token, std::function<void()> gone);
+  HeldUserfaults(Timers& timers, BlockingCalls blocking, DescriptorBudget& descriptors,
+                 JobStatus& status, const job::Token& token, std::function<void()> gone);
 
   int parked_files() const { return parked_.socket(); }
 
@@ -38,7 +41,9 @@ class HeldUserfaults {
   bool any_left();
   void kill_marked();
 
-  JobContext& job_;
+  BlockingCalls blocking_;
+  DescriptorBudget& descriptors_;
+  JobStatus& status_;
   std::string mark_;
   std::function<void()> gone_;
   ParkedFiles parked_;

@@ -36,7 +36,10 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
           .quota = {node.cache.memory, node.cache.resident, std::move(caps)},
           .scratch = {node.timers(), node.cache.memory, node.disk, node.compressed,
                       [this](const std::string& reason) { fail(reason); }}},
-      files_(context_, node.kernel_files,
+      recent_files_(node.timers(), node.cache.memory, node.cache.owner, context_.files,
+                    context_.tables),
+      files_(node.timers(), context_.files, context_.quota, context_.tables, context_.status,
+             node.kernel_files, recent_files_,
              {.writer_appeared =
                   [this] {
                     for (const auto& [number, process] : processes_)
@@ -49,7 +52,8 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
                   },
               .tell_keeper = std::bind_front(&Job::tell_keeper, this)}),
       reaper_(context_, [this] { reap_.soon(); }),
-      held_userfaults_(context_, token, [this] { reap_.soon(); }),
+      held_userfaults_(node.timers(), context_.blocking, node.descriptors, context_.status, token,
+                       [this] { reap_.soon(); }),
       gates_(node.loop, node.timers(), held_userfaults_),
       reap_(node.timers(), [this] { reap(); }) {
   ++node.counters.jobs_started;
@@ -83,7 +87,7 @@ void Job::claim(std::unique_ptr<Channel>& channel, uint64_t process) {
 
 void Job::offer_seal(uint64_t process, Fd& seal) {
   if (processes_.contains(process)) {
-    seals_[process] = context_.node.blocking.keep(context_.user, std::move(seal));
+    seals_[process] = context_.blocking.keep(std::move(seal));
   }
 }
 
@@ -130,8 +134,9 @@ void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd fi
     channel->send({.kind = Kind::accepted});
     found->second->offer(std::move(imported));
   };
-  prepare_for_import(context_, with_seal(process, std::move(file)),
-                     context_.imports.imported_files(shift), lifetime_.guard(std::move(answer)));
+  context_.files.prepare_for_import(with_seal(process, std::move(file)),
+                                    context_.imports.imported_files(shift),
+                                    lifetime_.guard(std::move(answer)));
 }
 
 // The keeper holds each userfaultfd too, so that none closes before its process is dead.

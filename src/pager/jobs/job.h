@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/base/lifetime.h"
+#include "pager/files/file_access.h"
 #include "pager/files/mapped_file.h"
-#include "pager/files/offers.h"
 #include "pager/jobs/held_userfaults.h"
 #include "pager/jobs/process.h"
 
@@ -43,6 +43,7 @@ class Job {
   std::unique_ptr<Channel> runner_;
   std::function<void()> over_;
   JobContext context_;
+  RecentFiles recent_files_;
   MappedFiles files_;
   SpaceReaper reaper_;
   HeldUserfaults held_userfaults_;

@@ -17,6 +17,7 @@
 #include "pager/paging/slots.h"
 #include "pager/paging/twins.h"
 #include "pager/unpaged/kernel_files.h"
+#include "pager/unpaged/unpaged_charges.h"
 #include "seal/opener.h"
 #include "store/compressed/tier.h"
 #include "store/file_disk.h"
@@ -74,21 +75,20 @@ struct JobContext {
 
   PagerContext& node;
   uid_t user;
+  BlockingCalls blocking{node.blocking, user};
+  FileAccess files{blocking, node.descriptors, node.leases, node.disk, node.seals};
   JobStatus status;
   Quota quota;
   Scratch scratch;
   /// What the tables of its processes and files take.
   TableBudget::Account tables{node.tables, user, [this] { fail(kTooManyTables); }};
   Patches patches{node.cache.memory, scratch, node.patches};
-  Imports imports{*this, node.timers()};
+  Imports imports{node.timers(), node.cache.memory, files, scratch, tables, status};
   Twins twins{node.timers(), patches, tables, quota.limit()};
   Slots slots{scratch, patches, twins, &imports};
   ahead::Counters run_ahead;
   job::LineUse line_use = job::LineUse::while_quicker;
-  /// The most that one of its processes was seen to have outside the pager, its code included.
-  size_t peak_unpaged_bytes = 0;
-  /// Its part of PagerContext::unpaged_pages.
-  size_t unpaged_pages = 0;
+  UnpagedCharges unpaged{quota, node.unpaged_pages, node.cache.memory.limit()};
 };
 
 }  // namespace pagelend::pager

@@ -47,9 +47,10 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
                    }}),
       calls_(job, space_, userfault_, loader_, evictor_),
       fork_room_(job, space_.residency()),
-      adopter_(job, space_, userfault_, loader_,
+      adopter_(job.node.timers(), job.blocking, job.quota, space_, userfault_, loader_,
                [this](uintptr_t at) { return grant_.prepay(at); }),
-      grant_(job, adopter_, userfault_, program.makes_raw_calls,
+      grant_(job.node.timers(), job.blocking, job.node.cache.memory, job.quota, job.status,
+             adopter_, userfault_, program.makes_raw_calls,
              {.answer = std::bind_front(&Process::answer, this),
               .pass_on =
                   [this](const Call& call) {
@@ -157,7 +158,9 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents,
 }
 
 int Process::open_fork_gate(Fd userfault, uintptr_t page) try {
-  if (!fork_gate_) fork_gate_.emplace(job_, pid(), std::move(userfault), page, userfault_, gates_);
+  if (!fork_gate_)
+    fork_gate_.emplace(job_.node.loop, job_.blocking, job_.status, pid(), std::move(userfault),
+                       page, userfault_, gates_);
   return held_userfaults_.parked_files();
 } catch (const std::system_error& error) {
   job_.fail(error.what());
@@ -174,9 +177,13 @@ void Process::attach(std::unique_ptr<Channel> channel) {
                        .lines_mapped = [this](const auto& answer) { lines_->answered(answer); }});
   adopter_.attach(pid());
   grant_.attach(agent_->orders().grant(), pid());
-  unpaged_watch_.emplace(job_, space_, loader_, adopter_, grant_, pid(), program_.makes_raw_calls);
+  unpaged_watch_.emplace(job_.node.timers(), job_.node.slicer, job_.blocking, job_.unpaged,
+                         job_.status, space_, loader_, adopter_, grant_, pid(),
+                         program_.makes_raw_calls);
   run_ahead_.emplace(job_.node.scouts, pid(), ahead_pages_, job_.run_ahead);
-  lines_.emplace(job_, space_, ahead_pages_, *run_ahead_, *agent_, program_.makes_raw_calls);
+  lines_.emplace(job_.node.loop, job_.node.slicer, job_.node.blocking, job_.node.cache.resident,
+                 job_.quota, job_.status, space_, ahead_pages_, *run_ahead_, *agent_, job_.line_use,
+                 program_.makes_raw_calls);
   unpaged_watch_->left_with_kernel = [this] {
     return take_over_.left_bytes() + (lines_ ? lines_->bytes() : 0);
   };

@@ -54,7 +54,7 @@ nlohmann::json report_of(const JobContext& job) {
       {"peak_resident_bytes", job.quota.peak() * kPageBytes},
       {"peak_touched_bytes", job.status.peak_touched_pages() * kPageBytes},
       {"peak_excess_bytes", job.quota.peak_excess() * kPageBytes},
-      {"peak_unpaged_bytes", job.peak_unpaged_bytes},
+      {"peak_unpaged_bytes", job.unpaged.peak_bytes()},
       {"notes", job.status.notes()},
   };
 }

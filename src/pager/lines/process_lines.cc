@@ -32,16 +32,23 @@ size_t pages_for(size_t lines) {
 
 }  // namespace
 
-ProcessLines::ProcessLines(JobContext& job, AddressSpace& space, ahead::JobPages& pages,
-                           ahead::RunAhead& run_ahead, AgentLink& agent, bool makes_raw_calls)
-    : job_(job),
+ProcessLines::ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocking,
+                           ResidentSet& resident, Quota& quota, JobStatus& status,
+                           AddressSpace& space, ahead::JobPages& pages, ahead::RunAhead& run_ahead,
+                           AgentLink& agent, const job::LineUse& use, bool makes_raw_calls)
+    : loop_(loop),
+      slicer_(slicer),
+      resident_(resident),
+      quota_(quota),
+      status_(status),
       space_(space),
       pages_(pages),
       run_ahead_(run_ahead),
-      patcher_(job.node.timers(), job.node.blocking, agent.channel()),
+      use_(use),
+      patcher_(loop.timers(), blocking, agent.channel()),
       // A thread finds its seat by reading its fs base.
       is_refused_(makes_raw_calls || (getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0),
-      review_(job.node.timers(), [this] { review(); }) {
+      review_(loop.timers(), [this] { review(); }) {
   space_.residency().observer = this;
 }
 
@@ -75,9 +82,9 @@ void ProcessLines::stalled() {
   if (server_) server_->listen();
   if (!review_.running() && !is_refused_) {
     activity_ = {};
-    remote_before_ = job_.status.counters().remote;
-    scouted_before_ = job_.run_ahead.prefetched;
-    written_before_ = job_.status.counters().evicted_dirty;
+    remote_before_ = status_.counters().remote;
+    scouted_before_ = run_ahead_.counters().prefetched;
+    written_before_ = status_.counters().evicted_dirty;
     review_.start_in(Trial::kReviewInterval);
   }
   ++activity_.stalls;
@@ -85,14 +92,14 @@ void ProcessLines::stalled() {
 
 Time ProcessLines::wait_began(pid_t thread, uint64_t address) {
   return (server_ ? server_->take_lost_wait(thread, address) : std::nullopt)
-      .value_or(job_.node.now());
+      .value_or(loop_.timers().now());
 }
 
 void ProcessLines::review() {
   Trial::Activity activity = std::exchange(activity_, {});
-  const PagingCounters& counters = job_.status.counters();
+  const PagingCounters& counters = status_.counters();
   activity.remote_pages = counters.remote - std::exchange(remote_before_, counters.remote);
-  const uint64_t scouted = job_.run_ahead.prefetched;
+  const uint64_t scouted = run_ahead_.counters().prefetched;
   activity.scouted_pages = scouted - std::exchange(scouted_before_, scouted);
   activity.written_pages =
       counters.evicted_dirty - std::exchange(written_before_, counters.evicted_dirty);
@@ -100,7 +107,7 @@ void ProcessLines::review() {
     const LineServer::Counts counts = server_->take_counts();
     activity.lines = counts.used;
     activity.pages -= std::min(activity.pages, counts.promoted);
-    job_.count([&](PagingCounters& total) {
+    status_.count([&](PagingCounters& total) {
       total.lines += counts.fetched;
       total.remote += counts.fetched;
     });
@@ -109,13 +116,12 @@ void ProcessLines::review() {
   }
   if (server_ || is_busy_ || activity.stalls > 0) review_.start_in(Trial::kReviewInterval);
   if (is_busy_) return;
-  trial_.insists = job_.line_use == job::LineUse::always;
-  const Trial::Step step = trial_.review(job_.node.now(), activity, server_.has_value());
+  trial_.insists = use_ == job::LineUse::always;
+  const Trial::Step step = trial_.review(loop_.timers().now(), activity, server_.has_value());
   if (server_ && (step == Trial::Step::end || must_end())) return end();
   if (step != Trial::Step::survey) return;
-  if (is_refused_ || job_.line_use == job::LineUse::never ||
-      hazard_of(patcher_.process()) != Hazard::none) {
-    return trial_.rest(job_.node.now());
+  if (is_refused_ || use_ == job::LineUse::never || hazard_of(patcher_.process()) != Hazard::none) {
+    return trial_.rest(loop_.timers().now());
   }
   is_busy_ = true;
   patcher_.survey([this](const Survey& survey) { use(survey); });
@@ -130,27 +136,24 @@ void ProcessLines::use(const Survey& survey) {
   if (server_ && !survey.loads.empty()) return patch(survey.loads);
   if (survey.share < Trial::kLeastShare) {
     is_busy_ = false;
-    return trial_.rest(job_.node.now());
+    return trial_.rest(loop_.timers().now());
   }
   const auto charged = [this, loads = survey.loads](Charge charge) {
     set_charge(std::move(charge));
     open(loads);
   };
-  job_.quota.charge(pages_for(lines_for(job_.quota)), lifetime_.guard(charged));
+  quota_.charge(pages_for(lines_for(quota_)), lifetime_.guard(charged));
 }
 
 void ProcessLines::open(const std::vector<HotLoad>& loads) try {
   const auto waited = [this](Duration wait) {
-    job_.count([wait](PagingCounters& counters) {
+    status_.count([wait](PagingCounters& counters) {
       ++counters.lines_awaited;
       counters.waits.add(wait);
     });
   };
-  const auto has_room = [this] {
-    return job_.quota.spare() > job_.quota.limit() / kHeadroomDivisor;
-  };
-  server_.emplace(job_.node.loop, job_.node.slicer, patcher_.process(), space_,
-                  lines_for(job_.quota),
+  const auto has_room = [this] { return quota_.spare() > quota_.limit() / kHeadroomDivisor; };
+  server_.emplace(loop_, slicer_, patcher_.process(), space_, lines_for(quota_),
                   LineServer::Hooks{.stalled = std::bind_front(&ProcessLines::on_stall, this),
                                     .waited = waited,
                                     .has_room = has_room,
@@ -173,8 +176,9 @@ void ProcessLines::patch(const std::vector<HotLoad>& loads) {
       if (known != before.end()) load = *known;
     }
     if (loads_.empty()) return end();
-    loads_.size() > before.size() ? trial_.patched(job_.node.now()) : trial_.rest(job_.node.now());
-    job_.count(
+    loads_.size() > before.size() ? trial_.patched(loop_.timers().now())
+                                  : trial_.rest(loop_.timers().now());
+    status_.count(
         [&](PagingCounters& counters) { counters.patched_loads += loads_.size() - before.size(); });
     run_ahead_.use_lines(&*server_, loads_);
     is_busy_ = false;
@@ -188,7 +192,7 @@ void ProcessLines::end() {
     run_ahead_.use_lines(nullptr, {});
     server_.reset();
     set_charge({});
-    trial_.ended(job_.node.now());
+    trial_.ended(loop_.timers().now());
     is_busy_ = false;
   });
 }
@@ -207,7 +211,7 @@ void ProcessLines::on_stall(pid_t thread, const ahead::Stall& stall) {
 }
 
 size_t ProcessLines::prefetch(uint64_t address, size_t pages) {
-  const size_t most = pages == 1 ? kMaxPrefetching : job_.quota.limit() / kHeadroomDivisor;
+  const size_t most = pages == 1 ? kMaxPrefetching : quota_.limit() / kHeadroomDivisor;
   if (prefetching_ + pages > std::clamp(most, kMaxPrefetching, kMaxFilling)) return 0;
   const uint64_t start = address - address / kPageBytes % pages * kPageBytes;
   size_t asked = 0;
@@ -222,7 +226,7 @@ size_t ProcessLines::prefetch(uint64_t address, size_t pages) {
 }
 
 void ProcessLines::set_charge(Charge charge) {
-  job_.node.cache.resident.add_fixed(static_cast<ptrdiff_t>(charge.pages() - charge_.pages()));
+  resident_.add_fixed(static_cast<ptrdiff_t>(charge.pages() - charge_.pages()));
   charge_ = std::move(charge);
 }
 

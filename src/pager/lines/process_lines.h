@@ -3,8 +3,10 @@
 #include "ahead/run_ahead.h"
 #include "lines/trial.h"
 #include "pager/jobs/agent_link.h"
+#include "pager/limits/quota.h"
 #include "pager/lines/line_server.h"
 #include "pager/lines/patcher.h"
+#include "pager/paging/job_status.h"
 
 namespace pagelend::pager {
 
@@ -13,8 +15,10 @@ namespace pagelend::pager {
 class ProcessLines final : private PageObserver {
  public:
   /// A program that makes memory system calls of its own gets none: its agent would not see them.
-  ProcessLines(JobContext& job, AddressSpace& space, ahead::JobPages& pages,
-               ahead::RunAhead& run_ahead, AgentLink& agent, bool makes_raw_calls);
+  ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocking, ResidentSet& resident,
+               Quota& quota, JobStatus& status, AddressSpace& space, ahead::JobPages& pages,
+               ahead::RunAhead& run_ahead, AgentLink& agent, const job::LineUse& use,
+               bool makes_raw_calls);
   ~ProcessLines() override;
 
   /// Call it with false before reading the userfaultfd, which lets a thread that has changed its
@@ -43,10 +47,16 @@ class ProcessLines final : private PageObserver {
   size_t prefetch(uint64_t address, size_t pages);
   void set_charge(Charge charge);
 
-  JobContext& job_;
+  EventLoop& loop_;
+  Slicer& slicer_;
+  ResidentSet& resident_;
+  Quota& quota_;
+  JobStatus& status_;
   AddressSpace& space_;
   ahead::JobPages& pages_;
   ahead::RunAhead& run_ahead_;
+  /// The job's user may change it at any time.
+  const job::LineUse& use_;
   /// For the window.
   Charge charge_;
   std::optional<LineServer> server_;

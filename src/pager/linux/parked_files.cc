@@ -24,7 +24,7 @@ bool send_files(int socket, std::span<const int> files) {
 
 }  // namespace
 
-ParkedFiles::ParkedFiles(BlockingPool& blocking, uid_t user) : blocking_(blocking), user_(user) {
+ParkedFiles::ParkedFiles(BlockingCalls blocking) : blocking_(blocking) {
   int ends[2] = {-1, -1};
   socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends);
   sender_ = Fd(ends[0]);
@@ -54,7 +54,7 @@ bool ParkedFiles::keep_only(std::span<const int> files) {
   const auto drop = [old, receiver = receiver_] {
     for (size_t i = 0; i < old; ++i) recv(receiver->get(), nullptr, 0, MSG_DONTWAIT);
   };
-  blocking_.run(user_, drop, lifetime_.guard([this] { dropping_ = false; }));
+  blocking_.run(drop, lifetime_.guard([this] { dropping_ = false; }));
   return true;
 }
 

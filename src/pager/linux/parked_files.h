@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "pager/linux/blocking_pool.h"
+#include "pager/linux/blocking_calls.h"
 
 namespace pagelend::pager {
 
@@ -10,7 +10,7 @@ namespace pagelend::pager {
 /// socket. Each of a job's processes ties it to its memory: agent/memory_anchor.h says how.
 class ParkedFiles {
  public:
-  ParkedFiles(BlockingPool& blocking, uid_t user);
+  ParkedFiles(BlockingCalls blocking);
 
   /// The user may have it, and can only harm their own job with it. It is negative if the daemon
   /// had no descriptor left.
@@ -24,8 +24,7 @@ class ParkedFiles {
   bool keep_only(std::span<const int> files);
 
  private:
-  BlockingPool& blocking_;
-  uid_t user_;
+  BlockingCalls blocking_;
   Fd sender_;
   std::shared_ptr<Fd> receiver_;
   size_t messages_ = 0;

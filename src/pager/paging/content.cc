@@ -4,6 +4,7 @@
 
 #include "pager/files/mapped_file.h"
 #include "pager/paging/page_table.h"
+#include "pager/paging/slots.h"
 
 namespace pagelend::pager {
 

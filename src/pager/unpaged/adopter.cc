@@ -15,24 +15,25 @@ bool may_hold_pages(const KernelMapping& mapping) {
 
 }  // namespace
 
-Adopter::Adopter(JobContext& job, AddressSpace& space, Userfault& userfault, const Loader& loader,
-                 std::function<bool(uintptr_t)> prepay)
-    : job_(job),
+Adopter::Adopter(Timers& timers, BlockingCalls blocking, Quota& quota, AddressSpace& space,
+                 Userfault& userfault, const Loader& loader, std::function<bool(uintptr_t)> prepay)
+    : timers_(timers),
+      blocking_(blocking),
+      quota_(quota),
       space_(space),
       userfault_(userfault),
       loader_(loader),
       prepay_(std::move(prepay)),
-      go_on_(job.node.timers(), [this] { go_on(); }) {}
+      go_on_(timers, [this] { go_on(); }) {}
 
 template <class Look, class Use>
 void Adopter::look(Look look, Use use) {
   ++looking_;
-  job_.node.blocking.fetch(job_.user, std::move(look),
-                           lifetime_.guard([this, use = std::move(use)](const auto& seen) {
-                             --looking_;
-                             if (!loader_.paused()) use(seen);
-                             go_on();
-                           }));
+  blocking_.fetch(std::move(look), lifetime_.guard([this, use = std::move(use)](const auto& seen) {
+    --looking_;
+    if (!loader_.paused()) use(seen);
+    go_on();
+  }));
 }
 
 // The flags: watched, marked with kNeverPagedAdvice, wiped or omitted on fork, locked, a growing
@@ -103,8 +104,7 @@ void Adopter::adopt_growth_at(uintptr_t address) {
       adopt(gap);
     }
   };
-  job_.node.blocking.fetch(
-      job_.user, [pid = pid_] { return read_mappings(pid, "maps"); }, lifetime_.guard(adopt_gap));
+  blocking_.fetch([pid = pid_] { return read_mappings(pid, "maps"); }, lifetime_.guard(adopt_gap));
 }
 
 void Adopter::avoid(Range range) {
@@ -185,17 +185,17 @@ bool Adopter::has_room() {
   constexpr size_t kFewPages = 256;
   if (room_.pages() > 0) return true;
   if (!asked_at_) {
-    asked_at_ = job_.node.now();
-    job_.quota.charge(job_.quota.longest_run(), lifetime_.guard([this](Charge charge) {
+    asked_at_ = timers_.now();
+    quota_.charge(quota_.longest_run(), lifetime_.guard([this](Charge charge) {
       asked_at_.reset();
       room_ = std::move(charge);
       go_on_.soon();
     }));
-  } else if (job_.node.now() - *asked_at_ >= kPatience && space_.residency().size() < kFewPages) {
-    job_.quota.charge_unbidden(kFewPages);
-    room_ = Charge(job_.quota, kFewPages);
+  } else if (timers_.now() - *asked_at_ >= kPatience && space_.residency().size() < kFewPages) {
+    quota_.charge_unbidden(kFewPages);
+    room_ = Charge(quota_, kFewPages);
   }
-  if (room_.pages() == 0) go_on_.no_later_than(job_.node.now() + kPatience / 4);
+  if (room_.pages() == 0) go_on_.no_later_than(timers_.now() + kPatience / 4);
   return room_.pages() > 0;
 }
 

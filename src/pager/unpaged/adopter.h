@@ -1,5 +1,7 @@
 #pragma once
 
+#include "pager/limits/quota.h"
+#include "pager/linux/blocking_calls.h"
 #include "pager/linux/proc_maps.h"
 #include "pager/paging/loader.h"
 
@@ -11,8 +13,8 @@ namespace pagelend::pager {
 class Adopter {
  public:
   /// `prepay` is called before a page is charged. If it gives false, room is made for that first.
-  Adopter(JobContext& job, AddressSpace& space, Userfault& userfault, const Loader& loader,
-          std::function<bool(uintptr_t)> prepay);
+  Adopter(Timers& timers, BlockingCalls blocking, Quota& quota, AddressSpace& space,
+          Userfault& userfault, const Loader& loader, std::function<bool(uintptr_t)> prepay);
 
   /// Nothing is adopted before this.
   void attach(pid_t pid) { pid_ = pid; }
@@ -49,7 +51,9 @@ class Adopter {
   template <class Look, class Use>
   void look(Look look, Use use);
 
-  JobContext& job_;
+  Timers& timers_;
+  BlockingCalls blocking_;
+  Quota& quota_;
   AddressSpace& space_;
   Userfault& userfault_;
   const Loader& loader_;

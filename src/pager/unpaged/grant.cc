@@ -17,21 +17,26 @@ constexpr Duration kSettled = 2s;
 
 }  // namespace
 
-Grant::Grant(JobContext& job, Adopter& adopter, Userfault& userfault, bool makes_raw_calls,
+Grant::Grant(Timers& timers, BlockingCalls blocking, Memory& memory, Quota& quota,
+             JobStatus& status, Adopter& adopter, Userfault& userfault, bool makes_raw_calls,
              Hooks hooks)
-    : job_(job),
+    : timers_(timers),
+      blocking_(blocking),
+      memory_(memory),
+      quota_(quota),
+      status_(status),
       adopter_(adopter),
       userfault_(userfault),
       makes_raw_calls_(makes_raw_calls),
       hooks_(std::move(hooks)),
-      reservation_(job.node.timers(), job.quota,
+      reservation_(timers, quota,
                    {.revoke = [this] { take_over(); },
                     .anonymous_pages = [this] { return own_pages_in(size_of(pid_)); }}),
-      for_children_(job.node.timers(), job.quota, {.revoke = [this] { take_over(); }}),
-      shared_blocks_(job.node.timers(), job.quota, userfault, [this] { take_over(); }),
-      grew_at_(job.node.now()),
-      await_hooks_(job.node.timers(), [this] { await_hooks(); }),
-      expire_forks_(job.node.timers(), [this] {
+      for_children_(timers, quota, {.revoke = [this] { take_over(); }}),
+      shared_blocks_(timers, quota, userfault, [this] { take_over(); }),
+      grew_at_(timers.now()),
+      await_hooks_(timers, [this] { await_hooks(); }),
+      expire_forks_(timers, [this] {
         forks_ = 0;
         for_children_.shrink(SIZE_MAX);
       }) {}
@@ -114,7 +119,7 @@ bool Grant::intercept(const Call& call) {
   } else if (call.kind == Kind::fork) {
     prepare_fork(call.value == job::Call::kMayProtect);
   } else if (call.kind == Kind::lock) {
-    finish(locked_bytes(pid_) + call.range.bytes() <= job_.quota.limit() * kPageBytes / 8, 1);
+    finish(locked_bytes(pid_) + call.range.bytes() <= quota_.limit() * kPageBytes / 8, 1);
   } else {
     call_.reset();
     if (call.kind == Kind::on_fork) forget(call.range);
@@ -130,7 +135,7 @@ size_t Grant::pages_for(const ProcessSize& size, size_t more_bytes) const {
 }
 
 size_t Grant::slack_for(size_t pages) const {
-  return std::min(pages / 8 + kLeastSlackPages, job_.quota.spare() / 16);
+  return std::min(pages / 8 + kLeastSlackPages, quota_.spare() / 16);
 }
 
 size_t Grant::own_pages_in(const ProcessSize& size) const {
@@ -143,8 +148,8 @@ void Grant::cover(size_t more_bytes) {
   const ProcessSize size = size_of(pid_);
   const size_t needed = pages_for(size, more_bytes);
   const size_t missing = needed - std::min(needed, pages());
-  if (size.writable == 0 || missing > job_.quota.spare()) return take_over();
-  const size_t wanted = needed + std::min(slack_for(needed), job_.quota.spare() - missing);
+  if (size.writable == 0 || missing > quota_.spare()) return take_over();
+  const size_t wanted = needed + std::min(slack_for(needed), quota_.spare() - missing);
   if (wanted <= pages()) return finish(true);
   reservation_.grow(wanted - pages(), [this](bool fits) { finish(fits); });
 }
@@ -153,9 +158,9 @@ void Grant::cover(size_t more_bytes) {
 // small part of the node's spare memory is cheaper.
 void Grant::prepare_fork(bool may_protect) {
   const size_t own = own_pages_in(size_of(pid_));
-  if (!may_protect || own < std::max(job_.quota.spare() / 32, 4 * kLeastSlackPages))
+  if (!may_protect || own < std::max(quota_.spare() / 32, 4 * kLeastSlackPages))
     return reserve_for_child();
-  shared_blocks_.protect(job_.node.blocking, job_.user, pid_, reservation_, [this] {
+  shared_blocks_.protect(blocking_, pid_, reservation_, [this] {
     if (is_kernels()) reserve_for_child();
   });
 }
@@ -182,8 +187,8 @@ void Grant::finish(bool fits, int64_t result) {
 }
 
 void Grant::count_used(size_t pages) {
-  if (pages > used_pages_) grew_at_ = job_.node.now();
-  job_.add_touched(static_cast<ptrdiff_t>(pages - std::exchange(used_pages_, pages)));
+  if (pages > used_pages_) grew_at_ = timers_.now();
+  status_.add_touched(static_cast<ptrdiff_t>(pages - std::exchange(used_pages_, pages)));
 }
 
 void Grant::review(const ProcessSize& size) {
@@ -199,13 +204,13 @@ void Grant::review(const ProcessSize& size) {
 
 // Paged, it would be charged only for what it touches.
 bool Grant::is_wasteful() const {
-  const Memory& memory = job_.node.cache.memory;
+  const Memory& memory = memory_;
   const size_t unused = pages() - used_pages_;
-  if (job_.quota.is_short()) {
-    return unused > std::min(std::max(used_pages_, kLeastSlackPages), job_.quota.limit() / 32);
+  if (quota_.is_short()) {
+    return unused > std::min(std::max(used_pages_, kLeastSlackPages), quota_.limit() / 32);
   }
   const bool guests_want_it = memory.hosted() > 0 && memory.free() < memory.limit() / 32;
-  return guests_want_it && unused > memory.limit() / 8 && job_.node.now() - grew_at_ > kSettled;
+  return guests_want_it && unused > memory.limit() / 8 && timers_.now() - grew_at_ > kSettled;
 }
 
 // A hook that starts after the lower limit has been published obeys it. Any other spoils the try.
@@ -222,14 +227,14 @@ void Grant::shrink_to_need() {
 void Grant::take_over() {
   if (!is_kernels()) return;
   holder_ = Holder::changing;
-  revoked_at_ = job_.node.now();
+  revoked_at_ = timers_.now();
   publish();
   await_hooks_.soon();
 }
 
 // Once the hook that is under way has ended or called, every other waits for us.
 void Grant::await_hooks() {
-  const Duration waited = job_.node.now() - revoked_at_;
+  const Duration waited = timers_.now() - revoked_at_;
   const bool must_wait = shared_ == nullptr || (shared_->hooks % 2 == 1 && !call_);
   if ((must_wait && waited < kMaxHookTime) || shared_blocks_.is_protecting()) {
     return await_hooks_.start_in(kRetryDelay + std::min(waited, kMaxHookTime) / 4);

@@ -1,6 +1,9 @@
 #pragma once
 
 #include "pager/jobs/calls.h"
+#include "pager/limits/quota.h"
+#include "pager/linux/blocking_calls.h"
+#include "pager/paging/job_status.h"
 #include "pager/unpaged/adopter.h"
 #include "pager/unpaged/shared_blocks.h"
 
@@ -17,7 +20,8 @@ class Grant {
     std::function<void(const Call&)> pass_on;
   };
 
-  Grant(JobContext& job, Adopter& adopter, Userfault& userfault, bool makes_raw_calls, Hooks hooks);
+  Grant(Timers& timers, BlockingCalls blocking, Memory& memory, Quota& quota, JobStatus& status,
+        Adopter& adopter, Userfault& userfault, bool makes_raw_calls, Hooks hooks);
 
   Grant(const Grant&) = delete;
   Grant& operator=(const Grant&) = delete;
@@ -74,7 +78,11 @@ class Grant {
   void release_all();
   void on_taken_over();
 
-  JobContext& job_;
+  Timers& timers_;
+  BlockingCalls blocking_;
+  Memory& memory_;
+  Quota& quota_;
+  JobStatus& status_;
   Adopter& adopter_;
   Userfault& userfault_;
   bool makes_raw_calls_;
@@ -91,7 +99,7 @@ class Grant {
   SharedBlocks shared_blocks_;
   /// Threads that are about to fork.
   size_t forks_ = 0;
-  /// Its part of JobContext::touched_pages, and when that last rose.
+  /// Its part of the job's touched pages, and when that last rose.
   size_t used_pages_ = 0;
   Time grew_at_;
   Time revoked_at_;

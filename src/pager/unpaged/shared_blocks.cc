@@ -67,7 +67,7 @@ void SharedBlocks::inherit(const SharedBlocks& parent) {
   pages_ = parent.pages_;
 }
 
-void SharedBlocks::protect(BlockingPool& blocking, uid_t user, pid_t pid, Reservation& own,
+void SharedBlocks::protect(BlockingCalls blocking, pid_t pid, Reservation& own,
                            std::function<void()> done) {
   if (!family_) join(std::make_shared<Family>(timers_, quota_));
   std::set<uintptr_t> known;
@@ -85,7 +85,7 @@ void SharedBlocks::protect(BlockingPool& blocking, uid_t user, pid_t pid, Reserv
     userfault_.wake_all();
     done();
   };
-  blocking.fetch(user, std::bind_front(protect_blocks, pid, userfault_, std::move(known)),
+  blocking.fetch(std::bind_front(protect_blocks, pid, userfault_, std::move(known)),
                  lifetime_.guard(share));
 }
 

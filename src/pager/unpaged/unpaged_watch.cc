@@ -30,9 +30,13 @@ bool is_worth_noting(pid_t pid, const KernelMapping& mapping) {
 
 }  // namespace
 
-UnpagedWatch::UnpagedWatch(JobContext& job, AddressSpace& space, const Loader& loader,
-                           Adopter& adopter, Grant& grant, pid_t pid, bool makes_raw_calls)
-    : job_(job),
+UnpagedWatch::UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blocking,
+                           UnpagedCharges& charges, JobStatus& status, AddressSpace& space,
+                           const Loader& loader, Adopter& adopter, Grant& grant, pid_t pid,
+                           bool makes_raw_calls)
+    : blocking_(blocking),
+      charges_(charges),
+      status_(status),
       space_(space),
       loader_(loader),
       adopter_(adopter),
@@ -40,19 +44,18 @@ UnpagedWatch::UnpagedWatch(JobContext& job, AddressSpace& space, const Loader& l
       pid_(pid),
       makes_raw_calls_(makes_raw_calls),
       explained_(kUsualBytes),
-      check_(job.node.slicer, [this] { check(); }),
-      next_check_(job.node.timers(), [this] { check_.ask(); }) {
+      check_(slicer, [this] { check(); }),
+      next_check_(timers, [this] { check_.ask(); }) {
   next_check_.start_in(kCloseInterval);
 }
 
 template <class Look, class Use>
 void UnpagedWatch::look(Look look, Use use) {
   ++looking_;
-  job_.node.blocking.fetch(job_.user, std::move(look),
-                           lifetime_.guard([this, use = std::move(use)](const auto& seen) {
-                             --looking_;
-                             use(seen);
-                           }));
+  blocking_.fetch(std::move(look), lifetime_.guard([this, use = std::move(use)](const auto& seen) {
+    --looking_;
+    use(seen);
+  }));
 }
 
 size_t UnpagedWatch::bytes_outside(const ProcessSize& size) const {
@@ -67,16 +70,16 @@ void UnpagedWatch::check() {
   grant_.review(size);
   const size_t outside = bytes_outside(size);
   const size_t before = charged_;
-  charge_for(outside);
+  charges_.set(charged_, (outside - std::min(outside, kUsualBytes)) / kPageBytes);
   next_check_.start_in(makes_raw_calls_ || charged_ > before + kRunPages ? kCloseInterval
                                                                          : kInterval);
-  job_.peak_unpaged_bytes = std::max(job_.peak_unpaged_bytes, outside - size.page_tables);
+  charges_.saw(outside - size.page_tables);
   if (looking_ > 0 || loader_.paused() || adopter_.is_busy()) return;
   if (const auto unexplained = std::exchange(unexplained_, {})) {
     const size_t left = std::min(outside, *unexplained);
     explained_ = left + std::max(left / 2, kWorthNotingBytes);
   }
-  if (outside <= explained_ || !belongs_to(pid_, job_.user)) return;
+  if (outside <= explained_ || !belongs_to(pid_, blocking_.user())) return;
   // smaps walks all page tables, which takes long in a large process, so only adoption reads it.
   look([pid = pid_, file = adopts() ? "smaps" : "maps"] { return read_mappings(pid, file); },
        [this, outside](const std::vector<KernelMapping>& mappings) {
@@ -84,22 +87,6 @@ void UnpagedWatch::check() {
          unexplained_ = outside;
          inspect(mappings);
        });
-}
-
-void UnpagedWatch::charge_for(size_t outside_bytes) {
-  const auto room = [&](size_t limit, size_t charged) {
-    return 3 * limit / 8 - (charged - charged_);
-  };
-  set_charge(std::min({(outside_bytes - std::min(outside_bytes, kUsualBytes)) / kPageBytes,
-                       room(job_.quota.limit(), job_.unpaged_pages),
-                       room(job_.node.cache.memory.limit(), job_.node.unpaged_pages.total())}));
-}
-
-void UnpagedWatch::set_charge(size_t pages) {
-  if (pages > charged_) job_.quota.charge_unbidden(pages - charged_);
-  if (pages < charged_) job_.quota.release(charged_ - pages);
-  job_.unpaged_pages += pages - charged_;
-  job_.node.unpaged_pages.set(charged_, pages);
 }
 
 void UnpagedWatch::inspect(const std::vector<KernelMapping>& mappings) {
@@ -128,7 +115,8 @@ void UnpagedWatch::inspect(const std::vector<KernelMapping>& mappings) {
         return names;
       },
       [this](const std::vector<std::string>& names) {
-        for (const std::string& name : names) job_.note(fmt::format("{} could not be paged", name));
+        for (const std::string& name : names)
+          status_.note(fmt::format("{} could not be paged", name));
       });
 }
 

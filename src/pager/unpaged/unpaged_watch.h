@@ -1,22 +1,26 @@
 #pragma once
 
+#include "pager/linux/blocking_calls.h"
+#include "pager/paging/job_status.h"
 #include "pager/unpaged/grant.h"
+#include "pager/unpaged/unpaged_charges.h"
 
 namespace pagelend::pager {
 
 /// Compares a process's size, as /proc gives it, with what the pager has put there. What cannot be
-/// paged is charged to the job all the same, up to three eighths of its memory, and is named in the
+/// paged is charged to the job all the same, and is named in the
 /// job's report. Mappings are read in the blocking pool, since that can take long and waits for the
 /// process.
 class UnpagedWatch {
  public:
   /// If the program makes raw calls, anonymous memory that is found outside the pager is adopted.
-  UnpagedWatch(JobContext& job, AddressSpace& space, const Loader& loader, Adopter& adopter,
+  UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blocking, UnpagedCharges& charges,
+               JobStatus& status, AddressSpace& space, const Loader& loader, Adopter& adopter,
                Grant& grant, pid_t pid, bool makes_raw_calls);
 
   UnpagedWatch(const UnpagedWatch&) = delete;
   UnpagedWatch& operator=(const UnpagedWatch&) = delete;
-  ~UnpagedWatch() { set_charge(0); }
+  ~UnpagedWatch() { charges_.set(charged_, 0); }
 
   /// Gives the bytes of the process's mapped files that a Reservation pays for.
   std::function<size_t()> left_with_kernel;
@@ -25,13 +29,13 @@ class UnpagedWatch {
   size_t bytes_outside(const ProcessSize& size) const;
   bool adopts() const { return makes_raw_calls_ && !grant_.is_open(); }
   void check();
-  void charge_for(size_t outside_bytes);
-  void set_charge(size_t pages);
   template <class Look, class Use>
   void look(Look look, Use use);
   void inspect(const std::vector<KernelMapping>& mappings);
 
-  JobContext& job_;
+  BlockingCalls blocking_;
+  UnpagedCharges& charges_;
+  JobStatus& status_;
   AddressSpace& space_;
   const Loader& loader_;
   Adopter& adopter_;

@@ -1,7 +1,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
-#include "pager/files/offers.h"
+#include "pager/files/file_access.h"
 #include "seal/sealer.h"
 #include "unit/pager/live_job.h"
 
@@ -17,8 +17,9 @@ struct WriterTest : testing::Test, LiveJob {
     fuzz::write_file(path, std::vector<std::byte>(100 * kPageBytes, std::byte{1}));
     std::filesystem::permissions(path, std::filesystem::perms::owner_all);
     seal_file(path, 1, [](uint64_t) {});
-    prepare_for_import(job, {Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))}, {},
-                       [this](const auto& file) { imported = job.imports.import(file, 0); });
+    job.files.prepare_for_import(
+        {Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))}, {},
+        [this](const auto& file) { imported = job.imports.import(file, 0); });
     ASSERT_TRUE(turn_until(live.loop, [this] { return imported != nullptr; }));
     imported->import.use(0, imported->import.pages());
   }

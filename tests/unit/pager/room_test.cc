@@ -91,7 +91,7 @@ struct SmallFileTest : testing::Test, LiveJob {
 
   fuzz::Folder lender_dir;
   Node lender{live.loop, lender_config()};
-  RecentFiles files{job};
+  RecentFiles files{timers, cache.memory, cache.owner, job.files, job.tables};
 };
 
 TEST_F(SmallFileTest, IsLentAsItIsReadOnlyWhileTheNodeHasRoom) {

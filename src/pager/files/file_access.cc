@@ -1,0 +1,72 @@
+#include "pager/files/file_access.h"
+
+#include "seal/file_system.h"
+
+namespace pagelend::pager {
+
+void FileAccess::prepare(Offer offer, std::function<void(OfferedFile&)> steps, Prepared done) {
+  const auto file = blocking_.keep(
+      OfferedFile{.shown = std::move(offer.file), .shown_seal = std::move(offer.seal)});
+  const auto work = [&offered = *file, steps = std::move(steps)] {
+    try {
+      offered.examine();
+      steps(offered);
+    } catch (const std::runtime_error& error) {
+      offered.why_not = error.what();
+    }
+  };
+  blocking_.run(work, [file, done = std::move(done)] { done(file); });
+}
+
+// A node that shares nothing needs a seal only in place of a lease.
+void FileAccess::prepare_for_paging(Offer offer, bool is_mapped, Prepared done) {
+  const auto steps = [&disk = disk_, trust = seals_.trust_of(blocking_.user()),
+                      shares = seals_.shares(), is_mapped](OfferedFile& offered) {
+    if (shares || !FileSystem(offered.shown.get()).shows_every_writer()) offered.find_seal(trust);
+    offered.secure(disk);
+    if (is_mapped) offered.find_name_in_proc();
+  };
+  prepare(std::move(offer), steps, std::move(done));
+}
+
+void FileAccess::prepare_for_leaving(Offer& offer, Prepared done) {
+  prepare(std::move(offer), &OfferedFile::keep_for_later, std::move(done));
+}
+
+void FileAccess::prepare_for_mapping(Offer& offer, Prepared done) {
+  prepare_for_paging(std::move(offer), false, std::move(done));
+}
+
+void FileAccess::prepare_again(OfferedFile& left, bool is_mapped, Prepared done) {
+  prepare_for_paging({std::move(left.shown), std::move(left.shown_seal)}, is_mapped,
+                     std::move(done));
+}
+
+// No writer of an unsealed file ever meets a lease.
+void FileAccess::prepare_for_import(Offer offer, std::set<OfferedFile::Id> known, Prepared done) {
+  const auto steps = [&disk = disk_, trust = seals_.trust_of(blocking_.user()),
+                      shares = seals_.shares(), known = std::move(known)](OfferedFile& offered) {
+    if (!shares || known.contains(offered.id())) return;
+    offered.find_seal(trust);
+    if (offered.seal) offered.secure(disk);
+  };
+  prepare(std::move(offer), steps, std::move(done));
+}
+
+std::unique_ptr<PageSet> FileAccess::open_shared(const std::shared_ptr<OfferedFile>& file,
+                                                 size_t shift) {
+  return seals_.open({.seal = {file, &file->seal.value()},
+                      .content = open_content(file),
+                      .is_unchanged =
+                          [file] {
+                            file->has_damaged_seal = true;
+                            return file->is_unchanged();
+                          }},
+                     shift);
+}
+
+std::shared_ptr<DiskFile> FileAccess::open_content(const std::shared_ptr<OfferedFile>& file) {
+  return disk_.open_for_reading({file, &file->content}, file->status.st_dev);
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <set>
+
+#include "pager/files/file_leases.h"
+#include "pager/files/offered_file.h"
+#include "pager/linux/blocking_calls.h"
+#include "seal/opener.h"
+#include "store/file_disk.h"
+
+namespace pagelend::pager {
+
+/// Gets the file ready, or sets its `why_not`. It is called later, even if the job has gone.
+using Prepared = std::function<void(const std::shared_ptr<OfferedFile>&)>;
+
+/// The job's own descriptors of a file, and of its seal if it has found one.
+struct Offer {
+  Fd file;
+  Fd seal;
+};
+
+/// What the seal and the hints of a shared file take, at most.
+inline size_t shared_table_bytes(uint64_t file_bytes) {
+  return file_bytes / kPageBytes / kRunPages * 48;
+}
+
+/// Opens the files that one job shows to the node, with its user's rights and within that user's
+/// share of threads and descriptors.
+class FileAccess {
+ public:
+  FileAccess(BlockingCalls blocking, DescriptorBudget& descriptors, FileLeases& leases,
+             FileDisk& disk, SealOpener& seals)
+      : blocking_(blocking),
+        descriptors_(descriptors),
+        leases_(leases),
+        disk_(disk),
+        seals_(seals) {}
+
+  /// These take the offer's descriptors. For leaving with the kernel, the file is only examined.
+  void prepare_for_leaving(Offer& offer, Prepared done);
+  void prepare_for_mapping(Offer& offer, Prepared done);
+  /// For a file that has been prepared for leaving, and is to be paged after all. With `is_mapped`,
+  /// it must be recognised among a process's mappings.
+  void prepare_again(OfferedFile& left, bool is_mapped, Prepared done);
+  /// It is leased only if it has a seal, and is none of the `known` files.
+  void prepare_for_import(Offer offer, std::set<OfferedFile::Id> known, Prepared done);
+
+  /// The pages of a prepared file that has a seal, from byte `shift` on.
+  std::unique_ptr<PageSet> open_shared(const std::shared_ptr<OfferedFile>& file, size_t shift);
+  std::shared_ptr<DiskFile> open_content(const std::shared_ptr<OfferedFile>& file);
+  /// Null if the user may not keep the file's descriptors.
+  DescriptorBudget::Ticket ticket_for(const OfferedFile& file) {
+    return descriptors_.take_for_file(blocking_.user(), file.descriptors(), file.bytes());
+  }
+  FileLeases& leases() { return leases_; }
+  FileDisk& disk() { return disk_; }
+
+ private:
+  void prepare(Offer offer, std::function<void(OfferedFile&)> steps, Prepared done);
+  void prepare_for_paging(Offer offer, bool is_mapped, Prepared done);
+
+  BlockingCalls blocking_;
+  DescriptorBudget& descriptors_;
+  FileLeases& leases_;
+  FileDisk& disk_;
+  SealOpener& seals_;
+};
+
+}  // namespace pagelend::pager
