@@ -25,7 +25,9 @@ or a waiting thread may stand there. So the jump borrows the next bytes unchange
 |---|---|
 | Hold all threads by `ptrace`, and write through `/proc` (867979d) | Worked. But a stop cuts a blocked `write` short, and a default must not make a careless program lose output. |
 | Two bytes that loop, then the rest, then the first two | Not built: a fork in between leaves the child looping. |
-| **One compare-and-swap by the agent's thread, inside one cache line** | Chosen. A load that straddles 64 bytes is not patched. This rests on how processors behave, since the manuals ask more of code that another core changes. |
+| One compare-and-swap by the agent's thread, inside one cache line (in c731b23) | It never failed, but the manuals ask more of code that another core changes. |
+| `int3` first, as the kernel patches itself | Not built: it needs a handler for `SIGTRAP`, and kills a thread that blocks signals. |
+| **Move the page aside, change it there, serialise, and move it back** | Chosen. `MREMAP_DONTUNMAP` leaves the file's mapping behind, so threads run the original code meanwhile. A page that anyone else has changed is therefore left alone. |
 
 ## How a thread waits
 
@@ -43,6 +45,18 @@ Each of these has a scenario in `tests/jobs/probers.cc` that fails without its g
   a fault. The first plan was to have eviction report that, but an abandoned load and a fork do the same. So the kernel's
   `pagemap` is asked before a writable page is marked.
 - `mprotect` raises no event. The agent keeps a list of what it has made unreadable.
+
+A library's own `syscall` instruction gets past that list.
+
+| Way to notice it | Verdict |
+|---|---|
+| Ask the kernel at each load | A system call for each of kraken2's 5.6 million misses, and `PROCMAP_QUERY` needs Linux 6.11. |
+| `perf`'s records of mappings, whose count a stub could read | They need a ring for each thread or core, and a stub would have to read them all. |
+| A seccomp filter | It cannot be removed, passes to children, and takes setuid from them. |
+| **Search the code, and give no lines where a call's number is risky or unknown** | Chosen. The number is traced back through moves and jumps within 4 KB, since libgomp keeps `futex`'s in a register. The loader's hook for debuggers pauses lines before more code comes. |
+
+The search reads code as compilers write it. It would miss a `syscall` hidden inside another instruction, or one that a distant or
+indirect jump reaches with another number than all the near ways give.
 
 ## When it pays
 

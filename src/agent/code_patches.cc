@@ -1,10 +1,13 @@
 #include "agent/code_patches.h"
 
+#include <fcntl.h>
+#include <linux/membarrier.h>
 #include <sys/mman.h>
 #include <sys/uio.h>
 
 #include <cstring>
 
+#include "agent/libc.h"
 #include "agent/system.h"
 
 namespace pagelend::agent {
@@ -12,60 +15,95 @@ namespace {
 
 using lines::Patch;
 
-constinit std::atomic<int> unloading = 0;
-/// The process that is setting a patch, or 0. A forked child may inherit its parent's.
-constinit std::atomic<long> patching = 0;
+/// Far from where the kernel puts mappings, so that it takes no place that the program has just
+/// unmapped and means to map again.
+constexpr uintptr_t kPreferredWorkplace = uintptr_t{0x2a5c} << 32U;
+
+/// Pages that differ from their files by patches alone. Unused places are 0.
+constinit std::array<uintptr_t, lines::Window::kMaxPatches> patched_pages{};
 
 // The code may have been unmapped.
-bool is_at(uintptr_t address, const uint8_t* expected, size_t bytes) {
+bool is_at(uintptr_t address, std::span<const uint8_t> expected) {
   uint8_t code[Patch::kMaxBytes];
-  const iovec to{code, bytes};
-  const iovec from{reinterpret_cast<void*>(address), bytes};
-  return sys(SYS_process_vm_readv, sys(SYS_gettid), &to, 1, &from, 1, 0) ==
-             static_cast<long>(bytes) &&
-         std::memcmp(code, expected, bytes) == 0;
+  const iovec to{code, expected.size()};
+  const iovec from{reinterpret_cast<void*>(address), expected.size()};
+  return sys(SYS_process_vm_readv, sys(SYS_gettid), &to, 1, &from, 1, 0) == std::ssize(expected) &&
+         std::memcmp(code, expected.data(), expected.size()) == 0;
 }
 
-// One store inside a cache line replaces one instruction, so every thread runs the old or the new.
-// The second mprotect interrupts the other cores, which then fetch the code anew.
-bool replace(uintptr_t address, const uint8_t* code, size_t bytes) {
+// The page has just been read, so it is present.
+bool is_as_in_its_file(uintptr_t page) {
+  constexpr uint64_t kFilePage = uint64_t{1} << 61U;
+  const long file = sys(SYS_open, "/proc/thread-self/pagemap", O_RDONLY | O_CLOEXEC);
+  uint64_t entry = 0;
+  sys(SYS_pread64, file, &entry, sizeof entry, page / kOsPageBytes * sizeof entry);
+  sys(SYS_close, file);
+  return (entry & kFilePage) != 0;
+}
+
+// No byte changes where a thread can run it. The page is moved aside, and meanwhile the threads run
+// the file's own code, which must mean the same. It is changed there, every core is serialised, as
+// the processor's manuals ask of new code, and it is moved back in one step.
+bool replace(uintptr_t address, std::span<const uint8_t> code) {
+  constexpr int kMove = MREMAP_MAYMOVE | MREMAP_FIXED;
   const uintptr_t page = round_down(address, kOsPageBytes);
-  if (failed(sys(SYS_mprotect, page, kOsPageBytes, PROT_READ | PROT_WRITE | PROT_EXEC)))
-    return false;
-  const uintptr_t line_end = round_down(address, Patch::kCacheLineBytes) + Patch::kCacheLineBytes;
-  const uintptr_t start = std::min(address, line_end - sizeof(uint64_t));
-  auto* word = reinterpret_cast<uint64_t*>(start);
-  uint64_t before = 0;
-  std::memcpy(&before, word, sizeof before);
-  for (uint64_t after = before;; after = before) {
-    std::memcpy(reinterpret_cast<uint8_t*>(&after) + (address - start), code, bytes);
-    if (__atomic_compare_exchange_n(word, &before, after, false, __ATOMIC_SEQ_CST,
-                                    __ATOMIC_SEQ_CST)) {
-      break;
+  const long aside = sys(SYS_mmap, kPreferredWorkplace, kOsPageBytes, PROT_NONE,
+                         MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (failed(aside)) return false;
+  if (!failed(sys(SYS_mremap, page, kOsPageBytes, kOsPageBytes, kMove | MREMAP_DONTUNMAP, aside)) &&
+      !failed(sys(SYS_mprotect, aside, kOsPageBytes, PROT_READ | PROT_WRITE))) {
+    std::memcpy(reinterpret_cast<void*>(aside + address - page), code.data(), code.size());
+    if (!failed(sys(SYS_mprotect, aside, kOsPageBytes, PROT_READ | PROT_EXEC)) &&
+        !failed(sys(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED_SYNC_CORE, 0, 0)) &&
+        !failed(sys(SYS_mremap, aside, kOsPageBytes, kOsPageBytes, kMove, page))) {
+      return true;
     }
   }
-  sys(SYS_mprotect, page, kOsPageBytes, PROT_READ | PROT_EXEC);
+  sys(SYS_munmap, aside, kOsPageBytes);
+  return false;
+}
+
+bool may_patch(uintptr_t page) {
+  if (std::ranges::count(patched_pages, page) > 0) return true;
+  auto* const place = std::ranges::find(patched_pages, 0);
+  if (place == patched_pages.end() || !is_as_in_its_file(page)) return false;
+  *place = page;
   return true;
+}
+
+// Once the process has a second thread, this takes the kernel some milliseconds.
+__attribute__((constructor)) void register_for_barriers() {
+  sys(SYS_membarrier, MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED_SYNC_CORE, 0, 0);
+}
+
+// movabs $target, %rax; jmp *%rax.
+std::array<uint8_t, 12> jump_to(void* target) {
+  std::array<uint8_t, 12> jump{0x48, 0xb8, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xe0};
+  std::memcpy(&jump[2], &target, sizeof target);
+  return jump;
 }
 
 }  // namespace
 
 bool set_patch(const Patch& patch, bool is_wanted) {
-  const uint8_t* from = (is_wanted ? patch.original : patch.patched).data();
-  const uint8_t* to = (is_wanted ? patch.patched : patch.original).data();
-  patching = sys(SYS_getpid);
-  const bool is_set = unloading == 0 &&
-                      is_at(patch.address, from, is_wanted ? patch.span() : patch.length) &&
-                      replace(patch.address, to, patch.changed_bytes());
-  patching = 0;
-  return is_set;
+  const std::span from(is_wanted ? patch.original : patch.patched);
+  const std::span to(is_wanted ? patch.patched : patch.original);
+  return is_at(patch.address, from.first(is_wanted ? patch.span() : patch.length)) &&
+         may_patch(round_down(patch.address, kOsPageBytes)) &&
+         replace(patch.address, to.first(patch.changed_bytes()));
 }
 
-Unloading::Unloading() {
-  ++unloading;
-  while (patching != 0 && patching == sys(SYS_getpid)) sys(SYS_sched_yield);
+// The function exists for debuggers to break at. It only returns, and the next one is 16 bytes on.
+bool hook_loader(void (*hook)()) {
+  constexpr uint8_t kBranchTarget[] = {0xf3, 0x0f, 0x1e, 0xfa};
+  // Old compilers put a prefix before `ret`. Every long `nop` starts with the last byte.
+  constexpr uint8_t kReturn[] = {0xc3, 0x66};
+  constexpr uint8_t kOldReturn[] = {0xf3, 0xc3, 0x66};
+  const uintptr_t function = _r_debug.r_brk;
+  const uintptr_t end = function + (is_at(function, kBranchTarget) ? sizeof kBranchTarget : 0);
+  const bool has_room = function % 16 == 0 && (is_at(end, kReturn) || is_at(end, kOldReturn));
+  return has_room && is_as_in_its_file(round_down(end, kOsPageBytes)) &&
+         replace(end, jump_to(reinterpret_cast<void*>(hook)));
 }
-
-Unloading::~Unloading() { --unloading; }
 
 }  // namespace pagelend::agent

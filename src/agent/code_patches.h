@@ -1,20 +1,23 @@
 #pragma once
 
+// These change code while the program's threads run. One thread at a time may call them.
+
+#include "agent/lines.h"
 #include "lines/window.h"
 
 namespace pagelend::agent {
 
-/// Puts the patch in or takes it out, while the program's threads run. False if the code is not
-/// what the patch expects, or cannot be changed now. One thread at a time may call it.
+/// Puts the patch in or takes it out. False if the code is not what the patch expects, or cannot be
+/// changed.
 bool set_patch(const lines::Patch& patch, bool is_wanted);
 
-/// While one exists, the program may unmap a library, and no patch is set.
-class Unloading {
- public:
-  Unloading();
-  Unloading(const Unloading&) = delete;
-  Unloading& operator=(const Unloading&) = delete;
-  ~Unloading();
+/// From now on the dynamic loader calls `hook` before and after it maps or unmaps libraries. False
+/// if that cannot be arranged. Call it until it has succeeded once.
+bool hook_loader(void (*hook)());
+
+/// Nobody can search a library for what it may have protected once it is gone.
+struct Unloading {
+  Unloading() { end_lines(); }
 };
 
 }  // namespace pagelend::agent

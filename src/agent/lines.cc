@@ -1,5 +1,6 @@
 #include "agent/lines.h"
 
+#include <link.h>
 #include <sys/mman.h>
 
 #include "agent/code_patches.h"
@@ -22,7 +23,23 @@ constinit std::atomic<bool> has_ended = false;
 /// own.
 constinit std::atomic<bool> has_window = false;
 
+constinit bool is_loader_hooked = false;
+
+bool is_mapped() { return line_reader.base != 0 && line_reader.is_mapped() != 0; }
+
+/// Waits until the patches are out. The node searches the process's code before it patches again.
+void pause_lines() {
+  constexpr timespec kPause{.tv_nsec = 1'000'000};
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  while (is_mapped()) {
+    line_reader.seats().wants_end = 1;
+    sys(SYS_nanosleep, &kPause, nullptr);
+  }
+}
+
 bool reserve() {
+  is_loader_hooked = is_loader_hooked || hook_loader(pause_lines);
+  if (!is_loader_hooked) return false;
   if (line_reader.base != 0) return true;
   const long base = sys(SYS_mmap, kPreferredBase, Layout::kBytes, PROT_READ, kAnonymous, -1, 0);
   if (failed(base)) return false;
@@ -58,12 +75,13 @@ void unmap_window() {
   has_window = false;
 }
 
-// A thread that sets `has_ended` looks at `is_mapped` next, so one of the two sees the other.
+// A thread that sets `has_ended`, or begins to unload, looks at `is_mapped` next, so one of the two
+// sees the other.
 bool map_window(int fd) {
   has_window = true;
   if (!map_part(Layout::kWindow, sizeof(lines::Window), PROT_READ, fd)) return false;
   line_reader.is_mapped() = 1;
-  return !has_ended;
+  return !has_ended && _r_debug.r_state != r_debug::RT_DELETE;
 }
 
 bool map_stub(uintptr_t address) {
@@ -77,8 +95,6 @@ void bar_lines(Range range) {
   line_reader.barred[place].start = range.start;
   line_reader.barred[place].end = range.end;
 }
-
-bool is_mapped() { return line_reader.base != 0 && line_reader.is_mapped() != 0; }
 
 bool has_patch_in(Range range) {
   return is_mapped() &&
@@ -128,12 +144,8 @@ void prepare_lines_for(Range range, int protection, int key) {
 }
 
 void end_lines() {
-  constexpr timespec kPause{.tv_nsec = 1'000'000};
   has_ended = true;
-  while (is_mapped()) {
-    line_reader.seats().wants_end = 1;
-    sys(SYS_nanosleep, &kPause, nullptr);
-  }
+  pause_lines();
 }
 
 void forget_inherited_lines() {

@@ -97,7 +97,7 @@ std::vector<Load::Jump> Load::jumps() const {
   constexpr int64_t kFarthest = (int64_t{1} << 31U) - 2 * Layout::kStubMappingBytes;
   std::vector<Jump> jumps;
   const size_t changed_bytes = Patch{.length = info_.length}.changed_bytes();
-  if (address_ % Patch::kCacheLineBytes + changed_bytes > Patch::kCacheLineBytes) return jumps;
+  if (address_ % job::kOsPageBytes + changed_bytes > job::kOsPageBytes) return jumps;
   for (size_t prefixes = 0; prefixes < (info_.length < kJumpBytes ? info_.length : 1); ++prefixes) {
     const size_t free_bits = 8 * std::min<size_t>(info_.length - prefixes - 1, sizeof(int32_t));
     int32_t distance = 0;

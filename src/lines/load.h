@@ -42,7 +42,7 @@ class Load {
   /// The bytes on which a patch depends, whichever jump it is.
   job::Range span() const { return {address_, address_ + Patch{.length = info_.length}.span()}; }
 
-  /// None if one store cannot replace the load.
+  /// None if the jump would straddle two of the kernel's pages.
   std::vector<Jump> jumps() const;
   /// `target` is one of the jump's.
   Patch patch(const Jump& jump, uint64_t target) const;

@@ -71,9 +71,8 @@ struct LineCache {
 struct Patch {
   static constexpr size_t kMaxBytes = 15;
   static constexpr size_t kJumpBytes = 5;
-  /// The bytes that change lie within one of these.
-  static constexpr size_t kCacheLineBytes = 64;
 
+  /// They lie within one of the kernel's pages.
   size_t changed_bytes() const { return std::min<size_t>(length, kJumpBytes); }
   /// The bytes that it may depend on. A short load's jump ends in the code that follows.
   size_t span() const { return length < kJumpBytes ? length + kJumpBytes - 1 : length; }
@@ -134,7 +133,7 @@ struct Seats {
 
   /// A bit for each seat that has a new request.
   std::array<std::atomic<uint64_t>, kCount / 64> rung;
-  /// Set by the agent: the program is about to change its code, or to make some.
+  /// Set by the agent: the program is about to change its code, or to make or load some.
   std::atomic<uint32_t> wants_end;
   std::array<Seat, kCount> seats;
 

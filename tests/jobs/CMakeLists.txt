@@ -11,6 +11,8 @@ add_library(job_raw_library MODULE raw_library.cc)
 set_target_properties(job_raw_library PROPERTIES PREFIX "" SUFFIX "")
 # A scenario copies its code.
 target_compile_options(job_raw_library PRIVATE -O2 -fno-sanitize=all)
+add_library(job_plain_calls_library MODULE plain_calls_library.cc)
+set_target_properties(job_plain_calls_library PROPERTIES PREFIX "" SUFFIX "")
 add_executable(job_sizes sizes.cc)
 target_link_libraries(job_sizes PRIVATE Threads::Threads)
 # A large static array has a program attached from its start.

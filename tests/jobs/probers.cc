@@ -1,7 +1,10 @@
 // Programs whose one hot load probes a table that overflows their node. Each does something to that
 // table, or to the load, while lines are in use, and checks what it reads. They run plainly too.
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <pthread.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <ucontext.h>
@@ -92,6 +95,14 @@ class Probers {
   std::vector<std::jthread> threads_;
 };
 
+void expect_no_patch() {
+  const Probers probers;
+  for (int round = 0; round < 50; ++round) {
+    probers.run_for(1000);
+    EXPECT(!is_patched());
+  }
+}
+
 /// Gives the offset of a word that has just been read from a line: its page is still absent.
 size_t read_from_line(char* memory, size_t bytes, uint64_t tag) {
   size_t offset = 0;
@@ -105,6 +116,13 @@ size_t read_from_line(char* memory, size_t bytes, uint64_t tag) {
     return !is_job() || !is_present(memory + offset / kHalf * kHalf);
   });
   return offset;
+}
+
+template <class Function>
+Function* plain_call(const char* name) {
+  void* library = dlopen("./job_plain_calls_library", RTLD_NOW);
+  EXPECT(library != nullptr);
+  return reinterpret_cast<Function*>(dlsym(library, name));
 }
 
 constexpr size_t kVictimBytes = 64 * kPage;
@@ -174,10 +192,11 @@ SCENARIO(discards) {
 
 // The call returns as soon as the node has read its event, and the next load follows at once.
 SCENARIO(discards_behind_the_library) {
-  replace_under_lines([raw = from_library()](char* victim, uint64_t /*tag*/) {
-    EXPECT(raw(SYS_madvise, victim, kVictimBytes, MADV_DONTNEED, 0, 0) == 0);
-    return 0;
-  });
+  replace_under_lines(
+      [raw = plain_call<long(char*, size_t, int)>("raw_madvise")](char* victim, uint64_t /*tag*/) {
+        EXPECT(raw(victim, kVictimBytes, MADV_DONTNEED) == 0);
+        return 0;
+      });
 }
 
 SCENARIO(maps_over) {
@@ -257,6 +276,57 @@ SCENARIO(reads_what_it_has_protected) {
   probe(victim + offset);
 }
 
+SCENARIO(reads_what_a_late_library_has_protected) {
+  char* victim = filled(kVictimBytes, 1);
+  const Probers probers;
+  probers.patched();
+  const size_t offset = read_from_line(victim, kVictimBytes, 1);
+  EXPECT(from_library()(SYS_mprotect, victim, kVictimBytes, PROT_NONE, 0, 0) == 0);
+  probe(victim + offset);
+}
+
+SCENARIO(has_a_library_that_may_protect) {
+  from_library();
+  expect_no_patch();
+}
+
+SCENARIO(has_unloaded_a_library) {
+  EXPECT(dlclose(dlopen("./job_raw_library", RTLD_NOW)) == 0);
+  expect_no_patch();
+}
+
+SCENARIO(loads_a_harmless_library) {
+  const Probers probers;
+  probers.patched();
+  plain_call<pid_t()>("raw_fork");
+  probers.patched().run_for(1000);
+}
+
+// The kernel refuses to make the load's page writable, so it cannot change under a running thread.
+SCENARIO(never_has_writable_code) {
+  const auto page = reinterpret_cast<uintptr_t>(probe_load);
+  sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_mprotect, 0, 3),
+                         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args)),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, static_cast<uint32_t>(page), 0, 1),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog filter{std::size(rules), rules};
+  const char* table = filled(kTableBytes, kTableTag);
+  EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  EXPECT(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter) == 0);
+  Probers(table).patched();
+  wait_until([] { return !is_patched(); });
+}
+
+// While a page is patched the threads run the file's code, which would lack such a change.
+SCENARIO(has_had_its_code_changed_from_outside) {
+  const uint8_t same_meaning[] = {0x48, 0x8b, 0xc2};
+  EXPECT(pwrite(open("/proc/self/mem", O_RDWR), same_meaning, sizeof same_meaning,
+                reinterpret_cast<off_t>(probe_next)) == sizeof same_meaning);
+  expect_no_patch();
+}
+
 SCENARIO(reads_what_it_has_unmapped) {
   char* victim = filled(kVictimBytes, 1);
   const Probers probers;
@@ -295,9 +365,7 @@ SCENARIO(forks) {
   });
 }
 
-SCENARIO(forks_behind_the_library) {
-  fork_and_diverge([raw = from_library()] { return raw(SYS_fork, nullptr, 0, 0, 0, 0); });
-}
+SCENARIO(forks_behind_the_library) { fork_and_diverge(plain_call<pid_t()>("raw_fork")); }
 
 SCENARIO(has_a_child_that_probes) {
   const char* table = filled(kTableBytes, kTableTag);
@@ -399,13 +467,7 @@ SCENARIO(stops_probing) {
   wait_until([] { return !is_patched(); });
 }
 
-SCENARIO(is_left_alone) {
-  const Probers probers;
-  for (int round = 0; round < 50; ++round) {
-    probers.run_for(1000);
-    EXPECT(!is_patched());
-  }
-}
+SCENARIO(is_left_alone) { expect_no_patch(); }
 
 }  // namespace
 

@@ -10,6 +10,7 @@ from pager_kit import TIMEOUT, copy_job_program, run, run_job, start_job
 @pytest.fixture
 def job(built_program, work):
     copy_job_program(built_program, work, "raw_library")
+    copy_job_program(built_program, work, "plain_calls_library")
     return copy_job_program(built_program, work, "probers")
 
 
@@ -44,7 +45,10 @@ def as_plain_run(cluster, job, scenario, **options):
         "maps_over",
         "moves_over",
         "reads_what_it_has_protected",
+        "reads_what_a_late_library_has_protected",
         "reads_what_it_has_unmapped",
+        "loads_a_harmless_library",
+        "never_has_writable_code",
         "forks",
         "forks_behind_the_library",
         "has_a_child_that_probes",
@@ -59,6 +63,18 @@ def as_plain_run(cluster, job, scenario, **options):
 )
 def test_a_patched_program_that(lending, job, scenario):
     assert as_plain_run(lending, job, scenario)["lines"]["patched_loads"] > 0
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        "has_a_library_that_may_protect",
+        "has_unloaded_a_library",
+        "has_had_its_code_changed_from_outside",
+    ],
+)
+def test_no_load_is_patched_in_a_program_that(lending, job, scenario):
+    assert as_plain_run(lending, job, scenario)["lines"]["patched_loads"] == 0
 
 
 def test_an_ordinary_users_heap_is_read_by_lines_which_count_as_misses(lending, job, ordinary_user):

@@ -3,10 +3,12 @@
 #include <fcntl.h>
 
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <map>
 #include <thread>
 
+#include "lines/system_calls.h"
 #include "pager/linux/proc_maps.h"
 #include "pager/linux/proc_threads.h"
 
@@ -22,6 +24,12 @@ constexpr size_t kMinSamples = 16;
 constexpr Duration kSampleInterval = 200us;
 constexpr Duration kLongestSurvey = 100ms;
 constexpr double kLeastShare = 0.04;
+
+/// Searching code makes it resident, and takes about a millisecond for each MiB.
+constexpr size_t kMaxSearchedBytes = size_t{256} << 20U;
+/// How the names of glibc's files start. Those with a version are from before 2.34.
+constexpr const char* kCLibraryNames[] = {"libc.so.6", "ld-linux-x86-64.so.2", "libc-2.", "ld-2.",
+                                          "libpthread-2."};
 
 /// The kernel maps nothing lower.
 constexpr uint64_t kLowestAddress = 0x10000;
@@ -65,10 +73,15 @@ std::vector<uint64_t> sample_waits(pid_t process) {
   return samples;
 }
 
+bool is_agent(const KernelMapping& code) {
+  return code.name.find("/libpagelend-agent.so") != std::string::npos;
+}
+
+// Stubs call the agent, so its own loads are left alone.
 bool is_files_code(const std::vector<KernelMapping>& mappings, Range range) {
   return std::ranges::any_of(mappings, [&](const KernelMapping& mapping) {
     return mapping.range.within(range) == range && mapping.executable && !mapping.writable &&
-           !mapping.shared && !mapping.anonymous;
+           !mapping.shared && !mapping.anonymous && !is_agent(mapping);
   });
 }
 
@@ -103,7 +116,56 @@ std::optional<HotLoad> place_stub(const Load& load, std::vector<Range>& gaps) {
   return std::nullopt;
 }
 
+// The agent has redirected the C library's memory calls, and the loader protects only what it
+// loads. A second copy, as dlmopen makes, has not been redirected.
+bool is_c_library(const KernelMapping& code, const std::vector<KernelMapping>& mappings) {
+  const std::string name = std::filesystem::path(code.name).filename();
+  const auto is_named = [&](const char* start) { return name.starts_with(start); };
+  const auto starts_copy = [&](const KernelMapping& other) {
+    return other.file == code.file && other.offset == 0;
+  };
+  return std::ranges::any_of(kCLibraryNames, is_named) &&
+         std::ranges::count_if(mappings, starts_copy) == 1;
+}
+
+bool may_change_protections(const Fd& memory, Range code) {
+  constexpr size_t kStepBytes = size_t{1} << 20U;
+  std::vector<uint8_t> bytes;
+  for (uint64_t start = code.start; start < code.end; start += kStepBytes) {
+    const Range part = code.within({start, start + kStepBytes});
+    const Range around = code.within(
+        {start - std::min(start, lines::kSystemCallReach), part.end + lines::kSystemCallReach});
+    bytes.resize(around.bytes());
+    if (!read_at(memory, around.start, bytes) ||
+        lines::may_change_protections(
+            bytes, std::span(bytes).subspan(start - around.start, part.bytes()))) {
+      return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
+
+bool protects_only_through_agent(const ucred& process) {
+  const Fd memory = open_memory(process);
+  const std::vector<KernelMapping> mappings = read_mappings(process.pid, "maps");
+  // A page that has been patched is a mapping of its own, so neighbours are joined.
+  std::vector<Range> codes;
+  size_t bytes = 0;
+  for (const KernelMapping& mapping : mappings) {
+    if (!mapping.executable || mapping.anonymous || is_agent(mapping) ||
+        is_c_library(mapping, mappings)) {
+      continue;
+    }
+    if (codes.empty() || codes.back().end != mapping.range.start) codes.push_back(mapping.range);
+    codes.back().end = mapping.range.end;
+    bytes += mapping.range.bytes();
+  }
+  return !codes.empty() && bytes <= kMaxSearchedBytes &&
+         std::ranges::none_of(codes,
+                              [&](Range code) { return may_change_protections(memory, code); });
+}
 
 Hazard hazard_of(pid_t process) {
   constexpr uint64_t kFaultSignals = 1U << (SIGSEGV - 1U) | 1U << (SIGBUS - 1U);

@@ -42,7 +42,12 @@ void Patcher::open(lines::SharedWindow& window, const std::function<void(bool op
     if (seats.number == 0) return done(false);
     ask({.kind = Kind::map_window}, window_->window_fd(), [=, this](const job::Message& answer) {
       agent_ = {.window = answer.number + lines::Layout::kWindow, .reader = answer.process};
-      done(answer.number != 0);
+      if (answer.number == 0) return done(false);
+      // From now on the agent has the window closed before the process gets more code.
+      blocking_.fetch(
+          channel_.peer().uid,
+          [process = channel_.peer()] { return protects_only_through_agent(process); },
+          lifetime_.guard(done));
     });
   });
 }

@@ -25,7 +25,8 @@ class Patcher {
   std::vector<ahead::PatchedLoad> loads() const;
 
   void survey(std::function<void(Survey)> done);
-  /// Has the agent map the window, which must last until `close` is done.
+  /// Has the agent map the window, which must last until `close` is done. It is not `opened` if
+  /// the agent refuses, or if the process could make memory unreadable behind its back.
   void open(lines::SharedWindow& window, const std::function<void(bool opened)>& done);
   /// Patches those that it can. The window is open.
   void patch(std::vector<HotLoad> loads, std::function<void()> done);

@@ -128,8 +128,7 @@ void ProcessLines::review() {
 }
 
 bool ProcessLines::must_end() {
-  is_refused_ |= server_->window().seats().wants_end != 0;
-  return is_refused_ || hazard_of(patcher_.process()) != Hazard::none;
+  return server_->window().seats().wants_end != 0 || hazard_of(patcher_.process()) != Hazard::none;
 }
 
 void ProcessLines::use(const Survey& survey) {

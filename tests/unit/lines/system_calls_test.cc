@@ -1,0 +1,103 @@
+#include "lines/system_calls.h"
+
+#include <gtest/gtest.h>
+#include <sys/syscall.h>
+#include <xbyak/xbyak.h>
+
+#include <functional>
+
+namespace pagelend::lines {
+namespace {
+
+using namespace Xbyak::util;  // NOLINT(google-build-using-namespace)
+using Code = Xbyak::CodeGenerator;
+
+bool is_risky(const std::function<void(Code&)>& write) {
+  Code code;
+  code.ret();
+  write(code);
+  code.ret();
+  const std::span bytes(code.getCode(), code.getSize());
+  return may_change_protections(bytes, bytes);
+}
+
+bool is_risky_call(int number) {
+  return is_risky([number](Code& code) {
+    code.mov(eax, number);
+    code.mov(edi, SYS_mprotect);
+    code.syscall();
+  });
+}
+
+TEST(SystemCalls, AreJudgedByTheirNumbers) {
+  for (const int number : {SYS_mprotect, SYS_pkey_mprotect, SYS_mmap, SYS_mremap}) {
+    EXPECT_TRUE(is_risky_call(number)) << number;
+  }
+  for (const int number : {SYS_futex, SYS_madvise, SYS_read}) {
+    EXPECT_FALSE(is_risky_call(number)) << number;
+  }
+}
+
+TEST(SystemCalls, AWrapperMayMakeAny) {
+  EXPECT_TRUE(is_risky([](Code& code) {
+    code.mov(rax, rdi);
+    code.syscall();
+  }));
+  EXPECT_TRUE(is_risky([](Code& code) {
+    code.mov(eax, code.dword[rdi]);
+    code.syscall();
+  }));
+}
+
+TEST(SystemCalls, ANumberIsFollowedRoundALoopOnEveryWay) {
+  for (const int later : {SYS_futex, SYS_mprotect}) {
+    EXPECT_EQ(is_risky([later](Code& code) {
+                code.mov(r8d, SYS_futex);
+                const Xbyak::Label again = code.L();
+                code.mov(eax, r8d);
+                code.syscall();
+                code.mov(r8d, later);
+                code.jnz(again);
+              }),
+              later == SYS_mprotect);
+  }
+}
+
+TEST(SystemCalls, ACallKeepsOnlyThePreservedRegisters) {
+  for (const Xbyak::Reg32& name : {ebp, r8d}) {
+    EXPECT_EQ(is_risky([&](Code& code) {
+                code.mov(name, SYS_futex);
+                code.call(rdx);
+                code.mov(eax, name);
+                code.syscall();
+              }),
+              name == r8d);
+  }
+}
+
+TEST(SystemCalls, TheResultOfOneIsNoKnownNumber) {
+  EXPECT_TRUE(is_risky([](Code& code) {
+    code.mov(eax, SYS_futex);
+    code.syscall();
+    code.syscall();
+  }));
+}
+
+TEST(SystemCalls, TheSameBytesInsideAnInstructionAreNone) {
+  EXPECT_FALSE(is_risky([](Code& code) { code.mov(eax, 0x050f); }));
+}
+
+TEST(SystemCalls, TheSameBytesInsideATableAreNone) {
+  constexpr int kNoInstruction = 0x06;
+  for (const bool is_inside : {false, true}) {
+    EXPECT_NE(is_risky([is_inside](Code& code) {
+                code.db(kNoInstruction);
+                code.syscall();
+                if (is_inside) code.db(kNoInstruction);
+              }),
+              is_inside);
+  }
+}
+
+}  // namespace
+}  // namespace pagelend::lines
