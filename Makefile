@@ -34,6 +34,7 @@ bench: everything
 
 test: everything
 	@$(NEED) demo bench test
+	@scripts/install-containers.sh
 	ctest --test-dir build --parallel $$(nproc) --output-on-failure --output-junit ctest.xml
 ifeq ($(IN_GUEST),yes)
 	$(MAKE) test-kernel

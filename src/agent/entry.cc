@@ -1,22 +1,34 @@
 // Where the program enters the agent: at start-up, through libc's functions, and around fork.
 
 #include <fcntl.h>
-#include <pthread.h>
 #include <sched.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
+#include <utility>
+
+#include "agent/apptainer.h"
 #include "agent/futexes.h"
 #include "agent/hooks.h"
 #include "agent/last_thread.h"
 #include "agent/libc.h"
 #include "agent/link.h"
+#include "agent/loadable.h"
+#include "agent/namespaces.h"
+#include "agent/passage.h"
 #include "agent/reads.h"
 #include "agent/rings.h"
 #include "agent/thread.h"
 #include "agent/tools.h"
 
 // libc's record of the break, on which sbrk relies.
-extern "C" __attribute__((visibility("default"))) void* __curbrk;  // NOLINT(*-reserved-identifier)
+// NOLINTBEGIN(*-reserved-identifier)
+extern "C" __attribute__((weak, visibility("default"))) void* __curbrk;
+// What pthread_atfork calls. These two are weak, so that the agent loads beside musl.
+extern "C" __attribute__((weak, visibility("default"))) int __register_atfork(void (*)(),
+                                                                              void (*)(),
+                                                                              void (*)(), void*);
+// NOLINTEND(*-reserved-identifier)
 
 namespace pagelend::agent {
 namespace {
@@ -89,8 +101,14 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_exit: return to(on_thread_exit);
     case SYS_execve: return to(on_execve);
     case SYS_execveat: return to(on_execveat);
-    case SYS_chroot: case SYS_landlock_restrict_self: case SYS_pivot_root: case SYS_seccomp:
-      attach_now(); break;
+    case SYS_close: return to(on_close);
+    case SYS_close_range: return to(on_close_range);
+    case SYS_unshare: return to(on_unshare);
+    case SYS_setns: return to(on_setns);
+    case SYS_chroot: before_chroot(); break;
+    case SYS_clone: before_new_namespaces(a); break;
+    case SYS_pivot_root: open_passage(); break;
+    case SYS_landlock_restrict_self: case SYS_seccomp: attach_now(); break;
     default: break;
   }
   // clang-format on
@@ -115,8 +133,19 @@ void patch(std::initializer_list<Redirect> redirects) {
 }
 
 // It runs before every other library's start-up code, libc's included, so `environ` is not set yet.
+// musl runs it later, and without arguments.
 __attribute__((constructor)) void start(int count, char** arguments, char** environment) {
-  if (!membership.read(environment) || is_emulated()) return;
+  if (has_gnu_libc()) return start_agent(count, arguments, environment);
+  adopt_passage();
+  if (membership.read(environ)) warn_unpaged(program_invocation_name, kLacksGnuLibc);
+}
+
+}  // namespace
+
+void start_agent(int count, char** arguments, char** environment) {
+  static bool has_started = false;
+  if (std::exchange(has_started, true) || !membership.read(environment) || is_emulated()) return;
+  adopt_passage();
   const char* program = count > 0 ? arguments[0] : "a program";
   int device = -1;
   if (!confirm_job(environment, device)) {
@@ -125,6 +154,7 @@ __attribute__((constructor)) void start(int count, char** arguments, char** envi
   }
   const bool is_pageable = can_page(device);
   sys(SYS_close, device);
+  step_aside_for_apptainer(arguments, environment);
   patch({redirect<on_execve>("execve"), redirect<on_fexecve>("fexecve"),
          redirect<on_execveat>("execveat")});
   if (has_sanitizer()) return warn_unpaged(program, "its sanitizer maps memory by itself");
@@ -132,7 +162,7 @@ __attribute__((constructor)) void start(int count, char** arguments, char** envi
   // Attaching says what is wrong, and the program must not have done anything by then.
   if (!is_pageable) attach_now();
   const auto forked = [] { after_fork(0); };
-  pthread_atfork(before_fork, forked, forked);
+  __register_atfork(before_fork, forked, forked, nullptr);
   patch({redirect<on_mmap>("mmap"), redirect<on_munmap>("munmap"), redirect<on_mremap>("mremap"),
          redirect<on_mprotect>("mprotect"), redirect<on_pkey_mprotect>("pkey_mprotect"),
          redirect<set_break>("brk"), redirect<on_madvise>("madvise"), redirect<on_mlock>("mlock"),
@@ -142,5 +172,4 @@ __attribute__((constructor)) void start(int count, char** arguments, char** envi
   dl_iterate_phdr(page_static_data, nullptr);
 }
 
-}  // namespace
 }  // namespace pagelend::agent

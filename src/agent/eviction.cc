@@ -34,7 +34,7 @@ bool try_to_change_turn(uint8_t from, uint8_t to) {
 // Pages are out of their place, so the process cannot go on without its node.
 void wait_for_node(const Link& link) {
   constexpr timespec kPause{.tv_nsec = 50'000};
-  if (link.is_broken()) sys(SYS_kill, sys(SYS_getpid), SIGKILL);
+  if (link.is_broken()) kill_self();
   sys(SYS_nanosleep, &kPause, nullptr);
 }
 

@@ -2,17 +2,18 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include "agent/environment.h"
 #include "agent/guards.h"
 #include "agent/hooks.h"
 #include "agent/libc.h"
 #include "agent/link.h"
 #include "agent/loadable.h"
+#include "agent/passage.h"
 #include "config/config.h"
 
 namespace pagelend::agent {
 namespace {
 
-constexpr const char* kPreload = "LD_PRELOAD";
 /// posix_spawn runs this on a small stack.
 constexpr size_t kMaxStackBytes = 8192;
 
@@ -22,49 +23,44 @@ long execute(int folder, const char* path, char* const* arguments, char* const* 
   return sys(SYS_execveat, folder, path, arguments, environment, flags);
 }
 
+// A `pagelend run` inside the job has started a job of its own, with the agent that it has found.
+bool is_ready(char* const* environment, const char* agent) {
+  const char* token = find_entry(environment, job::kTokenVariable);
+  if (!names_job(token) || find_entry(environment, kRunDirVariable) == nullptr) return false;
+  const char* preload = value_of(find_entry(environment, kPreload));
+  if (agent != nullptr && std::strstr(preload, agent) != nullptr) return true;
+  return std::strcmp(token, membership.token_entry) != 0 &&
+         std::strstr(preload, PAGELEND_AGENT_FILE) != nullptr;
+}
+
 }  // namespace
 
 // A program may empty or replace its child's environment. The child stays in the job all the same.
 long on_execveat(int folder, const char* path, char* const* arguments, char* const* environment,
                  int flags) {
   const char* reason = why_not_loadable(folder, path, flags);
+  // A program with musl loads the agent, which then says so itself.
   if (reason == kGainsPrivileges && has_paid_for_filter()) {
     say({path, " gains no privileges: start it from the job's shell script"});
-  } else if (reason != nullptr) {
+  } else if (reason != nullptr && reason != kLacksGnuLibc) {
     warn_unpaged(path, reason);
   }
-  const char* preload = find_entry(environment, kPreload);
-  const bool preloaded = preload != nullptr && std::strstr(preload, agent_path()) != nullptr;
-  const char* run_dir = find_entry(environment, kRunDirVariable);
-  const char* token = find_entry(environment, job::kTokenVariable);
-  if (names_job(token) && run_dir != nullptr && preloaded) {
-    return execute(folder, path, arguments, environment, flags);
+  const char* agent = preloadable_agent();
+  if (is_ready(environment, agent)) return execute(folder, path, arguments, environment, flags);
+  if (agent == nullptr && !failed(sys(SYS_faccessat, folder, path, X_OK))) {
+    warn_unpaged(path, "the agent reaches a container only if that has /proc mounted");
   }
 
-  size_t count = 0;
-  while (environment != nullptr && environment[count] != nullptr) ++count;
-  const char* others = preload != nullptr ? preload + std::strlen(kPreload) + 1 : "";
-  const size_t table_bytes = (count + 4) * sizeof(char*);
-  const size_t bytes =
-      table_bytes + std::strlen(kPreload) + std::strlen(agent_path()) + std::strlen(others) + 3;
+  const size_t bytes = JobEnvironment::bytes_for(environment);
   const bool on_stack = bytes <= kMaxStackBytes;
   const long memory = on_stack ? reinterpret_cast<long>(alloca(bytes))
                                : sys(SYS_mmap, 0, bytes, PROT_READ | PROT_WRITE,
                                      MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (failed(memory)) return memory;
 
-  char** table = reinterpret_cast<char**>(memory);
-  char* new_preload = reinterpret_cast<char*>(memory) + table_bytes;
-  char* end = stpcpy(stpcpy(new_preload, kPreload), "=");
-  if (!preloaded) end = stpcpy(stpcpy(end, agent_path()), *others != '\0' ? ":" : "");
-  stpcpy(end, others);
-  char** next = std::copy_if(environment, environment + count, table, [&](const char* entry) {
-    return entry != preload && entry != run_dir && entry != token;
-  });
-  for (char* entry : {new_preload, membership.run_dir_entry, membership.token_entry})
-    *next++ = entry;
-  *next = nullptr;
-  const long result = execute(folder, path, arguments, table, flags);
+  JobEnvironment changed(environment, reinterpret_cast<void*>(memory));
+  if (agent != nullptr) changed.join(agent, value_of(find_entry(changed.entries(), kPreload)));
+  const long result = execute(folder, path, arguments, changed.entries(), flags);
   if (!on_stack) sys(SYS_munmap, memory, bytes);
   return result;
 }

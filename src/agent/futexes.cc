@@ -122,7 +122,7 @@ extern "C" int pthread_mutex_clocklock(pthread_mutex_t* mutex, clockid_t clock,
                                        const timespec* end) {
   static constinit Found<int(pthread_mutex_t*, clockid_t, const timespec*)> next(
       "pthread_mutex_clocklock");
-  return lock(next, mutex, clock, end);
+  return next.get() != nullptr ? lock(next, mutex, clock, end) : ENOSYS;
 }
 
 extern "C" int pthread_mutex_unlock(pthread_mutex_t* mutex) { return unlock(mutex); }

@@ -1,4 +1,5 @@
 #include "agent/grant.h"
+#include "agent/passage.h"
 
 #include <fcntl.h>
 #include <sys/prctl.h>
@@ -27,6 +28,8 @@ uint64_t count_needed() {
   char text[128];
   const long bytes = sys(SYS_read, file, text, sizeof text);
   sys(SYS_close, file);
+  // A program that is setting up a container has no /proc for a while.
+  if (file == -ENOENT && has_passage() && process->control == nullptr) return process->promised;
   if (bytes <= 0) return job::kEverywhere.end;
   uint64_t fields[6] = {};
   const char* at = text;

@@ -77,7 +77,7 @@ void end_job_if_a_ring_is_unrestricted() {
   const Link link;
   link.send({.kind = job::Kind::unrestricted_ring});
   link.receive();
-  sys(SYS_kill, sys(SYS_getpid), SIGKILL);
+  kill_self();
 }
 
 }  // namespace

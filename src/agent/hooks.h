@@ -9,6 +9,9 @@
 
 namespace pagelend::agent {
 
+/// Makes the program part of the job that its environment names. Only the first call counts.
+void start_agent(int count, char** arguments, char** environment);
+
 long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset);
 long on_munmap(uintptr_t address, size_t bytes);
 long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target);

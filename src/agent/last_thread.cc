@@ -58,7 +58,7 @@ void LastThreadWatch::exit_if_alone() const {
   const Threads threads = read_threads(file_);
   if (threads.alive != 1) return;
   const int status = process->outlived_first_thread ? 0 : threads.status_of_first;
-  if (WIFSIGNALED(status)) sys(SYS_kill, sys(SYS_getpid), SIGKILL);
+  if (WIFSIGNALED(status)) kill_self();
   sys(SYS_exit_group, WEXITSTATUS(status));
 }
 

@@ -7,11 +7,18 @@
 
 #include "agent/system.h"
 
+// Each C library has only one of these. A program's loader must find every symbol that is not weak.
+#pragma weak _r_debug
+// NOLINTNEXTLINE(*-reserved-identifier)
+extern "C" __attribute__((weak, visibility("default"))) r_debug* _dl_debug_addr;
+
 namespace pagelend::agent {
 namespace {
 
+const link_map& program_object() { return *(has_gnu_libc() ? &_r_debug : _dl_debug_addr)->r_map; }
+
 const link_map* find_object(bool (*is_wanted)(const link_map&)) {
-  const link_map* object = _r_debug.r_map;
+  const link_map* object = &program_object();
   while (object != nullptr && !is_wanted(*object)) object = object->l_next;
   return object;
 }
@@ -90,6 +97,8 @@ const link_map* find_agent() {
 
 }  // namespace
 
+bool has_gnu_libc() { return &_r_debug != nullptr; }
+
 bool write_code(void* to, const void* code, size_t bytes) {
   const auto address = reinterpret_cast<uintptr_t>(to);
   return while_writable({address, address + bytes}, [&] { std::memcpy(to, code, bytes); });
@@ -100,7 +109,11 @@ void* find_after_agent(const char* name) {
   struct Search {
     const char* name;
     void* found;
-  } search{name, dlsym(RTLD_NEXT, name)};
+  } search{name, nullptr};
+  // Before glibc 2.34, only programs that link libdl have it.
+  if (void* look_up = find_next("dlsym")) {
+    search.found = reinterpret_cast<decltype(&dlsym)>(look_up)(RTLD_NEXT, name);
+  }
   const auto walk = [](dl_phdr_info* /*first*/, size_t /*size*/, void* data) {
     auto& [wanted, found] = *static_cast<Search*>(data);
     for (const link_map* object = find_agent()->l_next; object != nullptr && found == nullptr;
@@ -122,13 +135,24 @@ void* find_next(const char* name) {
 }
 
 bool is_defined(const char* name) {
-  const link_map* object = _r_debug.r_map;
+  const link_map* object = &program_object();
   while (object != nullptr && find_symbol(*object, name) == nullptr) object = object->l_next;
   return object != nullptr;
 }
 
 bool is_defined_by_program(const char* name) {
-  return find_symbol(*_r_debug.r_map, name) != nullptr;
+  return find_symbol(program_object(), name) != nullptr;
+}
+
+// The symbols that a file lacks come before those in its table .gnu.hash.
+bool is_used_by_program(const char* name) {
+  const link_map& program = program_object();
+  const auto* symbols = table_of<Elf64_Sym>(program, DT_SYMTAB);
+  const auto* names = table_of<char>(program, DT_STRTAB);
+  const auto* table = table_of<uint32_t>(program, DT_GNU_HASH);
+  return search_old_table(
+             table != nullptr ? table : table_of<uint32_t>(program, DT_HASH),
+             [&](uint32_t i) { return std::strcmp(names + symbols[i].st_name, name) == 0; }) != 0;
 }
 
 void* find_in_libc(const char* name) {
@@ -142,12 +166,13 @@ bool redirect_libc(std::span<const Redirect> redirects) {
   Range code{UINTPTR_MAX, 0};
   for (const Redirect& redirect : redirects) {
     const auto function = reinterpret_cast<uintptr_t>(find_in_libc(redirect.name));
-    if (function == 0) return false;
+    if (function == 0) continue;
     code = {std::min(code.start, function), std::max(code.end, function + kJumpBytes)};
   }
-  return while_writable(code, [&] {
-    for (const Redirect& redirect : redirects)
-      write_jump(find_in_libc(redirect.name), redirect.replacement);
+  return !code.empty() && while_writable(code, [&] {
+    for (const Redirect& redirect : redirects) {
+      if (void* function = find_in_libc(redirect.name)) write_jump(function, redirect.replacement);
+    }
   });
 }
 

@@ -16,7 +16,8 @@ struct Redirect {
   void* replacement;
 };
 
-/// Call it while the process has one thread. False if libc's code cannot be changed.
+/// Call it while the process has one thread. It passes over functions that this version of libc
+/// lacks. False if libc's code cannot be changed.
 bool redirect_libc(std::span<const Redirect> redirects);
 
 /// The address of one of libc's own symbols, whoever else defines it, or null.
@@ -29,6 +30,11 @@ void* find_next(const char* name);
 /// Whether the program, or one of its libraries, defines the symbol. Call it at start-up.
 bool is_defined(const char* name);
 bool is_defined_by_program(const char* name);
+
+/// Whether the program's own file needs the symbol from a library.
+bool is_used_by_program(const char* name);
+/// The agent loads beside musl too, but only passes calls on there.
+bool has_gnu_libc();
 
 /// A function that `find` looks up when it is first needed.
 template <class Function, void* (*find)(const char*) = find_next>

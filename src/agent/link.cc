@@ -1,10 +1,12 @@
 #include "agent/link.h"
 
 #include <poll.h>
-#include <sys/un.h>
+#include <unistd.h>
 
 #include <charconv>
 
+#include "agent/environment.h"
+#include "agent/passage.h"
 #include "agent/system.h"
 #include "config/config.h"
 
@@ -18,7 +20,23 @@ bool copy_entry(char (&to)[kBytes], const char* entry) {
   return true;
 }
 
-const char* value_of(const char* entry) { return std::strchr(entry, '=') + 1; }
+// The path is empty without a passage.
+sockaddr_un address_in_passage() {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (const int fd = passage_to_node(); fd >= 0) {
+    std::to_chars(stpcpy(address.sun_path, "/proc/thread-self/fd/"), std::end(address.sun_path),
+                  fd);
+  }
+  return address;
+}
+
+bool connect_to(long socket, const sockaddr_un& address) {
+  long result = -EINTR;
+  while (*address.sun_path != '\0' && result == -EINTR) {
+    result = sys(SYS_connect, socket, &address, sizeof address);
+  }
+  return result == 0;
+}
 
 uint64_t hexadecimal(const char* digits) {
   uint64_t value = 0;
@@ -30,17 +48,19 @@ uint64_t hexadecimal(const char* digits) {
 
 constinit Membership membership{};
 
-char* find_entry(char* const* environment, std::string_view name) {
-  for (; environment != nullptr && *environment != nullptr; ++environment) {
-    char* entry = *environment;
-    if (std::strncmp(entry, name.data(), name.size()) == 0 && entry[name.size()] == '=') {
-      return entry;
-    }
-  }
-  return nullptr;
+sockaddr_un node_address() {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  stpcpy(stpcpy(stpcpy(address.sun_path, value_of(membership.run_dir_entry)), "/"),
+         job::kSocketName);
+  return address;
 }
 
-bool names_job(const char* entry) { return entry != nullptr && *value_of(entry) != '\0'; }
+bool can_reach_node() {
+  return sys(SYS_access, address_in_passage().sun_path, F_OK) == 0 ||
+         sys(SYS_access, node_address().sun_path, F_OK) == 0;
+}
+
+bool names_job(const char* entry) { return *value_of(entry) != '\0'; }
 
 // The entry stays in its place, since some runtimes find the kernel's vector by counting entries.
 bool confirm_job(char** environment, int& device) {
@@ -50,6 +70,7 @@ bool confirm_job(char** environment, int& device) {
   const job::Message& answer = received.message;
   device = received.fd;
   if (answer.kind == job::Kind::accepted || answer.number == job::kNodeIsFull) return true;
+  membership.token = {};
   *const_cast<char*>(value_of(find_entry(environment, job::kTokenVariable))) = '\0';
   return false;
 }
@@ -65,11 +86,7 @@ bool Membership::read(char** environment) {
 }
 
 Link::Link() : socket_(sys(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0)) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  stpcpy(stpcpy(stpcpy(address.sun_path, value_of(membership.run_dir_entry)), "/"),
-         job::kSocketName);
-  while (sys(SYS_connect, socket_, &address, sizeof address) == -EINTR) {
-  }
+  if (!connect_to(socket_, address_in_passage())) connect_to(socket_, node_address());
 }
 
 Link::~Link() { sys(SYS_close, socket_); }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/un.h>
+
 #include <string_view>
 
 #include "agent/protocol.h"
@@ -10,6 +12,7 @@ namespace pagelend::agent {
 struct Membership {
   /// False if the environment names no job.
   bool read(char** environment);
+  bool has_job() const { return token != job::Token{}; }
 
   job::Token token;
   /// Whole entries of the environment, as "NAME=value".
@@ -18,8 +21,10 @@ struct Membership {
 };
 extern constinit Membership membership;  // NOLINT(*-dynamic-static-initializers)
 
-/// The entry for `name`, or null.
-char* find_entry(char* const* environment, std::string_view name);
+/// The node's job socket, by its path outside any container.
+sockaddr_un node_address();
+/// Whether the process's root has a way to that socket.
+bool can_reach_node();
 
 /// Whether this entry for job::kTokenVariable, which may be null, has a value.
 bool names_job(const char* entry);

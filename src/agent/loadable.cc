@@ -3,6 +3,8 @@
 #include <elf.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
 
 #include <cstring>
 
@@ -13,12 +15,27 @@ namespace {
 
 constexpr int kMaxScriptDepth = 4;
 
+// The kernel ignores the file's privileges on such a mount, and in a user namespace that does not
+// know its owner.
+bool is_disarmed(long file, const struct stat& status) {
+  constexpr uid_t kUnknownUser = 65534;
+  constexpr ino_t kFirstUserNamespace = 0xEFFFFFFD;
+  struct statfs mount{};
+  struct stat users{};
+  sys(SYS_fstatfs, file, &mount);
+  return (mount.f_flags & ST_NOSUID) != 0 ||
+         (status.st_uid == kUnknownUser && sys(SYS_stat, "/proc/self/ns/user", &users) == 0 &&
+          users.st_ino != kFirstUserNamespace);
+}
+
 bool changes_user(long file) {
   struct stat status{};
   sys(SYS_fstat, file, &status);
-  return ((status.st_mode & S_ISUID) != 0 && status.st_uid != sys(SYS_getuid)) ||
-         ((status.st_mode & S_ISGID) != 0 && status.st_gid != sys(SYS_getgid)) ||
-         (sys(SYS_getuid) != 0 && sys(SYS_fgetxattr, file, "security.capability", 0, 0) > 0);
+  const bool is_privileged =
+      ((status.st_mode & S_ISUID) != 0 && status.st_uid != sys(SYS_getuid)) ||
+      ((status.st_mode & S_ISGID) != 0 && status.st_gid != sys(SYS_getgid)) ||
+      (sys(SYS_getuid) != 0 && sys(SYS_fgetxattr, file, "security.capability", 0, 0) > 0);
+  return is_privileged && !is_disarmed(file, status);
 }
 
 // The dynamic loader, run by name, has no interpreter either. Unlike a static program it has a
@@ -58,8 +75,7 @@ const char* inspect_elf(long file, const Elf64_Ehdr& header) {
     if (part.p_type != PT_INTERP) continue;
     char loader[256] = {};
     sys(SYS_pread64, file, loader, sizeof loader - 1, part.p_offset);
-    return std::strstr(loader, "ld-musl") != nullptr ? "it does not use the GNU C library"
-                                                     : nullptr;
+    return std::strstr(loader, "ld-musl") != nullptr ? kLacksGnuLibc : nullptr;
   }
   return "it is statically linked";
 }

@@ -2,6 +2,7 @@
 
 namespace pagelend::agent {
 
+inline constexpr char kLacksGnuLibc[] = "it does not use the GNU C library";
 inline constexpr char kGainsPrivileges[] = "it gains privileges, so it ignores preloaded libraries";
 
 /// Why the agent would not be loaded into the program at `path`, as in "it is statically linked".

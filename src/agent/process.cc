@@ -5,10 +5,14 @@
 #include <sys/prctl.h>
 #include <sys/resource.h>
 
+#include <utility>
+
 #include "agent/anchors.h"
 #include "agent/grant.h"
 #include "agent/guards.h"
 #include "agent/libc.h"
+#include "agent/link.h"
+#include "agent/passage.h"
 #include "agent/protocol.h"
 #include "agent/raw_calls.h"
 #include "agent/ring_sites.h"
@@ -46,6 +50,13 @@ void start_thread() {
   }
   if (process->control == nullptr) give_up(process->failure);
   is_known_to_node = true;
+}
+
+bool is_cut_off() {
+  static bool has_warned = false;
+  if (!has_passage() || can_reach_node()) return false;
+  if (!std::exchange(has_warned, true)) warn_unpaged("a process", "its new root has no /proc");
+  return true;
 }
 
 }  // namespace
@@ -86,7 +97,9 @@ void attach_program() {
   try_to_refuse_raw_guards();
   rlimit stack{};
   sys(SYS_getrlimit, RLIMIT_STACK, &stack);
-  if (makes_raw_calls || stack.rlim_cur > kUsualStackBytes) attach_now();
+  // The agent's thread would keep a program such as `unshare` from entering a user namespace.
+  const bool enters_namespaces = is_used_by_program("unshare") || is_used_by_program("setns");
+  if (makes_raw_calls || (stack.rlim_cur > kUsualStackBytes && !enters_namespaces)) attach_now();
 }
 
 void attach_now() {
@@ -107,6 +120,7 @@ Session::~Session() { leave_grant(); }
 bool Session::attach() const {
   if (process->control != nullptr) return true;
   if (process->owner != 0 && process->owner != sys(SYS_getpid)) return false;
+  if (is_cut_off()) return false;
   start_thread();
   enter_grant(*this);
   return true;

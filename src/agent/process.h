@@ -74,7 +74,8 @@ class Session {
     return process->control == nullptr ||
            process->control->grant.holder != job::Grant::Holder::node;
   }
-  /// Attaches the process if need be, as `call` does. False in a child of vfork, which cannot.
+  /// Attaches the process if need be, as `call` does. False in a child of vfork, which cannot,
+  /// and in a root that has no way to the node.
   bool attach() const;
 
   int64_t call(job::Call::Kind kind, Range range, uint64_t value = 0) const;

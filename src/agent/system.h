@@ -54,6 +54,12 @@ inline Range pages_at(uintptr_t start, size_t bytes) {
   return {start, start + round_up(bytes, kOsPageBytes)};
 }
 
+/// The first process of a container ignores its own SIGKILL, and so exits with the usual status.
+[[noreturn]] inline void kill_self() {
+  sys(SYS_kill, sys(SYS_getpid), SIGKILL);
+  for (;;) sys(SYS_exit_group, 128 + SIGKILL);
+}
+
 /// Prints one line, made of `parts`, by default on standard error.
 void say(std::initializer_list<const char*> parts, long fd = 2);
 

@@ -19,6 +19,7 @@
 #include "agent/lines.h"
 #include "agent/link.h"
 #include "agent/memory_anchor.h"
+#include "agent/passage.h"
 #include "agent/process.h"
 #include "agent/stand_in.h"
 #include "agent/userfaultfd.h"
@@ -115,6 +116,13 @@ bool attach(const Link& link, Userfaultfds& fds) {
   process->control = reinterpret_cast<job::Control*>(control);
   process->control->needs_filter = try_to_refuse_raw_guards() ? 0 : 1;
   return true;
+}
+
+// The thread gets a table of its own, with nothing in it but the way to the node.
+bool leave_programs_descriptors() {
+  const int kept = passage_to_node();
+  if (failed(sys(SYS_close_range, kept + 1, ~0U, CLOSE_RANGE_UNSHARE))) return false;
+  return kept < 0 || !failed(sys(SYS_close_range, 0, kept - 1, 0));
 }
 
 void let_program_start() {
@@ -225,7 +233,7 @@ bool can_page(int device) {
 int run_agent_thread(void* /*unused*/) {
   process->pid = sys(SYS_getpid);
   sys(SYS_prctl, PR_SET_NAME, "pagelend");
-  const bool alone = !failed(sys(SYS_close_range, 0, ~0U, CLOSE_RANGE_UNSHARE));
+  const bool alone = leave_programs_descriptors();
   const Link link;
   Userfaultfds fds;
   if (!(alone ? attach(link, fds) : fail("close_range is not allowed"))) {
@@ -235,7 +243,7 @@ int run_agent_thread(void* /*unused*/) {
   serve(link, fds.pages);
   kill_children();
   // The userfaultfd is still open, so no thread has seen zeros in place of a page.
-  return static_cast<int>(sys(SYS_kill, sys(SYS_getpid), SIGKILL));
+  kill_self();
 }
 
 }  // namespace pagelend::agent

@@ -10,6 +10,8 @@
 #include "agent/last_thread.h"
 #include "agent/libc.h"
 #include "agent/lines.h"
+#include "agent/namespaces.h"
+#include "agent/passage.h"
 
 namespace pagelend::agent {
 namespace {
@@ -18,7 +20,10 @@ using Function = long(long, long, long, long, long, long, long);
 
 long call(Function* next, long a = 0, long b = 0, long c = 0, long d = 0, long e = 0, long f = 0,
           long g = 0) {
-  return next(a, b, c, d, e, f, g);
+  if (next != nullptr) return next(a, b, c, d, e, f, g);
+  // An old libc lacks it, and the program has found it here by a weak reference.
+  errno = ENOSYS;
+  return -1;
 }
 
 struct CloneStart {
@@ -59,12 +64,35 @@ WRAPPER(clone, (int (*function)(void*), long stack, int flags, void* argument, l
                 long tls, long child_id)) {
   const bool forks = (flags & CLONE_VM) == 0 && function != nullptr;
   if ((flags & CLONE_CHILD_CLEARTID) != 0) keep_thread_id(child_id);
+  before_new_namespaces(flags);
   forks ? before_fork() : attach_now();
   CloneStart start{function, argument};
   const int child =
       NEXT(clone, reinterpret_cast<long>(forks ? start_clone : function), stack, flags,
            reinterpret_cast<long>(forks ? &start : argument), parent_id, tls, child_id);
   return forks ? static_cast<int>(after_fork(child)) : child;
+}
+
+WRAPPER(chroot, (long path)) {
+  before_chroot();
+  return NEXT(chroot, path);
+}
+
+WRAPPER(unshare, (int flags)) { return static_cast<int>(syscall(SYS_unshare, flags)); }
+
+WRAPPER(setns, (int fd, int kinds)) { return static_cast<int>(syscall(SYS_setns, fd, kinds)); }
+
+WRAPPER(close, (int fd)) { return is_in_passage(fd) ? 0 : NEXT(close, fd); }
+
+WRAPPER(close_range, (unsigned first, unsigned last, int flags)) {
+  return has_passage() ? static_cast<int>(syscall(SYS_close_range, first, last, flags))
+                       : NEXT(close_range, first, last, flags);
+}
+
+WRAPPER(closefrom, (int first)) {
+  const bool is_done = (has_passage() || next_closefrom.get() == nullptr) &&
+                       on_close_range(std::max(first, 0), ~0U, 0) == 0;
+  return is_done ? 0 : NEXT(closefrom, first);
 }
 
 /// Each could keep a process from attaching later. Or it would hide its growth.
@@ -74,7 +102,6 @@ WRAPPER(clone, (int (*function)(void*), long stack, int flags, void* argument, l
     return NEXT(symbol, a, b, c, d);                  \
   }
 
-ATTACH_BEFORE(chroot)
 ATTACH_BEFORE(prlimit)
 ATTACH_BEFORE(prlimit64)
 ATTACH_BEFORE(seteuid)

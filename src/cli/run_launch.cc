@@ -1,10 +1,12 @@
 #include "cli/run_launch.h"
 
 #include <fcntl.h>
+#include <sys/prctl.h>
 
 #include <ranges>
 
 #include "agent/loadable.h"
+#include "agent/passage.h"
 #include "config/config.h"
 #include "config/machine_memory.h"
 #include "pager/limits/allocations.h"
@@ -75,13 +77,21 @@ Launch::Launch(std::vector<std::string> command, const SwapFloor& swap, bool pre
 }
 
 pid_t Launch::start(const fs::path& run_dir, const job::Token& token) const {
+  const pid_t parent = getpid();
   const pid_t child = must(fork(), "cannot start {}", program_);
   if (child != 0) return child;
 
+  // The node cannot find the command before that has started, and nobody else may be left to.
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != parent) _exit(job::kFailureStatus);
   if (!has_agent()) swap_.enter();
   setenv(kRunDirVariable, run_dir.c_str(), 1);
   if (has_agent()) {
     std::string preload = variable("LD_PRELOAD");
+    // In another job's container, that job's agent comes first.
+    if (preload.starts_with(agent::kPassagePrefix) && !variable(job::kTokenVariable).empty()) {
+      preload.erase(0, std::min(preload.find(':'), preload.size() - 1) + 1);
+    }
     if (preload.find(agent_) == std::string::npos) {
       preload = agent_ + (preload.empty() ? "" : ":") + preload;
     }

@@ -1,0 +1,27 @@
+#!/bin/bash
+# Installs what the container tests need and Debian lacks: Apptainer, two old C libraries, and
+# programs that run on them. They come from conda-forge. Without micromamba, those tests are skipped.
+set -euo pipefail
+
+folder=/opt/pagelend-tests
+if ! command -v micromamba >/dev/null; then
+  echo "micromamba is missing, so the tests of Apptainer and of old C libraries will be skipped."
+  exit 0
+fi
+
+install() {
+  local prefix=$folder/$1
+  shift
+  [[ -e $prefix/complete ]] && return
+  echo "Installing $*"
+  local as_root=()
+  ((EUID == 0)) || as_root=(sudo)
+  "${as_root[@]}" env CONDA_OVERRIDE_GLIBC=2.17 "$(command -v micromamba)" create --quiet --yes \
+    --override-channels --channel conda-forge --prefix "$prefix" "$@"
+  "${as_root[@]}" touch "$prefix/complete"
+}
+
+install apptainer apptainer
+install glibc-2.17 sysroot_linux-64=2.17
+install glibc-2.28 sysroot_linux-64=2.28
+install programs bash coreutils python=3.11

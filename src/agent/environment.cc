@@ -1,0 +1,95 @@
+#include "agent/environment.h"
+
+#include <algorithm>
+#include <cstring>
+#include <utility>
+
+#include "agent/libc.h"
+#include "agent/link.h"
+#include "config/config.h"
+
+namespace pagelend::agent {
+namespace {
+
+/// The job's three, and the table's end.
+constexpr size_t kAddedEntries = 4;
+/// It covers names, prefixes, a passage's path, the run directory and the token.
+constexpr size_t kAddedBytes = 512;
+
+size_t count_of(char* const* environment) {
+  size_t count = 0;
+  while (environment != nullptr && environment[count] != nullptr) ++count;
+  return count;
+}
+
+// The dynamic loader takes both spaces and colons as separators.
+char* copy_but_agent(char* to, const char* libraries) {
+  const char* const start = to;
+  while (*libraries != '\0') {
+    const std::string_view library(libraries, std::strcspn(libraries, " :"));
+    libraries += library.size() + std::strspn(libraries + library.size(), " :");
+    if (library.empty() || library == agent_path()) continue;
+    if (to != start) *to++ = ':';
+    to = std::ranges::copy(library, to).out;
+  }
+  *to = '\0';
+  return to;
+}
+
+}  // namespace
+
+char* find_entry(char* const* environment, std::string_view name, std::string_view prefix) {
+  for (; environment != nullptr && *environment != nullptr; ++environment) {
+    char* entry = *environment;
+    if (std::strncmp(entry, prefix.data(), prefix.size()) == 0 &&
+        std::strncmp(entry + prefix.size(), name.data(), name.size()) == 0 &&
+        entry[prefix.size() + name.size()] == '=') {
+      return entry;
+    }
+  }
+  return nullptr;
+}
+
+const char* value_of(const char* entry) {
+  return entry != nullptr ? std::strchr(entry, '=') + 1 : "";
+}
+
+size_t JobEnvironment::bytes_for(char* const* environment) {
+  const size_t count = count_of(environment);
+  size_t bytes = (count + kAddedEntries) * sizeof(char*) + std::strlen(agent_path()) + kAddedBytes;
+  for (const char* entry : std::span(environment, count)) {
+    if (std::strstr(entry, kPreload) != nullptr) bytes += 2 * std::strlen(entry);
+  }
+  return bytes;
+}
+
+JobEnvironment::JobEnvironment(char* const* environment, void* memory)
+    : table_(static_cast<char**>(memory)),
+      text_(reinterpret_cast<char*>(table_ + count_of(environment) + kAddedEntries)) {
+  const char* preload = find_entry(environment, kPreload);
+  for (char* entry : std::span(environment, count_of(environment))) {
+    if (entry != preload) table_[count_++] = entry;
+  }
+  char* others = stpcpy(stpcpy(text_, kPreload), "=");
+  char* end = copy_but_agent(others, value_of(preload));
+  if (end != others) table_[count_++] = std::exchange(text_, end + 1);
+  table_[count_] = nullptr;
+}
+
+void JobEnvironment::join(const char* agent, const char* others, const char* prefix) {
+  set(prefix, kPreload, {agent, *others != '\0' ? ":" : "", others});
+  set(prefix, kRunDirVariable, {value_of(membership.run_dir_entry)});
+  set(prefix, job::kTokenVariable, {value_of(membership.token_entry)});
+}
+
+void JobEnvironment::set(const char* prefix, const char* name,
+                         std::initializer_list<const char*> value) {
+  count_ = std::remove(table_, table_ + count_, find_entry(table_, name, prefix)) - table_;
+  table_[count_++] = text_;
+  table_[count_] = nullptr;
+  text_ = stpcpy(stpcpy(stpcpy(text_, prefix), name), "=");
+  for (const char* part : value) text_ = stpcpy(text_, part);
+  ++text_;
+}
+
+}  // namespace pagelend::agent

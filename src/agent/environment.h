@@ -1,0 +1,37 @@
+#pragma once
+
+#include <initializer_list>
+#include <string_view>
+
+namespace pagelend::agent {
+
+/// The entry for `name`, as "NAME=value", or null.
+char* find_entry(char* const* environment, std::string_view name, std::string_view prefix = {});
+/// What follows the name in an entry. It is empty for a null entry.
+const char* value_of(const char* entry);
+
+inline constexpr const char* kPreload = "LD_PRELOAD";
+
+/// A copy of an environment, in which the job's variables are set anew. It allocates nothing.
+class JobEnvironment {
+ public:
+  /// How much memory the constructor needs.
+  static size_t bytes_for(char* const* environment);
+
+  /// The copy loads no agent at first.
+  JobEnvironment(char* const* environment, void* memory);
+
+  /// Sets the variables that make a program load `agent` and then `others`, and join the job.
+  /// Their names start with `prefix`, of at most 16 letters. Call it once at most.
+  void join(const char* agent, const char* others, const char* prefix = "");
+  char* const* entries() const { return table_; }
+
+ private:
+  void set(const char* prefix, const char* name, std::initializer_list<const char*> value);
+
+  char** table_;
+  size_t count_ = 0;
+  char* text_;
+};
+
+}  // namespace pagelend::agent

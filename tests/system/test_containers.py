@@ -1,0 +1,231 @@
+"""An ordinary user's job is paged inside a container whose image knows nothing of pagelend."""
+
+import hashlib
+import json
+import os
+import random
+import resource
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from pager_kit import MIB, TIMEOUT, is_gone, run, run_job, was_paged
+
+from harness import proc
+from harness.cluster import daemons
+from harness.containers import APPTAINER, TOOLS, Image
+from pagelend.cluster import wait_for
+
+NODE_MIB = 24
+TABLES = 4 * MIB  # A process's static data, its main stack and the agent's own memory.
+LAUNCHERS = [
+    "apptainer",
+    "apptainer --cleanenv",
+    "apptainer --containall",
+    "bwrap",
+    "bwrap --unshare-all --clearenv --die-with-parent",
+    "bwrap --unshare-all --as-pid-1",
+    "unshare -r",
+    "unshare -rm",
+    "unshare -rmpfn",
+]
+
+# Threads fill a heap. Then sort starts without the descriptors and the environment, by `subprocess`
+# and by `system`, and a forked child checks the heap.
+PIPELINE = """
+import hashlib, os, subprocess, sys
+from concurrent.futures import ThreadPoolExecutor
+def block(number): return hashlib.sha256(b"%d" % number).digest() * 32768
+heap = list(ThreadPoolExecutor(4).map(block, range(48)))
+sort = "/usr/bin/sort -S 200M --parallel 4 input -o "
+os.closerange(3, 2000)
+subprocess.run((sort + "first").split(), env={}, check=True)
+assert os.system("LC_ALL=C " + sort + "second") == 0
+if os.fork() == 0: os._exit(any(heap[n] != block(n) for n in range(48)))
+print(os.confstr("CS_GNU_LIBC_VERSION"), os.wait()[1])
+"""
+HOLD = """
+heap = b"x" * (48 << 20)
+print("ready", flush=True)
+input()
+print(heap.count(b"x"))
+"""
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(8, memory=f"{NODE_MIB}M", disk="none", net_delay=0, always_borrow=True)
+
+
+@pytest.fixture
+def data(work):
+    """The only folder that the container shares with the machine. The cluster lies outside it."""
+    (work / "data").mkdir()
+    (work / "data").chmod(0o777)
+    return work / "data"
+
+
+@pytest.fixture
+def user(ordinary_user, data):
+    return {**ordinary_user, "cwd": data}
+
+
+@pytest.fixture
+def inside(work, data):
+    """inside(launcher, glibc) gives the words that come before the command."""
+
+    def words(launcher, glibc=None):
+        if (glibc or launcher.startswith("apptainer")) and not (TOOLS / "programs").exists():
+            pytest.skip("scripts/install-containers.sh has not found micromamba")
+        return Image.make(work / "image", glibc).launch(launcher, [data])
+
+    return words
+
+
+def run_measured(cluster, work, command, **options):
+    """Gives the job's output, its errors, its report and the node's peak, as seen from outside."""
+    node, peak = daemons(cluster)[0], 0
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    with subprocess.Popen(cluster.job(0, command, work / "report"), **pipes, **options) as job:
+        end = time.monotonic() + TIMEOUT
+        while job.poll() is None and time.monotonic() < end:
+            pids = node + proc.family(job.pid)
+            # Processes are read in turn, so pages that pass between them can count twice.
+            peak = max(peak, min(heap_bytes(pids) for _ in range(3)))
+            time.sleep(0.01)
+        job.kill()
+        output, errors = job.communicate()
+    assert job.returncode == 0, errors
+    return output, errors, json.loads((work / "report").read_text()), peak
+
+
+def heap_bytes(pids):
+    """Files are left out, since these programs map only their code, and Python's alone is 9 MB.
+    Apptainer's own processes are not paged."""
+    own = str(APPTAINER.parents[1])
+    pids = [pid for pid in pids if own not in proc.read(Path(f"/proc/{pid}/maps"))]
+    sizes = [proc.sizes(pid, "status") for pid in proc.address_spaces(pids)]
+    return sum(max(0, size["RssAnon"] + size["RssShmem"] - TABLES) for size in sizes)
+
+
+def check_pipeline(cluster, work, data, prefix, version, **options):
+    lines = random.Random(1).randbytes(20 * MIB).hex("\n", 16384).split()
+    (data / "input").write_text("\n".join(lines) + "\n")
+    command = [*prefix, "/usr/bin/python3", "-c", PIPELINE]
+    output, errors, report, peak = run_measured(cluster, work, command, **options)
+    assert (output, errors) == (f"{version} 0\n", "")
+    right = hashlib.md5(("\n".join(sorted(lines)) + "\n").encode()).digest()
+    for name in ("first", "second"):
+        assert hashlib.md5((data / name).read_bytes()).digest() == right
+    assert report["way"] == "agent" and report["faults"]["remote"] > 1000
+    assert report["peak_touched_bytes"] > 80 * MIB
+    assert NODE_MIB * MIB / 4 < peak <= NODE_MIB * MIB * 1.005
+
+
+@pytest.mark.parametrize("launcher", LAUNCHERS)
+def test_a_pipeline_is_held_within_the_node(cluster, work, data, inside, user, launcher):
+    check_pipeline(cluster, work, data, inside(launcher), os.confstr("CS_GNU_LIBC_VERSION"), **user)
+
+
+@pytest.mark.parametrize("launcher", ["apptainer --containall", "bwrap --unshare-all"])
+@pytest.mark.parametrize("glibc", ["2.17", "2.28"])
+def test_an_old_c_library(cluster, work, data, inside, user, launcher, glibc):
+    check_pipeline(cluster, work, data, inside(launcher, glibc), f"glibc {glibc}", **user)
+
+
+@pytest.mark.parametrize("launcher", ["apptainer --cleanenv", "bwrap --unshare-all", "unshare -r"])
+def test_a_workflow_starts_it_with_a_large_stack_and_no_environment(
+    cluster, work, inside, user, launcher
+):
+    def unlimit_stack():
+        resource.setrlimit(resource.RLIMIT_STACK, (resource.RLIM_INFINITY,) * 2)
+
+    workflow = "import subprocess, sys; subprocess.run(sys.argv[1:], env={'PATH': '/usr/bin'})"
+    command = [
+        "/usr/bin/python3",
+        "-c",
+        workflow,
+        *inside(launcher),
+        "/usr/bin/python3",
+        "-c",
+        HOLD,
+    ]
+    done, report = run_job(cluster, work, command, input="\n", preexec_fn=unlimit_stack, **user)
+    assert (done.stdout, done.stderr) == (f"ready\n{48 * MIB}\n", "")
+    assert was_paged(report)
+
+
+def test_apptainer_keeps_the_users_own_preload(cluster, work, inside, user):
+    command = [*inside("apptainer --cleanenv"), "/usr/bin/cat", "/proc/self/maps"]
+    done, _ = run_job(cluster, work, command, env={"APPTAINERENV_LD_PRELOAD": "libm.so.6"}, **user)
+    assert "/libm.so.6" in done.stdout and "pagelend-agent" in done.stdout
+
+
+def test_the_container_gets_nothing_else_of_the_machine(cluster, work, inside):
+    """Root's job could write to any file of which it had a descriptor."""
+    script = """
+import os, stat
+for name in sorted(os.listdir("/proc/self/fd"), key=int):
+    path = f"/proc/self/fd/{name}"
+    if int(name) < 3 or not os.path.exists(path): continue
+    try: os.write(os.open(path, os.O_WRONLY), b"x")
+    except OSError: print(stat.filemode(os.stat(path).st_mode)[0], os.readlink(path).split("/")[-1])
+"""
+    command = [*inside("bwrap --unshare-all"), "/usr/bin/python3", "-c", script]
+    done, _ = run_job(cluster, work, command)
+    assert done.stdout == "- memfd:pagelend-agent (deleted)\ns jobs.sock\n"
+
+
+def test_a_containers_first_process_ends_itself_with_its_daemon(cluster, inside, user):
+    """It ignores the SIGKILL that it sends itself."""
+    command = [*inside("bwrap --unshare-all --as-pid-1"), "/usr/bin/python3", "-c", HOLD]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(cluster.job(0, command), **pipes, **user) as job:
+        assert job.stdout.readline() == "ready\n"
+        *companions, first = proc.family(job.pid)
+        for pid in companions:
+            os.kill(pid, signal.SIGSTOP)
+        try:
+            for pid in daemons(cluster)[0]:
+                os.kill(pid, signal.SIGKILL)
+            wait_for(lambda: is_gone(first), "the container to end")
+        finally:
+            for pid in companions:
+                os.kill(pid, signal.SIGCONT)
+        assert (job.wait(TIMEOUT), job.stdout.read()) == (125, "")
+
+
+def test_a_container_without_proc_runs_and_says_that_it_is_not_paged(cluster, work, inside, user):
+    prefix = inside("bwrap")
+    del prefix[prefix.index("--proc") : prefix.index("--proc") + 2]
+    done, _ = run_job(cluster, work, [*prefix, "/usr/bin/echo", "right"], **user)
+    assert (done.returncode, done.stdout) == (0, "right\n")
+    assert done.stderr.count("\n") == 1
+    assert "/usr/bin/echo runs outside" in done.stderr and "/proc" in done.stderr
+
+
+@pytest.mark.parametrize("launcher", ["apptainer --cleanenv", "bwrap"])
+def test_a_program_with_musl_runs_and_is_named(cluster, work, data, inside, user, launcher):
+    source = "#include <unistd.h>\nint main() { char t[6]; write(1, t, read(0, t, 6)); close(0); }"
+    assert run(["musl-gcc", "-xc", "-", "-o", data / "musl"], input=source).returncode == 0
+    done, report = run_job(
+        cluster, work, [*inside(launcher), data / "musl"], input="right\n", **user
+    )
+    warning = f"{data}/musl runs outside the node's memory limit: it does not use the GNU C library"
+    assert (done.returncode, done.stdout, done.stderr) == (0, "right\n", f"pagelend: {warning}\n")
+    assert report["notes"] == [warning]
+
+
+def test_a_job_of_its_own_inside_a_jobs_mount_namespace(cluster, work, user):
+    inner = cluster.job(1, ["/usr/bin/python3", "-c", HOLD], work / "inner")
+    done, outer = run_job(cluster, work, ["unshare", "-rm", *inner], input="\n", **user)
+    assert (done.stdout, done.stderr) == (f"ready\n{48 * MIB}\n", "")
+    assert was_paged(json.loads((work / "inner").read_text())) and not was_paged(outer)
+
+
+def test_a_large_process_is_told_why_it_cannot_enter_a_user_namespace(cluster, work, user):
+    script = "import ctypes; heap = b'x' * 9**7; print(ctypes.CDLL(None).unshare(0x10000000))"
+    done, _ = run_job(cluster, work, ["/usr/bin/python3", "-c", script], **user)
+    assert done.stdout == "-1\n" and "unshare(1)" in done.stderr
