@@ -42,7 +42,7 @@ queues. Pages of mapped files are not checked, since nobody can write to them.
 ## Putting a page back
 
 The check comes after the move, so a page that fails must return: waiting for the reference to go could wait for
-ever on a pipe. The kernel refuses the move back while an event is unread, so the agent then lets the node read, and the node
+ever on a pipe. The kernel refuses the move back while an event is unread, so the agent then waits for the node to read it, and the node
 marks the order with what it saw.
 
 | Event meanwhile | Answer |
@@ -70,11 +70,31 @@ The kernel moves only between mappings of equal protection and key, and only wri
 Nothing can hold up a read, so memory without access is evicted before `mprotect` takes the access away. Filling zeros
 ahead of a first touch stops at the mapping's end for the same reason.
 
-Two races with raw system calls are left. A raw `mprotect` of the same read-only page in that moment is undone, so a
-lawful write then raises SIGSEGV. And the node, which reads only faults while the agent moves, can read an event in place of
-a fault that a signal has just withdrawn. It then kills the process at once. For the program to read wrong bytes first,
-that event must be a raw replacement of a victim, the agent must lose its core between its check and its move, and the node
-must lose its own between the read and the kill. Reading nothing during a move would close that, and make every fault wait.
+A raw `mprotect` of the same read-only page in that moment is undone, so a lawful write then raises SIGSEGV. No byte is wrong. The
+kernel has no event for `mprotect`, and no call that changes a protection only if it is still what we saw.
+
+| Way to close it | Why not |
+|---|---|
+| A seccomp filter that refuses or reports a raw `mprotect` | Children inherit it, and every program's dynamic loader makes one. |
+| Stop the other threads by `ptrace` for each batch | A blocked `write` then returns a short count, hundreds of times a second. That harms more programs than the race. |
+| Look at the mapping again just before each `mprotect` of ours | It narrows the window and leaves it open. |
+| Drop clean read-only pages by `MADV_DONTNEED` | That call takes whatever is mapped there, which trades SIGSEGV for wrong bytes. |
+
+## Other memory in a victim's place
+
+A move takes any anonymous page, watched or not. The kernel refuses it while an event is unread, so the agent is safe as long as no
+event is read between its look at the order and its move.
+
+At first the agent's turn lasted a whole batch, and the node went on reading faults in it, one at a time after a `poll` and a probe for events. But
+a signal withdraws a fault, and `read` then gives the event that has come since. The node killed the process at once, and that could be too late:
+`test_pager_move_races.py` holds the agent at its move by seccomp and slows the daemon's reads, and the program read zeros every time.
+
+| Option | Result |
+|---|---|
+| A thread whose fault is always unread, so that a read of one message never reaches an event | A wake-up for each fault. |
+| The node spoils the move's arguments before it reads | The kernel may have copied them already. |
+| Read nothing during a batch | Every fault waits for up to a few milliseconds. |
+| **A turn for each move, in which the node reads nothing** | Chosen. The node waits up to 30 µs with its bit set, so that it comes next, and otherwise has the agent call it back. Between moves it reads whole batches, where it had made three calls for each fault. |
 
 ## KSM
 

@@ -121,8 +121,6 @@ struct Order {
   Task task;
   /// It belongs to a read-only mapping of a file.
   uint8_t of_file;
-  /// Set if one of the agent's hooks changes the mappings here, which it does only between batches.
-  std::atomic<uint8_t> changed_safely;
   /// What the node has read of its addresses since it was posted.
   std::atomic<uint8_t> events;
   /// Written last.
@@ -181,12 +179,12 @@ struct Control {
   /// page meanwhile. So as long as reading events and moving take turns, and the node cancels
   /// orders in its turn, no system call can put other memory in a victim's place.
   ///
-  /// While the agent is moving, the node reads only faults. While it is putting a page back, the
-  /// node reads nothing, so that Order::events is complete.
+  /// The node cannot ask the kernel for faults alone, so it reads nothing in the agent's turn. That
+  /// lasts for one move. If it is `kAwaited`, the agent says Kind::read_events when it ends.
   std::atomic<uint8_t> turn;
   static constexpr uint8_t kReading = 1;
   static constexpr uint8_t kMoving = 2;
-  static constexpr uint8_t kPuttingBack = 4;
+  static constexpr uint8_t kAwaited = 4;
 
   /// Set by the agent: its memory keeps the userfaultfds open, as memory_anchor.h describes.
   std::atomic<uint8_t> is_anchored;

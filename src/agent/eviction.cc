@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "agent/held_pages.h"
+#include "agent/move_turn.h"
 #include "agent/process.h"
 #include "agent/protections.h"
 #include "agent/userfaultfd.h"
@@ -20,26 +21,11 @@ using Task = Order::Task;
 
 constexpr int kProtectionKeys = 16;
 
-// The node's turn is one system call long, unless the node has died or been stopped.
-bool try_to_change_turn(uint8_t from, uint8_t to) {
-  constexpr int kMaxTries = 1000;
-  for (int tries = 0; tries < kMaxTries; ++tries) {
-    uint8_t expected = from;
-    if (process->control->turn.compare_exchange_strong(expected, to)) return true;
-    sys(SYS_sched_yield);
-  }
-  return false;
-}
-
 // Pages are out of their place, so the process cannot go on without its node.
 void wait_for_node(const Link& link) {
   constexpr timespec kPause{.tv_nsec = 50'000};
   if (link.is_broken()) kill_self();
   sys(SYS_nanosleep, &kPause, nullptr);
-}
-
-void change_turn(const Link& link, uint8_t from, uint8_t to) {
-  while (!try_to_change_turn(from, to)) wait_for_node(link);
 }
 
 // A read from outside gives the process a page of its own where fork or KSM has shared one, and
@@ -69,6 +55,11 @@ void for_each_run(std::span<Victim> victims, Wanted wanted, Visit visit) {
 
 bool any_is(std::span<Victim> victims, Fate fate) {
   return std::ranges::find(victims, fate, &Victim::fate) != victims.end();
+}
+
+bool any_has_events(std::span<Victim> victims) {
+  return std::ranges::any_of(victims,
+                             [](const Victim& victim) { return victim.order->events != 0; });
 }
 
 // A page counts as evicted once any half has left, and a half that is present wins over any copy.
@@ -101,17 +92,16 @@ Eviction::Eviction(int userfaultfd, const Link& link)
 
 void Eviction::carry_out(std::span<Order> orders) {
   keep_held_pages(orders);
-  const bool has_turn = try_to_change_turn(0, Control::kMoving);
+  node_is_stopped_ = false;
   Victim room[2 * Control::kMaxOrders];
   size_t count = 0;
   for (Order& order : orders) {
-    if (!has_turn || order.events != 0) order.leave_posted(State::cancelled);
+    if (order.events != 0) order.leave_posted(State::cancelled);
     if (!order.leave_posted(State::claimed)) continue;
     for (uintptr_t half = order.range.start; half < order.range.end; half += kOsPageBytes) {
       room[count++] = {&order, half};
     }
   }
-  if (!has_turn) return;
   Victims victims(room, count);
   take(victims);
   if (any_is(victims, Fate::unmatched)) take_unmatched(victims);
@@ -121,17 +111,13 @@ void Eviction::carry_out(std::span<Order> orders) {
     order.state = damaged_ ? State::damaged : outcome_of(order, halves);
     victims = victims.subspan(halves.size());
   }
-  process->control->turn &= ~Control::kMoving;
 }
 
 void Eviction::take(Victims victims) {
   const auto is_untried = [](const Victim& victim) { return victim.fate == Fate::untried; };
-  for (Victim& victim : victims) {
-    if (is_untried(victim) && victim.order->events != 0) victim.fate = Fate::busy;
-  }
   staging_.begin();
   for_each_run(victims, is_untried, [&](Victims run) {
-    if (is_paged(range_of(run))) staging_.take(run);
+    if (run.size() > 1) stage(run);
     // A page's halves may lie in different mappings, and one may be missing, shared or pinned.
     const Victim* before = nullptr;
     for (Victim& victim : run) {
@@ -149,12 +135,22 @@ void Eviction::take(Victims victims) {
   staging_.clear();
 }
 
+// Other memory can come in a victim's place only with an event. The orders show every event that
+// has been read, none is read during the turn, and the kernel refuses the move while one is unread.
+long Eviction::stage(Victims run) {
+  if (node_is_stopped_) return -EAGAIN;
+  const MoveTurn turn(link_);
+  node_is_stopped_ = !turn.is_held();
+  if (node_is_stopped_ || any_has_events(run)) return -EAGAIN;
+  return is_paged(range_of(run)) ? staging_.take(run) : -ENOENT;
+}
+
 void Eviction::take_one(Victim& victim) {
-  long result = is_paged(victim.range()) ? staging_.take({&victim, 1}) : -ENOENT;
+  long result = stage({&victim, 1});
   // The kernel says the same of a page that is shared and of one that is pinned.
   if (result == -EBUSY) {
     unshare_page(victim);
-    result = staging_.take({&victim, 1});
+    result = stage({&victim, 1});
   }
   if (result > 0) return;
   victim.fate = Fate::stays;
@@ -165,13 +161,13 @@ void Eviction::take_one(Victim& victim) {
 
 // The node holds every fault on the page meanwhile, and marks the order as it reads events.
 void Eviction::put_back(Victim& victim) {
-  for (;; let_node_read()) {
-    change_turn(link_, Control::kMoving, Control::kMoving | Control::kPuttingBack);
+  for (;; wait_for_node(link_)) {
+    const MoveTurn turn(link_);
+    if (!turn.is_held()) continue;
     const uint8_t events = victim.order->events;
     const bool emptied = (events & Order::emptied_at(victim.address)) != 0;
     long result = (events & Order::kMoved) != 0 ? -EFAULT : 0;
     if (result == 0 && !emptied) result = staging_.put_back(victim);
-    process->control->turn &= ~Control::kPuttingBack;
     if (result == -EAGAIN || (failed(result) && has_unread_event(userfaultfd_))) continue;
     damaged_ |= failed(result);
     victim.fate = emptied ? Fate::gone : Fate::put_back;
@@ -201,7 +197,8 @@ void Eviction::take_protected(Victims victims, int protection) {
   if ((read_only && process->forks > 0) || !staging_.protect(protection | PROT_WRITE, -1)) return;
   for_each_run(victims, is_wanted, [&](Victims run) {
     if (!read_only || make_writable(run)) return;
-    const Fate fate = has_unread_event(userfaultfd_) ? Fate::busy : Fate::stays;
+    const Fate fate =
+        has_unread_event(userfaultfd_) || any_has_events(run) ? Fate::busy : Fate::stays;
     for (Victim& victim : run) victim = {victim.order, victim.address, nullptr, fate};
   });
   // Nothing cheap tells a mapping's protection key, so each that the program has is tried.
@@ -223,7 +220,8 @@ bool Eviction::make_writable(Victims run) const {
   const int protection = run.front().protection;
   uffdio_writeprotect request{.range = {range.start, range.bytes()},
                               .mode = UFFDIO_WRITEPROTECT_MODE_WP};
-  if (std::ranges::any_of(run, [](const Victim& victim) { return victim.order->events != 0; }) ||
+  const MoveTurn turn(link_);
+  if (!turn.is_held() || any_has_events(run) ||
       failed(sys(SYS_ioctl, userfaultfd_, UFFDIO_WRITEPROTECT, &request))) {
     return false;
   }
@@ -233,23 +231,30 @@ bool Eviction::make_writable(Victims run) const {
 }
 
 // If a raw call has replaced, moved or forked the memory meanwhile, some has the wrong protection.
+// What is known to have been replaced is left alone, since its thread may be using it by now.
 void Eviction::restore_protection(Victims victims, int protection) {
   const auto was_changed = [&](const Victim& victim) { return victim.protection == protection; };
-  for_each_run(victims, was_changed, [&](Victims run) {
-    damaged_ |= failed(sys(SYS_mprotect, run.front().address, range_of(run).bytes(), protection));
-  });
-  if (has_unread_event(userfaultfd_)) let_node_read();
+  const auto is_in_place = [&](const Victim& victim) {
+    return was_changed(victim) && (victim.order->events & Order::kUnmapped) == 0;
+  };
+  for (;; wait_for_node(link_)) {
+    const MoveTurn turn(link_);
+    if (!turn.is_held()) continue;
+    for_each_run(victims, is_in_place, [&](Victims run) {
+      damaged_ |= failed(sys(SYS_mprotect, run.front().address, range_of(run).bytes(), protection));
+    });
+    break;
+  }
+  await_events();
   for (const Victim& victim : victims) {
     constexpr uint8_t kHarmful = Order::kUnmapped | Order::kMoved | Order::kForked;
     damaged_ |= was_changed(victim) && (victim.order->events & kHarmful) != 0;
   }
 }
 
-void Eviction::let_node_read() const {
-  process->control->turn &= ~Control::kMoving;
-  link_.send({.kind = job::Kind::read_events});
-  while (has_unread_event(userfaultfd_)) wait_for_node(link_);
-  change_turn(link_, 0, Control::kMoving);
+// The node marks the orders within its turn, so the next turn of ours finds them marked.
+void Eviction::await_events() const {
+  while (has_unread_event(userfaultfd_) || !MoveTurn(link_).is_held()) wait_for_node(link_);
 }
 
 // The kernel does not report all that it unmaps, shmat's SHM_REMAP for one, so other memory may be

@@ -21,18 +21,22 @@ class Eviction {
   using Victims = std::span<Victim>;
 
   void take(Victims victims);
+  /// Gives how many of the neighbours are now `staged`, or a negative errno if none is.
+  long stage(Victims run);
   void take_one(Victim& victim);
   void put_back(Victim& victim);
   void take_unmatched(Victims victims);
   void take_protected(Victims victims, int protection);
   bool make_writable(Victims run) const;
   void restore_protection(Victims victims, int protection);
-  void let_node_read() const;
+  void await_events() const;
   bool is_paged(Range range) const;
 
   int userfaultfd_;
   const Link& link_;
   Staging staging_;
+  /// The node has not ended its turn, so the rest of this batch stays.
+  bool node_is_stopped_ = false;
   /// The process is no longer as its program left it, so the job must be ended.
   bool damaged_ = false;
 };

@@ -88,14 +88,12 @@ class Session {
     // A child may have its copy already, and the node must hear of it before this change.
     const Announcement announcement(*this, from);
     const std::scoped_lock lock(process->layout);
-    const auto each_overlapping = [&](auto visit) {
-      for (job::Order& order : process->control->orders) {
-        if (order.range.overlaps(from) || order.range.overlaps(to)) visit(order);
-      }
-    };
-    each_overlapping([](job::Order& order) { order.changed_safely = 1; });
     const long result = change();
-    each_overlapping([](job::Order& order) { order.leave_posted(job::Order::State::cancelled); });
+    for (job::Order& order : process->control->orders) {
+      if (order.range.overlaps(from) || order.range.overlaps(to)) {
+        order.leave_posted(job::Order::State::cancelled);
+      }
+    }
     return result;
   }
 

@@ -63,7 +63,7 @@ enum class Kind : uint32_t {
   evict,        ///< Carry out the first `number` orders. Answered by `done`.
   give_back,    ///< Map this file where the first `number` orders say. Answered by `done`.
   done,
-  read_events,   ///< The agent has interrupted its turn, so that the node can.
+  read_events,   ///< The agent has ended a turn that the node has waited for.
   unsupervised,  ///< `pagelend run` has exited, so the agent itself must say why it kills.
 
   accepted,

@@ -161,9 +161,6 @@ long Staging::take(std::span<Victim> run) {
     victim.staged = reinterpret_cast<std::byte*>(used(zone).end);
     victim.fate = Fate::staged;
     used_bytes_[zone] += kOsPageBytes;
-    if (victim.order->task == Task::copy_and_drop) {
-      std::memcpy(victim.copy(), victim.staged, kOsPageBytes);
-    }
   }
   return std::ssize(taken);
 }
@@ -174,9 +171,13 @@ void Staging::release(std::span<Victim> victims) {
       return victim.fate == Fate::staged && zone_of(victim) == zone;
     });
   };
-  // Nobody can write to a page of a file, so its holder misses nothing.
   for (Victim& victim : victims) {
-    if (victim.fate == Fate::staged && zone_of(victim) == kOfFiles) victim.fate = Fate::gone;
+    if (victim.fate != Fate::staged) continue;
+    if (victim.order->task == Task::copy_and_drop) {
+      std::memcpy(victim.copy(), victim.staged, kOsPageBytes);
+    }
+    // Nobody can write to a page of a file, so its holder misses nothing.
+    if (zone_of(victim) == kOfFiles) victim.fate = Fate::gone;
   }
   // A clean page that may have lost its write protection is put back, and so becomes dirty.
   const bool trusts_clean = any_in(kClean) && !kernel_users_.has_merged_pages();

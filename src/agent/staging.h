@@ -45,7 +45,8 @@ class Staging {
   void begin();
   /// Whether one move can take `later` with `earlier`.
   static bool are_neighbours(const Victim& earlier, const Victim& later);
-  /// Gives how many of the neighbours are now `staged`, or a negative errno if none is.
+  /// Gives how many of the neighbours are now `staged`, or a negative errno if none is. It waits
+  /// for no fault.
   long take(std::span<Victim> run);
   /// Makes the `staged` victims `gone`, and copies those whose bytes are wanted. One that the
   /// kernel still refers to stays `staged`.

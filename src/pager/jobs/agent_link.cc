@@ -91,11 +91,6 @@ void AgentLink::kill() {
   syscall(SYS_pidfd_send_signal, pidfd_.get(), SIGKILL, nullptr, 0);
 }
 
-void AgentLink::end_damaged_job() {
-  kill();
-  job_.fail("a raw system call unmapped memory that was being evicted, which may have damaged it");
-}
-
 void AgentLink::on_message(Parcel* parcel) {
   if (parcel == nullptr) return hooks_.ended(orders_.finish());
   if (parcel->message.kind == job::Kind::fork_gate) {

@@ -46,8 +46,6 @@ class AgentLink {
   const ucred& peer() const { return channel_->peer(); }
   void tell_unsupervised() { channel_->send({.kind = job::Kind::unsupervised}); }
   void kill();
-  /// The agent may have dropped what a raw system call had just put in its way.
-  void end_damaged_job();
 
  private:
   void on_message(Parcel* parcel);

@@ -1,6 +1,7 @@
 #include "pager/jobs/orders.h"
 
 #include <fcntl.h>
+#include <immintrin.h>
 #include <sys/mman.h>
 
 #include "core/base/check.h"
@@ -9,6 +10,8 @@ namespace pagelend::pager {
 namespace {
 
 constexpr Duration kKeepBuffer = 500ms;
+/// A move takes about 10 µs. An agent that needs much longer has lost its core.
+constexpr Duration kLongestWaitForMove = 30us;
 
 }  // namespace
 
@@ -41,38 +44,37 @@ void Orders::post(job::Kind kind, std::vector<Entry> orders, Settle settle, int 
     shared.offset = orders_[i].offset;
     shared.task = orders_[i].task;
     shared.of_file = orders_[i].of_file ? 1 : 0;
-    shared.changed_safely = shared.events = 0;
+    shared.events = 0;
     shared.state.store(State::posted, std::memory_order_release);
   }
   channel_.send({.kind = kind, .number = orders_.size()}, {}, file);
 }
 
-Orders::Readable Orders::begin_reading() {
-  const uint8_t turn = control_->turn.fetch_or(job::Control::kReading);
-  // An agent that has been stopped, and whose orders have all been recalled, moves nothing.
-  exposed_ = (turn & job::Control::kMoving) != 0 &&
-             !std::ranges::all_of(orders_, &Range::empty, &Entry::range);
-  if (!exposed_) return Readable::everything;
-  return (turn & job::Control::kPuttingBack) == 0 ? Readable::faults : Readable::nothing;
+// Our bit keeps the agent from beginning another move while we wait for this one.
+bool Orders::begin_reading() {
+  using job::Control;
+  std::atomic<uint8_t>& turn = control_->turn;
+  if ((turn.fetch_or(Control::kReading) & Control::kMoving) == 0) return true;
+  const Time give_up = std::chrono::steady_clock::now() + kLongestWaitForMove;
+  while ((turn & (Control::kMoving | Control::kAwaited)) == Control::kMoving &&
+         std::chrono::steady_clock::now() < give_up) {
+    _mm_pause();
+  }
+  uint8_t before = turn;
+  if ((before & Control::kMoving) == 0) return true;
+  return !turn.compare_exchange_strong(before, Control::kMoving | Control::kAwaited) &&
+         (before & Control::kMoving) == 0;
 }
 
 void Orders::end_reading() { control_->turn &= ~job::Control::kReading; }
 
-bool Orders::keep_off(Range range) {
-  bool safe = true;
-  for (size_t i = 0; i < orders_.size(); ++i) {
-    if (!orders_[i].range.overlaps(range)) continue;
-    job::Order& shared = control_->orders[i];
-    shared.leave_posted(State::cancelled);
-    safe &= !exposed_ || shared.state == State::cancelled || shared.changed_safely != 0;
-  }
-  return safe;
-}
-
 void Orders::mark(Range range, uint8_t event) {
   const bool empties = event == 0 || event == job::Order::kUnmapped;
-  for (size_t i = 0; i < orders_.size() && kind_ == job::Kind::evict; ++i) {
+  const bool vacates = event == job::Order::kUnmapped || event == job::Order::kMoved;
+  for (size_t i = 0; i < orders_.size(); ++i) {
     const Range both = orders_[i].range.within(range);
+    if (vacates && !both.empty()) control_->orders[i].leave_posted(State::cancelled);
+    if (kind_ != job::Kind::evict) continue;
     for (uintptr_t half = both.start; half < both.end; half += kOsPageBytes) {
       control_->orders[i].events |= event | (empties ? job::Order::emptied_at(half) : 0);
     }

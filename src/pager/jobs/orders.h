@@ -36,16 +36,12 @@ class Orders {
   bool needs_filter() const { return control_->needs_filter != 0; }
   bool distrusts_clean_pages() const { return control_->distrusts_clean_pages != 0; }
   bool busy() const { return busy_; }
-  /// The userfaultfd is read only between these two. While the agent is moving pages, events should
-  /// stay unread until it says so.
-  enum class Readable : uint8_t { everything, faults, nothing };
-  Readable begin_reading();
+  /// The userfaultfd is read only between these two. False if the agent is slow over a move: it
+  /// then says Kind::read_events when it has finished, and there is no reading to end.
+  bool begin_reading();
   void end_reading();
-  /// While reading: other memory may now be in the range. Cancels the orders there, and is false if
-  /// the agent may drop, or has dropped, what has taken their place.
-  bool keep_off(Range range);
   /// While reading: tells the agent of an event in the range. `event` is one of job::Order's bits,
-  /// or 0 for a discard.
+  /// or 0 for a discard. Orders are cancelled where other memory may have come.
   void mark(Range range, uint8_t event);
   /// At most Control::kMaxOrders, and only when not busy. They are sorted by address. `file` goes
   /// with Kind::give_back.
@@ -64,8 +60,6 @@ class Orders {
   job::Kind kind_{};
   /// An order's range is emptied once it is settled.
   std::vector<Entry> orders_;
-  /// The agent could take whatever is mapped at its orders, when reading began.
-  bool exposed_ = false;
   Settle settle_;
   Timer free_buffer_;
 };

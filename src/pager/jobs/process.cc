@@ -221,18 +221,9 @@ void Process::kill() {
 // The kernel hands out faults before events, but a thread that caused an event has moved on by now.
 void Process::read_messages() {
   std::array<uffd_msg, 64> room;  // NOLINT(*-member-init): the kernel fills it.
-  size_t most = room.size();
-  const auto readable = agent_ ? agent_->orders().begin_reading() : Orders::Readable::everything;
-  if (readable != Orders::Readable::everything) {
-    // A page is put back in microseconds, but its process may have been stopped just then.
-    const auto next =
-        readable == Orders::Readable::faults ? userfault_.next() : Userfault::Next::event;
-    if (next == Userfault::Next::event) watch_->set_events(0);
-    if (next != Userfault::Next::fault) return agent_->orders().end_reading();
-    most = 1;
-  }
+  if (agent_ && !agent_->orders().begin_reading()) return watch_->set_events(0);
   if (lines_) lines_->set_current(false);
-  const std::span<uffd_msg> messages = loader_.read(std::span(room).first(most));
+  const std::span<uffd_msg> messages = loader_.read(room);
   bool doorbell = false;
   for (const uffd_msg& message : messages) {
     if (message.event != UFFD_EVENT_PAGEFAULT) on_event(message);
@@ -257,13 +248,13 @@ void Process::on_event(const uffd_msg& message) {
     grant_.forget(emptied_by(message));
   } else if (message.event == UFFD_EVENT_UNMAP) {
     const Range range{about.remove.start, about.remove.end};
-    keep_agent_off(range, job::Order::kUnmapped);
+    if (agent_) agent_->orders().mark(range, job::Order::kUnmapped);
     if (fork_gate_) fork_gate_->order().emptied(range);
     changes_.add(Changes::Unmapped{range});
   } else if (message.event == UFFD_EVENT_REMAP) {
     const auto& remap = about.remap;
-    keep_agent_off({remap.from, remap.from + remap.len}, job::Order::kMoved);
     const Range from{remap.from, remap.from + remap.len};
+    if (agent_) agent_->orders().mark(from, job::Order::kMoved);
     if (fork_gate_) fork_gate_->order().moved(from, {remap.to, remap.to + remap.len});
     changes_.add(Changes::Moved{from, remap.to});
   } else if (message.event == UFFD_EVENT_FORK) {
@@ -286,14 +277,6 @@ void Process::on_fault(const uffd_msg& message) {
                  .protection = protection,
                  .thread = thread,
                  .seen = lines_ ? lines_->wait_began(thread, fault.address) : job_.node.now()});
-}
-
-// The C library's calls wait for the agent's batch, and events wait for its moves. That leaves a
-// raw call's event that is read in place of a fault.
-void Process::keep_agent_off(Range range, uint8_t event) {
-  if (!agent_) return;
-  agent_->orders().mark(range, event);
-  if (!agent_->orders().keep_off(range)) agent_->end_damaged_job();
 }
 
 void Process::on_discard(Range range) {

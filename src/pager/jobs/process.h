@@ -76,7 +76,6 @@ class Process {
   void on_event(const uffd_msg& message);
   /// Other messages are ignored.
   void on_fault(const uffd_msg& message);
-  void keep_agent_off(Range range, uint8_t event);
   void on_discard(Range range);
   void on_doorbell();
   void after_changes();

@@ -1,6 +1,5 @@
 #include "pager/linux/userfault.h"
 
-#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 
@@ -182,13 +181,6 @@ bool Userfault::watches(Range range) {
   if (range.bytes() == kOsPageBytes) return false;
   const uintptr_t middle = round_down(range.start + range.bytes() / 2, kOsPageBytes);
   return watches({range.start, middle}) && watches({middle, range.end});
-}
-
-// An event stays until it is read. So if there is none after the poll, the poll saw a fault.
-Userfault::Next Userfault::next() {
-  pollfd readable{.fd = fd(), .events = POLLIN};
-  if (poll(&readable, 1, 0) != 1) return Next::nothing;
-  return probe(fd()) == Status::busy ? Next::event : Next::fault;
 }
 
 }  // namespace pagelend::pager

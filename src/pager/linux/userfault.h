@@ -43,10 +43,6 @@ class Userfault {
   /// Sets up a descriptor that a job has sent. False if it is no new userfaultfd.
   bool enable();
 
-  /// What reading one message would give. Only a signal to the faulting thread makes `fault` wrong.
-  enum class Next : uint8_t { nothing, fault, event };
-  Next next();
-
   /// The messages that are waiting, as many as fit.
   std::span<uffd_msg> read(std::span<uffd_msg> room);
 
