@@ -4,6 +4,7 @@
 
 #include "sim/commands.h"
 #include "sim/experiments/comparison.h"
+#include "sim/experiments/queue.h"
 #include "sim/experiments/rack.h"
 #include "sim/experiments/replacement.h"
 #include "sim/experiments/scenarios.h"
@@ -94,6 +95,35 @@ void add_rack(CLI::App& app) {
   command.callback([options] { fmt::print("{}\n", lose_a_rack(*options).dump()); });
 }
 
+void add_queue(CLI::App& app) {
+  const auto options = std::make_shared<QueueOptions>();
+  const auto policies = std::make_shared<std::vector<std::string>>(queue_policies());
+  CLI::App& command =
+      *app.add_subcommand("queue", "Work through a queue of jobs that wait for their pages");
+  add_cluster_options(command, options->nodes, options->node_pages, options->epoch, options->seed);
+  command.add_option("--demand", options->demand, "As a share of idle memory")
+      ->check(CLI::Range(0.1, 4.0));
+  command.add_option("--jobs", options->jobs_a_node, "For each node that runs jobs")
+      ->check(CLI::Range(1, 100));
+  add_duration<std::chrono::seconds>(command, "--job-seconds", options->job_length,
+                                     "A job's mean length in RAM");
+  command.add_option("--job-threads", options->job_threads)->check(CLI::Range(1, 64));
+  command.add_flag_callback(
+      "--uneven", [options] { options->shape = Pattern::Shape::uneven; }, "Use uneven keys");
+  command.add_option("--deaths", options->deaths, "Of lenders, in a minute")
+      ->check(CLI::Range(0, 600));
+  command.add_option("--threads", options->threads, "Up to 16 are used. The result is the same");
+  command.add_option("--policies", *policies)
+      ->delimiter(',')
+      ->check(CLI::IsMember(queue_policies()));
+  command.callback([options, policies] {
+    for (const std::string& policy : *policies) {
+      fmt::print("{:10}{}\n", policy, work_through_queue(policy, *options).dump());
+      (void)std::fflush(stdout);
+    }
+  });
+}
+
 struct Traces {
   std::vector<std::filesystem::path> paths;
   size_t pages = 8192;
@@ -133,6 +163,7 @@ void add_replace(CLI::App& app) {
 
 void add_experiment_commands(CLI::App& app) {
   add_compare(app);
+  add_queue(app);
   add_rack(app);
   add_replace(app);
 }

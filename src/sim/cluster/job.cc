@@ -13,7 +13,7 @@ constexpr uint64_t kMaxDiscarded = 48;
 
 Job::Thread::Thread(Job& job, uint64_t seed)
     : keys(job.behaviour_.pattern, seed),
-      wanted(keys.next()),
+      wanted(job.next_page(*this)),
       run(job.context_.timers, [&job, this] { job.run(*this); }) {}
 
 Job::Job(Node& node, std::unique_ptr<Region> region, Behaviour behaviour)
@@ -30,6 +30,11 @@ Time Job::waiting_since() const {
   Time since = kNever;
   for (const Thread& thread : threads_) since = std::min(since, thread.waiting_since);
   return since;
+}
+
+PageIndex Job::next_page(Thread& thread) {
+  const bool filling = behaviour_.fills_first && filled_ < behaviour_.pattern.pages;
+  return filling ? filled_++ : thread.keys.next();
 }
 
 void Job::run(Thread& thread) {
@@ -54,7 +59,7 @@ void Job::run(Thread& thread) {
 void Job::go_on(Thread& thread) {
   int hits = 0;
   do {
-    use(std::exchange(thread.wanted, thread.keys.next()));
+    use(std::exchange(thread.wanted, next_page(thread)));
   } while (++hits < kMaxHitsAtOnce && region_->resident(thread.wanted));
   thread.waiting_since = kNever;
   thread.run.start_in(hits * behaviour_.think);

@@ -31,6 +31,8 @@ struct Behaviour {
   double writes = 0;
   double discards = 0;
   double guesses = 0;
+  /// Whether the first uses go through all pages in order, as a program loads its index.
+  bool fills_first = false;
 };
 
 /// Threads that use a region's pages and stop at each fault, with the pager's read-ahead.
@@ -53,6 +55,7 @@ class Job final : public Client {
     Timer run;
   };
 
+  PageIndex next_page(Thread& thread);
   void run(Thread& thread);
   void go_on(Thread& thread);
   void use(PageIndex index);
@@ -60,6 +63,7 @@ class Job final : public Client {
 
   Context& context_;
   Behaviour behaviour_;
+  PageIndex filled_ = 0;
   std::deque<Thread> threads_;
   std::unique_ptr<Region> region_;
   ReadAhead read_ahead_;

@@ -3,15 +3,12 @@
 #include <algorithm>
 
 namespace pagelend::sim {
-namespace {
 
 std::vector<LruLists::Page> number_pages(const Traffic& traffic) {
   std::vector<LruLists::Page> first{0};
   for (const PlannedJob& job : traffic.jobs) first.push_back(first.back() + job.pattern.pages);
   return first;
 }
-
-}  // namespace
 
 ModelCluster::ModelCluster(const Traffic& traffic, const Scheduler& clock, size_t nodes,
                            size_t node_pages)

@@ -7,6 +7,9 @@
 
 namespace pagelend::sim {
 
+/// Numbers all jobs' pages in a row. Gives the number of each job's first, and then their count.
+std::vector<LruLists::Page> number_pages(const Traffic& traffic);
+
 /// Nodes whose frames hold their own pages and guests, each page in at most one place. A full node
 /// gives up its oldest page, guests being made to look older. By itself it forwards nothing.
 class ModelCluster : public Policy {

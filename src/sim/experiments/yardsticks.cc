@@ -24,6 +24,63 @@ class RandomPlacement final : public ModelCluster {
   Random random_;
 };
 
+class IdleLru final : public Policy {
+ public:
+  IdleLru(const Traffic& traffic, size_t idle_frames)
+      : traffic_(traffic),
+        first_page_(number_pages(traffic)),
+        list_of_(first_page_.back(), kUntouched),
+        lists_(list_of_.size(), traffic.nodes + 1),
+        free_(traffic.nodes, traffic.node_pages) {
+    free_.push_back(idle_frames);
+  }
+
+  void start(size_t /*job*/) override {}
+  void use(size_t job, std::span<const PageIndex> pages) override {
+    for (const PageIndex index : pages) {
+      const LruLists::Page page = first_page_[job] + index;
+      misses_.disk += list_of_[page] == kOnDisk ? 1 : 0;
+      misses_.remote += list_of_[page] == idle_list() ? 1 : 0;
+      take_out(page);
+      put(page, traffic_.jobs[job].node);
+    }
+  }
+  void end(size_t job) override {
+    for (auto page = first_page_[job]; page < first_page_[job + 1]; ++page) take_out(page);
+  }
+  Misses misses() const override { return misses_; }
+
+ private:
+  static constexpr NodeIndex kUntouched = ~NodeIndex{0};
+  static constexpr NodeIndex kOnDisk = kUntouched - 1;
+
+  NodeIndex idle_list() const { return static_cast<NodeIndex>(traffic_.nodes); }
+
+  void take_out(LruLists::Page page) {
+    if (list_of_[page] >= kOnDisk) return;
+    lists_.remove(page);
+    ++free_[std::exchange(list_of_[page], kOnDisk)];
+  }
+
+  void put(LruLists::Page page, NodeIndex list) {
+    if (free_[list] == 0) {
+      const LruLists::Page victim = lists_.oldest(list);
+      take_out(victim);
+      if (list != idle_list()) put(victim, idle_list());
+    }
+    --free_[list_of_[page] = list];
+    lists_.append(list, page);
+  }
+
+  const Traffic& traffic_;
+  std::vector<LruLists::Page> first_page_;
+  std::vector<NodeIndex> list_of_;
+  /// One for each node, and the last for idle memory.
+  LruLists lists_;
+  std::vector<size_t> free_;
+  Misses misses_;
+};
+
 // A node's weight is how many of the cluster's M oldest frames it has, and MinAge is the age of the
 // youngest of those. An epoch ends after T, or when the heaviest node has received its weight.
 class OriginalPolicy final : public ModelCluster {
@@ -108,6 +165,10 @@ class OriginalPolicy final : public ModelCluster {
 
 std::unique_ptr<Policy> exact_lru(const Traffic& traffic, const Scheduler& clock, size_t frames) {
   return std::make_unique<ModelCluster>(traffic, clock, 1, frames);
+}
+
+std::unique_ptr<Policy> exact_idle_lru(const Traffic& traffic, size_t idle_frames) {
+  return std::make_unique<IdleLru>(traffic, idle_frames);
 }
 
 std::unique_ptr<Policy> original_policy(const Traffic& traffic, const Scheduler& clock,

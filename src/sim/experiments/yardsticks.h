@@ -12,6 +12,9 @@ namespace pagelend::sim {
 /// The cluster's memory as one LRU cache. It has no remote misses.
 std::unique_ptr<Policy> exact_lru(const Traffic& traffic, const Scheduler& clock, size_t frames);
 
+/// LRU on each node, whose own demand wins, and all idle memory as one LRU cache of their victims.
+std::unique_ptr<Policy> exact_idle_lru(const Traffic& traffic, size_t idle_frames);
+
 /// The Global Memory Service of Feeley and others (SOSP 1995).
 std::unique_ptr<Policy> original_policy(const Traffic& traffic, const Scheduler& clock,
                                         uint64_t seed);
