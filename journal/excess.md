@@ -42,3 +42,25 @@ between the excess vanished, so the same pages came back as an ordinary overshoo
 One status in 78,000 had a 16 MB node two pages over its limit. A page of an unaligned import lies in two of the file's, so each lone one took a second frame
 by force, and the reserve of 16 does not cover 16 threads and their scouts. Waiting for a charge could have deadlocked for 100 ms, since the waiting reads
 hold memory that eviction counts as on its way out. They now wait for each other instead, and one always goes.
+
+## Forks that went over
+
+Four of 5,851 forking jobs had an excess of 0.3 to 2.1 MiB, with no stop to explain it. We suspected a child that was larger than
+its room. A log of each fork and each excess, over twelve rounds, showed that children are indeed up to 19 pages larger, but that
+none of those became an excess. The one bad job had been *parked*, for 45 ms, though nobody had stopped it.
+
+The node had stopped it itself. To map a shared image it holds a process's threads by `ptrace`, and when the agent then took over 20 ms,
+it read the main thread's state, found it stopped, and gave the process's pages to others. A fork was needed only to supply the second
+reader of the image, and somebody to take those pages. The node now looks at the agent's own thread, which it never holds.
+
+The suspected fault was real too, though we never saw it happen: a child that attached before its last pages were charged took them
+by force, and so did every child of a raw `fork`. Its program now waits for them, while its agent evicts.
+
+| Option for such a child | Why not, or why |
+|---|---|
+| Keep it parked until room is made | A raw fork of a full job leaves nobody who could make that much room. |
+| Let it run, and charge the rest by and by | The ledger would hide what it copies meanwhile. |
+| **Let its agent evict, and hold its program** | Chosen. |
+
+Two doubts from the same check were true. `limit_bytes` was a cgroup's cap at the job's start, which rises when other programs there shrink.
+And six processes that each hid 3 MiB under a cap of 8 MiB waited for ever, since the rule for ending a job looked at one process at a time.

@@ -257,6 +257,20 @@ SCENARIO(overflow_with_scraps_without_access) {
   }
 }
 
+// Under a cap of 8 MiB each has under half of it, and all together have more than the whole.
+SCENARIO(overflow_together_without_access) {
+  constexpr size_t kScrap = 16 * kHalf;
+  for (int child = 0; child < 6; ++child) {
+    start_child([] {
+      for (size_t bytes = 0; bytes < 3 * kMiB; bytes += kScrap) {
+        EXPECT(mprotect(filled(kScrap, 5), kScrap, PROT_NONE) == 0);
+      }
+      pause();
+    });
+  }
+  pause();
+}
+
 SCENARIO(overflow_with_merging_asked_for) {
   char* table = filled(kOverflow, 6);
   from_library()(SYS_madvise, table, kOverflow, MADV_MERGEABLE, 0, 0);

@@ -80,6 +80,12 @@ def test_a_call_that_pins_more_than_its_job_may_have_ends_it(cluster, scenarios)
     assert done.returncode == 125 and "locked or pinned" in done.stderr
 
 
+def test_processes_that_together_keep_more_than_the_cap_end_their_job(start_cluster, scenarios):
+    cluster = start_cluster(1, memory="64M", disk="none", net_delay=0)
+    done = run_small_job(cluster, "8M", [scenarios, "overflow_together_without_access"])
+    assert done.returncode == 125 and "without access" in done.stderr
+
+
 def test_no_dirty_page_is_reclaimed_beside_swap_where_mbind_is_refused(cluster, work, scenarios):
     """A direct read from NFS could be lost there. A failing sysinfo counts as swap."""
     refusals = ["-e", "trace=mbind,sysinfo", "-e", "inject=mbind,sysinfo:error=EPERM"]

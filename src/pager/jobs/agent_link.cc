@@ -6,6 +6,7 @@
 
 #include "pager/files/mapped_file.h"
 #include "pager/linux/proc_maps.h"
+#include "pager/linux/proc_threads.h"
 #include "pager/paging/loader.h"
 
 namespace pagelend::pager {
@@ -37,7 +38,21 @@ AgentLink::AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor, Use
       unpark_(job.node.timers(), [this] { unpark(); }) {
   channel_->set_handler([this](Parcel* parcel) { on_message(parcel); });
   if (space_.residency().parked()) unpark_.soon();
+  const auto charged = lifetime_.guard([this](void* /*none*/) {
+    is_charged_ = true;
+    let_program_start();
+  });
+  space_.residency().charge_inherited(0, {nullptr, charged});
   send_lifeline();
+}
+
+AgentLink::~AgentLink() { count_stuck(0); }
+
+// A forked child could copy every page that it has, so it waits until all of them are charged. Its
+// agent evicts meanwhile.
+void AgentLink::let_program_start() {
+  if (!is_charged_ || !parked_files_) return;
+  channel_->send({.kind = job::Kind::accepted}, {}, *std::exchange(parked_files_, {}));
 }
 
 void AgentLink::send_lifeline() {
@@ -97,8 +112,8 @@ void AgentLink::on_message(Parcel* parcel) {
     if (!is_userfaultfd(parcel->fd.get())) return job_.fail("no userfaultfd reached the node");
     thread_ = static_cast<pid_t>(parcel->message.process);
     wake();
-    const int parked_files = hooks_.fork_gate(std::move(parcel->fd), parcel->message.number);
-    return channel_->send({.kind = job::Kind::accepted}, {}, parked_files);
+    parked_files_ = hooks_.fork_gate(std::move(parcel->fd), parcel->message.number);
+    return let_program_start();
   }
   if (parcel->message.kind == job::Kind::lines_mapped) return hooks_.lines_mapped(parcel->message);
   if (parcel->message.kind == job::Kind::read_events) return hooks_.progressed();
@@ -138,9 +153,10 @@ bool AgentLink::is_spared() const {
          job_.node.parked_pages.total() + pages <= job_.quota.limit() / 16;
 }
 
+// Only the agent's own thread tells of a stop, since a ThreadHold stops all the others.
 void AgentLink::on_silence() {
   const bool given_up =
-      job_.node.now() - posted_ >= kMaxSilence || is_stopped(channel_->peer().pid);
+      job_.node.now() - posted_ >= kMaxSilence || is_thread_stopped(channel_->peer().pid, thread_);
   if (!given_up) return silence_.start_in(kLookInterval);
   park();
   hooks_.progressed();
@@ -150,10 +166,15 @@ void AgentLink::rest() {
   park();
   unpark_.start_in(kRestWhenFruitless);
   const Residency& residency = space_.residency();
-  const bool crowds = residency.has_uncharged() || residency.size() > job_.quota.limit() / 2;
+  count_stuck(residency.size());
+  const bool crowds = residency.has_uncharged() || job_.stuck_pages > job_.quota.limit() / 2;
   if (crowds && evictor_.fruitless_rounds() >= kMaxFruitlessRounds) {
     job_.fail("over half of its memory is locked or pinned, or without access, and cannot leave");
   }
+}
+
+void AgentLink::count_stuck(size_t pages) {
+  job_.stuck_pages += pages - std::exchange(stuck_pages_, pages);
 }
 
 // The kernel's event for the agent's mmap removes the areas. True if nothing may be evicted now.
@@ -219,6 +240,7 @@ void AgentLink::park() {
 }
 
 void AgentLink::unpark() {
+  count_stuck(0);
   space_.residency().unpark();
   hooks_.progressed();
 }

@@ -22,6 +22,9 @@ class AgentLink {
   /// Throws std::system_error.
   AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor, Userfault& userfault,
             std::unique_ptr<Channel> channel, uint64_t process, Hooks hooks);
+  AgentLink(const AgentLink&) = delete;
+  AgentLink& operator=(const AgentLink&) = delete;
+  ~AgentLink();
 
   Orders& orders() { return orders_; }
   Channel& channel() { return *channel_; }
@@ -50,12 +53,14 @@ class AgentLink {
  private:
   void on_message(Parcel* parcel);
   void send_lifeline();
+  void let_program_start();
   void work();
   bool post_give_back();
   bool hold_threads();
   bool is_spared() const;
   void on_silence();
   void rest();
+  void count_stuck(size_t pages);
   void park();
   void unpark();
 
@@ -70,6 +75,12 @@ class AgentLink {
   Orders orders_;
   Hooks hooks_;
   bool held_ = false;
+  /// All pages that the process has inherited are charged.
+  bool is_charged_ = false;
+  /// The answer to the agent's fork gate, until that has been sent.
+  std::optional<int> parked_files_;
+  /// Its part of JobContext::stuck_pages.
+  size_t stuck_pages_ = 0;
   /// The agent's, as its process numbers it. It is zero until the agent has said.
   pid_t thread_ = 0;
   std::optional<ThreadHold> thread_hold_;
@@ -84,6 +95,7 @@ class AgentLink {
   Timer work_;
   Timer silence_;
   Timer unpark_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

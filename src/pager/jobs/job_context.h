@@ -89,6 +89,8 @@ struct JobContext {
   ahead::Counters run_ahead;
   job::LineUse line_use = job::LineUse::while_quicker;
   UnpagedCharges unpaged{quota, node.unpaged_pages, node.cache.memory.limit()};
+  /// The pages of its processes that are resting because none of them could be evicted.
+  size_t stuck_pages = 0;
 };
 
 }  // namespace pagelend::pager

@@ -111,7 +111,7 @@ void Process::inherit(Process& parent) {
   is_anchored_ = parent.agent_ ? parent.agent_->orders().is_anchored() : parent.is_anchored_;
   const auto pause = parent.fork_gate_ ? parent.fork_gate_->keep_closed() : nullptr;
   if (const size_t freed = grant_.inherit(parent.grant_); freed > 0) {
-    space_.residency().charge_again(freed, pause);
+    space_.residency().charge_inherited(freed, pause);
   } else if (!parent.fork_room_.pass_to(space_.residency(), pause)) {
     end_job_if_exposed();
   }

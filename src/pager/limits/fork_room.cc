@@ -40,7 +40,7 @@ bool ForkRoom::pass_to(Residency& child, std::shared_ptr<void> pause) {
   if (forks_ == 0) return false;
   const size_t room = pages_ / forks_--;
   set_pages(pages_ - room);
-  child.charge_again(stalled_ ? SIZE_MAX : room, std::move(pause));
+  child.charge_inherited(stalled_ ? SIZE_MAX : room, std::move(pause));
   return true;
 }
 

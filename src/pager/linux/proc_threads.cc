@@ -4,6 +4,7 @@
 #include <linux/kcmp.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 
@@ -26,6 +27,13 @@ std::vector<pid_t> memory_sharers(pid_t process, pid_t thread) {
 pid_t own_id_of(pid_t thread) {
   const std::string ids = "\t" + status_line(thread, "NSpid:\t");
   return static_cast<pid_t>(std::strtol(ids.c_str() + ids.rfind('\t'), nullptr, 10));
+}
+
+bool is_thread_stopped(pid_t process, pid_t own_id) {
+  if (!is_stopped(process)) return false;
+  const std::vector<pid_t> threads = threads_of(process);
+  const auto thread = std::ranges::find(threads, own_id, own_id_of);
+  return thread == threads.end() || is_stopped(*thread);
 }
 
 bool has_exited(pid_t thread) {

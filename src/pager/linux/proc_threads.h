@@ -17,6 +17,9 @@ std::vector<pid_t> memory_sharers(pid_t process, pid_t thread);
 
 /// The id by which the thread knows itself, in its own PID namespace.
 pid_t own_id_of(pid_t thread);
+/// Whether a signal or a tracer has stopped the process, and its thread that knows itself by this
+/// id.
+bool is_thread_stopped(pid_t process, pid_t own_id);
 bool has_exited(pid_t thread);
 /// It is counted in steps of 10 ms.
 Duration running_time(pid_t thread);

@@ -96,6 +96,7 @@ Age Residency::leave(PageRef page) {
   --size_;
   // A victim moves into a frame, which must take the place of a charge.
   uncharged_ > (parked_ ? 0 : size_) ? void(--uncharged_) : job_.quota.release(1);
+  owed_ = std::min(owed_, uncharged_);
   count_parked();
   return age;
 }
@@ -124,25 +125,28 @@ void Residency::park() {
   const size_t surplus = size_ - uncharged_ - std::min(size_ - uncharged_, allowed);
   uncharged_ += surplus;
   job_.quota.release(surplus);
+  owed_ = std::min(owed_, allowed - (size_ - uncharged_));
   count_parked();
   hand_ = 0;
   settle();
 }
 
-void Residency::charge_again(size_t at_once, std::shared_ptr<void> pause) {
+void Residency::charge_inherited(size_t at_once, std::shared_ptr<void> pause) {
   at_once = std::min(at_once, uncharged_);
   uncharged_ -= at_once;
+  owed_ = uncharged_;
   job_.quota.force_charge(at_once);
   count_parked();
-  pause_ = std::move(pause);
-  charge_rest();
+  pauses_.push_back(std::move(pause));
+  if (pauses_.size() == 1 || owed_ == 0) charge_rest();
 }
 
 void Residency::charge_rest() {
-  if (uncharged_ == 0 || !parked_) return pause_.reset();
-  job_.quota.charge(std::min(uncharged_, job_.quota.longest_run()),
+  if (owed_ == 0) return pauses_.clear();
+  job_.quota.charge(std::min(owed_, job_.quota.longest_run()),
                     lifetime_.guard([this](Charge charge) {
-                      for (; charge.pages() > 0 && uncharged_ > 0; --uncharged_) charge.spend_one();
+                      for (; charge.pages() > 0 && owed_ > 0; --owed_, --uncharged_)
+                        charge.spend_one();
                       count_parked();
                       charge_rest_.soon();
                     }));
@@ -163,8 +167,13 @@ PageUse* Residency::use_of(uint64_t key) {
 void Residency::evict(std::span<const uint64_t> keys) {
   for (const uint64_t key : keys) {
     const PageRef page = table_.at_key(key);
-    if (parked_) set_.keep(id_, key, page->use);
-    parked_ ? unlist(page) : choose(page);
+    // Each victim's frame must take the place of a charge.
+    if (!parked_ && (owed_ == 0 || leaving_ + owed_ < size_)) {
+      choose(page);
+      continue;
+    }
+    set_.keep(id_, key, page->use);
+    if (parked_) unlist(page);
   }
 }
 
@@ -186,7 +195,7 @@ void Residency::unlist(PageRef page) {
 
 // Each charge may have to drop a hosted page, so those are made in slices too.
 void Residency::settle() {
-  const size_t due = parked_ ? 0 : std::min(uncharged_, kSlicePages);
+  const size_t due = parked_ ? 0 : std::min(uncharged_ - owed_, kSlicePages);
   uncharged_ -= due;
   if (due > 0) job_.quota.charge_unbidden(due);
   for (size_t left = kSliceChunks; left > 0 && !settled(); --left) {
@@ -198,7 +207,7 @@ void Residency::settle() {
       parked_ ? unlist(page) : list(page, Arrival::prefetched);
     }
   }
-  if (!settled() || (!parked_ && uncharged_ > 0)) settle_.ask();
+  if (!settled() || (!parked_ && uncharged_ > owed_)) settle_.ask();
 }
 
 void Residency::count_parked() {

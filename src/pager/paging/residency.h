@@ -44,8 +44,10 @@ class Residency : private Residence {
   void keep(PageRef page);
 
   void park();
-  /// Charges this many at once, and the rest as room is made. It keeps `pause` until then.
-  void charge_again(size_t at_once, std::shared_ptr<void> pause);
+  /// For a forked child, whose pages are not charged yet. Charges this many at once, and the rest
+  /// as room is made, whether or not it is parked meanwhile. It keeps `pause` until then.
+  void charge_inherited(size_t at_once, std::shared_ptr<void> pause);
+  /// Pages that were left uncharged because it was parked are charged at once, as an excess.
   void unpark();
 
   /// It may be null.
@@ -82,11 +84,13 @@ class Residency : private Residence {
   size_t parked_limit_ = 0;
   /// Resident pages that are not charged.
   size_t uncharged_ = 0;
+  /// Those of them that it has inherited, and for which room is being made.
+  size_t owed_ = 0;
   /// Our part of PagerContext::parked_pages.
   size_t counted_parked_ = 0;
   /// The share of recent returns that were waited for just after their eviction.
   double regrets_ = 0;
-  std::shared_ptr<void> pause_;
+  std::vector<std::shared_ptr<void>> pauses_;
   SlicedTask settle_;
   Timer charge_rest_;
   Lifetime lifetime_;

@@ -2,10 +2,15 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/syscall.h>
 
 #include "pager/files/unsealed_pages.h"
 #include "pager/jobs/space_reaper.h"
 #include "pager/limits/fork_room.h"
+#include "pager/linux/proc_maps.h"
+#include "pager/linux/proc_threads.h"
+#include "pager/linux/thread_hold.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {
@@ -56,6 +61,59 @@ TEST_F(ForkRoomTest, ASmallProcessThatIsStoppedGetsItsRoomFromOthers) {
   others = {};
   ASSERT_TRUE(forks_within(5s));
   EXPECT_EQ(node.fork_pages.total(), 50);
+}
+
+TEST_F(ForkRoomTest, AChildThatIsLargerThanItsRoomWaitsForTheRestEvenWithAnAgent) {
+  ask_with(100);
+  ASSERT_TRUE(forks_within(5s));
+  for (size_t page = 100; page < 150; ++page) {
+    const uintptr_t address = kStart + page * kPageBytes;
+    space->map({.range = {address, address + kPageBytes}});
+    space->residency().adopt(space->page_at(address), Page::State::dirty);
+  }
+  const auto child = reaper.create({});
+  child->residency().on_victim = [](PageRef) {};
+  child->copy_from(*space, job::kEverywhere);
+  auto pause = std::make_shared<int>();
+  const std::weak_ptr<int> paused = pause;
+  ASSERT_TRUE(room.pass_to(child->residency(), std::move(pause)));
+  child->residency().unpark();
+  EXPECT_FALSE(turn_until(live.loop, [&] { return paused.expired(); }, 50ms));
+
+  space->discard({kStart, kStart + 100 * kPageBytes});
+  ASSERT_TRUE(turn_until(live.loop, [&] { return paused.expired(); }));
+  EXPECT_FALSE(child->residency().has_uncharged());
+  EXPECT_EQ(job.quota.peak_excess(), 0);
+  EXPECT_LE(job.quota.peak(), job.quota.limit());
+}
+
+// A process that counts as stopped has its pages given to others, and comes back as an excess.
+TEST(StoppedProcessTest, IsNotOneThatTheNodeItselfHoldsStill) {
+  LiveJob live_job;
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  const Fd reader(ends[0]);
+  const Fd writer(ends[1]);
+  const pid_t child = fork();
+  if (child == 0) {
+    static std::array<std::byte, 65536> stack;
+    const auto wait = [](void*) { return static_cast<int>(syscall(SYS_pause)); };
+    const pid_t thread =
+        clone(wait, stack.data() + stack.size(), CLONE_VM | CLONE_SIGHAND | CLONE_THREAD, nullptr);
+    std::ignore = write(writer.get(), &thread, sizeof thread);
+    _exit(pause());
+  }
+  const std::shared_ptr<void> reap(nullptr, [child](void*) { kill(child, SIGKILL); });
+  pid_t agent = 0;
+  ASSERT_EQ(read(reader.get(), &agent, sizeof agent), sizeof agent);
+  {
+    const ThreadHold hold(live_job.live.loop, live_job.node.blocking, {child, geteuid(), getegid()},
+                          agent, [](bool) {});
+    ASSERT_TRUE(turn_until(live_job.live.loop, [&] { return is_stopped(child); }));
+    EXPECT_FALSE(is_thread_stopped(child, agent));
+  }
+  kill(child, SIGSTOP);
+  EXPECT_TRUE(turn_until(live_job.live.loop, [&] { return is_thread_stopped(child, agent); }));
 }
 
 /// A small file, on a node that has an idle lender.
