@@ -54,6 +54,9 @@ class DiskFile {
 
   /// The space that the file took after its last change, if it is the daemon's own.
   virtual uint64_t stored_bytes() const { return 0; }
+  /// For the next daemon. It is negative until a request has succeeded, and for a file that is not
+  /// real.
+  virtual int descriptor() const { return -1; }
 
   /// The queue for its requests, if it is not on the disk that they are submitted to.
   class Disk* elsewhere = nullptr;
@@ -111,6 +114,11 @@ class Disk {
   /// A file without a name, which only this process can read and which vanishes with its last
   /// handle or with the process. If it cannot be created, its requests fail.
   virtual std::shared_ptr<DiskFile> create_temporary() = 0;
+  /// Such a file of an earlier daemon's. The caller keeps the descriptor. Throws
+  /// std::runtime_error.
+  virtual std::shared_ptr<DiskFile> inherit_temporary(int /*descriptor*/) {
+    throw std::runtime_error("the disk keeps no files");
+  }
 
   /// Calls `done` once, later. Requests may finish in any order. A null `precedence` is background.
   void submit(std::shared_ptr<DiskFile> file, Transfer transfer,

@@ -118,6 +118,8 @@ class FileDisk::File : public DiskFile {
                         });
   }
 
+  int descriptor() const override { return fd_->get(); }
+
   void use(ShortReads& short_reads) { short_reads_ = &short_reads; }
 
   void count_space(DiskSpace::File& own) { own_ = &own; }
@@ -202,6 +204,7 @@ class FileDisk::Temporary : public DiskFile {
                      }
                    });
   }
+  int descriptor() const override { return file_ ? file_->descriptor() : -1; }
 
  private:
   FileDisk& disk_;
@@ -274,21 +277,31 @@ void FileDisk::offload(std::function<void()> work, DiskDone done) const {
 
 int FileDisk::direct_flag() const { return model().simulated ? 0 : O_DIRECT; }
 
-// The last close of a large unlinked file takes as long as deleting it.
 void FileDisk::open_own(std::function<Fd()> open, bool temporary, OwnOpened done) {
   const auto own = std::make_shared<std::optional<DiskSpace::File>>();
+  offload([=, this, open = std::move(open)] { own->emplace(space_, open(), temporary); },
+          [=, this, done = std::move(done)](std::error_code error) {
+            done(error, error ? nullptr : use_own(own));
+          });
+}
+
+// The last close of a large unlinked file takes as long as deleting it.
+std::shared_ptr<FileDisk::File> FileDisk::use_own(
+    const std::shared_ptr<std::optional<DiskSpace::File>>& own) {
   const auto close_later = [workers = std::weak_ptr(workers_), own](const Fd* /*fd*/) {
     if (const auto alive = workers.lock()) alive->run([own] { own->reset(); });
   };
-  offload([=, this, open = std::move(open)] { own->emplace(space_, open(), temporary); },
-          [=, this, done = std::move(done)](std::error_code error) {
-            if (error) return done(error, nullptr);
-            const std::shared_ptr<const Fd> fd(&(*own)->fd(), close_later);
-            auto file = std::make_shared<File>(*this, fd, false);
-            file->use(short_reads_);
-            file->count_space(**own);
-            done({}, std::move(file));
-          });
+  auto file =
+      std::make_shared<File>(*this, std::shared_ptr<const Fd>(&(*own)->fd(), close_later), false);
+  file->use(short_reads_);
+  file->count_space(**own);
+  return file;
+}
+
+std::shared_ptr<DiskFile> FileDisk::inherit_temporary(int descriptor) {
+  Fd copy(must(fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "the node has no descriptor left"));
+  return use_own(std::make_shared<std::optional<DiskSpace::File>>(std::in_place, space_,
+                                                                  std::move(copy), true));
 }
 
 Fd FileDisk::open_temporary() const {

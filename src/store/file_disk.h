@@ -24,6 +24,7 @@ class FileDisk : public Disk {
   const std::filesystem::path& folder() const { return folder_; }
 
   std::shared_ptr<DiskFile> create_temporary() override;
+  std::shared_ptr<DiskFile> inherit_temporary(int descriptor) override;
   /// Whether files on that device share this disk's queue and speed.
   bool serves(dev_t device) const { return model().simulated || device == device_; }
   /// What the file system of `folder()` had free when it was last measured. Each write and discard
@@ -70,6 +71,7 @@ class FileDisk : public Disk {
   FileDisk& disk_of(dev_t device);
 
   void open_own(std::function<Fd()> open, bool temporary, OwnOpened done);
+  std::shared_ptr<File> use_own(const std::shared_ptr<std::optional<DiskSpace::File>>& own);
   int direct_flag() const;
 
   EventLoop& loop_;

@@ -58,9 +58,33 @@ void Patches::Pool::tick() {
   }
 }
 
-Patches::Patches(Memory& memory, Scratch& scratch, Pool& pool)
-    : memory_(memory), scratch_(scratch), pool_(pool) {
+Patches::Patches(Memory& memory, Scratch& scratch, Pool& pool, const kept::Place& place)
+    : memory_(memory), scratch_(scratch), pool_(pool), owner_(place.owner) {
+  if (place.earlier) {
+    bases_.inherit(*place.earlier);
+    entries_.resize(bases_.end());
+    if (const auto key = place.earlier->newest<kept::Patches>())
+      use(std::make_unique<Sketcher>(key->tail()));
+  }
   pool_.members_.push_back(this);
+}
+
+void Patches::finish_inheriting(const kept::Estate::Node& earlier) {
+  for (auto index = static_cast<Slot>(entries_.size()); index-- > 0;) {
+    Entry& entry = entries_[index];
+    entry.base = bases_[index];
+    if (entry.references == 0) {
+      free_slots_.push_back(kFirstSlot + index);
+    } else if (entry.base != kZeros) {
+      if (!scratch_.has(entry.base)) throw std::runtime_error("a page of it is missing");
+      scratch_.retain(entry.base);
+    }
+  }
+  Shelves::for_each(earlier, [this](Slot slot, Bytes patch) {
+    if (has(slot) && entry_of(slot).references > 0 && patches_.find(slot).empty())
+      patches_.put(slot, patch);
+  });
+  settle();
 }
 
 Patches::~Patches() {
@@ -109,6 +133,7 @@ Patches::Slot Patches::add(Slot base, const PatchHeader& header, Bytes page) {
   const Slot slot = free_slots_.back();
   free_slots_.pop_back();
   entry_of(slot) = {base, 1, pool_.evictions_};
+  bases_.set(slot - kFirstSlot, base);
   std::array<std::byte, sizeof header + kMaxBlocks * kBlockBytes> patch;  // NOLINT(*-member-init)
   std::memcpy(patch.data(), &header, sizeof header);
   size_t bytes = sizeof header;
@@ -202,10 +227,13 @@ void Patches::evicted(Slot slot, Frame frame, Age age) {
   if (base_of(slot) != kZeros) scratch_.pages().evicted(base_of(slot), std::move(frame), age);
 }
 
+// The patch goes last. Should the daemon die before, it changes nothing in the new base.
 void Patches::rebase(Slot slot, Frame frame, Age age) {
+  const Slot base = scratch_.store(std::move(frame), age);
+  bases_.set(slot - kFirstSlot, base);
   watches_.erase(slot);
   patches_.erase(slot);
-  release_base(std::exchange(entry_of(slot).base, scratch_.store(std::move(frame), age)));
+  release_base(std::exchange(entry_of(slot).base, base));
 }
 
 // It is not worth a read from the disk.
@@ -222,8 +250,13 @@ void Patches::write_out_if_unused() {
   });
 }
 
+void Patches::use(std::unique_ptr<Sketcher> sketcher) {
+  sketcher_ = std::move(sketcher);
+  key_ = {owner_, {}, sketcher_->key()};
+}
+
 Sketcher::Result Patches::sketch(Bytes page) {
-  if (!sketcher_) sketcher_ = std::make_unique<Sketcher>();
+  if (!sketcher_) use(std::make_unique<Sketcher>());
   return (*sketcher_)(page);
 }
 

@@ -36,7 +36,7 @@ class Patches : public PageSet {
     uint32_t evictions_ = 0;
   };
 
-  Patches(Memory& memory, Scratch& scratch, Pool& pool);
+  Patches(Memory& memory, Scratch& scratch, Pool& pool, const kept::Place& place = {});
   Patches(const Patches&) = delete;
   Patches& operator=(const Patches&) = delete;
   ~Patches() override;
@@ -50,6 +50,12 @@ class Patches : public PageSet {
 
   void retain(Slot slot);
   void release(Slot slot);
+
+  /// As in Scratch, whose own `finish_inheriting` comes after this one's.
+  bool has(Slot slot) const {
+    return slot < kFirstSlot ? scratch_.has(slot) : slot - kFirstSlot < entries_.size();
+  }
+  void finish_inheriting(const kept::Estate::Node& earlier);
 
   void fetch(Slot slot, Urgency urgency, FetchDone done) override;
   void hurry(Slot slot) override;
@@ -91,6 +97,7 @@ class Patches : public PageSet {
   void rebase(Slot slot, Frame frame, Age age);
   void release_base(Slot base);
   void write_out_if_unused();
+  void use(std::unique_ptr<Sketcher> sketcher);
   Sketcher::Result sketch(Bytes page);
   bool would_watch(Slot slot);
   void watch(Slot slot, const Watch& watch);
@@ -103,10 +110,14 @@ class Patches : public PageSet {
   Pool& pool_;
   /// It has 8 KiB of key, which a job that fetches nothing does without.
   std::unique_ptr<Sketcher> sketcher_;
+  kept::Id owner_;
+  kept::Record<kept::Patches> key_;
+  /// Each entry's base, for the next daemon.
+  kept::NumberArray<kept::Kind::patch_bases> bases_{owner_};
   std::deque<Entry> entries_;
   std::vector<Slot> free_slots_;
   Shelves watches_{memory_};
-  Shelves patches_{memory_};
+  Shelves patches_{memory_, owner_};
   size_t pages_ = 0;
   /// Where the search for unused patches stands.
   size_t hand_ = 0;

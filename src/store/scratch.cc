@@ -23,24 +23,51 @@ constexpr Duration kMaxBatchAge = 500ms;
 // again where they are, which makes the batch one request and leaves every slot its number.
 class Scratch::Store {
  public:
-  Store(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed)
+  Store(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed,
+        const kept::Place& place)
       : timers_(timers),
         memory_(memory),
         slots_(batch_pages(memory), kAllowanceBytes / kPageBytes),
-        file_(disk, memory.page_bytes()),
+        file_(disk, memory.page_bytes(), place),
         staging_(opener.open(file_)),
         recall_(timers, memory, staging_, file_),
         check_open_(timers, [this] { check_open_batch(); }),
         trim_(timers, [this] { trim(); }),
-        report_(timers, [this, failed = std::move(failed)] { failed(std::string(failure_)); }) {}
+        report_(timers, [this, failed = std::move(failed)] { failed(std::string(failure_)); }),
+        start_inherited_(timers, [this] { start_closed(); }) {
+    if (!place.earlier) return;
+    slots_.extend_to(file_.end());
+    for (const auto& staged : file_.place().earlier->all<kept::StagedPages>()) {
+      slots_.extend_to(staged->first_slot + static_cast<Slot>(staged->frames.size()));
+    }
+  }
+
+  bool has(Slot slot) const { return slot < slots_.slots(); }
+
+  void finish_inheriting() {
+    const kept::Estate::Node earlier = *file_.place().earlier;
+    for (const auto& staged : earlier.all<kept::StagedPages>()) {
+      for (Slot slot = staged->first_slot; const uint32_t frame : staged->frames) {
+        if (frame != 0 && slots_.references(slot) != 0)
+          stage_again(slot, earlier.estate().frame(frame - 1));
+        ++slot;
+      }
+    }
+    for (Slot slot = 0; slot < slots_.slots(); ++slot) {
+      if (!staging_.holds(slot))
+        slots_.references(slot) != 0 ? staging_.on_disk(slot) : staging_.forget(slot);
+    }
+    slots_.finish_retaining();
+    counters_.live_pages = slots_.live();
+    start_inherited_.soon();
+  }
 
   Slot store(Frame frame, Age age) {
     if (open_ == nullptr) open_batch();
     Batch& batch = *open_;
     const Slot slot = batch.next_free;
     slots_.retain(slot);
-    staging_.hold(slot, std::move(frame));
-    staging_.evicted(slot, {}, age);
+    stage(batch, slot, std::move(frame), age);
     batch.last_grown = timers_.now();
     if (!find_free(batch, slot + 1)) close_batch();
     ++counters_.stored_pages;
@@ -52,6 +79,7 @@ class Scratch::Store {
 
   void release(Slot slot) {
     if (slots_.references(slot) == 1) {
+      if (staging_.holds(slot)) batches_.at(slots_.segment_of(slot)).frame_of(slot) = 0;
       staging_.forget(slot);
       --counters_.live_pages;
       trim_.soon();
@@ -68,7 +96,33 @@ class Scratch::Store {
     Time opened;
     Time last_grown{};
     Slot next_free = 0;
+    kept::Record<kept::StagedPages> staged;
+
+    uint32_t& frame_of(Slot slot) const { return staged->frames[slot - staged->first_slot]; }
   };
+
+  Batch& add_batch(SlotTable::Segment segment) {
+    return batches_[segment] = {
+               .segment = segment,
+               .opened = timers_.now(),
+               .staged = {file_.place().owner, {.first_slot = slots_.first_of(segment)}}};
+  }
+
+  void stage(Batch& batch, Slot slot, Frame frame, Age age) {
+    kept::in_order();
+    batch.frame_of(slot) = frame.number() + 1;
+    staging_.hold(slot, std::move(frame));
+    staging_.evicted(slot, {}, age);
+  }
+
+  void stage_again(Slot slot, Bytes page) {
+    const SlotTable::Segment segment = slots_.segment_of(slot);
+    if (!batches_.contains(segment)) {
+      slots_.take_again(segment);
+      closed_.push_back(&add_batch(segment));
+    }
+    stage(batches_.at(segment), slot, memory_.copy_to_frame(page), 0);
+  }
 
   bool find_free(Batch& batch, Slot from) const {
     const Slot end = slots_.first_of(batch.segment + 1);
@@ -80,7 +134,7 @@ class Scratch::Store {
 
   void open_batch() {
     const SlotTable::Segment segment = slots_.take_for_writing();
-    open_ = &(batches_[segment] = {segment, timers_.now()});
+    open_ = &add_batch(segment);
     find_free(*open_, slots_.first_of(segment));
     check_open_.start_in(kStallCheck);
   }
@@ -155,6 +209,7 @@ class Scratch::Store {
 
   void finish(Batch& batch) {
     const auto [first, end] = span_of(batch);
+    batch.staged = {};
     for (Slot slot = first; slot < end; ++slot) staging_.written(slot);
     slots_.put_back(batch.segment);
     batches_.erase(batches_.find(batch.segment));
@@ -204,16 +259,20 @@ class Scratch::Store {
   Timer check_open_;
   Timer trim_;
   Timer report_;
+  Timer start_inherited_;
 };
 
-Scratch::Scratch(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed)
-    : store_(std::make_unique<Store>(timers, memory, disk, opener, std::move(failed))) {}
+Scratch::Scratch(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed,
+                 const kept::Place& place)
+    : store_(std::make_unique<Store>(timers, memory, disk, opener, std::move(failed), place)) {}
 
 Scratch::~Scratch() = default;
 
 Scratch::Slot Scratch::store(Frame frame, Age age) { return store_->store(std::move(frame), age); }
 void Scratch::retain(Slot slot) { store_->retain(slot); }
 void Scratch::release(Slot slot) { store_->release(slot); }
+bool Scratch::has(Slot slot) const { return store_->has(slot); }
+void Scratch::finish_inheriting() { store_->finish_inheriting(); }
 PageSet& Scratch::pages() { return store_->pages(); }
 const ScratchCounters& Scratch::counters() const { return store_->counters(); }
 

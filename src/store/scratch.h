@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "core/kept/estate.h"
 #include "core/owner/page_set.h"
 #include "store/disk.h"
 
@@ -16,7 +17,7 @@ struct ScratchCounters {
 
 /// The backing store of one job's heap. It gathers dirty pages into large sequential writes, and
 /// hands each page to the owner, for lending, once it is on disk. Its file has no name, so nothing
-/// is left when it is destroyed or the daemon dies. It takes at most twice the space of its live
+/// is left when it is destroyed or nobody holds it. It takes at most twice the space of its live
 /// pages, plus kAllowanceBytes. Core's thread only.
 class Scratch {
  public:
@@ -29,7 +30,8 @@ class Scratch {
   static constexpr uint64_t kAllowanceBytes = uint64_t{64} << 20U;
 
   /// Touches the disk only when the first page is stored.
-  Scratch(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed);
+  Scratch(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed,
+          const kept::Place& place = {});
   Scratch(const Scratch&) = delete;
   Scratch& operator=(const Scratch&) = delete;
   /// Slots need not be released first. Do not destroy it from within a fetch's callback.
@@ -48,6 +50,12 @@ class Scratch {
   PageSet& pages();
 
   const ScratchCounters& counters() const;
+
+  /// One that takes an earlier daemon's over starts without references. Retain those of its slots
+  /// that are needed, which it `has`, and then call `finish_inheriting`. It throws
+  /// std::runtime_error.
+  bool has(Slot slot) const;
+  void finish_inheriting();
 
  private:
   class Store;

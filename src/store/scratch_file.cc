@@ -10,12 +10,23 @@ uint32_t checksum_of(const Frame& frame) { return static_cast<uint32_t>(checksum
 
 }  // namespace
 
+ScratchFile::ScratchFile(Disk& disk, size_t page_bytes, const kept::Place& place)
+    : disk_(disk), page_bytes_(page_bytes), record_(place.owner, {.descriptors = {-1}}) {
+  if (!place.earlier) return;
+  const auto earlier = place.earlier->the<kept::Scratch>();
+  earlier_ = earlier;
+  checksums_.inherit(earlier);
+  if (earlier->descriptors[0] < 0) return;
+  file_ = disk_.inherit_temporary(earlier.estate().descriptor(earlier->descriptors[0]));
+  record_->descriptors[0] = file_->descriptor();
+}
+
 void ScratchFile::write(PageIndex first, std::vector<Frame> frames, DiskDone done) {
   if (!file_) file_ = disk_.create_temporary();
   Transfer transfer{Transfer::Kind::write, first * page_bytes_};
   for (PageIndex slot = first; const Frame& frame : frames) {
     if (frame) {
-      checksums_[slot] = checksum_of(frame);
+      checksums_.set(slot, checksum_of(frame));
       transfer.add(frame.bytes());
     } else {
       transfer.add_gap(page_bytes_);
@@ -23,8 +34,11 @@ void ScratchFile::write(PageIndex first, std::vector<Frame> frames, DiskDone don
     ++slot;
   }
   disk_.submit(file_, std::move(transfer), nullptr,
-               lifetime_.guard([frames = std::move(frames),
-                                done = std::move(done)](std::error_code error) { done(error); }));
+               lifetime_.guard([this, frames = std::move(frames),
+                                done = std::move(done)](std::error_code error) {
+                 record_->descriptors[0] = file_->descriptor();
+                 done(error);
+               }));
 }
 
 void ScratchFile::discard(PageIndex first, PageIndex count, DiskDone done) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/base/lifetime.h"
-#include "core/base/sparse_array.h"
+#include "core/kept/record.h"
 #include "store/disk.h"
 
 namespace pagelend {
@@ -10,14 +10,17 @@ namespace pagelend {
 /// The callbacks of `write` and `discard` are dropped if it is destroyed first.
 class ScratchFile : public Backing {
  public:
-  ScratchFile(Disk& disk, size_t page_bytes) : disk_(disk), page_bytes_(page_bytes) {}
+  ScratchFile(Disk& disk, size_t page_bytes, const kept::Place& place = {});
 
   /// Writes consecutive slots in one request. An empty frame stands for a slot that nobody needs.
   /// The first write creates the file.
   void write(PageIndex first, std::vector<Frame> frames, DiskDone done);
   void discard(PageIndex first, PageIndex count, DiskDone done);
 
+  /// No slot from this one on has been written.
+  PageIndex end() const { return checksums_.end(); }
   bool belongs_to_job() const override { return true; }
+  kept::Place place() const override { return {record_.id(), earlier_}; }
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override;
 
@@ -25,7 +28,9 @@ class ScratchFile : public Backing {
   Disk& disk_;
   size_t page_bytes_;
   std::shared_ptr<DiskFile> file_;
-  SparseArray<uint32_t> checksums_;
+  std::optional<kept::Estate::Node> earlier_;
+  kept::Record<kept::Scratch> record_;
+  kept::NumberArray<kept::Kind::checksums> checksums_{record_.id()};
   Lifetime lifetime_;
 };
 

@@ -97,6 +97,10 @@ Blocks Sketch::changes_since(const Sketch& before) const {
 
 Sketcher::Sketcher() { arc4random_buf(key_.data(), key_.size()); }
 
+Sketcher::Sketcher(Bytes key) {
+  std::memcpy(key_.data(), key.data(), std::min(key.size(), key_.size()));
+}
+
 Sketcher::Result Sketcher::operator()(Bytes page) const {
   return __builtin_cpu_supports("vpclmulqdq") ? hash_whole_blocks(page.data(), key_.data())
                                               : by_half_blocks(page);

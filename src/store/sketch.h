@@ -23,8 +23,8 @@ struct Sketch {
   std::array<uint64_t, kBlocksInRow> columns;
 };
 
-/// Hashes by CLNH, under a random key that never leaves it. Two different rows, columns or pages
-/// get the same hash with a chance of 2^-64, whatever their content.
+/// Hashes by CLNH, under a random key that never leaves the node. Two different rows, columns or
+/// pages get the same hash with a chance of 2^-64, whatever their content.
 class Sketcher {
  public:
   struct Result {
@@ -34,6 +34,9 @@ class Sketcher {
   };
 
   Sketcher();
+  /// Takes another's `key`.
+  explicit Sketcher(Bytes key);
+  Bytes key() const { return key_; }
   Result operator()(Bytes page) const;
   /// The same result, as processors before 2020 get it.
   Result by_half_blocks(Bytes page) const;

@@ -54,11 +54,29 @@ SlotTable::Segment SlotTable::take_for_writing() {
   if (group != groups_.end() && *group <= (may_grow ? 0 : segment_pages_ / 2)) {
     return take(emptiest_of(static_cast<size_t>(group - groups_.begin())), full);
   }
-  PL_CHECK(slots + segment_pages_ <= std::numeric_limits<PageIndex>::max());
-  references_.resize((slots + segment_pages_) / kInBlock + 1);
+  add_segment();
+  return take(static_cast<Segment>(segments_.size() - 1), full);
+}
+
+void SlotTable::add_segment() {
+  const size_t slots = (segments_.size() + 1) * segment_pages_;
+  PL_CHECK(slots <= std::numeric_limits<PageIndex>::max());
+  references_.resize(slots / kInBlock + 1);
   if (segments_.size() % kInGroup == 0) groups_.emplace_back();
   segments_.emplace_back();
-  return take(static_cast<Segment>(segments_.size() - 1), full);
+}
+
+void SlotTable::extend_to(PageIndex slots) {
+  while (this->slots() < slots) {
+    add_segment();
+    footprint_ += segments_.back().footprint = static_cast<uint8_t>(segment_pages_);
+  }
+}
+
+void SlotTable::finish_retaining() {
+  for (size_t group = 0; group < groups_.size(); ++group) {
+    groups_[group] = segments_[emptiest_of(group)].fullness();
+  }
 }
 
 std::optional<SlotTable::Segment> SlotTable::take_for_trimming() {

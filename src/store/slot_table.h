@@ -39,6 +39,13 @@ class SlotTable {
 
   void put_back(Segment segment);
 
+  /// These three are for a file that is taken over: it has this many slots, of which some are then
+  /// retained, and some segments are still to be written.
+  void extend_to(PageIndex slots);
+  void take_again(Segment segment) { take(segment, static_cast<uint8_t>(segment_pages_)); }
+  void finish_retaining();
+  PageIndex slots() const { return first_of(static_cast<Segment>(segments_.size())); }
+
  private:
   static constexpr size_t kInBlock = 1024;
   /// The emptiest segment is found by way of the emptiest group.
@@ -53,6 +60,7 @@ class SlotTable {
     uint8_t fullness() const { return taken ? UINT8_MAX : live; }
   };
 
+  void add_segment();
   Segment take(Segment segment, uint8_t footprint);
   void note_emptier(Segment segment);
   Segment emptiest_of(size_t group) const;

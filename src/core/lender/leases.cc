@@ -21,7 +21,9 @@ Leases::Leases(Context& context, HostedPages& pages, Duration epoch)
 
 bool Leases::extend(const SetId& set, const Peer& owner) {
   Lease& lease = leases_.try_emplace(set, Lease{.owner = owner}).first.value();
-  if (lease.owner != owner) return false;
+  // The next daemon at that address may have taken the set over.
+  if (lease.owner.address != owner.address) return false;
+  lease.owner = owner;
   lease.end = context_.now() + term_;
   expire_.no_later_than(lease.end);
   return true;
@@ -34,7 +36,7 @@ const Peer* Leases::owner_of(const SetId& set) const {
 
 void Leases::renew(const Peer& owner, const RenewLease& renewal) {
   const auto found = leases_.find(renewal.set);
-  const bool known = found != leases_.end() && found->second.owner == owner;
+  const bool known = found != leases_.end() && found->second.owner.address == owner.address;
   if (renewal.pages == 0) {
     if (!known) return;
     found.value().end = kGivenUp;

@@ -162,7 +162,7 @@ void Lender::grant(const Peer& from, const AskRoom& ask) {
 
 void Lender::release(const Peer& from, const ReleasePages& release) {
   const Peer* owner = leases_.owner_of(release.set);
-  if (owner == nullptr || *owner != from) return;
+  if (owner == nullptr || owner->address != from.address) return;
   for (const PageIndex index : release.pages) {
     if (pages_.erase({release.set, index})) ++counters_.released;
   }

@@ -29,7 +29,13 @@ std::span<std::byte> reserve_cells(size_t bytes) {
 Arena::Arena(size_t block_cells, size_t cell_bytes)
     : block_cells_(static_cast<Cell>(block_cells)),
       cell_bytes_(cell_bytes),
-      blocks_{reserve_cells(block_cells * cell_bytes).data()} {}
+      blocks_{reserve_block(0)} {}
+
+std::byte* Arena::reserve_block(size_t number) const {
+  const size_t bytes = block_cells_ * cell_bytes_;
+  return (heap_ != nullptr ? heap_->map_frames(number * bytes, bytes) : reserve_cells(bytes))
+      .data();
+}
 
 Arena::~Arena() {
   for (std::byte* block : blocks_) {
@@ -41,7 +47,7 @@ Arena::Cell Arena::take() {
   auto& free = warm_.empty() ? cold_ : warm_;
   if (free.empty()) {
     std::byte*& block = blocks_.at(never_used_ / block_cells_);
-    if (block == nullptr) block = reserve_cells(block_cells_ * cell_bytes_).data();
+    if (block == nullptr) block = reserve_block(never_used_ / block_cells_);
     return never_used_++;
   }
   const Cell cell = free.back();
@@ -64,7 +70,8 @@ void Arena::return_to_kernel(std::span<Cell> cells) const {
   for (size_t first = 0, end = 1; first < cells.size(); first = end++) {
     while (end < cells.size() && cells[end] == cells[end - 1] + 1 && cells[end] % block_cells_ != 0)
       ++end;
-    madvise(bytes(cells[first]).data(), (end - first) * cell_bytes_, MADV_DONTNEED);
+    madvise(bytes(cells[first]).data(), (end - first) * cell_bytes_,
+            heap_ != nullptr ? MADV_REMOVE : MADV_DONTNEED);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "core/base/types.h"
+#include "core/kept/heap.h"
 
 namespace pagelend {
 
@@ -10,7 +11,8 @@ namespace pagelend {
 std::span<std::byte> reserve_cells(size_t bytes);
 
 /// Page-sized cells in blocks of address space, which are reserved as needed. A cell that is given
-/// back stays warm, and resident, until `cool` returns it to the kernel.
+/// back stays warm, and resident, until `cool` returns it to the kernel. If there is a kept::Heap,
+/// the cells are the pages of its file of frames.
 class Arena {
  public:
   using Cell = uint32_t;
@@ -32,10 +34,12 @@ class Arena {
   }
 
  private:
+  std::byte* reserve_block(size_t number) const;
   void return_to_kernel(std::span<Cell> cells) const;
 
   Cell block_cells_;
   size_t cell_bytes_;
+  const kept::Heap* heap_ = kept::Heap::current();
   /// Not a vector, since other threads look up their cells.
   std::array<std::byte*, 256> blocks_{};
   Cell never_used_ = 0;

@@ -30,6 +30,8 @@ class Frame {
 
   explicit operator bool() const { return memory_ != nullptr; }
   MutableBytes bytes() const;
+  /// Where a kept record finds it.
+  uint32_t number() const { return cell_; }
 
  private:
   friend class Memory;

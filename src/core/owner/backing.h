@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/kept/estate.h"
 #include "core/memory/memory.h"
 
 namespace pagelend {
@@ -38,6 +39,8 @@ class Backing {
 
   /// Whether the pages are a job's. A job ends, so in a shortage it can wait for its turn.
   virtual bool belongs_to_job() const { return false; }
+  /// Where the set records its lent copies, and finds those that it takes over.
+  virtual kept::Place place() const { return {}; }
 
   static constexpr PageIndex kMaxReadPages = 128;
 };

@@ -4,6 +4,22 @@
 
 namespace pagelend {
 
+// The key of the generation that has this daemon's number is gone.
+LentCopies::LentCopies(Borrowing& borrowing, const SetId& set, kept::Eras& eras,
+                       const kept::Place& place)
+    : borrowing_(borrowing), set_(set), eras_(eras), kept_(place.owner, set) {
+  const auto earlier = place.earlier ? place.earlier->newest<kept::Set>() : std::nullopt;
+  if (!earlier) return;
+  KeptCopies::for_each(*earlier, [this](const auto& copy, uint64_t era, const Peer& lender) {
+    if (copy.generation == eras_.generation) return;
+    Block& block = blocks_[copy.index / Block::kPages];
+    block.era = era;
+    block.pushes.set(copy.index % Block::kPages, copy.pushes);
+    block.generations.set(copy.index % Block::kPages, copy.generation);
+    record(copy.index, lender, block.version(copy.index));
+  });
+}
+
 LentCopies::~LentCopies() { release_all(); }
 
 std::optional<Fetches::Copy> LentCopies::usable(PageIndex index) const {
@@ -44,10 +60,12 @@ uint64_t LentCopies::next_version(PageIndex index, const Peer& lender) {
   const PageIndex place = index % Block::kPages;
   if (block.era == 0 || block.pushes[place] == std::numeric_limits<uint16_t>::max()) {
     for (PageIndex i = 0; block.era != 0 && i < Block::kPages; ++i) release(index - place + i);
-    PL_CHECK(++last_era_ >> 48U == 0);  // Nine years at a million a second.
-    block = {.era = last_era_};
+    PL_CHECK(++eras_.last_era >> (kGenerationShift - 16) ==
+             0);  // A century at a thousand a second.
+    block = {.era = eras_.last_era};
   }
   block.pushes.set(place, block.pushes[place] + 1);
+  block.generations.set(place, eras_.generation);
   return block.version(index);
 }
 
@@ -65,8 +83,12 @@ void LentCopies::record(PageIndex index, const Peer& lender, uint64_t version) {
     id = ids_.emplace(lender, free_holders_.back()).first;
     free_holders_.pop_back();
     holders_[id->second] = {.lender = lender};
+    kept_.name_lender(id->second, lender);
   }
   set_holder(index, id->second);
+  kept_.add({index, id->second, static_cast<uint32_t>(version >> kGenerationShift),
+             static_cast<uint16_t>(version)},
+            block_of(index).era);
   ++holders_[id->second].pages;
   ++size_;
 }
@@ -75,6 +97,7 @@ void LentCopies::erase(PageIndex index) {
   const HolderId id = holder_of(index);
   if (id == 0) return;
   set_holder(index, 0);
+  kept_.erase(index);
   --size_;
   if (--holders_[id].pages == 0 && holders_[id].written_off) free_holders_.push_back(id);
 }
@@ -95,6 +118,7 @@ void LentCopies::release_all() {
     borrowing_.context.router.send(lender, RenewLease{set_, 0});
   }
   blocks_.clear();
+  kept_.clear();
   holders_.resize(1);
   free_holders_.clear();
   size_ = 0;

@@ -4,18 +4,19 @@
 
 #include "core/base/packed_numbers.h"
 #include "core/owner/fetches.h"
+#include "core/owner/kept_copies.h"
 
 namespace pagelend {
 
 /// A private set's part of the directory: which lender has which version of each page. Only the
 /// version that it names is ever accepted. It also keeps the set's leases.
 ///
-/// A version is the era of the page's block, and the page's pushes in that era. No era is given
-/// twice, so no page of any set gets a version twice.
+/// A version is the daemon's generation, the era of the page's block, and the page's pushes in that
+/// era. No era is given twice, so no page of any set gets a version twice.
 class LentCopies {
  public:
-  LentCopies(Borrowing& borrowing, const SetId& set, uint64_t& last_era)
-      : borrowing_(borrowing), set_(set), last_era_(last_era) {}
+  LentCopies(Borrowing& borrowing, const SetId& set, kept::Eras& eras,
+             const kept::Place& place = {});
   LentCopies(const LentCopies&) = delete;
   LentCopies& operator=(const LentCopies&) = delete;
   /// Ends the leases.
@@ -55,10 +56,13 @@ class LentCopies {
   struct Block {
     static constexpr PageIndex kPages = 1024;
 
-    uint64_t version(PageIndex index) const { return era << 16U | pushes[index % kPages]; }
+    uint64_t version(PageIndex index) const {
+      return generations[index % kPages] << kGenerationShift | era << 16U | pushes[index % kPages];
+    }
 
     uint64_t era = 0;
     PackedNumbers<kPages> pushes;
+    PackedNumbers<kPages> generations;
     /// Zero if there is no copy.
     PackedNumbers<kPages> holders;
   };
@@ -82,7 +86,8 @@ class LentCopies {
 
   Borrowing& borrowing_;
   SetId set_;
-  uint64_t& last_era_;
+  kept::Eras& eras_;
+  KeptCopies kept_;
   tsl::robin_map<PageIndex, Block, Hash> blocks_;
   std::vector<Holder> holders_{1};
   std::vector<HolderId> free_holders_;

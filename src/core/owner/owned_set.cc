@@ -8,7 +8,7 @@ OwnedSet::OwnedSet(Owner& owner, const SetId& id, Backing& backing)
     : owner_(owner),
       borrowing_(owner.borrowing()),
       id_(id),
-      copies_(borrowing_, id, owner.last_era_),
+      copies_(borrowing_, id, *owner.eras_, backing.place()),
       duplicates_(borrowing_.context.timers,
                   [this](PageIndex index) {
                     if (!away(index) && !fetches_.pending(index)) copies_.release(index);

@@ -43,7 +43,17 @@ Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement&
   });
 }
 
+void Owner::succeed(const kept::Estate& earlier, uint32_t generation) {
+  *eras_ = {earlier.root().the<kept::Eras>()->last_era, generation};
+}
+
+// The leases of a set that is taken over may be about to end.
 std::unique_ptr<PrivateSet> Owner::open(Backing& backing) {
+  const kept::Place place = backing.place();
+  if (const auto set = place.earlier ? place.earlier->newest<kept::Set>() : std::nullopt) {
+    maintain_.soon();
+    return std::make_unique<OwnedSet>(*this, SetId{(*set)->id[0], (*set)->id[1]}, backing);
+  }
   const BootId& boot = borrowing_.context.self.boot;
   maintain_.no_later_than(borrowing_.context.now() + epoch_);
   return std::make_unique<OwnedSet>(*this, SetId{boot.high, boot.low + ++last_set_}, backing);

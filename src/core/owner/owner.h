@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/kept/record.h"
 #include "core/owner/page_set.h"
 #include "core/owner/refill.h"
 #include "core/owner/victim_cache.h"
@@ -17,6 +18,8 @@ class Owner : public SetOpener {
   Owner(Context& context, Memory& memory, ResidentSet& resident, Placement& placement,
         PageCipher& cipher, Duration epoch);
 
+  /// For a daemon that takes sets over, before it opens any. `generation` is that of its cipher.
+  void succeed(const kept::Estate& earlier, uint32_t generation);
   std::unique_ptr<PrivateSet> open(Backing& backing) override;
 
   Borrowing& borrowing() { return borrowing_; }
@@ -36,7 +39,7 @@ class Owner : public SetOpener {
   std::map<SetId, OwnedSet*> sets_;
   uint64_t last_set_ = 0;
   /// A page's index and version are its nonce, so all sets take their eras from here.
-  uint64_t last_era_ = 0;
+  kept::Record<kept::Eras> eras_{0, {}};
   Timer maintain_;
 };
 

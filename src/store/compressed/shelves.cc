@@ -4,6 +4,41 @@
 #include <cstring>
 
 namespace pagelend {
+namespace {
+
+constexpr PageIndex kUnused = UINT32_MAX;
+
+void label(MutableBytes cell, PageIndex index) {
+  kept::in_order();
+  std::memcpy(cell.data(), &index, sizeof index);
+  kept::in_order();
+}
+
+}  // namespace
+
+void Shelves::for_each(const kept::Estate::Node& owner,
+                       const std::function<void(PageIndex, Bytes)>& visit) {
+  for (const auto& shelf : owner.all<kept::Shelf>()) {
+    for (Bytes rest = owner.estate().frame(shelf->frame); rest.size() >= shelf->cell_bytes;
+         rest = rest.subspan(shelf->cell_bytes)) {
+      PageIndex index = 0;
+      std::memcpy(&index, rest.data(), sizeof index);
+      if (index != kUnused) visit(index, rest.first(shelf->cell_bytes).subspan(sizeof index));
+    }
+  }
+}
+
+void Shelves::add_frame(size_t number) {
+  Shelf& shelf = shelves_[number];
+  const Frame& frame = shelf.frames.emplace_back(memory_.take_frame());
+  ++frames_;
+  if (owner_ == kept::kNobody) return;
+  for (uint32_t i = 0; i < kCellsInFrame[number]; ++i)
+    label(cell_at(number, shelf.cells + i), kUnused);
+  shelf.records.emplace_back(
+      owner_,
+      kept::Shelf{frame.number(), static_cast<uint32_t>(kPageBytes / kCellsInFrame[number])});
+}
 
 Bytes Shelves::find(PageIndex index) const {
   const Place* place = places_.find(index);
@@ -15,13 +50,10 @@ void Shelves::put(PageIndex index, Bytes bytes) {
   uint32_t number = 0;
   while (kPageBytes / kCellsInFrame.at(number) < sizeof index + bytes.size()) ++number;
   Shelf& shelf = shelves_[number];
-  if (shelf.cells % kCellsInFrame[number] == 0) {
-    shelf.frames.push_back(memory_.take_frame());
-    ++frames_;
-  }
+  if (shelf.cells % kCellsInFrame[number] == 0) add_frame(number);
   const MutableBytes cell = cell_at(number, shelf.cells);
-  std::memcpy(cell.data(), &index, sizeof index);
   std::ranges::copy(bytes, &cell[sizeof index]);
+  label(cell, index);
   places_[index] = {number + 1, shelf.cells++};
 }
 
@@ -31,11 +63,18 @@ void Shelves::erase(PageIndex index) {
   const Place place = std::exchange(*found, {});
   const size_t number = place.shelf - 1U;
   Shelf& shelf = shelves_[number];
+  const MutableBytes gap = cell_at(number, place.cell);
+  label(gap, kUnused);
   if (place.cell != --shelf.cells) {
-    places_[index_in(number, shelf.cells)] = place;
-    std::ranges::copy(cell_at(number, shelf.cells), cell_at(number, place.cell).begin());
+    const MutableBytes last = cell_at(number, shelf.cells);
+    const PageIndex moved = index_in(number, shelf.cells);
+    places_[moved] = place;
+    std::ranges::copy(last.subspan(sizeof index), &gap[sizeof index]);
+    label(gap, moved);
+    label(last, kUnused);
   }
   if (shelf.cells % kCellsInFrame[number] != 0) return;
+  if (!shelf.records.empty()) shelf.records.pop_back();
   shelf.frames.pop_back();
   --frames_;
 }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "core/base/sparse_array.h"
+#include "core/kept/record.h"
 #include "core/memory/memory.h"
 
 namespace pagelend {
@@ -16,7 +17,12 @@ class Shelves {
   /// A Place can number the cells of twice as many.
   static constexpr size_t kMaxFrames = size_t{1} << 22U;
 
-  explicit Shelves(Memory& memory) : memory_(memory) {}
+  /// With an `owner`, the next daemon finds each string whole, whenever this one dies.
+  explicit Shelves(Memory& memory, kept::Id owner = kept::kNobody)
+      : memory_(memory), owner_(owner) {}
+  /// Visits the strings of such shelves, some perhaps twice.
+  static void for_each(const kept::Estate::Node& owner,
+                       const std::function<void(PageIndex, Bytes)>& visit);
 
   bool empty() const { return frames_ == 0; }
   size_t frames() const { return frames_; }
@@ -43,13 +49,16 @@ class Shelves {
   };
   struct Shelf {
     std::deque<Frame> frames;
+    std::vector<kept::Record<kept::Shelf>> records;
     uint32_t cells = 0;
   };
 
+  void add_frame(size_t number);
   MutableBytes cell_at(size_t shelf, uint32_t cell) const;
   PageIndex index_in(size_t shelf, uint32_t cell) const;
 
   Memory& memory_;
+  kept::Id owner_;
   std::array<Shelf, kCellsInFrame.size()> shelves_;
   SparseArray<Place> places_;
   size_t frames_ = 0;

@@ -5,13 +5,13 @@ namespace pagelend::test {
 namespace {
 
 struct Versions : SmallCluster {
-  uint64_t last_era = 0;
-  LentCopies copies{owner.borrowing(), {1, 1}, last_era};
+  kept::Eras eras{};
+  LentCopies copies{owner.borrowing(), {1, 1}, eras};
   Peer lender = placement.lenders[0];
 };
 
 TEST_F(Versions, APageNeverGetsOneTwiceInAnySet) {
-  LentCopies others(owner.borrowing(), {1, 2}, last_era);
+  LentCopies others(owner.borrowing(), {1, 2}, eras);
   std::set<uint64_t> given{0};
   for (int push = 0; push < 200'000; ++push) {
     ASSERT_TRUE(given.insert((push % 8 == 0 ? others : copies).next_version(7, lender)).second);

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <filesystem>
+
+#include "core/kept/heap.h"
+#include "os/fd.h"
+
+namespace pagelend::holder {
+
+/// Starts the process that keeps a daemon's jobs alive when the daemon has gone, and makes the
+/// kept::Heap for it.
+///
+/// That process has the same table of descriptors, so none closes when the daemon dies, not even
+/// one that the kernel has only just made. It then closes all that no record names, and hands the
+/// rest to the next daemon. If none comes in time it exits, and the jobs end as they would have
+/// without it.
+class Holder {
+ public:
+  /// Make it before any thread or record. Throws std::system_error.
+  Holder(const std::filesystem::path& run_dir, Duration wait);
+  Holder(const Holder&) = delete;
+  Holder& operator=(const Holder&) = delete;
+  /// Ends the process.
+  ~Holder();
+
+  /// From now on the next daemon inherits from this one, and no longer from the one before.
+  void take_office() const;
+  /// It becomes readable if the process is killed.
+  int process() const { return process_.get(); }
+
+ private:
+  [[noreturn]] void hold(int daemon, Duration wait) const;
+  bool is_in_office() const;
+  void hand_over(int socket, std::span<const int> descriptors) const;
+
+  std::filesystem::path path_;
+  std::filesystem::path first_path_;
+  Fd records_;
+  Fd frames_;
+  Fd listener_;
+  /// Of the socket's file.
+  ino_t inode_ = 0;
+  Fd process_;
+  kept::Heap heap_{records_.get(), frames_.get()};
+};
+
+}  // namespace pagelend::holder
