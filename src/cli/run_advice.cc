@@ -30,15 +30,12 @@ JobFacts growth(const JobFacts& before, JobFacts now) {
 std::string remedy(const JobFacts& job) {
   const uint64_t rereads = job.disk_faults - std::min(job.disk_faults, job.first_reads);
   const bool waits_for_disk = job.disk_faults * kDiskCost > job.remote_faults;
-  if (waits_for_disk && job.first_reads > rereads) {
-    return job.wants_seal
-               ? "It reads a large file from disk: 'pagelend seal' would let nodes share it"
-               : "";
-  }
-  const std::string more = fmt::format(
-      "More memory would help{}: it has {} of the {} that it uses", waits_for_disk ? " too" : "",
-      format_size(job.resident_bytes), format_size(job.touched_bytes));
-  return waits_for_disk ? "Many come from disk, so more idle nodes would help. " + more : more;
+  const std::string seal = "'pagelend seal' would help: it uses a large file that has no seal";
+  if (waits_for_disk && job.first_reads > rereads) return job.wants_seal ? seal : "";
+  return fmt::format("{}More memory would help{}: it has {} of the {} that it uses{}",
+                     waits_for_disk ? "Many come from disk, so more idle nodes would help. " : "",
+                     waits_for_disk ? " too" : "", format_size(job.resident_bytes),
+                     format_size(job.touched_bytes), job.wants_seal ? ". " + seal : "");
 }
 
 }  // namespace

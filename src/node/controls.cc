@@ -51,7 +51,8 @@ Controls::Controls(Node& node, const swap::NodeShare& swap)
 }
 
 std::vector<JobFacts> Controls::jobs() const {
-  std::vector<JobFacts> jobs = swap_.jobs();
+  std::vector<JobFacts> jobs = node_.pager.jobs();
+  std::ranges::copy(swap_.jobs(), std::back_inserter(jobs));
   std::ranges::stable_sort(jobs, std::greater(), &JobFacts::touched_bytes);
   return jobs;
 }

@@ -39,6 +39,7 @@ class Pager::Lobby {
         reap_(loop.timers(), [this] { reap(); }) {}
 
   const PagerCounters& counters() const { return context_.counters; }
+  const auto& jobs() const { return jobs_; }
 
  private:
   void admit(ClientSocket socket, const ucred& peer);
@@ -130,6 +131,7 @@ void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, const Parcel& requ
         over_.push_back(token);
         reap_.soon();
       }));
+  jobs_.at(token)->describe(request.text);
 }
 
 Pager::Pager(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
@@ -139,5 +141,11 @@ Pager::Pager(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
 Pager::~Pager() = default;
 
 const PagerCounters& Pager::counters() const { return lobby_->counters(); }
+
+std::vector<JobFacts> Pager::jobs() {
+  std::vector<JobFacts> facts;
+  for (const auto& [token, job] : lobby_->jobs()) facts.push_back(job->facts());
+  return facts;
+}
 
 }  // namespace pagelend

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "admin/job_facts.h"
 #include "core/cache.h"
 #include "os/event_loop.h"
 #include "pager/paging/counters.h"
@@ -23,6 +24,7 @@ class Pager {
   ~Pager();
 
   const PagerCounters& counters() const;
+  std::vector<JobFacts> jobs();
 
  private:
   class Lobby;

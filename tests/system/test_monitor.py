@@ -81,6 +81,16 @@ def test_each_alert_fires_for_its_failure_only():
     )
 
 
+def test_the_live_page_lists_jobs_and_their_commands_stay_text(start_cluster, browser):
+    cluster = start_cluster(3, memory="32M", disk="none")
+    marked = ["env", "A=<img src=x><b>", *heap_command(48)]
+    with heap_job(cluster.job(1, marked)), monitor(cluster) as url:
+        browser.get(url)
+        jobs = browser.find_element(By.ID, "job-list")
+        wait_for(lambda: "A=<img src=x><b>" in jobs.text, "the job's row")
+        assert "MiB" in jobs.text and not jobs.find_elements(By.CSS_SELECTOR, "img, b")
+
+
 def test_the_live_page_follows_the_cluster(start_cluster, browser):
     cluster = start_cluster(6, memory="32M", disk="none")
 

@@ -9,6 +9,8 @@ std::string sealing_advice(const OfferedFile& file) {
                      format_size(file.bytes()), file.why_unsealed);
 }
 
+bool is_sealing_advice(std::string_view note) { return note.starts_with("'pagelend seal' would"); }
+
 MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account& tables,
                        JobStatus& status, std::shared_ptr<OfferedFile> file,
                        DescriptorBudget::Ticket ticket, RecentFiles& recent, const FileHooks& hooks)
@@ -171,6 +173,14 @@ void MappedFiles::note_unsealed() const {
   for (const auto& [id, known] : files_) {
     if (const auto mapped = known.lock()) mapped->note_if_unsealed();
   }
+}
+
+size_t MappedFiles::lent_pages() const {
+  size_t pages = 0;
+  for (const auto& [id, known] : files_) {
+    if (const auto mapped = known.lock()) pages += mapped->pages().lent_pages();
+  }
+  return pages;
 }
 
 }  // namespace pagelend::pager

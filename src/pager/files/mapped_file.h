@@ -16,6 +16,7 @@ namespace pagelend::pager {
 inline constexpr uint64_t kWorthSealingBytes = uint64_t{8} << 20U;
 
 std::string sealing_advice(const OfferedFile& file);
+bool is_sealing_advice(std::string_view note);
 
 /// What a job does for its mapped files.
 struct FileHooks {
@@ -89,6 +90,7 @@ class MappedFiles {
   /// called later, unless this has been destroyed.
   void offer(Offer offer, size_t bytes, std::function<void(Answer)> done);
   void note_unsealed() const;
+  size_t lent_pages() const;
 
  private:
   /// Opens the file once it has been prepared, and passes it on.

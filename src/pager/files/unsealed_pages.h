@@ -35,6 +35,7 @@ class UnsealedPages : public PageSet, private Backing {
                   const std::shared_ptr<LineReceiver>& receiver) override {
     return pages_->fetch_line(request, receiver);
   }
+  size_t lent_pages() const override { return pages_->lent_pages(); }
   bool wants_bytes(PageIndex index) override { return pages_->wants_bytes(index); }
   void evicted(PageIndex index, Frame frame, Age age) override {
     pages_->evicted(index, std::move(frame), age);

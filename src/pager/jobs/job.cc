@@ -62,7 +62,35 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
   runner_->send({.kind = Kind::accepted, .token = token});
 }
 
-Job::~Job() { --context_.node.counters.jobs_running; }
+Job::~Job() {
+  --context_.node.counters.jobs_running;
+  facts().log_as_finished(failure_);
+}
+
+const JobFacts& Job::facts() {
+  const Time now = context_.node.now();
+  if (now >= next_cpu_look_) {
+    next_cpu_look_ = now + 1s;
+    std::vector<pid_t> pids;
+    for (const auto& [number, process] : processes_) {
+      if (process->pid() != 0) pids.push_back(process->pid());
+    }
+    facts_.cpu_us = cpu_.total(pids) / 1us;
+    files_.note_unsealed();
+    context_.imports.note_unsealed();
+  }
+  const JobStatus& status = context_.status;
+  facts_.wall_us = (now - started_) / 1us;
+  facts_.wait_us = status.counters().waits.sum() / 1us;
+  facts_.resident_bytes = context_.quota.held() * kPageBytes;
+  facts_.touched_bytes = std::max(status.touched_pages() * kPageBytes, facts_.resident_bytes);
+  facts_.lent_bytes = (context_.scratch.pages().lent_pages() + files_.lent_pages()) * kPageBytes;
+  facts_.remote_faults = status.counters().remote;
+  facts_.disk_faults = status.counters().disk;
+  facts_.first_reads = status.counters().first_reads;
+  facts_.wants_seal = std::ranges::any_of(status.notes(), is_sealing_advice);
+  return facts_;
+}
 
 void Job::join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program program) {
   Userfault fresh = held_userfaults_.hold(std::move(userfault));
@@ -203,6 +231,7 @@ void Job::fail(const std::string& reason) {
   if (killed_) return;
   spdlog::warn("ended a job of user {}: {:?}", context_.user, reason);
   ++context_.node.counters.jobs_failed;
+  failure_ = reason;
   if (runner_) {
     runner_->refuse(reason);
     send_report();

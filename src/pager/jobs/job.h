@@ -1,6 +1,8 @@
 #pragma once
 
+#include "admin/job_facts.h"
 #include "core/base/lifetime.h"
+#include "os/cpu_meter.h"
 #include "pager/files/file_access.h"
 #include "pager/files/mapped_file.h"
 #include "pager/jobs/held_userfaults.h"
@@ -30,6 +32,11 @@ class Job {
   void note(std::string_view text) { context_.note(text); }
   void fail(const std::string& reason);
 
+  /// As in JobFacts.
+  void describe(std::string_view text) { facts_.describe(text); }
+  /// Any user can ask, so it looks at each process at most once a second.
+  const JobFacts& facts();
+
  private:
   Process* add_process(Userfault userfault, Process::Program program);
   void attach(Process& process, std::unique_ptr<Channel> channel);
@@ -52,6 +59,11 @@ class Job {
   /// By process, until the offer of its file.
   std::map<uint64_t, std::shared_ptr<Fd>> seals_;
   std::vector<uint64_t> ended_;
+  JobFacts facts_{.pid = runner_->peer().pid, .uid = context_.user, .way = "agent"};
+  CpuMeter cpu_;
+  Time started_ = context_.node.now();
+  Time next_cpu_look_{};
+  std::string failure_;
   uint64_t processes_started_ = 0;
   bool reported_ = false;
   /// The command has exited, and what it has left running goes on.

@@ -54,6 +54,7 @@ class Quota {
   size_t limit() const { return limit_; }
   /// The most to ask for at once.
   size_t longest_run() const { return std::clamp<size_t>(limit() / 256, 1, kRunPages); }
+  size_t held() const { return held_ - asked_; }
   size_t peak() const { return peak_; }
   /// Not part of `peak`. See Memory::excess.
   size_t peak_excess() const { return peak_excess_; }
