@@ -9,7 +9,7 @@ IN_GUEST ?= $(shell dpkg --compare-versions $$(uname -r | cut -d- -f1) lt 6.8 &&
 .PHONY: build everything demo bench test sanitize fuzz lint package test-kernel clean
 
 build: build/build.ninja
-	cmake --build build --target pagelend
+	cmake --build build --target pagelend pagelend-static
 
 everything: build/build.ninja
 	cmake --build build

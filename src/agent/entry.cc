@@ -18,6 +18,7 @@
 #include "agent/passage.h"
 #include "agent/reads.h"
 #include "agent/rings.h"
+#include "agent/self_sizing.h"
 #include "agent/thread.h"
 #include "agent/tools.h"
 
@@ -128,6 +129,14 @@ int page_static_data(dl_phdr_info* object, size_t /*size*/, void* /*unused*/) {
   return 0;
 }
 
+void note_self_sizing(char** arguments, char** environment) {
+  const auto until_null = [](char** words) {
+    return std::span(words, std::ranges::find(words, std::unreachable_sentinel, nullptr));
+  };
+  const std::string_view advice = sizing_advice(until_null(arguments), until_null(environment));
+  if (!advice.empty()) note(advice);
+}
+
 void patch(std::initializer_list<Redirect> redirects) {
   if (!redirect_libc(redirects)) give_up("its C library cannot be patched");
 }
@@ -155,6 +164,7 @@ void start_agent(int count, char** arguments, char** environment) {
   const bool is_pageable = can_page(device);
   sys(SYS_close, device);
   step_aside_for_apptainer(arguments, environment);
+  note_self_sizing(arguments, environment);
   patch({redirect<on_execve>("execve"), redirect<on_fexecve>("fexecve"),
          redirect<on_execveat>("execveat")});
   if (has_sanitizer()) return warn_unpaged(program, "its sanitizer maps memory by itself");

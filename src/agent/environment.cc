@@ -1,18 +1,20 @@
 #include "agent/environment.h"
 
 #include <algorithm>
+#include <charconv>
 #include <cstring>
 #include <utility>
 
 #include "agent/libc.h"
 #include "agent/link.h"
+#include "agent/system.h"
 #include "config/config.h"
 
 namespace pagelend::agent {
 namespace {
 
-/// The job's three, and the table's end.
-constexpr size_t kAddedEntries = 4;
+/// The job's four, and the table's end.
+constexpr size_t kAddedEntries = 5;
 /// It covers names, prefixes, a passage's path, the run directory and the token.
 constexpr size_t kAddedBytes = 512;
 
@@ -80,6 +82,12 @@ void JobEnvironment::join(const char* agent, const char* others, const char* pre
   set(prefix, kPreload, {agent, *others != '\0' ? ":" : "", others});
   set(prefix, kRunDirVariable, {value_of(membership.run_dir_entry)});
   set(prefix, job::kTokenVariable, {value_of(membership.token_entry)});
+}
+
+void JobEnvironment::mark_as_named() {
+  char process[24] = {};
+  std::to_chars(process, std::end(process) - 1, sys(SYS_getpid));
+  set("", kNamedVariable, {process});
 }
 
 void JobEnvironment::set(const char* prefix, const char* name,

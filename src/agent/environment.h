@@ -11,6 +11,8 @@ char* find_entry(char* const* environment, std::string_view name, std::string_vi
 const char* value_of(const char* entry);
 
 inline constexpr const char* kPreload = "LD_PRELOAD";
+/// It holds the id of a process that has been named as unpaged, so that nobody names it again.
+inline constexpr const char* kNamedVariable = "PAGELEND_UNPAGED";
 
 /// A copy of an environment, in which the job's variables are set anew. It allocates nothing.
 class JobEnvironment {
@@ -24,6 +26,7 @@ class JobEnvironment {
   /// Sets the variables that make a program load `agent` and then `others`, and join the job.
   /// Their names start with `prefix`, of at most 16 letters. Call it once at most.
   void join(const char* agent, const char* others, const char* prefix = "");
+  void mark_as_named();
   char* const* entries() const { return table_; }
 
  private:

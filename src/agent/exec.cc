@@ -23,14 +23,16 @@ long execute(int folder, const char* path, char* const* arguments, char* const* 
   return sys(SYS_execveat, folder, path, arguments, environment, flags);
 }
 
-// A `pagelend run` inside the job has started a job of its own, with the agent that it has found.
 bool is_ready(char* const* environment, const char* agent) {
-  const char* token = find_entry(environment, job::kTokenVariable);
-  if (!names_job(token) || find_entry(environment, kRunDirVariable) == nullptr) return false;
-  const char* preload = value_of(find_entry(environment, kPreload));
-  if (agent != nullptr && std::strstr(preload, agent) != nullptr) return true;
-  return std::strcmp(token, membership.token_entry) != 0 &&
-         std::strstr(preload, PAGELEND_AGENT_FILE) != nullptr;
+  return agent != nullptr && names_job(find_entry(environment, job::kTokenVariable)) &&
+         find_entry(environment, kRunDirVariable) != nullptr &&
+         std::strstr(value_of(find_entry(environment, kPreload)), agent) != nullptr;
+}
+
+// A `pagelend run` inside the job has started a job of its own, with the agent that it has found.
+bool is_for_another_job(char* const* environment) {
+  return is_ready(environment, PAGELEND_AGENT_FILE) &&
+         std::strcmp(find_entry(environment, job::kTokenVariable), membership.token_entry) != 0;
 }
 
 }  // namespace
@@ -40,13 +42,17 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
                  int flags) {
   const char* reason = why_not_loadable(folder, path, flags);
   // A program with musl loads the agent, which then says so itself.
+  bool is_named = reason != nullptr;
   if (reason == kGainsPrivileges && has_paid_for_filter()) {
     say({path, " gains no privileges: start it from the job's shell script"});
+    is_named = false;
   } else if (reason != nullptr && reason != kLacksGnuLibc) {
     warn_unpaged(path, reason);
   }
   const char* agent = preloadable_agent();
-  if (is_ready(environment, agent)) return execute(folder, path, arguments, environment, flags);
+  if (is_for_another_job(environment) || (is_ready(environment, agent) && !is_named)) {
+    return execute(folder, path, arguments, environment, flags);
+  }
   if (agent == nullptr && !failed(sys(SYS_faccessat, folder, path, X_OK))) {
     warn_unpaged(path, "the agent reaches a container only if that has /proc mounted");
   }
@@ -60,6 +66,7 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
 
   JobEnvironment changed(environment, reinterpret_cast<void*>(memory));
   if (agent != nullptr) changed.join(agent, value_of(find_entry(changed.entries(), kPreload)));
+  if (is_named) changed.mark_as_named();
   const long result = execute(folder, path, arguments, changed.entries(), flags);
   if (!on_stack) sys(SYS_munmap, memory, bytes);
   return result;

@@ -7,8 +7,7 @@
 
 #include "agent/system.h"
 
-// Each C library has only one of these. A program's loader must find every symbol that is not weak.
-#pragma weak _r_debug
+// musl has this in place of _r_debug.
 // NOLINTNEXTLINE(*-reserved-identifier)
 extern "C" __attribute__((weak, visibility("default"))) r_debug* _dl_debug_addr;
 

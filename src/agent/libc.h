@@ -9,6 +9,9 @@
 #include <atomic>
 #include <span>
 
+// musl lacks it, and must be able to load the agent.
+#pragma weak _r_debug
+
 namespace pagelend::agent {
 
 struct Redirect {

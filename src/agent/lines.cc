@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include "agent/code_patches.h"
+#include "agent/libc.h"
 #include "agent/line_reader.h"
 
 namespace pagelend::agent {

@@ -49,7 +49,9 @@ bool came_through_passage() { return std::string_view(agent_path()).starts_with(
 // mount, and so change the agent of every job on the machine.
 long sealed_copy_of_agent() {
   const long file = sys(SYS_open, agent_path(), O_RDONLY | O_CLOEXEC);
-  const long copy = sys(SYS_memfd_create, "pagelend-agent", MFD_CLOEXEC | MFD_ALLOW_SEALING);
+  // The node knows the agent's code by the end of this name.
+  const long copy =
+      sys(SYS_memfd_create, "copy/" PAGELEND_AGENT_FILE, MFD_CLOEXEC | MFD_ALLOW_SEALING);
   long sent = 0;
   do {
     sent = sys(SYS_sendfile, copy, file, 0, INT32_MAX);

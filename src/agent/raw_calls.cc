@@ -9,8 +9,7 @@
 #include <bit>
 #include <cstring>
 
-// musl lacks it, and must be able to load the agent.
-#pragma weak _r_debug
+#include "agent/libc.h"
 
 namespace pagelend::agent {
 namespace {

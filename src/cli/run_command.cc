@@ -7,6 +7,7 @@
 
 #include "admin/client.h"
 #include "admin/job_facts.h"
+#include "agent/self_sizing.h"
 #include "cli/options.h"
 #include "cli/run_summary.h"
 #include "cli/run_supervisor.h"
@@ -25,13 +26,23 @@ struct RunOptions {
   std::string memory;
   bool swap = false;
   bool or_unpaged = false;
-  std::string lines = "auto";
+  std::string lines;
   std::vector<std::string> command;
 };
 
 std::map<std::string, job::LineUse> line_uses() {
   using enum job::LineUse;
   return {{"auto", while_quicker}, {"always", always}, {"off", never}};
+}
+
+// The parser would check the variable for every command, not only for this one.
+job::LineUse line_use_of(const RunOptions& options) {
+  const char* variable = std::getenv("PAGELEND_LINES");
+  std::string name = options.lines;
+  if (name.empty()) name = variable != nullptr && *variable != '\0' ? variable : "auto";
+  if (line_uses().contains(name)) return line_uses().at(name);
+  throw std::invalid_argument(
+      fmt::format("PAGELEND_LINES must be auto, always or off, not {:?}", name));
 }
 
 uint64_t cap_of(const RunOptions& options) {
@@ -48,6 +59,13 @@ int exit_status_of(const Supervisor::Ending& ending) {
   return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
 }
 
+void give_sizing_advice(const nlohmann::json& report) {
+  for (const std::string note : report.value("notes", nlohmann::json::array())) {
+    if (!note.ends_with(agent::kSizingAdviceEnd)) continue;
+    fmt::print(stderr, "pagelend: the job failed. If it lacked memory: {}\n", printable(note));
+  }
+}
+
 void write_report(nlohmann::json report, const Supervisor::Ending& ending, const Fd& file) {
   report["wall_s"] = std::chrono::duration<double>(ending.wall).count();
   report["exit_status"] = exit_status_of(ending);
@@ -56,6 +74,8 @@ void write_report(nlohmann::json report, const Supervisor::Ending& ending, const
     fmt::print(stderr, "pagelend: the job was ended: {}\n", printable(ending.failure));
   } else if (isatty(STDERR_FILENO) != 0 && report.contains("faults")) {
     fmt::print(stderr, "{}", summary_of_job(report));
+  } else if (ending.wait_status != 0) {
+    give_sizing_advice(report);
   }
   if (!file) return;
   const std::string text = report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
@@ -82,6 +102,7 @@ int run_unpaged(const std::vector<std::string>& command, const char* reason) {
 }
 
 int run(const RunOptions& options, bool& has_started) {
+  const job::LineUse line_use = line_use_of(options);
   const std::filesystem::path run_dir = options.target.run_dir();
   // A daemon that hangs would otherwise keep the job waiting.
   if (options.or_unpaged) admin_call(run_dir, "status", Json::object(), kAnswerTimeout);
@@ -92,7 +113,7 @@ int run(const RunOptions& options, bool& has_started) {
   const SwapFloor swap(run_dir, cap_bytes, description);
   const Launch launch(options.command, swap, options.swap);
   Supervisor supervisor(run_dir, cap_bytes, launch.has_agent(), description);
-  if (launch.has_agent()) supervisor.set_lines(line_uses().at(options.lines));
+  if (launch.has_agent()) supervisor.set_lines(line_use);
   Fd file;
   if (!options.report.empty()) {
     file = Fd(must(open(options.report.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
@@ -103,6 +124,7 @@ int run(const RunOptions& options, bool& has_started) {
   nlohmann::json report = nlohmann::json::parse(ending.report.empty() ? "{}" : ending.report);
   const std::string swap_failure = swap.account(report, launch.has_agent(), ending.wait_status);
   if (!swap_failure.empty()) ending.failure = swap_failure;
+  for (const std::string& note : ending.notes) report["notes"].push_back(note);
   write_report(std::move(report), ending, file);
   if (ending.failure.empty() && WIFSIGNALED(ending.wait_status)) {
     pass_on_signal(WTERMSIG(ending.wait_status));
@@ -132,8 +154,7 @@ void add_run_command(CLI::App& app) {
   command
       ->add_option("--lines", options->lines,
                    "Patches its hot loads to fetch parts of pages: while that is quicker (auto, "
-                   "the default), always, or never (off)")
-      ->envname("PAGELEND_LINES")
+                   "the default), always, or never (off). PAGELEND_LINES sets the same")
       ->check(CLI::IsMember(line_uses()));
   const auto words =
       add_words_option(*command, "COMMAND", "The command and its arguments, after --");

@@ -83,12 +83,14 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
       return relay_.start([&] { return launch.start(run_dir_, token_); });
     });
   }
-  follow_keeper(signals.get());
+  Census census(launch.has_agent());
+  follow_keeper(signals.get(), census);
+  ending_.notes = census.notes();
   unblock_signals();
   return ending_;
 }
 
-void Supervisor::follow_keeper(int signals) {
+void Supervisor::follow_keeper(int signals, Census& census) {
   const Fd keeper = pager::open_process(keeper_);
   WaitAdvice advice(run_dir_);
   while (!done_) {
@@ -96,7 +98,10 @@ void Supervisor::follow_keeper(int signals) {
                                  {to_keeper_.get(), POLLIN},
                                  {relay_.is_ready() ? signals : -1, POLLIN},
                                  {relay_.greeting(), POLLIN}}};
-    poll(ready.data(), ready.size(), advice.milliseconds_to_next_look());
+    // As an unsigned number, the -1 of no time limit is the longest.
+    poll(ready.data(), ready.size(),
+         static_cast<int>(
+             std::min<unsigned>(advice.milliseconds_to_next_look(), census.take(keeper_))));
     advice.look_if_due();
     if (ready[2].revents != 0) on_signal(signals);
     if (ready[3].revents != 0) relay_.hear_greeting();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cli/run_census.h"
 #include "cli/run_launch.h"
 #include "cli/run_relay.h"
 #include "core/base/types.h"
@@ -19,6 +20,8 @@ class Supervisor {
     std::string report;
     /// Why the job had to be ended, or empty.
     std::string failure;
+    /// What the Census has found.
+    std::set<std::string> notes;
   };
 
   /// Starts a job on the node. `cap_bytes` is zero for none. Throws RunFailure.
@@ -33,7 +36,7 @@ class Supervisor {
   Ending run(const Launch& launch);
 
  private:
-  void follow_keeper(int signals);
+  void follow_keeper(int signals, Census& census);
   void on_keeper(const pager::Parcel& parcel);
   void on_signal(int signals);
 

@@ -6,10 +6,11 @@ import pwd
 import shutil
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
-from pager_kit import copy_job_program
+from pager_kit import MIB, TIMEOUT, copy_job_program
 
 from pagelend.cluster import Cluster
 from pagelend.site import Site
@@ -98,3 +99,24 @@ def make_site(program, work):
     yield make
     for site in sites:
         site.kill()
+
+
+@pytest.fixture
+def in_cgroup(work):
+    """A prefix that runs a command in a new cgroup of 160 MiB, below the test's own."""
+    own = dict(line.split(":")[1:] for line in Path("/proc/self/cgroup").read_text().split())
+    v1 = "memory" in own
+    folder = Path("/sys/fs/cgroup" + ("/memory" + own["memory"] if v1 else own[""])) / work.name
+    limit = folder / ("memory.limit_in_bytes" if v1 else "memory.max")
+    if not os.access(folder.parent, os.W_OK):
+        pytest.skip("no cgroup can be made here")
+    folder.mkdir()
+    if not limit.exists():
+        folder.rmdir()
+        pytest.skip("a new cgroup has no memory controller here")
+    limit.write_text(str(160 * MIB))
+    yield ["sh", "-c", f'echo $$ > {folder}/cgroup.procs && exec "$@"', "sh"]
+    deadline = time.monotonic() + TIMEOUT
+    while (folder / "cgroup.procs").read_text() and time.monotonic() < deadline:
+        time.sleep(0.05)
+    folder.rmdir()

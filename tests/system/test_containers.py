@@ -175,7 +175,7 @@ for name in sorted(os.listdir("/proc/self/fd"), key=int):
 """
     command = [*inside("bwrap --unshare-all"), "/usr/bin/python3", "-c", script]
     done, _ = run_job(cluster, work, command)
-    assert done.stdout == "- memfd:pagelend-agent (deleted)\ns jobs.sock\n"
+    assert done.stdout == "- libpagelend-agent.so (deleted)\ns jobs.sock\n"
 
 
 def test_a_containers_first_process_ends_itself_with_its_daemon(cluster, inside, user):
@@ -229,3 +229,39 @@ def test_a_large_process_is_told_why_it_cannot_enter_a_user_namespace(cluster, w
     script = "import ctypes; heap = b'x' * 9**7; print(ctypes.CDLL(None).unshare(0x10000000))"
     done, _ = run_job(cluster, work, ["/usr/bin/python3", "-c", script], **user)
     assert done.stdout == "-1\n" and "unshare(1)" in done.stderr
+
+
+@pytest.mark.parametrize("glibc", ["2.17", "2.28"])
+def test_the_static_client_runs_a_job_from_inside_an_old_image(cluster, work, data, user, glibc):
+    if not (TOOLS / "programs").exists():
+        pytest.skip("scripts/install-containers.sh has not found micromamba")
+    installed = cluster.program.parents[1]
+    prefix = Image.make(work / "image", glibc).launch("bwrap", [data, cluster.dir, installed])
+    _, *words = cluster.job(0, ["/usr/bin/python3", "-c", HOLD], data / "report")
+    done = run([*prefix, installed / "bin/pagelend-static", *words], input="\n", **user)
+    assert (done.stdout, done.stderr) == (f"ready\n{48 * MIB}\n", "")
+    assert was_paged(json.loads((data / "report").read_text()))
+
+
+@pytest.mark.parametrize("glibc", ["2.17", "2.28"])
+def test_the_agent_starts_before_the_libraries_of_an_old_image(
+    cluster, work, data, inside, user, glibc
+):
+    """Their libpthread also asks to be first. OpenBLAS, say, maps its memory when it starts."""
+    source = """
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+static char* heap;
+__attribute__((constructor)) static void fill() { memset(heap = malloc(48 << 20), 1, 48 << 20); }
+__attribute__((destructor)) static void add() {
+  long sum = 0;
+  for (int i = 0; i < 48 << 20; ++i) sum += heap[i];
+  printf("%ld", sum);
+}"""
+    library = data / "early.so"
+    assert run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", library], input=source).returncode == 0
+    command = [*inside("bwrap", glibc), "/usr/bin/env", f"LD_PRELOAD={library}", "/usr/bin/python3"]
+    done, report = run_job(cluster, work, [*command, "-c", ""], **user)
+    assert (done.stdout, done.stderr) == (str(48 * MIB), "")
+    assert was_paged(report) and report["peak_unpaged_bytes"] < 16 * MIB
