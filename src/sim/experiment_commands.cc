@@ -72,6 +72,7 @@ void add_compare(CLI::App& app) {
   command.add_option("--demand", traffic.demand, "As a share of idle memory")
       ->check(CLI::Range(0.0, 4.0));
   command.add_option("--trace", traffic.trace, "A .lis block trace");
+  command.add_flag("--shuffle", traffic.shuffle, "Load the trace's pages in a random order");
   add_duration<std::chrono::seconds>(command, "--warm-up", traffic.warm_up,
                                      "Seconds before measuring");
   add_duration<std::chrono::seconds>(command, "--seconds", traffic.measured, "Seconds measured");

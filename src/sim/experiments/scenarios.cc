@@ -21,10 +21,7 @@ class Builder {
         random_(options.seed),
         traffic_{options.nodes, options.node_pages, options.warm_up,
                  options.warm_up + options.measured},
-        order_(options.nodes) {
-    std::iota(order_.begin(), order_.end(), 0);
-    for (size_t i = 1; i < order_.size(); ++i) std::swap(order_[i], order_[below(random_, i + 1)]);
-  }
+        order_(shuffled(options.nodes)) {}
 
   Traffic herd() {
     if (options_.idle >= options_.nodes) throw std::runtime_error("every node would be idle");
@@ -45,7 +42,10 @@ class Builder {
   Traffic trace() {
     const PageTrace trace = read_trace(options_.trace);
     const auto keys = std::make_shared<std::vector<PageIndex>>();
-    for (const auto record : trace.records) keys->push_back(record.page);
+    const std::vector<uint32_t> numbers = shuffled(options_.shuffle ? trace.pages : 0);
+    for (const auto record : trace.records) {
+      keys->push_back(options_.shuffle ? numbers[record.page] : record.page);
+    }
     const double overflow = trace.pages / static_cast<double>(options_.node_pages) - 1;
     double unmet = 0;
     for (size_t i = 0; i < options_.nodes; ++i) {
@@ -82,6 +82,13 @@ class Builder {
   }
 
  private:
+  std::vector<uint32_t> shuffled(size_t count) {
+    std::vector<uint32_t> numbers(count);
+    std::iota(numbers.begin(), numbers.end(), 0);
+    for (size_t i = 1; i < count; ++i) std::swap(numbers[i], numbers[below(random_, i + 1)]);
+    return numbers;
+  }
+
   PageIndex pages(double memories) const {
     return static_cast<PageIndex>(
         std::max(memories * static_cast<double>(options_.node_pages), 1.0));

@@ -18,6 +18,8 @@ struct ScenarioOptions {
   Duration measured = 12s;
   /// For `trace`.
   std::filesystem::path trace;
+  /// Whether its pages are loaded in a random order, and not in that of their numbers.
+  bool shuffle = false;
   uint64_t seed = 1;
 };
 
