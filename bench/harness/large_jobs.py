@@ -107,3 +107,16 @@ class DependentReads(TableJob):
     program = "dependent-reads"
     verb = "chase"
     read_count = 2_000_000
+
+
+class LookUps(TableJob):
+    program = "look-ups"
+    verb = "look-up"
+    read_count = 60_000_000
+
+
+class ForkedLookUps(LookUps):
+    """The same work in a pool of forked processes."""
+
+    program = "forked-look-ups"
+    verb = "look-up-forked"

@@ -25,6 +25,8 @@ KINDS: dict[str, type[large_jobs.LargeJob]] = {
     "random-writes": large_jobs.RandomWrites,
     "sparse-writes": large_jobs.SparseWrites,
     "dependent-reads": large_jobs.DependentReads,
+    "look-ups": large_jobs.LookUps,
+    "forked-look-ups": large_jobs.ForkedLookUps,
 }
 KRAKEN2_PAIRS = 200_000
 

@@ -1,12 +1,18 @@
 // Does a fixed amount of work on a hash table that cannot be compressed.
 //
-//   pagelend-table update|count|chase MIB THREADS STEPS SEED
+//   pagelend-table update|count|chase|look-up|look-up-forked MIB THREADS STEPS SEED
 //
 // `update` counts a sample of the k-mers of a random sequence, as a sketching program does.
 // `count` does the same in a table that starts empty, and so stays mostly zeros.
 // `chase` makes reads whose addresses each depend on the last value read.
+// `look-up` looks k-mers up, half of them in one tenth of the table. `look-up-forked` does that in
+// processes, which are forked once the table is filled.
 // The file `answer` gets a checksum, which does not depend on how the threads were scheduled.
 // The file `progress` gets a line 50 times a second, with the steps done so far.
+
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <chrono>
@@ -14,6 +20,7 @@
 #include <fstream>
 #include <functional>
 #include <iostream>
+#include <map>
 #include <memory>
 #include <stdexcept>
 #include <string>
@@ -39,6 +46,30 @@ uint64_t sum_of(uint64_t tasks, size_t threads, const std::function<uint64_t(uin
     });
   }
   pool.clear();
+  return sum;
+}
+
+/// Gives a counter that forked children share.
+std::atomic<uint64_t>& shared_counter() {
+  void* page =
+      mmap(nullptr, sizeof(uint64_t), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (page == MAP_FAILED) throw std::bad_alloc();
+  return *new (page) std::atomic<uint64_t>;
+}
+
+uint64_t forked_sum_of(uint64_t tasks, size_t children,
+                       const std::function<uint64_t(uint64_t)>& run) {
+  std::atomic<uint64_t>& sum = shared_counter();
+  for (size_t child = 0; child < children; ++child) {
+    const pid_t pid = fork();
+    if (pid < 0) throw std::runtime_error("fork failed");
+    if (pid > 0) continue;
+    for (uint64_t task = child; task < tasks; task += children) sum += run(task);
+    _exit(0);
+  }
+  for (int status = 0; wait(&status) > 0;) {
+    if (status != 0) throw std::runtime_error("a child failed");
+  }
   return sum;
 }
 
@@ -70,6 +101,7 @@ class Table {
   }
 
   uint64_t read(uint64_t hash) const { return cells_[hash % size_]; }
+  uint64_t read_in_last_tenth(uint64_t hash) const { return read(size_ - 1 - hash % (size_ / 10)); }
 
   /// Linear probing fills the same cells whatever the order of the keys, so the sum is the same.
   uint64_t checksum() {
@@ -93,19 +125,33 @@ class Table {
   std::unique_ptr<uint64_t[]> cells_;
 };
 
-uint64_t update(Table& table, uint64_t state) {
+/// Visits the hashes of one task's sample of k-mers.
+template <uint64_t kOneIn, typename Visit>
+void for_sample(uint64_t state, Visit visit) {
   uint64_t kmer = 0;
   for (uint64_t steps = 0; steps < kStepsATask;) {
     uint64_t bases = mix(++state);
     for (int i = 0; i < 32; ++i, bases >>= 2) {
       kmer = kmer << 2 | (bases & 3);
       const uint64_t hash = mix(kmer);
-      if (hash % kSampledOneIn != 0) continue;
-      table.count(hash);
+      if (hash % kOneIn != 0) continue;
+      visit(hash);
       ++steps;
     }
   }
+}
+
+uint64_t update(Table& table, uint64_t state) {
+  for_sample<kSampledOneIn>(state, [&](uint64_t hash) { table.count(hash); });
   return 0;
+}
+
+uint64_t look_up(Table& table, uint64_t state) {
+  uint64_t sum = 0;
+  for_sample<kSampledOneIn / 4>(state, [&](uint64_t hash) {
+    sum += hash >> 63 != 0 ? table.read(mix(hash)) : table.read_in_last_tenth(mix(hash));
+  });
+  return sum;
 }
 
 uint64_t chase(Table& table, uint64_t state) {
@@ -117,17 +163,25 @@ uint64_t chase(Table& table, uint64_t state) {
 
 int main(int argc, char** argv) try {
   const std::vector<std::string> words(argv, argv + argc);
-  if (argc != 6 || (words[1] != "update" && words[1] != "count" && words[1] != "chase")) {
-    throw std::invalid_argument("expected: update|count|chase MIB THREADS STEPS SEED");
+  const std::map<std::string, decltype(&update)> verbs{{"update", update},
+                                                       {"count", update},
+                                                       {"chase", chase},
+                                                       {"look-up", look_up},
+                                                       {"look-up-forked", look_up}};
+  if (argc != 6 || !verbs.contains(words[1])) {
+    throw std::invalid_argument(
+        "expected: update|count|chase|look-up|look-up-forked MIB THREADS STEPS SEED");
   }
-  const bool updating = words[1] != "chase";
+  const auto do_task = verbs.at(words[1]);
+  const bool forks = words[1] == "look-up-forked";
   const uint64_t mib = std::stoull(words[2]);
   const size_t threads = std::stoul(words[3]);
   const uint64_t tasks = std::stoull(words[4]) / kStepsATask;
   const uint64_t seed = mix(std::stoull(words[5]));
   if (mib == 0 || threads == 0) throw std::invalid_argument("MIB and THREADS must be at least 1");
 
-  std::atomic<uint64_t> steps = 0;
+  std::atomic<uint64_t> own_steps = 0;
+  std::atomic<uint64_t>& steps = forks ? shared_counter() : own_steps;
   const std::jthread reporter([&](const std::stop_token& stop) {
     for (std::ofstream progress("progress"); !stop.stop_requested();) {
       progress << steps << '\n' << std::flush;
@@ -135,12 +189,12 @@ int main(int argc, char** argv) try {
     }
   });
   Table table(mib, threads, words[1] == "count");
-  const uint64_t sum = sum_of(tasks, threads, [&](uint64_t task) {
-    const uint64_t result = (updating ? update : chase)(table, mix(seed + task));
+  const uint64_t sum = (forks ? forked_sum_of : sum_of)(tasks, threads, [&](uint64_t task) {
+    const uint64_t result = do_task(table, mix(seed + task));
     steps += kStepsATask;
     return result;
   });
-  std::ofstream("answer") << (updating ? table.checksum() : sum) << '\n';
+  std::ofstream("answer") << (do_task == update ? table.checksum() : sum) << '\n';
 } catch (const std::exception& error) {
   std::cerr << "pagelend-table: " << error.what() << '\n';
   return 2;
