@@ -50,7 +50,7 @@ nlohmann::json report_of(const JobContext& job) {
       {"wait_us", summary_of(counters.waits)},
       {"wait_histogram_us", buckets_of(counters.waits)},
       {"wait_before_disk_us", summary_of(counters.waits_before_disk)},
-      {"limit_bytes", job.quota.limit() * kPageBytes},
+      {"limit_bytes", job.quota.highest_limit() * kPageBytes},
       {"peak_resident_bytes", job.quota.peak() * kPageBytes},
       {"peak_touched_bytes", job.status.peak_touched_pages() * kPageBytes},
       {"peak_excess_bytes", job.quota.peak_excess() * kPageBytes},

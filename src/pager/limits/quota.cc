@@ -132,7 +132,8 @@ void Quota::release(size_t pages) {
 void Quota::count(size_t pages) {
   held_ += pages;
   const size_t has = held_ - asked_;
-  const size_t excess = std::min(unbidden_, has - std::min(has, limit()));
+  highest_limit_ = std::max(highest_limit_, lowest(caps_, memory_.limit()));
+  const size_t excess = std::min(unbidden_, has - std::min(has, highest_limit_));
   peak_ = std::max(peak_, has - excess);
   peak_excess_ = std::max(peak_excess_, excess);
   tenant_.charged = has;
@@ -145,7 +146,7 @@ void Quota::ask_node(size_t pages, Charged charged, bool urgent) {
   auto granted = [this, pages, charged = std::move(charged)] {
     asked_ -= pages;
     count(0);
-    if (held_ <= limit()) unbidden_ = 0;
+    if (held_ <= highest_limit_) unbidden_ = 0;
     charged({*this, pages});
   };
   auto guarded =

@@ -55,6 +55,8 @@ class Quota {
   /// The most to ask for at once.
   size_t longest_run() const { return std::clamp<size_t>(limit() / 256, 1, kRunPages); }
   size_t held() const { return held_ - asked_; }
+  /// A cgroup's cap rises when its other programs shrink. This is the highest that has applied.
+  size_t highest_limit() const { return highest_limit_; }
   size_t peak() const { return peak_; }
   /// Not part of `peak`. See Memory::excess.
   size_t peak_excess() const { return peak_excess_; }
@@ -101,6 +103,7 @@ class Quota {
   ResidentSet& resident_;
   Caps caps_;
   size_t limit_;
+  size_t highest_limit_ = limit_;
   Tenant tenant_;
   /// Includes what has been asked of the node.
   size_t held_ = 0;

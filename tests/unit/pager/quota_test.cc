@@ -154,6 +154,17 @@ TEST_F(QuotaTest, AJobWithinItsAllocationKeepsMoreThanAnEqualShare) {
   EXPECT_EQ(entitled.size(), 700);
 }
 
+TEST_F(QuotaTest, TheLimitThatIsReportedFollowsACapThatRises) {
+  const auto cgroup = allocation(300, false);
+  Job job(*this, {cgroup});
+  cgroup->set_cap(800);
+  job.use_first(3000);
+  cgroup->set_cap(400);
+  job.use_first(3000);
+  EXPECT_GT(job.quota.peak(), 700);
+  EXPECT_EQ(job.quota.highest_limit(), 800);
+}
+
 TEST_F(QuotaTest, AJobWithinItsShareDoesNotQueueBehindAHog) {
   Job small(*this);
   Job hog(*this);
