@@ -48,6 +48,9 @@ class Patches : public PageSet {
   /// stored whole. `before` is its slot if its changes were followed, and is still to be released.
   std::optional<Slot> store(std::optional<Slot> before, Bytes page, Age age);
 
+  /// As Pool::tick.
+  void tick() { pool_.tick(); }
+
   void retain(Slot slot);
   void release(Slot slot);
 

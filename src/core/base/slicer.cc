@@ -3,15 +3,9 @@
 #include <utility>
 
 namespace pagelend {
-namespace {
-
-/// In one turn of the loop. A fault takes a few turns.
-constexpr Duration kTimePerTurn = 200us;
-
-}  // namespace
 
 void Slicer::work() {
-  const Time end = Time::clock::now() + kTimePerTurn;
+  const Time end = Time::clock::now() + time_per_turn_;
   for (bool in_time = true; in_time && !asked_.empty(); in_time = Time::clock::now() < end) {
     SlicedTask& task = *asked_.front();
     task.cancel();

@@ -13,7 +13,15 @@ class SlicedTask;
 /// steps, by turns, and the loop serves everybody else in between.
 class Slicer {
  public:
-  explicit Slicer(Timers& timers) : timers_(timers), work_(timers, [this] { work(); }) {}
+  /// A fault takes a few turns of the loop.
+  static constexpr Duration kTimePerTurn = 200us;
+
+  /// `time_per_turn` is by the machine's clock. With none, each turn has one step, so that a
+  /// simulation repeats itself.
+  explicit Slicer(Timers& timers, Duration time_per_turn = kTimePerTurn)
+      : timers_(timers), time_per_turn_(time_per_turn), work_(timers, [this] { work(); }) {}
+
+  Timers& timers() const { return timers_; }
 
  private:
   friend class SlicedTask;
@@ -21,6 +29,7 @@ class Slicer {
   void work_in_next_turn() { work_.no_later_than(timers_.now() + 1ns); }
 
   Timers& timers_;
+  Duration time_per_turn_;
   std::list<SlicedTask*> asked_;
   Timer work_;
 };

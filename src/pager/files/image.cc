@@ -97,8 +97,8 @@ bool Image::has(PageIndex index) const {
   return state.resident && !state.leaving;
 }
 
-std::vector<Installer::AlsoMapped> Image::expect(PageIndex index) {
-  std::vector<Installer::AlsoMapped> also;
+std::vector<ProcessMemory::AlsoMapped> Image::expect(PageIndex index) {
+  std::vector<ProcessMemory::AlsoMapped> also;
   if (mappers_.size() > kMaxEagerMappers) return also;
   also.reserve(mappers_.size());
   for (Mapper* mapper : mappers_) mapper->expect(index, also);

@@ -5,7 +5,8 @@
 #include "core/base/lifetime.h"
 #include "core/base/sparse_array.h"
 #include "os/event_loop.h"
-#include "pager/paging/installer.h"
+#include "pager/files/image_files.h"
+#include "pager/paging/process_memory.h"
 #include "store/workers.h"
 
 namespace pagelend::pager {
@@ -22,7 +23,7 @@ class Image {
    public:
     virtual ~Mapper() = default;
     /// Adds where it wants a page that is being installed, and counts it as mapped there.
-    virtual void expect(PageIndex index, std::vector<Installer::AlsoMapped>& also) = 0;
+    virtual void expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) = 0;
     /// The kernel has taken the page from every process.
     virtual void gone(PageIndex index) = 0;
     /// Becomes the holder of the page, if it maps it and has room for it.
@@ -82,7 +83,7 @@ class Image {
   /// Whether its bytes are there, and not about to go.
   bool has(PageIndex index) const;
   /// Where to map a page that has been fetched, before threads fault on it.
-  std::vector<Installer::AlsoMapped> expect(PageIndex index);
+  std::vector<ProcessMemory::AlsoMapped> expect(PageIndex index);
   bool is_held(PageIndex index) const { return state_of(index).holders > 0; }
   void add_holder(PageIndex index) { ++pages_[index].holders; }
   /// Unless another mapper takes the page over, it goes.

@@ -68,7 +68,7 @@ void ImageMapper::go_on() {
 }
 
 // If the page never gets there, a fault shows that.
-void ImageMapper::expect(PageIndex index, std::vector<Installer::AlsoMapped>& also) {
+void ImageMapper::expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) {
   if (loader_.paused()) return;
   any_address(index, [&](uintptr_t address) {
     const PageRef page = space_.page_at(address);

@@ -29,7 +29,7 @@ class ImageMapper final : Image::Mapper {
   };
 
   void catch_up();
-  void expect(PageIndex index, std::vector<Installer::AlsoMapped>& also) override;
+  void expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>& also) override;
   void gone(PageIndex index) override;
   bool hold(PageIndex index, bool is_demanded) override;
   const void* client() const override { return loader_.as_client(); }

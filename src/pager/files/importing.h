@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pager/jobs/job_context.h"
 #include "pager/paging/address_space.h"
 
 namespace pagelend::pager {

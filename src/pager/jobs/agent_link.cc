@@ -1,5 +1,6 @@
 #include "pager/jobs/agent_link.h"
 
+#include <immintrin.h>
 #include <sys/syscall.h>
 
 #include <csignal>
@@ -7,46 +8,37 @@
 #include "pager/files/mapped_file.h"
 #include "pager/linux/proc_maps.h"
 #include "pager/linux/proc_threads.h"
-#include "pager/paging/loader.h"
 
 namespace pagelend::pager {
 namespace {
 
-/// A silent agent is given this long, unless its process is seen to be stopped.
-constexpr Duration kMaxSilence = 1s;
-constexpr Duration kLookInterval = 20ms;
-constexpr Duration kRestWhenFruitless = 1s;
-/// Each with its rest. One round takes milliseconds, and may fail for a reason that passes.
-constexpr size_t kMaxFruitlessRounds = 5;
-constexpr Duration kRestWhenSpared = 100ms;
-constexpr size_t kMaxSparedPages = (size_t{64} << 20U) / kPageBytes;
+/// A process that goes on evicting keeps its buffer.
+constexpr Duration kKeepBuffer = 500ms;
+/// A move takes about 10 µs. An agent that needs much longer has lost its core.
+constexpr Duration kLongestWaitForMove = 30us;
 
 }  // namespace
 
-AgentLink::AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor, Userfault& userfault,
+AgentLink::AgentLink(JobContext& job, AddressSpace& space, Paging& paging, Userfault& userfault,
                      std::unique_ptr<Channel> channel, uint64_t process, Hooks hooks)
     : job_(job),
       space_(space),
-      evictor_(evictor),
+      paging_(paging),
       userfault_(userfault),
       channel_(std::move(channel)),
       pidfd_(open_process(channel_->peer().pid)),
-      orders_(job.node.timers(), *channel_, process),
+      control_(*channel_, process),
       hooks_(std::move(hooks)),
-      work_(job.node.timers(), [this] { work(); }),
-      silence_(job.node.timers(), [this] { on_silence(); }),
-      unpark_(job.node.timers(), [this] { unpark(); }) {
+      free_buffer_(job.node.timers(), [this] { control_.free_buffer(); }) {
   channel_->set_handler([this](Parcel* parcel) { on_message(parcel); });
-  if (space_.residency().parked()) unpark_.soon();
   const auto charged = lifetime_.guard([this](void* /*none*/) {
     is_charged_ = true;
     let_program_start();
   });
   space_.residency().charge_inherited(0, {nullptr, charged});
   send_lifeline();
+  paging_.attach(control_.get(), *this);
 }
-
-AgentLink::~AgentLink() { count_stuck(0); }
 
 // A forked child could copy every page that it has, so it waits until all of them are charged. Its
 // agent evicts meanwhile.
@@ -63,10 +55,6 @@ void AgentLink::send_lifeline() {
   // A job must not be able to queue descriptors that we would have to close.
   shutdown(lifeline_.get(), SHUT_RD);
   channel_->send({.kind = job::Kind::lifeline}, {}, theirs.get());
-}
-
-void AgentLink::hold(bool held) {
-  if (std::exchange(held_, held) && !held) wake();
 }
 
 void AgentLink::give_back(Range range, std::function<void()> done) {
@@ -94,9 +82,8 @@ void AgentLink::end_loan() {
 }
 
 void AgentLink::post_stand_in(int image) {
-  orders_.post(job::Kind::stand_in, {}, {}, image);
-  posted_ = job_.node.now();
-  silence_.start_in(kLookInterval);
+  orders().post(job::Kind::stand_in, {}, {}, image);
+  driver().await_batch();
 }
 
 // The pid is that of whoever connected, which may have been long ago. A process that is spared
@@ -107,7 +94,7 @@ void AgentLink::kill() {
 }
 
 void AgentLink::on_message(Parcel* parcel) {
-  if (parcel == nullptr) return hooks_.ended(orders_.finish());
+  if (parcel == nullptr) return hooks_.ended(orders().finish());
   if (parcel->message.kind == job::Kind::fork_gate) {
     if (!is_userfaultfd(parcel->fd.get())) return job_.fail("no userfaultfd reached the node");
     thread_ = static_cast<pid_t>(parcel->message.process);
@@ -116,66 +103,36 @@ void AgentLink::on_message(Parcel* parcel) {
     return let_program_start();
   }
   if (parcel->message.kind == job::Kind::lines_mapped) return hooks_.lines_mapped(parcel->message);
-  if (parcel->message.kind == job::Kind::read_events) return hooks_.progressed();
-  if (parcel->message.kind != job::Kind::done || !orders_.busy()) return;
-  const bool was_silent = !silence_.running();
-  silence_.cancel();
-  if (was_silent) space_.residency().unpark();
-  orders_.finish();
-  hooks_.progressed();
-  work();
+  if (parcel->message.kind == job::Kind::read_events) return paging_.changes().apply();
+  if (parcel->message.kind == job::Kind::done) driver().batch_done();
 }
 
-void AgentLink::work() {
-  if (orders_.busy() || held_ || is_lent_) return;
-  if (evictor_.is_fruitless()) rest();
-  if (!post_give_back()) {
-    is_lent_ = borrower_ && thread_ != 0;
-    if (is_lent_) return std::exchange(borrower_, {})();
-    if (is_spared()) {
-      park();
-      return unpark_.start_in(kRestWhenSpared);
-    }
-    if (job_.node.cache.memory.frames_are_short()) return work_.start_in(kLookInterval);
-    evictor_.post(orders_);
-  }
-  if (orders_.busy()) {
-    posted_ = job_.node.now();
-    silence_.start_in(kLookInterval);
+void AgentLink::start_batch(job::Kind kind, size_t orders, int file) {
+  free_buffer_.cancel();
+  channel_->send({.kind = kind, .number = orders}, {}, file);
+}
+
+void AgentLink::await_move() {
+  using job::Control;
+  const Time give_up = Time::clock::now() + kLongestWaitForMove;
+  while ((control_.get().turn & (Control::kMoving | Control::kAwaited)) == Control::kMoving &&
+         Time::clock::now() < give_up) {
+    _mm_pause();
   }
 }
 
-// Shells and the like stay able to start setuid programs.
-bool AgentLink::is_spared() const {
-  if (!orders_.needs_filter() || !evictor_.has_victims_unasked()) return false;
-  const size_t pages = space_.residency().size();
-  return pages <= kMaxSparedPages &&
-         job_.node.parked_pages.total() + pages <= job_.quota.limit() / 16;
+void AgentLink::batch_settled() { free_buffer_.start_in(kKeepBuffer); }
+
+bool AgentLink::has_other_work() {
+  if (is_lent_ || post_give_back()) return true;
+  if (!borrower_ || thread_ == 0) return false;
+  is_lent_ = true;
+  std::exchange(borrower_, {})();
+  return true;
 }
 
 // Only the agent's own thread tells of a stop, since a ThreadHold stops all the others.
-void AgentLink::on_silence() {
-  const bool given_up =
-      job_.node.now() - posted_ >= kMaxSilence || is_thread_stopped(channel_->peer().pid, thread_);
-  if (!given_up) return silence_.start_in(kLookInterval);
-  park();
-  hooks_.progressed();
-}
-
-void AgentLink::rest() {
-  park();
-  unpark_.start_in(kRestWhenFruitless);
-  const Residency& residency = space_.residency();
-  count_stuck(residency.size());
-  const bool crowds = residency.has_uncharged() || job_.stuck_pages > job_.quota.limit() / 2;
-  if (crowds && evictor_.fruitless_rounds() >= kMaxFruitlessRounds) {
-    job_.fail("over half of its memory is locked or pinned, or without access, and cannot leave");
-  }
-}
-
-void AgentLink::count_stuck(size_t pages) {
-  job_.stuck_pages += pages - std::exchange(stuck_pages_, pages);
-}
+bool AgentLink::is_stopped() const { return is_thread_stopped(channel_->peer().pid, thread_); }
 
 // The kernel's event for the agent's mmap removes the areas. True if nothing may be evicted now.
 bool AgentLink::post_give_back() {
@@ -209,7 +166,8 @@ bool AgentLink::post_give_back() {
   const auto settle = [this](const Orders::Entry& /*order*/, Orders::State state) {
     if (state == Orders::State::kept) job_.fail("a mapped file could not go back to the kernel");
   };
-  orders_.post(job::Kind::give_back, std::move(batch), settle, file->fd());
+  orders().post(job::Kind::give_back, std::move(batch), settle, file->fd());
+  driver().await_batch();
   return true;
 }
 
@@ -228,21 +186,8 @@ bool AgentLink::hold_threads() {
   }
   if (!threads_are_held_) return false;
   if (!userfault_.has_event()) return true;
-  work_.start_in(kRetryDelay);
+  driver().wake_in(kRetryDelay);
   return false;
-}
-
-void AgentLink::park() {
-  unpark_.cancel();
-  orders_.recall(job::kEverywhere);
-  evictor_.keep_all();
-  space_.residency().park();
-}
-
-void AgentLink::unpark() {
-  count_stuck(0);
-  space_.residency().unpark();
-  hooks_.progressed();
 }
 
 }  // namespace pagelend::pager

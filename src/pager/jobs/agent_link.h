@@ -1,17 +1,17 @@
 #pragma once
 
+#include "pager/jobs/control_memory.h"
+#include "pager/jobs/job_context.h"
 #include "pager/linux/thread_hold.h"
-#include "pager/paging/evictor.h"
+#include "pager/paging/paging.h"
 
 namespace pagelend::pager {
 
-/// Keeps the agent's thread in one process at work: it gives files back and evicts. A process whose
-/// agent does not answer, or achieves nothing, is parked.
-class AgentLink {
+/// The connection to the agent's thread in one process. Between batches of evictions, which Paging
+/// posts, it has the thread give files back, or lends it to others.
+class AgentLink final : AgentDriver::Thread {
  public:
   struct Hooks {
-    /// The agent has finished a batch, or the process has been parked or unparked.
-    std::function<void()> progressed;
     /// The process has exited or run another program. `whole` is false if that lost pages.
     std::function<void(bool whole)> ended;
     /// Gives the descriptor that goes with the answer.
@@ -20,20 +20,15 @@ class AgentLink {
   };
 
   /// Throws std::system_error.
-  AgentLink(JobContext& job, AddressSpace& space, Evictor& evictor, Userfault& userfault,
+  AgentLink(JobContext& job, AddressSpace& space, Paging& paging, Userfault& userfault,
             std::unique_ptr<Channel> channel, uint64_t process, Hooks hooks);
   AgentLink(const AgentLink&) = delete;
   AgentLink& operator=(const AgentLink&) = delete;
-  ~AgentLink();
+  ~AgentLink() override { paging_.detach(); }
 
-  Orders& orders() { return orders_; }
+  Orders& orders() { return driver().orders(); }
   Channel& channel() { return *channel_; }
   pid_t thread() const { return thread_; }
-  /// Looks for work at the end of this batch of events.
-  void wake() { work_.soon(); }
-
-  /// While held, our tables lag behind the kernel's, so no order is posted.
-  void hold(bool held);
 
   /// Gives back the files that writers wait for, and those that overlap `range`. Calls `done`, if
   /// there is one, when none is left.
@@ -54,33 +49,30 @@ class AgentLink {
   void on_message(Parcel* parcel);
   void send_lifeline();
   void let_program_start();
-  void work();
+  AgentDriver& driver() { return *paging_.agent(); }
+  void wake() { driver().wake(); }
+  void start_batch(job::Kind kind, size_t orders, int file) override;
+  void await_move() override;
+  void batch_settled() override;
+  bool has_other_work() override;
+  bool is_stopped() const override;
   bool post_give_back();
   bool hold_threads();
-  bool is_spared() const;
-  void on_silence();
-  void rest();
-  void count_stuck(size_t pages);
-  void park();
-  void unpark();
 
   JobContext& job_;
   AddressSpace& space_;
-  Evictor& evictor_;
+  Paging& paging_;
   Userfault& userfault_;
   std::unique_ptr<Channel> channel_;
   Fd pidfd_;
   /// Our end of the agent's Lifeline.
   Fd lifeline_;
-  Orders orders_;
+  ControlMemory control_;
   Hooks hooks_;
-  bool held_ = false;
   /// All pages that the process has inherited are charged.
   bool is_charged_ = false;
   /// The answer to the agent's fork gate, until that has been sent.
   std::optional<int> parked_files_;
-  /// Its part of JobContext::stuck_pages.
-  size_t stuck_pages_ = 0;
   /// The agent's, as its process numbers it. It is zero until the agent has said.
   pid_t thread_ = 0;
   std::optional<ThreadHold> thread_hold_;
@@ -91,10 +83,7 @@ class AgentLink {
   std::function<void()> given_back_;
   std::function<void()> borrower_;
   bool is_lent_ = false;
-  Time posted_;
-  Timer work_;
-  Timer silence_;
-  Timer unpark_;
+  Timer free_buffer_;
   Lifetime lifetime_;
 };
 

@@ -1,27 +1,21 @@
 #pragma once
 
+#include "pager/jobs/job_context.h"
+#include "pager/paging/paging.h"
 #include "pager/prefetch/advice.h"
 
 namespace pagelend::pager {
 
-/// An agent's call, copied out of the memory that it shares.
-struct Call {
-  job::Call::Kind kind{};
-  Range range;
-  uint64_t value = 0;
-};
-
 /// Carries out the calls that one process's threads make, but for `give_back` and `fork`.
 class Calls {
  public:
-  Calls(JobContext& job, AddressSpace& space, Userfault& userfault, Loader& loader,
-        Evictor& evictor)
-      : job_(job), space_(space), userfault_(userfault), advice_(job, space, loader, evictor) {}
+  Calls(JobContext& job, AddressSpace& space, Userfault& userfault, Paging& paging)
+      : job_(job),
+        space_(space),
+        userfault_(userfault),
+        paging_(paging),
+        advice_(job.node.slicer, job.quota, space, paging.loader(), paging.evictor()) {}
 
-  /// Whether it changes the address space, so that orders near its range must be recalled first.
-  static bool changes_pages(const Call& call);
-  /// Whether it leaves its range empty. The caller then discards that first, in slices.
-  static bool empties_range(const Call& call);
   /// Gives the call's result. Anything may be in the call.
   int64_t carry_out(const Call& call);
 
@@ -32,15 +26,14 @@ class Calls {
   pid_t pid = 0;
 
  private:
-  int64_t map(const Area& area);
   int64_t map_file(const Call& call);
   int64_t import(const Call& call);
-  int64_t grow(Range range);
   int64_t lock(Range range);
 
   JobContext& job_;
   AddressSpace& space_;
   Userfault& userfault_;
+  Paging& paging_;
   Advice advice_;
 };
 

@@ -51,7 +51,7 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
                       process->take_over().page_due_files();
                   },
               .tell_keeper = std::bind_front(&Job::tell_keeper, this)}),
-      reaper_(context_, [this] { reap_.soon(); }),
+      reaper_(node.slicer, [this] { reap_.soon(); }),
       held_userfaults_(node.timers(), context_.blocking, node.descriptors, context_.status, token,
                        [this] { reap_.soon(); }),
       gates_(node.loop, node.timers(), held_userfaults_),
@@ -185,9 +185,9 @@ Process* Job::add_process(Userfault userfault, Process::Program program) {
                                    ended_.push_back(process.number());
                                    reap_.soon();
                                  }};
-  auto process =
-      std::make_unique<Process>(context_, number, std::move(userfault), program,
-                                reaper_.create(std::move(ticket)), held_userfaults_, gates_, hooks);
+  auto process = std::make_unique<Process>(context_, number, std::move(userfault), program,
+                                           reaper_.share(context_.make_space(), std::move(ticket)),
+                                           held_userfaults_, gates_, hooks);
   return processes_.emplace(number, std::move(process)).first->second.get();
 }
 

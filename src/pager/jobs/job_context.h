@@ -11,8 +11,9 @@
 #include "pager/limits/quota.h"
 #include "pager/limits/table_budget.h"
 #include "pager/linux/blocking_pool.h"
+#include "pager/linux/installer.h"
+#include "pager/paging/address_space.h"
 #include "pager/paging/counters.h"
-#include "pager/paging/installer.h"
 #include "pager/paging/job_status.h"
 #include "pager/paging/slots.h"
 #include "pager/paging/twins.h"
@@ -73,6 +74,11 @@ struct JobContext {
   void add_touched(ptrdiff_t pages) { status.add_touched(pages); }
   void fail(const std::string& reason) const { status.fail(reason); }
 
+  std::unique_ptr<AddressSpace> make_space() {
+    return std::make_unique<AddressSpace>(node.slicer, quota, node.parked_pages, tables, slots,
+                                          status);
+  }
+
   PagerContext& node;
   uid_t user;
   BlockingCalls blocking{node.blocking, user};
@@ -89,8 +95,6 @@ struct JobContext {
   ahead::Counters run_ahead;
   job::LineUse line_use = job::LineUse::while_quicker;
   UnpagedCharges unpaged{quota, node.unpaged_pages, node.cache.memory.limit()};
-  /// The pages of its processes that are resting because none of them could be evicted.
-  size_t stuck_pages = 0;
 };
 
 }  // namespace pagelend::pager

@@ -10,12 +10,6 @@ namespace {
 constexpr Duration kUnattachedInterval = 500ms;
 constexpr Duration kMaxDeathWait = 100ms;
 
-Range emptied_by(const uffd_msg& event) {
-  const auto& remap = event.arg.remap;
-  if (event.event == UFFD_EVENT_REMAP) return {remap.from, remap.from + remap.len};
-  return {event.arg.remove.start, event.arg.remove.end};
-}
-
 }  // namespace
 
 Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program program,
@@ -29,71 +23,45 @@ Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program 
       gates_(gates),
       hooks_(std::move(hooks)),
       own_space_(std::move(space)),
-      loader_(job, space_, userfault_),
-      evictor_(job, space_, [this] { agent_ ? agent_->wake() : void(); }),
-      faults_(job, space_, userfault_, loader_,
-              {.recall = [this](Range range) { return agent_->orders().recall(range); },
-               .unknown_memory = [this](uintptr_t address) { adopter_.adopt_growth_at(address); },
-               .wrote_to_file =
-                   [this](uintptr_t address) {
-                     agent_ ? agent_->give_back_written(address)
-                            : job_.fail("it wrote to a read-only mapping of a file");
-                   },
-               .changed_image = [this](Range range) { images_.unshare(range, {}); },
-               .stalled =
-                   [this](pid_t thread, const ahead::Stall& stall) {
-                     if (run_ahead_) run_ahead_->stalled(thread, stall);
-                     if (lines_) lines_->stalled();
-                   }}),
-      calls_(job, space_, userfault_, loader_, evictor_),
-      fork_room_(job, space_.residency()),
-      adopter_(job.node.timers(), job.blocking, job.quota, space_, userfault_, loader_,
+      memory_(userfault_, job.node.installer, job.node.loop),
+      paging_(job.node.slicer, job.quota, job.status, space_, memory_, {program.doorbell, number},
+              *this),
+      calls_(job, space_, userfault_, paging_),
+      fork_room_(job.node.timers(), job.quota, job.node.fork_pages, space_.residency()),
+      adopter_(job.node.timers(), job.blocking, job.quota, space_, userfault_, loader(),
                [this](uintptr_t at) { return grant_.prepay(at); }),
       grant_(job.node.timers(), job.blocking, job.node.cache.memory, job.quota, job.status,
              adopter_, userfault_, program.makes_raw_calls,
              {.answer = std::bind_front(&Process::answer, this),
               .pass_on =
                   [this](const Call& call) {
-                    changes_.add(call);
-                    changes_.apply();
+                    changes().add(call);
+                    changes().apply();
                   }}),
-      changes_(job, space_, loader_,
-               {.recall = [this](Range range) { return !agent_ || agent_->orders().recall(range); },
-                .vacating = [this](Range range) { adopter_.forget(range); },
-                .forked = std::bind_front(&Process::make_child, this),
-                .carry_out = std::bind_front(&Process::carry_out, this),
-                .applied = [this] { after_changes(); },
-                .has_event = [this] { return userfault_.has_event(); }}),
       take_over_(job.node.timers(), space_, grant_,
                  {.note = [this](std::string_view text) { job_.note(text); },
-                  .paging = [this] { faults_.suspect_files(); },
+                  .paging = [this] { faults().suspect_files(); },
                   .paged = [this] { give_back_wanted_files(); }}),
       images_(
-          job.node.images, job.node.slicer, space_, loader_,
+          job.node.images, job.node.slicer, space_, loader(),
           {.user = job.user,
            .slots = job.slots,
            .note = [&job](std::string_view text) { job.note(text); },
            .fail = [&job](const std::string& reason) { job.fail(reason); },
            .evicted =
                [&job] { job.count([](PagingCounters& counters) { ++counters.evicted_clean; }); }}),
-      hear_call_(job.node.timers(),
-                 [this] {
-                   on_doorbell();
-                   changes_.apply();
-                 }),
-      ring_back_(job.node.timers(), [this] { ring_back(); }),
       check_unattached_(job.node.timers(), [this] { check_unattached(); }) {}
 
 void Process::start() {
   watch_.emplace(job_.node.loop, userfault_.fd(), EPOLLIN, [this](uint32_t events) {
     // The kernel reports an error on a userfaultfd that the job has made blocking.
-    (events & EPOLLERR) != 0 ? job_.fail(kTampered) : read_messages();
+    (events & EPOLLERR) != 0 ? job_.fail(kTampered) : paging_.read_messages();
   });
   check_unattached_.start_in(kUnattachedInterval);
 }
 
 Process::~Process() {
-  loader_.pause();
+  loader().pause();
   if (agent_) agent_->orders().finish();
 }
 
@@ -105,7 +73,7 @@ std::optional<Changes::Child> Process::make_child(Userfault userfault) {
 
 void Process::inherit(Process& parent) {
   start();
-  faults_.inherit(parent.faults_);
+  faults().inherit(parent.faults());
   take_over_.inherit(parent.take_over_);
   images_.follow_areas();
   is_anchored_ = parent.agent_ ? parent.agent_->orders().is_anchored() : parent.is_anchored_;
@@ -134,16 +102,16 @@ void Process::end_job_if_exposed() {
 void Process::follow_fork(const std::vector<KernelMapping>& parents,
                           const std::vector<Range>& doubts) {
   for (const Range range : doubts) {
-    faults_.suspect_fork();
-    changes_.add(Changes::Unmapped{range});
+    faults().suspect_fork();
+    changes().add(Changes::Unmapped{range});
   }
   if (parents.empty()) {
     if (userfault_.is_dead()) return;
     if (space_.has_scratch_pages()) {
       job_.fail("it forked with pages evicted, and the node could not see the parent's mappings");
     }
-    changes_.add(Changes::Discarded{job::kEverywhere});
-    return changes_.apply();
+    changes().add(Changes::Discarded{job::kEverywhere});
+    return changes().apply();
   }
   for (const KernelMapping& mapping : parents) {
     const Range range = mapping.range;
@@ -151,10 +119,10 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents,
     space_.set_fork_advice(range, mapping.has_flag("dc") ? MADV_DONTFORK : MADV_DOFORK);
   }
   for (const Area& area : space_.areas().within(job::kEverywhere)) {
-    if (area.omitted_on_fork) changes_.add(Changes::Unmapped{area.range});
-    if (area.wiped_on_fork) changes_.add(Changes::Discarded{area.range});
+    if (area.omitted_on_fork) changes().add(Changes::Unmapped{area.range});
+    if (area.wiped_on_fork) changes().add(Changes::Discarded{area.range});
   }
-  changes_.apply();
+  changes().apply();
 }
 
 int Process::open_fork_gate(Fd userfault, uintptr_t page) try {
@@ -170,15 +138,14 @@ int Process::open_fork_gate(Fd userfault, uintptr_t page) try {
 void Process::attach(std::unique_ptr<Channel> channel) {
   calls_.pid = channel->peer().pid;
   agent_.emplace(
-      job_, space_, evictor_, userfault_, std::move(channel), number_,
-      AgentLink::Hooks{.progressed = [this] { changes_.apply(); },
-                       .ended = [this](bool whole) { on_agent_gone(whole, {}); },
+      job_, space_, paging_, userfault_, std::move(channel), number_,
+      AgentLink::Hooks{.ended = [this](bool whole) { on_agent_gone(whole, {}); },
                        .fork_gate = std::bind_front(&Process::open_fork_gate, this),
                        .lines_mapped = [this](const auto& answer) { lines_->answered(answer); }});
   adopter_.attach(pid());
   grant_.attach(agent_->orders().grant(), pid());
   unpaged_watch_.emplace(job_.node.timers(), job_.node.slicer, job_.blocking, job_.unpaged,
-                         job_.status, space_, loader_, adopter_, grant_, pid(),
+                         job_.status, space_, loader(), adopter_, grant_, pid(),
                          program_.makes_raw_calls);
   run_ahead_.emplace(job_.node.scouts, pid(), ahead_pages_, job_.run_ahead);
   lines_.emplace(job_.node.loop, job_.node.slicer, job_.node.blocking, job_.node.cache.resident,
@@ -188,7 +155,7 @@ void Process::attach(std::unique_ptr<Channel> channel) {
     return take_over_.left_bytes() + (lines_ ? lines_->bytes() : 0);
   };
   take_over_.use(
-      &remapper_.emplace(job_.node.loop, job_.node.blocking, *agent_, userfault_, changes_));
+      &remapper_.emplace(job_.node.loop, job_.node.blocking, *agent_, userfault_, changes()));
   images_.use(&*remapper_, std::bind_front(&Process::may_share, this));
   check_unattached_.cancel();
   give_back_wanted_files();
@@ -196,7 +163,7 @@ void Process::attach(std::unique_ptr<Channel> channel) {
 
 void Process::offer(std::shared_ptr<MappedFile> file) {
   calls_.offered = std::move(file);
-  faults_.suspect_files();
+  faults().suspect_files();
 }
 
 void Process::give_back_wanted_files() {
@@ -218,101 +185,67 @@ void Process::kill() {
   last_to_close_ = job_.node.blocking.keep(job_.user, std::move(copy));
 }
 
-// The kernel hands out faults before events, but a thread that caused an event has moved on by now.
-void Process::read_messages() {
-  std::array<uffd_msg, 64> room;  // NOLINT(*-member-init): the kernel fills it.
-  if (agent_ && !agent_->orders().begin_reading()) return watch_->set_events(0);
-  if (lines_) lines_->set_current(false);
-  const std::span<uffd_msg> messages = loader_.read(room);
-  bool doorbell = false;
-  for (const uffd_msg& message : messages) {
-    if (message.event != UFFD_EVENT_PAGEFAULT) on_event(message);
-    doorbell |=
-        message.event == UFFD_EVENT_PAGEFAULT && message.arg.pagefault.address == program_.doorbell;
+void Process::set_reading(bool wanted) {
+  if (watch_) watch_->set_events(wanted ? uint32_t{EPOLLIN} : 0);
+}
+
+void Process::set_current(bool current) {
+  if (lines_) lines_->set_current(current);
+}
+
+bool Process::admit_event(const KernelMessage& event) {
+  using Kind = KernelMessage::Kind;
+  if (event.kind == Kind::discard) grant_.discarding(event.range);
+  if (event.kind != Kind::fork && grant_.is_kernels()) {
+    grant_.forget(event.range);
+    return false;
   }
-  if (agent_) agent_->orders().end_reading();
+  if (!fork_gate_) return true;
+  event.kind == Kind::fork ? fork_gate_->hold() : fork_gate_->order().changed(event);
+  return true;
+}
+
+void Process::events_read() {
   if (fork_gate_) fork_gate_->settle();
-  if (doorbell) on_doorbell();
-  if (!changes_.empty()) changes_.apply();
-  if (lines_) lines_->set_current(changes_.empty());
-  for (const uffd_msg& message : messages) {
-    on_fault(message);
-  }
 }
 
-void Process::on_event(const uffd_msg& message) {
-  const auto& about = message.arg;
-  if (message.event == UFFD_EVENT_REMOVE) {
-    on_discard({about.remove.start, about.remove.end});
-  } else if (message.event != UFFD_EVENT_FORK && grant_.is_kernels()) {
-    grant_.forget(emptied_by(message));
-  } else if (message.event == UFFD_EVENT_UNMAP) {
-    const Range range{about.remove.start, about.remove.end};
-    if (agent_) agent_->orders().mark(range, job::Order::kUnmapped);
-    if (fork_gate_) fork_gate_->order().emptied(range);
-    changes_.add(Changes::Unmapped{range});
-  } else if (message.event == UFFD_EVENT_REMAP) {
-    const auto& remap = about.remap;
-    const Range from{remap.from, remap.from + remap.len};
-    if (agent_) agent_->orders().mark(from, job::Order::kMoved);
-    if (fork_gate_) fork_gate_->order().moved(from, {remap.to, remap.to + remap.len});
-    changes_.add(Changes::Moved{from, remap.to});
-  } else if (message.event == UFFD_EVENT_FORK) {
-    if (fork_gate_) fork_gate_->hold();
-    if (agent_) agent_->orders().mark(job::kEverywhere, job::Order::kForked);
-    changes_.add(Changes::Forked{held_userfaults_.hold(Fd(static_cast<int>(about.fork.ufd)))});
-  }
-}
-
-void Process::on_fault(const uffd_msg& message) {
-  const auto& fault = message.arg.pagefault;
-  if (message.event != UFFD_EVENT_PAGEFAULT || fault.address == program_.doorbell) return;
+bool Process::admit_fault(Fault& fault) {
   job_.node.loop.polling().faulted(job_.node.now());
-  const bool protection = (fault.flags & UFFD_PAGEFAULT_FLAG_WP) != 0;
-  if (protection && grant_.intercept_write(fault.address)) return;
-  if (!protection) loader_.heard_fault(fault.address);
-  const auto thread = static_cast<pid_t>(fault.feat.ptid);
-  faults_.serve({.address = fault.address,
-                 .write = (fault.flags & UFFD_PAGEFAULT_FLAG_WRITE) != 0,
-                 .protection = protection,
-                 .thread = thread,
-                 .seen = lines_ ? lines_->wait_began(thread, fault.address) : job_.node.now()});
+  if (fault.protection && grant_.intercept_write(fault.address)) return false;
+  if (lines_) fault.seen = lines_->wait_began(fault.thread, fault.address);
+  return true;
 }
 
-void Process::on_discard(Range range) {
-  if (range.start == program_.doorbell) return;
-  grant_.discarding(range);
-  if (grant_.is_kernels()) return grant_.forget(range);
-  if (fork_gate_) fork_gate_->order().emptied(range);
-  if (agent_) agent_->orders().mark(range, 0);
-  changes_.add(Changes::Discarded{range});
-}
-
-// A call may be about addresses that another thread has just left, so it waits for that one's
-// event.
-void Process::on_doorbell() {
-  if (!agent_) return ring_back();
-  if (userfault_.has_event()) return hear_call_.start_in(kRetryDelay);
+bool Process::admit_call(const Call& call) {
   if (fork_gate_) fork_gate_->order().calm();
-  const job::Call& call = agent_->orders().call();
-  const uint32_t number = call.number.load(std::memory_order_acquire);
-  if (std::exchange(last_call_, number) == number) return;
-  const Call copy{call.kind, call.range, call.value};
-  if (!grant_.intercept(copy)) changes_.add(copy);
+  return !grant_.intercept(call);
 }
 
-void Process::after_changes() {
-  if (watch_) watch_->set_events(EPOLLIN);
-  if (agent_) agent_->hold(!changes_.empty());
-  if (lines_) lines_->set_current(changes_.empty());
-  if (changes_.empty()) images_.follow_areas();
-  faults_.serve_held();
-  if (ending_ && !changes_.has_forks()) end(true);
+Changes::MakeChild Process::forked(int userfaultfd) {
+  return [this, child = held_userfaults_.hold(Fd(userfaultfd))] { return make_child(child); };
+}
+
+void Process::changes_applied() {
+  if (changes().empty()) images_.follow_areas();
+}
+
+void Process::held_faults_served() {
+  if (ending_ && !changes().has_forks()) end(true);
+}
+
+void Process::wrote_to_file(uintptr_t address) {
+  agent_ ? agent_->give_back_written(address)
+         : job_.fail("it wrote to a read-only mapping of a file");
+}
+
+void Process::stalled(pid_t thread, const ahead::Stall& stall) {
+  if (run_ahead_) run_ahead_->stalled(thread, stall);
+  if (lines_) lines_->stalled();
 }
 
 // A raw mremap cannot span two kinds of memory, and a device would go on reading the old pages.
 bool Process::may_share(const Content& content) {
-  faults_.suspect_files();
+  faults().suspect_files();
   return content.mapped != nullptr ||
          (!program_.makes_raw_calls && !agent_->orders().distrusts_clean_pages() &&
           std::strtoull(status_line(pid(), "VmPin:").c_str(), nullptr, 10) == 0);
@@ -332,19 +265,6 @@ void Process::carry_out(const Call& call) {
   if (call.kind == job::Call::Kind::unshare)
     return images_.unshare(call.range, [this] { answer(0); });
   answer(calls_.carry_out(call));
-}
-
-void Process::answer(int64_t result) {
-  if (agent_) agent_->orders().call().result = result;
-  ring_back();
-}
-
-void Process::ring_back() {
-  std::array<uint64_t, kOsPageBytes / sizeof(uint64_t)> page{number_};
-  const auto filled = userfault_.fill({program_.doorbell, program_.doorbell + kOsPageBytes},
-                                      std::as_bytes(std::span(page)).data(), true);
-  if (filled.status == Userfault::Status::busy) ring_back_.start_in(kRetryDelay);
-  if (filled.status == Userfault::Status::failed) job_.fail(kNoMemoryForPage);
 }
 
 // A child that was forked behind the C library's back has no agent, and says nothing when it exits.
@@ -388,19 +308,19 @@ void Process::go_on_without_agent() {
   images_.use(nullptr);
   remapper_.reset();
   agent_.reset();
-  changes_.drop_calls();
-  evictor_.keep_all();
+  changes().drop_calls();
+  evictor().keep_all();
   space_.residency().park();
   start();
-  changes_.apply();
+  changes().apply();
 }
 
 void Process::end(bool whole) {
   watch_.reset();
-  if (!whole && changes_.has_forks())
+  if (!whole && changes().has_forks())
     job_.fail("a process was killed while its new child needed its pages");
-  ending_ = whole && changes_.has_forks();
-  ending_ ? changes_.apply_later() : hooks_.ended(*this);
+  ending_ = whole && changes().has_forks();
+  ending_ ? changes().apply_later() : hooks_.ended(*this);
 }
 
 }  // namespace pagelend::pager

@@ -6,17 +6,17 @@
 #include "pager/jobs/space_reaper.h"
 #include "pager/limits/fork_room.h"
 #include "pager/lines/process_lines.h"
-#include "pager/paging/changes.h"
-#include "pager/paging/faults.h"
+#include "pager/linux/userfault_memory.h"
+#include "pager/paging/paging.h"
 #include "pager/prefetch/ahead_pages.h"
 #include "pager/unpaged/take_over.h"
 #include "pager/unpaged/unpaged_watch.h"
 
 namespace pagelend::pager {
 
-/// One address space of a job, from its start to its end. It reads the userfaultfd, and passes on
-/// faults, the kernel's events and the agent's calls. Faults wait while changes do.
-class Process {
+/// One address space of a job, from its start to its end. It has the process's Paging, and all that
+/// needs Linux beside it.
+class Process final : Paging::Listener {
  public:
   struct Hooks {
     /// Gives a new process for the child's userfaultfd, or null. Until it has been started, it is
@@ -37,7 +37,7 @@ class Process {
   Process(JobContext& job, uint64_t number, Userfault userfault, Program program,
           SpaceReaper::Space space, HeldUserfaults& held_userfaults, InheritedGates& gates,
           Hooks hooks);
-  ~Process();
+  ~Process() override;
 
   uint64_t number() const { return number_; }
   Program program() const { return program_; }
@@ -46,8 +46,8 @@ class Process {
   pid_t pid() const { return calls_.pid; }
   bool awaits_agent() const { return watch_ && !agent_; }
   AddressSpace& space() { return space_; }
-  Evictor& evictor() { return evictor_; }
-  Loader& loader() { return loader_; }
+  Evictor& evictor() { return paging_.evictor(); }
+  Loader& loader() { return paging_.loader(); }
   bool is_paged() const { return !grant_.is_kernels(); }
   TakeOver& take_over() { return take_over_; }
 
@@ -72,17 +72,28 @@ class Process {
   void follow_fork(const std::vector<KernelMapping>& parents, const std::vector<Range>& doubts);
   /// Ends the job if the process has no agent, and could read zeros once the daemon has died.
   void end_job_if_exposed();
-  void read_messages();
-  void on_event(const uffd_msg& message);
-  /// Other messages are ignored.
-  void on_fault(const uffd_msg& message);
-  void on_discard(Range range);
-  void on_doorbell();
-  void after_changes();
+
+  // These are what Paging tells.
+  void set_reading(bool wanted) override;
+  void set_current(bool current) override;
+  bool admit_event(const KernelMessage& event) override;
+  void events_read() override;
+  bool admit_fault(Fault& fault) override;
+  bool admit_call(const Call& call) override;
+  Changes::MakeChild forked(int userfaultfd) override;
+  void vacating(Range range) override { adopter_.forget(range); }
+  void carry_out(const Call& call) override;
+  void changes_applied() override;
+  void held_faults_served() override;
+  void unknown_memory(uintptr_t address) override { adopter_.adopt_growth_at(address); }
+  void wrote_to_file(uintptr_t address) override;
+  void changed_image(Range range) override { images_.unshare(range, {}); }
+  void stalled(pid_t thread, const ahead::Stall& stall) override;
+
+  Changes& changes() { return paging_.changes(); }
+  Faults& faults() { return paging_.faults(); }
+  void answer(int64_t result) { paging_.answer(result); }
   bool may_share(const Content& content);
-  void carry_out(const Call& call);
-  void answer(int64_t result);
-  void ring_back();
   void check_unattached();
   void on_agent_gone(bool whole, Duration waited);
   void go_on_without_agent();
@@ -99,9 +110,8 @@ class Process {
   Hooks hooks_;
   SpaceReaper::Space own_space_;
   AddressSpace& space_ = *own_space_;
-  Loader loader_;
-  Evictor evictor_;
-  Faults faults_;
+  UserfaultMemory memory_;
+  Paging paging_;
   Calls calls_;
   ForkRoom fork_room_;
   Adopter adopter_;
@@ -109,20 +119,16 @@ class Process {
   std::optional<AgentLink> agent_;
   std::optional<ForkGate> fork_gate_;
   std::optional<UnpagedWatch> unpaged_watch_;
-  AheadPages ahead_pages_{space_, userfault_, loader_, job_.node.cache.epochs.placement()};
+  AheadPages ahead_pages_{space_, memory_, loader(), job_.node.cache.epochs.placement()};
   std::optional<ahead::RunAhead> run_ahead_;
   std::optional<ProcessLines> lines_;
-  Changes changes_;
   std::optional<Remapper> remapper_;
   TakeOver take_over_;
   ProcessImages images_;
-  uint32_t last_call_ = 0;
   /// Control::is_anchored, while it has no agent.
   bool is_anchored_ = false;
   /// It has ended, and its children are still to be copied from it.
   bool ending_ = false;
-  Timer hear_call_;
-  Timer ring_back_;
   Timer check_unattached_;
   std::optional<Timer> await_death_;
   std::optional<Watch> watch_;

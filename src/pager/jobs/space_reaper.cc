@@ -2,11 +2,12 @@
 
 namespace pagelend::pager {
 
-SpaceReaper::SpaceReaper(JobContext& job, std::function<void()> emptied)
-    : job_(job), emptied_(std::move(emptied)), clear_(job.node.slicer, [this] { clear_some(); }) {}
+SpaceReaper::SpaceReaper(Slicer& slicer, std::function<void()> emptied)
+    : emptied_(std::move(emptied)), clear_(slicer, [this] { clear_some(); }) {}
 
-SpaceReaper::Space SpaceReaper::create(DescriptorBudget::Ticket ticket) {
-  return {new AddressSpace(job_), [this, ticket = std::move(ticket)](AddressSpace* space) {
+SpaceReaper::Space SpaceReaper::share(std::unique_ptr<AddressSpace> empty,
+                                      DescriptorBudget::Ticket ticket) {
+  return {empty.release(), [this, ticket = std::move(ticket)](AddressSpace* space) {
             Residency& residency = space->residency();
             residency.on_victim = [&residency](PageRef page) { residency.leave(page); };
             residency.needs_push = [](PageRef) { return false; };

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "pager/limits/descriptors.h"
 #include "pager/paging/address_space.h"
 
 namespace pagelend::pager {
@@ -12,11 +13,11 @@ class SpaceReaper {
   using Space = std::shared_ptr<AddressSpace>;
 
   /// `emptied` is called from the loop when none is left.
-  SpaceReaper(JobContext& job, std::function<void()> emptied);
+  SpaceReaper(Slicer& slicer, std::function<void()> emptied);
 
-  /// An empty address space, which comes here when its last pointer has gone. That must happen
-  /// first. It keeps the ticket until then, which bounds their number.
-  Space create(DescriptorBudget::Ticket ticket);
+  /// Shares an empty address space, which comes back when its last pointer has gone. That must
+  /// happen first. It keeps the ticket until then, which bounds their number.
+  Space share(std::unique_ptr<AddressSpace> empty, DescriptorBudget::Ticket ticket);
   bool empty() const { return spaces_.empty(); }
 
  private:
@@ -27,7 +28,6 @@ class SpaceReaper {
 
   void clear_some();
 
-  JobContext& job_;
   std::function<void()> emptied_;
   std::deque<Ended> spaces_;
   SlicedTask clear_;

@@ -17,11 +17,13 @@ constexpr size_t kSmallPart = 4;
 
 }  // namespace
 
-ForkRoom::ForkRoom(JobContext& job, const Residency& parent)
-    : job_(job),
+ForkRoom::ForkRoom(Timers& timers, Quota& quota, FixedPages& fork_pages, const Residency& parent)
+    : timers_(timers),
+      quota_(quota),
+      fork_pages_(fork_pages),
       parent_(parent),
-      gather_(job.node.timers(), [this] { gather(); }),
-      expire_(job.node.timers(), [this] {
+      gather_(timers, [this] { gather(); }),
+      expire_(timers, [this] {
         forks_ = 0;
         set_pages(0);
       }) {}
@@ -32,7 +34,7 @@ void ForkRoom::make(std::function<void()> ready) {
   forks_ = std::min(forks_ + 1, kMaxForks);
   ready_ = std::move(ready);
   expire_.cancel();
-  progressed_ = job_.node.now();
+  progressed_ = timers_.now();
   gather();
 }
 
@@ -49,14 +51,14 @@ void ForkRoom::gather() {
   const size_t needed = forks_ * parent_.size();
   const size_t wanted = needed + needed / kSparePart;
   const size_t before = pages_;
-  const bool stalled = job_.node.now() - progressed_ > kMaxStall;
+  const bool stalled = timers_.now() - progressed_ > kMaxStall;
   // A large process that is stopped cannot shrink, so its room would come from other jobs alone.
-  if (parent_.parked() && needed > job_.quota.limit() / kSmallPart && !stalled) {
+  if (parent_.parked() && needed > quota_.limit() / kSmallPart && !stalled) {
     set_pages(0);
     return gather_.start_in(kLookInterval);
   }
   // Each charge may have to drop a hosted page.
-  if (pages_ < wanted) take(job_.quota.try_charge(std::min(wanted - pages_, kSlicePages)));
+  if (pages_ < wanted) take(quota_.try_charge(std::min(wanted - pages_, kSlicePages)));
   if (pages_ >= wanted || stalled) {
     stalled_ = pages_ < wanted;
     set_pages(std::min(pages_, needed));
@@ -68,11 +70,11 @@ void ForkRoom::gather() {
   if (std::exchange(asking_, true)) return;
   const auto charged = [this](Charge charge) {
     asking_ = false;
-    progressed_ = job_.node.now();
+    progressed_ = timers_.now();
     if (ready_) take(std::move(charge));
     gather_.soon();
   };
-  job_.quota.charge(job_.quota.longest_run(), lifetime_.guard(charged));
+  quota_.charge(quota_.longest_run(), lifetime_.guard(charged));
 }
 
 void ForkRoom::take(Charge charge) {
@@ -82,8 +84,8 @@ void ForkRoom::take(Charge charge) {
 }
 
 void ForkRoom::set_pages(size_t pages) {
-  if (pages < pages_) job_.quota.release(pages_ - pages);
-  job_.node.fork_pages.set(pages_, pages);
+  if (pages < pages_) quota_.release(pages_ - pages);
+  fork_pages_.set(pages_, pages);
 }
 
 }  // namespace pagelend::pager

@@ -9,7 +9,8 @@ namespace pagelend::pager {
 /// and the kernel copies it without a fault that we could hold.
 class ForkRoom {
  public:
-  ForkRoom(JobContext& job, const Residency& parent);
+  /// `fork_pages` counts the room for all the node's children.
+  ForkRoom(Timers& timers, Quota& quota, FixedPages& fork_pages, const Residency& parent);
   ForkRoom(const ForkRoom&) = delete;
   ForkRoom& operator=(const ForkRoom&) = delete;
   ~ForkRoom();
@@ -26,7 +27,9 @@ class ForkRoom {
   void take(Charge charge);
   void set_pages(size_t pages);
 
-  JobContext& job_;
+  Timers& timers_;
+  Quota& quota_;
+  FixedPages& fork_pages_;
   const Residency& parent_;
   /// Threads that are about to fork.
   size_t forks_ = 0;

@@ -2,6 +2,7 @@
 
 #include "ahead/job_pages.h"
 #include "ahead/lines.h"
+#include "os/event_loop.h"
 #include "pager/lines/absence_marks.h"
 
 namespace pagelend::pager {

@@ -5,37 +5,18 @@
 #include <memory>
 #include <span>
 
-#include "agent/control.h"
 #include "os/fd.h"
+#include "pager/paging/process_memory.h"
 
 namespace pagelend::pager {
-
-using job::kOsPageBytes;
-using job::Range;
-using job::round_down;
-using job::round_up;
 
 inline constexpr const char* kTampered = "it tampered with its userfaultfd";
 
 /// One process's userfaultfd. No call throws, since the process can change or die at any time.
 class Userfault {
  public:
-  enum class Status : uint8_t {
-    done,
-    busy,      ///< The kernel has an event for us, or the process has yet to act on one. Try again.
-    unmapped,  ///< An event will say so.
-    dead,
-    failed,
-  };
-  struct Filled {
-    Status status = Status::done;
-    /// Some of the range is now present that was not.
-    bool progress = false;
-    /// Some of it was present already, and has been left as it was.
-    bool overlap = false;
-    /// A bit for each of the range's first 64 halves that this call has filled.
-    uint64_t halves = 0;
-  };
+  using Status = ProcessMemory::Status;
+  using Filled = ProcessMemory::Filled;
 
   explicit Userfault(Fd fd) : fd_(std::make_shared<Fd>(std::move(fd))) {}
   int fd() const { return fd_->get(); }

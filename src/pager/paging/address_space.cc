@@ -14,8 +14,13 @@ constexpr size_t kBytesAnArea = 2 * sizeof(Area);
 
 }  // namespace
 
-AddressSpace::AddressSpace(JobContext& job)
-    : job_(job), table_(table_bytes_), residency_(job, table_) {}
+AddressSpace::AddressSpace(Slicer& slicer, Quota& quota, FixedPages& parked,
+                           TableBudget::Account& tables, Slots& slots, JobStatus& status)
+    : tables_(tables),
+      slots_(slots),
+      status_(status),
+      table_(table_bytes_),
+      residency_(slicer, quota, parked, tables.budget(), status, table_) {}
 
 AddressSpace::~AddressSpace() { unmap(job::kEverywhere); }
 
@@ -26,16 +31,16 @@ PageRef AddressSpace::page_at(uintptr_t address) {
 }
 
 Stored AddressSpace::stored(PageRef page) {
-  if (page->source == Source::scratch) return job_.slots.stored(page->slot);
+  if (page->source == Source::scratch) return slots_.stored(page->slot);
   return {page.chunk->file->pages(), page.file_page()};
 }
 
 void AddressSpace::make_dirty(PageRef page) {
   page->state = State::dirty;
   const bool had_slot = page->source == Source::scratch;
-  if (had_slot && job_.slots.follow_changes(page->slot)) return;
+  if (had_slot && slots_.follow_changes(page->slot)) return;
   page->source = Source::zeros;
-  if (had_slot) job_.slots.release(page->slot);
+  if (had_slot) slots_.release(page->slot);
 }
 
 Range AddressSpace::first_slice(Range range) const {
@@ -150,12 +155,12 @@ void AddressSpace::copy_from(AddressSpace& parent, Range slice) {
       model->forked_pages = chunk.forked_pages;
     }
   }
-  if (among_twins_ && !parent.among_twins_) parent.among_twins_ = job_.twins.join();
+  if (among_twins_ && !parent.among_twins_) parent.among_twins_ = slots_.twins().join();
 }
 
 void AddressSpace::count_forked(PageRef page) {
   if (page.chunk->forked_pages < Chunk::kMaxPages) ++page.chunk->forked_pages;
-  if (!among_twins_) among_twins_ = job_.twins.join();
+  if (!among_twins_) among_twins_ = slots_.twins().join();
 }
 
 bool AddressSpace::has_scratch_pages() {
@@ -186,17 +191,17 @@ void AddressSpace::take_over(PageRef page) {
   const Page model = *page;
   *page = Page{
       .slot = model.slot, .source = model.source, .touched = model.touched, .pinned = model.pinned};
-  if (model.touched) job_.add_touched(1);
-  if (model.source == Source::scratch) job_.slots.retain(model.slot);
+  if (model.touched) status_.add_touched(1);
+  if (model.source == Source::scratch) slots_.retain(model.slot);
   if (model.resident()) residency_.adopt(page, model.state);
 }
 
 void AddressSpace::clear(PageRef page) {
   if (page->resident()) residency_.leave(page);
-  if (page->touched) job_.add_touched(-1);
+  if (page->touched) status_.add_touched(-1);
   const Page before = *page;
   *page = Page{.source = page.chunk->file ? Source::file : Source::zeros};
-  if (before.source == Source::scratch) job_.slots.release(before.slot);
+  if (before.source == Source::scratch) slots_.release(before.slot);
 }
 
 void AddressSpace::clear_and_erase(Range range) {
@@ -211,13 +216,13 @@ void AddressSpace::clear_and_erase(Range range) {
 
 void AddressSpace::count_tables() {
   const size_t bytes = table_bytes_ + areas_.size() * kBytesAnArea;
-  job_.tables.add(bytes - std::exchange(counted_bytes_, bytes));
+  tables_.add(bytes - std::exchange(counted_bytes_, bytes));
 }
 
 bool AddressSpace::has_room() {
   count_tables();
-  if (areas_.size() < kMaxAreas) return job_.tables.make_room();
-  job_.fail("one of its processes has more mappings than the node can track");
+  if (areas_.size() < kMaxAreas) return tables_.make_room();
+  status_.fail("one of its processes has more mappings than the node can track");
   return false;
 }
 

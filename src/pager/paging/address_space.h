@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pager/paging/residency.h"
+#include "pager/paging/slots.h"
 
 namespace pagelend::pager {
 
@@ -9,7 +10,9 @@ namespace pagelend::pager {
 /// within a chunk's length of the range, and it makes a long change in slices.
 class AddressSpace {
  public:
-  explicit AddressSpace(JobContext& job);
+  /// All but `slicer` and `parked`, which is as in Residency, are the job's.
+  AddressSpace(Slicer& slicer, Quota& quota, FixedPages& parked, TableBudget::Account& tables,
+               Slots& slots, JobStatus& status);
   AddressSpace(const AddressSpace&) = delete;
   AddressSpace& operator=(const AddressSpace&) = delete;
   ~AddressSpace();
@@ -17,6 +20,7 @@ class AddressSpace {
   const AreaMap& areas() const { return areas_; }
   PageTable& table() { return table_; }
   Residency& residency() { return residency_; }
+  Slots& slots() { return slots_; }
 
   /// Empty if the address is not paged, or the job has been ended for the size of its tables.
   PageRef page_at(uintptr_t address);
@@ -59,7 +63,9 @@ class AddressSpace {
   void count_tables();
   bool has_room();
 
-  JobContext& job_;
+  TableBudget::Account& tables_;
+  Slots& slots_;
+  JobStatus& status_;
   AreaMap areas_;
   /// What the table takes, and what we have told the job's account for it and the areas.
   size_t table_bytes_ = 0;

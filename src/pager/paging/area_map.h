@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "pager/linux/userfault.h"
+#include "pager/paging/process_memory.h"
 
 namespace pagelend::pager {
 

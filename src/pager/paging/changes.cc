@@ -11,24 +11,28 @@ constexpr const char* kTooLate =
 
 }  // namespace
 
-Changes::Changes(JobContext& job, AddressSpace& space, Loader& loader, Hooks hooks)
-    : job_(job),
+Changes::Changes(Slicer& slicer, JobStatus& status, AddressSpace& space, ProcessMemory& memory,
+                 Loader& loader, Evictor& evictor, Listener& listener)
+    : timers_(slicer.timers()),
+      status_(status),
       space_(space),
+      memory_(memory),
       loader_(loader),
-      hooks_(std::move(hooks)),
-      apply_more_(job.node.slicer, [this] { apply(); }),
-      await_calm_(job.node.timers(), [this] { await_calm(); }) {}
+      evictor_(evictor),
+      listener_(listener),
+      apply_more_(slicer, [this] { apply(); }),
+      await_calm_(timers_, [this] { await_calm(); }) {}
 
 void Changes::add(Change change) {
   const Call* call = std::get_if<Call>(&change);
-  if (call != nullptr && Calls::empties_range(*call)) queue_.emplace_back(Discarded{call->range});
+  if (call != nullptr && call->empties_range()) queue_.emplace_back(Discarded{call->range});
   if (std::holds_alternative<Unmapped>(change))
-    await_calm_.no_later_than(job_.node.now() + kRetryDelay);
+    await_calm_.no_later_than(timers_.now() + kRetryDelay);
   queue_.push_back(std::move(change));
 }
 
 void Changes::await_calm() {
-  queue_.empty() && !hooks_.has_event() ? late_events_.clear() : await_calm_.start_in(kRetryDelay);
+  queue_.empty() && !memory_.has_event() ? late_events_.clear() : await_calm_.start_in(kRetryDelay);
 }
 
 void Changes::drop_calls() {
@@ -66,10 +70,10 @@ void Changes::apply() {
     loader_.forget_stale();
   }
   if (queue_.size() > kMaxChanges) {
-    job_.fail("its agent has stopped in the middle of an eviction");
+    status_.fail("its agent has stopped in the middle of an eviction");
   }
   queue_.empty() ? loader_.resume() : loader_.pause();
-  hooks_.applied();
+  listener_.applied();
 }
 
 bool Changes::apply(Unmapped& change) {
@@ -86,7 +90,7 @@ bool Changes::apply(Unmapped& change) {
       return false;
     }
   }
-  hooks_.vacating(change.range);
+  listener_.vacating(change.range);
   if (!recall_near(change.range)) return false;
   const Range slice = space_.first_slice(change.range);
   space_.unmap(slice);
@@ -94,7 +98,7 @@ bool Changes::apply(Unmapped& change) {
 }
 
 bool Changes::apply(Discarded& change) {
-  hooks_.vacating(change.range);
+  listener_.vacating(change.range);
   if (!recall_near(change.range)) return false;
   const Range slice = space_.first_slice(change.range);
   space_.discard(slice);
@@ -109,7 +113,7 @@ bool Changes::apply(Moved& change) {
     return give_up();
   }
   for (const Range range : {change.from, to}) {
-    hooks_.vacating(range);
+    listener_.vacating(range);
     if (!recall_near(range)) return false;
   }
   const size_t bytes =
@@ -121,7 +125,7 @@ bool Changes::apply(Moved& change) {
 
 bool Changes::apply(Forked& change) {
   if (!recall_near(job::kEverywhere)) return false;
-  if (change.userfault) change.child = hooks_.forked(*std::exchange(change.userfault, {}));
+  if (change.make_child) change.child = std::exchange(change.make_child, {})();
   if (!change.child) return true;
   const Range slice = space_.first_slice(change.uncopied);
   change.child->space->copy_from(space_, slice);
@@ -132,15 +136,15 @@ bool Changes::apply(Forked& change) {
 
 bool Changes::apply(const Call& call) {
   late_events_.clear();
-  if (Calls::changes_pages(call) && !recall_near(call.range.within(job::kEverywhere))) return false;
-  hooks_.carry_out(call);
+  if (call.changes_pages() && !recall_near(call.range.within(job::kEverywhere))) return false;
+  listener_.carry_out(call);
   return true;
 }
 
 // The change stays for ever, so that no fault is served from tables which have missed it.
 bool Changes::give_up() {
   given_up_ = true;
-  job_.fail(kTooLate);
+  status_.fail(kTooLate);
   return false;
 }
 
@@ -153,7 +157,7 @@ bool Changes::advance(Range& left, Range slice) {
 
 // A change may split a chunk, which renames all the pages after the cut.
 bool Changes::recall_near(Range range) const {
-  return hooks_.recall(
+  return evictor_.recall(
       {range.start - std::min(range.start, Chunk::kMaxBytes), range.end + Chunk::kMaxBytes});
 }
 

@@ -2,8 +2,10 @@
 
 #include <variant>
 
-#include "pager/jobs/calls.h"
+#include "pager/paging/call.h"
+#include "pager/paging/evictor.h"
 #include "pager/paging/late_events.h"
+#include "pager/paging/loader.h"
 
 namespace pagelend::pager {
 
@@ -17,18 +19,16 @@ class Changes {
     AddressSpace* space;
     std::function<void()> copied;
   };
-  struct Hooks {
-    /// Takes back the agent's orders in the range. False if it is at work on one.
-    std::function<bool(Range)> recall;
+  /// Gives nothing if the job can have no more processes.
+  using MakeChild = std::function<std::optional<Child>()>;
+  class Listener {
+   public:
+    virtual ~Listener() = default;
     /// What the range held is about to go.
-    std::function<void(Range)> vacating;
-    /// Empty if the job can have no more processes.
-    std::function<std::optional<Child>(Userfault)> forked;
-    std::function<void(const Call&)> carry_out;
+    virtual void vacating(Range range) = 0;
+    virtual void carry_out(const Call& call) = 0;
     /// Called at the end of each `apply`.
-    std::function<void()> applied;
-    /// The kernel has an event that has not been added yet.
-    std::function<bool()> has_event;
+    virtual void applied() = 0;
   };
 
   struct Unmapped {
@@ -45,7 +45,7 @@ class Changes {
     bool admitted = false;
   };
   struct Forked {
-    std::optional<Userfault> userfault;
+    MakeChild make_child;
     std::optional<Child> child;
     Range uncopied = job::kEverywhere;
   };
@@ -55,7 +55,8 @@ class Changes {
   };
   using Change = std::variant<Unmapped, Discarded, Moved, Forked, Call, Step>;
 
-  Changes(JobContext& job, AddressSpace& space, Loader& loader, Hooks hooks);
+  Changes(Slicer& slicer, JobStatus& status, AddressSpace& space, ProcessMemory& memory,
+          Loader& loader, Evictor& evictor, Listener& listener);
 
   void add(Change change);
   /// For a Step: drops the events of the agent's making memory at `spare` and moving it to `range`.
@@ -81,10 +82,13 @@ class Changes {
   bool advance(Range& left, Range slice);
   bool recall_near(Range range) const;
 
-  JobContext& job_;
+  Timers& timers_;
+  JobStatus& status_;
   AddressSpace& space_;
+  ProcessMemory& memory_;
   Loader& loader_;
-  Hooks hooks_;
+  Evictor& evictor_;
+  Listener& listener_;
   std::deque<Change> queue_;
   LateEvents late_events_;
   bool given_up_ = false;

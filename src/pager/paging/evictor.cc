@@ -22,8 +22,9 @@ bool all_zero(const std::byte* bytes, size_t size) {
 
 }  // namespace
 
-Evictor::Evictor(JobContext& job, AddressSpace& space, std::function<void()> has_work)
-    : job_(job), space_(space) {
+Evictor::Evictor(Quota& quota, JobStatus& status, AddressSpace& space,
+                 std::function<void()> has_work)
+    : quota_(quota), status_(status), space_(space), slots_(space.slots()) {
   space_.residency().on_victim = [this, has_work = std::move(has_work)](PageRef page) {
     if (page.chunk->image) return evict_from_image(page);
     victims_.push_back(page.key());
@@ -41,10 +42,10 @@ void Evictor::evict_from_image(PageRef page) {
   if (eviction == Image::Eviction::absent) return void(space_.residency().leave(page));
   if (!is_first) return;
   const auto [set, index] = space_.stored(page);
-  Memory& memory = job_.node.cache.memory;
+  Memory& memory = quota_.memory();
   Frame frame = set.wants_bytes(index) && memory.can_spare_frame() ? memory.take_frame() : Frame();
   if (frame && !image.files()->read(page.file_page(), frame.bytes())) frame = {};
-  set.evicted(index, std::move(frame), job_.quota.tenant().age(page->use));
+  set.evicted(index, std::move(frame), quota_.tenant().age(page->use));
 }
 
 bool Evictor::needs_push(PageRef page) {
@@ -52,12 +53,12 @@ bool Evictor::needs_push(PageRef page) {
   return page.range().bytes() == kPageBytes && set.wants_bytes(index);
 }
 
-void Evictor::post(Orders& orders) {
+void Evictor::post() {
   if (to_replace_ > 0) trim(std::exchange(to_replace_, 0));
   std::vector<Orders::Entry> batch;
   // The buffer is not charged, so it is kept in proportion to the job.
-  const size_t room = std::clamp(job_.quota.limit() / 512 * kPageBytes, kLeastBufferBytes,
-                                 job::Control::kBufferBytes);
+  const size_t room =
+      std::clamp(quota_.limit() / 512 * kPageBytes, kLeastBufferBytes, job::Control::kBufferBytes);
   size_t copied_bytes = 0;
   for (; !victims_.empty() && batch.size() < job::Control::kMaxOrders &&
          copied_bytes + kPageBytes <= room;
@@ -70,7 +71,7 @@ void Evictor::post(Orders& orders) {
     }
     page->ordered = true;
     const bool of_file = page.chunk->file != nullptr;
-    if (!of_file && orders.distrusts_clean_pages()) space_.make_dirty(page);
+    if (!of_file && orders_->distrusts_clean_pages()) space_.make_dirty(page);
     Task task = Task::take_dirty;
     if (page->state == Page::State::clean)
       task = needs_push(page) ? Task::copy_and_drop : Task::drop;
@@ -85,10 +86,11 @@ void Evictor::post(Orders& orders) {
     if (order.task != Task::drop)
       order.offset = std::exchange(offset, offset + order.range.bytes());
   }
-  orders.post(job::Kind::evict, std::move(batch),
-              [this, buffer = orders.buffer()](const Orders::Entry& order, Orders::State state) {
-                settle(order, state, buffer);
-              });
+  orders_->post(
+      job::Kind::evict, std::move(batch),
+      [this, buffer = orders_->buffer()](const Orders::Entry& order, Orders::State state) {
+        settle(order, state, buffer);
+      });
 }
 
 // The policy learns nothing from a victim that stays, and may choose the same pinned pages for
@@ -139,14 +141,15 @@ void Evictor::settle(const Orders::Entry& order, Orders::State state, const std:
   const PageRef page = space_.table().at_key(order.key);
   page->ordered = false;
   if (state == Orders::State::damaged) {
-    job_.fail("a raw system call moved, protected or forked memory in the middle of its eviction");
+    status_.fail(
+        "a raw system call moved, protected or forked memory in the middle of its eviction");
   }
   if (state == Orders::State::put_back && !order.of_file) space_.make_dirty(page);
   const bool dirty = order.task == Task::take_dirty;
   if (state != Orders::State::evicted && (dirty || state != Orders::State::evicted_without_bytes)) {
     return state == Orders::State::cancelled ? space_.residency().keep(page) : refused(page);
   }
-  job_.node.patches.tick();
+  slots_.patches().tick();
   refusals_ -= std::min(refusals_, kRefusalsForEachEviction);
   if (++evicted_since_fruitless_ > space_.residency().size() / 8) fruitless_rounds_ = 0;
   if (dirty) {
@@ -160,7 +163,7 @@ void Evictor::settle(const Orders::Entry& order, Orders::State state, const std:
   set.evicted(index,
               copied && set.wants_bytes(index) ? frame_of(page, buffer + order.offset) : Frame(),
               age);
-  job_.count([](PagingCounters& counters) { ++counters.evicted_clean; });
+  status_.count([](PagingCounters& counters) { ++counters.evicted_clean; });
 }
 
 void Evictor::store_dirty(PageRef page, const std::byte* bytes) {
@@ -169,28 +172,28 @@ void Evictor::store_dirty(PageRef page, const std::byte* bytes) {
   const bool followed = before.source == Page::Source::scratch;
   if (all_zero(bytes, page.range().bytes())) {
     page->source = Page::Source::zeros;
-    job_.count([](PagingCounters& counters) { ++counters.evicted_zero; });
+    status_.count([](PagingCounters& counters) { ++counters.evicted_zero; });
   } else {
     const auto followed_slot = followed ? std::optional(before.slot) : std::nullopt;
     const auto patched = page.range().bytes() == kPageBytes
-                             ? job_.slots.patches().store(followed_slot, {bytes, kPageBytes}, age)
+                             ? slots_.patches().store(followed_slot, {bytes, kPageBytes}, age)
                              : std::nullopt;
     page->slot = patched ? *patched : store_whole(page, bytes, age);
     page->source = Page::Source::scratch;
-    job_.count([](PagingCounters& counters) { ++counters.evicted_dirty; });
+    status_.count([](PagingCounters& counters) { ++counters.evicted_dirty; });
   }
-  if (followed) job_.slots.release(before.slot);
+  if (followed) slots_.release(before.slot);
 }
 
 Scratch::Slot Evictor::store_whole(PageRef page, const std::byte* bytes, Age age) {
-  const auto store = [&] { return job_.scratch.store(frame_of(page, bytes), age); };
+  const auto store = [&] { return slots_.scratch().store(frame_of(page, bytes), age); };
   if (page.chunk->forked_pages == 0 || page.range().bytes() != kPageBytes) return store();
   --page.chunk->forked_pages;
-  return job_.twins.find_or({bytes, kPageBytes}, store);
+  return slots_.twins().find_or({bytes, kPageBytes}, store);
 }
 
 Frame Evictor::frame_of(PageRef page, const std::byte* bytes) {
-  Frame frame = job_.node.cache.memory.take_frame();
+  Frame frame = quota_.memory().take_frame();
   const Range range = page.range();
   if (range.bytes() < kPageBytes) std::ranges::fill(frame.bytes(), std::byte{0});
   std::memcpy(&frame.bytes()[range.start - page.origin()], bytes, range.bytes());

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "pager/jobs/orders.h"
 #include "pager/paging/address_space.h"
+#include "pager/paging/orders.h"
 
 namespace pagelend::pager {
 
@@ -10,10 +10,15 @@ namespace pagelend::pager {
 class Evictor {
  public:
   /// `has_work` is called when `post` should be, and does not call it at once.
-  Evictor(JobContext& job, AddressSpace& space, std::function<void()> has_work);
+  Evictor(Quota& quota, JobStatus& status, AddressSpace& space, std::function<void()> has_work);
+
+  /// Null while the process has no agent.
+  void use(Orders* orders) { orders_ = orders; }
+  /// Takes back the agent's orders in the range. False if it is at work on one.
+  bool recall(Range range) { return orders_ == nullptr || orders_->recall(range); }
 
   /// Posts the next batch, if there are victims. The orders are not busy.
-  void post(Orders& orders);
+  void post();
   /// There are victims, and the program has never asked for an eviction itself.
   bool has_victims_unasked() const { return !victims_.empty() && !asked_; }
   /// Keeps every victim that has no order yet.
@@ -38,8 +43,11 @@ class Evictor {
   Scratch::Slot store_whole(PageRef page, const std::byte* bytes, Age age);
   Frame frame_of(PageRef page, const std::byte* bytes);
 
-  JobContext& job_;
+  Quota& quota_;
+  JobStatus& status_;
   AddressSpace& space_;
+  Slots& slots_;
+  Orders* orders_ = nullptr;
   /// Keys. At most one for each resident page counts.
   std::deque<uint64_t> victims_;
   bool asked_ = false;

@@ -6,7 +6,7 @@ namespace pagelend::pager {
 namespace {
 
 using State = Page::State;
-using Status = Userfault::Status;
+using Status = ProcessMemory::Status;
 
 /// Several threads can fault on a page at once, so one fault does not show that it is missing.
 constexpr uint8_t kSurprisesToBelieve = 16;
@@ -24,34 +24,37 @@ bool is_untouched(PageRef page) {
 
 }  // namespace
 
-Faults::Faults(JobContext& job, AddressSpace& space, Userfault& userfault, Loader& loader,
-               Hooks hooks)
-    : job_(job),
+Faults::Faults(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& space,
+               ProcessMemory& memory, Loader& loader, Evictor& evictor, Listener& listener)
+    : timers_(timers),
+      quota_(quota),
+      status_(status),
       space_(space),
-      userfault_(userfault),
+      memory_(memory),
       loader_(loader),
-      hooks_(std::move(hooks)),
-      streams_(job.quota, space, loader),
-      retry_(job.node.timers(), [this] { serve_held(); }) {}
+      evictor_(evictor),
+      listener_(listener),
+      streams_(quota, space, loader),
+      retry_(timers, [this] { serve_held(); }) {}
 
 void Faults::serve(const Fault& fault, Charge charge) {
   if (waiting_.contains(fault)) return;
   if (loader_.paused()) return hold(fault);
   const PageRef page = space_.page_at(fault.address);
   if (!page) return serve_unknown(fault);
-  if (page->ordered && !hooks_.recall(page.range())) return hold(fault);
+  if (page->ordered && !evictor_.recall(page.range())) return hold(fault);
   if (fault.protection && page->source == Page::Source::file) {
-    job_.note("it wrote to a file that it had mapped read-only, which the kernel then refused");
-    hooks_.wrote_to_file(fault.address);
+    status_.note("it wrote to a file that it had mapped read-only, which the kernel then refused");
+    listener_.wrote_to_file(fault.address);
     return hold(fault);
   }
   if (page.chunk->image && !page.chunk->file &&
       (fault.write || fault.protection || page->source == Page::Source::zeros)) {
-    hooks_.changed_image(page.range());
+    listener_.changed_image(page.range());
     return hold(fault);
   }
   if (fault.protection && is_untouched(page)) {
-    if (userfault_.make_writable(page.range()) == Status::busy) hold_briefly(fault);
+    if (memory_.unprotect(page.range()) == Status::busy) hold_briefly(fault);
     return;
   }
   if (page->state == State::absent) return serve_absent(fault, page, std::move(charge));
@@ -72,12 +75,12 @@ void Faults::serve(const Fault& fault, Charge charge) {
 // A scout would get ahead of a stream, and fetch singly what that fetches in runs.
 void Faults::report_stall(const Fault& fault, PageRef page, bool under_way) {
   if (streams_.is_streaming()) return;
-  hooks_.stalled(fault.thread, {fault.address, page.range().start, under_way});
+  listener_.stalled(fault.thread, {fault.address, page.range().start, under_way});
 }
 
 void Faults::serve_held() {
   if (loader_.paused()) return;
-  if (std::exchange(overflowed_, false)) userfault_.wake_all();
+  if (std::exchange(overflowed_, false)) memory_.wake_all();
   for (const Fault& fault : std::exchange(held_, {})) {
     waiting_.erase(fault);
     serve(fault);
@@ -92,27 +95,27 @@ void Faults::hold(const Fault& fault) {
 
 void Faults::hold_briefly(const Fault& fault) {
   hold(fault);
-  retry_.no_later_than(job_.node.now() + kRetryDelay);
+  retry_.no_later_than(timers_.now() + kRetryDelay);
 }
 
 // Filling the page proves that the address is still ours: a raw mremap has made a mapping longer.
 void Faults::serve_unknown(const Fault& fault) {
   const Range half = half_at(fault.address);
   if (unknown_risk_ != nullptr && !is_anonymous_growth(half)) {
-    const Status status = userfault_.status_at(half);
+    const Status status = memory_.status_at(half);
     if (status == Status::busy) return hold_briefly(fault);
-    if (status == Status::unmapped || status == Status::dead) return userfault_.wake(half);
-    return job_.fail(unknown_risk_);
+    if (status == Status::unmapped || status == Status::dead) return memory_.wake(half);
+    return status_.fail(unknown_risk_);
   }
-  const auto filled = userfault_.fill_with_zeros(half);
+  const auto filled = memory_.zero(half);
   if (filled.status == Status::busy) return hold_briefly(fault);
-  if (filled.progress) hooks_.unknown_memory(fault.address);
+  if (filled.progress) listener_.unknown_memory(fault.address);
 }
 
 bool Faults::is_anonymous_growth(Range half) {
   const Area* below = space_.areas().below(half.start);
   return unknown_risk_ == kGrewFile && below != nullptr && !below->file && !below->image &&
-         userfault_.watches_as_one({below->range.end - kOsPageBytes, half.end});
+         memory_.watches_as_one({below->range.end - kOsPageBytes, half.end});
 }
 
 void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
@@ -120,8 +123,8 @@ void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
   if (!space_.residency().may_grow()) return hold(fault);
   if (charge.pages() == 0 && !is_in_image) {
     const size_t pages =
-        is_untouched(page) ? first_touches_.due(page.range(), job_.quota.longest_run()).pages : 1;
-    charge = job_.quota.try_charge(pages);
+        is_untouched(page) ? first_touches_.due(page.range(), quota_.longest_run()).pages : 1;
+    charge = quota_.try_charge(pages);
     if (charge.pages() == 0) return wait_for_memory(fault, pages);
   }
   if (is_untouched(page)) return fill_with_zeros(fault, page, std::move(charge));
@@ -144,7 +147,7 @@ void Faults::wait_for_memory(const Fault& fault, size_t pages) {
     waiting_.erase(fault);
     serve(fault, std::move(charge));
   };
-  job_.quota.charge(pages, lifetime_.guard(charged), true);
+  quota_.charge(pages, lifetime_.guard(charged), true);
 }
 
 // The kernel reports a discard before it empties the memory, and does not say when it has. So only
@@ -153,7 +156,7 @@ void Faults::fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge)
   Streaks::Due due{charge.pages(), first_touches_.due(faulted.range(), 1).down};
   Streaks::Run pages = Streaks::run_from(faulted, due, is_untouched);
   // The next mapping may be a reserve without access, from which no page could be evicted.
-  while (due.pages > 1 && !userfault_.watches_as_one(pages.range())) {
+  while (due.pages > 1 && !memory_.watches_as_one(pages.range())) {
     due.pages /= 2;
     pages = Streaks::run_from(faulted, due, is_untouched);
   }
@@ -166,8 +169,8 @@ void Faults::fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge)
 
 Status Faults::fill_run(Streaks::Run pages, PageRef faulted, Charge& charge) {
   const Range run = pages.range();
-  const auto filled = userfault_.fill_with_zeros(run);
-  if (filled.status == Status::failed) job_.fail(kNoMemoryForPage);
+  const auto filled = memory_.zero(run);
+  if (filled.status == Status::failed) status_.fail(kNoMemoryForPage);
   if (!filled.progress) return filled.status;
   for (PageRef page = pages.first; page && page.index <= pages.last.index; page = page.next()) {
     const uint64_t halves = page.range().bytes() == kPageBytes ? 3 : 1;
@@ -178,7 +181,7 @@ Status Faults::fill_run(Streaks::Run pages, PageRef faulted, Charge& charge) {
         page, State::dirty,
         demanded ? Residency::Arrival::demanded : Residency::Arrival::prefetched, charge);
   }
-  job_.count([&](PagingCounters& counters) {
+  status_.count([&](PagingCounters& counters) {
     counters.local += pages.last.index - pages.first.index + 1;
   });
   return filled.status;
@@ -186,24 +189,24 @@ Status Faults::fill_run(Streaks::Run pages, PageRef faulted, Charge& charge) {
 
 // While the node has room, a table that is being filled in no order gets a run for each fault.
 void Faults::fill_around(PageRef faulted) {
-  if (job_.quota.spare() < job_.quota.limit() / 8 || space_.residency().parked()) return;
+  if (quota_.spare() < quota_.limit() / 8 || space_.residency().parked()) return;
   Chunk& chunk = *faulted.chunk;
   const auto touched =
       std::ranges::count_if(chunk.pages, [](const Page& page) { return page.touched; });
-  if (touched < kScatteredTouches || !userfault_.watches_as_one(chunk.range)) return;
+  if (touched < kScatteredTouches || !memory_.watches_as_one(chunk.range)) return;
   const size_t start = round_down(faulted.index, kRunPages);
   for (PageRef page{&chunk, start}; page && page.index < start + kRunPages; page = page.next()) {
     if (!is_untouched(page)) continue;
     const Streaks::Run run =
         Streaks::run_from(page, {start + kRunPages - page.index}, is_untouched);
-    Charge charge = job_.quota.try_charge(run.last.index - run.first.index + 1);
+    Charge charge = quota_.try_charge(run.last.index - run.first.index + 1);
     if (charge.pages() == 0 || fill_run(run, faulted, charge) != Status::done) return;
     page = run.last;
   }
 }
 
 void Faults::make_writable(const Fault& fault, PageRef faulted) {
-  const Streaks::Due due = first_writes_.due(faulted.range(), job_.quota.longest_run());
+  const Streaks::Due due = first_writes_.due(faulted.range(), quota_.longest_run());
   space_.residency().touch(faulted);
   write_habit_.wrote(faulted.origin());
   // Two neighbours in a row may be chance, and a wrong guess costs a write to the disk.
@@ -214,9 +217,9 @@ void Faults::make_writable(const Fault& fault, PageRef faulted) {
     space_.make_dirty(page);
   }
   const Range run = pages.range();
-  if (userfault_.make_writable(run) == Status::busy) return hold_briefly(fault);
+  if (memory_.unprotect(run) == Status::busy) return hold_briefly(fault);
   first_writes_.record(run, due.pages);
-  job_.count([](PagingCounters& counters) { ++counters.write_faults; });
+  status_.count([](PagingCounters& counters) { ++counters.write_faults; });
 }
 
 // The page counts as resident. Either the fault is stale, or the process has dropped the page.
@@ -224,18 +227,18 @@ void Faults::serve_surprise(const Fault& fault, PageRef page) {
   if (const auto& image = page.chunk->image) {
     if (!image->has(page.file_page())) {
       space_.residency().leave(page);
-    } else if (userfault_.map_image(page.range()).status == Status::busy) {
+    } else if (memory_.map_image(page.range()).status == Status::busy) {
       return hold_briefly(fault);
     }
-    return userfault_.wake(page.range());
+    return memory_.wake(page.range());
   }
   if (page.chunk->file) {
     if (page->surprised() == kSurprisesToBelieve) space_.residency().leave(page);
-    return userfault_.wake(page.range());
+    return memory_.wake(page.range());
   }
-  const auto filled = userfault_.fill_with_zeros(half_at(fault.address));
+  const auto filled = memory_.zero(half_at(fault.address));
   if (filled.status == Status::busy) hold_briefly(fault);
-  if (filled.status == Status::failed) job_.fail(kNoMemoryForPage);
+  if (filled.status == Status::failed) status_.fail(kNoMemoryForPage);
   if (filled.progress) space_.make_dirty(page);
 }
 

@@ -1,8 +1,9 @@
 #pragma once
 
 #include <tsl/robin_set.h>
-#include "ahead/job_pages.h"
 
+#include "ahead/job_pages.h"
+#include "pager/paging/evictor.h"
 #include "pager/paging/loader.h"
 #include "pager/prefetch/streaks.h"
 #include "pager/prefetch/streams.h"
@@ -10,39 +11,26 @@
 
 namespace pagelend::pager {
 
-struct Fault {
-  uintptr_t address = 0;
-  bool write = false;
-  /// The page was present, and write-protected.
-  bool protection = false;
-  /// In the process's own pid namespace.
-  pid_t thread = 0;
-  Time seen;
-
-  bool operator==(const Fault& other) const {
-    return address == other.address && thread == other.thread && write == other.write &&
-           protection == other.protection;
-  }
-};
-
 /// Serves one process's page faults. A fault may be stale by the time that it is served: waking its
 /// thread is always right, since that faults again if it has to.
 class Faults {
  public:
-  struct Hooks {
-    /// Cancels the agent's order for a page. False if it is too late.
-    std::function<bool(Range)> recall;
+  /// Hears of the faults that take more than paging.
+  class Listener {
+   public:
+    virtual ~Listener() = default;
     /// A fault has come from memory that we were not told of.
-    std::function<void(uintptr_t)> unknown_memory;
+    virtual void unknown_memory(uintptr_t address) = 0;
     /// The mapping must go back to the kernel, which then refuses the write in its usual way.
-    std::function<void(uintptr_t address)> wrote_to_file;
+    virtual void wrote_to_file(uintptr_t address) = 0;
     /// The heap here maps an image, and must be made private before the fault can be served.
-    std::function<void(Range)> changed_image;
+    virtual void changed_image(Range range) = 0;
     /// A thread has to wait for a fetch.
-    std::function<void(pid_t thread, const ahead::Stall&)> stalled;
+    virtual void stalled(pid_t thread, const ahead::Stall& stall) = 0;
   };
 
-  Faults(JobContext& job, AddressSpace& space, Userfault& userfault, Loader& loader, Hooks hooks);
+  Faults(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& space,
+         ProcessMemory& memory, Loader& loader, Evictor& evictor, Listener& listener);
 
   void serve(const Fault& fault, Charge charge = {});
   /// Call it when the agent has finished a batch, the loader has resumed or the process is
@@ -77,16 +65,19 @@ class Faults {
   void serve_absent(const Fault& fault, PageRef page, Charge charge);
   void wait_for_memory(const Fault& fault, size_t pages);
   void fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge);
-  Userfault::Status fill_run(Streaks::Run pages, PageRef faulted, Charge& charge);
+  ProcessMemory::Status fill_run(Streaks::Run pages, PageRef faulted, Charge& charge);
   void fill_around(PageRef faulted);
   void make_writable(const Fault& fault, PageRef faulted);
   void serve_surprise(const Fault& fault, PageRef page);
 
-  JobContext& job_;
+  Timers& timers_;
+  Quota& quota_;
+  JobStatus& status_;
   AddressSpace& space_;
-  Userfault& userfault_;
+  ProcessMemory& memory_;
   Loader& loader_;
-  Hooks hooks_;
+  Evictor& evictor_;
+  Listener& listener_;
   Streams streams_;
   WriteHabit write_habit_;
   Streaks first_touches_;

@@ -11,6 +11,12 @@ void add(std::vector<Range>& ranges, Range range) {
 
 }  // namespace
 
+void ForkOrder::changed(const KernelMessage& event) {
+  event.kind == KernelMessage::Kind::move
+      ? moved(event.range, {event.to, event.to + event.range.bytes()})
+      : emptied(event.range);
+}
+
 void ForkOrder::emptied(Range range) {
   if (range.within(announced_) != range) add(recent_, range);
 }

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <deque>
+#include <memory>
 #include <vector>
 
-#include "pager/linux/userfault.h"
+#include "pager/paging/process_memory.h"
 
 namespace pagelend::pager {
 
@@ -17,6 +18,7 @@ class ForkOrder {
   void announce(Range range) { announced_ = range; }
 
   /// These are the events, as they are read.
+  void changed(const KernelMessage& event);
   void emptied(Range range);
   void moved(Range from, Range to);
   void forked();

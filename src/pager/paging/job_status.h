@@ -41,6 +41,10 @@ class JobStatus {
   size_t touched_pages() const { return touched_pages_; }
   size_t peak_touched_pages() const { return peak_touched_pages_; }
 
+  /// Stuck pages are those of processes that are resting because none could be evicted.
+  void add_stuck(ptrdiff_t pages) { stuck_pages_ += static_cast<size_t>(pages); }
+  size_t stuck_pages() const { return stuck_pages_; }
+
  private:
   PagingCounters& node_counters_;
   std::function<void(const std::string&)> fail_;
@@ -48,6 +52,7 @@ class JobStatus {
   std::set<std::string> notes_;
   size_t touched_pages_ = 0;
   size_t peak_touched_pages_ = 0;
+  size_t stuck_pages_ = 0;
 };
 
 }  // namespace pagelend::pager

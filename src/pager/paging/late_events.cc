@@ -1,5 +1,7 @@
 #include "pager/paging/late_events.h"
 
+#include <utility>
+
 namespace pagelend::pager {
 namespace {
 

@@ -6,13 +6,15 @@ namespace pagelend::pager {
 
 using State = Page::State;
 
-Loader::Loader(JobContext& job, AddressSpace& space, Userfault& userfault)
-    : job_(job),
+Loader::Loader(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& space,
+               ProcessMemory& memory)
+    : timers_(timers),
+      quota_(quota),
+      status_(status),
       space_(space),
-      userfault_(userfault),
-      installer_(job.node.installer),
-      retry_(job.node.timers(), [this] { install_delayed(); }),
-      wake_early_(job.node.timers(), [this] { wake_early(); }) {}
+      memory_(memory),
+      retry_(timers, [this] { install_delayed(); }),
+      wake_early_(timers, [this] { wake_early(); }) {}
 
 void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
                   std::optional<Time> fault, std::shared_ptr<Receipt> receipt) {
@@ -67,10 +69,10 @@ bool Loader::map_if_resident(uintptr_t address) {
   return true;
 }
 
-Installer::AlsoMapped Loader::expect_mapping(PageRef page) {
+ProcessMemory::AlsoMapped Loader::expect_mapping(PageRef page) {
   if (PageObserver* observer = space_.residency().observer) observer->loading(page.range());
   space_.residency().share(page);
-  return {this, &userfault_, page.range()};
+  return {this, &memory_, page.range()};
 }
 
 void Loader::join(PageRef page, bool writable, Time fault) {
@@ -85,7 +87,7 @@ void Loader::join(PageRef page, bool writable, Time fault) {
 
 // It takes a loop that is awake, and has no other page to attend to meanwhile.
 void Loader::plan_early_wake(const std::weak_ptr<Load>& load, Time fault) {
-  if (load.expired() || loads_.size() > 1 || job_.node.loop.polling().until() < fault) return;
+  if (load.expired() || loads_.size() > 1 || memory_.polled_until() < fault) return;
   to_wake_ = load;
   woken_ = {};
   wake_early_.start_at(fault + early_.delay());
@@ -97,7 +99,7 @@ void Loader::wake_early() {
   if (!load || load->faults.size() > 1 || load->outcome) return;
   load->woken = true;
   woken_ = load->range;
-  userfault_.wake(woken_);
+  memory_.wake(woken_);
 }
 
 void Loader::heard_fault(uintptr_t address) {
@@ -111,8 +113,8 @@ void Loader::expect_write(PageRef page) { loads_.at(page.key())->writable |= !pa
 void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable,
                       const std::shared_ptr<Receipt>& receipt) {
   if (paused_ || space_.residency().parked()) return;
-  const size_t most = job_.quota.longest_run();
-  while (!addresses.empty() && awaiting_memory_ < job_.quota.limit() / 8) {
+  const size_t most = quota_.longest_run();
+  while (!addresses.empty() && awaiting_memory_ < quota_.limit() / 8) {
     std::vector<uintptr_t> wanted;
     for (; !addresses.empty() && wanted.size() < most; addresses = addresses.subspan(1)) {
       if (is_worth_prefetching(addresses.front())) wanted.push_back(addresses.front());
@@ -123,7 +125,7 @@ void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, boo
       awaiting_memory_ -= wanted.size();
       prefetch_charged(wanted, std::move(charge), urgency, writable, receipt);
     };
-    job_.quota.charge(wanted.size(), lifetime_.guard(charged));
+    quota_.charge(wanted.size(), lifetime_.guard(charged));
   }
 }
 
@@ -163,19 +165,19 @@ void Loader::forget_stale() {
     awaited |= !load.faults.empty() && (stale || page.range() != load.range);
     at = stale ? loads_.erase(at) : std::next(at);
   }
-  if (awaited) userfault_.wake_all();
+  if (awaited) memory_.wake_all();
 }
 
 void Loader::arrived(Load& load, const Fetched& fetched) {
   if (fetched.outcome == Outcome::damaged) {
     const PageRef page = space_.table().at_key(load.key);
-    if (page && page.chunk->file) job_.fail(page.chunk->file->damage());
-    job_.fail("a page could not be read back: the disk failed, or returned other bytes");
+    if (page && page.chunk->file) status_.fail(page.chunk->file->damage());
+    status_.fail("a page could not be read back: the disk failed, or returned other bytes");
     return;
   }
   load.outcome = fetched.outcome;
   if (fetched.outcome == Outcome::disk && !load.faults.empty()) {
-    job_.count(
+    status_.count(
         [&](PagingCounters& counters) { counters.waits_before_disk.add(fetched.before_disk); });
   }
   install(load, fetched.bytes);
@@ -191,7 +193,7 @@ void Loader::install(Load& load, Bytes bytes) {
     bytes = {};
   } else if (bytes.empty()) {
     return abandon(load, page);
-  } else if (image != nullptr && content_of(page, job_.slots)->file.lock()->has_damaged_seal) {
+  } else if (image != nullptr && content_of(page, space_.slots())->file.lock()->has_damaged_seal) {
     unvouched(page.range());
     return abandon(load, page);
   }
@@ -199,8 +201,8 @@ void Loader::install(Load& load, Bytes bytes) {
   // A thread that has caught up with its read-ahead would be woken for each page. Unless we know
   // that it waits, its fault is still unread, and is served when this batch of pages is in.
   // The same holds for one that was woken too soon.
-  installer_.install(
-      *this, userfault_,
+  memory_.install(
+      *this,
       {.key = load.key,
        .range = page.range(),
        .offset = page.range().start - page.origin(),
@@ -209,7 +211,7 @@ void Loader::install(Load& load, Bytes bytes) {
        .image = image != nullptr ? image->files().get() : nullptr,
        .image_page = page.file_page(),
        .also = image != nullptr && !bytes.empty() ? image->expect(page.file_page())
-                                                  : std::vector<Installer::AlsoMapped>{}},
+                                                  : std::vector<ProcessMemory::AlsoMapped>{}},
       bytes);
 }
 
@@ -217,27 +219,27 @@ void Loader::delay(const std::shared_ptr<Load>& load, Bytes bytes) {
   // Other processes must not wait for this one.
   if (load->claim && !bytes.empty()) {
     if (!load->claim->image().files()->write(load->claim->index(), bytes))
-      return job_.fail(kNoMemoryForPage);
+      return status_.fail(kNoMemoryForPage);
     load->claim->publish();
   }
-  if (!load->held && !load->claim)
-    load->held = std::make_unique<HeldPage>(job_.node.cache.memory, bytes);
+  if (!load->held && !load->claim) load->held = std::make_unique<HeldPage>(quota_.memory(), bytes);
   delayed_.push_back(load);
-  if (!paused_) retry_.no_later_than(job_.node.now() + kRetryDelay);
+  if (!paused_) retry_.no_later_than(timers_.now() + kRetryDelay);
 }
 
-void Loader::installed(const Installer::Install& install, Userfault::Filled filled, Bytes bytes) {
+void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Filled filled,
+                       Bytes bytes) {
   const auto entry = loads_.find(install.key);
   if (entry == loads_.end()) return;
-  if (filled.status == Userfault::Status::busy) return delay(entry->second, bytes);
+  if (filled.status == ProcessMemory::Status::busy) return delay(entry->second, bytes);
   Load& load = *entry->second;
   const PageRef page = space_.table().at_key(load.key);
-  if (load.claim && filled.status != Userfault::Status::failed) load.claim->publish();
-  if (filled.status != Userfault::Status::done) {
-    if (filled.status == Userfault::Status::failed) job_.fail(kNoMemoryForPage);
+  if (load.claim && filled.status != ProcessMemory::Status::failed) load.claim->publish();
+  if (filled.status != ProcessMemory::Status::done) {
+    if (filled.status == ProcessMemory::Status::failed) status_.fail(kNoMemoryForPage);
     return abandon(load, page);
   }
-  if (install.waiters == 0 && !load.faults.empty() && !load.woken) userfault_.wake(install.range);
+  if (install.waiters == 0 && !load.faults.empty() && !load.woken) memory_.wake(install.range);
   const bool is_charged = load.charge.pages() > 0;
   if (is_charged || !load.faults.empty()) count(load, page);
   if (load.receipt) load.receipt->installed = true;
@@ -256,11 +258,11 @@ void Loader::installed(const Installer::Install& install, Userfault::Filled fill
 }
 
 void Loader::count(const Load& load, PageRef page) {
-  const Time now = load.faults.empty() ? Time() : std::chrono::steady_clock::now();
+  const Time now = load.faults.empty() ? Time() : memory_.clock();
   if (load.outcome == Outcome::disk && page->source == Page::Source::file) {
     ++page.chunk->file->disk_reads;
   }
-  job_.count([&](PagingCounters& counters) {
+  status_.count([&](PagingCounters& counters) {
     if (load.urgency != Urgency::fault) ++counters.prefetched;
     if (load.outcome == Outcome::local) {
       ++counters.local;
@@ -275,7 +277,7 @@ void Loader::count(const Load& load, PageRef page) {
 // Whoever waits faults again, and finds the page as it is now.
 void Loader::abandon(const Load& load, PageRef page) {
   if (page && page->state == State::loading) page->state = State::absent;
-  if (!load.faults.empty()) userfault_.wake_all();
+  if (!load.faults.empty()) memory_.wake_all();
   loads_.erase(loads_.find(load.key));
 }
 

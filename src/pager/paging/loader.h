@@ -4,7 +4,6 @@
 #include "pager/files/image.h"
 #include "pager/paging/address_space.h"
 #include "pager/paging/held_page.h"
-#include "pager/paging/installer.h"
 #include "pager/prefetch/early_wake.h"
 
 namespace pagelend::pager {
@@ -21,9 +20,10 @@ struct Receipt {
 };
 
 /// Fetches a process's stored pages and installs them.
-class Loader final : Installer::Client, Image::Claim::Client {
+class Loader final : ProcessMemory::Client, Image::Claim::Client {
  public:
-  Loader(JobContext& job, AddressSpace& space, Userfault& userfault);
+  Loader(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& space,
+         ProcessMemory& memory);
   Loader(const Loader&) = delete;
   Loader& operator=(const Loader&) = delete;
   ~Loader() override { pause(); }
@@ -47,16 +47,14 @@ class Loader final : Installer::Client, Image::Claim::Client {
   /// Maps the page if it is absent here and its image has it, which takes no charge.
   bool map_if_resident(uintptr_t address);
   /// Another process's install is about to map this absent page of an image.
-  Installer::AlsoMapped expect_mapping(PageRef page);
+  ProcessMemory::AlsoMapped expect_mapping(PageRef page);
   const Image::Claim::Client* as_client() const { return this; }
   size_t under_way() const { return loads_.size() + awaiting_memory_; }
 
-  /// The only safe way to read the userfaultfd: see Installer::read.
-  std::span<uffd_msg> read(std::span<uffd_msg> room) {
-    return installer_.read(*this, userfault_, room);
-  }
+  /// As ProcessMemory::read, for which it is the client.
+  std::span<const KernelMessage> read() { return memory_.read(*this); }
   /// Takes back the pages that wait for a worker. Call it before a change to the address space.
-  void withdraw() { installer_.withdraw(*this); }
+  void withdraw() { memory_.withdraw(*this); }
   /// While paused, the kernel's mappings have changed and ours have not, so nothing is installed.
   void pause();
   void resume();
@@ -94,7 +92,8 @@ class Loader final : Installer::Client, Image::Claim::Client {
   void hurry(uint64_t key) override;
   void arrived(Load& load, const Fetched& fetched);
   void install(Load& load, Bytes bytes);
-  void installed(const Installer::Install& install, Userfault::Filled filled, Bytes bytes) override;
+  void installed(const ProcessMemory::Install& install, ProcessMemory::Filled filled,
+                 Bytes bytes) override;
   void delay(const std::shared_ptr<Load>& load, Bytes bytes);
   void count(const Load& load, PageRef page);
   void abandon(const Load& load, PageRef page);
@@ -102,10 +101,11 @@ class Loader final : Installer::Client, Image::Claim::Client {
   void plan_early_wake(const std::weak_ptr<Load>& load, Time fault);
   void wake_early();
 
-  JobContext& job_;
+  Timers& timers_;
+  Quota& quota_;
+  JobStatus& status_;
   AddressSpace& space_;
-  Userfault& userfault_;
-  Installer& installer_;
+  ProcessMemory& memory_;
   /// By the page's key. Each holds a page's charge, so the node's memory bounds them.
   tsl::robin_map<uint64_t, std::shared_ptr<Load>> loads_;
   std::vector<std::weak_ptr<Load>> delayed_;
@@ -118,10 +118,5 @@ class Loader final : Installer::Client, Image::Claim::Client {
   Timer wake_early_;
   Lifetime lifetime_;
 };
-
-/// How soon to try again when the kernel is busy with an event.
-inline constexpr Duration kRetryDelay = 50us;
-inline constexpr const char* kNoMemoryForPage =
-    "the kernel has no memory for one of its pages: its cgroup's limit is too low";
 
 }  // namespace pagelend::pager

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pager/linux/userfault.h"
+#include "pager/paging/process_memory.h"
 
 namespace pagelend::pager {
 

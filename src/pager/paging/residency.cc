@@ -4,13 +4,17 @@
 
 namespace pagelend::pager {
 
-Residency::Residency(JobContext& job, PageTable& table)
-    : job_(job),
-      set_(job.quota.tenant()),
+Residency::Residency(Slicer& slicer, Quota& quota, FixedPages& parked, const TableBudget& tables,
+                     JobStatus& status, PageTable& table)
+    : quota_(quota),
+      node_parked_(parked),
+      tables_(tables),
+      status_(status),
+      set_(quota.tenant()),
       table_(table),
       id_(set_.attach(*this)),
-      settle_(job.node.slicer, [this] { settle(); }),
-      charge_rest_(job.node.timers(), [this] { charge_rest(); }) {}
+      settle_(slicer, [this] { settle(); }),
+      charge_rest_(slicer.timers(), [this] { charge_rest(); }) {}
 
 Residency::~Residency() {
   PL_CHECK(size_ == 0);
@@ -24,7 +28,7 @@ void Residency::arrive(PageRef page, Page::State state, Arrival arrival, Charge&
   if (!parked_ && page->use.evicted == 1) learn_from_return(page, arrival);
   page->state = state;
   if (page->source == Page::Source::file) page->slot = 0;
-  if (!page->touched) job_.add_touched(1);
+  if (!page->touched) status_.add_touched(1);
   page->touched = true;
   ++size_;
   parked_ ? count_parked() : list(page, arrival);
@@ -51,22 +55,22 @@ void Residency::adopt(PageRef page, Page::State state) {
     ++uncharged_;
     ++parked_limit_;
   } else {
-    job_.quota.force_charge(1);
+    quota_.force_charge(1);
   }
-  Charge charge(job_.quota, 1);
+  Charge charge(quota_, 1);
   arrive(page, state, Arrival::prefetched, charge);
 }
 
 void Residency::share(PageRef page) {
   page->state = Page::State::clean;
   page->use.is_shared = 1;
-  if (!page->touched) job_.add_touched(1);
+  if (!page->touched) status_.add_touched(1);
   page->touched = true;
   ++shared_;
 }
 
 bool Residency::take_charge(PageRef page, Arrival arrival) {
-  Charge charge = parked_ ? Charge() : job_.quota.try_charge(1);
+  Charge charge = parked_ ? Charge() : quota_.try_charge(1);
   if (charge.pages() == 0) return false;
   page->state = Page::State::absent;
   page->use.is_shared = 0;
@@ -95,7 +99,7 @@ Age Residency::leave(PageRef page) {
   page->leaving = false;
   --size_;
   // A victim moves into a frame, which must take the place of a charge.
-  uncharged_ > (parked_ ? 0 : size_) ? void(--uncharged_) : job_.quota.release(1);
+  uncharged_ > (parked_ ? 0 : size_) ? void(--uncharged_) : quota_.release(1);
   owed_ = std::min(owed_, uncharged_);
   count_parked();
   return age;
@@ -118,13 +122,13 @@ void Residency::keep(PageRef page) {
 void Residency::park() {
   if (parked_) return;
   parked_ = true;
-  const size_t limit = job_.node.cache.memory.limit();
-  parked_limit_ = size_ + job_.quota.limit() / 8;
-  const size_t taken = job_.node.parked_pages.total() + job_.node.tables.charged_pages();
+  const size_t limit = quota_.memory().limit();
+  parked_limit_ = size_ + quota_.limit() / 8;
+  const size_t taken = node_parked_.total() + tables_.charged_pages();
   const size_t allowed = limit / 2 - std::min(limit / 2, taken);
   const size_t surplus = size_ - uncharged_ - std::min(size_ - uncharged_, allowed);
   uncharged_ += surplus;
-  job_.quota.release(surplus);
+  quota_.release(surplus);
   owed_ = std::min(owed_, allowed - (size_ - uncharged_));
   count_parked();
   hand_ = 0;
@@ -135,7 +139,7 @@ void Residency::charge_inherited(size_t at_once, std::shared_ptr<void> pause) {
   at_once = std::min(at_once, uncharged_);
   uncharged_ -= at_once;
   owed_ = uncharged_;
-  job_.quota.force_charge(at_once);
+  quota_.force_charge(at_once);
   count_parked();
   pauses_.push_back(std::move(pause));
   if (pauses_.size() == 1 || owed_ == 0) charge_rest();
@@ -143,13 +147,11 @@ void Residency::charge_inherited(size_t at_once, std::shared_ptr<void> pause) {
 
 void Residency::charge_rest() {
   if (owed_ == 0) return pauses_.clear();
-  job_.quota.charge(std::min(owed_, job_.quota.longest_run()),
-                    lifetime_.guard([this](Charge charge) {
-                      for (; charge.pages() > 0 && owed_ > 0; --owed_, --uncharged_)
-                        charge.spend_one();
-                      count_parked();
-                      charge_rest_.soon();
-                    }));
+  quota_.charge(std::min(owed_, quota_.longest_run()), lifetime_.guard([this](Charge charge) {
+    for (; charge.pages() > 0 && owed_ > 0; --owed_, --uncharged_) charge.spend_one();
+    count_parked();
+    charge_rest_.soon();
+  }));
 }
 
 void Residency::unpark() {
@@ -197,7 +199,7 @@ void Residency::unlist(PageRef page) {
 void Residency::settle() {
   const size_t due = parked_ ? 0 : std::min(uncharged_ - owed_, kSlicePages);
   uncharged_ -= due;
-  if (due > 0) job_.quota.charge_unbidden(due);
+  if (due > 0) quota_.charge_unbidden(due);
   for (size_t left = kSliceChunks; left > 0 && !settled(); --left) {
     Chunk* chunk = table_.following(hand_);
     hand_ = chunk->range.end;
@@ -211,7 +213,7 @@ void Residency::settle() {
 }
 
 void Residency::count_parked() {
-  job_.node.parked_pages.set(counted_parked_, parked_ ? size_ - uncharged_ : 0);
+  node_parked_.set(counted_parked_, parked_ ? size_ - uncharged_ : 0);
 }
 
 }  // namespace pagelend::pager

@@ -1,6 +1,10 @@
 #pragma once
 
-#include "pager/jobs/job_context.h"
+#include "core/base/slicer.h"
+#include "pager/limits/fixed_pages.h"
+#include "pager/limits/quota.h"
+#include "pager/limits/table_budget.h"
+#include "pager/paging/job_status.h"
 #include "pager/paging/page_observer.h"
 #include "pager/paging/page_table.h"
 
@@ -14,7 +18,9 @@ class Residency : private Residence {
  public:
   using Arrival = ResidentSet::Arrival;
 
-  Residency(JobContext& job, PageTable& table);
+  /// `parked` counts the charged pages of all the node's parked processes.
+  Residency(Slicer& slicer, Quota& quota, FixedPages& parked, const TableBudget& tables,
+            JobStatus& status, PageTable& table);
   ~Residency() override;
 
   size_t size() const { return size_; }
@@ -22,6 +28,7 @@ class Residency : private Residence {
   size_t shared() const { return shared_; }
   size_t leaving() const { return leaving_; }
   bool parked() const { return parked_; }
+  size_t parked_on_node() const { return node_parked_.total(); }
   /// Some of its resident pages are not charged.
   bool has_uncharged() const { return uncharged_ > 0; }
   /// False once a parked process has taken all that it may.
@@ -70,7 +77,10 @@ class Residency : private Residence {
   void count_parked();
   void learn_from_return(PageRef page, Arrival arrival);
 
-  JobContext& job_;
+  Quota& quota_;
+  FixedPages& node_parked_;
+  const TableBudget& tables_;
+  JobStatus& status_;
   Tenant& set_;
   PageTable& table_;
   ResidentSet::ResidenceId id_;
@@ -86,7 +96,7 @@ class Residency : private Residence {
   size_t uncharged_ = 0;
   /// Those of them that it has inherited, and for which room is being made.
   size_t owed_ = 0;
-  /// Our part of PagerContext::parked_pages.
+  /// Our part of `node_parked_`.
   size_t counted_parked_ = 0;
   /// The share of recent returns that were waited for just after their eviction.
   double regrets_ = 0;

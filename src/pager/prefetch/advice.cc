@@ -10,20 +10,21 @@ constexpr Duration kLookInterval = 5ms;
 
 }  // namespace
 
-Advice::Advice(JobContext& job, AddressSpace& space, Loader& loader, Evictor& evictor)
-    : job_(job),
+Advice::Advice(Slicer& slicer, const Quota& quota, AddressSpace& space, Loader& loader,
+               Evictor& evictor)
+    : quota_(quota),
       space_(space),
       loader_(loader),
       evictor_(evictor),
-      follow_(job.node.slicer, [this] { follow(); }),
-      look_again_(job.node.timers(), [this] { follow_.ask(); }) {}
+      follow_(slicer, [this] { follow(); }),
+      look_again_(slicer.timers(), [this] { follow_.ask(); }) {}
 
 void Advice::will_need(Range range) {
-  add({range.within({0, range.start + job_.quota.limit() / 8 * kPageBytes}), true});
+  add({range.within({0, range.start + quota_.limit() / 8 * kPageBytes}), true});
 }
 
 size_t Advice::hide(Range range) {
-  const size_t limit = job_.quota.limit();
+  const size_t limit = quota_.limit();
   if (!range.empty()) {
     if (range.bytes() / kPageBytes < limit / 16 || space_.residency().size() < limit / 4) return 0;
     page_out(range);

@@ -9,7 +9,7 @@ namespace pagelend::pager {
 /// time, and no faster than its pages come or go.
 class Advice {
  public:
-  Advice(JobContext& job, AddressSpace& space, Loader& loader, Evictor& evictor);
+  Advice(Slicer& slicer, const Quota& quota, AddressSpace& space, Loader& loader, Evictor& evictor);
 
   void will_need(Range range);
   void page_out(Range range) { add({range, false}); }
@@ -28,7 +28,7 @@ class Advice {
   void follow();
   void fetch(Range slice);
 
-  JobContext& job_;
+  const Quota& quota_;
   AddressSpace& space_;
   Loader& loader_;
   Evictor& evictor_;

@@ -25,7 +25,7 @@ bool AheadPages::expect_use(uint64_t address, bool write) {
   if (write && page->state == Page::State::clean && !page.is_read_only() && !loader_.paused()) {
     // If that fails, the write faults after all.
     space_.make_dirty(page);
-    userfault_.make_writable(page.range());
+    memory_.unprotect(page.range());
   }
   return true;
 }

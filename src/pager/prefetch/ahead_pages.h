@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ahead/job_pages.h"
+#include "core/epochs/placement.h"
 #include "pager/paging/loader.h"
 
 namespace pagelend::pager {
@@ -8,8 +9,8 @@ namespace pagelend::pager {
 /// Shows run-ahead one process's pages, and no others.
 class AheadPages : public ahead::JobPages {
  public:
-  AheadPages(AddressSpace& space, Userfault& userfault, Loader& loader, Placement& placement)
-      : space_(space), userfault_(userfault), loader_(loader), placement_(placement) {}
+  AheadPages(AddressSpace& space, ProcessMemory& memory, Loader& loader, Placement& placement)
+      : space_(space), memory_(memory), loader_(loader), placement_(placement) {}
 
   std::optional<uint64_t> evicted(uint64_t address) override;
   void prefetch(uint64_t address, Urgency urgency, bool writable, Arrived arrived) override;
@@ -17,7 +18,7 @@ class AheadPages : public ahead::JobPages {
 
  private:
   AddressSpace& space_;
-  Userfault& userfault_;
+  ProcessMemory& memory_;
   Loader& loader_;
   Placement& placement_;
 };

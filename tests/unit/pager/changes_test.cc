@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "pager/jobs/space_reaper.h"
+#include "pager/linux/userfault_memory.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {
@@ -13,7 +14,7 @@ constexpr Range block(size_t number) {
 }
 
 // The event's thread runs on as soon as it has been read, and a paused loader holds its faults.
-struct LateEventTest : testing::Test, LiveJob {
+struct LateEventTest : testing::Test, LiveJob, Changes::Listener {
   LateEventTest() { space->map({.range = {block(1).start, block(2).end}}); }
 
   void expect_end_after(Changes::Change change) {
@@ -27,17 +28,17 @@ struct LateEventTest : testing::Test, LiveJob {
     }
   }
 
-  SpaceReaper reaper{job, [] {}};
-  SpaceReaper::Space space = reaper.create({});
+  void vacating(Range /*range*/) override {}
+  void carry_out(const Call& /*call*/) override {}
+  void applied() override {}
+
+  SpaceReaper reaper{node.slicer, [] {}};
+  SpaceReaper::Space space = reaper.share(job.make_space(), {});
   Userfault userfault{Fd()};
-  Loader loader{job, *space, userfault};
-  Changes changes{job,
-                  *space,
-                  loader,
-                  {.recall = [](Range) { return true; },
-                   .vacating = [](Range) {},
-                   .applied = [] {},
-                   .has_event = [] { return true; }}};
+  UserfaultMemory memory{userfault, node.installer, live.loop};
+  Loader loader{timers, job.quota, job.status, *space, memory};
+  Evictor evictor{job.quota, job.status, *space, [] {}};
+  Changes changes{node.slicer, job.status, *space, memory, loader, evictor, *this};
 };
 
 TEST_F(LateEventTest, NoFaultIsServedAfterAMoveThatMayBeLate) {

@@ -1,4 +1,4 @@
-#include "pager/paging/installer.h"
+#include "pager/linux/installer.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

@@ -23,12 +23,12 @@ struct SlicesTest : testing::Test, LiveJob {
   size_t candidates() const { return cache.resident.size(); }
 
   bool emptied = false;
-  SpaceReaper reaper{job, [this] { emptied = true; }};
-  SpaceReaper::Space space = reaper.create({});
+  SpaceReaper reaper{node.slicer, [this] { emptied = true; }};
+  SpaceReaper::Space space = reaper.share(job.make_space(), {});
 };
 
 TEST_F(SlicesTest, ACopyInSlicesHasEveryPageAndTheSameAreas) {
-  const SpaceReaper::Space child = reaper.create({});
+  const SpaceReaper::Space child = reaper.share(job.make_space(), {});
   for (Range left = job::kEverywhere; !left.empty();) {
     const Range slice = space->first_slice(left);
     const size_t before = child->residency().size();

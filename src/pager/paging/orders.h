@@ -1,7 +1,9 @@
 #pragma once
 
-#include "pager/jobs/channel.h"
-#include "pager/linux/userfault.h"
+#include <functional>
+
+#include "agent/protocol.h"
+#include "pager/paging/process_memory.h"
 
 namespace pagelend::pager {
 
@@ -21,11 +23,21 @@ class Orders {
   /// Called once for each order. The state comes from the agent, and may be anything.
   using Settle = std::function<void(const Entry&, State)>;
 
-  /// Sends the memory on `channel`. Throws std::system_error.
-  Orders(Timers& timers, Channel& channel, uint64_t process);
+  /// Carries the orders out.
+  class Agent {
+   public:
+    virtual ~Agent() = default;
+    /// The first `orders` are posted. `file` is negative, or a descriptor that the caller keeps.
+    virtual void start_batch(job::Kind kind, size_t orders, int file) = 0;
+    /// Returns once the agent has ended its move, or soon if it does not.
+    virtual void await_move() = 0;
+    /// The buffer's content is no longer needed.
+    virtual void batch_settled() = 0;
+  };
+
+  Orders(job::Control& control, Agent& agent) : agent_(agent), control_(&control) {}
   Orders(const Orders&) = delete;
   Orders& operator=(const Orders&) = delete;
-  ~Orders();
 
   job::Grant& grant() { return control_->grant; }
   job::Call& call() { return control_->call; }
@@ -54,14 +66,13 @@ class Orders {
  private:
   void settle(size_t index, State state);
 
-  Channel& channel_;
+  Agent& agent_;
   job::Control* control_;
   bool busy_ = false;
   job::Kind kind_{};
   /// An order's range is emptied once it is settled.
   std::vector<Entry> orders_;
   Settle settle_;
-  Timer free_buffer_;
 };
 
 }  // namespace pagelend::pager

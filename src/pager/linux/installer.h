@@ -16,33 +16,8 @@ namespace pagelend::pager {
 /// event. Workers pass a gate for this, which the loop closes to read.
 class Installer final : WorkerPool::Queue {
  public:
-  class Client;
-  /// Where another process maps the same page of an image. It hears nothing of the result.
-  struct AlsoMapped {
-    const Client* client;
-    Userfault* userfault;
-    Range range;
-  };
-  struct Install {
-    /// For the client.
-    uint64_t key = 0;
-    Range range;
-    /// Where in the page the range's bytes start.
-    size_t offset = 0;
-    bool writable = false;
-    /// How many threads are known to wait. With none, nobody is woken.
-    size_t waiters = 0;
-    /// If set, the range maps this page of an image. Any bytes are written there first.
-    const ImageFiles* image = nullptr;
-    PageIndex image_page = 0;
-    std::vector<AlsoMapped> also;
-  };
-  class Client {
-   public:
-    virtual ~Client() = default;
-    /// A withdrawn install ends as `busy`. The page lasts for the call.
-    virtual void installed(const Install& install, Userfault::Filled filled, Bytes page) = 0;
-  };
+  using Client = ProcessMemory::Client;
+  using Install = ProcessMemory::Install;
 
   /// The node has `memory_pages`, in proportion to which pages may wait for a worker.
   Installer(WorkerPool& workers, size_t memory_pages);

@@ -1,4 +1,4 @@
-#include "pager/paging/installer.h"
+#include "pager/linux/installer.h"
 
 #include <immintrin.h>
 
@@ -23,7 +23,7 @@ Userfault::Filled copy(Userfault& userfault, const Install& install, Bytes page)
   if (install.image != nullptr) {
     if (!page.empty() && !install.image->write(install.image_page, page))
       return {.status = Status::failed};
-    for (const auto& other : install.also) other.userfault->map_image(other.range);
+    for (const auto& other : install.also) other.memory->map_image(other.range);
     return userfault.map_image(install.range);
   }
   return userfault.fill(install.range, &page[install.offset], install.writable, false);

@@ -1,36 +1,10 @@
-#include "pager/jobs/orders.h"
+#include "pager/paging/orders.h"
 
-#include <fcntl.h>
-#include <immintrin.h>
-#include <sys/mman.h>
+#include <utility>
 
 #include "core/base/check.h"
 
 namespace pagelend::pager {
-namespace {
-
-constexpr Duration kKeepBuffer = 500ms;
-/// A move takes about 10 µs. An agent that needs much longer has lost its core.
-constexpr Duration kLongestWaitForMove = 30us;
-
-}  // namespace
-
-Orders::Orders(Timers& timers, Channel& channel, uint64_t process)
-    : channel_(channel), free_buffer_(timers, [this] {
-        if (!busy_) madvise(control_->buffer.data(), control_->buffer.size(), MADV_REMOVE);
-      }) {
-  const Fd memory(must(memfd_create("pagelend", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create"));
-  must(ftruncate(memory.get(), sizeof(job::Control)), "ftruncate");
-  // A job that could shrink it would kill the daemon with SIGBUS.
-  must(fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL), "F_ADD_SEALS");
-  void* mapped =
-      mmap(nullptr, sizeof(job::Control), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
-  must(mapped == MAP_FAILED ? -1 : 0, "mmap");
-  control_ = static_cast<job::Control*>(mapped);
-  channel_.send({.kind = job::Kind::control, .process = process}, {}, memory.get());
-}
-
-Orders::~Orders() { munmap(control_, sizeof(job::Control)); }
 
 void Orders::post(job::Kind kind, std::vector<Entry> orders, Settle settle, int file) {
   PL_CHECK(!busy_ && orders.size() <= job::Control::kMaxOrders);
@@ -47,7 +21,7 @@ void Orders::post(job::Kind kind, std::vector<Entry> orders, Settle settle, int 
     shared.events = 0;
     shared.state.store(State::posted, std::memory_order_release);
   }
-  channel_.send({.kind = kind, .number = orders_.size()}, {}, file);
+  agent_.start_batch(kind, orders_.size(), file);
 }
 
 // Our bit keeps the agent from beginning another move while we wait for this one.
@@ -55,11 +29,7 @@ bool Orders::begin_reading() {
   using job::Control;
   std::atomic<uint8_t>& turn = control_->turn;
   if ((turn.fetch_or(Control::kReading) & Control::kMoving) == 0) return true;
-  const Time give_up = std::chrono::steady_clock::now() + kLongestWaitForMove;
-  while ((turn & (Control::kMoving | Control::kAwaited)) == Control::kMoving &&
-         std::chrono::steady_clock::now() < give_up) {
-    _mm_pause();
-  }
+  agent_.await_move();
   uint8_t before = turn;
   if ((before & Control::kMoving) == 0) return true;
   return !turn.compare_exchange_strong(before, Control::kMoving | Control::kAwaited) &&
@@ -105,7 +75,7 @@ bool Orders::finish() {
   }
   orders_.clear();
   busy_ = false;
-  free_buffer_.start_in(kKeepBuffer);
+  agent_.batch_settled();
   return whole;
 }
 

@@ -1,0 +1,131 @@
+#include "pager/paging/paging.h"
+
+namespace pagelend::pager {
+
+using Kind = KernelMessage::Kind;
+
+Paging::Paging(Slicer& slicer, Quota& quota, JobStatus& status, AddressSpace& space,
+               ProcessMemory& memory, Doorbell doorbell, Listener& listener)
+    : timers_(slicer.timers()),
+      quota_(quota),
+      status_(status),
+      space_(space),
+      memory_(memory),
+      doorbell_(doorbell),
+      listener_(listener),
+      loader_(timers_, quota, status, space, memory),
+      evictor_(quota, status, space, [this] { agent_ ? agent_->wake() : void(); }),
+      faults_(timers_, quota, status, space, memory, loader_, evictor_, listener),
+      changes_(slicer, status, space, memory, loader_, evictor_, *this),
+      hear_call_(timers_,
+                 [this] {
+                   on_doorbell();
+                   changes_.apply();
+                 }),
+      ring_back_(timers_, [this] { ring_back(); }) {}
+
+void Paging::attach(job::Control& control, AgentDriver::Thread& thread) {
+  agent_.emplace(timers_, quota_, status_, space_.residency(), evictor_, changes_, control, thread);
+}
+
+void Paging::detach() {
+  agent_->orders().finish();
+  agent_.reset();
+}
+
+// The kernel hands out faults before events, but a thread that caused an event has moved on by now.
+void Paging::read_messages() {
+  if (agent_ && !agent_->orders().begin_reading()) return listener_.set_reading(false);
+  listener_.set_current(false);
+  const std::span<const KernelMessage> messages = loader_.read();
+  bool doorbell = false;
+  for (const KernelMessage& message : messages) {
+    if (message.kind != Kind::fault) on_event(message);
+    doorbell |= message.kind == Kind::fault && message.fault.address == doorbell_.address;
+  }
+  if (agent_) agent_->orders().end_reading();
+  listener_.events_read();
+  if (doorbell) on_doorbell();
+  if (!changes_.empty()) changes_.apply();
+  listener_.set_current(changes_.empty());
+  for (const KernelMessage& message : messages) {
+    if (message.kind == Kind::fault) on_fault(message.fault);
+  }
+}
+
+void Paging::on_event(const KernelMessage& event) {
+  if (event.kind == Kind::discard && event.range.start == doorbell_.address) return;
+  if (!listener_.admit_event(event)) return;
+  const auto mark = [this](Range range, uint8_t what) {
+    if (agent_) agent_->orders().mark(range, what);
+  };
+  if (event.kind == Kind::fork) {
+    mark(job::kEverywhere, job::Order::kForked);
+    return changes_.add(Changes::Forked{listener_.forked(event.child)});
+  }
+  if (event.kind == Kind::discard) {
+    mark(event.range, 0);
+    return changes_.add(Changes::Discarded{event.range});
+  }
+  mark(event.range, event.kind == Kind::move ? job::Order::kMoved : job::Order::kUnmapped);
+  event.kind == Kind::move ? changes_.add(Changes::Moved{event.range, event.to})
+                           : changes_.add(Changes::Unmapped{event.range});
+}
+
+void Paging::on_fault(Fault fault) {
+  if (fault.address == doorbell_.address) return;
+  fault.seen = timers_.now();
+  if (!listener_.admit_fault(fault)) return;
+  if (!fault.protection) loader_.heard_fault(fault.address);
+  faults_.serve(fault);
+}
+
+// A call may be about addresses that another thread has just left, so it waits for that one's
+// event.
+void Paging::on_doorbell() {
+  if (!agent_) return ring_back();
+  if (memory_.has_event()) return hear_call_.start_in(kRetryDelay);
+  const job::Call& call = agent_->orders().call();
+  const uint32_t number = call.number.load(std::memory_order_acquire);
+  if (std::exchange(last_call_, number) == number) return;
+  const Call copy{call.kind, call.range, call.value};
+  if (listener_.admit_call(copy)) changes_.add(copy);
+}
+
+void Paging::applied() {
+  listener_.set_reading(true);
+  if (agent_) agent_->hold(!changes_.empty());
+  listener_.set_current(changes_.empty());
+  listener_.changes_applied();
+  faults_.serve_held();
+  listener_.held_faults_served();
+}
+
+void Paging::answer(int64_t result) {
+  if (agent_) agent_->orders().call().result = result;
+  ring_back();
+}
+
+void Paging::ring_back() {
+  const std::array<uint64_t, kOsPageBytes / sizeof(uint64_t)> page{doorbell_.number};
+  const auto filled = memory_.fill({doorbell_.address, doorbell_.address + kOsPageBytes},
+                                   std::as_bytes(std::span(page)));
+  if (filled.status == ProcessMemory::Status::busy) ring_back_.start_in(kRetryDelay);
+  if (filled.status == ProcessMemory::Status::failed) status_.fail(kNoMemoryForPage);
+}
+
+int64_t Paging::map(const Area& area) {
+  if (!memory_.watch(area.range)) return -ENOMEM;
+  space_.map(area);
+  return 0;
+}
+
+int64_t Paging::grow(Range range) {
+  const Area* below = space_.areas().find(range.start - 1);
+  if (below == nullptr || below->file || below->image) return 0;
+  Area added = *below;
+  added.range = range;
+  return map(added);
+}
+
+}  // namespace pagelend::pager

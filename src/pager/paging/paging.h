@@ -1,0 +1,98 @@
+#pragma once
+
+#include "pager/paging/agent_driver.h"
+#include "pager/paging/changes.h"
+#include "pager/paging/faults.h"
+
+namespace pagelend::pager {
+
+/// Pages one process. It reads the kernel's messages, and passes faults to Faults, and events and
+/// the agent's calls to Changes. Faults wait while changes do. It does no I/O of its own, so the
+/// simulator runs it as the daemon does.
+class Paging : Changes::Listener {
+ public:
+  /// The process that is paged. None of these may destroy the Paging.
+  class Listener : public Faults::Listener {
+   public:
+    /// While false, `read_messages` need not be called although messages wait.
+    virtual void set_reading(bool wanted) = 0;
+    /// While false, the page tables may lag behind the kernel's mappings.
+    virtual void set_current(bool current) = 0;
+    /// Sees each event as it is read. False if the process's memory is not paged.
+    virtual bool admit_event(const KernelMessage& event) = 0;
+    /// Follows the events of each read.
+    virtual void events_read() = 0;
+    /// These two give false if they have seen to it. A call comes when no event is on its way.
+    virtual bool admit_fault(Fault& fault) = 0;
+    virtual bool admit_call(const Call& call) = 0;
+    /// Takes over a child's userfaultfd. The result is called when it is the fork's turn.
+    virtual Changes::MakeChild forked(int userfaultfd) = 0;
+    /// What the range held is about to go.
+    virtual void vacating(Range range) = 0;
+    /// It is the call's turn. `answer` must follow.
+    virtual void carry_out(const Call& call) = 0;
+    /// As many changes as could be have been applied. Faults that they held up are served between
+    /// these two.
+    virtual void changes_applied() = 0;
+    virtual void held_faults_served() = 0;
+  };
+
+  /// The agent's calls come as faults on the page at `address`, which is answered with `number`.
+  struct Doorbell {
+    uintptr_t address;
+    uint64_t number;
+  };
+
+  Paging(Slicer& slicer, Quota& quota, JobStatus& status, AddressSpace& space,
+         ProcessMemory& memory, Doorbell doorbell, Listener& listener);
+  Paging(const Paging&) = delete;
+  Paging& operator=(const Paging&) = delete;
+  ~Paging() override = default;
+
+  Loader& loader() { return loader_; }
+  Evictor& evictor() { return evictor_; }
+  Faults& faults() { return faults_; }
+  Changes& changes() { return changes_; }
+  /// Null while the process has no agent.
+  AgentDriver* agent() { return agent_ ? &*agent_ : nullptr; }
+
+  /// The process has an agent from now on. Both arguments last until `detach`.
+  void attach(job::Control& control, AgentDriver::Thread& thread);
+  /// Settles the agent's orders, and forgets it.
+  void detach();
+
+  /// Call it while the kernel has messages.
+  void read_messages();
+  /// Ends the call that is being carried out.
+  void answer(int64_t result);
+  /// These two carry out the calls of their names, and give the result.
+  int64_t map(const Area& area);
+  int64_t grow(Range range);
+
+ private:
+  void vacating(Range range) override { listener_.vacating(range); }
+  void carry_out(const Call& call) override { listener_.carry_out(call); }
+  void applied() override;
+  void on_event(const KernelMessage& event);
+  void on_fault(Fault fault);
+  void on_doorbell();
+  void ring_back();
+
+  Timers& timers_;
+  Quota& quota_;
+  JobStatus& status_;
+  AddressSpace& space_;
+  ProcessMemory& memory_;
+  Doorbell doorbell_;
+  Listener& listener_;
+  Loader loader_;
+  Evictor evictor_;
+  Faults faults_;
+  Changes changes_;
+  std::optional<AgentDriver> agent_;
+  uint32_t last_call_ = 0;
+  Timer hear_call_;
+  Timer ring_back_;
+};
+
+}  // namespace pagelend::pager
