@@ -109,6 +109,23 @@ def finish(job, work):
     return json.loads((work / "report").read_text()), errors
 
 
+def test_a_swapping_job_is_listed(swapping, work):
+    def listed():
+        return json.loads(swapping.call("jobs", "--dir", swapping.dir, "--json"))
+
+    with hold(swapping, work, "holder_static", "heap", 3 * NODE_MB, 2) as job:
+        job.check()
+        wait_for(lambda: any(each["wait_us"] for each in listed()), "its waits to be told")
+        (facts,) = listed()
+        assert (facts["way"], facts["user"], facts["pid"]) == ("swap", "nobody", job.process.pid)
+        assert "holder_static heap" in facts["command"] and 0 < facts["waiting_share"] < 1
+        assert (
+            facts["resident_bytes"] <= NODE_MB * MB < facts["lent_bytes"] < facts["touched_bytes"]
+        )
+        finish(job, work)
+    wait_for(lambda: listed() == [], "the list to empty")
+
+
 def unlimit_stack():
     resource.setrlimit(resource.RLIMIT_STACK, (512 * MB, 512 * MB))
 
