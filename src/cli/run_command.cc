@@ -150,7 +150,7 @@ void add_run_command(CLI::App& app) {
       "--swap", options->swap,
       "Pages it by kernel swap alone, without the agent. It then outlives the daemon");
   command->add_flag("--or-unpaged", options->or_unpaged,
-                    "If the node is down or cannot page it, runs it unpaged, with a warning");
+                    "If the node is down or cannot page it, runs it unpaged and says so");
   command
       ->add_option("--lines", options->lines,
                    "Patches its hot loads to fetch parts of pages: while that is quicker (auto, "
