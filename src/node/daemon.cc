@@ -87,8 +87,9 @@ struct Daemon {
 void serve_site_node(const Config& config) {
   Daemon daemon(config);
   Timers& timers = daemon.loop.timers();
-  const Headroom headroom(timers, daemon.node.cache.memory, MachineMemory(),
-                          config.keep_free_bytes);
+  const Headroom headroom(timers, daemon.node.cache.memory,
+                          std::bind_front(&Lender::shed, &daemon.node.cache.lender),
+                          MachineMemory(), config.keep_free_bytes);
   const ServiceManager service_manager(timers);
   daemon.run();
 }

@@ -17,9 +17,11 @@ constexpr Duration kHurryFor = 1s;
 
 }  // namespace
 
-Headroom::Headroom(Timers& timers, Memory& memory, MachineMemory machine, uint64_t keep_free_bytes)
+Headroom::Headroom(Timers& timers, Memory& memory, Shed shed, MachineMemory machine,
+                   uint64_t keep_free_bytes)
     : timers_(timers),
       memory_(memory),
+      shed_(std::move(shed)),
       machine_(std::move(machine)),
       keep_free_bytes_(keep_free_bytes),
       look_(timers, [this] { look(); }) {
@@ -36,7 +38,7 @@ void Headroom::look() {
   doomed_ = std::min(std::max(doomed_, hurried ? surplus : 0), memory_.hosted());
   if (doomed_ > 0) {
     const size_t step = std::min(doomed_, kMostDroppedAtOnce);
-    memory_.shed_hosted(step, doomed_);
+    shed_(step, doomed_);
     doomed_ -= step;
     memory_.cap_hosted(memory_.hosted());
     look_.start_in(kBetweenSteps);

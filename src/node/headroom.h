@@ -10,13 +10,18 @@ namespace pagelend {
 /// them first spares those programs the reclaim, and tells the pages' owners.
 class Headroom {
  public:
-  Headroom(Timers& timers, Memory& memory, MachineMemory machine, uint64_t keep_free_bytes);
+  /// As Lender::shed.
+  using Shed = std::function<void(size_t pages, size_t doomed)>;
+
+  Headroom(Timers& timers, Memory& memory, Shed shed, MachineMemory machine,
+           uint64_t keep_free_bytes);
 
  private:
   void look();
 
   Timers& timers_;
   Memory& memory_;
+  Shed shed_;
   MachineMemory machine_;
   uint64_t keep_free_bytes_;
   /// While a program's demand rises quickly.

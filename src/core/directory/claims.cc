@@ -11,15 +11,18 @@ constexpr size_t kMaxRunsWhileCopying = 12;
 
 }  // namespace
 
-Claims::Claims(Surroundings& node, const SetId& set, Hints& hints, Share& share, Fetches& fetches,
+Claims::Claims(Timers& timers, Memory& memory, Refill& refill, DirectoryCounters& counters,
+               const SetId& set, Hints& hints, Share& share, Fetches& fetches,
                std::function<bool()> vouched)
-    : node_(node),
+    : timers_(timers),
+      memory_(memory),
+      counters_(counters),
       layout_(set),
       hints_(hints),
       share_(share),
       vouched_(std::move(vouched)),
-      loader_(node.refill, fetches, *this),
-      ask_again_(node.context().timers, [this] { ask_again(); }) {}
+      loader_(refill, fetches, *this),
+      ask_again_(timers, [this] { ask_again(); }) {}
 
 Claims::~Claims() {
   for (const Run run : granted_) share_.give_up(run);
@@ -75,8 +78,8 @@ bool Claims::claim(PageIndex first, PageIndex end) {
   if (!granted.empty()) {
     read(first, granted);
   } else if (!holes.empty()) {
-    claims_[first] = {holes, node_.now() + kClaimPatience};
-    ask_again_.no_later_than(node_.now() + kClaimPatience);
+    claims_[first] = {holes, timers_.now() + kClaimPatience};
+    ask_again_.no_later_than(timers_.now() + kClaimPatience);
     hints_.claim(holes);
   }
   return !granted.empty() || !holes.empty();
@@ -85,12 +88,12 @@ bool Claims::claim(PageIndex first, PageIndex end) {
 void Claims::ask_again() {
   for (auto next = claims_.begin(); next != claims_.end();) {
     auto& [first, claim] = *next++;
-    if (node_.now() >= claim.ask_again) {
+    if (timers_.now() >= claim.ask_again) {
       if (claim.tries++ == kMaxTries || !can_load()) {
         loader_.read(claims_.extract(first).key(), {});
         continue;
       }
-      claim.ask_again = node_.now() + kClaimPatience;
+      claim.ask_again = timers_.now() + kClaimPatience;
       hints_.claim(claim.runs);
     }
     ask_again_.no_later_than(claim.ask_again);
@@ -130,17 +133,15 @@ void Claims::loaded(PageIndex index, const Fetched& fetched) {
   const Run run = index / kRunPages;
   Read& read = reads_.at(run);
   if (!fetched.bytes.empty()) {
-    read.frames[index % kRunPages] = fetched.frame != nullptr
-                                         ? *fetched.frame
-                                         : node_.borrowing.memory.copy_to_frame(fetched.bytes);
+    read.frames[index % kRunPages] =
+        fetched.frame != nullptr ? *fetched.frame : memory_.copy_to_frame(fetched.bytes);
   }
   if (--read.awaited > 0) return;
   std::vector<Frame> frames = std::move(reads_.extract(run).mapped().frames);
   if (!vouched_() || !std::ranges::all_of(frames, &Frame::operator bool)) {
     return share_.give_up(run);
   }
-  (fetched.outcome == Outcome::disk ? node_.counters.loaded : node_.counters.copied) +=
-      frames.size();
+  (fetched.outcome == Outcome::disk ? counters_.loaded : counters_.copied) += frames.size();
   share_.place(run, std::move(frames), hints_.holders(run));
 }
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/directory/hints.h"
+#include "core/directory/report.h"
 #include "core/directory/share.h"
 #include "core/owner/bulk_loader.h"
 
@@ -14,7 +15,8 @@ namespace pagelend {
 class Claims : BulkLoader::Source {
  public:
   /// `vouched` is as in SharedContent.
-  Claims(Surroundings& node, const SetId& set, Hints& hints, Share& share, Fetches& fetches,
+  Claims(Timers& timers, Memory& memory, Refill& refill, DirectoryCounters& counters,
+         const SetId& set, Hints& hints, Share& share, Fetches& fetches,
          std::function<bool()> vouched);
   ~Claims() override;
 
@@ -55,7 +57,9 @@ class Claims : BulkLoader::Source {
   void read(PageIndex first, const std::vector<Run>& runs);
   void ask_again();
 
-  Surroundings& node_;
+  Timers& timers_;
+  Memory& memory_;
+  DirectoryCounters& counters_;
   Layout layout_;
   Hints& hints_;
   Share& share_;

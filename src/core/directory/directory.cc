@@ -4,7 +4,12 @@ namespace pagelend {
 
 Directory::Directory(Borrowing& borrowing, Refill& refill, Lender& lender,
                      const std::vector<Peer>& members, Duration epoch)
-    : node_{borrowing, refill, members, epoch}, home_(node_), holdings_(node_, lender) {
+    : borrowing_(borrowing),
+      refill_(refill),
+      homes_(members, borrowing.links),
+      epoch_(epoch),
+      home_(borrowing.context, homes_, counters_, epoch),
+      holdings_(borrowing.context, homes_, borrowing.placement, counters_, epoch, lender) {
   borrowing.context.router.on<Entries>([this](const Peer& from, Entries& entries, Bytes) {
     const auto found = readers_.find(entries.reader);
     if (found != readers_.end()) found->second->receive(from, entries);
@@ -16,11 +21,11 @@ std::unique_ptr<PageSet> Directory::open(const SetId& set, std::unique_ptr<PageC
   const auto finished = [this, set] { shares_.erase(set); };
   std::unique_ptr<Share>& share = shares_[set];
   if (!share) {
-    share = std::make_unique<Share>(node_, holdings_, set, std::move(cipher), std::move(name),
-                                    finished);
+    share = std::make_unique<Share>(borrowing_, homes_, kept_runs_, epoch_, holdings_, set,
+                                    std::move(cipher), std::move(name), finished);
   }
-  return std::make_unique<SharedSet>(node_, readers_, ++last_reader_, set, share->open(),
-                                     std::move(content));
+  return std::make_unique<SharedSet>(borrowing_, refill_, homes_, counters_, epoch_, readers_,
+                                     ++last_reader_, set, share->open(), std::move(content));
 }
 
 SharedSetReports Directory::report() const {

@@ -20,11 +20,17 @@ class Directory {
   std::unique_ptr<PageSet> open(const SetId& set, std::unique_ptr<PageCipher> cipher,
                                 std::unique_ptr<SharedContent> content, std::string name);
 
-  const DirectoryCounters& counters() const { return node_.counters; }
+  const DirectoryCounters& counters() const { return counters_; }
   SharedSetReports report() const;
 
  private:
-  Surroundings node_;
+  Borrowing& borrowing_;
+  Refill& refill_;
+  Homes homes_;
+  Duration epoch_;
+  DirectoryCounters counters_;
+  /// Runs that readers on this node keep in its own memory.
+  size_t kept_runs_ = 0;
   Home home_;
   Holdings holdings_;
   std::map<SetId, std::unique_ptr<Share>> shares_;

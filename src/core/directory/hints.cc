@@ -12,8 +12,13 @@ constexpr Duration kBetweenDoubts = 10ms;
 
 }  // namespace
 
-Hints::Hints(Surroundings& node, const SetId& set, uint32_t reader, std::function<bool()> can_copy)
-    : node_(node),
+Hints::Hints(Context& context, Links& links, const Homes& homes, DirectoryCounters& counters,
+             Duration epoch, const SetId& set, uint32_t reader, std::function<bool()> can_copy)
+    : context_(context),
+      links_(links),
+      homes_(homes),
+      counters_(counters),
+      epoch_(epoch),
       layout_(set),
       reader_(reader),
       can_copy_(std::move(can_copy)),
@@ -28,7 +33,7 @@ std::span<const Entries::Copy> Hints::copies(Run run) const {
 // load.
 std::optional<Peer> Hints::holder(Run run) const {
   const auto cost = [this](const Entries::Copy& copy) {
-    return std::pair(node_.borrowing.links.health(copy.holder), holders_.at(copy.holder).fetches);
+    return std::pair(links_.health(copy.holder), holders_.at(copy.holder).fetches);
   };
   const auto all = copies(run);
   const auto best = std::ranges::min_element(all, {}, cost);
@@ -50,24 +55,24 @@ std::optional<Peer> Hints::former_holder(Run run) const {
 
 bool Hints::loading(Run run) const {
   const Known& shard = shards_[layout_.shard_of(run).number];
-  return node_.now() < shard.answered + kTrustSteady &&
+  return context_.now() < shard.answered + kTrustSteady &&
          std::ranges::binary_search(shard.loading, run);
 }
 
 void Hints::used(Run run, const Peer& holder) {
-  const Time now = node_.now();
+  const Time now = context_.now();
   if (now >= epoch_ends_) {
     fetches_before_ = std::exchange(fetches_, 0);
-    epoch_ends_ = now + node_.epoch;
+    epoch_ends_ = now + epoch_;
     for (auto& [peer, each] : holders_) each.fetches /= 2;
   }
   ++fetches_;
   ++holders_.at(holder).fetches;
   const Known& shard = known(run);
   if (now < shard.awaited_until) return;
-  if (node_.borrowing.links.health(holder) != Health::answering) {
+  if (links_.health(holder) != Health::answering) {
     if (now > shard.answered + kBetweenDoubts) ask(run, {.doubted = holder});
-  } else if (now > shard.answered + (shard.changing ? kTrustSteady : node_.epoch)) {
+  } else if (now > shard.answered + (shard.changing ? kTrustSteady : epoch_)) {
     ask(run, {});
   }
 }
@@ -78,7 +83,7 @@ void Hints::refute(Run run, const Peer& holder) {
   std::erase(rest, Entries::Copy{run, holder});
   replace_copies(shard, std::move(rest));
   shard.changing = true;
-  if (refuted_.try_emplace({run, holder}, node_.now() + kRefutedFor).second) {
+  if (refuted_.try_emplace({run, holder}, context_.now() + kRefutedFor).second) {
     shard.answered = Time::min();
     ask(run, {.doubted = holder});
   }
@@ -86,9 +91,10 @@ void Hints::refute(Run run, const Peer& holder) {
 
 bool Hints::inquire(Run run) {
   const Known& shard = known(run);
-  if (node_.now() < shard.answered + (shard.changing ? kTrustChanging : kTrustSteady)) return false;
-  if (node_.now() >= shard.awaited_until) ask(run, {});
-  return node_.borrowing.links.health(node_.home(layout_.shard_of(run))) == Health::answering;
+  if (context_.now() < shard.answered + (shard.changing ? kTrustChanging : kTrustSteady))
+    return false;
+  if (context_.now() >= shard.awaited_until) ask(run, {});
+  return links_.health(homes_.for_reading(layout_.shard_of(run))) == Health::answering;
 }
 
 void Hints::claim(std::vector<Run> runs) {
@@ -97,25 +103,24 @@ void Hints::claim(std::vector<Run> runs) {
 }
 
 void Hints::ask(Run run, LookUp request) {
-  Links& links = node_.borrowing.links;
   for (const Entries::Copy& copy : copies(run)) {
-    if (links.health(copy.holder) == Health::lost) request.doubted = copy.holder;
+    if (links_.health(copy.holder) == Health::lost) request.doubted = copy.holder;
   }
   request.shard = layout_.shard_of(run);
   request.reader = reader_;
   request.can_copy = can_copy_();
   request.fetches = std::max(fetches_, fetches_before_);
   request.holders = static_cast<uint32_t>(holders_.size());
-  const Peer home = node_.home(request.shard);
-  node_.context().router.send(home, request);
-  links.asked(home);
-  known(run).awaited_until = node_.now() + links.patience(home);
-  ++node_.counters.lookups;
+  const Peer home = homes_.for_reading(request.shard);
+  context_.router.send(home, request);
+  links_.asked(home);
+  known(run).awaited_until = context_.now() + links_.patience(home);
+  ++counters_.lookups;
 }
 
 void Hints::receive(const Peer& from, Entries& entries) {
-  node_.borrowing.links.heard(from);
-  const Time now = node_.now();
+  links_.heard(from);
+  const Time now = context_.now();
   std::erase_if(refuted_, [&](const auto& each) { return each.second <= now; });
   bool disputed = false;
   std::erase_if(entries.copies, [&](const Entries::Copy& copy) {
@@ -126,7 +131,7 @@ void Hints::receive(const Peer& from, Entries& entries) {
   if (!entries.settled) {
     // A new home may not have heard from a holder that this reader knows to be there.
     for (const Entries::Copy& copy : shard.copies) {
-      if (node_.borrowing.links.health(copy.holder) != Health::lost) entries.copies.push_back(copy);
+      if (links_.health(copy.holder) != Health::lost) entries.copies.push_back(copy);
     }
   }
   std::ranges::sort(entries.copies);

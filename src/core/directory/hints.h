@@ -3,8 +3,9 @@
 #include <optional>
 #include <unordered_map>
 
+#include "core/directory/homes.h"
 #include "core/directory/messages.h"
-#include "core/directory/surroundings.h"
+#include "core/directory/report.h"
 
 namespace pagelend {
 
@@ -13,7 +14,8 @@ namespace pagelend {
 class Hints {
  public:
   /// `can_copy` is asked for each lookup.
-  Hints(Surroundings& node, const SetId& set, uint32_t reader, std::function<bool()> can_copy);
+  Hints(Context& context, Links& links, const Homes& homes, DirectoryCounters& counters,
+        Duration epoch, const SetId& set, uint32_t reader, std::function<bool()> can_copy);
 
   /// One of the run's holders, and never a lost one.
   std::optional<Peer> holder(Run run) const;
@@ -57,7 +59,11 @@ class Hints {
   void ask(Run run, LookUp request);
   void replace_copies(Known& shard, std::vector<Entries::Copy> copies);
 
-  Surroundings& node_;
+  Context& context_;
+  Links& links_;
+  const Homes& homes_;
+  DirectoryCounters& counters_;
+  Duration epoch_;
   Layout layout_;
   uint32_t reader_;
   std::function<bool()> can_copy_;

@@ -13,21 +13,26 @@ constexpr Duration kToDropRun = 50us;
 
 }  // namespace
 
-Holdings::Holdings(Surroundings& node, Lender& lender)
-    : node_(node),
+Holdings::Holdings(Context& context, const Homes& homes, Placement& placement,
+                   DirectoryCounters& counters, Duration epoch, Lender& lender)
+    : context_(context),
+      homes_(homes),
+      placement_(placement),
+      counters_(counters),
+      epoch_(epoch),
       pages_(lender.pages()),
-      tending_(node.context().timers),
-      drops_(node.context().timers),
-      announce_(node.context().timers,
+      tending_(context.timers),
+      drops_(context.timers),
+      announce_(context.timers,
                 [this] {
                   for (const ShardId& id : std::exchange(changed_, {})) announce(id);
                 }),
-      repeat_(node.context().timers,
+      repeat_(context.timers,
               [this] {
                 for (const ShardId& id : std::exchange(grown_, {})) changed(id);
               }),
-      drop_retired_(node.context().timers, [this] { drop_retired(); }),
-      epoch_(node.context().timers, [this] { end_epoch(); }) {
+      drop_retired_(context.timers, [this] { drop_retired(); }),
+      end_epoch_(context.timers, [this] { end_epoch(); }) {
   lender.shared_page_stored = [this](const auto& key) { stored(key); };
   lender.shared_page_served = [this](const auto& key) { served(key); };
   lender.shared_page_dropped = [this](const auto& key) { drop(key.set, key.index / kRunPages); };
@@ -35,7 +40,7 @@ Holdings::Holdings(Surroundings& node, Lender& lender)
     Store* found = store(key.set);
     return found != nullptr ? found->encrypted(key.index) : Bytes{};
   };
-  Router& router = node.context().router;
+  Router& router = context.router;
   router.on<AskHolder>([this](const Peer& from, const AskHolder& ask, Bytes) {
     // The asker may be a home only in its own view of the members.
     if (HeldShard* shard = find(ask.shard)) shard->told.back() = from;
@@ -67,7 +72,7 @@ Holdings::HeldShard* Holdings::find(const ShardId& id) {
 void Holdings::stored(const HostedPages::Key& key) {
   const Layout layout(key.set);
   const Run run = key.index / kRunPages;
-  epoch_.no_later_than(node_.now() + node_.epoch);
+  end_epoch_.no_later_than(context_.now() + epoch_);
   if (run >= layout.runs() || pages_.mask(key.set, run) != layout.mask_of(run)) {
     arriving_.emplace(key.set, run);
     return;
@@ -84,7 +89,7 @@ void Holdings::served(const HostedPages::Key& key) {
   if (found == shard->runs.end()) return;
   ++found->second.now;
   ++sets_.at(key.set).load.now;
-  ++node_.counters.served;
+  ++counters_.served;
 }
 
 void Holdings::add(const SetId& set, Run run) {
@@ -94,9 +99,9 @@ void Holdings::add(const SetId& set, Run run) {
   if (sets_[set].shards[id.number].runs.try_emplace(run).second) {
     changed(id);
     grown_.insert(id);
-    repeat_.no_later_than(node_.now() + kRepeatAfter);
+    repeat_.no_later_than(context_.now() + kRepeatAfter);
   }
-  epoch_.no_later_than(node_.now() + node_.epoch);
+  end_epoch_.no_later_than(context_.now() + epoch_);
 }
 
 bool Holdings::holds(const SetId& set, Run run) {
@@ -110,12 +115,12 @@ void Holdings::retire(const SetId& set, Run run) {
   find(id)->runs.erase(run);
   changed(id);
   if (Store* found = store(set)) found->retire(run);
-  retired_.push_back({node_.now() + node_.epoch * 5 / 4, {set, run}});
+  retired_.push_back({context_.now() + epoch_ * 5 / 4, {set, run}});
   drop_retired_.no_later_than(retired_.front().first);
 }
 
 void Holdings::drop_retired() {
-  for (; !retired_.empty() && retired_.front().first <= node_.now(); retired_.pop_front()) {
+  for (; !retired_.empty() && retired_.front().first <= context_.now(); retired_.pop_front()) {
     const auto [set, run] = retired_.front().second;
     if (!holds(set, run)) drop(set, run);
   }
@@ -143,14 +148,14 @@ void Holdings::changed(const ShardId& id) {
 void Holdings::members_changed() {
   for (const auto& [set, held] : sets_) {
     for (const auto& [number, shard] : held.shards) {
-      if (shard.told != node_.homes({set, number})) changed({set, number});
+      if (shard.told != homes_.of({set, number})) changed({set, number});
     }
   }
 }
 
 // Former homes hear of it once more, so that they do not go on naming a run that has just left.
 void Holdings::announce(const ShardId& id) {
-  const std::array<Peer, 2> homes = node_.homes(id);
+  const std::array<Peer, 2> homes = homes_.of(id);
   std::set<Peer> listeners(homes.begin(), homes.end());
   Announce message{.shard = id, .reads = store(id.set) != nullptr};
   if (HeldShard* shard = find(id)) {
@@ -163,7 +168,7 @@ void Holdings::announce(const ShardId& id) {
     if (shard->runs.empty()) held.shards.erase(id.number);
     if (held.shards.empty()) sets_.erase(id.set);
   }
-  for (const Peer& home : listeners) node_.context().router.send(home, message);
+  for (const Peer& home : listeners) context_.router.send(home, message);
 }
 
 void Holdings::end_epoch() {
@@ -175,7 +180,7 @@ void Holdings::end_epoch() {
   for (auto& [set, held] : sets_) {
     held.load.before = std::exchange(held.load.now, 0);
     held.idle_epochs = held.load.before == 0 ? held.idle_epochs + 1 : 0;
-    if (held.idle_epochs >= kEpochsToUnused && !dropping && node_.borrowing.placement.scarce())
+    if (held.idle_epochs >= kEpochsToUnused && !dropping && placement_.scarce())
       make_way(set, held);
     if (behind) continue;
     for (auto& [number, shard] : held.shards) {
@@ -183,7 +188,7 @@ void Holdings::end_epoch() {
                    [this, id = ShardId{set, number}] { end_epoch(id); });
     }
   }
-  if (!sets_.empty() || !overdue_.empty()) epoch_.start_in(node_.epoch);
+  if (!sets_.empty() || !overdue_.empty()) end_epoch_.start_in(epoch_);
 }
 
 // No lease ends a shared set, and owners load nothing in bulk while memory is scarce. So a set that

@@ -1,8 +1,9 @@
 #pragma once
 
 #include "core/directory/backlog.h"
+#include "core/directory/homes.h"
 #include "core/directory/messages.h"
-#include "core/directory/surroundings.h"
+#include "core/directory/report.h"
 #include "core/lender/lender.h"
 
 namespace pagelend {
@@ -25,7 +26,8 @@ class Holdings {
     virtual Bytes encrypted(PageIndex index) = 0;
   };
 
-  Holdings(Surroundings& node, Lender& lender);
+  Holdings(Context& context, const Homes& homes, Placement& placement, DirectoryCounters& counters,
+           Duration epoch, Lender& lender);
 
   /// At most one for a set. Null takes it away.
   void set_store(const SetId& set, Store* store);
@@ -71,7 +73,11 @@ class Holdings {
   void end_epoch();
   void end_epoch(const ShardId& id);
 
-  Surroundings& node_;
+  Context& context_;
+  const Homes& homes_;
+  Placement& placement_;
+  DirectoryCounters& counters_;
+  Duration epoch_;
   HostedPages& pages_;
   std::map<SetId, HeldSet> sets_;
   std::map<SetId, Store*> stores_;
@@ -86,7 +92,7 @@ class Holdings {
   std::set<ShardId> grown_;
   Timer repeat_;
   Timer drop_retired_;
-  Timer epoch_;
+  Timer end_epoch_;
 };
 
 }  // namespace pagelend

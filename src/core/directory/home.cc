@@ -7,23 +7,26 @@ constexpr Duration kToBalance = 100us;
 
 }  // namespace
 
-Home::Home(Surroundings& node)
-    : node_(node),
-      balances_(node.context().timers),
-      sweep_(node.context().timers, [this] { sweep(); }) {
-  Router& router = node.context().router;
+Home::Home(Context& context, const Homes& homes, DirectoryCounters& counters, Duration epoch)
+    : context_(context),
+      homes_(homes),
+      counters_(counters),
+      epoch_(epoch),
+      balances_(context.timers),
+      sweep_(context.timers, [this] { sweep(); }) {
+  Router& router = context.router;
   router.on<Announce>([this](const Peer& from, Announce& announce, Bytes) {
     if (announce.runs.size() > Layout::kMaxShardRuns) return;
     if (Shard* found = shard(announce.shard)) {
-      found->announced(from, std::move(announce), node_.now());
+      found->announced(from, std::move(announce), context_.now());
     }
   });
   router.on<LookUp>([this, &router](const Peer& from, const LookUp& request, Bytes) {
     if (request.claims.size() > Layout::kSpanRuns) return;
     Shard* found = shard(request.shard);
     if (found == nullptr) return;
-    router.send(from, found->look_up(from, request, node_.now()));
-    if (found->doubt(request.doubted, node_.now())) {
+    router.send(from, found->look_up(from, request, context_.now()));
+    if (found->doubt(request.doubted, context_.now())) {
       router.send(request.doubted, AskHolder{request.shard});
     }
   });
@@ -35,19 +38,17 @@ Home::Home(Surroundings& node)
 
 Shard* Home::shard(const ShardId& id) {
   if (shards_.size() >= kMaxShards && !shards_.contains(id)) return nullptr;
-  sweep_.no_later_than(node_.now() + node_.epoch / 2);
-  return &shards_.try_emplace(id, id, node_.epoch, node_.now()).first->second;
+  sweep_.no_later_than(context_.now() + epoch_ / 2);
+  return &shards_.try_emplace(id, id, epoch_, context_.now()).first->second;
 }
 
-bool Home::is_first_home(const ShardId& id) const {
-  return node_.homes(id).front() == node_.context().self;
-}
+bool Home::is_first_home(const ShardId& id) const { return homes_.of(id).front() == context_.self; }
 
 void Home::sweep() {
   balancing_ = !balancing_ && balances_.empty();
   for (auto each = shards_.begin(); each != shards_.end();) {
     auto& [id, entries] = *each;
-    if (!entries.expire(node_.now())) {
+    if (!entries.expire(context_.now())) {
       each = shards_.erase(each);
       continue;
     }
@@ -56,15 +57,15 @@ void Home::sweep() {
     }
     ++each;
   }
-  if (!shards_.empty()) sweep_.start_in(node_.epoch / 2);
+  if (!shards_.empty()) sweep_.start_in(epoch_ / 2);
 }
 
 void Home::balance(const ShardId& id) {
   const auto found = shards_.find(id);
   if (found == shards_.end()) return;
-  for (const auto& [run, holder] : found->second.balance(node_.now())) {
-    node_.context().router.send(holder, RetireRun{id.set, run});
-    node_.counters.surplus_dropped += Layout(id.set).pages_in(run);
+  for (const auto& [run, holder] : found->second.balance(context_.now())) {
+    context_.router.send(holder, RetireRun{id.set, run});
+    counters_.surplus_dropped += Layout(id.set).pages_in(run);
   }
 }
 

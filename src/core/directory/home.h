@@ -1,8 +1,9 @@
 #pragma once
 
 #include "core/directory/backlog.h"
+#include "core/directory/homes.h"
+#include "core/directory/report.h"
 #include "core/directory/shard.h"
-#include "core/directory/surroundings.h"
 
 namespace pagelend {
 
@@ -12,7 +13,7 @@ class Home {
   /// Messages about further shards are ignored, and their readers use the disk.
   static constexpr size_t kMaxShards = 65536;
 
-  explicit Home(Surroundings& node);
+  Home(Context& context, const Homes& homes, DirectoryCounters& counters, Duration epoch);
   void report(SharedSetReports& reports) const;
 
  private:
@@ -21,7 +22,10 @@ class Home {
   void sweep();
   void balance(const ShardId& id);
 
-  Surroundings& node_;
+  Context& context_;
+  const Homes& homes_;
+  DirectoryCounters& counters_;
+  Duration epoch_;
   std::map<ShardId, Shard> shards_;
   /// Sweeps come twice an epoch, and every other one balances.
   bool balancing_ = false;

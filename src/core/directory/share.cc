@@ -16,33 +16,37 @@ constexpr Duration kBetweenTurns = 200us;
 
 }  // namespace
 
-Share::Share(Surroundings& node, Holdings& holdings, const SetId& set,
-             std::unique_ptr<PageCipher> cipher, std::string name, std::function<void()> finished)
-    : node_(node),
+Share::Share(Borrowing& borrowing, const Homes& homes, size_t& kept_runs, Duration epoch,
+             Holdings& holdings, const SetId& set, std::unique_ptr<PageCipher> cipher,
+             std::string name, std::function<void()> finished)
+    : borrowing_(borrowing),
+      homes_(homes),
+      kept_runs_(kept_runs),
+      epoch_(epoch),
       holdings_(holdings),
       layout_(set),
       cipher_(std::move(cipher)),
       name_(std::move(name)),
       pushes_(
-          node.borrowing, set, *cipher_,
+          borrowing, set, *cipher_,
           [this](Run run, auto frames, bool placed) { pushed(run, std::move(frames), placed); }),
       finished_(std::move(finished)),
-      adoptions_(node.context().timers),
-      leave_(node.context().timers, [this] { leave(); }),
-      review_(node.context().timers, [this] { review(); }) {
+      adoptions_(borrowing.context.timers),
+      leave_(borrowing.context.timers, [this] { leave(); }),
+      review_(borrowing.context.timers, [this] { review(); }) {
   holdings_.set_store(set, this);
-  review_.start_in(node.epoch);
+  review_.start_in(epoch);
 }
 
 Share::~Share() {
   holdings_.set_store(layout_.set(), nullptr);
-  node_.kept_runs -= kept_.size() + retired_.size();
+  kept_runs_ -= kept_.size() + retired_.size();
 }
 
 std::shared_ptr<Share> Share::open() {
   if (openings_++ == 0) {
     leave_.cancel();
-    const size_t most = node_.borrowing.memory.limit() / kMemoryParts / kRunPages;
+    const size_t most = borrowing_.memory.limit() / kMemoryParts / kRunPages;
     for (const RunMask each : holdings_.hosted_pages().runs(layout_.set(), most)) hosted(each.run);
   }
   return {this, [](Share* share) {
@@ -64,9 +68,9 @@ void Share::leave() {
 }
 
 void Share::hand_over(Run run) {
-  const Memory& memory = node_.borrowing.memory;
+  const Memory& memory = borrowing_.memory;
   for (PageIndex index = run * kRunPages; Frame & frame : kept_.at(run)) {
-    const auto page = std::span(node_.borrowing.encrypted).first(memory.hosted_page_bytes());
+    const auto page = std::span(borrowing_.encrypted).first(memory.hosted_page_bytes());
     cipher_->encrypt_for_lender({layout_.set(), index}, frame.bytes(), page);
     frame = {};
     if (memory.room_to_host() == 0 || memory.awaited() > 0) {
@@ -89,8 +93,7 @@ Frame Share::held(PageIndex index) const {
 Bytes Share::encrypted(PageIndex index) {
   const Frame frame = held(index);
   if (!frame) return {};
-  const auto out =
-      std::span(node_.borrowing.encrypted).first(node_.borrowing.memory.encrypted_page_bytes());
+  const auto out = std::span(borrowing_.encrypted).first(borrowing_.memory.encrypted_page_bytes());
   cipher_->encrypt({layout_.set(), index}, frame.bytes(), out);
   return out;
 }
@@ -98,7 +101,7 @@ Bytes Share::encrypted(PageIndex index) {
 void Share::keep(Run run, std::vector<Frame> frames) {
   drop(run);
   kept_.emplace(run, std::move(frames));
-  ++node_.kept_runs;
+  ++kept_runs_;
   holdings_.add(layout_.set(), run);
 }
 
@@ -106,10 +109,10 @@ void Share::retire(Run run) {
   if (auto entry = kept_.extract(run)) retired_.emplace(run, std::move(entry.mapped()));
 }
 
-void Share::drop(Run run) { node_.kept_runs -= kept_.erase(run) + retired_.erase(run); }
+void Share::drop(Run run) { kept_runs_ -= kept_.erase(run) + retired_.erase(run); }
 
 bool Share::memory_allows(size_t runs) const {
-  return (node_.kept_runs + runs) * kRunPages <= node_.borrowing.memory.limit() / kMemoryParts;
+  return (kept_runs_ + runs) * kRunPages <= borrowing_.memory.limit() / kMemoryParts;
 }
 
 bool Share::may_keep(size_t runs) const {
@@ -118,7 +121,7 @@ bool Share::may_keep(size_t runs) const {
 }
 
 bool Share::has_place(Age age) const {
-  return (node_.now() >= no_place_until_ && node_.borrowing.placement.would_place(age)) ||
+  return (borrowing_.context.now() >= no_place_until_ && borrowing_.placement.would_place(age)) ||
          may_keep(pushes_.runs() + 1);
 }
 
@@ -127,11 +130,12 @@ void Share::place(Run run, std::vector<Frame> frames, std::vector<Peer> holders)
 }
 
 void Share::give_up(Run run) {
-  node_.context().router.send(node_.home(layout_.shard_of(run)), GiveUpRun{layout_.set(), run});
+  borrowing_.context.router.send(homes_.for_reading(layout_.shard_of(run)),
+                                 GiveUpRun{layout_.set(), run});
 }
 
 void Share::pushed(Run run, std::vector<Frame> frames, bool placed) {
-  if (!placed) no_place_until_ = node_.now() + kPauseAfterRefusal;
+  if (!placed) no_place_until_ = borrowing_.context.now() + kPauseAfterRefusal;
   if (moving_ == run) {
     moving_.reset();
     if (placed) holdings_.retire(layout_.set(), run);
@@ -163,20 +167,19 @@ void Share::adopt_hosted(Run run) {
 }
 
 bool Share::adopt(Run run) {
-  Borrowing& borrowing = node_.borrowing;
   HostedPages& pages = holdings_.hosted_pages();
   std::vector<Frame> frames;
   for (PageIndex index = run * kRunPages; frames.size() < layout_.pages_in(run); ++index) {
     const auto page = pages.get({layout_.set(), index});
     if (!page) return false;
-    auto end = borrowing.encrypted.begin();
+    auto end = borrowing_.encrypted.begin();
     for (const Bytes piece : *page) end = std::ranges::copy(piece, end).out;
-    if (!cipher_->decrypt({layout_.set(), index}, Bytes(borrowing.encrypted.begin(), end),
-                          borrowing.plain)) {
+    if (!cipher_->decrypt({layout_.set(), index}, Bytes(borrowing_.encrypted.begin(), end),
+                          borrowing_.plain)) {
       return false;
     }
     pages.erase({layout_.set(), index});
-    frames.push_back(borrowing.memory.copy_to_frame(borrowing.plain));
+    frames.push_back(borrowing_.memory.copy_to_frame(borrowing_.plain));
   }
   keep(run, std::move(frames));
   return true;
@@ -184,8 +187,8 @@ bool Share::adopt(Run run) {
 
 // A share costs nothing while the node has memory to spare.
 void Share::review() {
-  review_.start_in(node_.epoch / 2);
-  const Memory& memory = node_.borrowing.memory;
+  review_.start_in(epoch_ / 2);
+  const Memory& memory = borrowing_.memory;
   if (openings_ == 0 || memory.room() > memory.limit() / kMemoryParts) return;
   move_to_lenders();
   for (size_t left = kRunsInTurn; !moving_ && readers_ < kReadersToKeep - 1 && !kept_.empty();
@@ -196,13 +199,13 @@ void Share::review() {
 }
 
 void Share::move_to_lenders() {
-  if (moving_ || kept_.empty() || node_.now() < no_place_until_ ||
-      !node_.borrowing.placement.would_place(kAgeBuckets - 1)) {
+  if (moving_ || kept_.empty() || borrowing_.context.now() < no_place_until_ ||
+      !borrowing_.placement.would_place(kAgeBuckets - 1)) {
     return;
   }
   const auto& [run, frames] = *kept_.begin();
   moving_ = run;
-  pushes_.push(run, frames, {node_.context().self});
+  pushes_.push(run, frames, {borrowing_.context.self});
 }
 
 void Share::report(SharedSetReport& report) const {

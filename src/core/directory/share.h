@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/directory/holdings.h"
+#include "core/directory/report.h"
 #include "core/directory/run_pushes.h"
 
 namespace pagelend {
@@ -11,8 +12,9 @@ namespace pagelend {
 /// check.
 class Share : Holdings::Store {
  public:
-  Share(Surroundings& node, Holdings& holdings, const SetId& set,
-        std::unique_ptr<PageCipher> cipher, std::string name, std::function<void()> finished);
+  Share(Borrowing& borrowing, const Homes& homes, size_t& kept_runs, Duration epoch,
+        Holdings& holdings, const SetId& set, std::unique_ptr<PageCipher> cipher, std::string name,
+        std::function<void()> finished);
   Share(const Share&) = delete;
   Share& operator=(const Share&) = delete;
   ~Share() override;
@@ -56,7 +58,10 @@ class Share : Holdings::Store {
   void review();
   void move_to_lenders();
 
-  Surroundings& node_;
+  Borrowing& borrowing_;
+  const Homes& homes_;
+  size_t& kept_runs_;
+  Duration epoch_;
   Holdings& holdings_;
   Layout layout_;
   std::unique_ptr<PageCipher> cipher_;

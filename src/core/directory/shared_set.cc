@@ -12,23 +12,29 @@ constexpr Duration kBetweenLooks = 2ms;
 
 }  // namespace
 
-SharedSet::SharedSet(Surroundings& node, Readers& readers, uint32_t reader, const SetId& set,
-                     std::shared_ptr<Share> share, std::unique_ptr<SharedContent> content)
-    : node_(node),
+SharedSet::SharedSet(Borrowing& borrowing, Refill& refill, const Homes& homes,
+                     DirectoryCounters& counters, Duration epoch, Readers& readers, uint32_t reader,
+                     const SetId& set, std::shared_ptr<Share> share,
+                     std::unique_ptr<SharedContent> content)
+    : borrowing_(borrowing),
+      homes_(homes),
+      counters_(counters),
       readers_(readers),
       reader_(reader),
       layout_(set),
       share_(std::move(share)),
       content_(std::move(content)),
-      hints_(node, set, reader, [this] { return claims_.can_copy(); }),
-      fetches_(node.borrowing, set, share_->cipher(), *content_, *this),
-      claims_(node, set, hints_, *share_, fetches_, [this] { return content_->vouched(); }),
-      look_again_(node.context().timers, [this] { look_again(); }) {
+      hints_(borrowing.context, borrowing.links, homes, counters, epoch, set, reader,
+             [this] { return claims_.can_copy(); }),
+      fetches_(borrowing, set, share_->cipher(), *content_, *this),
+      claims_(borrowing.context.timers, borrowing.memory, refill, counters, set, hints_, *share_,
+              fetches_, [this] { return content_->vouched(); }),
+      look_again_(borrowing.context.timers, [this] { look_again(); }) {
   readers_.emplace(reader, this);
 }
 
 SharedSet::~SharedSet() {
-  node_.borrowing.lines.leave(*this);
+  borrowing_.lines.leave(*this);
   readers_.erase(reader_);
 }
 
@@ -41,15 +47,15 @@ bool SharedSet::fetch_line(const LineRequest& request,
   const bool counts = ++lines_ % (kPageBytes / kLineBytes) == 0;
   if (holder) {
     if (counts) hints_.used(run, *holder);
-    return node_.borrowing.lines.ask(*this, *holder, 0, request, receiver);
+    return borrowing_.lines.ask(*this, *holder, 0, request, receiver);
   }
   const bool asking = hints_.inquire(run);
   const auto lost = lost_copy(request.page);
-  if (!lost || node_.borrowing.mirrors.find(lost->lender, set_id(), request.page) == nullptr) {
+  if (!lost || borrowing_.mirrors.find(lost->lender, set_id(), request.page) == nullptr) {
     return false;
   }
   if (counts && !asking) claims_.missed(run, true);
-  return node_.borrowing.lines.ask(*this, lost->lender, 0, request, receiver);
+  return borrowing_.lines.ask(*this, lost->lender, 0, request, receiver);
 }
 
 std::optional<Fetches::Copy> SharedSet::lost_copy(PageIndex index) {
@@ -74,7 +80,7 @@ Fetches::Whereabouts SharedSet::locate(PageIndex index, Urgency urgency) {
   const Run run = index / kRunPages;
   if (const std::optional<Peer> holder = hints_.holder(run)) {
     hints_.used(run, *holder);
-    ++node_.counters.fetches;
+    ++counters_.fetches;
     return {.copy = Fetches::Copy{*holder}};
   }
   return {.looking = !claims_.reading(run) && worth_waiting(index, urgency)};
@@ -84,14 +90,14 @@ Fetches::Whereabouts SharedSet::locate(PageIndex index, Urgency urgency) {
 bool SharedSet::worth_waiting(PageIndex index, Urgency urgency) {
   const Run run = index / kRunPages;
   const bool home_answers =
-      node_.borrowing.links.health(node_.home(layout_.shard_of(run))) == Health::answering;
+      borrowing_.links.health(homes_.for_reading(layout_.shard_of(run))) == Health::answering;
   if (urgency == Urgency::fault && home_answers && claims_.covers_fault(run)) {
     detour(index);
     return true;
   }
   const bool asking = hints_.inquire(run);
   if (urgency == Urgency::guess) return false;
-  const bool patient = node_.now() < detour(index).until;
+  const bool patient = borrowing_.context.now() < detour(index).until;
   if (asking) return patient;
   if (urgency == Urgency::fault) hasten_span(run);
   claims_.missed(run, urgency == Urgency::fault);
@@ -103,35 +109,36 @@ void SharedSet::hasten_span(Run run) {
   const PageIndex first = run / Layout::kSpanRuns * Backing::kMaxReadPages;
   for (auto each = detours_.lower_bound(first);
        each != detours_.end() && each->first - first < Backing::kMaxReadPages; ++each) {
-    each->second.until = std::min(each->second.until, node_.now() + kStalledPatience);
+    each->second.until = std::min(each->second.until, borrowing_.context.now() + kStalledPatience);
   }
 }
 
 SharedSet::Detour& SharedSet::detour(PageIndex index) {
-  look_again_.no_later_than(node_.now() + kBetweenLooks);
-  return detours_.try_emplace(index, Detour{node_.now() + kLoadPatience}).first->second;
+  look_again_.no_later_than(borrowing_.context.now() + kBetweenLooks);
+  return detours_.try_emplace(index, Detour{borrowing_.context.now() + kLoadPatience})
+      .first->second;
 }
 
 // A page that fails its check once was damaged on its way. If it fails twice, the holder's kernel
 // has taken it.
 void SharedSet::failed(PageIndex index, const Fetches::Copy& copy, Fetches::Failure failure) {
   const Run run = index / kRunPages;
-  ++node_.counters.wasted_fetches;
+  ++counters_.wasted_fetches;
   Detour& way = detour(index);
   if (failure == Fetches::Failure::rejected) {
     way.rejected = !way.rejected;
     if (way.rejected) return;
-    node_.context().router.send(copy.lender, DropRun{layout_.set(), run});
+    borrowing_.context.router.send(copy.lender, DropRun{layout_.set(), run});
   }
   hints_.refute(run, copy.lender);
 }
 
 void SharedSet::arrived(PageIndex index, const Fetched& fetched, Urgency /*urgency*/) {
   const size_t detoured = detours_.erase(index);
-  if (fetched.outcome == Outcome::disk) ++node_.counters.from_disk;
+  if (fetched.outcome == Outcome::disk) ++counters_.from_disk;
   if (fetched.outcome != Outcome::remote) return;
-  ++node_.counters.arrived;
-  node_.counters.arrived_indirectly += detoured;
+  ++counters_.arrived;
+  counters_.arrived_indirectly += detoured;
 }
 
 void SharedSet::receive(const Peer& from, Entries& entries) {
@@ -145,7 +152,7 @@ void SharedSet::receive(const Peer& from, Entries& entries) {
 void SharedSet::look_again() {
   std::erase_if(detours_, [this](const auto& each) { return !fetches_.pending(each.first); });
   if (detours_.empty()) return;
-  look_again_.no_later_than(node_.now() + kBetweenLooks);
+  look_again_.no_later_than(borrowing_.context.now() + kBetweenLooks);
   std::vector<PageIndex> indexes;
   indexes.reserve(detours_.size());
   for (const auto& [index, way] : detours_) indexes.push_back(index);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/directory/claims.h"
+#include "core/directory/report.h"
 
 namespace pagelend {
 
@@ -19,7 +20,8 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   /// The open sets of a node, by the number that their lookups carry.
   using Readers = std::map<uint32_t, SharedSet*>;
 
-  SharedSet(Surroundings& node, Readers& readers, uint32_t reader, const SetId& set,
+  SharedSet(Borrowing& borrowing, Refill& refill, const Homes& homes, DirectoryCounters& counters,
+            Duration epoch, Readers& readers, uint32_t reader, const SetId& set,
             std::shared_ptr<Share> share, std::unique_ptr<SharedContent> content);
   ~SharedSet() override;
 
@@ -56,7 +58,9 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
   void hasten_span(Run run);
   void look_again();
 
-  Surroundings& node_;
+  Borrowing& borrowing_;
+  const Homes& homes_;
+  DirectoryCounters& counters_;
   Readers& readers_;
   uint32_t reader_;
   Layout layout_;

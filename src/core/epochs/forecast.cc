@@ -18,18 +18,13 @@ size_t notable(const Memory& memory) { return std::min<size_t>(memory.limit() / 
 
 Forecast::Forecast(Timers& timers, Duration epoch, Memory& memory,
                    std::function<void(bool rose)> grew)
-    : timers_(timers),
+    : Watcher(memory),
+      timers_(timers),
       epoch_(epoch),
       memory_(memory),
       grew_(std::move(grew)),
-      passed_on_(std::move(memory.demand_grew)),
       lingering_since_(timers.now()),
-      marked_(timers.now()) {
-  memory.demand_grew = [this] {
-    passed_on_();
-    watch();
-  };
-}
+      marked_(timers.now()) {}
 
 void Forecast::review() {
   const double epochs =
@@ -63,7 +58,7 @@ void Forecast::gave_up(size_t pages) {
   foreseen_ = std::max(0.0, foreseen_ - static_cast<double>(pages));
 }
 
-void Forecast::watch() {
+void Forecast::demand_grew() {
   const size_t own = memory_.own();
   if (own + std::max(own, notable(memory_)) < own_at_mark_) {
     own_at_mark_ = own;

@@ -5,15 +5,10 @@
 namespace pagelend {
 
 /// Foresees a node's own demand: what it has used lately, is growing into or has been promised.
-class Forecast {
+class Forecast final : private Memory::Watcher {
  public:
   /// `grew` is called when own demand grows or is promised, and told if the forecast rose.
-  /// Construct this after whoever sets Memory::demand_grew, which it passes on to.
   Forecast(Timers& timers, Duration epoch, Memory& memory, std::function<void(bool rose)> grew);
-
-  Forecast(const Forecast&) = delete;
-  Forecast& operator=(const Forecast&) = delete;
-  ~Forecast() { memory_.demand_grew = std::move(passed_on_); }
 
   /// Call it about once an epoch.
   void review();
@@ -28,7 +23,7 @@ class Forecast {
   void gave_up(size_t pages);
 
  private:
-  void watch();
+  void demand_grew() override;
 
   /// Where the growth since the last mark leads in one more epoch. Sets a new mark.
   double extrapolate();
@@ -37,7 +32,6 @@ class Forecast {
   Duration epoch_;
   Memory& memory_;
   std::function<void(bool rose)> grew_;
-  std::function<void()> passed_on_;
   double foreseen_ = 0;
   Time lingering_since_;
   Time growing_until_{};

@@ -105,7 +105,7 @@ void Offer::give_back() {
   if (!in_the_way()) return;
   if (const size_t over = less(memory_.hosted(), limit_.value_or(memory_.hosted()));
       over > 0 && surplus_ == Surplus::drop) {
-    memory_.shed_hosted(std::min(over, DroppedPages::kMaxPages), 0);
+    lender_.shed(std::min(over, DroppedPages::kMaxPages), 0);
   } else {
     lender_.give_back();
   }

@@ -3,7 +3,8 @@
 namespace pagelend {
 
 Lender::Lender(Context& context, Memory& memory, Duration epoch)
-    : context_(context),
+    : Guest(memory, Rank::hosted),
+      context_(context),
       memory_(memory),
       pages_(context.timers, memory),
       leases_(context, pages_, epoch),
@@ -18,21 +19,25 @@ Lender::Lender(Context& context, Memory& memory, Duration epoch)
   router.on<Probe>([this](const Peer& from, Probe&, Bytes) {
     context_.router.send(from, Probed{room_to_tell()});
   });
-  memory.drop_hosted = [this](size_t pages) {
-    const size_t before = pages_.size();
-    for (auto oldest = pages_.oldest(); oldest && before - pages_.size() < pages;
-         oldest = pages_.oldest()) {
-      drop(oldest->first);
-    }
-    counters_.reclaimed += before - pages_.size();
-  };
-  memory.shed_hosted = [this](size_t pages, size_t doomed) {
-    pages_.wipe_outermost(doomed);
-    for (auto key = pages_.outermost(); key && pages-- > 0; key = pages_.outermost()) {
-      drop(*key);
-      ++counters_.reclaimed;
-    }
-  };
+}
+
+void Lender::give_way() {
+  const size_t pages = memory_.surplus_hosted();
+  if (pages == 0) return;
+  const size_t before = pages_.size();
+  for (auto oldest = pages_.oldest(); oldest && before - pages_.size() < pages;
+       oldest = pages_.oldest()) {
+    drop(oldest->first);
+  }
+  counters_.reclaimed += before - pages_.size();
+}
+
+void Lender::shed(size_t pages, size_t doomed) {
+  pages_.wipe_outermost(doomed);
+  for (auto key = pages_.outermost(); key && pages-- > 0; key = pages_.outermost()) {
+    drop(*key);
+    ++counters_.reclaimed;
+  }
 }
 
 void Lender::set_terms(Terms terms) {

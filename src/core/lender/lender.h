@@ -42,7 +42,7 @@ struct LenderCounters {
 
 /// Hosts other nodes' encrypted pages. It may refuse or drop any page at any time, and tells the
 /// owner as a courtesy.
-class Lender {
+class Lender final : private Memory::Guest {
  public:
   Lender(Context& context, Memory& memory, Duration epoch);
 
@@ -51,6 +51,9 @@ class Lender {
   /// Drops a message's worth of the oldest pages. Private ones go to their owner, who can place
   /// them elsewhere without a disk read. That takes time, so own demand never waits for it.
   void give_back();
+  /// For an emergency: drops the pages that are the quickest to go, whatever their age. It also
+  /// frees the memory of the first `doomed`, all of which the caller must shed before long.
+  void shed(size_t pages, size_t doomed);
   /// How many more pages it takes now.
   size_t room() const;
   /// Hosted pages by the time since their last use. Costs no scan.
@@ -71,6 +74,7 @@ class Lender {
   std::function<Bytes(const HostedPages::Key&)> find_elsewhere;
 
  private:
+  void give_way() override;
   void serve(const Peer& from, const FetchPages& fetch);
   void serve(const Peer& from, const FetchLines& fetch);
   void host(const Peer& from, const PushPages& push, Bytes payload);

@@ -51,7 +51,7 @@ void Memory::charge(size_t pages, std::function<void()> charged) {
   }
   awaited_ += pages;
   waiters_.push_back({pages, std::move(charged)});
-  if (demand_grew) demand_grew();
+  tell_watchers();
 }
 
 void Memory::charge_ahead(size_t pages, std::function<void()> charged) {
@@ -59,15 +59,14 @@ void Memory::charge_ahead(size_t pages, std::function<void()> charged) {
   awaited_ += pages;
   waiters_.insert(waiters_.begin() + waiters_ahead_++, {pages, std::move(charged)});
   wake_waiters_.soon();
-  if (demand_grew) demand_grew();
+  tell_watchers();
 }
 
 void Memory::force_charge(size_t pages) {
   own_ += pages;
-  drop_surplus_hosted();
-  if (filled) filled();
+  make_guests_give_way(Guest::Rank::hosted);
   cool_frames();
-  if (demand_grew) demand_grew();
+  tell_watchers();
 }
 
 void Memory::charge_unbidden(size_t pages) {
@@ -110,13 +109,17 @@ Frame Memory::copy_to_frame(Bytes page) {
 
 void Memory::cap_hosted(size_t pages) {
   hosted_cap_ = pages;
-  drop_surplus_hosted();
+  make_guests_give_way(Guest::Rank::hosted);
 }
 
-void Memory::drop_surplus_hosted() {
-  const size_t allowed = std::min(lendable(), hosted_cap_);
-  if (hosted_ > allowed) drop_hosted(hosted_ - allowed);
-  drop_surplus_replicas();
+void Memory::make_guests_give_way(Guest::Rank first) {
+  for (Guest* guest : std::span(guests_).subspan(static_cast<size_t>(first))) {
+    if (guest != nullptr) guest->give_way();
+  }
+}
+
+void Memory::tell_watchers() {
+  for (Watcher* watcher : watchers_) watcher->demand_grew();
 }
 
 // A node that is evicting frees frames in bursts, and needs as many again a moment later. Each trip

@@ -45,6 +45,42 @@ class Frame {
 /// dropped to make room for it, and only the node's own pages can make it wait.
 class Memory {
  public:
+  /// Pages in memory that own demand has left. A node has at most one guest of each rank.
+  class Guest {
+   public:
+    /// Each may use only what those before it leave.
+    enum class Rank : uint8_t { hosted, replicas, victims };
+
+    Guest(const Guest&) = delete;
+    Guest& operator=(const Guest&) = delete;
+    /// Less is left for it. It drops what no longer fits, before it returns.
+    virtual void give_way() = 0;
+
+   protected:
+    Guest(Memory& memory, Rank rank) : place_(memory.guests_[static_cast<size_t>(rank)]) {
+      place_ = this;
+    }
+    virtual ~Guest() { place_ = nullptr; }
+
+   private:
+    Guest*& place_;
+  };
+
+  /// Hears whenever own demand grows. No watcher may depend on having heard before another.
+  class Watcher {
+   public:
+    Watcher(const Watcher&) = delete;
+    Watcher& operator=(const Watcher&) = delete;
+    virtual void demand_grew() = 0;
+
+   protected:
+    explicit Watcher(Memory& memory) : all_(memory.watchers_) { all_.push_back(this); }
+    virtual ~Watcher() { std::erase(all_, this); }
+
+   private:
+    std::vector<Watcher*>& all_;
+  };
+
   Memory(Timers& timers, size_t limit_pages, size_t page_bytes);
 
   size_t page_bytes() const { return page_bytes_; }
@@ -95,6 +131,9 @@ class Memory {
   void charge_unbidden(size_t pages);
   void release(size_t pages);
 
+  /// For demand that grows without a charge, such as when pages can no longer be evicted.
+  void tell_watchers();
+
   /// Never fails or waits. Use it in exchange for a charge, or for a few dozen pages in transit.
   Frame take_frame();
   Frame copy_to_frame(Bytes page);
@@ -112,28 +151,16 @@ class Memory {
   size_t room_to_host() const {
     return std::min(free(), hosted_cap_ - std::min(hosted_, hosted_cap_));
   }
+  /// The hosted pages that no longer fit.
+  size_t surplus_hosted() const { return hosted_ - std::min({hosted_, lendable(), hosted_cap_}); }
   void set_hosted(size_t pages) {
     if (std::exchange(hosted_, pages) >= pages) return;
-    drop_surplus_replicas();
-    if (filled) filled();
+    make_guests_give_way(Guest::Rank::replicas);
     cool_frames();
   }
   void set_replicas(size_t pages) {
     if (std::exchange(replicas_, pages) < pages) cool_frames();
   }
-
-  /// Set by the lender: drops at least that many hosted pages before it returns.
-  std::function<void(size_t pages)> drop_hosted;
-  /// Set by the replicas' store: less is free, and that many replicas must go before it returns.
-  std::function<void(size_t pages)> replicas_crowded;
-  /// Set by the owner, whose victim cache lies in unused frames: called whenever those become
-  /// fewer.
-  std::function<void()> filled;
-  /// The same for an emergency: it drops those that are the quickest to go, whatever their age. It
-  /// also frees the memory of the first `doomed`, all of which the caller must shed before long.
-  std::function<void(size_t pages, size_t doomed)> shed_hosted;
-  /// Set by the resident set: called whenever own demand grows.
-  std::function<void()> demand_grew;
 
  private:
   friend class Frame;
@@ -154,10 +181,7 @@ class Memory {
     return (room() + std::min(room(), reserve_)) * page_bytes_ /
            (page_bytes_ + line_tags_bytes(page_bytes_));
   }
-  void drop_surplus_hosted();
-  void drop_surplus_replicas() {
-    if (replicas_ > 0) replicas_crowded(replicas_ - std::min(replicas_, free()));
-  }
+  void make_guests_give_way(Guest::Rank first);
   void cool_frames();
   void serve_waiters();
   void serve_first_waiter();
@@ -175,6 +199,8 @@ class Memory {
   std::deque<Waiter> waiters_;
   /// This many of the first came by `charge_ahead`.
   ptrdiff_t waiters_ahead_ = 0;
+  std::array<Guest*, 3> guests_{};
+  std::vector<Watcher*> watchers_;
   Timer wake_waiters_;
   Arena frames_;
   std::vector<FrameUse> frame_uses_;

@@ -19,20 +19,21 @@ constexpr Duration kIdleAfter = 2s;
 }  // namespace
 
 ResidentSet::ResidentSet(Context& context, Memory& memory)
-    : context_(context),
+    : Watcher(memory),
+      context_(context),
       memory_(memory),
       batch_(eviction_batch(memory.limit())),
       headroom_(2 * batch_),
       evict_(context.timers, [this] { evict_ahead(); }),
-      unblock_(context.timers, [this] { unblock(); }) {
-  memory_.demand_grew = [this] {
-    if (shortfall() > 0) evict_.no_later_than(pressed() ? context_.now() : evicted_at_ + kSettling);
-    if (memory_.awaited() == 0) {
-      unblock_.cancel();
-    } else {
-      unblock_.no_later_than(context_.now() + kLongestBlock);
-    }
-  };
+      unblock_(context.timers, [this] { unblock(); }) {}
+
+void ResidentSet::demand_grew() {
+  if (shortfall() > 0) evict_.no_later_than(pressed() ? context_.now() : evicted_at_ + kSettling);
+  if (memory_.awaited() == 0) {
+    unblock_.cancel();
+  } else {
+    unblock_.no_later_than(context_.now() + kLongestBlock);
+  }
 }
 
 ResidenceId Tenant::attach(Residence& residence) {
@@ -65,7 +66,7 @@ void Tenant::add(ResidenceId residence, uint64_t key, PageUse& use, Arrival arri
   policy_.add(residence, key, use);
   ++set_.size_;
   ++set_.arrivals_;
-  set_.memory_.demand_grew();
+  set_.memory_.tell_watchers();
 }
 
 void Tenant::touch(PageUse& use) {
@@ -80,7 +81,7 @@ void Tenant::remove(PageUse& use) {
   --set_.size_;
   set_.ages_.remove(use.stamp, set_.context_.now());
   policy_.remove(use);
-  set_.memory_.demand_grew();
+  set_.memory_.tell_watchers();
 }
 
 void Tenant::keep(ResidenceId residence, uint64_t key, PageUse& use) {
@@ -127,12 +128,12 @@ void ResidentSet::shed(size_t pages) {
 
 void ResidentSet::add_headroom(ptrdiff_t pages) {
   headroom_ += static_cast<size_t>(pages);
-  memory_.demand_grew();
+  memory_.tell_watchers();
 }
 
 void ResidentSet::add_fixed(ptrdiff_t pages) {
   fixed_ += static_cast<size_t>(pages);
-  memory_.demand_grew();
+  memory_.tell_watchers();
 }
 
 // A dirty victim frees nothing until it is written, so evicting goes on until a sixteenth of memory

@@ -78,7 +78,7 @@ class Tenant {
 /// The ages of a node's own resident pages, and the choice of how many go and whose. It evicts a
 /// little ahead of need, in batches, from the end of a batch of events and never from within one of
 /// its calls. It does not charge or release memory: the residence does.
-class ResidentSet {
+class ResidentSet final : private Memory::Watcher {
  public:
   using ResidenceId = pagelend::ResidenceId;
   using Arrival = Tenant::Arrival;
@@ -115,6 +115,7 @@ class ResidentSet {
 
  private:
   friend class Tenant;
+  void demand_grew() override;
   enum class Need : uint8_t { own, guests };
 
   void count_reuse(const PageUse& use);

@@ -7,8 +7,8 @@ namespace pagelend {
 Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement& placement,
              PageCipher& cipher, Duration epoch)
     : borrowing_(context, memory, placement),
-      refill_(borrowing_, resident),
-      victim_cache_(borrowing_,
+      refill_(context.timers, memory, borrowing_.counters, resident),
+      victim_cache_(context.timers, memory, placement, borrowing_.pushes, borrowing_.counters,
                     [this](const SetId& set, PageIndex index, Frame frame, Age age) {
                       sets_.at(set)->place(index, std::move(frame), age);
                     }),

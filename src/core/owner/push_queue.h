@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "core/owner/borrowing.h"
 #include "core/owner/room_questions.h"
 
 namespace pagelend {
@@ -68,7 +69,7 @@ class PushQueue : PushClient::Pusher {
   Pages waiting_;
   Pages sent_;
   std::map<Ticket, Flight> flights_;
-  RoomQuestions questions_{borrowing_, *this};
+  RoomQuestions questions_{borrowing_.placement, borrowing_.pushes, *this};
   /// Waiting pages leave in order of index, from here, wrapping around.
   PageIndex cursor_ = 0;
 };

@@ -18,15 +18,17 @@ constexpr Duration kLongestRest = 3200ms;
 
 // Loads in the background take under a sixteenth of the node. Those that faults wait for may take
 // a quarter of a small one, since each of up to 32 threads needs a buffer.
-Refill::Refill(Borrowing& borrowing, ResidentSet& resident)
-    : borrowing_(borrowing),
+Refill::Refill(Timers& timers, Memory& memory, OwnerCounters& counters, ResidentSet& resident)
+    : timers_(timers),
+      memory_(memory),
+      counters_(counters),
       resident_(resident),
       buffer_pages_(std::bit_floor(static_cast<PageIndex>(
-          std::clamp<size_t>(borrowing.memory.limit() / 64, kRunPages, Backing::kMaxReadPages)))),
-      most_background_loads_(std::clamp<size_t>(borrowing.memory.limit() * 3 / 64 / buffer_pages_,
-                                                1, kMaxBackgroundLoads)),
-      most_pages_(std::max<size_t>(borrowing.memory.limit() / 4, buffer_pages_)),
-      turns_(borrowing.context.timers, [this] { give_turns(); }) {}
+          std::clamp<size_t>(memory.limit() / 64, kRunPages, Backing::kMaxReadPages)))),
+      most_background_loads_(
+          std::clamp<size_t>(memory.limit() * 3 / 64 / buffer_pages_, 1, kMaxBackgroundLoads)),
+      most_pages_(std::max<size_t>(memory.limit() / 4, buffer_pages_)),
+      turns_(timers, [this] { give_turns(); }) {}
 
 void Refill::wake(BulkLoader& loader) {
   if (std::ranges::find(waiting_, &loader) != waiting_.end()) return;
@@ -41,7 +43,7 @@ void Refill::begin_load(bool background) {
 
 void Refill::release(size_t pages) {
   charged_pages_ -= pages;
-  borrowing_.memory.release(pages);
+  memory_.release(pages);
   resident_.add_fixed(-static_cast<ptrdiff_t>(pages));
 }
 
@@ -71,19 +73,19 @@ void Refill::give_turns() {
   const bool all_rest = std::ranges::all_of(waiting_, &BulkLoader::rests);
   keep_buffers(all_rest ? 0 : std::clamp<size_t>(faults_on_disk(), 1, kMaxSpareBuffers));
   if (waiting_.empty()) return;
-  turns_.no_later_than(all_rest ? rest_until_ : borrowing_.context.now() + kBetweenTurns);
+  turns_.no_later_than(all_rest ? rest_until_ : timers_.now() + kBetweenTurns);
 }
 
 // Placement's word is a guess. While pages find no lender after all, reading more is wasted.
 void Refill::review_placement() {
-  if (!not_placed_ || borrowing_.counters.not_placed - *not_placed_ <= buffer_pages_ / 4) return;
+  if (!not_placed_ || counters_.not_placed - *not_placed_ <= buffer_pages_ / 4) return;
   rest_ = recently_rested() ? std::clamp(2 * rest_, kFirstRest, kLongestRest) : kFirstRest;
-  rest_until_ = borrowing_.context.now() + rest_;
+  rest_until_ = timers_.now() + rest_;
   not_placed_.reset();
 }
 
 bool Refill::recently_rested() const {
-  return rest_ > 0ms && borrowing_.context.now() < rest_until_ + 2 * rest_;
+  return rest_ > 0ms && timers_.now() < rest_until_ + 2 * rest_;
 }
 
 // One buffer is awaited at a time, so a fault waits for memory behind one at most.
@@ -93,7 +95,7 @@ void Refill::keep_buffers(size_t wanted) {
       charged_pages_ + buffer_pages_ > most_pages_) {
     return;
   }
-  Memory& memory = borrowing_.memory;
+  Memory& memory = memory_;
   const auto charged = [this] {
     awaited_pages_ -= kRunPages;
     charged_pages_ += kRunPages;

@@ -4,7 +4,7 @@
 
 #include "core/base/lifetime.h"
 #include "core/memory/resident_set.h"
-#include "core/owner/borrowing.h"
+#include "core/owner/counters.h"
 
 namespace pagelend {
 
@@ -18,7 +18,7 @@ class Refill {
   /// A long read of this many pages keeps a disk about as busy as a fault does.
   static constexpr size_t kEarnedByFault = 512;
 
-  Refill(Borrowing& borrowing, ResidentSet& resident);
+  Refill(Timers& timers, Memory& memory, OwnerCounters& counters, ResidentSet& resident);
   Refill(const Refill&) = delete;
   Refill& operator=(const Refill&) = delete;
   ~Refill() { release(spare_pages_); }
@@ -41,17 +41,19 @@ class Refill {
   /// The faults that wait for the disk, in sets that are being loaded.
   size_t faults_on_disk() const;
   /// Whether private pages have lately found no lender, so that reading more would be wasted.
-  bool rests() const { return borrowing_.context.now() < rest_until_; }
+  bool rests() const { return timers_.now() < rest_until_; }
   bool recently_rested() const;
   /// Call it as a load of private pages begins. It rests if many then find no lender.
-  void watch_placement() { not_placed_ = borrowing_.counters.not_placed; }
+  void watch_placement() { not_placed_ = counters_.not_placed; }
 
  private:
   void give_turns();
   void review_placement();
   void keep_buffers(size_t wanted);
 
-  Borrowing& borrowing_;
+  Timers& timers_;
+  Memory& memory_;
+  OwnerCounters& counters_;
   ResidentSet& resident_;
   PageIndex buffer_pages_;
   size_t most_background_loads_;

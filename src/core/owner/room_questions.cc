@@ -9,18 +9,18 @@ constexpr uint8_t kMaxInRow = 3;
 
 bool RoomQuestions::ask(size_t pages, Age age) {
   if (open_) return true;
-  const auto lender = asked_ < kMaxInRow ? borrowing_.placement.draw_to_ask(age) : std::nullopt;
+  const auto lender = asked_ < kMaxInRow ? placement_.draw_to_ask(age) : std::nullopt;
   if (!lender) return false;
   ++asked_;
-  open_ = {borrowing_.pushes.ask(pusher_, *lender, pages), *lender};
+  open_ = {pushes_.ask(pusher_, *lender, pages), *lender};
   return true;
 }
 
 bool RoomQuestions::answered(Ticket ticket, uint8_t pages) {
   if (!open_ || open_->first != ticket) return false;
-  borrowing_.placement.granted(open_->second, pages);
+  placement_.granted(open_->second, pages);
   open_.reset();
-  borrowing_.pushes.wake(pusher_);
+  pushes_.wake(pusher_);
   return true;
 }
 

@@ -1,14 +1,14 @@
 #pragma once
 
-#include "core/owner/borrowing.h"
+#include "core/owner/push_client.h"
 
 namespace pagelend {
 
 /// A pusher's questions for room, for when it has no budget: one at a time, and a few in a row.
 class RoomQuestions {
  public:
-  RoomQuestions(Borrowing& borrowing, PushClient::Pusher& pusher)
-      : borrowing_(borrowing), pusher_(pusher) {}
+  RoomQuestions(Placement& placement, PushClient& pushes, PushClient::Pusher& pusher)
+      : placement_(placement), pushes_(pushes), pusher_(pusher) {}
 
   /// Whether an answer is on its way. The pusher is woken when it comes, or does not.
   bool ask(size_t pages, Age age);
@@ -18,7 +18,8 @@ class RoomQuestions {
   void start_over() { asked_ = 0; }
 
  private:
-  Borrowing& borrowing_;
+  Placement& placement_;
+  PushClient& pushes_;
   PushClient::Pusher& pusher_;
   std::optional<std::pair<Ticket, Peer>> open_;
   uint8_t asked_ = 0;

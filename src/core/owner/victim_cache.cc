@@ -12,14 +12,16 @@ constexpr size_t kMostReserves = 4;
 
 }  // namespace
 
-VictimCache::VictimCache(Borrowing& borrowing, PassOn pass_on)
-    : borrowing_(borrowing),
-      memory_(borrowing.memory),
+VictimCache::VictimCache(Timers& timers, Memory& memory, Placement& placement, PushClient& pushes,
+                         OwnerCounters& counters, PassOn pass_on)
+    : Guest(memory, Rank::victims),
+      memory_(memory),
+      placement_(placement),
+      pushes_(pushes),
+      counters_(counters),
       pass_on_(std::move(pass_on)),
       reserve_(memory_.limit() - memory_.usable()),
-      timer_(borrowing.context.timers, [this] { pass_on_surplus(); }) {
-  memory_.filled = [this] { give_way(); };
-}
+      timer_(timers, [this] { pass_on_surplus(); }) {}
 
 void VictimCache::keep(const SetId& set, PageIndex index, Bytes page, Age age) {
   Frame frame = memory_.take_prepaid_frame();
@@ -52,15 +54,14 @@ void VictimCache::give_way() {
   while (size() > memory_.unused()) {
     const Age age = pages_.front().age;
     erase(places_.find(pages_.front().key));
-    ++borrowing_.counters.not_placed;
-    if (borrowing_.placement.would_place(age))
-      margin_ = std::min(margin_ + 1, static_cast<double>(reserve_));
+    ++counters_.not_placed;
+    if (placement_.would_place(age)) margin_ = std::min(margin_ + 1, static_cast<double>(reserve_));
   }
   if (surplus() > 0) timer_.soon();
 }
 
 size_t VictimCache::surplus() const {
-  const size_t soon_unused = memory_.unused() + borrowing_.pushes.pages_in_flight();
+  const size_t soon_unused = memory_.unused() + pushes_.pages_in_flight();
   const size_t fitting = soon_unused - std::min(soon_unused, static_cast<size_t>(margin_));
   return size() - std::min({size(), fitting, kMostReserves * reserve_});
 }

@@ -3,7 +3,8 @@
 #include <list>
 #include <map>
 
-#include "core/owner/borrowing.h"
+#include "core/memory/memory.h"
+#include "core/owner/push_client.h"
 
 namespace pagelend {
 
@@ -11,15 +12,13 @@ namespace pagelend {
 /// free for pages in transit and for evicting ahead. When all idle memory is taken, each spares
 /// some page from being on disk only. They are not charged. The oldest are passed on just before
 /// their frames are needed, and dropped if demand comes faster, so nothing ever waits for them.
-class VictimCache {
+class VictimCache final : private Memory::Guest {
  public:
   /// Never called from within a charge.
   using PassOn = std::function<void(const SetId& set, PageIndex index, Frame frame, Age age)>;
 
-  VictimCache(Borrowing& borrowing, PassOn pass_on);
-  VictimCache(const VictimCache&) = delete;
-  VictimCache& operator=(const VictimCache&) = delete;
-  ~VictimCache() { memory_.filled = nullptr; }
+  VictimCache(Timers& timers, Memory& memory, Placement& placement, PushClient& pushes,
+              OwnerCounters& counters, PassOn pass_on);
 
   /// Keeps a copy of a page that is not here yet.
   void keep(const SetId& set, PageIndex index, Bytes page, Age age);
@@ -31,6 +30,7 @@ class VictimCache {
   size_t size() const { return pages_.size(); }
 
  private:
+  void give_way() override;
   using Key = std::pair<SetId, PageIndex>;
   struct Page {
     Key key;
@@ -39,13 +39,14 @@ class VictimCache {
   };
   using Places = std::map<Key, std::list<Page>::iterator>;
 
-  void give_way();
   size_t surplus() const;
   void pass_on_surplus();
   Places::iterator erase(Places::iterator place);
 
-  Borrowing& borrowing_;
   Memory& memory_;
+  Placement& placement_;
+  PushClient& pushes_;
+  OwnerCounters& counters_;
   PassOn pass_on_;
   size_t reserve_;
   /// The frames that are left empty for demand that comes during a push. Each drop widens it.

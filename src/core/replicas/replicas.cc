@@ -11,16 +11,13 @@ constexpr Duration kBetweenSlices = 200us;
 }  // namespace
 
 Replicas::Replicas(Context& context, Memory& memory, std::function<uint32_t()> room)
-    : context_(context),
+    : Guest(memory, Rank::replicas),
+      context_(context),
       memory_(memory),
       room_(std::move(room)),
       keep_free_(memory.limit()),
       pages_(context.timers, memory, HostedPages::Kind::replicas),
       tidy_(context.timers, [this] { tidy(); }) {
-  memory.replicas_crowded = [this](size_t pages) {
-    drop_outermost(pages);
-    if (pages_.size() > allowed()) tidy_.soon();
-  };
   Router& router = context.router;
   router.on<PushReplicas>(
       [this](const Peer& from, auto& push, Bytes payload) { take(from, push, payload); });
@@ -33,6 +30,13 @@ Replicas::Replicas(Context& context, Memory& memory, std::function<uint32_t()> r
     found->second.expires = context_.now();
     tidy_.soon();
   });
+}
+
+void Replicas::give_way() {
+  const size_t pages = memory_.replicas();
+  if (pages == 0) return;
+  drop_outermost(pages - std::min(pages, memory_.free()));
+  if (pages_.size() > allowed()) tidy_.soon();
 }
 
 void Replicas::keep_free(size_t pages) {

@@ -11,13 +11,10 @@ namespace pagelend {
 
 /// The replicas that this node keeps as other lenders' mirror. They lie in memory that still counts
 /// as free, and go, unannounced, as soon as anything else wants it.
-class Replicas {
+class Replicas final : private Memory::Guest {
  public:
   /// `room` is what the lender tells owners.
   Replicas(Context& context, Memory& memory, std::function<uint32_t()> room);
-  Replicas(const Replicas&) = delete;
-  Replicas& operator=(const Replicas&) = delete;
-  ~Replicas() { memory_.replicas_crowded = nullptr; }
 
   /// They leave this much of the free memory alone.
   void keep_free(size_t pages);
@@ -25,6 +22,7 @@ class Replicas {
   HostedPages* serve(const SetId& set);
 
  private:
+  void give_way() override;
   struct Held {
     Peer lender;
     Time expires;

@@ -62,11 +62,7 @@ Machine::Machine(World& world, Verdict& verdict, NodeIndex index, NodeOptions op
 
 void Machine::start() {
   life_ = std::make_unique<Life>(world_, verdict_, index_, options_);
-  auto& demand_grew = life_->node.cache.memory.demand_grew;
-  demand_grew = [this, first = std::move(demand_grew)] {
-    first();
-    if (life_) check_ledger();
-  };
+  life_->ledger_check.emplace(*this);
   if (!volume_) return;
   life_->clients.push_back(
       std::make_unique<VolumeClient>(life_->node, life_->opener, options_.epochs, *volume_));

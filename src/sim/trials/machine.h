@@ -44,11 +44,21 @@ class Machine {
   bool stalled_since(Time time) const;
 
  private:
+  struct LedgerCheck final : Memory::Watcher {
+    explicit LedgerCheck(Machine& checked)
+        : Watcher(checked.node()->cache.memory), machine(checked) {}
+    void demand_grew() override {
+      if (machine.life_) machine.check_ledger();
+    }
+
+    Machine& machine;
+  };
   struct Life {
     Life(World& world, Verdict& verdict, NodeIndex index, const NodeOptions& options)
         : node(world, verdict, index, options) {}
 
     Node node;
+    std::optional<LedgerCheck> ledger_check;
     DeadlineChecker opener{node};
     volume::Witness witness{node.cache.context.router};
     std::list<std::unique_ptr<Client>> clients;

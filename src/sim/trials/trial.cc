@@ -161,8 +161,8 @@ class Trial {
   // A job that overflows by a quarter, in a cluster that is otherwise empty.
   void check_lending_works() {
     for (Machine& machine : machines_) {
-      Memory& memory = machine.node()->cache.memory;
-      machine.node()->host.turn([&] { memory.drop_hosted(memory.hosted()); });
+      Cache& cache = machine.node()->cache;
+      machine.node()->host.turn([&] { cache.lender.shed(cache.memory.hosted(), 0); });
     }
     world_.run_for(kEpochsToRecover * epoch_);
     Machine& machine = machines_[below(world_.random, machines_.size())];

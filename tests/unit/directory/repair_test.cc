@@ -110,7 +110,7 @@ TEST_F(Repair, RunsFindLendersInAShortageWhereRoomHasToBeAskedFor) {
       nodes[lender]->host.turn([&] {  // A job comes and goes.
         memory.force_charge(1000);
         memory.release(1000);
-        memory.demand_grew();
+        memory.tell_watchers();
       });
     }
     world.run_for(kEpoch);

@@ -168,7 +168,7 @@ class Vacated : public Budgets {
       Memory& memory = cluster_[node].memory;
       cluster_[node].host.turn([&] {
         memory.release(kJob);
-        memory.demand_grew();
+        memory.tell_watchers();
       });
     }
     cluster_.world.run_for(20ms);

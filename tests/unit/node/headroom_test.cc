@@ -7,20 +7,29 @@ namespace {
 
 constexpr size_t kPagesInMiB = kMiB / kPageBytes;
 
+struct FakeLender final : Memory::Guest {
+  explicit FakeLender(Memory& ledger) : Guest(ledger, Rank::hosted), memory(ledger) {}
+
+  void give_way() override { drop(memory.surplus_hosted()); }
+  void drop(size_t pages) {
+    largest_drop = std::max(largest_drop, pages);
+    memory.set_hosted(memory.hosted() - pages);
+  }
+
+  Memory& memory;
+  size_t largest_drop = 0;
+};
+
 class HeadroomTest : public testing::Test {
  protected:
   HeadroomTest() {
-    memory.drop_hosted = [this](size_t pages) {
-      largest_drop = std::max(largest_drop, pages);
-      memory.set_hosted(memory.hosted() - pages);
-    };
-    memory.shed_hosted = [this](size_t pages, size_t doomed) {
+    const auto shed_hosted = [this](size_t pages, size_t doomed) {
       freed = std::max(freed, shed + doomed);
       shed += pages;
-      memory.drop_hosted(pages);
+      lender.drop(pages);
     };
     machine.set_available(500);
-    headroom.emplace(timers, memory, MachineMemory(machine.path()), 100 * kMiB);
+    headroom.emplace(timers, memory, shed_hosted, MachineMemory(machine.path()), 100 * kMiB);
   }
 
   /// Returns how often the watch woke.
@@ -36,7 +45,7 @@ class HeadroomTest : public testing::Test {
   FakeMachine machine;
   Timers timers;
   Memory memory{timers, 800 * kPagesInMiB, kPageBytes};
-  size_t largest_drop = 0;
+  FakeLender lender{memory};
   size_t shed = 0;
   size_t freed = 0;
   std::optional<Headroom> headroom;
@@ -56,7 +65,7 @@ TEST_F(HeadroomTest, GivesWayAtOnceButInSteps) {
   EXPECT_EQ(freed, 350 * kPagesInMiB);
   run_for(50ms);
   EXPECT_EQ(memory.hosted(), 50 * kPagesInMiB);
-  EXPECT_LE(largest_drop, 16 * kPagesInMiB);
+  EXPECT_LE(lender.largest_drop, 16 * kPagesInMiB);
 
   machine.set_available(500);
   run_for(1s);

@@ -86,7 +86,7 @@ TEST_F(Lines, ALineOfAPageThatChangesMeanwhileIsNeverHandedOver) {
 }
 
 TEST_F(Lines, ADroppedPageCostsOnlyItsOwnLines) {
-  lenders_memory->drop_hosted(1);
+  lenders_memory->cap_hosted(lenders_memory->hosted() - 1);
   ask_for_all();
   world.run_for(10ms);
   EXPECT_EQ(received->missed, kLines);

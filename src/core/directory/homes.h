@@ -1,0 +1,26 @@
+#pragma once
+
+#include "core/directory/layout.h"
+#include "core/owner/links.h"
+
+namespace pagelend {
+
+/// Finds the nodes that keep a shard's entries.
+class Homes {
+ public:
+  /// `members` are the live nodes, as `homes_of` needs them. They may change between events.
+  Homes(const std::vector<Peer>& members, const Links& links) : members_(members), links_(links) {}
+
+  std::array<Peer, 2> of(const ShardId& shard) const { return homes_of(shard, members_); }
+  /// The first, unless it is lost.
+  Peer for_reading(const ShardId& shard) const {
+    const auto [first, second] = of(shard);
+    return links_.health(first) == Health::lost ? second : first;
+  }
+
+ private:
+  const std::vector<Peer>& members_;
+  const Links& links_;
+};
+
+}  // namespace pagelend
