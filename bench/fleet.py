@@ -26,11 +26,17 @@ from pagelend.cluster import Word, wait_for
 from pagelend.site import Site
 
 FIRST_PORT = 7468
-# Each overflows a node of 64 MB. They have few reads, since a machine's daemons share one link.
+# Each has two threads and overflows a node of 64 MB.
+# They have few reads, since a machine's daemons share one link.
 JOBS: list[Job] = [
-    kind(seed, 0.1, threads=2)
-    for kind in (Kraken2, Kraken2Mapped, Bwa, Minimap2)
+    job
     for seed in range(1, 9)
+    for job in (
+        Kraken2(seed, 0.1, 2),
+        Kraken2Mapped(seed, 0.1, 2),
+        Bwa(seed, 0.1, 2),
+        Minimap2(seed, 0.1, 2),
+    )
 ]
 
 
