@@ -15,10 +15,11 @@ constexpr Duration kFirstCheck = 50ms;
 
 }  // namespace
 
-Listener::Listener(EventLoop& loop, std::filesystem::path path, int type, Hooks hooks)
+Listener::Listener(EventLoop& loop, std::filesystem::path path, int type, Hooks hooks, Fd inherited)
     : path_(std::move(path)),
       hooks_(std::move(hooks)),
-      socket_(listen_unix(path_, 0666, type)),
+      is_inherited_(inherited),
+      socket_(inherited ? std::move(inherited) : listen_unix(path_, 0666, type)),
       watch_(loop, socket_.get(), EPOLLIN, [this](uint32_t) { accept_client(); }),
       accept_again_(loop.timers(), [this] { watch_.set_events(EPOLLIN); }),
       check_clients_(loop.timers(), [this] {
@@ -26,7 +27,9 @@ Listener::Listener(EventLoop& loop, std::filesystem::path path, int type, Hooks 
                              : interrupter_->set_running(false);
       }) {}
 
-Listener::~Listener() { unlink(path_.c_str()); }
+Listener::~Listener() {
+  if (!is_inherited_) unlink(path_.c_str());
+}
 
 void Listener::accept_client() {
   if (closer_->is_behind()) return pause(kPauseForCloser);
@@ -35,11 +38,15 @@ void Listener::accept_client() {
     if (errno != EAGAIN && errno != ECONNABORTED) pause(kPauseAfterFailure);
     return;
   }
+  const ucred peer = peer_of(socket.get());
+  hooks_.accepted(adopt(std::move(socket)), peer);
+}
+
+ClientSocket Listener::adopt(Fd socket) {
   if (!interrupter_) interrupter_.emplace(kInterruptInterval);
   interrupter_->set_running(true);
   check_clients_.start_in(kFirstCheck);
-  const ucred peer = peer_of(socket.get());
-  hooks_.accepted({std::move(socket), closer_}, peer);
+  return {std::move(socket), closer_};
 }
 
 void Listener::pause(Duration time) {

@@ -21,10 +21,15 @@ class Listener {
   };
 
   /// Replaces any file at `path`, and removes it in the end. Throws std::system_error.
-  Listener(EventLoop& loop, std::filesystem::path path, int type, Hooks hooks);
+  /// An `inherited` socket is listening there already, and its file stays.
+  Listener(EventLoop& loop, std::filesystem::path path, int type, Hooks hooks, Fd inherited = {});
   Listener(const Listener&) = delete;
   Listener& operator=(const Listener&) = delete;
   ~Listener();
+
+  int fd() const { return socket_.get(); }
+  /// Makes a connection that has been accepted one of its clients.
+  ClientSocket adopt(Fd socket);
 
  private:
   void accept_client();
@@ -33,6 +38,7 @@ class Listener {
   std::filesystem::path path_;
   Hooks hooks_;
   std::shared_ptr<Closer> closer_ = std::make_shared<Closer>();
+  bool is_inherited_;
   Fd socket_;
   Watch watch_;
   Timer accept_again_;

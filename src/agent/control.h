@@ -192,6 +192,11 @@ struct Control {
   std::atomic<uint8_t> needs_filter;
   /// Set by the agent: a clean page may have been written without a fault.
   std::atomic<uint8_t> distrusts_clean_pages;
+  /// While it is not 0, a new daemon waits for the answer to this Kind::resume. The lines of the
+  /// last one must not be used.
+  std::atomic<uint64_t> resuming;
+  /// For the next daemon: the first this many orders are evictions that have not been settled.
+  std::atomic<uint32_t> unsettled_evictions;
   Grant grant;
   Call call;
   StandIn stand_in;

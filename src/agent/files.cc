@@ -31,6 +31,44 @@ bool any_stretch(Range range, Visit visit) {
   return false;
 }
 
+/// `range` is the part of `mapping` that the file has. False if the daemon no longer knows the
+/// offer.
+bool try_to_page(const Session& session, Range mapping, Range range, int fd, off_t offset,
+                 bool shared) {
+  const bool has_tail = range != mapping;
+  const Link::Received answer =
+      offer(session, {.kind = job::Kind::offer_file, .number = has_tail ? 0 : range.bytes()}, fd,
+            has_tail);
+  if (answer.message.kind != job::Kind::accepted) {
+    release_anchors(mapping);
+    return true;
+  }
+  expect_paged_file(range);
+  if (answer.message.number != 0)
+    return session.call(job::Call::Kind::leave_file, range) != -EAGAIN;
+  if (has_tail) {
+    sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ,
+        (shared ? MAP_SHARED : MAP_PRIVATE) | MAP_FIXED, answer.fd, offset + range.bytes());
+    sys(SYS_close, answer.fd);
+  }
+
+  // It is set up elsewhere and moved into place, so that no thread can see it empty.
+  const long spare = sys(SYS_mmap, 0, range.bytes(), stand_in_protection(),
+                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (failed(spare)) return true;
+  const Range from = pages_at(spare, range.bytes());
+  const int64_t paged = session.call(job::Call::Kind::map_file, from,
+                                     offset + (shared ? job::Call::kSharedMapping : 0));
+  session.change_layout(from, range, [&] {
+    // A debugger that looked before the node had the range has left zeros there.
+    advise(from, MADV_DONTNEED);
+    const bool moved = paged == 0 && !failed(sys(SYS_mremap, spare, from.bytes(), from.bytes(),
+                                                 MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
+    return moved ? 0 : sys(SYS_munmap, spare, from.bytes());
+  });
+  return paged != -EAGAIN;
+}
+
 }  // namespace
 
 void page_file(const Session& session, Range mapping, int fd, off_t offset, bool shared) {
@@ -48,37 +86,13 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
   }
   // That tail is mapped by the descriptor that would give the range back, so that the kernel then
   // makes one mapping of both again. Closing it ends the program's record locks on the file.
-  const bool has_tail = range != mapping;
-  if (has_tail && is_locked(fd)) {
+  if (range != mapping && is_locked(fd)) {
     return note("a locked file that is mapped past its end could not be paged");
   }
   if (!anchor(mapping, fd)) return note("a process has mapped too many files to page them all");
-  const Link::Received answer =
-      offer(session, {.kind = job::Kind::offer_file, .number = has_tail ? 0 : range.bytes()}, fd,
-            has_tail);
-  if (answer.message.kind != job::Kind::accepted) return void(release_anchors(mapping));
-  expect_paged_file(range);
-  if (answer.message.number != 0) return void(session.call(job::Call::Kind::leave_file, range));
-  if (has_tail) {
-    sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ,
-        (shared ? MAP_SHARED : MAP_PRIVATE) | MAP_FIXED, answer.fd, offset + range.bytes());
-    sys(SYS_close, answer.fd);
+  for (int attempt = 0; attempt < job::kMaxAttempts; ++attempt) {
+    if (try_to_page(session, mapping, range, fd, offset, shared)) return;
   }
-
-  // It is set up elsewhere and moved into place, so that no thread can see it empty.
-  const long spare = sys(SYS_mmap, 0, range.bytes(), stand_in_protection(),
-                         MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (failed(spare)) return;
-  const Range from = pages_at(spare, range.bytes());
-  const int64_t paged = session.call(job::Call::Kind::map_file, from,
-                                     offset + (shared ? job::Call::kSharedMapping : 0));
-  session.change_layout(from, range, [&] {
-    // A debugger that looked before the node had the range has left zeros there.
-    advise(from, MADV_DONTNEED);
-    const bool moved = paged == 0 && !failed(sys(SYS_mremap, spare, from.bytes(), from.bytes(),
-                                                 MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
-    return moved ? 0 : sys(SYS_munmap, spare, from.bytes());
-  });
 }
 
 void forget_files(const Session& session, Range range) {

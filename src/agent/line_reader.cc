@@ -6,6 +6,8 @@
 
 #include "agent/line_reader.h"
 
+#include "agent/process.h"
+
 namespace pagelend::agent {
 namespace {
 
@@ -54,7 +56,8 @@ bool copy_from_cache(std::byte* to, Range from) {
       if (spins == kSpinsForCurrent) return false;
       __builtin_ia32_pause();
     }
-    return cache.tags[way] == tag && line_reader.is_mapped() != 0;
+    return cache.tags[way] == tag && line_reader.is_mapped() != 0 &&
+           process->control->resuming == 0;
   }
   return false;
 }

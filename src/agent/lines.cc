@@ -149,6 +149,8 @@ void end_lines() {
   pause_lines();
 }
 
+void give_up_lines() { unmap_window(); }
+
 void forget_inherited_lines() {
   if (has_window && !is_mapped()) unmap_window();
 }

@@ -23,5 +23,7 @@ void prepare_lines_for(Range range, int protection, int key);
 
 /// In a forked child, takes out the patches and the window that it has inherited.
 void forget_inherited_lines();
+/// For the agent's thread, when the daemon that served them has gone.
+void give_up_lines();
 
 }  // namespace pagelend::agent

@@ -64,9 +64,10 @@ bool names_job(const char* entry) { return *value_of(entry) != '\0'; }
 
 // The entry stays in its place, since some runtimes find the kernel's vector by counting entries.
 bool confirm_job(char** environment, int& device) {
-  const Link link;
-  link.send({.kind = job::Kind::want_device});
-  const Link::Received received = link.receive();
+  const Link::Received received = ask_node([](const Link& link) {
+    link.send({.kind = job::Kind::want_device});
+    return link.receive();
+  });
   const job::Message& answer = received.message;
   device = received.fd;
   if (answer.kind == job::Kind::accepted || answer.number == job::kNodeIsFull) return true;
@@ -115,7 +116,7 @@ Link::Received Link::receive(bool takes_fd) const {
   } while (bytes == -EINTR);
   if (bytes == -EAGAIN) return {.message = {.kind = job::Kind::idle}};
   if (bytes < static_cast<long>(sizeof received.message)) {
-    return {.text = "the node's daemon cannot be reached"};
+    return {.text = "the node's daemon cannot be reached", .is_lost = true};
   }
   received.fd = datagram.received_fd();
   return received;

@@ -41,6 +41,8 @@ class Link {
     /// The receiver closes it. Negative for none.
     int fd = -1;
     char text[200] = {};
+    /// The connection has broken. A new one waits for the next daemon, if one may come.
+    bool is_lost = false;
   };
 
   Link();
@@ -60,6 +62,15 @@ class Link {
  private:
   long socket_;
 };
+
+/// Has `ask` make a request on a new link and give the answer, again if that is lost.
+template <class Ask>
+Link::Received ask_node(Ask ask) {
+  for (int attempt = 1;; ++attempt) {
+    const Link::Received answer = ask(Link());
+    if (!answer.is_lost || attempt == job::kMaxAttempts) return answer;
+  }
+}
 
 /// Puts a line into the job's report.
 void note(std::string_view text);

@@ -37,18 +37,20 @@ Link::Received offer(const Session& session, job::Message message, int fd, bool 
   char in_proc[40] = "/proc/thread-self/fd/";
   std::to_chars(in_proc + std::strlen(in_proc), std::end(in_proc), fd);
   message.process = process->number;
-  const Link link;
-  long own = -1;
-  if (const long seal = open_seal(in_proc); !failed(seal)) {
-    link.send({.kind = job::Kind::offer_seal, .process = message.process}, static_cast<int>(seal));
-    sys(SYS_close, seal);
-    // The node may keep what it gets, and the program's own descriptor would keep its flock.
-    const bool only_reads = (sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) == O_RDONLY;
-    if (only_reads && !is_locked(fd)) own = sys(SYS_open, in_proc, kForReading);
-  }
-  link.send(message, failed(own) ? fd : static_cast<int>(own));
-  if (!failed(own)) sys(SYS_close, own);
-  return link.receive(takes_nodes_fd);
+  return ask_node([&](const Link& link) {
+    long own = -1;
+    if (const long seal = open_seal(in_proc); !failed(seal)) {
+      link.send({.kind = job::Kind::offer_seal, .process = message.process},
+                static_cast<int>(seal));
+      sys(SYS_close, seal);
+      // The node may keep what it gets, and the program's own descriptor would keep its flock.
+      const bool only_reads = (sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) == O_RDONLY;
+      if (only_reads && !is_locked(fd)) own = sys(SYS_open, in_proc, kForReading);
+    }
+    link.send(message, failed(own) ? fd : static_cast<int>(own));
+    if (!failed(own)) sys(SYS_close, own);
+    return link.receive(takes_nodes_fd);
+  });
 }
 
 }  // namespace pagelend::agent

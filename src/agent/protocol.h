@@ -1,6 +1,7 @@
 #pragma once
 
-// What a job and its node say to each other on the job socket. Both ends come from one build.
+// What a job and its node say to each other on the job socket. A running job keeps its agent when
+// the daemon is upgraded, so a later daemon must go on serving every kProtocolVersion from 4 on.
 
 #include <sys/socket.h>
 
@@ -14,7 +15,9 @@ namespace pagelend::job {
 inline constexpr const char* kSocketName = "jobs.sock";
 /// Holds the job's token, in hexadecimal, in the environment of each of its processes.
 inline constexpr const char* kTokenVariable = "PAGELEND_JOB";
-inline constexpr uint32_t kProtocolVersion = 3;
+inline constexpr uint32_t kProtocolVersion = 4;
+/// A daemon that dies leaves a request unanswered, which is then made again for the next one.
+inline constexpr int kMaxAttempts = 16;
 inline constexpr size_t kMaxTextBytes = 32768;
 /// The exit status of a job that pagelend could not start, or had to end.
 inline constexpr int kFailureStatus = 125;
@@ -86,6 +89,9 @@ enum class Kind : uint32_t {
   lines_mapped,
   /// Carry out Control::stand_in. Answered by `done`.
   stand_in,
+  /// From a daemon that has taken the job over, and may have missed any message. The keeper says
+  /// `finish` again if it has. An agent gives up its lines, and answers with the same `number`.
+  resume,
   /// Never sent: it stands for a wait in which nothing came.
   idle,
 

@@ -33,9 +33,18 @@ using job::Order;
 /// How soon a process ends whose last thread has left without passing a hook.
 constexpr long kIdleSeconds = 1;
 
+/// The last attempt to attach has failed because its link broke.
+constinit bool has_lost_node = false;
+
 bool fail(const char* reason) {
+  std::ranges::fill(process->failure, '\0');
   std::memcpy(process->failure, reason, strnlen(reason, sizeof process->failure - 1));
   return false;
+}
+
+bool fail(const Link::Received& answer) {
+  has_lost_node = answer.is_lost;
+  return fail(answer.text);
 }
 
 /// The agent's thread keeps them open until the process is dead.
@@ -65,9 +74,12 @@ bool introduce(const Link& link, Userfaultfds& fds) {
   link.send({.kind = Kind::want_device});
   if (forked) link.send({.kind = Kind::claim, .process = process->number});
   const Link::Received device = link.receive();
-  if (device.message.kind == Kind::refused) return fail(device.text);
+  if (device.message.kind == Kind::refused) return fail(device);
   const Link::Received claimed = forked ? link.receive() : device;
-  if (claimed.message.kind == Kind::refused) return fail(claimed.text);
+  if (claimed.message.kind == Kind::refused) {
+    sys(SYS_close, device.fd);
+    return fail(claimed);
+  }
   fds = {forked ? claimed.fd : make_userfaultfd(device.fd), make_userfaultfd(device.fd)};
   sys(SYS_close, device.fd);
   if (fds.pages < 0 || fds.fork_gate < 0) {
@@ -93,7 +105,7 @@ bool attach(const Link& link, Userfaultfds& fds) {
   if (!introduce(link, fds)) return false;
   const int userfaultfd = fds.pages;
   const Link::Received answer = link.receive();
-  if (answer.message.kind != Kind::control) return fail(answer.text);
+  if (answer.message.kind != Kind::control) return fail(answer);
   process->number = answer.message.process;
 
   uffdio_register special{.range = {reinterpret_cast<uintptr_t>(process->doorbell),
@@ -167,16 +179,29 @@ void kill_children() {
   });
 }
 
-void serve(const Link& link, int userfaultfd) {
+// The node sends only these before it has recorded the agent for the next daemon.
+bool is_preliminary(Kind kind) {
+  return kind == Kind::lifeline || kind == Kind::unsupervised || kind == Kind::idle;
+}
+
+/// False if the daemon has died before it had recorded the agent.
+bool serve(const Link& link, int userfaultfd) {
   Eviction eviction(userfaultfd, link);
   const LastThreadWatch threads;
   std::optional<Lifeline> lifeline;
   bool supervised = true;
+  bool is_recorded = false;
   link.limit_waits(kIdleSeconds);
   for (;;) {
     const Link::Received request = link.receive();
     const Kind kind = request.message.kind;
+    if (request.is_lost && !is_recorded) return false;
+    is_recorded |= !is_preliminary(kind);
     switch (kind) {
+      case Kind::resume:
+        give_up_lines();
+        link.send(request.message);
+        continue;
       case Kind::lifeline:
         lifeline.emplace(request.fd);
         continue;
@@ -188,7 +213,7 @@ void serve(const Link& link, int userfaultfd) {
         supervised = false;
         continue;
       case Kind::stand_in:
-        if (lifeline && !lifeline->arm()) return;
+        if (lifeline && !lifeline->arm()) return true;
         place_stand_in(process->control->stand_in, request.fd, userfaultfd);
         if (lifeline) lifeline->disarm();
         link.send({.kind = Kind::done});
@@ -202,10 +227,11 @@ void serve(const Link& link, int userfaultfd) {
     const std::span orders = std::span(process->control->orders).first(request.message.number);
     if ((kind != Kind::evict && kind != Kind::give_back) || (lifeline && !lifeline->arm())) {
       if (!supervised) say_why_killed("its node's daemon has stopped, or has ended its job");
-      return;
+      return true;
     }
     if (kind != Kind::give_back && !refuse_raw_guards()) {
-      return say_why_killed("it must be paged out, and the kernel gives it no seccomp filter");
+      say_why_killed("it must be paged out, and the kernel gives it no seccomp filter");
+      return true;
     }
     if (kind == Kind::give_back) {
       give_back(orders, request.fd);
@@ -216,6 +242,42 @@ void serve(const Link& link, int userfaultfd) {
     }
     if (lifeline) lifeline->disarm();
     link.send({.kind = Kind::done});
+  }
+}
+
+// Others may hold the userfaultfds open, so what they watch is given up first. The Control block
+// stays mapped, since another thread may be looking at it.
+void undo_attachment(const Userfaultfds& fds, uint64_t inherited_number) {
+  uffdio_range special{reinterpret_cast<uintptr_t>(process->doorbell),
+                       sizeof process->doorbell + sizeof process->staging};
+  uffdio_range gate{reinterpret_cast<uintptr_t>(process->fork_gate), sizeof process->fork_gate};
+  if (inherited_number == 0) sys(SYS_ioctl, fds.pages, UFFDIO_UNREGISTER, &special);
+  sys(SYS_ioctl, fds.fork_gate, UFFDIO_UNREGISTER, &gate);
+  sys(SYS_close, fds.pages);
+  sys(SYS_close, fds.fork_gate);
+  process->number = inherited_number;
+}
+
+[[noreturn]] void end_process() {
+  kill_children();
+  // The userfaultfd is still open, so no thread has seen zeros in place of a page.
+  kill_self();
+}
+
+/// Returns only if the process cannot be attached.
+void attach_and_serve() {
+  const uint64_t inherited_number = process->number;
+  for (int attempt = 1;; ++attempt) {
+    const Link link;
+    Userfaultfds fds;
+    has_lost_node = false;
+    const bool is_attached = attach(link, fds);
+    if (is_attached && serve(link, fds.pages)) end_process();
+    if (attempt == job::kMaxAttempts || (!is_attached && !has_lost_node)) {
+      if (process->control != nullptr) end_process();
+      return;
+    }
+    undo_attachment(fds, inherited_number);
   }
 }
 
@@ -233,17 +295,9 @@ bool can_page(int device) {
 int run_agent_thread(void* /*unused*/) {
   process->pid = sys(SYS_getpid);
   sys(SYS_prctl, PR_SET_NAME, "pagelend");
-  const bool alone = leave_programs_descriptors();
-  const Link link;
-  Userfaultfds fds;
-  if (!(alone ? attach(link, fds) : fail("close_range is not allowed"))) {
-    let_program_start();
-    return 0;
-  }
-  serve(link, fds.pages);
-  kill_children();
-  // The userfaultfd is still open, so no thread has seen zeros in place of a page.
-  kill_self();
+  leave_programs_descriptors() ? attach_and_serve() : void(fail("close_range is not allowed"));
+  let_program_start();
+  return 0;
 }
 
 }  // namespace pagelend::agent

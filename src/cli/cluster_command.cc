@@ -74,6 +74,9 @@ void add_up(CLI::App& cluster, const Shared& arguments) {
   add_parsed_option(up, "--epoch", options.epoch, parse_epoch,
                     "The longest epoch (default: by the nodes' memory)")
       ->type_name("TIME");
+  add_parsed_option(up, "--restart-wait", options.restart_wait, parse_duration,
+                    "How long jobs wait for the next daemon when theirs has died (default 10s)")
+      ->type_name("TIME");
   up.callback([arguments] {
     cluster_up(arguments->dir, arguments->up);
     if (check_permissions().level == Finding::Level::fine) return;

@@ -43,7 +43,8 @@ void Keeper::live(const std::function<Relay::Started()>& start) {
 
 void Keeper::follow_command() {
   while (!exit_seen_ && failure_.empty()) wait(kForEver);
-  send_parcel(links_.node, {.kind = Kind::finish, .number = has_children_ ? 1U : 0U});
+  finish_ = {.kind = Kind::finish, .number = has_children_ ? 1U : 0U};
+  send_parcel(links_.node, *finish_);
   while (awaits_report_) wait(kForEver);
   links_.run_process = -1;
   // If we stay, nobody's `wait` learns of the command's use of resources.
@@ -99,9 +100,11 @@ void Keeper::on_node() {
   const job::Message& message = parcel->message;
   if (message.kind == Kind::hold) userfaults_.emplace(message.process, std::move(parcel->fd));
   if (message.kind == Kind::let_go) userfaults_.erase(message.process);
+  if (message.kind == Kind::resume) leases_ = {};
   leases_.hear(*parcel);
   if (message.kind == Kind::refused) fail(parcel->text);
-  if (message.kind == Kind::report) {
+  if (message.kind == Kind::resume && finish_) send_parcel(links_.node, *finish_);
+  if (message.kind == Kind::report && awaits_report_) {
     awaits_report_ = false;
     send_parcel(links_.run, message, parcel->text);
   }

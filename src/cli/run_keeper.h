@@ -55,6 +55,8 @@ class Keeper {
   bool exit_seen_ = false;
   bool has_children_ = true;
   bool awaits_report_ = links_.node >= 0;
+  /// What the node has been told of the command's end.
+  std::optional<job::Message> finish_;
   std::string failure_;
 };
 

@@ -84,6 +84,7 @@ ClusterLayout ClusterLayout::create(const fs::path& dir, const ClusterOptions& o
                          {"lend", options.lend},
                          {"always_borrow", options.always_borrow},
                          {"epoch_ns", options.epoch.count()},
+                         {"restart_wait_ns", options.restart_wait.count()},
                          {"net_delay_ns", options.injected.net_delay.count()},
                          {"disk", options.injected.disk},
                          {"link_gbps", options.injected.link_gbps},
@@ -113,6 +114,7 @@ ClusterLayout ClusterLayout::open(const fs::path& dir) {
              .lend = description.at("lend"),
              .always_borrow = description.value("always_borrow", false),
              .epoch = time("epoch_ns"),
+             .restart_wait = Duration(description.value("restart_wait_ns", int64_t{0})),
              .injected = {.net_delay = time("net_delay_ns"),
                           .disk = description.at("disk"),
                           .link_gbps = description.value("link_gbps", Injected().link_gbps)}},
@@ -148,6 +150,7 @@ Config ClusterLayout::config(size_t node) const {
       // This model is for taking the disk out of a test of lending.
       .always_borrow = options_.always_borrow || options_.injected.disk == Injected::Disk::none,
       .epoch = options_.epoch > 0s ? options_.epoch : default_epoch(options_.memory_bytes),
+      .restart_wait = options_.restart_wait,
       .run_dir = run_dir(node),
       .store_dir = store_dir(node),
       .key_file = dir_ / kKey,

@@ -15,6 +15,7 @@ struct ClusterOptions {
   bool always_borrow = false;
   /// Zero stands for the default for that much memory.
   Duration epoch{};
+  Duration restart_wait = 10s;
   Injected injected;
 };
 

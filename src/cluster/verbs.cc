@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "admin/client.h"
 #include "cluster/faults.h"
 #include "cluster/launch.h"
@@ -12,8 +14,11 @@
 namespace pagelend {
 namespace {
 
+// A daemon that has just been killed takes a moment to go.
 void require_killed(const ClusterLayout& layout, const std::vector<size_t>& nodes) {
+  const Time deadline = Time::clock::now() + 2s;
   for (const size_t node : nodes) {
+    while (layout.pid(node) && Time::clock::now() < deadline) std::this_thread::sleep_for(1ms);
     if (!layout.pid(node)) continue;
     throw std::runtime_error(fmt::format("node {} is still running: kill it first", node));
   }

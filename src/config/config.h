@@ -60,6 +60,8 @@ struct Config {
   uint32_t sealer = 0;
   /// The longest that an epoch lasts. The same on all nodes.
   Duration epoch{};
+  /// How long jobs wait for the next daemon when theirs has gone. With zero they end at once.
+  Duration restart_wait{};
 
   /// For sockets. It exists when the node is built, and every user can enter it.
   std::filesystem::path run_dir = kDefaultRunDir;

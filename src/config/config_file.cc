@@ -19,6 +19,8 @@ namespace {
 
 constexpr uint64_t kDefaultMemoryPercent = 85;
 constexpr uint64_t kDefaultKeepFreePercent = 5;
+/// It outlasts systemd's pause and a few failed starts.
+constexpr Duration kDefaultRestartWait = 2min;
 /// The default epoch does not depend on the machine, since all nodes must have the same.
 constexpr uint64_t kUsualMachineBytes = uint64_t{64} << 30U;
 
@@ -134,7 +136,8 @@ toml::table parse_file(const std::filesystem::path& file) {
 Config read_config_file(const std::filesystem::path& file, uint64_t machine_bytes) {
   Config config{.memory_bytes = machine_bytes / 100 * kDefaultMemoryPercent,
                 .keep_free_bytes = machine_bytes / 100 * kDefaultKeepFreePercent,
-                .epoch = default_epoch(kUsualMachineBytes)};
+                .epoch = default_epoch(kUsualMachineBytes),
+                .restart_wait = kDefaultRestartWait};
   uint16_t port = kDefaultPort;
   using Value = const toml::node&;
   const std::map<std::string_view, std::function<void(Value)>> settings{
@@ -146,6 +149,8 @@ Config read_config_file(const std::filesystem::path& file, uint64_t machine_byte
       {"always_borrow", [&](Value value) { config.always_borrow = switch_of(value); }},
       {"sealer", [&](Value value) { config.sealer = sealer_of(value); }},
       {"epoch", [&](Value value) { config.epoch = parse_epoch(text_of(value, "5s")); }},
+      {"restart_wait",
+       [&](Value value) { config.restart_wait = parse_duration(text_of(value, "2m")); }},
       {"run_dir", [&](Value value) { config.run_dir = run_dir_of(value); }},
       {"store_dir", [&](Value value) { config.store_dir = path_of(value, kDefaultStoreDir); }},
       {"key_file", [&](Value value) { config.key_file = path_of(value, kDefaultKeyFile); }},

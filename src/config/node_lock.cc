@@ -1,9 +1,14 @@
 #include "config/node_lock.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
+#include <thread>
+
+#include "core/base/types.h"
 
 namespace pagelend {
 namespace {
@@ -21,6 +26,23 @@ bool is_ours(const std::filesystem::path& folder) {
          });
 }
 
+/// A dead daemon's lock lasts until its holder has closed it, which takes milliseconds.
+constexpr Duration kMaxWaitForHolder = 10s;
+
+// A process in another PID namespace has the number 0.
+bool is_dead(pid_t pid) {
+  const Fd process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  pollfd ended{.fd = process.get(), .events = POLLIN};
+  return process ? poll(&ended, 1, 0) == 1 : errno == ESRCH;
+}
+
+std::optional<pid_t> living_claimant_of(const Fd& file) {
+  struct flock whole{.l_type = F_RDLCK};
+  if (fcntl(file.get(), F_GETLK, &whole) != 0 || whole.l_type == F_UNLCK || is_dead(whole.l_pid))
+    return std::nullopt;
+  return whole.l_pid;
+}
+
 }  // namespace
 
 Fd claim_folder(const std::filesystem::path& folder, mode_t mode) {
@@ -34,18 +56,18 @@ Fd claim_folder(const std::filesystem::path& folder, mode_t mode) {
   Fd file(must(open((folder / kLockFile).c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600),
                "cannot write to {}", folder.native()));
   const struct flock whole{.l_type = F_WRLCK};
-  if (fcntl(file.get(), F_SETLK, &whole) != 0) {
+  for (const Time deadline = Time::clock::now() + kMaxWaitForHolder;
+       fcntl(file.get(), F_SETLK, &whole) != 0; std::this_thread::sleep_for(1ms)) {
+    const std::optional<pid_t> claimant = living_claimant_of(file);
+    if (!claimant && Time::clock::now() < deadline) continue;
     throw std::runtime_error(fmt::format("another node, process {}, is using {}",
-                                         claimant_of(folder).value_or(0), folder.native()));
+                                         claimant.value_or(0), folder.native()));
   }
   return file;
 }
 
 std::optional<pid_t> claimant_of(const std::filesystem::path& folder) {
-  const Fd file(open((folder / kLockFile).c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock whole{.l_type = F_RDLCK};
-  if (fcntl(file.get(), F_GETLK, &whole) != 0 || whole.l_type == F_UNLCK) return std::nullopt;
-  return whole.l_pid;
+  return living_claimant_of(Fd(open((folder / kLockFile).c_str(), O_RDONLY | O_CLOEXEC)));
 }
 
 }  // namespace pagelend

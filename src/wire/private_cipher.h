@@ -9,10 +9,10 @@ namespace pagelend {
 
 /// The cipher of a node's private pages. It encrypts under a key that is drawn at each start. A
 /// daemon that takes jobs over also has the keys of those before it, with which it only decrypts.
-class KeyRing final : public PageCipher {
+class PrivateCipher final : public PageCipher {
  public:
   /// `earlier` is null if no jobs are taken over.
-  explicit KeyRing(const kept::Estate* earlier);
+  explicit PrivateCipher(const kept::Estate* earlier);
 
   /// What the versions that it encrypts start with.
   uint32_t generation() const { return generation_; }

@@ -1,8 +1,8 @@
-#include "wire/key_ring.h"
+#include "wire/private_cipher.h"
 
 namespace pagelend {
 
-KeyRing::KeyRing(const kept::Estate* earlier) {
+PrivateCipher::PrivateCipher(const kept::Estate* earlier) {
   if (earlier != nullptr) {
     generation_ = (earlier->root().the<kept::Eras>()->generation + 1) % kGenerations;
     for (const auto& key : earlier->root().all<kept::Key>()) {
@@ -12,7 +12,7 @@ KeyRing::KeyRing(const kept::Estate* earlier) {
   add({generation_, random_key()});
 }
 
-void KeyRing::add(const kept::Key& key) {
+void PrivateCipher::add(const kept::Key& key) {
   ciphers_.at(key.generation) = std::make_unique<AesPageCipher>(key.key);
   keys_.emplace_back(0, key);
 }
