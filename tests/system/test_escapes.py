@@ -73,6 +73,7 @@ def test_a_starting_command_dies_with_its_companions(cluster, work):
             wait_for(lambda: is_gone(command), "the command to die")
         finally:
             os.kill(daemon, signal.SIGCONT)
+            os.close(os.open(work / "library", os.O_RDWR))  # This lets a survivor go on and end.
 
 
 @pytest.mark.parametrize("value", ["sometimes", "\x1b[2J"])
