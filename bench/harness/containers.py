@@ -38,8 +38,8 @@ class Image:
         for folder in ("bin", "lib64"):
             (root / folder).mkdir()
         (root / "bin/sh").symlink_to("/usr/bin/bash")
-        for library in libraries.glob("*.so.*"):
-            shutil.copy(library, root / "lib64")
+        for library in libraries.glob("*.so*"):
+            shutil.copy(library, root / "lib64", follow_symlinks=False)
         return Image(root, TOOLS / "programs")
 
     def launch(self, launcher: str, folders: Sequence[Path]) -> list[Word]:

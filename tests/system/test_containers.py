@@ -265,3 +265,31 @@ __attribute__((destructor)) static void add() {
     done, report = run_job(cluster, work, [*command, "-c", ""], **user)
     assert (done.stdout, done.stderr) == (str(48 * MIB), "")
     assert was_paged(report) and report["peak_unpaged_bytes"] < 16 * MIB
+
+
+@pytest.mark.parametrize("glibc", [None, "2.17", "2.28"])
+def test_a_table_in_a_container_is_probed_by_lines(
+    start_cluster, work, data, inside, user, glibc, monkeypatch
+):
+    source = """
+#include <stdlib.h>
+static unsigned long next(unsigned long x) { return x * 6364136223846793005 + 1; }
+int count_wrong_probes() {
+  unsigned long size = 12 << 20, *table = malloc(size * 8), x = 1;
+  for (unsigned long i = 0; i < size; ++i) table[i] = next(i) * next(i);
+  int wrong = 0;
+  for (int i = 0; i < 200000; ++i) {
+    const unsigned long at = ((x = next(x)) >> 20) % size;
+    wrong += table[at] != next(at) * next(at);
+  }
+  return wrong;
+}"""
+    build = ["cc", "-O2", "-shared", "-fPIC", "-xc", "-", "-o", data / "table.so"]
+    assert run(build, input=source).returncode == 0
+    script = "import ctypes; print(ctypes.CDLL('./table.so').count_wrong_probes())"
+    command = [*inside("bwrap --unshare-all", glibc), "/usr/bin/python3", "-c", script]
+    monkeypatch.setenv("PAGELEND_LINES", "always")
+    cluster = start_cluster(6, memory="48M", disk="none", always_borrow=True)
+    done, report = run_job(cluster, work, command, **user)
+    assert (done.stdout, done.stderr) == ("0\n", "")
+    assert report["lines"]["fetched"] > 1000
