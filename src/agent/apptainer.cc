@@ -19,6 +19,11 @@ const char* prefix_of(std::string_view program) {
   return program.ends_with("/singularity") ? kSingularityPrefix : nullptr;
 }
 
+bool starts_a_container(char** arguments) {
+  while (*arguments != nullptr && std::string_view(*arguments) != "run") ++arguments;
+  return *arguments != nullptr;
+}
+
 // Apptainer also obeys Singularity's variables, and both hand on the host's own by default.
 const char* users_preload(char* const* environment, const char* own_prefix) {
   for (const char* prefix : {own_prefix, kSingularityPrefix, ""}) {
@@ -32,6 +37,9 @@ const char* users_preload(char* const* environment, const char* own_prefix) {
 void step_aside_for_apptainer(char** arguments, char** environment) {
   char program[PATH_MAX] = {};
   sys(SYS_readlink, "/proc/self/exe", program, sizeof program - 1);
+  if (std::string_view(program).ends_with("/docker") && starts_a_container(arguments)) {
+    warn_unpaged("a container", "Docker's daemon starts it, so use pagelend-static inside it");
+  }
   const char* prefix = prefix_of(program);
   if (prefix == nullptr) return;
   open_passage();

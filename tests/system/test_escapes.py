@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -87,3 +88,11 @@ def test_a_wrong_lines_variable_stops_only_jobs(start_cluster, work, monkeypatch
     program, verb, *rest = cluster.job(0, ["true"])
     assert run([program, verb, "--lines", "off", *rest]).returncode == 0
     cluster.down()
+
+
+def test_a_container_that_dockers_daemon_would_start_is_named(cluster, work):
+    """It is no descendant of the job. Only the client's name tells, so another program will do."""
+    shutil.copy("/bin/true", work / "docker")
+    done, report = run_job(cluster, work, ["sh", "-c", "./docker ps; ./docker run image"])
+    assert done.stderr.startswith("pagelend: a container runs outside the node's memory limit")
+    assert done.stderr == f"pagelend: {report['notes'][0]}\n"
