@@ -5,6 +5,7 @@
 
 #include "admin/listener.h"
 #include "pager/jobs/job.h"
+#include "pager/jobs/node_parts.h"
 #include "pager/limits/allocations.h"
 
 namespace pagelend {
@@ -14,7 +15,7 @@ using job::Kind;
 using pager::Channel;
 using pager::DescriptorBudget;
 using pager::Job;
-using pager::PagerContext;
+using pager::NodeParts;
 using pager::Parcel;
 using pager::send_parcel;
 
@@ -30,7 +31,7 @@ class Pager::Lobby {
  public:
   Lobby(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
         const std::filesystem::path& run_dir)
-      : context_{.loop = loop, .cache = cache, .disk = disk, .seals = seals},
+      : node_{.loop = loop, .cache = cache, .disk = disk, .seals = seals},
         device_(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)),
         listener_(loop, run_dir / job::kSocketName, SOCK_SEQPACKET,
                   {.accepted = [this](ClientSocket socket,
@@ -38,7 +39,7 @@ class Pager::Lobby {
                    .has_clients = [this] { return !jobs_.empty() || !visitors_.empty(); }}),
         reap_(loop.timers(), [this] { reap(); }) {}
 
-  const PagerCounters& counters() const { return context_.counters; }
+  const PagerCounters& counters() const { return node_.counters; }
   const auto& jobs() const { return jobs_; }
 
  private:
@@ -47,8 +48,8 @@ class Pager::Lobby {
   void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel);
   void start_job(std::unique_ptr<Channel> runner, const Parcel& request);
 
-  PagerContext context_;
-  pager::Allocations allocations_{context_.timers(), context_.cache.memory.limit()};
+  NodeParts node_;
+  pager::Allocations allocations_{node_.loop.timers(), node_.cache.memory.limit()};
   Fd device_;
   Listener listener_;
   std::map<const Channel*, std::unique_ptr<Channel>> visitors_;
@@ -58,14 +59,14 @@ class Pager::Lobby {
 };
 
 void Pager::Lobby::admit(ClientSocket socket, const ucred& peer) {
-  DescriptorBudget::Ticket ticket = context_.descriptors.take(peer.uid, 1);
+  DescriptorBudget::Ticket ticket = node_.descriptors.take(peer.uid, 1);
   if (!ticket) {
     send_parcel(socket.get(), {.kind = Kind::refused, .number = job::kNodeIsFull},
                 "the user has too many processes on the node");
     return;
   }
-  auto channel = std::make_unique<Channel>(context_.loop, context_.blocking, std::move(socket),
-                                           peer, std::move(ticket));
+  auto channel = std::make_unique<Channel>(node_.loop, node_.blocking, std::move(socket), peer,
+                                           std::move(ticket));
   channel->set_handler([this, key = channel.get()](Parcel* parcel) {
     std::unique_ptr<Channel>& visitor = visitors_.at(key);
     if (parcel != nullptr) on_message(visitor, *parcel);
@@ -124,13 +125,13 @@ void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, const Parcel& requ
   auto caps = allocations_.around(runner->peer(), step, request.message.process);
   if (request.message.number != 0) {
     caps.push_back(std::make_shared<pager::Allocation>(
-        context_.timers(), std::max(request.message.number / kPageBytes, kMinCapPages)));
+        node_.loop.timers(), std::max(request.message.number / kPageBytes, kMinCapPages)));
   }
-  jobs_.emplace(
-      token, std::make_unique<Job>(context_, std::move(runner), token, std::move(caps), [=, this] {
-        over_.push_back(token);
-        reap_.soon();
-      }));
+  jobs_.emplace(token,
+                std::make_unique<Job>(node_, std::move(runner), token, std::move(caps), [=, this] {
+                  over_.push_back(token);
+                  reap_.soon();
+                }));
   jobs_.at(token)->describe(request.text);
 }
 

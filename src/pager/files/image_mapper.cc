@@ -3,11 +3,11 @@
 namespace pagelend::pager {
 
 ImageMapper::ImageMapper(std::shared_ptr<Image> image, AddressSpace& space, Loader& loader,
-                         Slicer& slicer, std::function<void()> evicted)
+                         Slicer& slicer, JobStatus& status)
     : image_(std::move(image)),
       space_(space),
       loader_(loader),
-      evicted_(std::move(evicted)),
+      status_(status),
       catch_up_(slicer, [this] { catch_up(); }) {
   image_->add(*this);
 }
@@ -82,7 +82,7 @@ void ImageMapper::expect(PageIndex index, std::vector<ProcessMemory::AlsoMapped>
 
 void ImageMapper::gone(PageIndex index) {
   any_entry(index, [this](PageRef page) {
-    if (page->leaving) evicted_();
+    if (page->leaving) status_.count([](PagingCounters& counters) { ++counters.evicted_clean; });
     space_.residency().leave(page);
     return false;
   });

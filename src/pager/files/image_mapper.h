@@ -8,9 +8,8 @@ namespace pagelend::pager {
 /// Keeps one process's page table in step with one image that it maps.
 class ImageMapper final : Image::Mapper {
  public:
-  /// `evicted` is told of each page that it has lost as the holder.
   ImageMapper(std::shared_ptr<Image> image, AddressSpace& space, Loader& loader, Slicer& slicer,
-              std::function<void()> evicted);
+              JobStatus& status);
   ImageMapper(const ImageMapper&) = delete;
   ImageMapper& operator=(const ImageMapper&) = delete;
   ~ImageMapper() override { image_->remove(*this); }
@@ -43,7 +42,7 @@ class ImageMapper final : Image::Mapper {
   std::shared_ptr<Image> image_;
   AddressSpace& space_;
   Loader& loader_;
-  std::function<void()> evicted_;
+  JobStatus& status_;
   /// By offset.
   std::vector<Span> spans_;
   /// Where the image may have pages that the process has not been given yet.

@@ -28,18 +28,10 @@ Range longest_absent(PageTable& table, Range range) {
   return longest;
 }
 
-/// What more can be resident before anything has to be evicted.
-size_t room_in_bytes(const JobContext& job) {
-  const size_t limit = job.quota.limit() - job.quota.limit() / 16;
-  return std::min(limit - std::min(limit, job.status.touched_pages()),
-                  job.node.cache.memory.room()) *
-         kPageBytes;
-}
-
 }  // namespace
 
-job::ImportResult import_into(JobContext& job, AddressSpace& space, Imports::Imported& file,
-                              Range range, uint64_t offset) {
+job::ImportResult import_into(AddressSpace& space, Imports::Imported& file, Range range,
+                              uint64_t offset, size_t room_pages) {
   Import& import = file.import;
   if (!import.is_open() || range.bytes() > job::ImportResult::kMaxBytes ||
       offset > import.file_bytes() || range.bytes() > import.file_bytes() - offset ||
@@ -48,7 +40,7 @@ job::ImportResult import_into(JobContext& job, AddressSpace& space, Imports::Imp
   }
   const Range part = longest_absent(space.table(), range);
   if (part.bytes() < job::ImportResult::kMinBytes / 2) return {};
-  const size_t fitting = std::min(room_in_bytes(job), part.bytes());
+  const size_t fitting = std::min(room_pages * kPageBytes, part.bytes());
   const uint64_t position = offset - import.shift() + (part.start - range.start);
   const uintptr_t origin = part.start - position % kPageBytes;
   const auto first = static_cast<PageIndex>(position / kPageBytes);

@@ -1,5 +1,7 @@
 #include "pager/files/process_images.h"
 
+#include "pager/files/offered_file.h"
+
 namespace pagelend::pager {
 namespace {
 
@@ -12,8 +14,14 @@ constexpr size_t kMaxSetbacks = 24;
 }  // namespace
 
 ProcessImages::ProcessImages(ImageCatalog& catalog, Slicer& slicer, AddressSpace& space,
-                             Loader& loader, Job job)
-    : catalog_(catalog), slicer_(slicer), space_(space), loader_(loader), job_(std::move(job)) {
+                             Loader& loader, uid_t user, JobStatus& status, Slots& slots)
+    : catalog_(catalog),
+      slicer_(slicer),
+      space_(space),
+      loader_(loader),
+      user_(user),
+      status_(status),
+      slots_(slots) {
   loader_.loaded_privately = std::bind_front(&ProcessImages::loaded, this);
   loader_.unvouched = [this](Range range) { unshare(range, {}, true); };
 }
@@ -29,7 +37,7 @@ void ProcessImages::use(Remapper* remapper, std::function<bool(const Content&)> 
 
 void ProcessImages::loaded(PageRef page) {
   if (++loads_ % kLoadsASample != 0 || remapper_ == nullptr) return;
-  const Content* content = content_of(page, job_.slots);
+  const Content* content = content_of(page, slots_);
   if (content == nullptr) return;
   if (!readers_.contains(content->file)) {
     std::erase_if(readers_, [](const auto& entry) { return entry.first.expired(); });
@@ -46,7 +54,7 @@ void ProcessImages::Reader::loaded_some() {
   if (++samples_ < asks_at_ + (kFirstSamples << process_.setbacks_) || is_planned_ || !is_reading())
     return;
   asks_at_ = samples_;
-  process_.catalog_.ask(content_.name, uint64_t{content_.pages} * kPageBytes, process_.job_.user,
+  process_.catalog_.ask(content_.name, uint64_t{content_.pages} * kPageBytes, process_.user_,
                         *this);
 }
 
@@ -73,7 +81,8 @@ std::vector<Remapper::Replacement> ProcessImages::Reader::plan(
 void ProcessImages::Reader::cannot_share(std::string_view reason) {
   asks_at_ = 2 * samples_ + 1024;
   if (const auto file = content_.file.lock()) {
-    process_.job_.note(fmt::format("each process has its own copy of {}: {}", file->name, reason));
+    process_.status_.note(
+        fmt::format("each process has its own copy of {}: {}", file->name, reason));
   }
 }
 
@@ -90,7 +99,7 @@ void ProcessImages::update_mappers() {
   }
   std::erase_if(mappers_, [&](const auto& entry) { return !by_image.contains(entry.first); });
   for (const auto& [image, areas] : by_image) {
-    mappers_.try_emplace(image, areas.front().image, space_, loader_, slicer_, job_.evicted)
+    mappers_.try_emplace(image, areas.front().image, space_, loader_, slicer_, status_)
         .first->second.set_areas(areas);
   }
 }
@@ -120,7 +129,7 @@ void ProcessImages::unshare(Range range, std::function<void()> done, bool files_
 
 void ProcessImages::start_unsharing() {
   const auto refused = [this] {
-    job_.fail(
+    status_.fail(
         "it changes an index that it shares with other processes, and the node cannot give it its "
         "own copy; is a debugger attached, or has a device been reading that memory?");
   };

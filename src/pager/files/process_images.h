@@ -10,17 +10,8 @@ namespace pagelend::pager {
 /// loaded many that another process loads too, and goes back where it writes to its heap.
 class ProcessImages {
  public:
-  struct Job {
-    uid_t user;
-    Slots& slots;
-    std::function<void(std::string_view)> note;
-    std::function<void(const std::string&)> fail;
-    /// Counts a clean page as evicted.
-    std::function<void()> evicted;
-  };
-
   ProcessImages(ImageCatalog& catalog, Slicer& slicer, AddressSpace& space, Loader& loader,
-                Job job);
+                uid_t user, JobStatus& status, Slots& slots);
   ProcessImages(const ProcessImages&) = delete;
   ProcessImages& operator=(const ProcessImages&) = delete;
   ~ProcessImages();
@@ -77,7 +68,9 @@ class ProcessImages {
   Slicer& slicer_;
   AddressSpace& space_;
   Loader& loader_;
-  Job job_;
+  uid_t user_;
+  JobStatus& status_;
+  Slots& slots_;
   Remapper* remapper_ = nullptr;
   std::function<bool(const Content&)> may_share_;
   size_t loads_ = 0;

@@ -19,17 +19,20 @@ constexpr Duration kLongestWaitForMove = 30us;
 
 }  // namespace
 
-AgentLink::AgentLink(JobContext& job, AddressSpace& space, Paging& paging, Userfault& userfault,
-                     std::unique_ptr<Channel> channel, uint64_t process, Hooks hooks)
-    : job_(job),
+AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
+                     AddressSpace& space, Paging& paging, Userfault& userfault,
+                     std::unique_ptr<Channel> channel, uint64_t process, Listener& listener)
+    : loop_(loop),
+      blocking_(blocking),
+      status_(status),
       space_(space),
       paging_(paging),
       userfault_(userfault),
       channel_(std::move(channel)),
       pidfd_(open_process(channel_->peer().pid)),
       control_(*channel_, process),
-      hooks_(std::move(hooks)),
-      free_buffer_(job.node.timers(), [this] { control_.free_buffer(); }) {
+      listener_(listener),
+      free_buffer_(loop.timers(), [this] { control_.free_buffer(); }) {
   channel_->set_handler([this](Parcel* parcel) { on_message(parcel); });
   const auto charged = lifetime_.guard([this](void* /*none*/) {
     is_charged_ = true;
@@ -88,21 +91,22 @@ void AgentLink::post_stand_in(int image) {
 
 // The pid is that of whoever connected, which may have been long ago. A process that is spared
 // here is killed by its agent, once the channel closes.
-void AgentLink::kill() {
-  if (!belongs_to(channel_->peer().pid, job_.user)) return;
+void AgentLink::kill(uid_t user) {
+  if (!belongs_to(channel_->peer().pid, user)) return;
   syscall(SYS_pidfd_send_signal, pidfd_.get(), SIGKILL, nullptr, 0);
 }
 
 void AgentLink::on_message(Parcel* parcel) {
-  if (parcel == nullptr) return hooks_.ended(orders().finish());
+  if (parcel == nullptr) return listener_.agent_gone(orders().finish());
   if (parcel->message.kind == job::Kind::fork_gate) {
-    if (!is_userfaultfd(parcel->fd.get())) return job_.fail("no userfaultfd reached the node");
+    if (!is_userfaultfd(parcel->fd.get())) return status_.fail("no userfaultfd reached the node");
     thread_ = static_cast<pid_t>(parcel->message.process);
     wake();
-    parked_files_ = hooks_.fork_gate(std::move(parcel->fd), parcel->message.number);
+    parked_files_ = listener_.open_fork_gate(std::move(parcel->fd), parcel->message.number);
     return let_program_start();
   }
-  if (parcel->message.kind == job::Kind::lines_mapped) return hooks_.lines_mapped(parcel->message);
+  if (parcel->message.kind == job::Kind::lines_mapped)
+    return listener_.lines_mapped(parcel->message);
   if (parcel->message.kind == job::Kind::read_events) return paging_.changes().apply();
   if (parcel->message.kind == job::Kind::done) driver().batch_done();
 }
@@ -160,11 +164,11 @@ bool AgentLink::post_give_back() {
   if (!hold_threads()) return true;
   if (!std::ranges::all_of(batch,
                            [&](const auto& order) { return userfault_.watches(order.range); })) {
-    job_.fail("a mapped file was replaced unseen, and could not go back to the kernel");
+    status_.fail("a mapped file was replaced unseen, and could not go back to the kernel");
     return true;
   }
   const auto settle = [this](const Orders::Entry& /*order*/, Orders::State state) {
-    if (state == Orders::State::kept) job_.fail("a mapped file could not go back to the kernel");
+    if (state == Orders::State::kept) status_.fail("a mapped file could not go back to the kernel");
   };
   orders().post(job::Kind::give_back, std::move(batch), settle, file->fd());
   driver().await_batch();
@@ -174,15 +178,14 @@ bool AgentLink::post_give_back() {
 // True once our tables are the kernel's, and no thread but the agent's can change that.
 bool AgentLink::hold_threads() {
   if (!thread_hold_ && thread_ != 0) {
-    thread_hold_.emplace(job_.node.loop, job_.node.blocking, channel_->peer(), thread_,
-                         [this](bool held) {
-                           threads_are_held_ = held;
-                           if (held) return wake();
-                           job_.fail(
-                               "a mapped file must go back to the kernel, and the node cannot "
-                               "trace the threads that "
-                               "map it; is a debugger attached?");
-                         });
+    thread_hold_.emplace(loop_, blocking_, channel_->peer(), thread_, [this](bool held) {
+      threads_are_held_ = held;
+      if (held) return wake();
+      status_.fail(
+          "a mapped file must go back to the kernel, and the node cannot "
+          "trace the threads that "
+          "map it; is a debugger attached?");
+    });
   }
   if (!threads_are_held_) return false;
   if (!userfault_.has_event()) return true;

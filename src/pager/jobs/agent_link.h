@@ -1,8 +1,8 @@
 #pragma once
 
 #include "pager/jobs/control_memory.h"
-#include "pager/jobs/job_context.h"
 #include "pager/linux/thread_hold.h"
+#include "pager/linux/userfault.h"
 #include "pager/paging/paging.h"
 
 namespace pagelend::pager {
@@ -11,17 +11,20 @@ namespace pagelend::pager {
 /// posts, it has the thread give files back, or lends it to others.
 class AgentLink final : AgentDriver::Thread {
  public:
-  struct Hooks {
+  class Listener {
+   public:
+    virtual ~Listener() = default;
     /// The process has exited or run another program. `whole` is false if that lost pages.
-    std::function<void(bool whole)> ended;
+    virtual void agent_gone(bool whole) = 0;
     /// Gives the descriptor that goes with the answer.
-    std::function<int(Fd userfault, uintptr_t page)> fork_gate;
-    std::function<void(const job::Message&)> lines_mapped;
+    virtual int open_fork_gate(Fd userfault, uintptr_t page) = 0;
+    virtual void lines_mapped(const job::Message& answer) = 0;
   };
 
   /// Throws std::system_error.
-  AgentLink(JobContext& job, AddressSpace& space, Paging& paging, Userfault& userfault,
-            std::unique_ptr<Channel> channel, uint64_t process, Hooks hooks);
+  AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status, AddressSpace& space,
+            Paging& paging, Userfault& userfault, std::unique_ptr<Channel> channel,
+            uint64_t process, Listener& listener);
   AgentLink(const AgentLink&) = delete;
   AgentLink& operator=(const AgentLink&) = delete;
   ~AgentLink() override { paging_.detach(); }
@@ -43,7 +46,8 @@ class AgentLink final : AgentDriver::Thread {
   void post_stand_in(int image);
   const ucred& peer() const { return channel_->peer(); }
   void tell_unsupervised() { channel_->send({.kind = job::Kind::unsupervised}); }
-  void kill();
+  /// It spares a process that is not `user`'s.
+  void kill(uid_t user);
 
  private:
   void on_message(Parcel* parcel);
@@ -59,7 +63,9 @@ class AgentLink final : AgentDriver::Thread {
   bool post_give_back();
   bool hold_threads();
 
-  JobContext& job_;
+  EventLoop& loop_;
+  BlockingPool& blocking_;
+  JobStatus& status_;
   AddressSpace& space_;
   Paging& paging_;
   Userfault& userfault_;
@@ -68,7 +74,7 @@ class AgentLink final : AgentDriver::Thread {
   /// Our end of the agent's Lifeline.
   Fd lifeline_;
   ControlMemory control_;
-  Hooks hooks_;
+  Listener& listener_;
   /// All pages that the process has inherited are charged.
   bool is_charged_ = false;
   /// The answer to the agent's fork gate, until that has been sent.

@@ -58,15 +58,17 @@ int64_t Calls::map_file(const Call& call) {
 int64_t Calls::import(const Call& call) {
   const auto file = std::move(offered_import);
   if (!file || !userfault_.watches(call.range)) return 0;
-  return std::bit_cast<int64_t>(import_into(job_, space_, *file, call.range, call.value));
+  const size_t limit = quota_.limit() - quota_.limit() / 16;
+  const size_t room = std::min(limit - std::min(limit, status_.touched_pages()), memory_.room());
+  return std::bit_cast<int64_t>(import_into(space_, *file, call.range, call.value, room));
 }
 
 // Keys and the like are locked as asked. Whatever else gets locked, eviction leaves where it is.
 int64_t Calls::lock(Range range) {
   size_t bytes = 0;
   for (const Area& area : space_.areas().within(range)) bytes += area.range.bytes();
-  if (bytes == 0 || locked_bytes(pid) + bytes <= job_.quota.limit() * kPageBytes / 8) return 1;
-  job_.note("mlock asked for more than an eighth of the job's memory, which stayed paged");
+  if (bytes == 0 || locked_bytes(pid) + bytes <= quota_.limit() * kPageBytes / 8) return 1;
+  status_.note("mlock asked for more than an eighth of the job's memory, which stayed paged");
   return 0;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "pager/jobs/job_context.h"
+#include "pager/files/imports.h"
+#include "pager/linux/userfault.h"
 #include "pager/paging/paging.h"
 #include "pager/prefetch/advice.h"
 
@@ -9,12 +10,15 @@ namespace pagelend::pager {
 /// Carries out the calls that one process's threads make, but for `give_back` and `fork`.
 class Calls {
  public:
-  Calls(JobContext& job, AddressSpace& space, Userfault& userfault, Paging& paging)
-      : job_(job),
+  Calls(Slicer& slicer, const Memory& memory, Quota& quota, JobStatus& status, AddressSpace& space,
+        Userfault& userfault, Paging& paging)
+      : memory_(memory),
+        quota_(quota),
+        status_(status),
         space_(space),
         userfault_(userfault),
         paging_(paging),
-        advice_(job.node.slicer, job.quota, space, paging.loader(), paging.evictor()) {}
+        advice_(slicer, quota, space, paging.loader(), paging.evictor()) {}
 
   /// Gives the call's result. Anything may be in the call.
   int64_t carry_out(const Call& call);
@@ -30,7 +34,9 @@ class Calls {
   int64_t import(const Call& call);
   int64_t lock(Range range);
 
-  JobContext& job_;
+  const Memory& memory_;
+  const Quota& quota_;
+  JobStatus& status_;
   AddressSpace& space_;
   Userfault& userfault_;
   Paging& paging_;

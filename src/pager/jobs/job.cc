@@ -25,20 +25,16 @@ uint64_t secret_number() {
 
 }  // namespace
 
-Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& token,
+Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const job::Token& token,
          Quota::Caps caps, std::function<void()> over)
     : runner_(std::move(runner)),
       over_(std::move(over)),
-      context_{
-          .node = node,
-          .user = runner_->peer().uid,
-          .status = {node.counters.paging, [this](const std::string& reason) { fail(reason); }},
-          .quota = {node.cache.memory, node.cache.resident, std::move(caps)},
-          .scratch = {node.timers(), node.cache.memory, node.disk, node.compressed,
-                      [this](const std::string& reason) { fail(reason); }}},
-      recent_files_(node.timers(), node.cache.memory, node.cache.owner, context_.files,
-                    context_.tables),
-      files_(node.timers(), context_.files, context_.quota, context_.tables, context_.status,
+      node_(node),
+      parts_(node, runner_->peer().uid, std::move(caps), node.compressed,
+             std::bind_front(&Job::fail, this)),
+      recent_files_(node.loop.timers(), node.cache.memory, node.cache.owner, parts_.files,
+                    parts_.tables),
+      files_(node.loop.timers(), parts_.files, parts_.quota, parts_.tables, parts_.status,
              node.kernel_files, recent_files_,
              {.writer_appeared =
                   [this] {
@@ -52,10 +48,10 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
                   },
               .tell_keeper = std::bind_front(&Job::tell_keeper, this)}),
       reaper_(node.slicer, [this] { reap_.soon(); }),
-      held_userfaults_(node.timers(), context_.blocking, node.descriptors, context_.status, token,
+      held_userfaults_(node.loop.timers(), parts_.blocking, node.descriptors, parts_.status, token,
                        [this] { reap_.soon(); }),
-      gates_(node.loop, node.timers(), held_userfaults_),
-      reap_(node.timers(), [this] { reap(); }) {
+      gates_(node.loop, node.loop.timers(), held_userfaults_),
+      reap_(node.loop.timers(), [this] { reap(); }) {
   ++node.counters.jobs_started;
   ++node.counters.jobs_running;
   runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
@@ -63,12 +59,12 @@ Job::Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& 
 }
 
 Job::~Job() {
-  --context_.node.counters.jobs_running;
+  --node_.counters.jobs_running;
   facts().log_as_finished(failure_);
 }
 
 const JobFacts& Job::facts() {
-  const Time now = context_.node.now();
+  const Time now = node_.loop.timers().now();
   if (now >= next_cpu_look_) {
     next_cpu_look_ = now + 1s;
     std::vector<pid_t> pids;
@@ -77,14 +73,14 @@ const JobFacts& Job::facts() {
     }
     facts_.cpu_us = cpu_.total(pids) / 1us;
     files_.note_unsealed();
-    context_.imports.note_unsealed();
+    parts_.imports.note_unsealed();
   }
-  const JobStatus& status = context_.status;
+  const JobStatus& status = parts_.status;
   facts_.wall_us = (now - started_) / 1us;
   facts_.wait_us = status.counters().waits.sum() / 1us;
-  facts_.resident_bytes = context_.quota.held() * kPageBytes;
+  facts_.resident_bytes = parts_.quota.held() * kPageBytes;
   facts_.touched_bytes = std::max(status.touched_pages() * kPageBytes, facts_.resident_bytes);
-  facts_.lent_bytes = (context_.scratch.pages().lent_pages() + files_.lent_pages()) * kPageBytes;
+  facts_.lent_bytes = (parts_.scratch.pages().lent_pages() + files_.lent_pages()) * kPageBytes;
   facts_.remote_faults = status.counters().remote;
   facts_.disk_faults = status.counters().disk;
   facts_.first_reads = status.counters().first_reads;
@@ -115,7 +111,7 @@ void Job::claim(std::unique_ptr<Channel>& channel, uint64_t process) {
 
 void Job::offer_seal(uint64_t process, Fd& seal) {
   if (processes_.contains(process)) {
-    seals_[process] = context_.blocking.keep(std::move(seal));
+    seals_[process] = parts_.blocking.keep(std::move(seal));
   }
 }
 
@@ -155,16 +151,16 @@ void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd fi
     // The buffer has been paid for. Unless as much again is spare, an index's other files or other
     // jobs may well overflow the node, and a private copy would then have to be written out.
     const bool fits = found != processes_.end() && !found->second->is_paged() &&
-                      prepared->bytes() / kPageBytes <= context_.quota.spare();
+                      prepared->bytes() / kPageBytes <= parts_.quota.spare();
     if (fits) return channel->refuse("it fits");
-    auto imported = found != processes_.end() ? context_.imports.import(prepared, shift) : nullptr;
+    auto imported = found != processes_.end() ? parts_.imports.import(prepared, shift) : nullptr;
     if (!imported) return channel->refuse("the file cannot be shared");
     channel->send({.kind = Kind::accepted});
     found->second->offer(std::move(imported));
   };
-  context_.files.prepare_for_import(with_seal(process, std::move(file)),
-                                    context_.imports.imported_files(shift),
-                                    lifetime_.guard(std::move(answer)));
+  parts_.files.prepare_for_import(with_seal(process, std::move(file)),
+                                  parts_.imports.imported_files(shift),
+                                  lifetime_.guard(std::move(answer)));
 }
 
 // The keeper holds each userfaultfd too, so that none closes before its process is dead.
@@ -172,28 +168,29 @@ Process* Job::add_process(Userfault userfault, Process::Program program) {
   const uint64_t number = secret_number();
   if (runner_) runner_->send({.kind = Kind::hold, .process = number}, {}, userfault.fd());
   DescriptorBudget::Ticket ticket =
-      context_.node.descriptors.take(context_.user, kDescriptorsAProcess);
+      node_.descriptors.take(parts_.blocking.user(), kDescriptorsAProcess);
   if (!ticket || processes_.size() == kMaxProcesses) fail("it has too many processes for its node");
   if (killed_) return nullptr;
   ++processes_started_;
-  const Process::Hooks hooks{.forked =
-                                 [this](const Process& parent, Userfault forked) {
-                                   return add_process(std::move(forked), parent.program());
-                                 },
-                             .ended =
-                                 [this](const Process& process) {
-                                   ended_.push_back(process.number());
-                                   reap_.soon();
-                                 }};
-  auto process = std::make_unique<Process>(context_, number, std::move(userfault), program,
-                                           reaper_.share(context_.make_space(), std::move(ticket)),
-                                           held_userfaults_, gates_, hooks);
+  auto process =
+      std::make_unique<Process>(node_, parts_, number, std::move(userfault), program,
+                                reaper_.share(parts_.make_space(node_), std::move(ticket)),
+                                held_userfaults_, gates_, static_cast<Family&>(*this));
   return processes_.emplace(number, std::move(process)).first->second.get();
+}
+
+Process* Job::add_child(const Process& parent, Userfault userfault) {
+  return add_process(std::move(userfault), parent.program());
+}
+
+void Job::ended(const Process& process) {
+  ended_.push_back(process.number());
+  reap_.soon();
 }
 
 void Job::attach(Process& process, std::unique_ptr<Channel> channel) {
   try {
-    process.attach(std::move(channel));
+    process.attach(node_, parts_, std::move(channel));
     if (left_others_) process.tell_unsupervised();
   } catch (const std::system_error& error) {
     fail(fmt::format("the node cannot take another of its processes: {}", error.what()));
@@ -207,7 +204,7 @@ void Job::on_runner(const Parcel* parcel) {
     held_userfaults_.hunt();
     kill_all();
   } else if (parcel->message.kind == Kind::set_lines) {
-    context_.line_use = static_cast<job::LineUse>(parcel->message.number);
+    parts_.line_use = static_cast<job::LineUse>(parcel->message.number);
   } else if (parcel->message.kind == Kind::finish && !reported_) {
     left_others_ = parcel->message.number != 0;
     for (const auto& [number, process] : processes_) {
@@ -220,8 +217,8 @@ void Job::on_runner(const Parcel* parcel) {
 void Job::send_report() {
   if (std::exchange(reported_, true)) return;
   files_.note_unsealed();
-  context_.imports.note_unsealed();
-  nlohmann::json report = report_of(context_);
+  parts_.imports.note_unsealed();
+  nlohmann::json report = report_of(parts_);
   report["processes"] = processes_started_;
   runner_->send({.kind = Kind::report},
                 report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
@@ -229,8 +226,8 @@ void Job::send_report() {
 
 void Job::fail(const std::string& reason) {
   if (killed_) return;
-  spdlog::warn("ended a job of user {}: {:?}", context_.user, reason);
-  ++context_.node.counters.jobs_failed;
+  spdlog::warn("ended a job of user {}: {:?}", parts_.blocking.user(), reason);
+  ++node_.counters.jobs_failed;
   failure_ = reason;
   if (runner_) {
     runner_->refuse(reason);

@@ -6,20 +6,22 @@
 #include "pager/files/file_access.h"
 #include "pager/files/mapped_file.h"
 #include "pager/jobs/held_userfaults.h"
+#include "pager/jobs/job_parts.h"
+#include "pager/jobs/node_parts.h"
 #include "pager/jobs/process.h"
 
 namespace pagelend::pager {
 
 /// One `pagelend run`: a command and all its descendants. It lasts until its keeper and the last of
 /// its processes have gone.
-class Job {
+class Job final : Process::Family {
  public:
   /// `runner` leads to its keeper. `over` is called from the loop, and destroys the job later.
-  Job(PagerContext& node, std::unique_ptr<Channel> runner, const job::Token& token,
-      Quota::Caps caps, std::function<void()> over);
+  Job(NodeParts& node, std::unique_ptr<Channel> runner, const job::Token& token, Quota::Caps caps,
+      std::function<void()> over);
   Job(const Job&) = delete;
   Job& operator=(const Job&) = delete;
-  ~Job();
+  ~Job() override;
 
   /// These answer an agent's message. The first two take the channel if they accept, and offers are
   /// answered later.
@@ -29,7 +31,7 @@ class Job {
   void offer_seal(uint64_t process, Fd& seal);
   void offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t bytes);
   void offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift);
-  void note(std::string_view text) { context_.note(text); }
+  void note(std::string_view text) { parts_.status.note(text); }
   void fail(const std::string& reason);
 
   /// As in JobFacts.
@@ -39,6 +41,8 @@ class Job {
 
  private:
   Process* add_process(Userfault userfault, Process::Program program);
+  Process* add_child(const Process& parent, Userfault userfault) override;
+  void ended(const Process& process) override;
   void attach(Process& process, std::unique_ptr<Channel> channel);
   Offer with_seal(uint64_t process, Fd file);
   void tell_keeper(const job::Message& message, int fd);
@@ -49,7 +53,8 @@ class Job {
 
   std::unique_ptr<Channel> runner_;
   std::function<void()> over_;
-  JobContext context_;
+  NodeParts& node_;
+  JobParts parts_;
   RecentFiles recent_files_;
   MappedFiles files_;
   SpaceReaper reaper_;
@@ -59,9 +64,9 @@ class Job {
   /// By process, until the offer of its file.
   std::map<uint64_t, std::shared_ptr<Fd>> seals_;
   std::vector<uint64_t> ended_;
-  JobFacts facts_{.pid = runner_->peer().pid, .uid = context_.user, .way = "agent"};
+  JobFacts facts_{.pid = runner_->peer().pid, .uid = parts_.blocking.user(), .way = "agent"};
   CpuMeter cpu_;
-  Time started_ = context_.node.now();
+  Time started_ = node_.loop.timers().now();
   Time next_cpu_look_{};
   std::string failure_;
   uint64_t processes_started_ = 0;

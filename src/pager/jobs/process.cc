@@ -5,60 +5,8 @@
 #include "pager/files/mapped_file.h"
 
 namespace pagelend::pager {
-namespace {
 
-constexpr Duration kUnattachedInterval = 500ms;
-constexpr Duration kMaxDeathWait = 100ms;
-
-}  // namespace
-
-Process::Process(JobContext& job, uint64_t number, Userfault userfault, Program program,
-                 SpaceReaper::Space space, HeldUserfaults& held_userfaults, InheritedGates& gates,
-                 Hooks hooks)
-    : job_(job),
-      number_(number),
-      userfault_(std::move(userfault)),
-      program_(program),
-      held_userfaults_(held_userfaults),
-      gates_(gates),
-      hooks_(std::move(hooks)),
-      own_space_(std::move(space)),
-      memory_(userfault_, job.node.installer, job.node.loop),
-      paging_(job.node.slicer, job.quota, job.status, space_, memory_, {program.doorbell, number},
-              *this),
-      calls_(job, space_, userfault_, paging_),
-      fork_room_(job.node.timers(), job.quota, job.node.fork_pages, space_.residency()),
-      adopter_(job.node.timers(), job.blocking, job.quota, space_, userfault_, loader(),
-               [this](uintptr_t at) { return grant_.prepay(at); }),
-      grant_(job.node.timers(), job.blocking, job.node.cache.memory, job.quota, job.status,
-             adopter_, userfault_, program.makes_raw_calls,
-             {.answer = std::bind_front(&Process::answer, this),
-              .pass_on =
-                  [this](const Call& call) {
-                    changes().add(call);
-                    changes().apply();
-                  }}),
-      take_over_(job.node.timers(), space_, grant_,
-                 {.note = [this](std::string_view text) { job_.note(text); },
-                  .paging = [this] { faults().suspect_files(); },
-                  .paged = [this] { give_back_wanted_files(); }}),
-      images_(
-          job.node.images, job.node.slicer, space_, loader(),
-          {.user = job.user,
-           .slots = job.slots,
-           .note = [&job](std::string_view text) { job.note(text); },
-           .fail = [&job](const std::string& reason) { job.fail(reason); },
-           .evicted =
-               [&job] { job.count([](PagingCounters& counters) { ++counters.evicted_clean; }); }}),
-      check_unattached_(job.node.timers(), [this] { check_unattached(); }) {}
-
-void Process::start() {
-  watch_.emplace(job_.node.loop, userfault_.fd(), EPOLLIN, [this](uint32_t events) {
-    // The kernel reports an error on a userfaultfd that the job has made blocking.
-    (events & EPOLLERR) != 0 ? job_.fail(kTampered) : paging_.read_messages();
-  });
-  check_unattached_.start_in(kUnattachedInterval);
-}
+using Stage = ProcessLife::Stage;
 
 Process::~Process() {
   loader().pause();
@@ -66,7 +14,7 @@ Process::~Process() {
 }
 
 std::optional<Changes::Child> Process::make_child(Userfault userfault) {
-  Process* child = hooks_.forked(*this, std::move(userfault));
+  Process* child = family_.add_child(*this, std::move(userfault));
   if (child == nullptr) return std::nullopt;
   return Changes::Child{&child->space_, [this, child] { child->inherit(*this); }};
 }
@@ -93,7 +41,7 @@ void Process::end_job_if_exposed() {
   const bool maps_files = std::ranges::any_of(space_.areas().within(job::kEverywhere),
                                               [](const Area& area) { return bool(area.file); });
   if (!maps_files && !space_.has_scratch_pages()) return;
-  job_.fail(
+  status_.fail(
       "a child that was made behind the C library's back needs evicted pages, which is safe only "
       "where the job may use io_uring");
 }
@@ -108,7 +56,8 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents,
   if (parents.empty()) {
     if (userfault_.is_dead()) return;
     if (space_.has_scratch_pages()) {
-      job_.fail("it forked with pages evicted, and the node could not see the parent's mappings");
+      status_.fail(
+          "it forked with pages evicted, and the node could not see the parent's mappings");
     }
     changes().add(Changes::Discarded{job::kEverywhere});
     return changes().apply();
@@ -127,38 +76,12 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents,
 
 int Process::open_fork_gate(Fd userfault, uintptr_t page) try {
   if (!fork_gate_)
-    fork_gate_.emplace(job_.node.loop, job_.blocking, job_.status, pid(), std::move(userfault),
-                       page, userfault_, gates_);
+    fork_gate_.emplace(loop_, blocking_, status_, pid(), std::move(userfault), page, userfault_,
+                       gates_);
   return held_userfaults_.parked_files();
 } catch (const std::system_error& error) {
-  job_.fail(error.what());
+  status_.fail(error.what());
   return -1;
-}
-
-void Process::attach(std::unique_ptr<Channel> channel) {
-  calls_.pid = channel->peer().pid;
-  agent_.emplace(
-      job_, space_, paging_, userfault_, std::move(channel), number_,
-      AgentLink::Hooks{.ended = [this](bool whole) { on_agent_gone(whole, {}); },
-                       .fork_gate = std::bind_front(&Process::open_fork_gate, this),
-                       .lines_mapped = [this](const auto& answer) { lines_->answered(answer); }});
-  adopter_.attach(pid());
-  grant_.attach(agent_->orders().grant(), pid());
-  unpaged_watch_.emplace(job_.node.timers(), job_.node.slicer, job_.blocking, job_.unpaged,
-                         job_.status, space_, loader(), adopter_, grant_, pid(),
-                         program_.makes_raw_calls);
-  run_ahead_.emplace(job_.node.scouts, pid(), ahead_pages_, job_.run_ahead);
-  lines_.emplace(job_.node.loop, job_.node.slicer, job_.node.blocking, job_.node.cache.resident,
-                 job_.quota, job_.status, space_, ahead_pages_, *run_ahead_, *agent_, job_.line_use,
-                 program_.makes_raw_calls);
-  unpaged_watch_->left_with_kernel = [this] {
-    return take_over_.left_bytes() + (lines_ ? lines_->bytes() : 0);
-  };
-  take_over_.use(
-      &remapper_.emplace(job_.node.loop, job_.node.blocking, *agent_, userfault_, changes()));
-  images_.use(&*remapper_, std::bind_front(&Process::may_share, this));
-  check_unattached_.cancel();
-  give_back_wanted_files();
 }
 
 void Process::offer(std::shared_ptr<MappedFile> file) {
@@ -178,11 +101,12 @@ void Process::tell_unsupervised() {
 // Closing the userfaultfd of a process that is still dying walks its page tables, or frees them.
 void Process::kill() {
   const bool has_gate = fork_gate_ && !userfault_.is_dead();
-  if (agent_) agent_->kill();
+  if (agent_) agent_->kill(blocking_.user());
+  life_.kill();
   watch_.reset();
   if (!has_gate) return;
   Fd copy(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0));
-  last_to_close_ = job_.node.blocking.keep(job_.user, std::move(copy));
+  last_to_close_ = blocking_.keep(std::move(copy));
 }
 
 void Process::set_reading(bool wanted) {
@@ -210,7 +134,7 @@ void Process::events_read() {
 }
 
 bool Process::admit_fault(Fault& fault) {
-  job_.node.loop.polling().faulted(job_.node.now());
+  loop_.polling().faulted(loop_.timers().now());
   if (fault.protection && grant_.intercept_write(fault.address)) return false;
   if (lines_) fault.seen = lines_->wait_began(fault.thread, fault.address);
   return true;
@@ -230,17 +154,12 @@ void Process::changes_applied() {
 }
 
 void Process::held_faults_served() {
-  if (ending_ && !changes().has_forks()) end(true);
+  if (life_.stage() == Stage::ending) review();
 }
 
 void Process::wrote_to_file(uintptr_t address) {
   agent_ ? agent_->give_back_written(address)
-         : job_.fail("it wrote to a read-only mapping of a file");
-}
-
-void Process::stalled(pid_t thread, const ahead::Stall& stall) {
-  if (run_ahead_) run_ahead_->stalled(thread, stall);
-  if (lines_) lines_->stalled();
+         : status_.fail("it wrote to a read-only mapping of a file");
 }
 
 // A raw mremap cannot span two kinds of memory, and a device would go on reading the old pages.
@@ -267,34 +186,41 @@ void Process::carry_out(const Call& call) {
   answer(calls_.carry_out(call));
 }
 
-// A child that was forked behind the C library's back has no agent, and says nothing when it exits.
-void Process::check_unattached() {
-  if (userfault_.is_dead()) return end(true);
+void Process::review() {
+  const Stage before = life_.stage();
+  follow(life_.review(facts()));
+  if (before != Stage::unattached || !life_.is_served()) return;
   if (images_.is_stuck()) {
-    job_.fail("a child that it forked behind the C library's back wrote to a shared index");
+    status_.fail("a child that it forked behind the C library's back wrote to a shared index");
   }
   if (!space_.residency().may_grow()) {
-    job_.fail("a child that it forked behind the C library's back needs memory, and cannot evict");
+    status_.fail(
+        "a child that it forked behind the C library's back needs memory, and cannot evict");
   }
-  check_unattached_.start_in(kUnattachedInterval);
 }
 
-// The other threads may take a moment longer to go, and a child made with CLONE_VM may stay.
-void Process::on_agent_gone(bool whole, Duration waited) {
-  if (userfault_.is_dead()) return end(whole);
-  if (waited > kMaxDeathWait) {
-    if (!whole) return job_.fail("a process was killed while another shared its pages");
-    return go_on_without_agent();
+void Process::follow(ProcessLife::Step step) {
+  using Kind = ProcessLife::Step::Kind;
+  if (!life_.is_served()) {
+    watch_.reset();
+  } else if (!watch_) {
+    watch_.emplace(loop_, userfault_.fd(), EPOLLIN, [this](uint32_t events) {
+      // The kernel reports an error on a userfaultfd that the job has made blocking.
+      (events & EPOLLERR) != 0 ? status_.fail(kTampered) : paging_.read_messages();
+    });
   }
-  watch_.reset();
-  const Duration wait = waited + kRetryDelay;
-  await_death_.emplace(job_.node.timers(), [=, this] { on_agent_gone(whole, waited + wait); });
-  await_death_->start_in(wait);
+  if (step.failure != nullptr) status_.fail(step.failure);
+  if (step.kind == Kind::review_later) review_.start_in(step.wait);
+  if (step.kind == Kind::go_on_without_agent) go_on_without_agent();
+  if (step.kind == Kind::copy_children) changes().apply_later();
+  if (step.kind == Kind::remove) family_.ended(*this);
 }
 
 void Process::go_on_without_agent() {
   is_anchored_ = agent_->orders().is_anchored();
   agent_->orders().finish();
+  faults().predictors().remove(*lines_);
+  faults().predictors().remove(*run_ahead_);
   lines_.reset();
   run_ahead_.reset();
   unpaged_watch_.reset();
@@ -303,7 +229,7 @@ void Process::go_on_without_agent() {
   if (fork_gate_) gates_.add(Fd(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0)));
   fork_gate_.reset();
   end_job_if_exposed();
-  if (remapper_->is_midway()) job_.fail("a process was killed while another shared its pages");
+  if (remapper_->is_midway()) status_.fail(ProcessLife::kKilledWhileShared);
   take_over_.use(nullptr);
   images_.use(nullptr);
   remapper_.reset();
@@ -313,14 +239,6 @@ void Process::go_on_without_agent() {
   space_.residency().park();
   start();
   changes().apply();
-}
-
-void Process::end(bool whole) {
-  watch_.reset();
-  if (!whole && changes().has_forks())
-    job_.fail("a process was killed while its new child needed its pages");
-  ending_ = whole && changes().has_forks();
-  ending_ ? changes().apply_later() : hooks_.ended(*this);
 }
 
 }  // namespace pagelend::pager

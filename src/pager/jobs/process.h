@@ -2,28 +2,37 @@
 
 #include "pager/files/process_images.h"
 #include "pager/jobs/agent_link.h"
+#include "pager/jobs/calls.h"
 #include "pager/jobs/fork_gate.h"
+#include "pager/jobs/process_life.h"
 #include "pager/jobs/space_reaper.h"
 #include "pager/limits/fork_room.h"
 #include "pager/lines/process_lines.h"
 #include "pager/linux/userfault_memory.h"
 #include "pager/paging/paging.h"
 #include "pager/prefetch/ahead_pages.h"
+#include "pager/prefetch/scouts.h"
 #include "pager/unpaged/take_over.h"
 #include "pager/unpaged/unpaged_watch.h"
 
 namespace pagelend::pager {
 
+struct JobParts;
+struct NodeParts;
+
 /// One address space of a job, from its start to its end. It has the process's Paging, and all that
-/// needs Linux beside it.
-class Process final : Paging::Listener {
+/// needs Linux beside it. process_wiring.cc puts those parts together.
+class Process final : Paging::Listener, AgentLink::Listener {
  public:
-  struct Hooks {
+  /// The job that the process belongs to.
+  class Family {
+   public:
+    virtual ~Family() = default;
     /// Gives a new process for the child's userfaultfd, or null. Until it has been started, it is
     /// destroyed only together with its parent.
-    std::function<Process*(const Process& parent, Userfault)> forked;
+    virtual Process* add_child(const Process& parent, Userfault userfault) = 0;
     /// The process may be destroyed, but not before this returns.
-    std::function<void(Process&)> ended;
+    virtual void ended(const Process& process) = 0;
   };
 
   /// What a forked child has in common with its parent.
@@ -34,9 +43,9 @@ class Process final : Paging::Listener {
   };
 
   /// `number` is the secret by which a forked child claims it.
-  Process(JobContext& job, uint64_t number, Userfault userfault, Program program,
+  Process(NodeParts& node, JobParts& job, uint64_t number, Userfault userfault, Program program,
           SpaceReaper::Space space, HeldUserfaults& held_userfaults, InheritedGates& gates,
-          Hooks hooks);
+          Family& family);
   ~Process() override;
 
   uint64_t number() const { return number_; }
@@ -44,7 +53,7 @@ class Process final : Paging::Listener {
   int userfault_fd() const { return userfault_.fd(); }
   /// Zero until it is attached.
   pid_t pid() const { return calls_.pid; }
-  bool awaits_agent() const { return watch_ && !agent_; }
+  bool awaits_agent() const { return life_.stage() == ProcessLife::Stage::unattached; }
   AddressSpace& space() { return space_; }
   Evictor& evictor() { return paging_.evictor(); }
   Loader& loader() { return paging_.loader(); }
@@ -52,9 +61,9 @@ class Process final : Paging::Listener {
   TakeOver& take_over() { return take_over_; }
 
   /// Begins to read its userfaultfd.
-  void start();
+  void start() { follow(life_.start()); }
   /// `channel` leads to the agent's thread. Throws std::system_error.
-  void attach(std::unique_ptr<Channel> channel);
+  void attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel);
   void offer(std::shared_ptr<MappedFile> file);
   void offer(std::shared_ptr<Imports::Imported> file) { calls_.offered_import = std::move(file); }
   /// A writer waits for one of the job's files.
@@ -68,7 +77,6 @@ class Process final : Paging::Listener {
   std::optional<Changes::Child> make_child(Userfault userfault);
   /// The address space is a copy of the parent's now.
   void inherit(Process& parent);
-  int open_fork_gate(Fd userfault, uintptr_t page);
   void follow_fork(const std::vector<KernelMapping>& parents, const std::vector<Range>& doubts);
   /// Ends the job if the process has no agent, and could read zeros once the daemon has died.
   void end_job_if_exposed();
@@ -88,18 +96,24 @@ class Process final : Paging::Listener {
   void unknown_memory(uintptr_t address) override { adopter_.adopt_growth_at(address); }
   void wrote_to_file(uintptr_t address) override;
   void changed_image(Range range) override { images_.unshare(range, {}); }
-  void stalled(pid_t thread, const ahead::Stall& stall) override;
+
+  // These are what AgentLink tells.
+  void agent_gone(bool whole) override { follow(life_.lose_agent(whole, facts())); }
+  int open_fork_gate(Fd userfault, uintptr_t page) override;
+  void lines_mapped(const job::Message& answer) override { lines_->answered(answer); }
 
   Changes& changes() { return paging_.changes(); }
   Faults& faults() { return paging_.faults(); }
   void answer(int64_t result) { paging_.answer(result); }
   bool may_share(const Content& content);
-  void check_unattached();
-  void on_agent_gone(bool whole, Duration waited);
+  ProcessLife::Facts facts() { return {userfault_.is_dead(), changes().has_forks()}; }
+  void review();
+  void follow(ProcessLife::Step step);
   void go_on_without_agent();
-  void end(bool whole);
 
-  JobContext& job_;
+  EventLoop& loop_;
+  BlockingCalls blocking_;
+  JobStatus& status_;
   uint64_t number_;
   /// A copy of its gate's userfaultfd once it has been killed, for the blocking pool to close last.
   std::shared_ptr<Fd> last_to_close_;
@@ -107,7 +121,7 @@ class Process final : Paging::Listener {
   Program program_;
   HeldUserfaults& held_userfaults_;
   InheritedGates& gates_;
-  Hooks hooks_;
+  Family& family_;
   SpaceReaper::Space own_space_;
   AddressSpace& space_ = *own_space_;
   UserfaultMemory memory_;
@@ -119,18 +133,16 @@ class Process final : Paging::Listener {
   std::optional<AgentLink> agent_;
   std::optional<ForkGate> fork_gate_;
   std::optional<UnpagedWatch> unpaged_watch_;
-  AheadPages ahead_pages_{space_, memory_, loader(), job_.node.cache.epochs.placement()};
-  std::optional<ahead::RunAhead> run_ahead_;
+  AheadPages ahead_pages_;
+  std::optional<Scouts> run_ahead_;
   std::optional<ProcessLines> lines_;
   std::optional<Remapper> remapper_;
   TakeOver take_over_;
   ProcessImages images_;
   /// Control::is_anchored, while it has no agent.
   bool is_anchored_ = false;
-  /// It has ended, and its children are still to be copied from it.
-  bool ending_ = false;
-  Timer check_unattached_;
-  std::optional<Timer> await_death_;
+  ProcessLife life_;
+  Timer review_;
   std::optional<Watch> watch_;
   Lifetime lifetime_;
 };

@@ -25,7 +25,7 @@ nlohmann::json buckets_of(const WaitHistogram& waits) {
 
 }  // namespace
 
-nlohmann::json report_of(const JobContext& job) {
+nlohmann::json report_of(const JobParts& job) {
   const PagingCounters& counters = job.status.counters();
   return {
       {"faults", {{"local", counters.local}, {"remote", counters.remote}, {"disk", counters.disk}}},

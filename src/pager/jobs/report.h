@@ -2,11 +2,11 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "pager/jobs/job_context.h"
+#include "pager/jobs/job_parts.h"
 
 namespace pagelend::pager {
 
 /// The node's part of a job's report, as docs/jobs.md describes it.
-nlohmann::json report_of(const JobContext& job);
+nlohmann::json report_of(const JobParts& job);
 
 }  // namespace pagelend::pager

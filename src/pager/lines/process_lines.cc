@@ -78,7 +78,7 @@ void ProcessLines::leaving(Range page) {
   if (server_) server_->marks().review(page);
 }
 
-void ProcessLines::stalled() {
+void ProcessLines::before_fetch(const Miss& /*miss*/) {
   if (server_) server_->listen();
   if (!review_.running() && !is_refused_) {
     activity_ = {};

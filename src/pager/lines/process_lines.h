@@ -7,12 +7,13 @@
 #include "pager/lines/line_server.h"
 #include "pager/lines/patcher.h"
 #include "pager/paging/job_status.h"
+#include "pager/prefetch/predictor.h"
 
 namespace pagelend::pager {
 
 /// Gives one process lines while they pay: it has the hot loads patched, serves them, and takes it
 /// all back. Until then, and whatever goes wrong, the process takes ordinary faults.
-class ProcessLines final : private PageObserver {
+class ProcessLines final : public Predictor, private PageObserver {
  public:
   /// A program that makes memory system calls of its own gets none: its agent would not see them.
   ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocking, ResidentSet& resident,
@@ -24,8 +25,7 @@ class ProcessLines final : private PageObserver {
   /// Call it with false before reading the userfaultfd, which lets a thread that has changed its
   /// mappings go on, and with true once all changes have been applied.
   void set_current(bool is_current);
-  /// A thread has to wait for a page that is no part of a stream.
-  void stalled();
+  void before_fetch(const Miss& miss) override;
   /// When the thread that has faulted began to wait, which is earlier if it asked for a line first.
   Time wait_began(pid_t thread, uint64_t address);
   /// What the job is charged for the window.

@@ -22,6 +22,15 @@ bool is_untouched(PageRef page) {
   return page->state == State::absent && page->source == Page::Source::zeros;
 }
 
+Miss miss_of(const Fault& fault, PageRef page) {
+  return {.thread = fault.thread,
+          .address = fault.address,
+          .origin = page.origin(),
+          .start = page.range().start,
+          .write = fault.write,
+          .under_way = page->state != State::absent};
+}
+
 }  // namespace
 
 Faults::Faults(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& space,
@@ -35,7 +44,9 @@ Faults::Faults(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& sp
       evictor_(evictor),
       listener_(listener),
       streams_(quota, space, loader),
-      retry_(timers, [this] { serve_held(); }) {}
+      retry_(timers, [this] { serve_held(); }) {
+  predictors_.add(streams_);
+}
 
 void Faults::serve(const Fault& fault, Charge charge) {
   if (waiting_.contains(fault)) return;
@@ -59,23 +70,12 @@ void Faults::serve(const Fault& fault, Charge charge) {
   }
   if (page->state == State::absent) return serve_absent(fault, page, std::move(charge));
   if (page->state == State::loading) {
-    const uintptr_t origin = page.origin();
-    report_stall(fault, page, true);
-    loader_.join(page, fault.write, fault.seen);
-    return streams_.met(fault.address, origin, fault.write);
+    return predictors_.missed(miss_of(fault, page),
+                              [&] { loader_.join(page, fault.write, fault.seen); });
   }
   space_.residency().keep(page);
   if (fault.protection) return make_writable(fault, page);
-  const uintptr_t origin = page.origin();
-  report_stall(fault, page, true);
-  serve_surprise(fault, page);
-  streams_.met(fault.address, origin, fault.write);
-}
-
-// A scout would get ahead of a stream, and fetch singly what that fetches in runs.
-void Faults::report_stall(const Fault& fault, PageRef page, bool under_way) {
-  if (streams_.is_streaming()) return;
-  listener_.stalled(fault.thread, {fault.address, page.range().start, under_way});
+  predictors_.missed(miss_of(fault, page), [&] { serve_surprise(fault, page); });
 }
 
 void Faults::serve_held() {
@@ -128,14 +128,14 @@ void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
     if (charge.pages() == 0) return wait_for_memory(fault, pages);
   }
   if (is_untouched(page)) return fill_with_zeros(fault, page, std::move(charge));
-  const uintptr_t origin = page.origin();
-  const bool cold = page.chunk->file && !page.chunk->file->is_sealed() && !page->touched;
-  report_stall(fault, page, false);
-  const bool writable = !page.is_read_only() && (fault.write || write_habit_.expects_write(origin));
-  loader_.load(page, is_in_image ? Charge() : charge.split_off_one(), Urgency::fault, writable,
-               fault.seen);
-  streams_.missed(fault.address, origin, fault.write);
-  if (cold) streams_.read_on(origin);
+  Miss miss = miss_of(fault, page);
+  miss.cold = page.chunk->file && !page.chunk->file->is_sealed() && !page->touched;
+  predictors_.missed(miss, [&] {
+    const bool writable =
+        !page.is_read_only() && (fault.write || write_habit_.expects_write(miss.origin));
+    loader_.load(page, is_in_image ? Charge() : charge.split_off_one(), Urgency::fault, writable,
+                 fault.seen);
+  });
 }
 
 void Faults::wait_for_memory(const Fault& fault, size_t pages) {

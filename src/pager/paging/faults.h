@@ -2,7 +2,6 @@
 
 #include <tsl/robin_set.h>
 
-#include "ahead/job_pages.h"
 #include "pager/paging/evictor.h"
 #include "pager/paging/loader.h"
 #include "pager/prefetch/streaks.h"
@@ -25,12 +24,13 @@ class Faults {
     virtual void wrote_to_file(uintptr_t address) = 0;
     /// The heap here maps an image, and must be made private before the fault can be served.
     virtual void changed_image(Range range) = 0;
-    /// A thread has to wait for a fetch.
-    virtual void stalled(pid_t thread, const ahead::Stall& stall) = 0;
   };
 
   Faults(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& space,
          ProcessMemory& memory, Loader& loader, Evictor& evictor, Listener& listener);
+
+  /// It has Streams from the start.
+  Predictors& predictors() { return predictors_; }
 
   void serve(const Fault& fault, Charge charge = {});
   /// Call it when the agent has finished a batch, the loader has resumed or the process is
@@ -58,7 +58,6 @@ class Faults {
     }
   };
 
-  void report_stall(const Fault& fault, PageRef page, bool under_way);
   void hold(const Fault& fault);
   void hold_briefly(const Fault& fault);
   void serve_unknown(const Fault& fault);
@@ -79,6 +78,7 @@ class Faults {
   Evictor& evictor_;
   Listener& listener_;
   Streams streams_;
+  Predictors predictors_;
   WriteHabit write_habit_;
   Streaks first_touches_;
   Streaks first_writes_;

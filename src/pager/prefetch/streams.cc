@@ -28,15 +28,14 @@ int64_t number_of(uintptr_t origin) { return static_cast<int64_t>(origin / kPage
 Streams::Streams(const Quota& quota, AddressSpace& space, Loader& loader)
     : quota_(quota), space_(space), loader_(loader), read_ahead_(quota.limit()) {}
 
-void Streams::missed(uintptr_t address, uintptr_t origin, bool write) {
-  read_ahead_.missed(number_of(origin));
-  met(address, origin, write);
-  follow_crossing(step_into(address, origin), origin, write);
-}
-
-void Streams::met(uintptr_t address, uintptr_t origin, bool write) {
-  const int64_t walked = walked_to(step_into(address, origin), origin, kMaxWalked);
-  fetch(origin, read_ahead_.on_fault(number_of(origin), walked), write);
+void Streams::after_fetch(const Miss& miss) {
+  const int64_t step = step_into(miss.address, miss.origin);
+  const int64_t page = number_of(miss.origin);
+  if (!miss.under_way) read_ahead_.missed(page);
+  fetch(miss.origin, read_ahead_.on_fault(page, walked_to(step, miss.origin, kMaxWalked)),
+        miss.write);
+  if (!miss.under_way) follow_crossing(step, miss.origin, miss.write);
+  if (miss.cold) read_on(miss.origin);
 }
 
 // The disk takes little longer for a megabyte than for a page. Only pages that the process has

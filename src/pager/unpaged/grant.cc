@@ -19,7 +19,7 @@ constexpr Duration kSettled = 2s;
 
 Grant::Grant(Timers& timers, BlockingCalls blocking, Memory& memory, Quota& quota,
              JobStatus& status, Adopter& adopter, Userfault& userfault, bool makes_raw_calls,
-             Hooks hooks)
+             Paging& paging)
     : timers_(timers),
       blocking_(blocking),
       memory_(memory),
@@ -28,7 +28,7 @@ Grant::Grant(Timers& timers, BlockingCalls blocking, Memory& memory, Quota& quot
       adopter_(adopter),
       userfault_(userfault),
       makes_raw_calls_(makes_raw_calls),
-      hooks_(std::move(hooks)),
+      paging_(paging),
       reservation_(timers, quota,
                    {.revoke = [this] { take_over(); },
                     .anonymous_pages = [this] { return own_pages_in(size_of(pid_)); }}),
@@ -183,7 +183,7 @@ void Grant::reserve_for_child() {
 void Grant::finish(bool fits, int64_t result) {
   if (!fits || !is_kernels()) return take_over();
   publish();
-  if (std::exchange(call_, {})) hooks_.answer(result);
+  if (std::exchange(call_, {})) paging_.answer(result);
 }
 
 void Grant::count_used(size_t pages) {
@@ -255,7 +255,9 @@ void Grant::on_taken_over() {
   holder_ = Holder::node;
   release_all();
   publish();
-  if (const auto call = std::exchange(call_, {})) hooks_.pass_on(*call);
+  if (!call_) return;
+  paging_.changes().add(*std::exchange(call_, {}));
+  paging_.changes().apply();
 }
 
 }  // namespace pagelend::pager

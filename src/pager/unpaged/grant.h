@@ -1,9 +1,9 @@
 #pragma once
 
-#include "pager/jobs/calls.h"
 #include "pager/limits/quota.h"
 #include "pager/linux/blocking_calls.h"
 #include "pager/paging/job_status.h"
+#include "pager/paging/paging.h"
 #include "pager/unpaged/adopter.h"
 #include "pager/unpaged/shared_blocks.h"
 
@@ -14,14 +14,8 @@ namespace pagelend::pager {
 /// fit, or the memory is wanted back, the pager takes the process over for good.
 class Grant {
  public:
-  struct Hooks {
-    /// These end a call that `intercept` has taken: by its result, or by having it carried out.
-    std::function<void(int64_t)> answer;
-    std::function<void(const Call&)> pass_on;
-  };
-
   Grant(Timers& timers, BlockingCalls blocking, Memory& memory, Quota& quota, JobStatus& status,
-        Adopter& adopter, Userfault& userfault, bool makes_raw_calls, Hooks hooks);
+        Adopter& adopter, Userfault& userfault, bool makes_raw_calls, Paging& paging);
 
   Grant(const Grant&) = delete;
   Grant& operator=(const Grant&) = delete;
@@ -46,7 +40,8 @@ class Grant {
 
   /// Has the pager take the process over, unless it has. That is done once it is no longer open.
   void take_over();
-  /// False if the call is for the pager to carry out now.
+  /// False if the call is for the pager to carry out now. Otherwise it is answered or passed on
+  /// later.
   bool intercept(const Call& call);
   /// False if the pager is to serve this write to protected memory.
   bool intercept_write(uintptr_t address);
@@ -86,7 +81,7 @@ class Grant {
   Adopter& adopter_;
   Userfault& userfault_;
   bool makes_raw_calls_;
-  Hooks hooks_;
+  Paging& paging_;
   Holder holder_ = Holder::kernel;
   job::Grant* shared_ = nullptr;
   pid_t pid_ = 0;

@@ -32,10 +32,13 @@ std::vector<Area> areas_in(Range range, const std::shared_ptr<MappedFile>& file,
 
 }  // namespace
 
-TakeOver::TakeOver(Timers& timers, AddressSpace& space, Grant& grant, Hooks hooks)
+TakeOver::TakeOver(Timers& timers, AddressSpace& space, Grant& grant, JobStatus& status,
+                   Faults& faults, std::function<void()> paged)
     : space_(space),
       grant_(grant),
-      hooks_(std::move(hooks)),
+      status_(status),
+      faults_(faults),
+      paged_(std::move(paged)),
       await_heap_(timers, [this] { page_due_files(); }) {}
 
 void TakeOver::use(Remapper* remapper) {
@@ -59,7 +62,7 @@ void TakeOver::page_due_files() {
   if (remapper_ == nullptr || mappings_.due().empty()) return;
   grant_.take_over();
   if (grant_.is_open()) return await_heap_.start_in(1ms);
-  hooks_.paging();
+  faults_.suspect_files();
   remapper_->add(std::bind_front(&TakeOver::plan, this));
 }
 
@@ -69,14 +72,14 @@ std::vector<Remapper::Replacement> TakeOver::plan(const std::vector<KernelMappin
     mappings_.erase(part.range);
     const std::shared_ptr<MappedFile> file = part.mapping->file->paged();
     const auto decline = [this, file](std::string_view reason) {
-      hooks_.note(fmt::format("{} could not be paged: {}", file->name(), reason));
+      status_.note(fmt::format("{} could not be paged: {}", file->name(), reason));
     };
     if (actual.empty()) decline("the node cannot trace the process that maps it");
     for (const Area& area : areas_in(part.range, file, actual)) {
       // The part keeps the memory set aside until the kernel has let go of it.
       const auto finish = [this, area, part, decline](bool placed) {
         placed ? space_.map(area) : decline("the kernel refused another mapping");
-        hooks_.paged();
+        paged_();
         return true;
       };
       replacements.push_back({.range = area.range,

@@ -11,14 +11,9 @@ namespace pagelend::pager {
 /// kernel's and is no longer paid for.
 class TakeOver {
  public:
-  struct Hooks {
-    std::function<void(std::string_view)> note;
-    /// A file is about to be paged, and then it has been.
-    std::function<void()> paging;
-    std::function<void()> paged;
-  };
-
-  TakeOver(Timers& timers, AddressSpace& space, Grant& grant, Hooks hooks);
+  /// `paged` is called whenever a file has been paged.
+  TakeOver(Timers& timers, AddressSpace& space, Grant& grant, JobStatus& status, Faults& faults,
+           std::function<void()> paged);
 
   void inherit(const TakeOver& parent) { mappings_ = parent.mappings_; }
   /// Null while the process has no agent.
@@ -35,7 +30,9 @@ class TakeOver {
 
   AddressSpace& space_;
   Grant& grant_;
-  Hooks hooks_;
+  JobStatus& status_;
+  Faults& faults_;
+  std::function<void()> paged_;
   Remapper* remapper_ = nullptr;
   KernelMappings mappings_;
   std::shared_ptr<KernelMappings::Mapping> offered_;

@@ -33,7 +33,7 @@ bool is_worth_noting(pid_t pid, const KernelMapping& mapping) {
 UnpagedWatch::UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blocking,
                            UnpagedCharges& charges, JobStatus& status, AddressSpace& space,
                            const Loader& loader, Adopter& adopter, Grant& grant, pid_t pid,
-                           bool makes_raw_calls)
+                           bool makes_raw_calls, std::function<size_t()> paid_files)
     : blocking_(blocking),
       charges_(charges),
       status_(status),
@@ -43,6 +43,7 @@ UnpagedWatch::UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blockin
       grant_(grant),
       pid_(pid),
       makes_raw_calls_(makes_raw_calls),
+      paid_files_(std::move(paid_files)),
       explained_(kUsualBytes),
       check_(slicer, [this] { check(); }),
       next_check_(timers, [this] { check_.ask(); }) {
@@ -61,7 +62,7 @@ void UnpagedWatch::look(Look look, Use use) {
 size_t UnpagedWatch::bytes_outside(const ProcessSize& size) const {
   const size_t charged = (space_.residency().size() + space_.residency().shared()) * kPageBytes +
                          std::min(size.anonymous, grant_.covered_pages() * kPageBytes) +
-                         std::min(size.resident - size.anonymous, left_with_kernel());
+                         std::min(size.resident - size.anonymous, paid_files_());
   return size.page_tables + size.resident - std::min(size.resident, charged);
 }
 

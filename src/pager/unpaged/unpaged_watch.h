@@ -14,16 +14,14 @@ namespace pagelend::pager {
 class UnpagedWatch {
  public:
   /// If the program makes raw calls, anonymous memory that is found outside the pager is adopted.
+  /// `paid_files` gives the bytes of the process's mapped files that are charged for already.
   UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blocking, UnpagedCharges& charges,
                JobStatus& status, AddressSpace& space, const Loader& loader, Adopter& adopter,
-               Grant& grant, pid_t pid, bool makes_raw_calls);
+               Grant& grant, pid_t pid, bool makes_raw_calls, std::function<size_t()> paid_files);
 
   UnpagedWatch(const UnpagedWatch&) = delete;
   UnpagedWatch& operator=(const UnpagedWatch&) = delete;
   ~UnpagedWatch() { charges_.set(charged_, 0); }
-
-  /// Gives the bytes of the process's mapped files that a Reservation pays for.
-  std::function<size_t()> left_with_kernel;
 
  private:
   size_t bytes_outside(const ProcessSize& size) const;
@@ -42,6 +40,7 @@ class UnpagedWatch {
   Grant& grant_;
   pid_t pid_;
   bool makes_raw_calls_;
+  std::function<size_t()> paid_files_;
   /// Bytes outside the pager that call for no closer look.
   size_t explained_;
   size_t charged_ = 0;

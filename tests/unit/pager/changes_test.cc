@@ -33,7 +33,7 @@ struct LateEventTest : testing::Test, LiveJob, Changes::Listener {
   void applied() override {}
 
   SpaceReaper reaper{node.slicer, [] {}};
-  SpaceReaper::Space space = reaper.share(job.make_space(), {});
+  SpaceReaper::Space space = reaper.share(job.make_space(node), {});
   Userfault userfault{Fd()};
   UserfaultMemory memory{userfault, node.installer, live.loop};
   Loader loader{timers, job.quota, job.status, *space, memory};

@@ -1,7 +1,8 @@
 #pragma once
 
 #include "fuzz/live_node.h"
-#include "pager/jobs/job_context.h"
+#include "pager/jobs/job_parts.h"
+#include "pager/jobs/node_parts.h"
 
 namespace pagelend::pager {
 
@@ -12,14 +13,13 @@ struct LiveJob {
   fuzz::LiveNode live;
   Timers& timers = live.loop.timers();
   Cache& cache = live.node.cache;
-  PagerContext node{live.loop, cache, live.node.disk, live.node.seals};
+  NodeParts node{live.loop, cache, live.node.disk, live.node.seals};
   std::string failure;
-  JobContext job{
-      .node = node,
-      .user = geteuid(),
-      .status = {node.counters.paging, [this](const std::string& reason) { failure = reason; }},
-      .quota = {cache.memory, cache.resident, {std::make_shared<Allocation>(timers, 256)}},
-      .scratch = {timers, cache.memory, node.disk, cache.owner, [](const auto&) {}}};
+  JobParts job{node,
+               geteuid(),
+               {std::make_shared<Allocation>(timers, 256)},
+               cache.owner,
+               [this](const std::string& reason) { failure = reason; }};
 };
 
 }  // namespace pagelend::pager

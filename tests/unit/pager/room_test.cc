@@ -34,7 +34,7 @@ struct ForkRoomTest : testing::Test, LiveJob {
 
   static constexpr uintptr_t kStart = Chunk::kMaxBytes;
   SpaceReaper reaper{node.slicer, [] {}};
-  SpaceReaper::Space space = reaper.share(job.make_space(), {});
+  SpaceReaper::Space space = reaper.share(job.make_space(node), {});
   ForkRoom room{timers, job.quota, node.fork_pages, space->residency()};
   bool ready = false;
 };
@@ -71,7 +71,7 @@ TEST_F(ForkRoomTest, AChildThatIsLargerThanItsRoomWaitsForTheRestEvenWithAnAgent
     space->map({.range = {address, address + kPageBytes}});
     space->residency().adopt(space->page_at(address), Page::State::dirty);
   }
-  const auto child = reaper.share(job.make_space(), {});
+  const auto child = reaper.share(job.make_space(node), {});
   child->residency().on_victim = [](PageRef) {};
   child->copy_from(*space, job::kEverywhere);
   auto pause = std::make_shared<int>();

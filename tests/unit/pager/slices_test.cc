@@ -24,11 +24,11 @@ struct SlicesTest : testing::Test, LiveJob {
 
   bool emptied = false;
   SpaceReaper reaper{node.slicer, [this] { emptied = true; }};
-  SpaceReaper::Space space = reaper.share(job.make_space(), {});
+  SpaceReaper::Space space = reaper.share(job.make_space(node), {});
 };
 
 TEST_F(SlicesTest, ACopyInSlicesHasEveryPageAndTheSameAreas) {
-  const SpaceReaper::Space child = reaper.share(job.make_space(), {});
+  const SpaceReaper::Space child = reaper.share(job.make_space(node), {});
   for (Range left = job::kEverywhere; !left.empty();) {
     const Range slice = space->first_slice(left);
     const size_t before = child->residency().size();

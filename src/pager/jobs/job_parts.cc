@@ -1,0 +1,32 @@
+#include "pager/jobs/job_parts.h"
+
+#include "pager/jobs/node_parts.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr const char* kTooManyTables =
+    "jobs have touched more memory, or in more places, than a node of this size can track, and it "
+    "was the largest of the user who had most";
+
+}  // namespace
+
+JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& sets,
+                   const std::function<void(const std::string&)>& fail)
+    : blocking(node.blocking, user),
+      files(blocking, node.descriptors, node.leases, node.disk, node.seals),
+      status(node.counters.paging, fail),
+      quota(node.cache.memory, node.cache.resident, std::move(caps)),
+      scratch(node.loop.timers(), node.cache.memory, node.disk, sets, fail),
+      tables(node.tables, user, [this] { status.fail(kTooManyTables); }),
+      patches(node.cache.memory, scratch, node.patches),
+      imports(node.loop.timers(), node.cache.memory, files, scratch, tables, status),
+      twins(node.loop.timers(), patches, tables, quota.limit()),
+      unpaged(quota, node.unpaged_pages, node.cache.memory.limit()) {}
+
+std::unique_ptr<AddressSpace> JobParts::make_space(NodeParts& node) {
+  return std::make_unique<AddressSpace>(node.slicer, quota, node.parked_pages, tables, slots,
+                                        status);
+}
+
+}  // namespace pagelend::pager

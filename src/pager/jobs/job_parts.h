@@ -1,0 +1,42 @@
+#pragma once
+
+#include "agent/protocol.h"
+#include "ahead/counters.h"
+#include "pager/files/imports.h"
+#include "pager/limits/quota.h"
+#include "pager/paging/address_space.h"
+#include "pager/paging/job_status.h"
+#include "pager/paging/slots.h"
+#include "pager/paging/twins.h"
+#include "pager/unpaged/unpaged_charges.h"
+#include "store/scratch.h"
+
+namespace pagelend::pager {
+
+struct NodeParts;
+
+/// Owns what all processes of a job share. Like NodeParts, it is only for putting things together.
+struct JobParts {
+  /// `fail` is as in JobStatus. `sets` opens the set of the job's heap.
+  JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& sets,
+           const std::function<void(const std::string&)>& fail);
+
+  std::unique_ptr<AddressSpace> make_space(NodeParts& node);
+
+  BlockingCalls blocking;
+  FileAccess files;
+  JobStatus status;
+  Quota quota;
+  Scratch scratch;
+  /// What the tables of its processes and files take.
+  TableBudget::Account tables;
+  Patches patches;
+  Imports imports;
+  Twins twins;
+  Slots slots{scratch, patches, twins, &imports};
+  ahead::Counters run_ahead;
+  job::LineUse line_use = job::LineUse::while_quicker;
+  UnpagedCharges unpaged;
+};
+
+}  // namespace pagelend::pager

@@ -1,0 +1,62 @@
+// Gives each part of a process what it needs of its node and its job. Nothing here decides
+// anything.
+
+#include "pager/jobs/job_parts.h"
+#include "pager/jobs/node_parts.h"
+#include "pager/jobs/process.h"
+
+namespace pagelend::pager {
+
+Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault userfault,
+                 Program program, SpaceReaper::Space space, HeldUserfaults& held_userfaults,
+                 InheritedGates& gates, Family& family)
+    : loop_(node.loop),
+      blocking_(job.blocking),
+      status_(job.status),
+      number_(number),
+      userfault_(std::move(userfault)),
+      program_(program),
+      held_userfaults_(held_userfaults),
+      gates_(gates),
+      family_(family),
+      own_space_(std::move(space)),
+      memory_(userfault_, node.installer, node.loop),
+      paging_(node.slicer, job.quota, job.status, space_, memory_, {program.doorbell, number},
+              *this),
+      calls_(node.slicer, node.cache.memory, job.quota, job.status, space_, userfault_, paging_),
+      fork_room_(node.loop.timers(), job.quota, node.fork_pages, space_.residency()),
+      adopter_(node.loop.timers(), job.blocking, job.quota, space_, userfault_, loader(),
+               [this](uintptr_t at) { return grant_.prepay(at); }),
+      grant_(node.loop.timers(), job.blocking, node.cache.memory, job.quota, job.status, adopter_,
+             userfault_, program.makes_raw_calls, paging_),
+      ahead_pages_(space_, memory_, loader(), node.cache.epochs.placement()),
+      take_over_(node.loop.timers(), space_, grant_, job.status, faults(),
+                 [this] { give_back_wanted_files(); }),
+      images_(node.images, node.slicer, space_, loader(), job.blocking.user(), job.status,
+              job.slots),
+      review_(node.loop.timers(), [this] { review(); }) {}
+
+void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel) {
+  calls_.pid = channel->peer().pid;
+  agent_.emplace(node.loop, node.blocking, job.status, space_, paging_, userfault_,
+                 std::move(channel), number_, static_cast<AgentLink::Listener&>(*this));
+  adopter_.attach(pid());
+  grant_.attach(agent_->orders().grant(), pid());
+  unpaged_watch_.emplace(
+      node.loop.timers(), node.slicer, job.blocking, job.unpaged, job.status, space_, loader(),
+      adopter_, grant_, pid(), program_.makes_raw_calls,
+      [this] { return take_over_.left_bytes() + (lines_ ? lines_->bytes() : 0); });
+  run_ahead_.emplace(node.scouts, pid(), ahead_pages_, job.run_ahead);
+  lines_.emplace(node.loop, node.slicer, node.blocking, node.cache.resident, job.quota, job.status,
+                 space_, ahead_pages_, *run_ahead_, *agent_, job.line_use,
+                 program_.makes_raw_calls);
+  faults().predictors().add(*run_ahead_);
+  faults().predictors().add(*lines_);
+  take_over_.use(&remapper_.emplace(node.loop, node.blocking, *agent_, userfault_, changes()));
+  images_.use(&*remapper_, std::bind_front(&Process::may_share, this));
+  life_.attach();
+  review_.cancel();
+  give_back_wanted_files();
+}
+
+}  // namespace pagelend::pager
