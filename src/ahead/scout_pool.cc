@@ -13,12 +13,6 @@ constexpr size_t kPagesPerScout = 40 * kScoutPages;
 /// A thread that waits for pages needs no core, so a job may have more threads than there are
 /// cores.
 constexpr size_t kScoutsPerCore = 2;
-/// Guesses that await their use take at most this part of the memory. More would be evicted first.
-constexpr size_t kLeadDivisor = 32;
-/// All scouts' fetches together take this part of the memory, since each needs a page to be evicted
-/// first. The most is a millisecond of a 10 Gb/s link, which a fault may have to wait behind.
-constexpr size_t kWindowsDivisor = 256;
-constexpr size_t kMaxWindows = 192;
 /// The kernel counts idle time in steps of a fifth of this.
 constexpr Duration kSampleInterval = 50ms;
 
@@ -61,10 +55,9 @@ ScoutPool::Seat::~Seat() {
 
 void ScoutPool::share_out() {
   const size_t shares = std::max<size_t>(scouts_, 1);
-  allowance_.depth = std::clamp<size_t>(memory_.limit() / kLeadDivisor / shares,
-                                        Allowance::kMinDepth, Allowance::kMaxDepth);
-  const size_t windows =
-      std::clamp(memory_.limit() / kWindowsDivisor, Allowance::kMaxWindow, kMaxWindows);
+  allowance_.depth = std::clamp<size_t>(memory_.tuning().scout_lead / shares, Allowance::kMinDepth,
+                                        Allowance::kMaxDepth);
+  const size_t windows = std::max(memory_.tuning().scout_fetches, Allowance::kMaxWindow);
   allowance_.window = std::clamp(windows / shares, Allowance::kMinWindow, Allowance::kMaxWindow);
 }
 

@@ -5,8 +5,6 @@
 namespace pagelend {
 namespace {
 
-/// Patches and sketches cannot be evicted, so they get at most this part of the node.
-constexpr size_t kPoolPart = 8;
 /// A patch costs its size in memory for as long as its page is away. A third of a page is the most.
 constexpr size_t kMaxBlocks = 84;
 /// A sketch takes a 28th of a page, so pages are watched only while this share of them pay.
@@ -274,7 +272,7 @@ void Patches::watch(Slot slot, const Watch& watch) {
 
 // As the pool fills, only ever smaller patches are made, which save the most for their memory.
 size_t Patches::most_blocks() const {
-  const size_t budget = std::min(memory_.limit() / kPoolPart, Shelves::kMaxFrames / 2);
+  const size_t budget = std::min(memory_.tuning().patch_pool, Shelves::kMaxFrames / 2);
   if (pool_.pages_ >= budget) return 0;
   return std::min(kMaxBlocks, 2 * kMaxBlocks * (budget - pool_.pages_) / budget);
 }

@@ -4,7 +4,6 @@
 
 #include <deque>
 
-#include "store/batch_size.h"
 #include "store/recall.h"
 #include "store/scratch_file.h"
 #include "store/slot_table.h"
@@ -27,7 +26,7 @@ class Scratch::Store {
         const kept::Place& place)
       : timers_(timers),
         memory_(memory),
-        slots_(batch_pages(memory), kAllowanceBytes / kPageBytes),
+        slots_(memory.tuning().write_batch, kAllowanceBytes / kPageBytes),
         file_(disk, memory.page_bytes(), place),
         staging_(opener.open(file_)),
         recall_(timers, memory, staging_, file_),

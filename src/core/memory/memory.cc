@@ -7,7 +7,6 @@
 namespace pagelend {
 namespace {
 
-constexpr size_t kMaxReservePages = 1024;
 // Address space only: for the evictions that are under way when frames become short. Each process
 // may have 32, and the arena's further blocks hold those of half a million.
 constexpr size_t kSpareFrames = 65536;
@@ -32,7 +31,7 @@ Frame::~Frame() {
 Memory::Memory(Timers& timers, size_t limit_pages, size_t page_bytes)
     : page_bytes_(page_bytes),
       limit_(limit_pages),
-      reserve_(std::min(limit_pages / 128, kMaxReservePages)),
+      tuning_{limit_pages},
       hosted_cap_(limit_pages),
       wake_waiters_(timers, [this] { serve_waiters(); }),
       frames_(2 * limit_pages + kSpareFrames, page_bytes) {}

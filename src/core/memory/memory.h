@@ -6,6 +6,7 @@
 
 #include "core/base/cipher.h"
 #include "core/base/timers.h"
+#include "core/base/tuning.h"
 #include "core/memory/arena.h"
 
 namespace pagelend {
@@ -87,6 +88,7 @@ class Memory {
   size_t encrypted_page_bytes() const { return page_bytes_ + kTagBytes; }
   /// As PageCipher::encrypt_for_lender makes it.
   size_t hosted_page_bytes() const { return encrypted_page_bytes() + line_tags_bytes(page_bytes_); }
+  const Tuning& tuning() const { return tuning_; }
   size_t limit() const { return limit_; }
   size_t own() const { return own_; }
   /// The part of `own` that came unbidden, and for which room is still being made.
@@ -188,7 +190,8 @@ class Memory {
 
   size_t page_bytes_;
   size_t limit_;
-  size_t reserve_;
+  Tuning tuning_;
+  size_t reserve_ = tuning_.reserve;
   size_t own_ = 0;
   /// Since the last charge that found room.
   size_t unbidden_ = 0;

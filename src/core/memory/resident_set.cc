@@ -5,7 +5,6 @@
 namespace pagelend {
 namespace {
 
-constexpr size_t kMaxStagedPages = 8192;
 constexpr size_t kMaxLeaving = 16384;
 /// Far longer than a write takes to free its pages.
 constexpr Duration kLongestBlock = 100ms;
@@ -22,7 +21,7 @@ ResidentSet::ResidentSet(Context& context, Memory& memory)
     : Watcher(memory),
       context_(context),
       memory_(memory),
-      batch_(eviction_batch(memory.limit())),
+      batch_(memory.tuning().eviction_batch),
       headroom_(2 * batch_),
       evict_(context.timers, [this] { evict_ahead(); }),
       unblock_(context.timers, [this] { unblock(); }) {}
@@ -142,7 +141,7 @@ size_t ResidentSet::shortfall() const {
   const size_t room = memory_.usable() + leaving_;
   const size_t wanted = memory_.own() + memory_.awaited() + headroom_;
   const size_t kept = size_ + fixed_ + headroom_ + std::min<size_t>(memory_.awaited(), kRunPages) +
-                      std::min(memory_.limit() / 16, kMaxStagedPages);
+                      memory_.tuning().in_transit;
   if (wanted <= room || kept <= room) return 0;
   return std::min(wanted, kept) - room;
 }

@@ -11,12 +11,6 @@ namespace pagelend {
 
 class ResidentSet;
 
-/// How many pages are evicted at a time to stay within a limit, with twice as many kept free. Below
-/// 128 MB, more would cost misses. The most lasts a few milliseconds at a link's speed.
-constexpr size_t eviction_batch(size_t limit_pages) {
-  return std::clamp<size_t>(limit_pages / 256, 1, 1024);
-}
-
 /// One party to a node's memory, such as a job, with its resident pages. It loses pages to other
 /// tenants only while no other that can evict is further beyond its share.
 class Tenant {

@@ -42,7 +42,7 @@ class Backing {
   /// Where the set records its lent copies, and finds those that it takes over.
   virtual kept::Place place() const { return {}; }
 
-  static constexpr PageIndex kMaxReadPages = 128;
+  static constexpr PageIndex kMaxReadPages = Tuning::kLongestTransfer;
 };
 
 }  // namespace pagelend

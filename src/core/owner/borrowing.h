@@ -21,10 +21,6 @@ struct Borrowing {
   Context& context;
   Memory& memory;
   Placement& placement;
-  /// A large node keeps several runs together, so that a lost lender is refilled at the disk's
-  /// speed.
-  const PageIndex extent_pages = std::clamp<PageIndex>(
-      std::bit_floor(static_cast<PageIndex>(memory.limit() / 256)), kRunPages, 32 * kRunPages);
   /// False lets each set use its disk instead, as far as that is quicker: see SourceChoice.
   bool always = true;
   Time next_disk_sample{};

@@ -42,7 +42,7 @@ std::optional<Peer> LentCopies::lender_of_run(PageIndex index) const {
   for (PageIndex step = 1; step < kRunPages; ++step) {
     if (const auto copy = usable(index ^ step)) return copy->lender;
   }
-  for (PageIndex step = kRunPages; step < borrowing_.extent_pages; step += kRunPages) {
+  for (PageIndex step = kRunPages; step < borrowing_.memory.tuning().extent; step += kRunPages) {
     if (const auto copy = usable(index ^ step)) return copy->lender;
   }
   return std::nullopt;

@@ -12,7 +12,7 @@ void Pushes::cancel(PageIndex index) {
 }
 
 std::optional<Peer> Pushes::choose_lender(PageIndex index, Age age) {
-  const PageIndex extent = index / borrowing().extent_pages;
+  const PageIndex extent = index / borrowing().memory.tuning().extent;
   if (last_extent_ && last_extent_->first == extent && spend(last_extent_->second, age)) {
     return last_extent_->second;
   }

@@ -4,6 +4,8 @@
 #include <cstdlib>
 #include <utility>
 
+#include "core/base/tuning.h"
+
 namespace pagelend {
 namespace {
 
@@ -31,7 +33,7 @@ int64_t next_window(int64_t window, uint64_t strays) {
 }  // namespace
 
 ReadAhead::ReadAhead(size_t memory_pages)
-    : max_window_(std::clamp<int64_t>(static_cast<int64_t>(memory_pages / 24), 1, 512)) {}
+    : max_window_(static_cast<int64_t>(Tuning{memory_pages}.stream_window)) {}
 
 ReadAhead::Pages ReadAhead::on_fault(int64_t page, int64_t walked) {
   ++faults_;

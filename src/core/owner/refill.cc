@@ -5,8 +5,6 @@
 namespace pagelend {
 namespace {
 
-/// Three long reads keep a hard disk busy, and a fourth waits for the first to end.
-constexpr size_t kMaxBackgroundLoads = 4;
 /// Each fault on the disk may be followed by one that wants a buffer. More than these are charged
 /// before a disk has finished so many reads.
 constexpr size_t kMaxSpareBuffers = 8;
@@ -23,10 +21,8 @@ Refill::Refill(Timers& timers, Memory& memory, OwnerCounters& counters, Resident
       memory_(memory),
       counters_(counters),
       resident_(resident),
-      buffer_pages_(std::bit_floor(static_cast<PageIndex>(
-          std::clamp<size_t>(memory.limit() / 64, kRunPages, Backing::kMaxReadPages)))),
-      most_background_loads_(
-          std::clamp<size_t>(memory.limit() * 3 / 64 / buffer_pages_, 1, kMaxBackgroundLoads)),
+      buffer_pages_(memory.tuning().refill_read),
+      most_background_loads_(memory.tuning().refill_reads),
       most_pages_(std::max<size_t>(memory.limit() / 4, buffer_pages_)),
       turns_(timers, [this] { give_turns(); }) {}
 

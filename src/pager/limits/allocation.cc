@@ -8,7 +8,7 @@ namespace {
 /// At one time. It asks again while it is past the cap.
 constexpr size_t kMaxLeaving = 4096;
 
-size_t batch_for(size_t cap) { return std::max<size_t>(eviction_batch(cap), kRunPages); }
+size_t batch_for(size_t cap) { return std::max<size_t>(Tuning{cap}.eviction_batch, kRunPages); }
 
 /// Eviction starts this far below the cap, so that a fault seldom waits for it.
 size_t headroom_for(size_t cap) { return 2 * batch_for(cap); }

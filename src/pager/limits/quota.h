@@ -52,8 +52,9 @@ class Quota {
   Tenant& tenant() { return tenant_; }
   /// The most that the job can have: its lowest cap when it started, or the node's limit.
   size_t limit() const { return limit_; }
+  const Tuning& tuning() const { return tuning_; }
   /// The most to ask for at once.
-  size_t longest_run() const { return std::clamp<size_t>(limit() / 256, 1, kRunPages); }
+  size_t longest_run() const { return tuning_.longest_run; }
   size_t held() const { return held_ - asked_; }
   /// A cgroup's cap rises when its other programs shrink. This is the highest that has applied.
   size_t highest_limit() const { return highest_limit_; }
@@ -88,7 +89,7 @@ class Quota {
   };
 
   size_t room() const;
-  size_t margin() const { return std::max<size_t>(limit_ / 32, 4 * kRunPages); }
+  size_t margin() const { return tuning_.unreserved; }
   void reserve(size_t pages);
   void unreserve(size_t pages);
   bool revoke_a_reservation();
@@ -103,6 +104,7 @@ class Quota {
   ResidentSet& resident_;
   Caps caps_;
   size_t limit_;
+  Tuning tuning_{limit_};
   size_t highest_limit_ = limit_;
   Tenant tenant_;
   /// Includes what has been asked of the node.

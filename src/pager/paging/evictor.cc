@@ -10,7 +10,6 @@ namespace {
 using Task = job::Order::Task;
 
 constexpr size_t kMaxSearchedChunks = 1024;
-constexpr size_t kLeastBufferBytes = 32 * kPageBytes;
 /// Fewer than this are no sign that the rest cannot leave.
 constexpr size_t kFewRefusals = 120;
 /// The few pages that can still leave, such as a stack's, must not hide that the rest cannot.
@@ -56,9 +55,8 @@ bool Evictor::needs_push(PageRef page) {
 void Evictor::post() {
   if (to_replace_ > 0) trim(std::exchange(to_replace_, 0));
   std::vector<Orders::Entry> batch;
-  // The buffer is not charged, so it is kept in proportion to the job.
   const size_t room =
-      std::clamp(quota_.limit() / 512 * kPageBytes, kLeastBufferBytes, job::Control::kBufferBytes);
+      std::min(quota_.tuning().agent_buffer * kPageBytes, job::Control::kBufferBytes);
   size_t copied_bytes = 0;
   for (; !victims_.empty() && batch.size() < job::Control::kMaxOrders &&
          copied_bytes + kPageBytes <= room;

@@ -114,7 +114,7 @@ void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, boo
                       const std::shared_ptr<Receipt>& receipt) {
   if (paused_ || space_.residency().parked()) return;
   const size_t most = quota_.longest_run();
-  while (!addresses.empty() && awaiting_memory_ < quota_.limit() / 8) {
+  while (!addresses.empty() && awaiting_memory_ < quota_.tuning().queued_prefetch) {
     std::vector<uintptr_t> wanted;
     for (; !addresses.empty() && wanted.size() < most; addresses = addresses.subspan(1)) {
       if (is_worth_prefetching(addresses.front())) wanted.push_back(addresses.front());

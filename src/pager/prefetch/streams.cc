@@ -43,7 +43,7 @@ void Streams::after_fetch(const Miss& miss) {
 void Streams::read_on(uintptr_t origin) {
   const Area* area = space_.areas().find(origin + kPageBytes - 1);
   if (area == nullptr) return;
-  const size_t pages = std::min<size_t>(2 * Backing::kMaxReadPages, quota_.limit() / 32);
+  const size_t pages = quota_.tuning().cold_read;
   const uintptr_t end = std::min(area->range.end, origin + pages * kPageBytes);
   std::vector<uintptr_t> addresses;
   for (uintptr_t next = origin + kPageBytes; next < end; next += kPageBytes) {

@@ -196,7 +196,8 @@ void CompressedTier::review() {
   pays_ = past.faults >= kFewestFaults &&
           at_least(past.faults, kLeastShareOfFaults, fetched - past.fetched_before) &&
           at_least(past.hits, kHitsForEachCaused, past.caused);
-  budget_ = pays_ ? std::min(memory_.limit() / 4, Shelves::kMaxFrames) : pages_ * 7 / 8;
+  budget_ =
+      pays_ ? std::min(memory_.tuning().compressed_tier, Shelves::kMaxFrames) : pages_ * 7 / 8;
   for (Set* set : sets_) set->try_again();
   if (pays_ || pages_ > 0) review_.start_in(kLongestPeriod);
   trim();

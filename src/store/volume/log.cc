@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "store/batch_size.h"
-
 namespace pagelend::volume {
 namespace {
 
@@ -19,7 +17,7 @@ constexpr Slot kAnnouncedInTurn = 16384;
 
 /// Changed nodes that start a commit. The more wait, the more writes share each.
 size_t most_changed_nodes(const Memory& memory) {
-  return std::clamp<size_t>(memory.limit() / 64, batch_pages(memory), 1024);
+  return std::clamp<size_t>(memory.limit() / 64, memory.tuning().write_batch, 1024);
 }
 
 void answer_all(const auto& waiters, std::error_code error) {
@@ -35,7 +33,7 @@ Log::Log(Resources& resources, std::string name, std::unique_ptr<Image> image, U
       user_(std::move(user)),
       file_(resources.disk, image_->file),
       slots_(resources.opener.open(*this)),
-      writer_(resources.timers, file_, batch_pages(resources.memory),
+      writer_(resources.timers, file_, resources.memory.tuning().write_batch,
               {.written =
                    [this](Slot first, Slot count) {
                      for (Slot slot = first; slot < first + count; ++slot) slots_.written(slot);
@@ -174,8 +172,8 @@ void Log::account() {
 // Each volume may have a run of pages whatever the others do, so its own writes are what wakes it.
 bool Log::has_buffer_room() const {
   return unwritten_pages_ < kRunPages ||
-         resources_.unwritten_pages <
-             size_t{3} * batch_pages(resources_.memory) + most_changed_nodes(resources_.memory);
+         resources_.unwritten_pages < size_t{3} * resources_.memory.tuning().write_batch +
+                                          most_changed_nodes(resources_.memory);
 }
 
 // The last few segments of the allowance are for the roots, and for what has been admitted.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "store/await_frame.h"
-#include "store/batch_size.h"
 
 namespace pagelend::volume {
 
@@ -86,7 +85,7 @@ void Volume::read(PageIndex page, ReadDone done) {
 }
 
 void Volume::read_ahead(PageIndex first, PageIndex end) {
-  const size_t max_loads = size_t{4} * batch_pages(memory_);
+  const size_t max_loads = size_t{4} * memory_.tuning().write_batch;
   for (PageIndex page = first; page < end && loads_.size() < max_loads; ++page) {
     if (!at_hand(page) && loads_.try_emplace(page).second) load(page);
   }

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+
+#include "core/base/types.h"
+
+namespace pagelend {
+
+/// The sizes that trade memory for speed, in pages. All follow from one number: a node's memory
+/// (Memory::tuning), or the most that a job may have (Quota::tuning). A constant that does not
+/// grow with the machine stands beside its code instead.
+struct Tuning {
+  /// A hard disk reads this much in little more time than a page.
+  static constexpr PageIndex kLongestTransfer = 128;
+
+  constexpr size_t part(size_t divisor, size_t least = 0, size_t most = SIZE_MAX) const {
+    return std::clamp(memory_pages / divisor, least, most);
+  }
+
+  size_t memory_pages;
+
+  // Eviction.
+
+  /// Kept free for frames that cannot wait. Jobs never get it.
+  size_t reserve = part(128, 0, 1024);
+  /// Evicted at a time, with twice as many kept free. More costs misses, and less costs calls. The
+  /// most lasts a few milliseconds at a link's speed.
+  size_t eviction_batch = part(256, 1, 1024);
+  /// Dirty victims that may wait for the disk. More fills write batches, and leaves jobs less.
+  size_t in_transit = part(16, 0, 8192);
+  /// What one batch may pass through an agent's buffer, which is not charged.
+  size_t agent_buffer = part(512, 32);
+
+  // The disk.
+
+  /// One write. Four of them, three under way and one filling, fit in `in_transit`.
+  PageIndex write_batch = std::bit_floor(static_cast<PageIndex>(part(64, 1, kLongestTransfer)));
+  /// One read that refills lenders. A longer one seeks less, and holds up a fault for longer.
+  PageIndex refill_read =
+      std::bit_floor(static_cast<PageIndex>(part(64, kRunPages, kLongestTransfer)));
+  /// Refill's reads at once. Three keep a hard disk busy, and a fourth waits for the first to end.
+  size_t refill_reads = std::clamp<size_t>(memory_pages * 3 / 64 / refill_read, 1, 4);
+  /// Neighbours that go to one lender. With more, a lost lender is refilled at the disk's speed,
+  /// and with fewer, pages spread more evenly.
+  PageIndex extent =
+      std::bit_floor(static_cast<PageIndex>(part(256, kRunPages, size_t{32} * kRunPages)));
+
+  // Fetching ahead. Each page of it evicts another, which may have been of more use.
+
+  /// The most that is charged at once, and so the most that one fault is given.
+  size_t longest_run = part(256, 1, kRunPages);
+  /// How far one stream may be fetched ahead of its reader.
+  size_t stream_window = part(24, 1, 512);
+  /// What is read along with the first touch of a file that no other node has.
+  size_t cold_read = part(32, 0, size_t{2} * kLongestTransfer);
+  /// What one process's guesses may wait to be charged for. Further ones are dropped.
+  size_t queued_prefetch = part(8);
+  /// The pages of all scouts that await their use. More would be evicted first.
+  size_t scout_lead = part(32);
+  /// All scouts' fetches in flight. The most is a millisecond of a 10 Gb/s link, which a fault may
+  /// have to wait behind.
+  size_t scout_fetches = part(256, 0, 192);
+
+  // Memory that cannot be evicted.
+
+  /// What memory that is left with the kernel leaves free, so that reserving it evicts nothing.
+  size_t unreserved = part(32, size_t{4} * kRunPages);
+  /// The compressed tier, while it pays.
+  size_t compressed_tier = part(4);
+  /// Patches and sketches, which spare writes of pages that changed little.
+  size_t patch_pool = part(8);
+};
+
+}  // namespace pagelend
