@@ -24,7 +24,7 @@ constexpr size_t kMaxNamed = 24;
 // This list may miss a child while others exit, but it does not visit every process on the machine.
 std::vector<pid_t> listed_children(pid_t process) {
   std::vector<pid_t> children;
-  for (const pid_t thread : pager::threads_of(process)) {
+  for (const pid_t thread : threads_of(process)) {
     std::ifstream file(fmt::format("/proc/{}/task/{}/children", process, thread));
     for (pid_t child = 0; file >> child;) children.push_back(child);
   }
@@ -32,7 +32,7 @@ std::vector<pid_t> listed_children(pid_t process) {
 }
 
 uint64_t number_in_status(pid_t process, const char* field) {
-  return std::strtoull(pager::status_line(process, field).c_str(), nullptr, 10);
+  return std::strtoull(status_line(process, field).c_str(), nullptr, 10);
 }
 
 bool is_large(pid_t process) {
@@ -42,8 +42,8 @@ bool is_large(pid_t process) {
 
 // A new child has no thread of the agent's yet. If its parent has hidden its mappings, so has it.
 bool has_agent(pid_t process, const std::string& name) {
-  const auto name_of = [](pid_t thread) { return pager::status_line(thread, "Name:\t"); };
-  for (const pid_t thread : pager::threads_of(process)) {
+  const auto name_of = [](pid_t thread) { return status_line(thread, "Name:\t"); };
+  for (const pid_t thread : threads_of(process)) {
     if (name_of(thread) == "pagelend") return true;
   }
   const std::vector<pager::KernelMapping> mappings = pager::read_mappings(process, "maps");
@@ -55,8 +55,8 @@ bool has_agent(pid_t process, const std::string& name) {
 }
 
 bool is_named_by_agent(pid_t process) {
-  return pager::has_variable(
-      process, fmt::format("{}={}", agent::kNamedVariable, pager::own_id_of(process)));
+  return has_variable(process,
+                      fmt::format("{}={}", agent::kNamedVariable, pager::own_id_of(process)));
 }
 
 std::vector<std::string> words_in(pid_t process, const char* name) {
@@ -114,7 +114,7 @@ void Census::visit(pid_t process) {
 // A process that is no longer large has ended or started another program, which hid its agent.
 void Census::name_if_escaped(pid_t process) {
   if (named_.size() == kMaxNamed || !is_large(process)) return;
-  const std::string name = pager::status_line(process, "Name:\t");
+  const std::string name = status_line(process, "Name:\t");
   if (named_.contains(name) || has_agent(process, name) || is_named_by_agent(process) ||
       !is_large(process))
     return;

@@ -8,13 +8,13 @@
 
 #include "admin/job_facts.h"
 #include "os/fd.h"
-#include "pager/linux/proc_maps.h"
+#include "os/processes.h"
 
 namespace pagelend {
 namespace {
 
 Fd standard_error_of(pid_t pid) {
-  const Fd process = pager::open_process(pid);
+  const Fd process = open_process(pid);
   return Fd(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), STDERR_FILENO, 0)));
 }
 
@@ -33,7 +33,7 @@ bool kill_child(pid_t child, const std::string& reason) {
 // Orphans become our children, so this reaches every generation.
 void kill_descendants(const std::string& reason) {
   for (;;) {
-    std::vector<pid_t> children = pager::children_of(getpid());
+    std::vector<pid_t> children = children_of(getpid());
     std::erase_if(children, [&](pid_t child) { return !kill_child(child, reason); });
     if (children.empty()) return;
     for (const pid_t child : children) waitpid(child, nullptr, __WALL);

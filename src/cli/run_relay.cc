@@ -12,7 +12,7 @@
 #include "cli/run_descendants.h"
 #include "cli/run_inheritance.h"
 #include "cli/run_terminal.h"
-#include "pager/linux/proc_maps.h"
+#include "os/processes.h"
 
 namespace pagelend {
 namespace {
@@ -59,7 +59,7 @@ class Relay::Process {
 
   void follow_command(const Fd& keeper) {
     TerminalLoan terminal(command_, run_leads_);
-    const Fd command = pager::open_process(command_);
+    const Fd command = open_process(command_);
     close_all_but({socket_, terminal.fd(), command.get(), keeper.get()});
     for (;;) {
       std::array<pollfd, 3> ready{
@@ -118,7 +118,7 @@ Relay::Started Relay::start(const std::function<pid_t()>& start_command) const {
   must(pipe2(ends.data(), O_CLOEXEC), "pipe");
   const Fd reader(ends[0]);
   Fd writer(ends[1]);
-  const Fd keeper = pager::open_process(getpid());
+  const Fd keeper = open_process(getpid());
   const pid_t relay = must(fork(), "cannot start a process");
   // A negative errno, if it could not be started.
   pid_t command = -ESRCH;
@@ -167,7 +167,7 @@ bool Relay::ask(const Question& question) const {
   if (send(ours_.get(), &question, sizeof question, MSG_NOSIGNAL) < 0) return false;
   // It may have been stopped with our group, of which only we have been continued.
   for (pollfd answered{ours_.get(), POLLIN}; poll(&answered, 1, kLookMilliseconds) == 0;) {
-    if (pager::is_stopped(relay_)) kill(relay_, SIGCONT);
+    if (is_stopped(relay_)) kill(relay_, SIGCONT);
   }
   bool to_group = false;
   recv(ours_.get(), &to_group, sizeof to_group, 0);

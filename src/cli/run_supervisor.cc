@@ -12,7 +12,7 @@
 #include "cli/run_inheritance.h"
 #include "cli/run_keeper.h"
 #include "os/descriptor_limit.h"
-#include "pager/linux/proc_maps.h"
+#include "os/processes.h"
 
 namespace pagelend {
 namespace {
@@ -68,7 +68,7 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
   const sigset_t all = all_signals();
   sigprocmask(SIG_BLOCK, &all, nullptr);
   const Fd signals(must(signalfd(-1, &all, SFD_CLOEXEC | SFD_NONBLOCK), "signalfd"));
-  const Fd self = pager::open_process(getpid());
+  const Fd self = open_process(getpid());
   must(self.get(), "pidfd_open");
   std::array<int, 2> ends{};
   must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
@@ -91,7 +91,7 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
 }
 
 void Supervisor::follow_keeper(int signals, Census& census) {
-  const Fd keeper = pager::open_process(keeper_);
+  const Fd keeper = open_process(keeper_);
   WaitAdvice advice(run_dir_);
   while (!done_) {
     std::array<pollfd, 4> ready{{{keeper.get(), POLLIN},

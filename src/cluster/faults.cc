@@ -10,6 +10,7 @@
 #include "cluster/processes.h"
 #include "config/text_file.h"
 #include "os/fd.h"
+#include "os/processes.h"
 
 template <>
 struct nlohmann::adl_serializer<pagelend::Duration> {

@@ -13,6 +13,4 @@ void continue_processes(const ClusterLayout& layout, const std::vector<size_t>& 
 /// Stops them all first, so that none reacts to another's death.
 void kill_processes(const ClusterLayout& layout, const std::vector<size_t>& nodes);
 
-bool is_stopped(pid_t pid);
-
 }  // namespace pagelend

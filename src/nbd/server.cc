@@ -52,7 +52,7 @@ class Server::Connection {
       stream_.transmit();
       sent = stream_.queued_pieces() < queued;
     }
-    steps >= kMaxStepsInTurn ? work_.start_in(1ns) : work_.cancel();
+    steps >= kMaxStepsInTurn ? work_.next_turn() : work_.cancel();
     const bool ended = session_ ? session_->ended() : handshake_.ended() || stream_.exhausted();
     if (ended && stream_.queued_pieces() == 0) {
       server_.connections_.remove_if([this](const Connection& each) { return &each == this; });

@@ -8,6 +8,7 @@
 #include "cluster/processes.h"
 #include "config/config_file.h"
 #include "config/resolve.h"
+#include "os/processes.h"
 #include "wire/udp_transport.h"
 
 namespace pagelend {

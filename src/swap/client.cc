@@ -7,7 +7,7 @@
 
 #include "admin/client.h"
 #include "admin/unix_socket.h"
-#include "pager/linux/proc_maps.h"
+#include "os/processes.h"
 #include "swap/device.h"
 #include "swap/protocol.h"
 
@@ -33,7 +33,7 @@ bool kernel_suits_agent() {
 
 void turn_off(const std::filesystem::path& run_dir, bool force) {
   const Json status = admin_call(service_dir(run_dir), kOffVerb, {{"force", force}});
-  const Fd service = pager::open_process(status.at("pid"));
+  const Fd service = open_process(status.at("pid"));
   pollfd exit{.fd = service.get(), .events = POLLIN};
   if (service) poll(&exit, 1, -1);
   const std::string device = status.at("device");

@@ -11,10 +11,9 @@
 
 #include <fstream>
 
-#include "pager/linux/proc_maps.h"
+#include "os/processes.h"
 #include "swap/blocks.h"
 #include "swap/fuse_file.h"
-#include "swap/processes.h"
 
 namespace pagelend::swap {
 namespace {
@@ -106,7 +105,7 @@ void Device::write_header() const {
 std::string Device::failure() const {
   if (counters_->failure[0] != 0) return counters_->failure.data();
   // No job can see an error of the server's death before we know of it.
-  return is_exiting(server_) ? "its server was killed" : "";
+  return stat_of(server_).is_exiting() ? "its server was killed" : "";
 }
 
 bool Device::is_on() const { return std::ranges::count(areas_in_use(), name_) > 0; }
@@ -123,7 +122,7 @@ void Device::turn_off() {
 
 // It stays for as long as somebody else has the loop device open.
 void Device::await_server() const {
-  const Fd server = pager::open_process(server_);
+  const Fd server = open_process(server_);
   pollfd exit{.fd = server.get(), .events = POLLIN};
   if (poll(&exit, 1, kServerExitMilliseconds) == 1) waitpid(server_, nullptr, 0);
 }

@@ -2,8 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "os/processes.h"
 #include "swap/cgroup_files.h"
-#include "swap/processes.h"
 
 namespace pagelend::swap {
 namespace {
@@ -46,7 +46,7 @@ Json waits_since(const WaitHistogram& before, const WaitHistogram& now) {
 
 Job::Job(Terms terms, std::unique_ptr<JobCgroup> cgroup, const ServerCounters& device)
     : terms_(std::move(terms)), cgroup_(std::move(cgroup)), device_at_start_(device) {
-  facts_ = {.pid = terms_.companions.empty() ? 0 : parent_of(terms_.companions.back()),
+  facts_ = {.pid = terms_.companions.empty() ? 0 : stat_of(terms_.companions.back()).parent,
             .uid = terms_.user,
             .way = "swap"};
   facts_.describe(terms_.description);
@@ -91,11 +91,11 @@ void Job::look_for_escapes() {
   for (std::vector<pid_t> unvisited{terms_.companions.back()}; !unvisited.empty();) {
     const pid_t process = unvisited.back();
     unvisited.pop_back();
-    std::ranges::copy(children_of(process), std::back_inserter(unvisited));
+    std::ranges::copy(listed_children_of(process), std::back_inserter(unvisited));
     if (std::ranges::count(terms_.companions, process) > 0) continue;
     if (lies_within(cgroup_of(process).path, cgroup_->path())) continue;
     // Under cgroup v1 a process that is exiting is shown at the root.
-    if (is_exiting(process) || escaped_.size() == kMaxEscapes) continue;
+    if (stat_of(process).is_exiting() || escaped_.size() == kMaxEscapes) continue;
     escaped_.insert(read_word(fmt::format("/proc/{}/comm", process)));
   }
 }

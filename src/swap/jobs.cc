@@ -1,9 +1,8 @@
 #include "swap/jobs.h"
 
 #include "admin/client.h"
-#include "pager/linux/proc_maps.h"
+#include "os/processes.h"
 #include "swap/cgroup_files.h"
-#include "swap/processes.h"
 #include "swap/protocol.h"
 #include "swap/shares.h"
 
@@ -22,8 +21,8 @@ constexpr size_t kMaxNameBytes = 64;
 
 std::vector<pid_t> ancestors_of(const Caller& caller, size_t most) {
   std::vector<pid_t> ancestors;
-  for (pid_t pid = parent_of(caller.pid);
-       ancestors.size() < most && pager::belongs_to(pid, caller.uid); pid = parent_of(pid)) {
+  for (pid_t pid = stat_of(caller.pid).parent;
+       ancestors.size() < most && belongs_to(pid, caller.uid); pid = stat_of(pid).parent) {
     ancestors.push_back(pid);
   }
   return ancestors;
@@ -59,7 +58,7 @@ void Jobs::enter(const Json& request, const Caller& caller) {
   // A job that another job starts is a part of that.
   if (job_of(caller.pid) != nullptr) return;
   std::unique_ptr<JobCgroup> cgroup = make_cgroup(cgroup_of(caller.pid));
-  if (!pager::belongs_to(caller.pid, caller.uid)) throw std::runtime_error("the caller has gone");
+  if (!belongs_to(caller.pid, caller.uid)) throw std::runtime_error("the caller has gone");
   cgroup->add(caller.pid);
   jobs_.emplace(name, Entry{Job(terms, std::move(cgroup), device_)});
   patrol();

@@ -91,7 +91,7 @@ void DenseArena::pack() {
     taken_.pop_back();
     moved_(*from, to);
   }
-  if (left == 0) pack_.start_in(1ns);
+  if (left == 0) pack_.next_turn();
   if (taken_.size() == taken_count_) gaps_ = std::vector<Cell>();
   const size_t needed = round_up(taken_.size(), extent_);
   release(needed, std::exchange(touched_, needed));

@@ -72,7 +72,7 @@ Ticket PushClient::begin(Pusher& pusher, const Peer& lender, size_t pages) {
 void PushClient::give_turns() {
   for (size_t turns = 0; window_.open() && !waiting_.empty(); ++turns) {
     if (turns == kMaxPushesInTurn) {
-      turns_.start_in(1ns);
+      turns_.next_turn();
       return;
     }
     Pusher* pusher = waiting_.front();

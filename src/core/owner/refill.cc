@@ -64,7 +64,7 @@ void Refill::give_turns() {
   std::erase_if(waiting_, [](BulkLoader* loader) { return !loader->has_work(); });
   if (!waiting_.empty() && has_buffer() && background_loads_ < most_background_loads_) {
     std::rotate(waiting_.begin(), waiting_.begin() + 1, waiting_.end());
-    if (waiting_.back()->take_turn()) turns_.start_in(1ns);
+    if (waiting_.back()->take_turn()) turns_.next_turn();
   }
   const bool all_rest = std::ranges::all_of(waiting_, &BulkLoader::rests);
   keep_buffers(all_rest ? 0 : std::clamp<size_t>(faults_on_disk(), 1, kMaxSpareBuffers));

@@ -1,24 +1,12 @@
 #include "pager/linux/proc_maps.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include <filesystem>
 #include <fstream>
 #include <sstream>
 
-#include "pager/linux/proc_threads.h"
-
 namespace pagelend::pager {
-
-std::string status_line(pid_t pid, std::string_view name) {
-  std::ifstream text(fmt::format("/proc/{}/status", pid));
-  for (std::string line; std::getline(text, line);) {
-    if (line.starts_with(name)) return line.substr(name.size());
-  }
-  return {};
-}
 
 std::vector<KernelMapping> parse_mappings(std::istream& text) {
   std::vector<KernelMapping> mappings;
@@ -61,47 +49,6 @@ std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file) {
 
 size_t locked_bytes(pid_t pid) {
   return std::strtoull(status_line(pid, "VmLck:\t").c_str(), nullptr, 10) * 1024;
-}
-
-bool belongs_to(pid_t pid, uid_t user) {
-  struct stat status{};
-  return user == 0 ||
-         (stat(fmt::format("/proc/{}/mem", pid).c_str(), &status) == 0 && status.st_uid == user);
-}
-
-bool is_stopped(pid_t pid) {
-  const std::string state = status_line(pid, "State:\t");
-  return state.starts_with('T') || state.starts_with('t');
-}
-
-Fd open_process(pid_t pid) { return Fd(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
-
-std::vector<pid_t> all_processes() { return tasks_in("/proc"); }
-
-std::vector<pid_t> tasks_in(const std::string& folder) {
-  std::vector<pid_t> pids;
-  std::error_code unknown;
-  for (std::filesystem::directory_iterator entry(folder, unknown), end; entry != end;
-       entry.increment(unknown)) {
-    const long pid = std::strtol(entry->path().filename().c_str(), nullptr, 10);
-    if (pid > 0) pids.push_back(static_cast<pid_t>(pid));
-  }
-  return pids;
-}
-
-std::vector<pid_t> children_of(pid_t parent) {
-  std::vector<pid_t> pids = all_processes();
-  std::erase_if(
-      pids, [parent](pid_t pid) { return status_line(pid, "PPid:\t") != std::to_string(parent); });
-  return pids;
-}
-
-bool has_variable(pid_t pid, std::string_view entry) {
-  std::ifstream text(fmt::format("/proc/{}/environ", pid));
-  for (std::string other; std::getline(text, other, '\0');) {
-    if (other == entry) return true;
-  }
-  return false;
 }
 
 std::vector<uintptr_t> populated_halves(pid_t pid, Range range, size_t most) {

@@ -6,15 +6,8 @@
 
 #include <algorithm>
 #include <fstream>
-#include <sstream>
-
-#include "pager/linux/proc_maps.h"
 
 namespace pagelend::pager {
-
-std::vector<pid_t> threads_of(pid_t process) {
-  return tasks_in(fmt::format("/proc/{}/task", process));
-}
 
 std::vector<pid_t> memory_sharers(pid_t process, pid_t thread) {
   std::vector<pid_t> others = all_processes();
@@ -39,19 +32,6 @@ bool is_thread_stopped(pid_t process, pid_t own_id) {
 bool has_exited(pid_t thread) {
   const std::string state = status_line(thread, "State:\t");
   return state.empty() || state.starts_with('Z') || state.starts_with('X');
-}
-
-Duration running_time(pid_t thread) {
-  // The two times follow this many fields after the thread's name.
-  constexpr int kEarlierFields = 11;
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{0}/task/{0}/stat", thread)), line, '\0');
-  std::istringstream fields(line.substr(line.rfind(')') + 1));
-  for (int field = 0; field < kEarlierFields; ++field) fields >> line;
-  long user = 0;
-  long system = 0;
-  fields >> user >> system;
-  return (user + system) * 10ms;
 }
 
 std::optional<long> sleeping_call(pid_t thread) {

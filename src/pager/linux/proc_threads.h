@@ -7,11 +7,10 @@
 #include <optional>
 #include <vector>
 
-#include "core/base/timers.h"
+#include "os/processes.h"
 
 namespace pagelend::pager {
 
-std::vector<pid_t> threads_of(pid_t process);
 /// The processes other than `process` that share the memory of its thread `thread`.
 std::vector<pid_t> memory_sharers(pid_t process, pid_t thread);
 
@@ -21,8 +20,6 @@ pid_t own_id_of(pid_t thread);
 /// id.
 bool is_thread_stopped(pid_t process, pid_t own_id);
 bool has_exited(pid_t thread);
-/// It is counted in steps of 10 ms.
-Duration running_time(pid_t thread);
 /// The system call in which the thread sleeps, -1 if it sleeps elsewhere, or nothing if it runs.
 std::optional<long> sleeping_call(pid_t thread);
 

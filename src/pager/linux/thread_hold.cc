@@ -82,7 +82,7 @@ class Tracer {
       std::this_thread::sleep_for(kLookInterval);
     }
     ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);
-    seized_.emplace(thread, running_time(thread));
+    seized_.emplace(thread, stat_of_thread(thread).running_time);
     return true;
   }
 
@@ -91,7 +91,7 @@ class Tracer {
     return std::ranges::all_of(seized_, [this](const auto& seized) {
       const auto [thread, ran] = seized;
       return has_stopped(thread) || has_exited(thread) || sleeps_harmlessly(thread, has_sibling_) ||
-             running_time(thread) > ran + kEnoughRunning;
+             stat_of_thread(thread).running_time > ran + kEnoughRunning;
     });
   }
 

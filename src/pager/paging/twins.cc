@@ -45,7 +45,7 @@ void Twins::forget_one() {
 void Twins::forget_some() {
   if (members_ >= 2) return;
   for (size_t left = kMostForgottenAtOnce; left > 0 && !known_.empty(); --left) forget_one();
-  if (!known_.empty()) forget_.start_in(1ns);
+  if (!known_.empty()) forget_.next_turn();
 }
 
 }  // namespace pagelend::pager

@@ -123,7 +123,7 @@ void Adopter::go_on() {
   if (must_read_all_) return read_all();
   if (!take_found()) return;
   for (size_t left = kMaxWatchedAtOnce; !unwatched_.empty(); unwatched_.pop_front()) {
-    if (left-- == 0) return go_on_.start_in(1ns);
+    if (left-- == 0) return go_on_.next_turn();
     const KernelMapping& mapping = unwatched_.front();
     if (!userfault_.watch(mapping.range)) continue;
     watch_gaps(mapping.range);

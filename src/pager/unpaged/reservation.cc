@@ -38,7 +38,7 @@ void Reservation::grow_a_slice() {
   const size_t slice = std::min(to_grow_, quota_.memory_.free() + kMostDroppedAtOnce);
   const bool fits = to_grow_ <= quota_.spare() && try_grow(slice);
   to_grow_ -= slice;
-  if (fits && to_grow_ > 0) return grow_.start_in(1ns);
+  if (fits && to_grow_ > 0) return grow_.next_turn();
   std::exchange(grown_, {})(fits);
 }
 
