@@ -47,7 +47,7 @@ The rule was to delete what gains under 3%. Each of these had been listed for de
 
 | Part | What we found |
 |---|---|
-| The victim cache | It is worth nothing at 64 GB. But on 64 MB nodes it gains 27% when jobs just fit ([leftovers.md](leftovers.md)), and without it a full cluster was 4.2% and 11.3% slower than no lending ([shortage.md](shortage.md)), where 3% is allowed. |
+| The victim cache | It is worth nothing at 64 GB. But on 64 MB nodes it gains 27% when jobs just fit ([leftovers.md](leftovers.md)), and when jobs that waited for their turn went without it, a full cluster was 4.2% and 11.3% slower than no lending ([shortage.md](shortage.md)), where 3% is allowed. |
 | Early wake-ups | They are 22 µs of a lone fault's 186, or 12% ([early-wake.md](early-wake.md)). Real programs show no gain. |
 | The serving limit | It is no speed-up. It keeps the promise that own demand wins, on lenders with fewer than 32 cores. |
 | Dropping the daemon's code pages | We removed it, and an idle daemon then had 14.5 MB of files resident (`RssFile`), where 10 MB are allowed. A local cluster's daemons share those pages, but a site's one daemon a machine does not. It went back in. |

@@ -33,13 +33,7 @@ Holdings::Holdings(Context& context, const Homes& homes, Placement& placement,
               }),
       drop_retired_(context.timers, [this] { drop_retired(); }),
       end_epoch_(context.timers, [this] { end_epoch(); }) {
-  lender.shared_page_stored = [this](const auto& key) { stored(key); };
-  lender.shared_page_served = [this](const auto& key) { served(key); };
-  lender.shared_page_dropped = [this](const auto& key) { drop(key.set, key.index / kRunPages); };
-  lender.find_elsewhere = [this](const auto& key) {
-    Store* found = store(key.set);
-    return found != nullptr ? found->encrypted(key.index) : Bytes{};
-  };
+  lender.set_sharing(*this);
   Router& router = context.router;
   router.on<AskHolder>([this](const Peer& from, const AskHolder& ask, Bytes) {
     // The asker may be a home only in its own view of the members.
@@ -67,6 +61,11 @@ Holdings::HeldShard* Holdings::find(const ShardId& id) {
   if (set == sets_.end()) return nullptr;
   const auto shard = set->second.shards.find(id.number);
   return shard == set->second.shards.end() ? nullptr : &shard->second;
+}
+
+Bytes Holdings::find_elsewhere(const HostedPages::Key& key) {
+  Store* found = store(key.set);
+  return found != nullptr ? found->encrypted(key.index) : Bytes{};
 }
 
 void Holdings::stored(const HostedPages::Key& key) {

@@ -11,7 +11,7 @@ namespace pagelend {
 /// The runs that this node holds for others, and their announcement to their homes. A run is hosted
 /// by the lender or kept by a local reader. It counts only while it is whole: when the lender gives
 /// up one page, the rest go too.
-class Holdings {
+class Holdings final : Lender::Sharing {
  public:
   /// A local reader's store of runs.
   class Store {
@@ -22,7 +22,7 @@ class Holdings {
     /// The run is still served, but is about to be dropped.
     virtual void retire(Run run) = 0;
     virtual void drop(Run run) = 0;
-    /// As Lender::find_elsewhere.
+    /// As Lender::Sharing::find_elsewhere.
     virtual Bytes encrypted(PageIndex index) = 0;
   };
 
@@ -64,8 +64,10 @@ class Holdings {
 
   Store* store(const SetId& set) const;
   HeldShard* find(const ShardId& id);
-  void stored(const HostedPages::Key& key);
-  void served(const HostedPages::Key& key);
+  void stored(const HostedPages::Key& key) override;
+  void served(const HostedPages::Key& key) override;
+  void dropped(const HostedPages::Key& key) override { drop(key.set, key.index / kRunPages); }
+  Bytes find_elsewhere(const HostedPages::Key& key) override;
   void changed(const ShardId& id);
   void announce(const ShardId& id);
   void drop_retired();

@@ -107,7 +107,8 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
       reply.found.push_back(ticket);
       for (const Bytes piece : *page) payload.at(pieces++) = piece;
       if (reply.found.size() == kMaxPagesInMessage) send();
-    } else if (const Bytes own = find_elsewhere ? find_elsewhere({fetch.set, index}) : Bytes{};
+    } else if (const Bytes own =
+                   sharing_ != nullptr ? sharing_->find_elsewhere({fetch.set, index}) : Bytes{};
                !own.empty()) {
       reply.found.push_back(ticket);
       payload.at(pieces++) = own;
@@ -116,7 +117,7 @@ void Lender::serve(const Peer& from, const FetchPages& fetch) {
       reply.missing.push_back(ticket);
       continue;
     }
-    if (!leased && shared_page_served) shared_page_served({fetch.set, index});
+    if (!leased && sharing_ != nullptr) sharing_->served({fetch.set, index});
   }
   if (!reply.found.empty() || !reply.missing.empty()) send();
 }
@@ -131,7 +132,7 @@ void Lender::serve(const Peer& from, const FetchLines& fetch) {
   for (const PageIndex index : answer.sampled) {
     pages_.get({fetch.set, index});
     ++counters_.served;
-    if (!leased && shared_page_served) shared_page_served({fetch.set, index});
+    if (!leased && sharing_ != nullptr) sharing_->served({fetch.set, index});
   }
 }
 
@@ -150,7 +151,7 @@ void Lender::host(const Peer& from, const PushPages& push, Bytes payload) {
     pages_.put(key, payload.subspan(i * each, each), push.pages[i].age);
     accepted |= static_cast<uint8_t>(1U << i);
     ++counters_.accepted;
-    if (push.shared && shared_page_stored) shared_page_stored(key);
+    if (push.shared && sharing_ != nullptr) sharing_->stored(key);
   }
   if (used_by) used_by(from);
   reservations_.used(from, push.pages.size());
@@ -206,8 +207,8 @@ void Lender::drop(const HostedPages::Key& key) {
   pages_.erase(key);
   if (const Peer* owner = leases_.owner_of(key.set)) {
     notices_.add(*owner, key.set, key.index);
-  } else if (shared_page_dropped) {
-    shared_page_dropped(key);
+  } else if (sharing_ != nullptr) {
+    sharing_->dropped(key);
   }
 }
 

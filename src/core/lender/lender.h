@@ -44,6 +44,19 @@ struct LenderCounters {
 /// owner as a courtesy.
 class Lender final : private Memory::Guest {
  public:
+  /// Answers for the pages of shared sets, which have no owner.
+  class Sharing {
+   public:
+    virtual ~Sharing() = default;
+    virtual void stored(const HostedPages::Key& key) = 0;
+    virtual void served(const HostedPages::Key& key) = 0;
+    /// It may erase more pages.
+    virtual void dropped(const HostedPages::Key& key) = 0;
+    /// Asked for a page that is not hosted. Gives it encrypted, lasting until the next call, or
+    /// nothing.
+    virtual Bytes find_elsewhere(const HostedPages::Key& key) = 0;
+  };
+
   Lender(Context& context, Memory& memory, Duration epoch);
 
   /// Nothing is accepted before the first call.
@@ -65,13 +78,7 @@ class Lender final : private Memory::Guest {
 
   /// For the directory, which answers for shared sets.
   HostedPages& pages() { return pages_; }
-  std::function<void(const HostedPages::Key&)> shared_page_stored;
-  std::function<void(const HostedPages::Key&)> shared_page_served;
-  /// May erase more pages.
-  std::function<void(const HostedPages::Key&)> shared_page_dropped;
-  /// Asked for a page that is not hosted. Gives it encrypted, lasting until the next call, or
-  /// nothing.
-  std::function<Bytes(const HostedPages::Key&)> find_elsewhere;
+  void set_sharing(Sharing& sharing) { sharing_ = &sharing; }
 
  private:
   void give_way() override;
@@ -88,6 +95,8 @@ class Lender final : private Memory::Guest {
 
   Context& context_;
   Memory& memory_;
+  /// Null on a node without a directory.
+  Sharing* sharing_ = nullptr;
   Terms terms_;
   /// How many hosted pages were old enough to give way when the terms were set, less those that
   /// have.

@@ -55,13 +55,13 @@ class Memory {
     Guest(const Guest&) = delete;
     Guest& operator=(const Guest&) = delete;
     /// Less is left for it. It drops what no longer fits, before it returns.
+    virtual ~Guest() { place_ = nullptr; }
     virtual void give_way() = 0;
 
    protected:
     Guest(Memory& memory, Rank rank) : place_(memory.guests_[static_cast<size_t>(rank)]) {
       place_ = this;
     }
-    virtual ~Guest() { place_ = nullptr; }
 
    private:
     Guest*& place_;
@@ -72,11 +72,11 @@ class Memory {
    public:
     Watcher(const Watcher&) = delete;
     Watcher& operator=(const Watcher&) = delete;
+    virtual ~Watcher() { std::erase(all_, this); }
     virtual void demand_grew() = 0;
 
    protected:
     explicit Watcher(Memory& memory) : all_(memory.watchers_) { all_.push_back(this); }
-    virtual ~Watcher() { std::erase(all_, this); }
 
    private:
     std::vector<Watcher*>& all_;
