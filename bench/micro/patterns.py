@@ -7,6 +7,7 @@ from argparse import Namespace
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from statistics import mean
 
 from pagelend.cluster import Word
 
@@ -32,10 +33,15 @@ class Walk:
     seconds: float
     cpu_s: float
     accesses_by_us: list[int]
+    machine_cores: float  # How many were busy meanwhile.
 
     @property
     def pages_a_second(self) -> float:
         return sum(self.accesses_by_us) / self.seconds
+
+    @property
+    def waits_a_second(self) -> float:
+        return sum(self.accesses_by_us[REMOTE_US:]) / self.seconds
 
     @property
     def misses_a_second(self) -> float:
@@ -48,13 +54,22 @@ def walk(command: Sequence[object], mib: int, servers: Sequence[int] = ()) -> Wa
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True) as process:
         assert process.stdout
         process.stdout.readline()
-        before = proc.cpu_s(servers)
+        before, machine_before = proc.cpu_s(servers), proc.machine_cpu_s()
         line = process.stdout.readline()
-        servers_s = proc.cpu_s(servers) - before
+        servers_s, machine_s = proc.cpu_s(servers) - before, proc.machine_cpu_s() - machine_before
     if process.returncode != 0:
         raise RuntimeError(f"{command[0]} exited with {process.returncode}")
     result = json.loads(line)
-    return Walk(mib, result["seconds"], result["cpu_s"] + servers_s, result["accesses_by_us"])
+    seconds = result["seconds"]
+    cpu_s = result["cpu_s"] + servers_s
+    return Walk(mib, seconds, cpu_s, result["accesses_by_us"], machine_s / seconds)
+
+
+def cost_of_waits(walks: Sequence[Walk], label: str = "") -> Figures:
+    """For walks that ran at the same time."""
+    waits = sum(done.waits_a_second for done in walks)
+    yield f"% of reads that waited{label}", 100 * waits / sum(done.pages_a_second for done in walks)
+    yield f"machine's CPU us a wait{label}", 1e6 * mean(w.machine_cores for w in walks) / waits
 
 
 def paged_walk(
@@ -84,6 +99,7 @@ def threads(options: Namespace) -> Figures:
     for count in (8, 32):
         done = paged_walk(options, "random", mib, count, memory=f"{LARGE_NODE_MIB}M")
         yield f"faults/s, {count} threads", done.pages_a_second * (1 - LARGE_NODE_MIB / mib)
+        yield from cost_of_waits([done], f", {count} threads")
 
 
 def crowded(options: Namespace) -> Figures:
@@ -91,8 +107,10 @@ def crowded(options: Namespace) -> Figures:
     jobs = len(os.sched_getaffinity(0))
     program: list[Word] = [BUILD / "pagelend-access", "skewed", RANDOM_MIB, 4, options.seconds]
     with local_cluster(options.pagelend, 3 * jobs) as cluster, ThreadPoolExecutor(jobs) as pool:
-        walks = pool.map(lambda node: walk(cluster.job(node, program), RANDOM_MIB), range(jobs))
-        yield "reads/s", sum(done.pages_a_second for done in walks)
+        commands = [cluster.job(node, program) for node in range(jobs)]
+        walks = list(pool.map(lambda command: walk(command, RANDOM_MIB), commands))
+    yield "reads/s", sum(done.pages_a_second for done in walks)
+    yield from cost_of_waits(walks)
 
 
 def latency(options: Namespace) -> Figures:

@@ -22,6 +22,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     size = parser.add_mutually_exclusive_group().add_argument
     size("--short", action="store_true", help="fewer jobs and reads, so that --lend off finishes")
+    size("--quarter", action="store_true", help="a quarter of the nodes, for a machine of 8 cores")
     size("--large", action="store_true", help="jobs of 8 threads on nodes of 1 GiB")
     add("--lend", choices=("on", "off"), default="on")
     add("--disk", choices=("hdd", "nvme", "none"), default="hdd")
@@ -43,6 +44,8 @@ def prepare(jobs: list[Job]) -> None:
 def main(options: argparse.Namespace) -> None:
     if options.large:
         site, queue = mix.LARGE_SITE, mix.large_queue(options.seed)
+    elif options.quarter:
+        site, queue = mix.QUARTER_SITE, [(job,) for job in mix.QUARTER.queue(options.seed)]
     else:
         small = mix.SHORT if options.short else mix.FULL
         site, queue = mix.SMALL_SITE, [(job,) for job in small.queue(options.seed)]

@@ -23,6 +23,7 @@ class Site:
 
 
 SMALL_SITE = Site(range(16), range(16, 48), node_mib=64, own_jobs_a_minute=10, capped=False)
+QUARTER_SITE = Site(range(4), range(4, 12), node_mib=64, own_jobs_a_minute=2.5, capped=False)
 LARGE_SITE = Site(range(3), range(3, 16), node_mib=1024, own_jobs_a_minute=0, capped=True)
 
 
@@ -50,6 +51,7 @@ class Mix:
 
 
 FULL = Mix(rounds=10, scale=1.0)
+QUARTER = Mix(rounds=3, scale=1.0)
 SHORT = Mix(rounds=4, scale=0.02)
 
 
