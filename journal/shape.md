@@ -41,6 +41,9 @@ ranges out". That fits streams, but a scout answers some time later and lines fe
 **`Tuning` holds what grows with memory,** such as batches, windows and pools. A constant that means something only beside its
 code stays there. In one file, 500 of them would have been a context of another kind.
 
+The core's changes altered no behaviour that the simulator sees: `pagelend-sim replay` gave the same digest for seeds 1 to 24
+before them and after. We did not time the pager before and after.
+
 ## What stayed, and why
 
 The rule was to delete what gains under 3%. Each of these had been listed for deletion.

@@ -54,8 +54,9 @@ class Timer {
   /// Fires at the end of the present batch of events. This is how work is gathered into batches.
   void soon() { no_later_than(timers_.now()); }
 
-  /// Fires after the next batch of events. This is how long work lets others in between its slices.
-  void next_turn() { no_later_than(timers_.now() + 1ns); }
+  /// Fires after the next batch of events. This is how long work lets others in between its slices,
+  /// so it replaces a `soon` that the last slice has caused.
+  void next_turn() { start_in(1ns); }
 
   void cancel();
   bool running() const { return running_; }

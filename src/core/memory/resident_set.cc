@@ -214,7 +214,7 @@ size_t ResidentSet::take(size_t wanted, Need need, Replacement::Victims& victims
     leaving_ += taken;
     wanted -= taken;
     if (taken == most) continue;
-    if (policy.is_interrupted()) evict_.next_turn();
+    if (policy.is_interrupted()) evict_.no_later_than(context_.now() + 1ns);
     if (policy.staying() > 0) break;
   }
   return wanted;

@@ -161,8 +161,12 @@ class Trial {
   // A job that overflows by a quarter, in a cluster that is otherwise empty.
   void check_lending_works() {
     for (Machine& machine : machines_) {
-      Cache& cache = machine.node()->cache;
-      machine.node()->host.turn([&] { cache.lender.shed(cache.memory.hosted(), 0); });
+      Memory& memory = machine.node()->cache.memory;
+      machine.node()->host.turn([&] {
+        const size_t cap = memory.hosted_cap();
+        memory.cap_hosted(0);
+        memory.cap_hosted(cap);
+      });
     }
     world_.run_for(kEpochsToRecover * epoch_);
     Machine& machine = machines_[below(world_.random, machines_.size())];
