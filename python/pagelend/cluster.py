@@ -1,6 +1,12 @@
 """A local cluster, driven through the `pagelend` command line only."""
 
+import contextlib
+import fcntl
 import json
+import os
+import select
+import signal
+import struct
 import subprocess
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -19,6 +25,15 @@ def wait_for(condition: Callable[[], Result], what: str, timeout: float = 30) ->
             raise TimeoutError(f"waited {timeout} s for {what}")
         time.sleep(0.05)
     return result
+
+
+def holder_of(daemon: int) -> int | None:
+    """The process that keeps the daemon's jobs when it has gone."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for child in Path(f"/proc/{daemon}/task/{daemon}/children").read_text().split():
+            if Path(f"/proc/{child}/comm").read_text() == "page-holder\n":
+                return int(child)
+    return None
 
 
 def as_options(options: dict[str, Word | bool]) -> list[str]:
@@ -68,6 +83,22 @@ class Cluster:
 
     def kill(self, *nodes: int) -> None:
         self.verb("kill", *nodes)
+
+    def daemon(self, node: int) -> int:
+        """The pid of whoever has the node's lock, or 0. It is there before the node answers."""
+        layout = "hhqqi"  # struct flock
+        with open(self.dir / f"node{node}" / "run" / "node.lock", "rb") as lock:
+            asked = struct.pack(layout, fcntl.F_RDLCK, 0, 0, 0, 0)
+            return int(struct.unpack(layout, fcntl.fcntl(lock, fcntl.F_GETLK, asked))[-1])
+
+    def kill_daemon(self, node: int, number: int = signal.SIGKILL) -> None:
+        """Signals the daemon alone, which leaves its jobs, and waits until it has gone."""
+        process = os.pidfd_open(self.daemon(node))
+        try:
+            signal.pidfd_send_signal(process, number)
+            select.select([process], [], [])
+        finally:
+            os.close(process)
 
     def power_loss(self, *nodes: int, seed: int = 0) -> None:
         self.verb("power-loss", *nodes, seed=seed)

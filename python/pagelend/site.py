@@ -2,12 +2,14 @@
 
 import json
 import random
+import os
+import signal
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from pagelend.cluster import Word, wait_for
+from pagelend.cluster import Word, holder_of, wait_for
 
 
 class Site:
@@ -70,6 +72,9 @@ class Site:
         wait_for(joined, "all nodes to join")
 
     def kill(self) -> None:
+        """Kills the holders too, so that no job waits for another daemon."""
         for daemon in self.daemons.values():
+            if daemon.poll() is None and (holder := holder_of(daemon.pid)):
+                os.kill(holder, signal.SIGKILL)
             daemon.kill()
             daemon.wait()

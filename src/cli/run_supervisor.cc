@@ -41,16 +41,21 @@ Supervisor::Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool h
                        const std::string& description)
     : run_dir_(std::move(run_dir)) {
   if (!has_agent) return;
-  try {
-    node_ = connect_unix(run_dir_ / job::kSocketName, SOCK_SEQPACKET);
-  } catch (const std::system_error& error) {
-    throw RunFailure(job::kFailureStatus, fmt::format("the node is not running: {}", error.what()));
+  std::optional<pager::Parcel> answer;
+  for (int attempt = 0; !answer && attempt < job::kMaxAttempts; ++attempt) {
+    try {
+      node_ = connect_unix(run_dir_ / job::kSocketName, SOCK_SEQPACKET);
+    } catch (const std::system_error& error) {
+      throw RunFailure(job::kFailureStatus,
+                       fmt::format("the node is not running: {}", error.what()));
+    }
+    pager::send_parcel(node_.get(),
+                       {.kind = Kind::start, .process = slurm_step().bytes, .number = cap_bytes},
+                       description);
+    answer = await_parcel(node_.get());
   }
-  pager::send_parcel(node_.get(),
-                     {.kind = Kind::start, .process = slurm_step().bytes, .number = cap_bytes},
-                     description);
-  const auto answer = await_parcel(node_.get());
-  if (!answer || answer->message.kind != Kind::accepted) {
+  // A daemon may die after it has recorded the job, and the next one then answers.
+  if (!answer || (answer->message.kind != Kind::accepted && answer->message.kind != Kind::resume)) {
     throw RunFailure(job::kFailureStatus, fmt::format("the node did not take the job: {}",
                                                       answer ? answer->text : "its daemon died"));
   }

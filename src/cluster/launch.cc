@@ -4,6 +4,7 @@
 #include <spawn.h>
 #include <sys/wait.h>
 
+#include <csignal>
 #include <fstream>
 #include <map>
 #include <thread>
@@ -94,7 +95,12 @@ void launch_nodes(const ClusterLayout& layout, const std::vector<size_t>& nodes)
     for (const size_t node : nodes) started.emplace(spawn_daemon(layout, node), node);
     await(layout, nodes, "do not answer", [](const Json&) { return true; }, check_alive);
   } catch (const std::exception&) {
-    kill_processes(layout, nodes);
+    // Jobs that wait for a daemon may yet get one.
+    for (const auto& [pid, node] : started) {
+      if (waitpid(pid, nullptr, WNOHANG) != 0) continue;
+      kill(pid, SIGKILL);
+      waitpid(pid, nullptr, 0);
+    }
     throw;
   }
 }

@@ -1,5 +1,6 @@
 #include "holder/holder.h"
 
+#include <fcntl.h>
 #include <linux/close_range.h>
 #include <poll.h>
 #include <sched.h>
@@ -13,6 +14,7 @@
 #include <set>
 
 #include "admin/unix_socket.h"
+#include "core/kept/estate.h"
 #include "holder/handover.h"
 #include "holder/mapped_memory.h"
 
@@ -59,6 +61,17 @@ std::set<int> all_userfaultfds() {
     found.insert(std::stoi(entry.path().filename()));
   }
   return found;
+}
+
+/// It is empty if there are no jobs.
+std::set<int> descriptors_of_jobs(int records_file) {
+  const MappedMemory records(records_file);
+  const kept::Estate estate(records.bytes(), {}, {});
+  if (!estate.root().newest<kept::Job>()) return {};
+  std::set<int> all = estate.named_descriptors();
+  all.merge(all_userfaultfds());
+  std::erase_if(all, [](int fd) { return fcntl(fd, F_GETFD) < 0; });
+  return all;
 }
 
 void close_all_but(const std::set<int>& kept) {
@@ -109,15 +122,7 @@ void Holder::hold(int daemon, Duration wait) const try {
   await_input(daemon);
   exit_in(wait);
 
-  bool has_jobs = false;
-  std::set<int> held = all_userfaultfds();
-  kept::for_each_record(MappedMemory(records_.get()).bytes(), [&](const kept::Header& record) {
-    has_jobs |= record.kind == kept::Kind::job;
-    for (const int fd : descriptors_of(record)) {
-      if (fd >= 0) held.insert(fd);
-    }
-  });
-  if (!has_jobs || !is_in_office()) held.clear();
+  std::set<int> held = is_in_office() ? descriptors_of_jobs(records_.get()) : std::set<int>();
   const std::vector<int> descriptors(held.begin(), held.end());
   // The listener goes last, so that the next daemon finds the node's port free.
   held.insert({records_.get(), frames_.get(), listener_.get()});

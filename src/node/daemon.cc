@@ -13,6 +13,7 @@
 #include "config/resolve.h"
 #include "config/units.h"
 #include "node/controls.h"
+#include "node/handover.h"
 #include "node/headroom.h"
 #include "node/own_cores.h"
 #include "node/service_manager.h"
@@ -42,12 +43,20 @@ Fd prepare_process() {
   sigaddset(&ending, SIGTERM);
   sigaddset(&ending, SIGINT);
   must(sigprocmask(SIG_BLOCK, &ending, nullptr), "sigprocmask");
+  return Fd(must(signalfd(-1, &ending, SFD_CLOEXEC), "signalfd"));
+}
 
-  // The log may be on a disk that is frozen, so a thread of its own writes it.
+std::unique_ptr<holder::Holder> start_holder(const Config& config) {
+  if (config.restart_wait == 0s) return nullptr;
+  return std::make_unique<holder::Holder>(config.run_dir, config.restart_wait);
+}
+
+// The log may be on a disk that is frozen, so a thread of its own writes it.
+bool start_log() {
   spdlog::init_thread_pool(kMostUnwrittenLogLines, 1);
   spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("node"));
   spdlog::set_pattern("%Y-%m-%d %T.%e %l: %v");
-  return Fd(must(signalfd(-1, &ending, SFD_CLOEXEC), "signalfd"));
+  return true;
 }
 
 /// What a site's node and a local cluster's have in common.
@@ -55,11 +64,13 @@ struct Daemon {
   explicit Daemon(const Config& config)
       : run_claim(claim_folder(config.run_dir, 0755)),
         store_claim(claim_folder(config.store_dir, 0700)),
-        node(loop, config),
+        holder(start_holder(config)),
+        inheritance(std::make_unique<holder::Inheritance>(config.run_dir)),
+        node(loop, config, inheritance->estate()),
         controls(node, swap_share),
         end_on_signal(loop, signals.get(), EPOLLIN, [this](uint32_t) {
           end_on_signal.set_events(0);
-          node.volumes.shut_down([this] { loop.stop(); });
+          node.volumes.shut_down([this] { handover.leave(); });
         }) {}
 
   void run() {
@@ -67,6 +78,7 @@ struct Daemon {
     spdlog::info("{} is node {} of {}, at {}:{}, with {}", config.hosts[config.self].name,
                  config.self, config.hosts.size(), dotted(config.address().host),
                  config.address().port, format_size(config.memory_bytes));
+    handover.take_over(std::move(inheritance));
     loop.run();
     spdlog::info("stopping");
   }
@@ -74,8 +86,13 @@ struct Daemon {
   Fd signals = prepare_process();
   Fd run_claim;
   Fd store_claim;
+  /// It is cloned while the process has one thread.
+  std::unique_ptr<holder::Holder> holder;
+  bool has_log = start_log();
+  std::unique_ptr<holder::Inheritance> inheritance;
   EventLoop loop;
   Node node;
+  Handover handover{node, holder.get()};
   swap::NodeShare swap_share{loop, node.cache, node.disk, node.admin, node.config.run_dir};
   Controls controls;
   OwnCores own_cores{node};

@@ -20,7 +20,7 @@ DiskModel disk_model(const Config& config) {
 
 }  // namespace
 
-Node::Node(EventLoop& event_loop, Config node_config)
+Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlier)
     : loop(event_loop),
       config(std::move(node_config)),
       transport(loop, {config.address(), random_boot_id()}, load_key_file(config.key_file),
@@ -28,7 +28,7 @@ Node::Node(EventLoop& event_loop, Config node_config)
       router(transport),
       random(transport.self().boot.low),
       context{transport.self(), loop.timers(), random, router},
-      cipher(random_key()),
+      cipher(earlier),
       cache(context, cipher,
             {.memory_pages = config.memory_bytes / kPageBytes,
              .epochs = {.seeds = config.addresses(), .epoch = config.epoch, .lend = config.lend},
@@ -39,7 +39,8 @@ Node::Node(EventLoop& event_loop, Config node_config)
           [this] { return transport.key(); }, config.lend, config.sealer),
       admin(loop, config.run_dir),
       volumes(loop, cache, disk, admin, config),
-      pager(loop, cache, disk, seals, config.run_dir) {
+      pager(loop, cache, disk, seals, config.run_dir, earlier) {
+  if (earlier != nullptr) cache.owner.succeed(*earlier, cipher.generation());
   transport.deliver_to(router);
 }
 

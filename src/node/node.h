@@ -9,15 +9,16 @@
 #include "pager/pager.h"
 #include "seal/sealed_files.h"
 #include "store/file_disk.h"
-#include "wire/crypto.h"
+#include "wire/private_cipher.h"
 #include "wire/udp_transport.h"
 
 namespace pagelend {
 
 /// The daemon's parts, wired together. Each may use those above it. The logic lives in the parts.
 struct Node {
-  /// Throws if a socket, the key or the backing store cannot be had.
-  Node(EventLoop& event_loop, Config node_config);
+  /// Throws if a socket, the key or the backing store cannot be had. `earlier` is what the last
+  /// daemon has left, if its jobs are to be taken over.
+  Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlier = nullptr);
 
   EventLoop& loop;
   const Config config;
@@ -26,7 +27,7 @@ struct Node {
   Router router;
   Random random;
   Context context;
-  AesPageCipher cipher;
+  PrivateCipher cipher;
   Cache cache;
   FileDisk disk;
   SealedFiles seals;

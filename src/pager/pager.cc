@@ -1,9 +1,12 @@
 #include "pager/pager.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/random.h>
 
 #include "admin/listener.h"
+#include "admin/unix_socket.h"
+#include "os/inherit_descriptor.h"
 #include "pager/jobs/job.h"
 #include "pager/jobs/node_parts.h"
 #include "pager/limits/allocations.h"
@@ -20,9 +23,17 @@ using pager::Parcel;
 using pager::send_parcel;
 
 constexpr size_t kMinCapPages = 256;
+/// It fits a record, and is more than a status shows.
+constexpr size_t kMaxDescriptionBytes = 4096;
 
 /// Whether another message follows it on its connection.
 bool has_sequel(Kind kind) { return kind == Kind::want_device || kind == Kind::offer_seal; }
+
+Fd inherit_listener(const kept::Estate* earlier) {
+  if (earlier == nullptr) return {};
+  const auto listener = earlier->root().the<kept::Listener>();
+  return inherit_descriptor(listener, listener->descriptors[0]);
+}
 
 }  // namespace
 
@@ -30,28 +41,34 @@ bool has_sequel(Kind kind) { return kind == Kind::want_device || kind == Kind::o
 class Pager::Lobby {
  public:
   Lobby(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
-        const std::filesystem::path& run_dir)
+        const std::filesystem::path& run_dir, const kept::Estate* earlier)
       : node_{.loop = loop, .cache = cache, .disk = disk, .seals = seals},
         device_(open("/dev/userfaultfd", O_RDWR | O_CLOEXEC)),
         listener_(loop, run_dir / job::kSocketName, SOCK_SEQPACKET,
                   {.accepted = [this](ClientSocket socket,
                                       const ucred& peer) { admit(std::move(socket), peer); },
-                   .has_clients = [this] { return !jobs_.empty() || !visitors_.empty(); }}),
+                   .has_clients = [this] { return !jobs_.empty() || !visitors_.empty(); }},
+                  inherit_listener(earlier)),
         reap_(loop.timers(), [this] { reap(); }) {}
 
   const PagerCounters& counters() const { return node_.counters; }
   const auto& jobs() const { return jobs_; }
+  void inherit(const kept::Estate& earlier);
 
  private:
   void admit(ClientSocket socket, const ucred& peer);
   void reap();
   void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel);
   void start_job(std::unique_ptr<Channel> runner, const Parcel& request);
+  Job& add_job(std::unique_ptr<Channel> runner, const kept::Job& start,
+               std::string_view description, const std::optional<kept::Estate::Node>& earlier);
+  void inherit_job(const kept::Found<kept::Job>& earlier, const Job::Heir& heir);
 
   NodeParts node_;
   pager::Allocations allocations_{node_.loop.timers(), node_.cache.memory.limit()};
   Fd device_;
   Listener listener_;
+  kept::Record<kept::Listener> record_{0, {{listener_.fd()}}};
   std::map<const Channel*, std::unique_ptr<Channel>> visitors_;
   std::map<job::Token, std::unique_ptr<Job>> jobs_;
   std::vector<job::Token> over_;
@@ -119,25 +136,80 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
 }
 
 void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, const Parcel& request) {
-  job::Token token;
-  must(getrandom(&token, sizeof token, 0), "getrandom");
-  const std::string step = request.text.substr(0, request.text.find('\n'));
-  auto caps = allocations_.around(runner->peer(), step, request.message.process);
-  if (request.message.number != 0) {
+  kept::Job start{.descriptors = {-1},
+                  .protocol = job::kProtocolVersion,
+                  .cap_bytes = request.message.number,
+                  .step_bytes = request.message.process};
+  must(getrandom(&start.token, sizeof start.token, 0), "getrandom");
+  add_job(std::move(runner), start, std::string_view(request.text).substr(0, kMaxDescriptionBytes),
+          {});
+}
+
+Job& Pager::Lobby::add_job(std::unique_ptr<Channel> runner, const kept::Job& start,
+                           std::string_view description,
+                           const std::optional<kept::Estate::Node>& earlier) {
+  const job::Token token{start.token[0], start.token[1]};
+  const std::string step(description.substr(0, description.find('\n')));
+  auto caps = allocations_.around(runner->peer(), step, start.step_bytes);
+  if (start.cap_bytes != 0) {
     caps.push_back(std::make_shared<pager::Allocation>(
-        node_.loop.timers(), std::max(request.message.number / kPageBytes, kMinCapPages)));
+        node_.loop.timers(), std::max(start.cap_bytes / kPageBytes, kMinCapPages)));
   }
-  jobs_.emplace(token,
-                std::make_unique<Job>(node_, std::move(runner), token, std::move(caps), [=, this] {
-                  over_.push_back(token);
-                  reap_.soon();
-                }));
-  jobs_.at(token)->describe(request.text);
+  const auto over = [this, token] {
+    over_.push_back(token);
+    reap_.soon();
+  };
+  auto job = std::make_unique<Job>(node_, std::move(runner), start, description, std::move(caps),
+                                   over, earlier);
+  return *jobs_.emplace(token, std::move(job)).first->second;
+}
+
+// An image that one job lets go of would be emptied, so all are kept until the last job is back.
+void Pager::Lobby::inherit(const kept::Estate& earlier) {
+  std::map<kept::Id, std::shared_ptr<pager::Image>> images;
+  const Job::Heir heir{.adopt =
+                           [this](Fd connection) {
+                             const ucred peer = peer_of(connection.get());
+                             return std::make_unique<Channel>(
+                                 node_.loop, node_.blocking, listener_.adopt(std::move(connection)),
+                                 peer, node_.descriptors.overdraw(peer.uid, 1));
+                           },
+                       .image =
+                           [&](kept::Id id) {
+                             std::shared_ptr<pager::Image>& image = images[id];
+                             if (!image)
+                               image = node_.images.inherit(earlier.find<kept::Image>(id));
+                             return image;
+                           }};
+  for (const auto& job : earlier.root().all<kept::Job>()) inherit_job(job, heir);
+}
+
+void Pager::Lobby::inherit_job(const kept::Found<kept::Job>& earlier, const Job::Heir& heir) {
+  Job* job = nullptr;
+  try {
+    if (earlier->protocol != job::kProtocolVersion)
+      throw std::runtime_error("its agent is of a release that this one cannot serve");
+    kept::Job start = *earlier;
+    start.descriptors = {-1};
+    ++start.takeovers;
+    job = &add_job(heir.adopt(inherit_descriptor(earlier, earlier->descriptors[0])), start,
+                   earlier.text(), earlier);
+    job->inherit(earlier, heir);
+  } catch (const std::runtime_error& error) {
+    const std::string reason = fmt::format(
+        "its node's daemon has stopped, and the next one cannot take it over: {}", error.what());
+    if (job != nullptr) return job->fail(reason);
+    spdlog::warn("ended a job: {:?}", reason);
+    send_parcel(earlier.estate().descriptor(earlier->descriptors[0]), {.kind = Kind::refused},
+                reason);
+  }
 }
 
 Pager::Pager(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
-             const std::filesystem::path& run_dir)
-    : lobby_(std::make_unique<Lobby>(loop, cache, disk, seals, run_dir)) {}
+             const std::filesystem::path& run_dir, const kept::Estate* earlier)
+    : lobby_(std::make_unique<Lobby>(loop, cache, disk, seals, run_dir, earlier)) {}
+
+void Pager::inherit(const kept::Estate& earlier) { lobby_->inherit(earlier); }
 
 Pager::~Pager() = default;
 

@@ -5,6 +5,7 @@
 
 #include "admin/job_facts.h"
 #include "core/cache.h"
+#include "core/kept/estate.h"
 #include "os/event_loop.h"
 #include "pager/paging/counters.h"
 
@@ -20,8 +21,12 @@ class Pager {
  public:
   /// Throws std::system_error if the socket cannot be made.
   Pager(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
-        const std::filesystem::path& run_dir);
+        const std::filesystem::path& run_dir, const kept::Estate* earlier = nullptr);
   ~Pager();
+
+  /// Takes over the jobs of the daemon that has left `earlier`, which the constructor was given
+  /// too, and ends those that it cannot take. Call it before the loop runs.
+  void inherit(const kept::Estate& earlier);
 
   const PagerCounters& counters() const;
   std::vector<JobFacts> jobs();

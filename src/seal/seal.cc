@@ -78,6 +78,15 @@ Seal::Seal(int file, Trust trust, Fd shown)
   read_head(status, static_cast<uint64_t>(seal.st_size), trust.max_file_bytes);
 }
 
+Seal::Seal(Fd seal, std::filesystem::path file_path, const struct stat& file, uid_t maker)
+    : file_path_(std::move(file_path)),
+      seal_(std::move(seal)),
+      maker_(maker),
+      device_(file.st_dev) {
+  read_head(file, static_cast<uint64_t>(fresh_status(seal_.get()).st_size),
+            SealLayout::kMaxFileBytes);
+}
+
 void Seal::read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_file_bytes) {
   require(read_all(seal_.get(), 0, std::span(&header_, 1)) && header_.magic == SealHeader::kMagic,
           kDamaged);

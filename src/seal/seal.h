@@ -32,6 +32,10 @@ class Seal {
   /// clause about the file, such as "it has no seal".
   Seal(int file, Trust trust, Fd shown = {});
 
+  /// One that an earlier daemon had found for the file as it was then. It throws in the same way.
+  Seal(Fd seal, std::filesystem::path file_path, const struct stat& file, uid_t maker);
+  int fd() const { return seal_.get(); }
+
   /// The seals of root and of the named sealer are shared by all users, and anybody else's by that
   /// user alone. One that only claims to be theirs counts as the user's own, or as one of these if
   /// the user is root or the sealer.

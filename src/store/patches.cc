@@ -60,23 +60,22 @@ Patches::Patches(Memory& memory, Scratch& scratch, Pool& pool, const kept::Place
     : memory_(memory), scratch_(scratch), pool_(pool), owner_(place.owner) {
   if (place.earlier) {
     bases_.inherit(*place.earlier);
-    entries_.resize(bases_.end());
+    for (Slot index = 0; index < bases_.end(); ++index) entries_.push_back({.base = bases_[index]});
     if (const auto key = place.earlier->newest<kept::Patches>())
       use(std::make_unique<Sketcher>(key->tail()));
   }
   pool_.members_.push_back(this);
 }
 
+bool Patches::has(Slot slot) const {
+  if (slot >= kFirstSlot && slot - kFirstSlot >= entries_.size()) return false;
+  const Slot base = slot < kFirstSlot ? slot : entries_[slot - kFirstSlot].base;
+  return base == kZeros || scratch_.has(base);
+}
+
 void Patches::finish_inheriting(const kept::Estate::Node& earlier) {
   for (auto index = static_cast<Slot>(entries_.size()); index-- > 0;) {
-    Entry& entry = entries_[index];
-    entry.base = bases_[index];
-    if (entry.references == 0) {
-      free_slots_.push_back(kFirstSlot + index);
-    } else if (entry.base != kZeros) {
-      if (!scratch_.has(entry.base)) throw std::runtime_error("a page of it is missing");
-      scratch_.retain(entry.base);
-    }
+    if (entries_[index].references == 0) free_slots_.push_back(kFirstSlot + index);
   }
   Shelves::for_each(earlier, [this](Slot slot, Bytes patch) {
     if (has(slot) && entry_of(slot).references > 0 && patches_.find(slot).empty())
@@ -144,7 +143,10 @@ Patches::Slot Patches::add(Slot base, const PatchHeader& header, Bytes page) {
 }
 
 void Patches::retain(Slot slot) {
-  slot < kFirstSlot ? scratch_.retain(slot) : void(++entry_of(slot).references);
+  if (slot < kFirstSlot) return scratch_.retain(slot);
+  // Only an entry that has been inherited is retained without a reference.
+  Entry& entry = entry_of(slot);
+  if (entry.references++ == 0 && entry.base != kZeros) scratch_.retain(entry.base);
 }
 
 void Patches::release(Slot slot) {

@@ -55,9 +55,7 @@ class Patches : public PageSet {
   void release(Slot slot);
 
   /// As in Scratch, whose own `finish_inheriting` comes after this one's.
-  bool has(Slot slot) const {
-    return slot < kFirstSlot ? scratch_.has(slot) : slot - kFirstSlot < entries_.size();
-  }
+  bool has(Slot slot) const;
   void finish_inheriting(const kept::Estate::Node& earlier);
 
   void fetch(Slot slot, Urgency urgency, FetchDone done) override;

@@ -9,7 +9,7 @@ from pathlib import Path
 
 TIMEOUT = int(os.environ.get("PAGER_TIMEOUT", "240"))
 MIB = 1 << 20
-PROTOCOL_VERSION = 3  # Of the job socket.
+PROTOCOL_VERSION = 4  # Of the job socket.
 
 
 def kernel_has_guards():

@@ -6,23 +6,46 @@ namespace pagelend::kept {
 
 Estate::Estate(Bytes records, Bytes frames, std::map<int, int> descriptors)
     : frames_(frames), descriptors_(std::move(descriptors)) {
-  for_each_record(records, [this](const Header& header) { records_.push_back(&header); });
-  std::ranges::sort(records_, {}, &Header::id);
-  for (const Header* doubt : records_) {
-    for (const Header* at = doubt; doubt->kind == Kind::doubt && at != nullptr;) {
+  for_each_record(records, [this](const Header& header) { by_id_.push_back(&header); });
+  std::ranges::sort(by_id_, {}, &Header::id);
+  for (const Header* doubt : by_id_) {
+    if (doubt->kind != Kind::doubt) continue;
+    for (const Header* at = doubt; at != nullptr; at = header_of(at->owner))
       doubts_.emplace(at->owner, doubt);
-      const auto owner = std::ranges::lower_bound(records_, at->owner, {}, &Header::id);
-      at = owner != records_.end() && (*owner)->id == at->owner ? *owner : nullptr;
-    }
   }
+  records_ = by_id_;
   std::ranges::stable_sort(
       records_, {}, [](const Header* header) { return std::pair(header->owner, header->kind); });
+}
+
+const Header* Estate::header_of(Id id) const {
+  const auto found = std::ranges::lower_bound(by_id_, id, {}, &Header::id);
+  return found != by_id_.end() && (*found)->id == id ? *found : nullptr;
+}
+
+const Header& Estate::header_of(Id id, Kind kind) const {
+  const Header* header = header_of(id);
+  if (header == nullptr || header->kind != kind)
+    throw std::runtime_error("a record of it is missing");
+  return *header;
 }
 
 std::span<const Header* const> Estate::owned_by(Id owner, Kind kind) const {
   return std::ranges::equal_range(records_, std::pair(owner, kind), {}, [](const Header* header) {
     return std::pair(header->owner, header->kind);
   });
+}
+
+std::set<int> Estate::named_descriptors() const {
+  std::set<int> named;
+  for (const Header* record : by_id_) {
+    const Header* top = record->descriptors > 0 ? record : nullptr;
+    while (top != nullptr && top->owner != 0) top = header_of(top->owner);
+    if (top != nullptr)
+      named.insert(descriptors_of(*record).begin(), descriptors_of(*record).end());
+  }
+  named.erase(-1);
+  return named;
 }
 
 Bytes Estate::frame(uint32_t number) const {

@@ -43,17 +43,26 @@ class Estate {
     Id id_;
   };
 
+  /// The earlier daemon's numbers of the descriptors that those records name which count.
+  std::set<int> named_descriptors() const;
   /// The owner of the records that have none.
   Node root() const { return {*this, 0}; }
-  /// These two throw std::runtime_error if there is none.
+  /// These three throw std::runtime_error if there is none.
+  template <class T>
+  Found<T> find(Id id) const {
+    return {*this, header_of(id, T::kKind)};
+  }
   Bytes frame(uint32_t number) const;
   int descriptor(int32_t earlier) const;
 
  private:
+  const Header* header_of(Id id) const;
+  const Header& header_of(Id id, Kind kind) const;
   std::span<const Header* const> owned_by(Id owner, Kind kind) const;
 
   Bytes frames_;
   std::map<int, int> descriptors_;
+  std::vector<const Header*> by_id_;
   /// By owner, kind and id.
   std::vector<const Header*> records_;
   /// Each Doubt, under every record above it.

@@ -28,6 +28,7 @@ enum class Kind : uint8_t {
   parked_files,
   inherited_gate,
   process,
+  messages,
   space,
   area,
   chunk,
@@ -36,8 +37,10 @@ enum class Kind : uint8_t {
   array,
   agent,
   file,
+  unsealed_pages,
   import,
   image,
+  left_file,
   left_mapping,
   scratch,
   staged_pages,
@@ -102,7 +105,7 @@ struct Eras {
   uint32_t generation;
 };
 
-/// Its tail is the name of its Slurm step.
+/// Its tail is the text with which it was started.
 struct Job {
   static constexpr Kind kKind = Kind::job;
   /// The connection to its keeper.
@@ -121,6 +124,8 @@ struct ParkedFiles {
   static constexpr Kind kKind = Kind::parked_files;
   /// The sending end and the receiving end.
   Descriptors<2> descriptors;
+  /// At least this many are in flight.
+  uint64_t messages;
 };
 
 struct InheritedGate {
@@ -130,28 +135,38 @@ struct InheritedGate {
 
 struct Process {
   static constexpr Kind kKind = Kind::process;
-  static constexpr size_t kMessageBytes = 32;
-  static constexpr size_t kMessages = 64;
 
   /// Its userfaultfd.
   Descriptors<1> descriptors;
-  uint8_t makes_raw_calls;
-  uint8_t is_anchored;
+  bool makes_raw_calls;
+  /// Control::is_anchored, while it has no agent.
+  bool is_anchored;
   uint64_t number;
   uint64_t doorbell;
   /// The number of its parent, for as long as that is held inside the fork.
   uint64_t forking_parent;
   /// The change that the agent has announced.
   Wide announced;
-  /// The kernel puts the userfaultfd's messages here. An event stays until it has an Event.
+};
+
+/// The last read of a process's userfaultfd.
+struct Messages {
+  static constexpr Kind kKind = Kind::messages;
+  static constexpr size_t kMessageBytes = 32;
+  static constexpr size_t kMessages = 64;
+
+  /// One more than the place of the message that is being made an Event. Those before have one.
+  uint64_t hearing;
+  /// The kernel puts the userfaultfd's messages here. Events are wiped when all have been heard.
   std::array<std::byte, kMessages * kMessageBytes> messages;
 };
 
 /// A process's address space, which owns its areas, chunks and events.
 struct Space {
   static constexpr Kind kKind = Kind::space;
-  /// Why watched memory without an area may not be zeros: 0, 1 for a file or 2 for a fork.
-  uint64_t suspicion;
+  /// Why watched memory without an area may not be zeros.
+  enum class Suspicion : uint8_t { none, file, fork };
+  Suspicion suspicion;
 };
 
 /// Where two overlap, the later one counts.
@@ -162,9 +177,9 @@ struct Area {
   uint64_t offset;
   Id file;
   Id image;
-  uint8_t shared;
-  uint8_t wiped_on_fork;
-  uint8_t omitted_on_fork;
+  bool shared;
+  bool wiped_on_fork;
+  bool omitted_on_fork;
 };
 
 /// Its tail is its page table entries, each of which ends with a slot of 4 bytes and a byte of
@@ -177,7 +192,7 @@ struct Chunk {
   uint32_t start;
   uint32_t end;
   uint8_t entry_bytes;
-  uint8_t is_backup;
+  bool is_backup;
 };
 
 /// A change to the mappings that has been heard of. Applied ones stay until no other is on its way.
@@ -215,22 +230,19 @@ struct Array {
 /// It is made when an agent has been attached completely.
 struct Agent {
   static constexpr Kind kKind = Kind::agent;
-  /// Its connection, its Control block, its lifeline and its fork gate.
-  Descriptors<4> descriptors;
+  /// Its connection, its Control block, its lifeline, its fork gate and its pidfd.
+  Descriptors<5> descriptors;
   int32_t thread;
-  /// The first this many of the Control block's orders are evictions that have not been settled.
-  uint32_t evictions;
-  uint64_t gate_page;
 };
 
-/// A file that is mapped, imported or left with the kernel. Its tail is its name.
+/// A file that is mapped or imported. Its tail is its name.
 struct File {
   static constexpr Kind kKind = Kind::file;
-  /// For the disk, for the job, and its seal. Those of a file that is left are the job's own.
+  /// For the disk, for the job, and its seal.
   Descriptors<3> descriptors;
-  uint8_t is_leased;
-  uint8_t is_sealed;
-  uint8_t has_damaged_seal;
+  bool is_leased;
+  bool has_true_ctime;
+  uint32_t sealer;
   uint64_t device;
   uint64_t inode;
   uint64_t bytes;
@@ -239,13 +251,20 @@ struct File {
   std::array<std::byte, 32> fingerprint;
 };
 
+/// It belongs to a File, and owns a Set.
+struct UnsealedPages {
+  static constexpr Kind kKind = Kind::unsealed_pages;
+  uint64_t unused;
+};
+
 /// It owns a File.
 struct Import {
   static constexpr Kind kKind = Kind::import;
   uint32_t first_slot;
   uint32_t shift;
-  /// 1 once its pages have begun to move to the scratch, and 2 once all have.
-  uint32_t rescue;
+  /// How far its pages have moved to the scratch.
+  enum class Rescue : uint8_t { none, begun, finished };
+  Rescue rescue;
 };
 
 /// Its tail is the name of its content.
@@ -257,7 +276,14 @@ struct Image {
   uint32_t user;
 };
 
-/// A process's mapping of a File that is still the kernel's.
+/// A file that is left with the kernel.
+struct LeftFile {
+  static constexpr Kind kKind = Kind::left_file;
+  /// The job's own, of the file and of its seal.
+  Descriptors<2> descriptors;
+};
+
+/// A process's mapping of a LeftFile.
 struct LeftMapping {
   static constexpr Kind kKind = Kind::left_mapping;
   uint64_t start;

@@ -52,7 +52,6 @@ class Record {
   explicit operator bool() const { return header_ != nullptr; }
   /// It is 0 for an empty one.
   Id id() const { return header_ != nullptr ? header_->id : 0; }
-  Id owner() const { return header_->owner; }
   T& operator*() const { return *operator->(); }
   T* operator->() const { return reinterpret_cast<T*>(header_ + 1); }
   MutableBytes tail() const {
@@ -68,9 +67,6 @@ class Record {
  private:
   Header* header_ = nullptr;
 };
-
-/// Until the result is dropped, the death of the daemon ends the owner's job. `why` is a clause.
-inline Record<Doubt> doubt(Id owner, std::string_view why) { return {owner, {}, tail_of(why)}; }
 
 /// An array of numbers that start as 0, in records.
 template <Kind kKind>

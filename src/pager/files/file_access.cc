@@ -53,6 +53,12 @@ void FileAccess::prepare_for_import(Offer offer, std::set<OfferedFile::Id> known
   prepare(std::move(offer), steps, std::move(done));
 }
 
+std::shared_ptr<OfferedFile> FileAccess::inherit(const kept::Found<kept::File>& earlier) {
+  auto file = blocking_.keep(OfferedFile{});
+  inherit_file(earlier, *file);
+  return file;
+}
+
 std::unique_ptr<PageSet> FileAccess::open_shared(const std::shared_ptr<OfferedFile>& file,
                                                  size_t shift) {
   return seals_.open({.seal = {file, &file->seal.value()},

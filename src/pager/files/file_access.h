@@ -3,6 +3,7 @@
 #include <set>
 
 #include "pager/files/file_leases.h"
+#include "pager/files/kept_file.h"
 #include "pager/files/offered_file.h"
 #include "pager/linux/blocking_calls.h"
 #include "seal/opener.h"
@@ -44,6 +45,9 @@ class FileAccess {
   void prepare_again(OfferedFile& left, bool is_mapped, Prepared done);
   /// It is leased only if it has a seal, and is none of the `known` files.
   void prepare_for_import(Offer offer, std::set<OfferedFile::Id> known, Prepared done);
+
+  /// As `inherit_file`.
+  std::shared_ptr<OfferedFile> inherit(const kept::Found<kept::File>& earlier);
 
   /// The pages of a prepared file that has a seal, from byte `shift` on.
   std::unique_ptr<PageSet> open_shared(const std::shared_ptr<OfferedFile>& file, size_t shift);

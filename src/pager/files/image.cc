@@ -80,10 +80,12 @@ bool Image::Claim::pass_on(bool is_demanded) {
   return true;
 }
 
-Image::Image(EventLoop& loop, Workers& punchers, std::shared_ptr<const ImageFiles> files)
+Image::Image(EventLoop& loop, Workers& punchers, std::shared_ptr<const ImageFiles> files,
+             kept::Record<kept::Image> record)
     : loop_(loop),
       punchers_(punchers),
       files_(std::move(files)),
+      record_(std::move(record)),
       settle_(loop.timers(), [this] { settle(); }),
       end_long_waits_(loop.timers(), [this] { end_long_waits(); }) {}
 

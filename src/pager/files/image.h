@@ -74,8 +74,10 @@ class Image {
   };
 
   /// `punchers` outlive it. `files` is dropped on the loop's thread.
-  Image(EventLoop& loop, Workers& punchers, std::shared_ptr<const ImageFiles> files);
+  Image(EventLoop& loop, Workers& punchers, std::shared_ptr<const ImageFiles> files,
+        kept::Record<kept::Image> record = {});
 
+  kept::Id record() const { return record_.id(); }
   const std::shared_ptr<const ImageFiles>& files() const { return files_; }
   void add(Mapper& mapper) { mappers_.push_back(&mapper); }
   void remove(Mapper& mapper) { std::erase(mappers_, &mapper); }
@@ -118,6 +120,7 @@ class Image {
   EventLoop& loop_;
   Workers& punchers_;
   std::shared_ptr<const ImageFiles> files_;
+  kept::Record<kept::Image> record_;
   std::vector<Mapper*> mappers_;
   SparseArray<PageState> pages_;
   tsl::robin_map<PageIndex, Queue, Hash> queues_;

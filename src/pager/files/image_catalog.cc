@@ -49,15 +49,36 @@ void ImageCatalog::make_image(const std::string& content, uint64_t bytes, uid_t 
   DescriptorBudget::Ticket ticket =
       descriptors_.take_for_file(user, ImageFiles::kDescriptors, bytes);
   if (!ticket) return made(content, nullptr, "the user has too many files mapped on this node");
-  overhead_ += overhead;
-  const auto release = lifetime_.guard([this, overhead, ticket](void* /*none*/) {
-    overhead_ -= overhead;
-    resident_.add_fixed(-static_cast<ptrdiff_t>(overhead));
-    memory_.release(overhead);
-  });
+  const auto release = count_overhead(overhead, std::move(ticket));
   charge_overhead(overhead, [this, content, bytes, user, release] {
     make_files(content, bytes, user, {nullptr, release});
   });
+}
+
+std::function<void(void*)> ImageCatalog::count_overhead(size_t pages,
+                                                        DescriptorBudget::Ticket ticket) {
+  overhead_ += pages;
+  return lifetime_.guard([this, pages, ticket = std::move(ticket)](void* /*none*/) {
+    overhead_ -= pages;
+    resident_.add_fixed(-static_cast<ptrdiff_t>(pages));
+    memory_.release(pages);
+  });
+}
+
+std::shared_ptr<Image> ImageCatalog::inherit(const kept::Found<kept::Image>& earlier) {
+  const auto making = blocking_.keep(earlier->user, Making{std::make_unique<ImageFiles>(earlier)});
+  const size_t overhead = ImageFiles::overhead_bytes(earlier->bytes) / kPageBytes;
+  memory_.force_charge(overhead);
+  resident_.add_fixed(static_cast<ptrdiff_t>(overhead));
+  const std::shared_ptr<void> charge(
+      nullptr,
+      count_overhead(overhead, descriptors_.overdraw(earlier->user, ImageFiles::kDescriptors)));
+  const std::shared_ptr<const ImageFiles> files(making->files.get(),
+                                                [making, charge](const ImageFiles* /*files*/) {});
+  auto image =
+      std::make_shared<Image>(loop_, punchers_, files, files->keep(earlier.text(), earlier->user));
+  entries_[std::string(earlier.text())].image = image;
+  return image;
 }
 
 void ImageCatalog::charge_overhead(size_t pages, const std::function<void()>& charged) {
@@ -79,11 +100,11 @@ void ImageCatalog::make_files(const std::string& content, uint64_t bytes, uid_t 
       making.why_not = error.what();
     }
   };
-  blocking_.run(user, work, lifetime_.guard([this, content, making, charge] {
+  blocking_.run(user, work, lifetime_.guard([this, content, making, charge, user] {
     if (!making->files) return made(content, nullptr, making->why_not);
     const std::shared_ptr<const ImageFiles> files(making->files.get(),
                                                   [making, charge](const ImageFiles* /*files*/) {});
-    made(content, std::make_shared<Image>(loop_, punchers_, files), {});
+    made(content, std::make_shared<Image>(loop_, punchers_, files, files->keep(content, user)), {});
   }));
 }
 

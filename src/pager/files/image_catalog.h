@@ -28,6 +28,8 @@ class ImageCatalog {
   /// Adds the reader, unless it is known. If it is the second, the first is told too.
   void ask(const std::string& content, uint64_t bytes, uid_t user, Reader& reader);
   void remove(const std::string& content, Reader& reader);
+  /// Takes over an earlier daemon's image, without its pages. Throws std::runtime_error.
+  std::shared_ptr<Image> inherit(const kept::Found<kept::Image>& earlier);
 
  private:
   struct Entry {
@@ -37,6 +39,8 @@ class ImageCatalog {
   };
 
   void make_image(const std::string& content, uint64_t bytes, uid_t user);
+  /// Counts the overhead, and gives what releases it once it has been charged.
+  std::function<void(void*)> count_overhead(size_t pages, DescriptorBudget::Ticket ticket);
   void charge_overhead(size_t pages, const std::function<void()>& charged);
   void make_files(const std::string& content, uint64_t bytes, uid_t user,
                   const std::shared_ptr<void>& charge);

@@ -6,7 +6,10 @@
 
 #include <filesystem>
 #include <fstream>
+#include <numeric>
+#include <thread>
 
+#include "os/inherit_descriptor.h"
 #include "pager/linux/userfault.h"
 
 namespace pagelend::pager {
@@ -16,6 +19,10 @@ constexpr uint64_t kHugeBytes = uint64_t{2} << 20U;
 /// Writing and punching lock a whole file, so an image has several.
 constexpr uint64_t kMaxParts = ImageFiles::kDescriptors / 3;
 constexpr uint64_t kMinPartBytes = 4 * kHugeBytes;
+
+uint64_t part_bytes_for(uint64_t bytes) {
+  return std::max(round_up(bytes / kMaxParts + 1, kHugeBytes), kMinPartBytes);
+}
 
 bool allows_large_pages(const std::filesystem::path& folder) {
   std::string setting;
@@ -39,14 +46,41 @@ size_t ImageFiles::overhead_bytes(uint64_t bytes) {
   return (bytes / kHugeBytes + 1) * kOsPageBytes;
 }
 
-ImageFiles::ImageFiles(uint64_t bytes)
-    : part_bytes_(std::max(round_up(bytes / kMaxParts + 1, kHugeBytes), kMinPartBytes)) {
+ImageFiles::ImageFiles(uint64_t bytes) : bytes_(bytes), part_bytes_(part_bytes_for(bytes)) {
   if (may_get_large_pages()) {
     throw std::runtime_error("the machine has turned huge pages on for shared memory");
   }
   for (uint64_t done = 0; done < bytes; done += part_bytes_) {
     parts_.push_back(make_part(std::min(part_bytes_, bytes - done)));
   }
+}
+
+ImageFiles::ImageFiles(const kept::Found<kept::Image>& earlier)
+    : bytes_(earlier->bytes), part_bytes_(part_bytes_for(bytes_)) {
+  const auto fd = [&](size_t place) {
+    return inherit_descriptor(earlier, earlier->descriptors.at(place));
+  };
+  for (size_t place = 0; parts_.size() * part_bytes_ < bytes_; place += 3) {
+    parts_.push_back({fd(place), fd(place + 1), fd(place + 2)});
+  }
+  std::vector<std::jthread> punchers;
+  for (uint64_t start = 0; start < bytes_; start += part_bytes_) {
+    punchers.emplace_back([this, start] {
+      std::vector<PageIndex> pages(std::min(part_bytes_, bytes_ - start) / kPageBytes);
+      std::iota(pages.begin(), pages.end(), static_cast<PageIndex>(start / kPageBytes));
+      punch(pages);
+    });
+  }
+}
+
+kept::Record<kept::Image> ImageFiles::keep(std::string_view content, uid_t user) const {
+  kept::Image image{.bytes = bytes_, .user = user};
+  image.descriptors.fill(-1);
+  for (size_t place = 0; const Part& part : parts_) {
+    for (const Fd* fd : {&part.writable, &part.for_jobs, &part.guards})
+      image.descriptors.at(place++) = fd->get();
+  }
+  return {0, image, kept::tail_of(content)};
 }
 
 // A job may have kept a descriptor.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "core/base/types.h"
+#include "core/kept/record.h"
 #include "os/fd.h"
 
 namespace pagelend::pager {
@@ -29,9 +30,15 @@ class ImageFiles {
 
   /// Throws std::runtime_error.
   explicit ImageFiles(uint64_t bytes);
+  /// Takes over an earlier daemon's, and empties them: a hole that a reader has filled with zeros
+  /// would look like a page.
+  explicit ImageFiles(const kept::Found<kept::Image>& earlier);
   ImageFiles(const ImageFiles&) = delete;
   ImageFiles& operator=(const ImageFiles&) = delete;
   ~ImageFiles();
+
+  /// `content` is the name of what they hold. Call it on the loop's thread.
+  kept::Record<kept::Image> keep(std::string_view content, uid_t user) const;
 
   Place place_of(uint64_t position) const;
   /// These are false if the kernel refuses.
@@ -50,6 +57,7 @@ class ImageFiles {
 
   static Part make_part(uint64_t bytes);
 
+  uint64_t bytes_;
   uint64_t part_bytes_;
   std::vector<Part> parts_;
 };

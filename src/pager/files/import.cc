@@ -5,6 +5,8 @@
 namespace pagelend::pager {
 namespace {
 
+using Rescue = kept::Import::Rescue;
+
 constexpr size_t kMaxRescuing = 3 * size_t{Backing::kMaxReadPages};
 constexpr size_t kReadsOfEachBeforeCopy = 3;
 /// In sizes of the file. A copy that is made only for speed must not be what fills the disk.
@@ -14,7 +16,7 @@ constexpr uint64_t kFreeSpaceForCopy = 4;
 
 Import::Import(Timers& timers, Memory& memory, FileAccess& access, Scratch& scratch,
                TableBudget::Account& tables, JobStatus& status, std::shared_ptr<OfferedFile> file,
-               size_t shift)
+               size_t shift, Scratch::Slot first_slot, const kept::Found<kept::Import>* earlier)
     : memory_(memory),
       access_(access),
       scratch_(scratch),
@@ -23,6 +25,8 @@ Import::Import(Timers& timers, Memory& memory, FileAccess& access, Scratch& scra
       ticket_(access.ticket_for(*file)),
       shift_(shift),
       file_(std::move(file)),
+      record_(kept::kNobody, {first_slot, static_cast<uint32_t>(shift), Rescue::none}),
+      file_record_(keep_file(record_.id(), *file_)),
       rescue_(timers, [this] { rescue(); }),
       overdue_(timers, [this] {
         status_.fail(
@@ -32,13 +36,31 @@ Import::Import(Timers& timers, Memory& memory, FileAccess& access, Scratch& scra
   if (!tables.has_plenty_for(shared_table_bytes(file_bytes()))) {
     throw std::runtime_error("the user's tables are full");
   }
-  if (file_->is_leased) lease_.emplace(access.leases(), *file_, [this] { on_writer(); });
-  shared_ = access.open_shared(file_, shift);
+  const bool needs_file = earlier == nullptr || (*earlier)->rescue != Rescue::finished;
+  if (needs_file && file_->is_leased)
+    lease_.emplace(access.leases(), *file_, [this] { on_writer(); });
+  if (needs_file) shared_ = access.open_shared(file_, shift);
   used_.resize((file_bytes() - shift + kPageBytes - 1) / kPageBytes);
+  if (earlier != nullptr && (*earlier)->rescue != Rescue::none) inherit_rescue(*earlier);
   tables.add(shared_table_bytes(file_bytes()));
+  record_.set_owner(status.record());
+}
+
+void Import::inherit_rescue(const kept::Found<kept::Import>& earlier) {
+  kept_slots_.inherit(earlier);
+  rescued_.resize(used_.size());
+  for (PageIndex index = 0; index < pages(); ++index) {
+    if (kept_slots_[index] == 0) continue;
+    rescued_[index] = kept_slots_[index] - 1;
+    if (!scratch_.has(*rescued_[index])) throw std::runtime_error("a page of it is missing");
+    scratch_.retain(*rescued_[index]);
+  }
+  record_->rescue = earlier->rescue;
+  if (earlier->rescue == Rescue::begun) rescue_.soon();
 }
 
 Import::~Import() {
+  record_ = {};
   tables_.remove(shared_table_bytes(file_bytes()));
   memory_.release(charged_);
   for (const auto& slot : rescued_) {
@@ -82,6 +104,7 @@ void Import::on_writer() {
 }
 
 void Import::start_rescue() {
+  record_->rescue = Rescue::begun;
   rescued_.resize(used_.size());
   rescue_.soon();
 }
@@ -98,6 +121,7 @@ void Import::rescue() {
                                              [&memory] { memory.release(kRunPages); }));
   }
   if (rescuing_ > 0 || fetching_ > 0) return;
+  record_->rescue = Rescue::finished;
   overdue_.cancel();
   shared_.reset();
   lease_.reset();
@@ -113,7 +137,7 @@ void Import::rescue_run(PageIndex first) {
   };
   charged_ += kRunPages;
   for (PageIndex index = first; index < first + kRunPages; ++index) {
-    if (index >= pages() || !used_[index]) {
+    if (index >= pages() || !used_[index] || rescued_[index]) {
       finish();
       continue;
     }
@@ -123,6 +147,7 @@ void Import::rescue_run(PageIndex first) {
       finish();
       rescued_[index] =
           scratch_.store(page.frame != nullptr ? *page.frame : memory.copy_to_frame(page.bytes), 0);
+      kept_slots_.set(index, *rescued_[index] + 1);
     });
   }
 }

@@ -18,10 +18,11 @@ namespace pagelend::pager {
 class Import : private PageSet {
  public:
   /// `file` is sealed, and has been prepared. Page i starts at byte `shift` + i × the page size.
-  /// Throws std::runtime_error if it cannot be shared after all.
+  /// `earlier` is null unless it is taken over. Throws std::runtime_error if it cannot be shared
+  /// after all.
   Import(Timers& timers, Memory& memory, FileAccess& access, Scratch& scratch,
          TableBudget::Account& tables, JobStatus& status, std::shared_ptr<OfferedFile> file,
-         size_t shift);
+         size_t shift, Scratch::Slot first_slot, const kept::Found<kept::Import>* earlier);
   ~Import() override;
 
   OfferedFile::Id file_id() const { return file_->id(); }
@@ -46,6 +47,7 @@ class Import : private PageSet {
   bool wants_bytes(PageIndex /*index*/) override { return false; }
   void evicted(PageIndex /*index*/, Frame /*frame*/, Age /*age*/) override {}
 
+  void inherit_rescue(const kept::Found<kept::Import>& earlier);
   void count_quick_read();
   void on_writer();
   void start_rescue();
@@ -65,6 +67,10 @@ class Import : private PageSet {
   size_t fetching_ = 0;
   size_t quick_reads_ = 0;
   std::vector<bool> used_;
+  /// These go before the lease does. A rescued page's number is one more than its slot.
+  kept::Record<kept::Import> record_;
+  kept::Record<kept::File> file_record_;
+  kept::NumberArray<kept::Kind::rescued_slots> kept_slots_{record_.id()};
 
   /// Once the rescue has begun: where each page is in the scratch, the first that has not been
   /// asked for, and how many are charged and on their way.

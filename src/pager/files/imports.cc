@@ -27,6 +27,30 @@ Stored Imports::stored(Slot slot) {
   return imported.import.stored(slot - imported.first);
 }
 
+bool Imports::has(Slot slot) {
+  return !imports_.empty() && slot >= imports_.begin()->first &&
+         slot - imported_at(slot).first < imported_at(slot).import.pages();
+}
+
+void Imports::retain(Slot slot) {
+  Imported& imported = imported_at(slot);
+  ++imported.references;
+  imported.import.use(slot - imported.first, 1);
+}
+
+void Imports::inherit(const kept::Estate::Node& job) {
+  for (const auto& earlier : job.all<kept::Import>()) {
+    const auto file = access_.inherit(earlier.the<kept::File>());
+    try {
+      imports_[earlier->first_slot] =
+          std::make_shared<Imported>(*this, file, earlier->shift, earlier->first_slot, &earlier);
+    } catch (const std::system_error&) {
+      throw std::runtime_error(fmt::format("{} has got a writer meanwhile", file->name));
+    }
+    sweep_.start_in(kLinger);
+  }
+}
+
 void Imports::release(Slot slot) {
   if (--imported_at(slot).references == 0) sweep_.no_later_than(timers_.now() + kLinger);
 }

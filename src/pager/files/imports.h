@@ -18,9 +18,10 @@ class Imports final : public Slots::OfFiles {
 
   /// An import and the slot of its page 0. It lasts at least as long as this pointer.
   struct Imported {
-    Imported(Imports& all, const std::shared_ptr<OfferedFile>& file, size_t shift, Slot slot)
+    Imported(Imports& all, const std::shared_ptr<OfferedFile>& file, size_t shift, Slot slot,
+             const kept::Found<kept::Import>* earlier = nullptr)
         : import(all.timers_, all.memory_, all.access_, all.scratch_, all.tables_, all.status_,
-                 file, shift),
+                 file, shift, slot, earlier),
           first(slot),
           content(pager::content_of(file, shift)) {
       content.first_slot = slot;
@@ -40,11 +41,14 @@ class Imports final : public Slots::OfFiles {
   std::set<OfferedFile::Id> imported_files(size_t shift) const;
   /// Says in the job's report which of the files that it read would have been worth sealing.
   void note_unsealed();
+  /// Takes over the imports of an earlier daemon's job. Throws std::runtime_error.
+  void inherit(const kept::Estate::Node& job);
 
  private:
   Stored stored(Slot slot) override;
   const Content& content_of(Slot slot) override { return imported_at(slot).content; }
-  void retain(Slot slot) override { ++imported_at(slot).references; }
+  bool has(Slot slot) override;
+  void retain(Slot slot) override;
   void release(Slot slot) override;
   Imported& imported_at(Slot slot) { return *std::prev(imports_.upper_bound(slot))->second; }
   void sweep();

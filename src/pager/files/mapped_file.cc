@@ -13,7 +13,8 @@ bool is_sealing_advice(std::string_view note) { return note.starts_with("'pagele
 
 MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account& tables,
                        JobStatus& status, std::shared_ptr<OfferedFile> file,
-                       DescriptorBudget::Ticket ticket, RecentFiles& recent, const FileHooks& hooks)
+                       DescriptorBudget::Ticket ticket, RecentFiles& recent, const FileHooks& hooks,
+                       const std::optional<kept::Estate::Node>& earlier)
     : tables_(tables),
       status_(status),
       ticket_(std::move(ticket)),
@@ -26,6 +27,7 @@ MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account&
                      "{} is about to be written, and a stopped process of the job has it mapped",
                      file_->name));
                }),
+      record_(keep_file(status.record(), *file_)),
       hooks_(hooks),
       recent_(recent) {
   content_.mapped = this;
@@ -39,7 +41,7 @@ MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account&
     sealed_ = access.open_shared(file_, 0);
     tables.add(shared_table_bytes(bytes()));
   } else {
-    unsealed_ = recent.open(file_);
+    unsealed_ = recent.open(file_, {record_.id(), earlier});
   }
 }
 
@@ -167,6 +169,18 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
   } catch (const std::system_error&) {
     return decline(OfferedFile::kHasWriter);
   }
+}
+
+// A lease that a writer waits for looks like one that has lapsed, after which anything may have
+// been written.
+std::shared_ptr<MappedFile> MappedFiles::inherit(const kept::Found<kept::File>& earlier) try {
+  std::shared_ptr<OfferedFile> file = access_.inherit(earlier);
+  auto mapped = std::make_shared<MappedFile>(timers_, access_, tables_, status_, file,
+                                             access_.ticket_for(*file), recent_, hooks_, earlier);
+  files_[file->id()] = mapped;
+  return mapped;
+} catch (const std::system_error&) {
+  throw std::runtime_error(fmt::format("{} has got a writer meanwhile", earlier.text()));
 }
 
 void MappedFiles::note_unsealed() const {

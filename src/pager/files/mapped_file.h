@@ -35,10 +35,12 @@ class MappedFile {
   /// Throws std::system_error if a writer has appeared. `hooks` outlive it.
   MappedFile(Timers& timers, FileAccess& access, TableBudget::Account& tables, JobStatus& status,
              std::shared_ptr<OfferedFile> file, DescriptorBudget::Ticket ticket,
-             RecentFiles& recent, const FileHooks& hooks);
+             RecentFiles& recent, const FileHooks& hooks,
+             const std::optional<kept::Estate::Node>& earlier = {});
   ~MappedFile();
 
   PageSet& pages() { return is_sealed() ? *sealed_ : *unsealed_; }
+  kept::Id record() const { return record_.id(); }
   const Content& content() const { return content_; }
   uint64_t bytes() const { return file_->bytes(); }
   const std::string& name() const { return file_->name; }
@@ -67,6 +69,8 @@ class MappedFile {
   Timer writer_appeared_;
   Timer overdue_;
   std::optional<FileLease> lease_;
+  /// It goes before the lease does.
+  kept::Record<kept::File> record_;
   const FileHooks& hooks_;
   RecentFiles& recent_;
   /// One of these is set.
@@ -91,6 +95,8 @@ class MappedFiles {
   void offer(Offer offer, size_t bytes, std::function<void(Answer)> done);
   void note_unsealed() const;
   size_t lent_pages() const;
+  /// Takes over a file that an earlier daemon was paging. Throws std::runtime_error.
+  std::shared_ptr<MappedFile> inherit(const kept::Found<kept::File>& earlier);
 
  private:
   /// Opens the file once it has been prepared, and passes it on.

@@ -18,7 +18,8 @@ constexpr Age kOldest = kAgeBuckets - 1;
 
 UnsealedPages::UnsealedPages(Memory& memory, Owner& owner, FileAccess& access,
                              TableBudget::Account& tables, const OfferedFile& file,
-                             std::function<void()> stuck)
+                             std::function<void()> stuck,
+                             const std::optional<kept::Estate::Node>& earlier)
     : memory_(memory),
       owner_(owner),
       access_(access),
@@ -27,6 +28,7 @@ UnsealedPages::UnsealedPages(Memory& memory, Owner& owner, FileAccess& access,
       identity_(FileIdentity::of(file.status)),
       lends_at_once_(file.has_true_ctime && file.bytes() <= kMaxSmallFileBytes),
       stuck_(std::move(stuck)),
+      earlier_(earlier ? earlier->newest<kept::UnsealedPages>() : std::nullopt),
       pages_(owner.open(*this)) {
   pages_->on_disk(0, static_cast<PageIndex>((file.bytes() + kPageBytes - 1) / kPageBytes));
   tables.add(table_bytes_for(identity_.size));
@@ -38,7 +40,8 @@ bool UnsealedPages::belong_to(const OfferedFile& file) const {
   return file.status.st_dev == device_ && FileIdentity::of(file.status) == identity_;
 }
 
-void UnsealedPages::attach(const std::shared_ptr<OfferedFile>& file) {
+void UnsealedPages::attach(const std::shared_ptr<OfferedFile>& file, kept::Id owner) {
+  record_.set_owner(owner);
   file_.emplace(access_.disk(), access_.open_content(file),
                 [file] { return file->is_unchanged(); });
   for (Read& waiting : std::exchange(waiting_, {})) {
@@ -74,7 +77,8 @@ RecentFiles::RecentFiles(Timers& timers, Memory& memory, Owner& owner, FileAcces
       tables_(tables),
       review_(timers, [this] { review(); }) {}
 
-std::unique_ptr<UnsealedPages> RecentFiles::open(const std::shared_ptr<OfferedFile>& file) {
+std::unique_ptr<UnsealedPages> RecentFiles::open(const std::shared_ptr<OfferedFile>& file,
+                                                 const kept::Place& place) {
   const auto found =
       std::ranges::find_if(kept_, [&](const Kept& kept) { return kept.pages->belong_to(*file); });
   std::unique_ptr<UnsealedPages> pages;
@@ -82,11 +86,11 @@ std::unique_ptr<UnsealedPages> RecentFiles::open(const std::shared_ptr<OfferedFi
     pages = std::move(found->pages);
     kept_.erase(found);
   } else {
-    pages = std::make_unique<UnsealedPages>(memory_, owner_, access_, tables_, *file, [this] {
-      review_.no_later_than(timers_.now() + kLongestStuck);
-    });
+    pages = std::make_unique<UnsealedPages>(
+        memory_, owner_, access_, tables_, *file,
+        [this] { review_.no_later_than(timers_.now() + kLongestStuck); }, place.earlier);
   }
-  pages->attach(file);
+  pages->attach(file, place.owner);
   return pages;
 }
 

@@ -19,13 +19,14 @@ class UnsealedPages : public PageSet, private Backing {
 
   /// `stuck` is called when a read has to wait for the file to be attached.
   UnsealedPages(Memory& memory, Owner& owner, FileAccess& access, TableBudget::Account& tables,
-                const OfferedFile& file, std::function<void()> stuck);
+                const OfferedFile& file, std::function<void()> stuck,
+                const std::optional<kept::Estate::Node>& earlier = {});
   ~UnsealedPages() override;
 
   /// Whether these are the pages of that file as it is now. It has been leased.
   bool belong_to(const OfferedFile& file) const;
   /// The file stays leased until `detach`.
-  void attach(const std::shared_ptr<OfferedFile>& file);
+  void attach(const std::shared_ptr<OfferedFile>& file, kept::Id owner);
   void detach() { file_.reset(); }
   bool is_stuck() const { return !waiting_.empty(); }
 
@@ -49,6 +50,7 @@ class UnsealedPages : public PageSet, private Backing {
   };
 
   bool belongs_to_job() const override { return true; }
+  kept::Place place() const override { return {record_.id(), earlier_}; }
   void read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
             ReadDone done) override;
 
@@ -63,6 +65,8 @@ class UnsealedPages : public PageSet, private Backing {
   std::function<void()> stuck_;
   std::optional<UnsealedFile> file_;
   std::vector<Read> waiting_;
+  kept::Record<kept::UnsealedPages> record_{kept::kNobody, {}};
+  std::optional<kept::Estate::Node> earlier_;
   std::unique_ptr<PrivateSet> pages_;
 };
 
@@ -73,8 +77,9 @@ class RecentFiles {
   RecentFiles(Timers& timers, Memory& memory, Owner& owner, FileAccess& access,
               TableBudget::Account& tables);
 
-  /// The pages of a leased file, attached to it.
-  std::unique_ptr<UnsealedPages> open(const std::shared_ptr<OfferedFile>& file);
+  /// The pages of a leased file, attached to it. The place is that of the file's record.
+  std::unique_ptr<UnsealedPages> open(const std::shared_ptr<OfferedFile>& file,
+                                      const kept::Place& place);
   /// Call it before the file's lease ends.
   void close(std::unique_ptr<UnsealedPages> pages, const OfferedFile& file);
   void clear() { kept_.clear(); }

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "os/inherit_descriptor.h"
 #include "pager/files/mapped_file.h"
 #include "pager/linux/proc_maps.h"
 #include "pager/linux/proc_threads.h"
@@ -17,11 +18,17 @@ constexpr Duration kKeepBuffer = 500ms;
 /// A move takes about 10 µs. An agent that needs much longer has lost its core.
 constexpr Duration kLongestWaitForMove = 30us;
 
+Fd inherited(const kept::Found<kept::Agent>* earlier, size_t place) {
+  return earlier != nullptr ? inherit_descriptor(*earlier, (*earlier)->descriptors.at(place))
+                            : Fd();
+}
+
 }  // namespace
 
 AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
                      AddressSpace& space, Paging& paging, Userfault& userfault,
-                     std::unique_ptr<Channel> channel, uint64_t process, Listener& listener)
+                     std::unique_ptr<Channel> channel, uint64_t process, Listener& listener,
+                     const kept::Found<kept::Agent>* earlier)
     : loop_(loop),
       blocking_(blocking),
       status_(status),
@@ -29,8 +36,9 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
       paging_(paging),
       userfault_(userfault),
       channel_(std::move(channel)),
-      pidfd_(open_process(channel_->peer().pid)),
-      control_(*channel_, process),
+      pidfd_(earlier != nullptr ? inherited(earlier, 4) : open_process(channel_->peer().pid)),
+      lifeline_(inherited(earlier, 2)),
+      control_(inherited(earlier, 1)),
       listener_(listener),
       free_buffer_(loop.timers(), [this] { control_.free_buffer(); }) {
   channel_->set_handler([this](Parcel* parcel) { on_message(parcel); });
@@ -39,8 +47,33 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
     let_program_start();
   });
   space_.residency().charge_inherited(0, {nullptr, charged});
-  send_lifeline();
+  if (earlier != nullptr) {
+    thread_ = (*earlier)->thread;
+  } else {
+    channel_->send({.kind = job::Kind::control, .process = process}, {}, control_.fd());
+    send_lifeline();
+  }
   paging_.attach(control_.get(), *this);
+}
+
+// Daemons that died while taking over may have asked too, so the number is new each time.
+void AgentLink::resume(int parked_files) {
+  control_.get().resuming = resuming_ =
+      static_cast<uint64_t>(Time::clock::now().time_since_epoch().count());
+  paging_.evictor().resume();
+  channel_->send({.kind = job::Kind::resume, .number = resuming_});
+  driver().await_batch();
+  finish_attaching(parked_files);
+}
+
+// Until now the agent would start again if the daemon died, so it has been given no work.
+void AgentLink::finish_attaching(int parked_files) {
+  const auto [process, gate] = listener_.kept_parts();
+  record_ = {process,
+             {{channel_->fd(), control_.fd(), lifeline_.get(), gate, pidfd_.get()}, thread_}};
+  parked_files_ = parked_files;
+  wake();
+  let_program_start();
 }
 
 // A forked child could copy every page that it has, so it waits until all of them are charged. Its
@@ -101,9 +134,13 @@ void AgentLink::on_message(Parcel* parcel) {
   if (parcel->message.kind == job::Kind::fork_gate) {
     if (!is_userfaultfd(parcel->fd.get())) return status_.fail("no userfaultfd reached the node");
     thread_ = static_cast<pid_t>(parcel->message.process);
-    wake();
-    parked_files_ = listener_.open_fork_gate(std::move(parcel->fd), parcel->message.number);
-    return let_program_start();
+    return finish_attaching(
+        listener_.open_fork_gate(std::move(parcel->fd), parcel->message.number));
+  }
+  if (resuming_ != 0 && parcel->message.kind != job::Kind::read_events) {
+    if (parcel->message.kind != job::Kind::resume || parcel->message.number != resuming_) return;
+    control_.get().resuming = resuming_ = 0;
+    return driver().batch_done();
   }
   if (parcel->message.kind == job::Kind::lines_mapped)
     return listener_.lines_mapped(parcel->message);
@@ -128,8 +165,8 @@ void AgentLink::await_move() {
 void AgentLink::batch_settled() { free_buffer_.start_in(kKeepBuffer); }
 
 bool AgentLink::has_other_work() {
-  if (is_lent_ || post_give_back()) return true;
-  if (!borrower_ || thread_ == 0) return false;
+  if (!record_ || is_lent_ || post_give_back()) return true;
+  if (!borrower_) return false;
   is_lent_ = true;
   std::exchange(borrower_, {})();
   return true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pager/jobs/channel.h"
 #include "pager/jobs/control_memory.h"
 #include "pager/linux/thread_hold.h"
 #include "pager/linux/userfault.h"
@@ -18,16 +19,25 @@ class AgentLink final : AgentDriver::Thread {
     virtual void agent_gone(bool whole) = 0;
     /// Gives the descriptor that goes with the answer.
     virtual int open_fork_gate(Fd userfault, uintptr_t page) = 0;
+    /// Gives the record of the process, and the descriptor of its fork gate if it has one.
+    virtual std::pair<kept::Id, int> kept_parts() const = 0;
     virtual void lines_mapped(const job::Message& answer) = 0;
   };
 
-  /// Throws std::system_error.
+  /// `earlier` is null unless an earlier daemon has attached the agent. Throws std::runtime_error.
   AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status, AddressSpace& space,
             Paging& paging, Userfault& userfault, std::unique_ptr<Channel> channel,
-            uint64_t process, Listener& listener);
+            uint64_t process, Listener& listener, const kept::Found<kept::Agent>* earlier);
   AgentLink(const AgentLink&) = delete;
   AgentLink& operator=(const AgentLink&) = delete;
   ~AgentLink() override { paging_.detach(); }
+
+  /// Follows the construction from an `earlier` one, once the fork gate is back. The orders are
+  /// busy until the agent has finished all that it was told before. Throws std::runtime_error.
+  void resume(int parked_files);
+  /// Call it before the fork gate closes.
+  void forget_record() { record_ = {}; }
+  JobStatus& status() { return status_; }
 
   Orders& orders() { return driver().orders(); }
   Channel& channel() { return *channel_; }
@@ -52,6 +62,7 @@ class AgentLink final : AgentDriver::Thread {
  private:
   void on_message(Parcel* parcel);
   void send_lifeline();
+  void finish_attaching(int parked_files);
   void let_program_start();
   AgentDriver& driver() { return *paging_.agent(); }
   void wake() { driver().wake(); }
@@ -75,6 +86,9 @@ class AgentLink final : AgentDriver::Thread {
   Fd lifeline_;
   ControlMemory control_;
   Listener& listener_;
+  kept::Record<kept::Agent> record_;
+  /// The number of the Kind::resume that the agent has yet to answer, or 0.
+  uint64_t resuming_ = 0;
   /// All pages that the process has inherited are charged.
   bool is_charged_ = false;
   /// The answer to the agent's fork gate, until that has been sent.

@@ -21,6 +21,7 @@ class Channel {
   Channel(EventLoop& loop, BlockingPool& blocking, ClientSocket socket, const ucred& peer,
           DescriptorBudget::Ticket ticket);
 
+  int fd() const { return socket_.get(); }
   const ucred& peer() const { return peer_; }
   bool has_unsent() const { return !unsent_.empty(); }
   void set_handler(Handler handler) { handler_ = std::move(handler); }

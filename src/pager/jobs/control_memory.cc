@@ -4,17 +4,23 @@
 #include <sys/mman.h>
 
 namespace pagelend::pager {
+namespace {
 
-ControlMemory::ControlMemory(Channel& channel, uint64_t process) {
-  const Fd memory(must(memfd_create("pagelend", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create"));
+Fd make_file() {
+  Fd memory(must(memfd_create("pagelend", MFD_CLOEXEC | MFD_ALLOW_SEALING), "memfd_create"));
   must(ftruncate(memory.get(), sizeof(job::Control)), "ftruncate");
   // A job that could shrink it would kill the daemon with SIGBUS.
   must(fcntl(memory.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL), "F_ADD_SEALS");
+  return memory;
+}
+
+}  // namespace
+
+ControlMemory::ControlMemory(Fd inherited) : file_(inherited ? std::move(inherited) : make_file()) {
   void* mapped =
-      mmap(nullptr, sizeof(job::Control), PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
+      mmap(nullptr, sizeof(job::Control), PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
   must(mapped == MAP_FAILED ? -1 : 0, "mmap");
   control_ = static_cast<job::Control*>(mapped);
-  channel.send({.kind = job::Kind::control, .process = process}, {}, memory.get());
 }
 
 ControlMemory::~ControlMemory() { munmap(control_, sizeof(job::Control)); }

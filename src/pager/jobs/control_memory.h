@@ -1,24 +1,26 @@
 #pragma once
 
 #include "agent/control.h"
-#include "pager/jobs/channel.h"
+#include "os/fd.h"
 
 namespace pagelend::pager {
 
 /// The memory that the node shares with one agent.
 class ControlMemory {
  public:
-  /// Sends the memory on `channel`. Throws std::system_error.
-  ControlMemory(Channel& channel, uint64_t process);
+  /// Makes it, unless there is an `inherited` one. Throws std::system_error.
+  explicit ControlMemory(Fd inherited);
   ControlMemory(const ControlMemory&) = delete;
   ControlMemory& operator=(const ControlMemory&) = delete;
   ~ControlMemory();
 
+  int fd() const { return file_.get(); }
   job::Control& get() { return *control_; }
   /// Gives the buffer's pages back to the kernel.
   void free_buffer();
 
  private:
+  Fd file_;
   job::Control* control_;
 };
 

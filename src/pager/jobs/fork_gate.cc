@@ -8,6 +8,7 @@ namespace {
 
 Userfault watching(Fd fresh, Range page) {
   Userfault userfault(std::move(fresh));
+  if (page.start == 0) return userfault;
   const bool works = userfault.enable() && (userfault.watch(page) || userfault.is_dead());
   must(works ? 0 : -1, "its userfaultfd does not work");
   return userfault;
@@ -31,16 +32,29 @@ ForkGate::ForkGate(EventLoop& loop, BlockingCalls blocking, JobStatus& status, p
 // A fork marks both userfaultfds before it unlocks the mappings. The program's only thread cannot
 // overtake itself, although it may have gone on to a fork before we look.
 void ForkGate::settle() {
-  if (!order_.is_unsettled()) return;
-  if (!pages_.has_event()) return order_.calm();
-  if (!userfault_.has_event() || (order_.has_recent() && has_one_thread()))
+  if (!order_.is_unsettled() && !doubt_) return;
+  if (!pages_.has_event()) {
+    order_.calm();
+  } else if (!userfault_.has_event() || (order_.has_recent() && has_one_thread())) {
     order_.no_fork_is_late();
+  }
+  follow_doubts();
+}
+
+// A fork that is being inspected has taken its doubts along.
+void ForkGate::follow_doubts() {
+  if (order_.has_doubts()) {
+    if (!doubt_) doubt_ = status_.doubt("a raw system call had changed its memory during a fork");
+  } else if (held_ == 0) {
+    doubt_ = {};
+  }
 }
 
 void ForkGate::hold() {
   if (order_.has_recent() && has_one_thread()) order_.no_fork_is_late();
   order_.forked();
   ++held_;
+  follow_doubts();
 }
 
 // The second thread is the agent's.
@@ -76,6 +90,7 @@ std::shared_ptr<void> ForkGate::keep_closed() {
 
 void ForkGate::end_hold() {
   if (--held_ == 0) watch_.set_events(EPOLLIN);
+  follow_doubts();
 }
 
 void ForkGate::let_pass() {

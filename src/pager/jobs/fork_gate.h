@@ -15,8 +15,9 @@ namespace pagelend::pager {
 /// The gate is a second one, on a page above the doorbell, whose event is left unread meanwhile.
 class ForkGate {
  public:
-  /// Throws std::system_error if `userfault` is not new, or the page cannot be watched. `pages`
-  /// is the process's first userfaultfd.
+  /// Throws std::system_error if `userfault` is not new, or the page cannot be watched. With a
+  /// `page` of 0 it is an earlier daemon's, which watches its page already. `pages` is the
+  /// process's first userfaultfd.
   ForkGate(EventLoop& loop, BlockingCalls blocking, JobStatus& status, pid_t pid, Fd userfault,
            uintptr_t page, Userfault& pages, InheritedGates& children);
 
@@ -42,6 +43,7 @@ class ForkGate {
   void finish_inspections();
   void end_hold();
   void let_pass();
+  void follow_doubts();
 
   BlockingCalls blocking_;
   JobStatus& status_;
@@ -54,6 +56,7 @@ class ForkGate {
   std::vector<std::function<void()>> inspected_;
   Timer finish_inspections_;
   size_t held_ = 0;
+  kept::Record<kept::Doubt> doubt_;
   Watch watch_;
   Lifetime lifetime_;
 };

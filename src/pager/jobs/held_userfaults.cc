@@ -24,13 +24,14 @@ void kill_all_with(const std::string& mark, uid_t user) {
 
 HeldUserfaults::HeldUserfaults(Timers& timers, BlockingCalls blocking,
                                DescriptorBudget& descriptors, JobStatus& status,
-                               const job::Token& token, std::function<void()> gone)
+                               const job::Token& token, std::function<void()> gone,
+                               const kept::Place& place)
     : blocking_(blocking),
       descriptors_(descriptors),
       status_(status),
       mark_(fmt::format("{}={}", job::kTokenVariable, to_text(token))),
       gone_(std::move(gone)),
-      parked_(blocking),
+      parked_(blocking, place),
       sockets_(descriptors.overdraw(blocking.user(), 2)),
       kill_marked_(timers, [this] { kill_marked(); }) {}
 

@@ -16,7 +16,8 @@ class HeldUserfaults {
  public:
   /// `gone` is called when a hunt has left none.
   HeldUserfaults(Timers& timers, BlockingCalls blocking, DescriptorBudget& descriptors,
-                 JobStatus& status, const job::Token& token, std::function<void()> gone);
+                 JobStatus& status, const job::Token& token, std::function<void()> gone,
+                 const kept::Place& place = {});
 
   int parked_files() const { return parked_.socket(); }
 

@@ -8,17 +8,22 @@ constexpr Duration kLookInterval = 500ms;
 
 }  // namespace
 
-InheritedGates::InheritedGates(EventLoop& loop, Timers& timers, HeldUserfaults& held_userfaults)
+InheritedGates::InheritedGates(EventLoop& loop, Timers& timers, HeldUserfaults& held_userfaults,
+                               kept::Id job)
     : loop_(loop),
       held_userfaults_(held_userfaults),
+      job_(job),
       remove_dead_(timers, [this] { remove_dead(); }) {}
 
 void InheritedGates::add(Fd gate) {
   if (!gate) return;
   const int fd = gate.get();
   const auto on_ready = [this, fd](uint32_t /*events*/) { serve(fd); };
-  gates_.emplace(fd, Gate{held_userfaults_.hold(std::move(gate)),
-                          std::make_unique<Watch>(loop_, fd, EPOLLIN, on_ready)});
+  // Once it is parked it stays open, and a fork waits for whoever reads it.
+  kept::Record<kept::InheritedGate> record(job_, {{fd}});
+  gates_.emplace(fd,
+                 Gate{held_userfaults_.hold(std::move(gate)),
+                      std::make_unique<Watch>(loop_, fd, EPOLLIN, on_ready), std::move(record)});
   if (!remove_dead_.running()) remove_dead_.start_in(kLookInterval);
 }
 

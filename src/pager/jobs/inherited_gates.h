@@ -10,7 +10,8 @@ namespace pagelend::pager {
 /// page.
 class InheritedGates {
  public:
-  InheritedGates(EventLoop& loop, Timers& timers, HeldUserfaults& held_userfaults);
+  InheritedGates(EventLoop& loop, Timers& timers, HeldUserfaults& held_userfaults,
+                 kept::Id job = kept::kNobody);
 
   void add(Fd gate);
 
@@ -18,6 +19,7 @@ class InheritedGates {
   struct Gate {
     Userfault userfault;
     std::unique_ptr<Watch> watch;
+    kept::Record<kept::InheritedGate> record;
   };
 
   void serve(int gate);
@@ -26,6 +28,7 @@ class InheritedGates {
 
   EventLoop& loop_;
   HeldUserfaults& held_userfaults_;
+  kept::Id job_;
   /// By descriptor.
   std::map<int, Gate> gates_;
   Timer remove_dead_;

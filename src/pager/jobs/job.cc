@@ -12,9 +12,9 @@ namespace {
 
 using job::Kind;
 
-/// Its gate, a copy of its userfaultfd on the way to the keeper, its lifeline and a handle to kill
-/// it by. HeldUserfaults counts the userfaultfd itself.
-constexpr size_t kDescriptorsAProcess = 4;
+/// Its gate, a copy of its userfaultfd on the way to the keeper, its lifeline, its Control block
+/// and a handle to kill it by. HeldUserfaults counts the userfaultfd itself.
+constexpr size_t kDescriptorsAProcess = 5;
 constexpr size_t kMaxProcesses = 8192;
 
 uint64_t secret_number() {
@@ -25,13 +25,15 @@ uint64_t secret_number() {
 
 }  // namespace
 
-Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const job::Token& token,
-         Quota::Caps caps, std::function<void()> over)
+Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& start,
+         std::string_view description, Quota::Caps caps, std::function<void()> over,
+         const std::optional<kept::Estate::Node>& earlier)
     : runner_(std::move(runner)),
+      record_(kept::kNobody, start, kept::tail_of(description)),
       over_(std::move(over)),
       node_(node),
       parts_(node, runner_->peer().uid, std::move(caps), node.compressed,
-             std::bind_front(&Job::fail, this)),
+             std::bind_front(&Job::fail, this), {record_.id(), earlier}),
       recent_files_(node.loop.timers(), node.cache.memory, node.cache.owner, parts_.files,
                     parts_.tables),
       files_(node.loop.timers(), parts_.files, parts_.quota, parts_.tables, parts_.status,
@@ -48,14 +50,20 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const job::Token& tok
                   },
               .tell_keeper = std::bind_front(&Job::tell_keeper, this)}),
       reaper_(node.slicer, [this] { reap_.soon(); }),
-      held_userfaults_(node.loop.timers(), parts_.blocking, node.descriptors, parts_.status, token,
-                       [this] { reap_.soon(); }),
-      gates_(node.loop, node.loop.timers(), held_userfaults_),
+      held_userfaults_(node.loop.timers(), parts_.blocking, node.descriptors, parts_.status,
+                       {start.token[0], start.token[1]}, [this] { reap_.soon(); },
+                       {record_.id(), earlier}),
+      gates_(node.loop, node.loop.timers(), held_userfaults_, record_.id()),
       reap_(node.loop.timers(), [this] { reap(); }) {
   ++node.counters.jobs_started;
   ++node.counters.jobs_running;
   runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
-  runner_->send({.kind = Kind::accepted, .token = token});
+  facts_.describe(description);
+  parts_.line_use = static_cast<job::LineUse>(start.line_use);
+  record_->descriptors = {runner_->fd()};
+  record_.set_owner(0);
+  runner_->send(
+      {.kind = earlier ? Kind::resume : Kind::accepted, .token = {start.token[0], start.token[1]}});
 }
 
 Job::~Job() {
@@ -94,9 +102,10 @@ void Job::join(std::unique_ptr<Channel>& channel, Fd userfault, Process::Program
     held_userfaults_.let_go(fresh.fd());
     return channel->refuse("the node cannot set up its userfaultfd; see 'pagelend doctor'");
   }
-  Process* process = add_process(std::move(fresh), program);
+  Process* process = add_process(std::move(fresh), program, secret_number());
   if (process == nullptr) return channel->refuse("its job has been ended");
   process->start();
+  process->keep();
   attach(*process, std::move(channel));
 }
 
@@ -164,14 +173,13 @@ void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd fi
 }
 
 // The keeper holds each userfaultfd too, so that none closes before its process is dead.
-Process* Job::add_process(Userfault userfault, Process::Program program) {
-  const uint64_t number = secret_number();
+Process* Job::add_process(Userfault userfault, Process::Program program, uint64_t number) {
   if (runner_) runner_->send({.kind = Kind::hold, .process = number}, {}, userfault.fd());
   DescriptorBudget::Ticket ticket =
       node_.descriptors.take(parts_.blocking.user(), kDescriptorsAProcess);
   if (!ticket || processes_.size() == kMaxProcesses) fail("it has too many processes for its node");
   if (killed_) return nullptr;
-  ++processes_started_;
+  ++record_->processes_started;
   auto process =
       std::make_unique<Process>(node_, parts_, number, std::move(userfault), program,
                                 reaper_.share(parts_.make_space(node_), std::move(ticket)),
@@ -180,7 +188,7 @@ Process* Job::add_process(Userfault userfault, Process::Program program) {
 }
 
 Process* Job::add_child(const Process& parent, Userfault userfault) {
-  return add_process(std::move(userfault), parent.program());
+  return add_process(std::move(userfault), parent.program(), secret_number());
 }
 
 void Job::ended(const Process& process) {
@@ -192,19 +200,21 @@ void Job::attach(Process& process, std::unique_ptr<Channel> channel) {
   try {
     process.attach(node_, parts_, std::move(channel));
     if (left_others_) process.tell_unsupervised();
-  } catch (const std::system_error& error) {
+  } catch (const std::runtime_error& error) {
     fail(fmt::format("the node cannot take another of its processes: {}", error.what()));
   }
 }
 
 void Job::on_runner(const Parcel* parcel) {
   if (parcel == nullptr) {
+    record_.set_owner(kept::kNobody);
     runner_.reset();
     if (!reported_ || left_others_) held_userfaults_.kill_unattached();
     held_userfaults_.hunt();
     kill_all();
   } else if (parcel->message.kind == Kind::set_lines) {
     parts_.line_use = static_cast<job::LineUse>(parcel->message.number);
+    record_->line_use = static_cast<uint8_t>(parts_.line_use);
   } else if (parcel->message.kind == Kind::finish && !reported_) {
     left_others_ = parcel->message.number != 0;
     for (const auto& [number, process] : processes_) {
@@ -219,13 +229,15 @@ void Job::send_report() {
   files_.note_unsealed();
   parts_.imports.note_unsealed();
   nlohmann::json report = report_of(parts_);
-  report["processes"] = processes_started_;
+  report["processes"] = record_->processes_started;
+  report["takeovers"] = record_->takeovers;
   runner_->send({.kind = Kind::report},
                 report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 void Job::fail(const std::string& reason) {
   if (killed_) return;
+  record_.set_owner(kept::kNobody);
   spdlog::warn("ended a job of user {}: {:?}", parts_.blocking.user(), reason);
   ++node_.counters.jobs_failed;
   failure_ = reason;

@@ -16,12 +16,24 @@ namespace pagelend::pager {
 /// its processes have gone.
 class Job final : Process::Family {
  public:
-  /// `runner` leads to its keeper. `over` is called from the loop, and destroys the job later.
-  Job(NodeParts& node, std::unique_ptr<Channel> runner, const job::Token& token, Quota::Caps caps,
-      std::function<void()> over);
+  /// `runner` leads to its keeper. `start` and `description` are what that has asked for, and go
+  /// into the job's record. `over` is called from the loop, and destroys the job later.
+  /// With an `earlier` job it throws std::runtime_error, and `inherit` must follow.
+  Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& start,
+      std::string_view description, Quota::Caps caps, std::function<void()> over,
+      const std::optional<kept::Estate::Node>& earlier);
   Job(const Job&) = delete;
   Job& operator=(const Job&) = delete;
   ~Job() override;
+
+  /// What taking a job over needs of the node.
+  struct Heir {
+    std::function<std::unique_ptr<Channel>(Fd connection)> adopt;
+    std::function<std::shared_ptr<Image>(kept::Id earlier)> image;
+  };
+  /// Takes over the files and processes of an earlier daemon's job. Throws std::runtime_error,
+  /// after which the job must be ended. It is in job_inheritance.cc.
+  void inherit(const kept::Estate::Node& earlier, const Heir& heir);
 
   /// These answer an agent's message. The first two take the channel if they accept, and offers are
   /// answered later.
@@ -34,13 +46,11 @@ class Job final : Process::Family {
   void note(std::string_view text) { parts_.status.note(text); }
   void fail(const std::string& reason);
 
-  /// As in JobFacts.
-  void describe(std::string_view text) { facts_.describe(text); }
   /// Any user can ask, so it looks at each process at most once a second.
   const JobFacts& facts();
 
  private:
-  Process* add_process(Userfault userfault, Process::Program program);
+  Process* add_process(Userfault userfault, Process::Program program, uint64_t number);
   Process* add_child(const Process& parent, Userfault userfault) override;
   void ended(const Process& process) override;
   void attach(Process& process, std::unique_ptr<Channel> channel);
@@ -52,6 +62,8 @@ class Job final : Process::Family {
   void reap();
 
   std::unique_ptr<Channel> runner_;
+  /// It counts until the job is ended.
+  kept::Record<kept::Job> record_;
   std::function<void()> over_;
   NodeParts& node_;
   JobParts parts_;
@@ -69,7 +81,6 @@ class Job final : Process::Family {
   Time started_ = node_.loop.timers().now();
   Time next_cpu_look_{};
   std::string failure_;
-  uint64_t processes_started_ = 0;
   bool reported_ = false;
   /// The command has exited, and what it has left running goes on.
   bool left_others_ = false;

@@ -12,14 +12,14 @@ constexpr const char* kTooManyTables =
 }  // namespace
 
 JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& sets,
-                   const std::function<void(const std::string&)>& fail)
+                   const std::function<void(const std::string&)>& fail, const kept::Place& place)
     : blocking(node.blocking, user),
       files(blocking, node.descriptors, node.leases, node.disk, node.seals),
-      status(node.counters.paging, fail),
+      status(node.counters.paging, fail, place.owner),
       quota(node.cache.memory, node.cache.resident, std::move(caps)),
-      scratch(node.loop.timers(), node.cache.memory, node.disk, sets, fail),
+      scratch(node.loop.timers(), node.cache.memory, node.disk, sets, fail, place),
       tables(node.tables, user, [this] { status.fail(kTooManyTables); }),
-      patches(node.cache.memory, scratch, node.patches),
+      patches(node.cache.memory, scratch, node.patches, place),
       imports(node.loop.timers(), node.cache.memory, files, scratch, tables, status),
       twins(node.loop.timers(), patches, tables, quota.limit()),
       unpaged(quota, node.unpaged_pages, node.cache.memory.limit()) {}

@@ -19,7 +19,7 @@ struct NodeParts;
 struct JobParts {
   /// `fail` is as in JobStatus. `sets` opens the set of the job's heap.
   JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& sets,
-           const std::function<void(const std::string&)>& fail);
+           const std::function<void(const std::string&)>& fail, const kept::Place& place = {});
 
   std::unique_ptr<AddressSpace> make_space(NodeParts& node);
 

@@ -9,6 +9,7 @@ namespace pagelend::pager {
 using Stage = ProcessLife::Stage;
 
 Process::~Process() {
+  record_.set_owner(kept::kNobody);
   loader().pause();
   if (agent_) agent_->orders().finish();
 }
@@ -24,20 +25,28 @@ void Process::inherit(Process& parent) {
   faults().inherit(parent.faults());
   take_over_.inherit(parent.take_over_);
   images_.follow_areas();
-  is_anchored_ = parent.agent_ ? parent.agent_->orders().is_anchored() : parent.is_anchored_;
+  record_->is_anchored =
+      parent.agent_ ? parent.agent_->orders().is_anchored() : parent.record_->is_anchored;
   const auto pause = parent.fork_gate_ ? parent.fork_gate_->keep_closed() : nullptr;
   if (const size_t freed = grant_.inherit(parent.grant_); freed > 0) {
     space_.residency().charge_inherited(freed, pause);
   } else if (!parent.fork_room_.pass_to(space_.residency(), pause)) {
     end_job_if_exposed();
   }
-  if (!parent.fork_gate_) return follow_fork({}, {});
-  parent.fork_gate_->inspect(!grant_.is_kernels(),
-                             lifetime_.guard(std::bind_front(&Process::follow_fork, this)));
+  page_check_.set_due(parent.page_check_.is_due());
+  record_->forking_parent = parent.number_;
+  keep();
+  inspect_fork(&parent);
+}
+
+void Process::inspect_fork(Process* parent) {
+  if (parent == nullptr || !parent->fork_gate_) return follow_fork({}, {});
+  parent->fork_gate_->inspect(!grant_.is_kernels(),
+                              lifetime_.guard(std::bind_front(&Process::follow_fork, this)));
 }
 
 void Process::end_job_if_exposed() {
-  if (is_anchored_) return;
+  if (record_->is_anchored) return;
   const bool maps_files = std::ranges::any_of(space_.areas().within(job::kEverywhere),
                                               [](const Area& area) { return bool(area.file); });
   if (!maps_files && !space_.has_scratch_pages()) return;
@@ -60,6 +69,7 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents,
           "it forked with pages evicted, and the node could not see the parent's mappings");
     }
     changes().add(Changes::Discarded{job::kEverywhere});
+    record_->forking_parent = 0;
     return changes().apply();
   }
   for (const KernelMapping& mapping : parents) {
@@ -71,6 +81,7 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents,
     if (area.omitted_on_fork) changes().add(Changes::Unmapped{area.range});
     if (area.wiped_on_fork) changes().add(Changes::Discarded{area.range});
   }
+  record_->forking_parent = 0;
   changes().apply();
 }
 
@@ -175,6 +186,7 @@ void Process::carry_out(const Call& call) {
   if (call.kind == job::Call::Kind::fork) return fork_room_.make([this] { answer(0); });
   if (call.kind == job::Call::Kind::announce) {
     if (fork_gate_) fork_gate_->order().announce(call.range);
+    record_->announced = {call.range.start, call.range.end};
     return answer(0);
   }
   if (call.kind == job::Call::Kind::give_back) {
@@ -217,7 +229,7 @@ void Process::follow(ProcessLife::Step step) {
 }
 
 void Process::go_on_without_agent() {
-  is_anchored_ = agent_->orders().is_anchored();
+  record_->is_anchored = agent_->orders().is_anchored();
   agent_->orders().finish();
   faults().predictors().remove(*lines_);
   faults().predictors().remove(*run_ahead_);
@@ -227,6 +239,7 @@ void Process::go_on_without_agent() {
   grant_.detach();
   adopter_.attach(0);
   if (fork_gate_) gates_.add(Fd(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0)));
+  agent_->forget_record();
   fork_gate_.reset();
   end_job_if_exposed();
   if (remapper_->is_midway()) status_.fail(ProcessLife::kKilledWhileShared);

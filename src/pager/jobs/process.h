@@ -4,6 +4,7 @@
 #include "pager/jobs/agent_link.h"
 #include "pager/jobs/calls.h"
 #include "pager/jobs/fork_gate.h"
+#include "pager/jobs/page_check.h"
 #include "pager/jobs/process_life.h"
 #include "pager/jobs/space_reaper.h"
 #include "pager/limits/fork_room.h"
@@ -62,8 +63,12 @@ class Process final : Paging::Listener, AgentLink::Listener {
 
   /// Begins to read its userfaultfd.
   void start() { follow(life_.start()); }
-  /// `channel` leads to the agent's thread. Throws std::system_error.
-  void attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel);
+  /// From now on the next daemon finds it. A forked child does that by itself.
+  void keep() { record_.set_owner(status_.record()); }
+  /// `channel` leads to the agent's thread. `earlier` is as in AgentLink, and it throws as that
+  /// does.
+  void attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel,
+              const kept::Found<kept::Agent>* earlier = nullptr);
   void offer(std::shared_ptr<MappedFile> file);
   void offer(std::shared_ptr<Imports::Imported> file) { calls_.offered_import = std::move(file); }
   /// A writer waits for one of the job's files.
@@ -73,10 +78,21 @@ class Process final : Paging::Listener, AgentLink::Listener {
   /// Kills it if it is attached, and serves it no more.
   void kill();
 
+  // These take over an earlier daemon's process, and throw std::runtime_error. All of a job's
+  // processes take each step before any takes the next. They are in job_inheritance.cc.
+  using Earlier = kept::Found<kept::Process>;
+  void inherit_tables(const Earlier& earlier, const AddressSpace::FindContent& find_content);
+  void resume_agent(const kept::Found<kept::Agent>& earlier);
+  /// Its fork had not been followed to the end. `parent` is null if that has gone.
+  void resume_fork(Process* parent);
+  /// `child` is as in Paging::inherit_events.
+  void resume_events(const Earlier& earlier, const std::function<int(int32_t)>& child);
+
  private:
   std::optional<Changes::Child> make_child(Userfault userfault);
   /// The address space is a copy of the parent's now.
   void inherit(Process& parent);
+  void inspect_fork(Process* parent);
   void follow_fork(const std::vector<KernelMapping>& parents, const std::vector<Range>& doubts);
   /// Ends the job if the process has no agent, and could read zeros once the daemon has died.
   void end_job_if_exposed();
@@ -100,6 +116,9 @@ class Process final : Paging::Listener, AgentLink::Listener {
   // These are what AgentLink tells.
   void agent_gone(bool whole) override { follow(life_.lose_agent(whole, facts())); }
   int open_fork_gate(Fd userfault, uintptr_t page) override;
+  std::pair<kept::Id, int> kept_parts() const override {
+    return {record_.id(), fork_gate_ ? fork_gate_->fd() : -1};
+  }
   void lines_mapped(const job::Message& answer) override { lines_->answered(answer); }
 
   Changes& changes() { return paging_.changes(); }
@@ -119,6 +138,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   std::shared_ptr<Fd> last_to_close_;
   Userfault userfault_;
   Program program_;
+  kept::Record<kept::Process> record_;
   HeldUserfaults& held_userfaults_;
   InheritedGates& gates_;
   Family& family_;
@@ -126,6 +146,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   AddressSpace& space_ = *own_space_;
   UserfaultMemory memory_;
   Paging paging_;
+  PageCheck page_check_;
   Calls calls_;
   ForkRoom fork_room_;
   Adopter adopter_;
@@ -139,8 +160,6 @@ class Process final : Paging::Listener, AgentLink::Listener {
   std::optional<Remapper> remapper_;
   TakeOver take_over_;
   ProcessImages images_;
-  /// Control::is_anchored, while it has no agent.
-  bool is_anchored_ = false;
   ProcessLife life_;
   Timer review_;
   std::optional<Watch> watch_;

@@ -16,6 +16,10 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
       number_(number),
       userfault_(std::move(userfault)),
       program_(program),
+      record_(kept::kNobody, {.descriptors = {userfault_.fd()},
+                              .makes_raw_calls = program.makes_raw_calls,
+                              .number = number,
+                              .doorbell = program.doorbell}),
       held_userfaults_(held_userfaults),
       gates_(gates),
       family_(family),
@@ -23,6 +27,7 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
       memory_(userfault_, node.installer, node.loop),
       paging_(node.slicer, job.quota, job.status, space_, memory_, {program.doorbell, number},
               *this),
+      page_check_(node.loop.timers(), job.blocking, job.status, space_, memory_, paging_),
       calls_(node.slicer, node.cache.memory, job.quota, job.status, space_, userfault_, paging_),
       fork_room_(node.loop.timers(), job.quota, node.fork_pages, space_.residency()),
       adopter_(node.loop.timers(), job.blocking, job.quota, space_, userfault_, loader(),
@@ -34,12 +39,17 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
                  [this] { give_back_wanted_files(); }),
       images_(node.images, node.slicer, space_, loader(), job.blocking.user(), job.status,
               job.slots),
-      review_(node.loop.timers(), [this] { review(); }) {}
+      review_(node.loop.timers(), [this] { review(); }) {
+  memory_.record().set_owner(record_.id());
+  space_.record().set_owner(record_.id());
+  grant_.record().set_owner(record_.id());
+}
 
-void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel) {
+void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel,
+                     const kept::Found<kept::Agent>* earlier) {
   calls_.pid = channel->peer().pid;
   agent_.emplace(node.loop, node.blocking, job.status, space_, paging_, userfault_,
-                 std::move(channel), number_, static_cast<AgentLink::Listener&>(*this));
+                 std::move(channel), number_, static_cast<AgentLink::Listener&>(*this), earlier);
   adopter_.attach(pid());
   grant_.attach(agent_->orders().grant(), pid());
   unpaged_watch_.emplace(
@@ -57,6 +67,7 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   life_.attach();
   review_.cancel();
   give_back_wanted_files();
+  if (earlier == nullptr) page_check_.start(pid());
 }
 
 }  // namespace pagelend::pager

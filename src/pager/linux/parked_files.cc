@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "os/inherit_descriptor.h"
+
 namespace pagelend::pager {
 namespace {
 
@@ -24,17 +26,26 @@ bool send_files(int socket, std::span<const int> files) {
 
 }  // namespace
 
-ParkedFiles::ParkedFiles(BlockingCalls blocking) : blocking_(blocking) {
-  int ends[2] = {-1, -1};
-  socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends);
-  sender_ = Fd(ends[0]);
-  receiver_ = std::make_shared<Fd>(ends[1]);
+ParkedFiles::ParkedFiles(BlockingCalls blocking, const kept::Place& place) : blocking_(blocking) {
+  uint64_t messages = 0;
+  if (place.earlier) {
+    const auto earlier = place.earlier->the<kept::ParkedFiles>();
+    sender_ = inherit_descriptor(earlier, earlier->descriptors[0]);
+    receiver_ = std::make_shared<Fd>(inherit_descriptor(earlier, earlier->descriptors[1]));
+    messages = earlier->messages;
+  } else {
+    int ends[2] = {-1, -1};
+    socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends);
+    sender_ = Fd(ends[0]);
+    receiver_ = std::make_shared<Fd>(ends[1]);
+  }
+  record_ = {place.owner, {{sender_.get(), receiver_->get()}, messages}};
   // Closing a file that the user had sent us could block.
   shutdown(sender_.get(), SHUT_RD);
 }
 
 bool ParkedFiles::add(std::span<const int> files) {
-  for (size_t count = 0; !files.empty(); files = files.subspan(count), ++messages_) {
+  for (size_t count = 0; !files.empty(); files = files.subspan(count), ++record_->messages) {
     count = std::min(files.size(), kMaxFilesAMessage);
     if (!send_files(sender_.get(), files.first(count))) return false;
   }
@@ -42,14 +53,14 @@ bool ParkedFiles::add(std::span<const int> files) {
 }
 
 bool ParkedFiles::is_due_for_renewal() const {
-  return !dropping_ && messages_ >= messages_after_renewal_ + kMessagesBetweenRenewals;
+  return !dropping_ && record_->messages >= messages_after_renewal_ + kMessagesBetweenRenewals;
 }
 
 // Receiving takes a lock that the user can hold, so the blocking pool does it.
 bool ParkedFiles::keep_only(std::span<const int> files) {
-  const size_t old = std::exchange(messages_, 0);
+  const size_t old = std::exchange(record_->messages, 0);
   if (!add(files)) return false;
-  messages_after_renewal_ = messages_;
+  messages_after_renewal_ = record_->messages;
   dropping_ = true;
   const auto drop = [old, receiver = receiver_] {
     for (size_t i = 0; i < old; ++i) recv(receiver->get(), nullptr, 0, MSG_DONTWAIT);

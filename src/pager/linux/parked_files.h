@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "core/kept/record.h"
 #include "pager/linux/blocking_calls.h"
 
 namespace pagelend::pager {
@@ -10,7 +11,8 @@ namespace pagelend::pager {
 /// socket. Each of a job's processes ties it to its memory: agent/memory_anchor.h says how.
 class ParkedFiles {
  public:
-  ParkedFiles(BlockingCalls blocking);
+  /// Throws std::runtime_error if it cannot take an earlier daemon's over.
+  explicit ParkedFiles(BlockingCalls blocking, const kept::Place& place = {});
 
   /// The user may have it, and can only harm their own job with it. It is negative if the daemon
   /// had no descriptor left.
@@ -27,7 +29,7 @@ class ParkedFiles {
   BlockingCalls blocking_;
   Fd sender_;
   std::shared_ptr<Fd> receiver_;
-  size_t messages_ = 0;
+  kept::Record<kept::ParkedFiles> record_;
   size_t messages_after_renewal_ = 0;
   bool dropping_ = false;
   Lifetime lifetime_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/kept/record.h"
 #include "os/event_loop.h"
 #include "pager/linux/installer.h"
 
@@ -11,7 +12,14 @@ class UserfaultMemory final : public ProcessMemory {
   UserfaultMemory(Userfault& userfault, Installer& installer, EventLoop& loop)
       : userfault_(userfault), installer_(installer), loop_(loop) {}
 
+  /// It counts once it has been given an owner.
+  kept::Record<kept::Messages>& record() { return record_; }
+  /// The events that an earlier daemon had read, and had not made records of. `last` is the newest
+  /// record that it has made.
+  static std::vector<KernelMessage> unheard(const kept::Messages& earlier, const kept::Event* last);
+
   std::span<const KernelMessage> read(Client& client) override;
+  void hearing(const KernelMessage* event) override;
   bool has_event() override { return userfault_.has_event(); }
 
   void install(Client& client, const Install& install, Bytes page) override {
@@ -38,6 +46,7 @@ class UserfaultMemory final : public ProcessMemory {
   Userfault& userfault_;
   Installer& installer_;
   EventLoop& loop_;
+  kept::Record<kept::Messages> record_{kept::kNobody, {}};
   std::vector<KernelMessage> messages_;
 };
 

@@ -10,7 +10,7 @@ using Source = Page::Source;
 
 constexpr size_t kMaxAreas = 262144;
 constexpr size_t kSliceAreas = 512;
-constexpr size_t kBytesAnArea = 2 * sizeof(Area);
+constexpr size_t kBytesAnArea = 4 * sizeof(Area);
 
 }  // namespace
 
@@ -19,7 +19,7 @@ AddressSpace::AddressSpace(Slicer& slicer, Quota& quota, FixedPages& parked,
     : tables_(tables),
       slots_(slots),
       status_(status),
-      table_(table_bytes_),
+      table_(table_bytes_, record_.id()),
       residency_(slicer, quota, parked, tables.budget(), status, table_) {}
 
 AddressSpace::~AddressSpace() { unmap(job::kEverywhere); }
@@ -37,6 +37,7 @@ Stored AddressSpace::stored(PageRef page) {
 
 void AddressSpace::make_dirty(PageRef page) {
   page->state = State::dirty;
+  kept::in_order();
   const bool had_slot = page->source == Source::scratch;
   if (had_slot && slots_.follow_changes(page->slot)) return;
   page->source = Source::zeros;
@@ -49,24 +50,32 @@ Range AddressSpace::first_slice(Range range) const {
 
 void AddressSpace::map(const Area& area) {
   clear_and_erase(area.range);
-  if (has_room()) areas_.put(area);
+  if (has_room()) put(area);
 }
 
 void AddressSpace::unmap(Range range) {
   clear_and_erase(range);
   areas_.erase(range);
+  kept_areas_.follow(areas_, range);
   count_tables();
 }
 
-void AddressSpace::move(Range from, uintptr_t to) {
+void AddressSpace::put(Area area) {
+  const Range range = area.range;
+  areas_.put(std::move(area));
+  kept_areas_.follow(areas_, range);
+}
+
+void AddressSpace::move(Range from, uintptr_t to, const std::function<void()>& begin) {
   unmap({to, to + from.bytes()});
   if (residency_.observer != nullptr) residency_.observer->changing(from);
   for (Area area : areas_.within(from)) {
     area.range = {area.range.start - from.start + to, area.range.end - from.start + to};
-    areas_.put(std::move(area));
+    put(std::move(area));
   }
   split_at(from.start);
   split_at(from.end);
+  begin();
   for (Chunk* chunk : table_.overlapping(from)) {
     table_.move(*chunk, chunk->range.start - from.start + to);
   }
@@ -96,9 +105,9 @@ void AddressSpace::discard(Range range) {
 
 void AddressSpace::refer_to_slots(Range range, uintptr_t origin, Scratch::Slot first) {
   clear_and_erase(range);
-  for (Chunk model{.origin = origin}; model.origin < range.end && has_room();
+  std::vector<Page> pages(Chunk::kMaxPages, Page{.source = Source::scratch, .touched = true});
+  for (Chunk model{.origin = origin, .pages = pages}; model.origin < range.end && has_room();
        model.origin += Chunk::kMaxBytes) {
-    model.pages.assign(Chunk::kMaxPages, Page{.source = Source::scratch, .touched = true});
     for (Page& page : model.pages) page.slot = first++;
     Chunk& chunk =
         table_.copy(model, range.within({model.origin, model.origin + Chunk::kMaxBytes}));
@@ -125,7 +134,7 @@ void AddressSpace::set_image_of_areas(const Area& area) {
   for (Area part : areas_.within(area.range)) {
     part.image = area.image;
     part.offset = area.within(part.range).offset;
-    areas_.put(std::move(part));
+    put(std::move(part));
   }
   has_room();
 }
@@ -135,7 +144,7 @@ void AddressSpace::set_fork_advice(Range range, int advice) {
     const bool omits = advice == MADV_DONTFORK || advice == MADV_DOFORK;
     const bool given = advice == MADV_DONTFORK || advice == MADV_WIPEONFORK;
     bool& flag = omits ? area.omitted_on_fork : area.wiped_on_fork;
-    if (std::exchange(flag, given) != given && has_room()) areas_.put(std::move(area));
+    if (std::exchange(flag, given) != given && has_room()) put(std::move(area));
   }
 }
 
@@ -144,7 +153,7 @@ void AddressSpace::copy_from(AddressSpace& parent, Range slice) {
   for (const Area& area : parent.areas_.within(slice)) {
     if (!has_room()) return;
     const Area& whole = *parent.areas_.find(area.range.start);
-    if (whole.range.start == area.range.start) areas_.put(whole);
+    if (whole.range.start == area.range.start) put(whole);
     for (Chunk* model : parent.table_.overlapping(area.range)) {
       if (!has_room()) return;
       Chunk& chunk = table_.copy(*model, model->range.within(area.range));
@@ -175,6 +184,7 @@ bool AddressSpace::has_scratch_pages() {
 void AddressSpace::split_at(uintptr_t address) {
   const PageRef first = table_.find(address);
   if (!first || first.chunk->range.start == address) return;
+  const auto backup = table_.back_up(*first.chunk);
   Chunk& rest = table_.copy(*first.chunk, {address, first.chunk->range.end});
   const PageRef replaced = first.origin() == address ? first : first.next();
   for (PageRef page = replaced; page; page = page.next()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pager/paging/kept_areas.h"
 #include "pager/paging/residency.h"
 #include "pager/paging/slots.h"
 
@@ -21,6 +22,14 @@ class AddressSpace {
   PageTable& table() { return table_; }
   Residency& residency() { return residency_; }
   Slots& slots() { return slots_; }
+  /// It owns all that is kept of the address space, and counts once it has been given an owner.
+  kept::Record<kept::Space>& record() { return record_; }
+
+  /// Gives an area the file and the image that its record names. Throws std::runtime_error.
+  using FindContent = std::function<void(const kept::Area&, Area&)>;
+  /// Makes an empty address space what an earlier daemon's was. A page that was being installed
+  /// counts as absent, and may not be. Throws std::runtime_error.
+  void inherit(const kept::Found<kept::Space>& earlier, const FindContent& find_content);
 
   /// Empty if the address is not paged, or the job has been ended for the size of its tables.
   PageRef page_at(uintptr_t address);
@@ -35,8 +44,9 @@ class AddressSpace {
   /// Replaces whatever is there with untouched pages.
   void map(const Area& area);
   void unmap(Range range);
-  /// The pages go to `to`, clear of `from`, which stays mapped and is untouched again.
-  void move(Range from, uintptr_t to);
+  /// The pages go to `to`, clear of `from`, which stays mapped and is untouched again. It can
+  /// be repeated up to the call of `begin`, after which only the chunks' addresses change.
+  void move(Range from, uintptr_t to, const std::function<void()>& begin = [] {});
   /// The pages are untouched again.
   void discard(Range range);
   /// Makes anonymous memory absent pages that refer to consecutive slots. The first starts at
@@ -56,6 +66,8 @@ class AddressSpace {
   void count_forked(PageRef page);
 
  private:
+  void put(Area area);
+  void inherit_chunk(const kept::Found<kept::Chunk>& earlier, uintptr_t origin);
   void split_at(uintptr_t address);
   void take_over(PageRef page);
   void clear(PageRef page);
@@ -66,7 +78,9 @@ class AddressSpace {
   TableBudget::Account& tables_;
   Slots& slots_;
   JobStatus& status_;
+  kept::Record<kept::Space> record_{kept::kNobody, {}};
   AreaMap areas_;
+  KeptAreas kept_areas_{record_.id()};
   /// What the table takes, and what we have told the job's account for it and the areas.
   size_t table_bytes_ = 0;
   size_t counted_bytes_ = 0;

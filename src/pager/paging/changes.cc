@@ -3,9 +3,15 @@
 namespace pagelend::pager {
 namespace {
 
+using Type = kept::Event::Type;
+using Stage = kept::Event::Stage;
+
 /// That wait for the agent. Reading cannot stop instead, since the agent may cause events too.
 constexpr size_t kMaxChanges = 65536;
 constexpr size_t kMaxChangesAtOnce = 64;
+/// Of those that are kept until no other is on its way.
+constexpr size_t kMaxApplied = 4096;
+constexpr const char* kOutOfOrder = "the kernel had told of its raw system calls out of order";
 constexpr const char* kTooLate =
     "a raw system call moved memory, and the kernel told of that too late to follow it";
 
@@ -28,11 +34,71 @@ void Changes::add(Change change) {
   if (call != nullptr && call->empties_range()) queue_.emplace_back(Discarded{call->range});
   if (std::holds_alternative<Unmapped>(change))
     await_calm_.no_later_than(timers_.now() + kRetryDelay);
+  keep(change);
   queue_.push_back(std::move(change));
 }
 
+// A call needs no record, since its thread makes it again.
+void Changes::keep(Change& change) const {
+  const auto record = [this](Type type, Range range, uintptr_t to = 0, int userfaultfd = -1) {
+    return Record(space_.record().id(), {.descriptors = {userfaultfd},
+                                         .type = type,
+                                         .start = range.start,
+                                         .end = range.end,
+                                         .to = to});
+  };
+  if (auto* unmapped = std::get_if<Unmapped>(&change)) {
+    unmapped->record = record(Type::unmapped, unmapped->range);
+  } else if (auto* discarded = std::get_if<Discarded>(&change)) {
+    discarded->record = record(Type::discarded, discarded->range);
+  } else if (auto* moved = std::get_if<Moved>(&change)) {
+    moved->record = record(Type::moved, moved->from, moved->to);
+  } else if (auto* forked = std::get_if<Forked>(&change)) {
+    forked->record = record(Type::forked, {}, 0, forked->userfaultfd);
+  }
+}
+
+// The move had landed on no area, or the job would have been in doubt.
+void Changes::inherit(const kept::Event& event) {
+  const Range range{event.start, event.end};
+  Record record(space_.record().id(), event);
+  record->moved_bytes = event.moving_bytes;
+  await_calm_.start_in(kRetryDelay);
+  if (event.type == Type::unmapped) {
+    late_events_.admit_unmap(range);
+  } else {
+    late_events_.admit_move({}, range, {event.to, event.to + range.bytes()});
+  }
+  if (event.stage == Stage::applied || event.moving_bytes == range.bytes())
+    return void(finish(record));
+  queue_.emplace_back(Moved{{range.start + event.moving_bytes, range.end},
+                            event.to + event.moving_bytes,
+                            true,
+                            std::move(record)});
+}
+
+bool Changes::finish(Record& record) {
+  if (!record) return true;
+  kept::in_order();
+  record->stage = Stage::applied;
+  if (applied_.size() < kMaxApplied) {
+    applied_.push_back(std::move(record));
+  } else if (!doubt_) {
+    doubt_ = status_.doubt(kOutOfOrder);
+  }
+  return true;
+}
+
+// The oldest go first, so those that are left still make sense.
+void Changes::forget_late_events() {
+  late_events_.clear();
+  for (Record& record : applied_) record = {};
+  applied_.clear();
+  doubt_ = {};
+}
+
 void Changes::await_calm() {
-  queue_.empty() && !memory_.has_event() ? late_events_.clear() : await_calm_.start_in(kRetryDelay);
+  queue_.empty() && !memory_.has_event() ? forget_late_events() : await_calm_.start_in(kRetryDelay);
 }
 
 void Changes::drop_calls() {
@@ -58,6 +124,11 @@ void Changes::forget_replacement(Range range, Range spare) {
 bool Changes::has_forks() const {
   return std::ranges::any_of(
       queue_, [](const Change& change) { return std::holds_alternative<Forked>(change); });
+}
+
+bool Changes::has_moves() const {
+  return std::ranges::any_of(
+      queue_, [](const Change& change) { return std::holds_alternative<Moved>(change); });
 }
 
 void Changes::apply() {
@@ -94,7 +165,7 @@ bool Changes::apply(Unmapped& change) {
   if (!recall_near(change.range)) return false;
   const Range slice = space_.first_slice(change.range);
   space_.unmap(slice);
-  return advance(change.range, slice);
+  return advance(change.range, slice) && finish(change.record);
 }
 
 bool Changes::apply(Discarded& change) {
@@ -112,6 +183,9 @@ bool Changes::apply(Moved& change) {
       !late_events_.admit_move(space_.areas(), change.from, to)) {
     return give_up();
   }
+  if (late_events_.has_overtaken() && !doubt_) doubt_ = status_.doubt(kOutOfOrder);
+  kept::Event& record = *change.record;
+  record.stage = Stage::admitted;
   for (const Range range : {change.from, to}) {
     listener_.vacating(range);
     if (!recall_near(range)) return false;
@@ -119,8 +193,13 @@ bool Changes::apply(Moved& change) {
   const size_t bytes =
       std::min(space_.first_slice(change.from).bytes(), space_.first_slice(to).bytes());
   const Range slice{change.from.start, change.from.start + bytes};
-  space_.move(slice, std::exchange(change.to, change.to + bytes));
-  return advance(change.from, slice);
+  space_.move(slice, std::exchange(change.to, change.to + bytes), [&] {
+    record.moving_bytes += bytes;
+    kept::in_order();
+  });
+  kept::in_order();
+  record.moved_bytes = record.moving_bytes;
+  return advance(change.from, slice) && finish(change.record);
 }
 
 bool Changes::apply(Forked& change) {
@@ -135,7 +214,7 @@ bool Changes::apply(Forked& change) {
 }
 
 bool Changes::apply(const Call& call) {
-  late_events_.clear();
+  forget_late_events();
   if (call.changes_pages() && !recall_near(call.range.within(job::kEverywhere))) return false;
   listener_.carry_out(call);
   return true;

@@ -31,23 +31,31 @@ class Changes {
     virtual void applied() = 0;
   };
 
+  /// `add` gives each event its record.
+  using Record = kept::Record<kept::Event>;
   struct Unmapped {
     Range range;
     /// By LateEvents.
     bool admitted = false;
+    Record record;
   };
   struct Discarded {
     Range range;
+    Record record;
   };
   struct Moved {
     Range from;
     uintptr_t to;
     bool admitted = false;
+    Record record;
   };
   struct Forked {
     MakeChild make_child;
+    /// The child's, which `make_child` keeps open.
+    int userfaultfd = -1;
     std::optional<Child> child;
     Range uncopied = job::kEverywhere;
+    Record record;
   };
   /// Work of the node's own. It is called at each `apply` until it gives true.
   struct Step {
@@ -59,6 +67,8 @@ class Changes {
           Loader& loader, Evictor& evictor, Listener& listener);
 
   void add(Change change);
+  /// Goes on with an unmap or a move that an earlier daemon had begun or finished.
+  void inherit(const kept::Event& event);
   /// For a Step: drops the events of the agent's making memory at `spare` and moving it to `range`.
   void forget_replacement(Range range, Range spare);
   /// For when nobody is left to answer.
@@ -69,6 +79,7 @@ class Changes {
 
   bool empty() const { return queue_.empty(); }
   bool has_forks() const;
+  bool has_moves() const;
 
  private:
   bool apply(Unmapped& change);
@@ -77,6 +88,9 @@ class Changes {
   bool apply(Forked& change);
   bool apply(const Call& call);
   static bool apply(const Step& step) { return step.advance(); }
+  void keep(Change& change) const;
+  bool finish(Record& record);
+  void forget_late_events();
   void await_calm();
   bool give_up();
   bool advance(Range& left, Range slice);
@@ -91,6 +105,9 @@ class Changes {
   Listener& listener_;
   std::deque<Change> queue_;
   LateEvents late_events_;
+  /// The events that `late_events_` has heard of, for the next daemon's.
+  std::vector<Record> applied_;
+  kept::Record<kept::Doubt> doubt_;
   bool given_up_ = false;
   SlicedTask apply_more_;
   Timer await_calm_;

@@ -84,11 +84,40 @@ void Evictor::post() {
     if (order.task != Task::drop)
       order.offset = std::exchange(offset, offset + order.range.bytes());
   }
-  orders_->post(
-      job::Kind::evict, std::move(batch),
-      [this, buffer = orders_->buffer()](const Orders::Entry& order, Orders::State state) {
-        settle(order, state, buffer);
-      });
+  orders_->post(job::Kind::evict, std::move(batch), settling());
+}
+
+Orders::Settle Evictor::settling() {
+  return [this, buffer = orders_->buffer()](const Orders::Entry& order, Orders::State state) {
+    settle(order, state, buffer);
+  };
+}
+
+// That daemon may have settled some orders, and one in part. The buffer is as it was, so their
+// pages are made resident again and all are settled anew. The job could have written the orders.
+void Evictor::resume() {
+  std::vector<Orders::Entry> batch = orders_->unsettled();
+  for (Orders::Entry& order : batch) {
+    if (order.range.empty()) continue;
+    const PageRef page = space_.table().find(order.range.start);
+    const bool dirty = order.task == Task::take_dirty;
+    if (!page || page.range() != order.range || page->ordered || page.chunk->image ||
+        order.of_file != bool(page.chunk->file) || (dirty && order.of_file) ||
+        order.offset > job::Control::kBufferBytes - order.range.bytes()) {
+      throw std::runtime_error("its agent's orders do not match its pages");
+    }
+    // Only a page that has been put back is dirty under an order for a clean one.
+    if (!dirty && page->source == Page::Source::zeros) {
+      order = {};
+      continue;
+    }
+    if (!page->resident()) space_.residency().adopt(page, Page::State::clean);
+    if (dirty) space_.make_dirty(page);
+    space_.residency().choose(page);
+    page->ordered = true;
+    order.key = page.key();
+  }
+  orders_->resume(std::move(batch), settling());
 }
 
 // The policy learns nothing from a victim that stays, and may choose the same pinned pages for

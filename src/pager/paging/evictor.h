@@ -19,6 +19,8 @@ class Evictor {
 
   /// Posts the next batch, if there are victims. The orders are not busy.
   void post();
+  /// Takes on the batch that an earlier daemon had posted. Throws std::runtime_error.
+  void resume();
   /// There are victims, and the program has never asked for an eviction itself.
   bool has_victims_unasked() const { return !victims_.empty() && !asked_; }
   /// Keeps every victim that has no order yet.
@@ -37,6 +39,7 @@ class Evictor {
  private:
   bool needs_push(PageRef page);
   void evict_from_image(PageRef page);
+  Orders::Settle settling();
   void settle(const Orders::Entry& order, Orders::State state, const std::byte* buffer);
   void refused(PageRef page);
   void store_dirty(PageRef page, const std::byte* bytes);

@@ -101,11 +101,11 @@ void Faults::hold_briefly(const Fault& fault) {
 // Filling the page proves that the address is still ours: a raw mremap has made a mapping longer.
 void Faults::serve_unknown(const Fault& fault) {
   const Range half = half_at(fault.address);
-  if (unknown_risk_ != nullptr && !is_anonymous_growth(half)) {
+  if (suspicion() != Suspicion::none && !is_anonymous_growth(half)) {
     const Status status = memory_.status_at(half);
     if (status == Status::busy) return hold_briefly(fault);
     if (status == Status::unmapped || status == Status::dead) return memory_.wake(half);
-    return status_.fail(unknown_risk_);
+    return status_.fail(suspicion() == Suspicion::file ? kGrewFile : kOvertookFork);
   }
   const auto filled = memory_.zero(half);
   if (filled.status == Status::busy) return hold_briefly(fault);
@@ -114,7 +114,7 @@ void Faults::serve_unknown(const Fault& fault) {
 
 bool Faults::is_anonymous_growth(Range half) {
   const Area* below = space_.areas().below(half.start);
-  return unknown_risk_ == kGrewFile && below != nullptr && !below->file && !below->image &&
+  return suspicion() == Suspicion::file && below != nullptr && !below->file && !below->image &&
          memory_.watches_as_one({below->range.end - kOsPageBytes, half.end});
 }
 

@@ -39,15 +39,18 @@ class Faults {
 
   /// Memory that is watched and has no area is taken for fresh zeros, which a raw mremap has added
   /// to a mapping. From now on it may be something else, so a fault on it ends the job.
-  void suspect_files() { unknown_risk_ = unknown_risk_ != nullptr ? unknown_risk_ : kGrewFile; }
-  void suspect_fork() { unknown_risk_ = kOvertookFork; }
-  void inherit(const Faults& parent) { unknown_risk_ = parent.unknown_risk_; }
+  void suspect_files() { suspicion() = std::max(suspicion(), Suspicion::file); }
+  void suspect_fork() { suspicion() = Suspicion::fork; }
+  void inherit(const Faults& parent) { suspicion() = parent.suspicion(); }
 
  private:
   static constexpr char kGrewFile[] = "it grew a file mapping behind the C library's back";
   static constexpr char kOvertookFork[] =
       "a child needs memory that a raw system call changed while another thread was inside fork";
 
+  using Suspicion = kept::Space::Suspicion;
+
+  Suspicion& suspicion() const { return space_.record()->suspicion; }
   bool is_anonymous_growth(Range half);
   /// Of faults that wait for memory, and again of those that are held.
   static constexpr size_t kMaxWaiting = 4096;
@@ -89,8 +92,6 @@ class Faults {
   tsl::robin_set<Fault, HashOfFault> waiting_;
   /// Some faults have been dropped, so every thread must be woken to fault again.
   bool overflowed_ = false;
-  /// Why unknown memory may not be zeros, or null.
-  const char* unknown_risk_ = nullptr;
   Timer retry_;
   Lifetime lifetime_;
 };

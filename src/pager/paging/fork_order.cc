@@ -35,6 +35,12 @@ void ForkOrder::forked() {
   untaken_.push_back(unsettled_.emplace_back(std::make_shared<std::vector<Range>>(recent_)));
 }
 
+bool ForkOrder::has_doubts() const {
+  const auto is_doubtful = [](const auto& doubts) { return !doubts->empty(); };
+  return has_recent() || std::ranges::any_of(untaken_, is_doubtful) ||
+         std::ranges::any_of(unsettled_, is_doubtful);
+}
+
 void ForkOrder::calm() {
   recent_.clear();
   unsettled_.clear();

@@ -28,6 +28,8 @@ class ForkOrder {
   /// No event at all is on its way.
   void calm();
   bool has_recent() const { return !recent_.empty(); }
+  /// Whether some fork has doubts, or a late one would have.
+  bool has_doubts() const;
   /// Whether `no_fork_is_late` or `calm` would make a difference.
   bool is_unsettled() const { return !recent_.empty() || !unsettled_.empty(); }
 

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "core/kept/record.h"
 #include "pager/paging/counters.h"
 
 namespace pagelend::pager {
@@ -12,10 +13,19 @@ namespace pagelend::pager {
 class JobStatus {
  public:
   /// `fail` ends the job, and destroys nothing before it has returned.
-  JobStatus(PagingCounters& node_counters, std::function<void(const std::string& reason)> fail)
-      : node_counters_(node_counters), fail_(std::move(fail)) {}
+  JobStatus(PagingCounters& node_counters, std::function<void(const std::string& reason)> fail,
+            kept::Id record = kept::kNobody)
+      : node_counters_(node_counters), fail_(std::move(fail)), record_(record) {}
 
   void fail(const std::string& reason) const { fail_(reason); }
+
+  /// The owner of all that is kept of the job for the next daemon.
+  kept::Id record() const { return record_; }
+  /// For a state that the next daemon could not go on from. Should this one die while the result
+  /// exists, the job is ended. `why` is a clause. An orderly restart waits for the result to go.
+  kept::Record<kept::Doubt> doubt(std::string_view why) const {
+    return {record_, {}, kept::tail_of(why)};
+  }
 
   /// Applies `count` to the job's counters and to the node's.
   template <class Count>
@@ -48,6 +58,7 @@ class JobStatus {
  private:
   PagingCounters& node_counters_;
   std::function<void(const std::string&)> fail_;
+  kept::Id record_;
   PagingCounters counters_;
   std::set<std::string> notes_;
   size_t touched_pages_ = 0;

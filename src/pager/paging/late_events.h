@@ -16,6 +16,8 @@ class LateEvents {
   /// The parts of the range that are still to be unmapped. Nothing if it may be late, and would
   /// take what has moved in.
   std::optional<std::vector<Range>> admit_unmap(Range range);
+  /// Whether a move has landed on an area, which nothing but this object remembers.
+  bool has_overtaken() const { return !overtaken_.empty(); }
   /// Every event so far has been applied, and none is on its way.
   void clear() { *this = {}; }
 

@@ -21,7 +21,28 @@ void Orders::post(job::Kind kind, std::vector<Entry> orders, Settle settle, int 
     shared.events = 0;
     shared.state.store(State::posted, std::memory_order_release);
   }
+  control_->unsettled_evictions =
+      kind == job::Kind::evict ? static_cast<uint32_t>(orders_.size()) : 0;
   agent_.start_batch(kind, orders_.size(), file);
+}
+
+std::vector<Orders::Entry> Orders::unsettled() {
+  for (job::Order& order : control_->orders) order.leave_posted(State::cancelled);
+  std::vector<Entry> entries(
+      std::min<size_t>(control_->unsettled_evictions, job::Control::kMaxOrders));
+  for (size_t i = 0; i < entries.size(); ++i) {
+    const job::Order& order = control_->orders[i];
+    if (order.state != State::cancelled)
+      entries[i] = {order.range, order.offset, order.task, order.of_file != 0};
+  }
+  return entries;
+}
+
+void Orders::resume(std::vector<Entry> evictions, Settle settle) {
+  busy_ = true;
+  kind_ = job::Kind::evict;
+  orders_ = std::move(evictions);
+  settle_ = std::move(settle);
 }
 
 // Our bit keeps the agent from beginning another move while we wait for this one.
@@ -73,6 +94,7 @@ bool Orders::finish() {
     whole &= state != State::claimed;
     settle(i, state);
   }
+  control_->unsettled_evictions = 0;
   orders_.clear();
   busy_ = false;
   agent_.batch_settled();

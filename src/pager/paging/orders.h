@@ -58,6 +58,11 @@ class Orders {
   /// At most Control::kMaxOrders, and only when not busy. They are sorted by address. `file` goes
   /// with Kind::give_back.
   void post(job::Kind kind, std::vector<Entry> orders, Settle settle, int file = -1);
+  /// For a daemon that takes the process over: cancels what the agent has not begun, and gives the
+  /// evictions that are still to be settled, with an empty range for the others.
+  std::vector<Entry> unsettled();
+  /// The orders are then busy with those, until the agent has been seen to be idle.
+  void resume(std::vector<Entry> evictions, Settle settle);
   /// Cancels the orders that overlap the range. False if the agent has begun on one of them.
   bool recall(Range range);
   /// The agent has finished, or died. Settles the rest; false if it was in the middle of one.

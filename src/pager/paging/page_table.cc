@@ -9,9 +9,7 @@ size_t pages_between(uintptr_t origin, uintptr_t end) {
   return round_up(end - origin, kPageBytes) / kPageBytes;
 }
 
-size_t bytes_of(const Chunk& chunk) {
-  return 2 * sizeof(Chunk) + chunk.pages.capacity() * sizeof(Page);
-}
+size_t bytes_of(const Chunk& chunk) { return 2 * sizeof(Chunk) + chunk.pages.size_bytes(); }
 
 /// The part of `model` in `range`, without its pages. `skipped` is set to those before it.
 Chunk part_of(const Chunk& model, Range range, size_t& skipped) {
@@ -88,8 +86,9 @@ PageRef PageTable::create(const Area& area, uintptr_t address) {
 
   size_t skipped = 0;
   Chunk chunk = part_of(whole, range, skipped);
-  chunk.pages.assign(pages_between(chunk.origin, range.end),
-                     Page{.source = area.file ? Page::Source::file : Page::Source::zeros});
+  std::vector<Page> pages(pages_between(chunk.origin, range.end),
+                          Page{.source = area.file ? Page::Source::file : Page::Source::zeros});
+  chunk.pages = pages;
   insert(std::move(chunk));
   return find(address);
 }
@@ -97,17 +96,15 @@ PageRef PageTable::create(const Area& area, uintptr_t address) {
 Chunk& PageTable::copy(const Chunk& model, Range range) {
   size_t skipped = 0;
   Chunk chunk = part_of(model, range, skipped);
-  const auto pages =
-      std::span(model.pages).subspan(skipped, pages_between(chunk.origin, range.end));
-  chunk.pages.assign(pages.begin(), pages.end());
+  chunk.pages = model.pages.subspan(skipped, pages_between(chunk.origin, range.end));
   return insert(std::move(chunk));
 }
 
 void PageTable::cut(Chunk& chunk, uintptr_t address) {
   bytes_ -= bytes_of(chunk);
   chunk.range.end = address;
-  chunk.pages.resize(pages_between(chunk.origin, address));
-  chunk.pages.shrink_to_fit();
+  chunk.pages = chunk.pages.first(pages_between(chunk.origin, address));
+  store(chunk);
   bytes_ += bytes_of(chunk);
 }
 
@@ -116,7 +113,7 @@ void PageTable::move(Chunk& chunk, uintptr_t start) {
   auto node = chunks_.extract(chunk.range.start);
   node.key() = start;
   const uintptr_t distance = start - chunk.range.start;
-  chunk.origin += distance;
+  chunk.record->origin = chunk.origin += distance;
   chunk.range = {start, chunk.range.end + distance};
   PL_CHECK(chunks_.insert(std::move(node)).inserted);
 }
@@ -128,7 +125,23 @@ void PageTable::erase(Chunk& chunk) {
   chunks_.erase(chunks_.find(chunk.range.start));
 }
 
+kept::Record<kept::Chunk> PageTable::record_of(const Chunk& chunk, bool is_backup) const {
+  return {owner_,
+          {.origin = chunk.origin,
+           .start = static_cast<uint32_t>(chunk.range.start - chunk.origin),
+           .end = static_cast<uint32_t>(chunk.range.end - chunk.origin),
+           .entry_bytes = sizeof(Page),
+           .is_backup = is_backup},
+          std::as_bytes(chunk.pages)};
+}
+
+void PageTable::store(Chunk& chunk) const {
+  chunk.record = record_of(chunk, false);
+  chunk.pages = {reinterpret_cast<Page*>(chunk.record.tail().data()), chunk.pages.size()};
+}
+
 Chunk& PageTable::insert(Chunk chunk) {
+  store(chunk);
   do {
     last_id_ = (last_id_ + 1) % (PageQueue::kKeys / Chunk::kMaxPages);
   } while (by_id_.contains(last_id_));

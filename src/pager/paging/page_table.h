@@ -2,13 +2,15 @@
 
 #include <tsl/robin_map.h>
 
+#include "core/kept/record.h"
 #include "core/memory/resident_set.h"
 #include "pager/paging/area_map.h"
 #include "store/scratch.h"
 
 namespace pagelend::pager {
 
-/// Packed, since there is one for every page that a job has touched.
+/// Packed, since there is one for every page that a job has touched. The next daemon reads all
+/// that follows `use`, so that is a part of kept::kFormat.
 struct [[gnu::packed]] Page {
   enum class State : uint8_t {
     absent,
@@ -56,7 +58,9 @@ struct Chunk {
   PageIndex file_page = 0;
   /// This many of its next dirty victims may have a twin in a relative by fork.
   uint8_t forked_pages = 0;
-  std::vector<Page> pages;
+  /// In a table, they are the record's tail.
+  std::span<Page> pages;
+  kept::Record<kept::Chunk> record;
 };
 
 /// The most that is walked at once, in a turn of the loop.
@@ -90,7 +94,8 @@ struct PageRef {
 class PageTable {
  public:
   /// The table adds its size to `bytes`.
-  explicit PageTable(size_t& bytes) : bytes_(bytes) {}
+  explicit PageTable(size_t& bytes, kept::Id owner = kept::kNobody)
+      : bytes_(bytes), owner_(owner) {}
   PageTable(const PageTable&) = delete;
   PageTable& operator=(const PageTable&) = delete;
 
@@ -109,18 +114,24 @@ class PageTable {
   PageRef create(const Area& area, uintptr_t address);
   /// Adds a copy of the part of `model` in `range`, pages included.
   Chunk& copy(const Chunk& model, Range range);
+  /// While the result exists, the next daemon finds the chunk as it is now.
+  kept::Record<kept::Chunk> back_up(const Chunk& chunk) const { return record_of(chunk, true); }
   /// Makes the chunk end at `address`.
   void cut(Chunk& chunk, uintptr_t address);
   void move(Chunk& chunk, uintptr_t start);
   void erase(Chunk& chunk);
 
  private:
+  kept::Record<kept::Chunk> record_of(const Chunk& chunk, bool is_backup) const;
+  /// Copies its pages into a new record.
+  void store(Chunk& chunk) const;
   Chunk& insert(Chunk chunk);
   Chunk*& shortcut_at(uintptr_t address) {
     return shortcuts_[address / Chunk::kMaxBytes & (shortcuts_.size() - 1)];
   }
 
   size_t& bytes_;
+  kept::Id owner_;
   /// By the start of their range.
   std::map<uintptr_t, Chunk> chunks_;
   tsl::robin_map<uint64_t, Chunk*> by_id_;

@@ -40,9 +40,13 @@ void Paging::read_messages() {
   const std::span<const KernelMessage> messages = loader_.read();
   bool doorbell = false;
   for (const KernelMessage& message : messages) {
-    if (message.kind != Kind::fault) on_event(message);
+    if (message.kind != Kind::fault) {
+      memory_.hearing(&message);
+      on_event(message);
+    }
     doorbell |= message.kind == Kind::fault && message.fault.address == doorbell_.address;
   }
+  memory_.hearing(nullptr);
   if (agent_) agent_->orders().end_reading();
   listener_.events_read();
   if (doorbell) on_doorbell();
@@ -53,6 +57,23 @@ void Paging::read_messages() {
   }
 }
 
+// That daemon may have died in its turn, which lasts until the orders have been marked.
+void Paging::inherit_events(const std::vector<kept::Found<kept::Event>>& recorded,
+                            const std::vector<KernelMessage>& unheard,
+                            const std::function<int(int32_t)>& child) {
+  const auto hear = [&](KernelMessage event) {
+    if (event.kind == Kind::fork) event.child = child(event.child);
+    if (event.kind != Kind::fork || event.child >= 0) on_event(event);
+  };
+  for (const auto& event : recorded) {
+    event->stage == kept::Event::Stage::heard ? hear(message_of(*event)) : changes_.inherit(*event);
+  }
+  for (const KernelMessage& event : unheard) hear(event);
+  if (agent_) agent_->orders().end_reading();
+  listener_.events_read();
+  changes_.apply_later();
+}
+
 void Paging::on_event(const KernelMessage& event) {
   if (event.kind == Kind::discard && event.range.start == doorbell_.address) return;
   if (!listener_.admit_event(event)) return;
@@ -61,7 +82,7 @@ void Paging::on_event(const KernelMessage& event) {
   };
   if (event.kind == Kind::fork) {
     mark(job::kEverywhere, job::Order::kForked);
-    return changes_.add(Changes::Forked{listener_.forked(event.child)});
+    return changes_.add(Changes::Forked{listener_.forked(event.child), event.child});
   }
   if (event.kind == Kind::discard) {
     mark(event.range, 0);

@@ -61,6 +61,13 @@ class Paging : Changes::Listener {
   /// Settles the agent's orders, and forgets it.
   void detach();
 
+  /// Hears again the events that an earlier daemon had not finished with: `recorded`, and then
+  /// `unheard`. `child` gives a fork's userfaultfd for its number there, or a negative one if that
+  /// fork has been followed.
+  void inherit_events(const std::vector<kept::Found<kept::Event>>& recorded,
+                      const std::vector<KernelMessage>& unheard,
+                      const std::function<int(int32_t)>& child);
+
   /// Call it while the kernel has messages.
   void read_messages();
   /// Ends the call that is being carried out.

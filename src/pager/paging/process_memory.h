@@ -5,6 +5,7 @@
 
 #include "agent/control.h"
 #include "core/base/types.h"
+#include "core/kept/format.h"
 
 namespace pagelend::pager {
 
@@ -48,6 +49,15 @@ struct KernelMessage {
   /// The userfaultfd of a fork's child, which the reader must take over.
   int child = -1;
 };
+
+inline KernelMessage message_of(const kept::Event& event) {
+  using enum KernelMessage::Kind;
+  constexpr std::array kKinds{unmap, discard, move, fork};
+  return {.kind = kKinds.at(static_cast<size_t>(event.type)),
+          .range = {event.start, event.end},
+          .to = event.to,
+          .child = event.descriptors[0]};
+}
 
 /// All that paging asks of the kernel about one process. The daemon gives it a userfaultfd, and the
 /// simulator a fake. Only a process's own threads can take its pages away, so eviction is not here:
@@ -104,6 +114,9 @@ class ProcessMemory {
   /// Gives some of the waiting messages, or none for now; they last until the next read. Every page
   /// that was installed before has been reported, and after an event no install is left.
   virtual std::span<const KernelMessage> read(Client& client) = 0;
+  /// The next daemon finds the events of the last read, until it has been told that each in turn
+  /// is being heard, and then null.
+  virtual void hearing(const KernelMessage* /*event*/) {}
   /// A thread has changed the mappings, and its event is unread or has only just been read.
   virtual bool has_event() = 0;
 

@@ -26,6 +26,7 @@ class Slots {
     virtual ~OfFiles() = default;
     virtual Stored stored(Slot slot) = 0;
     virtual const Content& content_of(Slot slot) = 0;
+    virtual bool has(Slot slot) = 0;
     virtual void retain(Slot slot) = 0;
     virtual void release(Slot slot) = 0;
   };
@@ -40,6 +41,10 @@ class Slots {
   /// Null unless it is an import's.
   const Content* content_of(Slot slot) {
     return slot < kFirstImported ? nullptr : &imports_->content_of(slot);
+  }
+  /// Whether an earlier daemon's slot has been taken over, so that it can be retained.
+  bool has(Slot slot) {
+    return slot < kFirstImported ? patches_.has(slot) : imports_ != nullptr && imports_->has(slot);
   }
   void retain(Slot slot) { slot < kFirstImported ? patches_.retain(slot) : imports_->retain(slot); }
   void release(Slot slot) {

@@ -41,8 +41,25 @@ Grant::Grant(Timers& timers, BlockingCalls blocking, Memory& memory, Quota& quot
         for_children_.shrink(SIZE_MAX);
       }) {}
 
+void Grant::set_holder(Holder holder) {
+  holder_ = holder;
+  record_->holder = static_cast<uint64_t>(holder);
+}
+
+void Grant::add_array(Range range) {
+  if (arrays_.size() == kMaxArrays) return;
+  arrays_.push_back(range);
+  kept_arrays_.emplace_back(record_.id(), kept::Array{range.start, range.end});
+}
+
+void Grant::inherit(const kept::Found<kept::Grant>& earlier) {
+  for (const auto& array : earlier.all<kept::Array>()) add_array({array->start, array->end});
+  const auto holder = static_cast<Holder>(earlier->holder);
+  holder == Holder::changing ? take_over() : set_holder(holder);
+}
+
 size_t Grant::inherit(Grant& parent) {
-  arrays_ = parent.arrays_;
+  for (const Range array : parent.arrays_) add_array(array);
   shared_blocks_.inherit(parent.shared_blocks_);
   if (parent.forks_ > 0) {
     reservation_.take_from(parent.for_children_, parent.for_children_.pages() / parent.forks_--);
@@ -51,7 +68,7 @@ size_t Grant::inherit(Grant& parent) {
   }
   if (parent.holder_ == Holder::changing) take_over();
   if (parent.is_open()) return 0;
-  holder_ = Holder::node;
+  set_holder(Holder::node);
   const size_t in_vain = pages();
   spend(in_vain);
   return in_vain;
@@ -112,7 +129,7 @@ bool Grant::intercept(const Call& call) {
       reservation_.is_growing() || for_children_.is_growing() || shared_blocks_.is_protecting()) {
     take_over();
   } else if (call.kind == Kind::map) {
-    if (arrays_.size() < kMaxArrays) arrays_.push_back(call.range);
+    add_array(call.range);
     cover(0);
   } else if (call.kind == Kind::grant) {
     cover(std::min(call.value, job::kEverywhere.end));
@@ -226,7 +243,7 @@ void Grant::shrink_to_need() {
 
 void Grant::take_over() {
   if (!is_kernels()) return;
-  holder_ = Holder::changing;
+  set_holder(Holder::changing);
   revoked_at_ = timers_.now();
   publish();
   await_hooks_.soon();
@@ -252,7 +269,7 @@ void Grant::release_all() {
 }
 
 void Grant::on_taken_over() {
-  holder_ = Holder::node;
+  set_holder(Holder::node);
   release_all();
   publish();
   if (!call_) return;

@@ -32,6 +32,10 @@ class Grant {
   /// been made.
   bool prepay(uintptr_t address);
 
+  /// For the next daemon. It counts once it has been given an owner.
+  kept::Record<kept::Grant>& record() { return record_; }
+  /// Goes on from an earlier daemon's. What that had reserved is reserved again at the next review.
+  void inherit(const kept::Found<kept::Grant>& earlier);
   /// Call it for a forked child. Gives the pages that were reserved for it in vain, and are free.
   size_t inherit(Grant& parent);
   /// `shared` lasts until `detach`.
@@ -55,6 +59,8 @@ class Grant {
  private:
   using Holder = job::Grant::Holder;
 
+  void set_holder(Holder holder);
+  void add_array(Range range);
   size_t pages() const { return reservation_.pages(); }
   void spend(size_t pages) { reservation_.shrink(pages); }
   size_t pages_for(const ProcessSize& size, size_t more_bytes) const;
@@ -83,10 +89,12 @@ class Grant {
   bool makes_raw_calls_;
   Paging& paging_;
   Holder holder_ = Holder::kernel;
+  kept::Record<kept::Grant> record_{kept::kNobody, {static_cast<uint64_t>(holder_)}};
   job::Grant* shared_ = nullptr;
   pid_t pid_ = 0;
   /// The program's large static arrays, which the kernel has mapped and nothing marks.
   std::vector<Range> arrays_;
+  std::vector<kept::Record<kept::Array>> kept_arrays_;
   /// The call that waits for us.
   std::optional<Call> call_;
   Reservation reservation_;

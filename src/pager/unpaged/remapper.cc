@@ -93,6 +93,7 @@ bool Remapper::advance() {
   job::StandIn& request = agent_.orders().stand_in();
   if (stage_ == Stage::unposted && (!next.is_still_wanted || next.is_still_wanted())) {
     request = {next.range, next.offset, next.protection, next.omitted_on_fork};
+    doubt_ = agent_.status().doubt("one of its mappings was being replaced");
     agent_.post_stand_in(next.image);
     stage_ = Stage::posted;
   }
@@ -107,6 +108,7 @@ bool Remapper::advance() {
     return false;
   }
   stage_ = Stage::unposted;
+  doubt_ = {};
   replacements_.pop_front();
   go_on();
   return true;

@@ -56,6 +56,8 @@ class Remapper {
   std::deque<Replacement> replacements_;
   Stage stage_ = Stage::unposted;
   bool placed_ = false;
+  /// It exists while `is_midway`.
+  kept::Record<kept::Doubt> doubt_;
   std::optional<ThreadHold> hold_;
   /// What to do once the tables have caught up with the kernel's events.
   std::function<void()> when_calm_;

@@ -41,7 +41,8 @@ TEST(Streaks, DoubleInEitherDirection) {
   EXPECT_EQ(streaks.due(pages(97, 98), 32).pages, 4);
   EXPECT_EQ(streaks.due(pages(96, 97), 32).pages, 1);
 
-  Chunk chunk{.range = pages(95, 103), .origin = 95 * kPageBytes, .pages = std::vector<Page>(8)};
+  std::vector<Page> entries(8);
+  Chunk chunk{.range = pages(95, 103), .origin = 95 * kPageBytes, .pages = entries};
   const auto any = [](PageRef) { return true; };
   EXPECT_EQ(Streaks::run_from({&chunk, 2}, {4, true}, any).range(), pages(95, 98));
   EXPECT_EQ(Streaks::run_from({&chunk, 2}, {4, false}, any).range(), pages(97, 101));

@@ -136,7 +136,7 @@ struct SmallFileTest : testing::Test, LiveJob {
     file->is_leased = true;
     fstat(file->content.get(), &file->status);
     file->has_true_ctime = true;
-    return files.open(file);
+    return files.open(file, {});
   }
 
   /// Whether the page is on its way to a lender when the job gets it.

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+
+#include "holder/holder.h"
+#include "holder/inheritance.h"
+#include "node/node.h"
+
+namespace pagelend {
+
+/// Passes a node's jobs from the last daemon to this one, and from this one to the next.
+class Handover {
+ public:
+  /// `holder` is null if jobs end with the daemon.
+  Handover(Node& node, const holder::Holder* holder);
+
+  /// Call it last before the loop runs.
+  void take_over(std::unique_ptr<holder::Inheritance> inheritance);
+  /// Stops the loop, or ends the process at once if jobs are to wait for the next daemon.
+  void leave();
+
+ private:
+  Node& node_;
+  const holder::Holder* holder_;
+  std::optional<Watch> holder_gone_;
+  Time give_up_ = kNever;
+  Timer leave_;
+};
+
+}  // namespace pagelend

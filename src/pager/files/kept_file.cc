@@ -1,0 +1,69 @@
+#include "pager/files/kept_file.h"
+
+#include <future>
+#include <thread>
+
+#include "os/inherit_descriptor.h"
+
+namespace pagelend::pager {
+namespace {
+
+/// The node's other jobs wait meanwhile.
+constexpr Duration kMaxWaitForServer = 5s;
+constexpr int64_t kSecond = 1s / 1ns;
+
+Seal read_seal(Fd seal, const OfferedFile& file, uid_t maker) {
+  std::packaged_task task([seal = std::move(seal), name = file.name, status = file.status,
+                           maker]() mutable { return Seal(std::move(seal), name, status, maker); });
+  std::future<Seal> read = task.get_future();
+  std::thread(std::move(task)).detach();
+  if (read.wait_for(kMaxWaitForServer) != std::future_status::ready) {
+    throw std::runtime_error("its server does not answer");
+  }
+  return read.get();
+}
+
+}  // namespace
+
+kept::Record<kept::File> keep_file(kept::Id owner, const OfferedFile& file) {
+  const FileIdentity identity = FileIdentity::of(file.status);
+  return {
+      owner,
+      {.descriptors = {file.content.get(), file.for_job.get(), file.seal ? file.seal->fd() : -1},
+       .is_leased = file.is_leased,
+       .has_true_ctime = file.has_true_ctime,
+       .sealer = file.seal ? file.seal->maker() : 0,
+       .device = file.status.st_dev,
+       .inode = identity.inode,
+       .bytes = identity.size,
+       .ctime_ns = identity.ctime_ns,
+       .mtime_ns = identity.mtime_ns,
+       .fingerprint = file.seal ? file.seal->fingerprint() : Sha256{}},
+      kept::tail_of(file.name)};
+}
+
+// The status is the one that was kept. A file that has since been renamed is still the same.
+void inherit_file(const kept::Found<kept::File>& earlier, OfferedFile& file) try {
+  file.name = earlier.text();
+  file.status.st_dev = earlier->device;
+  file.status.st_ino = earlier->inode;
+  file.status.st_size = static_cast<off_t>(earlier->bytes);
+  file.status.st_ctim = {earlier->ctime_ns / kSecond, earlier->ctime_ns % kSecond};
+  file.status.st_mtim = {earlier->mtime_ns / kSecond, earlier->mtime_ns % kSecond};
+  file.is_leased = earlier->is_leased;
+  file.has_true_ctime = earlier->has_true_ctime;
+  file.content = inherit_descriptor(earlier, earlier->descriptors[0]);
+  file.for_job = inherit_descriptor(earlier, earlier->descriptors[1]);
+  if (file.is_leased)
+    must(fcntl(file.content.get(), F_SETOWN, getpid()), "the node cannot lease it");
+  if (earlier->descriptors[2] < 0) return;
+  file.seal =
+      read_seal(inherit_descriptor(earlier, earlier->descriptors[2]), file, earlier->sealer);
+  if (file.seal->fingerprint() != earlier->fingerprint)
+    throw std::runtime_error("its seal has changed");
+} catch (const std::runtime_error& error) {
+  throw std::runtime_error(
+      fmt::format("{} could not be opened again: {}", file.name, error.what()));
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "core/kept/record.h"
+#include "pager/files/offered_file.h"
+
+namespace pagelend::pager {
+
+/// The file has been secured.
+kept::Record<kept::File> keep_file(kept::Id owner, const OfferedFile& file);
+
+/// Makes `file` what an earlier daemon had, with the same leases and seal. The caller checks the
+/// leases. It waits a few seconds at most for the file's server. Throws std::runtime_error.
+void inherit_file(const kept::Found<kept::File>& earlier, OfferedFile& file);
+
+}  // namespace pagelend::pager

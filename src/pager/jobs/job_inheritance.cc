@@ -1,0 +1,99 @@
+// How a job and its processes are made from the records of a daemon that has gone. No page is
+// served meanwhile, and all that the job can notice may be repeated by yet another daemon.
+
+#include "os/inherit_descriptor.h"
+#include "pager/jobs/job.h"
+
+namespace pagelend::pager {
+
+void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
+  if (const auto doubt = earlier.doubt()) throw std::runtime_error(std::string(*doubt));
+  const uint32_t processes_started = record_->processes_started;
+  parts_.imports.inherit(earlier);
+  // A file that no area has any more may have lost its lease.
+  std::map<kept::Id, std::shared_ptr<MappedFile>> files;
+  const auto find_content = [&](const kept::Area& found, Area& area) {
+    if (found.image != 0) area.image = heir.image(found.image);
+    if (found.file == 0) return;
+    std::shared_ptr<MappedFile>& file = files[found.file];
+    if (!file) file = files_.inherit(earlier.estate().find<kept::File>(found.file));
+    area.file = file;
+  };
+
+  std::vector<std::pair<Process*, Process::Earlier>> all;
+  std::set<int32_t> userfaultfds;
+  for (const auto& found : earlier.all<kept::Process>()) {
+    Process* process =
+        add_process(held_userfaults_.hold(inherit_descriptor(found, found->descriptors[0])),
+                    {found->doorbell, found->makes_raw_calls}, found->number);
+    if (process == nullptr) return;
+    process->inherit_tables(found, find_content);
+    all.emplace_back(process, found);
+    userfaultfds.insert(found->descriptors[0]);
+  }
+  record_->processes_started = processes_started;
+  parts_.patches.finish_inheriting(earlier);
+  parts_.scratch.finish_inheriting();
+
+  for (const auto& gate : earlier.all<kept::InheritedGate>())
+    gates_.add(inherit_descriptor(gate, gate->descriptors[0]));
+  for (const auto& [process, found] : all) {
+    if (const auto agent = found.newest<kept::Agent>()) {
+      process->attach(node_, parts_,
+                      heir.adopt(inherit_descriptor(*agent, (*agent)->descriptors[0])), &*agent);
+      process->resume_agent(*agent);
+    }
+  }
+  for (const auto& [process, found] : all) {
+    const auto parent = processes_.find(found->forking_parent);
+    if (found->forking_parent != 0)
+      process->resume_fork(parent != processes_.end() ? parent->second.get() : nullptr);
+  }
+  for (const auto& [process, found] : all) {
+    process->resume_events(found, [&](int32_t child) {
+      return userfaultfds.contains(child) ? -1 : inherit_descriptor(earlier, child).release();
+    });
+  }
+  parts_.status.note(
+      "the node's daemon was replaced while it ran, and this report counts from then");
+}
+
+void Process::inherit_tables(const Earlier& earlier,
+                             const AddressSpace::FindContent& find_content) {
+  record_->is_anchored = earlier->is_anchored;
+  record_->forking_parent = earlier->forking_parent;
+  record_->announced = earlier->announced;
+  if (!earlier.newest<kept::Agent>()) space_.residency().park();
+  space_.inherit(earlier.the<kept::Space>(), find_content);
+  grant_.inherit(earlier.the<kept::Grant>());
+  images_.follow_areas();
+  page_check_.set_due(true);
+  loader().pause();
+  start();
+  keep();
+}
+
+void Process::resume_agent(const kept::Found<kept::Agent>& earlier) {
+  fork_gate_.emplace(loop_, blocking_, status_, pid(),
+                     inherit_descriptor(earlier, earlier->descriptors[3]), 0, userfault_, gates_);
+  fork_gate_->order().announce({record_->announced[0], record_->announced[1]});
+  agent_->resume(held_userfaults_.parked_files());
+}
+
+void Process::resume_fork(Process* parent) {
+  if (parent != nullptr && parent->fork_gate_) parent->fork_gate_->hold();
+  inspect_fork(parent);
+}
+
+// The faults that the earlier daemon had read come again once their threads are woken.
+void Process::resume_events(const Earlier& earlier, const std::function<int(int32_t)>& child) {
+  const auto recorded = earlier.the<kept::Space>().all<kept::Event>();
+  paging_.inherit_events(recorded,
+                         UserfaultMemory::unheard(*earlier.the<kept::Messages>(),
+                                                  recorded.empty() ? nullptr : &*recorded.back()),
+                         child);
+  if (agent_) page_check_.start(pid());
+  userfault_.wake_all();
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,123 @@
+#include "pager/jobs/page_check.h"
+
+#include <fcntl.h>
+
+#include "pager/linux/proc_maps.h"
+
+namespace pagelend::pager {
+namespace {
+
+/// Each takes another move or fork in the middle of the check, for which faults do not wait.
+constexpr size_t kMaxAttempts = 1000;
+constexpr uint64_t kPresentOrSwapped = uint64_t{3} << 62U;
+constexpr uint64_t kWriteProtected = uint64_t{1} << 57U;
+
+}  // namespace
+
+PageCheck::PageCheck(Timers& timers, BlockingCalls blocking, JobStatus& status, AddressSpace& space,
+                     ProcessMemory& memory, Paging& paging)
+    : blocking_(blocking),
+      status_(status),
+      space_(space),
+      memory_(memory),
+      paging_(paging),
+      await_calm_(timers, [this] { paging_.changes().apply(); }) {}
+
+void PageCheck::start(pid_t pid) {
+  pid_ = pid;
+  if (is_due_) queue_step();
+}
+
+void PageCheck::queue_step() {
+  has_asked_ = false;
+  seen_.reset();
+  paging_.changes().add(Changes::Step{[this] { return advance(); }});
+  paging_.loader().pause();
+  paging_.agent()->hold(true);
+  paging_.changes().apply_later();
+}
+
+// The kernel shows the mappings as they are after the changes that wait behind this step. What an
+// unmap or a discard has touched is emptied anyway, unless a fork copies it first.
+bool PageCheck::advance() {
+  if (paging_.agent()->orders().busy()) return false;
+  if (!has_asked_ && !paging_.changes().has_moves() && !paging_.changes().has_forks()) ask_kernel();
+  if (has_asked_ && !seen_) return false;
+  if (memory_.has_event()) {
+    await_calm_.start_in(kRetryDelay);
+    return false;
+  }
+  if (!seen_ || paging_.changes().has_moves() || paging_.changes().has_forks()) {
+    if (++attempts_ == kMaxAttempts)
+      status_.fail("it kept moving memory while a new daemon was taking it over");
+    queue_step();
+    return true;
+  }
+  if (!seen_->is_whole) {
+    if (memory_.status_at(seen_->ranges.front()) == ProcessMemory::Status::dead) return true;
+    status_.fail("the node's new daemon cannot see which pages one of its processes has");
+    return false;
+  }
+  correct(*seen_);
+  seen_.reset();
+  is_due_ = false;
+  return true;
+}
+
+void PageCheck::ask_kernel() {
+  has_asked_ = true;
+  std::vector<Range> ranges;
+  for (const Chunk* chunk : space_.table().overlapping(job::kEverywhere)) {
+    if (chunk->image) continue;
+    if (ranges.empty() || ranges.back().end != chunk->range.start) ranges.push_back(chunk->range);
+    ranges.back().end = chunk->range.end;
+  }
+  blocking_.fetch([pid = pid_, ranges] { return look(pid, ranges); },
+                  lifetime_.guard([this](const Seen& seen) {
+                    seen_ = seen;
+                    paging_.changes().apply();
+                  }));
+}
+
+PageCheck::Seen PageCheck::look(pid_t pid, std::vector<Range> ranges) {
+  Seen seen{std::move(ranges)};
+  const Fd pagemap(
+      open(fmt::format("/proc/{}/pagemap", live_thread_of(pid)).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<uint64_t, 2048> room{};
+  for (Range rest : seen.ranges) {
+    while (!rest.empty() && seen.is_whole) {
+      const auto entries =
+          std::span(room).first(std::min(room.size(), rest.bytes() / kOsPageBytes));
+      const auto offset = static_cast<off_t>(rest.start / kOsPageBytes * sizeof(uint64_t));
+      seen.is_whole = pread(pagemap.get(), entries.data(), entries.size_bytes(), offset) ==
+                      std::ssize(std::as_bytes(entries));
+      for (const uint64_t entry : entries) {
+        seen.present.push_back((entry & kPresentOrSwapped) != 0);
+        seen.writable.push_back((entry & kPresentOrSwapped) != 0 && (entry & kWriteProtected) == 0);
+      }
+      rest.start += entries.size() * kOsPageBytes;
+    }
+  }
+  return seen;
+}
+
+// An untouched page that is present stays the kernel's, since a discard may be about to empty it.
+void PageCheck::correct(const Seen& seen) {
+  size_t half = 0;
+  for (const Range range : seen.ranges) {
+    for (Chunk* chunk : space_.table().overlapping(range)) {
+      for (PageRef page{chunk}; page; page = page.next()) {
+        const size_t first = std::exchange(half, half + page.range().bytes() / kOsPageBytes);
+        if (page->source == Page::Source::zeros) continue;
+        if (!page->resident() && seen.present[first] && seen.present[half - 1]) {
+          space_.residency().adopt(page, Page::State::clean);
+        }
+        if (page->resident() && !chunk->file && (seen.writable[first] || seen.writable[half - 1])) {
+          space_.make_dirty(page);
+        }
+      }
+    }
+  }
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,220 @@
+"""Jobs wait while their daemon is away, and go on under the next one."""
+
+import contextlib
+import json
+import os
+import random
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, run, start_job
+
+from pagelend.cluster import holder_of, wait_for
+
+PYTHON = "/usr/bin/python3"
+# Each line of input makes it check all that it has, and say so.
+CHECKER = """
+import hashlib, mmap, os, random, sys
+how, path = sys.argv[1:]
+with open(path, "rb", buffering=0) as file:
+    if how == "map":
+        data = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+    else:
+        data = mmap.mmap(-1, os.path.getsize(path), flags=mmap.MAP_PRIVATE)
+        file.readinto(data)
+def digest():
+    pages = random.Random(1).sample(range(0, len(data), 8192), len(data) // 8192)
+    return hashlib.sha256(b"".join(hashlib.md5(data[at : at + 8192]).digest() for at in pages))
+first = digest().hexdigest()
+print("ready", os.getpid(), flush=True)
+for line in sys.stdin:
+    print("same" if digest().hexdigest() == first else "DIFFERENT", flush=True)
+"""
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """Its jobs wait for as long as a busy machine may need to start a daemon."""
+    return start_cluster(4, memory="32M", disk="none", net_delay=0, restart_wait="5m")
+
+
+@pytest.fixture
+def index(work):
+    path = work / "index"
+    path.write_bytes(random.Random(1).randbytes(48 * MIB))
+    return path
+
+
+def replace_daemon(cluster, number=signal.SIGKILL):
+    cluster.kill_daemon(0, number)
+    cluster.restart(0)
+
+
+def start_checker(cluster, how, index):
+    return start_job(cluster, [PYTHON, "-c", CHECKER, how, index])[0]
+
+
+def check(job):
+    print(file=job.stdin, flush=True)
+    return job.stdout.readline()
+
+
+def finish(job):
+    output, errors = job.communicate(timeout=TIMEOUT)
+    assert (job.returncode, output, errors) == (0, "", "")
+
+
+def test_a_job_that_was_never_paged_out_runs_on_without_a_daemon(cluster):
+    job, _ = start_job(cluster, ["sh", "-c", "echo ready $$; read a; echo $a; read b; /bin/echo $b"])
+    cluster.kill_daemon(0)
+    print("away", file=job.stdin, flush=True)
+    assert job.stdout.readline() == "away\n"
+    print("back", file=job.stdin, flush=True)
+    cluster.restart(0)
+    assert job.communicate(timeout=TIMEOUT) == ("back\n", "") and job.returncode == 0
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL, signal.SIGSEGV])
+@pytest.mark.parametrize("how", ["read", "map"])
+def test_a_job_keeps_its_lent_pages(start_cluster, index, number, how):
+    # Leases last two and a half epochs.
+    options = {"memory": "32M", "disk": "none", "epoch": "5s", "restart_wait": "5m"}
+    cluster = start_cluster(4, **options)
+    job = start_checker(cluster, how, index)
+    assert check(job) == "same\n"
+    for _ in range(2):
+        replace_daemon(cluster, number)
+        assert check(job) == "same\n"
+        faults = cluster.nodes()[0]["faults"]
+        assert faults["remote"] > 2000 and faults["disk"] < faults["remote"] / 4
+    finish(job)
+
+
+@pytest.mark.parametrize("how", ["read", "map"])
+def test_jobs_go_on_sharing_a_sealed_index(cluster, index, how):
+    cluster.call("seal", index)
+    jobs = [start_checker(cluster, how, index) for _ in range(2)]
+
+    def both_map_an_image():
+        assert [check(job) for job in jobs] == ["same\n"] * 2
+        links = run(["readlink", *Path(f"/proc/{cluster.daemon(0)}/fd").iterdir()]).stdout
+        return "pagelend-image" in links
+
+    wait_for(both_map_an_image, "an image", TIMEOUT)
+    index.rename(index.with_name("renamed"))
+    for _ in range(2):
+        replace_daemon(cluster, signal.SIGTERM)
+        assert both_map_an_image()
+    for job in jobs:
+        finish(job)
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_random_memory_calls_through_kills(cluster, built_program, work, ordinary_user, seed):
+    command = [copy_job_program(built_program, work, "memory_model"), seed, 2 * seed, 1000 // seed]
+    plain = run(command, **ordinary_user)
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    job = subprocess.Popen(cluster.job(0, command, work / "report"), **pipes, **ordinary_user)
+    wait_for(lambda: cluster.nodes()[0]["faults"]["remote"], "the job to be paged", TIMEOUT)
+    pauses = random.Random(seed)
+    for _ in range(30):
+        replace_daemon(cluster)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            job.wait(pauses.uniform(0, 0.1))
+    assert job.communicate(timeout=TIMEOUT) == (plain.stdout, "") and job.returncode == 0
+    assert json.loads((work / "report").read_text())["takeovers"] > 0
+
+
+def test_a_stopped_job_is_taken_over(cluster, index):
+    job, pid = start_job(cluster, [PYTHON, "-c", CHECKER, "read", index])
+    os.kill(pid, signal.SIGSTOP)
+    for _ in range(2):
+        replace_daemon(cluster)
+    os.kill(pid, signal.SIGCONT)
+    assert check(job) == "same\n"
+    finish(job)
+
+
+def test_a_job_ends_if_no_daemon_comes_in_time(start_cluster, scenarios):
+    cluster = start_cluster(2, memory="16M", disk="none", restart_wait="2s")
+    job, _ = start_job(cluster, [scenarios, "keep_checking"])
+    holder, killed = holder_of(cluster.daemon(0)), time.monotonic()
+    cluster.kill_daemon(0)
+    assert job.wait(TIMEOUT) == 125 and time.monotonic() - killed >= 2
+    errors = job.stderr.read()
+    assert "daemon has stopped" in errors and "does not hold" not in errors
+    wait_for(lambda: is_gone(holder), "the holder to leave")
+
+
+@pytest.mark.parametrize("way", ["no wait", "no holder"])
+def test_a_job_that_nobody_holds_ends_at_once(start_cluster, scenarios, way):
+    wait = "0" if way == "no wait" else "1h"
+    cluster = start_cluster(2, memory="16M", disk="none", restart_wait=wait)
+    job, _ = start_job(cluster, [scenarios, "keep_checking"])
+    if way == "no holder":
+        os.kill(holder_of(cluster.daemon(0)), signal.SIGKILL)
+        wait_for(lambda: "holder has been killed" in cluster.log(0), "the daemon to notice")
+    cluster.kill_daemon(0)
+    assert job.wait(TIMEOUT) == 125 and "daemon has stopped" in job.stderr.read()
+    cluster.restart(0)
+
+
+@pytest.mark.parametrize("change", ["writer", "emptied"])
+def test_only_the_job_whose_file_has_changed_is_ended(cluster, index, work, change):
+    job = start_checker(cluster, "map", index)
+    (work / "other").write_bytes(index.read_bytes())
+    other = start_checker(cluster, "map", work / "other")
+    cluster.kill_daemon(0)
+    with contextlib.suppress(BlockingIOError):
+        os.close(os.open(index, os.O_WRONLY | os.O_NONBLOCK if change == "writer" else os.O_TRUNC))
+    cluster.restart(0)
+    assert job.wait(TIMEOUT) == 125
+    assert f"cannot take it over: {index} has got a writer" in job.stderr.read()
+    assert check(other) == "same\n"
+    finish(other)
+
+
+def test_a_writer_gets_a_file_back_from_the_next_daemon(cluster, index):
+    job = start_checker(cluster, "map", index)
+    replace_daemon(cluster)
+    with open(index, "r+b") as file:
+        file.write(b"new")
+    assert check(job) == "DIFFERENT\n"
+    assert job.communicate(timeout=TIMEOUT)[0] == "" and job.returncode == 0
+
+
+def test_a_failed_start_leaves_the_jobs_waiting(cluster, index):
+    job = start_checker(cluster, "read", index)
+    cluster.kill_daemon(0)
+    (cluster.dir / "key").rename(cluster.dir / "away")
+    with pytest.raises(RuntimeError, match="did not start"):
+        cluster.restart(0)
+    (cluster.dir / "away").rename(cluster.dir / "key")
+    cluster.restart(0)
+    assert check(job) == "same\n"
+    finish(job)
+
+
+def test_the_holder_leaves_with_a_daemon_that_has_no_jobs(cluster):
+    for number in (signal.SIGTERM, signal.SIGKILL):
+        holder = holder_of(cluster.daemon(0))
+        cluster.kill_daemon(0, number)
+        wait_for(lambda: is_gone(holder), "the holder to leave")
+        cluster.restart(0)
+
+
+def test_users_cannot_reach_the_holder(cluster, index, ordinary_user):
+    if os.geteuid() != 0:
+        pytest.skip("it takes two users")
+    job = start_checker(cluster, "read", index)
+    holder, socket = holder_of(cluster.daemon(0)), cluster.dir / "node0" / "run" / "holder.sock"
+    cluster.kill_daemon(0)
+    connect = "import socket, sys; socket.socket(1, socket.SOCK_SEQPACKET).connect(sys.argv[1])"
+    assert "PermissionError" in run([PYTHON, "-c", connect, socket], **ordinary_user).stderr
+    assert run(["ls", f"/proc/{holder}/fd"], **ordinary_user).returncode != 0
+    cluster.restart(0)
+    assert check(job) == "same\n"
+    finish(job)
