@@ -64,14 +64,14 @@ def memory_files(pids: Iterable[int]) -> list[tuple[str, int]]:
 
 
 def page_data_bytes(pids: Iterable[int]) -> int:
-    """What the processes have resident, beyond each one's allowance for code and tables. Shared
-    memory counts once, and so do the pages of a memfd that nobody maps."""
+    """What the processes have resident, beyond each one's allowance for code and tables. Files
+    and shared memory count in proportion, and the pages of a memfd that nobody maps count once."""
     spaces = address_spaces(pids)
     total = mapped = 0
     for pid in spaces:
-        shared, own = sizes(pid, "smaps_rollup")["Pss_Shmem"], sizes(pid, "status")
-        total += max(0, own["RssAnon"] + own["RssFile"] + shared - CODE_AND_TABLES)
-        mapped += shared
+        has = sizes(pid, "smaps_rollup")
+        total += max(0, has["Anonymous"] + has["Pss_File"] + has["Pss_Shmem"] - CODE_AND_TABLES)
+        mapped += has["Pss_Shmem"]
     return total + max(0, sum(size for _, size in memory_files(spaces)) - mapped)
 
 
