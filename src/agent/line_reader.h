@@ -5,24 +5,32 @@
 
 namespace pagelend::agent {
 
-/// What the stubs read through. It is plain static memory, which a forked child inherits.
-struct LineReader {
-  struct Barred {
+/// Memory that the program has protected at some time. It only grows.
+struct Barred {
+  struct Entry {
     std::atomic<uintptr_t> start;
     std::atomic<uintptr_t> end;
   };
 
+  void add(Range range);
+  bool overlaps(Range range) const;
+
+  /// Beyond the array's size, everything is barred.
+  std::atomic<size_t> count;
+  std::array<Entry, 64> entries;
+};
+
+/// What the stubs read through. It is plain static memory, which a forked child inherits.
+struct LineReader {
   std::atomic<uint32_t>& is_mapped() const { return at<std::atomic<uint32_t>>(Layout::kOwnPage); }
   lines::Seats& seats() const { return at<lines::Seats>(Layout::kSeats); }
   const lines::Window& window() const { return at<lines::Window>(Layout::kWindow); }
-  bool bars(Range range) const;
 
   /// The start of the reserved addresses, or 0. They are never given back, since a thread may be
   /// inside a stub.
   std::atomic<uintptr_t> base;
-  /// Beyond the array's size, everything is barred.
-  std::atomic<size_t> barred_count;
-  std::array<Barred, 64> barred;
+  Barred unreadable;
+  Barred unwritable;
 
  private:
   using Layout = lines::Layout;
@@ -34,8 +42,9 @@ struct LineReader {
 };
 extern constinit LineReader line_reader;  // NOLINT(*-dynamic-static-initializers)
 
-/// Stubs call this for a load of absent memory. It gives the load's bytes, or false if the thread
-/// must take the ordinary fault. It changes no vector register, and may be interrupted anywhere.
-bool read_from_lines(lines::StubFrame& frame, uintptr_t address, size_t bytes);
+/// Stubs call this for absent memory. It gives the operand's bytes, or false if the thread must
+/// take the ordinary fault. At the end of a store it takes them, or gives false if the store must
+/// start again. It changes no vector register, and may be interrupted anywhere.
+bool use_lines(lines::StubFrame& frame, uintptr_t address, size_t bytes, lines::Access access);
 
 }  // namespace pagelend::agent

@@ -90,13 +90,6 @@ bool map_stub(uintptr_t address) {
              kAnonymous | MAP_FIXED_NOREPLACE, -1, 0) == static_cast<long>(address);
 }
 
-void bar_lines(Range range) {
-  const size_t place = line_reader.barred_count++;
-  if (place >= line_reader.barred.size()) return;
-  line_reader.barred[place].start = range.start;
-  line_reader.barred[place].end = range.end;
-}
-
 bool has_patch_in(Range range) {
   return is_mapped() &&
          std::ranges::any_of(line_reader.window().known_patches(), [&](const lines::Patch& patch) {
@@ -130,17 +123,20 @@ bool serve_lines(const Link& link, const Link::Received& request) {
   }
   sys(SYS_close, request.fd);
   link.send({.kind = Kind::lines_mapped,
-             .process = reinterpret_cast<uintptr_t>(&read_from_lines),
+             .process = reinterpret_cast<uintptr_t>(&use_lines),
              .number = done ? line_reader.base.load() : 0});
   return true;
 }
 
 void move_barred_lines(Range from, Range to) {
-  if (from.start != to.start && line_reader.bars(from)) bar_lines(to);
+  for (Barred* barred : {&line_reader.unreadable, &line_reader.unwritable}) {
+    if (from.start != to.start && barred->overlaps(from)) barred->add(to);
+  }
 }
 
 void prepare_lines_for(Range range, int protection, int key) {
-  if ((protection & PROT_READ) == 0 || key != -1) bar_lines(range);
+  if ((protection & PROT_READ) == 0 || key != -1) line_reader.unreadable.add(range);
+  if ((protection & PROT_WRITE) == 0) line_reader.unwritable.add(range);
   if ((protection & PROT_EXEC) != 0 || has_patch_in(range)) end_lines();
 }
 

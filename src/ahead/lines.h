@@ -20,6 +20,8 @@ struct PatchedLoad {
   uint64_t end = 0;
   /// Where the process has its window, with the lines that have been fetched.
   uint64_t window = 0;
+  /// It writes its lines too.
+  bool is_store = false;
 
   bool covers(uint64_t data) const { return data - start < end - start; }
 };

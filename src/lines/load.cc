@@ -18,6 +18,15 @@ constexpr ZydisMnemonic kMovable[] = {
     ZYDIS_MNEMONIC_VMOVQ,   ZYDIS_MNEMONIC_VMOVSS, ZYDIS_MNEMONIC_VMOVSD, ZYDIS_MNEMONIC_VMOVDQU,
     ZYDIS_MNEMONIC_VMOVUPS, ZYDIS_MNEMONIC_VMOVUPD};
 
+/// Each changes nothing but its operand, general registers and flags, so a stub can take it back.
+constexpr ZydisMnemonic kStores[] = {
+    ZYDIS_MNEMONIC_MOV,     ZYDIS_MNEMONIC_ADD,   ZYDIS_MNEMONIC_ADC,   ZYDIS_MNEMONIC_SUB,
+    ZYDIS_MNEMONIC_SBB,     ZYDIS_MNEMONIC_AND,   ZYDIS_MNEMONIC_OR,    ZYDIS_MNEMONIC_XOR,
+    ZYDIS_MNEMONIC_INC,     ZYDIS_MNEMONIC_DEC,   ZYDIS_MNEMONIC_XCHG,  ZYDIS_MNEMONIC_XADD,
+    ZYDIS_MNEMONIC_CMPXCHG, ZYDIS_MNEMONIC_MOVD,  ZYDIS_MNEMONIC_MOVQ,  ZYDIS_MNEMONIC_MOVSS,
+    ZYDIS_MNEMONIC_MOVSD,   ZYDIS_MNEMONIC_VMOVD, ZYDIS_MNEMONIC_VMOVQ, ZYDIS_MNEMONIC_VMOVSS,
+    ZYDIS_MNEMONIC_VMOVSD};
+
 /// The prefix for the cs segment, which changes nothing about a jump.
 constexpr uint8_t kIdlePrefix = 0x2e;
 constexpr uint8_t kJumpOpcode = 0xe9;
@@ -31,13 +40,13 @@ bool is_plain_pointer(ZydisRegister name) {
          (ZydisRegisterGetClass(name) == ZYDIS_REGCLASS_GPR64 && !is_stack_pointer(name));
 }
 
-bool is_plain_read(const ZydisDecodedOperand& operand) {
+bool is_plain_memory(const ZydisDecodedOperand& operand) {
   const auto& memory = operand.mem;
-  return memory.type == ZYDIS_MEMOP_TYPE_MEM && operand.actions == ZYDIS_OPERAND_ACTION_READ &&
+  return memory.type == ZYDIS_MEMOP_TYPE_MEM &&
          operand.visibility == ZYDIS_OPERAND_VISIBILITY_EXPLICIT &&
-         operand.size <= 8 * StubFrame::kMaxOperandBytes && memory.base != ZYDIS_REGISTER_NONE &&
-         is_plain_pointer(memory.base) && is_plain_pointer(memory.index) &&
-         memory.segment != ZYDIS_REGISTER_FS && memory.segment != ZYDIS_REGISTER_GS;
+         memory.base != ZYDIS_REGISTER_NONE && is_plain_pointer(memory.base) &&
+         is_plain_pointer(memory.index) && memory.segment != ZYDIS_REGISTER_FS &&
+         memory.segment != ZYDIS_REGISTER_GS;
 }
 
 }  // namespace
@@ -60,10 +69,13 @@ std::optional<Load> Load::decode(uint64_t address, const Code& code) {
 
 // A stub moves the stack pointer, and a mask would let the instruction skip part of its operand.
 bool Load::is_movable() const {
-  if (std::ranges::count(kMovable, info_.mnemonic) == 0 || memory_ >= info_.operand_count_visible ||
+  if (memory_ >= info_.operand_count_visible) return false;
+  const auto known = is_store() ? std::span<const ZydisMnemonic>(kStores) : kMovable;
+  const size_t most_bytes = is_store() ? Edit::kWordBytes : StubFrame::kMaxOperandBytes;
+  if (std::ranges::count(known, info_.mnemonic) == 0 || operands_[memory_].size > 8 * most_bytes ||
       (info_.encoding != ZYDIS_INSTRUCTION_ENCODING_LEGACY &&
        info_.encoding != ZYDIS_INSTRUCTION_ENCODING_VEX) ||
-      !is_plain_read(operands_[memory_])) {
+      !is_plain_memory(operands_[memory_])) {
     return false;
   }
   for (const ZydisDecodedOperand& operand : std::span(operands_).first(info_.operand_count)) {
@@ -83,7 +95,9 @@ std::vector<uint8_t> Load::from_stack() const {
     return {};
   }
   auto& memory = request.operands[memory_].mem;
-  memory = {.base = ZYDIS_REGISTER_RSP, .size = memory.size};
+  memory = {.base = ZYDIS_REGISTER_RSP,
+            .displacement = offsetof(StubFrame, operand),
+            .size = memory.size};
   request.prefixes = 0;
   std::vector<uint8_t> bytes(ZYDIS_MAX_INSTRUCTION_LENGTH);
   ZyanUSize length = bytes.size();

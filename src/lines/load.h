@@ -10,7 +10,8 @@
 
 namespace pagelend::lines {
 
-/// An instruction that reads one small operand from memory, and can do so from another place.
+/// An instruction that reads one small operand from memory, and can do so from another place. A
+/// *store* is one that writes its operand, of at most a word, and perhaps reads it first.
 class Load {
  public:
   /// Enough of the code at an address for `decode`.
@@ -28,7 +29,7 @@ class Load {
     /// The address of its plain copy of the load.
     uint64_t fallback;
   };
-  /// The addresses, in the process, of its Window and of the agent's `read_from_lines`.
+  /// The addresses, in the process, of its Window and of the agent's `use_lines`.
   struct Agent {
     uint64_t window;
     uint64_t reader;
@@ -38,6 +39,9 @@ class Load {
   static std::optional<Load> decode(uint64_t address, const Code& code);
 
   uint64_t address() const { return address_; }
+  bool is_store() const {
+    return (operands_[memory_].actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) != 0;
+  }
   const Code& code() const { return code_; }
   /// The bytes on which a patch depends, whichever jump it is.
   job::Range span() const { return {address_, address_ + Patch{.length = info_.length}.span()}; }
@@ -54,7 +58,8 @@ class Load {
 
   Load() = default;
   bool is_movable() const;
-  /// The same instruction with its operand at the top of the stack. Empty if there is none.
+  /// The same instruction with its operand in a StubFrame at the top of the stack. Empty if there
+  /// is none.
   std::vector<uint8_t> from_stack() const;
 
   uint64_t address_ = 0;

@@ -56,7 +56,8 @@ SharedWindow::SharedWindow(size_t lines)
     : window_(sizeof(Window), F_SEAL_FUTURE_WRITE),
       seats_(sizeof(Seats), 0),
       ways_(lines, std::random_device()() % kTurns),
-      orders_(lines / kWays) {
+      orders_(lines / kWays),
+      extras_(lines) {
   // The sets start with different ways, since the use of the first is taken as a sample.
   for (size_t set = 0; set < orders_.size(); ++set) {
     orders_[set] = std::rotl(0x76543210U, static_cast<int>(set % kWays * 4));
@@ -131,6 +132,12 @@ void SharedWindow::expect_place(uint64_t line) const {
   __builtin_prefetch(&ways_[set + kWays - 1]);
   __builtin_prefetch(&orders_[set / kWays]);
   prefetch_for_writing(&window().cache.tags[set]);
+  if (editable_ == 0) return;
+  const size_t oldest = set + (orders_[set / kWays] >> 28U);
+  prefetch_for_writing(&seats().edits[oldest]);
+  for (size_t offset = 0; offset < kLineBytes; offset += 64) {
+    __builtin_prefetch(&window().cache.bytes[oldest][offset]);
+  }
 }
 
 void SharedWindow::expect_fill(Ticket ticket) const {
@@ -148,13 +155,59 @@ void SharedWindow::fill(Ticket ticket, Bytes bytes) {
   if (!way || cache.tags[*way].load(std::memory_order_relaxed) != 0) return;
   PL_CHECK(bytes.size() == kLineBytes);
   std::atomic_thread_fence(std::memory_order_release);
-  std::memcpy(cache.bytes[*way].data(), bytes.data(), kLineBytes);
+  for (size_t at = 0; at < kLineBytes; at += kPresetBytes) {
+    if ((extras_[*way].preset >> at / kPresetBytes & 1U) != 0) continue;
+    std::memcpy(&cache.bytes[*way][at], &bytes[at], kPresetBytes);
+  }
   cache.tags[*way].store(ways_[*way], std::memory_order_release);
 }
 
 void SharedWindow::cancel(Ticket ticket) {
   const std::optional<size_t> way = way_for(ticket);
   if (way && window().cache.tags[*way] == 0) empty(*way);
+}
+
+void SharedWindow::preset(Ticket ticket, uint8_t parts, Bytes bytes) {
+  const size_t way = way_for(ticket).value();
+  extras_[way].preset |= parts;
+  std::atomic_thread_fence(std::memory_order_release);
+  for (; parts != 0; parts &= parts - 1, bytes = bytes.subspan(kPresetBytes)) {
+    std::memcpy(&window().cache.bytes[way][std::countr_zero(parts) * kPresetBytes], bytes.data(),
+                kPresetBytes);
+  }
+}
+
+// No thread looks at the edits before `fill` has set the tag.
+void SharedWindow::open_edits(Ticket ticket) {
+  const size_t way = way_for(ticket).value();
+  if (!takes_edits() || std::exchange(extras_[way].is_editable, true)) return;
+  ++editable_;
+  for (Edit& edit : seats().edits[way]) {
+    edit.head.store(Edit::blank(ways_[way], LineCache::kTurnBits), std::memory_order_relaxed);
+  }
+}
+
+bool SharedWindow::drop_editable(size_t count) {
+  for (; editable_ > 0 && count > 0; hand_ = (hand_ + 1) % lines()) {
+    if (!extras_[hand_].is_editable) continue;
+    empty(hand_);
+    --count;
+  }
+  return editable_ > 0;
+}
+
+// A thread reaches an edit only past used ones, so those after the first unused need no seal.
+void SharedWindow::collect_edits(size_t way) {
+  const std::array<std::byte, kLineBytes>& before = window().cache.bytes[way];
+  std::array<std::byte, kLineBytes> after = before;
+  for (Edit& edit : seats().edits[way]) {
+    const uint64_t head = edit.head.fetch_add(Edit::kSealed);
+    if ((head & Edit::kUsed) == 0) break;
+    const uint64_t value = edit.value;
+    std::memcpy(&after[(head & Edit::kPlaceMask) * sizeof value], &value, sizeof value);
+  }
+  if (std::memcmp(after.data(), before.data(), kLineBytes) == 0) return;
+  edited(line_of(ways_[way]) << kLineBits, before, after);
 }
 
 std::optional<size_t> SharedWindow::way_of(uint64_t line) const {
@@ -181,7 +234,14 @@ void SharedWindow::use(size_t way) {
 }
 
 void SharedWindow::empty(size_t way) {
-  window().cache.tags[way].store(0, std::memory_order_release);
+  std::atomic<uint64_t>& tag = window().cache.tags[way];
+  const bool was_filled = tag.load(std::memory_order_relaxed) != 0;
+  tag.store(0, std::memory_order_release);
+  if (std::exchange(extras_[way], {}).is_editable) {
+    --editable_;
+    if (was_filled) collect_edits(way);
+    seats().edits[way][0].head.store(0, std::memory_order_release);
+  }
   ways_[way] %= kTurns;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -61,6 +62,21 @@ class SharedWindow {
   void fill(Ticket ticket, Bytes bytes);
   void cancel(Ticket ticket);
 
+  /// These two are for a ticket that is not yet filled. The first gives parts of the line that
+  /// `fill` must leave alone: a bit for each kPresetBytes, and those parts in a row. Parts that
+  /// were preset before stay so, since the answer to an earlier request may still come.
+  void preset(Ticket ticket, uint8_t parts, Bytes bytes);
+  static constexpr size_t kPresetBytes = kLineBytes / 8;
+  /// Lets the process write in the line, if the window takes edits.
+  void open_edits(Ticket ticket);
+  /// From now on it does.
+  void take_edits() { window().cache.takes_edits = 1; }
+  bool takes_edits() const { return window().cache.takes_edits != 0; }
+  /// Hears of each line that has been written, as it is dropped. It must not use the window.
+  std::function<void(uint64_t address, Bytes before, Bytes after)> edited;
+  /// Drops up to this many of the lines that can be written. False if there is none left.
+  bool drop_editable(size_t count);
+
  private:
   struct SharedFile {
     SharedFile(size_t bytes, int seals);
@@ -77,6 +93,7 @@ class SharedWindow {
   std::optional<size_t> way_for(Ticket ticket) const;
   void use(size_t way);
   void empty(size_t way);
+  void collect_edits(size_t way);
   /// Gives how many of them were set.
   size_t clear_marks(Range range);
 
@@ -86,6 +103,15 @@ class SharedWindow {
   std::vector<uint64_t> ways_;
   /// For each set, its ways in order of use, four bits each, the latest lowest.
   std::vector<uint32_t> orders_;
+  /// For each way, the parts that are preset, and whether its edits are open.
+  struct Extras {
+    uint8_t preset = 0;
+    bool is_editable = false;
+  };
+  std::vector<Extras> extras_;
+  size_t editable_ = 0;
+  /// Where the search for editable lines stands.
+  size_t hand_ = 0;
   uint16_t leaves_ = 1;
 };
 

@@ -10,7 +10,6 @@ namespace {
 
 /// A function may keep this much below its stack pointer.
 constexpr int kRedZoneBytes = 128;
-constexpr int kOperandBytes = sizeof(StubFrame::operand);
 constexpr int kGeneralRegisters = 16;
 
 class StubWriter : public Xbyak::CodeGenerator {
@@ -52,35 +51,39 @@ class StubWriter : public Xbyak::CodeGenerator {
   }
 
   /// Builds a StubFrame and calls the agent. Its answer is in the zero flag.
-  void call_reader(uint64_t reader, uint64_t site) {
-    lea(rsp, ptr[rsp - kOperandBytes]);
-    pushf();
-    push(rax);
-    for (int number = kGeneralRegisters - 1; number >= 0; --number) push(Xbyak::Reg64(number));
+  void begin(Access access, uint64_t reader, uint64_t site) {
+    lea(rsp, ptr[rsp - (sizeof(StubFrame) - sizeof(Registers))]);
+    push_registers();
     lea(rsi, ptr[address()]);
     lea(rax, ptr[rsp + sizeof(StubFrame) + kRedZoneBytes]);
     mov(ptr[rsp + sizeof(uint64_t) * Xbyak::Operand::RSP], rax);
     mov(rax, site);
     mov(ptr[rsp + offsetof(Registers, rip)], rax);
     mov(rdi, rsp);
-    mov(edx, operand_.size / 8);
-    mov(rbx, rsp);
-    and_(rsp, -16);
-    cld();
-    mov(rax, reader);
-    call(rax);
-    mov(rsp, rbx);
-    test(al, al);
+    call_agent(access, reader);
   }
 
-  /// Leaves the frame's operand at the top of the stack.
-  void pop_registers() {
-    for (int number = 0; number < kGeneralRegisters; ++number) {
-      number == Xbyak::Operand::RSP ? skip(sizeof(uint64_t)) : pop(Xbyak::Reg64(number));
-    }
-    skip(sizeof(Registers::rip));
-    popf();
+  /// Has the agent keep what the store has made of the frame's operand, or else goes to `lost`.
+  void end_store(uint64_t reader, Xbyak::Label& lost) {
+    push_registers();
+    lea(rdi, ptr[rsp + sizeof(Registers)]);
+    call_agent(Access::end_store, reader);
+    jz(lost, T_NEAR);
+    load_registers();
+    skip(sizeof(Registers));
   }
+
+  /// From the Registers at the top of the stack, which stay there.
+  void load_registers() {
+    push(qword[rsp + offsetof(Registers, flags)]);
+    popf();
+    for (int number = 0; number < kGeneralRegisters; ++number) {
+      if (number != Xbyak::Operand::RSP)
+        mov(Xbyak::Reg64(number), ptr[rsp + sizeof(uint64_t) * number]);
+    }
+  }
+
+  void drop_frame() { skip(sizeof(StubFrame) + kRedZoneBytes); }
 
   void skip(size_t bytes) { lea(rsp, ptr[rsp + bytes]); }
 
@@ -90,6 +93,24 @@ class StubWriter : public Xbyak::CodeGenerator {
   }
 
  private:
+  void push_registers() {
+    pushf();
+    push(rax);
+    for (int number = kGeneralRegisters - 1; number >= 0; --number) push(Xbyak::Reg64(number));
+  }
+
+  void call_agent(Access access, uint64_t reader) {
+    mov(edx, operand_.size / 8);
+    mov(ecx, static_cast<uint32_t>(access));
+    mov(rbx, rsp);
+    and_(rsp, -16);
+    cld();
+    mov(rax, reader);
+    call(rax);
+    mov(rsp, rbx);
+    test(al, al);
+  }
+
   Xbyak::RegExp address() const {
     const auto named = [](ZydisRegister name) { return Xbyak::Reg64(name - ZYDIS_REGISTER_RAX); };
     const auto& memory = operand_.mem;
@@ -107,10 +128,13 @@ Load::Stub Load::stub(uint64_t target, Agent agent) const {
   const uint64_t next = address_ + info_.length;
   std::vector<uint8_t> bytes(job::kOsPageBytes);
   StubWriter code(bytes, target, operands_[memory_]);
+  Xbyak::Label start;
   Xbyak::Label absent;
   Xbyak::Label plain;
   Xbyak::Label refused;
+  Xbyak::Label lost;
 
+  code.L(start);
   code.check_map(agent.window + offsetof(Window, map), absent);
   code.L(plain);
   const uint64_t fallback = code.here();
@@ -119,18 +143,26 @@ Load::Stub Load::stub(uint64_t target, Agent agent) const {
 
   code.L(absent);
   code.end_check();
-  code.call_reader(agent.reader, address_);
+  code.begin(is_store() ? Access::begin_store : Access::load, agent.reader, address_);
   code.jz(refused, StubWriter::T_NEAR);
-  code.pop_registers();
+  code.load_registers();
   const std::vector<uint8_t> moved = from_stack();
   code.db(moved.data(), moved.size());
-  code.skip(kOperandBytes + kRedZoneBytes);
+  if (is_store()) code.end_store(agent.reader, lost);
+  code.drop_frame();
   code.jump_to(next);
 
   code.L(refused);
-  code.pop_registers();
-  code.skip(kOperandBytes + kRedZoneBytes);
+  code.load_registers();
+  code.drop_frame();
   code.jmp(plain, StubWriter::T_NEAR);
+
+  // Another thread has changed the word first, or the line has gone. The store starts again.
+  code.L(lost);
+  code.skip(sizeof(Registers));
+  code.load_registers();
+  code.drop_frame();
+  code.jmp(start, StubWriter::T_NEAR);
   bytes.resize(code.getSize());
   return {std::move(bytes), fallback};
 }

@@ -13,11 +13,14 @@ namespace pagelend::lines {
 namespace {
 
 /// mmap can make code that nobody has searched, and mremap can move what is unreadable.
-constexpr uint32_t kRiskyCalls[] = {SYS_mprotect, SYS_pkey_mprotect, SYS_mmap, SYS_mremap};
+constexpr uint32_t kProtecting[] = {SYS_mprotect, SYS_pkey_mprotect, SYS_mmap, SYS_mremap};
+constexpr uint32_t kForking[] = {SYS_fork, SYS_clone, SYS_clone3};
 constexpr uint8_t kSystemCall[] = {0x0f, 0x05};
 /// A function that is called must leave these as they were.
 constexpr ZydisRegister kPreserved[] = {ZYDIS_REGISTER_RBX, ZYDIS_REGISTER_RBP, ZYDIS_REGISTER_R12,
                                         ZYDIS_REGISTER_R13, ZYDIS_REGISTER_R14, ZYDIS_REGISTER_R15};
+
+using Numbers = std::span<const uint32_t>;
 
 ZydisRegister whole(ZydisRegister name) {
   return ZydisRegisterGetLargestEnclosing(ZYDIS_MACHINE_MODE_LONG_64, name);
@@ -59,8 +62,8 @@ class Flow {
   bool has_junk_in(size_t start, size_t end) const {
     return junk_.lower_bound(start) != junk_.lower_bound(end);
   }
-  bool is_risky_call(size_t at) const {
-    return has_instruction(at) && may_be_risky({at, ZYDIS_REGISTER_RAX});
+  bool is_risky_call(size_t at, Numbers risky) const {
+    return has_instruction(at) && may_be_risky({at, ZYDIS_REGISTER_RAX}, risky);
   }
 
  private:
@@ -83,7 +86,7 @@ class Flow {
   }
 
   // An instruction to which no way leads starts a function, or is reached from afar.
-  bool may_be_risky(Question question) const {
+  bool may_be_risky(Question question, Numbers risky) const {
     std::set<Question> asked;
     for (std::vector<Question> open{question}; !open.empty();) {
       const auto [at, name] = open.back();
@@ -100,7 +103,7 @@ class Flow {
           open.emplace_back(way->second, name);
         } else if (is_move && source.type == ZYDIS_OPERAND_TYPE_REGISTER) {
           open.emplace_back(way->second, whole(source.reg.value));
-        } else if (is_move ? !is_harmless(source) : !is_clearing(before)) {
+        } else if (is_move ? !is_harmless(source, risky) : !is_clearing(before)) {
           return true;
         }
       }
@@ -108,9 +111,9 @@ class Flow {
     return false;
   }
 
-  static bool is_harmless(const ZydisDecodedOperand& number) {
+  static bool is_harmless(const ZydisDecodedOperand& number, Numbers risky) {
     return number.type == ZYDIS_OPERAND_TYPE_IMMEDIATE &&
-           std::ranges::count(kRiskyCalls, static_cast<uint32_t>(number.imm.value.u)) == 0;
+           std::ranges::count(risky, static_cast<uint32_t>(number.imm.value.u)) == 0;
   }
 
   static bool is_clearing(const Instruction& instruction) {
@@ -137,7 +140,8 @@ bool starts_instruction(std::span<const uint8_t> code, size_t at) {
 
 }  // namespace
 
-bool may_change_protections(std::span<const uint8_t> code, std::span<const uint8_t> part) {
+bool may_make(Calls calls, std::span<const uint8_t> code, std::span<const uint8_t> part) {
+  const Numbers risky = calls == Calls::protecting ? Numbers(kProtecting) : kForking;
   const size_t end = part.data() - code.data() + part.size();
   for (size_t at = end - part.size(); at < end; ++at) {
     const void* found = memmem(&code[at], code.size() - at, kSystemCall, sizeof kSystemCall);
@@ -146,7 +150,7 @@ bool may_change_protections(std::span<const uint8_t> code, std::span<const uint8
     if (!starts_instruction(code, at)) continue;
     const size_t start = at - std::min(at, kSystemCallReach);
     const size_t bytes = std::min(code.size(), at + kSystemCallReach) - start;
-    if (Flow(code.subspan(start, bytes)).is_risky_call(at - start)) return true;
+    if (Flow(code.subspan(start, bytes)).is_risky_call(at - start, risky)) return true;
   }
   return false;
 }

@@ -9,8 +9,11 @@ namespace pagelend::lines {
 /// How much of the code on each side of a `syscall` instruction is searched for the call's number.
 inline constexpr size_t kSystemCallReach = 4096;
 
-/// Whether a `syscall` instruction that starts in `part` of `code` may protect, map or move memory.
+/// System calls that the agent must see. `protecting` ones protect, map or move memory.
+enum class Calls : uint8_t { protecting, forking };
+
+/// Whether a `syscall` instruction that starts in `part` of `code` may make one of these calls.
 /// It may unless every way to it is seen to load the number of some other call.
-bool may_change_protections(std::span<const uint8_t> code, std::span<const uint8_t> part);
+bool may_make(Calls calls, std::span<const uint8_t> code, std::span<const uint8_t> part);
 
 }  // namespace pagelend::lines

@@ -12,7 +12,7 @@ constexpr uint64_t kLeastPagesASecond = 1000;
 /// It takes several threads to stall this often. With fewer the pager keeps up, and a page takes
 /// little longer than a line, and stays. Lines then pay only if scouts multiply the pace.
 constexpr uint64_t kBusyStallsASecond = 12000;
-/// Pages that are written must come whole anyway.
+/// A process that writes more of its pages gains nothing until its stores are patched too.
 constexpr uint64_t kPagesForEachWritten = 4;
 constexpr Duration kJudgedOver = 200ms;
 /// That is time to ride out a lender's death.
@@ -42,8 +42,10 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
     sum_.lines += activity.lines;
     if (now - since_ >= kJudgedOver && !judge(now)) return Step::end;
     const bool still_faults = reaches(activity.stalls, kStallsForMore, kReviewInterval);
-    return still_faults && (insists || was_busy() || has_paid_) && may_survey ? Step::survey
-                                                                              : Step::wait;
+    const bool writes = activity.written_pages * kPagesForEachWritten > activity.pages;
+    return still_faults && (insists || was_busy() || has_paid_ || writes) && may_survey
+               ? Step::survey
+               : Step::wait;
   }
   const uint64_t scattered =
       std::min({activity.pages, activity.remote_pages, activity.stalls + activity.scouted_pages});
@@ -51,8 +53,7 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
   stall_pace_ += (static_cast<double>(activity.stalls) - stall_pace_) / kMemory;
   const bool misses_often = reaches(std::min(scattered, static_cast<uint64_t>(pace_)),
                                     kLeastPagesASecond, kReviewInterval);
-  const bool mostly_reads = activity.written_pages * kPagesForEachWritten < scattered;
-  const bool is_promising = insists ? scattered > 0 : misses_often && mostly_reads;
+  const bool is_promising = insists ? scattered > 0 : misses_often;
   return is_promising && may_survey ? Step::survey : Step::wait;
 }
 

@@ -10,6 +10,8 @@
 #include <cstdint>
 #include <span>
 
+#include "lines/edit.h"
+
 namespace pagelend::lines {
 
 /// The name of the files that hold a Window and Seats.
@@ -62,6 +64,8 @@ struct LineCache {
 
   /// A power of two.
   alignas(64) std::atomic<uint32_t> lines;
+  /// Once it is 1, a line is its bytes here with its edits in the Seats on top.
+  std::atomic<uint32_t> takes_edits;
   alignas(64) std::array<std::atomic<uint64_t>, kMaxLines> tags;
   /// Readers copy whole words, and so may read a little of the line after the last.
   alignas(4096) std::array<std::array<std::byte, kLineBytes>, kMaxLines + 1> bytes;
@@ -113,7 +117,17 @@ struct StubFrame {
 
   Registers registers;
   std::array<std::byte, kMaxOperandBytes + sizeof(uint64_t)> operand;
+
+  /// For a store, the agent keeps here what it found when it gave the operand.
+  Edit* edit;
+  uint64_t head;
+  uint64_t value;
+  uint64_t word;
+  uint64_t address;
 };
+
+/// Why a stub calls the agent. A store runs on its operand between two calls.
+enum class Access : uint8_t { load, begin_store, end_store };
 
 /// Where one thread asks for a line. Everything here is a hint.
 struct Seat {
@@ -142,6 +156,9 @@ struct Seats {
   alignas(64) std::atomic<uint64_t> lines_used;
   /// The low bits of the tag that was last counted for each set.
   alignas(64) std::array<std::atomic<uint16_t>, LineCache::kMaxLines / LineCache::kWays> counted;
+
+  /// For each way. They can change only this process's own memory.
+  alignas(4096) std::array<std::array<Edit, Edit::kOfLine>, LineCache::kMaxLines> edits;
 };
 
 /// Where these lie in a process, from the address that its agent has reserved for them.

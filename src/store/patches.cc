@@ -1,12 +1,19 @@
 #include "store/patches.h"
 
+#include <bit>
 #include <cstring>
+
+#include "core/base/check.h"
 
 namespace pagelend {
 namespace {
 
 /// A patch costs its size in memory for as long as its page is away. A third of a page is the most.
 constexpr size_t kMaxBlocks = 84;
+constexpr size_t kBlocksInLine = kLineBytes / kBlockBytes;
+/// All lines of a page may be amended after its patch has reached that size.
+constexpr size_t kMaxAmendedBlocks =
+    kMaxBlocks + kPageBytes / kLineBytes * Patches::kMaxAmendedInLine;
 /// A sketch takes a 28th of a page, so pages are watched only while this share of them pay.
 constexpr double kLeastPaid = 0.25;
 constexpr double kOutcomesRecalled = 128;
@@ -30,6 +37,11 @@ void for_each_block(const Blocks& blocks, Visit visit) {
   for (size_t at = blocks._Find_first(); at < blocks.size(); at = blocks._Find_next(at)) {
     visit(at * kBlockBytes);
   }
+}
+
+/// How many of the blocks lie before this offset in the page.
+size_t count_before(const Blocks& blocks, size_t offset) {
+  return (blocks << (blocks.size() - offset / kBlockBytes)).count();
 }
 
 /// Gives up once there are more than `most`.
@@ -122,7 +134,63 @@ std::optional<Patches::Slot> Patches::store_changes(Slot before, Bytes page, Age
   return blocks.none() ? base : add(base, {blocks, now.mac}, page);
 }
 
+Patches::PatchHeader Patches::header_of(Bytes patch) {
+  return patch.empty() ? PatchHeader{.mac_is_relative = true} : read_record<PatchHeader>(patch);
+}
+
+Patches::Line Patches::line_of(Slot slot, size_t line) {
+  const Bytes patch = patches_.find(slot);
+  const Blocks blocks = header_of(patch).blocks;
+  Line parts{.base = base_of(slot), .may_amend = blocks.count() < most_blocks()};
+  for (size_t block = 0; block < kBlocksInLine; ++block) {
+    if (blocks[line * kBlocksInLine + block]) parts.blocks |= 1U << block;
+  }
+  if (parts.blocks == 0) return parts;
+  parts.bytes =
+      patch.subspan(sizeof(PatchHeader) + count_before(blocks, line * kLineBytes) * kBlockBytes,
+                    std::popcount(parts.blocks) * kBlockBytes);
+  return parts;
+}
+
+Patches::Slot Patches::amend(Slot slot, size_t offset, Bytes before, Bytes after) {
+  const Bytes old = patches_.find(slot);
+  PatchHeader header = header_of(old);
+  const Bytes kept =
+      old.empty() ? old : old.subspan(sizeof header, header.blocks.count() * kBlockBytes);
+  const size_t head = count_before(header.blocks, offset) * kBlockBytes;
+  const size_t tail = count_before(header.blocks, offset + kLineBytes) * kBlockBytes;
+  for (size_t at = 0; at < kLineBytes; at += kBlockBytes) {
+    if (std::memcmp(&before[at], &after[at], kBlockBytes) == 0) continue;
+    header.blocks.set((offset + at) / kBlockBytes);
+    header.mac ^= sketcher().mac_of_block(offset + at, &before[at]) ^
+                  sketcher().mac_of_block(offset + at, &after[at]);
+  }
+  PL_CHECK(header.blocks.count() <= kMaxAmendedBlocks);
+
+  std::array<std::byte, sizeof header + kMaxAmendedBlocks * kBlockBytes>
+      patch;  // NOLINT(*-member-init)
+  std::memcpy(patch.data(), &header, sizeof header);
+  std::byte* end = std::copy_n(kept.data(), head, &patch[sizeof header]);
+  for (size_t at = 0; at < kLineBytes; at += kBlockBytes) {
+    if (header.blocks[(offset + at) / kBlockBytes]) end = std::copy_n(&after[at], kBlockBytes, end);
+  }
+  end = std::copy_n(kept.data() + tail, kept.size() - tail, end);
+  const Slot base = base_of(slot);
+  if (base != kZeros) scratch_.retain(base);
+  return add(base, {patch.data(), end});
+}
+
 Patches::Slot Patches::add(Slot base, const PatchHeader& header, Bytes page) {
+  std::array<std::byte, sizeof header + kMaxBlocks * kBlockBytes> patch;  // NOLINT(*-member-init)
+  std::memcpy(patch.data(), &header, sizeof header);
+  size_t bytes = sizeof header;
+  for_each_block(header.blocks, [&](size_t offset) {
+    std::memcpy(&patch[std::exchange(bytes, bytes + kBlockBytes)], &page[offset], kBlockBytes);
+  });
+  return add(base, std::span(patch).first(bytes));
+}
+
+Patches::Slot Patches::add(Slot base, Bytes patch) {
   if (free_slots_.empty()) {
     free_slots_.push_back(kFirstSlot + static_cast<Slot>(entries_.size()));
     entries_.emplace_back();
@@ -131,13 +199,7 @@ Patches::Slot Patches::add(Slot base, const PatchHeader& header, Bytes page) {
   free_slots_.pop_back();
   entry_of(slot) = {base, 1, pool_.evictions_};
   bases_.set(slot - kFirstSlot, base);
-  std::array<std::byte, sizeof header + kMaxBlocks * kBlockBytes> patch;  // NOLINT(*-member-init)
-  std::memcpy(patch.data(), &header, sizeof header);
-  size_t bytes = sizeof header;
-  for_each_block(header.blocks, [&](size_t offset) {
-    std::memcpy(&patch[std::exchange(bytes, bytes + kBlockBytes)], &page[offset], kBlockBytes);
-  });
-  patches_.put(slot, std::span(patch).first(bytes));
+  patches_.put(slot, patch);
   settle();
   return slot;
 }
@@ -211,7 +273,8 @@ void Patches::rebuild(Slot slot, Slot base, Fetched fetched, const FetchDone& do
     std::memcpy(&page[offset], std::exchange(next, next + kBlockBytes), kBlockBytes);
   });
   const Sketcher::Result rebuilt = sketch(page);
-  if (rebuilt.mac != header.mac) return done({.outcome = Outcome::damaged});
+  const uint64_t mac = header.mac ^ (header.mac_is_relative ? sketch(fetched.bytes).mac : 0);
+  if (rebuilt.mac != mac) return done({.outcome = Outcome::damaged});
   if (would_watch(slot)) watch(slot, {rebuilt.sketch, header.blocks});
   fetched.bytes = page;
   fetched.frame = nullptr;
@@ -255,9 +318,9 @@ void Patches::use(std::unique_ptr<Sketcher> sketcher) {
   key_ = {owner_, {}, sketcher_->key()};
 }
 
-Sketcher::Result Patches::sketch(Bytes page) {
+const Sketcher& Patches::sketcher() {
   if (!sketcher_) use(std::make_unique<Sketcher>());
-  return (*sketcher_)(page);
+  return *sketcher_;
 }
 
 bool Patches::would_watch(Slot slot) {

@@ -48,6 +48,21 @@ class Patches : public PageSet {
   /// stored whole. `before` is its slot if its changes were followed, and is still to be released.
   std::optional<Slot> store(std::optional<Slot> before, Bytes page, Age age);
 
+  /// What a line of a page is made of. It lasts until the next change.
+  struct Line {
+    /// The slot whose line `fetch_line` may be able to give.
+    Slot base = 0;
+    /// A bit for each of the line's blocks that the patch replaces, and those blocks in a row.
+    uint8_t blocks = 0;
+    Bytes bytes;
+    /// Whether there is room to `amend` this line once.
+    bool may_amend = false;
+  };
+  Line line_of(Slot slot, size_t line);
+  /// Gives a slot with one reference, for a page that differs from that of `slot` in one line: at
+  /// `offset` it has `after` for `before`, which changes at most kMaxAmendedInLine blocks.
+  Slot amend(Slot slot, size_t offset, Bytes before, Bytes after);
+  static constexpr size_t kMaxAmendedInLine = 4;
   /// As Pool::tick.
   void tick() { pool_.tick(); }
 
@@ -88,18 +103,23 @@ class Patches : public PageSet {
   struct PatchHeader {
     Blocks blocks;
     uint64_t mac;
+    /// The whole page has not been seen, so `mac` is only by how much it differs from the base's.
+    bool mac_is_relative = false;
   };
 
   Entry& entry_of(Slot slot) { return entries_[slot - kFirstSlot]; }
   Slot base_of(Slot slot) { return slot < kFirstSlot ? slot : entry_of(slot).base; }
   std::optional<Slot> store_changes(Slot before, Bytes page, Age age);
+  static PatchHeader header_of(Bytes patch);
   Slot add(Slot base, const PatchHeader& header, Bytes page);
+  Slot add(Slot base, Bytes patch);
   void rebuild(Slot slot, Slot base, Fetched fetched, const FetchDone& done);
   void rebase(Slot slot, Frame frame, Age age);
   void release_base(Slot base);
   void write_out_if_unused();
   void use(std::unique_ptr<Sketcher> sketcher);
-  Sketcher::Result sketch(Bytes page);
+  const Sketcher& sketcher();
+  Sketcher::Result sketch(Bytes page) { return sketcher()(page); }
   bool would_watch(Slot slot);
   void watch(Slot slot, const Watch& watch);
   size_t most_blocks() const;

@@ -110,4 +110,17 @@ Sketcher::Result Sketcher::by_half_blocks(Bytes page) const {
   return hash<Half>(page.data(), key_.data());
 }
 
+uint64_t Sketcher::mac_of_block(size_t offset, const std::byte* block) const {
+  Half sum{};
+  for (size_t done = 0; done < kBlockBytes; done += sizeof sum) {
+    Half words[2];
+    std::memcpy(&words[0], block + done, sizeof sum);
+    std::memcpy(&words[1], &key_[offset + done + kBlockBytes], sizeof sum);
+    words[0] ^= words[1];
+    multiply(words[0]);
+    sum ^= words[0];
+  }
+  return reduce(sum);
+}
+
 }  // namespace pagelend

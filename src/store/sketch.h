@@ -40,6 +40,8 @@ class Sketcher {
   Result operator()(Bytes page) const;
   /// The same result, as processors before 2020 get it.
   Result by_half_blocks(Bytes page) const;
+  /// A page's `mac` is the exclusive or of this over its blocks.
+  uint64_t mac_of_block(size_t offset, const std::byte* block) const;
 
  private:
   alignas(kBlockBytes) std::array<std::byte, kPageBytes + kBlockBytes> key_{};

@@ -129,7 +129,8 @@ class Jobs:
 
     def run_stamped(self, node, *options, load=None, maps=(), fits=False, lines=None):
         number = next(self.numbers)
-        command = [self.client, "run", "--record", self.record.jobs / str(number), *options]
+        client = self.client.with_name("promise_poker") if "--poke" in options else self.client
+        command = [client, "run", "--record", self.record.jobs / str(number), *options]
         command += ["--load", load["path"]] if load else []
         command += [word for file in maps for word in ("--map", file["path"])]
         stamps = [file["stamp"] if file else 0 for file in (load, *maps)]

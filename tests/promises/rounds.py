@@ -20,7 +20,7 @@ from .loads import FILE_MIB, Jobs, StampedJobs, Style, Volume, in_thread, repeat
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("PAGELEND", REPOSITORY / "build" / "pagelend")).resolve()
 SETTLE_S = 30
-PARTS = ("pagelend", "libpagelend-agent.so", "pagelend-scout", "promise_job")
+PARTS = ("pagelend", "libpagelend-agent.so", "pagelend-scout", "promise_job", "promise_poker")
 
 
 @dataclass(frozen=True)
@@ -253,6 +253,16 @@ ROUNDS = {
         kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=("loads redirected", "lines fetched"),
+    ),
+    "written-lines": Round(
+        6,
+        job_nodes=(0, 1),
+        style=replace(
+            PROBERS, always=(*PROBERS.always, "--poke"), write_percents=(50, 80), loading=0.1
+        ),
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+        reaches=("lines written",),
     ),
     "user-lines": Round(
         6,

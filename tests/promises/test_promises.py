@@ -17,6 +17,7 @@ FAULTS = {
     "compressed": 5,
     "genomics": 6,
     "lines": 10,
+    "written-lines": 10,
     "patches": 5,
 }
 

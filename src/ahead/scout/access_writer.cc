@@ -97,7 +97,7 @@ void AccessWriter::look_up(ExitKind use, uint16_t size) {
     code_.seto(al);
   }
   Xbyak::Label done;
-  if (const PatchedLoad* load = rest_.front().blind; load != nullptr && use == ExitKind::read) {
+  if (const PatchedLoad* load = rest_.front().blind; load != nullptr) {
     log_probe(*load, done);
   }
   Miss& miss = misses_.emplace_back();
@@ -137,7 +137,9 @@ void AccessWriter::log_probe(const PatchedLoad& load, const Xbyak::Label& done) 
   code_.inc(qword[code_.at(&state.probes.count)]);
   code_.and_(scratch, state.probes.addresses.size() - 1);
   code_.mov(qword[scratch * sizeof(uint64_t) + code_.at(state.probes.addresses.data())], pointer);
-  code_.mov(pointer, reinterpret_cast<size_t>(state.zeros.data()));
+  code_.mov(pointer,
+            reinterpret_cast<size_t>(load.is_store ? state.sink.data() : state.zeros.data()));
+  if (load.is_store) code_.mov(qword[pointer], 0);
   code_.jmp(done, CodeBuffer::T_NEAR);
   code_.L(outside);
 }

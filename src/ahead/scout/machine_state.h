@@ -83,6 +83,8 @@ struct MachineState {
   ProbeLog probes;
   /// What a patched load reads in a blind run.
   alignas(64) std::array<std::byte, kLineBytes> zeros{};
+  /// Where a patched store writes in one.
+  std::array<std::byte, sizeof(uint64_t)> sink{};
 };
 
 }  // namespace pagelend::ahead

@@ -40,6 +40,7 @@ nlohmann::json report_of(const JobParts& job) {
       {"lines",
        {{"fetched", counters.lines},
         {"foreseen", job.run_ahead.lines},
+        {"written", counters.lines_written},
         {"awaited", counters.lines_awaited},
         {"patched_loads", counters.patched_loads}}},
       {"write_faults", counters.write_faults},

@@ -8,7 +8,6 @@
 #include <map>
 #include <thread>
 
-#include "lines/system_calls.h"
 #include "pager/linux/proc_maps.h"
 #include "pager/linux/proc_threads.h"
 
@@ -128,7 +127,7 @@ bool is_c_library(const KernelMapping& code, const std::vector<KernelMapping>& m
          std::ranges::count_if(mappings, starts_copy) == 1;
 }
 
-bool may_change_protections(const Fd& memory, Range code) {
+bool may_make(lines::Calls calls, const Fd& memory, Range code) {
   constexpr size_t kStepBytes = size_t{1} << 20U;
   std::vector<uint8_t> bytes;
   for (uint64_t start = code.start; start < code.end; start += kStepBytes) {
@@ -137,8 +136,8 @@ bool may_change_protections(const Fd& memory, Range code) {
         {start - std::min(start, lines::kSystemCallReach), part.end + lines::kSystemCallReach});
     bytes.resize(around.bytes());
     if (!read_at(memory, around.start, bytes) ||
-        lines::may_change_protections(
-            bytes, std::span(bytes).subspan(start - around.start, part.bytes()))) {
+        lines::may_make(calls, bytes,
+                        std::span(bytes).subspan(start - around.start, part.bytes()))) {
       return true;
     }
   }
@@ -147,7 +146,7 @@ bool may_change_protections(const Fd& memory, Range code) {
 
 }  // namespace
 
-bool protects_only_through_agent(const ucred& process) {
+bool calls_only_through_agent(const ucred& process, lines::Calls calls) {
   const Fd memory = open_memory(process);
   const std::vector<KernelMapping> mappings = read_mappings(process.pid, "maps");
   // A page that has been patched is a mapping of its own, so neighbours are joined.
@@ -163,8 +162,7 @@ bool protects_only_through_agent(const ucred& process) {
     bytes += mapping.range.bytes();
   }
   return !codes.empty() && bytes <= kMaxSearchedBytes &&
-         std::ranges::none_of(codes,
-                              [&](Range code) { return may_change_protections(memory, code); });
+         std::ranges::none_of(codes, [&](Range code) { return may_make(calls, memory, code); });
 }
 
 Hazard hazard_of(pid_t process) {

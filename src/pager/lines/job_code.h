@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "lines/load.h"
+#include "lines/system_calls.h"
 
 namespace pagelend::pager {
 
@@ -38,8 +39,8 @@ struct Survey {
 /// Watches for some milliseconds where the threads wait. `known` loads keep their places.
 Survey survey_waits(const ucred& process, const std::vector<HotLoad>& known);
 
-/// False if some code that the process has loaded may protect memory by a system call of its own.
-bool protects_only_through_agent(const ucred& process);
+/// False if some code that the process has loaded may make such system calls by itself.
+bool calls_only_through_agent(const ucred& process, lines::Calls calls);
 
 /// `address` is in memory that the agent has just mapped for it.
 bool write_stub(const ucred& process, uint64_t address, std::span<const uint8_t> code);

@@ -68,6 +68,7 @@ LineServer::~LineServer() {
 LineServer::Counts LineServer::take_counts() {
   const uint64_t used = window_.seats().lines_used.exchange(0);
   counts_.used = used - std::min(used, std::exchange(repeats_, 0));
+  counts_.written = edits_.take_count();
   return std::exchange(counts_, {});
 }
 
@@ -124,8 +125,8 @@ LineServer::Asked LineServer::ask(uint64_t address, bool urgent) {
     page ? marks_.withdraw(page.range()) : window_.cancel(ticket);
     return {not_absent};
   }
-  const auto [set, index] = space_.stored(page);
   const auto line = static_cast<uint8_t>((address - page.origin()) >> kLineBits);
+  const auto [set, index] = edits_.prepare(ticket, page, line);
   if (set.fetch_line({index, line, urgent, ticket}, receiver_)) {
     return {fresh ? fetching : under_way, ticket};
   }

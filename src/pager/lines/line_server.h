@@ -4,6 +4,7 @@
 #include "ahead/lines.h"
 #include "os/event_loop.h"
 #include "pager/lines/absence_marks.h"
+#include "pager/lines/line_edits.h"
 
 namespace pagelend::pager {
 
@@ -29,6 +30,7 @@ class LineServer final : public ahead::JobLines {
     uint64_t used = 0;
     /// Pages that were fetched whole because their lines are much in demand.
     uint64_t promoted = 0;
+    uint64_t written = 0;
   };
 
   /// Throws std::system_error.
@@ -97,6 +99,7 @@ class LineServer final : public ahead::JobLines {
   Hooks hooks_;
   lines::SharedWindow window_;
   AbsenceMarks marks_;
+  LineEdits edits_{space_, window_};
   std::shared_ptr<LineReceiver> receiver_;
   /// At most one for each seat, the oldest first. So are those who waited in vain.
   std::vector<Waiter> waiters_;

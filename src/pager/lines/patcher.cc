@@ -19,7 +19,8 @@ std::vector<ahead::PatchedLoad> Patcher::loads() const {
     loads.push_back({.address = site.patch.address,
                      .length = site.patch.length,
                      .fallback = site.fallback,
-                     .window = agent_.window});
+                     .window = agent_.window,
+                     .is_store = site.hot.load.is_store()});
     std::ranges::copy(site.patch.original, loads.back().original.begin());
   }
   return loads;
@@ -44,12 +45,16 @@ void Patcher::open(lines::SharedWindow& window, const std::function<void(bool op
       agent_ = {.window = answer.number + lines::Layout::kWindow, .reader = answer.process};
       if (answer.number == 0) return done(false);
       // From now on the agent has the window closed before the process gets more code.
-      blocking_.fetch(
-          channel_.peer().uid,
-          [process = channel_.peer()] { return protects_only_through_agent(process); },
-          lifetime_.guard(done));
+      search_code(lines::Calls::protecting, done);
     });
   });
+}
+
+void Patcher::search_code(lines::Calls calls, std::function<void(bool lacks_them)> done) {
+  blocking_.fetch(
+      channel_.peer().uid,
+      [process = channel_.peer(), calls] { return calls_only_through_agent(process, calls); },
+      lifetime_.guard(std::move(done)));
 }
 
 void Patcher::patch(std::vector<HotLoad> loads, std::function<void()> done) {

@@ -28,6 +28,8 @@ class Patcher {
   /// Has the agent map the window, which must last until `close` is done. It is not `opened` if
   /// the agent refuses, or if the process could make memory unreadable behind its back.
   void open(lines::SharedWindow& window, const std::function<void(bool opened)>& done);
+  /// The answer holds for as long as the window is open.
+  void search_code(lines::Calls calls, std::function<void(bool lacks_them)> done);
   /// Patches those that it can. The window is open.
   void patch(std::vector<HotLoad> loads, std::function<void()> done);
   /// Takes the patches out, and has the agent unmap the window.

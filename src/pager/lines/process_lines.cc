@@ -19,6 +19,8 @@ constexpr size_t kMaxFilling = 512;
 /// Runs leave this part of the job's memory spare, for its heap to grow into.
 constexpr size_t kHeadroomDivisor = 32;
 constexpr uint64_t kReviewsOfSeat = 40;
+/// These take about a millisecond.
+constexpr size_t kLinesDroppedAtOnce = 1024;
 
 size_t lines_for(const Quota& quota) {
   const size_t lines = quota.limit() * kPageBytes / kCacheDivisor / lines::kLineBytes;
@@ -29,6 +31,14 @@ size_t lines_for(const Quota& quota) {
 size_t pages_for(size_t lines) {
   return round_up(lines * (lines::kLineBytes + 2 * sizeof(uint64_t)), kPageBytes) / kPageBytes;
 }
+
+// A line's edits may all go into patches at once, where the smallest takes as much as the line.
+size_t pages_for_edits(size_t lines) {
+  constexpr size_t kBytes = lines::Edit::kOfLine * sizeof(lines::Edit) + lines::kLineBytes;
+  return round_up(lines * kBytes, kPageBytes) / kPageBytes;
+}
+
+bool is_store(const HotLoad& hot) { return hot.load.is_store(); }
 
 }  // namespace
 
@@ -55,7 +65,8 @@ ProcessLines::ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocki
 ProcessLines::~ProcessLines() {
   space_.residency().observer = nullptr;
   if (server_) run_ahead_.use_lines(nullptr, {});
-  set_charge({});
+  set_charge(charge_, {});
+  set_charge(edits_charge_, {});
 }
 
 void ProcessLines::set_current(bool is_current) {
@@ -110,6 +121,7 @@ void ProcessLines::review() {
     status_.count([&](PagingCounters& total) {
       total.lines += counts.fetched;
       total.remote += counts.fetched;
+      total.lines_written += counts.written;
     });
     remote_before_ = counters.remote;
     if (++reviews_ % kReviewsOfSeat == 0) server_->free_seats();
@@ -138,7 +150,7 @@ void ProcessLines::use(const Survey& survey) {
     return trial_.rest(loop_.timers().now());
   }
   const auto charged = [this, loads = survey.loads](Charge charge) {
-    set_charge(std::move(charge));
+    set_charge(charge_, std::move(charge));
     open(loads);
   };
   quota_.charge(pages_for(lines_for(quota_)), lifetime_.guard(charged));
@@ -167,12 +179,37 @@ void ProcessLines::open(const std::vector<HotLoad>& loads) try {
   end();
 }
 
+// A fork that the agent does not see would let later stores reach the child.
+void ProcessLines::take_edits(std::vector<HotLoad> loads) {
+  patcher_.search_code(lines::Calls::forking, [this, loads](bool lacks_them) mutable {
+    if (!lacks_them) {
+      std::erase_if(loads, is_store);
+      return patch(loads);
+    }
+    const auto charged = [this, loads](Charge charge) {
+      set_charge(edits_charge_, std::move(charge));
+      server_->window().take_edits();
+      patch(loads);
+    };
+    quota_.charge(pages_for_edits(server_->window().lines()), lifetime_.guard(charged));
+  });
+}
+
 void ProcessLines::patch(const std::vector<HotLoad>& loads) {
+  if (!server_->window().takes_edits() && std::ranges::any_of(loads, is_store)) {
+    return take_edits(loads);
+  }
   patcher_.patch(loads, [this] {
     const std::vector<ahead::PatchedLoad> before = std::exchange(loads_, patcher_.loads());
     for (ahead::PatchedLoad& load : loads_) {
       const auto known = std::ranges::find(before, load.address, &ahead::PatchedLoad::address);
       if (known != before.end()) load = *known;
+      // A store seldom misses a line itself, since a load has just brought it.
+      if (load.is_store && load.end == 0 && !before.empty()) {
+        const auto bytes = [](const ahead::PatchedLoad& each) { return each.end - each.start; };
+        const ahead::PatchedLoad widest = std::ranges::max(before, {}, bytes);
+        std::tie(load.start, load.end) = std::tie(widest.start, widest.end);
+      }
     }
     if (loads_.empty()) return end();
     loads_.size() > before.size() ? trial_.patched(loop_.timers().now())
@@ -189,11 +226,17 @@ void ProcessLines::end() {
   patcher_.close([this] {
     loads_.clear();
     run_ahead_.use_lines(nullptr, {});
-    server_.reset();
-    set_charge({});
-    trial_.ended(loop_.timers().now());
-    is_busy_ = false;
+    finish();
   });
+}
+
+void ProcessLines::finish() {
+  if (server_ && server_->window().drop_editable(kLinesDroppedAtOnce)) return finish_.ask();
+  server_.reset();
+  set_charge(charge_, {});
+  set_charge(edits_charge_, {});
+  trial_.ended(loop_.timers().now());
+  is_busy_ = false;
 }
 
 // Scouts hear which memory a load reads only once it has missed there.
@@ -224,9 +267,9 @@ size_t ProcessLines::prefetch(uint64_t address, size_t pages) {
   return asked;
 }
 
-void ProcessLines::set_charge(Charge charge) {
-  resident_.add_fixed(static_cast<ptrdiff_t>(charge.pages() - charge_.pages()));
-  charge_ = std::move(charge);
+void ProcessLines::set_charge(Charge& held, Charge charge) {
+  resident_.add_fixed(static_cast<ptrdiff_t>(charge.pages() - held.pages()));
+  held = std::move(charge);
 }
 
 }  // namespace pagelend::pager

@@ -28,8 +28,11 @@ class ProcessLines final : public Predictor, private PageObserver {
   void before_fetch(const Miss& miss) override;
   /// When the thread that has faulted began to wait, which is earlier if it asked for a line first.
   Time wait_began(pid_t thread, uint64_t address);
+  /// Makes the pages hold all that has been written in lines. Call it before destroying this,
+  /// unless nobody will use the pages again.
+  void flush() { changing(job::kEverywhere); }
   /// What the job is charged for the window.
-  size_t bytes() const { return charge_.pages() * kPageBytes; }
+  size_t bytes() const { return (charge_.pages() + edits_charge_.pages()) * kPageBytes; }
   void answered(const job::Message& answer) { patcher_.answered(answer); }
 
  private:
@@ -41,11 +44,13 @@ class ProcessLines final : public Predictor, private PageObserver {
   bool must_end();
   void use(const Survey& survey);
   void open(const std::vector<HotLoad>& loads);
+  void take_edits(std::vector<HotLoad> loads);
   void patch(const std::vector<HotLoad>& loads);
   void end();
+  void finish();
   void on_stall(pid_t thread, const ahead::Stall& stall);
   size_t prefetch(uint64_t address, size_t pages);
-  void set_charge(Charge charge);
+  void set_charge(Charge& held, Charge charge);
 
   EventLoop& loop_;
   Slicer& slicer_;
@@ -59,6 +64,7 @@ class ProcessLines final : public Predictor, private PageObserver {
   const job::LineUse& use_;
   /// For the window.
   Charge charge_;
+  Charge edits_charge_;
   std::optional<LineServer> server_;
   Patcher patcher_;
   std::vector<ahead::PatchedLoad> loads_;
@@ -76,6 +82,7 @@ class ProcessLines final : public Predictor, private PageObserver {
   /// The agent has refused, and always will.
   bool is_refused_ = false;
   Timer review_;
+  SlicedTask finish_{slicer_, [this] { finish(); }};
   Lifetime lifetime_;
 };
 

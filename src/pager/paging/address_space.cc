@@ -150,6 +150,7 @@ void AddressSpace::set_fork_advice(Range range, int advice) {
 
 void AddressSpace::copy_from(AddressSpace& parent, Range slice) {
   residency_.park();
+  if (parent.residency_.observer != nullptr) parent.residency_.observer->changing(slice);
   for (const Area& area : parent.areas_.within(slice)) {
     if (!has_room()) return;
     const Area& whole = *parent.areas_.find(area.range.start);

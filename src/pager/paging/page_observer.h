@@ -10,7 +10,8 @@ class PageObserver {
  public:
   virtual ~PageObserver() = default;
 
-  /// What the range holds is about to be replaced.
+  /// What the range holds is about to be replaced, or copied for a child. The observer may
+  /// still give its absent pages other slots, here and in `loading`.
   virtual void changing(Range range) = 0;
   /// The absent page is about to come in, and may be writable from then on.
   virtual void loading(Range page) = 0;

@@ -52,7 +52,7 @@ void Shelves::put(PageIndex index, Bytes bytes) {
   Shelf& shelf = shelves_[number];
   if (shelf.cells % kCellsInFrame[number] == 0) add_frame(number);
   const MutableBytes cell = cell_at(number, shelf.cells);
-  std::ranges::copy(bytes, &cell[sizeof index]);
+  std::memcpy(&cell[sizeof index], bytes.data(), bytes.size());
   label(cell, index);
   places_[index] = {number + 1, shelf.cells++};
 }
@@ -69,7 +69,7 @@ void Shelves::erase(PageIndex index) {
     const MutableBytes last = cell_at(number, shelf.cells);
     const PageIndex moved = index_in(number, shelf.cells);
     places_[moved] = place;
-    std::ranges::copy(last.subspan(sizeof index), &gap[sizeof index]);
+    std::memcpy(&gap[sizeof index], &last[sizeof index], last.size() - sizeof index);
     label(gap, moved);
     label(last, kUnused);
   }

@@ -12,7 +12,7 @@ namespace pagelend {
 /// last string fills the place of one that goes.
 class Shelves {
  public:
-  /// Two to a frame, each after its index.
+  /// Two to a frame, each after its index. A longer string takes a whole frame, and saves nothing.
   static constexpr size_t kMaxBytes = kPageBytes / 2 - sizeof(PageIndex);
   /// A Place can number the cells of twice as many.
   static constexpr size_t kMaxFrames = size_t{1} << 22U;
@@ -40,7 +40,8 @@ class Shelves {
   void abandon(std::deque<std::deque<Frame>>& frames);
 
  private:
-  static constexpr std::array<uint32_t, 12> kCellsInFrame{32, 28, 20, 16, 12, 10, 8, 6, 5, 4, 3, 2};
+  static constexpr std::array<uint32_t, 13> kCellsInFrame{32, 28, 20, 16, 12, 10, 8,
+                                                          6,  5,  4,  3,  2,  1};
 
   struct Place {
     /// One more than its number, so that zero is no place.

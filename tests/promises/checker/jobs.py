@@ -109,6 +109,7 @@ def check_report(job, verdict):
     verdict.counts["pages fetched ahead"] += report["prefetched"]
     verdict.counts["jobs that evicted"] += any(report["evictions"].values())
     verdict.counts["loads redirected"] += report["lines"]["patched_loads"]
+    verdict.counts["lines written"] += report["lines"]["written"]
     verdict.counts["lines fetched"] += report["lines"]["fetched"]
     verdict.at_most("a job's wait for a page, in ms", report["wait_us"]["max"] // 1000)
     if job.get("fits"):

@@ -28,6 +28,8 @@ constexpr uint32_t kCellsInPage = 8192 / sizeof(Cell);
 constexpr uint32_t kRoundAccesses = 500;
 constexpr uint64_t kHot = 64 * uint64_t{kCellsInPage};
 constexpr uint32_t kOrphan = UINT32_MAX;  // Its process number.
+// No store is patched in a program that has such a call, so there is a build without.
+constexpr bool kMakesRawForks = RAW_FORKS;
 
 struct Options {
   std::string record;
@@ -52,6 +54,7 @@ struct Options {
   bool light = false;
   bool sparse = false;
   bool probe = false;
+  bool poke = false;
   bool signals = false;
   bool truncate = false;
   bool robust = false;
@@ -153,9 +156,15 @@ class Job {
 
   uint64_t clock() const { return options_.hurry && !options_.timed ? 0 : now_us(); }
 
+  static uint32_t usual_word(uint32_t cell) { return noise(cell, 1) % Cell().size(); }
+
+  // With `poke`, a cell has the stamp of its usual word.
   Entry read(uint16_t region, uint32_t cell) const {
     const uint64_t began = clock();
-    const Cell seen = regions_[region][cell];
+    Cell seen = regions_[region][cell];
+    if (options_.poke && seen[usual_word(cell)] != 0) {
+      seen = stamped(seen[usual_word(cell)] ^ noise(cell, usual_word(cell)), cell);
+    }
     const auto wait = static_cast<uint32_t>(clock() - began);
     return {began, stamp_of(seen, cell), cell, wait, process_, region, Act::read};
   }
@@ -163,7 +172,8 @@ class Job {
   // A cell's probes mostly go to one word, so that they meet the lines of earlier ones.
   Entry look(uint16_t region, uint32_t cell, uint64_t draw) const {
     if (!options_.probe) return read(region, cell);
-    const uint32_t word = (draw % 4 == 0 ? draw / 4 : noise(cell, 1)) % Cell().size();
+    const uint32_t word =
+        draw % 4 == 0 && !options_.poke ? draw / 4 % Cell().size() : usual_word(cell);
     const uint64_t began = clock();
     const uint64_t stamp = probe(regions_[region][cell], cell, word);
     const auto wait = static_cast<uint32_t>(clock() - began);
@@ -190,6 +200,12 @@ class Job {
       heap()[cell] = content;
     }
     return {began, stamp, cell, static_cast<uint32_t>(clock() - began), process_, 0, Act::write};
+  }
+
+  Entry poke(uint32_t cell, uint64_t draw) const {
+    const uint64_t stamp = stamp_for(cell, draw);
+    hot_store(&heap()[cell][usual_word(cell)], stamp ^ noise(cell, usual_word(cell)));
+    return {clock(), stamp, cell, 0, process_, 0, Act::write};
   }
 
   void write_all() {
@@ -225,9 +241,11 @@ class Job {
         std::tie(region, cell) = std::tie(earlier.region, earlier.cell);
       }
       const bool writes = region == 0 && random() % 100 < write_percent;
-      access = writes ? write(cell, random()) : look(region, cell, options_.probe ? random() : 0);
+      access = !writes         ? look(region, cell, options_.probe ? random() : 0)
+               : options_.poke ? poke(cell, random())
+                               : write(cell, random());
       // Or its old lines would have left the cache before the page left memory.
-      if (writes && options_.probe) evict(heap()[cell]);
+      if (writes && options_.probe && !options_.poke) evict(heap()[cell]);
       if (!options_.hurry) note(access);
       ++count;
     }
@@ -408,7 +426,7 @@ class Job {
   // The child of a raw fork has no agent. It reads for a second, after the command has exited.
   void leave_orphan() {
     note({.stamp = kOrphan, .act = Act::fork});
-    const long child = pagelend::agent::system_call(SYS_clone, SIGCHLD);
+    const long child = kMakesRawForks ? pagelend::agent::system_call(SYS_clone, SIGCHLD) : -1;
     require(child >= 0, "clone");
     if (child > 0) return;
     process_ = kOrphan;
@@ -471,6 +489,7 @@ int main(int argc, char** argv) try {
   run->add_flag("--light", options.light, "Change only a few words of a cell");
   run->add_flag("--sparse", options.sparse, "Write cells that are nearly all zeros");
   run->add_flag("--probe", options.probe, "Read single words through one load, also while forking");
+  run->add_flag("--poke", options.poke, "With --probe, write single words through one store");
   run->add_flag("--signals", options.signals, "Read in a signal handler too");
   run->add_flag("--truncate", options.truncate,
                 "At times cut the rewritten file under its mapping");

@@ -13,6 +13,10 @@ namespace promises {
   return *static_cast<const volatile uint64_t*>(word);
 }
 
+[[gnu::noinline]] inline void hot_store(uint64_t* word, uint64_t value) {
+  *static_cast<volatile uint64_t*>(word) = value;
+}
+
 // Gives the stamp that one word of a plain cell names.
 inline uint64_t probe(const Cell& cell, uint32_t number, uint32_t word) {
   const uint64_t value = hot_load(&cell[word]);

@@ -32,16 +32,23 @@ struct Reader {
   bool has_line = false;
   int calls = 0;
   Registers registers{};
-  const uint8_t* line = nullptr;
+  uint8_t* line = nullptr;
+  /// So many stores are not taken.
+  int losses = 0;
 } reader;
 
 [[gnu::target("general-regs-only"), gnu::no_sanitize("address", "thread", "undefined")]] bool
-read_operand(StubFrame& frame, uintptr_t /*address*/, size_t bytes) {
+read_operand(StubFrame& frame, uintptr_t /*address*/, size_t bytes, Access access) {
   const auto copy = [](volatile void* to, const void* from, size_t size) {
     for (size_t i = 0; i < size; ++i) {
       static_cast<volatile uint8_t*>(to)[i] = static_cast<const uint8_t*>(from)[i];
     }
   };
+  if (access == Access::end_store) {
+    if (reader.losses-- > 0) return false;
+    copy(reader.line, &frame.operand, bytes);
+    return true;
+  }
   ++reader.calls;
   copy(&reader.registers, &frame.registers, sizeof frame.registers);
   if (reader.has_line) copy(&frame.operand, reader.line, bytes);
@@ -111,8 +118,8 @@ class StubTest : public testing::Test {
   }
 
   Load::Code random_code() {
-    static const std::vector<std::vector<uint8_t>> kPrefixes{{},     {},     {0x66},
-                                                             {0xf2}, {0xf3}, {0x3e}};
+    static const std::vector<std::vector<uint8_t>> kPrefixes{{},     {},     {0x66}, {0xf2},
+                                                             {0xf3}, {0x3e}, {0xf0}};
     static const std::vector<std::vector<uint8_t>> kMaps{{},     {0x0f},       {0x0f, 0x38},
                                                          {0xc5}, {0xc4, 0xe2}, {0xc4, 0x41}};
     std::vector<uint8_t> start = kPrefixes[random_() % kPrefixes.size()];
@@ -149,13 +156,13 @@ class StubTest : public testing::Test {
   SharedWindow window_{256};
 };
 
-TEST_F(StubTest, LeavesEveryRegisterAsTheLoadWould) {
+TEST_F(StubTest, LeavesEveryRegisterAsTheLoadOrStoreWould) {
   if (!__builtin_cpu_supports("bmi2")) GTEST_SKIP() << "the processor lacks some of the loads";
   make_usable(code_, 2 * kOsPageBytes);
   const Range page{uintptr_t(data_), uintptr_t(data_) + kOsPageBytes};
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
-  std::map<ZydisMnemonic, int> tried;
+  std::map<std::pair<ZydisMnemonic, bool>, int> tried;
   std::set<std::pair<int, size_t>> shapes;
   for (int round = 0; round < 2'000'000; ++round) {
     Load::Code code = random_code();
@@ -163,7 +170,7 @@ TEST_F(StubTest, LeavesEveryRegisterAsTheLoadWould) {
     ZydisDecodedInstruction info;
     std::array<ZydisDecodedOperand, ZYDIS_MAX_OPERAND_COUNT> operands{};
     ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &info, operands.data());
-    if (++tried[info.mnemonic] > 400) continue;
+    if (++tried[{info.mnemonic, Load::decode(0, code)->is_store()}] > 400) continue;
     const Harness harness(code_, std::span(code).first(info.length));
     std::copy_n(harness.site, code.size(), code.begin());
     const Load load = *Load::decode(uintptr_t(harness.site), code);
@@ -172,6 +179,7 @@ TEST_F(StubTest, LeavesEveryRegisterAsTheLoadWould) {
     std::array<uint8_t, StubFrame::kMaxOperandBytes> line{};
     for (size_t i = 0; i < line.size(); ++i) address[i] = line[i] = random_();
     const State expected = harness.run(before);
+    const std::vector<uint8_t> written(address, address + line.size());
 
     const std::vector<Load::Jump> jumps = load.jumps();
     if (jumps.empty()) continue;
@@ -188,12 +196,20 @@ TEST_F(StubTest, LeavesEveryRegisterAsTheLoadWould) {
 
     reader = {.line = line.data()};
     window_.withdraw(page);
-    ASSERT_TRUE(harness.run(before) == expected && reader.calls == 0) << "present";
-    window_.mark_absent(page);
-    ASSERT_TRUE(harness.run(before) == expected && reader.calls == 1) << "refused";
+    for (const int calls : {0, 1}) {
+      std::ranges::copy(line, address);
+      ASSERT_TRUE(harness.run(before) == expected && reader.calls == calls)
+          << (calls == 0 ? "present" : "refused");
+      ASSERT_TRUE(std::equal(written.begin(), written.end(), address));
+      window_.mark_absent(page);
+    }
     reader.has_line = true;
+    const int losses = reader.losses = load.is_store() ? static_cast<int>(random_() % 3) : 0;
     for (size_t i = 0; i < line.size(); ++i) address[i] = ~line[i];
-    ASSERT_TRUE(harness.run(before) == expected && reader.calls == 2) << "from a line";
+    const std::vector<uint8_t> absent(address, address + line.size());
+    ASSERT_TRUE(harness.run(before) == expected && reader.calls == 2 + losses) << "from a line";
+    ASSERT_TRUE(std::ranges::equal(line, written) &&
+                std::equal(absent.begin(), absent.end(), address));
 
     auto general = before.general;
     general[Xbyak::Operand::RSP] = expected.general[Xbyak::Operand::RSP];
@@ -201,15 +217,16 @@ TEST_F(StubTest, LeavesEveryRegisterAsTheLoadWould) {
     ASSERT_EQ(reader.registers.rip, load.address());
     ASSERT_EQ(reader.registers.flags & (kStatusFlags | kDirectionFlag), before.flags);
   }
-  EXPECT_GE(tried.size(), 30U);
+  EXPECT_GE(tried.size(), 50U);
   EXPECT_EQ(shapes.size(), 2U + 3 + 4 + 1);
 }
 
 TEST(LoadTest, RefusesWhatAStubCannotStandFor) {
   const std::map<std::string, Load::Code> refused{
-      {"a store", {0x48, 0x89, 0x07}},
-      {"an addition to memory", {0x48, 0x01, 0x07}},
-      {"an exchange", {0x48, 0x87, 0x07}},
+      {"a store of two words", {0xf3, 0x0f, 0x7f, 0x07}},
+      {"an exchange of two words", {0x48, 0x0f, 0xc7, 0x0f}},
+      {"a bit that may lie beyond the operand", {0x48, 0x0f, 0xab, 0x07}},
+      {"an exchange with the stack pointer", {0x48, 0x87, 0x27}},
       {"a call", {0xff, 0x17}},
       {"a string copy", {0xa5}},
       {"a load from the stack", {0x48, 0x8b, 0x04, 0x24}},

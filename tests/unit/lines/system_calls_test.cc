@@ -18,7 +18,7 @@ bool is_risky(const std::function<void(Code&)>& write) {
   write(code);
   code.ret();
   const std::span bytes(code.getCode(), code.getSize());
-  return may_change_protections(bytes, bytes);
+  return may_make(Calls::protecting, bytes, bytes);
 }
 
 bool is_risky_call(int number) {

@@ -28,10 +28,17 @@ TEST_F(TrialTest, LooksOnlyAtAProcessThatReadsManyScatteredPagesFromLenders) {
   EXPECT_EQ(go_on(1s, {.stalls = 10, .pages = 10, .remote_pages = 10}, false), Step::wait);
   EXPECT_EQ(go_on(1s, {.stalls = 500, .pages = 500}, false), Step::wait);
   EXPECT_EQ(go_on(1s, {.pages = 500, .remote_pages = 500}, false), Step::wait);
-  EXPECT_EQ(
-      go_on(1s, {.stalls = 500, .pages = 500, .remote_pages = 500, .written_pages = 400}, false),
-      Step::wait);
   EXPECT_EQ(go_on(1s, kBusy, false), Step::survey);
+}
+
+TEST_F(TrialTest, LooksForTheStoresOfAProcessThatStillWritesWholePages) {
+  constexpr Trial::Activity kReading{.stalls = 50, .pages = 500, .remote_pages = 500};
+  Trial::Activity writing = kReading;
+  writing.written_pages = 400;
+  EXPECT_EQ(go_on(1s, writing, false), Step::survey);
+  trial.patched(now);
+  EXPECT_EQ(go_on(100ms, kReading, true), Step::wait);
+  EXPECT_EQ(go_on(100ms, writing, true), Step::survey);
 }
 
 TEST_F(TrialTest, KeepsPatchesThatPayAndEndsOthers) {
