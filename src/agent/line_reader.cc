@@ -42,17 +42,21 @@ void count_use(size_t set, uint64_t tag) {
 }
 
 /// Puts a way's edits on top of a copy of its bytes. It leaves in the frame the edit through which
-/// the first word can be changed, or none. False if the load spans words and one is edited, since
-/// it could not read them at one instant.
+/// the first word can be changed, or none. False if the edits are sealed, or if the load spans
+/// words and one is edited, since it could not read them at one instant.
 bool apply_edits(StubFrame& frame, std::byte* to, Range from, size_t way, uint64_t tag) {
-  const uint64_t used = Edit::blank(tag, LineCache::kTurnBits) | Edit::kUsed;
+  const uint64_t blank = Edit::blank(tag, LineCache::kTurnBits);
+  const uint64_t used = blank | Edit::kUsed;
   const uint64_t first = used | from.start % kLineBytes / Edit::kWordBytes;
   const uint64_t last = used | (from.end - 1) % kLineBytes / Edit::kWordBytes;
   for (Edit& edit : line_reader.seats().edits[way]) {
     const uint64_t head = edit.head;
     const bool is_ours = first <= head && head <= last;
     if (!is_ours && (head & ~Edit::kPlaceMask) == used) continue;
-    if (!is_ours && head != (used ^ Edit::kUsed)) break;
+    // A daemon that takes over cannot clear the tag.
+    if ((head & ~Edit::kPlaceMask) == (used | Edit::kSealed) || head == (blank | Edit::kSealed))
+      return false;
+    if (!is_ours && head != blank) break;
     frame.edit = &edit;
     frame.head = head;
     frame.value = edit.value;

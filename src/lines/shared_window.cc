@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <bit>
+#include <memory>
 
 #include "core/base/check.h"
 
@@ -36,6 +37,28 @@ void for_each_part(Range range, uint64_t unit, Visit visit) {
     visit(part);
     start = part.end;
   }
+}
+
+// A thread reaches an edit only past used ones, so those after the first unused need no seal.
+void collect(std::span<Edit> edits, uint64_t line, const std::array<std::byte, kLineBytes>& before,
+             const SharedWindow::Edited& edited) {
+  std::array<std::byte, kLineBytes> after = before;
+  for (Edit& edit : edits) {
+    edit.head |= Edit::kSealed;
+    const uint64_t head = edit.head;
+    if ((head & Edit::kUsed) == 0) break;
+    const uint64_t value = edit.value;
+    std::memcpy(&after[(head & Edit::kPlaceMask) * sizeof value], &value, sizeof value);
+  }
+  if (std::memcmp(after.data(), before.data(), kLineBytes) != 0)
+    edited(line << kLineBits, before, after);
+}
+
+template <class Part>
+std::shared_ptr<Part> map_file(int fd, int protection) {
+  void* memory = mmap(nullptr, sizeof(Part), protection, MAP_SHARED, fd, 0);
+  must(memory == MAP_FAILED ? -1 : 0, "mmap");
+  return {static_cast<Part*>(memory), [memory](Part* /*part*/) { munmap(memory, sizeof(Part)); }};
 }
 
 }  // namespace
@@ -196,18 +219,13 @@ bool SharedWindow::drop_editable(size_t count) {
   return editable_ > 0;
 }
 
-// A thread reaches an edit only past used ones, so those after the first unused need no seal.
-void SharedWindow::collect_edits(size_t way) {
-  const std::array<std::byte, kLineBytes>& before = window().cache.bytes[way];
-  std::array<std::byte, kLineBytes> after = before;
-  for (Edit& edit : seats().edits[way]) {
-    const uint64_t head = edit.head.fetch_add(Edit::kSealed);
-    if ((head & Edit::kUsed) == 0) break;
-    const uint64_t value = edit.value;
-    std::memcpy(&after[(head & Edit::kPlaceMask) * sizeof value], &value, sizeof value);
+void SharedWindow::collect_abandoned(int window_fd, int seats_fd, const Edited& edited) {
+  const auto window = map_file<const Window>(window_fd, PROT_READ);
+  const auto seats = map_file<Seats>(seats_fd, PROT_READ | PROT_WRITE);
+  for (size_t way = 0; way < window->cache.lines; ++way) {
+    const uint64_t head = seats->edits[way][0].head;
+    if (head != 0) collect(seats->edits[way], line_of(head), window->cache.bytes[way], edited);
   }
-  if (std::memcmp(after.data(), before.data(), kLineBytes) == 0) return;
-  edited(line_of(ways_[way]) << kLineBits, before, after);
 }
 
 std::optional<size_t> SharedWindow::way_of(uint64_t line) const {
@@ -239,7 +257,8 @@ void SharedWindow::empty(size_t way) {
   tag.store(0, std::memory_order_release);
   if (std::exchange(extras_[way], {}).is_editable) {
     --editable_;
-    if (was_filled) collect_edits(way);
+    if (was_filled)
+      collect(seats().edits[way], line_of(ways_[way]), window().cache.bytes[way], edited);
     seats().edits[way][0].head.store(0, std::memory_order_release);
   }
   ways_[way] %= kTurns;

@@ -30,11 +30,6 @@ class SharedWindow {
   /// Nobody can write the window through its descriptor, or resize either file.
   int window_fd() const { return window_.fd.get(); }
   int seats_fd() const { return seats_.fd.get(); }
-  /// Call it once the process has mapped both files.
-  void close_descriptors() {
-    window_.fd = {};
-    seats_.fd = {};
-  }
   Window& window() const { return *static_cast<Window*>(window_.memory); }
   Seats& seats() const { return *static_cast<Seats*>(seats_.memory); }
   size_t lines() const { return ways_.size(); }
@@ -73,7 +68,12 @@ class SharedWindow {
   void take_edits() { window().cache.takes_edits = 1; }
   bool takes_edits() const { return window().cache.takes_edits != 0; }
   /// Hears of each line that has been written, as it is dropped. It must not use the window.
-  std::function<void(uint64_t address, Bytes before, Bytes after)> edited;
+  using Edited = std::function<void(uint64_t address, Bytes before, Bytes after)>;
+  Edited edited;
+  /// Seals the edits in the files of a daemon that has gone, and reports them. It may be repeated,
+  /// and the last that the daemon reported may come again. The addresses come from the job. Throws
+  /// std::system_error.
+  static void collect_abandoned(int window_fd, int seats_fd, const Edited& edited);
   /// Drops up to this many of the lines that can be written. False if there is none left.
   bool drop_editable(size_t count);
 
@@ -93,7 +93,6 @@ class SharedWindow {
   std::optional<size_t> way_for(Ticket ticket) const;
   void use(size_t way);
   void empty(size_t way);
-  void collect_edits(size_t way);
   /// Gives how many of them were set.
   size_t clear_marks(Range range);
 

@@ -3,8 +3,6 @@
 #include <bit>
 #include <cstring>
 
-#include "core/base/check.h"
-
 namespace pagelend {
 namespace {
 
@@ -152,20 +150,23 @@ Patches::Line Patches::line_of(Slot slot, size_t line) {
   return parts;
 }
 
-Patches::Slot Patches::amend(Slot slot, size_t offset, Bytes before, Bytes after) {
+std::optional<Patches::Slot> Patches::amend(Slot slot, size_t offset, Bytes before, Bytes after) {
   const Bytes old = patches_.find(slot);
   PatchHeader header = header_of(old);
   const Bytes kept =
       old.empty() ? old : old.subspan(sizeof header, header.blocks.count() * kBlockBytes);
   const size_t head = count_before(header.blocks, offset) * kBlockBytes;
   const size_t tail = count_before(header.blocks, offset + kLineBytes) * kBlockBytes;
-  for (size_t at = 0; at < kLineBytes; at += kBlockBytes) {
-    if (std::memcmp(&before[at], &after[at], kBlockBytes) == 0) continue;
+  for (size_t at = 0, next = head; at < kLineBytes; at += kBlockBytes) {
+    const bool is_patched = header.blocks[(offset + at) / kBlockBytes];
+    const std::byte* was =
+        is_patched ? &kept[std::exchange(next, next + kBlockBytes)] : &before[at];
+    if (std::memcmp(was, &after[at], kBlockBytes) == 0) continue;
     header.blocks.set((offset + at) / kBlockBytes);
-    header.mac ^= sketcher().mac_of_block(offset + at, &before[at]) ^
+    header.mac ^= sketcher().mac_of_block(offset + at, was) ^
                   sketcher().mac_of_block(offset + at, &after[at]);
   }
-  PL_CHECK(header.blocks.count() <= kMaxAmendedBlocks);
+  if (header.blocks.count() > kMaxAmendedBlocks) return std::nullopt;
 
   std::array<std::byte, sizeof header + kMaxAmendedBlocks * kBlockBytes>
       patch;  // NOLINT(*-member-init)

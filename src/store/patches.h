@@ -60,8 +60,9 @@ class Patches : public PageSet {
   };
   Line line_of(Slot slot, size_t line);
   /// Gives a slot with one reference, for a page that differs from that of `slot` in one line: at
-  /// `offset` it has `after` for `before`, which changes at most kMaxAmendedInLine blocks.
-  Slot amend(Slot slot, size_t offset, Bytes before, Bytes after);
+  /// `offset` it has `after` for `before`, which changes at most kMaxAmendedInLine blocks. A page
+  /// that has the change already stays as it is. It gives nothing only if `may_amend` was ignored.
+  std::optional<Slot> amend(Slot slot, size_t offset, Bytes before, Bytes after);
   static constexpr size_t kMaxAmendedInLine = 4;
   /// As Pool::tick.
   void tick() { pool_.tick(); }

@@ -4,6 +4,7 @@ import signal
 
 import pytest
 from pager_kit import TIMEOUT, copy_job_program, run, run_job, start_job
+from pagelend.cluster import wait_for
 from test_lines import lending  # noqa: F401
 
 
@@ -56,4 +57,13 @@ def test_counting_in_a_table_moves_lines_and_stays_within_the_node(lending, job)
 def test_lost_lenders_lose_no_write(lending, job, failure):  # noqa: F811
     running, _ = start_job(lending, [job, "counts_until_told"])
     getattr(lending, failure)(*range(1, 6))
+    assert running.communicate("\n", TIMEOUT) == ("passed\n", "")
+
+
+def test_no_write_is_lost_or_made_twice_when_the_daemon_is_killed(lending, job):  # noqa: F811
+    running, _ = start_job(lending, [job, "counts_until_told"])
+    for _ in range(5):
+        wait_for(lambda: lending.nodes()[0]["owner"]["fetched_lines"] > 5000, "lines", 60)
+        lending.kill_daemon(0)
+        lending.restart(0)
     assert running.communicate("\n", TIMEOUT) == ("passed\n", "")

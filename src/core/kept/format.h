@@ -52,6 +52,7 @@ enum class Kind : uint8_t {
   set,
   lender,
   lent_block,
+  line_edits,
 };
 
 /// The memory is cut into slabs. Each starts with this, and then has cells of one size.
@@ -212,6 +213,13 @@ struct Event {
   uint64_t to;
   uint64_t moved_bytes;
   uint64_t moving_bytes;
+};
+
+/// It belongs to a Space whose process may write in lines.
+struct LineEdits {
+  static constexpr Kind kKind = Kind::line_edits;
+  /// The files of its Window and its Seats, whose layout in lines/window.h is part of the format.
+  Descriptors<2> descriptors;
 };
 
 struct Grant {

@@ -34,6 +34,8 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
   record_->processes_started = processes_started;
   parts_.patches.finish_inheriting(earlier);
   parts_.scratch.finish_inheriting();
+  for (const auto& [process, found] : all)
+    LineEdits::inherit(process->space(), found.the<kept::Space>());
 
   for (const auto& gate : earlier.all<kept::InheritedGate>())
     gates_.add(inherit_descriptor(gate, gate->descriptors[0]));

@@ -13,6 +13,11 @@ class LineEdits {
  public:
   LineEdits(AddressSpace& space, lines::SharedWindow& window);
 
+  /// Folds in what an earlier daemon's window still has. Throws std::runtime_error.
+  static void inherit(AddressSpace& space, const kept::Estate::Node& earlier_space);
+
+  /// From now on the process may write in lines.
+  void begin();
   /// The ticket is for a line of an absent page. Gives the page from which the line must come.
   Stored prepare(lines::SharedWindow::Ticket ticket, PageRef page, size_t line);
 
@@ -20,12 +25,11 @@ class LineEdits {
   uint64_t take_count() { return std::exchange(folded_, 0); }
 
  private:
-  void fold(uint64_t address, Bytes before, Bytes after);
-
   AddressSpace& space_;
   Patches& patches_;
   lines::SharedWindow& window_;
   uint64_t folded_ = 0;
+  kept::Record<kept::LineEdits> record_;
 };
 
 }  // namespace pagelend::pager

@@ -39,6 +39,7 @@ class LineServer final : public ahead::JobLines {
   ~LineServer() override;
 
   lines::SharedWindow& window() { return window_; }
+  LineEdits& edits() { return edits_; }
   AbsenceMarks& marks() { return marks_; }
   /// Those since the last call.
   Counts take_counts();

@@ -171,7 +171,6 @@ void ProcessLines::open(const std::vector<HotLoad>& loads) try {
                                     .prefetch = std::bind_front(&ProcessLines::prefetch, this)});
   server_->marks().set_current(is_current_);
   patcher_.open(server_->window(), [this, loads](bool opened) {
-    server_->window().close_descriptors();
     is_refused_ = !opened;
     opened ? patch(loads) : end();
   });
@@ -188,7 +187,7 @@ void ProcessLines::take_edits(std::vector<HotLoad> loads) {
     }
     const auto charged = [this, loads](Charge charge) {
       set_charge(edits_charge_, std::move(charge));
-      server_->window().take_edits();
+      server_->edits().begin();
       patch(loads);
     };
     quota_.charge(pages_for_edits(server_->window().lines()), lifetime_.guard(charged));

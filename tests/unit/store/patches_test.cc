@@ -103,9 +103,12 @@ struct PatchesTest : testing::Test, Rig {
     const auto line_in = [line](const Content& all) {
       return Bytes(all).subspan(line * kLineBytes, kLineBytes);
     };
-    const Slot slot =
-        patches.amend(*page.slot, line * kLineBytes, line_in(before), line_in(page.content));
-    patches.release(*std::exchange(page.slot, slot));
+    // A daemon that takes over may make the last amendment again.
+    for (uint64_t times = 1 + random() % 2; times > 0; --times) {
+      const auto slot =
+          patches.amend(*page.slot, line * kLineBytes, line_in(before), line_in(page.content));
+      patches.release(*std::exchange(page.slot, slot.value()));
+    }
   }
 
   std::vector<Page> evicted_pages(size_t count) {
