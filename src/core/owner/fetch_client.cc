@@ -102,6 +102,7 @@ void FetchClient::ask_again() {
       exhausted.push_back(each->first);
     } else {
       ++counters_.asked_again;
+      if (request.tries == 1) links_.late(request.lender);
       make_ready(each->first, request);
     }
   }

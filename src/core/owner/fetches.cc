@@ -79,6 +79,10 @@ void Fetches::look(PageIndex index, Pending& pending) {
   if (choice_.choose_disk(disk_.pages())) return turn_to_disk(index, pending);
   const Whereabouts where = locator_.locate(index, pending.urgency);
   if (where.copy) {
+    if (borrowing_.mirrors.find_quicker(where.copy->lender, set_, index) != nullptr &&
+        ask_mirror(index, pending, *where.copy)) {
+      return;
+    }
     pending.copy = *where.copy;
     pending.ticket = borrowing_.fetches.ask(*this, pending.copy.lender, set_, index,
                                             pending.urgency == Urgency::fault);

@@ -28,8 +28,10 @@ bool LineClient::ask(Source& source, const Peer& lender, uint64_t version,
                      const LineRequest& request, const std::shared_ptr<LineReceiver>& receiver) {
   if (!request.urgent && closed_.size() >= kMaxClosedBatches) return false;
   const Line line{{request.page, request.line}, version, request.cookie};
-  if (add(source, {.peer = lender}, line, request.urgent, receiver)) return true;
-  const Mirror* mirror = mirrors_.find(lender, source.set_id(), request.page);
+  const Mirror* mirror = mirrors_.find_quicker(lender, source.set_id(), request.page);
+  if (mirror == nullptr && add(source, {.peer = lender}, line, request.urgent, receiver))
+    return true;
+  if (mirror == nullptr) mirror = mirrors_.find(lender, source.set_id(), request.page);
   return mirror != nullptr && add(source, *mirror, line, request.urgent, receiver);
 }
 
@@ -110,6 +112,7 @@ void LineClient::ask_again() {
     } else if (batch.tries == kMaxTries || batch.source == nullptr) {
       hopeless.push_back(ticket);
     } else {
+      links_.late(batch.lender);
       transmit(ticket, batch);
     }
   }

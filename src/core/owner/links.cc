@@ -17,6 +17,10 @@ constexpr size_t kSlowPeers = 4;
 constexpr Duration kSlowWithin = 500ms;
 constexpr Duration kCongestedFor = 1s;
 constexpr Duration kLongestDelay = 100ms;
+/// So many late answers in a row are no accident. One is late if it takes longer than kMinInterval.
+constexpr uint8_t kLateToSlow = 4;
+/// Each trial of a slow lender makes one thread wait for at most a fault's deadline.
+constexpr Duration kBetweenTrials = 250ms;
 constexpr Duration kForgetAfter = 30s;
 constexpr Duration kTimingLasts = 20ms;
 
@@ -75,7 +79,26 @@ Duration Links::timed(const Peer& peer, Duration round_trip) {
   link.shortest = std::min(link.shortest, round_trip);
   link.deviation += (std::chrono::abs(round_trip - link.smoothed) - link.deviation) / 4;
   link.smoothed += (round_trip - link.smoothed) / 8;
+  round_trip > kMinInterval ? late(peer) : void(link.late_in_row = 0);
   return round_trip - link.shortest;
+}
+
+void Links::late(const Peer& peer) {
+  Link& link = links_[peer];
+  link.late_in_row = std::min<uint8_t>(link.late_in_row + 1, kLateToSlow);
+}
+
+bool Links::is_slow(const Peer& peer) const {
+  const auto found = links_.find(peer);
+  return found != links_.end() && found->second.late_in_row == kLateToSlow;
+}
+
+bool Links::avoid(const Peer& peer) {
+  if (!is_slow(peer)) return false;
+  Link& link = links_[peer];
+  if (context_.now() < link.next_trial) return true;
+  link.next_trial = context_.now() + kBetweenTrials;
+  return false;
 }
 
 // A probe can queue behind pages, so short times count for more.

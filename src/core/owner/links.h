@@ -33,6 +33,13 @@ class Links {
   /// Records a round trip. Returns by how much it exceeds the shortest.
   Duration timed(const Peer& peer, Duration round_trip);
 
+  /// A request has had no answer within `patience`.
+  void late(const Peer& peer);
+  /// Whether its last few answers have all been late. It is then better to ask a mirror.
+  bool is_slow(const Peer& peer) const;
+  /// As `is_slow`, but now and then false, so that a request finds out whether it still is.
+  bool avoid(const Peer& peer);
+
   /// What a probe of a lender has taken lately.
   Duration round_trip() const { return round_trip_; }
   /// Times a probe of some lender, unless `round_trip` is up to date.
@@ -53,7 +60,9 @@ class Links {
     Time last_asked;
     Time waiting_since;
     Time next_probe = kNever;
+    Time next_trial;
     uint8_t probes = 0;
+    uint8_t late_in_row = 0;
     bool watched = false;
     /// Placement was told that it is silent, and has not been told its room since.
     bool shunned = false;

@@ -7,7 +7,7 @@ constexpr Duration kBetweenSweeps = 60s;
 
 }  // namespace
 
-KnownMirrors::KnownMirrors(Context& context, const Links& links)
+KnownMirrors::KnownMirrors(Context& context, Links& links)
     : links_(links), sweep_(context.timers, [this] {
         std::erase_if(known_, [](const auto& each) { return !each.second.used; });
         for (auto& [lender, known] : known_) known.used = false;
@@ -25,6 +25,11 @@ const Mirror* KnownMirrors::find(const Peer& lender, const SetId& set, PageIndex
   found->second.used = true;
   const Mirror& mirror = found->second.mirrors.all.at(Mirrors::place_of(set, index));
   return mirror.id != 0 && links_.health(mirror.peer) == Health::answering ? &mirror : nullptr;
+}
+
+const Mirror* KnownMirrors::find_quicker(const Peer& lender, const SetId& set, PageIndex index) {
+  const Mirror* mirror = links_.avoid(lender) ? find(lender, set, index) : nullptr;
+  return mirror != nullptr && !links_.avoid(mirror->peer) ? mirror : nullptr;
 }
 
 }  // namespace pagelend

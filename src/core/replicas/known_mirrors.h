@@ -10,10 +10,12 @@ namespace pagelend {
 /// The mirrors of the lenders that this node has used lately, as they last named them.
 class KnownMirrors {
  public:
-  KnownMirrors(Context& context, const Links& links);
+  KnownMirrors(Context& context, Links& links);
 
   /// Where the lender would have put the page's replica. Null unless that node is answering.
   const Mirror* find(const Peer& lender, const SetId& set, PageIndex index);
+  /// The same, but null unless the lender is slow and the mirror is not.
+  const Mirror* find_quicker(const Peer& lender, const SetId& set, PageIndex index);
 
  private:
   struct Known {
@@ -22,7 +24,7 @@ class KnownMirrors {
     bool used = true;
   };
 
-  const Links& links_;
+  Links& links_;
   std::unordered_map<Peer, Known, Hash> known_;
   Timer sweep_;
 };

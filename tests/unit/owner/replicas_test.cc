@@ -50,6 +50,28 @@ TEST_F(Replication, ADeadLendersPagesComeFromItsMirrorsAndGetANewPlace) {
   EXPECT_EQ(read(kLent - 1), Outcome::remote);
 }
 
+TEST_F(Replication, ASlowLenderIsPassedOverUntilItIsQuickAgain) {
+  world.network.filter = [&](const sim::Packet& packet) {
+    if (packet.from != lenders[0]->host.peer() || !packet.as<FetchedPages>()) return true;
+    world.network.admit(packet, world.now() + 10ms);
+    return false;
+  };
+  Duration waited{};
+  for (PageIndex index = 1; index < 500; ++index) {
+    const Result result = fetch(index);
+    EXPECT_EQ(result.content, backing.file().at(index));
+    waited += result.wait;
+  }
+  EXPECT_LT(waited, 500 * 400us);
+  EXPECT_EQ(owner.counters().fetched_disk, 0);
+
+  world.network.filter = nullptr;
+  world.run_for(1s);
+  const uint64_t served = lenders[0]->lender.counters().served;
+  for (PageIndex index = 500; index < 600; ++index) read(index);
+  EXPECT_EQ(lenders[0]->lender.counters().served, served + 100);
+}
+
 TEST_F(Replication, AnOlderReplicaIsNeverTakenForThePage) {
   set->forget(7);
   backing.file().set(7, 12345);
