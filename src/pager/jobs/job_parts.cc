@@ -22,6 +22,7 @@ JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& set
       patches(node.cache.memory, scratch, node.patches, place),
       imports(node.loop.timers(), node.cache.memory, files, scratch, tables, status),
       twins(node.loop.timers(), patches, tables, quota.limit()),
+      slots(node.loop.timers(), quota.limit(), scratch, patches, twins, &imports),
       unpaged(quota, node.unpaged_pages, node.cache.memory.limit()) {}
 
 std::unique_ptr<AddressSpace> JobParts::make_space(NodeParts& node) {

@@ -33,7 +33,7 @@ struct JobParts {
   Patches patches;
   Imports imports;
   Twins twins;
-  Slots slots{scratch, patches, twins, &imports};
+  Slots slots;
   ahead::Counters run_ahead;
   job::LineUse line_use = job::LineUse::while_quicker;
   UnpagedCharges unpaged;

@@ -9,6 +9,8 @@ using State = Page::State;
 using Source = Page::Source;
 
 constexpr size_t kMaxAreas = 262144;
+/// Releasing the slots of a shorter one takes under a millisecond.
+constexpr size_t kLongRange = size_t{4} << 20U;
 constexpr size_t kSliceAreas = 512;
 constexpr size_t kBytesAnArea = 4 * sizeof(Area);
 
@@ -54,7 +56,7 @@ void AddressSpace::map(const Area& area) {
 }
 
 void AddressSpace::unmap(Range range) {
-  clear_and_erase(range);
+  clear_and_erase(range, range);
   areas_.erase(range);
   kept_areas_.follow(areas_, range);
   count_tables();
@@ -93,7 +95,7 @@ void AddressSpace::discard(Range range) {
   }
   for (Chunk* chunk : table_.overlapping(range)) {
     if (chunk->range.within(range).bytes() == chunk->range.bytes()) {
-      clear_and_erase(chunk->range);
+      clear_and_erase(chunk->range, range);
       continue;
     }
     for (PageRef page{chunk}; page; page = page.next()) {
@@ -207,20 +209,21 @@ void AddressSpace::take_over(PageRef page) {
   if (model.resident()) residency_.adopt(page, model.state);
 }
 
-void AddressSpace::clear(PageRef page) {
+void AddressSpace::clear(PageRef page, Range all) {
   if (page->resident()) residency_.leave(page);
   if (page->touched) status_.add_touched(-1);
   const Page before = *page;
   *page = Page{.source = page.chunk->file ? Source::file : Source::zeros};
-  if (before.source == Source::scratch) slots_.release(before.slot);
+  if (before.source != Source::scratch) return;
+  all.bytes() < kLongRange ? slots_.release(before.slot) : slots_.release_later(before.slot);
 }
 
-void AddressSpace::clear_and_erase(Range range) {
+void AddressSpace::clear_and_erase(Range range, Range all) {
   if (residency_.observer != nullptr) residency_.observer->changing(range);
   split_at(range.start);
   split_at(range.end);
   for (Chunk* chunk : table_.overlapping(range)) {
-    for (PageRef page{chunk}; page; page = page.next()) clear(page);
+    for (PageRef page{chunk}; page; page = page.next()) clear(page, all);
     table_.erase(*chunk);
   }
 }

@@ -70,8 +70,9 @@ class AddressSpace {
   void inherit_chunk(const kept::Found<kept::Chunk>& earlier, uintptr_t origin);
   void split_at(uintptr_t address);
   void take_over(PageRef page);
-  void clear(PageRef page);
-  void clear_and_erase(Range range);
+  /// `all` is what is being cleared with it.
+  void clear(PageRef page, Range all = {});
+  void clear_and_erase(Range range, Range all = {});
   void count_tables();
   bool has_room();
 

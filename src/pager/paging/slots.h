@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pager/paging/content.h"
+#include "pager/paging/late_releases.h"
 #include "pager/paging/twins.h"
 #include "store/patches.h"
 
@@ -31,9 +32,14 @@ class Slots {
     virtual void release(Slot slot) = 0;
   };
 
-  /// `imports` is null for a job that imports nothing.
-  Slots(Scratch& scratch, Patches& patches, Twins& twins, OfFiles* imports)
-      : scratch_(scratch), patches_(patches), twins_(twins), imports_(imports) {}
+  /// `imports` is null for a job that imports nothing. The job may have `limit` pages resident.
+  Slots(Timers& timers, size_t limit, Scratch& scratch, Patches& patches, Twins& twins,
+        OfFiles* imports)
+      : scratch_(scratch),
+        patches_(patches),
+        twins_(twins),
+        imports_(imports),
+        late_(timers, kLateForEachPage * limit, [&patches](Slot slot) { patches.release(slot); }) {}
 
   Stored stored(Slot slot) {
     return slot < kFirstImported ? Stored{patches_, slot} : imports_->stored(slot);
@@ -50,6 +56,8 @@ class Slots {
   void release(Slot slot) {
     slot < kFirstImported ? patches_.release(slot) : imports_->release(slot);
   }
+  /// For one of very many.
+  void release_later(Slot slot) { slot < kFirstImported ? late_.add(slot) : release(slot); }
   /// As in Patches.
   bool follow_changes(Slot slot) { return slot < kFirstImported && patches_.follow_changes(slot); }
 
@@ -59,10 +67,14 @@ class Slots {
   Twins& twins() { return twins_; }
 
  private:
+  /// So the slots that wait take at most a thousandth of the job's memory.
+  static constexpr size_t kLateForEachPage = 2;
+
   Scratch& scratch_;
   Patches& patches_;
   Twins& twins_;
   OfFiles* imports_;
+  LateReleases late_;
 };
 
 }  // namespace pagelend::pager
