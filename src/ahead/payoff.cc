@@ -1,6 +1,7 @@
 #include "ahead/payoff.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace pagelend::ahead {
@@ -10,9 +11,11 @@ namespace {
 /// while the job's own core stands idle, and a stall also costs the job two wake-ups that the node
 /// does not see. On a busy machine those take as long as the fetch.
 constexpr double kWorthOfWaiting = 4;
-/// Above this load, a thread that wakes often finds a scout on its core. With no core to spare, a
-/// guess is worth little more than the work that a stall takes.
-constexpr double kLightLoad = 0.35;
+/// Up to this load there are cores for scouts, and a thread that has none keeps the node polling
+/// instead. Above it, a thread that wakes often finds a scout on its core. With no core to spare, a
+/// guess keeps only a part of its worth, which is little more than the work that a stall takes.
+constexpr double kLightLoad = 0.75;
+constexpr double kWorthLeftAtFullLoad = 0.125;
 /// In waits.
 constexpr double kPatience = 1.25;
 /// All that holds for a thread whose misses would take this part of its time, and less for others.
@@ -81,8 +84,9 @@ void Payoff::worked(Duration busy, Duration delayed) {
 
 void Payoff::guess_arrived() {
   const double saved = accuracy_ - (1 - accuracy_) * kCostOfWrongGuess;
-  const double crowding = std::max(load_ / kLightLoad, 1.0);
-  earn(std::chrono::duration_cast<Duration>(price() * (saved * urgency() / (crowding * crowding))));
+  const double crowding = std::max(load_ - kLightLoad, 0.0) / (1 - kLightLoad);
+  const double worth = std::pow(kWorthLeftAtFullLoad, crowding);
+  earn(std::chrono::duration_cast<Duration>(price() * (saved * urgency() * worth)));
 }
 
 // Short times count for more. On a machine with no core left the others are waits for one, and

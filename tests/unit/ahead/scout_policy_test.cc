@@ -114,6 +114,11 @@ TEST_F(ScoutPolicyTest, ASmallGainIsGivenUpWhenCoresAreScarce) {
   EXPECT_LT(play(50'000, 1, 32, 400us), 50'000 * 150us / 4);
 }
 
+TEST_F(ScoutPolicyTest, ASmallGainIsKeptWhileSomeCoresAreIdle) {
+  allowance_.load = 0.7;
+  EXPECT_LT(play(50'000, 1, 2, 400us), 50'000 * 150us / 2);
+}
+
 TEST_F(ScoutPolicyTest, OnlyALargeGainIsKeptOnABusyMachine) {
   allowance_.load = 1;
   const Duration elapsed = play(50'000, 1, 2, 400us);
