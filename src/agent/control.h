@@ -121,6 +121,8 @@ struct Order {
   Task task;
   /// It belongs to a read-only mapping of a file.
   uint8_t of_file;
+  /// Set by the agent: the page has been evicted, but a half that was in use is still in its place.
+  uint8_t has_rest;
   /// What the node has read of its addresses since it was posted.
   std::atomic<uint8_t> events;
   /// Written last.

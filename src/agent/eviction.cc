@@ -108,6 +108,10 @@ void Eviction::carry_out(std::span<Order> orders) {
   while (!victims.empty()) {
     Order& order = *victims.front().order;
     const Victims halves = victims.first(order.range.bytes() / kOsPageBytes);
+    order.has_rest =
+        any_is(halves, Fate::stays) || any_is(halves, Fate::busy) || any_is(halves, Fate::put_back)
+            ? 1
+            : 0;
     order.state = damaged_ ? State::damaged : outcome_of(order, halves);
     victims = victims.subspan(halves.size());
   }

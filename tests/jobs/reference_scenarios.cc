@@ -198,6 +198,25 @@ SCENARIO(library_discards_while_held_pages_are_put_back) {
   churn();
 }
 
+// One of the holders starts and ends in the middle of one of the pager's pages.
+SCENARIO(half_a_page_that_was_held_leaves_later) {
+  constexpr int kMaxTries = 1000;
+  churn();
+  char* memory = filled(4 * kHeldBytes, 1);
+  {
+    const Holder first(memory + kHalf);
+    const Holder second(memory + 2 * kHeldBytes);
+    evict(memory, 4 * kHeldBytes);
+  }
+  for (size_t at = 0; at < 4 * kHeldBytes && is_job(); at += kHalf) {
+    for (int tries = 0; is_present(memory + at); ++tries) {
+      EXPECT(tries < kMaxTries);
+      evict_briefly(memory, 4 * kHeldBytes);
+    }
+  }
+  EXPECT(holds(memory, 4 * kHeldBytes, 1));
+}
+
 // As a device does that has registered a buffer for reading only. The call pins its source, and
 // then waits for its target. Only root may hold up the kernel's own faults.
 SCENARIO(wait_with_a_clean_page_pinned) {

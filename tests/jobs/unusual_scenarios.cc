@@ -81,6 +81,26 @@ SCENARIO(shared_memory_replaces_a_heap) {
   EXPECT(holds(memory, 2 * kMiB, 2));
 }
 
+// One of the two lands in the middle of one of the pager's pages, for each state of its neighbours.
+SCENARIO(shared_memory_replaces_half_a_page) {
+  for (const uint64_t tag : {0, 1}) {
+    char* memory = tag == 0 ? map(16 * kHalf) : filled(16 * kHalf, tag);
+    madvise(memory, 16 * kHalf, MADV_PAGEOUT);
+    churn();
+    const int segment = shmget(IPC_PRIVATE, kHalf, 0600);
+    for (char* half : {memory + 4 * kHalf, memory + 9 * kHalf}) {
+      EXPECT(shmat(segment, half, SHM_REMAP) == half);
+    }
+    EXPECT(shmctl(segment, IPC_RMID, nullptr) == 0);
+    auto* words = reinterpret_cast<volatile uint64_t*>(memory);
+    for (const size_t half : {3, 5, 8, 10}) {
+      const size_t index = half * kHalf / sizeof(uint64_t);
+      EXPECT(words[index] == word_of(tag, index));
+      words[index] = half;
+    }
+  }
+}
+
 SCENARIO(shared_file_is_mapped_again_by_mremap) {
   char* mapped = paged_file(MAP_SHARED);
   const auto* again = static_cast<char*>(mremap(mapped, 0, 4 * kMiB, MREMAP_MAYMOVE));

@@ -32,7 +32,7 @@ class ForkGate {
   /// Calls `done` later, and then ends one `hold`. It gets no mappings if /proc has none to show.
   /// The doubts are those of ForkOrder.
   using Inspected =
-      std::function<void(const std::vector<KernelMapping>&, const std::vector<Range>& doubts)>;
+      std::function<void(const std::vector<KernelMapping>&, const ForkDoubts& doubts)>;
   /// Without `reads_mappings` it gets none, and may be called at once.
   void inspect(bool reads_mappings, Inspected done);
   /// No fork returns until the last copy of the result has gone.

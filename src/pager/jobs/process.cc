@@ -56,12 +56,8 @@ void Process::end_job_if_exposed() {
 }
 
 // Without the parent's mappings, all that is safe is to leave what the child has with the kernel.
-void Process::follow_fork(const std::vector<KernelMapping>& parents,
-                          const std::vector<Range>& doubts) {
-  for (const Range range : doubts) {
-    faults().suspect_fork();
-    changes().add(Changes::Unmapped{range});
-  }
+void Process::follow_fork(const std::vector<KernelMapping>& parents, const ForkDoubts& doubts) {
+  doubts.settle(paging_, space_.areas(), memory_);
   if (parents.empty()) {
     if (userfault_.is_dead()) return;
     if (space_.has_scratch_pages()) {

@@ -93,7 +93,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   /// The address space is a copy of the parent's now.
   void inherit(Process& parent);
   void inspect_fork(Process* parent);
-  void follow_fork(const std::vector<KernelMapping>& parents, const std::vector<Range>& doubts);
+  void follow_fork(const std::vector<KernelMapping>& parents, const ForkDoubts& doubts);
   /// Ends the job if the process has no agent, and could read zeros once the daemon has died.
   void end_job_if_exposed();
 

@@ -21,9 +21,9 @@ bool all_zero(const std::byte* bytes, size_t size) {
 
 }  // namespace
 
-Evictor::Evictor(Quota& quota, JobStatus& status, AddressSpace& space,
+Evictor::Evictor(Quota& quota, JobStatus& status, AddressSpace& space, Loader& loader,
                  std::function<void()> has_work)
-    : quota_(quota), status_(status), space_(space), slots_(space.slots()) {
+    : quota_(quota), status_(status), space_(space), loader_(loader), slots_(space.slots()) {
   space_.residency().on_victim = [this, has_work = std::move(has_work)](PageRef page) {
     if (page.chunk->image) return evict_from_image(page);
     victims_.push_back(page.key());
@@ -124,6 +124,10 @@ void Evictor::resume() {
 // ever. A sweep of the addresses finds those that can leave.
 void Evictor::refused(PageRef page) {
   space_.residency().keep(page);
+  count_refusal();
+}
+
+void Evictor::count_refusal() {
   if (++refusals_ > kFewRefusals) ++to_replace_;
 }
 
@@ -176,28 +180,43 @@ void Evictor::settle(const Orders::Entry& order, Orders::State state, const std:
   if (state != Orders::State::evicted && (dirty || state != Orders::State::evicted_without_bytes)) {
     return state == Orders::State::cancelled ? space_.residency().keep(page) : refused(page);
   }
+  const bool copied = order.task != Task::drop && state == Orders::State::evicted;
+  if (dirty) {
+    store_dirty(page, buffer + order.offset, order.has_rest);
+  } else {
+    release_clean(page,
+                  copied && order.range.bytes() == kPageBytes ? buffer + order.offset : nullptr);
+  }
+  order.has_rest ? load_again(page) : count_success();
+}
+
+void Evictor::count_success() {
   slots_.patches().tick();
   refusals_ -= std::min(refusals_, kRefusalsForEachEviction);
   if (++evicted_since_fruitless_ > space_.residency().size() / 8) fruitless_rounds_ = 0;
-  if (dirty) {
-    store_dirty(page, buffer + order.offset);
-    return;
-  }
+}
+
+// Only whole pages are charged and evicted, so a half that has stayed would be beyond the limit
+// until its page is next missed, which may be never. The page comes back around that half.
+void Evictor::load_again(PageRef page) {
+  count_refusal();
+  quota_.force_charge(1);
+  loader_.load(page, Charge(quota_, 1), Urgency::ahead, false);
+}
+
+void Evictor::release_clean(PageRef page, const std::byte* bytes) {
   const Age age = space_.residency().leave(page);
-  const bool copied = order.task == Task::copy_and_drop && state == Orders::State::evicted &&
-                      order.range.bytes() == kPageBytes;
   const auto [set, index] = space_.stored(page);
-  set.evicted(index,
-              copied && set.wants_bytes(index) ? frame_of(page, buffer + order.offset) : Frame(),
+  set.evicted(index, bytes != nullptr && set.wants_bytes(index) ? frame_of(page, bytes) : Frame(),
               age);
   status_.count([](PagingCounters& counters) { ++counters.evicted_clean; });
 }
 
-void Evictor::store_dirty(PageRef page, const std::byte* bytes) {
+void Evictor::store_dirty(PageRef page, const std::byte* bytes, bool has_rest) {
   const Age age = space_.residency().leave(page);
   const Page before = *page;
   const bool followed = before.source == Page::Source::scratch;
-  if (all_zero(bytes, page.range().bytes())) {
+  if (!has_rest && all_zero(bytes, page.range().bytes())) {
     page->source = Page::Source::zeros;
     status_.count([](PagingCounters& counters) { ++counters.evicted_zero; });
   } else {

@@ -162,6 +162,7 @@ void Faults::fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge)
   }
   const Status status = fill_run(pages, faulted, charge);
   if (status == Status::busy) hold_briefly(fault);
+  if (status == Status::unmapped) loader_.note_unmapped(faulted.range());
   if (!faulted->resident()) return;
   first_touches_.record(pages.range(), due.pages);
   if (due.pages == 1) fill_around(faulted);

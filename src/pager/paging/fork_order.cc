@@ -15,24 +15,26 @@ void ForkOrder::changed(const KernelMessage& event) {
   event.kind == KernelMessage::Kind::move
       ? moved(event.range, {event.to, event.to + event.range.bytes()})
       : emptied(event.range);
+  if (event.kind != KernelMessage::Kind::unmap) return;
+  for (const auto& doubts : unsettled_) add(doubts->perhaps_unmapped, event.range);
 }
 
 void ForkOrder::emptied(Range range) {
   if (range.within(announced_) != range) add(recent_, range);
 }
 
-// A late unmap only leaves the child an area that it cannot touch, and a discard takes effect after
-// its event has been read. But a late move has put other pages at its target.
+// A discard takes effect after its event has been read, so it is never late. But a late move has
+// put other pages at its target.
 void ForkOrder::moved(Range from, Range to) {
   if (from.within(announced_) != from) {
     add(recent_, from);
     add(recent_, to);
   }
-  for (const auto& doubts : unsettled_) add(*doubts, to);
+  for (const auto& doubts : unsettled_) add(doubts->unknown, to);
 }
 
 void ForkOrder::forked() {
-  untaken_.push_back(unsettled_.emplace_back(std::make_shared<std::vector<Range>>(recent_)));
+  untaken_.push_back(unsettled_.emplace_back(std::make_shared<ForkDoubts>(ForkDoubts{recent_})));
 }
 
 bool ForkOrder::has_doubts() const {
@@ -46,8 +48,8 @@ void ForkOrder::calm() {
   unsettled_.clear();
 }
 
-std::shared_ptr<std::vector<Range>> ForkOrder::take_doubts() {
-  if (untaken_.empty()) return std::make_shared<std::vector<Range>>();
+std::shared_ptr<ForkDoubts> ForkOrder::take_doubts() {
+  if (untaken_.empty()) return std::make_shared<ForkDoubts>();
   auto doubts = std::move(untaken_.front());
   untaken_.pop_front();
   return doubts;

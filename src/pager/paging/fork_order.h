@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "pager/paging/process_memory.h"
+#include "pager/paging/fork_doubts.h"
 
 namespace pagelend::pager {
 
@@ -19,8 +19,6 @@ class ForkOrder {
 
   /// These are the events, as they are read.
   void changed(const KernelMessage& event);
-  void emptied(Range range);
-  void moved(Range from, Range to);
   void forked();
 
   /// No fork has copied the memory and is still to be reported.
@@ -34,14 +32,17 @@ class ForkOrder {
   bool is_unsettled() const { return !recent_.empty() || !unsettled_.empty(); }
 
   /// Gives the doubts of the oldest fork that has not had them. They are complete after `calm`.
-  std::shared_ptr<std::vector<Range>> take_doubts();
+  std::shared_ptr<ForkDoubts> take_doubts();
 
  private:
+  void emptied(Range range);
+  void moved(Range from, Range to);
+
   Range announced_;
   std::vector<Range> recent_;
-  std::deque<std::shared_ptr<std::vector<Range>>> untaken_;
+  std::deque<std::shared_ptr<ForkDoubts>> untaken_;
   /// Those of the forks since the last calm.
-  std::vector<std::shared_ptr<std::vector<Range>>> unsettled_;
+  std::vector<std::shared_ptr<ForkDoubts>> unsettled_;
 };
 
 }  // namespace pagelend::pager

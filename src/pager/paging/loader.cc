@@ -237,6 +237,7 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
   if (load.claim && filled.status != ProcessMemory::Status::failed) load.claim->publish();
   if (filled.status != ProcessMemory::Status::done) {
     if (filled.status == ProcessMemory::Status::failed) status_.fail(kNoMemoryForPage);
+    if (filled.status == ProcessMemory::Status::unmapped) note_unmapped(install.range);
     return abandon(load, page);
   }
   if (install.waiters == 0 && !load.faults.empty() && !load.woken) memory_.wake(install.range);

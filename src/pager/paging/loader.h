@@ -62,6 +62,11 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   /// Gives up the loads of pages that are gone. Call it after a change to the address space.
   void forget_stale();
 
+  /// The kernel has refused to fill this page, since some of it is not watched. `take_unmapped`
+  /// gives the last such page once, and else an empty range.
+  void note_unmapped(Range page) { unmapped_ = page; }
+  Range take_unmapped() { return std::exchange(unmapped_, {}); }
+
   /// Called for each page that has been loaded as the process's own.
   std::function<void(PageRef)> loaded_privately = [](PageRef) {};
   /// The file behind this range has a damaged seal, so its pages must reach no image.
@@ -111,6 +116,7 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   std::vector<std::weak_ptr<Load>> delayed_;
   size_t awaiting_memory_ = 0;
   bool paused_ = false;
+  Range unmapped_;
   Timer retry_;
   EarlyWake early_;
   std::weak_ptr<Load> to_wake_;

@@ -18,7 +18,7 @@ void Orders::post(job::Kind kind, std::vector<Entry> orders, Settle settle, int 
     shared.offset = orders_[i].offset;
     shared.task = orders_[i].task;
     shared.of_file = orders_[i].of_file ? 1 : 0;
-    shared.events = 0;
+    shared.events = shared.has_rest = 0;
     shared.state.store(State::posted, std::memory_order_release);
   }
   control_->unsettled_evictions =
@@ -102,6 +102,7 @@ bool Orders::finish() {
 }
 
 void Orders::settle(size_t index, State state) {
+  orders_[index].has_rest = control_->orders[index].has_rest != 0;
   settle_(std::exchange(orders_[index], {}), state);
 }
 

@@ -19,6 +19,8 @@ class Orders {
     bool of_file = false;
     /// For the caller.
     uint64_t key = 0;
+    /// As in job::Order, once it is settled.
+    bool has_rest = false;
   };
   /// Called once for each order. The state comes from the agent, and may be anything.
   using Settle = std::function<void(const Entry&, State)>;

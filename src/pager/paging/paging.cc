@@ -1,8 +1,22 @@
 #include "pager/paging/paging.h"
 
 namespace pagelend::pager {
+namespace {
 
 using Kind = KernelMessage::Kind;
+
+// The kernel does not report all that it unmaps, shmat's SHM_REMAP for one. A page that has lost
+// one half that way could never be filled, and a thread would fault on the other for ever.
+void unmap_lost_halves(Range page, ProcessMemory& memory, Changes& changes) {
+  for (uintptr_t start = page.start; start < page.end; start += kOsPageBytes) {
+    const Range half{start, start + kOsPageBytes};
+    if (memory.status_at(half) == ProcessMemory::Status::unmapped)
+      changes.add(Changes::Unmapped{half, true});
+  }
+  if (!changes.empty()) changes.apply();
+}
+
+}  // namespace
 
 Paging::Paging(Slicer& slicer, Quota& quota, JobStatus& status, AddressSpace& space,
                ProcessMemory& memory, Doorbell doorbell, Listener& listener)
@@ -14,7 +28,7 @@ Paging::Paging(Slicer& slicer, Quota& quota, JobStatus& status, AddressSpace& sp
       doorbell_(doorbell),
       listener_(listener),
       loader_(timers_, quota, status, space, memory),
-      evictor_(quota, status, space, [this] { agent_ ? agent_->wake() : void(); }),
+      evictor_(quota, status, space, loader_, [this] { agent_ ? agent_->wake() : void(); }),
       faults_(timers_, quota, status, space, memory, loader_, evictor_, listener),
       changes_(slicer, status, space, memory, loader_, evictor_, *this),
       hear_call_(timers_,
@@ -98,6 +112,7 @@ void Paging::on_fault(Fault fault) {
   fault.seen = timers_.now();
   if (!listener_.admit_fault(fault)) return;
   if (!fault.protection) loader_.heard_fault(fault.address);
+  if (changes_.empty()) unmap_lost_halves(loader_.take_unmapped(), memory_, changes_);
   faults_.serve(fault);
 }
 

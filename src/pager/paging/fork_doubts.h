@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "pager/paging/process_memory.h"
+
+namespace pagelend::pager {
+
+class AreaMap;
+class Paging;
+
+/// Where a forked child's memory may differ from its copy of the parent's tables, since the kernel
+/// may have reported another thread's change on the wrong side of the fork.
+struct ForkDoubts {
+  /// Adds the changes that take the doubtful parts out of the child's tables. The child has not run
+  /// yet. If it faults there after all, its job is ended.
+  void settle(Paging& child, const AreaMap& areas, ProcessMemory& memory) const;
+
+  /// Nothing can tell what the child has here.
+  std::vector<Range> unknown;
+  /// These may have been unmapped before the copy, which the child's userfaultfd shows.
+  std::vector<Range> perhaps_unmapped;
+};
+
+}  // namespace pagelend::pager
