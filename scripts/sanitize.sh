@@ -22,8 +22,9 @@ build address address,undefined unit-tests pagelend-sim
 # The second is about the C library's allocator, which the sanitizer replaces.
 run_tests address 'Trials\.KeepEveryPromise|MachineTest\.AllocatesWithoutTheJobsHeap'
 build/address/pagelend-sim check --seeds 500 --threads "$cores" || status=1
+build/address/pagelend-sim check --paging --seeds 40 --threads "$cores" || status=1
 
 build thread thread unit-tests
 # These run on one thread. A scout runs the C library's own code, which the sanitizer replaces.
-run_tests thread '^(directory|epochs|owner|replacement|sim)_test|MachineTest|ScoutTest'
+run_tests thread '^(directory|epochs|owner|paging|replacement|sim)_test|MachineTest|ScoutTest'
 exit $status

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "sim/commands.h"
-#include "sim/trials/trial.h"
+#include "sim/paging/paging_trial.h"
 
 namespace pagelend::sim {
 namespace {
@@ -21,7 +21,10 @@ void name_the_seed(int signal) {
   (void)std::raise(signal);
 }
 
+auto trial_of(bool paging) { return paging ? run_paging_trial : run_trial; }
+
 struct Seeds {
+  bool paging = false;
   uint64_t first = 1;
   uint64_t count = 1000;
   unsigned threads = std::thread::hardware_concurrency();
@@ -39,7 +42,8 @@ void check(const Seeds& seeds) {
     for (uint64_t next = started++; next < seeds.count; next = started++) {
       const uint64_t seed = seeds.first + next;
       crash_note = fmt::format("seed {}: crashed\n", seed);
-      const TrialResult result = run_trial(seed);
+      const TrialResult result =
+          trial_of(seeds.paging)(seed, [](std::string_view) {}, [](World&) {});
       const std::lock_guard lock(mutex);
       for (const auto& [name, times] : result.probes) probes[name] += times;
       if (result.failure.empty()) continue;
@@ -58,6 +62,7 @@ void check(const Seeds& seeds) {
 
 struct Replay {
   uint64_t seed = 0;
+  bool paging = false;
   bool packets = false;
 };
 
@@ -72,7 +77,7 @@ void replay(const Replay& options) {
       return true;
     };
   };
-  const TrialResult result = run_trial(
+  const TrialResult result = trial_of(options.paging)(
       options.seed, [](std::string_view line) { fmt::print("{}\n", line); }, print_packets);
   fmt::print("digest {:016x}: {}\n", result.digest,
              result.failure.empty() ? "every promise held" : result.failure);
@@ -85,6 +90,7 @@ void add_trials_commands(CLI::App& app) {
   const auto seeds = std::make_shared<Seeds>();
   CLI::App* command =
       app.add_subcommand("check", "Check the promises under faults, for many seeds");
+  command->add_flag("--paging", seeds->paging, "Run the pager on a fake kernel");
   command->add_option("--first", seeds->first, "The first seed");
   command->add_option("--seeds", seeds->count, "How many")->check(CLI::PositiveNumber);
   command->add_option("--threads", seeds->threads)->check(CLI::Range(1, 1024));
@@ -93,6 +99,7 @@ void add_trials_commands(CLI::App& app) {
   const auto options = std::make_shared<Replay>();
   command = app.add_subcommand("replay", "Tell what happens with one seed of `check`");
   command->add_option("seed", options->seed)->required();
+  command->add_flag("--paging", options->paging, "The seed is one of `check --paging`");
   command->add_flag("--packets", options->packets, "List every packet that is sent");
   command->callback([options] { replay(*options); });
 }

@@ -5,10 +5,10 @@
 namespace pagelend::sim {
 
 std::string_view name_of(Promise promise) {
-  constexpr std::array<std::string_view, 7> kNames{
+  constexpr std::array<std::string_view, 9> kNames{
       "saved data survives", "newest version",         "disk within the deadline",
       "own demand wins",     "refusal blocks nothing", "recovers",
-      "leaves nothing"};
+      "leaves nothing",      "within the limit",       "the job runs"};
   return kNames.at(static_cast<size_t>(promise));
 }
 

@@ -7,7 +7,8 @@
 
 namespace pagelend::sim {
 
-/// What the checkers check: the five promises, and what must hold once faults have ended.
+/// What the checkers check: the five promises, what must hold once faults have ended, and two
+/// things that are asked of the pager.
 enum class Promise : uint8_t {
   saved_survives,
   newest_version,
@@ -16,6 +17,8 @@ enum class Promise : uint8_t {
   refusal_blocks_nothing,
   recovers,
   leaves_nothing,
+  within_limit,
+  job_runs,
 };
 
 std::string_view name_of(Promise promise);

@@ -1,0 +1,145 @@
+#pragma once
+
+#include <deque>
+
+#include "pager/paging/process_memory.h"
+#include "sim/cluster/verdict.h"
+#include "sim/paging/threads.h"
+
+namespace pagelend::sim {
+
+using job::kOsPageBytes;
+using job::Range;
+
+using Words = std::array<uint64_t, kOsPageBytes / sizeof(uint64_t)>;
+
+/// One OS page of physical memory. Relatives by fork share it until one of them writes.
+struct PageFrame {
+  explicit PageFrame(size_t& in_use) : in_use(in_use) { ++in_use; }
+  PageFrame(const PageFrame&) = delete;
+  PageFrame& operator=(const PageFrame&) = delete;
+  ~PageFrame() { --in_use; }
+
+  size_t& in_use;
+  Words words{};
+  /// A pinned frame cannot be moved. One that is only referred to can, but cannot be freed.
+  int pins = 0;
+  int references = 0;
+};
+
+/// One OS page of a process's addresses.
+struct OsPage {
+  bool is_mapped = false;
+  bool is_watched = false;
+  /// Neighbours with the same number are in one of the kernel's mappings.
+  uint8_t mapping = 0;
+  /// Null while the page is missing.
+  std::shared_ptr<PageFrame> frame;
+  bool is_protected = false;
+
+  /// What the page would hold without pagelend. Null stands for zeros.
+  std::shared_ptr<Words> expected;
+  /// The rest is the program's own record, by which its threads keep out of each other's way.
+  bool is_usable = false;
+  /// The page may hold zeros already.
+  bool is_being_discarded = false;
+  /// The pager leaves it to the kernel: a raw mremap has added it, or a fork has put it in doubt.
+  bool is_unpaged = false;
+  int users = 0;
+};
+
+/// What Linux keeps for one process: its page tables, its threads and the queues of its
+/// userfaultfd. The system calls take the same steps as Linux's, and other threads run in between.
+class FakeProcess {
+ public:
+  /// The first page of the addresses is the agent's doorbell.
+  static constexpr Range kDoorbell{0x7f00'0000'0000, 0x7f00'0000'0000 + kOsPageBytes};
+
+  /// Its frames are counted in `frames_in_use`.
+  FakeProcess(World& world, Verdict& verdict, Pace pace, size_t os_pages, size_t& frames_in_use);
+
+  Range addresses() const {
+    return {kDoorbell.end, kDoorbell.start + pages_.size() * kOsPageBytes};
+  }
+  /// Addresses outside the process's give a page that is not mapped.
+  OsPage& at(uintptr_t address);
+  std::span<OsPage> pages(Range range) { return {&at(range.start), range.bytes() / kOsPageBytes}; }
+  std::shared_ptr<PageFrame> new_frame() { return std::make_shared<PageFrame>(frames_in_use_); }
+  /// Gives the page a frame of its own, if it shares one.
+  void unshare(OsPage& page);
+
+  /// Faults until the access can be made, which the caller does before it awaits anything else.
+  Task fault_in(uintptr_t address, bool write, pid_t thread);
+
+  /// The range is free. It is not watched at first.
+  void map(Range range);
+  /// With `maps_again` this is mmap with MAP_FIXED.
+  Task unmap(Range range, bool maps_again = false);
+  /// As shmat with SHM_REMAP, of which no event tells.
+  void replace_unseen(Range range) { map(range); }
+  Task discard(Range range);
+  /// mremap, of a part of one mapping. `to` may be longer, and may start where `from` does.
+  Task remap(Range from, Range to, bool is_raw);
+  /// `child` is new, and the fork's event calls it `number`.
+  Task fork(FakeProcess& child, int number);
+  /// None of its threads may be the caller.
+  void kill();
+  bool is_dead() const { return pages_.empty(); }
+
+  /// Some thread is between changing the mappings and going on after its event has been read.
+  bool is_changing() const { return changing_ > 0; }
+  bool has_unread() const;
+  /// Gives faults before events.
+  std::optional<pager::KernelMessage> read();
+  /// Ends the waits of faults in the range, whether they have been read or not.
+  void wake(Range range);
+  /// A signal makes one waiting thread withdraw its fault.
+  void interrupt();
+  /// Called when a message is queued.
+  std::function<void()> readable = [] {};
+
+  /// The second userfaultfd, by which the daemon holds a thread inside fork.
+  void hold_gate() { ++gate_holds_; }
+  void release_gate();
+  bool gate_has_event() const { return forking_ > 0; }
+
+  Threads threads;
+  /// Of the program, without the agent's.
+  size_t running_threads = 0;
+
+ private:
+  struct Waiter {
+    pager::KernelMessage message;
+    std::coroutine_handle<> thread;
+    bool is_read = false;
+  };
+
+  auto wait_in(std::deque<Waiter>& queue, const pager::KernelMessage& message) {
+    return Threads::Block([this, &queue, &message](std::coroutine_handle<> thread) {
+      queue.push_back({message, thread});
+      readable();
+    });
+  }
+  /// The caller has counted the event in `changing_`.
+  Task report(pager::KernelMessage::Kind kind, Range range, uintptr_t to = 0, int child = -1);
+  /// True if some of it was watched.
+  bool clear(Range range);
+
+  World& world_;
+  Verdict& verdict_;
+  double late_events_;
+  size_t& frames_in_use_;
+  std::vector<OsPage> pages_;
+  OsPage outside_;
+  std::deque<Waiter> faults_;
+  std::deque<Waiter> events_;
+  int changing_ = 0;
+  /// Events are numbered as their changes are made, to count those that are overtaken.
+  uint64_t changes_made_ = 0;
+  uint64_t last_reported_ = 0;
+  int forking_ = 0;
+  int gate_holds_ = 0;
+  Signal gate_opened_{threads};
+};
+
+}  // namespace pagelend::sim

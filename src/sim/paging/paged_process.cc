@@ -1,0 +1,143 @@
+#include "sim/paging/paged_process.h"
+
+#include <fmt/format.h>
+
+namespace pagelend::sim {
+
+using pager::Changes;
+using pager::KernelMessage;
+using CallKind = job::Call::Kind;
+
+PagedProcess::PagedProcess(Host& host, Slicer& slicer, Pace pace, Job job,
+                           pager::SpaceReaper::Space space, FakeProcess& process, FakeAgent& agent,
+                           FakeMemory& memory)
+    : host_(host),
+      pace_(pace),
+      job_(std::move(job)),
+      space_(std::move(space)),
+      process_(process),
+      agent_(agent),
+      memory_(memory),
+      paging_(slicer, job_.quota, job_.status, *space_, memory, {FakeProcess::kDoorbell.start, 1},
+              *this),
+      advice_(slicer, job_.quota, *space_, paging_.loader(), paging_.evictor()),
+      fork_room_(slicer.timers(), job_.quota, job_.fork_pages, space_->residency()) {
+  process_.readable = lifetime_.guard([this] { poll(); });
+}
+
+PagedProcess::~PagedProcess() {
+  paging_.loader().pause();
+  if (paging_.agent() != nullptr) paging_.detach();
+}
+
+void PagedProcess::start() {
+  is_started_ = true;
+  poll();
+}
+
+void PagedProcess::later(std::function<void()> action) {
+  World& world = host_.world();
+  world.scheduler.in(pace_.draw(world.random), lifetime_.guard([this, action = std::move(action)] {
+    host_.turn(std::cref(action));
+  }));
+}
+
+void PagedProcess::poll() {
+  if (!is_started_ || !is_reading_ || !process_.has_unread() || std::exchange(is_polling_, true))
+    return;
+  later([this] {
+    is_polling_ = false;
+    if (is_reading_) paging_.read_messages();
+    poll();
+  });
+}
+
+void PagedProcess::set_reading(bool wanted) {
+  is_reading_ = wanted;
+  poll();
+}
+
+void PagedProcess::hear(FakeAgent::Says message) {
+  using Says = FakeAgent::Says;
+  if (message == Says::read_events) return paging_.changes().apply();
+  if (message == Says::done) return paging_.agent()->batch_done();
+  paging_.attach(agent_.control(), *this);
+  paging_.agent()->wake();
+  residency().charge_inherited(
+      0, {nullptr, lifetime_.guard([this](void* /*none*/) { agent_.accepted(); })});
+}
+
+void PagedProcess::start_batch(job::Kind /*kind*/, size_t orders, int /*file*/) {
+  agent_.evict(orders);
+}
+
+bool PagedProcess::admit_event(const KernelMessage& event) {
+  if (event.kind != KernelMessage::Kind::fork) {
+    fork_order_.changed(event);
+    return true;
+  }
+  if (process_.running_threads == 1) fork_order_.no_fork_is_late();
+  fork_order_.forked();
+  process_.hold_gate();
+  return true;
+}
+
+void PagedProcess::events_read() {
+  if (!process_.is_changing()) return fork_order_.calm();
+  if (!process_.gate_has_event() || process_.running_threads == 1) fork_order_.no_fork_is_late();
+}
+
+bool PagedProcess::admit_call(const pager::Call& /*call*/) {
+  fork_order_.calm();
+  return true;
+}
+
+void PagedProcess::carry_out(const pager::Call& call) {
+  if (call.kind == CallKind::fork) return fork_room_.make([this] { paging_.answer(0); });
+  if (call.kind == CallKind::announce) fork_order_.announce(call.range);
+  if (call.kind == CallKind::map) paging_.map({.range = call.range});
+  if (call.kind == CallKind::grow && call.has_valid_range()) paging_.grow(call.range);
+  if (call.kind == CallKind::page_out) advice_.page_out(call.range);
+  if (call.kind == CallKind::will_need) advice_.will_need(call.range);
+  paging_.answer(0);
+}
+
+// The daemon would adopt such memory by way of /proc. Here it stays with the kernel.
+void PagedProcess::unknown_memory(uintptr_t /*address*/) {}
+
+Changes::MakeChild PagedProcess::forked(int number) {
+  return [this, number]() -> std::optional<Changes::Child> {
+    PagedProcess* child = job_.add_child(number);
+    if (child == nullptr) return std::nullopt;
+    return Changes::Child{child->space_.get(), [this, child] { child->inherit(*this); }};
+  };
+}
+
+void PagedProcess::inherit(PagedProcess& parent) {
+  start();
+  paging_.faults().inherit(parent.paging_.faults());
+  parent.fork_room_.pass_to(residency(), parent.keep_gate_closed());
+  parent.finish_fork(*this, parent.fork_order_.take_doubts());
+}
+
+std::shared_ptr<void> PagedProcess::keep_gate_closed() {
+  process_.hold_gate();
+  return {&process_, [](FakeProcess* process) { process->release_gate(); }};
+}
+
+// The child does not run before this, so it is still there.
+void PagedProcess::finish_fork(PagedProcess& child,
+                               const std::shared_ptr<pager::ForkDoubts>& doubts) {
+  later([this, &child, doubts] {
+    if (process_.is_changing()) return finish_fork(child, doubts);
+    fork_order_.calm();
+    doubts->settle(child.paging_, child.space_->areas(), child.memory_);
+    for (const Range range : doubts->unknown) {
+      for (OsPage& page : child.process_.pages(range)) page.is_unpaged = true;
+    }
+    child.paging_.changes().apply();
+    process_.release_gate();
+  });
+}
+
+}  // namespace pagelend::sim

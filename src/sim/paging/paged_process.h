@@ -1,0 +1,87 @@
+#pragma once
+
+#include "pager/jobs/space_reaper.h"
+#include "pager/limits/fork_room.h"
+#include "pager/paging/fork_order.h"
+#include "pager/paging/paging.h"
+#include "pager/prefetch/advice.h"
+#include "pager/prefetch/ahead_pages.h"
+#include "sim/paging/fake_agent.h"
+#include "sim/paging/fake_memory.h"
+
+namespace pagelend::sim {
+
+/// The daemon's side of one simulated process. It wires the pager's own classes to the fakes, as
+/// pager::Process wires them to Linux, and stands in for the fork gate.
+class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
+ public:
+  /// Gives the daemon's side of the forked process with this number, or null.
+  using AddChild = std::function<PagedProcess*(int number)>;
+  struct Job {
+    pager::Quota& quota;
+    pager::JobStatus& status;
+    pager::FixedPages& fork_pages;
+    AddChild add_child;
+  };
+
+  PagedProcess(Host& host, Slicer& slicer, Pace pace, Job job, pager::SpaceReaper::Space space,
+               FakeProcess& process, FakeAgent& agent, FakeMemory& memory);
+  PagedProcess(const PagedProcess&) = delete;
+  PagedProcess& operator=(const PagedProcess&) = delete;
+  ~PagedProcess() override;
+
+  /// Begins to read the kernel's messages.
+  void start();
+  void hear(FakeAgent::Says message);
+  pager::AheadPages ahead_pages(Placement& placement) {
+    return {*space_, memory_, paging_.loader(), placement};
+  }
+  pager::Residency& residency() { return space_->residency(); }
+
+ private:
+  void set_reading(bool wanted) override;
+  void set_current(bool /*current*/) override {}
+  bool admit_event(const pager::KernelMessage& event) override;
+  void events_read() override;
+  bool admit_fault(pager::Fault& /*fault*/) override { return true; }
+  bool admit_call(const pager::Call& call) override;
+  pager::Changes::MakeChild forked(int number) override;
+  void vacating(Range /*range*/) override {}
+  void carry_out(const pager::Call& call) override;
+  void changes_applied() override {}
+  void held_faults_served() override {}
+  void unknown_memory(uintptr_t address) override;
+  void wrote_to_file(uintptr_t /*address*/) override { PL_CHECK(false); }
+  void changed_image(Range /*range*/) override { PL_CHECK(false); }
+
+  void start_batch(job::Kind kind, size_t orders, int file) override;
+  void await_move() override { process_.threads.overlap(); }
+  void batch_settled() override {}
+  bool has_other_work() override { return false; }
+  bool is_stopped() const override { return process_.threads.is_stopped(); }
+
+  /// Runs `action` in a turn of the daemon's loop, once that gets to it.
+  void later(std::function<void()> action);
+  void poll();
+  void inherit(PagedProcess& parent);
+  std::shared_ptr<void> keep_gate_closed();
+  void finish_fork(PagedProcess& child, const std::shared_ptr<pager::ForkDoubts>& doubts);
+
+  Host& host_;
+  Pace pace_;
+  Job job_;
+  pager::SpaceReaper::Space space_;
+  FakeProcess& process_;
+  FakeAgent& agent_;
+  FakeMemory& memory_;
+  pager::Paging paging_;
+  pager::Advice advice_;
+  pager::ForkRoom fork_room_;
+  pager::ForkOrder fork_order_;
+  bool is_started_ = false;
+  bool is_reading_ = true;
+  bool is_polling_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::sim

@@ -1,0 +1,154 @@
+// The steps by which a Program changes its mappings.
+
+#include "sim/paging/program.h"
+#include "sim/world/dice.h"
+
+namespace pagelend::sim {
+
+using CallKind = job::Call::Kind;
+
+Task Program::change(Thread& thread) {
+  Random& random = world_.random;
+  const auto usable = static_cast<size_t>(
+      std::ranges::count_if(process_.pages(process_.addresses()), &OsPage::is_usable));
+  if (usable < habits_.heap_os_pages && chance(random, 0.5)) {
+    co_await map(thread, draw_os_pages());
+    co_return;
+  }
+  const Range range = find_idle(draw_os_pages());
+  if (range.empty()) co_return;
+  last_changed_ = range.start;
+  const bool raw = chance(random, habits_.raw_calls);
+  const uint64_t how = below(random, 10);
+  if (range.bytes() <= 2 * kOsPageBytes && chance(random, 0.05)) {
+    begin(thread, "program: unreported unmap");
+    process_.replace_unseen(range);
+  } else if (how < 3) {
+    co_await discard(thread, range, raw);
+  } else if (how < 6) {
+    co_await remap(thread, range, raw);
+  } else if (how < 8) {
+    begin(thread, raw ? "program: raw munmap" : "program: munmap");
+    set_usable(range, false);
+    co_await hooked(thread, range, raw, process_.unmap(range));
+  } else if (how < 9) {
+    co_await replace(thread, range);
+  } else {
+    begin(thread, "program: advice");
+    const CallKind kind = chance(random, 0.5) ? CallKind::page_out : CallKind::will_need;
+    co_await agent_.session.lock();
+    co_await agent_.call(kind, range, thread.id);
+    agent_.session.unlock();
+  }
+}
+
+Task Program::hooked(Thread& thread, Range range, bool raw, Task call) {
+  if (raw) {
+    co_await call;
+    co_return;
+  }
+  co_await agent_.session.lock();
+  co_await agent_.change_layout(range, Range(), thread.id, std::move(call));
+  agent_.session.unlock();
+}
+
+Task Program::map(Thread& thread, size_t os_pages) {
+  begin(thread, "program: mmap");
+  co_await agent_.session.lock();
+  const Range range = find_free(os_pages * kOsPageBytes);
+  if (!range.empty()) {
+    process_.map(range);
+    co_await agent_.call(CallKind::map, range, thread.id);
+    set_usable(range, true);
+  }
+  agent_.session.unlock();
+}
+
+Task Program::replace(Thread& thread, Range range) {
+  begin(thread, "program: mmap over a mapping");
+  set_usable(range, false);
+  co_await agent_.session.lock();
+  co_await agent_.change_layout(range, Range(), thread.id, process_.unmap(range, true));
+  co_await agent_.call(CallKind::map, range, thread.id);
+  agent_.session.unlock();
+  set_usable(range, true);
+}
+
+// Other threads may go on reading.
+Task Program::discard(Thread& thread, Range range, bool raw) {
+  begin(thread, raw ? "program: raw discard" : "program: discard");
+  for (OsPage& page : process_.pages(range)) page.is_being_discarded = true;
+  co_await hooked(thread, range, raw, process_.discard(range));
+  for (OsPage& page : process_.pages(range)) page.is_being_discarded = false;
+}
+
+Task Program::remap(Thread& thread, Range from, bool raw) {
+  Random& random = world_.random;
+  begin(thread, raw ? "program: raw mremap" : "program: mremap");
+  set_usable(from, false);
+  const size_t added = chance(random, raw ? 0.7 : 0.5) ? 0 : between(random, 1, 40) * kOsPageBytes;
+  Range to = chance(random, 0.3) ? find_idle(from.bytes() / kOsPageBytes) : Range();
+  if (to.bytes() != from.bytes()) to = {};
+  set_usable(to, false);
+  if (raw) {
+    co_await move_somewhere(from, from.bytes() + added, raw, to);
+  } else {
+    co_await agent_.session.lock();
+    co_await agent_.change_layout(from, to, thread.id,
+                                  move_somewhere(from, from.bytes() + added, raw, to));
+    const Range growth{to.start + from.bytes(), to.end};
+    co_await agent_.call(CallKind::grow, growth, thread.id);
+    agent_.session.unlock();
+  }
+  set_usable(to, true);
+  last_changed_ = chance(random, 0.5) ? to.start : from.start;
+}
+
+// With an empty `to` the kernel chooses, and if it finds no room the mapping stays as it is.
+Task Program::move_somewhere(Range from, size_t bytes, bool raw, Range& to) {
+  const Range after{from.end, from.start + bytes};
+  if (to.empty() && !after.empty() && after.end <= process_.addresses().end &&
+      std::ranges::none_of(process_.pages(after), &OsPage::is_mapped)) {
+    to = {from.start, after.end};
+  }
+  if (to.empty()) to = find_free(bytes);
+  if (to.empty()) to = from;
+  co_await process_.remap(from, to, raw);
+}
+
+size_t Program::draw_os_pages() {
+  return between(world_.random, 1, one_of<size_t>(world_.random, {2, 8, 8, 40, 400}));
+}
+
+Range Program::find_idle(size_t most_os_pages) {
+  const uintptr_t start = draw_address();
+  Range range{start, start};
+  for (; range.bytes() < most_os_pages * kOsPageBytes; range.end += kOsPageBytes) {
+    const OsPage& page = process_.at(range.end);
+    if (!page.is_usable || page.is_being_discarded || page.users > 0 ||
+        page.mapping != process_.at(start).mapping)
+      break;
+  }
+  return range;
+}
+
+// Addresses that have only just been left are the most likely to be taken.
+Range Program::find_free(size_t bytes) {
+  const Range all = process_.addresses();
+  for (const uintptr_t start : {std::max(last_changed_, all.start), all.start}) {
+    Range free{start, start};
+    while (free.bytes() < bytes && free.end < all.end) {
+      const bool is_mapped = process_.at(free.end).is_mapped;
+      free.end += kOsPageBytes;
+      if (is_mapped) free.start = free.end;
+    }
+    if (free.bytes() == bytes) return free;
+  }
+  return {};
+}
+
+void Program::set_usable(Range range, bool usable) {
+  for (OsPage& page : process_.pages(range)) page.is_usable = usable;
+}
+
+}  // namespace pagelend::sim

@@ -1,0 +1,1 @@
+pagelend_test(paging_test pagelend_sim_paging)

@@ -1,0 +1,42 @@
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "sim/paging/paging_trial.h"
+
+namespace pagelend::sim {
+namespace {
+
+TEST(PagingTrials, KeepEveryPromiseAndReachEveryRareBranch) {
+  spdlog::set_level(spdlog::level::off);
+  Probes probes;
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    const TrialResult result = run_paging_trial(seed);
+    EXPECT_EQ(result.failure, "") << "pagelend-sim replay --paging " << seed;
+    for (const auto& [name, times] : result.probes) probes[name] += times;
+  }
+  for (const char* rare :
+       {"kernel: event overtaken", "kernel: fault withdrawn", "kernel: install met a present page",
+        "kernel: install refused for an event", "kernel: install withdrawn",
+        "kernel: move refused for a pin", "kernel: move refused for an event",
+        "kernel: moved page still in use", "program: fork", "program: raw discard",
+        "program: raw mremap", "program: raw munmap", "program: unreported unmap",
+        "page fetched from a lender", "page read from disk", "clean page evicted",
+        "first write to a clean page", "fault: kill", "job finished"}) {
+    EXPECT_GT(probes[rare], 0) << rare;
+  }
+}
+
+TEST(PagingTrials, ASeedReplaysExactly) {
+  spdlog::set_level(spdlog::level::off);
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    const TrialResult first = run_paging_trial(seed);
+    // Addresses differ the second time.
+    const std::vector<char> ballast(seed * 1000);
+    const TrialResult again = run_paging_trial(seed);
+    EXPECT_EQ(first.digest, again.digest) << seed;
+    EXPECT_EQ(first.probes, again.probes) << seed;
+  }
+}
+
+}  // namespace
+}  // namespace pagelend::sim
