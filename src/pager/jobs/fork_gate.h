@@ -27,6 +27,8 @@ class ForkGate {
   ForkOrder& order() { return order_; }
   void settle();
 
+  bool has_one_thread() const;
+
   /// Call it as soon as the process's first userfaultfd has told of a fork.
   void hold();
   /// Calls `done` later, and then ends one `hold`. It gets no mappings if /proc has none to show.
@@ -39,7 +41,6 @@ class ForkGate {
   std::shared_ptr<void> keep_closed();
 
  private:
-  bool has_one_thread() const;
   void finish_inspections();
   void end_hold();
   void let_pass();

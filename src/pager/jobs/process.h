@@ -107,6 +107,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Changes::MakeChild forked(int userfaultfd) override;
   void vacating(Range range) override { adopter_.forget(range); }
   void carry_out(const Call& call) override;
+  bool has_one_thread() override { return fork_gate_ && fork_gate_->has_one_thread(); }
   void changes_applied() override;
   void held_faults_served() override;
   void unknown_memory(uintptr_t address) override { adopter_.adopt_growth_at(address); }

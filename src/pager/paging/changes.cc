@@ -27,7 +27,8 @@ Changes::Changes(Slicer& slicer, JobStatus& status, AddressSpace& space, Process
       evictor_(evictor),
       listener_(listener),
       apply_more_(slicer, [this] { apply(); }),
-      await_calm_(timers_, [this] { await_calm(); }) {}
+      await_calm_(timers_, [this] { await_calm(); }),
+      ask_again_(timers_, [this] { apply(); }) {}
 
 void Changes::add(Change change) {
   const Call* call = std::get_if<Call>(&change);
@@ -147,7 +148,33 @@ void Changes::apply() {
   listener_.applied();
 }
 
+// An unmap that has come in its turn has left nothing watched, but for what has moved in since. The
+// mapping below may also have grown by it, which only a program with one thread is trusted to do.
+std::optional<bool> Changes::is_late(Range unmapped) const {
+  using Status = ProcessMemory::Status;
+  for (const Area& part : late_events_.filled_unseen(unmapped)) {
+    const Range half{part.range.start, part.range.start + kOsPageBytes};
+    const auto refills = [half](const Change& change) {
+      const auto* move = std::get_if<Moved>(&change);
+      return move != nullptr && half.overlaps({move->to, move->to + move->from.bytes()});
+    };
+    const Status alone = memory_.status_at(half);
+    const Status joined = memory_.status_at({half.start - kOsPageBytes, half.end});
+    if (alone == Status::busy || joined == Status::busy) return std::nullopt;
+    if (alone == Status::unmapped || alone == Status::dead || std::ranges::any_of(queue_, refills))
+      continue;
+    if (joined == Status::unmapped || !listener_.has_one_thread()) return true;
+  }
+  return false;
+}
+
 bool Changes::apply(Unmapped& change) {
+  const std::optional<bool> late = change.admitted ? false : is_late(change.range);
+  if (!late) {
+    ask_again_.start_in(kRetryDelay);
+    return false;
+  }
+  if (*late) return give_up();
   if (!std::exchange(change.admitted, true)) {
     const auto admitted = late_events_.admit_unmap(change.range);
     if (!admitted) return give_up();

@@ -27,6 +27,8 @@ class Changes {
     /// What the range held is about to go.
     virtual void vacating(Range range) = 0;
     virtual void carry_out(const Call& call) = 0;
+    /// It may be slow.
+    virtual bool has_one_thread() = 0;
     /// Called at the end of each `apply`.
     virtual void applied() = 0;
   };
@@ -91,6 +93,8 @@ class Changes {
   void keep(Change& change) const;
   bool finish(Record& record);
   void forget_late_events();
+  /// Nothing while the kernel is busy with an event.
+  std::optional<bool> is_late(Range unmapped) const;
   void await_calm();
   bool give_up();
   bool advance(Range& left, Range slice);
@@ -111,6 +115,7 @@ class Changes {
   bool given_up_ = false;
   SlicedTask apply_more_;
   Timer await_calm_;
+  Timer ask_again_;
 };
 
 }  // namespace pagelend::pager

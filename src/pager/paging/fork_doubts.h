@@ -16,6 +16,8 @@ struct ForkDoubts {
   /// yet. If it faults there after all, its job is ended.
   void settle(Paging& child, const AreaMap& areas, ProcessMemory& memory) const;
 
+  bool empty() const { return unknown.empty() && perhaps_unmapped.empty(); }
+
   /// Nothing can tell what the child has here.
   std::vector<Range> unknown;
   /// These may have been unmapped before the copy, which the child's userfaultfd shows.

@@ -13,7 +13,13 @@ bool LateEvents::admit_move(const AreaMap& areas, Range from, Range to) {
   if (!doubtful_.within(from).empty() || overtaken_.size() > kMaxRanges) return false;
   if (!unmapped_.within(from).empty()) return false;
   for (const Area& area : unmapped_.within(to)) refilled_.put(area);
-  for (const Area& area : areas.within(to)) {
+  // A move also leaves behind what a raw mremap had added, which has no area.
+  AreaMap occupied;
+  for (const Area& area : vacated_.within(to)) occupied.put(area);
+  for (const Area& area : areas.within(to)) occupied.put({.range = area.range});
+  if (filled_unseen_.size() < kMaxRanges) filled_unseen_.put({.range = to});
+  for (const Area& area : occupied.within(to)) {
+    filled_unseen_.erase(area.range);
     overtaken_.push_back(area.range);
     size_t left_by_moves = 0;
     for (const Area& part : vacated_.within(area.range)) left_by_moves += part.range.bytes();
@@ -43,6 +49,7 @@ std::optional<std::vector<Range>> LateEvents::admit_unmap(Range range) {
     parts.push_back(part.range);
     vacated_.erase(part.range);
     doubtful_.erase(part.range);
+    filled_unseen_.erase(part.range);
   }
   return parts;
 }

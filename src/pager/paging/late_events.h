@@ -18,6 +18,9 @@ class LateEvents {
   std::optional<std::vector<Range>> admit_unmap(Range range);
   /// Whether a move has landed on an area, which nothing but this object remembers.
   bool has_overtaken() const { return !overtaken_.empty(); }
+  /// The parts of the range that moves have filled where there was no area. What a raw mremap had
+  /// added to a mapping may have been there, in which case an unmap of it may be late.
+  std::vector<Area> filled_unseen(Range range) const { return filled_unseen_.within(range); }
   /// Every event so far has been applied, and none is on its way.
   void clear() { *this = {}; }
 
@@ -33,6 +36,7 @@ class LateEvents {
   /// unmapped, and those parts of them that a move has filled again.
   AreaMap unmapped_;
   AreaMap refilled_;
+  AreaMap filled_unseen_;
 };
 
 }  // namespace pagelend::pager

@@ -29,6 +29,8 @@ class Paging : Changes::Listener {
     virtual Changes::MakeChild forked(int userfaultfd) = 0;
     /// What the range held is about to go.
     virtual void vacating(Range range) = 0;
+    /// Of the program, besides the agent's. It may be slow.
+    virtual bool has_one_thread() = 0;
     /// It is the call's turn. `answer` must follow.
     virtual void carry_out(const Call& call) = 0;
     /// As many changes as could be have been applied. Faults that they held up are served between
@@ -79,6 +81,7 @@ class Paging : Changes::Listener {
  private:
   void vacating(Range range) override { listener_.vacating(range); }
   void carry_out(const Call& call) override { listener_.carry_out(call); }
+  bool has_one_thread() override { return listener_.has_one_thread(); }
   void applied() override;
   void on_event(const KernelMessage& event);
   void on_fault(Fault fault);

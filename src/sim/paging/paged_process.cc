@@ -76,7 +76,7 @@ bool PagedProcess::admit_event(const KernelMessage& event) {
     fork_order_.changed(event);
     return true;
   }
-  if (process_.running_threads == 1) fork_order_.no_fork_is_late();
+  if (has_one_thread()) fork_order_.no_fork_is_late();
   fork_order_.forked();
   process_.hold_gate();
   return true;
@@ -84,7 +84,7 @@ bool PagedProcess::admit_event(const KernelMessage& event) {
 
 void PagedProcess::events_read() {
   if (!process_.is_changing()) return fork_order_.calm();
-  if (!process_.gate_has_event() || process_.running_threads == 1) fork_order_.no_fork_is_late();
+  if (!process_.gate_has_event() || has_one_thread()) fork_order_.no_fork_is_late();
 }
 
 bool PagedProcess::admit_call(const pager::Call& /*call*/) {

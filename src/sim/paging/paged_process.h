@@ -48,6 +48,7 @@ class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
   pager::Changes::MakeChild forked(int number) override;
   void vacating(Range /*range*/) override {}
   void carry_out(const pager::Call& call) override;
+  bool has_one_thread() override { return process_.running_threads == 1; }
   void changes_applied() override {}
   void held_faults_served() override {}
   void unknown_memory(uintptr_t address) override;

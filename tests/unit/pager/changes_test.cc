@@ -30,6 +30,7 @@ struct LateEventTest : testing::Test, LiveJob, Changes::Listener {
 
   void vacating(Range /*range*/) override {}
   void carry_out(const Call& /*call*/) override {}
+  bool has_one_thread() override { return false; }
   void applied() override {}
 
   SpaceReaper reaper{node.slicer, [] {}};
