@@ -26,7 +26,7 @@ void Recall::ask_lender(const std::shared_ptr<Task>& task, size_t which) {
                  if (const auto waiting = weak.lock()) {
                    PageRead& page = waiting->pages[which];
                    page.intact = !got.bytes.empty() || got.outcome == Outcome::superseded;
-                   std::ranges::copy(got.bytes, page.frame.bytes().begin());
+                   std::copy(got.bytes.begin(), got.bytes.end(), page.frame.bytes().begin());
                    copy = page.frame;
                    if (--waiting->unanswered == 0) waiting->timer.soon();
                  }

@@ -7,7 +7,8 @@ static_assert(kPageBytes == 2 * kBlockBytes);
 void Blocks::write(Block block, Bytes bytes) {
   forget(block);
   if (!unpaired_page_) unpaired_page_ = memory_.take_frame();
-  std::ranges::copy(bytes, unpaired_page_.bytes().subspan(unpaired_ ? kBlockBytes : 0).begin());
+  std::copy(bytes.begin(), bytes.end(),
+            unpaired_page_.bytes().subspan(unpaired_ ? kBlockBytes : 0).begin());
   if (!unpaired_) {
     unpaired_ = block;
     return;

@@ -81,7 +81,7 @@ class PageCache::Session : Backing {
     Read& read = reads_.at(ticket);
     PageRead& page = read.pages.at(read.answered);
     page.intact = !bytes.empty();
-    std::ranges::copy(bytes, page.frame.bytes().begin());
+    std::copy(bytes.begin(), bytes.end(), page.frame.bytes().begin());
     if (++read.answered < read.pages.size()) return;
     Read whole = std::move(reads_.extract(ticket).mapped());
     whole.done(std::move(whole.pages));

@@ -131,7 +131,7 @@ class Server : SetOpener {
   }
 
   void arrived(Read& read, Block position, const Fetched& block) {
-    std::ranges::copy(block.bytes, &read.data[position * kBlockBytes]);
+    std::copy(block.bytes.begin(), block.bytes.end(), &read.data[position * kBlockBytes]);
     if (block.outcome == Outcome::local) ++counters_.local;
     if (block.outcome == Outcome::remote) ++counters_.remote;
     if (block.outcome == Outcome::disk) ++counters_.disk;

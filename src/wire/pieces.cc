@@ -59,7 +59,7 @@ std::optional<std::vector<std::byte>> Joiner::add(const Address& from, Bytes pac
     unfinished_.push_back({from, header, all, now, std::vector<std::byte>(bytes)});
     found = unfinished_.rbegin();
   }
-  std::ranges::copy(part, &found->datagram[at]);
+  std::copy(part.begin(), part.end(), &found->datagram[at]);
   found->heard = now;
   found->missing &= ~(uint64_t{1} << header.index);
   if (found->missing != 0) return std::nullopt;

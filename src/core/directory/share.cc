@@ -173,7 +173,7 @@ bool Share::adopt(Run run) {
     const auto page = pages.get({layout_.set(), index});
     if (!page) return false;
     auto end = borrowing_.encrypted.begin();
-    for (const Bytes piece : *page) end = std::ranges::copy(piece, end).out;
+    for (const Bytes piece : *page) end = std::copy(piece.begin(), piece.end(), end);
     if (!cipher_->decrypt({layout_.set(), index}, Bytes(borrowing_.encrypted.begin(), end),
                           borrowing_.plain)) {
       return false;

@@ -77,7 +77,7 @@ void DenseArena::wipe_last(size_t cells) {
 }
 
 void DenseArena::write(Cell cell, Bytes bytes, Bytes line_tags) {
-  std::ranges::copy(line_tags, line_tags_of(cell).begin());
+  std::copy(line_tags.begin(), line_tags.end(), line_tags_of(cell).begin());
   std::memcpy(address(cell), bytes.data(), cell_bytes_);
   if (written_.empty() || written_.back() != cell / unit_) written_.push_back(cell / unit_);
   offer_.no_later_than(timers_.now() + (written_.size() < kOfferedAtOnce ? kOfferDelay : 0ms));

@@ -25,7 +25,7 @@ VictimCache::VictimCache(Timers& timers, Memory& memory, Placement& placement, P
 
 void VictimCache::keep(const SetId& set, PageIndex index, Bytes page, Age age) {
   Frame frame = memory_.take_prepaid_frame();
-  std::ranges::copy(page, frame.bytes().begin());
+  std::copy(page.begin(), page.end(), frame.bytes().begin());
   const Key key{set, index};
   places_.emplace(key, pages_.insert(pages_.end(), {key, std::move(frame), age}));
   margin_ *= kMarginKept;

@@ -57,7 +57,7 @@ void Cleaner::move_page(Slot slot, Name name, const std::shared_ptr<size_t>& lef
     if (segments_.name_of(slot) != name || move_(name, {})) return count_off();
     slots_.fetch(slot, Urgency::ahead, [=, this](const Fetched& fetched) {
       if (!fetched.bytes.empty()) {
-        std::ranges::copy(fetched.bytes, frame.bytes().begin());
+        std::copy(fetched.bytes.begin(), fetched.bytes.end(), frame.bytes().begin());
         move_(name, frame);
       }
       count_off();

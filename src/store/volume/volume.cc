@@ -107,7 +107,8 @@ void Volume::fetch(PageIndex page, const Frame& frame) {
     } else if (fetched.bytes.empty()) {
       finish_load(page, make_error_code(std::errc::io_error));
     } else {
-      if (fetched.frame == nullptr) std::ranges::copy(fetched.bytes, frame.bytes().begin());
+      if (fetched.frame == nullptr)
+        std::copy(fetched.bytes.begin(), fetched.bytes.end(), frame.bytes().begin());
       install(page, fetched.frame == nullptr ? frame : *fetched.frame,
               loads_.at(page).waiters.empty() ? Arrival::prefetched : Arrival::demanded);
       finish_load(page, {});
@@ -152,7 +153,7 @@ void Volume::write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone
     if (!error) {
       for (const auto& [first, end] : {std::pair{size_t{0}, from}, std::pair{to, kPageBytes}}) {
         const MutableBytes rest = frame.bytes().subspan(first, end - first);
-        old ? (void)std::ranges::copy(old.bytes().subspan(first, rest.size()), rest.begin())
+        old ? (void)std::copy_n(old.bytes().data() + first, rest.size(), rest.begin())
             : (void)std::ranges::fill(rest, std::byte{});
       }
       put(page, frame);
