@@ -203,7 +203,11 @@ Survey survey_waits(const ucred& process, const std::vector<HotLoad>& known) {
     const auto earlier = std::ranges::find_if(known, overlaps);
     std::optional<HotLoad> hot;
     if (earlier != known.end()) {
-      if (earlier->load.address() == address && earlier->load.code() == code) hot = *earlier;
+      // The bytes beyond its span may be another patch's, at either time.
+      const bool is_same = earlier->load.span() == load->span() &&
+                           std::equal(code.begin(), code.begin() + load->span().bytes(),
+                                      earlier->load.code().begin());
+      if (is_same) hot = *earlier;
     } else if (std::ranges::none_of(survey.loads, overlaps)) {
       hot = place_stub(*load, gaps);
     }
