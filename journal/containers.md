@@ -44,6 +44,28 @@ tests in old roots caught both. The first is now a link error.
 An attached process still cannot enter a user namespace. Its thread would have to hand its descriptors to another
 process, end, and be made again. No launcher that we tried needs that, so it is only explained on standard error.
 
+## Speed
+
+`bench/run containers PROGRAM --runs 1`, four times, at commit f52aaea. Each job had eight threads on a 64 MB node, and ran as
+`nobody`, with `--scale 4` for kraken2 and 2 for the aligners. The four programs ran side by side, each on 8 cores of
+an otherwise idle AMD EPYC with 32. The times are in seconds, and the medians are compared.
+
+| | Outside | `apptainer --containall` | `bwrap --unshare-all` | `unshare -r` |
+|---|---|---|---|---|
+| kraken2 | 12.9, 18.9, 29.0, 14.2 | 14.1, 18.5, 13.3, 15.4 (-11%) | 14.1, 13.9, 13.8, 14.6 (-15%) | 13.9, 11.3, 13.6, 13.9 (-17%) |
+| kraken2, mapped | 14.7, 14.8, 15.4, 22.0 | 15.4, 15.2, 15.8, 15.8 (+3%) | 22.4, 15.9, 19.7, 20.8 (**+34%**) | 14.1, 18.2, 14.3, 14.5 (-5%) |
+| bwa | 15.0, 12.1, 12.1, 12.9 | 15.1, 12.3, 16.0, 16.2 (**+24%**) | 13.5, 14.9, 16.6, 17.4 (**+26%**) | 10.2, 12.2, 11.6, 12.5 (-5%) |
+| minimap2 | 12.0, 11.6, 12.0, 12.4 | 12.2, 12.5, 12.7, 12.4 (+4%) | 12.2, 12.4, 11.8, 12.7 (+2%) | 12.3, 11.3, 11.9, 13.6 (+1%) |
+
+Three of the twelve miss the target of 10%, and the runs outside spread as widely. bwa has two speeds, which go with
+whether it keeps its lines, and it had both inside and outside. With `PAGELEND_LINES=always` (a2e6a74, five runs each, on a machine at a load of 40 to 70)
+it fetched about as much everywhere: 162,000 to 173,000 times outside, and 167,000 to 175,000 inside. Its medians there were +12% and +20%,
+within a range of 5.7 to 10.4 s outside, and mapped kraken2's were +5% and -10%. So we found no cost of the container's own, but have
+not shown that there is none.
+
+With glibc 2.17 a table took 13.7 s to probe, against 3.5 s with 2.28. Its loader pads a function in another way, so the
+agent refused lines. A test now asks for lines in each image.
+
 ## The client in an old image
 
 All of `pagelend` cannot be static, since Debian has no archive of Zydis, and the daemon needs the name service.

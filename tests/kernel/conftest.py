@@ -13,6 +13,9 @@ from pagelend.cluster import Cluster
 
 sys.path.append(str(Path(__file__).parents[1] / "system"))
 
+# Every job here mostly waits, and would say so on standard error.
+os.environ["PAGELEND_ADVICE"] = "off"
+
 if not os.environ.get("THROW_AWAY_MACHINE"):
     collect_ignore_glob = ["*"]
 

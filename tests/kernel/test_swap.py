@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import json
 import os
+import random
 import re
 import resource
 import select
@@ -169,6 +170,61 @@ def test_a_real_program(swapping, work, command):
         done = attempt(f"{AS_NOBODY} {run} {command} | md5sum", cwd=work)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain)
     assert status(swapping)["read"]["remote"] > 1000
+
+
+def index_in_shared_memory(work):
+    """STAR's index of 12 letters takes 98 MB, however small the genome is."""
+    genome = "".join(random.Random(1).choices("ACGT", k=100_000))
+    (work / "genome.fa").write_text(f">genome\n{genome}\n")
+    reads = (f">{start}\n{genome[start:start + 100]}\n" for start in range(0, 99_000, 500))
+    (work / "reads.fa").write_text("".join(reads))
+    make = "--runMode genomeGenerate --genomeFastaFiles genome.fa --genomeSAindexNbases 12"
+    shell(f"{AS_NOBODY} STAR {make} --genomeDir index", cwd=work)
+    align = "--genomeLoad LoadAndRemove --readFilesIn reads.fa --outStd SAM"
+    buffers = "--limitIObufferSize 1000000 1000000 --limitOutSJcollapsed 10000"
+    return f"STAR --genomeDir index {align} {buffers} --limitOutSAMoneReadBytes 10000"
+
+
+def output_in_a_writable_mapping(work):
+    (work / "input").write_bytes(random.Random(1).randbytes(2 * NODE_MB * MB))
+    return "sh -c 'ld.gold --mmap-output-file -r -b binary input -o linked && cat linked'"
+
+
+def recursion_on_the_main_stack(work):
+    (work / "nested.py").write_text(
+        """
+import sys
+class Endless: pass
+Endless.__call__ = Endless()
+sys.setrecursionlimit(250_000)
+try: Endless()()
+except RecursionError as error: print(error)
+assert int(open("/proc/self/status").read().split("VmStk:")[1].split()[0]) > 32_000
+"""
+    )
+    return "python3 -S nested.py"
+
+
+@pytest.mark.parametrize(
+    "prepare", [index_in_shared_memory, output_in_a_writable_mapping, recursion_on_the_main_stack]
+)
+def test_a_real_program_whose_bulk_is_beyond_the_agent(swapping, work, prepare):
+    command, how = prepare(work), {"cwd": work, "preexec_fn": unlimit_stack}
+    plain = shell(f"{AS_NOBODY} {command} >plain; md5sum <plain", **how)
+    assert (work / "plain").stat().st_size > 0
+    shell("sync; echo 1 >/proc/sys/vm/drop_caches")  # A cached input is not charged to the job.
+    run = " ".join(swapping.job(0, [], work / "report")).replace(" run ", " run --swap ")
+    with held_within(NODE_MB * MB + ALLOWANCE):
+        done = attempt(f"{AS_NOBODY} {run} {command} | md5sum", timeout=600, **how)
+    assert (done.returncode, done.stderr, done.stdout) == (0, "", plain)
+    assert status(swapping)["written"] > 1000
+
+
+def test_a_program_that_sizes_itself_is_advised_without_the_agent(swapping, work):
+    (work / "spades.py").write_text("import time; time.sleep(5); exit(1)")
+    run = " ".join(swapping.job(0, [])).replace(" run ", " run --swap ")
+    done = attempt(f"{AS_NOBODY} {run} python3 spades.py", cwd=work)
+    assert done.returncode == 1 and "give it -m GIGABYTES" in done.stderr
 
 
 @needs_the_agent
