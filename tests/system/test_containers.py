@@ -293,3 +293,19 @@ int count_wrong_probes() {
     done, report = run_job(cluster, work, command, **user)
     assert (done.stdout, done.stderr) == ("0\n", "")
     assert report["lines"]["fetched"] > 1000
+
+
+@pytest.mark.parametrize("launcher", ["apptainer --containall", "bwrap --unshare-all"])
+def test_a_container_goes_on_under_a_new_daemon(start_cluster, inside, user, launcher):
+    cluster = start_cluster(4, memory="24M", disk="none", restart_wait="5m")
+    script = '/usr/bin/python3 -c "$0" && /usr/bin/python3 -c "$0"'
+    command = cluster.job(0, [*inside(launcher), "/usr/bin/bash", "-c", script, HOLD])
+    pipes = {name: subprocess.PIPE for name in ("stdin", "stdout", "stderr")}
+    with subprocess.Popen(command, **pipes, text=True, **user) as job:
+        assert job.stdout.readline() == "ready\n"
+        cluster.kill_daemon(0)
+        cluster.restart(0)
+        print(file=job.stdin, flush=True)
+        assert [job.stdout.readline() for _ in range(2)] == [f"{48 * MIB}\n", "ready\n"]
+        output, errors = job.communicate("\n", TIMEOUT)
+    assert (job.returncode, output, errors) == (0, f"{48 * MIB}\n", "")
