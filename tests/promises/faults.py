@@ -1,11 +1,13 @@
 """Carries out a schedule of faults on a cluster."""
 
+import contextlib
 import os
 import signal
+import subprocess
 import time
 
 from .loads import HANG_S, in_thread
-from .schedule import DEATHS, PARTITIONS, RACK, RETRY_S
+from .schedule import DEATHS, PARTITIONS, RACK, REPLACEMENTS, RETRY_S
 
 
 class Injector:
@@ -39,6 +41,8 @@ class Injector:
     def method(self, kind):
         if kind in (*DEATHS, RACK):
             return self.death
+        if kind in REPLACEMENTS:
+            return self.replace_daemons
         if kind in PARTITIONS:
             return self.partition
         return getattr(self, kind.removeprefix("long-"), self.conditions)
@@ -84,6 +88,18 @@ class Injector:
             for ended in self.jobs.on(node):
                 if not ended.wait(HANG_S):
                     self.record.note("hang", what=f"a job whose daemon {node} was killed")
+
+    def replace_daemons(self, fault):
+        """A node without jobs would refuse the next one meanwhile, so each gets an idle one."""
+        number = signal.SIGKILL if fault.kind == "replace-killed" else signal.SIGTERM
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        with contextlib.ExitStack() as idle_jobs:
+            for node in fault.nodes:
+                command = self.cluster.job(node, ["sh", "-c", "echo; read line"])
+                idle_jobs.enter_context(subprocess.Popen(command, **pipes)).stdout.readline()
+                self.cluster.kill_daemon(node, number)
+            time.sleep(fault.for_s)
+            self.cluster.restart(*fault.nodes)
 
     def pause(self, fault, for_s=None):
         self.cluster.pause(*fault.nodes)

@@ -13,6 +13,9 @@ DISKS = ("disk-full", "fail-reads", "fail-writes", "fail-syncs", "corrupt-reads"
 CLAIMS = ("demand", "drain")
 KINDS = DEATHS + STALLS + PARTITIONS + PACKETS + DISKS + CLAIMS
 RACK = "kill-rack"  # Half of the lenders die at once. Only rounds that name it have it.
+# The daemon alone is killed or stopped, and its jobs must go on under the next. Only rounds that
+# name these have them.
+REPLACEMENTS = ("replace-killed", "replace-stopped")
 LENGTHS_S = {"long-pause": (2, 4), "spike": (0.02, 0.06)}
 
 
@@ -29,7 +32,7 @@ class Fault:
         if self.kind in PARTITIONS:
             return {"network"}
         parts = ["conditions"] if self.kind in PACKETS else ["process"]
-        parts += ["conditions"] if self.kind in (*DISKS, *DEATHS, RACK) else []
+        parts += ["conditions"] if self.kind in (*DISKS, *DEATHS, *REPLACEMENTS, RACK) else []
         return {(part, node) for part in parts for node in self.nodes}
 
 

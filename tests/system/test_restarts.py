@@ -128,6 +128,24 @@ def test_random_memory_calls_through_kills(cluster, built_program, work, ordinar
     assert json.loads((work / "report").read_text())["takeovers"] > 0
 
 
+def test_a_file_that_fits_is_still_paged_when_it_no_longer_does(start_cluster, index, work):
+    cluster = start_cluster(4, memory="96M", disk="none", net_delay=0, restart_wait="5m")
+    job, pid = start_job(cluster, [PYTHON, "-c", CHECKER, "map", index])
+
+    def is_kernels():
+        lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
+        ranges = (line.split()[0].split("-") for line in lines if line.endswith(str(index)))
+        return sum(int(end, 16) - int(start, 16) for start, end in ranges) >= 48 * MIB
+
+    for _ in range(2):
+        replace_daemon(cluster)
+    assert check(job) == "same\n" and is_kernels()
+    assert run(cluster.job(0, [PYTHON, "-c", "b'x' * (120 << 20)"])).returncode == 0
+    wait_for(lambda: not is_kernels(), "the file to be paged")
+    assert check(job) == "same\n"
+    finish(job)
+
+
 def test_a_stopped_job_is_taken_over(cluster, index):
     job, pid = start_job(cluster, [PYTHON, "-c", CHECKER, "read", index])
     os.kill(pid, signal.SIGSTOP)

@@ -40,7 +40,6 @@ enum class Kind : uint8_t {
   unsealed_pages,
   import,
   image,
-  left_file,
   left_mapping,
   scratch,
   staged_pages,
@@ -243,10 +242,10 @@ struct Agent {
   int32_t thread;
 };
 
-/// A file that is mapped or imported. Its tail is its name.
+/// A file that is paged, imported or left with the kernel. Its tail is its name.
 struct File {
   static constexpr Kind kKind = Kind::file;
-  /// For the disk, for the job, and its seal.
+  /// For the disk, for the job, and its seal. A file that is left has the job's own last two.
   Descriptors<3> descriptors;
   bool is_leased;
   bool has_true_ctime;
@@ -284,14 +283,7 @@ struct Image {
   uint32_t user;
 };
 
-/// A file that is left with the kernel.
-struct LeftFile {
-  static constexpr Kind kKind = Kind::left_file;
-  /// The job's own, of the file and of its seal.
-  Descriptors<2> descriptors;
-};
-
-/// A process's mapping of a LeftFile.
+/// A process's mapping of a File that is left with the kernel. It belongs to the Space.
 struct LeftMapping {
   static constexpr Kind kKind = Kind::left_mapping;
   uint64_t start;

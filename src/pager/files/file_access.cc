@@ -55,7 +55,7 @@ void FileAccess::prepare_for_import(Offer offer, std::set<OfferedFile::Id> known
 
 std::shared_ptr<OfferedFile> FileAccess::inherit(const kept::Found<kept::File>& earlier) {
   auto file = blocking_.keep(OfferedFile{});
-  inherit_file(earlier, *file);
+  (earlier->descriptors[0] < 0 ? inherit_left_file : inherit_file)(earlier, *file);
   return file;
 }
 

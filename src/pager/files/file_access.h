@@ -46,7 +46,7 @@ class FileAccess {
   /// It is leased only if it has a seal, and is none of the `known` files.
   void prepare_for_import(Offer offer, std::set<OfferedFile::Id> known, Prepared done);
 
-  /// As `inherit_file`.
+  /// As `inherit_file`, or `inherit_left_file`.
   std::shared_ptr<OfferedFile> inherit(const kept::Found<kept::File>& earlier);
 
   /// The pages of a prepared file that has a seal, from byte `shift` on.

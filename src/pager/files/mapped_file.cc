@@ -112,15 +112,29 @@ std::shared_ptr<KernelMappings::Mapping> MappedFiles::leave(
   if (!left) {
     auto ticket = access_.ticket_for(*file);
     if (!ticket) return nullptr;
-    left = std::make_shared<KernelFile>(timers_, users_, quota_, file, std::move(ticket));
-    left->take_over = [this, weak = std::weak_ptr(left)] { take_over(weak.lock()); };
-    left_.push_back(left);
+    left = add_left(file, std::move(ticket));
   }
   return left->add_mapping(bytes) ? std::make_shared<KernelMappings::Mapping>(left, bytes)
                                   : nullptr;
 }
 
+std::shared_ptr<KernelFile> MappedFiles::add_left(const std::shared_ptr<OfferedFile>& file,
+                                                  DescriptorBudget::Ticket ticket) {
+  auto left = std::make_shared<KernelFile>(timers_, users_, quota_, file, std::move(ticket));
+  left->take_over = [this, weak = std::weak_ptr(left)] { take_over(weak.lock()); };
+  left->record() = keep_file(status_.record(), *file);
+  left_.push_back(left);
+  return left;
+}
+
+std::shared_ptr<KernelFile> MappedFiles::inherit_left(const kept::Found<kept::File>& earlier) {
+  const std::shared_ptr<OfferedFile> file = access_.inherit(earlier);
+  return add_left(file, access_.ticket_for(*file));
+}
+
+// Should the daemon die before the file is paged, it stays the kernel's.
 void MappedFiles::take_over(const std::shared_ptr<KernelFile>& file) {
+  file->record() = {};
   access_.prepare_again(file->file(), true, opening([this, weak = std::weak_ptr(file)](auto paged) {
                           if (const auto left = weak.lock()) left->page_as(std::move(paged));
                           hooks_.take_over();

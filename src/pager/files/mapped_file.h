@@ -97,6 +97,8 @@ class MappedFiles {
   size_t lent_pages() const;
   /// Takes over a file that an earlier daemon was paging. Throws std::runtime_error.
   std::shared_ptr<MappedFile> inherit(const kept::Found<kept::File>& earlier);
+  /// The same for one that it had left with the kernel.
+  std::shared_ptr<KernelFile> inherit_left(const kept::Found<kept::File>& earlier);
 
  private:
   /// Opens the file once it has been prepared, and passes it on.
@@ -104,6 +106,8 @@ class MappedFiles {
   std::shared_ptr<MappedFile> open(const std::shared_ptr<OfferedFile>& file);
   std::shared_ptr<KernelMappings::Mapping> leave(const std::shared_ptr<OfferedFile>& file,
                                                  size_t bytes);
+  std::shared_ptr<KernelFile> add_left(const std::shared_ptr<OfferedFile>& file,
+                                       DescriptorBudget::Ticket ticket);
   void take_over(const std::shared_ptr<KernelFile>& file);
   void on_writer();
 

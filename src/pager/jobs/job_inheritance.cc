@@ -5,6 +5,22 @@
 #include "pager/jobs/job.h"
 
 namespace pagelend::pager {
+namespace {
+
+void inherit_left_mappings(const Process::Earlier& process,
+                           const std::map<kept::Id, std::shared_ptr<KernelFile>>& files,
+                           TakeOver& take_over) {
+  for (const auto& mapping : process.the<kept::Space>().all<kept::LeftMapping>()) {
+    const auto file = files.find(mapping->file);
+    if (file == files.end()) continue;
+    const Range range{mapping->start, mapping->end};
+    file->second->inherit_mapping(range.bytes());
+    take_over.inherit(range,
+                      std::make_shared<KernelMappings::Mapping>(file->second, range.bytes()));
+  }
+}
+
+}  // namespace
 
 void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
   if (const auto doubt = earlier.doubt()) throw std::runtime_error(std::string(*doubt));
@@ -32,6 +48,11 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
     userfaultfds.insert(found->descriptors[0]);
   }
   record_->processes_started = processes_started;
+  std::map<kept::Id, std::shared_ptr<KernelFile>> left;
+  for (const auto& file : earlier.all<kept::File>()) {
+    if (file->descriptors[0] < 0) left[file.id()] = files_.inherit_left(file);
+  }
+  for (const auto& [process, found] : all) inherit_left_mappings(found, left, process->take_over());
   parts_.patches.finish_inheriting(earlier);
   parts_.scratch.finish_inheriting();
   for (const auto& [process, found] : all)

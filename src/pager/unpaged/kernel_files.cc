@@ -36,6 +36,12 @@ bool KernelFile::add_mapping(size_t bytes) {
   return fits;
 }
 
+void KernelFile::inherit_mapping(size_t bytes) {
+  if (add_mapping(bytes)) return;
+  mapped_bytes_ += bytes;
+  revoke();
+}
+
 void KernelFile::remove_mapping(size_t bytes) {
   mapped_bytes_ -= bytes;
   if (reservation_) users().front()->settle();
@@ -82,17 +88,27 @@ void KernelFile::stop_paying() {
   others.empty() ? void(all_users_.erase(key_)) : others.front()->settle();
 }
 
+KernelMappings::KeptPart KernelMappings::keep(Part part) const {
+  const kept::LeftMapping fields{part.range.start, part.range.end,
+                                 part.mapping->file->record().id()};
+  return {std::move(part), {owner_, fields}};
+}
+
+void KernelMappings::copy_from(const KernelMappings& parent) {
+  for (const Part& part : parent.parts_) parts_.push_back(keep(part));
+}
+
 void KernelMappings::add(Range range, std::shared_ptr<Mapping> mapping) {
   erase(range);
-  if (parts_.size() < kMaxParts) parts_.push_back({range, std::move(mapping)});
+  if (parts_.size() < kMaxParts) parts_.push_back(keep({range, std::move(mapping)}));
 }
 
 void KernelMappings::erase(Range range) {
-  std::vector<Part> left;
+  std::vector<KeptPart> left;
   for (const Part& part : parts_) {
     if (!part.range.overlaps(range)) continue;
     for (const Range side : {Range{part.range.start, range.start}, {range.end, part.range.end}}) {
-      if (!side.empty() && parts_.size() < kMaxParts) left.push_back({side, part.mapping});
+      if (!side.empty() && parts_.size() < kMaxParts) left.push_back(keep({side, part.mapping}));
     }
   }
   std::erase_if(parts_, [&](const Part& part) { return part.range.overlaps(range); });

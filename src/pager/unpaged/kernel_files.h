@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 
+#include "core/kept/record.h"
 #include "pager/files/offered_file.h"
 #include "pager/linux/proc_maps.h"
 #include "pager/unpaged/reservation.h"
@@ -32,8 +33,12 @@ class KernelFile {
   std::function<void()> take_over;
 
   OfferedFile& file() { return *file_; }
+  /// For the next daemon. It names the file's descriptors, so it must go before they do.
+  kept::Record<kept::File>& record() { return record_; }
   /// Sets memory aside for one more mapping, unless that would take an eviction.
   bool add_mapping(size_t bytes);
+  /// The same for one that a process has already. If it does not fit, the file is paged.
+  void inherit_mapping(size_t bytes);
   void remove_mapping(size_t bytes);
 
   bool is_revoked() const { return is_revoked_; }
@@ -53,6 +58,7 @@ class KernelFile {
   KernelFileUsers& all_users_;
   KernelFileUsers::key_type key_;
   std::shared_ptr<OfferedFile> file_;
+  kept::Record<kept::File> record_;
   uint64_t file_bytes_;
   std::shared_ptr<void> descriptors_;
   Quota& quota_;
@@ -83,6 +89,9 @@ class KernelMappings {
     std::shared_ptr<Mapping> mapping;
   };
 
+  explicit KernelMappings(kept::Id owner) : owner_(owner) {}
+
+  void copy_from(const KernelMappings& parent);
   void add(Range range, std::shared_ptr<Mapping> mapping);
   void erase(Range range);
   /// Those whose files are ready to be paged.
@@ -90,8 +99,15 @@ class KernelMappings {
   size_t bytes() const;
 
  private:
+  struct KeptPart : Part {
+    kept::Record<kept::LeftMapping> record;
+  };
+
+  KeptPart keep(Part part) const;
+
+  kept::Id owner_;
   /// The agent has at most a few thousand.
-  std::vector<Part> parts_;
+  std::vector<KeptPart> parts_;
 };
 
 }  // namespace pagelend::pager

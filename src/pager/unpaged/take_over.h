@@ -15,7 +15,11 @@ class TakeOver {
   TakeOver(Timers& timers, AddressSpace& space, Grant& grant, JobStatus& status, Faults& faults,
            std::function<void()> paged);
 
-  void inherit(const TakeOver& parent) { mappings_ = parent.mappings_; }
+  void inherit(const TakeOver& parent) { mappings_.copy_from(parent.mappings_); }
+  /// For a mapping that an earlier daemon had left with the kernel.
+  void inherit(Range range, std::shared_ptr<KernelMappings::Mapping> mapping) {
+    mappings_.add(range, std::move(mapping));
+  }
   /// Null while the process has no agent.
   void use(Remapper* remapper);
   /// For the process's next Call::Kind::leave_file.
@@ -34,7 +38,7 @@ class TakeOver {
   Faults& faults_;
   std::function<void()> paged_;
   Remapper* remapper_ = nullptr;
-  KernelMappings mappings_;
+  KernelMappings mappings_{space_.record().id()};
   std::shared_ptr<KernelMappings::Mapping> offered_;
   Timer await_heap_;
 };

@@ -2,7 +2,7 @@
 
 import itertools
 
-from ..schedule import DEATHS, RACK, STALLS
+from ..schedule import DEATHS, RACK, REPLACEMENTS, STALLS
 from .verdict import EVIDENCE, MEMORY, NEWEST, ONLY_SPEED, RECOVERY
 
 RECOVERY_S = 5  # Ten epochs of a local cluster.
@@ -30,7 +30,8 @@ def check_deaths(statuses, excuses, verdict):
     """A lender that crashes ends no job, and the next restart would hide it."""
     for event in statuses:
         for node in (node for node in event["status"]["nodes"] if node["state"] == "down"):
-            killed = excuses.kinds(node["id"], event["began"], event["t"]) & {*DEATHS, RACK}
+            kinds = excuses.kinds(node["id"], event["began"], event["t"])
+            killed = kinds & {*DEATHS, *REPLACEMENTS, RACK}
             verdict.require(killed, ONLY_SPEED, f"node {node['id']} died before {event['t']}")
 
 
