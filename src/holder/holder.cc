@@ -63,15 +63,34 @@ std::set<int> all_userfaultfds() {
   return found;
 }
 
-/// It is empty if there are no jobs.
-std::set<int> descriptors_of_jobs(int records_file) {
+/// Both are empty if there are no jobs.
+struct Held {
+  std::set<int> descriptors;
+  std::vector<pollfd> keepers;
+};
+
+Held find_jobs(int records_file) {
   const MappedMemory records(records_file);
   const kept::Estate estate(records.bytes(), {}, {});
-  if (!estate.root().newest<kept::Job>()) return {};
-  std::set<int> all = estate.named_descriptors();
-  all.merge(all_userfaultfds());
-  std::erase_if(all, [](int fd) { return fcntl(fd, F_GETFD) < 0; });
-  return all;
+  Held held;
+  for (const auto& job : estate.root().all<kept::Job>())
+    held.keepers.push_back({job->descriptors[0], POLLRDHUP});
+  if (held.keepers.empty()) return {};
+  held.descriptors = estate.named_descriptors();
+  held.descriptors.merge(all_userfaultfds());
+  std::erase_if(held.descriptors, [](int fd) { return fcntl(fd, F_GETFD) < 0; });
+  return held;
+}
+
+/// False if all jobs have ended first, as they do when the machine shuts down.
+bool await_daemon(int listener, std::vector<pollfd> ready) {
+  ready.push_back({listener, POLLIN});
+  while (ready.size() > 1) {
+    if (poll(ready.data(), ready.size(), -1) <= 0) continue;
+    if (ready.back().revents != 0) return true;
+    std::erase_if(ready, [](const pollfd& keeper) { return keeper.revents != 0; });
+  }
+  return false;
 }
 
 void close_all_but(const std::set<int>& kept) {
@@ -85,7 +104,7 @@ void close_all_but(const std::set<int>& kept) {
 
 }  // namespace
 
-Holder::Holder(const std::filesystem::path& run_dir, Duration wait)
+Holder::Holder(const std::filesystem::path& run_dir, int run_lock, Duration wait)
     : path_(run_dir / kSocketName),
       first_path_(path_.native() + ".new"),
       records_(make_file("pagelend-records")),
@@ -96,7 +115,7 @@ Holder::Holder(const std::filesystem::path& run_dir, Duration wait)
   const int self = open_process(getpid()).release();
   const auto pid = static_cast<pid_t>(
       must(syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0), "cannot start a process"));
-  if (pid == 0) hold(self, wait);
+  if (pid == 0) hold(self, run_lock, wait);
   process_ = open_process(pid);
 }
 
@@ -113,7 +132,7 @@ void Holder::take_office() const { rename(first_path_, path_); }
 bool Holder::is_in_office() const { return inode_of(path_) == inode_; }
 
 // Whoever ends the daemon by its name or its process group must miss this process.
-void Holder::hold(int daemon, Duration wait) const try {
+void Holder::hold(int daemon, int run_lock, Duration wait) const try {
   setsid();
   prctl(PR_SET_NAME, "page-holder");
   sigset_t all;
@@ -122,14 +141,14 @@ void Holder::hold(int daemon, Duration wait) const try {
   await_input(daemon);
   exit_in(wait);
 
-  std::set<int> held = is_in_office() ? descriptors_of_jobs(records_.get()) : std::set<int>();
+  auto [held, keepers] = is_in_office() ? find_jobs(records_.get()) : Held();
   const std::vector<int> descriptors(held.begin(), held.end());
-  // The listener goes last, so that the next daemon finds the node's port free.
-  held.insert({records_.get(), frames_.get(), listener_.get()});
+  // The lock goes last, so that the next daemon finds the node's port free.
+  held.insert({records_.get(), frames_.get(), listener_.get(), run_lock});
   close_all_but(held);
+  close(run_lock);
 
-  while (!descriptors.empty() && is_in_office()) {
-    await_input(listener_.get());
+  while (is_in_office() && await_daemon(listener_.get(), keepers)) {
     const Fd next(accept(listener_.get(), nullptr, nullptr));
     if (next && peer_of(next.get()).uid == geteuid()) hand_over(next.get(), descriptors);
   }

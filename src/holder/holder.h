@@ -16,8 +16,9 @@ namespace pagelend::holder {
 /// without it.
 class Holder {
  public:
-  /// Make it before any thread or record. Throws std::system_error.
-  Holder(const std::filesystem::path& run_dir, Duration wait);
+  /// Make it before any thread or record. `run_lock` is the descriptor by which the daemon has
+  /// claimed `run_dir`. Throws std::system_error.
+  Holder(const std::filesystem::path& run_dir, int run_lock, Duration wait);
   Holder(const Holder&) = delete;
   Holder& operator=(const Holder&) = delete;
   /// Ends the process.
@@ -29,7 +30,7 @@ class Holder {
   int process() const { return process_.get(); }
 
  private:
-  [[noreturn]] void hold(int daemon, Duration wait) const;
+  [[noreturn]] void hold(int daemon, int run_lock, Duration wait) const;
   bool is_in_office() const;
   void hand_over(int socket, std::span<const int> descriptors) const;
 

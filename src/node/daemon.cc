@@ -46,9 +46,9 @@ Fd prepare_process() {
   return Fd(must(signalfd(-1, &ending, SFD_CLOEXEC), "signalfd"));
 }
 
-std::unique_ptr<holder::Holder> start_holder(const Config& config) {
+std::unique_ptr<holder::Holder> start_holder(const Config& config, const Fd& run_claim) {
   if (config.restart_wait == 0s) return nullptr;
-  return std::make_unique<holder::Holder>(config.run_dir, config.restart_wait);
+  return std::make_unique<holder::Holder>(config.run_dir, run_claim.get(), config.restart_wait);
 }
 
 // The log may be on a disk that is frozen, so a thread of its own writes it.
@@ -64,7 +64,7 @@ struct Daemon {
   explicit Daemon(const Config& config)
       : run_claim(claim_folder(config.run_dir, 0755)),
         store_claim(claim_folder(config.store_dir, 0700)),
-        holder(start_holder(config)),
+        holder(start_holder(config, run_claim)),
         inheritance(std::make_unique<holder::Inheritance>(config.run_dir)),
         node(loop, config, inheritance->estate()),
         controls(node, swap_share),

@@ -47,12 +47,25 @@ def test_an_ordinary_user_sorts_more_than_fits(where):
     assert sum(node["faults"]["remote"] for node in nodes()) > before
 
 
+def test_a_job_goes_on_through_a_restart_of_the_unit_and_a_crash():
+    with heap_job(["pagelend", "run", "--memory", "24M", "--", *heap_command(40)], **NOBODY) as job:
+        shell("systemctl restart pagelend")
+        job.check()
+        os.kill(nodes()[0]["pid"], signal.SIGKILL)
+        job.check()
+    assert job.process.returncode == 0
+    wait_until_joined()
+
+
 def test_stopping_the_unit_ends_its_jobs_with_a_message():
+    shell("""echo 'restart_wait = "5s"' >>/etc/pagelend/pagelend.toml""")
+    shell("systemctl restart pagelend; sed -i /restart_wait/d /etc/pagelend/pagelend.toml")
     command = ["pagelend", "run", "--", *heap_command(10)]
     with heap_job(command, stderr=subprocess.PIPE, **NOBODY) as job:
-        shell("systemctl restart pagelend")
-        assert job.process.wait(timeout=30) != 0
+        shell("systemctl stop pagelend")
+        assert job.process.wait(timeout=5 + 30) == 125
         assert "pagelend:" in job.process.stderr.read()
+    shell("systemctl start pagelend")
     wait_until_joined()
 
 

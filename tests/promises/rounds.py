@@ -42,6 +42,7 @@ class Round:
     reaches: tuple[str, ...] = ()  # Counts that show that it ran what it is for.
     one_core: bool = False  # So that a lender's own job leaves it none.
     watch_s: float = 0.5  # Between statuses.
+    restart_wait: str = "1s"  # A job whose daemon alone is killed must end after it.
     cluster: type = Cluster
     earlier: Path | None = None  # A release that first writes the volumes and the shared seal.
 
@@ -282,6 +283,14 @@ ROUNDS = {
         spare_owners=True,
         reaches=("readings with one copy of an index", "lines fetched"),
     ),
+    "restarts": Round(
+        4,
+        job_nodes=(0, 0, 1),
+        style=replace(MANY_THREADS, options=("--hurry", "--remap", "--light", "--sparse")),
+        kinds=(*schedule.REPLACEMENTS, "replace-killed", "loss", "late", "stutter"),
+        restart_wait="2m",
+        reaches=("jobs finished under another daemon",),
+    ),
     "many": Round(117, job_nodes=(0, 1), volume_nodes=(2,)),
     "ethernet": Round(
         4,
@@ -409,7 +418,7 @@ def play(plan, record, seed, faults):
     with (
         cores_of(plan),
         limit if plan.cgroup_mib else contextlib.nullcontext(()) as prefix,
-        plan.cluster(program, folder, size, **options) as cluster,
+        plan.cluster(program, folder, size, restart_wait=plan.restart_wait, **options) as cluster,
     ):
         local = plan.cluster is Cluster
         record.note(

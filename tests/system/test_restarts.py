@@ -224,6 +224,15 @@ def test_the_holder_leaves_with_a_daemon_that_has_no_jobs(cluster):
         cluster.restart(0)
 
 
+def test_the_holder_leaves_with_the_last_job(cluster, scenarios):
+    job, _ = start_job(cluster, [scenarios, "keep_checking"])
+    holder = holder_of(cluster.daemon(0))
+    cluster.kill_daemon(0, signal.SIGTERM)
+    job.kill()
+    wait_for(lambda: is_gone(holder), "the holder to leave")
+    assert "does not hold" not in job.communicate(timeout=TIMEOUT)[1]
+
+
 def test_users_cannot_reach_the_holder(cluster, index, ordinary_user):
     if os.geteuid() != 0:
         pytest.skip("it takes two users")

@@ -129,6 +129,7 @@ def check_job(record, job, excuses, verdict):
         check_failure(job, excuses, verdict)
         return
     verdict.counts["jobs finished"] += 1
+    verdict.counts["jobs finished under another daemon"] += job["report"].get("takeovers", 0) > 0
     if ORPHAN in unfinished:
         check_ended_orphan(job, excuses, verdict)
     complete = unfinished <= {ORPHAN}
