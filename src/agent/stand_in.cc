@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "agent/files.h"
 #include "agent/process.h"
 #include "agent/split_remap.h"
 #include "agent/userfaultfd.h"
@@ -19,9 +20,11 @@ int stand_in_protection() {
 // It is set up elsewhere and moved into place, so that no system call can see it unwatched.
 void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
   // A hook may have been told that its range holds no image, and be about to make its system call.
-  if (image >= 0 && (process->calls.is_held() || process->layout.is_held())) {
+  // A thread that is about to fork has been told the same.
+  if (image >= 0 && (process->calls.is_held() || process->layout.is_held() || process->forks > 0)) {
     return void(sys(SYS_close, image));
   }
+  if (image >= 0) expect_paged_file(request.range);
   const size_t bytes = request.range.bytes();
   const long spare = sys(SYS_mmap, 0, bytes, PROT_NONE,
                          MAP_PRIVATE | MAP_NORESERVE | (image < 0 ? MAP_ANONYMOUS : 0), image,

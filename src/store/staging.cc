@@ -1,5 +1,7 @@
 #include "store/staging.h"
 
+#include "core/base/lines.h"
+
 namespace pagelend {
 
 Frame Staging::held(PageIndex slot) const {
@@ -32,6 +34,14 @@ void Staging::fetch(PageIndex slot, Urgency urgency, FetchDone done) {
 
 void Staging::hurry(PageIndex slot) {
   if (!holds(slot)) set_->hurry(slot);
+}
+
+bool Staging::fetch_line(const LineRequest& request,
+                         const std::shared_ptr<LineReceiver>& receiver) {
+  const Frame frame = held(request.page);
+  if (!frame) return set_->fetch_line(request, receiver);
+  receiver->arrived(request.cookie, frame.bytes().subspan(request.line * kLineBytes, kLineBytes));
+  return true;
 }
 
 void Staging::evicted(PageIndex slot, Frame frame, Age age) {

@@ -75,8 +75,8 @@ class PageSet {
   virtual void hurry(PageIndex index) = 0;
 
   /// Asks a lender for one line of a page, which needs no charge. False if no lender that answers
-  /// is known to have it. Otherwise the receiver hears of it once, later, unless the set is
-  /// destroyed first.
+  /// is known to have it. Otherwise the receiver hears of it once, unless the set is
+  /// destroyed first. For a page that has not left the node, that is before this returns.
   virtual bool fetch_line(const LineRequest& /*request*/,
                           const std::shared_ptr<LineReceiver>& /*receiver*/) {
     return false;

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include "pager/files/forked_heap.h"
 #include "pager/files/image.h"
 
 namespace pagelend::pager {
@@ -39,6 +40,8 @@ std::vector<Area> stretches_in(AddressSpace& space, const Content& content, Rang
         [&](const Area& area) { return area.file.get() == content.mapped && !area.image; });
     return stretches;
   }
+  if (content.forked) range = range.within(content.forked->range());
+  if (range.empty()) return stretches;
   for_each_page(space, content, range, [&](Range page, PageIndex index) {
     const uint64_t offset = uint64_t{index} * kPageBytes;
     Area* last = stretches.empty() ? nullptr : &stretches.back();
@@ -84,6 +87,7 @@ std::function<bool(bool)> enter(AddressSpace& space, const Area& area,
 std::vector<Remapper::Replacement> plan_sharing(AddressSpace& space, const Content& content,
                                                 const std::shared_ptr<Image>& image,
                                                 const std::vector<KernelMapping>& actual) {
+  if (content.forked) content.forked->bind(image, space);
   std::vector<Remapper::Replacement> replacements;
   for (const KernelMapping& mapping : actual) {
     if (!is_plain_paged_memory(mapping)) continue;

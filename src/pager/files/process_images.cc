@@ -10,20 +10,25 @@ constexpr size_t kLoadsASample = 31;
 /// Changing over stops the process for a millisecond or more, and so do this many loads.
 constexpr size_t kFirstSamples = 4;
 constexpr size_t kMaxSetbacks = 24;
+/// A write takes this much of a forked heap out of its image, and twice as much for each two
+/// earlier.
+constexpr size_t kUnsharedBlockBytes = size_t{1} << 20U;
 
 }  // namespace
 
 ProcessImages::ProcessImages(ImageCatalog& catalog, Slicer& slicer, AddressSpace& space,
-                             Loader& loader, uid_t user, JobStatus& status, Slots& slots)
+                             Loader& loader, uid_t user, JobStatus& status, Slots& slots,
+                             ForkedHeap& forked_heap)
     : catalog_(catalog),
       slicer_(slicer),
       space_(space),
       loader_(loader),
       user_(user),
       status_(status),
-      slots_(slots) {
+      slots_(slots),
+      forked_heap_(forked_heap) {
   loader_.loaded_privately = std::bind_front(&ProcessImages::loaded, this);
-  loader_.unvouched = [this](Range range) { unshare(range, {}, true); };
+  loader_.unvouched = [this](Range range) { unshare(range, {}, Kinds::files_too); };
 }
 
 // The loader reports its last pages when it is destroyed.
@@ -37,17 +42,18 @@ void ProcessImages::use(Remapper* remapper, std::function<bool(const Content&)> 
 
 void ProcessImages::loaded(PageRef page) {
   if (++loads_ % kLoadsASample != 0 || remapper_ == nullptr) return;
-  const Content* content = content_of(page, slots_);
-  if (content == nullptr) return;
-  if (!readers_.contains(content->file)) {
-    std::erase_if(readers_, [](const auto& entry) { return entry.first.expired(); });
+  if (const Content* content = content_of(page, slots_)) {
+    count_sample(content->file, *content);
+  } else if (const auto forked = forked_heap_.content_of(page)) {
+    count_sample(forked->forked, *forked);
   }
-  readers_.try_emplace(content->file, *this, *content).first->second.loaded_some();
 }
 
-bool ProcessImages::Reader::is_reading() const {
-  const auto file = content_.file.lock();
-  return file && !file->has_damaged_seal;
+void ProcessImages::count_sample(const std::weak_ptr<const void>& source, const Content& content) {
+  if (!readers_.contains(source)) {
+    std::erase_if(readers_, [](const auto& entry) { return entry.first.expired(); });
+  }
+  readers_.try_emplace(source, *this, content).first->second.loaded_some();
 }
 
 void ProcessImages::Reader::loaded_some() {
@@ -80,10 +86,10 @@ std::vector<Remapper::Replacement> ProcessImages::Reader::plan(
 
 void ProcessImages::Reader::cannot_share(std::string_view reason) {
   asks_at_ = 2 * samples_ + 1024;
-  if (const auto file = content_.file.lock()) {
-    process_.status_.note(
-        fmt::format("each process has its own copy of {}: {}", file->name, reason));
-  }
+  const auto file = content_.file.lock();
+  if (!file && !content_.forked) return;
+  process_.status_.note(fmt::format("each process has its own copy of {}: {}",
+                                    file ? file->name : "the forked heap", reason));
 }
 
 void ProcessImages::follow_areas() {
@@ -107,19 +113,29 @@ void ProcessImages::update_mappers() {
 std::vector<Area> ProcessImages::areas_to_unshare(const Unsharing& wanted) const {
   std::vector<Area> areas;
   for (const Area& part : space_.areas().within(wanted.range)) {
-    if (part.image && (wanted.files_too || !part.file))
-      areas.push_back(*space_.areas().find(part.range.start));
+    if (!part.image) continue;
+    const Area& whole = *space_.areas().find(part.range.start);
+    const PageRef page = space_.table().find(whole.range.start);
+    if (!part.file && (!page || content_of(page, slots_) == nullptr)) {
+      const size_t block = kUnsharedBlockBytes << (setbacks_ / 2);
+      const uintptr_t start =
+          part.range.start - std::min(part.offset % block, part.offset - whole.offset);
+      const uint64_t end = round_up(part.offset + part.range.bytes(), block);
+      areas.push_back(whole.within({start, part.range.start + (end - part.offset)}));
+    } else if (wanted.kinds >= (part.file ? Kinds::files_too : Kinds::heap)) {
+      areas.push_back(whole);
+    }
   }
   return areas;
 }
 
-void ProcessImages::unshare(Range range, std::function<void()> done, bool files_too) {
-  Unsharing wanted{range, files_too, std::move(done)};
+void ProcessImages::unshare(Range range, std::function<void()> done, Kinds kinds) {
+  Unsharing wanted{range, kinds, std::move(done)};
   const std::vector<Area> areas =
       space_.areas().version_of_images() == 0 ? std::vector<Area>{} : areas_to_unshare(wanted);
   if (areas.empty()) return wanted.done ? wanted.done() : void();
   const auto covers = [&](const Unsharing& other) {
-    return other.range.within(range) == range && other.files_too == files_too;
+    return other.range.within(range) == range && other.kinds == kinds;
   };
   if (!wanted.done && std::ranges::any_of(to_unshare_, covers)) return;
   wanted.range = {areas.front().range.start, areas.back().range.end};
@@ -130,7 +146,7 @@ void ProcessImages::unshare(Range range, std::function<void()> done, bool files_
 void ProcessImages::start_unsharing() {
   const auto refused = [this] {
     status_.fail(
-        "it changes an index that it shares with other processes, and the node cannot give it its "
+        "it changes memory that it shares with other processes, and the node cannot give it its "
         "own copy; is a debugger attached, or has a device been reading that memory?");
   };
   const auto plan = [this, refused](const std::vector<KernelMapping>& actual) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pager/files/forked_heap.h"
 #include "pager/files/image_catalog.h"
 #include "pager/files/image_mapper.h"
 #include "pager/files/image_plans.h"
@@ -11,7 +12,7 @@ namespace pagelend::pager {
 class ProcessImages {
  public:
   ProcessImages(ImageCatalog& catalog, Slicer& slicer, AddressSpace& space, Loader& loader,
-                uid_t user, JobStatus& status, Slots& slots);
+                uid_t user, JobStatus& status, Slots& slots, ForkedHeap& forked_heap);
   ProcessImages(const ProcessImages&) = delete;
   ProcessImages& operator=(const ProcessImages&) = delete;
   ~ProcessImages();
@@ -21,9 +22,11 @@ class ProcessImages {
   /// Call it after the process's areas have changed.
   void follow_areas();
 
-  /// Makes private again the areas of the heap that overlap the range, and then calls `done`, if
-  /// there is one. With `files_too`, for mapped files as well.
-  void unshare(Range range, std::function<void()> done, bool files_too = false);
+  /// Each includes the one before.
+  enum class Kinds : uint8_t { forked_heap, heap, files_too };
+  /// Makes private again what it shares in the range, and some more around it. It then calls
+  /// `done`, if there is one.
+  void unshare(Range range, std::function<void()> done, Kinds kinds = Kinds::heap);
   /// A thread waits for that, and the process has no agent.
   bool is_stuck() const { return remapper_ == nullptr && !to_unshare_.empty(); }
 
@@ -36,7 +39,7 @@ class ProcessImages {
     Reader& operator=(const Reader&) = delete;
     ~Reader() override { process_.catalog_.remove(content_.name, *this); }
 
-    bool is_reading() const override;
+    bool is_reading() const override { return !content_.is_lost(); }
     void loaded_some();
 
    private:
@@ -55,11 +58,12 @@ class ProcessImages {
   };
   struct Unsharing {
     Range range;
-    bool files_too;
+    Kinds kinds;
     std::function<void()> done;
   };
 
   void loaded(PageRef page);
+  void count_sample(const std::weak_ptr<const void>& source, const Content& content);
   std::vector<Area> areas_to_unshare(const Unsharing& wanted) const;
   void update_mappers();
   void start_unsharing();
@@ -71,12 +75,13 @@ class ProcessImages {
   uid_t user_;
   JobStatus& status_;
   Slots& slots_;
+  ForkedHeap& forked_heap_;
   Remapper* remapper_ = nullptr;
   std::function<bool(const Content&)> may_share_;
   size_t loads_ = 0;
   /// How often it has had to unshare, which makes it slower to share again.
   size_t setbacks_ = 0;
-  std::map<std::weak_ptr<const OfferedFile>, Reader, std::owner_less<>> readers_;
+  std::map<std::weak_ptr<const void>, Reader, std::owner_less<>> readers_;
   uint64_t followed_version_ = 0;
   std::map<const Image*, ImageMapper> mappers_;
   std::deque<Unsharing> to_unshare_;

@@ -23,6 +23,7 @@ JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& set
       imports(node.loop.timers(), node.cache.memory, files, scratch, tables, status),
       twins(node.loop.timers(), patches, tables, quota.limit()),
       slots(node.loop.timers(), quota.limit(), scratch, patches, twins, &imports),
+      forked_heap(node.slicer, slots, tables, quota.limit()),
       unpaged(quota, node.unpaged_pages, node.cache.memory.limit()) {}
 
 std::unique_ptr<AddressSpace> JobParts::make_space(NodeParts& node) {

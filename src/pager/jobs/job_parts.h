@@ -2,6 +2,7 @@
 
 #include "agent/protocol.h"
 #include "ahead/counters.h"
+#include "pager/files/forked_heap.h"
 #include "pager/files/imports.h"
 #include "pager/limits/quota.h"
 #include "pager/paging/address_space.h"
@@ -34,8 +35,11 @@ struct JobParts {
   Imports imports;
   Twins twins;
   Slots slots;
+  ForkedHeap forked_heap;
   ahead::Counters run_ahead;
   job::LineUse line_use = job::LineUse::while_quicker;
+  /// Those of its processes that divide its memory for lines.
+  size_t missing_processes = 0;
   UnpagedCharges unpaged;
 };
 

@@ -177,9 +177,17 @@ bool Process::may_share(const Content& content) {
           std::strtoull(status_line(pid(), "VmPin:").c_str(), nullptr, 10) == 0);
 }
 
+// The C library writes to a child's heap before the child has an agent that could unshare it.
+void Process::prepare_fork() {
+  const auto make_room = [this] { fork_room_.make([this] { answer(0); }); };
+  images_.unshare(
+      job::kEverywhere, [this, make_room] { fork_flush_.run(make_room); },
+      ProcessImages::Kinds::forked_heap);
+}
+
 void Process::carry_out(const Call& call) {
   take_over_.follow(call);
-  if (call.kind == job::Call::Kind::fork) return fork_room_.make([this] { answer(0); });
+  if (call.kind == job::Call::Kind::fork) return prepare_fork();
   if (call.kind == job::Call::Kind::announce) {
     if (fork_gate_) fork_gate_->order().announce(call.range);
     record_->announced = {call.range.start, call.range.end};
@@ -199,7 +207,7 @@ void Process::review() {
   follow(life_.review(facts()));
   if (before != Stage::unattached || !life_.is_served()) return;
   if (images_.is_stuck()) {
-    status_.fail("a child that it forked behind the C library's back wrote to a shared index");
+    status_.fail("a child that it forked behind the C library's back wrote to shared pages");
   }
   if (!space_.residency().may_grow()) {
     status_.fail(

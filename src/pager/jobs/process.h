@@ -7,6 +7,7 @@
 #include "pager/jobs/page_check.h"
 #include "pager/jobs/process_life.h"
 #include "pager/jobs/space_reaper.h"
+#include "pager/limits/fork_flush.h"
 #include "pager/limits/fork_room.h"
 #include "pager/lines/process_lines.h"
 #include "pager/linux/userfault_memory.h"
@@ -125,6 +126,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Changes& changes() { return paging_.changes(); }
   Faults& faults() { return paging_.faults(); }
   void answer(int64_t result) { paging_.answer(result); }
+  void prepare_fork();
   bool may_share(const Content& content);
   ProcessLife::Facts facts() { return {userfault_.is_dead(), changes().has_forks()}; }
   void review();
@@ -149,6 +151,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Paging paging_;
   PageCheck page_check_;
   Calls calls_;
+  ForkFlush fork_flush_;
   ForkRoom fork_room_;
   Adopter adopter_;
   Grant grant_;

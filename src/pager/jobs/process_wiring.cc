@@ -29,6 +29,7 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
               *this),
       page_check_(node.loop.timers(), job.blocking, job.status, space_, memory_, paging_),
       calls_(node.slicer, node.cache.memory, job.quota, job.status, space_, userfault_, paging_),
+      fork_flush_(node.loop.timers(), job.quota, space_.residency(), evictor()),
       fork_room_(node.loop.timers(), job.quota, node.fork_pages, space_.residency()),
       adopter_(node.loop.timers(), job.blocking, job.quota, space_, userfault_, loader(),
                [this](uintptr_t at) { return grant_.prepay(at); }),
@@ -38,7 +39,7 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
       take_over_(node.loop.timers(), space_, grant_, job.status, faults(),
                  [this] { give_back_wanted_files(); }),
       images_(node.images, node.slicer, space_, loader(), job.blocking.user(), job.status,
-              job.slots),
+              job.slots, job.forked_heap),
       review_(node.loop.timers(), [this] { review(); }) {
   memory_.record().set_owner(record_.id());
   space_.record().set_owner(record_.id());
@@ -58,7 +59,7 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
       [this] { return take_over_.left_bytes() + (lines_ ? lines_->bytes() : 0); });
   run_ahead_.emplace(node.scouts, pid(), ahead_pages_, job.run_ahead);
   lines_.emplace(node.loop, node.slicer, node.blocking, node.cache.resident, job.quota, job.status,
-                 space_, ahead_pages_, *run_ahead_, *agent_, job.line_use,
+                 space_, ahead_pages_, *run_ahead_, *agent_, job.line_use, job.missing_processes,
                  program_.makes_raw_calls);
   faults().predictors().add(*run_ahead_);
   faults().predictors().add(*lines_);

@@ -24,6 +24,7 @@ bool fold(AddressSpace& space, uint64_t address, Bytes before, Bytes after) {
   kept::in_order();
   page->slot = *amended;
   kept::in_order();
+  page.chunk->is_forked = false;
   patches.release(old);
   return true;
 }

@@ -10,7 +10,7 @@ namespace {
 
 using lines::Trial;
 
-/// The cache takes at most this part of the job's memory.
+/// The caches of a job's processes take about this part of its memory between them.
 constexpr size_t kCacheDivisor = 24;
 constexpr size_t kMinLines = 256;
 /// Single pages on their way, and pages of runs. The link carries the latter in 3 ms.
@@ -22,9 +22,10 @@ constexpr uint64_t kReviewsOfSeat = 40;
 /// These take about a millisecond.
 constexpr size_t kLinesDroppedAtOnce = 1024;
 
-size_t lines_for(const Quota& quota) {
+size_t lines_for(const Quota& quota, size_t processes) {
   const size_t lines = quota.limit() * kPageBytes / kCacheDivisor / lines::kLineBytes;
-  return std::clamp(std::bit_floor(lines), kMinLines, lines::LineCache::kMaxLines);
+  return std::clamp(std::bit_floor(lines / std::max<size_t>(processes, 1)), kMinLines,
+                    lines::LineCache::kMaxLines);
 }
 
 // Each line has its tag twice, in the window and in the daemon.
@@ -45,7 +46,8 @@ bool is_store(const HotLoad& hot) { return hot.load.is_store(); }
 ProcessLines::ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocking,
                            ResidentSet& resident, Quota& quota, JobStatus& status,
                            AddressSpace& space, ahead::JobPages& pages, ahead::RunAhead& run_ahead,
-                           AgentLink& agent, const job::LineUse& use, bool makes_raw_calls)
+                           AgentLink& agent, const job::LineUse& use, size_t& missing_processes,
+                           bool makes_raw_calls)
     : loop_(loop),
       slicer_(slicer),
       resident_(resident),
@@ -55,6 +57,7 @@ ProcessLines::ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocki
       pages_(pages),
       run_ahead_(run_ahead),
       use_(use),
+      missing_processes_(missing_processes),
       patcher_(loop.timers(), blocking, agent.channel()),
       // A thread finds its seat by reading its fs base.
       is_refused_(makes_raw_calls || (getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0),
@@ -67,6 +70,12 @@ ProcessLines::~ProcessLines() {
   if (server_) run_ahead_.use_lines(nullptr, {});
   set_charge(charge_, {});
   set_charge(edits_charge_, {});
+  set_missing(false);
+}
+
+void ProcessLines::set_missing(bool is_missing) {
+  if (std::exchange(is_missing_, is_missing) != is_missing)
+    is_missing ? ++missing_processes_ : --missing_processes_;
 }
 
 void ProcessLines::set_current(bool is_current) {
@@ -80,8 +89,8 @@ void ProcessLines::changing(Range range) {
   server_->marks().review(range);
 }
 
-void ProcessLines::loading(Range page) {
-  ++activity_.pages;
+void ProcessLines::loading(Range page, bool fetches) {
+  if (fetches) ++activity_.pages;
   if (server_) server_->marks().withdraw(page);
 }
 
@@ -97,6 +106,7 @@ void ProcessLines::before_fetch(const Miss& /*miss*/) {
     scouted_before_ = run_ahead_.counters().prefetched;
     written_before_ = status_.counters().evicted_dirty;
     review_.start_in(Trial::kReviewInterval);
+    set_missing(true);
   }
   ++activity_.stalls;
 }
@@ -126,7 +136,8 @@ void ProcessLines::review() {
     remote_before_ = counters.remote;
     if (++reviews_ % kReviewsOfSeat == 0) server_->free_seats();
   }
-  if (server_ || is_busy_ || activity.stalls > 0) review_.start_in(Trial::kReviewInterval);
+  set_missing(server_ || is_busy_ || activity.stalls > 0);
+  if (is_missing_) review_.start_in(Trial::kReviewInterval);
   if (is_busy_) return;
   trial_.insists = use_ == job::LineUse::always;
   const Trial::Step step = trial_.review(loop_.timers().now(), activity, server_.has_value());
@@ -149,14 +160,15 @@ void ProcessLines::use(const Survey& survey) {
     is_busy_ = false;
     return trial_.rest(loop_.timers().now());
   }
-  const auto charged = [this, loads = survey.loads](Charge charge) {
+  const size_t lines = lines_for(quota_, missing_processes_);
+  const auto charged = [this, lines, loads = survey.loads](Charge charge) {
     set_charge(charge_, std::move(charge));
-    open(loads);
+    open(lines, loads);
   };
-  quota_.charge(pages_for(lines_for(quota_)), lifetime_.guard(charged));
+  quota_.charge(pages_for(lines), lifetime_.guard(charged));
 }
 
-void ProcessLines::open(const std::vector<HotLoad>& loads) try {
+void ProcessLines::open(size_t lines, const std::vector<HotLoad>& loads) try {
   const auto waited = [this](Duration wait) {
     status_.count([wait](PagingCounters& counters) {
       ++counters.lines_awaited;
@@ -164,7 +176,7 @@ void ProcessLines::open(const std::vector<HotLoad>& loads) try {
     });
   };
   const auto has_room = [this] { return quota_.spare() > quota_.limit() / kHeadroomDivisor; };
-  server_.emplace(loop_, slicer_, patcher_.process(), space_, lines_for(quota_),
+  server_.emplace(loop_, slicer_, patcher_.process(), space_, lines,
                   LineServer::Hooks{.stalled = std::bind_front(&ProcessLines::on_stall, this),
                                     .waited = waited,
                                     .has_room = has_room,

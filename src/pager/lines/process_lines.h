@@ -19,7 +19,7 @@ class ProcessLines final : public Predictor, private PageObserver {
   ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocking, ResidentSet& resident,
                Quota& quota, JobStatus& status, AddressSpace& space, ahead::JobPages& pages,
                ahead::RunAhead& run_ahead, AgentLink& agent, const job::LineUse& use,
-               bool makes_raw_calls);
+               size_t& missing_processes, bool makes_raw_calls);
   ~ProcessLines() override;
 
   /// Call it with false before reading the userfaultfd, which lets a thread that has changed its
@@ -37,13 +37,14 @@ class ProcessLines final : public Predictor, private PageObserver {
 
  private:
   void changing(Range range) override;
-  void loading(Range page) override;
+  void loading(Range page, bool fetches) override;
   void leaving(Range page) override;
 
+  void set_missing(bool is_missing);
   void review();
   bool must_end();
   void use(const Survey& survey);
-  void open(const std::vector<HotLoad>& loads);
+  void open(size_t lines, const std::vector<HotLoad>& loads);
   void take_edits(std::vector<HotLoad> loads);
   void patch(const std::vector<HotLoad>& loads);
   void end();
@@ -62,6 +63,9 @@ class ProcessLines final : public Predictor, private PageObserver {
   ahead::RunAhead& run_ahead_;
   /// The job's user may change it at any time.
   const job::LineUse& use_;
+  /// How many of the job's processes miss pages or lines at present, and whether this is one.
+  size_t& missing_processes_;
+  bool is_missing_ = false;
   /// For the window.
   Charge charge_;
   Charge edits_charge_;

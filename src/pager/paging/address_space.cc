@@ -40,6 +40,7 @@ Stored AddressSpace::stored(PageRef page) {
 void AddressSpace::make_dirty(PageRef page) {
   page->state = State::dirty;
   kept::in_order();
+  page.chunk->is_forked = false;
   const bool had_slot = page->source == Source::scratch;
   if (had_slot && slots_.follow_changes(page->slot)) return;
   page->source = Source::zeros;
@@ -159,6 +160,7 @@ void AddressSpace::copy_from(AddressSpace& parent, Range slice) {
     if (whole.range.start == area.range.start) put(whole);
     for (Chunk* model : parent.table_.overlapping(area.range)) {
       if (!has_room()) return;
+      model->is_forked = true;
       Chunk& chunk = table_.copy(*model, model->range.within(area.range));
       for (PageRef page{&chunk}; page; page = page.next()) {
         take_over(page);
@@ -171,6 +173,7 @@ void AddressSpace::copy_from(AddressSpace& parent, Range slice) {
 }
 
 void AddressSpace::count_forked(PageRef page) {
+  page.chunk->is_forked = true;
   if (page.chunk->forked_pages < Chunk::kMaxPages) ++page.chunk->forked_pages;
   if (!among_twins_) among_twins_ = slots_.twins().join();
 }

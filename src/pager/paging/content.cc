@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "pager/files/forked_heap.h"
 #include "pager/files/mapped_file.h"
 #include "pager/paging/page_table.h"
 #include "pager/paging/slots.h"
@@ -9,12 +10,18 @@
 namespace pagelend::pager {
 
 std::optional<PageIndex> Content::index_of(PageRef page) const {
+  if (forked) return forked->index_of(page);
   if (mapped != nullptr) {
     return page.chunk->file.get() == mapped ? std::optional(page.file_page()) : std::nullopt;
   }
   const bool is_ours = page->source == Page::Source::scratch && page->slot - first_slot < pages &&
                        page->state != Page::State::dirty && !page->pinned;
   return is_ours ? std::optional(page->slot - first_slot) : std::nullopt;
+}
+
+bool Content::is_lost() const {
+  const auto open = file.lock();
+  return !forked && (!open || open->has_damaged_seal);
 }
 
 const Content* content_of(PageRef page, Slots& slots) {

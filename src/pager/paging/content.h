@@ -6,14 +6,19 @@
 
 namespace pagelend::pager {
 
+class ForkedRegion;
 class MappedFile;
 struct OfferedFile;
 struct PageRef;
 
-/// What one job has of a file that other processes may have too: a mapping's pages, or an import's.
+/// Pages of one job that other processes may have too: those of a mapping, of an import, or of a
+/// heap that a fork has shared.
 struct Content {
   /// The page's place in it, if it has the content's bytes and can stay so.
   std::optional<PageIndex> index_of(PageRef page) const;
+
+  /// Its file's seal has turned out to be damaged, or the job has none of its pages left.
+  bool is_lost() const;
 
   /// The same on a node only for the same bytes, which the same users may share.
   std::string name;
@@ -23,6 +28,8 @@ struct Content {
   /// For a mapping, that. For an import, null and the slot of its page 0.
   const MappedFile* mapped = nullptr;
   Scratch::Slot first_slot = 0;
+  /// For a forked heap, which has no file.
+  std::shared_ptr<ForkedRegion> forked;
 };
 
 /// Null for the heap's own pages.

@@ -21,7 +21,10 @@ void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
   auto load = std::make_shared<Load>(
       Load{page.key(), page.range(), std::move(charge), urgency, writable, std::move(receipt)});
   if (fault) load->faults.push_back(*fault);
-  if (PageObserver* observer = space_.residency().observer) observer->loading(page.range());
+  if (PageObserver* observer = space_.residency().observer) {
+    observer->loading(page.range(),
+                      !page.chunk->image || !page.chunk->image->has(page.file_page()));
+  }
   page->state = State::loading;
   const std::weak_ptr<Load> weak = load;
   loads_.insert_or_assign(page.key(), load);
@@ -70,7 +73,7 @@ bool Loader::map_if_resident(uintptr_t address) {
 }
 
 ProcessMemory::AlsoMapped Loader::expect_mapping(PageRef page) {
-  if (PageObserver* observer = space_.residency().observer) observer->loading(page.range());
+  if (PageObserver* observer = space_.residency().observer) observer->loading(page.range(), false);
   space_.residency().share(page);
   return {this, &memory_, page.range()};
 }
@@ -193,7 +196,8 @@ void Loader::install(Load& load, Bytes bytes) {
     bytes = {};
   } else if (bytes.empty()) {
     return abandon(load, page);
-  } else if (image != nullptr && content_of(page, space_.slots())->file.lock()->has_damaged_seal) {
+  } else if (const Content* content = image != nullptr ? content_of(page, space_.slots()) : nullptr;
+             content != nullptr && content->is_lost()) {
     unvouched(page.range());
     return abandon(load, page);
   }

@@ -13,8 +13,9 @@ class PageObserver {
   /// What the range holds is about to be replaced, or copied for a child. The observer may
   /// still give its absent pages other slots, here and in `loading`.
   virtual void changing(Range range) = 0;
-  /// The absent page is about to come in, and may be writable from then on.
-  virtual void loading(Range page) = 0;
+  /// The absent page is about to come in, and may be writable from then on. Unless the process
+  /// `fetches` it, it is a page of an image that another process has fetched.
+  virtual void loading(Range page, bool fetches) = 0;
   /// The page is being made absent. Its entry is final by the end of this turn of the loop.
   virtual void leaving(Range page) = 0;
 };

@@ -18,7 +18,8 @@ Chunk part_of(const Chunk& model, Range range, size_t& skipped) {
           .origin = model.origin + skipped * kPageBytes,
           .file = model.file,
           .image = model.image,
-          .file_page = static_cast<PageIndex>(model.file_page + skipped)};
+          .file_page = static_cast<PageIndex>(model.file_page + skipped),
+          .is_forked = model.is_forked};
 }
 
 }  // namespace

@@ -58,6 +58,8 @@ struct Chunk {
   PageIndex file_page = 0;
   /// This many of its next dirty victims may have a twin in a relative by fork.
   uint8_t forked_pages = 0;
+  /// A fork has shared it, and the process has written none of its clean pages since.
+  bool is_forked = false;
   /// In a table, they are the record's tail.
   std::span<Page> pages;
   kept::Record<kept::Chunk> record;

@@ -1,0 +1,29 @@
+"""Forked processes have one resident copy of a paged heap, and a change is its maker's alone."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from pager_kit import TIMEOUT, run_job, start_job, was_paged
+
+ACTIONS = ["read", "write", "write_all", "discard", "grow", "system_call", "fork_with_threads"]
+
+
+@pytest.mark.parametrize("action", ACTIONS)
+def test_a_pool_shares_a_heap_that_overflows(start_cluster, work, ordinary_user, action):
+    cluster = start_cluster(8, memory="64M", disk="none", net_delay=0)
+    script = shutil.copy(Path(__file__).with_name("pool_job.py"), work)
+    done, report = run_job(cluster, work, ["/usr/bin/python3", script, action], **ordinary_user)
+    assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", ""), done.stderr
+    assert was_paged(report) and report["peak_excess_bytes"] == 0
+    assert report["peak_resident_bytes"] <= report["limit_bytes"]
+
+
+def test_it_goes_on_under_the_next_daemon(start_cluster, work):
+    cluster = start_cluster(8, memory="64M", disk="none", net_delay=0, restart_wait="5m")
+    script = Path(__file__).with_name("pool_job.py")
+    job, _ = start_job(cluster, ["/usr/bin/python3", script, "outlive_daemon"], cwd=work)
+    cluster.kill_daemon(0)
+    cluster.restart(0)
+    (work / "restarted").touch()
+    assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
