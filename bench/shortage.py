@@ -18,6 +18,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--owners", type=int, nargs="+", default=[2, 3, 4])
     parser.add_argument("--jobs", type=int, default=12)
     parser.add_argument("--lenders", type=int, default=2)
+    parser.add_argument("--scale", type=float, default=1.0, help="of each job's reads")
     parser.add_argument("--runs", type=int, default=1, help="for each build")
     parser.add_argument(
         "--pagelend",
@@ -51,7 +52,7 @@ def work_through(
 
 
 def main(options: argparse.Namespace) -> None:
-    queue: list[Job] = [Kraken2(seed) for seed in range(options.jobs)]
+    queue: list[Job] = [Kraken2(seed, options.scale) for seed in range(options.jobs)]
     for job in queue:
         job.plain()
     for owners, program in product(options.owners * options.runs, options.pagelend):
