@@ -69,7 +69,7 @@ a flat profile that is mostly misses in the processor's caches:
 | Receiving, sending and decrypting | 17% |
 
 The whole machine spends 326 s of CPU, over a third of it in scouts, so eight cores could not do this in under 41 s
-even with every part spread out. Four times b0467c2's speed needs writes that move less than a page.
+even with every part spread out. Four times b0467c2's speed needs writes that move less than a page: see [written-lines.md](written-lines.md).
 
 | Tried | Result |
 |---|---|

@@ -255,3 +255,29 @@ With 8 idle nodes of 800, each of seeds 1 to 8 overran a link in its first three
 
 All but the first row spread the cutoff. The third would make a cluster that is merely half full ask for
 every batch. Seeds 11 to 18 then had no overrun, nor had seeds 11 to 14 with 24 and 80 idle nodes.
+
+## Two traces that nothing was tuned to
+
+P2 and P12, from the same collection as the others, made up to 2.6 times exact LRU's reads at 120% on 200 nodes.
+Cells are thousands of reads, pagelend's and exact LRU's, for seeds from 1 (`pagelend-sim compare trace --nodes 200 --demand 1.2`).
+
+| Run | P2 | P12 |
+|---|---|---|
+| 12 s after a warm-up of 8 s, as in the figures | 56, 21; 83, 66 | 36, 20; 45, 35 |
+| The same for exact LRU with a 64th fewer frames | 62; 90 | 40; 62 |
+| 40 s after a warm-up of 30 s | 190, 177; 240, 226; 238, 224 | 268, 321; 249, 250; 295, 292 |
+| As the first, but the pages are loaded in a random order (`--shuffle`) | 137, 55; 140, 81 | 75, 26; 75, 45 |
+
+So the ratio belongs to the first seconds of a shortage, and is 0.83 to 1.07 later. Two things make it.
+
+- **The divisor is small.** These traces return to few of their pages, so exact LRU first drops pages that were only loaded,
+  and reads a third to a tenth of what it does later. A 64th fewer frames double or treble that. pagelend leaves 5,000 to
+  7,000 frames unused, a quarter of such a 64th.
+- **Fresh victims find no place while older pages keep theirs.** P12 has 16,300 and 11,700 of them, beside 15,600 and 9,800 reads more
+  than exact LRU. P12 is 25 times a node, so its jobs are still loading when the warm-up ends, and the first cutoff comes an epoch
+  after memory has filled. Later, a node that sees no hits takes a busy page that has long been resident for an old one, and the cutoff turns it away.
+
+My first guess was that exact LRU was lucky, since it drops the lowest block numbers first. Shuffling the order
+should then have closed the gap, and it widened it: scattered victims leave one to a message, and up to 8% found no place.
+I also tried cutoffs that supply three and ten times the demand. On 100 nodes with P2 shuffled they made 39,000 and 52,000 reads against
+44,000, since a lower cutoff turns more victims away too. Neither was kept.

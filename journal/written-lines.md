@@ -1,0 +1,46 @@
+# Written lines
+
+## Problem
+
+Eight threads that count k-mers in a table of 1.4 times a 1 GB node took 130 s in b0467c2, and 82 to 124 s with
+[patches](patches.md), against 3 s in RAM. Each of 2.7 million misses changed one word, and for that fetched 8 KB, hashed it twice,
+installed it and evicted another page. The machine spent 326 s of CPU, so no pipeline of whole pages could get under 41 s on eight cores.
+
+## Options
+
+| Where a patched store puts its word | Verdict |
+|---|---|
+| In the cached line itself, under a lock or a restartable sequence | Not built. The daemon must take a line back while a thread is stopped, or has left by `longjmp`, and cannot restart another process's sequence. |
+| In a message to the daemon | Not built. A compare-and-swap needs its answer, so each would wait for the deciding thread. |
+| **In one of the line's four edits, by a compare-and-swap of 16 bytes** | The edit's head names the line, its turn in the cache and the word. The daemon seals the head with one atomic operation, and waits for nobody. |
+
+The store itself runs unchanged on a copy of the word on the stack, so no instruction is emulated. If the swap fails, the stub puts
+the registers back and starts again. The cached bytes stay writable by the daemon alone.
+
+A dropped line's edits go into its page's patch, which already had a place in forks, accounting and take-over. So the fault path did not
+change. A patch that is made this way has never seen its whole page. But the page's hash is a sum over blocks, so the patch keeps by how much
+the hash has moved, and the rebuilt page is still checked.
+
+## What could lose a write
+
+Each has a scenario in `tests/jobs/writers.cc`. Those for forks, protection and take-over were seen to fail without their guards.
+
+- **A fork** copies present pages at once, and the daemon hears of it later. A store to a line in between would reach the child without
+  the stores before it. So none begins while the agent knows of a fork, and a process whose libraries may fork by a raw call has no stores
+  patched. My first version looked for a fork after reading the word, when one could have come and gone.
+- **`mprotect`** raises no event, so the agent also lists what it has made read-only.
+- **The daemon's death** leaves edits that are the only copy. The next daemon seals and folds them. It cannot clear the window's tags, so a thread
+  takes a sealed edit for a miss. Folding twice changes nothing, since the old daemon may have died halfway.
+- **A patch that is written out** while a line is on its way changes the line's base. So the patch's blocks are put in the line's place when
+  it is asked for, and stay there whichever answer comes.
+
+## Result
+
+RESULT
+
+## What we got wrong
+
+- A fifth of the daemon's time went to copying patches, and I began to design a log for them. GCC 12 compiles `std::ranges::copy` of
+  `std::byte` to a loop over single bytes. Twelve other places copied pages that way.
+- One run in ten got no lines at all, and took 99 s. A survey knew a load again only if all 15 bytes from its start were as before, and those
+  can include a neighbour's patch. That is the only such path that I found; the run was not traced.
