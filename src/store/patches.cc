@@ -88,8 +88,10 @@ void Patches::finish_inheriting(const kept::Estate::Node& earlier) {
     if (entries_[index].references == 0) free_slots_.push_back(kFirstSlot + index);
   }
   Shelves::for_each(earlier, [this](Slot slot, Bytes patch) {
-    if (has(slot) && entry_of(slot).references > 0 && patches_.find(slot).empty())
-      patches_.put(slot, patch);
+    if (!has(slot) || entry_of(slot).references == 0 || !patches_.find(slot).empty()) return;
+    // The daemon may have died in `rebase`. The new base then has the patch's bytes already.
+    const Slot base = entry_of(slot).base;
+    if (header_of(slot, patch).relative_to.value_or(base) == base) patches_.put(slot, patch);
   });
   settle();
 }
@@ -132,13 +134,14 @@ std::optional<Patches::Slot> Patches::store_changes(Slot before, Bytes page, Age
   return blocks.none() ? base : add(base, {blocks, now.mac}, page);
 }
 
-Patches::PatchHeader Patches::header_of(Bytes patch) {
-  return patch.empty() ? PatchHeader{.mac_is_relative = true} : read_record<PatchHeader>(patch);
+Patches::PatchHeader Patches::header_of(Slot slot, Bytes patch) {
+  return patch.empty() ? PatchHeader{.relative_to = base_of(slot)}
+                       : read_record<PatchHeader>(patch);
 }
 
 Patches::Line Patches::line_of(Slot slot, size_t line) {
   const Bytes patch = patches_.find(slot);
-  const Blocks blocks = header_of(patch).blocks;
+  const Blocks blocks = header_of(slot, patch).blocks;
   Line parts{.base = base_of(slot), .may_amend = blocks.count() < most_blocks()};
   for (size_t block = 0; block < kBlocksInLine; ++block) {
     if (blocks[line * kBlocksInLine + block]) parts.blocks |= 1U << block;
@@ -152,7 +155,7 @@ Patches::Line Patches::line_of(Slot slot, size_t line) {
 
 std::optional<Patches::Slot> Patches::amend(Slot slot, size_t offset, Bytes before, Bytes after) {
   const Bytes old = patches_.find(slot);
-  PatchHeader header = header_of(old);
+  PatchHeader header = header_of(slot, old);
   const Bytes kept =
       old.empty() ? old : old.subspan(sizeof header, header.blocks.count() * kBlockBytes);
   const size_t head = count_before(header.blocks, offset) * kBlockBytes;
@@ -274,7 +277,7 @@ void Patches::rebuild(Slot slot, Slot base, Fetched fetched, const FetchDone& do
     std::memcpy(&page[offset], std::exchange(next, next + kBlockBytes), kBlockBytes);
   });
   const Sketcher::Result rebuilt = sketch(page);
-  const uint64_t mac = header.mac ^ (header.mac_is_relative ? sketch(fetched.bytes).mac : 0);
+  const uint64_t mac = header.mac ^ (header.relative_to ? sketch(fetched.bytes).mac : 0);
   if (rebuilt.mac != mac) return done({.outcome = Outcome::damaged});
   if (would_watch(slot)) watch(slot, {rebuilt.sketch, header.blocks});
   fetched.bytes = page;

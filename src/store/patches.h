@@ -104,14 +104,14 @@ class Patches : public PageSet {
   struct PatchHeader {
     Blocks blocks;
     uint64_t mac;
-    /// The whole page has not been seen, so `mac` is only by how much it differs from the base's.
-    bool mac_is_relative = false;
+    /// Unless the whole page has been seen, `mac` is only by how much it differs from this base's.
+    std::optional<Slot> relative_to;
   };
 
   Entry& entry_of(Slot slot) { return entries_[slot - kFirstSlot]; }
   Slot base_of(Slot slot) { return slot < kFirstSlot ? slot : entry_of(slot).base; }
   std::optional<Slot> store_changes(Slot before, Bytes page, Age age);
-  static PatchHeader header_of(Bytes patch);
+  PatchHeader header_of(Slot slot, Bytes patch);
   Slot add(Slot base, const PatchHeader& header, Bytes page);
   Slot add(Slot base, Bytes patch);
   void rebuild(Slot slot, Slot base, Fetched fetched, const FetchDone& done);
