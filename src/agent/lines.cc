@@ -6,6 +6,7 @@
 #include "agent/code_patches.h"
 #include "agent/libc.h"
 #include "agent/line_reader.h"
+#include "agent/unmapping.h"
 
 namespace pagelend::agent {
 namespace {
@@ -36,6 +37,8 @@ void pause_lines() {
     line_reader.seats().wants_end = 1;
     sys(SYS_nanosleep, &kPause, nullptr);
   }
+  // A thread may still be looking ahead, and the loader may be about to unmap a library.
+  const Unmapping unmapping;
 }
 
 bool reserve() {
@@ -44,12 +47,13 @@ bool reserve() {
   if (line_reader.base != 0) return true;
   const long base = sys(SYS_mmap, kPreferredBase, Layout::kBytes, PROT_READ, kAnonymous, -1, 0);
   if (failed(base)) return false;
-  const Range own = pages_at(base + Layout::kOwnPage, 1);
+  const Range own = pages_at(base, Layout::kOwnBytes);
   if (failed(sys(SYS_mprotect, own.start, own.bytes(), PROT_READ | PROT_WRITE)) ||
       failed(advise(own, MADV_WIPEONFORK))) {
     sys(SYS_munmap, base, Layout::kBytes);
     return false;
   }
+  advise(own, MADV_NOHUGEPAGE);
   line_reader.base = base;
   return true;
 }
@@ -135,7 +139,11 @@ void move_barred_lines(Range from, Range to) {
 }
 
 void prepare_lines_for(Range range, int protection, int key) {
-  if ((protection & PROT_READ) == 0 || key != -1) line_reader.unreadable.add(range);
+  if ((protection & PROT_READ) == 0 || key != -1) {
+    line_reader.unreadable.add(range);
+    // A thread that is looking ahead may have found the range readable already.
+    const Unmapping unmapping;
+  }
   if ((protection & PROT_WRITE) == 0) line_reader.unwritable.add(range);
   if ((protection & PROT_EXEC) != 0 || has_patch_in(range)) end_lines();
 }

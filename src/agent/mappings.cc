@@ -66,6 +66,7 @@ long page_anonymous(const Session& session, Range mapping, int protection, int f
   if (paged.empty() || session.is_granted() || session.call(Kind::map, paged) == 0) {
     return static_cast<long>(mapping.start);
   }
+  const Unmapping unmapping;
   sys(SYS_munmap, mapping.start, mapping.bytes());
   return -ENOMEM;
 }

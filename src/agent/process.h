@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "agent/system.h"
+#include "agent/unmapping.h"
 
 namespace pagelend::agent {
 
@@ -85,6 +86,7 @@ class Session {
   template <class Change>
   long change_layout(Range from, Range to, Change change) const {
     if (is_granted()) return change();
+    const Unmapping unmapping;
     // A child may have its copy already, and the node must hear of it before this change.
     const Announcement announcement(*this, from);
     const std::scoped_lock lock(process->layout);

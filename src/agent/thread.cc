@@ -214,7 +214,10 @@ bool serve(const Link& link, int userfaultfd) {
         continue;
       case Kind::stand_in:
         if (lifeline && !lifeline->arm()) return true;
-        place_stand_in(process->control->stand_in, request.fd, userfaultfd);
+        {
+          const Unmapping of_spare(Unmapping::OfOwnMemory{});
+          place_stand_in(process->control->stand_in, request.fd, userfaultfd);
+        }
         if (lifeline) lifeline->disarm();
         link.send({.kind = Kind::done});
         continue;

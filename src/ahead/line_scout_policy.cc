@@ -11,6 +11,10 @@ namespace {
 constexpr uint32_t kTrialStalls = 128;
 constexpr double kLeastSavedForStall = 2;
 constexpr Duration kWorthOfStall = 200us;
+/// A trial ends early if it has cost this much more than it has saved, which is enough for a new
+/// scout to translate a loop. A scout that goes astray spends most of a millisecond on each stall.
+constexpr uint32_t kLeastTrialStalls = 16;
+constexpr Duration kMostLoss = 5ms;
 constexpr uint32_t kMinPause = 4 * kTrialStalls;
 constexpr uint32_t kMaxPause = 128 * kTrialStalls;
 /// A probe may need two lines, and lines that await their use get a third of the capacity.
@@ -28,7 +32,8 @@ bool LineScoutPolicy::stalled_at_probe(const Stall& stall) {
   if (pause_ > 0) return --pause_ == 0;
   if (stall.under_way) return true;
   earned_lead_ = std::max(earned_lead_ - earned_lead_ / kLeadDivisor, kMinLead);
-  if (++stalls_ < kTrialStalls) return true;
+  const bool is_lost = stalls_ >= kLeastTrialStalls && busy_ > kMostLoss + saved_ * kWorthOfStall;
+  if (++stalls_ < kTrialStalls && !is_lost) return true;
   stalls_ = 0;
   const bool pays = saved_ >= kTrialStalls * kLeastSavedForStall && busy_ < saved_ * kWorthOfStall;
   saved_ = 0;

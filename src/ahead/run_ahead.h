@@ -21,6 +21,7 @@ class RunAhead {
   /// and is null if there are none.
   void use_lines(JobLines* sink, std::vector<PatchedLoad> loads);
 
+  size_t scouts_on_node() const { return pool_.scouts(); }
   const Counters& counters() const { return counters_; }
 
  private:

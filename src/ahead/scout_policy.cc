@@ -25,6 +25,8 @@ ScoutPolicy::ScoutPolicy(Timers& timers, JobPages& pages, const Allowance& allow
 // has shows how far the thread has come.
 std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
   if (line_policy_.stalled_at_probe(stall)) return command_at_probe(stall);
+  // A thread that waits for a line looks ahead by itself.
+  if (stall.registers) return std::nullopt;
   ++misses_;
   if (!stall.under_way) payoff_.missed(timers_.now());
   const uint64_t page = stall.registers ? pages_.evicted(stall.address).value_or(0) : stall.page;

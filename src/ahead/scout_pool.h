@@ -21,6 +21,7 @@ class ScoutPool {
   /// Call it at each stall, to keep the allowance up to date.
   void sample_load();
 
+  size_t scouts() const { return scouts_; }
   bool full() const { return scouts_ >= max_scouts_; }
 
   /// One scout's share, for as long as this exists.

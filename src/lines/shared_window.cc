@@ -88,6 +88,18 @@ SharedWindow::SharedWindow(size_t lines)
   window().cache.lines = static_cast<uint32_t>(lines);
 }
 
+// A thread that trusts the old list may see any part of the new, which was made later.
+void SharedWindow::set_readable(std::vector<Range> ranges, uint64_t unmappings) {
+  ReadableList& list = window().readable;
+  std::ranges::sort(ranges, std::greater(), &Range::bytes);
+  ranges.resize(std::min(ranges.size(), list.spans.size()));
+  for (size_t i = 0; i < ranges.size(); ++i) {
+    list.spans[i] = {ranges[i].start / kOsPageBytes, ranges[i].bytes() / kOsPageBytes};
+  }
+  list.count = static_cast<uint32_t>(ranges.size());
+  list.unmappings = unmappings;
+}
+
 void SharedWindow::mark_absent(Range range) {
   AbsenceMap& map = window().map;
   for_each_part(range.within(kAddresses), kWordBytes, [&](Range part) {
@@ -139,6 +151,7 @@ SharedWindow::Place SharedWindow::place(uint64_t line) {
     state = window().cache.tags[way] != 0 ? Place::State::filled : Place::State::awaited;
   } else {
     empty(way);
+    extras_[way].is_hurried = false;
     ways_[way] = line * kTurns + (ways_[way] + 1) % kTurns;
   }
   return {way * kTurns + ways_[way] % kTurns, state};
@@ -148,6 +161,10 @@ bool SharedWindow::has(uint64_t line) const {
   const std::optional<size_t> way = way_of(line);
   return way && window().cache.tags[*way] != 0;
 }
+
+bool SharedWindow::is_hurried(Ticket ticket) const { return extras_[ticket / kTurns].is_hurried; }
+
+void SharedWindow::set_hurried(Ticket ticket) { extras_[ticket / kTurns].is_hurried = true; }
 
 void SharedWindow::expect_place(uint64_t line) const {
   const size_t set = LineCache::set_of(line, lines());

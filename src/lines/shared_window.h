@@ -40,6 +40,9 @@ class SharedWindow {
     ++window().patch_count;
   }
 
+  /// Keeps the largest, if they are too many.
+  void set_readable(std::vector<Range> ranges, uint64_t unmappings);
+
   bool is_absent(uint64_t address) const { return window().map.is_absent(address); }
   /// `range` is whole pages of the kernel. What lies beyond the map's last leaf stays unmarked.
   void mark_absent(Range range);
@@ -49,6 +52,9 @@ class SharedWindow {
   /// Finds the line's way, or else takes the one of its set that was used longest ago.
   Place place(uint64_t line);
   bool has(uint64_t line) const;
+  /// Whether the ticket's line has been asked for urgently. The ticket is not void.
+  bool is_hurried(Ticket ticket) const;
+  void set_hurried(Ticket ticket);
   /// Starts to load what `place` will read for this line.
   void expect_place(uint64_t line) const;
   /// Starts to load what `fill` will write.
@@ -102,10 +108,11 @@ class SharedWindow {
   std::vector<uint64_t> ways_;
   /// For each set, its ways in order of use, four bits each, the latest lowest.
   std::vector<uint32_t> orders_;
-  /// For each way, the parts that are preset, and whether its edits are open.
+  /// For each way, the parts that are preset, whether its edits are open, and `is_hurried`.
   struct Extras {
     uint8_t preset = 0;
     bool is_editable = false;
+    bool is_hurried = false;
   };
   std::vector<Extras> extras_;
   size_t editable_ = 0;

@@ -12,8 +12,10 @@
 namespace pagelend::lines {
 namespace {
 
-/// mmap can make code that nobody has searched, and mremap can move what is unreadable.
-constexpr uint32_t kProtecting[] = {SYS_mprotect, SYS_pkey_mprotect, SYS_mmap, SYS_mremap};
+/// mmap can make code that nobody has searched, mremap can move what is unreadable, and a thread
+/// that looks ahead must hear of every unmapping.
+constexpr uint32_t kProtecting[] = {SYS_mprotect, SYS_pkey_mprotect, SYS_mmap, SYS_mremap,
+                                    SYS_munmap,   SYS_brk,           SYS_shmat};
 constexpr uint32_t kForking[] = {SYS_fork, SYS_clone, SYS_clone3};
 constexpr uint8_t kSystemCall[] = {0x0f, 0x05};
 /// A function that is called must leave these as they were.

@@ -12,8 +12,8 @@ constexpr uint64_t kLeastPagesASecond = 1000;
 /// It takes several threads to stall this often. With fewer the pager keeps up, and a page takes
 /// little longer than a line, and stays. Lines then pay only if scouts multiply the pace.
 constexpr uint64_t kBusyStallsASecond = 12000;
-/// A process that writes more of its pages gains nothing until its stores are patched too.
-constexpr uint64_t kPagesForEachWritten = 4;
+/// So many threads keep it busy even if scouts spare them most stalls.
+constexpr double kBusyThreads = 5;
 constexpr Duration kJudgedOver = 200ms;
 /// That is time to ride out a lender's death.
 constexpr int kMaxStrikes = 4;
@@ -23,6 +23,10 @@ constexpr int kMaxStrikes = 4;
 constexpr uint64_t kLinesForEachPage = 2;
 constexpr double kLeastPace = 0.75;
 constexpr double kLeastPaceIfCalm = 2;
+/// The pace also changes with the program's phases and the machine's load. So lines pay too if a
+/// miss makes a thread wait at most this part as often as before, unless the misses have dwindled.
+constexpr double kMostWaits = 0.6;
+constexpr double kLeastPaceIfFewWaits = 0.25;
 /// The pace follows about this many reviews.
 constexpr double kMemory = 4;
 /// Once loads are patched, so many faults a second are worth a look for more.
@@ -40,36 +44,50 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
   if (has_patches) {
     sum_.pages += activity.pages;
     sum_.lines += activity.lines;
+    sum_.stalls += activity.stalls;
+    sum_.line_waits += activity.line_waits;
     if (now - since_ >= kJudgedOver && !judge(now)) return Step::end;
     const bool still_faults = reaches(activity.stalls, kStallsForMore, kReviewInterval);
-    const bool writes = activity.written_pages * kPagesForEachWritten > activity.pages;
-    return still_faults && (insists || was_busy() || has_paid_ || writes) && may_survey
-               ? Step::survey
-               : Step::wait;
+    return still_faults && may_survey ? Step::survey : Step::wait;
   }
   const uint64_t scattered =
       std::min({activity.pages, activity.remote_pages, activity.stalls + activity.scouted_pages});
-  pace_ += (static_cast<double>(scattered) - pace_) / kMemory;
-  stall_pace_ += (static_cast<double>(activity.stalls) - stall_pace_) / kMemory;
-  const bool misses_often = reaches(std::min(scattered, static_cast<uint64_t>(pace_)),
-                                    kLeastPagesASecond, kReviewInterval);
-  const bool is_promising = insists ? scattered > 0 : misses_often;
-  return is_promising && may_survey ? Step::survey : Step::wait;
+  const bool misses_often = time_pace(scattered, activity);
+  return (insists ? scattered > 0 : misses_often) && may_survey ? Step::survey : Step::wait;
+}
+
+// The first review of a spell of misses may cover only its start, and quieter ones say nothing of
+// how quickly the process can get through pages.
+bool Trial::time_pace(uint64_t scattered, const Activity& activity) {
+  spell_ = reaches(scattered, kLeastPagesASecond, kReviewInterval) ? spell_ + 1 : 0;
+  if (spell_ < 2) return false;
+  const double recalled = std::min(static_cast<double>(spell_ - 1), kMemory);
+  const auto follow = [recalled](double& mean, uint64_t count) {
+    mean += (static_cast<double>(count) - mean) / recalled;
+  };
+  follow(pace_, scattered);
+  follow(stall_pace_, activity.stalls);
+  follow(node_threads_, activity.node_threads);
+  return true;
 }
 
 bool Trial::judge(Time now) {
   const Activity sum = std::exchange(sum_, {});
   const double reviews = 1.0 * (now - std::exchange(since_, now)) / kReviewInterval;
   const double least = (was_busy() ? kLeastPace : kLeastPaceIfCalm) * pace_ * reviews;
-  const bool pays = sum.lines >= kLinesForEachPage * sum.pages &&
-                    static_cast<double>(sum.lines + sum.pages) >= least;
+  const auto misses = static_cast<double>(sum.lines + sum.pages);
+  const auto waits = static_cast<double>(sum.stalls + sum.line_waits);
+  const bool waits_less = waits * pace_ < kMostWaits * stall_pace_ * misses &&
+                          misses >= kLeastPaceIfFewWaits * pace_ * reviews;
+  const bool pays = sum.lines >= kLinesForEachPage * sum.pages && (misses >= least || waits_less);
   has_paid_ |= pays;
   strikes_ = (insists ? sum.lines + sum.pages > 0 : pays) ? 0 : strikes_ + 1;
   return strikes_ < (has_paid_ || was_busy() ? kMaxStrikes : kMaxStrikes - 1);
 }
 
 bool Trial::was_busy() const {
-  return reaches(static_cast<uint64_t>(stall_pace_), kBusyStallsASecond, kReviewInterval);
+  return node_threads_ >= kBusyThreads ||
+         reaches(static_cast<uint64_t>(stall_pace_), kBusyStallsASecond, kReviewInterval);
 }
 
 void Trial::patched(Time now) {
@@ -85,9 +103,10 @@ void Trial::rest(Time now) {
 }
 
 void Trial::ended(Time now) {
-  if (!std::exchange(has_paid_, false) && !insists) rest_after_end_ *= 4;
+  spell_ = 0;
+  if (std::exchange(has_paid_, false) || insists) rest_after_end_ = kFirstRestAfterEnd;
   next_survey_ = now + rest_after_end_;
-  rest_after_end_ = std::min(4 * rest_after_end_, kLongestRest);
+  rest_after_end_ = std::min(2 * rest_after_end_, kLongestRest);
 }
 
 }  // namespace pagelend::lines

@@ -15,10 +15,12 @@ class Trial {
     uint64_t pages = 0;
     /// Lines that were used, and would each have been a fault.
     uint64_t lines = 0;
+    uint64_t line_waits = 0;
+    /// How many threads of all the node's processes often stall.
+    uint64_t node_threads = 0;
     /// These are of its whole job.
     uint64_t remote_pages = 0;
     uint64_t scouted_pages = 0;
-    uint64_t written_pages = 0;
   };
   enum class Step : uint8_t { wait, survey, end };
 
@@ -31,7 +33,7 @@ class Trial {
   void rest(Time now);
   /// More loads have been patched. Those that read the same lines next show only now.
   void patched(Time now);
-  /// The patches have been taken out. Each time, the next try is much later.
+  /// The patches have been taken out. Each time, the next try is later.
   void ended(Time now);
 
   /// Loads are patched however few pages they miss, and stay so for as long as they read lines.
@@ -39,7 +41,10 @@ class Trial {
 
  private:
   static constexpr Duration kFirstRest = 50ms;
+  static constexpr Duration kFirstRestAfterEnd = 1s;
 
+  /// Follows the pace without patches. True once it is known, and high enough to try them.
+  bool time_pace(uint64_t scattered, const Activity& activity);
   /// False once the patches have failed too often in a row.
   bool judge(Time now);
   bool was_busy() const;
@@ -48,10 +53,13 @@ class Trial {
   Time since_;
   Time next_survey_;
   Duration rest_ = kFirstRest;
-  Duration rest_after_end_ = 1s;
+  Duration rest_after_end_ = kFirstRestAfterEnd;
   /// How many scattered pages a review the process got through before it was patched.
   double pace_ = 0;
   double stall_pace_ = 0;
+  double node_threads_ = 0;
+  /// How many reviews in a row have had many misses.
+  uint64_t spell_ = 0;
   /// At some time since the first of the present patches.
   bool has_paid_ = false;
   int strikes_ = 0;

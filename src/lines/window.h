@@ -6,11 +6,13 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 
 #include "lines/edit.h"
+#include "lines/program.h"
 
 namespace pagelend::lines {
 
@@ -87,6 +89,31 @@ struct Patch {
   std::array<uint8_t, kMaxBytes> patched{};
 };
 
+/// Memory that a thread may read without the risk of a signal.
+struct ReadableList {
+  /// One word, so that it is read whole even while the list is replaced.
+  struct Span {
+    uint64_t first_page : AbsenceMap::kAddressBits - AbsenceMap::kPageBits;
+    uint64_t pages : 64 - (AbsenceMap::kAddressBits - AbsenceMap::kPageBits);
+  };
+  static constexpr size_t kMaxSpans = 256;
+
+  bool contains(uint64_t address) const {
+    const uint64_t page = address >> AbsenceMap::kPageBits;
+    for (const std::atomic<Span>& each : std::span(spans).first(count)) {
+      const Span span = each.load(std::memory_order_relaxed);
+      if (page - span.first_page < span.pages) return true;
+    }
+    return false;
+  }
+
+  /// The list holds while this is what Seats::unmappings would be.
+  std::atomic<uint64_t> unmappings;
+  std::atomic<uint32_t> count;
+  /// The largest first.
+  std::array<std::atomic<Span>, kMaxSpans> spans;
+};
+
 /// The daemon alone can write this. It is a sparse file, of which only the used parts take memory.
 struct Window {
   static constexpr size_t kMaxPatches = 32;
@@ -100,6 +127,8 @@ struct Window {
   /// Patches are only added, and each before its code is changed.
   alignas(64) std::atomic<uint32_t> patch_count;
   std::array<Patch, kMaxPatches> patches;
+  alignas(64) ReadableList readable;
+  alignas(4096) Program program;
   alignas(4096) AbsenceMap map;
   LineCache cache;
 };
@@ -131,22 +160,57 @@ enum class Access : uint8_t { load, begin_store, end_store };
 
 /// Where one thread asks for a line. Everything here is a hint.
 struct Seat {
+  enum class Wait : uint32_t { over, awake, asleep };
+  /// A line that the thread will probably miss. A load that is not patched needs its whole page.
+  struct Guess {
+    uint64_t line : 63;
+    uint64_t needs_page : 1;
+  };
+  static constexpr size_t kGuesses = 64;
+
   /// The thread's fs base, or 0 if the seat is free.
   alignas(64) std::atomic<uint64_t> owner;
-  /// A futex, on which the thread waits until the daemon sets it to 0.
-  std::atomic<uint32_t> is_waiting;
+  /// A futex, on which the thread waits until the daemon says that it is over.
+  std::atomic<Wait> wait;
   /// As the process numbers it.
   int32_t thread;
   uint64_t address;
   Registers registers;
+  /// It only grows, and the latest guesses are kept.
+  std::atomic<uint32_t> guess_count;
+  std::array<Guess, kGuesses> guesses;
 };
 
 /// The job writes this, so nobody trusts it.
 struct Seats {
   static constexpr size_t kCount = 256;
 
-  /// A bit for each seat that has a new request.
-  std::array<std::atomic<uint64_t>, kCount / 64> rung;
+  /// A bit for each seat.
+  struct Bell {
+    void set(size_t seat) { words[seat / 64] |= uint64_t{1} << seat % 64; }
+    /// Clears the bits that are set, and visits their seats. False if there is none.
+    bool take(auto visit) {
+      bool was_set = false;
+      for (size_t first = 0; auto& word : words) {
+        for (uint64_t bits = word != 0 ? word.exchange(0) : 0; bits != 0; bits &= bits - 1) {
+          visit(first + std::countr_zero(bits));
+          was_set = true;
+        }
+        first += 64;
+      }
+      return was_set;
+    }
+
+    std::array<std::atomic<uint64_t>, kCount / 64> words;
+  };
+
+  /// The seats that have a new request, and those with new guesses.
+  Bell rung;
+  Bell guessed;
+  /// An address that the program lacks, or 0.
+  std::atomic<uint64_t> wanted_code;
+  /// One more than how often the process had unmapped memory, at a time when it was not doing so.
+  std::atomic<uint64_t> unmappings;
   /// Set by the agent: the program is about to change its code, or to make or load some.
   std::atomic<uint32_t> wants_end;
   std::array<Seat, kCount> seats;
@@ -163,9 +227,9 @@ struct Seats {
 
 /// Where these lie in a process, from the address that its agent has reserved for them.
 struct Layout {
-  /// Its first word is 1 while the window is mapped. Fork leaves the child zeros.
-  static constexpr size_t kOwnPage = 0;
-  static constexpr size_t kSeats = 4096;
+  /// The agent's own memory comes first. Fork leaves the child zeros there.
+  static constexpr size_t kOwnBytes = size_t{2} << 20U;
+  static constexpr size_t kSeats = kOwnBytes;
   static constexpr size_t kWindow = kSeats + (sizeof(Seats) + 4095) / 4096 * 4096;
   static constexpr size_t kBytes = kWindow + sizeof(Window);
   /// Each stub has a mapping of this size, which starts at the page of its first byte.

@@ -26,10 +26,6 @@ constexpr int64_t kLinesForPageInPlace = 1024;
 /// Free memory is filled by whole runs and at once, since every page in it spares lines from then
 /// on.
 constexpr int64_t kLinesForRunInRoom = 32;
-/// A line that no scout foresaw counts as this many, since its thread waits as long as for a page.
-constexpr uint32_t kUnforeseenWeight = 32;
-/// Missed pages are remembered for as long as it takes to replace 1% of the memory.
-constexpr size_t kLinesForMissedPage = 128;
 
 }  // namespace
 
@@ -46,14 +42,14 @@ class LineServer::Receiver final : public LineReceiver {
 };
 
 LineServer::LineServer(EventLoop& loop, Slicer& slicer, pid_t process, AddressSpace& space,
-                       size_t lines, Hooks hooks)
+                       size_t lines, size_t resident_pages, Hooks hooks)
     : loop_(loop),
       space_(space),
       hooks_(std::move(hooks)),
       window_(lines),
       marks_(slicer, process, space, window_),
       receiver_(std::make_shared<Receiver>(*this)),
-      missed_pages_(lines / kLinesForMissedPage),
+      history_(resident_pages),
       poll_(loop.timers(), [this] { poll(); }),
       settle_(loop.timers(), [this] { settle_arrivals(0); }) {}
 
@@ -89,7 +85,7 @@ size_t LineServer::want(std::span<const uint64_t> probes) {
       const Asked::State state = ask(probe, false).state;
       if (state == refused) hooks_.prefetch(probe, 1);
       if (state == refused || state == fetching) ++lacking;
-      if (state != refused && (state != fetching || !promotes(probe, 1))) ask_beyond(probe, false);
+      if (state != refused && (state != fetching || !promotes(probe))) ask_beyond(probe, false);
     }
   }
   serve_seats();
@@ -118,7 +114,7 @@ LineServer::Asked LineServer::ask(uint64_t address, bool urgent) {
   const auto [ticket, state] = window_.place(address >> kLineBits);
   if (state == Place::State::filled) return {present};
   const bool fresh = state == Place::State::fresh;
-  if (!fresh && !urgent) return {under_way, ticket};
+  if (!fresh && (!urgent || window_.is_hurried(ticket))) return {under_way, ticket};
 
   const PageRef page = marks_.is_current() ? space_.page_at(address) : space_.table().find(address);
   if (!page || !is_stored_only(page)) {
@@ -128,6 +124,7 @@ LineServer::Asked LineServer::ask(uint64_t address, bool urgent) {
   const auto line = static_cast<uint8_t>((address - page.origin()) >> kLineBits);
   const auto [set, index] = edits_.prepare(ticket, page, line);
   if (set.fetch_line({index, line, urgent, ticket}, receiver_)) {
+    if (urgent) window_.set_hurried(ticket);
     return {fresh ? fetching : under_way, ticket};
   }
   window_.cancel(ticket);
@@ -139,12 +136,23 @@ void LineServer::ask_beyond(uint64_t address, bool urgent) {
   if (beyond >> kLineBits != address >> kLineBits) ask(beyond, urgent);
 }
 
-bool LineServer::promotes(uint64_t address, uint32_t weight) {
-  until_promotion_ -= weight;
-  if (until_promotion_ > 0) return false;
-  const bool has_room = hooks_.has_room();
+bool LineServer::promotes(uint64_t address) {
+  if (--until_promotion_ > 0) return false;
+  const bool has_room = hooks_.room() == Room::plenty;
   until_promotion_ = has_room ? kLinesForRunInRoom : kLinesForPageInPlace;
-  const size_t promoted = hooks_.prefetch(address, has_room ? kRunPages : 1);
+  return promote(address, has_room ? kRunPages : 1);
+}
+
+bool LineServer::promotes_missed(uint64_t address) {
+  const lines::MissHistory::Verdict verdict = history_.missed(address / kPageBytes);
+  repeats_ += verdict.is_repeat ? 1 : 0;
+  const Room room = hooks_.room();
+  if (room == Room::plenty) return promote(address, kRunPages);
+  return ((verdict.is_hot || room == Room::some) && promote(address, 1)) || promotes(address);
+}
+
+bool LineServer::promote(uint64_t address, size_t pages) {
+  const size_t promoted = hooks_.prefetch(address, pages);
   counts_.promoted += promoted;
   return promoted > 0;
 }
@@ -168,19 +176,31 @@ void LineServer::poll() {
     waiters_.erase(waiters_.begin());
   }
   if (is_idle) window_.window().is_listening = 1;
+  hooks_.polled(now);
   poll_.start_in(loop_.polling().until() > now ? kBusyPollInterval : kPollInterval);
 }
 
 bool LineServer::serve_seats() {
-  bool was_rung = false;
-  for (size_t first = 0; auto& word : window_.seats().rung) {
-    for (uint64_t rung = word != 0 ? word.exchange(0) : 0; rung != 0; rung &= rung - 1) {
-      serve(first + std::countr_zero(rung));
-      was_rung = true;
-    }
-    first += 64;
-  }
+  const bool was_rung = window_.seats().rung.take([this](size_t seat) { serve(seat); });
+  window_.seats().guessed.take([this](size_t seat) { fetch_guesses(seat); });
   return was_rung;
+}
+
+// The thread needs them within a round trip, so they are as urgent as its miss.
+void LineServer::fetch_guesses(size_t seat) {
+  const lines::Seat& asking = window_.seats().seats[seat];
+  const uint32_t end = asking.guess_count;
+  const uint32_t count = end - std::exchange(guesses_taken_[seat], end);
+  for (uint32_t i = end - std::min<uint32_t>(count, lines::Seat::kGuesses); i != end; ++i) {
+    const lines::Seat::Guess guess = asking.guesses[i % lines::Seat::kGuesses];
+    const uint64_t address = uint64_t{guess.line} << kLineBits;
+    if (guess.needs_page != 0) {
+      hooks_.prefetch(address, 1);
+    } else if (ask(address, true).state == Asked::State::fetching) {
+      ++counts_.foreseen;
+      promotes_missed(address);
+    }
+  }
 }
 
 void LineServer::serve(size_t seat) {
@@ -211,11 +231,9 @@ void LineServer::serve(size_t seat) {
   hooks_.stalled(waiter.thread, {address, round_down(address, lines::kLineBytes),
                                  asked.state != fetching, registers});
   if (asked.state != fetching) return;
-  const uint64_t page = address / kPageBytes;
-  repeats_ += std::exchange(missed_pages_[mix(page) % missed_pages_.size()], page) == page ? 1 : 0;
   ask_beyond(address, true);
   // The thread goes on to fault on the page, which it finds on its way.
-  if (promotes(address, kUnforeseenWeight)) settle(asked.ticket, {});
+  if (promotes_missed(address)) settle(asked.ticket, {});
 }
 
 void LineServer::arrived(Ticket ticket, Bytes line) {
@@ -268,13 +286,15 @@ std::optional<Time> LineServer::take_lost_wait(pid_t thread, uint64_t address) {
 }
 
 void LineServer::wake(size_t seat) {
-  std::atomic<uint32_t>& is_waiting = window_.seats().seats[seat].is_waiting;
-  if (is_waiting.exchange(0) != 0) loop_.futexes().wake(&is_waiting);
+  using enum lines::Seat::Wait;
+  auto& wait = window_.seats().seats[seat].wait;
+  if (wait.exchange(over) == asleep)
+    loop_.futexes().wake(reinterpret_cast<std::atomic<uint32_t>*>(&wait));
 }
 
 void LineServer::free_seats() {
   for (lines::Seat& seat : window_.seats().seats) {
-    if (seat.is_waiting == 0) seat.owner = 0;
+    if (seat.wait == lines::Seat::Wait::over) seat.owner = 0;
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "ahead/job_pages.h"
 #include "ahead/lines.h"
+#include "lines/miss_history.h"
 #include "os/event_loop.h"
 #include "pager/lines/absence_marks.h"
 #include "pager/lines/line_edits.h"
@@ -12,16 +13,19 @@ namespace pagelend::pager {
 /// ask for in their seats. Where a line cannot be had, the thread takes the ordinary fault.
 class LineServer final : public ahead::JobLines {
  public:
+  /// For pages to come in without others' leaving.
+  enum class Room : uint8_t { none, some, plenty };
   struct Hooks {
     /// A thread waits for a line.
     std::function<void(pid_t thread, const ahead::Stall&)> stalled;
     /// Its line has come after this long.
     std::function<void(Duration wait)> waited;
-    /// Whether a page can come in without another's leaving.
-    std::function<bool()> has_room;
+    std::function<Room()> room;
     /// Starts bringing in the aligned run of this many pages that has the address. Gives how many
     /// it has asked for, which is none while too many are on their way.
     std::function<size_t(uint64_t address, size_t pages)> prefetch;
+    /// The seats have been looked at.
+    std::function<void(Time now)> polled;
   };
   struct Counts {
     uint64_t fetched = 0;
@@ -31,11 +35,13 @@ class LineServer final : public ahead::JobLines {
     /// Pages that were fetched whole because their lines are much in demand.
     uint64_t promoted = 0;
     uint64_t written = 0;
+    /// Lines that threads asked for as they looked ahead.
+    uint64_t foreseen = 0;
   };
 
   /// Throws std::system_error.
   LineServer(EventLoop& loop, Slicer& slicer, pid_t process, AddressSpace& space, size_t lines,
-             Hooks hooks);
+             size_t resident_pages, Hooks hooks);
   ~LineServer() override;
 
   lines::SharedWindow& window() { return window_; }
@@ -83,10 +89,15 @@ class LineServer final : public ahead::JobLines {
 
   Asked ask(uint64_t address, bool urgent);
   void ask_beyond(uint64_t address, bool urgent);
-  bool promotes(uint64_t address, uint32_t weight);
+  /// These say whether they have asked for the page of a line that is being fetched. The second is
+  /// for a line that a thread needs at once.
+  bool promotes(uint64_t address);
+  bool promotes_missed(uint64_t address);
+  bool promote(uint64_t address, size_t pages);
   void poll();
   bool serve_seats();
   void serve(size_t seat);
+  void fetch_guesses(size_t seat);
   void prepare(std::span<const uint64_t> probes);
   void arrived(Ticket ticket, Bytes line);
   /// Until only this many are left.
@@ -106,14 +117,16 @@ class LineServer final : public ahead::JobLines {
   std::vector<Waiter> waiters_;
   std::vector<Waiter> disappointed_;
   std::array<Walk, lines::Seats::kCount> walks_{};
+  /// How many of each seat's guesses have been taken.
+  std::array<uint32_t, lines::Seats::kCount> guesses_taken_{};
   /// A line waits here while the processor fetches its place in the cache. The two counts only
   /// grow.
   std::array<Arrival, 8> arrivals_{};
   size_t arrived_ = 0;
   size_t settled_ = 0;
   Counts counts_;
-  /// The pages of recent unforeseen lines, by a hash, and how often one has come again.
-  std::vector<uint64_t> missed_pages_;
+  lines::MissHistory history_;
+  /// Lines whose pages had only just missed.
   uint64_t repeats_ = 0;
   /// How much more may be fetched by lines before a page is promoted.
   int64_t until_promotion_ = 0;

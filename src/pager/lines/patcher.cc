@@ -100,17 +100,16 @@ void Patcher::write_jump(size_t site, std::function<void()> done) {
 }
 
 void Patcher::close(std::function<void()> done) {
-  look_for_debugger_.start_in(kLookInterval);
   ask({.kind = Kind::unmap_window}, -1,
       [this, done = std::move(done)](const job::Message& /*answer*/) {
-        look_for_debugger_.cancel();
         for (Site& site : sites_) site.is_patched = false;
         window_ = nullptr;
         done();
       });
 }
 
-// A debugger stops the agent's thread with the others, so the patches come out from outside.
+// A debugger stops the agent's thread with the others, whatever it has been asked, so the patches
+// come out from outside.
 void Patcher::look_for_debugger() {
   constexpr Duration kWhileUntraced = 5 * kLookInterval;
   if (hazard_of(process()) != Hazard::traced) return look_for_debugger_.start_in(kWhileUntraced);
@@ -121,7 +120,7 @@ void Patcher::look_for_debugger() {
       channel_.peer().uid,
       [process = channel_.peer(), patches] { return unpatch_if_stopped(process, patches); },
       lifetime_.guard([this](bool was_stopped) {
-        if (!was_stopped && window_ != nullptr) look_for_debugger_.start_in(kLookInterval);
+        if (!was_stopped && !unanswered_.empty()) look_for_debugger_.start_in(kLookInterval);
       }));
 }
 
@@ -129,11 +128,13 @@ void Patcher::answered(const job::Message& answer) {
   if (unanswered_.empty()) return;
   const auto hear = std::move(unanswered_.front());
   unanswered_.pop_front();
+  if (unanswered_.empty()) look_for_debugger_.cancel();
   hear(answer);
 }
 
 void Patcher::ask(const job::Message& request, int fd,
                   std::function<void(const job::Message&)> answered) {
+  look_for_debugger_.start_in(kLookInterval);
   unanswered_.push_back(std::move(answered));
   channel_.send(request, {}, fd);
 }

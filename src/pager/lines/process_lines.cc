@@ -50,6 +50,7 @@ ProcessLines::ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocki
                            bool makes_raw_calls)
     : loop_(loop),
       slicer_(slicer),
+      blocking_(blocking),
       resident_(resident),
       quota_(quota),
       status_(status),
@@ -104,7 +105,6 @@ void ProcessLines::before_fetch(const Miss& /*miss*/) {
     activity_ = {};
     remote_before_ = status_.counters().remote;
     scouted_before_ = run_ahead_.counters().prefetched;
-    written_before_ = status_.counters().evicted_dirty;
     review_.start_in(Trial::kReviewInterval);
     set_missing(true);
   }
@@ -120,16 +120,16 @@ void ProcessLines::review() {
   Trial::Activity activity = std::exchange(activity_, {});
   const PagingCounters& counters = status_.counters();
   activity.remote_pages = counters.remote - std::exchange(remote_before_, counters.remote);
+  activity.node_threads = run_ahead_.scouts_on_node();
   const uint64_t scouted = run_ahead_.counters().prefetched;
   activity.scouted_pages = scouted - std::exchange(scouted_before_, scouted);
-  activity.written_pages =
-      counters.evicted_dirty - std::exchange(written_before_, counters.evicted_dirty);
   if (server_) {
     const LineServer::Counts counts = server_->take_counts();
     activity.lines = counts.used;
     activity.pages -= std::min(activity.pages, counts.promoted);
     status_.count([&](PagingCounters& total) {
       total.lines += counts.fetched;
+      total.lines_looked_ahead += counts.foreseen;
       total.remote += counts.fetched;
       total.lines_written += counts.written;
     });
@@ -170,17 +170,25 @@ void ProcessLines::use(const Survey& survey) {
 
 void ProcessLines::open(size_t lines, const std::vector<HotLoad>& loads) try {
   const auto waited = [this](Duration wait) {
+    ++activity_.line_waits;
     status_.count([wait](PagingCounters& counters) {
       ++counters.lines_awaited;
       counters.waits.add(wait);
     });
   };
-  const auto has_room = [this] { return quota_.spare() > quota_.limit() / kHeadroomDivisor; };
-  server_.emplace(loop_, slicer_, patcher_.process(), space_, lines,
+  const auto room = [this] {
+    using enum LineServer::Room;
+    return quota_.spare() > quota_.limit() / kHeadroomDivisor ? plenty
+           : quota_.spare() > 0                               ? some
+                                                              : none;
+  };
+  server_.emplace(loop_, slicer_, patcher_.process(), space_, lines, quota_.limit(),
                   LineServer::Hooks{.stalled = std::bind_front(&ProcessLines::on_stall, this),
                                     .waited = waited,
-                                    .has_room = has_room,
-                                    .prefetch = std::bind_front(&ProcessLines::prefetch, this)});
+                                    .room = room,
+                                    .prefetch = std::bind_front(&ProcessLines::prefetch, this),
+                                    .polled = [this](Time now) { feed_->serve(now); }});
+  feed_.emplace(blocking_, patcher_.peer(), space_.areas(), server_->window());
   server_->marks().set_current(is_current_);
   patcher_.open(server_->window(), [this, loads](bool opened) {
     is_refused_ = !opened;
@@ -223,6 +231,7 @@ void ProcessLines::patch(const std::vector<HotLoad>& loads) {
       }
     }
     if (loads_.empty()) return end();
+    if (loads_.size() > before.size()) feed_->forget_code();
     loads_.size() > before.size() ? trial_.patched(loop_.timers().now())
                                   : trial_.rest(loop_.timers().now());
     status_.count(
@@ -243,6 +252,7 @@ void ProcessLines::end() {
 
 void ProcessLines::finish() {
   if (server_ && server_->window().drop_editable(kLinesDroppedAtOnce)) return finish_.ask();
+  feed_.reset();
   server_.reset();
   set_charge(charge_, {});
   set_charge(edits_charge_, {});

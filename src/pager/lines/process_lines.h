@@ -5,6 +5,7 @@
 #include "pager/jobs/agent_link.h"
 #include "pager/limits/quota.h"
 #include "pager/lines/line_server.h"
+#include "pager/lines/look_ahead_feed.h"
 #include "pager/lines/patcher.h"
 #include "pager/paging/job_status.h"
 #include "pager/prefetch/predictor.h"
@@ -55,6 +56,7 @@ class ProcessLines final : public Predictor, private PageObserver {
 
   EventLoop& loop_;
   Slicer& slicer_;
+  BlockingPool& blocking_;
   ResidentSet& resident_;
   Quota& quota_;
   JobStatus& status_;
@@ -70,6 +72,7 @@ class ProcessLines final : public Predictor, private PageObserver {
   Charge charge_;
   Charge edits_charge_;
   std::optional<LineServer> server_;
+  std::optional<LookAheadFeed> feed_;
   Patcher patcher_;
   std::vector<ahead::PatchedLoad> loads_;
   lines::Trial trial_;
@@ -77,7 +80,6 @@ class ProcessLines final : public Predictor, private PageObserver {
   /// The job's counters at the last review.
   uint64_t remote_before_ = 0;
   uint64_t scouted_before_ = 0;
-  uint64_t written_before_ = 0;
   uint64_t reviews_ = 0;
   size_t prefetching_ = 0;
   bool is_current_ = true;

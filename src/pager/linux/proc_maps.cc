@@ -19,6 +19,7 @@ std::vector<KernelMapping> parse_mappings(std::istream& text) {
       fields >> std::hex >> mapping.range.start >> dash >> mapping.range.end >> access >>
           mapping.offset >> std::dec >> mapping.file.first >> mapping.file.second >> std::ws;
       std::getline(fields, mapping.name);
+      mapping.readable = access.starts_with('r');
       mapping.writable = access.find('w') != std::string::npos;
       mapping.executable = access.find('x') != std::string::npos;
       mapping.shared = access.find('s') != std::string::npos;

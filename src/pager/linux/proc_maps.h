@@ -19,6 +19,7 @@ struct KernelMapping {
   Range range;
   File file;
   uint64_t offset = 0;
+  bool readable = false;
   bool writable = false;
   bool executable = false;
   bool shared = false;

@@ -31,14 +31,12 @@ TEST_F(TrialTest, LooksOnlyAtAProcessThatReadsManyScatteredPagesFromLenders) {
   EXPECT_EQ(go_on(1s, kBusy, false), Step::survey);
 }
 
-TEST_F(TrialTest, LooksForTheStoresOfAProcessThatStillWritesWholePages) {
-  constexpr Trial::Activity kReading{.stalls = 50, .pages = 500, .remote_pages = 500};
-  Trial::Activity writing = kReading;
-  writing.written_pages = 400;
-  EXPECT_EQ(go_on(1s, writing, false), Step::survey);
+TEST_F(TrialTest, LooksForMoreWhileAPatchedProcessStillFaults) {
+  constexpr Trial::Activity kFaulting{.stalls = 50, .pages = 500, .remote_pages = 500};
+  EXPECT_EQ(go_on(1s, kFaulting, false), Step::survey);
   trial.patched(now);
-  EXPECT_EQ(go_on(100ms, kReading, true), Step::wait);
-  EXPECT_EQ(go_on(100ms, writing, true), Step::survey);
+  EXPECT_EQ(go_on(100ms, {.stalls = 5, .pages = 5, .lines = 500}, true), Step::wait);
+  EXPECT_EQ(go_on(100ms, kFaulting, true), Step::survey);
 }
 
 TEST_F(TrialTest, KeepsPatchesThatPayAndEndsOthers) {
@@ -55,8 +53,8 @@ TEST_F(TrialTest, KeepsPatchesThatPayAndEndsOthers) {
 TEST_F(TrialTest, EndsPatchesUnderWhichTheProcessIsSlower) {
   for (int review = 0; review < 20; ++review) go_on(1s, kBusy, false);
   trial.patched(now);
-  EXPECT_EQ(go_on(10s, {.lines = 400}, true), Step::wait);
-  EXPECT_EQ(go_on(2s, {.lines = 350}, true), Step::end);
+  EXPECT_EQ(go_on(10s, {.lines = 400, .line_waits = 400}, true), Step::wait);
+  EXPECT_EQ(go_on(2s, {.lines = 350, .line_waits = 350}, true), Step::end);
   trial.ended(now);
   EXPECT_EQ(go_on(900ms, kBusy, false), Step::wait);
 }
@@ -66,7 +64,31 @@ TEST_F(TrialTest, KeepsASlowProcessPatchedOnlyIfItBecomesMuchQuicker) {
   for (int review = 0; review < 20; ++review) EXPECT_EQ(go_on(1s, kCalm, false), Step::survey);
   trial.patched(now);
   EXPECT_EQ(go_on(10s, {.lines = 300}, true), Step::wait);
-  EXPECT_EQ(go_on(2s, {.lines = 120}, true), Step::end);
+  EXPECT_EQ(go_on(2s, {.lines = 120, .line_waits = 120}, true), Step::end);
+}
+
+TEST_F(TrialTest, KeepsPatchesUnderWhichFewMissesMakeAThreadWait) {
+  constexpr Trial::Activity kCalm{.stalls = 100, .pages = 100, .remote_pages = 100};
+  for (int review = 0; review < 20; ++review) go_on(1s, kCalm, false);
+  trial.patched(now);
+  EXPECT_EQ(go_on(10s, {.lines = 100, .line_waits = 30}, true), Step::wait);
+  EXPECT_EQ(go_on(2s, {.lines = 100, .line_waits = 90}, true), Step::end);
+}
+
+TEST_F(TrialTest, ASlowProcessOnABusyNodeNeedOnlyHoldItsPace) {
+  constexpr Trial::Activity kOneOfMany{
+      .stalls = 100, .pages = 100, .node_threads = 8, .remote_pages = 100};
+  for (int review = 0; review < 20; ++review) go_on(1s, kOneOfMany, false);
+  trial.patched(now);
+  EXPECT_EQ(go_on(10s, {.lines = 100, .line_waits = 100}, true), Step::wait);
+}
+
+TEST_F(TrialTest, KnowsThePaceWhenItFirstPatches) {
+  go_on(1s, {}, false);
+  go_on(Trial::kReviewInterval, {.stalls = 30, .pages = 30, .remote_pages = 30}, false);
+  ASSERT_EQ(go_on(1s, {.stalls = 120, .pages = 120, .remote_pages = 120}, false), Step::survey);
+  trial.patched(now);
+  EXPECT_EQ(go_on(1s, {.lines = 130, .line_waits = 130}, true), Step::end);
 }
 
 TEST_F(TrialTest, LooksEverMoreSeldomWhereItFindsNothing) {
