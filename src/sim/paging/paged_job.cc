@@ -118,16 +118,16 @@ void PagedJob::fail(const std::string& reason) {
   }));
 }
 
-// The daemon has let go of pages that are being discarded, and never had the doorbell. What a
-// process has gained since it made room for a child is charged only by the time that the child
-// runs.
+// The daemon has let go of pages that are being discarded, and may have lost those whose move has
+// been overtaken, for which it is about to end the job. What a process has gained since it made
+// room for a child is charged only by the time that the child runs.
 size_t PagedJob::count_frames_beyond(size_t os_pages) {
   if (frames_in_use_ <= os_pages) return frames_in_use_;
   double frames = 0;
   for (Guest& guest : guests_) {
     if (guest.process.is_dead() || !guest.agent.is_accepted()) continue;
     for (const OsPage& page : guest.process.pages(guest.process.addresses())) {
-      if (page.frame && !page.is_being_discarded && !page.is_unpaged)
+      if (page.frame && page.is_usable && !page.is_being_discarded && !page.is_unpaged)
         frames += 1.0 / static_cast<double>(page.frame.use_count());
     }
   }

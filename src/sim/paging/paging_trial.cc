@@ -133,6 +133,7 @@ class PagingTrial {
                     fmt::format("{} of {} pages are charged", memory.own(), memory.limit()));
     }
     for (Running& each : jobs_) {
+      if (!each.job.failure().empty()) continue;
       pager::Quota& quota = each.job.quota();
       const size_t charged = quota.tenant().charged;
       const size_t most = charged * kOsPagesInPage + kStrayOsPages;
