@@ -21,7 +21,9 @@ int stand_in_protection() {
 void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
   // A hook may have been told that its range holds no image, and be about to make its system call.
   // A thread that is about to fork has been told the same.
-  if (image >= 0 && (process->calls.is_held() || process->layout.is_held() || process->forks > 0)) {
+  const std::unique_lock no_hooks(process->calls, std::try_to_lock);
+  request.kept_hooks_out = no_hooks ? 1 : 0;
+  if (image >= 0 && (!no_hooks || process->layout.is_held() || process->forks > 0)) {
     return void(sys(SYS_close, image));
   }
   if (image >= 0) expect_paged_file(request.range);
@@ -37,9 +39,11 @@ void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
                                 (image < 0 ? 0 : UFFDIO_REGISTER_MODE_MINOR)};
   const int protection =
       request.protection == job::StandIn::kForFile ? stand_in_protection() : request.protection;
-  // A debugger or a scout that looked before it was watched has left zeros there.
+  // A debugger or a scout that looked before it was watched has left zeros there. That discard
+  // waits for the node, and a new daemon does not hold the threads.
   const bool placed = !failed(sys(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &watch)) &&
                       !failed(advise(request.spare, MADV_DONTNEED)) &&
+                      process->control->resuming == 0 &&
                       (!request.omitted_on_fork || !failed(advise(request.spare, MADV_DONTFORK))) &&
                       !failed(sys(SYS_mprotect, spare, bytes, protection)) &&
                       !failed(sys(SYS_mremap, spare, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED,

@@ -71,6 +71,10 @@ class Lock {
     if (word_.compare_exchange_strong(unlocked, kLocked)) return;
     while (word_.exchange(kAwaited) != 0) sys(SYS_futex, &word_, FUTEX_WAIT_PRIVATE, kAwaited, 0);
   }
+  bool try_lock() {
+    uint32_t unlocked = 0;
+    return word_.compare_exchange_strong(unlocked, kLocked);
+  }
   bool is_locked() const { return word_ != 0; }
   bool is_held() const { return word_ != 0; }
   void unlock() {

@@ -45,7 +45,8 @@ void Handover::leave() {
   if (holder_ == nullptr || jobs == 0) return node_.loop.stop();
   const Time now = node_.loop.timers().now();
   give_up_ = std::min(give_up_, now + kMaxWaitForDoubts);
-  if (kept::Heap::current()->count(kept::Kind::doubt) > 0 && now < give_up_)
+  const kept::Heap& heap = *kept::Heap::current();
+  if (heap.count(kept::Kind::doubt) + heap.count(kept::Kind::replacement) > 0 && now < give_up_)
     return leave_.start_in(1ms);
   spdlog::info("stopping; {} jobs wait up to {} for the next daemon", jobs,
                format_duration(node_.config.restart_wait));

@@ -8,6 +8,8 @@ import signal
 import subprocess
 import time
 from pathlib import Path
+from select import select
+from subprocess import PIPE
 
 import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, run, start_job
@@ -29,6 +31,8 @@ def digest():
     pages = random.Random(1).sample(range(0, len(data), 8192), len(data) // 8192)
     return hashlib.sha256(b"".join(hashlib.md5(data[at : at + 8192]).digest() for at in pages))
 first = digest().hexdigest()
+with open(path, "rb") as file:
+    assert all(file.read(8192) == data[at : at + 8192] for at in range(0, len(data), 8192))
 print("ready", os.getpid(), flush=True)
 for line in sys.stdin:
     print("same" if digest().hexdigest() == first else "DIFFERENT", flush=True)
@@ -112,11 +116,33 @@ def test_jobs_go_on_sharing_a_sealed_index(cluster, index, how):
         finish(job)
 
 
+@pytest.mark.parametrize("how", ["read", "map"])
+def test_a_kill_while_a_job_begins_to_share_an_index(cluster, index, how):
+    """The daemon traces a process while its mappings are replaced, one after another."""
+    cluster.call("seal", index)
+    first, pauses = start_checker(cluster, how, index), random.Random(1)
+    command = cluster.job(0, [PYTHON, "-c", "import os; print(os.getpid(), flush=True)" + CHECKER])
+    for _ in range(6):
+        assert check(first) == "same\n"
+        daemon, pipes = cluster.daemon(0), dict.fromkeys(["stdin", "stdout", "stderr"], PIPE)
+        job = subprocess.Popen([*command, how, index], text=True, **pipes)
+        status = Path(f"/proc/{int(job.stdout.readline())}/status")
+        while "TracerPid:\t0" in status.read_text() and not select([job.stdout], [], [], 0)[0]:
+            pass
+        time.sleep(pauses.uniform(0, 0.004))
+        os.kill(daemon, signal.SIGKILL)
+        wait_for(lambda: is_gone(daemon), "the daemon to die")
+        cluster.restart(0)
+        assert job.stdout.readline().startswith("ready") and check(job) == "same\n"
+        finish(job)
+    finish(first)
+
+
 @pytest.mark.parametrize("seed", [1, 2])
 def test_random_memory_calls_through_kills(cluster, built_program, work, ordinary_user, seed):
     command = [copy_job_program(built_program, work, "memory_model"), seed, 2 * seed, 1000 // seed]
     plain = run(command, **ordinary_user)
-    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+    pipes = {"stdout": PIPE, "stderr": PIPE, "text": True}
     job = subprocess.Popen(cluster.job(0, command, work / "report"), **pipes, **ordinary_user)
     wait_for(lambda: cluster.nodes()[0]["faults"]["remote"], "the job to be paged", TIMEOUT)
     pauses = random.Random(seed)

@@ -33,6 +33,7 @@ enum class Kind : uint8_t {
   area,
   chunk,
   event,
+  replacement,
   grant,
   array,
   agent,
@@ -219,6 +220,18 @@ struct LineEdits {
   static constexpr Kind kKind = Kind::line_edits;
   /// The files of its Window and its Seats, whose layout in lines/window.h is part of the format.
   Descriptors<2> descriptors;
+};
+
+/// The agent has been asked to put a stand-in in the place of a mapping, and the tables do not show
+/// the result yet. It belongs to the Space.
+struct Replacement {
+  static constexpr Kind kKind = Kind::replacement;
+  /// What is there if it succeeds.
+  Area area;
+  /// The mapping was the kernel's. Otherwise only its image changes.
+  bool is_new;
+  /// The agent was seen to finish while the process's threads were still held.
+  bool was_held;
 };
 
 struct Grant {

@@ -66,9 +66,10 @@ int protection_of(const KernelMapping& mapping) {
          (mapping.executable ? PROT_EXEC : 0);
 }
 
-/// Gives the `finish` that enters `area.image`, or its absence, in the tables.
-std::function<bool(bool)> enter(AddressSpace& space, const Area& area,
-                                std::function<void()> refused) {
+}  // namespace
+
+std::function<bool(bool)> enter_image(AddressSpace& space, const Area& area,
+                                      std::function<void()> refused) {
   return [&space, area, left = area.range, refused = std::move(refused)](bool placed) mutable {
     if (!placed) {
       refused();
@@ -81,8 +82,6 @@ std::function<bool(bool)> enter(AddressSpace& space, const Area& area,
     return left.empty();
   };
 }
-
-}  // namespace
 
 std::vector<Remapper::Replacement> plan_sharing(AddressSpace& space, const Content& content,
                                                 const std::shared_ptr<Image>& image,
@@ -102,13 +101,13 @@ std::vector<Remapper::Replacement> plan_sharing(AddressSpace& space, const Conte
           const std::vector<Area> now = stretches_in(space, content, part.range);
           return now.size() == 1 && now[0].range == part.range && now[0].offset == part.offset;
         };
-        replacements.push_back({.range = part.range,
+        replacements.push_back({.area = part,
                                 .protection = part.file ? PROT_READ : protection_of(mapping),
                                 .omitted_on_fork = mapping.has_flag("dc"),
                                 .image = place.for_jobs,
                                 .offset = place.offset,
                                 .is_still_wanted = is_unchanged,
-                                .finish = enter(space, part, [] {})});
+                                .finish = enter_image(space, part, [] {})});
       }
     }
   }
@@ -127,10 +126,10 @@ std::vector<Remapper::Replacement> plan_unsharing(AddressSpace& space, const Are
     part.image = nullptr;
     bytes += part.range.bytes();
     replacements.push_back(
-        {.range = part.range,
+        {.area = part,
          .protection = part.file ? job::StandIn::kForFile : protection_of(mapping),
          .omitted_on_fork = mapping.has_flag("dc"),
-         .finish = enter(space, part, refused)});
+         .finish = enter_image(space, part, refused)});
   }
   if (bytes != area.range.bytes()) replacements.clear();
   return replacements;

@@ -19,4 +19,8 @@ std::vector<Remapper::Replacement> plan_unsharing(AddressSpace& space, const Are
                                                   const std::vector<KernelMapping>& actual,
                                                   const std::function<void()>& refused);
 
+/// Gives the `finish` that enters `area.image`, or its absence, in the tables.
+std::function<bool(bool)> enter_image(AddressSpace& space, const Area& area,
+                                      std::function<void()> refused);
+
 }  // namespace pagelend::pager

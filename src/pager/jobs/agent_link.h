@@ -37,7 +37,6 @@ class AgentLink final : AgentDriver::Thread {
   void resume(int parked_files);
   /// Call it before the fork gate closes.
   void forget_record() { record_ = {}; }
-  JobStatus& status() { return status_; }
 
   Orders& orders() { return driver().orders(); }
   Channel& channel() { return *channel_; }

@@ -65,6 +65,8 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
       process->attach(node_, parts_,
                       heir.adopt(inherit_descriptor(*agent, (*agent)->descriptors[0])), &*agent);
       process->resume_agent(*agent);
+      const auto replacement = found.the<kept::Space>().newest<kept::Replacement>();
+      if (replacement) process->resume_replacement(**replacement, find_content);
     }
   }
   for (const auto& [process, found] : all) {
@@ -101,6 +103,25 @@ void Process::resume_agent(const kept::Found<kept::Agent>& earlier) {
                      inherit_descriptor(earlier, earlier->descriptors[3]), 0, userfault_, gates_);
   fork_gate_->order().announce({record_->announced[0], record_->announced[1]});
   agent_->resume(held_userfaults_.parked_files());
+}
+
+// The threads were let go when the daemon died. If one could have changed the mapping before the
+// agent replaced it, the agent may have replaced something else.
+void Process::resume_replacement(const kept::Replacement& earlier,
+                                 const AddressSpace::FindContent& find_content) {
+  Area area = area_of(earlier.area);
+  find_content(earlier.area, area);
+  auto finish = [this, earlier, area, enter = enter_image(space_, area, [] {})](bool placed) {
+    const bool nobody_ran =
+        agent_->orders().stand_in().kept_hooks_out != 0 && !program_.makes_raw_calls;
+    if (placed && !earlier.was_held && !nobody_ran) {
+      status_.fail("its node's daemon died while one of its mappings was being replaced");
+    }
+    if (!earlier.is_new) return enter(placed);
+    if (placed) space_.map(area);
+    return true;
+  };
+  remapper_->resume({.area = area, .is_new = earlier.is_new, .finish = finish}, earlier.was_held);
 }
 
 void Process::resume_fork(Process* parent) {

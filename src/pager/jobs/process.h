@@ -84,6 +84,8 @@ class Process final : Paging::Listener, AgentLink::Listener {
   using Earlier = kept::Found<kept::Process>;
   void inherit_tables(const Earlier& earlier, const AddressSpace::FindContent& find_content);
   void resume_agent(const kept::Found<kept::Agent>& earlier);
+  void resume_replacement(const kept::Replacement& earlier,
+                          const AddressSpace::FindContent& find_content);
   /// Its fork had not been followed to the end. `parent` is null if that has gone.
   void resume_fork(Process* parent);
   /// `child` is as in Paging::inherit_events.

@@ -63,7 +63,8 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
                  program_.makes_raw_calls);
   faults().predictors().add(*run_ahead_);
   faults().predictors().add(*lines_);
-  take_over_.use(&remapper_.emplace(node.loop, node.blocking, *agent_, userfault_, changes()));
+  take_over_.use(&remapper_.emplace(node.loop, node.blocking, *agent_, userfault_, changes(),
+                                    space_.record().id()));
   images_.use(&*remapper_, std::bind_front(&Process::may_share, this));
   life_.attach();
   review_.cancel();

@@ -22,11 +22,7 @@ void AddressSpace::inherit(const kept::Found<kept::Space>& earlier,
                            const FindContent& find_content) {
   *record_ = *earlier;
   for (const auto& found : earlier.all<kept::Area>()) {
-    Area area{.range = {found->start, found->end},
-              .offset = found->offset,
-              .shared = found->shared,
-              .wiped_on_fork = found->wiped_on_fork,
-              .omitted_on_fork = found->omitted_on_fork};
+    Area area = area_of(*found);
     find_content(*found, area);
     put(std::move(area));
   }

@@ -109,14 +109,20 @@ void Changes::drop_calls() {
 }
 
 // They become steps that do nothing, since erasing them could move the step that is running.
+// After a take-over, the program's own unmap of the range may follow the agent's move.
 void Changes::forget_replacement(Range range, Range spare) {
+  const auto is_agents_move = [spare](const Change& change) {
+    const auto* moved = std::get_if<Moved>(&change);
+    return moved != nullptr && moved->from == spare;
+  };
+  bool move_follows = std::ranges::any_of(queue_, is_agents_move);
   for (Change& change : queue_) {
+    move_follows &= !is_agents_move(change);
     const auto* unmapped = std::get_if<Unmapped>(&change);
     const auto* discarded = std::get_if<Discarded>(&change);
-    const auto* moved = std::get_if<Moved>(&change);
-    if ((unmapped != nullptr && (unmapped->range == range || unmapped->range == spare)) ||
-        (discarded != nullptr && discarded->range == spare) ||
-        (moved != nullptr && moved->from == spare)) {
+    if ((unmapped != nullptr &&
+         ((move_follows && unmapped->range == range) || unmapped->range == spare)) ||
+        (discarded != nullptr && discarded->range == spare) || is_agents_move(change)) {
       change = Step{[] { return true; }};
     }
   }

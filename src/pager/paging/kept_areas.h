@@ -5,6 +5,10 @@
 
 namespace pagelend::pager {
 
+kept::Area fields_of(const Area& area);
+/// It has no file and no image.
+Area area_of(const kept::Area& fields);
+
 /// A record of each area in a process's map, for the next daemon.
 class KeptAreas {
  public:

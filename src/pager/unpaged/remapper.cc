@@ -11,12 +11,13 @@ constexpr Duration kPause = 50ms;
 }  // namespace
 
 Remapper::Remapper(EventLoop& loop, BlockingPool& blocking, AgentLink& agent, Userfault& userfault,
-                   Changes& changes)
+                   Changes& changes, kept::Id space)
     : loop_(loop),
       blocking_(blocking),
       agent_(agent),
       userfault_(userfault),
       changes_(changes),
+      space_(space),
       await_calm_(loop.timers(),
                   [this] {
                     if (userfault_.has_event() || !changes_.empty())
@@ -88,19 +89,32 @@ void Remapper::go_on() {
   await_calm_.soon();
 }
 
+void Remapper::begin(const Replacement& next) {
+  record_ = {space_, {.area = fields_of(next.area), .is_new = next.is_new, .was_held = false}};
+  stage_ = Stage::posted;
+}
+
+void Remapper::resume(Replacement replacement, bool was_held) {
+  plans_.emplace_back();
+  begin(replacements_.emplace_back(std::move(replacement)));
+  record_->was_held = is_held_ = was_held;
+  changes_.add(Changes::Step{[this] { return advance(); }});
+}
+
 bool Remapper::advance() {
   const Replacement& next = replacements_.front();
   job::StandIn& request = agent_.orders().stand_in();
   if (stage_ == Stage::unposted && (!next.is_still_wanted || next.is_still_wanted())) {
-    request = {next.range, next.offset, next.protection, next.omitted_on_fork};
-    doubt_ = agent_.status().doubt("one of its mappings was being replaced");
+    request = {next.area.range, next.offset, next.protection, next.omitted_on_fork};
+    begin(next);
     agent_.post_stand_in(next.image);
-    stage_ = Stage::posted;
+    is_held_ = true;
   }
   if (stage_ == Stage::posted) {
     if (agent_.orders().busy()) return false;
+    record_->was_held = is_held_;
     placed_ = request.is_placed != 0;
-    changes_.forget_replacement(placed_ ? next.range : Range{}, request.spare);
+    changes_.forget_replacement(placed_ ? next.area.range : Range{}, request.spare);
     stage_ = Stage::finishing;
   }
   if (stage_ == Stage::finishing && !next.finish(placed_)) {
@@ -108,7 +122,7 @@ bool Remapper::advance() {
     return false;
   }
   stage_ = Stage::unposted;
-  doubt_ = {};
+  record_ = {};
   replacements_.pop_front();
   go_on();
   return true;

@@ -11,7 +11,10 @@ namespace pagelend::pager {
 class Remapper {
  public:
   struct Replacement {
-    Range range;
+    /// What is there if it succeeds.
+    Area area;
+    /// The mapping is the kernel's so far.
+    bool is_new = false;
     /// That of mmap, or job::StandIn::kForFile.
     int protection = 0;
     bool omitted_on_fork = false;
@@ -27,11 +30,14 @@ class Remapper {
   using Plan = std::function<std::vector<Replacement>(const std::vector<KernelMapping>&)>;
 
   Remapper(EventLoop& loop, BlockingPool& blocking, AgentLink& agent, Userfault& userfault,
-           Changes& changes);
+           Changes& changes, kept::Id space);
 
   /// Plans are carried out in their order. What is left is dropped with the remapper.
   /// `done` follows the plan's last replacement.
   void add(Plan plan, std::function<void()> done = {});
+  /// Waits for the result of one that an earlier daemon has posted. Call it before any change is
+  /// added. `was_held` is as in its record.
+  void resume(Replacement replacement, bool was_held);
   /// Whether the process's mappings may differ from its tables.
   bool is_midway() const { return stage_ != Stage::unposted; }
 
@@ -44,6 +50,7 @@ class Remapper {
   void read_mappings();
   void follow(const std::vector<KernelMapping>& mappings);
   void go_on();
+  void begin(const Replacement& next);
   bool advance();
 
   EventLoop& loop_;
@@ -56,8 +63,11 @@ class Remapper {
   std::deque<Replacement> replacements_;
   Stage stage_ = Stage::unposted;
   bool placed_ = false;
+  /// The threads have been held since the replacement was posted.
+  bool is_held_ = false;
+  kept::Id space_;
   /// It exists while `is_midway`.
-  kept::Record<kept::Doubt> doubt_;
+  kept::Record<kept::Replacement> record_;
   std::optional<ThreadHold> hold_;
   /// What to do once the tables have caught up with the kernel's events.
   std::function<void()> when_calm_;

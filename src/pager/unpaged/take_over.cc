@@ -82,7 +82,8 @@ std::vector<Remapper::Replacement> TakeOver::plan(const std::vector<KernelMappin
         paged_();
         return true;
       };
-      replacements.push_back({.range = area.range,
+      replacements.push_back({.area = area,
+                              .is_new = true,
                               .protection = job::StandIn::kForFile,
                               .omitted_on_fork = area.omitted_on_fork,
                               .is_still_wanted = [file] { return !file->is_wanted(); },
