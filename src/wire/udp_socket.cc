@@ -3,11 +3,16 @@
 #include <arpa/inet.h>
 #include <netinet/udp.h>
 
+#include <thread>
+
 #include "core/base/check.h"
 #include "wire/socket_address.h"
 
 namespace pagelend {
 namespace {
+
+/// A daemon that dies while it starts a scout leaves that child with its descriptors for a moment.
+constexpr Duration kMaxWaitForPort = 2s;
 
 bool set_option(const Fd& socket, int level, int option, int value) {
   return setsockopt(socket.get(), level, option, &value, sizeof value) == 0;
@@ -26,8 +31,13 @@ Fd bind_socket(const Address& address) {
   sockaddr_in local = to_socket_address(address);
   std::array<char, INET_ADDRSTRLEN> host{};
   inet_ntop(AF_INET, &local.sin_addr, host.data(), host.size());
-  must(bind(fd.get(), generic(local), sizeof local), "cannot listen on UDP {}:{}", host.data(),
-       address.port);
+  int bound = -1;
+  for (const Time deadline = Time::clock::now() + kMaxWaitForPort;;
+       std::this_thread::sleep_for(2ms)) {
+    bound = bind(fd.get(), generic(local), sizeof local);
+    if (bound == 0 || errno != EADDRINUSE || Time::clock::now() > deadline) break;
+  }
+  must(bound, "cannot listen on UDP {}:{}", host.data(), address.port);
   return fd;
 }
 

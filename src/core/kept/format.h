@@ -33,6 +33,7 @@ enum class Kind : uint8_t {
   area,
   chunk,
   event,
+  fork_doubt,
   replacement,
   grant,
   array,
@@ -220,6 +221,18 @@ struct LineEdits {
   static constexpr Kind kKind = Kind::line_edits;
   /// The files of its Window and its Seats, whose layout in lines/window.h is part of the format.
   Descriptors<2> descriptors;
+};
+
+/// Where the child of a fork that is under way may differ from its parent's tables. It belongs to
+/// the Job.
+struct ForkDoubt {
+  static constexpr Kind kKind = Kind::fork_doubt;
+  /// The descriptor of the parent's fork gate.
+  int32_t gate;
+  /// Otherwise the range may only have been unmapped.
+  bool is_unknown;
+  uint64_t start;
+  uint64_t end;
 };
 
 /// The agent has been asked to put a stand-in in the place of a mapping, and the tables do not show

@@ -32,7 +32,7 @@ ForkGate::ForkGate(EventLoop& loop, BlockingCalls blocking, JobStatus& status, p
 // A fork marks both userfaultfds before it unlocks the mappings. The program's only thread cannot
 // overtake itself, although it may have gone on to a fork before we look.
 void ForkGate::settle() {
-  if (!order_.is_unsettled() && !doubt_) return;
+  if (!order_.is_unsettled() && records_.empty()) return;
   if (!pages_.has_event()) {
     order_.calm();
   } else if (!userfault_.has_event() || (order_.has_recent() && has_one_thread())) {
@@ -41,13 +41,29 @@ void ForkGate::settle() {
   follow_doubts();
 }
 
-// A fork that is being inspected has taken its doubts along.
-void ForkGate::follow_doubts() {
-  if (order_.has_doubts()) {
-    if (!doubt_) doubt_ = status_.doubt("a raw system call had changed its memory during a fork");
-  } else if (held_ == 0) {
-    doubt_ = {};
+void ForkGate::inherit_doubts(const kept::Estate::Node& job, int32_t gate) {
+  ForkDoubts doubts;
+  for (const auto& doubt : job.all<kept::ForkDoubt>()) {
+    if (doubt->gate != gate) continue;
+    (doubt->is_unknown ? doubts.unknown : doubts.perhaps_unmapped)
+        .push_back({doubt->start, doubt->end});
   }
+  order_.inherit(std::move(doubts));
+  follow_doubts();
+}
+
+void ForkGate::follow_doubts() {
+  ForkDoubts doubts = order_.all_doubts();
+  if (doubts == kept_doubts_) return;
+  std::vector<kept::Record<kept::ForkDoubt>> records;
+  for (const bool is_unknown : {true, false}) {
+    for (const Range range : is_unknown ? doubts.unknown : doubts.perhaps_unmapped) {
+      records.emplace_back(status_.record(),
+                           kept::ForkDoubt{fd(), is_unknown, range.start, range.end});
+    }
+  }
+  records_ = std::move(records);
+  kept_doubts_ = std::move(doubts);
 }
 
 void ForkGate::hold() {

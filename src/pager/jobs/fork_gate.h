@@ -26,6 +26,8 @@ class ForkGate {
   /// It must hear of each of the first userfaultfd's events, and `settle` must follow them.
   ForkOrder& order() { return order_; }
   void settle();
+  /// Takes on the doubts that an earlier daemon had under this descriptor, in this job.
+  void inherit_doubts(const kept::Estate::Node& job, int32_t gate);
 
   bool has_one_thread() const;
 
@@ -57,7 +59,9 @@ class ForkGate {
   std::vector<std::function<void()>> inspected_;
   Timer finish_inspections_;
   size_t held_ = 0;
-  kept::Record<kept::Doubt> doubt_;
+  /// What the records say, for the next daemon.
+  ForkDoubts kept_doubts_;
+  std::vector<kept::Record<kept::ForkDoubt>> records_;
   Watch watch_;
   Lifetime lifetime_;
 };

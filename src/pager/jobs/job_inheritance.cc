@@ -64,7 +64,7 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
     if (const auto agent = found.newest<kept::Agent>()) {
       process->attach(node_, parts_,
                       heir.adopt(inherit_descriptor(*agent, (*agent)->descriptors[0])), &*agent);
-      process->resume_agent(*agent);
+      process->resume_agent(earlier, *agent);
       const auto replacement = found.the<kept::Space>().newest<kept::Replacement>();
       if (replacement) process->resume_replacement(**replacement, find_content);
     }
@@ -98,9 +98,10 @@ void Process::inherit_tables(const Earlier& earlier,
   keep();
 }
 
-void Process::resume_agent(const kept::Found<kept::Agent>& earlier) {
+void Process::resume_agent(const kept::Estate::Node& job, const kept::Found<kept::Agent>& earlier) {
   fork_gate_.emplace(loop_, blocking_, status_, pid(),
                      inherit_descriptor(earlier, earlier->descriptors[3]), 0, userfault_, gates_);
+  fork_gate_->inherit_doubts(job, earlier->descriptors[3]);
   fork_gate_->order().announce({record_->announced[0], record_->announced[1]});
   agent_->resume(held_userfaults_.parked_files());
 }

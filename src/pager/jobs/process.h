@@ -83,7 +83,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   // processes take each step before any takes the next. They are in job_inheritance.cc.
   using Earlier = kept::Found<kept::Process>;
   void inherit_tables(const Earlier& earlier, const AddressSpace::FindContent& find_content);
-  void resume_agent(const kept::Found<kept::Agent>& earlier);
+  void resume_agent(const kept::Estate::Node& job, const kept::Found<kept::Agent>& earlier);
   void resume_replacement(const kept::Replacement& earlier,
                           const AddressSpace::FindContent& find_content);
   /// Its fork had not been followed to the end. `parent` is null if that has gone.

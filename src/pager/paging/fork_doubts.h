@@ -16,6 +16,7 @@ struct ForkDoubts {
   /// yet. If it faults there after all, its job is ended.
   void settle(Paging& child, const AreaMap& areas, ProcessMemory& memory) const;
 
+  bool operator==(const ForkDoubts&) const = default;
   bool empty() const { return unknown.empty() && perhaps_unmapped.empty(); }
 
   /// Nothing can tell what the child has here.

@@ -34,18 +34,29 @@ void ForkOrder::moved(Range from, Range to) {
 }
 
 void ForkOrder::forked() {
-  untaken_.push_back(unsettled_.emplace_back(std::make_shared<ForkDoubts>(ForkDoubts{recent_})));
+  const auto doubts = std::make_shared<ForkDoubts>(inherited_);
+  for (const Range range : recent_) add(doubts->unknown, range);
+  untaken_.push_back(unsettled_.emplace_back(doubts));
+  std::erase_if(given_, [](const auto& each) { return each.expired(); });
+  given_.push_back(doubts);
 }
 
-bool ForkOrder::has_doubts() const {
-  const auto is_doubtful = [](const auto& doubts) { return !doubts->empty(); };
-  return has_recent() || std::ranges::any_of(untaken_, is_doubtful) ||
-         std::ranges::any_of(unsettled_, is_doubtful);
+ForkDoubts ForkOrder::all_doubts() const {
+  ForkDoubts all = inherited_;
+  for (const Range range : recent_) add(all.unknown, range);
+  for (const auto& each : given_) {
+    const auto doubts = each.lock();
+    if (!doubts) continue;
+    for (const Range range : doubts->unknown) add(all.unknown, range);
+    for (const Range range : doubts->perhaps_unmapped) add(all.perhaps_unmapped, range);
+  }
+  return all;
 }
 
 void ForkOrder::calm() {
   recent_.clear();
   unsettled_.clear();
+  inherited_ = {};
 }
 
 std::shared_ptr<ForkDoubts> ForkOrder::take_doubts() {

@@ -26,10 +26,14 @@ class ForkOrder {
   /// No event at all is on its way.
   void calm();
   bool has_recent() const { return !recent_.empty(); }
-  /// Whether some fork has doubts, or a late one would have.
-  bool has_doubts() const;
+  /// The doubts of all forks that have them still, and those that a late one would have.
+  ForkDoubts all_doubts() const;
+  /// Gives those of an earlier daemon to every fork that is reported before the next calm.
+  void inherit(ForkDoubts doubts) { inherited_ = std::move(doubts); }
   /// Whether `no_fork_is_late` or `calm` would make a difference.
-  bool is_unsettled() const { return !recent_.empty() || !unsettled_.empty(); }
+  bool is_unsettled() const {
+    return !recent_.empty() || !unsettled_.empty() || !inherited_.empty();
+  }
 
   /// Gives the doubts of the oldest fork that has not had them. They are complete after `calm`.
   std::shared_ptr<ForkDoubts> take_doubts();
@@ -40,6 +44,9 @@ class ForkOrder {
 
   Range announced_;
   std::vector<Range> recent_;
+  ForkDoubts inherited_;
+  /// Of all forks, for as long as anybody has them.
+  std::vector<std::weak_ptr<ForkDoubts>> given_;
   std::deque<std::shared_ptr<ForkDoubts>> untaken_;
   /// Those of the forks since the last calm.
   std::vector<std::shared_ptr<ForkDoubts>> unsettled_;
