@@ -4,3 +4,7 @@ foreach(name promise_job promise_poker)
   target_link_libraries(${name} PRIVATE Threads::Threads)
   target_compile_definitions(${name} PRIVATE RAW_FORKS=$<STREQUAL:${name},promise_job>)
 endforeach()
+
+add_executable(promise_meddler clients/meddler.cc)
+target_include_directories(promise_meddler PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(promise_meddler PRIVATE Threads::Threads)

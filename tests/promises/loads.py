@@ -40,6 +40,7 @@ class Style:
     file_mib: int = 8  # Of their own file.
     always: tuple[str, ...] = ()  # Options that every job gets.
     lines: tuple[str, ...] = ()  # Each job draws one for `pagelend run --lines`.
+    containers: tuple[str, ...] = ()  # Each job draws a command that starts it in one.
 
 
 def is_unlocked(path):
@@ -118,6 +119,8 @@ class Jobs:
             self.record.note(
                 "job",
                 node=node,
+                pid=job.pid,
+                uid=self.user.pw_uid,
                 began=began,
                 command=list(map(str, command)),
                 status=status,
@@ -127,14 +130,21 @@ class Jobs:
             )
             return status
 
-    def run_stamped(self, node, *options, load=None, maps=(), fits=False, lines=None):
+    def run_stamped(self, node, *options, load=None, maps=(), fits=False, lines=None, container=""):
         number = next(self.numbers)
         client = self.client.with_name("promise_poker") if "--poke" in options else self.client
-        command = [client, "run", "--record", self.record.jobs / str(number), *options]
+        command = [*container.split(), client, "run", "--record", self.record.jobs / str(number)]
+        command += options
         command += ["--load", load["path"]] if load else []
         command += [word for file in maps for word in ("--map", file["path"])]
         stamps = [file["stamp"] if file else 0 for file in (load, *maps)]
-        return self.run(node, command, number=number, stamps=stamps, fits=fits, lines=lines)
+        facts = {"number": number, "stamps": stamps, "fits": fits, "container": container}
+        return self.run(node, command, lines=lines, **facts)
+
+    def run_meddler(self, node, file, draw):
+        meddler = self.client.with_name("promise_meddler")
+        command = [meddler, draw.getrandbits(62), file["path"]]
+        return self.run(node, command, lines="always", meddles=True)
 
     def run_genomics(self, node, job):
         command = job.command(job.index())
@@ -181,7 +191,10 @@ class StampedJobs:
         options += ["--rewrite", self.path, *(o for o in style.options if draw.random() < 0.8)]
         options += style.always
         lines = draw.choice(style.lines) if style.lines else None
-        return self.jobs.run_stamped(self.node, *options, load=load, maps=maps, lines=lines)
+        container = draw.choice(style.containers) if style.containers else ""
+        return self.jobs.run_stamped(
+            self.node, *options, load=load, maps=maps, lines=lines, container=container
+        )
 
 
 def repeat(job, stop):

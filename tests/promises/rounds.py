@@ -2,7 +2,9 @@
 
 import contextlib
 import functools
+import json
 import os
+import random
 import shutil
 import threading
 import time
@@ -20,7 +22,8 @@ from .loads import FILE_MIB, Jobs, StampedJobs, Style, Volume, in_thread, repeat
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("PAGELEND", REPOSITORY / "build" / "pagelend")).resolve()
 SETTLE_S = 30
-PARTS = ("pagelend", "libpagelend-agent.so", "pagelend-scout", "promise_job", "promise_poker")
+CLIENTS = ("promise_job", "promise_poker", "promise_meddler")
+PARTS = ("pagelend", "libpagelend-agent.so", "pagelend-scout", *CLIENTS)
 
 
 @dataclass(frozen=True)
@@ -29,6 +32,7 @@ class Round:
     job_nodes: tuple[int, ...] = ()
     volume_nodes: tuple[int, ...] = ()
     page_out_nodes: tuple[int, ...] = ()
+    meddler_nodes: tuple[int, ...] = ()  # Where the user `games` tries to spoil what jobs share.
     genomics: tuple = ()  # One job a node, from node 0 on.
     memory: str = "16M"
     disk: str = "nvme"
@@ -71,6 +75,13 @@ PROBERS = Style(
     lines=("always", "always", "auto"),
 )
 LIGHT = Style(threads=(1, 4, 16), options=("--light", "--sparse", "--hurry", "--thorough"))
+POOL = Style(
+    threads=(1, 4, 8),
+    heap_mib=48,
+    options=("--remap",),
+    always=("--pool=3", "--hurry"),
+    seconds=(2, 5),
+)
 
 ROUNDS = {
     "mixed": Round(8, job_nodes=(0, 1, 2), volume_nodes=(2, 3)),
@@ -291,6 +302,56 @@ ROUNDS = {
         restart_wait="2m",
         reaches=("jobs finished under another daemon",),
     ),
+    "pool": Round(
+        8,
+        job_nodes=(0, 1),
+        memory="32M",
+        style=POOL,
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+        reaches=("rounds of reads in a shared forked heap",),
+    ),
+    "pool-lines": Round(
+        8,
+        job_nodes=(0, 1),
+        memory="32M",
+        style=replace(POOL, always=(*POOL.always, "--probe"), lines=PROBERS.lines),
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+        reaches=("rounds of reads in a shared forked heap", "lines fetched"),
+    ),
+    "containers": Round(
+        6,
+        job_nodes=(0, 1, 1),
+        memory="24M",
+        users=("nobody", "daemon"),
+        style=replace(
+            MANY_THREADS, containers=("unshare -r", "unshare -rmpfn --mount-proc", "unshare -rm")
+        ),
+        spare_owners=True,
+        reaches=("jobs that evicted in a container",),
+    ),
+    "slow": Round(
+        12,
+        job_nodes=(0, 1),
+        volume_nodes=(2,),
+        style=replace(PROBERS, threads=(1, 8, 16), lines=("always", "off")),
+        kinds=(schedule.SLOW, schedule.SLOW, schedule.SLOW, "kill", "spike", "reorder"),
+        spare_owners=True,
+        gap_s=0.4,
+        reaches=("statuses with second copies", "lines fetched"),
+    ),
+    "meddlers": Round(
+        6,
+        job_nodes=(0, 0),
+        meddler_nodes=(0, 0),
+        memory="32M",
+        users=(None, "nobody"),
+        style=replace(PROBERS, loading=0.8, threads=(4, 8), lines=("always", "off")),
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+        reaches=("jobs that meddled with pagelend-image", "jobs that meddled with pagelend"),
+    ),
     "many": Round(117, job_nodes=(0, 1), volume_nodes=(2,)),
     "ethernet": Round(
         4,
@@ -315,6 +376,26 @@ ROUNDS = {
 }
 
 
+def with_restarts(plan):
+    """The same load, while its own daemons are replaced and its lenders fail."""
+    lenders_faults = ("kill", "pause", "partition", "bad-network")
+    return replace(
+        plan,
+        kinds=(*schedule.REPLACEMENTS, "replace-killed", "replace-killed", *lenders_faults),
+        spare_owners=True,
+        restart_wait="2m",
+        gap_s=0.5,
+        reaches=("jobs finished under another daemon",),
+    )
+
+
+RESTARTED = (
+    "compressed users large pinned orphans imports truncated robust cgroup late patches one-copy "
+    "lines written-lines one-copy-lines pool pool-lines containers meddlers genomics"
+)
+ROUNDS |= {f"restarts-{name}": with_restarts(ROUNDS[name]) for name in RESTARTED.split()}
+
+
 def note_status(cluster, record):
     record.note("status", began=time.monotonic(), status=cluster.status())
 
@@ -322,6 +403,13 @@ def note_status(cluster, record):
 def watch(cluster, record, stop, pause_s):
     while not stop.wait(pause_s):
         note_status(cluster, record)
+
+
+def watch_jobs(cluster, record, stop):
+    while not stop.wait(0.5):
+        began = time.monotonic()
+        listed = json.loads(cluster.call("jobs", "--dir", cluster.dir, "--json"))
+        record.note("listing", began=began, jobs=listed)
 
 
 def watch_memory(jobs, nodes, stop):
@@ -380,6 +468,9 @@ def job_loads(plan, jobs, shared, seed, prefix):
     for number, node in enumerate(plan.job_nodes):
         user = plan.users[number % len(plan.users)] if plan.users else None
         loads.append(StampedJobs(jobs.of(user, prefix), number, node, shared, seed, plan.style))
+    for number, node in enumerate(plan.meddler_nodes):
+        draw = random.Random(f"{seed}/meddlers/{number}")
+        loads.append(functools.partial(jobs.of("games").run_meddler, node, shared, draw))
     return loads
 
 
@@ -439,6 +530,7 @@ def play(plan, record, seed, faults):
         threads.append(in_thread(record, watch, cluster, record, stop, plan.watch_s))
         if local:
             threads.append(in_thread(record, watch_memory, jobs, owners, stop))
+            threads.append(in_thread(record, watch_jobs, cluster, record, stop))
         injector = Injector(cluster, record, jobs, volumes)
         injector.run(drawn)
         settle(cluster, record)

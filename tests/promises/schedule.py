@@ -16,7 +16,8 @@ RACK = "kill-rack"  # Half of the lenders die at once. Only rounds that name it 
 # The daemon alone is killed or stopped, and its jobs must go on under the next. Only rounds that
 # name these have them.
 REPLACEMENTS = ("replace-killed", "replace-stopped")
-LENGTHS_S = {"long-pause": (2, 4), "spike": (0.02, 0.06)}
+SLOW = "slow"  # Lenders answer late, but in time. Only rounds that name it have it.
+LENGTHS_S = {SLOW: (1, 3), "long-pause": (2, 4), "spike": (0.02, 0.06)}
 
 
 @dataclass
@@ -31,7 +32,7 @@ class Fault:
         """What no other fault may use meanwhile."""
         if self.kind in PARTITIONS:
             return {"network"}
-        parts = ["conditions"] if self.kind in PACKETS else ["process"]
+        parts = ["conditions"] if self.kind in (*PACKETS, SLOW) else ["process"]
         parts += ["conditions"] if self.kind in (*DISKS, *DEATHS, *REPLACEMENTS, RACK) else []
         return {(part, node) for part in parts for node in self.nodes}
 
@@ -43,6 +44,8 @@ def options_of(kind, draw):
         return {"seed": draw.choice((0, draw.randrange(1, 1 << 30)))}
     if kind in DISKS:
         return {kind: True}
+    if kind == SLOW:
+        return {"delay": f"{draw.choice((4, 7, 10))}ms"}
     if kind == "bad-start":
         return {draw.choice(("disk-full", "fail-reads", "fail-writes")): True}
     if kind not in PACKETS:
@@ -59,7 +62,8 @@ def nodes_of(kind, draw, owners, lenders, spare_owners):
         return draw.sample(lenders, len(lenders) // 2)
     if kind in PARTITIONS + PACKETS:
         return draw.sample(everyone, draw.randint(1, len(everyone) // 2))
-    hits_owner = kind not in CLAIMS and not spare_owners and draw.random() < 0.5
+    may_hit_owner = kind in REPLACEMENTS or not spare_owners
+    hits_owner = kind not in (*CLAIMS, SLOW) and may_hit_owner and draw.random() < 0.5
     if hits_owner or kind in DISKS or not lenders:
         return [draw.choice(owners)]
     return draw.sample(lenders, 1 if kind in CLAIMS else draw.choice((1, 1, 1, 2)))

@@ -5,7 +5,18 @@ import pytest
 from .checker import jobs
 from .checker.cluster import check_deaths, check_memory
 from .checker.jobs import DISCARD, DONE, FORK, READ, REWRITE, WRITE, check_failure, replay
-from .checker.verdict import CLEAR_END, MEMORY, NEWEST, ONLY_SPEED, SAVED, Excuses, Verdict
+from .checker.listings import check_listings
+from .checker.verdict import (
+    CLEAR_END,
+    GOES_ON,
+    LISTED,
+    MEMORY,
+    NEWEST,
+    ONLY_SPEED,
+    SAVED,
+    Excuses,
+    Verdict,
+)
 from .checker.volumes import VolumeModel
 from .record import Record
 
@@ -165,4 +176,38 @@ def test_a_node_is_down_only_while_it_is_killed(kind, until, broken):
     status = {"began": 5, "t": 7, "status": {"nodes": [{"id": 0, "state": "down"}]}}
     verdict = Verdict()
     check_deaths([status], Excuses([{"kind": kind, "nodes": [0], "began": 2, "t": until}]), verdict)
+    assert list(verdict.broken) == broken
+
+
+@pytest.mark.parametrize(
+    ("kind", "said", "broken"),
+    [
+        ("replace-killed", "one of its mappings was being replaced", []),
+        ("replace-stopped", "one of its mappings was being replaced", [GOES_ON]),
+        ("replace-stopped", "own has got a writer", []),
+        ("replace-killed", "shared has got a writer", [GOES_ON]),
+        ("replace-killed", "a page of it is missing", [GOES_ON]),
+    ],
+)
+def test_a_job_is_lost_with_its_daemon_only_as_the_manual_says(kind, said, broken):
+    command = ["x", "--rewrite", "own", "--map", "own", "--map", "shared"]
+    job = {"node": 0, "began": 1, "t": 3, "command": command, "status": 125}
+    excuses = Excuses([{"kind": kind, "nodes": [0], "began": 2, "t": 4}])
+    verdict = Verdict()
+    check_failure(job | {"said": f"pagelend: {said}"}, excuses, verdict)
+    assert list(verdict.broken) == broken
+
+
+@pytest.mark.parametrize(
+    ("uids", "broken"), [([7, 7, None], []), ([7, None, 7], [LISTED]), ([7, 0, 7], [LISTED])]
+)
+def test_a_job_is_listed_as_its_users_for_as_long_as_it_runs(uids, broken):
+    entry = {"node": "node0", "pid": 5, "command": "promise_job"}
+    listings = [
+        {"began": now, "t": now, "jobs": [entry | {"uid": uid}] * (uid is not None)}
+        for now, uid in enumerate(uids)
+    ]
+    verdict = Verdict()
+    job = {"node": 0, "pid": 5, "uid": 7, "began": 0, "t": 2}
+    check_listings(listings, [job], Excuses([]), verdict)
     assert list(verdict.broken) == broken

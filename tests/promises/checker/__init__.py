@@ -3,6 +3,7 @@
 from ..record import lines
 from .cluster import check_cluster
 from .jobs import check_job
+from .listings import check_listings
 from .verdict import CLEAR_END, EVIDENCE, Excuses, Verdict
 from .volumes import VolumeModel
 
@@ -23,6 +24,7 @@ def check(record):
             model.take(line)
         was_read = verdict.counts["volume reads"] > reads_before
         verdict.require(was_read, EVIDENCE, f"volume {path.name} was never read")
+    check_listings(record.events("listing"), jobs, excuses, verdict)
     check_cluster(record, excuses, verdict)
     for event in record.events("hang"):
         verdict.violation(CLEAR_END, f"{event['what']} hung")

@@ -1,14 +1,15 @@
 """Replays each job's accesses on a model of its memory, and judges how the job ended."""
 
 import errno
+import re
 import signal
 import struct
 
-from ..schedule import DEATHS, DISKS, STALLS
-from .verdict import CLEAR_END, MEMORY, NEWEST, ONLY_SPEED, OWN_DEMAND
+from ..schedule import DEATHS, DISKS, REPLACEMENTS, STALLS
+from .verdict import CLEAR_END, GOES_ON, MEMORY, NEWEST, ONLY_SPEED, OWN_DEMAND
 
 ENTRY = struct.Struct("<QQIIIHBx")
-READ, WRITE, DISCARD, FORK, DONE, REWRITE, TRUNCATE, INHERIT, GROW = range(9)
+READ, WRITE, DISCARD, FORK, DONE, REWRITE, TRUNCATE, INHERIT, GROW, SHARE = range(10)
 GARBLED = 2**64 - 1
 MISSING = 2**64 - 2
 NAMES = {0: "zeros", GARBLED: "garbled bytes", MISSING: "beyond the end of the file"}
@@ -65,10 +66,23 @@ def replay(job, accesses, verdict):
             verdict.counts["mutexes whose holder exited"] += 1
         elif act == GROW:
             verdict.counts["jobs taken over as they grew"] += stamp
+        elif act == SHARE:
+            verdict.counts["rounds of reads in a shared forked heap"] += not job["stamps"][0]
         else:
             del heaps[process]
     verdict.counts["job reads"] += reads
     return set(heaps)
+
+
+def limit_of_takeovers(job, kinds):
+    """Which of the cases in docs/restarts.md has ended the job, if one can have."""
+    words = job["command"]
+    own_file = words[words.index("--rewrite") + 1] if "--rewrite" in words else None
+    if words.count(own_file) > 1 and f"{own_file} has got a writer" in job["said"]:
+        return "since they wrote their paged file meanwhile"
+    if "replace-killed" in kinds and "mappings was being replaced" in job["said"]:
+        return "since a mapping was being replaced"
+    return None
 
 
 def check_failure(job, excuses, verdict):
@@ -79,6 +93,10 @@ def check_failure(job, excuses, verdict):
     verdict.counts["jobs ended by their own node's fault"] += 1
     if kinds & {*DEATHS, *DISKS}:
         verdict.require(told or with_machine, CLEAR_END, f"{what} after {kinds}")
+    elif kinds & set(REPLACEMENTS):
+        limit = told and limit_of_takeovers(job, kinds)
+        verdict.require(limit, GOES_ON, f"{what} after {kinds}")
+        verdict.counts[f"jobs lost with their daemon {limit or 'for no stated reason'}"] += 1
     else:
         verdict.violation(ONLY_SPEED, what)
 
@@ -111,6 +129,10 @@ def check_report(job, verdict):
     verdict.counts["loads redirected"] += report["lines"]["patched_loads"]
     verdict.counts["lines written"] += report["lines"]["written"]
     verdict.counts["lines fetched"] += report["lines"]["fetched"]
+    verdict.counts["lines looked ahead"] += report["lines"].get("looked_ahead", 0)
+    verdict.counts["jobs that evicted in a container"] += bool(
+        job.get("container") and any(report["evictions"].values())
+    )
     verdict.at_most("a job's wait for a page, in ms", report["wait_us"]["max"] // 1000)
     if job.get("fits"):
         misses = report["faults"]["remote"] + report["faults"]["disk"]
@@ -118,6 +140,10 @@ def check_report(job, verdict):
 
 
 def check_job(record, job, excuses, verdict):
+    if job.get("meddles"):
+        for name in set(re.findall(r"meddled with (\S+)\n", job["said"])):
+            verdict.counts[f"jobs that meddled with {name}"] += 1
+        return
     unfinished = set()
     if "number" in job:
         accesses = entries(record.jobs / str(job["number"]))

@@ -12,8 +12,10 @@ NEWEST = "newest"
 ONLY_SPEED = "only-speed"
 OWN_DEMAND = "own-demand"
 CLEAR_END = "clear-end"
+GOES_ON = "goes-on"
 MEMORY = "memory"
 RECOVERY = "recovery"
+LISTED = "listed"
 EVIDENCE = "evidence"  # The run itself was sound, and exercised what it is meant to.
 
 

@@ -59,6 +59,7 @@ struct Options {
   bool truncate = false;
   bool robust = false;
   uint32_t grow_mib = 0;
+  uint32_t pool = 0;
   std::string rewrite;
   std::string load;
   std::vector<std::string> map;
@@ -106,6 +107,7 @@ class Job {
   void run() {
     fill();
     if (options_.signals) take_signals();
+    if (options_.pool > 0) run_pool();
     const uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
     for (uint32_t round = 0; round < options_.rounds && now_us() < end; ++round) {
       options_.page_out ? page_out() : scatter();
@@ -396,18 +398,61 @@ class Job {
     note({.stamp = cells, .cell = first, .act = Act::discard});
   }
 
-  // The child works on its copy of the heap while the parent changes the original.
-  void fork_child() {
-    wait_for_child();
+  // Returns true in the child.
+  bool start_child() {
     const uint64_t seed = random_();
     note({.stamp = ++children_, .act = Act::fork});
     child_ = fork();
     require(child_ >= 0, "fork");
-    if (child_ > 0) return;
+    if (child_ > 0) return false;
     process_ = children_;
+    children_ = process_ << 16U;  // Only a pool's workers have children.
     random_.seed(seed);
     prepare_pins();
     if (options_.signals) set_alarm();
+    return true;
+  }
+
+  // Between forks the parent changes some cells, so that its workers' heaps are not quite the same.
+  void run_pool() {
+    std::vector<pid_t> workers;
+    for (uint32_t worker = 0; worker < options_.pool; ++worker) {
+      if (start_child()) work_in_pool();
+      workers.push_back(child_);
+      write_few();
+    }
+    for (const pid_t worker : workers) {
+      child_ = worker;
+      wait_for_child();
+    }
+  }
+
+  void write_few() {
+    for (int step = 0; step < 3; ++step) note(write(random_() % changing_cells(), random_()));
+  }
+
+  // It only reads until it shares its heap, and then changes it now and then.
+  [[noreturn]] void work_in_pool() {
+    const uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
+    while (now_us() < end) {
+      start_threads(changing_cells(), 0);
+      if (!is_in_image(heap())) continue;
+      note({.stamp = 1, .act = Act::share});
+      const uint64_t change = random_() % 16;
+      if (change < 3) write_few();
+      if (change == 3) discard();
+      if (change == 4) beside_readers(&Job::fork_child);
+    }
+    wait_for_child();
+    read_all();
+    note({.act = Act::done});
+    _exit(0);
+  }
+
+  // The child works on its copy of the heap while the parent changes the original.
+  void fork_child() {
+    wait_for_child();
+    if (!start_child()) return;
     scatter();
     discard();
     scatter();
@@ -495,6 +540,7 @@ int main(int argc, char** argv) try {
                 "At times cut the rewritten file under its mapping");
   run->add_flag("--robust", options.robust, "Have threads exit while they hold robust mutexes");
   run->add_option("--grow-mib", options.grow_mib, "In some round, take this much more memory");
+  run->add_option("--pool", options.pool, "First fork so many workers, which mostly read");
   run->add_option("--load", options.load, "Fill the heap by reading this file");
   run->add_option("--map", options.map, "Read these files through mappings too");
   run->callback([&] { promises::Job(options).run(); });

@@ -78,13 +78,24 @@ inline uint64_t now_us() {
   return std::chrono::duration_cast<std::chrono::microseconds>(time).count();
 }
 
-enum class Act : uint8_t { read, write, discard, fork, done, rewrite, truncate, inherit, grow };
+enum class Act : uint8_t {
+  read,
+  write,
+  discard,
+  fork,
+  done,
+  rewrite,
+  truncate,
+  inherit,
+  grow,
+  share
+};
 
 // checker/jobs.py reads this layout.
 struct alignas(32) Entry {
   uint64_t began_us = 0;
   // For discard, the number of cells. For fork, the child's number. For inherit, the lock's result.
-  // For grow, whether the heap was paged only afterwards.
+  // For grow, whether the heap was paged only afterwards. For share, whether it lay in an image.
   uint64_t stamp = 0;
   uint32_t cell = 0;
   uint32_t wait_us = 0;
