@@ -44,6 +44,7 @@ class Round:
     cgroup_mib: int = 0  # One limit for all the jobs.
     gap_s: float = schedule.MEAN_GAP_S
     reaches: tuple[str, ...] = ()  # Counts that show that it ran what it is for.
+    loses_no_job: bool = False  # Not even as the manual allows.
     one_core: bool = False  # So that a lender's own job leaves it none.
     watch_s: float = 0.5  # Between statuses.
     restart_wait: str = "1s"  # A job whose daemon alone is killed must end after it.
@@ -301,6 +302,7 @@ ROUNDS = {
         kinds=(*schedule.REPLACEMENTS, "replace-killed", "loss", "late", "stutter"),
         restart_wait="2m",
         reaches=("jobs finished under another daemon",),
+        loses_no_job=True,
     ),
     "pool": Round(
         8,
@@ -385,7 +387,7 @@ def with_restarts(plan):
         spare_owners=True,
         restart_wait="2m",
         gap_s=0.5,
-        reaches=("jobs finished under another daemon",),
+        reaches=("jobs finished under another daemon", *plan.reaches),
     )
 
 
@@ -512,9 +514,8 @@ def play(plan, record, seed, faults):
         plan.cluster(program, folder, size, restart_wait=plan.restart_wait, **options) as cluster,
     ):
         local = plan.cluster is Cluster
-        record.note(
-            "round", seed=seed, lenders=plan.lenders, local=local, reaches=plan.reaches, **options
-        )
+        demands = {"reaches": plan.reaches, "loses_no_job": plan.loses_no_job}
+        record.note("round", seed=seed, lenders=plan.lenders, local=local, **demands, **options)
         jobs = Jobs(cluster, record)
         volumes = {node: Volume(cluster, record, node, seed) for node in plan.volume_nodes}
         shared = jobs.stamp(cluster.dir / "shared", FILE_MIB, seed + 1)

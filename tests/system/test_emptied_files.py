@@ -1,4 +1,4 @@
-"""What `O_RDONLY | O_TRUNC`, which breaks no lease, can do to a job. It never gives it new bytes."""
+"""What `O_RDONLY | O_TRUNC`, which breaks no lease, can do to a job. It gives no new byte."""
 
 import os
 import signal
@@ -58,8 +58,8 @@ def test_it_cannot_be_grown_by_name_before_it_has_gone_back(cluster, index):
     os.kill(daemon, signal.SIGSTOP)
     try:
         empty(index)
-        grow = [sys.executable, "-c", f"import os; print(flush=True); os.truncate('{index}', {SIZE})"]
-        grower = subprocess.Popen(grow, stdout=subprocess.PIPE)
+        grow = f"import os; print(flush=True); os.truncate('{index}', {SIZE})"
+        grower = subprocess.Popen([sys.executable, "-c", grow], stdout=subprocess.PIPE)
         grower.stdout.readline()
         with pytest.raises(subprocess.TimeoutExpired):
             grower.wait(1)

@@ -3,7 +3,7 @@
 import itertools
 
 from ..schedule import DEATHS, RACK, REPLACEMENTS, STALLS
-from .verdict import EVIDENCE, MEMORY, NEWEST, ONLY_SPEED, RECOVERY
+from .verdict import EVIDENCE, GOES_ON, MEMORY, NEWEST, ONLY_SPEED, RECOVERY
 
 RECOVERY_S = 5  # Ten epochs of a local cluster.
 CODE_BYTES = 10_000_000  # What a process may have on top of its node's memory.
@@ -94,6 +94,8 @@ def check_cluster(record, excuses, verdict):
         verdict.require(verdict.counts[source], EVIDENCE, f"no {source}")
         for count in event["reaches"]:
             verdict.require(verdict.counts[count], EVIDENCE, f"no {count}")
+        lost = verdict.counts["jobs ended by their own node's fault"]
+        verdict.require(not (lost and event["loses_no_job"]), GOES_ON, f"{lost} jobs were lost")
         if event["local"]:  # A site's status cannot tell a dead node from a silent one.
             check_deaths(record.events("status"), excuses, verdict)
     for event in record.events("earlier seal"):

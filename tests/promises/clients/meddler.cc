@@ -143,15 +143,8 @@ const Cell* open_index(const char* path, bool into_heap) {
   return static_cast<const Cell*>(cells);
 }
 
-}  // namespace
-}  // namespace promises
-
-// The arguments are a seed, and a file of 24 MiB.
-int main(int argc, char** argv) try {
-  using namespace promises;
-  require(argc == 3, "usage: promise_meddler SEED FILE");
-  const uint64_t seed = std::stoull(argv[1]);
-  const Cell* index = open_index(argv[2], seed % 2 == 0);
+[[noreturn]] void run(uint64_t seed, const char* path) {
+  const Cell* index = open_index(path, seed % 2 == 0);
   for (uint64_t thread = 0; thread < 8; ++thread) {
     std::thread([=] {
       for (std::mt19937_64 random(seed + thread);;) hot_load(index[random() % kCells].data());
@@ -160,6 +153,15 @@ int main(int argc, char** argv) try {
   alarm(4);
   usleep(500'000 + seed % 2'000'000);
   for (Meddler meddler(seed);; usleep(20'000)) meddler.meddle();
+}
+
+}  // namespace
+}  // namespace promises
+
+// The arguments are a seed, and a file of 24 MiB.
+int main(int argc, char** argv) try {
+  promises::require(argc == 3, "usage: promise_meddler SEED FILE");
+  promises::run(std::stoull(argv[1]), argv[2]);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 3;
