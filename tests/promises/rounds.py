@@ -352,7 +352,9 @@ ROUNDS = {
         style=replace(PROBERS, loading=0.8, threads=(4, 8), lines=("always", "off")),
         kinds=without(*schedule.DISKS),
         spare_owners=True,
-        reaches=("jobs that meddled with pagelend-image", "jobs that meddled with pagelend"),
+        reaches=tuple(
+            f"jobs that meddled with pagelend{part}" for part in ("", "-image", "-lines")
+        ),
     ),
     "many": Round(117, job_nodes=(0, 1), volume_nodes=(2,)),
     "ethernet": Round(

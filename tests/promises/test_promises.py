@@ -19,9 +19,6 @@ FAULTS = {
     "lines": 10,
     "written-lines": 10,
     "patches": 5,
-    "pool": 10,
-    "meddlers": 20,
-    "restarts-written-lines": 12,
 }
 
 

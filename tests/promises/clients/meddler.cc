@@ -2,6 +2,7 @@
 // descriptor that its node has given it. It prints one line for each try. What becomes of it does
 // not matter: the other jobs' records are judged.
 
+#include <dlfcn.h>
 #include <linux/userfaultfd.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
@@ -14,7 +15,6 @@
 #include <thread>
 #include <vector>
 
-#include "agent/system.h"
 #include "looks.h"
 
 namespace promises {
@@ -23,6 +23,10 @@ namespace {
 constexpr size_t kOsPage = 4096;
 constexpr size_t kCells = (size_t{24} << 20U) / sizeof(Cell);
 constexpr int kCollapse = 25;
+
+// The C library's own, which the agent does not see. A program with raw calls would get no lines.
+const auto system_call =
+    reinterpret_cast<long (*)(long, ...)>(dlsym(dlopen("libc.so.6", RTLD_NOW), "syscall"));
 
 struct Mapping {
   std::string name;
@@ -72,7 +76,6 @@ class Meddler {
     std::cout << "meddled with " << mapping.name << '\n' << std::flush;
     const uintptr_t page = mapping.start + random_() % (mapping.bytes / kOsPage) * kOsPage;
     if (mapping.is_writable_for_both) return scribble(mapping);
-    using pagelend::agent::system_call;
     switch (random_() % 5) {
       case 0:
         system_call(SYS_mprotect, page, kOsPage, PROT_READ | PROT_WRITE);
@@ -125,7 +128,7 @@ class Meddler {
       }
     }
     if (by_reading && mapping.name == "pagelend-image") {
-      pagelend::agent::system_call(SYS_madvise, mapping.start, mapping.bytes, MADV_POPULATE_READ);
+      system_call(SYS_madvise, mapping.start, mapping.bytes, MADV_POPULATE_READ);
     }
   }
 
@@ -133,25 +136,29 @@ class Meddler {
   std::mt19937_64 random_;
 };
 
-const Cell* open_index(const char* path, bool into_heap) {
+Cell* open_index(const char* path, bool into_heap) {
   constexpr size_t kBytes = kCells * sizeof(Cell);
   const int file = open(path, O_RDONLY);
   void* cells =
       into_heap ? mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)
                 : mmap(nullptr, kBytes, PROT_READ, MAP_SHARED, file, 0);
   require(cells != MAP_FAILED && (!into_heap || read(file, cells, kBytes) == kBytes), path);
-  return static_cast<const Cell*>(cells);
+  return static_cast<Cell*>(cells);
 }
 
 [[noreturn]] void run(uint64_t seed, const char* path) {
-  const Cell* index = open_index(path, seed % 2 == 0);
+  Cell* index = open_index(path, seed % 2 == 0);
   for (uint64_t thread = 0; thread < 8; ++thread) {
     std::thread([=] {
-      for (std::mt19937_64 random(seed + thread);;) hot_load(index[random() % kCells].data());
+      uint64_t own = 0;
+      for (std::mt19937_64 random(seed + thread);;) {
+        uint64_t* word = index[random() % kCells].data();
+        hot_store(seed % 4 == 0 ? word : &own, hot_load(word) + 1);
+      }
     }).detach();
   }
-  alarm(4);
-  usleep(500'000 + seed % 2'000'000);
+  alarm(5);
+  usleep(500'000 + seed % 3'000'000);
   for (Meddler meddler(seed);; usleep(20'000)) meddler.meddle();
 }
 
