@@ -382,6 +382,7 @@ ROUNDS = {
 
 def with_restarts(plan):
     """The same load, while its own daemons are replaced and its lenders fail."""
+    kept = [count for count in plan.reaches if "never written" not in count]  # Counts start anew.
     lenders_faults = ("kill", "pause", "partition", "bad-network")
     return replace(
         plan,
@@ -389,7 +390,7 @@ def with_restarts(plan):
         spare_owners=True,
         restart_wait="2m",
         gap_s=0.5,
-        reaches=("jobs finished under another daemon", *plan.reaches),
+        reaches=("jobs finished under another daemon", *kept),
     )
 
 
