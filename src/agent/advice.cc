@@ -5,6 +5,7 @@
 #include "agent/grant.h"
 #include "agent/guards.h"
 #include "agent/hooks.h"
+#include "agent/line_reader.h"
 #include "agent/link.h"
 
 namespace pagelend::agent {
@@ -32,6 +33,7 @@ long guard(Range range) {
 // has agreed to free is emptied at once, since the node would not hear when the kernel took it.
 long discard(const Session& session, Range range, int advice) {
   if (advice == MADV_FREE || advice == kInstallGuard) unshare_heap(session, range);
+  if (advice == kInstallGuard) line_reader.guarded.add(range);
   job::Grant& grant = own_grant();
   grant.discard_start = range.start;
   grant.discard_end = range.end;

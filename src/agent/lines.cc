@@ -133,7 +133,7 @@ bool serve_lines(const Link& link, const Link::Received& request) {
 }
 
 void move_barred_lines(Range from, Range to) {
-  for (Barred* barred : {&line_reader.unreadable, &line_reader.unwritable}) {
+  for (Barred* barred : {&line_reader.unreadable, &line_reader.unwritable, &line_reader.guarded}) {
     if (from.start != to.start && barred->overlaps(from)) barred->add(to);
   }
 }

@@ -55,7 +55,8 @@ class Run final : public Interpreter::Thread {
   bool may_read(uint64_t page) override {
     if (window_.map.is_absent(page)) return false;
     return knows_readable_ && window_.readable.contains(page) && Unmapping::begun == unmappings_ &&
-           !line_reader.unreadable.overlaps(pages_at(page, 1));
+           !line_reader.unreadable.overlaps(pages_at(page, 1)) &&
+           !line_reader.guarded.overlaps(pages_at(page, 1));
   }
 
   bool copy(uint64_t address, Interpreter::Use use, Interpreter::Block& block) override {

@@ -81,6 +81,7 @@ void Interpreter::start(const Registers& registers, uint64_t fs_base) {
 [[gnu::flatten]] bool Interpreter::execute(const Program& program, size_t& at) {
   for (size_t left = kSliceOps; left > 0; --left) {
     const Op op = program.ops[at++ % Program::kMaxOps];
+    if (copied_ + kSpareCopies > copies_.size()) return false;
     const uint64_t a = values_[op.a];
     const uint64_t b = (values_[op.b] << op.scale % 64U) + op.constant;
     Value result{a + b, unknown_[op.a] || unknown_[op.b]};
@@ -92,12 +93,10 @@ void Interpreter::start(const Registers& registers, uint64_t fs_base) {
         break;
       case Kind::load:
       case Kind::load_line:
-        if (copied_ + kSpareCopies > copies_.size()) return false;
         if (result.is_unknown) break;
         result = load(a + b, bytes, op.kind == Kind::load ? Use::load : Use::load_line);
         break;
       case Kind::store:
-        if (copied_ + kSpareCopies > copies_.size()) return false;
         if (!result.is_unknown) store(a + b, bytes, {values_[op.to], unknown_[op.to]});
         continue;
       case Kind::select:

@@ -1,7 +1,6 @@
 // Programs whose threads look ahead while they wait for lines. They run plainly too.
 
 #include <atomic>
-#include <mutex>
 #include <random>
 #include <thread>
 
@@ -62,18 +61,24 @@ SCENARIO(searches) {
 void read_under_lock(const std::function<void(char*)>& take_away) {
   constexpr size_t kBytes = 4 * kHalf;
   char* memory = map(kBytes);
-  std::mutex mutex;
+  std::atomic<int> lock = 0;
+  const auto try_lock = [&] {
+    int free = 0;
+    return lock.compare_exchange_strong(free, 1);
+  };
   const auto read = [&] {
-    const std::scoped_lock lock(mutex);
+    if (!try_lock()) return;
     EXPECT(*static_cast<volatile char*>(memory) == 0);
+    lock = 0;
   };
   search(50'000, read, [&] {
-    usleep(5000);
-    const std::scoped_lock lock(mutex);
+    usleep(20'000);
+    while (!try_lock()) std::this_thread::yield();
     take_away(memory);
-    usleep(200);
+    usleep(20'000);
     munmap(memory, kBytes);
     memory = map(kBytes);
+    lock = 0;
   });
 }
 
@@ -89,6 +94,11 @@ SCENARIO(protects_what_they_read) {
   read_under_lock([&](char* memory) {
     if (is_patched() && left-- > 0) EXPECT(mprotect(memory, kHalf, PROT_NONE) == 0);
   });
+}
+
+// Older kernels refuse it, which changes nothing.
+SCENARIO(guards_what_they_read) {
+  read_under_lock([](char* memory) { madvise(memory, kHalf, kInstallGuard); });
 }
 
 }  // namespace

@@ -4,7 +4,10 @@ import pytest
 from pager_kit import copy_job_program, run_job
 
 
-@pytest.mark.parametrize("scenario", ["searches", "unmaps_what_they_read", "protects_what_they_read"])
+@pytest.mark.parametrize(
+    "scenario",
+    ["searches", "unmaps_what_they_read", "protects_what_they_read", "guards_what_they_read"],
+)
 def test_most_lines_are_foreseen_in_a_program_that(start_cluster, built_program, work, scenario):
     job = copy_job_program(built_program, work, "lookers")
     cluster = start_cluster(9, memory="32M", disk="none")
