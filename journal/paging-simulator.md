@@ -70,3 +70,9 @@ over all of that range before the fork. The child then finds the range watched, 
 | Marking orders with events | 11 | Uncharged memory |
 | A call waits for events | 21 | Uncharged memory |
 | A late unmap spares what has moved in | 169 | Uncharged memory |
+
+Two more mutants survived 1,000 seeds, and are not kept: a child that does not ask about late unmaps, and a late unmap that does not end the job.
+Each needs a raw `mremap` to grow at just the right place. `unseen_growth_test.cc` holds the second, and the first as far as collecting the unmaps.
+
+After the fixes, 4,000 seeds passed. So did 6,000 with 80% raw calls, by a throw-away patch, but for one in which the checker judged a job that had been ended.
+Two in five of those jobs were ended for a raw call, which says how hard that load is, and nothing about real programs.

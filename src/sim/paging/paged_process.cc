@@ -138,6 +138,6 @@ void PagedProcess::finish_fork(PagedProcess& child,
     child.paging_.changes().apply();
     process_.release_gate();
   });
-}
+}  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the scheduler owns the action.
 
 }  // namespace pagelend::sim
