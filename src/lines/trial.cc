@@ -42,6 +42,14 @@ bool reaches(uint64_t count, uint64_t a_second, Duration time) {
 Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) {
   const bool may_survey = now >= next_survey_;
   if (has_patches) {
+    // While a slow disk sets the pace, as in a shortage, neither lines nor pages could do better.
+    if (activity.disk_pages > 0 && !reaches(activity.remote_pages + activity.disk_pages,
+                                            kLeastPagesASecond, kReviewInterval)) {
+      sum_ = {};
+      since_ = now;
+      strikes_ = 0;
+      return Step::wait;
+    }
     sum_.pages += activity.pages;
     sum_.lines += activity.lines;
     sum_.stalls += activity.stalls;

@@ -121,6 +121,7 @@ void ProcessLines::review() {
   const PagingCounters& counters = status_.counters();
   activity.remote_pages = counters.remote - std::exchange(remote_before_, counters.remote);
   activity.node_threads = run_ahead_.scouts_on_node();
+  activity.disk_pages = counters.disk - std::exchange(disk_before_, counters.disk);
   const uint64_t scouted = run_ahead_.counters().prefetched;
   activity.scouted_pages = scouted - std::exchange(scouted_before_, scouted);
   if (server_) {

@@ -39,6 +39,13 @@ TEST_F(TrialTest, LooksForMoreWhileAPatchedProcessStillFaults) {
   EXPECT_EQ(go_on(100ms, kFaulting, true), Step::survey);
 }
 
+TEST_F(TrialTest, DoesNotJudgePatchesWhileASlowDiskHoldsTheJobBack) {
+  go_on(1s, kBusy, false);
+  trial.patched(now);
+  EXPECT_EQ(go_on(10s, {.stalls = 3, .pages = 3, .disk_pages = 3}, true), Step::wait);
+  EXPECT_EQ(go_on(2s, {.pages = 500, .disk_pages = 500}, true), Step::end);
+}
+
 TEST_F(TrialTest, KeepsPatchesThatPayAndEndsOthers) {
   go_on(1s, kBusy, false);
   trial.patched(now);
