@@ -4,12 +4,15 @@
 
 namespace pagelend {
 
+// Replicas arrive in bulk just after a death. A fresh huge page can take a virtual machine 9 ms, in
+// which it would serve nobody.
 HostedPages::HostedPages(Timers& timers, Memory& memory, Kind kind)
     : timers_(timers),
       memory_(memory),
       kind_(kind),
-      arena_(timers, memory.limit(), memory.page_bytes(),
-             [this](Arena::Cell from, Arena::Cell to) { moved(from, to); }) {}
+      arena_(
+          timers, memory.limit(), memory.page_bytes(),
+          [this](Arena::Cell from, Arena::Cell to) { moved(from, to); }, kind == Kind::hosted) {}
 
 void HostedPages::put(const Key& key, Bytes encrypted, Age age) {
   PL_CHECK(encrypted.size() == memory_.encrypted_page_bytes() ||

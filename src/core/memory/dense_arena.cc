@@ -23,11 +23,14 @@ size_t round_up(size_t number, size_t unit) { return (number + unit - 1) / unit 
 
 }  // namespace
 
-DenseArena::DenseArena(Timers& timers, size_t cells, size_t cell_bytes, Moved moved)
+DenseArena::DenseArena(Timers& timers, size_t cells, size_t cell_bytes, Moved moved,
+                       bool may_be_huge)
     : timers_(timers),
       cells_(cells),
       cell_bytes_(cell_bytes),
-      unit_(cells * cell_bytes >= kLeastBytesForHugePages ? kHugePageBytes / kPageBytes : 1),
+      unit_(may_be_huge && cells * cell_bytes >= kLeastBytesForHugePages
+                ? kHugePageBytes / kPageBytes
+                : 1),
       extent_(std::max(unit_, kSmallExtent)),
       reserved_(reserve_cells(cells * cell_bytes + 2 * kHugePageBytes)),
       base_(&reserved_[-reinterpret_cast<uintptr_t>(reserved_.data()) % kHugePageBytes]),

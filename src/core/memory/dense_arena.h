@@ -19,7 +19,7 @@ class DenseArena {
   /// A cell's content has been moved, to fill a gap. Never called from within a member.
   using Moved = std::function<void(Cell from, Cell to)>;
 
-  DenseArena(Timers& timers, size_t cells, size_t cell_bytes, Moved moved);
+  DenseArena(Timers& timers, size_t cells, size_t cell_bytes, Moved moved, bool may_be_huge = true);
   DenseArena(const DenseArena&) = delete;
   DenseArena& operator=(const DenseArena&) = delete;
   ~DenseArena();

@@ -97,6 +97,7 @@ void BulkLoader::read(PageIndex first, const std::vector<PageIndex>& pages) {
   for (const PageIndex index : pages) {
     fetches_.fetch(index, Urgency::ahead, [this, index](const Fetched& fetched) {
       release(stretch_of(index), 1);
+      if (fetched.outcome == Outcome::remote) refill_.loaded_from_memory();
       source_.loaded(index, fetched);
     });
     fetches_.look_again(index);

@@ -45,7 +45,10 @@ class BulkLoader {
   /// Allows this many more holes to be loaded. If there was no work, the search starts `near`.
   void earn(size_t pages, std::optional<PageIndex> near = {});
   /// A fault has gone to disk. Its own page is the first of those that it earns.
-  void missed(PageIndex index) { earn(Refill::kEarnedByFault - 1, index); }
+  void missed(PageIndex index) {
+    refill_.missed();
+    earn(Refill::kEarnedByFault - 1, index);
+  }
   /// Puts the page's stretch ahead of the search. False if too many are waiting.
   bool want(PageIndex index);
   /// Call it before a fault's hole is read. True if the stretch has been claimed for that read.

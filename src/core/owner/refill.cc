@@ -9,6 +9,9 @@ namespace {
 /// before a disk has finished so many reads.
 constexpr size_t kMaxSpareBuffers = 8;
 constexpr Duration kBetweenTurns = 250us;
+/// Moving a page costs the job's threads about 30 µs, so this takes an eighth of their time.
+constexpr Duration kTimeForPageFromMemory = 250us;
+constexpr Duration kHurryAfterMiss = 50ms;
 constexpr Duration kFirstRest = 25ms;
 constexpr Duration kLongestRest = 3200ms;
 
@@ -53,6 +56,16 @@ void Refill::cancel_load(bool background) {
   background_loads_ -= background ? 1 : 0;
 }
 
+void Refill::loaded_from_memory() {
+  if (timers_.now() < hurried_until_) return;
+  paced_until_ = std::max(paced_until_, timers_.now()) + kTimeForPageFromMemory;
+}
+
+void Refill::missed() {
+  paced_until_ = timers_.now();
+  hurried_until_ = timers_.now() + kHurryAfterMiss;
+}
+
 size_t Refill::faults_on_disk() const {
   size_t faults = 0;
   for (const BulkLoader* loader : waiting_) faults += loader->faults_on_disk();
@@ -62,7 +75,8 @@ size_t Refill::faults_on_disk() const {
 void Refill::give_turns() {
   review_placement();
   std::erase_if(waiting_, [](BulkLoader* loader) { return !loader->has_work(); });
-  if (!waiting_.empty() && has_buffer() && background_loads_ < most_background_loads_) {
+  if (!waiting_.empty() && timers_.now() >= paced_until_ && has_buffer() &&
+      background_loads_ < most_background_loads_) {
     std::rotate(waiting_.begin(), waiting_.begin() + 1, waiting_.end());
     if (waiting_.back()->take_turn()) turns_.next_turn();
   }

@@ -38,6 +38,12 @@ class Refill {
   /// Undoes `begin_load`.
   void cancel_load(bool background);
 
+  /// A page has come from a lender's mirror. Faults find the others there too, so there is no
+  /// hurry, and loads in the background keep to a pace that the job hardly notices.
+  void loaded_from_memory();
+  /// A fault has gone to the disk, which lifts that pace for a while.
+  void missed();
+
   /// The faults that wait for the disk, in sets that are being loaded.
   size_t faults_on_disk() const;
   /// Whether private pages have lately found no lender, so that reading more would be wasted.
@@ -64,6 +70,8 @@ class Refill {
   size_t spare_pages_ = 0;
   size_t awaited_pages_ = 0;
   std::optional<uint64_t> not_placed_;
+  Time paced_until_{};
+  Time hurried_until_{};
   Duration rest_{};
   Time rest_until_{};
   std::deque<BulkLoader*> waiting_;

@@ -50,6 +50,16 @@ TEST_F(Replication, ADeadLendersPagesComeFromItsMirrorsAndGetANewPlace) {
   EXPECT_EQ(read(kLent - 1), Outcome::remote);
 }
 
+TEST_F(Replication, PagesThatMirrorsServeAreLentAnewAtAGentlePace) {
+  kill_lender();
+  read(1);
+  world.run_for(150ms);
+  EXPECT_GT(hosted(), 0);
+  EXPECT_LT(hosted(), kLent * 7 / 8);
+  world.run_for(1s);
+  EXPECT_EQ(hosted(), kLent - 2);
+}
+
 TEST_F(Replication, ASlowLenderIsPassedOverUntilItIsQuickAgain) {
   world.network.filter = [&](const sim::Packet& packet) {
     if (packet.from != lenders[0]->host.peer() || !packet.as<FetchedPages>()) return true;
