@@ -18,7 +18,6 @@ void HostedPages::put(const Key& key, Bytes encrypted, Age age) {
   PL_CHECK(encrypted.size() == memory_.encrypted_page_bytes() ||
            encrypted.size() == memory_.hosted_page_bytes());
   const std::optional<Arena::Cell> old = find(key);
-  if (old && changed) changed(key, false);
   if (old) queues_.remove(*old, timers_.now());
   const Arena::Cell cell = old ? *old : add(key);
   queues_.add(cell, age, timers_.now());

@@ -87,18 +87,10 @@ LenderCounters Lender::counters() const {
   return counters;
 }
 
-bool Lender::awaits_rebuild(const Peer& from, const auto& fetch, const auto& names, auto page_of) {
-  if (replicas_.serve(fetch.set) == nullptr) return false;
-  std::vector<PageIndex> pages;
-  for (const auto& name : names) pages.push_back(name.*page_of);
-  return replicas_.parity().rebuild(fetch.set, pages, [=, this] { serve(from, fetch); });
-}
-
 void Lender::serve(const Peer& from, const FetchPages& fetch) {
   if (fetch.pages.size() > FetchPages::kMaxPages) return;
   const bool leased = leases_.owner_of(fetch.set) != nullptr;
   if (leased && !leases_.extend(fetch.set, from)) return;
-  if (awaits_rebuild(from, fetch, fetch.pages, &FetchPages::Page::index)) return;
   HostedPages& store = store_for(from, fetch.set);
   FetchedPages reply{room_to_tell(), static_cast<uint32_t>(store.size(fetch.set))};
   std::array<Bytes, 2 * kMaxPagesInMessage> payload;
@@ -134,7 +126,6 @@ void Lender::serve(const Peer& from, const FetchLines& fetch) {
   if (fetch.lines.size() > FetchLines::kMaxLines) return;
   const bool leased = leases_.owner_of(fetch.set) != nullptr;
   if (leased && !leases_.extend(fetch.set, from)) return;
-  if (awaits_rebuild(from, fetch, fetch.lines, &LineName::page)) return;
   const LineServer::Answer answer = lines_.answer(store_for(from, fetch.set), fetch);
   ++counters_.line_requests;
   context_.router.send(from, answer.message, std::span(&answer.payload, 1));

@@ -87,7 +87,6 @@ class Lender final : private Memory::Guest {
   void host(const Peer& from, const PushPages& push, Bytes payload);
   void grant(const Peer& from, const AskRoom& ask);
   void release(const Peer& from, const ReleasePages& release);
-  bool awaits_rebuild(const Peer& from, const auto& fetch, const auto& names, auto page_of);
   HostedPages& store_for(const Peer& user, const SetId& set);
   size_t spare() const;
   bool make_room(Age newcomer);

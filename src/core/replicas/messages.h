@@ -60,35 +60,7 @@ struct MirrorState {
   }
 };
 
-/// The payload has the page once more, so that it can be taken out of its stripe.
-struct ReleaseReplicas {
-  static constexpr uint8_t kType = 19;
-  static constexpr bool kIsReply = false;
-
-  SetId set;
-  PageIndex page = 0;
-  static auto fields(auto& self) { return std::tie(self.set, self.page); }
-};
-
-/// From a mirror that rebuilds another page of the stripe.
-struct FetchStored {
-  static constexpr uint8_t kType = 21;
-  static constexpr bool kIsReply = false;
-
-  uint32_t stripe = 0;
-  SetId set;
-  PageIndex page = 0;
-  static auto fields(auto& self) { return std::tie(self.stripe, self.set, self.page); }
-};
-
-/// The payload has the page as lenders keep it.
-struct StoredPage {
-  static constexpr uint8_t kType = 22;
-  static constexpr bool kIsReply = true;
-
-  uint32_t stripe = 0;
-  static auto fields(auto& self) { return std::tie(self.stripe); }
-};
+using ReleaseReplicas = PageList<19>;
 
 struct EndMirror {
   static constexpr uint8_t kType = 20;

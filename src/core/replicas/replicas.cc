@@ -21,9 +21,8 @@ Replicas::Replicas(Context& context, Memory& memory, std::function<uint32_t()> r
   Router& router = context.router;
   router.on<PushReplicas>(
       [this](const Peer& from, auto& push, Bytes payload) { take(from, push, payload); });
-  router.on<ReleaseReplicas>([this](const Peer&, const ReleaseReplicas& release, Bytes page) {
-    if (page.size() == memory_.hosted_page_bytes())
-      parity_.remove({release.set, release.page}, page);
+  router.on<ReleaseReplicas>([this](const Peer&, const ReleaseReplicas& release, Bytes) {
+    for (const PageIndex index : release.pages) pages_.erase({release.set, index});
   });
   router.on<EndMirror>([this](const Peer& from, const EndMirror& end, Bytes) {
     const auto found = mirrors_.find(end.mirror);
@@ -66,14 +65,14 @@ void Replicas::take(const Peer& from, const PushReplicas& push, Bytes payload) {
   for (size_t i = 0; i < push.pages.size() && pages_.size() < allowed(); ++i) {
     if (mirror_of_.try_emplace(push.set, push.mirror).first->second != push.mirror) return;
     held.sets.insert(push.set);
-    parity_.add(from, push.mirror, {push.set, push.pages[i]}, payload.subspan(i * each, each));
+    pages_.put({push.set, push.pages[i]}, payload.subspan(i * each, each), 0);
   }
   MirrorState state{.mirror = push.mirror,
                     .takes = static_cast<uint32_t>(allowed() - std::min(allowed(), pages_.size())),
                     .room = room_()};
   std::erase_if(held.sets, [&](const SetId& set) {
-    state.pages += static_cast<uint32_t>(parity_.size(set));
-    return parity_.size(set) == 0 && mirror_of_.erase(set) > 0;
+    state.pages += static_cast<uint32_t>(pages_.size(set));
+    return pages_.size(set) == 0 && mirror_of_.erase(set) > 0;
   });
   context_.router.send(from, state);
 }
@@ -98,7 +97,6 @@ void Replicas::tidy() {
     if (sets.empty()) {
       mirrors_.erase(each);
     } else if (pages_.erase_some(*sets.begin(), kDroppedAtOnce)) {
-      parity_.forget(*sets.begin());
       mirror_of_.erase(sets.extract(sets.begin()).value());
     }
     return tidy_.start_in(kBetweenSlices);

@@ -5,7 +5,7 @@
 
 #include "core/base/context.h"
 #include "core/lender/hosted_pages.h"
-#include "core/replicas/parity.h"
+#include "core/replicas/messages.h"
 
 namespace pagelend {
 
@@ -20,7 +20,6 @@ class Replicas final : private Memory::Guest {
   void keep_free(size_t pages);
   /// Null unless the set is one of replicas. Those then stay, even if their lender has died.
   HostedPages* serve(const SetId& set);
-  Parity& parity() { return parity_; }
 
  private:
   void give_way() override;
@@ -40,7 +39,6 @@ class Replicas final : private Memory::Guest {
   std::function<uint32_t()> room_;
   size_t keep_free_;
   HostedPages pages_;
-  Parity parity_{context_, pages_};
   /// By the mirror's id.
   std::map<uint64_t, Held> mirrors_;
   std::map<SetId, uint64_t> mirror_of_;

@@ -15,6 +15,7 @@ constexpr size_t kMaxTurnsAtOnce = 256;
 constexpr Duration kBetweenReviews = 1s;
 /// A mirror that has lost replicas is filled anew, but no more often than this.
 constexpr Duration kShortestMirror = 5s;
+constexpr Duration kReleaseDelay = 100ms;
 constexpr int kMaxDraws = 8;
 
 uint32_t bit_of(PageIndex index) { return 1U << index % kRunPages; }
@@ -26,14 +27,11 @@ Replicator::Replicator(Context& context, Lender& lender, Links& links, Placement
       pages_(lender.pages()),
       links_(links),
       placement_(placement),
+      releases_(context, kReleaseDelay),
       turns_(context.timers, [this] { take_turns(); }),
       review_(context.timers, [this] { review(); }) {
   pages_.changed = std::bind_front(&Replicator::changed, this);
   lender.used_by = std::bind_front(&Replicator::tell, this);
-  context.router.on<FetchStored>([this](const Peer& from, const FetchStored& fetch, Bytes) {
-    if (!pages_.contains({fetch.set, fetch.page})) return;
-    context_.router.send(from, StoredPage{fetch.stripe}, pages_.as_stored({fetch.set, fetch.page}));
-  });
   context.router.on<MirrorState>(
       [this](const Peer& from, const MirrorState& state, Bytes) { receive(from, state); });
 }
@@ -44,8 +42,7 @@ void Replicator::changed(const HostedPages::Key& key, bool stored) {
   if ((run.copied & bit_of(key.index)) != 0) {
     const size_t place = Mirrors::place_of(key.set, key.index);
     const Mirror& mirror = mirrors_.all.at(place);
-    context_.router.send(mirror.peer, ReleaseReplicas{mirror.name_of(key.set), key.index},
-                         pages_.as_stored(key));
+    releases_.add(mirror.peer, mirror.name_of(key.set), key.index);
     --progress_.at(place).copied;
     run.copied &= ~bit_of(key.index);
   }
@@ -94,6 +91,7 @@ uint32_t Replicator::copy(const RunName& name, uint32_t pages) {
   Progress& progress = progress_.at(place);
   if (pages == 0 || progress.takes == 0 || placement_.scarce()) return 0;
   PushReplicas push{.mirror = mirror.id, .set = mirror.name_of(set)};
+  releases_.flush(mirror.peer, push.set);
   std::vector<Bytes> payload;
   const auto send = [&] {
     context_.router.send(mirror.peer, push, payload);

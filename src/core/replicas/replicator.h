@@ -63,6 +63,7 @@ class Replicator {
   std::deque<std::pair<Time, RunName>> queue_;
   /// Those who have been told of the mirrors since the last review.
   std::unordered_set<Peer, Hash> told_;
+  PageLists<ReleaseReplicas> releases_;
   Timer turns_;
   Timer review_;
 };
