@@ -18,8 +18,6 @@ struct PatchedLoad {
   /// The memory of which it reads lines.
   uint64_t start = 0;
   uint64_t end = 0;
-  /// Where the process has its window, with the lines that have been fetched.
-  uint64_t window = 0;
   /// It writes its lines too.
   bool is_store = false;
 

@@ -57,11 +57,9 @@ struct Patches {
 
 /// A page that the run used. It may be sighted again when the run first writes to it.
 struct Sighting {
-  uint64_t address : 61 = 0;
+  uint64_t address : 62 = 0;
   uint64_t missing : 1 = 0;
   uint64_t written : 1 = 0;
-  /// A patched load lacked only the line with this exact address.
-  uint64_t line : 1 = 0;
 };
 
 /// The scout runs the job's code, so the daemon trusts nothing in a report. The packet ends after

@@ -25,11 +25,11 @@ ScoutPolicy::ScoutPolicy(Timers& timers, JobPages& pages, const Allowance& allow
 // has shows how far the thread has come.
 std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
   if (line_policy_.stalled_at_probe(stall)) return command_at_probe(stall);
-  // A thread that waits for a line looks ahead by itself.
-  if (stall.registers) return std::nullopt;
+  // A scout cannot see lines. A thread that waits for one looks ahead by itself.
+  if (lines_.sink != nullptr && (stall.registers || line_policy_.lead() == 0)) return std::nullopt;
   ++misses_;
   if (!stall.under_way) payoff_.missed(timers_.now());
-  const uint64_t page = stall.registers ? pages_.evicted(stall.address).value_or(0) : stall.page;
+  const uint64_t page = stall.page;
   const bool audited = settle_audits(page);
   const bool on_path = pass_to(page);
   if (stall.under_way || (audited ? running_ || in_flight_ > 0 : on_path)) return go_deeper();
@@ -107,7 +107,7 @@ void ScoutPolicy::reported(const Report& report, std::span<const Sighting> sight
     const std::optional<uint64_t> page = pages_.evicted(sighting.address);
     const bool written = sighting.written != 0 && payoff_.trust() == Trust::full;
     if (page && guesses_.size() < horizon()) {
-      guesses_.push_back({*page, written, sighting.line != 0 ? uint64_t{sighting.address} : 0});
+      guesses_.push_back({*page, written});
       if (path_.size() < horizon()) path_.push_back(*page);
     } else if (!page && payoff_.trust() != Trust::none &&
                !pages_.expect_use(sighting.address, written) && late_.size() < kMaxLate) {
@@ -124,7 +124,7 @@ bool ScoutPolicy::settle_audits(std::optional<uint64_t> faulted_page) {
     const bool right = check.page == faulted_page;
     if (!right && misses_ < check.deadline) return false;
     // Read-ahead or another thread has fetched it, which shows nothing.
-    if (!right && !is_lacking(check.page, check.probe)) return true;
+    if (!right && !pages_.evicted(check.page)) return true;
     found |= right;
     payoff_.audited(right);
     ++counters_.audits;
@@ -132,11 +132,6 @@ bool ScoutPolicy::settle_audits(std::optional<uint64_t> faulted_page) {
     return true;
   });
   return found;
-}
-
-bool ScoutPolicy::is_lacking(uint64_t page, uint64_t probe) const {
-  if (probe != 0 && lines_.sink != nullptr) return lines_.sink->lacks(probe);
-  return pages_.evicted(page).has_value();
 }
 
 bool ScoutPolicy::under_audit(uint64_t page) const {
@@ -156,23 +151,15 @@ void ScoutPolicy::fetch_guesses() {
       pages_.expect_use(guess.page, guess.written);
       continue;
     }
-    const bool as_line = guess.probe != 0 && lines_.sink != nullptr;
-    if (under_audit(guess.page) || (as_line && !is_lacking(guess.page, guess.probe))) continue;
+    if (under_audit(guess.page)) continue;
     ++misses_;
     if (payoff_.wants_audit(timers_.now())) {
       settle_audits(std::nullopt);
-      spot_checks_.push_back({guess.page, guess.probe, misses_ + horizon()});
+      spot_checks_.push_back({guess.page, misses_ + horizon()});
     } else if (payoff_.trust() != Trust::none) {
-      as_line ? fetch_line(guess.probe) : fetch(guess);
+      fetch(guess);
     }
   }
-}
-
-void ScoutPolicy::fetch_line(uint64_t probe) {
-  if (lines_.sink->want({&probe, 1}) == 0) return;
-  ++counters_.lines;
-  payoff_.missed(timers_.now());
-  payoff_.guess_arrived();
 }
 
 void ScoutPolicy::fetch(Guess guess) {

@@ -46,12 +46,9 @@ class ScoutPolicy {
   struct Guess {
     uint64_t page;
     bool written;
-    /// If it is not 0, only the line with this address is needed.
-    uint64_t probe = 0;
   };
   struct SpotCheck {
     uint64_t page;
-    uint64_t probe;
     /// The guess was wrong if the thread has not faulted on it when `misses_` reaches this.
     uint64_t deadline;
   };
@@ -64,10 +61,8 @@ class ScoutPolicy {
   bool pass_to(uint64_t page);
   std::optional<Command> go_deeper();
   bool settle_audits(std::optional<uint64_t> faulted_page);
-  bool is_lacking(uint64_t page, uint64_t probe) const;
   bool under_audit(uint64_t page) const;
   void fetch_guesses();
-  void fetch_line(uint64_t probe);
   void fetch(Guess guess);
 
   Timers& timers_;

@@ -113,10 +113,8 @@ bool Machine::serve_exit() {
     case ExitKind::read:
     case ExitKind::write: {
       uint64_t& pointer = state_.registers.general[exit.operand];
-      const auto load = std::ranges::find(patched_, state_.registers.rip, &PatchedLoad::address);
-      const uint64_t window = load == patched_.end() ? 0 : load->window;
       pointer = reinterpret_cast<uint64_t>(
-          memory_.access(pointer, exit.size, exit.kind == ExitKind::write, window));
+          memory_.access(pointer, exit.size, exit.kind == ExitKind::write));
       return true;
     }
     case ExitKind::copy:

@@ -96,7 +96,6 @@ void Scout::start(const Command& command) {
   barren_ = may_run ? 0 : kMaxBarrenSlices;
   if (has_ended()) return;
   machine_.start(fault->registers);
-  first_probe_ = fault->address;
   seen_.fill({});
   seen(page) = {.address = page, .missing = 1};
 }
@@ -140,12 +139,6 @@ bool Scout::order_waits() const {
 Sighting& Scout::seen(uint64_t page) { return seen_[page / kSmallPageBytes % seen_.size()]; }
 
 void Scout::sight(Sighting sighting) {
-  if (sighting.line != 0) {
-    // The thread itself has asked for the line at which the run starts.
-    if (sighting.address == std::exchange(first_probe_, 0)) return;
-    ++found_;
-    return add_to_report(sighting);
-  }
   sighting.address -= sighting.address % kSmallPageBytes;
   Sighting& earlier = seen(sighting.address);
   if (earlier.address != sighting.address) {

@@ -44,7 +44,6 @@ class Scout {
   Duration price_{};
   Report report_;
   size_t sightings_ = 0;
-  uint64_t first_probe_ = 0;
   uint32_t found_ = 0;
   /// Slices in a row that have found nothing.
   int barren_ = 0;

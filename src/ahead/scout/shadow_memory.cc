@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "ahead/scout/fetched_lines.h"
-#include "lines/window.h"
-
 namespace pagelend::ahead {
 namespace {
 
@@ -21,11 +18,11 @@ ShadowMemory::ShadowMemory(const JobMemory& job, LineTable& table,
       lines_(kLines),
       slots_(table.size()) {}
 
-std::byte* ShadowMemory::access(uint64_t address, size_t size, bool write, uint64_t window) {
+std::byte* ShadowMemory::access(uint64_t address, size_t size, bool write) {
   write_back_joined();
   const uint64_t start = line_of(address);
   if (start != line_of(address + size - 1)) return join(address, size, write);
-  Line& line = find(address, window);
+  Line& line = find(start);
   if (write && !std::exchange(line.written, true)) report({.address = start, .written = 1});
   std::byte* copy = copy_of(line).data();
   table_[slot_of(start)] = {start, line.written ? start : LineSlot::kNoLine, copy};
@@ -47,8 +44,7 @@ void ShadowMemory::clear() {
   joined_written_ = 0;
 }
 
-ShadowMemory::Line& ShadowMemory::find(uint64_t exact, uint64_t window) {
-  const uint64_t address = line_of(exact);
+ShadowMemory::Line& ShadowMemory::find(uint64_t address) {
   Line*& first = slots_[slot_of(address)];
   for (Line* line = first; line != nullptr; line = line->next_in_slot) {
     if (line->address == address) return *line;
@@ -58,23 +54,8 @@ ShadowMemory::Line& ShadowMemory::find(uint64_t exact, uint64_t window) {
   first = &line;
   const bool missing = job_.read(address, copy_of(line)) != kLineBytes;
   if (missing) copy_of(line).fill(std::byte{0});
-  if (!missing || window == 0) {
-    report({.address = address, .missing = missing});
-  } else if (!fill_from_window(line, exact, window)) {
-    report({.address = exact, .missing = 1, .line = 1});
-  }
+  report({.address = address, .missing = missing});
   return line;
-}
-
-// A load that goes on from the address finds as many of the next fetched lines as there are.
-bool ShadowMemory::fill_from_window(Line& line, uint64_t address, uint64_t window) {
-  const size_t first = address % kLineBytes / lines::kLineBytes * lines::kLineBytes;
-  size_t at = first;
-  while (at < kLineBytes &&
-         read_fetched_line(job_, window, line.address + at, &copy_of(line)[at])) {
-    at += lines::kLineBytes;
-  }
-  return at > first;
 }
 
 void ShadowMemory::report(Sighting sighting) const {

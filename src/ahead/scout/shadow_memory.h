@@ -18,8 +18,7 @@ class ShadowMemory {
   ShadowMemory(const JobMemory& job, LineTable& table, std::function<void(Sighting)> sighted);
 
   /// Where these bytes are, until the next call. `size` is at most a line.
-  /// A patched load gives its `window`, and finds fetched lines of a missing page there.
-  std::byte* access(uint64_t address, size_t size, bool write, uint64_t window = 0);
+  std::byte* access(uint64_t address, size_t size, bool write);
 
   void copy(uint64_t to, uint64_t from, size_t size);
 
@@ -39,8 +38,7 @@ class ShadowMemory {
     return (address >> kLineBits) % std::tuple_size_v<LineTable>;
   }
   Copy& copy_of(const Line& line) { return copies_[&line - lines_.data()]; }
-  Line& find(uint64_t exact, uint64_t window);
-  bool fill_from_window(Line& line, uint64_t address, uint64_t window);
+  Line& find(uint64_t address);
   void report(Sighting sighting) const;
   Line& take_line();
   void drop(Line& line);

@@ -19,7 +19,6 @@ std::vector<ahead::PatchedLoad> Patcher::loads() const {
     loads.push_back({.address = site.patch.address,
                      .length = site.patch.length,
                      .fallback = site.fallback,
-                     .window = agent_.window,
                      .is_store = site.hot.load.is_store()});
     std::ranges::copy(site.patch.original, loads.back().original.begin());
   }
