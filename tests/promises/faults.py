@@ -7,7 +7,7 @@ import subprocess
 import time
 
 from .loads import HANG_S, in_thread
-from .schedule import DEATHS, PARTITIONS, RACK, REPLACEMENTS, RETRY_S
+from .schedule import DEATHS, KILLS, PARTITIONS, RACK, REPLACEMENTS, RETRY_S
 
 
 class Injector:
@@ -91,7 +91,7 @@ class Injector:
 
     def replace_daemons(self, fault):
         """A node without jobs would refuse the next one meanwhile, so each gets an idle one."""
-        number = signal.SIGKILL if fault.kind == "replace-killed" else signal.SIGTERM
+        number = signal.SIGKILL if fault.kind in KILLS else signal.SIGTERM
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
         with contextlib.ExitStack() as idle_jobs:
             for node in fault.nodes:

@@ -76,6 +76,7 @@ PROBERS = Style(
     lines=("always", "always", "auto"),
 )
 LIGHT = Style(threads=(1, 4, 16), options=("--light", "--sparse", "--hurry", "--thorough"))
+KILL_OR_STOP = ("replace-killed", "replace-stopped")
 POOL = Style(
     threads=(1, 4, 8),
     heap_mib=48,
@@ -265,7 +266,7 @@ ROUNDS = {
         style=PROBERS,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
-        reaches=("loads redirected", "lines fetched"),
+        reaches=("loads redirected", "lines fetched", "lines looked ahead"),
     ),
     "written-lines": Round(
         6,
@@ -299,7 +300,7 @@ ROUNDS = {
         4,
         job_nodes=(0, 0, 1),
         style=replace(MANY_THREADS, options=("--hurry", "--remap", "--light", "--sparse")),
-        kinds=(*schedule.REPLACEMENTS, "replace-killed", "loss", "late", "stutter"),
+        kinds=(*KILL_OR_STOP, "replace-killed", "loss", "late", "stutter"),
         restart_wait="2m",
         reaches=("jobs finished under another daemon",),
         loses_no_job=True,
@@ -386,7 +387,7 @@ def with_restarts(plan):
     lenders_faults = ("kill", "pause", "partition", "bad-network")
     return replace(
         plan,
-        kinds=(*schedule.REPLACEMENTS, "replace-killed", "replace-killed", *lenders_faults),
+        kinds=(*KILL_OR_STOP, "replace-killed", "replace-killed", *lenders_faults),
         spare_owners=True,
         restart_wait="2m",
         gap_s=0.5,
@@ -399,6 +400,10 @@ RESTARTED = (
     "lines written-lines one-copy-lines pool pool-lines containers meddlers genomics"
 )
 ROUNDS |= {f"restarts-{name}": with_restarts(ROUNDS[name]) for name in RESTARTED.split()}
+ROUNDS |= {
+    f"storm-{name}": replace(ROUNDS[f"restarts-{name}"], kinds=("replace-at-once",), gap_s=0.4)
+    for name in ("users", "late", "written-lines", "pool", "one-copy", "meddlers")
+}
 
 
 def note_status(cluster, record):

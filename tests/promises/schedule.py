@@ -15,9 +15,15 @@ KINDS = DEATHS + STALLS + PARTITIONS + PACKETS + DISKS + CLAIMS
 RACK = "kill-rack"  # Half of the lenders die at once. Only rounds that name it have it.
 # The daemon alone is killed or stopped, and its jobs must go on under the next. Only rounds that
 # name these have them.
-REPLACEMENTS = ("replace-killed", "replace-stopped")
+KILLS = ("replace-killed", "replace-at-once")
+REPLACEMENTS = (*KILLS, "replace-stopped")
 SLOW = "slow"  # Lenders answer late, but in time. Only rounds that name it have it.
-LENGTHS_S = {SLOW: (1, 3), "long-pause": (2, 4), "spike": (0.02, 0.06)}
+LENGTHS_S = {
+    "replace-at-once": (0, 0.02),
+    SLOW: (1, 3),
+    "long-pause": (2, 4),
+    "spike": (0.02, 0.06),
+}
 
 
 @dataclass
@@ -60,6 +66,8 @@ def nodes_of(kind, draw, owners, lenders, spare_owners):
     everyone = owners + lenders
     if kind == RACK:
         return draw.sample(lenders, len(lenders) // 2)
+    if kind == "replace-at-once":
+        return [draw.choice(owners)]
     if kind in PARTITIONS + PACKETS:
         return draw.sample(everyone, draw.randint(1, len(everyone) // 2))
     may_hit_owner = kind in REPLACEMENTS or not spare_owners

@@ -19,6 +19,7 @@ FAULTS = {
     "lines": 10,
     "written-lines": 10,
     "patches": 5,
+    "restarts": 10,
 }
 
 

@@ -5,7 +5,7 @@ import re
 import signal
 import struct
 
-from ..schedule import DEATHS, DISKS, REPLACEMENTS, STALLS
+from ..schedule import DEATHS, DISKS, KILLS, REPLACEMENTS, STALLS
 from .verdict import CLEAR_END, GOES_ON, MEMORY, NEWEST, ONLY_SPEED, OWN_DEMAND
 
 ENTRY = struct.Struct("<QQIIIHBx")
@@ -80,7 +80,7 @@ def limit_of_takeovers(job, kinds):
     own_file = words[words.index("--rewrite") + 1] if "--rewrite" in words else None
     if words.count(own_file) > 1 and f"{own_file} has got a writer" in job["said"]:
         return "since they wrote their paged file meanwhile"
-    if "replace-killed" in kinds and "mappings was being replaced" in job["said"]:
+    if kinds & set(KILLS) and "mappings was being replaced" in job["said"]:
         return "since a mapping was being replaced"
     return None
 
@@ -129,7 +129,7 @@ def check_report(job, verdict):
     verdict.counts["loads redirected"] += report["lines"]["patched_loads"]
     verdict.counts["lines written"] += report["lines"]["written"]
     verdict.counts["lines fetched"] += report["lines"]["fetched"]
-    verdict.counts["lines looked ahead"] += report["lines"].get("looked_ahead", 0)
+    verdict.counts["lines looked ahead"] += report["lines"]["looked_ahead"]
     verdict.counts["jobs that evicted in a container"] += bool(
         job.get("container") and any(report["evictions"].values())
     )
