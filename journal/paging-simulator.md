@@ -39,8 +39,14 @@ Each was on the main branch with all system tests passing.
 The last fix first excused memory that is one mapping with what lies below, as after shrinking and growing again. With 80% raw calls, 1 seed in 1,500 then
 read zeros, where the moved mapping straddled the range's start. Now only a program with one thread is excused.
 
-One more race is open by reasoning, and no seed has shown it. An unmap must be reported after a fork that it preceded, and a third thread's raw `mremap` must grow
-over all of that range before the fork. The child then finds the range watched, and reads its old bytes.
+One more race was found by reasoning, and no seed has shown it. An unmap is reported after a fork that it preceded, and a third thread's raw `mremap` grows
+over all of that range before the fork. The child's userfaultfd then shows the range as watched, and the child would read its old bytes. So the child no longer asks.
+
+| Option | Result |
+|---|---|
+| Doubt every unmap that is reported during a fork | It ends correct programs. A child's own copy of the C library's state may list a thread's stack that the parent has freed since. |
+| Also ask whether the parent still watches the range | A new mapping at the same address looks like growth, and that is what allocators make. |
+| **Doubt it, unless the agent announced it after the fork was reported** | Chosen. Otherwise it is raw, or its thread was inside the call when the memory was copied, and then a correct child cannot rely on the range. |
 
 ## Where the checkers were wrong
 

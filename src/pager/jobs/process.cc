@@ -57,7 +57,7 @@ void Process::end_job_if_exposed() {
 
 // Without the parent's mappings, all that is safe is to leave what the child has with the kernel.
 void Process::follow_fork(const std::vector<KernelMapping>& parents, const ForkDoubts& doubts) {
-  doubts.settle(paging_, space_.areas(), memory_);
+  doubts.settle(paging_, space_.areas());
   if (parents.empty()) {
     if (userfault_.is_dead()) return;
     if (space_.has_scratch_pages()) {

@@ -14,14 +14,15 @@ class Paging;
 struct ForkDoubts {
   /// Adds the changes that take the doubtful parts out of the child's tables. The child has not run
   /// yet. If it faults there after all, its job is ended.
-  void settle(Paging& child, const AreaMap& areas, ProcessMemory& memory) const;
+  void settle(Paging& child, const AreaMap& areas) const;
 
   bool operator==(const ForkDoubts&) const = default;
   bool empty() const { return unknown.empty() && perhaps_unmapped.empty(); }
 
   /// Nothing can tell what the child has here.
   std::vector<Range> unknown;
-  /// These may have been unmapped before the copy, which the child's userfaultfd shows.
+  /// These may have been unmapped before the copy, and a raw mremap may have grown over them, so
+  /// that they look the same as ever.
   std::vector<Range> perhaps_unmapped;
 };
 

@@ -16,7 +16,11 @@ void ForkOrder::changed(const KernelMessage& event) {
       ? moved(event.range, {event.to, event.to + event.range.bytes()})
       : emptied(event.range);
   if (event.kind != KernelMessage::Kind::unmap) return;
-  for (const auto& doubts : unsettled_) add(doubts->perhaps_unmapped, event.range);
+  const bool is_announced = event.range.within(announced_) == event.range;
+  for (const auto& doubts :
+       std::span(unsettled_).subspan(is_announced ? forks_before_announcement_ : 0)) {
+    add(doubts->perhaps_unmapped, event.range);
+  }
 }
 
 void ForkOrder::emptied(Range range) {
@@ -56,6 +60,7 @@ ForkDoubts ForkOrder::all_doubts() const {
 void ForkOrder::calm() {
   recent_.clear();
   unsettled_.clear();
+  forks_before_announcement_ = 0;
   inherited_ = {};
 }
 

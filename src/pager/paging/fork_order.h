@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "pager/paging/fork_doubts.h"
@@ -15,7 +16,10 @@ class ForkOrder {
  public:
   /// The agent's hook is about to change this range, or has finished if it is empty. Any fork that
   /// is reported later copied the memory while that call was under way, so either order is right.
-  void announce(Range range) { announced_ = range; }
+  void announce(Range range) {
+    announced_ = range;
+    forks_before_announcement_ = unsettled_.size();
+  }
 
   /// These are the events, as they are read.
   void changed(const KernelMessage& event);
@@ -43,6 +47,8 @@ class ForkOrder {
   void moved(Range from, Range to);
 
   Range announced_;
+  /// So many of `unsettled_` had been reported by then, and so have copied the range unchanged.
+  size_t forks_before_announcement_ = 0;
   std::vector<Range> recent_;
   ForkDoubts inherited_;
   /// Of all forks, for as long as anybody has them.

@@ -131,7 +131,7 @@ void PagedProcess::finish_fork(PagedProcess& child,
   later([this, &child, doubts] {
     if (process_.is_changing()) return finish_fork(child, doubts);
     fork_order_.calm();
-    doubts->settle(child.paging_, child.space_->areas(), child.memory_);
+    doubts->settle(child.paging_, child.space_->areas());
     for (const Range range : doubts->unknown) {
       for (OsPage& page : child.process_.pages(range)) page.is_unpaged = true;
     }

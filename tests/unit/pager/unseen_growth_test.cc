@@ -79,6 +79,17 @@ TEST_F(UnseenGrowthTest, ASingleThreadMayShrinkAndGrowAgain) {
   EXPECT_FALSE(has_area());
 }
 
+TEST(ForkOrder, AnUnmapThatWasAnnouncedAfterAForkCameAfterIt) {
+  ForkOrder order;
+  order.forked();
+  order.announce(block(1));
+  order.forked();
+  order.changed({.kind = KernelMessage::Kind::unmap, .range = block(1)});
+  order.changed({.kind = KernelMessage::Kind::unmap, .range = block(2)});
+  EXPECT_EQ(order.take_doubts()->perhaps_unmapped, std::vector{block(2)});
+  EXPECT_EQ(order.take_doubts()->perhaps_unmapped, (std::vector{block(1), block(2)}));
+}
+
 TEST(ForkOrder, AnUnmapThatFollowsAForkMayHaveComeFirst) {
   ForkOrder order;
   order.announce(block(1));
@@ -90,4 +101,5 @@ TEST(ForkOrder, AnUnmapThatFollowsAForkMayHaveComeFirst) {
 }
 
 }  // namespace
+
 }  // namespace pagelend::pager
