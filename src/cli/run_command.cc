@@ -146,9 +146,7 @@ void add_run_command(CLI::App& app) {
                    "Keeps at most this much of the job resident (default: what Slurm or the "
                    "cgroup allows, or else the node's memory)")
       ->type_name("SIZE");
-  command->add_flag(
-      "--swap", options->swap,
-      "Pages it by kernel swap alone, without the agent. It then outlives the daemon");
+  command->add_flag("--swap", options->swap, "Pages it by kernel swap alone, without the agent");
   command->add_flag("--or-unpaged", options->or_unpaged,
                     "If the node is down or cannot page it, runs it unpaged and says so");
   command
