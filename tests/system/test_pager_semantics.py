@@ -52,7 +52,8 @@ def test_scenario(cluster, built_program, work, ordinary_user, program_name, nam
             "pagelend: .* a locked file that is mapped past its end .*\n", "", done.stderr
         )
     if name in GIVING_BACK:
-        done.stderr = re.sub("pagelend: .* outside the node's memory limit: .*\n", "", done.stderr)
+        warning = "pagelend: a process had .* outside the node's memory limit: .*\n"
+        done.stderr = re.sub(warning, "", done.stderr, count=1)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain.stdout)
     assert name in NOT_OVERFLOWING or sum(report["evictions"].values()) > 0
 
