@@ -179,6 +179,23 @@ void kill_children() {
   });
 }
 
+/// False if the process must end.
+bool carry_out_batch(const Link::Received& request, Eviction& eviction) {
+  const std::span orders = std::span(process->control->orders).first(request.message.number);
+  if (request.message.kind == Kind::give_back) {
+    give_back(orders, request.fd);
+    return true;
+  }
+  if (!refuse_raw_guards()) {
+    say_why_killed("it must be paged out, and the kernel gives it no seccomp filter");
+    return false;
+  }
+  follow_takeover();
+  const std::scoped_lock lock(process->layout);
+  eviction.carry_out(orders);
+  return true;
+}
+
 // The node sends only these before it has recorded the agent for the next daemon.
 bool is_preliminary(Kind kind) {
   return kind == Kind::lifeline || kind == Kind::unsupervised || kind == Kind::idle;
@@ -227,22 +244,11 @@ bool serve(const Link& link, int userfaultfd) {
       default:
         if (serve_lines(link, request)) continue;
     }
-    const std::span orders = std::span(process->control->orders).first(request.message.number);
     if ((kind != Kind::evict && kind != Kind::give_back) || (lifeline && !lifeline->arm())) {
       if (!supervised) say_why_killed("its node's daemon has stopped, or has ended its job");
       return true;
     }
-    if (kind != Kind::give_back && !refuse_raw_guards()) {
-      say_why_killed("it must be paged out, and the kernel gives it no seccomp filter");
-      return true;
-    }
-    if (kind == Kind::give_back) {
-      give_back(orders, request.fd);
-    } else {
-      follow_takeover();
-      const std::scoped_lock lock(process->layout);
-      eviction.carry_out(orders);
-    }
+    if (!carry_out_batch(request, eviction)) return true;
     if (lifeline) lifeline->disarm();
     link.send({.kind = Kind::done});
   }

@@ -72,7 +72,9 @@ def finish(job):
 
 
 def test_a_job_that_was_never_paged_out_runs_on_without_a_daemon(cluster):
-    job, _ = start_job(cluster, ["sh", "-c", "echo ready $$; read a; echo $a; read b; /bin/echo $b"])
+    job, _ = start_job(
+        cluster, ["sh", "-c", "echo ready $$; read a; echo $a; read b; /bin/echo $b"]
+    )
     cluster.kill_daemon(0)
     print("away", file=job.stdin, flush=True)
     assert job.stdout.readline() == "away\n"

@@ -38,12 +38,17 @@ void KeptCopies::erase(PageIndex index) {
   kept::in_order();
 }
 
-void KeptCopies::for_each(const kept::Found<kept::Set>& set, const Visit& visit) {
+std::map<uint32_t, Peer> KeptCopies::lenders_of(const kept::Found<kept::Set>& set) {
   std::map<uint32_t, Peer> lenders;
   for (const auto& lender : set.all<kept::Lender>()) {
     lenders[lender->number] = {{lender->host, static_cast<uint16_t>(lender->port)},
                                {lender->boot[0], lender->boot[1]}};
   }
+  return lenders;
+}
+
+void KeptCopies::for_each(const kept::Found<kept::Set>& set, const Visit& visit) {
+  std::map<uint32_t, Peer> lenders = lenders_of(set);
   for (const auto& block : set.all<Block>()) {
     for (PageIndex index = block->first; const uint32_t word : block->copies) {
       const Copy copy{index++, word >> kLenderShift, (word >> Block::kPushBits) % kGenerations,

@@ -30,6 +30,8 @@ class KeptCopies {
   void erase(PageIndex index);
   void clear() { blocks_.clear(); }
 
+  /// The lenders of an earlier daemon's set, by their numbers.
+  static std::map<uint32_t, Peer> lenders_of(const kept::Found<kept::Set>& set);
   /// Visits the copies of an earlier daemon's set.
   using Visit = std::function<void(const Copy&, uint64_t era, const Peer& lender)>;
   static void for_each(const kept::Found<kept::Set>& set, const Visit& visit);

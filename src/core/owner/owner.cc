@@ -43,8 +43,18 @@ Owner::Owner(Context& context, Memory& memory, ResidentSet& resident, Placement&
   });
 }
 
+// Taking a heap of hundreds of gigabytes over lasts seconds, so its leases are renewed first.
 void Owner::succeed(const kept::Estate& earlier, uint32_t generation) {
   *eras_ = {earlier.root().the<kept::Eras>()->last_era, generation};
+  for (const auto& job : earlier.root().all<kept::Job>()) {
+    const auto scratch = job.newest<kept::Scratch>();
+    const auto set = scratch ? scratch->newest<kept::Set>() : std::nullopt;
+    if (!set) continue;
+    for (const auto& [number, lender] : KeptCopies::lenders_of(*set)) {
+      borrowing_.context.router.send(lender,
+                                     RenewLease{{(*set)->id[0], (*set)->id[1]}, UINT32_MAX});
+    }
+  }
 }
 
 // The leases of a set that is taken over may be about to end.

@@ -50,6 +50,10 @@ class Job final : Process::Family {
   const JobFacts& facts();
 
  private:
+  using Inherited = std::vector<std::pair<Process*, Process::Earlier>>;
+  /// The second half of `inherit`: with all tables whole, it goes on with what was under way.
+  void resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir,
+              const AddressSpace::FindContent& find_content);
   Process* add_process(Userfault userfault, Process::Program program, uint64_t number);
   Process* add_child(const Process& parent, Userfault userfault) override;
   void ended(const Process& process) override;

@@ -36,8 +36,7 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
     area.file = file;
   };
 
-  std::vector<std::pair<Process*, Process::Earlier>> all;
-  std::set<int32_t> userfaultfds;
+  Inherited all;
   for (const auto& found : earlier.all<kept::Process>()) {
     Process* process =
         add_process(held_userfaults_.hold(inherit_descriptor(found, found->descriptors[0])),
@@ -45,7 +44,6 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
     if (process == nullptr) return;
     process->inherit_tables(found, find_content);
     all.emplace_back(process, found);
-    userfaultfds.insert(found->descriptors[0]);
   }
   record_->processes_started = processes_started;
   std::map<kept::Id, std::shared_ptr<KernelFile>> left;
@@ -58,6 +56,13 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
   for (const auto& [process, found] : all)
     LineEdits::inherit(process->space(), found.the<kept::Space>());
 
+  resume(earlier, all, heir, find_content);
+  parts_.status.note(
+      "the node's daemon was replaced while it ran, and this report counts from then");
+}
+
+void Job::resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir,
+                 const AddressSpace::FindContent& find_content) {
   for (const auto& gate : earlier.all<kept::InheritedGate>())
     gates_.add(inherit_descriptor(gate, gate->descriptors[0]));
   for (const auto& [process, found] : all) {
@@ -74,13 +79,13 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
     if (found->forking_parent != 0)
       process->resume_fork(parent != processes_.end() ? parent->second.get() : nullptr);
   }
+  std::set<int32_t> userfaultfds;
+  for (const auto& [process, found] : all) userfaultfds.insert(found->descriptors[0]);
   for (const auto& [process, found] : all) {
     process->resume_events(found, [&](int32_t child) {
       return userfaultfds.contains(child) ? -1 : inherit_descriptor(earlier, child).release();
     });
   }
-  parts_.status.note(
-      "the node's daemon was replaced while it ran, and this report counts from then");
 }
 
 void Process::inherit_tables(const Earlier& earlier,
