@@ -61,6 +61,7 @@ struct Call {
     will_need,
     page_out,
     hide,  ///< The range is about to lose all access. Gives how many pages must leave first.
+    room,  ///< Gives how many more bytes can become resident before anything is evicted.
   };
   /// Added to the offset of `map_file`.
   static constexpr uint64_t kSharedMapping = 1;

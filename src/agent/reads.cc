@@ -82,6 +82,13 @@ Imported import(int fd, const struct stat& file, Range buffer, off_t offset) {
   return {{start, start + result.imported * kOsPageBytes}, start + result.fitting * kOsPageBytes};
 }
 
+// Other jobs that read the same file are charged for some of its pages, so more may fit than did.
+Range next_to_fit(Range rest) {
+  const int64_t room = rest.empty() ? 0 : Session().call(job::Call::Kind::room, rest);
+  if (room < static_cast<int64_t>(Result::kMinBytes)) return {};
+  return rest.within(pages_at(rest.start, room));
+}
+
 /// The count of bytes read, or nothing if the whole read is the kernel's to do.
 std::optional<ssize_t> pread_shared(int fd, void* data, size_t bytes, off_t offset) {
   struct stat file = {};
@@ -100,8 +107,11 @@ std::optional<ssize_t> pread_shared(int fd, void* data, size_t bytes, off_t offs
     return std::nullopt;
   }
   // In order, pages come at the link's speed. The program's own first touches would each wait.
-  for (uintptr_t at = shared.start; at < fits_until; at += kOsPageBytes) {
-    *reinterpret_cast<const volatile char*>(at);
+  for (Range part{shared.start, fits_until}; !part.empty();
+       part = next_to_fit({part.end, shared.end})) {
+    for (uintptr_t at = part.start; at < part.end; at += kOsPageBytes) {
+      *reinterpret_cast<const volatile char*>(at);
+    }
   }
   return bytes;
 }

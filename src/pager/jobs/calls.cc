@@ -18,6 +18,8 @@ int64_t Calls::carry_out(const Call& call) {
       return map_file(call);
     case Kind::import:
       return import(call);
+    case Kind::room:
+      return static_cast<int64_t>(room_beside(quota_.held()) * kPageBytes);
     case Kind::grow:
       return paging_.grow(range);
     case Kind::on_fork:
@@ -58,9 +60,14 @@ int64_t Calls::map_file(const Call& call) {
 int64_t Calls::import(const Call& call) {
   const auto file = std::move(offered_import);
   if (!file || !userfault_.watches(call.range)) return 0;
-  const size_t limit = quota_.limit() - quota_.limit() / 16;
-  const size_t room = std::min(limit - std::min(limit, status_.touched_pages()), memory_.room());
+  const size_t room = room_beside(status_.touched_pages());
   return std::bit_cast<int64_t>(import_into(space_, *file, call.range, call.value, room));
+}
+
+// A sixteenth is left for the rest of the heap.
+size_t Calls::room_beside(size_t pages) const {
+  const size_t limit = quota_.limit() - quota_.limit() / 16;
+  return std::min(limit - std::min(limit, pages), memory_.room());
 }
 
 // Keys and the like are locked as asked. Whatever else gets locked, eviction leaves where it is.

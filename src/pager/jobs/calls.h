@@ -32,6 +32,7 @@ class Calls {
  private:
   int64_t map_file(const Call& call);
   int64_t import(const Call& call);
+  size_t room_beside(size_t pages) const;
   int64_t lock(Range range);
 
   const Memory& memory_;
