@@ -224,12 +224,6 @@ void ProcessLines::patch(const std::vector<HotLoad>& loads) {
     for (ahead::PatchedLoad& load : loads_) {
       const auto known = std::ranges::find(before, load.address, &ahead::PatchedLoad::address);
       if (known != before.end()) load = *known;
-      // A store seldom misses a line itself, since a load has just brought it.
-      if (load.is_store && load.end == 0 && !before.empty()) {
-        const auto bytes = [](const ahead::PatchedLoad& each) { return each.end - each.start; };
-        const ahead::PatchedLoad widest = std::ranges::max(before, {}, bytes);
-        std::tie(load.start, load.end) = std::tie(widest.start, widest.end);
-      }
     }
     if (loads_.empty()) return end();
     if (loads_.size() > before.size()) feed_->forget_code();
@@ -237,7 +231,7 @@ void ProcessLines::patch(const std::vector<HotLoad>& loads) {
                                   : trial_.rest(loop_.timers().now());
     status_.count(
         [&](PagingCounters& counters) { counters.patched_loads += loads_.size() - before.size(); });
-    run_ahead_.use_lines(&*server_, loads_);
+    tell_scouts();
     is_busy_ = false;
   });
 }
@@ -261,6 +255,18 @@ void ProcessLines::finish() {
   is_busy_ = false;
 }
 
+// A store seldom misses a line itself, since a load has just brought it. So it gets the memory of
+// the load that reads the most.
+void ProcessLines::tell_scouts() {
+  const auto bytes = [](const ahead::PatchedLoad& each) { return each.end - each.start; };
+  const ahead::PatchedLoad widest = std::ranges::max(loads_, {}, bytes);
+  for (ahead::PatchedLoad& load : loads_) {
+    if (load.is_store && load.end == 0)
+      std::tie(load.start, load.end) = std::tie(widest.start, widest.end);
+  }
+  run_ahead_.use_lines(&*server_, loads_);
+}
+
 // Scouts hear which memory a load reads only once it has missed there.
 void ProcessLines::on_stall(pid_t thread, const ahead::Stall& stall) {
   const auto load = std::ranges::find(loads_, stall.registers->rip, &ahead::PatchedLoad::address);
@@ -269,7 +275,7 @@ void ProcessLines::on_stall(pid_t thread, const ahead::Stall& stall) {
   if (area != nullptr) {
     load->start = load->end == 0 ? area->range.start : std::min(load->start, area->range.start);
     load->end = std::max(load->end, area->range.end);
-    run_ahead_.use_lines(&*server_, loads_);
+    tell_scouts();
   }
   run_ahead_.stalled(thread, stall);
 }

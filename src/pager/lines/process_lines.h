@@ -50,6 +50,7 @@ class ProcessLines final : public Predictor, private PageObserver {
   void patch(const std::vector<HotLoad>& loads);
   void end();
   void finish();
+  void tell_scouts();
   void on_stall(pid_t thread, const ahead::Stall& stall);
   size_t prefetch(uint64_t address, size_t pages);
   void set_charge(Charge& held, Charge charge);
