@@ -42,13 +42,19 @@ void merge(std::vector<StarvedJobs>& into, const std::vector<StarvedJobs>& other
   }
 }
 
-// The oldest is admitted even if it does not fit, so that it has what there is.
-Rank choose_admitted(const std::vector<StarvedJobs>& starved, uint64_t free_pages) {
+// The oldest job of all is admitted even if it does not fit, so that it has what there is. Any
+// other would gain little from under half of its pages, and take the room that running jobs grow
+// into.
+Rank choose_admitted(const std::vector<StarvedJobs>& starved, uint64_t free_pages,
+                     Rank oldest_running) {
   uint64_t room = free_pages;
   for (const StarvedJobs& jobs : starved) room += jobs.lent;
   Rank admitted = kLastRank;
   for (const StarvedJobs& jobs : starved) {
-    if (jobs.evicted > room) return std::min(admitted, jobs.rank);
+    if (jobs.evicted > room) {
+      const bool gets_rest = jobs.rank <= oldest_running || room >= jobs.evicted / 2;
+      return std::min(admitted, gets_rest ? jobs.rank : jobs.rank - 1);
+    }
     room -= jobs.evicted;
     admitted = jobs.rank;
   }
@@ -76,6 +82,14 @@ std::vector<StarvedJobs> Admission::report(Time now) {
           {{rank, saturated(applicant->evicted_pages()), saturated(applicant->lent_pages())}});
   }
   return starved;
+}
+
+Rank Admission::oldest_running() const {
+  Rank oldest = kLastRank;
+  for (const Entry& entry : entries_) {
+    if (!entry.starved && entry.applicant->lent_pages() > 0) oldest = std::min(oldest, entry.rank);
+  }
+  return oldest;
 }
 
 void Admission::adopt(uint64_t epoch, Rank admitted) {

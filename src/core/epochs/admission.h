@@ -29,7 +29,9 @@ struct StarvedJobs {
 void merge(std::vector<StarvedJobs>& into, const std::vector<StarvedJobs>& others);
 
 /// The last rank for which there is room, if starved jobs of a later one give theirs up.
-Rank choose_admitted(const std::vector<StarvedJobs>& starved, uint64_t free_pages);
+/// `oldest_running` is the first rank among the jobs that have lent pages and are not starved.
+Rank choose_admitted(const std::vector<StarvedJobs>& starved, uint64_t free_pages,
+                     Rank oldest_running = kLastRank);
 
 /// One node's part: it reports its starved jobs, and tells them whose turn it is.
 class Admission {
@@ -52,6 +54,8 @@ class Admission {
   void leave(Applicant& applicant);
 
   std::vector<StarvedJobs> report(Time now);
+  /// As of the last report.
+  Rank oldest_running() const;
   void adopt(uint64_t epoch, Rank admitted);
 
  private:

@@ -33,6 +33,7 @@ std::pair<Summary, size_t> Epochs::report(Age cutoff) {
   if (lend_) {
     summary.demand = PackedAges::of(budget_.report());
     summary.starved = budget_.admission()->report(timers_.now());
+    summary.oldest_running = budget_.admission()->oldest_running();
   }
   return {summary, offer_.weight()};
 }

@@ -55,7 +55,8 @@ Plan make_plan(const Report& cluster, Age cutoff, Duration epoch, Random& random
     plan.sample.push_back({weight, weight.amount});
   }
   plan.next_cutoff = choose_cutoff(cluster.summary, epoch);
-  plan.admitted = choose_admitted(cluster.summary.starved, cluster.summary.free);
+  plan.admitted = choose_admitted(cluster.summary.starved, cluster.summary.free,
+                                  cluster.summary.oldest_running);
   plan.hurry = next_plan_is_urgent(plan, cluster.summary);
   return plan;
 }

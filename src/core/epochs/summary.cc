@@ -37,6 +37,7 @@ Summary& Summary::operator+=(const Summary& other) {
   held = sum(held, other.held);
   demand = sum(demand, other.demand);
   merge(starved, other.starved);
+  oldest_running = std::min(oldest_running, other.oldest_running);
   return *this;
 }
 

@@ -52,13 +52,14 @@ struct Summary {
   /// Evictions an epoch that want more lent memory than their owners free, by the victim's age.
   PackedAges demand;
   std::vector<StarvedJobs> starved;
+  Rank oldest_running = kLastRank;
 
   /// All memory that is on offer.
   uint64_t pool() const { return free + held.unpack().total(); }
   Summary& operator+=(const Summary& other);
   static auto fields(auto& self) {
     return std::tie(self.nodes, self.free, self.lasting, self.passing, self.held, self.demand,
-                    self.starved);
+                    self.starved, self.oldest_running);
   }
 };
 

@@ -20,6 +20,12 @@ TEST(Admission, TheOldestIsAdmittedEvenIfItCanNeverFit) {
   EXPECT_EQ(choose_admitted({{7, 1000, 10}, {8, 100, 10}}, 0), 7);
 }
 
+TEST(Admission, LittleRoomIsLeftToAnOlderJobThatRunsWell) {
+  EXPECT_LT(choose_admitted({{7, 100, 10}}, 30, 5), 7);
+  EXPECT_EQ(choose_admitted({{7, 100, 10}}, 40, 5), 7);
+  EXPECT_EQ(choose_admitted({{7, 100, 10}}, 30, 8), 7);
+}
+
 TEST(Admission, ALongListStaysShortAndDecidesNearlyTheSame) {
   std::vector<StarvedJobs> all;
   for (Rank step = 0; step < 400; ++step) merge(all, {{step * 7 % 400 + 1, 120, 100}});
@@ -49,6 +55,7 @@ TEST(Admission, OnlyAYoungerJobThatTheDiskHoldsBackWaitsAndOnlyUntilItsTurn) {
   admission.adopt(3, choose_admitted(admission.report(Time(1s)), 0));
   EXPECT_EQ(std::tuple(jobs[0].waiting, jobs[1].waiting, jobs[2].waiting),
             std::tuple(false, true, false));
+  EXPECT_EQ(admission.oldest_running() >> 16U, 2);
   admission.leave(jobs[0]);
   admission.adopt(4, choose_admitted(admission.report(Time(2s)), 0));
   EXPECT_FALSE(jobs[1].waiting);
