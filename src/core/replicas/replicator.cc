@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kBetweenTurns = 500ms;
 /// A run in this time is 130 MB a second: a tenth of a 10 Gb/s link, and of a core.
 constexpr Duration kTimeForRun = 2ms;
+/// A mirror serves nobody while it stores a run, which takes long where memory is slow to come by.
+/// So each run is followed by a rest of this many times what it took, up to kRestWhenStuck.
+constexpr int kRestsForRun = 6;
 constexpr Duration kRestWhenStuck = 100ms;
 constexpr size_t kMaxTurnsAtOnce = 256;
 constexpr Duration kBetweenReviews = 1s;
@@ -62,6 +65,11 @@ void Replicator::queue(const RunName& name, Run& run) {
 }
 
 void Replicator::take_turns() {
+  if (awaited_ > 0 && context_.now() < sent_at_ + kRestWhenStuck)
+    return turns_.start_in(kTimeForRun);
+  if (context_.now() < rests_until_) return turns_.start_at(rests_until_);
+  sent_at_ = context_.now();
+  awaited_ = 0;
   int sent = 0;
   for (size_t turns = 0; turns < kMaxTurnsAtOnce && std::cmp_less(sent, kRunPages) &&
                          !queue_.empty() && queue_.front().first <= context_.now();
@@ -95,6 +103,7 @@ uint32_t Replicator::copy(const RunName& name, uint32_t pages) {
   std::vector<Bytes> payload;
   const auto send = [&] {
     context_.router.send(mirror.peer, push, payload);
+    ++awaited_;
     push.pages.clear();
     payload.clear();
   };
@@ -127,6 +136,10 @@ void Replicator::review() {
 // keeps what it has, unless that is nothing.
 void Replicator::receive(const Peer& from, const MirrorState& state) {
   links_.heard(from, state.room, 0);
+  if (awaited_ > 0 && --awaited_ == 0) {
+    rests_until_ =
+        context_.now() + std::min(kRestsForRun * (context_.now() - sent_at_), kRestWhenStuck);
+  }
   const auto* mirror = std::ranges::find(mirrors_.all, state.mirror, &Mirror::id);
   if (mirror == mirrors_.all.end() || mirror->peer != from) return;
   const auto place = static_cast<size_t>(mirror - mirrors_.all.begin());

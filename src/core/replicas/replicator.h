@@ -63,6 +63,10 @@ class Replicator {
   std::deque<std::pair<Time, RunName>> queue_;
   /// Those who have been told of the mirrors since the last review.
   std::unordered_set<Peer, Hash> told_;
+  /// The last turn that sent pages, the answers that it still awaits, and when the next may begin.
+  Time sent_at_{};
+  size_t awaited_ = 0;
+  Time rests_until_{};
   PageLists<ReleaseReplicas> releases_;
   Timer turns_;
   Timer review_;
