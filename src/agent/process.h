@@ -19,6 +19,12 @@ struct Process {
   /// Held while the process gets its seccomp filter.
   Lock filter;
 
+  /// Whether the holder of `calls` waits for the node's answer. The agent's thread can keep it
+  /// waiting for longer.
+  std::atomic<uint32_t> caller;
+  static constexpr uint32_t kWaiting = 1;
+  static constexpr uint32_t kDetained = 2;
+
   /// Null until the process is attached.
   job::Control* control;
   uint64_t number;

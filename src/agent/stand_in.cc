@@ -8,6 +8,30 @@
 #include "agent/userfaultfd.h"
 
 namespace pagelend::agent {
+namespace {
+
+/// Keeps a thread that waits for the node's answer inside its call.
+class Detention {
+ public:
+  Detention() {
+    uint32_t waiting = Process::kWaiting;
+    has_thread_ = process->caller.compare_exchange_strong(waiting, Process::kDetained);
+  }
+  Detention(const Detention&) = delete;
+  Detention& operator=(const Detention&) = delete;
+  ~Detention() {
+    if (!has_thread_) return;
+    process->caller = Process::kWaiting;
+    sys(SYS_futex, &process->caller, FUTEX_WAKE_PRIVATE, 1);
+  }
+
+  explicit operator bool() const { return has_thread_; }
+
+ private:
+  bool has_thread_;
+};
+
+}  // namespace
 
 // Only writable memory can be moved out. Its pages are write-protected all the same, but it would
 // count against a limit on the program's data.
@@ -22,7 +46,8 @@ void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
   // A hook may have been told that its range holds no image, and be about to make its system call.
   // A thread that is about to fork has been told the same.
   const std::unique_lock no_hooks(process->calls, std::try_to_lock);
-  request.kept_hooks_out = no_hooks ? 1 : 0;
+  const Detention caller;
+  request.kept_hooks_out = (no_hooks || caller) && process->forks == 0 ? 1 : 0;
   if (image >= 0 && (!no_hooks || process->layout.is_held() || process->forks > 0)) {
     return void(sys(SYS_close, image));
   }

@@ -94,18 +94,26 @@ Orders::Settle Evictor::settling() {
 }
 
 // That daemon may have settled some orders, and one in part. The buffer is as it was, so their
-// pages are made resident again and all are settled anew. The job could have written the orders.
+// pages are made resident again and all are settled anew. The job could have written the orders,
+// so all are checked before any page is touched.
 void Evictor::resume() {
   std::vector<Orders::Entry> batch = orders_->unsettled();
+  std::set<uint64_t> keys;
   for (Orders::Entry& order : batch) {
     if (order.range.empty()) continue;
     const PageRef page = space_.table().find(order.range.start);
-    const bool dirty = order.task == Task::take_dirty;
-    if (!page || page.range() != order.range || page->ordered || page.chunk->image ||
-        order.of_file != bool(page.chunk->file) || (dirty && order.of_file) ||
+    if (!page || page.range() != order.range || !keys.insert(page.key()).second ||
+        page.chunk->image || order.of_file != bool(page.chunk->file) ||
+        (order.task == Task::take_dirty && order.of_file) ||
         order.offset > job::Control::kBufferBytes - order.range.bytes()) {
       throw std::runtime_error("its agent's orders do not match its pages");
     }
+    order.key = page.key();
+  }
+  for (Orders::Entry& order : batch) {
+    if (order.range.empty()) continue;
+    const PageRef page = space_.table().at_key(order.key);
+    const bool dirty = order.task == Task::take_dirty;
     // Only a page that has been put back is dirty under an order for a clean one.
     if (!dirty && page->source == Page::Source::zeros) {
       order = {};
@@ -115,7 +123,6 @@ void Evictor::resume() {
     if (dirty) space_.make_dirty(page);
     space_.residency().choose(page);
     page->ordered = true;
-    order.key = page.key();
   }
   orders_->resume(std::move(batch), settling());
 }
