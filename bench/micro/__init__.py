@@ -4,7 +4,7 @@ import argparse
 import json
 from pathlib import Path
 
-from . import commands, ethernet, kernel, patterns, programs, volumes
+from . import commands, ethernet, kernel, patterns, programs, unmap, volumes
 
 QUICK = {
     "faults": patterns.faults,
@@ -19,6 +19,7 @@ QUICK = {
 ON_REQUEST = {
     "threads": patterns.threads,
     "crowded": patterns.crowded,
+    "unmap": unmap.fault_after,
     "kraken2-mapped": programs.kraken2_mapped,
     "kraken2-off": programs.kraken2_without_lending,
     "nvme": programs.nvme,
