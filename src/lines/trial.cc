@@ -14,6 +14,8 @@ constexpr uint64_t kLeastPagesASecond = 1000;
 constexpr uint64_t kBusyStallsASecond = 12000;
 /// So many threads keep it busy even if scouts spare them most stalls.
 constexpr double kBusyThreads = 5;
+/// Lines from lenders beat a quick disk only where its pages keep the pager full.
+constexpr uint64_t kPagesASecondToLeaveDisk = 40'000;
 constexpr Duration kJudgedOver = 200ms;
 /// That is time to ride out a lender's death.
 constexpr int kMaxStrikes = 4;
@@ -58,8 +60,10 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
     const bool still_faults = reaches(activity.stalls, kStallsForMore, kReviewInterval);
     return still_faults && may_survey ? Step::survey : Step::wait;
   }
-  const uint64_t scattered =
-      std::min({activity.pages, activity.remote_pages, activity.stalls + activity.scouted_pages});
+  const uint64_t all = activity.remote_pages + activity.borrowable_pages;
+  const bool counts_disk = insists || reaches(all, kPagesASecondToLeaveDisk, kReviewInterval);
+  const uint64_t scattered = std::min({activity.pages, counts_disk ? all : activity.remote_pages,
+                                       activity.stalls + activity.scouted_pages});
   const bool misses_often = time_pace(scattered, activity);
   return (insists ? scattered > 0 : misses_often) && may_survey ? Step::survey : Step::wait;
 }

@@ -21,6 +21,7 @@ class Trial {
     /// These are of its whole job.
     uint64_t remote_pages = 0;
     uint64_t disk_pages = 0;
+    uint64_t borrowable_pages = 0;
     uint64_t scouted_pages = 0;
   };
   enum class Step : uint8_t { wait, survey, end };

@@ -2,6 +2,7 @@
 
 import pytest
 from heap_job import heap_command, heap_job
+from pager_kit import copy_job_program, run, run_job
 
 from pagelend.cluster import wait_for
 
@@ -22,3 +23,13 @@ def test_far_lenders_are_left_alone(start_cluster, always):
         job.check()
         job.check()
         assert borrows_most() == always
+
+
+def test_lines_come_from_lenders_even_so(start_cluster, built_program, work):
+    cluster = start_cluster(9, memory="32M", disk="nvme", net_delay="1ms")
+    target = cluster.target
+    cluster.target = lambda node: [*target(node), "--lines", "always"]
+    command = [copy_job_program(built_program, work, "probers"), "writes"]
+    done, report = run_job(cluster, work, command)
+    assert (done.returncode, done.stdout, done.stderr) == (0, run(command, cwd=work).stdout, "")
+    assert report["lines"]["fetched"] > 1000

@@ -42,6 +42,7 @@ SharedSet::~SharedSet() {
 bool SharedSet::fetch_line(const LineRequest& request,
                            const std::shared_ptr<LineReceiver>& receiver) {
   if (request.page >= layout_.pages()) return false;
+  fetches_.choice().wants_line();
   const Run run = request.page / kRunPages;
   const std::optional<Peer> holder = hints_.holder(run);
   const bool counts = ++lines_ % (kPageBytes / kLineBytes) == 0;

@@ -14,7 +14,8 @@ Fetches::Fetches(Borrowing& borrowing, const SetId& set, PageCipher& cipher, Bac
               deliver(index, {.outcome = frame ? Outcome::disk : Outcome::damaged,
                               .bytes = frame ? frame.bytes() : Bytes{},
                               .before_disk = pending_.at(index).before_disk,
-                              .frame = frame ? &frame : nullptr});
+                              .frame = frame ? &frame : nullptr,
+                              .could_borrow = choice_.could_borrow()});
             }) {}
 
 Fetches::~Fetches() {

@@ -37,6 +37,7 @@ void OwnedSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
 
 bool OwnedSet::fetch_line(const LineRequest& request,
                           const std::shared_ptr<LineReceiver>& receiver) {
+  fetches_.choice().wants_line();
   const auto copy = copies_.recorded(request.page);
   return copy && borrowing_.lines.ask(*this, copy->lender, copy->version, request, receiver);
 }

@@ -37,6 +37,8 @@ struct Fetched {
   const Frame* frame = nullptr;
   /// For `remote`: how many pages of the set that lender has.
   size_t hosted = 0;
+  /// For `disk`: lenders have room for the set, and the disk was preferred as the quicker.
+  bool could_borrow = false;
 };
 
 using FetchDone = std::function<void(const Fetched&)>;

@@ -19,8 +19,24 @@ constexpr Duration kSlowSample = 3ms;
 /// For all sets together.
 constexpr Duration kRestAfterSlowSample = 2s;
 constexpr Duration kTimingLasts = 4ms;
+/// Several reviews of a process's lines pass in this time.
+constexpr Duration kBorrowAfterLine = 200ms;
 
 }  // namespace
+
+bool SourceChoice::could_borrow() const {
+  return disk_is_quick() && borrowing_.placement.would_place(kAgeBuckets - 1);
+}
+
+void SourceChoice::wants_line() {
+  if (disk_is_quick() && !could_borrow()) return;
+  window_ = kNarrowest;
+  borrows_until_ = borrowing_.context.now() + kBorrowAfterLine;
+}
+
+bool SourceChoice::must_borrow() const {
+  return borrowing_.always || borrowing_.context.now() < borrows_until_;
+}
 
 bool SourceChoice::choose_disk(size_t reading) {
   if (std::cmp_less(reading, window_)) return true;
@@ -36,7 +52,7 @@ Duration SourceChoice::allowance(size_t backlog) const {
 }
 
 void SourceChoice::timed(size_t pages, size_t backlog, Duration took) {
-  if (borrowing_.always) return;
+  if (must_borrow()) return;
   const Duration allowed = allowance(backlog);
   // That the disk keeps up with lenders in bulk does not show that it would for one fault.
   if (!disk_is_quick() && took > allowance(1) && took <= allowed) return;
@@ -51,7 +67,7 @@ void SourceChoice::timed(size_t pages, size_t backlog, Duration took) {
 
 bool SourceChoice::start_sample() {
   const Time now = borrowing_.context.now();
-  if (borrowing_.always || now < std::max(timed_until_, borrowing_.next_disk_sample)) return false;
+  if (must_borrow() || now < std::max(timed_until_, borrowing_.next_disk_sample)) return false;
   borrowing_.next_disk_sample = now + kRestAfterSlowSample;
   return true;
 }

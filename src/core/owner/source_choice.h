@@ -15,6 +15,11 @@ class SourceChoice {
   /// While this holds, holes are no loss, and even a guess may read them.
   bool disk_is_quick() const { return window_ > 0; }
   bool worth_refilling() const { return window_ == kNarrowest; }
+  /// Whether the disk is preferred although lenders have free memory.
+  bool could_borrow() const;
+  /// Call it for each line that is asked for. Only lenders give lines, so the set borrows for as
+  /// long as that goes on, whatever the speed of its disk.
+  void wants_line();
   /// Decides a fetch, while `reading` pages are being read. One that it leaves to lenders earns a
   /// push.
   bool choose_disk(size_t reading);
@@ -33,12 +38,14 @@ class SourceChoice {
   /// One read that the drive answers from its cache proves nothing.
   static constexpr int64_t kNarrowest = -2;
 
+  bool must_borrow() const;
   Duration allowance(size_t backlog) const;
 
   Borrowing& borrowing_;
   int64_t window_ = kNarrowest;
   size_t pushes_earned_ = 0;
   Time timed_until_{};
+  Time borrows_until_{};
 };
 
 }  // namespace pagelend

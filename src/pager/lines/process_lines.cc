@@ -104,6 +104,7 @@ void ProcessLines::before_fetch(const Miss& /*miss*/) {
   if (!review_.running() && !is_refused_) {
     activity_ = {};
     remote_before_ = status_.counters().remote;
+    borrowable_before_ = status_.counters().borrowable;
     scouted_before_ = run_ahead_.counters().prefetched;
     review_.start_in(Trial::kReviewInterval);
     set_missing(true);
@@ -122,6 +123,8 @@ void ProcessLines::review() {
   activity.remote_pages = counters.remote - std::exchange(remote_before_, counters.remote);
   activity.node_threads = run_ahead_.scouts_on_node();
   activity.disk_pages = counters.disk - std::exchange(disk_before_, counters.disk);
+  activity.borrowable_pages =
+      counters.borrowable - std::exchange(borrowable_before_, counters.borrowable);
   const uint64_t scouted = run_ahead_.counters().prefetched;
   activity.scouted_pages = scouted - std::exchange(scouted_before_, scouted);
   if (server_) {

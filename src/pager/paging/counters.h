@@ -43,6 +43,8 @@ struct PagingCounters {
   uint64_t prefetched = 0;
   /// Those from a lender or the disk that had never been resident: no memory would have saved them.
   uint64_t first_reads = 0;
+  /// Those from a quick disk that lenders could have held instead.
+  uint64_t borrowable = 0;
   /// Faults on first writes to clean pages.
   uint64_t write_faults = 0;
 

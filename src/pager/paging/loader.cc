@@ -179,6 +179,7 @@ void Loader::arrived(Load& load, const Fetched& fetched) {
     return;
   }
   load.outcome = fetched.outcome;
+  if (fetched.could_borrow) status_.count([](PagingCounters& counters) { ++counters.borrowable; });
   if (fetched.outcome == Outcome::disk && !load.faults.empty()) {
     status_.count(
         [&](PagingCounters& counters) { counters.waits_before_disk.add(fetched.before_disk); });

@@ -46,6 +46,13 @@ TEST_F(TrialTest, DoesNotJudgePatchesWhileASlowDiskHoldsTheJobBack) {
   EXPECT_EQ(go_on(2s, {.pages = 500, .disk_pages = 500}, true), Step::end);
 }
 
+TEST_F(TrialTest, LeavesAQuickDiskOnlyIfItsPagesKeepThePagerFull) {
+  EXPECT_EQ(go_on(1s, {.stalls = 500, .pages = 500, .borrowable_pages = 500}, false), Step::wait);
+  EXPECT_EQ(go_on(1s, {.stalls = 2000, .pages = 2000}, false), Step::wait);
+  EXPECT_EQ(go_on(1s, {.stalls = 2000, .pages = 2000, .borrowable_pages = 2000}, false),
+            Step::survey);
+}
+
 TEST_F(TrialTest, KeepsPatchesThatPayAndEndsOthers) {
   go_on(1s, kBusy, false);
   trial.patched(now);
