@@ -26,7 +26,6 @@ constexpr double kLeastAccuracy = 0.45;
 constexpr double kFullAccuracy = 0.75;
 /// A thread whose runs keep earning nothing spends this part of its waits on more of them.
 constexpr double kMaxTrialDivisor = 256;
-constexpr double kTrialGrowth = 1.05;
 /// What the node pays to wake a scout and hear from it.
 constexpr Duration kCostOfOrder = 15us;
 /// A spot check that succeeds costs one wait, so checks are about this many waits apart.
@@ -69,12 +68,7 @@ void Payoff::stalled() {
   earn(std::chrono::duration_cast<Duration>(wait_ * (urgency() / trial_divisor_)));
 }
 
-void Payoff::started_run() {
-  const bool is_trial = credit_ < wait_;
-  trial_divisor_ =
-      is_trial ? std::min(trial_divisor_ * kTrialGrowth, kMaxTrialDivisor) : kMinTrialDivisor;
-  earn(-kCostOfOrder);
-}
+void Payoff::started_run() { earn(-kCostOfOrder); }
 
 void Payoff::worked(Duration busy, Duration delayed) {
   busy_ += (busy - busy_) / kLongMemory;
@@ -107,7 +101,12 @@ bool Payoff::wants_audit(Time now) {
 void Payoff::audited(bool right) { accuracy_ += ((right ? 1 : 0) - accuracy_) / kMemory; }
 
 void Payoff::earn(Duration amount) {
-  credit_ = std::clamp(credit_ + amount, -kMaxCredit, kMaxCredit);
+  credit_ = std::clamp(credit_ + amount, -2 * kTrialCredit, kMaxCredit);
+  if (credit_ >= 2 * kTrialCredit) trial_divisor_ = kMinTrialDivisor;
+  if (credit_ <= Duration::zero()) is_resting_ = true;
+  if (credit_ >= kTrialCredit && std::exchange(is_resting_, false)) {
+    trial_divisor_ = std::min(2 * trial_divisor_, kMaxTrialDivisor);
+  }
 }
 
 }  // namespace pagelend::ahead

@@ -19,7 +19,7 @@ class Payoff {
   explicit Payoff(uint64_t seed) : random_(seed) {}
 
   /// Whether the account allows another run.
-  bool affordable() const { return credit_ > Duration::zero(); }
+  bool affordable() const { return !is_resting_; }
   Trust trust() const;
   /// The scout's work that a right guess is worth while cores are idle.
   Duration price() const;
@@ -49,12 +49,16 @@ class Payoff {
   void earn(Duration amount);
 
   static constexpr Duration kMaxCredit = 100ms;
+  /// A scout needs many runs in a row to translate a program and learn its stalls. Single runs find
+  /// little, and would never show that more would pay. So one that rests saves this much up.
+  static constexpr Duration kTrialCredit = kMaxCredit / 8;
   static constexpr double kMinTrialDivisor = 32;
   static constexpr uint32_t kMinAuditPeriod = 8;
 
   Random random_;
-  Duration credit_ = kMaxCredit / 8;
-  /// A stall earns this part of a wait. It grows with each run that only stalls have paid for.
+  Duration credit_ = kTrialCredit;
+  bool is_resting_ = false;
+  /// A stall earns this part of a wait. It grows with each trial that fails.
   double trial_divisor_ = kMinTrialDivisor;
   double load_ = 0;
   Duration wait_ = 150us;
