@@ -118,7 +118,8 @@ void Trial::ended(Time now) {
   spell_ = 0;
   if (std::exchange(has_paid_, false) || insists) rest_after_end_ = kFirstRestAfterEnd;
   next_survey_ = now + rest_after_end_;
-  rest_after_end_ = std::min(2 * rest_after_end_, kLongestRest);
+  // A calm process has less to gain, and loses a sixth of its speed during each try.
+  rest_after_end_ = std::min((was_busy() ? 2 : 6) * rest_after_end_, kLongestRest);
 }
 
 }  // namespace pagelend::lines
