@@ -10,12 +10,12 @@ namespace {
 /// A second that the node saves the job is worth this many of the scout's. The scout works mostly
 /// while the job's own core stands idle, and a stall also costs the job two wake-ups that the node
 /// does not see. On a busy machine those take as long as the fetch.
-constexpr double kWorthOfWaiting = 4;
+constexpr double kWorthOfWaiting = 6;
 /// Up to this load there are cores for scouts, and a thread that has none keeps the node polling
 /// instead. Above it, a thread that wakes often finds a scout on its core. With no core to spare, a
 /// guess keeps only a part of its worth, which is little more than the work that a stall takes.
 constexpr double kLightLoad = 0.75;
-constexpr double kWorthLeftAtFullLoad = 0.125;
+constexpr double kWorthLeftAtFullLoad = 1.0 / 12;
 /// In waits.
 constexpr double kPatience = 1.25;
 /// All that holds for a thread whose misses would take this part of its time, and less for others.
@@ -65,6 +65,7 @@ double Payoff::urgency() const {
 }
 
 void Payoff::stalled() {
+  ++stalls_;
   earn(std::chrono::duration_cast<Duration>(wait_ * (urgency() / trial_divisor_)));
 }
 

@@ -19,7 +19,7 @@ class Payoff {
   explicit Payoff(uint64_t seed) : random_(seed) {}
 
   /// Whether the account allows another run.
-  bool affordable() const { return !is_resting_; }
+  bool affordable() const { return !is_resting_ || stalls_ % kStallsForLoneRun == 0; }
   Trust trust() const;
   /// The scout's work that a right guess is worth while cores are idle.
   Duration price() const;
@@ -52,12 +52,15 @@ class Payoff {
   /// A scout needs many runs in a row to translate a program and learn its stalls. Single runs find
   /// little, and would never show that more would pay. So one that rests saves this much up.
   static constexpr Duration kTrialCredit = kMaxCredit / 8;
+  /// Meanwhile a lone run now and then notices a large gain sooner.
+  static constexpr uint64_t kStallsForLoneRun = 2048;
   static constexpr double kMinTrialDivisor = 32;
   static constexpr uint32_t kMinAuditPeriod = 8;
 
   Random random_;
   Duration credit_ = kTrialCredit;
   bool is_resting_ = false;
+  uint64_t stalls_ = 0;
   /// A stall earns this part of a wait. It grows with each trial that fails.
   double trial_divisor_ = kMinTrialDivisor;
   double load_ = 0;
