@@ -62,11 +62,16 @@ struct Call {
     page_out,
     hide,  ///< The range is about to lose all access. Gives how many pages must leave first.
     room,  ///< Gives how many more bytes can become resident before anything is evicted.
+    grant_mapping,  ///< Like `grant`, for a large mapping that has been made and is still unknown.
+    reserve,        ///< Reserve the untouched memory here, which is about to be moved.
   };
   /// Added to the offset of `map_file`.
   static constexpr uint64_t kSharedMapping = 1;
   /// The value of `fork` if the process has never had a page that must stay writable.
   static constexpr uint64_t kMayProtect = 1;
+
+  /// A smaller mapping is reserved before it is made.
+  static constexpr size_t kLargeMappingBytes = size_t{16} << 20U;
 
   /// Counts calls, and is written last.
   std::atomic<uint32_t> number;
@@ -141,12 +146,17 @@ struct Grant {
   /// The most anonymous memory that a process of these sizes can come to have without a hook.
   uint64_t needed_by(uint64_t writable, uint64_t anonymous) const {
     writable -= std::min<uint64_t>(agent_bytes, writable);
+    anonymous += untouched_bytes;
     return std::max(writable + std::min<uint64_t>(protected_bytes, anonymous), anonymous);
   }
 
-  /// These two are set by the node.
+  /// These three are set by the node.
   std::atomic<Holder> holder;
   std::atomic<uint64_t> bytes;
+  /// The part of `bytes` that is reserved only when it is touched.
+  std::atomic<uint64_t> untouched_bytes;
+  /// The hook that is under way may have made a mapping for which it has not asked yet.
+  std::atomic<uint32_t> asks_later;
   /// The agent's own writable memory, of which it touches little.
   std::atomic<uint64_t> agent_bytes;
   /// Counts the starts and the ends of hooks, so it is odd during one.

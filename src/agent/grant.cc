@@ -6,6 +6,8 @@
 
 #include <charconv>
 
+#include "agent/split_remap.h"
+
 namespace pagelend::agent {
 namespace {
 
@@ -59,6 +61,26 @@ void ask_for(const Session& session, size_t bytes) {
     session.call(job::Call::Kind::grant, {}, bytes);
 }
 
+bool may_ask_later(const Session& session, size_t bytes) {
+  const bool later = session.is_granted() && bytes >= job::Call::kLargeMappingBytes &&
+                     (process->promised == 0 || process->promised + bytes > own_grant().bytes) &&
+                     session.attach();
+  if (later) own_grant().asks_later = 1;
+  return later;
+}
+
+void ask_for_mapping(const Session& session, Range mapping) {
+  process->promised = count_needed();
+  if (process->promised + kWorthCountingBytes <= own_grant().bytes) return;
+  session.call(job::Call::Kind::grant_mapping, mapping);
+  if (own_grant().untouched_bytes != 0) note_split();
+}
+
+void reserve_untouched(const Session& session, Range range) {
+  if (session.is_granted() && own_grant().untouched_bytes != 0)
+    session.call(job::Call::Kind::reserve, range);
+}
+
 void count_protected(const Session& /*session*/, size_t bytes) {
   protected_bytes =
       std::min(protected_bytes + std::min(bytes, job::kEverywhere.end), job::kEverywhere.end);
@@ -85,7 +107,10 @@ void enter_grant(const Session& session) {
   follow_takeover();
 }
 
-void leave_grant() { ++own_grant().hooks; }
+void leave_grant() {
+  own_grant().asks_later.store(0, std::memory_order_release);
+  ++own_grant().hooks;
+}
 
 void follow_takeover() {
   if (process->has_small_pages || may_be_granted()) return;

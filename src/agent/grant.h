@@ -11,6 +11,11 @@ job::Grant& own_grant();
 
 /// Call it before making this many more bytes writable. Afterwards the memory may be paged.
 void ask_for(const Session& session, size_t bytes);
+/// In place of `ask_for`, call the second after a large mapping if the first gave true before it.
+bool may_ask_later(const Session& session, size_t bytes);
+void ask_for_mapping(const Session& session, Range mapping);
+/// Call it before moving the range.
+void reserve_untouched(const Session& session, Range range);
 /// Call it before taking write access from memory, whose pages stay.
 void count_protected(const Session& session, size_t bytes);
 /// Call it before mapping a file or shared memory, which the node watches from outside.

@@ -133,7 +133,12 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
   // without access or is large, unlike the one that posix_spawn maps.
   if ((flags & MAP_STACK) != 0 && (protection == PROT_NONE || bytes > kStackTopBytes))
     session.attach();
-  if ((flags & MAP_TYPE) == MAP_PRIVATE && (protection & PROT_WRITE) != 0) ask_for(session, bytes);
+  const bool adds_memory = (flags & MAP_TYPE) == MAP_PRIVATE && (protection & PROT_WRITE) != 0;
+  // No thread can touch such a mapping before this hook returns.
+  const bool asks_later = adds_memory && anonymous &&
+                          (flags & (MAP_FIXED | MAP_POPULATE | MAP_STACK)) == 0 &&
+                          may_ask_later(session, bytes);
+  if (adds_memory && !asks_later) ask_for(session, bytes);
   if (anonymous || read_only_file) flags &= ~MAP_LOCKED;
   if ((anonymous && !session.is_granted()) || read_only_file) flags &= ~MAP_POPULATE;
   if ((flags & MAP_TYPE) == MAP_PRIVATE && (flags & MAP_HUGETLB) == 0 &&
@@ -145,6 +150,7 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
       (flags & MAP_FIXED) != 0 ? session.change_layout(pages_at(address, bytes), {}, map) : map();
   if (failed(start)) return explain_refusal(start);
   forget_files(session, pages_at(start, bytes));
+  if (asks_later) ask_for_mapping(session, pages_at(start, bytes));
   if (anonymous) return page_anonymous(session, pages_at(start, bytes), protection, flags);
   if (read_only_file) {
     page_file(session, pages_at(start, bytes), fd, offset, (flags & MAP_TYPE) != MAP_PRIVATE);
@@ -172,6 +178,7 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   const Range from = pages_at(address, bytes);
   if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) target = 0;
   const size_t kept = (flags & MREMAP_DONTUNMAP) != 0 ? 0 : bytes;
+  reserve_untouched(session, from);
   if (new_bytes > kept) ask_for(session, new_bytes - kept);
   if (flags != 0 || new_bytes > bytes)
     unpage_files(session, bytes == 0 ? pages_at(address, new_bytes) : from);

@@ -123,6 +123,57 @@ SCENARIO(maps_40_mib_and_uses_one) {
   EXPECT(holds(memory, kMiB, 1));
 }
 
+// These are for a node of 512 MiB.
+constexpr size_t kSparse = 4096 * kMiB;
+constexpr size_t kStride = 8 * kMiB;
+
+char* sparsely_filled() {
+  char* memory = map(kSparse);
+  for (size_t at = 0; at < kSparse; at += kStride) fill(memory + at, kHalf, at + 1);
+  return memory;
+}
+
+void check_sparse(const char* memory, size_t bytes) {
+  for (size_t at = 0; at < bytes; at += kStride) {
+    EXPECT(holds(memory + at, kHalf, at + 1) && holds(memory + at + kHalf, kHalf, 0));
+  }
+}
+
+SCENARIO(maps_4_gib_and_uses_little) {
+  char* memory = sparsely_filled();
+  const int zeros = open("/dev/zero", O_RDONLY);
+  EXPECT(read(zeros, memory + kSparse - kHalf, kHalf) == kHalf);
+  check_sparse(memory, kSparse);
+  EXPECT(munmap(memory + 4 * kStride, kSparse - 4 * kStride) == 0);
+  in_child([&] { fill(memory, 4 * kStride, 5); });
+  memory = static_cast<char*>(mremap(memory, 4 * kStride, 8 * kStride, MREMAP_MAYMOVE));
+  check_sparse(memory, 4 * kStride);
+  EXPECT(holds(memory + 4 * kStride, 4 * kStride, 0));
+  pause_for_test();
+}
+
+// Memory without access is not writable, and must not make room for other mappings.
+SCENARIO(maps_4_gib_and_outgrows_its_node) {
+  char* memory = sparsely_filled();
+  EXPECT(mprotect(memory + kSparse / 2, kSparse / 2, PROT_NONE) == 0);
+  pause_for_test();
+  std::vector<char*> small;
+  for (uint64_t tag = 1; tag <= 80; ++tag) small.push_back(filled(8 * kMiB, tag));
+  for (uint64_t tag = 1; tag <= 80; ++tag) EXPECT(holds(small[tag - 1], 8 * kMiB, tag));
+  check_sparse(memory, kSparse / 2);
+}
+
+SCENARIO(threads_fill_700_mib) {
+  constexpr size_t kPart = 175 * kMiB;
+  char* memory = map(4 * kPart);
+  pause_for_test();
+  std::vector<std::jthread> threads;
+  for (uint64_t part = 0; part < 4; ++part)
+    threads.emplace_back(fill, memory + part * kPart, kPart, part + 1);
+  threads.clear();
+  for (uint64_t part = 0; part < 4; ++part) EXPECT(holds(memory + part * kPart, kPart, part + 1));
+}
+
 /// Eight children share 48 MiB with their parent, and all go on together after the pause.
 void pool(
     const std::function<void(char*, size_t, uint64_t child)>& work,

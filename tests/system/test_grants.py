@@ -152,6 +152,25 @@ def test_a_pool_that_writes_what_it_shares_stays_within_the_node(start_cluster, 
     assert 128 * MIB < peak <= (256 + 9) * MIB
 
 
+def test_a_large_mapping_that_is_hardly_touched_stays_with_the_kernel(start_cluster, work, sizes):
+    cluster = start_cluster(1, memory="512M", disk="none", net_delay=0)
+    report = Paused(cluster, [sizes, "maps_4_gib_and_uses_little"], work / "report").finish()
+    assert sum(report["faults"].values()) == sum(report["evictions"].values()) == 0
+
+
+@pytest.mark.parametrize("name", ["maps_4_gib_and_outgrows_its_node", "threads_fill_700_mib"])
+def test_it_is_paged_before_it_outgrows_the_node(start_cluster, work, sizes, name):
+    cluster = start_cluster(2, memory="512M", disk="none", net_delay=0)
+    job = Paused(cluster, [sizes, name], work / "report")
+    print(file=job.run.stdin, flush=True)
+    peak, deadline = 0, time.monotonic() + TIMEOUT
+    while job.run.poll() is None and time.monotonic() < deadline:
+        peak = max(peak, min(family_bytes(job.pid), family_bytes(job.pid)))
+    report = job.finish()
+    assert was_paged(report) and report["peak_excess_bytes"] == 0
+    assert 256 * MIB < peak <= (512 + 9) * MIB
+
+
 def test_short_programs_never_attach(node, work, ordinary_user):
     script = "for i in $(seq 50); do /bin/echo $i; done | tail -1; ls /proc/$$/task | wc -l"
     prefix = ["prlimit", f"--stack={8 * MIB}"]

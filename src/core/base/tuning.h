@@ -66,6 +66,9 @@ struct Tuning {
 
   /// What memory that is left with the kernel leaves free, so that reserving it evicts nothing.
   size_t unreserved = part(32, size_t{4} * kRunPages);
+  /// A mapping that it has hardly touched is reserved in blocks of this size. Each costs a fault.
+  /// One that is smaller than a huge page is not worth that, so a small job has none.
+  size_t reserved_block = memory_pages < 256 * 192 ? 0 : std::bit_floor(part(192, 0, 4096));
   /// The compressed tier, while it pays.
   size_t compressed_tier = part(4);
   /// Patches and sketches, which spare writes of pages that changed little.

@@ -157,10 +157,12 @@ void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd fi
   channel->set_handler([](const Parcel*) {});
   auto answer = [this, channel = std::move(channel), process, shift](const auto& prepared) {
     const auto found = processes_.find(process);
-    // The buffer has been paid for. Unless as much again is spare, an index's other files or other
+    const size_t pages = prepared->bytes() / kPageBytes;
+    // Unless the buffer can be paid for and as much again is spare, an index's other files or other
     // jobs may well overflow the node, and a private copy would then have to be written out.
-    const bool fits = found != processes_.end() && !found->second->is_paged() &&
-                      prepared->bytes() / kPageBytes <= parts_.quota.spare();
+    const bool fits =
+        found != processes_.end() && !found->second->is_paged() &&
+        pages + std::min(pages, found->second->untouched_pages()) <= parts_.quota.spare();
     if (fits) return channel->refuse("it fits");
     auto imported = found != processes_.end() ? parts_.imports.import(prepared, shift) : nullptr;
     if (!imported) return channel->refuse("the file cannot be shared");

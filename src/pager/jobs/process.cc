@@ -128,6 +128,7 @@ bool Process::admit_event(const KernelMessage& event) {
   using Kind = KernelMessage::Kind;
   if (event.kind == Kind::discard) grant_.discarding(event.range);
   if (event.kind != Kind::fork && grant_.is_kernels()) {
+    if (event.kind != Kind::discard) grant_.unmapped(event.range);
     grant_.forget(event.range);
     return false;
   }
@@ -143,6 +144,9 @@ void Process::events_read() {
 bool Process::admit_fault(Fault& fault) {
   loop_.polling().faulted(loop_.timers().now());
   if (fault.protection && grant_.intercept_write(fault.address)) return false;
+  if (!fault.protection && grant_.is_open() && space_.areas().find(fault.address) == nullptr &&
+      grant_.intercept_touch(fault.address))
+    return false;
   if (lines_) fault.seen = lines_->wait_began(fault.thread, fault.address);
   return true;
 }

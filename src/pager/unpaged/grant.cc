@@ -34,6 +34,7 @@ Grant::Grant(Timers& timers, BlockingCalls blocking, Memory& memory, Quota& quot
                     .anonymous_pages = [this] { return own_pages_in(size_of(pid_)); }}),
       for_children_(timers, quota, {.revoke = [this] { take_over(); }}),
       shared_blocks_(timers, quota, userfault, [this] { take_over(); }),
+      untouched_(userfault, makes_raw_calls ? 0 : quota.tuning().reserved_block),
       grew_at_(timers.now()),
       await_hooks_(timers, [this] { await_hooks(); }),
       expire_forks_(timers, [this] {
@@ -61,6 +62,7 @@ void Grant::inherit(const kept::Found<kept::Grant>& earlier) {
 size_t Grant::inherit(Grant& parent) {
   for (const Range array : parent.arrays_) add_array(array);
   shared_blocks_.inherit(parent.shared_blocks_);
+  untouched_.inherit(parent.untouched_);
   if (parent.forks_ > 0) {
     reservation_.take_from(parent.for_children_, parent.for_children_.pages() / parent.forks_--);
   } else if (parent.is_open()) {
@@ -90,7 +92,9 @@ void Grant::detach() {
 
 void Grant::publish(size_t pages) {
   if (shared_ == nullptr) return;
-  shared_->bytes = job::Grant::kUnchargedBytes + (pages + shared_blocks_.pages()) * kPageBytes;
+  shared_->bytes = job::Grant::kUnchargedBytes + (pages + shared_blocks_.pages()) * kPageBytes +
+                   untouched_.bytes();
+  shared_->untouched_bytes = untouched_.bytes();
   shared_->holder = holder_;
 }
 
@@ -107,6 +111,24 @@ bool Grant::intercept_write(uintptr_t address) {
   return is_kernels() || shared_blocks_.is_protecting() || shared_blocks_.holds(address);
 }
 
+// Other memory that is watched has been moved by a raw call, or was known to an earlier daemon.
+bool Grant::intercept_touch(uintptr_t address) {
+  const uintptr_t page = round_down(address, kOsPageBytes);
+  if (!untouched_.holds(address)) {
+    if (shared_ == nullptr || !userfault_.watches({page, page + kOsPageBytes})) return false;
+    take_over();
+    return true;
+  }
+  if (!is_kernels()) return true;
+  using enum UntouchedBlocks::Size;
+  const auto is_walk = [&] {
+    return !populated_halves(pid_, {page - kOsPageBytes, page}, 1).empty();
+  };
+  const auto size = pages() < quota_.spare() ? large : is_walk() ? doubled : small;
+  untouched_.touch(address, size, reservation_) ? publish() : take_over();
+  return true;
+}
+
 // A hook's discard ends before a takeover starts, and a raw call's may not.
 void Grant::discarding(Range range) {
   if (!is_open()) return;
@@ -121,18 +143,28 @@ void Grant::forget(Range range) {
   review(size_of(pid_));
 }
 
+void Grant::unmapped(Range range) {
+  untouched_.forget(range);
+  publish();
+}
+
 bool Grant::intercept(const Call& call) {
   constexpr std::array kNeedThePager{Kind::map_file, Kind::import, Kind::pin, Kind::page_out};
   if (!is_open()) return false;
   call_ = call;
   if (!is_kernels() || std::ranges::count(kNeedThePager, call.kind) > 0 ||
-      reservation_.is_growing() || for_children_.is_growing() || shared_blocks_.is_protecting()) {
+      reservation_.is_growing() || for_children_.is_growing() || shared_blocks_.is_protecting() ||
+      (call.kind == Kind::on_fork && untouched_.overlaps(call.range))) {
     take_over();
   } else if (call.kind == Kind::map) {
     add_array(call.range);
     cover(0);
   } else if (call.kind == Kind::grant) {
     cover(std::min(call.value, job::kEverywhere.end));
+  } else if (call.kind == Kind::grant_mapping) {
+    cover_mapping(call.range.within(job::kEverywhere));
+  } else if (call.kind == Kind::reserve) {
+    finish(untouched_.open(call.range.within(job::kEverywhere), reservation_));
   } else if (call.kind == Kind::fork) {
     prepare_fork(call.value == job::Call::kMayProtect);
   } else if (call.kind == Kind::lock) {
@@ -147,7 +179,8 @@ bool Grant::intercept(const Call& call) {
 
 size_t Grant::pages_for(const ProcessSize& size, size_t more_bytes) const {
   const size_t bytes = shared_->needed_by(size.writable, size.anonymous) + more_bytes;
-  const size_t covered = job::Grant::kUnchargedBytes + shared_blocks_.pages() * kPageBytes;
+  const size_t covered =
+      job::Grant::kUnchargedBytes + shared_blocks_.pages() * kPageBytes + untouched_.bytes();
   return round_up(bytes - std::min(bytes, covered), kPageBytes) / kPageBytes;
 }
 
@@ -169,6 +202,14 @@ void Grant::cover(size_t more_bytes) {
   const size_t wanted = needed + std::min(slack_for(needed), quota_.spare() - missing);
   if (wanted <= pages()) return finish(true);
   reservation_.grow(wanted - pages(), [this](bool fits) { finish(fits); });
+}
+
+// A process that leaves most of the spare memory to others is spared a fault for each block.
+void Grant::cover_mapping(Range mapping) {
+  if (pages() + mapping.bytes() / kPageBytes > (pages() + quota_.spare()) / 3 &&
+      untouched_.add(mapping))
+    publish();
+  cover(0);
 }
 
 // Protection costs a look at every page, and a fault for each block that is written afterwards. A
@@ -213,6 +254,7 @@ void Grant::review(const ProcessSize& size) {
   const size_t needed = pages_for(size, 0);
   count_used(std::min(own_pages_in(size), needed));
   if (needed > pages()) {
+    if (shared_->asks_later != 0) return;
     return finish(reservation_.try_grow(needed - pages()));
   }
   if (pages() > needed + 2 * slack_for(needed)) return shrink_to_need();
@@ -256,7 +298,10 @@ void Grant::await_hooks() {
   if ((must_wait && waited < kMaxHookTime) || shared_blocks_.is_protecting()) {
     return await_hooks_.start_in(kRetryDelay + std::min(waited, kMaxHookTime) / 4);
   }
-  if (shared_ == nullptr) return release_all();
+  if (shared_ == nullptr) {
+    untouched_.open_all();
+    return release_all();
+  }
   count_used(0);
   adopter_.adopt_all({arrays_, makes_raw_calls_, shared_blocks_.pages() > 0},
                      [this] { on_taken_over(); });
@@ -265,6 +310,7 @@ void Grant::await_hooks() {
 void Grant::release_all() {
   spend(pages());
   shared_blocks_.clear();
+  untouched_.forget(job::kEverywhere);
   userfault_.wake_all();
 }
 

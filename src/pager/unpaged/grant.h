@@ -6,12 +6,14 @@
 #include "pager/paging/paging.h"
 #include "pager/unpaged/adopter.h"
 #include "pager/unpaged/shared_blocks.h"
+#include "pager/unpaged/untouched_blocks.h"
 
 namespace pagelend::pager {
 
 /// Leaves a process's anonymous memory with the kernel for as long as all that it could write fits
-/// in the node. That much is reserved, and the agent asks before it maps more. When it does not
-/// fit, or the memory is wanted back, the pager takes the process over for good.
+/// in the node. That much is reserved, but for UntouchedBlocks, and the agent asks before it maps
+/// more. When it does not fit, or the memory is wanted back, the pager takes the process over for
+/// good.
 class Grant {
  public:
   Grant(Timers& timers, BlockingCalls blocking, Memory& memory, Quota& quota, JobStatus& status,
@@ -27,6 +29,8 @@ class Grant {
   bool is_open() const { return holder_ != Holder::node; }
   /// What is reserved for it, alone or with its relatives.
   size_t covered_pages() const { return pages() + shared_blocks_.pages(); }
+  /// What it has mapped, and will have to reserve when it touches it.
+  size_t untouched_pages() const { return untouched_.bytes() / kPageBytes; }
   /// Gives up the reservation for one page that is being adopted, in the order of addresses. False
   /// if the page is one that the process shares, which takes no memory of its own until room has
   /// been made.
@@ -49,8 +53,12 @@ class Grant {
   bool intercept(const Call& call);
   /// False if the pager is to serve this write to protected memory.
   bool intercept_write(uintptr_t address);
+  /// The same for a missing page of memory that the pager does not know.
+  bool intercept_touch(uintptr_t address);
   /// What was in the range has gone, or is no longer shared with children.
   void forget(Range range);
+  /// The range is no longer mapped.
+  void unmapped(Range range);
   /// The kernel has reported that it is about to empty the range.
   void discarding(Range range);
   /// Call it now and then. It follows growth that no hook has seen, and gives back what is unused.
@@ -70,6 +78,7 @@ class Grant {
   void publish(size_t pages);
   void publish() { publish(pages()); }
   void cover(size_t more_bytes);
+  void cover_mapping(Range mapping);
   void prepare_fork(bool may_protect);
   void reserve_for_child();
   void finish(bool fits, int64_t result = 0);
@@ -100,6 +109,7 @@ class Grant {
   Reservation reservation_;
   Reservation for_children_;
   SharedBlocks shared_blocks_;
+  UntouchedBlocks untouched_;
   /// Threads that are about to fork.
   size_t forks_ = 0;
   /// Its part of the job's touched pages, and when that last rose.
