@@ -51,6 +51,7 @@ def read_until_shared():
         check()
         if shared_mib() >= 80:
             return
+        heap.madvise(MADV_PAGEOUT)  # What fits is not loaded again, and so stays private.
     raise AssertionError(f"only {shared_mib()} MiB are shared")
 
 
