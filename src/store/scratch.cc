@@ -209,7 +209,7 @@ class Scratch::Store {
   void finish(Batch& batch) {
     const auto [first, end] = span_of(batch);
     batch.staged = {};
-    for (Slot slot = first; slot < end; ++slot) staging_.written(slot);
+    for (Slot slot = first; slot < end; ++slot) staging_.written(slot, slots_.references(slot) > 1);
     slots_.put_back(batch.segment);
     batches_.erase(batches_.find(batch.segment));
     --under_way_;

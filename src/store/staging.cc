@@ -9,12 +9,12 @@ Frame Staging::held(PageIndex slot) const {
   return found == held_.end() ? Frame() : found->second.frame;
 }
 
-void Staging::written(PageIndex slot) {
+void Staging::written(PageIndex slot, bool is_shared) {
   const auto found = held_.find(slot);
   if (found == held_.end()) return;
   Held page = std::move(found.value());
   held_.erase(found);
-  if (page.evicted) set_->evicted(slot, std::move(page.frame), page.age);
+  if (page.evicted || is_shared) set_->evicted(slot, std::move(page.frame), page.age);
 }
 
 void Staging::forget(PageIndex slot) {

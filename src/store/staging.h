@@ -21,7 +21,8 @@ class Staging : public PageSet {
   Frame held(PageIndex slot) const;
   bool holds(PageIndex slot) const { return held_.contains(slot); }
   /// The slot is on disk now. Does nothing unless it is held.
-  void written(PageIndex slot);
+  /// One that `is_shared` by a fork is lent even if it has been fetched, since others lack it.
+  void written(PageIndex slot, bool is_shared = false);
 
   /// As in PrivateSet.
   void on_disk(PageIndex slot) { set_->on_disk(slot, 1); }
