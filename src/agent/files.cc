@@ -3,7 +3,10 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <span>
+
 #include "agent/anchors.h"
+#include "agent/grant.h"
 #include "agent/offer.h"
 #include "agent/stand_in.h"
 
@@ -14,7 +17,19 @@ namespace {
 constexpr size_t kUnpagedBytes = size_t{1} << 20U;
 size_t unpaged_bytes = 0;
 /// Those that count no more once they are unmapped. An empty one is unused.
-Range unpaged[64];
+Range unpaged[1024];
+/// None of them beyond these has been used.
+size_t unpaged_count = 0;
+
+// Telling the node of a file takes several round trips. The node keeps a 32nd of its memory free
+// of reservations, and charges small files as it finds them resident.
+bool may_stay_unpaged(const Session& session, size_t bytes) {
+  const job::Grant& grant = own_grant();
+  const uint64_t granted = grant.bytes;
+  const uint64_t reserved = granted - std::min<uint64_t>(grant.untouched_bytes, granted);
+  const size_t most = std::max(kUnpagedBytes, session.is_granted() ? reserved / 32 : 0);
+  return bytes <= kUnpagedBytes && unpaged_bytes + bytes <= most;
+}
 
 /// A bit for each stretch of addresses where a file has ever been paged. Stretches share bits.
 constexpr size_t kStretchBytes = size_t{16} << 20U;
@@ -78,10 +93,12 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
   const Range range = mapping.within(pages_at(mapping.start, file.st_size - offset));
   // Half a page is not worth the descriptors and the anchor that paging it would take.
   if (range.bytes() == kOsPageBytes) return;
-  if (unpaged_bytes + range.bytes() <= kUnpagedBytes) {
+  if (may_stay_unpaged(session, range.bytes())) {
     unpaged_bytes += range.bytes();
     Range* unused = std::ranges::find_if(unpaged, &Range::empty);
-    if (unused != std::end(unpaged)) *unused = range;
+    if (unused == std::end(unpaged)) return;
+    *unused = range;
+    unpaged_count = std::max<size_t>(unpaged_count, unused - unpaged + 1);
     return;
   }
   // That tail is mapped by the descriptor that would give the range back, so that the kernel then
@@ -96,7 +113,7 @@ void page_file(const Session& session, Range mapping, int fd, off_t offset, bool
 }
 
 void forget_files(const Session& session, Range range) {
-  for (Range& file : unpaged) {
+  for (Range& file : std::span(unpaged, unpaged_count)) {
     if (file.empty() || file.within(range) != file) continue;
     unpaged_bytes -= file.bytes();
     file = {};

@@ -168,6 +168,7 @@ SCENARIO(threads_fill_700_mib) {
   char* memory = map(4 * kPart);
   pause_for_test();
   std::vector<std::jthread> threads;
+  threads.reserve(4);
   for (uint64_t part = 0; part < 4; ++part)
     threads.emplace_back(fill, memory + part * kPart, kPart, part + 1);
   threads.clear();

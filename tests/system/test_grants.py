@@ -192,7 +192,7 @@ def test_a_forked_page_is_written_and_lent_once(start_cluster, work, sizes, memo
     pool.go_on()
     node = cluster.status()["nodes"][0]
     report = pool.finish()
-    # A parent that is paged evicts its 48 MiB before it forks. Otherwise the children's copies leave.
+    # A paged parent evicts its 48 MiB before it forks. Otherwise the children's copies leave.
     assert report["evictions"]["dirty"] * 8192 > (47 if memory == "32M" else 56) * MIB
     assert max(node["disk"]["written_bytes"], node["lent_bytes"]) < 56 * MIB
 
