@@ -55,6 +55,13 @@ TEST_F(ScratchTest, APageIsOfferedToLendersOnlyOnceItIsOnDisk) {
   EXPECT_EQ(timers.next_deadline(), kNever);
 }
 
+TEST_F(ScratchTest, APageThatOneOfTwoRelativesHasFetchedIsStillOffered) {
+  const Slot slot = store(1);
+  scratch->retain(slot);
+  EXPECT_EQ(fetch(slot, 1), Outcome::local);
+  EXPECT_TRUE(run_until([this] { return owner.pages_offered == 1; }));
+}
+
 TEST_F(ScratchTest, ASlotLastsUntilTheLastOfManyReferences) {
   const Slot slot = store(1);
   for (int i = 0; i < 1000; ++i) scratch->retain(slot);
