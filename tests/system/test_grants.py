@@ -171,6 +171,29 @@ def test_it_is_paged_before_it_outgrows_the_node(start_cluster, work, sizes, nam
     assert 256 * MIB < peak <= (512 + 9) * MIB
 
 
+# After each number of files that it has mapped, it prints how many of them the node has leased.
+MAPS_SMALL_FILES = """
+import mmap, os
+heap, mapped, inodes = mmap.mmap(-1, 128 << 20, mmap.MAP_PRIVATE), [], set()
+for count in (20, 200):
+    while len(mapped) < count:
+        with open(f"small{len(mapped)}", "rb") as file:
+            mapped.append(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+            inodes.add(str(os.fstat(file.fileno()).st_ino))
+    leases = [line.split()[5] for line in open("/proc/locks") if "LEASE" in line]
+    print(len(inodes & {place.split(":")[-1] for place in leases}))
+"""
+
+
+def test_small_files_need_no_node_up_to_a_part_of_the_reservation(start_cluster, work):
+    cluster = start_cluster(1, memory="512M", disk="none", net_delay=0)
+    for number in range(200):
+        (work / f"small{number}").write_bytes(bytes(128 << 10))
+    done, _ = run_job(cluster, work, ["/usr/bin/python3", "-c", MAPS_SMALL_FILES])
+    few, many = map(int, done.stdout.split())
+    assert few == 0 and many > 140
+
+
 def test_short_programs_never_attach(node, work, ordinary_user):
     script = "for i in $(seq 50); do /bin/echo $i; done | tail -1; ls /proc/$$/task | wc -l"
     prefix = ["prlimit", f"--stack={8 * MIB}"]
