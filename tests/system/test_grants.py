@@ -171,17 +171,16 @@ def test_it_is_paged_before_it_outgrows_the_node(start_cluster, work, sizes, nam
     assert 256 * MIB < peak <= (512 + 9) * MIB
 
 
-# After each number of files that it has mapped, it prints how many of them the node has leased.
+# After each number of files that it has mapped, it prints how many of them the node has been told of.
+# The agent maps a page of each of those once more.
 MAPS_SMALL_FILES = """
-import mmap, os
-heap, mapped, inodes = mmap.mmap(-1, 128 << 20, mmap.MAP_PRIVATE), [], set()
+import mmap
+heap, mapped = mmap.mmap(-1, 128 << 20, mmap.MAP_PRIVATE), []
 for count in (20, 200):
     while len(mapped) < count:
         with open(f"small{len(mapped)}", "rb") as file:
             mapped.append(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
-            inodes.add(str(os.fstat(file.fileno()).st_ino))
-    leases = [line.split()[5] for line in open("/proc/locks") if "LEASE" in line]
-    print(len(inodes & {place.split(":")[-1] for place in leases}))
+    print(open("/proc/self/maps").read().count("/small") - count)
 """
 
 
