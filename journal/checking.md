@@ -220,3 +220,45 @@ were never written and from a job that gives back all that it has lent. A build 
 
 To find tests that pass without paging, ten files of system tests ran with each test's fetched pages logged, and those with none ran
 on b0467c2 too. Only two had fetched more than a page there: the overlay's, as intended, and a hung file server's, which failed.
+
+## Daemons that are replaced, pools and meddlers
+
+A take-over must rebuild whatever the job was in the middle of, so one round with one load would say little. Each `restarts-` round is
+an existing round's load with other faults. Those kill an owner's daemon about 20 times in 100 faults, so the `storm-` rounds do nothing else.
+A lost job is judged by its message: the checker counts the cases that the manual states, and fails any other.
+
+| Finding | How often | Outcome |
+|---|---|---|
+| A job was lost if its daemon was killed while one of its mappings was being replaced. The manual said that this takes milliseconds. | 6 jobs, in about one kill of ten where jobs share an index or a heap | Narrowed in 15a0559. Ten such rounds then lost none, and `storm-pool` 3 in 150 kills. |
+| **A job that had scribbled on its orders crashed the next daemon, and every user's jobs were lost.** The take-over gave up halfway through the batch, and left pages marked. | 1 of the first 3 runs of `restarts-meddlers` | Fixed: the batch is checked before any of it is used. Six runs with 900 faults then lost no job. |
+
+The first meddler never got lines, as its count showed, because a program with raw system calls gets none. It now calls the C library's
+own `syscall`, which the agent does not see. It has no mutant, so only its counts show that it reaches the three kinds of mapping.
+Nothing counts the fetches that go to a slow lender's mirror. The round `slow` shows right bytes with mirrors present and lenders slow,
+and only `replicas_test` shows that the mirror is asked. The mutants `pool` and `takeover` were caught at the first try.
+
+### An emptied file
+
+[The argument](changing-files.md#the-moment-after-o_rdonly--o_trunc) that `O_RDONLY | O_TRUNC` gives a job no wrong byte withstood these tries, of which
+`test_emptied_files.py` keeps the first three.
+
+| Try | Result |
+|---|---|
+| Growing the file by name, which needs no descriptor, while the daemon is stopped | It waits for the lease. |
+| Emptying and refilling it while the node has no daemon, for longer than the kernel holds a writer off | The keeper ends the job after 25 s, before the writer gets in. |
+| Emptying a sealed file that the job has read into its heap | **The job is ended,** where a plain run would finish. No byte is wrong, but the argument covers only mappings. |
+| The job empties its own file, and hands the mapping to `write` at once | EFAULT at the first try, in three runs. |
+
+### Tests that were changed since 073b092
+
+| Test | Change | Judgement |
+|---|---|---|
+| `bench/harness/proc.py` (a2e6a74) | Mapped files count by their proportional size. | Looser, but it is how the allowance is defined. A daemon's 7.3 MB of code then counts as 2.6 MB or less. A file that jobs of several local nodes leave to the kernel is also split among them, which real machines would not do. |
+| `test_pager_semantics.py` | Three scenarios whose file goes back to the kernel may warn of it. | **Was too loose:** the pattern also hid any number of warnings that a process had no agent. It now allows that one warning, once. |
+| `test_monitor.py` | It waits for a sample that shows a full node. | As strict about the page. The pattern is the same. |
+| `test_second_copies.py` (108ec98) | Lenders must be full before the jobs read, not after. | As strict for what it names: 80 of 96 MiB can only be hosted if second copies have given way. |
+| `test_grants.py` | On the small node 47 MiB must be evicted dirty, not 56. | Right, since a parent now evicts before it forks. The bound on what is written and lent is the same, but only the larger node still shows that children's copies are merged. |
+| `probers.cc` | Raw discards and forks come from a library without a raw `mprotect`. | As strict. With the old library the program now gets no lines, which a new scenario shows. |
+| `test_installed.py`, `test_ahead.py`, and `restart_wait` in the rounds | A job ends when the unit is stopped, not restarted. The holder is a child of the daemon. | As strict, and the status must now be 125. |
+| `trial_test`, `stub_test` | Stores are patched, and other rules keep patches. | They follow the new rules. The stub's test is stricter. |
+| `conftest.py` | Advice on standard error is off. | Needed to compare with plain runs. `test_job_list.py` and the rounds have it on. |
