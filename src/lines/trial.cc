@@ -33,6 +33,9 @@ constexpr double kLeastPaceIfFewWaits = 0.25;
 constexpr double kMemory = 4;
 /// Once loads are patched, so many faults a second are worth a look for more.
 constexpr uint64_t kStallsForMore = 1000;
+/// That is unless they are fewer than one for so many lines: each new patch starts the scouts
+/// afresh.
+constexpr uint64_t kLinesForStall = 64;
 constexpr Duration kLongestRest = 60s;
 
 bool reaches(uint64_t count, uint64_t a_second, Duration time) {
@@ -57,7 +60,8 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
     sum_.stalls += activity.stalls;
     sum_.line_waits += activity.line_waits;
     if (now - since_ >= kJudgedOver && !judge(now)) return Step::end;
-    const bool still_faults = reaches(activity.stalls, kStallsForMore, kReviewInterval);
+    const bool still_faults = reaches(activity.stalls, kStallsForMore, kReviewInterval) &&
+                              activity.stalls * kLinesForStall > activity.lines;
     return still_faults && may_survey ? Step::survey : Step::wait;
   }
   const uint64_t all = activity.remote_pages + activity.borrowable_pages;

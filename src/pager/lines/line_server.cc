@@ -73,6 +73,7 @@ size_t LineServer::want(std::span<const uint64_t> probes) {
   std::array<uint64_t, 64> absent;  // NOLINT(*-member-init): it is filled before it is read.
   size_t lacking = 0;
   listen();
+  last_scouted_ = last_use_;
   while (!probes.empty()) {
     size_t count = 0;
     for (; count < absent.size() && !probes.empty(); probes = probes.subspan(1)) {
@@ -148,7 +149,9 @@ bool LineServer::promotes_missed(uint64_t address) {
   repeats_ += verdict.is_repeat ? 1 : 0;
   const Room room = hooks_.room();
   if (room == Room::plenty) return promote(address, kRunPages);
-  return ((verdict.is_hot || room == Room::some) && promote(address, 1)) || promotes(address);
+  // A line that scouts name costs little, and the last room is then better left to the heap.
+  const bool fills = room == Room::some && last_use_ - last_scouted_ > kListenFor;
+  return ((verdict.is_hot || fills) && promote(address, 1)) || promotes(address);
 }
 
 bool LineServer::promote(uint64_t address, size_t pages) {

@@ -131,6 +131,7 @@ class LineServer final : public ahead::JobLines {
   /// How much more may be fetched by lines before a page is promoted.
   int64_t until_promotion_ = 0;
   Time last_use_;
+  Time last_scouted_;
   Timer poll_;
   Timer settle_;
 };

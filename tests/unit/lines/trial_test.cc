@@ -36,6 +36,7 @@ TEST_F(TrialTest, LooksForMoreWhileAPatchedProcessStillFaults) {
   EXPECT_EQ(go_on(1s, kFaulting, false), Step::survey);
   trial.patched(now);
   EXPECT_EQ(go_on(100ms, {.stalls = 5, .pages = 5, .lines = 500}, true), Step::wait);
+  EXPECT_EQ(go_on(100ms, {.stalls = 50, .pages = 50, .lines = 10000}, true), Step::wait);
   EXPECT_EQ(go_on(100ms, kFaulting, true), Step::survey);
 }
 
