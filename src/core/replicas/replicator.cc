@@ -13,6 +13,9 @@ constexpr Duration kTimeForRun = 2ms;
 /// A mirror serves nobody while it stores a run, which takes long where memory is slow to come by.
 /// So each run is followed by a rest of this many times what it took, up to kRestWhenStuck.
 constexpr int kRestsForRun = 6;
+/// When a mirror dies, several lenders copy anew at once, beside their owners' refills.
+constexpr int kRestsInRepair = 24;
+constexpr Duration kRepairLasts = 60s;
 constexpr Duration kRestWhenStuck = 100ms;
 constexpr size_t kMaxTurnsAtOnce = 256;
 constexpr Duration kBetweenReviews = 1s;
@@ -123,7 +126,9 @@ void Replicator::review() {
   told_.clear();
   for (size_t place = 0; place < Mirrors::kCount; ++place) {
     const Mirror& mirror = mirrors_.all.at(place);
-    if (pages_.size() == 0 || links_.health(mirror.peer) == Health::lost) end(place);
+    const bool is_lost = mirror.id != 0 && links_.health(mirror.peer) == Health::lost;
+    if (is_lost) repairs_until_ = context_.now() + kRepairLasts;
+    if (pages_.size() == 0 || is_lost) end(place);
     if (pages_.size() > 0 && mirror.id == 0 && !placement_.scarce()) start(place);
     if (mirror.id == 0) continue;
     context_.router.send(mirror.peer, PushReplicas{.mirror = mirror.id});
@@ -137,8 +142,8 @@ void Replicator::review() {
 void Replicator::receive(const Peer& from, const MirrorState& state) {
   links_.heard(from, state.room, 0);
   if (awaited_ > 0 && --awaited_ == 0) {
-    rests_until_ =
-        context_.now() + std::min(kRestsForRun * (context_.now() - sent_at_), kRestWhenStuck);
+    const int rests = context_.now() < repairs_until_ ? kRestsInRepair : kRestsForRun;
+    rests_until_ = context_.now() + std::min(rests * (context_.now() - sent_at_), kRestWhenStuck);
   }
   const auto* mirror = std::ranges::find(mirrors_.all, state.mirror, &Mirror::id);
   if (mirror == mirrors_.all.end() || mirror->peer != from) return;

@@ -67,6 +67,7 @@ class Replicator {
   Time sent_at_{};
   size_t awaited_ = 0;
   Time rests_until_{};
+  Time repairs_until_{};
   PageLists<ReleaseReplicas> releases_;
   Timer turns_;
   Timer review_;
