@@ -143,7 +143,11 @@ void ProcessLines::review() {
   set_missing(server_ || is_busy_ || activity.stalls > 0);
   if (is_missing_) review_.start_in(Trial::kReviewInterval);
   if (is_busy_) return;
-  trial_.insists = use_ == job::LineUse::always;
+  // Each page that a pool's worker fetches is mapped into all the others, and evicts one from all.
+  // Its own pace does not show that cost.
+  const Residency& residency = space_.residency();
+  const bool is_in_pool = missing_processes_ > 1 && residency.shared() > 2 * residency.size();
+  trial_.insists = use_ == job::LineUse::always || is_in_pool;
   const Trial::Step step = trial_.review(loop_.timers().now(), activity, server_.has_value());
   if (server_ && (step == Trial::Step::end || must_end())) return end();
   if (step != Trial::Step::survey) return;
