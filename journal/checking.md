@@ -237,6 +237,9 @@ own `syscall`, which the agent does not see. It has no mutant, so only its count
 Nothing counts the fetches that go to a slow lender's mirror. The round `slow` shows right bytes with mirrors present and lenders slow,
 and only `replicas_test` shows that the mirror is asked. The mutants `pool` and `takeover` were caught at the first try.
 
+Mappings that are reserved as they are touched need a node of 384 MiB, which no round had. On 256 MiB the round `untouched` failed for
+lack of evidence, since every job was paged from its start. On 512 MiB, 47 of 69 jobs were taken over only as they grew.
+
 ### An emptied file
 
 [The argument](changing-files.md#the-moment-after-o_rdonly--o_trunc) that `O_RDONLY | O_TRUNC` gives a job no wrong byte withstood these tries, of which

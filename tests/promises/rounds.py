@@ -221,6 +221,22 @@ ROUNDS = {
         spare_owners=True,
         reaches=("jobs taken over as they grew",),
     ),
+    # A smaller node would reserve no blocks.
+    "untouched": Round(
+        4,
+        job_nodes=(0, 1),
+        memory="512M",
+        style=Style(
+            threads=(4, 16),
+            heap_mib=64,
+            options=("--grow-mib=560", "--remap", "--hurry", "--thorough"),
+            always=("--spare-mib=2000",),
+            seconds=(0.2, 2),
+        ),
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+        reaches=("jobs taken over as they grew",),
+    ),
     "patches": Round(
         4,
         job_nodes=(0, 1, 2, 2),
@@ -397,12 +413,12 @@ def with_restarts(plan):
 
 RESTARTED = (
     "compressed users large pinned orphans imports truncated robust cgroup late patches one-copy "
-    "lines written-lines one-copy-lines pool pool-lines containers meddlers genomics"
+    "untouched lines written-lines one-copy-lines pool pool-lines containers meddlers genomics"
 )
 ROUNDS |= {f"restarts-{name}": with_restarts(ROUNDS[name]) for name in RESTARTED.split()}
 ROUNDS |= {
     f"storm-{name}": replace(ROUNDS[f"restarts-{name}"], kinds=("replace-at-once",), gap_s=0.4)
-    for name in ("users", "late", "written-lines", "pool", "one-copy", "meddlers")
+    for name in ("users", "untouched", "late", "written-lines", "pool", "one-copy", "meddlers")
 }
 
 

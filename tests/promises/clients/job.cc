@@ -60,6 +60,7 @@ struct Options {
   bool robust = false;
   uint32_t grow_mib = 0;
   uint32_t pool = 0;
+  uint32_t spare_mib = 0;
   std::string rewrite;
   std::string load;
   std::vector<std::string> map;
@@ -98,7 +99,8 @@ class Job {
   explicit Job(const Options& options)
       : options_(options), record_(options.record), random_(options.seed) {
     const size_t cells = size_t{options.heap_mib} * kCellsInMib;
-    regions_.push_back(map_zeros(nullptr, shift() + cells).subspan(shift()));
+    const size_t spare = size_t{options.spare_mib} * kCellsInMib;
+    regions_.push_back(map_zeros(nullptr, shift() + cells + spare).subspan(shift(), cells));
     prepare_pins();
     if (options.robust) mutexes_ = std::make_unique<HeldMutexes>(options.threads);
     for (const auto& path : options.map) regions_.push_back(map_file(path));
@@ -220,7 +222,7 @@ class Job {
 
   void fill() {
     if (options_.load.empty()) {
-      write_all();
+      if (options_.spare_mib == 0) write_all();
       return;
     }
     const int fd = open(options_.load.c_str(), O_RDONLY);
@@ -541,6 +543,7 @@ int main(int argc, char** argv) try {
   run->add_flag("--robust", options.robust, "Have threads exit while they hold robust mutexes");
   run->add_option("--grow-mib", options.grow_mib, "In some round, take this much more memory");
   run->add_option("--pool", options.pool, "First fork so many workers, which mostly read");
+  run->add_option("--spare-mib", options.spare_mib, "Map this much more, and fill nothing first");
   run->add_option("--load", options.load, "Fill the heap by reading this file");
   run->add_option("--map", options.map, "Read these files through mappings too");
   run->callback([&] { promises::Job(options).run(); });
