@@ -115,7 +115,9 @@ void Refill::keep_buffers(size_t wanted) {
   };
   awaited_pages_ = buffer_pages_ - spare_pages_ % buffer_pages_;
   for (size_t runs = awaited_pages_ / kRunPages; runs > 0; --runs) {
-    memory.charge(kRunPages, lifetime_.guard(charged, [&memory] { memory.release(kRunPages); }));
+    const auto done = lifetime_.guard(charged, [&memory] { memory.release(kRunPages); });
+    // Faults are charged ahead of others, and enough threads would keep a buffer waiting for ever.
+    faults_on_disk() > 0 ? memory.charge_ahead(kRunPages, done) : memory.charge(kRunPages, done);
   }
 }
 
