@@ -33,7 +33,7 @@ void ScratchFile::write(PageIndex first, std::vector<Frame> frames, DiskDone don
     }
     ++slot;
   }
-  disk_.submit(file_, std::move(transfer), nullptr,
+  disk_.submit(file_, std::move(transfer), writes_,
                lifetime_.guard([this, frames = std::move(frames),
                                 done = std::move(done)](std::error_code error) {
                  record_->descriptors[0] = file_->descriptor();

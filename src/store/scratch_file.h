@@ -11,6 +11,8 @@ namespace pagelend {
 class ScratchFile : public Backing {
  public:
   ScratchFile(Disk& disk, size_t page_bytes, const kept::Place& place = {});
+  /// Writes that have not begun are given up, so that their memory is free at once.
+  ~ScratchFile() override { writes_->withdrawn = true; }
 
   /// Writes consecutive slots in one request. An empty frame stands for a slot that nobody needs.
   /// The first write creates the file.
@@ -31,6 +33,7 @@ class ScratchFile : public Backing {
   std::optional<kept::Estate::Node> earlier_;
   kept::Record<kept::Scratch> record_;
   kept::NumberArray<kept::Kind::checksums> checksums_{record_.id()};
+  std::shared_ptr<Precedence> writes_ = std::make_shared<Precedence>();
   Lifetime lifetime_;
 };
 

@@ -13,7 +13,7 @@ namespace pagelend {
 /// looks at this each time it picks one, so a fault can promote a read that it finds queued.
 struct Precedence {
   bool urgent = false;
-  /// Nobody wants this read any more. Unless it has started, it may fail and cost nothing.
+  /// Nobody wants this request any more. Unless it has started, it may fail and cost nothing.
   bool withdrawn = false;
 };
 
