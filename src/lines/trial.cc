@@ -25,6 +25,9 @@ constexpr int kMaxStrikes = 4;
 constexpr uint64_t kLinesForEachPage = 2;
 constexpr double kLeastPace = 0.75;
 constexpr double kLeastPaceIfCalm = 2;
+/// A calm process that waits for more of its misses owes a higher pace to something else, such as
+/// the end of a phase in which its victims were dirty.
+constexpr double kMostWaitsIfCalm = 0.8;
 /// The pace also changes with the program's phases and the machine's load. So lines pay too if a
 /// miss makes a thread wait at most this part as often as before, unless the misses have dwindled.
 constexpr double kMostWaits = 0.6;
@@ -95,7 +98,9 @@ bool Trial::judge(Time now) {
   const auto waits = static_cast<double>(sum.stalls + sum.line_waits);
   const bool waits_less = waits * pace_ < kMostWaits * stall_pace_ * misses &&
                           misses >= kLeastPaceIfFewWaits * pace_ * reviews;
-  const bool pays = sum.lines >= kLinesForEachPage * sum.pages && (misses >= least || waits_less);
+  const bool may_gain = was_busy() || waits < kMostWaitsIfCalm * misses;
+  const bool pays =
+      sum.lines >= kLinesForEachPage * sum.pages && may_gain && (misses >= least || waits_less);
   has_paid_ |= pays;
   strikes_ = (insists ? sum.lines + sum.pages > 0 : pays) ? 0 : strikes_ + 1;
   return strikes_ < (has_paid_ || was_busy() ? kMaxStrikes : kMaxStrikes - 1);

@@ -54,6 +54,13 @@ TEST_F(TrialTest, LeavesAQuickDiskOnlyIfItsPagesKeepThePagerFull) {
             Step::survey);
 }
 
+TEST_F(TrialTest, ACalmProcessThatWaitsForEveryLineOwesThemNothing) {
+  go_on(1s, {.stalls = 60, .pages = 60, .node_threads = 4, .remote_pages = 60}, false);
+  trial.patched(now);
+  EXPECT_EQ(go_on(5s, {.lines = 150, .line_waits = 110}, true), Step::wait);
+  EXPECT_EQ(go_on(1s, {.lines = 150, .line_waits = 150}, true), Step::end);
+}
+
 TEST_F(TrialTest, KeepsPatchesThatPayAndEndsOthers) {
   go_on(1s, kBusy, false);
   trial.patched(now);
