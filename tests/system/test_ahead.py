@@ -54,6 +54,13 @@ def resident(pid, *fields):
     return sum(int(status[field][0]) * 1024 for field in fields if field in status)
 
 
+def data_of(pid):
+    """Memory that the job and its node share counts half for each."""
+    lines = [line.split() for line in read(f"/proc/{pid}/smaps_rollup").splitlines()]
+    shared = sum(int(line[1]) * 1024 for line in lines if line[0] == "Pss_Shmem:")
+    return resident(pid, "RssAnon") + shared
+
+
 class Run:
     """ahead_job under way on node 0, in a folder of its own."""
 
@@ -152,7 +159,7 @@ def test_job_node_and_scouts_stay_within_the_limit(start):
     peak = peak_of_scout = 0
     while run.process.poll() is None:
         scouts = run.scouts()
-        data = sum(resident(pid, "RssAnon", "RssShmem") for pid in [job, run.node, *scouts])
+        data = sum(map(data_of, [job, run.node, *scouts]))
         peak = max(peak, data)
         peak_of_scout = max([peak_of_scout, *(resident(pid, "VmHWM") for pid in scouts)])
         time.sleep(0.005)
