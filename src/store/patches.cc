@@ -83,6 +83,11 @@ bool Patches::has(Slot slot) const {
   return base == kZeros || scratch_.has(base);
 }
 
+void Patches::expect(Slot slot) const {
+  if (slot >= kFirstSlot && slot - kFirstSlot < entries_.size())
+    __builtin_prefetch(&entries_[slot - kFirstSlot]);
+}
+
 void Patches::finish_inheriting(const kept::Estate::Node& earlier) {
   for (auto index = static_cast<Slot>(entries_.size()); index-- > 0;) {
     if (entries_[index].references == 0) free_slots_.push_back(kFirstSlot + index);

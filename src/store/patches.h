@@ -72,6 +72,8 @@ class Patches : public PageSet {
 
   /// As in Scratch, whose own `finish_inheriting` comes after this one's.
   bool has(Slot slot) const;
+  /// Brings what `has` and `retain` read into the processor's cache. The slot may be any number.
+  void expect(Slot slot) const;
   void finish_inheriting(const kept::Estate::Node& earlier);
 
   void fetch(Slot slot, Urgency urgency, FetchDone done) override;

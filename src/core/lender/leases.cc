@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kPagesErasedAtOnce = 512;
 constexpr Duration kBetweenSlices = 200us;
+/// On top of the usual term. The new owner's first renewal takes them back.
+constexpr int kTermsToTakeOver = 3;
 /// The end of a lease that its owner gave up.
 constexpr Time kGivenUp = Time::min();
 
@@ -46,6 +48,7 @@ void Leases::renew(const Peer& owner, const RenewLease& renewal) {
   LeaseRenewed reply{.set = renewal.set};
   if (known) {
     extend(renewal.set, owner);
+    if (renewal.pages == RenewLease::kTakingOver) found.value().end += kTermsToTakeOver * term_;
     reply.pages = static_cast<uint32_t>(pages_.size(renewal.set));
     if (reply.pages > renewal.pages) {
       reply.inventory = pages_.runs(renewal.set, LeaseRenewed::kMaxRuns, found->second.runs_listed);

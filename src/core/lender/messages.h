@@ -143,6 +143,9 @@ using DroppedPages = PageList<6>;
 
 /// Extends a private set's lease. With `pages` zero, ends it.
 struct RenewLease {
+  /// As `pages`, from a daemon that is about to take the set over and cannot renew meanwhile.
+  static constexpr uint32_t kTakingOver = UINT32_MAX;
+
   static constexpr uint8_t kType = 7;
   static constexpr bool kIsReply = false;
 

@@ -51,8 +51,8 @@ void Owner::succeed(const kept::Estate& earlier, uint32_t generation) {
     const auto set = scratch ? scratch->newest<kept::Set>() : std::nullopt;
     if (!set) continue;
     for (const auto& [number, lender] : KeptCopies::lenders_of(*set)) {
-      borrowing_.context.router.send(lender,
-                                     RenewLease{{(*set)->id[0], (*set)->id[1]}, UINT32_MAX});
+      borrowing_.context.router.send(
+          lender, RenewLease{{(*set)->id[0], (*set)->id[1]}, RenewLease::kTakingOver});
     }
   }
 }

@@ -47,6 +47,9 @@ void AddressSpace::inherit_chunk(const kept::Found<kept::Chunk>& earlier, uintpt
     entries = entries.subspan(earlier->entry_bytes);
     if (page.state == Page::State::dirty) page.source = Page::Source::zeros;
     if (page.state == Page::State::loading || area->image) page.state = Page::State::absent;
+    slots_.expect(page.slot);
+  }
+  for (const Page& page : pages) {
     if ((page.source == Page::Source::file) != bool(area->file) ||
         (page.source == Page::Source::scratch && !slots_.has(page.slot))) {
       throw std::runtime_error("a page of it is missing");

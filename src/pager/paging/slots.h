@@ -52,6 +52,7 @@ class Slots {
   bool has(Slot slot) {
     return slot < kFirstImported ? patches_.has(slot) : imports_ != nullptr && imports_->has(slot);
   }
+  void expect(Slot slot) const { patches_.expect(slot); }
   void retain(Slot slot) { slot < kFirstImported ? patches_.retain(slot) : imports_->retain(slot); }
   void release(Slot slot) {
     slot < kFirstImported ? patches_.release(slot) : imports_->release(slot);

@@ -172,6 +172,24 @@ TEST_F(Repair, ALeaseLastsWhileItsOwnerIsHeardAndNoLonger) {
   EXPECT_EQ(hosted(), 100);
 }
 
+TEST_F(Repair, ALeaseLastsThroughATakeOverAndNoLonger) {
+  lend(100);
+  SetId id;
+  world.network.filter = [&](const sim::Packet& packet) {
+    if (const auto renewal = packet.as<RenewLease>()) id = renewal->set;
+    return true;
+  };
+  world.run_for(3 * kEpoch);
+  world.network.filter = nullptr;
+  for (const Peer& lender : placement.lenders)
+    host.context().router.send(lender, RenewLease{id, RenewLease::kTakingOver});
+  host.pause();
+  world.run_for(9 * kEpoch);
+  EXPECT_EQ(hosted(), 100);
+  world.run_for(2 * kEpoch);
+  EXPECT_EQ(hosted(), 0);
+}
+
 TEST_F(Repair, SupersededPagesLeaveThoughTheirReleaseIsLost) {
   lend(100);
   world.network.filter = [](const sim::Packet& packet) { return !packet.as<ReleasePages>(); };
