@@ -141,7 +141,9 @@ void Replicator::review() {
 // keeps what it has, unless that is nothing.
 void Replicator::receive(const Peer& from, const MirrorState& state) {
   links_.heard(from, state.room, 0);
-  if (awaited_ > 0 && --awaited_ == 0) {
+  const bool is_last = awaited_ == 1;
+  if (awaited_ > 0) --awaited_;
+  if (is_last) {
     const int rests = context_.now() < repairs_until_ ? kRestsInRepair : kRestsForRun;
     rests_until_ = context_.now() + std::min(rests * (context_.now() - sent_at_), kRestWhenStuck);
   }
