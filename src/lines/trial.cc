@@ -125,7 +125,12 @@ void Trial::rest(Time now) {
 
 void Trial::ended(Time now) {
   spell_ = 0;
-  if (std::exchange(has_paid_, false) || insists) rest_after_end_ = kFirstRestAfterEnd;
+  if (std::exchange(has_paid_, false) || insists) {
+    rest_after_end_ = kFirstRestAfterEnd;
+  } else if (!was_busy()) {
+    // It had little to gain, and each trial costs it its scouts for a second.
+    rest_after_end_ = std::min(8 * rest_after_end_, kLongestRest);
+  }
   next_survey_ = now + rest_after_end_;
   // A calm process has less to gain, and loses a sixth of its speed during each try.
   rest_after_end_ = std::min((was_busy() ? 2 : 6) * rest_after_end_, kLongestRest);
