@@ -76,13 +76,6 @@ __attribute__((constructor)) void register_for_barriers() {
   sys(SYS_membarrier, MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED_SYNC_CORE, 0, 0);
 }
 
-// movabs $target, %rax; jmp *%rax.
-std::array<uint8_t, 12> jump_to(void* target) {
-  std::array<uint8_t, 12> jump{0x48, 0xb8, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xe0};
-  std::memcpy(&jump[2], &target, sizeof target);
-  return jump;
-}
-
 }  // namespace
 
 bool set_patch(const Patch& patch, bool is_wanted) {

@@ -2,7 +2,6 @@
 
 // These change code while the program's threads run. One thread at a time may call them.
 
-#include "agent/lines.h"
 #include "lines/window.h"
 
 namespace pagelend::agent {
@@ -14,10 +13,5 @@ bool set_patch(const lines::Patch& patch, bool is_wanted);
 /// From now on the dynamic loader calls `hook` before and after it maps or unmaps libraries. False
 /// if that cannot be arranged. Call it until it has succeeded once.
 bool hook_loader(void (*hook)());
-
-/// Nobody can search a library for what it may have protected once it is gone.
-struct Unloading {
-  Unloading() { end_lines(); }
-};
 
 }  // namespace pagelend::agent

@@ -71,16 +71,6 @@ void* find_symbol(const link_map& object, const char* name) {
   return is_resolver ? reinterpret_cast<void* (*)()>(address)() : address;
 }
 
-/// Functions are 16 bytes apart.
-constexpr size_t kJumpBytes = 12;
-
-// movabs $replacement, %rax; jmp *%rax.
-void write_jump(void* function, void* replacement) {
-  unsigned char jump[kJumpBytes] = {0x48, 0xb8, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xe0};
-  std::memcpy(jump + 2, &replacement, sizeof replacement);
-  std::memcpy(function, jump, sizeof jump);
-}
-
 template <class Write>
 bool while_writable(Range code, Write write) {
   code.start = round_down(code.start, kOsPageBytes);
@@ -97,6 +87,13 @@ const link_map* find_agent() {
 }  // namespace
 
 bool has_gnu_libc() { return &_r_debug != nullptr; }
+
+// movabs $target, %rax; jmp *%rax.
+Jump jump_to(void* target) {
+  Jump jump{0x48, 0xb8, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xe0};
+  std::memcpy(&jump[2], &target, sizeof target);
+  return jump;
+}
 
 bool write_code(void* to, const void* code, size_t bytes) {
   const auto address = reinterpret_cast<uintptr_t>(to);
@@ -166,11 +163,13 @@ bool redirect_libc(std::span<const Redirect> redirects) {
   for (const Redirect& redirect : redirects) {
     const auto function = reinterpret_cast<uintptr_t>(find_in_libc(redirect.name));
     if (function == 0) continue;
-    code = {std::min(code.start, function), std::max(code.end, function + kJumpBytes)};
+    code = {std::min(code.start, function), std::max(code.end, function + sizeof(Jump))};
   }
   return !code.empty() && while_writable(code, [&] {
     for (const Redirect& redirect : redirects) {
-      if (void* function = find_in_libc(redirect.name)) write_jump(function, redirect.replacement);
+      if (void* function = find_in_libc(redirect.name)) {
+        std::memcpy(function, jump_to(redirect.replacement).data(), sizeof(Jump));
+      }
     }
   });
 }

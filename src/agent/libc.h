@@ -6,7 +6,9 @@
 
 #include <link.h>
 
+#include <array>
 #include <atomic>
+#include <cstdint>
 #include <span>
 
 // musl lacks it, and must be able to load the agent.
@@ -58,6 +60,10 @@ class Found {
 /// The next definition of a symbol that the agent defines, in any library, or null. It may
 /// allocate.
 void* find_after_agent(const char* name);
+
+/// Code that can take the place of a function, since functions are 16 bytes apart.
+using Jump = std::array<uint8_t, 12>;
+Jump jump_to(void* target);
 
 /// Overwrites code, while the process has one thread. False if the kernel does not allow it.
 bool write_code(void* to, const void* code, size_t bytes);

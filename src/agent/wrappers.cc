@@ -4,7 +4,6 @@
 #include <linux/sched.h>
 #include <unistd.h>
 
-#include "agent/code_patches.h"
 #include "agent/futexes.h"
 #include "agent/hooks.h"
 #include "agent/last_thread.h"
@@ -126,8 +125,9 @@ WRAPPER(sigaction, (int number, const struct sigaction* action, long before)) {
   return NEXT(sigaction, number, reinterpret_cast<long>(action), before);
 }
 
+// Nobody can search a library for what it may have protected once it is gone.
 WRAPPER(dlclose, (long library)) {
-  const Unloading unloading;
+  end_lines();
   return NEXT(dlclose, library);
 }
 

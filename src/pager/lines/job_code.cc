@@ -72,8 +72,10 @@ std::vector<uint64_t> sample_waits(pid_t process) {
   return samples;
 }
 
+// In a container it may be a copy in memory.
 bool is_agent(const KernelMapping& code) {
-  return code.name.find("/libpagelend-agent.so") != std::string::npos;
+  return code.name.find("/libpagelend-agent.so") != std::string::npos ||
+         code.name.starts_with("/memfd:pagelend-agent");
 }
 
 // Stubs call the agent, so its own loads are left alone.
