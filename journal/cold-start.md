@@ -42,6 +42,28 @@ loaded at about a quarter of the disk's speed, when last tried with slightly les
 On 64 MB nodes, 40 readers that start kraken2 together read the index 1.05 times, as before. But the most that was held of it rose from
 1.37 and 1.38 times its size to 1.79 and 1.61, for a reason that we have not found. With no idle node it fell, from 1.46 and 1.39 to 1.29 and 1.20.
 
+## A node of 2 GB
+
+kraken2 with 200,000 pairs on a table of 2.9 GB, which a sequential read brings in 14.7 s. 8-core VM, one run each unless two are given.
+
+| Threads | Warm, s | Cold, s |
+|---|---|---|
+| 1, with 40,000 pairs | 6.8 | 22.2 |
+| 8 | 13.8 | 26.3 |
+| 32 | 14.6 | 72.1, 88.1 |
+| **32, with buffers charged among the faults** | | 31.5 |
+
+With 32 threads the last seventh of the table came a page at a time. Their heaps had filled the node with dirty pages, whose writes waited
+behind the faults. Faults had since been put ahead of all other charges, so they took each page that came free, and no load got its buffer.
+The first guesses were that refused lines had become single reads, and that the node had used up its budget. A count of why a fault's read
+was not widened showed the cause.
+
+## A file without a seal
+
+kraken2, mapped, with 80,000 pairs took 33.6 and 35.1 s from cold, and 9.6 s sealed and warm. The disk is busy for 15.5 s with its two reads,
+which is already more than the 11 s that the target allows. The job then waits 240,000 times, against 35,000, for a reason that we have not
+found: it has its lines 3 s after the disk has finished.
+
 ## A stream behind another node's load
 
 Passes over a cold file showed no wait of over 47 ms for a page, with up to eight readers. The stall appeared only when another

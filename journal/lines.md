@@ -104,5 +104,15 @@ and then 1.5 µs a line, in a flat profile:
 | 25% | Misses of the processor's caches: the line's place, the page's entry and its holder |
 | 5% | Checking and decrypting |
 
-The next step is a worker for each process that owns its cache, and so takes naming, receiving and filling off the loop.
-Huge pages for the cache might save 7%.
+Three more things were tried on that loop, on a VM where equal runs took 9.3 to 13.8 s.
+
+| Change, by throw-away switches | Result |
+|---|---|
+| None | 13.4 and 12.3 s |
+| Lines written past the processor's caches, with one fence for 56 | 18.2 and 17.7 s |
+| The same, and each run's holder remembered | 21.2 and 12.3 s |
+| Huge pages for the cache, in a loop of its own | 24 ns a line against 28, after 150 ms to make them. Not built. |
+
+The slow runs there had a common cause. The table had filled the job's last room, its heap was evicted, and up to 32 loads of that were
+patched, each time starting the scouts afresh. Such runs took 14.5 to 16.6 s without any switch. Now a job with scouts leaves that room,
+and a few faults among many lines start no survey. The next step is still a worker for each process that owns its cache.

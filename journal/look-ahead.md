@@ -14,7 +14,7 @@ pair of reads, and each thread waited for those in turn. Three things kept scout
 
 | Option | Verdict |
 |---|---|
-| Scouts that see fetched lines | Built earlier. See [run-ahead.md](run-ahead.md). |
+| Scouts that see fetched lines | Built earlier, as [run-ahead.md](run-ahead.md) tells, and removed in 2180a54. |
 | A scout that shares the job's memory, and runs translated code | Not built. One wrong translation could change an answer. |
 | **The waiting thread interprets its own code** | Chosen. It has the registers, the memory and an idle core, and nobody is woken. An interpreter cannot store outside itself, whatever the code is. |
 
@@ -28,7 +28,7 @@ agent's memory calls wait for runs to end. That is sound only because a process 
 
 ## Results
 
-`bench/run large-job` on 32 quiet cores, four jobs side by side with 8 cores each, at 4679fdc with throw-away switches. One run each.
+`bench/run large-job` on 32 quiet cores, four jobs side by side with 8 cores each, with throw-away switches, just before 26f175c. One run each.
 
 | minimap2, 80,000 pairs, of which loading is 10 s | Seconds | Waits | CPU s: job, daemon, scouts, lenders |
 |---|---|---|---|
@@ -49,3 +49,27 @@ than the processor. It took 25.1 s against 28.2, for 104 s of CPU against 42. So
 One waiting line in 32 brought its page. Under even misses that only swapped one page for another, each a write of minimap2's heap to
 the disk, and under skewed ones it learnt too slowly: 17.2% of dependent reads missed, against 12.4% with pages. Now a page comes when it
 has missed four times in quick succession, which under even misses is one in 200.
+
+## What is left
+
+On a VM of 8 cores, the whole minimap2 job of 220,000 pairs took 54.6 s at 26f175c, against 5.9 in RAM.
+
+| Part | Amount |
+|---|---|
+| Loading, on one thread. It builds 1.4 GB of tables, and what does not fit must be on the disk before it is lent. | 10 s |
+| Round trips, one after another on each of 8 threads: 1.16 million, at 172 µs in the median | 25 s |
+| The program's own work on the reads | 3 s |
+| The rest, which we take for waits for a core: the job, its daemon and the lenders use 270 s of CPU | 17 s |
+
+Five round trips a pair are about the depth of its searches: a key, its value, a list of places, and the reference for each read. Fewer
+would take runs that cross into the next pair, through an alignment that the interpreter cannot follow. Its 5.1 million lines go to eight
+lenders in ones and twos, and so cost the daemon 20 µs each and the lenders 12, where kraken2's batches cost 2.
+
+bwa waits 594,000 times for 726,000 lines, in 21 s. That is 13 s of round trips on each thread, beside 4 s of work. Only a scout
+as quick as the processor, which reads the heap in place, could overlap those.
+
+## One thread
+
+On a node of 64 MB with one thread, `--lines always` takes minimap2 19.8 s and bwa 27.1, against 8 to 9 and 17 with pages and scouts. Most
+of minimap2's waits are then at loads that cannot be patched, and no scout runs. So the trial is right to end there. Resting only 1, 2
+and 4 s between trials, which the large jobs need, cost these 2% to 12%. A process with few threads now rests 8 s and then a minute.

@@ -42,9 +42,27 @@ Things that were found on the way:
 | kraken2, mapped, 20,000 pairs | | 4.8 s | 4.7 s |
 | bwa, 8,000 pairs | 7.6 s | Not done in 120 s, warm-up included | 35 s |
 
-The goal was 1.25 times one job, and these are 1.5 and 4.6 times. The single bwa job reads nearly all
-that it misses as lines and evicts almost nothing. The four fetched 700,000 whole pages and few
-lines; why their patches did not stay is not known. Lines are not shared between jobs either.
+The goal was 1.25 times one job, and these are 1.5 and 4.6 times.
 
-One wrong guess: each job preloads only what fits its own cap, so it seemed better to go on until all
-were full. That took kraken2 to 16 s and bwa to 45 s, and was dropped.
+## Why four are slower than one
+
+The four bwa jobs fetched 700,000 whole pages and few lines. Each took the pages that the others had mapped into it for its own misses,
+and with two threads each had to double its pace. Now only its own fetches count, and five stalling threads on the node make it busy.
+
+Sharing lines between jobs was not built. The four kraken2 jobs fetch 9.0 million, of which a cache of 130,000 could save almost none.
+
+| 8-core VM, one run each | bwa, 8,000 pairs | kraken2, 200,000 pairs |
+|---|---|---|
+| One job | 10.7 s, 215,000 lines | 14.0 s, 7.4 million |
+| Four, with lines, each preloading what fits its own cap | 38.9 s, 820,000 | 22.2 s, 9.2 million |
+| Each preloading four times that, by a throw-away switch | 25.7 s, 653,000 | 22.2 s, 9.0 million |
+| **Each going on while others take its pages** | 33.5 s, 648,000 | 17.5 s, 9.0 million |
+
+Going on had been tried before lines stayed, and had lost then: 16 s against 10.9 for kraken2, and 45 against 35 for bwa.
+
+What is left is mostly memory. Four heaps, caches and margins leave less of the index resident, so kraken2 needs 22% more lines, each at
+the full price on the daemon's loop. It also fills the node in about 4 s, since each page is mapped into four processes, and a fifth of
+the loop goes on the kernel's clearing of fresh pages meanwhile.
+
+bwa stands at a cliff. Its first file has 860 MB and is read some 30 times for each look-up in the rest. One job keeps all of it. Four
+cannot, as we infer from three times the lines, and from 137,000 evictions where one job has 8,000.
