@@ -78,7 +78,7 @@ quarter of the time. Polling now needs more idle time than that. Asking the same
 | A sequential pass, % of the link | 77, 68, 73 | 82, 75, 78 | 100 |
 
 On the crowded machine a fault takes about 90 µs of CPU, nearly all in the kernel: two datagrams, four threads woken, the copy and the eviction. A job's few
-threads ask different lenders, so nothing can share a message. The same reads also miss a sixth more often than in 0.1.0, for a reason that was not found.
+threads ask different lenders, so nothing can share a message. The same reads also miss a sixth more often than in 0.1.0, which [lines caused](fault-cost.md).
 At 85814f2 four pairs gave 0.80, 0.71, 0.90 and 0.87 times 0.1.0's reads there, and 32 threads on a 256 MB node made 35, 40, 61 and 62
 thousand faults a second, the last two beside 35 and 26 thousand for 0.1.0.
 One thread's fault was 166 against 167 µs when the pool had just been added, and later pairs scatter from 3% quicker to 10% slower.
