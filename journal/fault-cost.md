@@ -18,7 +18,7 @@ Alternated runs. The night is of d6da75a, and the rest of 348fcc1.
 | One thread's fault, median µs | 173, 179, 181 | 175, 182, 191 | within 3%: met twice in three |
 | Its p99 | 263, 301, 309 | 296, 335, 371 | |
 | A crowded machine, thousands of reads a second | 405, 399, 463 | 388, 374, 423 | 1.5x: missed, and still 4% to 9% slower |
-| 32 threads on 2 GB, thousands of faults a second | 17, once | 92, 90 | Twice kernel swap's 57, 61: missed, at 1.5x to 1.6x |
+| 32 threads on 2 GB, thousands of faults a second | 17, once | 92, 90, 86 | Twice kernel swap's 57, 61, 57: missed, at 1.5x to 1.6x |
 | A quarter night, jobs an hour | 327, 354, 334 | 341, 350, 360 | 1.4x: missed |
 | Its CPU beyond the programs' own, s | 410, 341, 392 | 317, 328, 289 | half: missed, at 0.8x |
 
