@@ -171,7 +171,7 @@ def test_it_is_paged_before_it_outgrows_the_node(start_cluster, work, sizes, nam
     assert 256 * MIB < peak <= (512 + 9) * MIB
 
 
-# After each number of files that it has mapped, it prints how many of them the node has been told of.
+# After mapping each number of files, it prints how many of them the node has been told of.
 # The agent maps a page of each of those once more.
 MAPS_SMALL_FILES = """
 import mmap
