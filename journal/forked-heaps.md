@@ -6,7 +6,18 @@ A pool of eight forked workers over a heap of 1.4 times its node gave each worke
 `bench/run large-job look-ups` and `forked-look-ups` do the same 30 million skewed reads (`--steps 30000000 --lenders 4`) with threads and
 with processes. The aim was at most 1.25 times the threads' time. **It is missed.**
 
-RESULTS
+On an 8-core AMD EPYC VM with Linux 7.3, at 1.4 times a node of 1 GB. The first, second and fourth rows were run in turn.
+
+| | Seconds | Fetched |
+|---|---|---|
+| Threads | 15.8, 15.5, 20.1 | 7 million lines |
+| Forked, the kernel's pages charged once: a bound, which ignores the limit | 25.0, 20.3, 16.1 | 6 million |
+| Forked, private pages (f7fa0ce) | 48.2, 47.9, 45.9 | 23 to 27 million |
+| Forked, one image | 36.0, 38.1, 38.6 | 7 million |
+| **Forked, one image, and workers keep their patches** (8e57a93) | 28.1, 28.4, 27.5 | 7.5 million |
+
+The bound is well ahead of what was built, so it is the design to try next. This benchmark flatters it, since its hot tenth is
+written last and so is resident at the fork.
 
 ## Options
 
@@ -37,6 +48,7 @@ Mapping runs of pages in one call could save at most that 15% of 4 s, and was no
 | With the image the pool was several times *slower* than without | Each process counted the pages that the others had fetched against its own lines, so none kept its patches unless all had them. Four jobs on one index had the same fault. |
 | 5.4 million lines, where threads need 3.0 (on 256 MB) | Eight line caches took a quarter of the node. They are now divided, which gave 3.2. |
 | No progress for seconds after the fork, with 250 disk reads a second | A page that was fetched while it waited for the disk counted as resident, and was never lent, though seven other processes lacked it. That took 35.8 s to 29.9. |
+| 27 to 39 s from run to run | One worker's trial would end its lines. Its pages then displaced everybody's, at a cost that its own pace does not show. Sparing the trials only while memory filled gave 50, 45 and 29 s, and was dropped. A worker that shares most of its pages now keeps its patches. |
 | `mremap` of a shared heap ended the job | The agent knew only of images of files. |
 
 Two faults were found by reading. A store that still lay in a line would have been folded into a page that had just been bound to the image.
