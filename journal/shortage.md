@@ -39,8 +39,44 @@ their mean.
 A job that waited for its turn also gave up its [leftovers](leftovers.md), which cost nobody else anything. The full-cluster gate
 caught it: `random` was 4.2% slower than without lending, and `rewrite` 11.3%. With leftovers kept they are 0.0% and 2.6%.
 
+## When jobs became quick
+
+With lines, a job of this benchmark takes 3 s and not 12. Each lends 52 MB and a lender holds 61, so two, three and five owners are really 85%, 128% and
+213% of idle memory. The figures above, 6% to 12% under b0467c2's, did not come back: the two builds in turn made 2,346 and 580 jobs an hour with two owners, and
+1,693 and 510 with three. The old loss was not traced. But a quick job loses more by each second on the disk. Timelines of each node's counters showed two faults.
+
+- **A starved job lost its lines.** Their trial took the disk's pace for their failure, and backed off for up to a minute. It now waits while a slow disk sets the pace.
+- **The oldest starved job was always admitted,** even to a third of its need. It filled the last free memory, the running jobs starved as their heaps
+  grew, it was told to wait, and it began again. It now needs half, unless it is the oldest job of all.
+
+| Jobs an hour, 15 jobs, one run each | 85% | 128% | 213% |
+|---|---|---|---|
+| Jobs of 3 s, with the first fix | 2,049 | 1,411 | 944 |
+| **With both** (69cf470), on another VM | 2,291 | 1,708 | 1,503 |
+| Both, and new jobs queue behind waiting ones | | 1,356 against 1,400 | 1,371 against 1,358 |
+| Jobs of 13 s (`--scale 5`), with the first fix | 474 | 379 | 274 |
+| **With both** | 544 | 471 | 411 |
+
+Making new jobs queue gained nothing here, and lost 3% to 4% in the simulator, so it was not kept. The aim of 90% is missed. A job is told to wait only after an epoch on the disk, and
+an admitted one needs another epoch and a read of its pages. That is 1.5 to 2 s for each turn, which would not show in a job of hours.
+
+## In the simulator
+
+`pagelend-sim queue --pages 4096`: 400 nodes work through 1,600 jobs of 10 s in RAM, at 120% of the other 400's memory. Seed 1, before the second fix, which moved
+runs of 16 nodes by under 2%.
+
+| Policy | Jobs an hour | Last finish, s | Worst slowdown | Disk faults |
+|---|---|---|---|---|
+| **Turns** | 61,400 | 94 | 9.4 | 971,000 |
+| Ages alone | 46,600 | 124 | 18.5 | 2,482,000 |
+| Exact LRU over all frames | 52,200 | 110 | 14.9 | 419,000 |
+| Exact LRU over the idle frames, with own demand winning | 51,700 | 111 | 16.3 | 1,665,000 |
+
+The aim was twice exact LRU, and the guess behind it was wrong. Exact LRU shares a shortage equally only among jobs that do not wait. A job that waits uses its
+pages less, so they grow old, and it loses more of them: exact LRU picks its own victims, and the other jobs run on. Twice its rate is more than these nodes could do with
+no disk read at all, which is about 95,000 by arithmetic.
+
 ## Not done
 
-The simulator's traffic never waits for a page, so its jobs take no turns, and the rule has not been tried at 800 nodes. A job
-that can never fit still takes all free memory while it is the oldest. With skewed reads, a waiting job loses more than it does
+A job that can never fit still takes all free memory while it is the oldest. With skewed reads, a waiting job loses more than it does
 here, since part of its pages would have served most of its faults.

@@ -36,7 +36,16 @@ Each has a scenario in `tests/jobs/writers.cc`. Those for forks, protection and 
 
 ## Result
 
-RESULT
+`bench/run large-job random-writes --seed 27` on an 8-core AMD EPYC VM, in turn with b0467c2. The aim was four times as fast.
+
+| | Seconds | The machine's CPU, s | Written |
+|---|---|---|---|
+| b0467c2 | 140.9, 137.6, 136.9 | 420 to 457 in the first two | 25 GB |
+| Written lines (9c2fb62) | 32.0, 33.9, 34.9 | 115, 119, 122 | 1 to 2 GB |
+
+About 4 s of that fill the table and add it up. In the rest the deciding thread sets the pace, at 8 µs for each of 3.6 million lines, where the link would need
+0.2. Over a third of its time goes to finding and copying patches, mostly as misses in the processor's caches: each folded line makes a new patch, so that the page's entry is right
+at every instant. A seventh goes to waking threads and lenders. The next steps would be to prefetch a probe's patch, and to keep a log of words at its end.
 
 ## What we got wrong
 
@@ -44,3 +53,5 @@ RESULT
   `std::byte` to a loop over single bytes. Twelve other places copied pages that way.
 - One run in ten got no lines at all, and took 99 s. A survey knew a load again only if all 15 bytes from its start were as before, and those
   can include a neighbour's patch. That is the only such path that I found; the run was not traced.
+- Another run had lines but hardly any scouts, and took 94 s. A store learnt which memory it writes only from loads that had missed before it
+  was patched. It now learns that later too, and the next fifteen runs were all quick. That run was not traced either.
