@@ -48,5 +48,32 @@ None found a wrong byte.
 | The next daemon found its UDP port in use. The holder had let go of the lock before the port. | It closes in the other order. |
 | The same once more, probably because a scout held the port between its spawn and its exec. | A daemon tries its port for 2 s. |
 | A job that had scribbled on its eviction orders crashed the next daemon, and so ended every user's jobs. | The whole batch is checked before any of it is applied. |
-| Lent pages lapsed during a long take-over. | Their leases are renewed before the tables are built. |
+| Lent pages lapsed during a long take-over. | Their leases are renewed first, and for longer: see below. |
 
+## Missed: a job that writes everywhere is back after 2.3 s
+
+The target is 2 s. The job has 8 GB on a node of 1 GB, and most of its pages have a patch. It took 0.6 to 1.5 s to take over, where one that only reads takes 0.2 s.
+One take-over of about 0.6 s under `perf record -F 999`:
+
+| Samples | Where |
+|---|---|
+| 193 | `Patches::has`, a cache miss for each page, since slots are in no order |
+| About 400 | Spread over recording lent copies, counting references, copying patches to new frames and applying edits of lines. No function has more than 16 in 0.2 s. |
+
+Six restarts for each row, on an 8-core virtual machine:
+
+| Design | Take-over (s) | Back after (s) | Faults from the disk in the next 6 s |
+|---|---|---|---|
+| Leases are renewed once, before the tables are built | 0.64 to 1.5 | 1.76, 2.01, then not within 6 s | 0, 3, then over 2,000 each time |
+| The same, and a chunk's patch entries are prefetched | 0.54 to 1.8 | Not within 6 s | 1,884 and more |
+| **Both, and that renewal lasts ten epochs** | 0.61 to 1.4 | 1.00 to 2.27 | 0 to 4 |
+
+A lease on these nodes is 1.25 s. In the first two rows a long take-over outlasted it, lenders began to drop the pages, and the job stayed at a sixth to a twentieth of its speed, so later restarts are left out of the third column.
+The prefetch's gain is smaller than the noise. Not tried: building the tables on several threads, or serving a process before all of its chunks are built.
+
+## Left
+
+- A holder that is killed is not replaced.
+- Neither the simulator nor a fuzzer takes a job over.
+- Only one format exists, so no test upgrades from an older one. A unit test pins its numbers and sizes.
+- Shared copies and the compressed tier start empty.
