@@ -2,7 +2,7 @@
 
 The tests were written by people who know the code. This trial used only README.md and docs/: a fresh
 clone, the first screen, ordinary mistakes, then the package on eight VMs with a rolling restart and a
-change of key under load. Its numbers are in [the figures](../docs/figures/operations.md). The site's
+change of key under load. Its numbers are in [the figures](earlier-figures/operations.md). The site's
 steps worked at the first try, and no job gave a wrong answer. The stumbles were all at the edges.
 
 | Stumble | Cause | Change |

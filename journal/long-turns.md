@@ -17,7 +17,7 @@ each fork, exit, unmap, discard and stop. At 64 GB that is half a second, and th
 | **Slices, in the process's queue of changes** (e3d20a0) | Chosen. A change could already wait there for the agent, with faults held behind it. |
 
 A slice is 2,048 pages, and slices get 200 µs of each turn. The first runs at once, so a small call
-takes no extra turn. The figures are in [scale.md](../docs/figures/scale.md#beside-a-large-job).
+takes no extra turn. The figures are in [scale.md](earlier-figures/scale.md#beside-a-large-job).
 One run at 24 GiB, on the shared machine, gave 1 to 9 ms, and 16 during first touches.
 
 What slices needed:

@@ -1,7 +1,7 @@
 # Speed on small nodes, up to b0467c2
 
 These were the published figures while jobs had one thread and nodes 64 MB. Today's are in
-[speed.md](../docs/figures/speed.md).
+[speed.md](earlier-figures/speed.md).
 
 [benchmarks.md](../docs/benchmarks.md) describes each benchmark. All machines are AMD EPYC VMs with Linux 7.3
 that ran nothing else. They differ by up to twice in what a wake-up costs, and drift with their hosts' other
@@ -76,7 +76,7 @@ faults a second on 32 cores with no network at all, since the kernel wakes its t
 
 A rewrite can beat the disk because part of the heap stays resident from one pass to the next.
 
-[sharing.md](../docs/figures/sharing.md) has the lent memory of 40 bwa jobs, and [run-ahead.md](../docs/figures/run-ahead.md) other programs.
+[sharing.md](earlier-figures/sharing.md) has the lent memory of 40 bwa jobs, and [run-ahead.md](earlier-figures/run-ahead.md) other programs.
 
 ## One fault, and one pass
 

@@ -1,5 +1,7 @@
 # Misses under the replacement policy
 
+These figures are of builds before release 0.2.0.
+
 ## On running nodes
 
 One thread on a 64 MB node with eight idle lenders, under the test conditions. Pages read ahead count

@@ -1,5 +1,7 @@
 # Figures: backing store and volumes
 
+These figures are of builds before release 0.2.0.
+
 Nodes have 64 MB, a reply takes at least 150 µs, a link carries 1,250 MB/s, and a disk takes 8 ms a
 request, four at once, up to 200 MB/s. That is 24,400 pages a second. [Speed](speed.md) has the row
 for rewriting a heap.

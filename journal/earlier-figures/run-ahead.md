@@ -1,5 +1,7 @@
 # Run-ahead, read-ahead and the compressed tier: figures
 
+These figures are of builds before release 0.2.0.
+
 One job on a cluster of nine 64 MB nodes under the default conditions, with its index sealed, on an
 otherwise idle 8-core AMD EPYC VM with Linux 7.3. Release 0.1.0 and commit b0ca39c were run alternately,
 three times each: seconds are medians, with ranges. "No scout" is one run of b0ca39c with no
@@ -19,7 +21,7 @@ fifth from hour to hour, so counts are firmer than small differences in time.
 | bwa mem, 4 threads | 0.5 | 4.6 (4.6–4.9) | 4.6 (4.5–4.7) | 6.7 | 68,000 | 110,000 | 10.9 |
 | MEGAHIT, 4 threads | 9.7 | 19.0 (18.9–19.1) | 14.8 (14.0–15.5) | 15.4 | 17,000 | 169,000 | 4.9 |
 
-Those are the jobs of [benchmarks.md](../benchmarks.md). The last three columns are b0ca39c's, from the
+Those are the jobs of [benchmarks.md](../../docs/benchmarks.md). The last three columns are b0ca39c's, from the
 jobs' reports:
 
 ```sh
@@ -38,7 +40,7 @@ pagelend run --dir /tmp/c --node 0 --report report.json -- kraken2 --db k2 --pai
 | `samtools sort` of 250,000 reads | 0.9 | 2.6 (2.6–2.7) | 2.6 (2.6–2.7) | 8.8 | 5,000 | 81,000 |
 | `xz -6` of 6 MB of words | 1.8 to 4.0 | 11.3 (10.6–11.9) | 11.0 (10.6–11.8) | 14.9 | 39,000 | 54,000 |
 
-Python and SQLite gain from [the compressed tier](../design.md#the-compressed-tier), as does minimap2
+Python and SQLite gain from [the compressed tier](../../docs/design.md#the-compressed-tier), as does minimap2
 when it has no scout. Their rows are text and small integers, which compress very well. With 12 MB of
 input, `xz -6` did not finish in 200 s in the one early build that was tried.
 

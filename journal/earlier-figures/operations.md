@@ -1,5 +1,7 @@
 # Starting and watching a cluster
 
+These figures are of builds before release 0.2.0.
+
 Measured on a 32-core AMD EPYC virtual machine with Linux 7.3, while other work kept its load
 between 15 and 50. Times are wall time.
 
@@ -17,7 +19,7 @@ between 15 and 50. Times are wall time.
 
 ## The package on eight machines
 
-Eight AMD EPYC virtual machines of 2 cores with Linux 7.3, set up as in [site.md](../site.md) with
+Eight AMD EPYC virtual machines of 2 cores with Linux 7.3, set up as in [site.md](../../docs/site.md) with
 `memory = "64M"`. They have no systemd, so the unit's command ran with `no_new_privs` and a read-only
 `/usr` and `/etc`. Their network is tunnelled on their own cores, with MTU 1500 and a round trip of
 about 2 ms, and processors can differ by a factor of 2. An ordinary user ran kraken2 on 19,689 read

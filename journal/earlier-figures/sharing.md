@@ -1,5 +1,7 @@
 # Figures: sharing an index
 
+These figures are of builds before release 0.2.0.
+
 Real node processes of 64 MB under the test conditions, on a 32-core AMD EPYC VM with Linux 7.3. One
 run each, while other work kept the machine's load average between 45 and 150, so read the counts
 and not the times. Every job's output is compared with a plain run's. Sizes are multiples of the

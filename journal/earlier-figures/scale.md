@@ -1,7 +1,9 @@
 # Figures: many nodes and large nodes
 
-All under the test conditions, but for the real machines. [coordinator.md](coordinator.md) and
-[herding.md](herding.md) have the simulator's figures for 800 and 10,000 nodes.
+These figures are of builds before release 0.2.0.
+
+All under the test conditions, but for the real machines. [coordinator.md](../../docs/figures/coordinator.md) and
+[herding.md](../../docs/figures/herding.md) have the simulator's figures for 800 and 10,000 nodes.
 
 ## Large nodes
 
@@ -36,20 +38,6 @@ discarding a page, on a node that has room for the large one twice.
 | Moves, discards or unmaps all of it | 0.5 to 2.4 ms |
 | Pages it out, stops and continues | 11.2 to 11.7 ms |
 | Exits or is killed, or its child exits | 0.4 to 3.5 ms |
-
-## A budget for 800 nodes of 64 GB
-
-Worked out from the figures above, for 400 jobs of 90 GB and nodes that give pagelend 54 GB.
-
-| What | Budget |
-|---|---|
-| Idle memory needed | 36 GB a job, 14.4 TB of the other 400 nodes' 21.6 TB. With one sealed index, about 140 GB in all. |
-| Tables | Up to 310 MB on an owner, 250 MB on a full lender |
-| Backing store | 90 GB a job, and at most twice that. Writing it takes 7.5 minutes at 200 MB/s. |
-| Network | 45 MB/s for a thread that waits for each page; up to the link with run-ahead |
-| Epochs | Under 0.2% of a core, and 33 messages a node every 2 s |
-| A lender's death | Its 36 GB belong to 24 owners or more. Each reads back at most about 1.5 GB, in 9 s. |
-| Ten deaths a minute | 360 GB a minute over 400 disks: 15 MB/s each, or 8% of their time |
 
 ## 800 nodes against 50
 
