@@ -79,7 +79,7 @@ std::shared_ptr<Image> ImageCatalog::inherit(const kept::Found<kept::Image>& ear
       std::make_shared<Image>(loop_, punchers_, files, files->keep(earlier.text(), earlier->user));
   entries_[std::string(earlier.text())].image = image;
   return image;
-}
+}  // NOLINT(*NewDeleteLeaks): the analyzer loses track of a pointer in an aggregate.
 
 void ImageCatalog::charge_overhead(size_t pages, const std::function<void()>& charged) {
   if (pages == 0) return charged();

@@ -25,7 +25,7 @@ void InheritedGates::add(Fd gate) {
                  Gate{held_userfaults_.hold(std::move(gate)),
                       std::make_unique<Watch>(loop_, fd, EPOLLIN, on_ready), std::move(record)});
   if (!remove_dead_.running()) remove_dead_.start_in(kLookInterval);
-}
+}  // NOLINT(*NewDeleteLeaks): the analyzer loses track of a pointer in an aggregate.
 
 void InheritedGates::serve(int gate) {
   uffd_msg message{};
