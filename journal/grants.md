@@ -38,12 +38,13 @@ that. The agent has since learnt to move a split mapping in pieces. Figures are 
 | Blocks of 8 MiB | Paged all the same. It touches the start of over 600 segments of 8 MiB. |
 | Blocks of 256 KiB once half of the free memory is reserved, doubled where a fault is at the end of an open block | Paged all the same: each segment starts where the last large block ended, so all looked like one walk. |
 | Doubled only if the page before the fault is there | Never paged, and still 37% slower |
-| **And small files stay with the kernel, up to a 32nd of the reservation** | 10% slower, in two runs |
+| **And small files stay with the kernel, up to a 32nd of the reservation** | 10% slower in two runs, and 4% in four later ones |
 
 We had blamed the paging, and most of the time went elsewhere. SPAdes maps 2,800 files of about 100 KB, a hundred at a time. Beyond the first MiB
 each cost a lease and three round trips, under the lock that all its threads' mappings take.
 
 Scattered first touches of 1 GiB in a mapping of 4 GiB took 0.51 s against a plain run's 0.47. Paged, they took 0.81 against 0.44.
+In a mapping of just 1 GiB, which used to be reserved at once, the faults raised the cost from 5% to 12%.
 
 ## Takeover
 
