@@ -56,13 +56,13 @@ kraken2 with 200,000 pairs on a table of 2.9 GB, which a sequential read brings 
 With 32 threads the last seventh of the table came a page at a time. Their heaps had filled the node with dirty pages, whose writes waited
 behind the faults. Faults had since been put ahead of all other charges, so they took each page that came free, and no load got its buffer.
 The first guesses were that refused lines had become single reads, and that the node had used up its budget. A count of why a fault's read
-was not widened showed the cause.
+was not widened showed the cause. A second pair of runs, in a slower hour of that VM, gave 22.9 s warm and 48.4 s cold, which misses the target.
 
 ## A file without a seal
 
 kraken2, mapped, with 80,000 pairs took 33.6 and 35.1 s from cold, and 9.6 s sealed and warm. The disk is busy for 15.5 s with its two reads,
 which is already more than the 11 s that the target allows. The job then waits 240,000 times, against 35,000, for a reason that we have not
-found: it has its lines 3 s after the disk has finished.
+found: it has its lines 3 s after the disk has finished. One run at 6c18441 took 20.8 s against 10.1, with 28,000 waits.
 
 ## A stream behind another node's load
 

@@ -61,6 +61,9 @@ On a VM of 8 cores, the whole minimap2 job of 220,000 pairs took 54.6 s at 26f17
 | The program's own work on the reads | 3 s |
 | The rest, which we take for waits for a core: the job, its daemon and the lenders use 270 s of CPU | 17 s |
 
+On the same VM half an hour later, alternated with b0467c2, 6c18441 took 66 to 72 s against 122 to 138. That is 1.8 times, where the aim was 2. The waits were
+as many and nearly as short as above, and the job, its daemon and the lenders used 350 s of CPU.
+
 Five round trips a pair are about the depth of its searches: a key, its value, a list of places, and the reference for each read. Fewer
 would take runs that cross into the next pair, through an alignment that the interpreter cannot follow. Its 5.1 million lines go to eight
 lenders in ones and twos, and so cost the daemon 20 µs each and the lenders 12, where kraken2's batches cost 2.

@@ -66,3 +66,6 @@ the loop goes on the kernel's clearing of fresh pages meanwhile.
 
 bwa stands at a cliff. Its first file has 860 MB and is read some 30 times for each look-up in the rest. One job keeps all of it. Four
 cannot, as we infer from three times the lines, and from 137,000 evictions where one job has 8,000.
+
+At 6c18441, in alternated runs, four kraken2 jobs took 1.22 times as long as one. Four bwa jobs took 103, 19 and 34 s against 7. The slow run
+fetched 949,000 whole pages and patched 395 loads, where the four can have 128 at once. So its lines ended and began again several times. Why is not known.
