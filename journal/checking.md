@@ -265,3 +265,117 @@ lack of evidence, since every job was paged from its start. On 512 MiB, 47 of 69
 | `test_installed.py`, `test_ahead.py`, and `restart_wait` in the rounds | A job ends when the unit is stopped, not restarted. The holder is a child of the daemon. | As strict, and the status must now be 125. |
 | `trial_test`, `stub_test` | Stores are patched, and other rules keep patches. | They follow the new rules. The stub's test is stricter. |
 | `conftest.py` | Advice on standard error is off. | Needed to compare with plain runs. `test_job_list.py` and the rounds have it on. |
+
+### A failed run of `loss`
+
+At 6c18441 the random reads cost +32.7% with a lender lost, and one undisturbed run took 22 s in place of 12. The check was not run again.
+To see whether the job itself has become erratic, it ran undisturbed, alternately with b0467c2, six times each on two machines.
+
+| Machine | Time that its host had taken since it started | 6c18441 | b0467c2 |
+|---|---|---|---|
+| The one on which the check failed | 136 s | 12.6 to 13.7 s | 11.8 to 13.2 s |
+| Another | 13 s | 10.5 to 11.5 s | 9.7 to 11.1 s |
+
+No run was an outlier, and the first machine's host took up to 1.1 s of its cores in a run. That suggests the machine, but does not show it: the failed
+run recorded no such time. The runs also show that this job of one thread now fetches 3 to 4% more pages, and takes 1 to 10% longer by medians.
+
+`test_ahead.py` now counts memory that a job shares with its node once (d57a079), after it had failed by 90 KB. That is right, and it leaves
+about 260 KB more room, most of which the daemon's kept tables have taken.
+
+## Earlier runs
+
+The figures for own demand, which are still in the manual, were taken at 09eac31.
+
+### Right answers
+
+`tests/promises/run faults` at 073b092: all 35 rounds with the seeds 13101 and 13102, four rounds at once on three 8-core
+machines. It found no wrong byte, lost write or hang. **It found the memory promise broken by four jobs.** Each forked, and was over
+its limit of 16 MiB for a moment, by 0.3 to 2.1 MiB, with neither a stop nor unpaged memory to explain it. Three had the seed 13102,
+and they were in the rounds `threads` and `lines`. [The cause](excess.md#forks-that-went-over) has been removed since.
+
+| | |
+|---|---|
+| Faults | 14,030 |
+| Jobs that finished | 2,665, of which 56 were genomics programs with a plain run's answer |
+| Jobs that their own node's death or disk ended or refused | 3,186, each killed with its machine or told why |
+| Reads by jobs | 147 million |
+| Loads redirected, and lines fetched | 693 and 6.2 million |
+| Dirty pages kept as patches or compressed, and never written | At least 673,000 |
+| Forks, and mapped files that their job rewrote or cut | 4,034, 582 and 86 |
+| Jobs that fitted and were taken over as they grew | 17 |
+| Robust mutexes whose holder exited | 6,568 |
+| Children of a raw `fork` that outlived their command | 54, of which their own node's death or disk ended 24 |
+| Volume reads, writes, flushes and FUA writes | 2.1 million, 1.2 million, 15,719 and 23,503 |
+| Deaths of a volume's owner | 475 |
+| Old disks that were refused | 41, with all 22 of which a witness had to know |
+| Pages that their owner rejected as old or damaged | 34,456 |
+| Saved writes lost | 0 |
+| Old versions, zeros or other wrong bytes read | 0 |
+| Readings of a node's memory from `/proc` | 23,693, of which 5,764 had a shared copy of an index. The most on top of the limit was 7.6 MB a process, of 10 allowed. |
+| **Jobs that were [over their memory limit](../docs/jobs.md#excess) for a while** | **38**, none by more than half. A node was over in 9 of 93,118 statuses. |
+| The longest wait for a page | 4.1 s, where the job's own node is paused for up to 4 s. In rounds that stop no owner it was 0.7 s. |
+
+Those waits include the queue of a disk and of busy cores. [The next section](#the-wait-for-a-page) times them on a quiet machine.
+
+| Other checks | Code | Result |
+|---|---|---|
+| `run silence` | 073b092 | Passed. |
+| `run upgrade` from b0467c2 | 073b092, and af7baff twice | Every volume opened whole, and every seal was used. |
+| `tests/mutants/run` | Shortly after 95c3a44; 451bb1a for `keeper` | All eleven were caught. Their patches apply to 073b092. |
+| 15 rounds of 60 faults with address and undefined-behaviour sanitizers, but not in the agent | bf45dfc | No report. `cgroup` failed: the sanitizer's own memory filled it, and the kernel killed jobs. |
+| `pagelend-sim check --first 7000001 --seeds 100000` | 0d3712a, a much earlier commit | No seed failed. It took 87 minutes of CPU. |
+
+### The wait for a page
+
+`tests/promises/run waits` at 073b092, on an 8-core machine, under the test conditions. A job reads 90 MB
+at random on a 64 MB node with eight lenders, and the fullest one, or all, fall silent. A quiet row is
+the worst of the lenders being killed, paused, cut off, and cut off one way. In a congested row,
+all lenders stop in turn for 20 ms before the kill. Each case ran twice, but for most of those with lines.
+
+| Network | Lenders lost | Threads | Faults from disk, a run | Longest access | Longest before the disk read | In the disk's queue: mean | maximum |
+|---|---|---|---|---|---|---|---|
+| Quiet | 1 | 1 | 6 to 11 | 21.9 ms | 10.1 ms | 0 | 0 |
+| Quiet | 1 | 8 | 26 to 61 | 38.5 ms | 10.3 ms | 7.5 ms | 23.0 ms |
+| Quiet | 1 | 8, with lines | 38 to 63 | 30.3 ms | 8.9 ms | 7.6 ms | 39.0 ms |
+| Quiet | 8 | 1 | 399 to 558 | 29.3 ms | 13.8 ms | 0.3 ms | 22.2 ms |
+| Quiet | 8 | 8, with lines | 1,463 to 1,871 | 89.8 ms | 9.7 ms | 29.2 ms | 463.9 ms |
+| Congested | 1 | 1 | 22 to 45 | 22.0 ms | 13.2 ms | 0.4 ms | 18.7 ms |
+| Congested | 1 | 8 | 176 to 181 | 34.5 ms | 14.2 ms | 3.4 ms | 27.5 ms |
+| Congested | 1 | 8, with lines | 79 to 136 | 34.3 ms | 13.7 ms | 4.1 ms | 48.1 ms |
+| Congested | 8 | 1 | 407 to 469 | 24.2 ms | 13.8 ms | 0.1 ms | 21.3 ms |
+| Congested | 8 | 8, with lines | 1,615 | 44.5 ms | 13.1 ms | 7.3 ms | 61.4 ms |
+| Target | | | | 50 ms plus disk time | p99.9 under 15 ms | | |
+
+The job times its accesses itself, from the loss on, so they include the disk's 8 ms and its queue.
+The other columns are the node's, for the whole run, and the queue's cover all urgent requests. With
+so few faults from disk, p99.9 is nearly always the maximum. Three commits earlier, at af7baff, one congested case took
+**15.8 ms, a miss**, before its disk read.
+
+### Losing one lender of eight
+
+`tests/promises/run loss` at 073b092, once on an 8-core machine, under the test conditions. The fullest lender is
+killed halfway through.
+
+| Job | Undisturbed | With the loss | Cost, by medians (target: under 10%) |
+|---|---|---|---|
+| kraken2, 20,000 read pairs | 5.19, 4.01, 3.93 s | 4.61, 4.18, 4.07 s | +4.2% |
+| 200,000 random reads of 90 MB | 12.36, 11.28, 11.44 s | 11.04, 11.50, 11.18 s | -2.3% |
+
+Three runs are few for this bound, since undisturbed runs differ by more than it allows. So the check can fail by chance.
+
+### Separate machines
+
+Five machines of 2 cores ran an earlier `pagelend node` (45002c4) with 64 MB each, at MTU 1500, for three minutes. One had
+a volume of 90 MB and one had jobs, with the clients and the checker of `tests/promises`.
+
+| Faults | Count |
+|---|---|
+| Power loss of the volume's owner | 9 |
+| Power loss of a lender | 3 |
+| Partitions, some one-way | 15 |
+| Pauses; lost, repeated and reordered packets | 4; 4 |
+| Jumps of the time of day, by 2 s to 400 days, either way | 144 |
+
+All 32 jobs finished. Their 2.0 million reads and the volume's 583,000 were right, and none of 4,927
+flushes or 7,417 FUA writes was undone. These machines' power loss keeps direct writes, so it tests
+the order of writes and the restart. The local cluster's `power-loss` is the test of the syncs.
