@@ -277,7 +277,7 @@ To see whether the job itself has become erratic, it ran undisturbed, alternatel
 | Another | 13 s | 10.5 to 11.5 s | 9.7 to 11.1 s |
 
 No run was an outlier, and the first machine's host took up to 1.1 s of its cores in a run. That suggests the machine, but does not show it: the failed
-run recorded no such time. The runs also show that this job of one thread now fetches 3 to 4% more pages, and takes 1 to 10% longer by medians.
+run recorded no such time. The runs also show that this job of one thread now fetches 3 to 4% more pages, and takes 2 to 10% longer by medians.
 
 `test_ahead.py` now counts memory that a job shares with its node once (d57a079), after it had failed by 90 KB. That is right, and it leaves
 about 260 KB more room, most of which the daemon's kept tables have taken.
