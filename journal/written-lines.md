@@ -55,3 +55,8 @@ at every instant. A seventh goes to waking threads and lenders. The next steps w
   can include a neighbour's patch. That is the only such path that I found; the run was not traced.
 - Another run had lines but hardly any scouts, and took 94 s. A store learnt which memory it writes only from loads that had missed before it
   was patched. It now learns that later too, and the next fifteen runs were all quick. That run was not traced either.
+- To let writers have lines I dropped the trial's rule that a process must write few pages, and did not time an assembler. MEGAHIT with four threads on 64 MB
+  then took 152 and 168 s, against 23 to 27 s with `--lines off`. Its sort fills lines one after another and waits for each, so it made 3.4 million misses in place of
+  170,000, and the trial took that for progress. Trying a writer only if scouts find its pages gave 31 and 33 s, and then two runs of over 100 s. Also ending patches
+  whose written lines are mostly waited for gave 40, 40, 26 and 35 s, with `random-writes` at 28, 25 and 27 s. So MEGAHIT still loses up to a half to repeated
+  trials. A longer rest after such an end is the next step.

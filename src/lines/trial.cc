@@ -16,6 +16,9 @@ constexpr uint64_t kBusyStallsASecond = 12000;
 constexpr double kBusyThreads = 5;
 /// Lines from lenders beat a quick disk only where its pages keep the pager full.
 constexpr uint64_t kPagesASecondToLeaveDisk = 40'000;
+/// A process that writes more of its pages than this is often sorting or copying, and lines would
+/// multiply its misses. It is tried only if scouts find most of its pages, as in a hash table.
+constexpr uint64_t kPagesForEachWritten = 4;
 constexpr Duration kJudgedOver = 200ms;
 /// That is time to ride out a lender's death.
 constexpr int kMaxStrikes = 4;
@@ -60,6 +63,7 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
     }
     sum_.pages += activity.pages;
     sum_.lines += activity.lines;
+    sum_.written_lines += activity.written_lines;
     sum_.stalls += activity.stalls;
     sum_.line_waits += activity.line_waits;
     if (now - since_ >= kJudgedOver && !judge(now)) return Step::end;
@@ -71,7 +75,9 @@ Trial::Step Trial::review(Time now, const Activity& activity, bool has_patches) 
   const bool counts_disk = insists || reaches(all, kPagesASecondToLeaveDisk, kReviewInterval);
   const uint64_t scattered = std::min({activity.pages, counts_disk ? all : activity.remote_pages,
                                        activity.stalls + activity.scouted_pages});
-  const bool misses_often = time_pace(scattered, activity);
+  const bool suits_lines = activity.written_pages * kPagesForEachWritten < scattered ||
+                           2 * activity.scouted_pages > activity.pages;
+  const bool misses_often = time_pace(scattered, activity) && suits_lines;
   return (insists ? scattered > 0 : misses_often) && may_survey ? Step::survey : Step::wait;
 }
 
@@ -99,8 +105,11 @@ bool Trial::judge(Time now) {
   const bool waits_less = waits * pace_ < kMostWaits * stall_pace_ * misses &&
                           misses >= kLeastPaceIfFewWaits * pace_ * reviews;
   const bool may_gain = was_busy() || waits < kMostWaitsIfCalm * misses;
-  const bool pays =
-      sum.lines >= kLinesForEachPage * sum.pages && may_gain && (misses >= least || waits_less);
+  // Such a process fills its lines one after another, and one page would have spared many waits.
+  const bool waits_to_write =
+      sum.written_lines * kPagesForEachWritten > sum.lines && 2 * sum.line_waits > sum.lines;
+  const bool pays = !waits_to_write && sum.lines >= kLinesForEachPage * sum.pages && may_gain &&
+                    (misses >= least || waits_less);
   has_paid_ |= pays;
   strikes_ = (insists ? sum.lines + sum.pages > 0 : pays) ? 0 : strikes_ + 1;
   return strikes_ < (has_paid_ || was_busy() ? kMaxStrikes : kMaxStrikes - 1);

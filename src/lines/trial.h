@@ -16,6 +16,7 @@ class Trial {
     /// Lines that were used, and would each have been a fault.
     uint64_t lines = 0;
     uint64_t line_waits = 0;
+    uint64_t written_lines = 0;
     /// How many threads of all the node's processes often stall.
     uint64_t node_threads = 0;
     /// These are of its whole job.
@@ -23,6 +24,7 @@ class Trial {
     uint64_t disk_pages = 0;
     uint64_t borrowable_pages = 0;
     uint64_t scouted_pages = 0;
+    uint64_t written_pages = 0;
   };
   enum class Step : uint8_t { wait, survey, end };
 

@@ -125,11 +125,14 @@ void ProcessLines::review() {
   activity.disk_pages = counters.disk - std::exchange(disk_before_, counters.disk);
   activity.borrowable_pages =
       counters.borrowable - std::exchange(borrowable_before_, counters.borrowable);
+  activity.written_pages =
+      counters.evicted_dirty - std::exchange(written_before_, counters.evicted_dirty);
   const uint64_t scouted = run_ahead_.counters().prefetched;
   activity.scouted_pages = scouted - std::exchange(scouted_before_, scouted);
   if (server_) {
     const LineServer::Counts counts = server_->take_counts();
     activity.lines = counts.used;
+    activity.written_lines = counts.written;
     activity.pages -= std::min(activity.pages, counts.promoted);
     status_.count([&](PagingCounters& total) {
       total.lines += counts.fetched;

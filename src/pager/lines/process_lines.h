@@ -81,6 +81,7 @@ class ProcessLines final : public Predictor, private PageObserver {
   /// The job's counters at the last review.
   uint64_t remote_before_ = 0;
   uint64_t disk_before_ = 0;
+  uint64_t written_before_ = 0;
   uint64_t borrowable_before_ = 0;
   uint64_t scouted_before_ = 0;
   uint64_t reviews_ = 0;

@@ -40,6 +40,21 @@ TEST_F(TrialTest, LooksForMoreWhileAPatchedProcessStillFaults) {
   EXPECT_EQ(go_on(100ms, kFaulting, true), Step::survey);
 }
 
+TEST_F(TrialTest, LooksAtAWriterOnlyIfScoutsFindItsPages) {
+  Trial::Activity writing{.stalls = 500, .pages = 500, .remote_pages = 500, .written_pages = 400};
+  EXPECT_EQ(go_on(1s, writing, false), Step::wait);
+  writing.scouted_pages = 400;
+  EXPECT_EQ(go_on(1s, writing, false), Step::survey);
+}
+
+TEST_F(TrialTest, EndsPatchesWhoseThreadsWaitForTheLinesThatTheyWrite) {
+  go_on(1s, kBusy, false);
+  trial.patched(now);
+  EXPECT_EQ(go_on(5s, {.lines = 5000, .line_waits = 100, .written_lines = 4000}, true), Step::wait);
+  EXPECT_EQ(go_on(5s, {.lines = 5000, .line_waits = 4000}, true), Step::wait);
+  EXPECT_EQ(go_on(2s, {.lines = 5000, .line_waits = 4000, .written_lines = 4000}, true), Step::end);
+}
+
 TEST_F(TrialTest, DoesNotJudgePatchesWhileASlowDiskHoldsTheJobBack) {
   go_on(1s, kBusy, false);
   trial.patched(now);
