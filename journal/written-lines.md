@@ -60,3 +60,16 @@ at every instant. A seventh goes to waking threads and lenders. The next steps w
   170,000, and the trial took that for progress. Trying a writer only if scouts find its pages gave 31 and 33 s, and then two runs of over 100 s. Also ending patches
   whose written lines are mostly waited for gave 40, 40, 26 and 35 s, with `random-writes` at 28, 25 and 27 s. So MEGAHIT still loses up to a half to repeated
   trials. A longer rest after such an end is the next step.
+
+## MEGAHIT before that change
+
+These runs, at 6c18441, showed the fault. The night has only one-thread MEGAHIT, and the large night's fits, so neither did.
+
+| MEGAHIT, 4 threads, one run each | Seconds | Pages and lines fetched | Waits |
+|---|---|---|---|
+| Default options | **152.3** | 3,519,000 | 2,468,000 |
+| `--lines off` | 28.1 | 172,000 | 38,000 |
+| b0467c2 | 27.5 | 168,000 | 24,000 |
+
+A second run with default options was stopped unfinished after 160 s. By mistake it began beside a swap run of kraken2, which was discarded. So were two more
+runs beside that one, in which `--lines off` took 23.3 s and b0467c2 23.8 s.

@@ -33,7 +33,9 @@ std::string remedy(const JobFacts& job) {
   const std::string seal = "'pagelend seal' would help: it uses a large file that has no seal";
   if (waits_for_disk && job.first_reads > rereads) return job.wants_seal ? seal : "";
   return fmt::format("{}More memory would help{}: it has {} of the {} that it uses{}",
-                     waits_for_disk ? "Many come from disk, so more idle nodes would help. " : "",
+                     waits_for_disk ? "Many come from disk: unless that is quicker than the "
+                                      "network, more idle nodes would help. "
+                                    : "",
                      waits_for_disk ? " too" : "", format_size(job.resident_bytes),
                      format_size(job.touched_bytes), job.wants_seal ? ". " + seal : "");
 }
