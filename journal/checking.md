@@ -379,3 +379,9 @@ a volume of 90 MB and one had jobs, with the clients and the checker of `tests/p
 All 32 jobs finished. Their 2.0 million reads and the volume's 583,000 were right, and none of 4,927
 flushes or 7,417 FUA writes was undone. These machines' power loss keeps direct writes, so it tests
 the order of writes and the restart. The local cluster's `power-loss` is the test of the syncs.
+
+## A short play that missed its feature
+
+The test suite's play of `written-lines` has ten faults. In 2 of 7 runs on a busy machine it kept every promise, but ended before any store had been patched, and
+failed for lack of evidence. We did not find out whether the rule for MEGAHIT (73c85f5) made that more likely. The test now goes on to the next seeds in that one case, up
+to four. Any broken promise in any of them fails it, as does never reaching the feature.
