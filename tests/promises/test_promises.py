@@ -1,5 +1,6 @@
 """The quick form of tests/promises/run."""
 
+import warnings
 from dataclasses import replace
 
 import pytest
@@ -37,6 +38,7 @@ def test_promises_hold_under_faults(name, tmp_path):
         verdict = check(record)
         if list(verdict.broken) != ["evidence"] or not set(verdict.broken["evidence"]) <= unreached:
             break
+        warnings.warn(f"{name}, seed {seed}: {verdict.broken['evidence']}", stacklevel=1)
     assert not verdict.broken, str(verdict)
 
 
