@@ -1,6 +1,7 @@
 // Scenarios about how much memory a job has, and who holds it.
 
 #include <atomic>
+#include <fstream>
 #include <thread>
 
 #include "kit.h"
@@ -206,6 +207,15 @@ SCENARIO(pool_writes_a_little) {
   });
 }
 
+// It leaves out code, and the pool's one shared copy, which no single worker can page out.
+size_t own_resident_bytes() {
+  size_t size = 0;
+  size_t resident = 0;
+  size_t shared = 0;
+  EXPECT(std::ifstream("/proc/self/statm") >> size >> resident >> shared);
+  return (resident - shared) * kHalf;
+}
+
 SCENARIO(pool_is_paged_out) {
   int paged_out[2];
   int go_on[2];
@@ -214,7 +224,7 @@ SCENARIO(pool_is_paged_out) {
   pool(
       [&](char* heap, size_t bytes, uint64_t /*child*/) {
         EXPECT(close(go_on[1]) == 0 && madvise(heap, bytes, MADV_PAGEOUT) == 0);
-        while (resident_bytes() > 16 * kMiB) usleep(1000);
+        while (own_resident_bytes() > 12 * kMiB) usleep(1000);
         EXPECT(write(paged_out[1], &nothing, 1) == 1 && read(go_on[0], &nothing, 1) == 0);
         EXPECT(holds(heap, bytes, 1));
       },
