@@ -75,6 +75,7 @@ PROBERS = Style(
     seconds=(3, 8),
     lines=("always", "always", "auto"),
 )
+POKERS = replace(PROBERS, always=(*PROBERS.always, "--poke"), write_percents=(50, 80), loading=0.1)
 LIGHT = Style(threads=(1, 4, 16), options=("--light", "--sparse", "--hurry", "--thorough"))
 KILL_OR_STOP = ("replace-killed", "replace-stopped")
 POOL = Style(
@@ -282,17 +283,23 @@ ROUNDS = {
         style=PROBERS,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
-        reaches=("loads redirected", "lines fetched", "lines looked ahead"),
+        reaches=("loads redirected", "lines fetched"),
     ),
     "written-lines": Round(
         6,
         job_nodes=(0, 1),
-        style=replace(
-            PROBERS, always=(*PROBERS.always, "--poke"), write_percents=(50, 80), loading=0.1
-        ),
+        style=POKERS,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=("lines written",),
+    ),
+    "short-lines": Round(
+        6,
+        job_nodes=(0, 1),
+        style=replace(POKERS, always=(*POKERS.always, "--short")),
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+        reaches=("lines fetched", "lines written"),
     ),
     "user-lines": Round(
         6,

@@ -1,6 +1,5 @@
 """The quick form of tests/promises/run."""
 
-import warnings
 from dataclasses import replace
 
 import pytest
@@ -26,19 +25,10 @@ FAULTS = {
 
 @pytest.mark.parametrize("name", FAULTS)
 def test_promises_hold_under_faults(name, tmp_path):
-    """So short a play can end before the pager has chosen what the round is about, such as to patch
-    a store. It must still keep every promise, and the next seeds must then get there."""
+    record = Record(tmp_path)
     plan = rounds.ROUNDS[name]
-    plan = replace(plan, genomics=plan.genomics[:2])
-    unreached = {f"no {what}" for what in plan.reaches}
-    for seed in range(1, 5):
-        (tmp_path / f"{name}-{seed}").mkdir()
-        record = Record(tmp_path / f"{name}-{seed}")
-        rounds.play(plan, record, seed=seed, faults=FAULTS[name])
-        verdict = check(record)
-        if list(verdict.broken) != ["evidence"] or not set(verdict.broken["evidence"]) <= unreached:
-            break
-        warnings.warn(f"{name}, seed {seed}: {verdict.broken['evidence']}", stacklevel=1)
+    rounds.play(replace(plan, genomics=plan.genomics[:2]), record, seed=1, faults=FAULTS[name])
+    verdict = check(record)
     assert not verdict.broken, str(verdict)
 
 

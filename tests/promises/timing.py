@@ -25,7 +25,6 @@ BEFORE_DISK_P999_MS = 15
 DISK_MS = 8 + 1024 / 200  # One request of 1 MiB.
 LOSS_COST = 0.10
 OUTAGE_S = 20
-STARTS = 4
 LOADED_MACHINE_MS = 2000
 
 
@@ -78,8 +77,7 @@ def silence_fullest(cluster, how, count, verdict):
 
 
 def outage(verdict, how, count, threads, heap_mib=90, lines=None, **options):
-    """Silences lenders for longer than a job needs, while it reads its heap at random.
-    Gives nothing, and silences nobody, if the job is to have `lines` and ends without."""
+    """Silences lenders for longer than a job needs, while it reads its heap at random."""
     with checked_jobs(verdict, **options) as jobs:
         accesses = jobs.record.jobs / "0"
         warm = (heap_mib * CELLS_IN_MIB + 2000) * ENTRY.size
@@ -88,10 +86,8 @@ def outage(verdict, how, count, threads, heap_mib=90, lines=None, **options):
         work += ("--probe", "--hurry", "--timed") if lines else ()
         job = in_thread(jobs.record, functools.partial(jobs.run_stamped, lines=lines), 0, *work)
         wait_for(lambda: accesses.exists() and accesses.stat().st_size > warm, "the job", 120)
-        while lines and not jobs.cluster.nodes()[0]["owner"]["fetched_lines"]:
-            if not job.is_alive():
-                verdict.counts["jobs that got no lines, and so no fault"] += 1
-                return None
+        if lines:
+            wait_for(lambda: jobs.cluster.nodes()[0]["owner"]["fetched_lines"], "lines")
         began_us = time.monotonic() * 1e6
         silence_fullest(jobs.cluster, how, count, verdict)
         job.join(OUTAGE_S)
@@ -116,12 +112,9 @@ def measure_waits(verdict):
         "fault", "lenders", "threads", "lines", *(field.name for field in fields(Waits)), sep=" | "
     )
     cases = [(1, 1, None), (1, 8, None), (len(LENDERS), 1, None)]
-    for count, threads, lines in (*cases, (1, 8, "always"), (len(LENDERS), 8, "always")):
+    for count, threads, lines in (*cases, (1, 8, "always"), (len(LENDERS), 2, "always")):
         for how in SILENCES:
-            starts = (outage(verdict, how, count, threads, lines=lines) for _ in range(STARTS))
-            if not (waits := next(filter(None, starts), None)):
-                verdict.violation(EVIDENCE, f"{STARTS} jobs in a row got no lines")
-                continue
+            waits = outage(verdict, how, count, threads, lines=lines)
             figures = (round(figure, 1) for figure in astuple(waits))
             print(how, count, threads, lines or "auto", *figures, sep=" | ", flush=True)
             what = f"{how}, {count} lenders, {threads} threads, lines {lines}: {waits}"

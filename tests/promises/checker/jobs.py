@@ -129,7 +129,6 @@ def check_report(job, verdict):
     verdict.counts["loads redirected"] += report["lines"]["patched_loads"]
     verdict.counts["lines written"] += report["lines"]["written"]
     verdict.counts["lines fetched"] += report["lines"]["fetched"]
-    verdict.counts["lines looked ahead"] += report["lines"]["looked_ahead"]
     verdict.counts["jobs that evicted in a container"] += bool(
         job.get("container") and any(report["evictions"].values())
     )

@@ -55,6 +55,7 @@ struct Options {
   bool sparse = false;
   bool probe = false;
   bool poke = false;
+  bool short_code = false;
   bool signals = false;
   bool truncate = false;
   bool robust = false;
@@ -132,6 +133,7 @@ class Job {
   // A signal handler reads the heap's last eighth, so nothing changes that.
   uint32_t changing_cells() const { return heap().size() / 8 * (options_.signals ? 7 : 8); }
   uint32_t shift() const { return options_.shifted ? 1 : 0; }
+  Length length() const { return options_.short_code ? Length::three_bytes : Length::seven_bytes; }
 
   void prepare_pins() {
     if (options_.pinned) pins_ = std::make_unique<PinnedWrites>();
@@ -179,7 +181,7 @@ class Job {
     const uint32_t word =
         draw % 4 == 0 && !options_.poke ? draw / 4 % Cell().size() : usual_word(cell);
     const uint64_t began = clock();
-    const uint64_t stamp = probe(regions_[region][cell], cell, word);
+    const uint64_t stamp = probe(regions_[region][cell], cell, word, length());
     const auto wait = static_cast<uint32_t>(clock() - began);
     return {began, stamp, cell, wait, process_, region, Act::read};
   }
@@ -208,7 +210,7 @@ class Job {
 
   Entry poke(uint32_t cell, uint64_t draw) const {
     const uint64_t stamp = stamp_for(cell, draw);
-    hot_store(&heap()[cell][usual_word(cell)], stamp ^ noise(cell, usual_word(cell)));
+    hot_store(heap()[cell][usual_word(cell)], stamp ^ noise(cell, usual_word(cell)), length());
     return {clock(), stamp, cell, 0, process_, 0, Act::write};
   }
 
@@ -537,6 +539,7 @@ int main(int argc, char** argv) try {
   run->add_flag("--sparse", options.sparse, "Write cells that are nearly all zeros");
   run->add_flag("--probe", options.probe, "Read single words through one load, also while forking");
   run->add_flag("--poke", options.poke, "With --probe, write single words through one store");
+  run->add_flag("--short", options.short_code, "Make that load and that store three bytes long");
   run->add_flag("--signals", options.signals, "Read in a signal handler too");
   run->add_flag("--truncate", options.truncate,
                 "At times cut the rewritten file under its mapping");

@@ -8,18 +8,32 @@
 
 namespace promises {
 
-// Every probe goes through this one load, as a hash table's do.
-[[gnu::noinline]] inline uint64_t hot_load(const uint64_t* word) {
-  return *static_cast<const volatile uint64_t*>(word);
+// Every probe goes through one load, as a hash table's do. A short instruction can be redirected
+// only if one of a few addresses is free, which is a matter of luck, so the usual ones are made
+// long.
+enum class Length : uint8_t { seven_bytes, three_bytes };
+
+[[gnu::noinline]] inline uint64_t hot_load(const uint64_t& word, Length length) {
+  uint64_t value = 0;
+  if (length == Length::three_bytes) {
+    asm volatile("movq (%%rdi), %%rax" : "=a"(value) : "D"(&word) : "memory");
+  } else {
+    asm volatile("%{disp32%} movq 0(%%rdi), %%rax" : "=a"(value) : "D"(&word) : "memory");
+  }
+  return value;
 }
 
-[[gnu::noinline]] inline void hot_store(uint64_t* word, uint64_t value) {
-  *static_cast<volatile uint64_t*>(word) = value;
+[[gnu::noinline]] inline void hot_store(uint64_t& word, uint64_t value, Length length) {
+  if (length == Length::three_bytes) {
+    asm volatile("movq %%rsi, (%%rdi)" : : "D"(&word), "S"(value) : "memory");
+  } else {
+    asm volatile("%{disp32%} movq %%rsi, 0(%%rdi)" : : "D"(&word), "S"(value) : "memory");
+  }
 }
 
 // Gives the stamp that one word of a plain cell names.
-inline uint64_t probe(const Cell& cell, uint32_t number, uint32_t word) {
-  const uint64_t value = hot_load(&cell[word]);
+inline uint64_t probe(const Cell& cell, uint32_t number, uint32_t word, Length length) {
+  const uint64_t value = hot_load(cell[word], length);
   return value == 0 ? kZeros : value ^ noise(number, word);
 }
 

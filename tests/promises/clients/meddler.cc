@@ -153,7 +153,8 @@ Cell* open_index(const char* path, bool into_heap) {
       uint64_t own = 0;
       for (std::mt19937_64 random(seed + thread);;) {
         uint64_t* word = index[random() % kCells].data();
-        hot_store(seed % 4 == 0 ? word : &own, hot_load(word) + 1);
+        const uint64_t value = hot_load(*word, Length::seven_bytes);
+        hot_store(seed % 4 == 0 ? *word : own, value + 1, Length::seven_bytes);
       }
     }).detach();
   }
