@@ -247,6 +247,44 @@ def test_a_writer_changes_mappings_and_no_heap(start, index, way):
     assert ask_all(readers, "zlib.crc32(data)") == {right}
 
 
+# It lets go of the index while reads of that are in the disk's queue, and loads its own file. That
+# gets the numbers by which the node knew the index.
+SUCCESSOR = """
+def load(name):
+    file = os.open(name, os.O_RDONLY)
+    if sys.argv[2] == "map":
+        return libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_SHARED, file, c_long(0))
+    at = libc.mmap(None, size + 4096, mmap.PROT_READ | mmap.PROT_WRITE, heap, -1, c_long(0)) + 16
+    assert libc.read(file, c_void_p(at), size) == size
+    return at
+
+for i in range(800):
+    libc.madvise(c_void_p(base + (24 + i % 23 << 20) + i // 23 * 3 * 8192), 8192, 3)
+libc.munmap(c_void_p(base), size + 4096)
+if sys.argv[2] == "map":
+    libc.munmap(c_void_p(load(sys.argv[1])), size)
+else:
+    threading.Event().wait(1.05)  # An import that nothing refers to lingers for a second.
+data = view(load("own"))
+"""
+
+
+@both_ways
+def test_the_next_file_does_not_get_the_image_of_one_that_has_gone(start_cluster, index, work, way):
+    cluster = start_cluster(1, memory="64M", disk="hdd")
+    own = CONTENT[::-1]
+    (work / "own").write_bytes(own)
+    cluster.call("seal", index, work / "own")
+    first = Reader(cluster, index, way, ["--memory", "20M"], cwd=work)
+    assert first.ask("zlib.crc32(data[: 4 << 20])") == str(zlib.crc32(CONTENT[: 4 * MIB]))
+    assert first.ask(f"exec({SUCCESSOR!r}, globals())") == "None"
+    second = Reader(cluster, index, way, ["--memory", "20M"])
+    assert second.ask("zlib.crc32(data[: 4 << 20])") == str(zlib.crc32(CONTENT[: 4 * MIB]))
+    assert first.ask("zlib.crc32(data)") == str(zlib.crc32(own))
+    assert second.ask("zlib.crc32(data)") == SUM
+    assert first.shared_bytes() == 0
+
+
 def test_nothing_that_a_damaged_seal_lets_by_is_shared(start_cluster, index):
     cluster = start_cluster(1, memory="48M", disk="none")
     cluster.call("seal", index)

@@ -25,7 +25,7 @@ bool is_inherited(PageRef page) {
 std::string unique_name() {
   std::array<uint64_t, 2> number{};
   must(getrandom(number.data(), sizeof number, 0), "getrandom");
-  return fmt::format("heap {:016x}{:016x}", number[0], number[1]);
+  return fmt::format("{}{:016x}{:016x}", Content::kForked, number[0], number[1]);
 }
 
 }  // namespace

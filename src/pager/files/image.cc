@@ -81,11 +81,12 @@ bool Image::Claim::pass_on(bool is_demanded) {
 }
 
 Image::Image(EventLoop& loop, Workers& punchers, std::shared_ptr<const ImageFiles> files,
-             kept::Record<kept::Image> record)
+             std::string content, uid_t user)
     : loop_(loop),
       punchers_(punchers),
       files_(std::move(files)),
-      record_(std::move(record)),
+      content_(std::move(content)),
+      record_(files_->keep(content_, user)),
       settle_(loop.timers(), [this] { settle(); }),
       end_long_waits_(loop.timers(), [this] { end_long_waits(); }) {}
 

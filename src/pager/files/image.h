@@ -75,8 +75,10 @@ class Image {
 
   /// `punchers` outlive it. `files` is dropped on the loop's thread.
   Image(EventLoop& loop, Workers& punchers, std::shared_ptr<const ImageFiles> files,
-        kept::Record<kept::Image> record = {});
+        std::string content, uid_t user);
 
+  /// The name of the Content that it holds.
+  const std::string& content() const { return content_; }
   kept::Id record() const { return record_.id(); }
   const std::shared_ptr<const ImageFiles>& files() const { return files_; }
   void add(Mapper& mapper) { mappers_.push_back(&mapper); }
@@ -120,6 +122,7 @@ class Image {
   EventLoop& loop_;
   Workers& punchers_;
   std::shared_ptr<const ImageFiles> files_;
+  std::string content_;
   kept::Record<kept::Image> record_;
   std::vector<Mapper*> mappers_;
   SparseArray<PageState> pages_;

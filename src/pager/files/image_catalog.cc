@@ -76,7 +76,7 @@ std::shared_ptr<Image> ImageCatalog::inherit(const kept::Found<kept::Image>& ear
   const std::shared_ptr<const ImageFiles> files(making->files.get(),
                                                 [making, charge](const ImageFiles* /*files*/) {});
   auto image =
-      std::make_shared<Image>(loop_, punchers_, files, files->keep(earlier.text(), earlier->user));
+      std::make_shared<Image>(loop_, punchers_, files, std::string(earlier.text()), earlier->user);
   entries_[std::string(earlier.text())].image = image;
   return image;
 }  // NOLINT(*NewDeleteLeaks): the analyzer loses track of a pointer in an aggregate.
@@ -104,7 +104,7 @@ void ImageCatalog::make_files(const std::string& content, uint64_t bytes, uid_t 
     if (!making->files) return made(content, nullptr, making->why_not);
     const std::shared_ptr<const ImageFiles> files(making->files.get(),
                                                   [making, charge](const ImageFiles* /*files*/) {});
-    made(content, std::make_shared<Image>(loop_, punchers_, files, files->keep(content, user)), {});
+    made(content, std::make_shared<Image>(loop_, punchers_, files, content, user), {});
   }));
 }
 

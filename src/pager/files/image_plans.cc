@@ -34,6 +34,7 @@ void for_each_page(AddressSpace& space, const Content& content, Range range, Vis
 
 std::vector<Area> stretches_in(AddressSpace& space, const Content& content, Range range) {
   std::vector<Area> stretches;
+  if (content.is_lost()) return stretches;
   if (content.mapped != nullptr) {
     std::ranges::copy_if(
         space.areas().within(range), std::back_inserter(stretches),

@@ -23,12 +23,12 @@ class Imports final : public Slots::OfFiles {
         : import(all.timers_, all.memory_, all.access_, all.scratch_, all.tables_, all.status_,
                  file, shift, slot, earlier),
           first(slot),
-          content(pager::content_of(file, shift)) {
+          content(file, shift) {
       content.first_slot = slot;
     }
     Import import;
     Slot first;
-    Content content;
+    FileContent content;
     size_t references = 0;
   };
 

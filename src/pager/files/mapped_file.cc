@@ -19,7 +19,7 @@ MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account&
       status_(status),
       ticket_(std::move(ticket)),
       file_(std::move(file)),
-      content_(content_of(file_, 0)),
+      content_(file_, 0),
       writer_appeared_(timers, hooks.writer_appeared),
       overdue_(timers,
                [this] {

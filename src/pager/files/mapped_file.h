@@ -64,7 +64,7 @@ class MappedFile {
   JobStatus& status_;
   DescriptorBudget::Ticket ticket_;
   std::shared_ptr<OfferedFile> file_;
-  Content content_;
+  FileContent content_;
   /// Its action may destroy this file, which a lease's own callback must not.
   Timer writer_appeared_;
   Timer overdue_;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "pager/files/forked_heap.h"
+#include "pager/files/image.h"
 #include "pager/files/mapped_file.h"
 #include "pager/paging/page_table.h"
 #include "pager/paging/slots.h"
@@ -11,6 +12,7 @@ namespace pagelend::pager {
 
 std::optional<PageIndex> Content::index_of(PageRef page) const {
   if (forked) return forked->index_of(page);
+  if (file.expired()) return std::nullopt;
   if (mapped != nullptr) {
     return page.chunk->file.get() == mapped ? std::optional(page.file_page()) : std::nullopt;
   }
@@ -29,14 +31,24 @@ const Content* content_of(PageRef page, Slots& slots) {
   return page->source == Page::Source::scratch ? slots.content_of(page->slot) : nullptr;
 }
 
-Content content_of(const std::shared_ptr<const OfferedFile>& file, size_t shift) {
-  const FileIdentity identity = FileIdentity::of(file->status);
-  return {.name = file->seal ? fmt::format("{:02x} {} {}", fmt::join(file->seal->fingerprint(), ""),
-                                           file->seal->maker(), shift)
-                             : fmt::format("{} {} {} {} {}", file->status.st_dev, identity.inode,
-                                           identity.size, identity.ctime_ns, identity.mtime_ns),
-          .pages = static_cast<PageIndex>(SealLayout{file->bytes() - shift}.pages()),
-          .file = file};
+bool may_fill_image(PageRef page, Slots& slots) {
+  const std::string& image = page.chunk->image->content();
+  const Content* own = content_of(page, slots);
+  if (own == nullptr) return image.starts_with(Content::kForked);
+  return !own->is_lost() && own->name == image && page.file_page() < own->pages &&
+         (own->mapped != nullptr || page->slot - own->first_slot == page.file_page());
+}
+
+FileContent::FileContent(const std::shared_ptr<const OfferedFile>& offered, size_t shift)
+    : own_(std::make_shared<std::shared_ptr<const OfferedFile>>(offered), offered.get()) {
+  const FileIdentity identity = FileIdentity::of(offered->status);
+  const std::optional<Seal>& seal = offered->seal;
+  name = seal
+             ? fmt::format("{:02x} {} {}", fmt::join(seal->fingerprint(), ""), seal->maker(), shift)
+             : fmt::format("{} {} {} {} {}", offered->status.st_dev, identity.inode, identity.size,
+                           identity.ctime_ns, identity.mtime_ns);
+  pages = static_cast<PageIndex>(SealLayout{offered->bytes() - shift}.pages());
+  file = own_;
 }
 
 }  // namespace pagelend::pager

@@ -197,8 +197,7 @@ void Loader::install(Load& load, Bytes bytes) {
     bytes = {};
   } else if (bytes.empty()) {
     return abandon(load, page);
-  } else if (const Content* content = image != nullptr ? content_of(page, space_.slots()) : nullptr;
-             content != nullptr && content->is_lost()) {
+  } else if (image != nullptr && !may_fill_image(page, space_.slots())) {
     unvouched(page.range());
     return abandon(load, page);
   }
