@@ -23,7 +23,7 @@ class Closer {
   static constexpr size_t kThreads = 4;
 
   std::atomic<size_t> waiting_ = 0;
-  Workers workers_{kThreads};
+  Workers workers_{kThreads, kUsersFilesThread};
 };
 
 /// The daemon's end of a user's connection, which does not block. A client can send any descriptor,

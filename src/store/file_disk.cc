@@ -236,7 +236,9 @@ FileDisk::FileDisk(EventLoop& loop, std::filesystem::path folder, const DiskMode
 }
 
 FileDisk::FileDisk(EventLoop& loop)
-    : Disk(loop.timers(), {}), loop_(loop), workers_(std::make_shared<Workers>(kMaxThreads)) {}
+    : Disk(loop.timers(), {}),
+      loop_(loop),
+      workers_(std::make_shared<Workers>(kMaxThreads, kUsersFilesThread)) {}
 
 FileDisk& FileDisk::disk_of(dev_t device) {
   if (serves(device)) return *this;

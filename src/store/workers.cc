@@ -33,7 +33,7 @@ void Workers::stop() {
 }
 
 void Workers::work() {
-  pthread_setname_np(pthread_self(), "pagelend-disk");
+  pthread_setname_np(pthread_self(), name_);
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_;

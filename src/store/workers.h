@@ -7,13 +7,16 @@
 #include <thread>
 #include <vector>
 
+#include "os/thread_names.h"
+
 namespace pagelend {
 
 /// Threads for blocking calls. One is started only when all others are busy, so a node that never
 /// uses its disk has none. They receive no signals. One thread calls all members.
 class Workers {
  public:
-  explicit Workers(size_t max_threads) : max_threads_(max_threads) {}
+  explicit Workers(size_t max_threads, const char* name = "pagelend-disk")
+      : max_threads_(max_threads), name_(name) {}
   Workers(const Workers&) = delete;
   Workers& operator=(const Workers&) = delete;
   ~Workers() { stop(); }
@@ -28,6 +31,7 @@ class Workers {
   void work();
 
   size_t max_threads_;
+  const char* name_;
   std::vector<std::thread> threads_;
   std::mutex mutex_;
   std::condition_variable wake_;

@@ -23,6 +23,8 @@ std::span<std::byte> reserve_cells(size_t bytes) {
   // data.
   madvise(block, bytes, MADV_NOHUGEPAGE);
   madvise(block, bytes, MADV_DONTDUMP);
+  // A holder that is started late must not keep a copy.
+  madvise(block, bytes, MADV_DONTFORK);
   return {static_cast<std::byte*>(block), bytes};
 }
 

@@ -62,7 +62,7 @@ class BlockingPool {
   };
   struct Lane {
     std::list<Unfinished> unfinished;
-    Workers workers{kThreadsOfUser};
+    Workers workers{kThreadsOfUser, kUsersFilesThread};
   };
 
   EventLoop& loop_;
