@@ -68,10 +68,7 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
   if (agent != nullptr) changed.join(agent, value_of(find_entry(changed.entries(), kPreload)));
   if (is_named) changed.mark_as_named();
   const long result = execute(folder, path, arguments, changed.entries(), flags);
-  if (!on_stack) {
-    const Unmapping unmapping;
-    sys(SYS_munmap, memory, bytes);
-  }
+  if (!on_stack) sys(SYS_munmap, memory, bytes);
   return result;
 }
 

@@ -70,7 +70,7 @@ bool apply_edits(StubFrame& frame, std::byte* to, Range from, size_t way, uint64
 
 // The node withdraws lines before it sets `is_current` again, so the tag is checked after that. A
 // signal handler may have forked meanwhile, so the mapping is checked last.
-bool copy_from_cache(StubFrame* frame, std::byte* to, Range from) {
+bool copy_from_cache(StubFrame& frame, std::byte* to, Range from) {
   const lines::Window& window = line_reader.window();
   const LineCache& cache = window.cache;
   const uint64_t line = from.start >> kLineBits;
@@ -79,11 +79,9 @@ bool copy_from_cache(StubFrame* frame, std::byte* to, Range from) {
     const uint64_t tag = cache.tags[way];
     if (tag >> LineCache::kTurnBits != line || tag == 0) continue;
     copy_words(to, &cache.bytes[way][from.start % kLineBytes], from.bytes());
-    if (frame != nullptr) {
-      frame->edit = nullptr;
-      if (cache.takes_edits != 0 && !apply_edits(*frame, to, from, way, tag)) return false;
-      if (way == set) count_use(set, tag);
-    }
+    frame.edit = nullptr;
+    if (cache.takes_edits != 0 && !apply_edits(frame, to, from, way, tag)) return false;
+    if (way == set) count_use(set, tag);
     std::atomic_thread_fence(std::memory_order_acquire);
     for (int spins = 0; window.is_current == 0; ++spins) {
       if (spins == kSpinsForCurrent) return false;
@@ -109,22 +107,6 @@ Seat* find_seat() {
   return nullptr;
 }
 
-// `xsave` leaves out the states that are not switched on. These are SSE's, AVX's and AVX-512's.
-void look_ahead_from(Seat& seat, size_t place, const lines::Registers& registers) {
-  constexpr uint32_t kVectorStates = 0xe6;
-  const SignalsBlocked signals;
-  Workplaces& all = line_reader.workplaces();
-  for (size_t i = place; i < place + kMaxSeatProbes; ++i) {
-    Workplace& workplace = all[i % all.size()];
-    if (workplace.is_taken.exchange(true)) continue;
-    asm volatile("xsave %0" : "+m"(workplace.vectors) : "a"(kVectorStates), "d"(0) : "memory");
-    look_ahead(workplace, seat, registers);
-    asm volatile("xrstor %0" : : "m"(workplace.vectors), "a"(kVectorStates), "d"(0) : "memory");
-    workplace.is_taken = false;
-    return;
-  }
-}
-
 // The node looks at the seats once more after it has stopped listening.
 void wait_for_line(const lines::Registers& registers, uintptr_t address) {
   const auto is_heard = [] {
@@ -137,10 +119,8 @@ void wait_for_line(const lines::Registers& registers, uintptr_t address) {
   copy_words(&seat->registers, &registers, sizeof registers);
   seat->wait = Seat::Wait::awake;
   Seats& seats = line_reader.seats();
-  const auto place = static_cast<size_t>(seat - seats.seats.data());
-  seats.rung.set(place);
+  seats.rung.set(seat - seats.seats.data());
   if (!is_heard()) return;
-  look_ahead_from(*seat, place, registers);
   auto awake = Seat::Wait::awake;
   seat->wait.compare_exchange_strong(awake, Seat::Wait::asleep);
   while (seat->wait == Seat::Wait::asleep) {
@@ -153,9 +133,9 @@ bool load(StubFrame& frame, std::byte* to, Range whole) {
   if (line_reader.unreadable.overlaps(whole)) return false;
   for (Range part{whole.start, whole.start}; part.end < whole.end; to += part.bytes()) {
     part = whole.within({part.end, round_down(part.end, kLineBytes) + kLineBytes});
-    if (copy_from_cache(&frame, to, part)) continue;
+    if (copy_from_cache(frame, to, part)) continue;
     wait_for_line(frame.registers, part.start);
-    if (!copy_from_cache(&frame, to, part)) return false;
+    if (!copy_from_cache(frame, to, part)) return false;
   }
   return !whole.empty();
 }
@@ -209,8 +189,6 @@ bool Barred::overlaps(Range range) const {
   }
   return false;
 }
-
-bool peek_at_line(std::byte* to, Range from) { return copy_from_cache(nullptr, to, from); }
 
 [[gnu::flatten]] bool use_lines(StubFrame& frame, uintptr_t address, size_t bytes,
                                 lines::Access access) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "agent/look_ahead.h"
 #include "agent/system.h"
 #include "lines/window.h"
 
@@ -25,9 +24,6 @@ struct Barred {
 struct LineReader {
   /// It is 1 while the window is mapped.
   std::atomic<uint32_t>& is_mapped() const { return at<Own>(0).is_mapped; }
-  /// How many threads are looking ahead.
-  std::atomic<uint32_t>& lookers() const { return at<Own>(0).lookers; }
-  Workplaces& workplaces() const { return at<Own>(0).workplaces; }
   lines::Seats& seats() const { return at<lines::Seats>(Layout::kSeats); }
   const lines::Window& window() const { return at<lines::Window>(Layout::kWindow); }
 
@@ -44,8 +40,6 @@ struct LineReader {
 
   struct Own {
     std::atomic<uint32_t> is_mapped;
-    alignas(64) std::atomic<uint32_t> lookers;
-    Workplaces workplaces;
   };
   static_assert(sizeof(Own) <= Layout::kOwnBytes);
 
@@ -60,9 +54,5 @@ extern constinit LineReader line_reader;  // NOLINT(*-dynamic-static-initializer
 /// take the ordinary fault. At the end of a store it takes them, or gives false if the store must
 /// start again. It changes no vector register, and may be interrupted anywhere.
 bool use_lines(lines::StubFrame& frame, uintptr_t address, size_t bytes, lines::Access access);
-
-/// Copies whole words from a line, if it is in the cache. That does not count as a use of it, and
-/// leaves out its edits.
-bool peek_at_line(std::byte* to, Range from);
 
 }  // namespace pagelend::agent

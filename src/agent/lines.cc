@@ -6,7 +6,6 @@
 #include "agent/code_patches.h"
 #include "agent/libc.h"
 #include "agent/line_reader.h"
-#include "agent/unmapping.h"
 
 namespace pagelend::agent {
 namespace {
@@ -37,8 +36,6 @@ void pause_lines() {
     line_reader.seats().wants_end = 1;
     sys(SYS_nanosleep, &kPause, nullptr);
   }
-  // A thread may still be looking ahead, and the loader may be about to unmap a library.
-  const Unmapping unmapping;
 }
 
 bool reserve() {
@@ -107,7 +104,8 @@ bool serve_lines(const Link& link, const Link::Received& request) {
   bool done = false;
   switch (request.message.kind) {
     case Kind::map_seats:
-      done = request.fd >= 0 && !has_ended && reserve() && map_seats(request.fd);
+      done = request.message.number == Layout::kVersion && !has_ended && reserve() &&
+             map_seats(request.fd);
       break;
     case Kind::map_window:
       done = request.fd >= 0 && line_reader.base != 0 && map_window(request.fd);
@@ -133,17 +131,13 @@ bool serve_lines(const Link& link, const Link::Received& request) {
 }
 
 void move_barred_lines(Range from, Range to) {
-  for (Barred* barred : {&line_reader.unreadable, &line_reader.unwritable, &line_reader.guarded}) {
+  for (Barred* barred : {&line_reader.unreadable, &line_reader.unwritable}) {
     if (from.start != to.start && barred->overlaps(from)) barred->add(to);
   }
 }
 
 void prepare_lines_for(Range range, int protection, int key) {
-  if ((protection & PROT_READ) == 0 || key != -1) {
-    line_reader.unreadable.add(range);
-    // A thread that is looking ahead may have found the range readable already.
-    const Unmapping unmapping;
-  }
+  if ((protection & PROT_READ) == 0 || key != -1) line_reader.unreadable.add(range);
   if ((protection & PROT_WRITE) == 0) line_reader.unwritable.add(range);
   if ((protection & PROT_EXEC) != 0 || has_patch_in(range)) end_lines();
 }

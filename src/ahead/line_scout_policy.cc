@@ -6,8 +6,7 @@
 namespace pagelend::ahead {
 namespace {
 
-/// Blind runs go on if, over this many stalls, they have saved a few for each. A thread that
-/// looks ahead does as well as that.
+/// Blind runs go on if, over this many stalls, they have saved a few for each.
 constexpr uint32_t kTrialStalls = 128;
 constexpr double kLeastSavedForStall = 2;
 constexpr Duration kWorthOfStall = 200us;

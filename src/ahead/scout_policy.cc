@@ -25,7 +25,7 @@ ScoutPolicy::ScoutPolicy(Timers& timers, JobPages& pages, const Allowance& allow
 // has shows how far the thread has come.
 std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
   if (line_policy_.stalled_at_probe(stall)) return command_at_probe(stall);
-  // A scout cannot see lines. A thread that waits for one looks ahead by itself.
+  // A scout cannot see lines.
   if (lines_.sink != nullptr && (stall.registers || line_policy_.lead() == 0)) return std::nullopt;
   ++misses_;
   if (!stall.under_way) payoff_.missed(timers_.now());

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <bit>
 #include <memory>
@@ -55,8 +56,11 @@ void collect(std::span<Edit> edits, uint64_t line, const std::array<std::byte, k
 }
 
 template <class Part>
-std::shared_ptr<Part> map_file(int fd, int protection) {
-  void* memory = mmap(nullptr, sizeof(Part), protection, MAP_SHARED, fd, 0);
+std::shared_ptr<Part> map_end_of_file(int fd, int protection) {
+  struct stat file = {};
+  must(fstat(fd, &file), "fstat");
+  const off_t start = file.st_size - static_cast<off_t>(sizeof(Part));
+  void* memory = mmap(nullptr, sizeof(Part), protection, MAP_SHARED, fd, start);
   must(memory == MAP_FAILED ? -1 : 0, "mmap");
   return {static_cast<Part*>(memory), [memory](Part* /*part*/) { munmap(memory, sizeof(Part)); }};
 }
@@ -86,18 +90,6 @@ SharedWindow::SharedWindow(size_t lines)
     orders_[set] = std::rotl(0x76543210U, static_cast<int>(set % kWays * 4));
   }
   window().cache.lines = static_cast<uint32_t>(lines);
-}
-
-// A thread that trusts the old list may see any part of the new, which was made later.
-void SharedWindow::set_readable(std::vector<Range> ranges, uint64_t unmappings) {
-  ReadableList& list = window().readable;
-  std::ranges::sort(ranges, std::greater(), &Range::bytes);
-  ranges.resize(std::min(ranges.size(), list.spans.size()));
-  for (size_t i = 0; i < ranges.size(); ++i) {
-    list.spans[i] = {ranges[i].start / kOsPageBytes, ranges[i].bytes() / kOsPageBytes};
-  }
-  list.count = static_cast<uint32_t>(ranges.size());
-  list.unmappings = unmappings;
 }
 
 void SharedWindow::mark_absent(Range range) {
@@ -237,11 +229,11 @@ bool SharedWindow::drop_editable(size_t count) {
 }
 
 void SharedWindow::collect_abandoned(int window_fd, int seats_fd, const Edited& edited) {
-  const auto window = map_file<const Window>(window_fd, PROT_READ);
-  const auto seats = map_file<Seats>(seats_fd, PROT_READ | PROT_WRITE);
-  for (size_t way = 0; way < window->cache.lines; ++way) {
-    const uint64_t head = seats->edits[way][0].head;
-    if (head != 0) collect(seats->edits[way], line_of(head), window->cache.bytes[way], edited);
+  const auto cache = map_end_of_file<const LineCache>(window_fd, PROT_READ);
+  const auto edits = map_end_of_file<Seats::Edits>(seats_fd, PROT_READ | PROT_WRITE);
+  for (size_t way = 0; way < cache->lines; ++way) {
+    const uint64_t head = (*edits)[way][0].head;
+    if (head != 0) collect((*edits)[way], line_of(head), cache->bytes[way], edited);
   }
 }
 

@@ -40,9 +40,6 @@ class SharedWindow {
     ++window().patch_count;
   }
 
-  /// Keeps the largest, if they are too many.
-  void set_readable(std::vector<Range> ranges, uint64_t unmappings);
-
   bool is_absent(uint64_t address) const { return window().map.is_absent(address); }
   /// `range` is whole pages of the kernel. What lies beyond the map's last leaf stays unmarked.
   void mark_absent(Range range);

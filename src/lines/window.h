@@ -12,7 +12,6 @@
 #include <span>
 
 #include "lines/edit.h"
-#include "lines/program.h"
 
 namespace pagelend::lines {
 
@@ -89,31 +88,6 @@ struct Patch {
   std::array<uint8_t, kMaxBytes> patched{};
 };
 
-/// Memory that a thread may read without the risk of a signal.
-struct ReadableList {
-  /// One word, so that it is read whole even while the list is replaced.
-  struct Span {
-    uint64_t first_page : AbsenceMap::kAddressBits - AbsenceMap::kPageBits;
-    uint64_t pages : 64 - (AbsenceMap::kAddressBits - AbsenceMap::kPageBits);
-  };
-  static constexpr size_t kMaxSpans = 256;
-
-  bool contains(uint64_t address) const {
-    const uint64_t page = address >> AbsenceMap::kPageBits;
-    for (const std::atomic<Span>& each : std::span(spans).first(count)) {
-      const Span span = each.load(std::memory_order_relaxed);
-      if (page - span.first_page < span.pages) return true;
-    }
-    return false;
-  }
-
-  /// The list holds while this is what Seats::unmappings would be.
-  std::atomic<uint64_t> unmappings;
-  std::atomic<uint32_t> count;
-  /// The largest first.
-  std::array<std::atomic<Span>, kMaxSpans> spans;
-};
-
 /// The daemon alone can write this. It is a sparse file, of which only the used parts take memory.
 struct Window {
   static constexpr size_t kMaxPatches = 32;
@@ -127,9 +101,8 @@ struct Window {
   /// Patches are only added, and each before its code is changed.
   alignas(64) std::atomic<uint32_t> patch_count;
   std::array<Patch, kMaxPatches> patches;
-  alignas(64) ReadableList readable;
-  alignas(4096) Program program;
   alignas(4096) AbsenceMap map;
+  /// It ends the file in every version, so that a later daemon can find it.
   LineCache cache;
 };
 
@@ -161,12 +134,6 @@ enum class Access : uint8_t { load, begin_store, end_store };
 /// Where one thread asks for a line. Everything here is a hint.
 struct Seat {
   enum class Wait : uint32_t { over, awake, asleep };
-  /// A line that the thread will probably miss. A load that is not patched needs its whole page.
-  struct Guess {
-    uint64_t line : 63;
-    uint64_t needs_page : 1;
-  };
-  static constexpr size_t kGuesses = 64;
 
   /// The thread's fs base, or 0 if the seat is free.
   alignas(64) std::atomic<uint64_t> owner;
@@ -176,9 +143,6 @@ struct Seat {
   int32_t thread;
   uint64_t address;
   Registers registers;
-  /// It only grows, and the latest guesses are kept.
-  std::atomic<uint32_t> guess_count;
-  std::array<Guess, kGuesses> guesses;
 };
 
 /// The job writes this, so nobody trusts it.
@@ -204,13 +168,8 @@ struct Seats {
     std::array<std::atomic<uint64_t>, kCount / 64> words;
   };
 
-  /// The seats that have a new request, and those with new guesses.
+  /// The seats that have a new request.
   Bell rung;
-  Bell guessed;
-  /// An address that the program lacks, or 0.
-  std::atomic<uint64_t> wanted_code;
-  /// One more than how often the process had unmapped memory, at a time when it was not doing so.
-  std::atomic<uint64_t> unmappings;
   /// Set by the agent: the program is about to change its code, or to make or load some.
   std::atomic<uint32_t> wants_end;
   std::array<Seat, kCount> seats;
@@ -221,12 +180,17 @@ struct Seats {
   /// The low bits of the tag that was last counted for each set.
   alignas(64) std::array<std::atomic<uint16_t>, LineCache::kMaxLines / LineCache::kWays> counted;
 
-  /// For each way. They can change only this process's own memory.
-  alignas(4096) std::array<std::array<Edit, Edit::kOfLine>, LineCache::kMaxLines> edits;
+  /// For each way. They can change only this process's own memory. They end the file in every
+  /// version, so that a later daemon can find them.
+  using Edits = std::array<std::array<Edit, Edit::kOfLine>, LineCache::kMaxLines>;
+  alignas(4096) Edits edits;
 };
 
 /// Where these lie in a process, from the address that its agent has reserved for them.
 struct Layout {
+  /// It covers all of this file. An agent of another version than its daemon gets no lines.
+  static constexpr uint64_t kVersion = 1;
+
   /// The agent's own memory comes first. Fork leaves the child zeros there.
   static constexpr size_t kOwnBytes = size_t{2} << 20U;
   static constexpr size_t kSeats = kOwnBytes;

@@ -1,5 +1,11 @@
-// Programs whose threads look ahead while they wait for lines. They run plainly too.
+// Programs in which a read that went ahead of a missing line would have an effect. They run plainly
+// too.
 
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+
+#include <array>
 #include <atomic>
 #include <random>
 #include <thread>
@@ -34,7 +40,7 @@ void search(uint64_t times, const std::function<void()>& between,
   const char* table = filled(8 * kTableWords, kTag);
   std::atomic<uint64_t> searches = 0;
   const auto work = [&](const std::stop_token& stop, uint64_t word) {
-    // A run must leave the vector registers, in which this lives, as they were.
+    // A stub must leave the vector registers, in which this lives, as they were.
     double sum = 0;
     uint64_t count = 0;
     for (; !stop.stop_requested(); sum += 0.5, ++count) {
@@ -53,11 +59,58 @@ void search(uint64_t times, const std::function<void()>& between,
   while (searches < times) meanwhile();
 }
 
+void rest() { usleep(1000); }
+
 SCENARIO(searches) {
-  search(50'000, [] {}, [] { usleep(1000); });
+  search(50'000, [] {}, rest);
 }
 
-// A run gets every lock, and so comes to memory that another thread has just taken away.
+// One word in four of the table says that an offset is none. Those lie all over an untouched
+// reserve, which stands for any memory that is not the program's to read.
+SCENARIO(checks_its_offsets) {
+  constexpr size_t kReserveBytes = 1024 * kMiB;
+  const char* table = filled(8 * kTableWords, kTag);
+  char* reserve = map(kReserveBytes, kReadWrite, kAnonymous | MAP_NORESERVE);
+  std::atomic<uint64_t> searches = 0;
+  const auto work = [&](uint64_t word) {
+    while (searches < 30'000) {
+      word = word * 6364136223846793005U + 1442695040888963407U;
+      const uint64_t index = (word >> 20U) % kTableWords;
+      const uint64_t is_none = word_of(kTag, index) % 4 == 0 ? 1 : 0;
+      const volatile char* cell = reserve + (word >> 34U) * is_none;
+      if (probe(table + 8 * index) % 4 != 0) EXPECT(*cell == 0);
+      if (!is_job() || is_patched()) ++searches;
+    }
+  };
+  std::ignore = std::array{std::jthread(work, 1), std::jthread(work, 2), std::jthread(work, 3)};
+  // The kernel may have mapped a huge page of zeros at the start.
+  for (size_t at = 4 * kMiB; at < kReserveBytes; at += kHalf) EXPECT(!is_present(reserve + at));
+}
+
+// The threads read a page whose faults another serves, which unmaps memory first.
+SCENARIO(serves_its_own_faults) {
+  char* lazy = map(kHalf, kReadWrite, MAP_SHARED | MAP_ANONYMOUS);
+  const auto faults = static_cast<int>(syscall(SYS_userfaultfd, O_NONBLOCK));
+  const uffdio_range page{reinterpret_cast<uintptr_t>(lazy), kHalf};
+  uffdio_api api{.api = UFFD_API};
+  uffdio_register watch{.range = page, .mode = UFFDIO_REGISTER_MODE_MISSING};
+  EXPECT(ioctl(faults, UFFDIO_API, &api) == 0 && ioctl(faults, UFFDIO_REGISTER, &watch) == 0);
+  const auto read = [&] { EXPECT(*static_cast<volatile char*>(lazy) == 0); };
+  std::atomic<bool> is_over = false;
+  const std::jthread server([&] {
+    for (; !is_over; rest()) {
+      EXPECT(madvise(lazy, kHalf, MADV_REMOVE) == 0);
+      rest();
+      EXPECT(munmap(map(kHalf), kHalf) == 0);
+      uffdio_zeropage zeros{.range = page};
+      ioctl(faults, UFFDIO_ZEROPAGE, &zeros);
+    }
+  });
+  search(10'000, read, rest);
+  is_over = true;
+}
+
+// Only the lock keeps a thread from memory that another has just taken away.
 void read_under_lock(const std::function<void(char*)>& take_away) {
   constexpr size_t kBytes = 4 * kHalf;
   char* memory = map(kBytes);

@@ -42,7 +42,7 @@ nlohmann::json report_of(const JobParts& job) {
         {"foreseen", job.run_ahead.lines},
         {"written", counters.lines_written},
         {"awaited", counters.lines_awaited},
-        {"looked_ahead", counters.lines_looked_ahead},
+        {"looked_ahead", 0},
         {"patched_loads", counters.patched_loads}}},
       {"write_faults", counters.write_faults},
       {"evictions",

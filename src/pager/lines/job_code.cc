@@ -220,21 +220,6 @@ Survey survey_waits(const ucred& process, const std::vector<HotLoad>& known) {
   return survey;
 }
 
-// The pages before and after the address's own may be missing.
-lines::Translation translate_code(const ucred& process, uint64_t address,
-                                  std::span<const lines::Patch> patches) {
-  const Fd memory = open_memory(process);
-  std::vector<uint8_t> code(3 * kOsPageBytes);
-  uint64_t start = round_down(address, kOsPageBytes) - kOsPageBytes;
-  ssize_t bytes = pread(memory.get(), code.data(), code.size(), static_cast<off_t>(start));
-  if (bytes <= 0) {
-    start += kOsPageBytes;
-    bytes = pread(memory.get(), code.data(), code.size(), static_cast<off_t>(start));
-  }
-  code.resize(std::max<ssize_t>(bytes, 0));
-  return lines::translate(std::move(code), start, address, patches);
-}
-
 bool write_stub(const ucred& process, uint64_t address, std::span<const uint8_t> code) {
   return write_at(open_memory(process), address, code);
 }

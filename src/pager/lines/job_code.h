@@ -9,7 +9,6 @@
 
 #include "lines/load.h"
 #include "lines/system_calls.h"
-#include "lines/translation.h"
 
 namespace pagelend::pager {
 
@@ -42,10 +41,6 @@ Survey survey_waits(const ucred& process, const std::vector<HotLoad>& known);
 
 /// False if some code that the process has loaded may make such system calls by itself.
 bool calls_only_through_agent(const ucred& process, lines::Calls calls);
-
-/// The code from this address on, as it is without the patches.
-lines::Translation translate_code(const ucred& process, uint64_t address,
-                                  std::span<const lines::Patch> patches);
 
 /// `address` is in memory that the agent has just mapped for it.
 bool write_stub(const ucred& process, uint64_t address, std::span<const uint8_t> code);

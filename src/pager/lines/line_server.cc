@@ -179,31 +179,11 @@ void LineServer::poll() {
     waiters_.erase(waiters_.begin());
   }
   if (is_idle) window_.window().is_listening = 1;
-  hooks_.polled(now);
   poll_.start_in(loop_.polling().until() > now ? kBusyPollInterval : kPollInterval);
 }
 
 bool LineServer::serve_seats() {
-  const bool was_rung = window_.seats().rung.take([this](size_t seat) { serve(seat); });
-  window_.seats().guessed.take([this](size_t seat) { fetch_guesses(seat); });
-  return was_rung;
-}
-
-// The thread needs them within a round trip, so they are as urgent as its miss.
-void LineServer::fetch_guesses(size_t seat) {
-  const lines::Seat& asking = window_.seats().seats[seat];
-  const uint32_t end = asking.guess_count;
-  const uint32_t count = end - std::exchange(guesses_taken_[seat], end);
-  for (uint32_t i = end - std::min<uint32_t>(count, lines::Seat::kGuesses); i != end; ++i) {
-    const lines::Seat::Guess guess = asking.guesses[i % lines::Seat::kGuesses];
-    const uint64_t address = uint64_t{guess.line} << kLineBits;
-    if (guess.needs_page != 0) {
-      hooks_.prefetch(address, 1);
-    } else if (ask(address, true).state == Asked::State::fetching) {
-      ++counts_.foreseen;
-      promotes_missed(address);
-    }
-  }
+  return window_.seats().rung.take([this](size_t seat) { serve(seat); });
 }
 
 void LineServer::serve(size_t seat) {

@@ -24,8 +24,6 @@ class LineServer final : public ahead::JobLines {
     /// Starts bringing in the aligned run of this many pages that has the address. Gives how many
     /// it has asked for, which is none while too many are on their way.
     std::function<size_t(uint64_t address, size_t pages)> prefetch;
-    /// The seats have been looked at.
-    std::function<void(Time now)> polled;
   };
   struct Counts {
     uint64_t fetched = 0;
@@ -35,8 +33,6 @@ class LineServer final : public ahead::JobLines {
     /// Pages that were fetched whole because their lines are much in demand.
     uint64_t promoted = 0;
     uint64_t written = 0;
-    /// Lines that threads asked for as they looked ahead.
-    uint64_t foreseen = 0;
   };
 
   /// Throws std::system_error.
@@ -97,7 +93,6 @@ class LineServer final : public ahead::JobLines {
   void poll();
   bool serve_seats();
   void serve(size_t seat);
-  void fetch_guesses(size_t seat);
   void prepare(std::span<const uint64_t> probes);
   void arrived(Ticket ticket, Bytes line);
   /// Until only this many are left.
@@ -117,8 +112,6 @@ class LineServer final : public ahead::JobLines {
   std::vector<Waiter> waiters_;
   std::vector<Waiter> disappointed_;
   std::array<Walk, lines::Seats::kCount> walks_{};
-  /// How many of each seat's guesses have been taken.
-  std::array<uint32_t, lines::Seats::kCount> guesses_taken_{};
   /// A line waits here while the processor fetches its place in the cache. The two counts only
   /// grow.
   std::array<Arrival, 8> arrivals_{};

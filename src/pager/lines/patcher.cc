@@ -10,6 +10,8 @@ using job::Kind;
 /// A debugger takes much longer than this from stopping the threads to setting a breakpoint.
 constexpr Duration kLookInterval = 5ms;
 
+constexpr job::Message kMapSeats{.kind = Kind::map_seats, .number = lines::Layout::kVersion};
+
 }  // namespace
 
 std::vector<ahead::PatchedLoad> Patcher::loads() const {
@@ -38,7 +40,14 @@ void Patcher::survey(std::function<void(Survey)> done) {
 void Patcher::open(lines::SharedWindow& window, const std::function<void(bool opened)>& done) {
   window_ = &window;
   for (const Site& site : sites_) window.add_patch(site.patch);
-  ask({.kind = Kind::map_seats}, window.seats_fd(), [=, this](const job::Message& seats) {
+  // Agents from before there were versions take any seats, but refuse a request that has none.
+  ask(kMapSeats, -1, [=, this](const job::Message& answer) {
+    answer.number != 0 ? map_window(done) : done(false);
+  });
+}
+
+void Patcher::map_window(const std::function<void(bool opened)>& done) {
+  ask(kMapSeats, window_->seats_fd(), [=, this](const job::Message& seats) {
     if (seats.number == 0) return done(false);
     ask({.kind = Kind::map_window}, window_->window_fd(), [=, this](const job::Message& answer) {
       agent_ = {.window = answer.number + lines::Layout::kWindow, .reader = answer.process};

@@ -20,7 +20,6 @@ class Patcher {
         channel_(channel),
         look_for_debugger_(timers, [this] { look_for_debugger(); }) {}
 
-  const ucred& peer() const { return channel_.peer(); }
   pid_t process() const { return channel_.peer().pid; }
   /// The loads that are patched now. Their ranges are empty.
   std::vector<ahead::PatchedLoad> loads() const;
@@ -47,6 +46,7 @@ class Patcher {
     bool is_patched = false;
   };
 
+  void map_window(const std::function<void(bool opened)>& done);
   void ask(const job::Message& request, int fd, std::function<void(const job::Message&)> answered);
   /// These call `done` whether they succeed or not.
   void add_site(const HotLoad& hot, const std::function<void()>& done);

@@ -136,7 +136,6 @@ void ProcessLines::review() {
     activity.pages -= std::min(activity.pages, counts.promoted);
     status_.count([&](PagingCounters& total) {
       total.lines += counts.fetched;
-      total.lines_looked_ahead += counts.foreseen;
       total.remote += counts.fetched;
       total.lines_written += counts.written;
     });
@@ -197,9 +196,7 @@ void ProcessLines::open(size_t lines, const std::vector<HotLoad>& loads) try {
                   LineServer::Hooks{.stalled = std::bind_front(&ProcessLines::on_stall, this),
                                     .waited = waited,
                                     .room = room,
-                                    .prefetch = std::bind_front(&ProcessLines::prefetch, this),
-                                    .polled = [this](Time now) { feed_->serve(now); }});
-  feed_.emplace(blocking_, patcher_.peer(), space_.areas(), server_->window());
+                                    .prefetch = std::bind_front(&ProcessLines::prefetch, this)});
   server_->marks().set_current(is_current_);
   patcher_.open(server_->window(), [this, loads](bool opened) {
     is_refused_ = !opened;
@@ -236,7 +233,6 @@ void ProcessLines::patch(const std::vector<HotLoad>& loads) {
       if (known != before.end()) load = *known;
     }
     if (loads_.empty()) return end();
-    if (loads_.size() > before.size()) feed_->forget_code();
     loads_.size() > before.size() ? trial_.patched(loop_.timers().now())
                                   : trial_.rest(loop_.timers().now());
     status_.count(
@@ -257,7 +253,6 @@ void ProcessLines::end() {
 
 void ProcessLines::finish() {
   if (server_ && server_->window().drop_editable(kLinesDroppedAtOnce)) return finish_.ask();
-  feed_.reset();
   server_.reset();
   set_charge(charge_, {});
   set_charge(edits_charge_, {});

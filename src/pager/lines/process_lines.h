@@ -5,7 +5,6 @@
 #include "pager/jobs/agent_link.h"
 #include "pager/limits/quota.h"
 #include "pager/lines/line_server.h"
-#include "pager/lines/look_ahead_feed.h"
 #include "pager/lines/patcher.h"
 #include "pager/paging/job_status.h"
 #include "pager/prefetch/predictor.h"
@@ -73,7 +72,6 @@ class ProcessLines final : public Predictor, private PageObserver {
   Charge charge_;
   Charge edits_charge_;
   std::optional<LineServer> server_;
-  std::optional<LookAheadFeed> feed_;
   Patcher patcher_;
   std::vector<ahead::PatchedLoad> loads_;
   lines::Trial trial_;

@@ -52,8 +52,6 @@ struct PagingCounters {
   uint64_t lines = 0;
   uint64_t lines_awaited = 0;
   uint64_t lines_written = 0;
-  /// Those that a waiting thread foresaw.
-  uint64_t lines_looked_ahead = 0;
   uint64_t patched_loads = 0;
 
   uint64_t evicted_clean = 0;
