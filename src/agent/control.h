@@ -219,4 +219,8 @@ struct Control {
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
 };
 
+/// The agent's staging area follows its doorbell. Each of three kinds of victims has room for a
+/// whole batch.
+inline constexpr size_t kStagingBytes = 3 * Control::kBufferBytes;
+
 }  // namespace pagelend::job

@@ -20,6 +20,8 @@ using State = Order::State;
 using Task = Order::Task;
 
 constexpr int kProtectionKeys = 16;
+/// They take a minute or more.
+constexpr int kMaxWaitsForReaders = 600'000;
 
 // Pages are out of their place, so the process cannot go on without its node.
 void wait_for_node(const Link& link) {
@@ -87,8 +89,8 @@ bool has_unread_event(int userfaultfd) {
   return sys(SYS_ioctl, userfaultfd, UFFDIO_WRITEPROTECT, &nothing) == -EAGAIN;
 }
 
-Eviction::Eviction(int userfaultfd, const Link& link)
-    : userfaultfd_(userfaultfd), link_(link), staging_(userfaultfd) {}
+Eviction::Eviction(int userfaultfd, int guard, const Link& link)
+    : userfaultfd_(userfaultfd), link_(link), staging_(userfaultfd, guard) {}
 
 void Eviction::carry_out(std::span<Order> orders) {
   keep_held_pages(orders);
@@ -163,8 +165,18 @@ void Eviction::take_one(Victim& victim) {
   if (result == -EINVAL) victim.fate = Fate::unmatched;
 }
 
-// The node holds every fault on the page meanwhile, and marks the order as it reads events.
+// Another program that reads the staging area pins the victim, for as long as its call lasts.
 void Eviction::put_back(Victim& victim) {
+  long result = try_to_put_back(victim);
+  for (int left = kMaxWaitsForReaders; result == -EBUSY && left > 0; --left) {
+    staging_.turn_readers_away();
+    result = try_to_put_back(victim);
+  }
+  damaged_ |= failed(result);
+}
+
+// The node holds every fault on the page meanwhile, and marks the order as it reads events.
+long Eviction::try_to_put_back(Victim& victim) {
   for (;; wait_for_node(link_)) {
     const MoveTurn turn(link_);
     if (!turn.is_held()) continue;
@@ -173,9 +185,8 @@ void Eviction::put_back(Victim& victim) {
     long result = (events & Order::kMoved) != 0 ? -EFAULT : 0;
     if (result == 0 && !emptied) result = staging_.put_back(victim);
     if (result == -EAGAIN || (failed(result) && has_unread_event(userfaultfd_))) continue;
-    damaged_ |= failed(result);
     victim.fate = emptied ? Fate::gone : Fate::put_back;
-    return;
+    return result;
   }
 }
 

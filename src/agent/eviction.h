@@ -11,8 +11,8 @@ namespace pagelend::agent {
 /// kernel turns out to be using is moved back. Nothing here waits for a page to be fetched.
 class Eviction {
  public:
-  /// The link is the agent's own.
-  Eviction(int userfaultfd, const Link& link);
+  /// The link is the agent's own, and `guard` is for Staging.
+  Eviction(int userfaultfd, int guard, const Link& link);
 
   /// The orders are sorted by address.
   void carry_out(std::span<job::Order> orders);
@@ -25,6 +25,7 @@ class Eviction {
   long stage(Victims run);
   void take_one(Victim& victim);
   void put_back(Victim& victim);
+  long try_to_put_back(Victim& victim);
   void take_unmatched(Victims victims);
   void take_protected(Victims victims, int protection);
   bool make_writable(Victims run) const;

@@ -47,9 +47,9 @@ struct Process {
 
   /// Missing unless a call has just been answered. It then starts with `number`.
   alignas(kOsPageBytes) volatile uint64_t doorbell[kOsPageBytes / sizeof(uint64_t)];
-  /// Pages are moved here on their way out. Each of three kinds has room for a whole batch.
-  std::byte staging[3 * job::Control::kMaxOrders * 2 * kOsPageBytes];
-  /// Never touched. The node watches it with a second userfaultfd, which so hears of every fork.
+  /// Pages are moved here on their way out.
+  std::byte staging[job::kStagingBytes];
+  /// Never written. The node watches it with a second userfaultfd, which so hears of every fork.
   std::byte fork_gate[kOsPageBytes];
   std::byte stack[32 * kOsPageBytes];
 };

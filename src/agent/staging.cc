@@ -48,6 +48,25 @@ bool machine_has_swap() {
   return failed(sys(SYS_sysinfo, &machine)) || machine.totalswap > 0;
 }
 
+// A move needs its target to be watched by the node, and advice on such memory waits for the node.
+bool watch(int userfaultfd) {
+  uffdio_register request{.range = {all_staging().start, all_staging().bytes()},
+                          .mode = UFFDIO_REGISTER_MODE_MISSING};
+  return !failed(sys(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &request));
+}
+
+// It wakes whoever waits for an empty place.
+void unwatch(int userfaultfd) {
+  uffdio_range range{all_staging().start, all_staging().bytes()};
+  sys(SYS_ioctl, userfaultfd, UFFDIO_UNREGISTER, &range);
+}
+
+// Nothing watches the area in between.
+bool hand_over(int from, int to) {
+  unwatch(from);
+  return watch(to);
+}
+
 // A new page waits in a queue of the processor that filled it, which is a reference too. The kernel
 // empties those queues before it moves pages to another NUMA node, even if there are none to move.
 void empty_page_queues() {
@@ -117,7 +136,9 @@ std::byte* Victim::copy() const {
   return &process->control->buffer[order->offset + (address - order->range.start)];
 }
 
-Staging::Staging(int userfaultfd) : userfaultfd_(userfaultfd) { allow_every_key(); }
+Staging::Staging(int userfaultfd, int guard) : userfaultfd_(userfaultfd), guard_(guard) {
+  allow_every_key();
+}
 
 Staging::Zone Staging::zone_of(const Victim& victim) {
   if (victim.order->task == Task::take_dirty) return kDirty;
@@ -152,10 +173,14 @@ long Staging::take(std::span<Victim> run) {
   const Range from{run.front().address, run.back().range().end};
   swap_in(from, std::ranges::any_of(
                     run, [](const Victim& victim) { return victim.order->task != Task::drop; }));
-  const long bytes = move(userfaultfd_, from, used(zone).end);
-  // A debugger has left a page there.
-  littered_ |= bytes == -EEXIST;
-  if (bytes < 0) return bytes;
+  long bytes = -EAGAIN;
+  // A place in which a reader has left a page is passed over.
+  for (; used_bytes_[zone] + from.bytes() <= kZoneBytes; used_bytes_[zone] += kOsPageBytes) {
+    bytes = move(userfaultfd_, from, used(zone).end);
+    if (bytes != -EEXIST) break;
+    littered_ = true;
+  }
+  if (bytes < 0) return bytes == -EEXIST ? -EAGAIN : bytes;
   const std::span taken = run.first(bytes / kOsPageBytes);
   for (Victim& victim : taken) {
     victim.staged = reinterpret_cast<std::byte*>(used(zone).end);
@@ -212,7 +237,7 @@ void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool cle
   for (Victim& victim : victims) {
     if (victim.fate == Fate::staged && zone_of(victim) == kDirty) to_copy[count++] = &victim;
   }
-  watch(false);
+  if (!hand_over(userfaultfd_, guard_)) return void(hand_over(guard_, userfaultfd_));
   if (!used(kOfFiles).empty()) advise(used(kOfFiles), MADV_DONTNEED);
   used_bytes_[kOfFiles] = 0;
   const bool copied = dirty && free_and_copy({to_copy, count});
@@ -226,13 +251,14 @@ void Staging::release_by_reclaim(std::span<Victim> victims, bool dirty, bool cle
     advise(used(zone), MADV_PAGEOUT);
     known[zone] = page_map_.read(used(zone), &entries[zone * kZoneHalves]);
   }
-  watch(true);
   for (Victim& victim : victims) {
     if (victim.fate != Fate::staged || !(zone_of(victim) == kDirty ? dirty : clean)) continue;
     const size_t half = (victim.staged - process->staging) / kOsPageBytes;
     const bool freed = known[zone_of(victim)] && !PageMap::has_content(entries[half]);
     if (freed || !touch(address_of(victim.staged))) victim.fate = Fate::gone;
   }
+  // Each victim has now been freed, or touched so that it cannot be.
+  hand_over(guard_, userfaultfd_);
 }
 
 // This is several times slower than reclaiming, but the copy comes after the last reference has
@@ -282,12 +308,19 @@ long Staging::put_back(const Victim& victim) const {
   }
 }
 
+void Staging::turn_readers_away() const {
+  constexpr timespec kPause{.tv_nsec = 100'000};
+  hand_over(userfaultfd_, guard_);
+  sys(SYS_nanosleep, &kPause, nullptr);
+  hand_over(guard_, userfaultfd_);
+}
+
 // Each change of registration holds up all of the process's faults and installs.
 void Staging::clear() {
   if (std::exchange(littered_, false) || !used(kOfFiles).empty()) {
-    watch(false);
+    unwatch(userfaultfd_);
     advise(all_staging(), MADV_DONTNEED);
-    watch(true);
+    watch(userfaultfd_);
   }
   std::ranges::fill(used_bytes_, 0);
 }
@@ -296,13 +329,6 @@ bool Staging::protect(int protection, int key) const {
   const Range all = all_staging();
   return !failed(
       sys(key < 0 ? SYS_mprotect : SYS_pkey_mprotect, all.start, all.bytes(), protection, key));
-}
-
-// A move needs its target to be registered, and advice on registered memory waits for the node.
-void Staging::watch(bool wanted) const {
-  uffdio_register request{.range = {all_staging().start, all_staging().bytes()},
-                          .mode = UFFDIO_REGISTER_MODE_MISSING};
-  sys(SYS_ioctl, userfaultfd_, wanted ? UFFDIO_REGISTER : UFFDIO_UNREGISTER, &request);
 }
 
 }  // namespace pagelend::agent

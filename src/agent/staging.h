@@ -37,9 +37,13 @@ struct Victim {
 /// A move is refused for a page that is pinned, but not for one to which the kernel has a plain
 /// reference, as a pipe or a direct read from NFS has. So a staged page counts as gone only when
 /// the kernel has shown that it has none.
+///
+/// Whoever reads an empty place here may leave a page of zeros in it, which must never pass for a
+/// victim. So the kernel may free a victim only while `guard` watches the area. That userfaultfd
+/// lets no page in, and tells the node of no advice. The node fills nothing during a batch.
 class Staging {
  public:
-  explicit Staging(int userfaultfd);
+  Staging(int userfaultfd, int guard);
 
   /// Comes before the first `take` of a batch.
   void begin();
@@ -53,6 +57,8 @@ class Staging {
   void release(std::span<Victim> victims);
   /// Moves a `staged` victim to where it came from, writable. Gives 0 or a negative errno.
   long put_back(const Victim& victim) const;
+  /// Ends the calls of other programs that wait for an empty place, and gives them a moment.
+  void turn_readers_away() const;
   /// Drops whatever is left.
   void clear();
 
@@ -67,11 +73,11 @@ class Staging {
   Range used(Zone zone) const;
   /// Maps the swapped pages that are still in memory, and the others too if `from_device`.
   void swap_in(Range range, bool from_device) const;
-  void watch(bool wanted) const;
   void release_by_migration(std::span<Victim> victims, Zone zone, int& calls_left) const;
   void release_by_reclaim(std::span<Victim> victims, bool dirty, bool clean);
 
   int userfaultfd_;
+  int guard_;
   size_t used_bytes_[kZones] = {};
   /// It may hold pages that are neither of files nor freed by the check.
   bool littered_ = false;

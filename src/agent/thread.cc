@@ -51,13 +51,20 @@ bool fail(const Link::Received& answer) {
 struct Userfaultfds {
   int pages = -1;
   int fork_gate = -1;
+  /// Nobody reads it: see Staging.
+  int guard = -1;
 };
 
 // Only the device lets an ordinary user's faults inside system calls be served.
-int make_userfaultfd(int device) {
-  constexpr int kFlags = O_CLOEXEC | O_NONBLOCK;
-  return static_cast<int>(device < 0 ? sys(SYS_userfaultfd, kFlags)
-                                     : sys(SYS_ioctl, device, USERFAULTFD_IOC_NEW, kFlags));
+int make_userfaultfd(int device, int flags = 0) {
+  flags |= O_CLOEXEC | O_NONBLOCK;
+  return static_cast<int>(device < 0 ? sys(SYS_userfaultfd, flags)
+                                     : sys(SYS_ioctl, device, USERFAULTFD_IOC_NEW, flags));
+}
+
+// Nobody would answer another program that found this page missing.
+void map_zeros_at(const volatile void* page) {
+  [[maybe_unused]] const char zero = *static_cast<const volatile char*>(page);
 }
 
 /// Below where programs are loaded. If anything is there, the process is merely attached at once.
@@ -80,12 +87,15 @@ bool introduce(const Link& link, Userfaultfds& fds) {
     sys(SYS_close, device.fd);
     return fail(claimed);
   }
-  fds = {forked ? claimed.fd : make_userfaultfd(device.fd), make_userfaultfd(device.fd)};
+  fds = {forked ? claimed.fd : make_userfaultfd(device.fd), make_userfaultfd(device.fd),
+         make_userfaultfd(device.fd, UFFD_USER_MODE_ONLY)};
   sys(SYS_close, device.fd);
-  if (fds.pages < 0 || fds.fork_gate < 0) {
+  uffdio_api api{.api = UFFD_API};
+  if (fds.pages < 0 || fds.fork_gate < 0 || failed(sys(SYS_ioctl, fds.guard, UFFDIO_API, &api))) {
     return fail("the kernel gives it no userfaultfd; see 'pagelend doctor'");
   }
   if (!forked) {
+    map_zeros_at(process->doorbell);
     link.send({.kind = makes_raw_calls ? Kind::join_raw : Kind::join,
                .number = reinterpret_cast<uintptr_t>(process->doorbell)},
               fds.pages);
@@ -94,6 +104,7 @@ bool introduce(const Link& link, Userfaultfds& fds) {
     sys(SYS_mmap, process->fork_gate, kOsPageBytes, PROT_READ | PROT_WRITE,
         MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
   }
+  map_zeros_at(process->fork_gate);
   link.send({.kind = Kind::fork_gate,
              .process = static_cast<uint64_t>(sys(SYS_gettid)),
              .number = reinterpret_cast<uintptr_t>(process->fork_gate)},
@@ -202,8 +213,9 @@ bool is_preliminary(Kind kind) {
 }
 
 /// False if the daemon has died before it had recorded the agent.
-bool serve(const Link& link, int userfaultfd) {
-  Eviction eviction(userfaultfd, link);
+bool serve(const Link& link, const Userfaultfds& fds) {
+  const int userfaultfd = fds.pages;
+  Eviction eviction(userfaultfd, fds.guard, link);
   const LastThreadWatch threads;
   std::optional<Lifeline> lifeline;
   bool supervised = true;
@@ -264,6 +276,7 @@ void undo_attachment(const Userfaultfds& fds, uint64_t inherited_number) {
   sys(SYS_ioctl, fds.fork_gate, UFFDIO_UNREGISTER, &gate);
   sys(SYS_close, fds.pages);
   sys(SYS_close, fds.fork_gate);
+  sys(SYS_close, fds.guard);
   process->number = inherited_number;
 }
 
@@ -281,7 +294,7 @@ void attach_and_serve() {
     Userfaultfds fds;
     has_lost_node = false;
     const bool is_attached = attach(link, fds);
-    if (is_attached && serve(link, fds.pages)) end_process();
+    if (is_attached && serve(link, fds)) end_process();
     if (attempt == job::kMaxAttempts || (!is_attached && !has_lost_node)) {
       if (process->control != nullptr) end_process();
       return;

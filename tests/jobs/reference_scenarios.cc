@@ -64,9 +64,9 @@ void unmap_for_swapping(SystemCall call, char* memory) {
   EXPECT(call(SYS_madvise, memory, kHeldBytes, MADV_PAGEOUT, 0, 0) == 0);
 }
 
-/// Those in which a userfaultfd is told of missing pages.
-std::vector<std::pair<char*, size_t>> watched_mappings() {
-  std::vector<std::pair<char*, size_t>> watched;
+/// Those for which /proc shows the flag.
+std::vector<std::pair<char*, size_t>> mappings_with(const char* flag) {
+  std::vector<std::pair<char*, size_t>> found;
   std::pair<char*, size_t> last;
   std::ifstream text("/proc/self/smaps");
   for (std::string line; std::getline(text, line);) {
@@ -75,11 +75,11 @@ std::vector<std::pair<char*, size_t>> watched_mappings() {
     if (std::sscanf(line.c_str(), "%p-%p", &start, &end) == 2) {
       last = {static_cast<char*>(start), static_cast<char*>(end) - static_cast<char*>(start)};
     }
-    if (line.starts_with("VmFlags:") && line.find(" um ") != std::string::npos) {
-      watched.push_back(last);
+    if (line.starts_with("VmFlags:") && line.find(flag) != std::string::npos) {
+      found.push_back(last);
     }
   }
-  return watched;
+  return found;
 }
 
 void expect_paged() { EXPECT(!is_job() || resident_bytes() < 24 * kMiB); }
@@ -108,7 +108,7 @@ void swap_all_while_evicting(bool holder_follows) {
   char* clean = memory + kBytes;
   fill(clean, kBytes, 99);
   evict_briefly(clean, kBytes);
-  std::vector<std::pair<char*, size_t>> mappings = watched_mappings();
+  std::vector<std::pair<char*, size_t>> mappings = mappings_with(" um ");
   if (!is_job()) mappings.emplace_back(memory, 2 * kBytes);
   const std::jthread kernel = repeat([&] {
     for (const auto& [start, bytes] : mappings) call(SYS_madvise, start, bytes, MADV_PAGEOUT, 0, 0);
@@ -125,6 +125,39 @@ void swap_all_while_evicting(bool holder_follows) {
   }
 }
 
+// The agent's memory is all that a fork wipes here. Pages pass through it on their way out.
+void read_the_agent_while_evicting(const std::function<ssize_t(const iovec&, char*)>& read_at) {
+  constexpr size_t kBytes = 16 * kHeldBytes;
+  char* memory = filled(kBytes, 1);
+  churn();
+  const auto mappings = mappings_with(" wf ");
+  EXPECT(!is_job() || !mappings.empty());
+  std::atomic<size_t> sweeps = 0;
+  const auto sweep = [&](const std::stop_token& stop) {
+    char seen[kHeldBytes];
+    for (; !stop.stop_requested(); ++sweeps) {
+      for (const auto& [start, bytes] : mappings) {
+        // Each third of the staging area fills from its start. No read begins with a page.
+        for (size_t at = 0; at < bytes; at += bytes < kMiB ? kHalf : 2 * kMiB) {
+          read_at({seen, sizeof seen}, start + at + 8);
+        }
+      }
+    }
+  };
+  const std::jthread readers[] = {std::jthread(sweep), std::jthread(sweep)};
+  size_t absent = 0;
+  for (uint64_t round = 2; round <= 60 || sweeps < 100 || (is_job() && absent < 40); ++round) {
+    fill(memory, kBytes, round);
+    // Once dirty, and once clean.
+    for (int turn = 0; turn < 2; ++turn) {
+      madvise(memory, kBytes, MADV_PAGEOUT);
+      usleep(2000);
+      absent += is_present(memory + kBytes / 2) ? 0 : 1;
+      EXPECT(holds(memory, kBytes, round));
+    }
+  }
+}
+
 void protect_a_table(int protection) {
   char* table = filled(2 * kOverflow, 3);
   EXPECT(mprotect(table, 2 * kOverflow, protection) == 0);
@@ -137,6 +170,21 @@ void protect_a_table(int protection) {
 }
 
 }  // namespace
+
+SCENARIO(agent_is_read_through_proc) {
+  const int file = open("/proc/self/mem", O_RDONLY);
+  EXPECT(file >= 0);
+  read_the_agent_while_evicting([=](const iovec& to, char* from) {
+    return pread(file, to.iov_base, to.iov_len, reinterpret_cast<off_t>(from));
+  });
+}
+
+SCENARIO(agent_is_read_by_system_call) {
+  read_the_agent_while_evicting([](const iovec& to, char* from) {
+    const iovec remote{from, to.iov_len};
+    return process_vm_readv(getpid(), &to, 1, &remote, 1, 0);
+  });
+}
 
 SCENARIO(pipe_holds_dirty_pages) { hold_while_evicting(false); }
 

@@ -19,6 +19,9 @@ class Evictor {
   /// Takes back the agent's orders in the range. False if it is at work on one.
   bool recall(Range range) { return orders_ == nullptr || orders_->recall(range); }
 
+  /// The agent may be at work on a batch.
+  bool is_busy() const { return orders_ != nullptr && orders_->busy(); }
+
   /// Posts the next batch, if there are victims. The orders are not busy.
   void post();
   /// Takes on the batch that an earlier daemon had posted. Throws std::runtime_error.

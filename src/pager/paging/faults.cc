@@ -34,7 +34,8 @@ Miss miss_of(const Fault& fault, PageRef page) {
 }  // namespace
 
 Faults::Faults(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& space,
-               ProcessMemory& memory, Loader& loader, Evictor& evictor, Listener& listener)
+               ProcessMemory& memory, Loader& loader, Evictor& evictor, Range staging,
+               Listener& listener)
     : timers_(timers),
       quota_(quota),
       status_(status),
@@ -42,6 +43,7 @@ Faults::Faults(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& sp
       memory_(memory),
       loader_(loader),
       evictor_(evictor),
+      staging_(staging),
       listener_(listener),
       streams_(quota, space, loader),
       retry_(timers, [this] { serve_held(); }) {
@@ -51,6 +53,7 @@ Faults::Faults(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& sp
 void Faults::serve(const Fault& fault, Charge charge) {
   if (waiting_.contains(fault)) return;
   if (loader_.paused()) return hold(fault);
+  if (staging_.contains(fault.address)) return serve_staging(fault);
   const PageRef page = space_.page_at(fault.address);
   if (!page) return serve_unknown(fault);
   if (page->ordered && !evictor_.recall(page.range())) return hold(fault);
@@ -96,6 +99,16 @@ void Faults::hold(const Fault& fault) {
 void Faults::hold_briefly(const Fault& fault) {
   hold(fault);
   retry_.no_later_than(timers_.now() + kRetryDelay);
+}
+
+// Something reads all of the process's memory. During a batch the place may be that of a victim
+// which has just been freed, and the agent would take our zeros for it. The kernel lets us fill
+// even what the agent's own userfaultfd watches.
+void Faults::serve_staging(const Fault& fault) {
+  if (evictor_.is_busy()) return hold(fault);
+  const Status status = memory_.zero(half_at(fault.address)).status;
+  if (status == Status::busy) hold_briefly(fault);
+  if (status == Status::failed) status_.fail(kNoMemoryForPage);
 }
 
 // Filling the page proves that the address is still ours: a raw mremap has made a mapping longer.

@@ -26,8 +26,10 @@ class Faults {
     virtual void changed_image(Range range) = 0;
   };
 
+  /// `staging` is the agent's staging area.
   Faults(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& space,
-         ProcessMemory& memory, Loader& loader, Evictor& evictor, Listener& listener);
+         ProcessMemory& memory, Loader& loader, Evictor& evictor, Range staging,
+         Listener& listener);
 
   /// It has Streams from the start.
   Predictors& predictors() { return predictors_; }
@@ -63,6 +65,7 @@ class Faults {
 
   void hold(const Fault& fault);
   void hold_briefly(const Fault& fault);
+  void serve_staging(const Fault& fault);
   void serve_unknown(const Fault& fault);
   void serve_absent(const Fault& fault, PageRef page, Charge charge);
   void wait_for_memory(const Fault& fault, size_t pages);
@@ -79,6 +82,7 @@ class Faults {
   ProcessMemory& memory_;
   Loader& loader_;
   Evictor& evictor_;
+  Range staging_;
   Listener& listener_;
   Streams streams_;
   Predictors predictors_;

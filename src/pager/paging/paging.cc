@@ -29,7 +29,8 @@ Paging::Paging(Slicer& slicer, Quota& quota, JobStatus& status, AddressSpace& sp
       listener_(listener),
       loader_(timers_, quota, status, space, memory),
       evictor_(quota, status, space, loader_, [this] { agent_ ? agent_->wake() : void(); }),
-      faults_(timers_, quota, status, space, memory, loader_, evictor_, listener),
+      faults_(timers_, quota, status, space, memory, loader_, evictor_, doorbell.staging(),
+              listener),
       changes_(slicer, status, space, memory, loader_, evictor_, *this),
       hear_call_(timers_,
                  [this] {
@@ -58,7 +59,7 @@ void Paging::read_messages() {
       memory_.hearing(&message);
       on_event(message);
     }
-    doorbell |= message.kind == Kind::fault && message.fault.address == doorbell_.address;
+    doorbell |= message.kind == Kind::fault && doorbell_.page().contains(message.fault.address);
   }
   memory_.hearing(nullptr);
   if (agent_) agent_->orders().end_reading();
@@ -108,7 +109,8 @@ void Paging::on_event(const KernelMessage& event) {
 }
 
 void Paging::on_fault(Fault fault) {
-  if (fault.address == doorbell_.address) return;
+  if (doorbell_.page().contains(fault.address)) return;
+  if (doorbell_.staging().contains(fault.address)) return faults_.serve(fault);
   fault.seen = timers_.now();
   if (!listener_.admit_fault(fault)) return;
   if (!fault.protection) loader_.heard_fault(fault.address);
@@ -144,8 +146,7 @@ void Paging::answer(int64_t result) {
 
 void Paging::ring_back() {
   const std::array<uint64_t, kOsPageBytes / sizeof(uint64_t)> page{doorbell_.number};
-  const auto filled = memory_.fill({doorbell_.address, doorbell_.address + kOsPageBytes},
-                                   std::as_bytes(std::span(page)));
+  const auto filled = memory_.fill(doorbell_.page(), std::as_bytes(std::span(page)));
   if (filled.status == ProcessMemory::Status::busy) ring_back_.start_in(kRetryDelay);
   if (filled.status == ProcessMemory::Status::failed) status_.fail(kNoMemoryForPage);
 }

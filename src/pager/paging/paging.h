@@ -43,6 +43,11 @@ class Paging : Changes::Listener {
   struct Doorbell {
     uintptr_t address;
     uint64_t number;
+    /// Of the agent's staging area, which follows that page.
+    size_t staging_bytes = 0;
+
+    Range page() const { return {address, address + kOsPageBytes}; }
+    Range staging() const { return {page().end, page().end + staging_bytes}; }
   };
 
   Paging(Slicer& slicer, Quota& quota, JobStatus& status, AddressSpace& space,
