@@ -6,12 +6,13 @@
 #include "agent/guards.h"
 #include "agent/hooks.h"
 #include "agent/line_reader.h"
-#include "agent/link.h"
 
 namespace pagelend::agent {
 namespace {
 
 using Kind = job::Call::Kind;
+
+constexpr timespec kPause{.tv_nsec = 500'000};
 
 // The kernel stops at the first mapping that refuses, so the node must not forget what lies after
 // it. The discard tells the node, and takes away what that has put in the guard's place meanwhile.
@@ -27,6 +28,30 @@ long guard(Range range) {
   return low == 0 || low == -ENOMEM ? guard({middle, range.end}) : low;
 }
 
+// No fork starts during a session. One that has started may wait for a lock whose holder waits for
+// a session, so this must not wait for long.
+bool forks_end_soon(const Session& /*session*/) {
+  for (int left = 10; left > 0 && process->forks > 0; --left) sys(SYS_nanosleep, &kPause, nullptr);
+  return process->forks == 0;
+}
+
+long advise_and_tell(const Session& session, Range range, int advice, Kind kind) {
+  const long result = advise(range, advice);
+  const bool matters = !session.is_granted() || kind != Kind::will_need;
+  if (result != -EINVAL && matters) session.call(kind, range, advice);
+  return result;
+}
+
+// The node reads the advice some time after a fork has copied the memory, and before it returns.
+long advise_between_forks(Range range, int advice) {
+  for (;; sys(SYS_nanosleep, &kPause, nullptr)) {
+    const Session session;
+    if (!forks_end_soon(session)) continue;
+    if (advice == MADV_WIPEONFORK) unshare_heap(session, range);
+    return advise_and_tell(session, range, advice, Kind::on_fork);
+  }
+}
+
 }  // namespace
 
 // Nothing is evicted between the node's forgetting the content and the kernel's. What the kernel
@@ -37,7 +62,7 @@ long discard(const Session& session, Range range, int advice) {
   job::Grant& grant = own_grant();
   grant.discard_start = range.start;
   grant.discard_end = range.end;
-  const long discarded = session.change_layout(range, {}, [&] {
+  const long discarded = session.change_layout(range, {}, [=] {
     if (advice == kInstallGuard) return guard(range);
     const long result = advise(range, advice);
     if (advice == MADV_FREE && result == 0) advise(range, MADV_DONTNEED);
@@ -52,14 +77,6 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
   const Range range = pages_at(address, bytes);
   if (advice == kInstallGuard && bytes == 0) return install_guard(range);
   if (address % kOsPageBytes != 0 || range.empty()) return pass_on();
-  const auto pass_on_and_tell = [&](Kind kind) {
-    const Session session;
-    if (advice == MADV_WIPEONFORK) unshare_heap(session, range);
-    const long result = pass_on();
-    const bool matters = !session.is_granted() || kind != Kind::will_need;
-    if (result != -EINVAL && matters) session.call(kind, range, advice);
-    return result;
-  };
   switch (advice) {
     case MADV_DONTNEED:
     case MADV_DONTNEED_LOCKED:
@@ -70,14 +87,14 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
     case MADV_DOFORK:
     case MADV_WIPEONFORK:
     case MADV_KEEPONFORK:
-      return pass_on_and_tell(Kind::on_fork);
+      return advise_between_forks(range, advice);
     // Some kernels forget that a page is write-protected when they merge it with its like.
     case MADV_MERGEABLE:
       return 0;
     case MADV_WILLNEED:
-      return pass_on_and_tell(Kind::will_need);
+      return advise_and_tell(Session(), range, advice, Kind::will_need);
     case MADV_PAGEOUT:
-      return pass_on_and_tell(Kind::page_out);
+      return advise_and_tell(Session(), range, advice, Kind::page_out);
     default:
       return pass_on();
   }
@@ -86,21 +103,6 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
 long on_prctl(int option, long a, long b, long c, long d) {
   if (option == PR_SET_SECCOMP) attach_now();
   return sys(SYS_prctl, option, option == kSetMemoryMerge ? 0 : a, b, c, d);
-}
-
-long on_mlock2(uintptr_t address, size_t bytes, unsigned flags) {
-  const Range range{round_down(address, kOsPageBytes), round_up(address + bytes, kOsPageBytes)};
-  if (!range.empty() && Session().call(Kind::lock, range) == 0) return 0;
-  return sys(SYS_mlock2, address, bytes, flags);
-}
-
-long on_mlockall(int flags) {
-  if ((flags & (MCL_CURRENT | MCL_FUTURE)) == 0 ||
-      (flags & ~(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT)) != 0) {
-    return -EINVAL;
-  }
-  note("mlockall locked nothing: the program's memory stayed paged");
-  return 0;
 }
 
 }  // namespace pagelend::agent

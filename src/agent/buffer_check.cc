@@ -1,56 +1,19 @@
 #include "agent/buffer_check.h"
 
-#include <fcntl.h>
-
-#include <span>
+#include "agent/proc_file.h"
 
 namespace pagelend::agent {
 namespace {
 
-class ProcFile {
- public:
-  explicit ProcFile(const char* path) : fd_(sys(SYS_open, path, O_RDONLY | O_CLOEXEC)) {}
-  ProcFile(const ProcFile&) = delete;
-  ProcFile& operator=(const ProcFile&) = delete;
-  ~ProcFile() { sys(SYS_close, fd_); }
-
-  /// Gives the part of `room` that has been filled.
-  template <class T>
-  std::span<T> read(std::span<T> room, size_t first) const {
-    const long bytes = sys(SYS_pread64, fd_, room.data(), room.size_bytes(), first * sizeof(T));
-    return room.first(failed(bytes) ? 0 : bytes / sizeof(T));
-  }
-
- private:
-  long fd_;
-};
-
-// Each line starts "START-END ", in hexadecimal and in the order of addresses.
 template <class Probe>
 bool probe_mappings(Range buffer, Probe probe) {
-  const ProcFile maps("/proc/thread-self/maps");
-  char room[1024];
-  uintptr_t end = 0;
-  enum : uint8_t { in_start, in_end, in_rest } field = in_start;
-  for (size_t position = 0;;) {
-    const std::span<char> text = maps.read(std::span<char>(room), position);
-    if (text.empty()) return false;
-    position += text.size();
-    for (const char letter : text) {
-      if (letter == '\n') {
-        field = in_start;
-      } else if (field == in_start && letter == '-') {
-        field = in_end;
-        end = 0;
-      } else if (field == in_end && letter != ' ') {
-        end = end * 16 + (letter <= '9' ? letter - '0' : letter - 'a' + 10);
-      } else if (field == in_end) {
-        field = in_rest;
-        if (end >= buffer.end) return true;
-        if (end > buffer.start && !probe(end)) return false;
-      }
-    }
-  }
+  bool is_covered = false;
+  for_each_mapping([&](const OwnMapping& mapping) {
+    const uintptr_t end = mapping.range.end;
+    is_covered = end >= buffer.end;
+    return !is_covered && (end <= buffer.start || probe(end));
+  });
+  return is_covered;
 }
 
 // Before Linux 6.15 a guard has no flag of its own, and looks swapped out.

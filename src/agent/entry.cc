@@ -14,6 +14,7 @@
 #include "agent/libc.h"
 #include "agent/link.h"
 #include "agent/loadable.h"
+#include "agent/locked_memory.h"
 #include "agent/namespaces.h"
 #include "agent/passage.h"
 #include "agent/reads.h"
@@ -94,6 +95,7 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_mlock: return to(on_mlock);
     case SYS_mlock2: return to(on_mlock2);
     case SYS_mlockall: return to(on_mlockall);
+    case SYS_munlockall: return on_munlockall();
     case SYS_io_uring_setup: return to(on_io_uring_setup);
     case SYS_pidfd_getfd: return to(on_pidfd_getfd);
     case SYS_futex: return to(on_futex);
@@ -107,16 +109,15 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_unshare: return to(on_unshare);
     case SYS_setns: return to(on_setns);
     case SYS_chroot: before_chroot(); break;
-    case SYS_clone: before_new_namespaces(a); break;
+    case SYS_fork: return on_clone(SIGCHLD, 0, 0, 0, 0);
+    case SYS_clone: return to(on_clone);
+    case SYS_clone3: return to(on_clone3);
     case SYS_pivot_root: open_passage(); break;
     case SYS_landlock_restrict_self: case SYS_seccomp: attach_now(); break;
     default: break;
   }
   // clang-format on
-  const bool forks = number == SYS_fork || (number == SYS_clone && (a & CLONE_VM) == 0 && b == 0);
-  if (forks) before_fork();
-  const long result = system_call(number, a, b, c, d, e, f);
-  return forks ? after_fork(result) : result;
+  return system_call(number, a, b, c, d, e, f);
 }
 
 int page_static_data(dl_phdr_info* object, size_t /*size*/, void* /*unused*/) {
@@ -177,7 +178,8 @@ void start_agent(int count, char** arguments, char** environment) {
          redirect<on_mprotect>("mprotect"), redirect<on_pkey_mprotect>("pkey_mprotect"),
          redirect<set_break>("brk"), redirect<on_madvise>("madvise"), redirect<on_mlock>("mlock"),
          redirect<on_mlock2>("mlock2"), redirect<on_mlockall>("mlockall"),
-         redirect<on_prctl>("prctl"), redirect<on_syscall>("syscall"),
+         redirect<on_munlockall>("munlockall"), redirect<on_prctl>("prctl"),
+         redirect<on_syscall>("syscall"),
          Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)}});
   dl_iterate_phdr(page_static_data, nullptr);
 }

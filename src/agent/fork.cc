@@ -1,8 +1,26 @@
+#include <linux/sched.h>
+
+#include "agent/futexes.h"
 #include "agent/held_pages.h"
 #include "agent/hooks.h"
 #include "agent/lines.h"
+#include "agent/namespaces.h"
 
 namespace pagelend::agent {
+namespace {
+
+// As from libc's `syscall`, a child with a stack of its own returns to the address that lies there.
+__attribute__((naked)) long call_and_return(long /*a*/, long /*b*/, long /*c*/, long /*d*/,
+                                            long /*e*/, long /*number*/) {
+  asm("mov %r9, %rax; mov %rcx, %r10; syscall; ret");
+}
+
+// The kernel reads a signal mask before it finds that nothing can be done with it.
+bool is_readable(const uint64_t* word) {
+  return word != nullptr && sys(SYS_rt_sigprocmask, -1, word, 0, sizeof *word) != -EFAULT;
+}
+
+}  // namespace
 
 void before_fork() {
   if (process == nullptr) return;
@@ -27,6 +45,32 @@ long after_fork(long child) {
   }
   Session().change_layout({}, job::kEverywhere, [] { return 0; });
   return child;
+}
+
+bool before_clone(uint64_t flags, uintptr_t child_id) {
+  if ((flags & CLONE_CHILD_CLEARTID) != 0) keep_thread_id(child_id);
+  before_new_namespaces(static_cast<long>(flags));
+  const bool forks = (flags & CLONE_VM) == 0;
+  forks ? before_fork() : attach_now();
+  return forks;
+}
+
+long on_clone(uint64_t flags, uintptr_t stack, uintptr_t parent_id, uintptr_t child_id, long tls) {
+  const bool forks = before_clone(flags, child_id);
+  const long child =
+      call_and_return(static_cast<long>(flags), static_cast<long>(stack),
+                      static_cast<long>(parent_id), static_cast<long>(child_id), tls, SYS_clone);
+  return forks ? after_fork(child) : child;
+}
+
+// Programs ask whether the kernel has the call by making one that cannot succeed.
+long on_clone3(const uint64_t* request, size_t bytes) {
+  constexpr size_t kChildId = offsetof(clone_args, child_tid) / sizeof *request;
+  const bool forks = bytes >= CLONE_ARGS_SIZE_VER0 && is_readable(request) &&
+                     is_readable(request + kChildId) && before_clone(*request, request[kChildId]);
+  const long child = call_and_return(reinterpret_cast<long>(request), static_cast<long>(bytes), 0,
+                                     0, 0, SYS_clone3);
+  return forks ? after_fork(child) : child;
 }
 
 }  // namespace pagelend::agent

@@ -23,13 +23,15 @@ long on_brk(uintptr_t wanted);
 long discard(const Session& session, Range range, int advice);
 long on_madvise(uintptr_t address, size_t bytes, int advice);
 long on_prctl(int option, long a, long b, long c, long d);
-long on_mlock2(uintptr_t address, size_t bytes, unsigned flags);
-long on_mlockall(int flags);
 
 /// Returns once the node has room for a copy of the process.
 void before_fork();
 /// Call it on both sides of a fork, with its result, which it returns.
 long after_fork(long child);
+/// The same for any kind of clone, in place of `before_fork`. It says whether the call is a fork.
+bool before_clone(uint64_t flags, uintptr_t child_id);
+long on_clone(uint64_t flags, uintptr_t stack, uintptr_t parent_id, uintptr_t child_id, long tls);
+long on_clone3(const uint64_t* request, size_t bytes);
 /// The program will run a thread on a stack of its own, which ends at `top`.
 void on_thread_stack(uintptr_t top);
 

@@ -6,6 +6,7 @@
 #include "agent/hooks.h"
 #include "agent/lines.h"
 #include "agent/link.h"
+#include "agent/locked_memory.h"
 #include "agent/overcommit.h"
 #include "agent/split_remap.h"
 
@@ -53,7 +54,7 @@ bool is_pageable(int flags) {
 }
 
 // At a takeover the node knows the memory that it may page by its MAP_NORESERVE.
-long page_anonymous(const Session& session, Range mapping, int protection, int flags) {
+bool page_anonymous(const Session& session, Range mapping, int protection, int flags) {
   Range paged = mapping;
   if ((flags & MAP_STACK) != 0) {
     paged.end -= std::min(kStackTopBytes, mapping.bytes());
@@ -62,13 +63,9 @@ long page_anonymous(const Session& session, Range mapping, int protection, int f
           (flags & ~(MAP_NORESERVE | MAP_FIXED_NOREPLACE)) | MAP_FIXED, -1, 0);
     }
     advise({paged.end, mapping.end}, job::kNeverPagedAdvice);
+    note_split();
   }
-  if (paged.empty() || session.is_granted() || session.call(Kind::map, paged) == 0) {
-    return static_cast<long>(mapping.start);
-  }
-  const Unmapping unmapping;
-  sys(SYS_munmap, mapping.start, mapping.bytes());
-  return -ENOMEM;
+  return paged.empty() || session.is_granted() || session.call(Kind::map, paged) == 0;
 }
 
 // brk has no MAP_NORESERVE. So it grows by steps that the kernel grants, and each step's memory is
@@ -92,7 +89,7 @@ bool move_kernel_break(const Session& session, uintptr_t to) {
   if (between.empty()) return true;
   if (to > kernel_break && !is_absurd(between.bytes())) ask_for(session, between.bytes());
   const auto move = [&](uintptr_t address) {
-    return session.change_layout(between, {}, [&] {
+    return session.change_layout(between, {}, [=] {
       return address > kernel_break ? raise_kernel_break(between)
                                     : static_cast<uintptr_t>(sys(SYS_brk, address)) == address;
     }) != 0;
@@ -102,6 +99,7 @@ bool move_kernel_break(const Session& session, uintptr_t to) {
     move(kernel_break);
     return false;
   }
+  if (to > kernel_break && locks_future()) lock_on_fault(session, between);
   kernel_break = to;
   return true;
 }
@@ -139,19 +137,29 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
                           (flags & (MAP_FIXED | MAP_POPULATE | MAP_STACK)) == 0 &&
                           may_ask_later(session, bytes);
   if (adds_memory && !asks_later) ask_for(session, bytes);
+  const bool locks = anonymous && ((flags & MAP_LOCKED) != 0 || (adds_memory && locks_future()));
   if (anonymous || read_only_file) flags &= ~MAP_LOCKED;
   if ((anonymous && !session.is_granted()) || read_only_file) flags &= ~MAP_POPULATE;
   if ((flags & MAP_TYPE) == MAP_PRIVATE && (flags & MAP_HUGETLB) == 0 &&
       ((protection & PROT_WRITE) == 0 || !is_absurd(bytes))) {
     flags |= MAP_NORESERVE;
   }
-  const auto map = [&] { return sys(SYS_mmap, address, bytes, protection, flags, fd, offset); };
+  const auto map = [=] { return sys(SYS_mmap, address, bytes, protection, flags, fd, offset); };
   const long start =
       (flags & MAP_FIXED) != 0 ? session.change_layout(pages_at(address, bytes), {}, map) : map();
   if (failed(start)) return explain_refusal(start);
   forget_files(session, pages_at(start, bytes));
   if (asks_later) ask_for_mapping(session, pages_at(start, bytes));
-  if (anonymous) return page_anonymous(session, pages_at(start, bytes), protection, flags);
+  if (anonymous) {
+    const Range mapping = pages_at(start, bytes);
+    const long refusal = !page_anonymous(session, mapping, protection, flags) ? -ENOMEM
+                         : locks && failed(lock_on_fault(session, mapping))   ? -EAGAIN
+                                                                              : 0;
+    if (refusal == 0) return start;
+    const Unmapping unmapping;
+    session.change_layout(mapping, {}, [=] { return sys(SYS_munmap, start, bytes); });
+    return refusal;
+  }
   if (read_only_file) {
     page_file(session, pages_at(start, bytes), fd, offset, (flags & MAP_TYPE) != MAP_PRIVATE);
   }
@@ -168,7 +176,7 @@ long on_munmap(uintptr_t address, size_t bytes) {
   const Session session;
   const Range range = pages_at(address, bytes);
   const long result =
-      session.change_layout(range, {}, [&] { return sys(SYS_munmap, address, bytes); });
+      session.change_layout(range, {}, [=] { return sys(SYS_munmap, address, bytes); });
   if (!failed(result)) forget_files(session, range);
   return result;
 }
@@ -182,10 +190,8 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   if (new_bytes > kept) ask_for(session, new_bytes - kept);
   if (flags != 0 || new_bytes > bytes)
     unpage_files(session, bytes == 0 ? pages_at(address, new_bytes) : from);
-  const long start = session.change_layout(from, pages_at(target, new_bytes), [&] {
-    const long moved = sys(SYS_mremap, address, bytes, new_bytes, flags, target);
-    return moved == -EFAULT && may_be_split() ? remap_in_pieces(from, new_bytes, flags, target)
-                                              : moved;
+  const long start = session.change_layout(from, pages_at(target, new_bytes), [=] {
+    return remap(address, bytes, new_bytes, flags, target);
   });
   if (failed(start)) return (flags & MREMAP_MAYMOVE) != 0 ? explain_refusal(start) : start;
   move_barred_lines(from, pages_at(start, new_bytes));
@@ -193,6 +199,7 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   const Range added{start + from.bytes(), pages_at(start, new_bytes).end};
   // Even for nothing: a call shows the node that no event is late.
   if (!session.is_granted()) session.call(Kind::grow, added);
+  if (!added.empty()) review_lock(session, pages_at(start, new_bytes));
   return start;
 }
 
@@ -203,6 +210,7 @@ long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) 
     unpage_files(Session(), range);
   }
   const bool writable = (protection & PROT_WRITE) != 0;
+  if (writable && locks_future()) lock_on_fault(Session(), range);
   const auto protect = [&] {
     // Eviction changes the protection of read-only pages, and then changes it back.
     process->layout.lock();

@@ -9,25 +9,31 @@ namespace {
 
 std::atomic<bool> is_split;
 
-// Nothing tells where the kernel's mappings end, but it refuses a range that spans two.
+// Nothing tells where the kernel's mappings end, but it refuses to grow a range that spans two. No
+// other range can grow this much where it is, so nothing changes.
+bool spans_mappings(Range range) {
+  constexpr size_t kAllAddresses = (size_t{1} << 47U) - kOsPageBytes;
+  return range.bytes() > kOsPageBytes &&
+         sys(SYS_mremap, range.start, range.bytes(), kAllAddresses, 0) == -EFAULT;
+}
+
+bool has_no_hole(Range range) {
+  return !range.empty() && !failed(sys(SYS_msync, range.start, range.bytes(), MS_ASYNC));
+}
+
+// From Linux 6.17 a move of several mappings can fail halfway, and does not say how far it came.
 bool move_pieces(Range from, uintptr_t to, int flags) {
   if (from.empty()) return true;
-  const long moved = sys(SYS_mremap, from.start, from.bytes(), from.bytes(), flags, to);
-  if (moved != -EFAULT || from.bytes() == kOsPageBytes) return !failed(moved);
+  if (!spans_mappings(from))
+    return !failed(sys(SYS_mremap, from.start, from.bytes(), from.bytes(), flags, to));
   const size_t low = round_down(from.bytes() / 2, kOsPageBytes);
   return move_pieces({from.start, from.start + low}, to, flags) &&
          move_pieces({from.start + low, from.end}, to + low, flags);
 }
 
-}  // namespace
-
-bool may_be_split() { return is_split; }
-void note_split() { is_split = true; }
-
 // The last page carries the growth. It goes first, since only that step may lack memory.
 long remap_in_pieces(Range from, size_t new_bytes, int flags, uintptr_t target) {
   new_bytes = round_up(new_bytes, kOsPageBytes);
-  if (from.empty() || failed(sys(SYS_msync, from.start, from.bytes(), MS_ASYNC))) return -EFAULT;
   const Range kept = from.within(pages_at(from.start, new_bytes));
   const uintptr_t last = kept.end - kOsPageBytes;
   const size_t last_bytes = kOsPageBytes + (new_bytes - kept.bytes());
@@ -52,6 +58,23 @@ long remap_in_pieces(Range from, size_t new_bytes, int flags, uintptr_t target) 
     give_up("the kernel has moved only a part of its memory");
   if (kept != from) sys(SYS_munmap, kept.end, from.end - kept.end);
   return to;
+}
+
+}  // namespace
+
+bool may_be_split() { return is_split; }
+void note_split() { is_split = true; }
+
+// Only a plain move can fail halfway. The kernel checks any other request, and changes nothing.
+long remap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
+  const auto ask_kernel = [=] { return sys(SYS_mremap, address, bytes, new_bytes, flags, target); };
+  const Range from = pages_at(address, bytes);
+  if (!is_split || !has_no_hole(from)) return ask_kernel();
+  const Range to = pages_at(target, new_bytes);
+  const bool is_plain_move =
+      (flags & MREMAP_FIXED) != 0 && to.bytes() == from.bytes() && !to.overlaps(from);
+  const long moved = is_plain_move && spans_mappings(from) ? -EFAULT : ask_kernel();
+  return moved == -EFAULT ? remap_in_pieces(from, new_bytes, flags, target) : moved;
 }
 
 }  // namespace pagelend::agent

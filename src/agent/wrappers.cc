@@ -1,10 +1,8 @@
 // Functions that libc never calls itself in a way that matters here, so ordinary symbols will do.
 // libc's headers are left out, since they declare some of these as variadic, or inline.
 
-#include <linux/sched.h>
 #include <unistd.h>
 
-#include "agent/futexes.h"
 #include "agent/hooks.h"
 #include "agent/last_thread.h"
 #include "agent/libc.h"
@@ -61,10 +59,7 @@ WRAPPER(_Fork, ()) {
 
 WRAPPER(clone, (int (*function)(void*), long stack, int flags, void* argument, long parent_id,
                 long tls, long child_id)) {
-  const bool forks = (flags & CLONE_VM) == 0 && function != nullptr;
-  if ((flags & CLONE_CHILD_CLEARTID) != 0) keep_thread_id(child_id);
-  before_new_namespaces(flags);
-  forks ? before_fork() : attach_now();
+  const bool forks = function != nullptr && before_clone(static_cast<unsigned>(flags), child_id);
   CloneStart start{function, argument};
   const int child =
       NEXT(clone, reinterpret_cast<long>(forks ? start_clone : function), stack, flags,

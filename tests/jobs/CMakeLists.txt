@@ -6,7 +6,8 @@ endforeach()
 target_sources(job_scenarios PRIVATE file_scenarios.cc hidden_scenarios.cc large_scenarios.cc
                pin_scenarios.cc process_scenarios.cc racing_scenarios.cc
                reference_scenarios.cc raw_races.cc unusual_scenarios.cc)
-target_sources(job_scenarios PRIVATE exit_scenarios.cc futex_scenarios.cc move_races.cc)
+target_sources(job_scenarios PRIVATE exit_scenarios.cc futex_scenarios.cc move_races.cc
+               hook_scenarios.cc)
 add_library(job_slow_reads MODULE slow_reads.cc)
 set_target_properties(job_slow_reads PROPERTIES PREFIX "" SUFFIX "")
 add_library(job_raw_library MODULE raw_library.cc)

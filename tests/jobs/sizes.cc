@@ -153,6 +153,36 @@ SCENARIO(maps_4_gib_and_uses_little) {
   pause_for_test();
 }
 
+// The fork has the larger part watched, so that the kernel has several mappings here.
+char* split_by_a_fork() {
+  char* memory = map(160 * kMiB);
+  fill(memory, 2 * kMiB, 1);
+  fill(memory + 64 * kMiB, 32 * kMiB, 2);
+  in_child([] {});
+  return memory;
+}
+
+void check_moved(void* moved) {
+  const auto* memory = static_cast<const char*>(moved);
+  EXPECT(moved != MAP_FAILED && holds(memory, 2 * kMiB, 1));
+  EXPECT(holds(memory + 64 * kMiB, 32 * kMiB, 2) && holds(memory + 150 * kMiB, kMiB, 0));
+}
+
+SCENARIO(grows_after_a_fork) {
+  check_moved(mremap(split_by_a_fork(), 160 * kMiB, 180 * kMiB, MREMAP_MAYMOVE | MREMAP_FIXED,
+                     map(180 * kMiB, PROT_NONE)));
+}
+
+SCENARIO(moves_after_a_fork) {
+  check_moved(mremap(split_by_a_fork(), 160 * kMiB, 160 * kMiB, MREMAP_MAYMOVE | MREMAP_FIXED,
+                     map(160 * kMiB, PROT_NONE)));
+}
+
+SCENARIO(moves_and_keeps_the_addresses_after_a_fork) {
+  check_moved(mremap(split_by_a_fork(), 160 * kMiB, 160 * kMiB, MREMAP_MAYMOVE | MREMAP_DONTUNMAP,
+                     nullptr));
+}
+
 // Memory without access is not writable, and must not make room for other mappings.
 SCENARIO(maps_4_gib_and_outgrows_its_node) {
   char* memory = sparsely_filled();

@@ -158,6 +158,13 @@ def test_a_large_mapping_that_is_hardly_touched_stays_with_the_kernel(start_clus
     assert sum(report["faults"].values()) == sum(report["evictions"].values()) == 0
 
 
+@pytest.mark.parametrize("verb", ["grows", "moves", "moves_and_keeps_the_addresses"])
+def test_a_mapping_that_a_fork_has_split_is_moved_whole(start_cluster, work, sizes, verb):
+    cluster = start_cluster(1, memory="400M", disk="none", net_delay=0)
+    done, _ = run_job(cluster, work, [sizes, f"{verb}_after_a_fork"])
+    assert (done.returncode, done.stderr, done.stdout) == (0, "", "passed\n")
+
+
 @pytest.mark.parametrize("name", ["maps_4_gib_and_outgrows_its_node", "threads_fill_700_mib"])
 def test_it_is_paged_before_it_outgrows_the_node(start_cluster, work, sizes, name):
     cluster = start_cluster(2, memory="512M", disk="none", net_delay=0)

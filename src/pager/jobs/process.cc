@@ -68,10 +68,13 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents, const ForkD
     record_->forking_parent = 0;
     return changes().apply();
   }
-  for (const KernelMapping& mapping : parents) {
-    const Range range = mapping.range;
-    space_.set_fork_advice(range, mapping.has_flag("wf") ? MADV_WIPEONFORK : MADV_KEEPONFORK);
-    space_.set_fork_advice(range, mapping.has_flag("dc") ? MADV_DONTFORK : MADV_DOFORK);
+  std::vector<Area> replaced;
+  for (const Range range : doubts.replaced)
+    std::ranges::copy(space_.areas().within(range), std::back_inserter(replaced));
+  for (const KernelMapping& mapping : parents) take_fork_advice(space_, mapping);
+  for (const Area& area : replaced) {
+    space_.set_fork_advice(area.range, area.wiped_on_fork ? MADV_WIPEONFORK : MADV_KEEPONFORK);
+    space_.set_fork_advice(area.range, area.omitted_on_fork ? MADV_DONTFORK : MADV_DOFORK);
   }
   for (const Area& area : space_.areas().within(job::kEverywhere)) {
     if (area.omitted_on_fork) changes().add(Changes::Unmapped{area.range});

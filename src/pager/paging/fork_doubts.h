@@ -24,6 +24,8 @@ struct ForkDoubts {
   /// These may have been unmapped before the copy, and a raw mremap may have grown over them, so
   /// that they look the same as ever.
   std::vector<Range> perhaps_unmapped;
+  /// The parent has had other mappings here since the fork, whose advice says nothing of the child.
+  std::vector<Range> replaced;
 };
 
 }  // namespace pagelend::pager

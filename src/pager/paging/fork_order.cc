@@ -16,6 +16,9 @@ void ForkOrder::changed(const KernelMessage& event) {
       ? moved(event.range, {event.to, event.to + event.range.bytes()})
       : emptied(event.range);
   if (event.kind != KernelMessage::Kind::unmap) return;
+  for (const auto& each : given_) {
+    if (const auto doubts = each.lock()) add(doubts->replaced, event.range);
+  }
   const bool is_announced = event.range.within(announced_) == event.range;
   for (const auto& doubts :
        std::span(unsettled_).subspan(is_announced ? forks_before_announcement_ : 0)) {

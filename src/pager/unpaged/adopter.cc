@@ -15,6 +15,11 @@ bool may_hold_pages(const KernelMapping& mapping) {
 
 }  // namespace
 
+void take_fork_advice(AddressSpace& space, const KernelMapping& mapping) {
+  space.set_fork_advice(mapping.range, mapping.has_flag("wf") ? MADV_WIPEONFORK : MADV_KEEPONFORK);
+  space.set_fork_advice(mapping.range, mapping.has_flag("dc") ? MADV_DONTFORK : MADV_DOFORK);
+}
+
 Adopter::Adopter(Timers& timers, BlockingCalls blocking, Quota& quota, AddressSpace& space,
                  Userfault& userfault, const Loader& loader, std::function<bool(uintptr_t)> prepay)
     : timers_(timers),
@@ -127,6 +132,7 @@ void Adopter::go_on() {
     const KernelMapping& mapping = unwatched_.front();
     if (!userfault_.watch(mapping.range)) continue;
     watch_gaps(mapping.range);
+    take_fork_advice(space_, mapping);
     if (may_hold_pages(mapping)) queue_search(mapping.range);
   }
   if (unsearched_.size() > 0) {

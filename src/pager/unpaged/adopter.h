@@ -7,6 +7,9 @@
 
 namespace pagelend::pager {
 
+/// Gives the areas there the mapping's MADV_WIPEONFORK and MADV_DONTFORK, as smaps has shown them.
+void take_fork_advice(AddressSpace& space, const KernelMapping& mapping);
+
 /// Starts to page anonymous memory that a process has already. It watches the memory first, after
 /// which no page appears in it but through the pager, and then searches it for those that are
 /// there.

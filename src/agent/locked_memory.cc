@@ -1,0 +1,77 @@
+#include "agent/locked_memory.h"
+
+#include <sys/mman.h>
+
+#include "agent/proc_file.h"
+
+namespace pagelend::agent {
+namespace {
+
+/// The process that has asked for MCL_FUTURE, which its children do not inherit.
+constinit std::atomic<long> future_locker = 0;
+constinit std::atomic<bool> has_locked = false;
+
+bool may_lock(const Session& session, Range range) {
+  has_locked = true;
+  return !session.attach() || session.call(job::Call::Kind::lock, range) != 0;
+}
+
+// The kernel's own call would lock the agent's staging area, into which no page could then be
+// moved.
+long lock_current() {
+  const Session session;
+  session.attach();
+  const Range own = pages_at(reinterpret_cast<uintptr_t>(process), sizeof *process);
+  long result = -ENOMEM;
+  for_each_mapping([&](const OwnMapping& mapping) {
+    const bool may_be_paged = mapping.is_readable && !mapping.has_file &&
+                              mapping.range.overlaps(job::kEverywhere) &&
+                              !mapping.range.overlaps(own);
+    result = may_be_paged ? lock_on_fault(session, mapping.range) : 0;
+    return !failed(result);
+  });
+  return result;
+}
+
+}  // namespace
+
+bool locks_future() { return future_locker != 0 && future_locker == sys(SYS_getpid); }
+
+long lock_on_fault(const Session& session, Range range) {
+  return may_lock(session, range) ? sys(SYS_mlock2, range.start, range.bytes(), MLOCK_ONFAULT) : 0;
+}
+
+// Only a locked mapping refuses to be invalidated.
+void review_lock(const Session& session, Range mapping) {
+  if (!has_locked || sys(SYS_msync, mapping.start, mapping.bytes(), MS_INVALIDATE) != -EBUSY)
+    return;
+  sys(SYS_munlock, mapping.start, mapping.bytes());
+  lock_on_fault(session, mapping);
+}
+
+// With any other kind of lock, mremap would fault in what it adds while it keeps evictions out.
+long on_mlock2(uintptr_t address, size_t bytes, unsigned flags) {
+  const Range range{round_down(address, kOsPageBytes), round_up(address + bytes, kOsPageBytes)};
+  if (!range.empty() && !may_lock(Session(), range)) return 0;
+  const long result = sys(SYS_mlock2, address, bytes, flags);
+  return failed(result) ? result : sys(SYS_mlock2, address, bytes, MLOCK_ONFAULT);
+}
+
+long on_mlockall(int flags) {
+  if ((flags & (MCL_CURRENT | MCL_FUTURE)) == 0 ||
+      (flags & ~(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT)) != 0) {
+    return -EINVAL;
+  }
+  // This fails only if the process may lock nothing.
+  long result = sys(SYS_mlock, 0, 0);
+  if (!failed(result) && (flags & MCL_CURRENT) != 0) result = lock_current();
+  if (!failed(result)) future_locker = (flags & MCL_FUTURE) != 0 ? sys(SYS_getpid) : 0;
+  return result;
+}
+
+long on_munlockall() {
+  future_locker = 0;
+  return sys(SYS_munlockall);
+}
+
+}  // namespace pagelend::agent

@@ -1,0 +1,21 @@
+#pragma once
+
+// Memory that the program locks is never evicted, so the node must agree to each lock. Where it
+// does not, the call succeeds, the memory stays paged, and the job's report says so.
+
+#include "agent/process.h"
+
+namespace pagelend::agent {
+
+long on_mlock2(uintptr_t address, size_t bytes, unsigned flags);
+long on_mlockall(int flags);
+long on_munlockall();
+
+/// Whether MCL_FUTURE is in force. The kernel does not know of it, so the hooks lock new memory.
+bool locks_future();
+/// Locks what is resident in the range, and the rest as it arrives. Gives 0 or a negative errno.
+long lock_on_fault(const Session& session, Range range);
+/// Call it after mremap has made a mapping longer, since its lock has grown too.
+void review_lock(const Session& session, Range mapping);
+
+}  // namespace pagelend::agent

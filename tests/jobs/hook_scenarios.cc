@@ -1,0 +1,158 @@
+// Calls of the C library that the agent must not merely pass on.
+
+#include <linux/sched.h>
+#include <sys/syscall.h>
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "kit.h"
+
+using namespace kit;  // NOLINT(google-build-using-namespace)
+
+namespace {
+
+char* heap = nullptr;
+
+[[noreturn]] __attribute__((force_align_arg_pointer)) void check_heap() {
+  EXPECT(holds(heap, kOverflow, 1));
+  fill(heap, kOverflow, 2);
+  EXPECT(holds(heap, kOverflow, 2) && (!is_job() || resident_bytes() < 24 * kMiB));
+  _exit(0);
+}
+
+// libc's `syscall` returns on the child's stack, to whatever address lies there.
+char* stack_that_returns_to(void (*function)()) {
+  char* top = map(kMiB) + kMiB - 16;
+  std::memcpy(top, &function, sizeof function);
+  return top;
+}
+
+void start_checking_heap() {
+  EXPECT(munmap(map(kHalf), kHalf) == 0);
+  check_heap();
+}
+
+bool is_resident(char* memory, size_t bytes) {
+  for (size_t at = 0; at < bytes; at += kHalf) {
+    if (!is_present(memory + at)) return false;
+  }
+  return true;
+}
+
+void expect_to_stay(char* memory, size_t bytes) {
+  fill(memory, bytes, 1);
+  madvise(memory, bytes, MADV_PAGEOUT);
+  churn();
+  churn();
+  EXPECT(is_resident(memory, bytes) && holds(memory, bytes, 1));
+}
+
+/// Forks again and again while a thread repeats `change`.
+void fork_beside(const std::function<void()>& change, const std::function<void()>& child) {
+  const std::jthread thread([&](const std::stop_token& stop) {
+    for (unsigned round = 0; !stop.stop_requested(); ++round) {
+      usleep(round * 37 % 1000);
+      change();
+    }
+  });
+  for (int round = 0; round < 150; ++round) in_child(child);
+}
+
+}  // namespace
+
+SCENARIO(forks_by_clone3) {
+  heap = filled(kOverflow, 1);
+  clone_args request{.exit_signal = SIGCHLD};
+  const long child = syscall(SYS_clone3, &request, sizeof request);
+  if (child == 0) check_heap();
+  EXPECT(child > 0 && status_of(static_cast<pid_t>(child)) == 0 && holds(heap, kOverflow, 1));
+  for (void* bad : {static_cast<void*>(nullptr), static_cast<void*>(map(kHalf, PROT_NONE))})
+    EXPECT(syscall(SYS_clone3, bad, sizeof request) == -1 && errno == EFAULT);
+}
+
+SCENARIO(forks_onto_a_stack_by_syscall) {
+  heap = filled(kOverflow, 1);
+  const long child =
+      syscall(SYS_clone, SIGCHLD, stack_that_returns_to(start_checking_heap), 0, 0, 0);
+  EXPECT(child > 0 && status_of(static_cast<pid_t>(child)) == 0 && holds(heap, kOverflow, 1));
+}
+
+// A child that finds `is_ordinary` set was copied while the memory had no advice.
+SCENARIO(advises_during_forks) {
+  static std::atomic<bool> is_ordinary = true;
+  char* memory = filled(kMiB, 1);
+  churn();
+  for (const auto& advice :
+       {std::pair{MADV_DONTFORK, MADV_DOFORK}, std::pair{MADV_WIPEONFORK, MADV_KEEPONFORK}}) {
+    fork_beside(
+        [&] {
+          is_ordinary = false;
+          EXPECT(madvise(memory, kMiB, advice.first) == 0 && usleep(500) == 0);
+          EXPECT(madvise(memory, kMiB, advice.second) == 0);
+          is_ordinary = true;
+        },
+        [&] { EXPECT(!is_ordinary || holds(memory, 4 * kHalf, 1)); });
+  }
+}
+
+// A child that finds `is_wiped` set was copied before the memory was replaced.
+SCENARIO(replaces_wiped_memory_during_forks) {
+  constexpr size_t kBytes = 16 * kHalf;
+  static std::atomic<bool> is_wiped = false;
+  churn();
+  char* memory = map(kBytes);
+  fork_beside(
+      [&] {
+        is_wiped = false;
+        EXPECT(mmap(memory, kBytes, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == memory);
+        usleep(2000);
+        fill(memory, kBytes, 1);
+        madvise(memory, kBytes, MADV_PAGEOUT);
+        EXPECT(madvise(memory, kBytes, MADV_WIPEONFORK) == 0);
+        is_wiped = true;
+        usleep(1000);
+      },
+      [&] { EXPECT(!is_wiped || holds(memory, kBytes, 0)); });
+}
+
+SCENARIO(maps_locked_memory) {
+  expect_to_stay(map(16 * kHalf, kReadWrite, kAnonymous | MAP_LOCKED), 16 * kHalf);
+}
+
+// In a plain run nothing is evicted, and the limit of locked memory would refuse the churn.
+SCENARIO(locks_future_memory) {
+  EXPECT(mlockall(MCL_FUTURE) == 0);
+  char* mapped = map(16 * kHalf);
+  char* opened = map(16 * kHalf, PROT_NONE);
+  EXPECT(mprotect(opened, 16 * kHalf, kReadWrite) == 0);
+  if (!is_job()) EXPECT(munlockall() == 0);
+  expect_to_stay(mapped, 16 * kHalf);
+  expect_to_stay(opened, 16 * kHalf);
+}
+
+SCENARIO(locked_memory_outgrows_the_node) {
+  char* memory = filled(4 * kHalf, 1);
+  churn();
+  EXPECT(mlock(memory, 4 * kHalf) == 0);
+  memory = static_cast<char*>(mremap(memory, 4 * kHalf, 6 * kMiB, MREMAP_MAYMOVE));
+  EXPECT(memory != MAP_FAILED && holds(memory, 4 * kHalf, 1));
+  fill(memory, 6 * kMiB, 2);
+  churn();
+  EXPECT((!is_job() || !is_resident(memory, 6 * kMiB)) && holds(memory, 6 * kMiB, 2));
+}
+
+SCENARIO(overflow_after_locking_everything) {
+  char* memory = filled(16 * kHalf, 1);
+  EXPECT(mlockall(MCL_CURRENT) == 0);
+  expect_to_stay(memory, 16 * kHalf);
+}
+
+SCENARIO(stack_mapping_grows) {
+  char* memory = map(kMiB, kReadWrite, kAnonymous | MAP_STACK);
+  fill(memory, kMiB, 1);
+  churn();
+  memory = static_cast<char*>(mremap(memory, kMiB, 2 * kMiB, MREMAP_MAYMOVE));
+  EXPECT(memory != MAP_FAILED && holds(memory, kMiB, 1) && holds(memory + kMiB, kMiB, 0));
+}
