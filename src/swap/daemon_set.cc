@@ -9,8 +9,6 @@ namespace {
 
 using Kind = PageMessage::Kind;
 
-/// A busy link is pinged after this long, and silent after as long again: within a fault's 50 ms.
-constexpr Duration kCheckInterval = 20ms;
 constexpr Duration kConnectInterval = 200ms;
 /// These take 8 MiB. A daemon that is further behind is dropped, and loses its lent copies.
 constexpr size_t kMaxUnsent = size_t{1} << 18U;
@@ -20,11 +18,12 @@ uint32_t checksum_of(Bytes page) { return std::max(static_cast<uint32_t>(checksu
 }  // namespace
 
 DaemonSet::DaemonSet(EventLoop& loop, Memory& memory, Backing& backing,
-                     std::filesystem::path socket)
+                     std::filesystem::path socket, Duration check_interval)
     : loop_(loop),
       memory_(memory),
       backing_(backing),
       socket_(std::move(socket)),
+      check_interval_(check_interval),
       check_daemon_(loop.timers(), [this] { check_daemon(); }),
       connect_(loop.timers(), [this] { connect(); }) {
   connect();
@@ -82,7 +81,7 @@ void DaemonSet::disconnect() {
 void DaemonSet::send(const PageMessage& message, Frame page) {
   if (!link_) return;
   link_->send(message, std::move(page));
-  check_daemon_.no_later_than(loop_.timers().now() + kCheckInterval);
+  check_daemon_.no_later_than(loop_.timers().now() + check_interval_);
 }
 
 void DaemonSet::receive(const PageMessage& message, Bytes page) {

@@ -16,7 +16,11 @@ namespace pagelend::swap {
 /// is told of all of them.
 class DaemonSet : public PrivateSet {
  public:
-  DaemonSet(EventLoop& loop, Memory& memory, Backing& backing, std::filesystem::path socket);
+  /// A busy link is pinged after this long, and silent after as long again: within a fault's 50 ms.
+  static constexpr Duration kCheckInterval = 20ms;
+
+  DaemonSet(EventLoop& loop, Memory& memory, Backing& backing, std::filesystem::path socket,
+            Duration check_interval = kCheckInterval);
 
   void fetch(PageIndex index, Urgency urgency, FetchDone done) override;
   void hurry(PageIndex /*index*/) override {}
@@ -52,6 +56,7 @@ class DaemonSet : public PrivateSet {
   Memory& memory_;
   Backing& backing_;
   std::filesystem::path socket_;
+  Duration check_interval_;
   /// Zero for a page that does not exist.
   SparseArray<uint32_t> checksums_;
   PageIndex end_ = 0;

@@ -33,6 +33,9 @@ void turn(EventLoop& loop) {
 /// The swap server's parts and the daemon's, over a real socket, beside a model of the device.
 class SwapDevice : public testing::Test, SetOpener {
  protected:
+  explicit SwapDevice(Duration check_interval = DaemonSet::kCheckInterval)
+      : check_interval(check_interval) {}
+
   void write(Block block) {
     std::array<std::byte, kBlockBytes> bytes{};
     fill(bytes, model[block] = ++last_content_);
@@ -79,6 +82,7 @@ class SwapDevice : public testing::Test, SetOpener {
     run_until([&] { return reading_ == 0; });
   }
 
+  const Duration check_interval;
   TemporaryFolder folder;
   const std::filesystem::path socket = folder.path() / kPageSocket;
   std::unique_ptr<Daemon> daemon = std::make_unique<Daemon>(socket);
@@ -94,11 +98,16 @@ class SwapDevice : public testing::Test, SetOpener {
 
  private:
   std::unique_ptr<PrivateSet> open(Backing& backing) override {
-    return std::make_unique<DaemonSet>(loop, memory, backing, socket);
+    return std::make_unique<DaemonSet>(loop, memory, backing, socket, check_interval);
   }
 
   uint64_t last_content_ = 0;
   size_t reading_ = 0;
+};
+
+/// It never takes the daemon for silent, however busy the machine is.
+struct PatientSwapDevice : SwapDevice {
+  PatientSwapDevice() : SwapDevice(1h) {}
 };
 
 TEST_F(SwapDevice, KeepsEveryBlockWhateverBecomesOfTheDaemon) {
@@ -122,7 +131,7 @@ TEST_F(SwapDevice, KeepsEveryBlockWhateverBecomesOfTheDaemon) {
   EXPECT_GT(outcomes[Outcome::disk], 1000);
 }
 
-TEST_F(SwapDevice, OffersPagesToTheOwnerOnceTheyAreOnDisk) {
+TEST_F(PatientSwapDevice, OffersPagesToTheOwnerOnceTheyAreOnDisk) {
   for (Block block = 0; block < 64; ++block) write(block);
   EXPECT_EQ(daemon->owner.pages_offered, 0);
   run_until([&] { return daemon->owner.pages_offered == 32; });
