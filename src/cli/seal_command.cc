@@ -65,42 +65,60 @@ uint64_t size_of(const fs::path& file) {
   return error ? 0 : size;
 }
 
-// Links inside a folder are not followed, so root seals nothing that a user has pointed it to.
-bool find_files(const fs::path& folder, std::vector<fs::path>& files) {
+struct File {
+  /// As the user would write it.
+  fs::path shown;
+  /// Only the argument's links are resolved. So root seals nothing that a folder's owner points it
+  /// to, whenever the link is made.
+  fs::path real;
+};
+
+File named_by_user(const fs::path& argument) {
+  std::error_code error;
+  const fs::path real = fs::canonical(argument, error);
+  return {argument, error ? fs::current_path() / argument : real};
+}
+
+bool find_files(const File& folder, std::vector<File>& files) {
   bool complete = true;
   std::error_code error;
-  for (fs::directory_iterator entry(folder, error); entry != end(entry); entry.increment(error)) {
+  for (fs::directory_iterator entry(folder.real, error); entry != end(entry);
+       entry.increment(error)) {
     std::error_code gone;
     const fs::file_status status = entry->symlink_status(gone);
-    if (is_directory(status)) complete &= find_files(*entry, files);
+    const File file{folder.shown / entry->path().filename(), entry->path()};
+    if (is_directory(status)) complete &= find_files(file, files);
     if (is_regular_file(status) && !is_seal_path(*entry) &&
         size_of(*entry) >= kSmallestWorthSharing) {
-      files.push_back(*entry);
+      files.push_back(file);
     }
   }
-  if (error) fmt::print(stderr, "pagelend: cannot read {}: {}\n", folder.string(), error.message());
+  if (error) {
+    fmt::print(stderr, "pagelend: cannot read {}: {}\n", folder.shown.string(), error.message());
+  }
   return complete && !error;
 }
 
 void seal_all(const std::vector<std::string>& arguments) {
   bool failed = false;
-  std::vector<fs::path> files;
+  std::vector<File> files;
   for (const fs::path argument : arguments) {
     std::error_code ignored;
-    std::vector<fs::path> found;
-    if (!fs::is_directory(argument, ignored)) {
-      found.push_back(argument);
-    } else if (!find_files(argument, found)) {
+    const File named = named_by_user(argument);
+    std::vector<File> found;
+    if (!fs::is_directory(named.real, ignored)) {
+      found.push_back(named);
+    } else if (!find_files(named, found)) {
       failed = true;
     } else if (found.empty()) {
       fmt::print(stderr, "pagelend: {} has no file of {} or more to seal\n", argument.string(),
                  format_size(kSmallestWorthSharing));
     }
-    std::ranges::sort(found);
+    std::ranges::sort(found, {}, &File::shown);
     std::ranges::move(found, std::back_inserter(files));
   }
   uint64_t total = 0;
-  for (const fs::path& file : files) total += size_of(file);
+  for (const File& file : files) total += size_of(file.real);
   Progress progress(total);
   const size_t threads = std::clamp<size_t>(std::thread::hardware_concurrency(), 2, kMaxThreads);
   const auto advance = [&](uint64_t bytes) {
@@ -108,16 +126,16 @@ void seal_all(const std::vector<std::string>& arguments) {
     progress.advance(bytes);
   };
   defer_signals();
-  for (const fs::path& file : files) {
+  for (const auto& [shown, real] : files) {
     try {
-      const Sealed sealed = seal_file(file, threads, advance);
+      const Sealed sealed = seal_file(real, threads, advance);
       progress.clear();
       fmt::print("{:02x}  {}{}\n", fmt::join(std::span(sealed.fingerprint).first(8), ""),
-                 file.string(), sealed.already ? " (sealed already)" : "");
+                 shown.string(), sealed.already ? " (sealed already)" : "");
       (void)std::fflush(stdout);
     } catch (const std::runtime_error& error) {
       progress.clear();
-      fmt::print(stderr, "pagelend: cannot seal {}: {}\n", file.string(), error.what());
+      fmt::print(stderr, "pagelend: cannot seal {}: {}\n", shown.string(), error.what());
       failed = true;
     }
     if (ending != 0) (void)raise(ending);

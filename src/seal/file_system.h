@@ -21,7 +21,8 @@ class FileSystem {
   /// Writing to such a file through a mapping can leave its ctime as it was, so it is never sealed.
   bool is_in_memory() const;
   bool is_file_server() const;
-  /// Any user can mount an overlay, without nosuid, whose layers claim anything.
+  /// An overlay hides mappings from a lease and may have a layer in memory, so nothing on it is
+  /// sealed. Any user can mount one, without nosuid, whose layers claim anything.
   bool is_overlay() const;
   /// Whether a file that claims to be root's is. Whatever a user may mount, such as a disk image or
   /// FUSE, is mounted nosuid, since it can claim anything. A file server's word is taken all the

@@ -70,11 +70,10 @@ Seal::Seal(int file, Trust trust, Fd shown)
 
   // The daemon or the job may have a view of its own, in which every mount is nosuid.
   const FileSystem system(file);
-  const bool has_true_owner =
-      (system.has_true_owners() || FileSystem(seal_.get()).has_true_owners()) &&
-      !(is_shown && system.is_overlay());
+  const bool has_true_owner = system.has_true_owners() || FileSystem(seal_.get()).has_true_owners();
   if (is_for_all && !has_true_owner) maker_ = alone(trust);
   require(!system.is_in_memory(), "it is on a file system in memory, where no seal counts");
+  require(!system.is_overlay(), "it is on an overlay, where no seal counts");
   read_head(status, static_cast<uint64_t>(seal.st_size), trust.max_file_bytes);
 }
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/limits.h>
+#include <linux/posix_acl_xattr.h>
 #include <sys/xattr.h>
 
 #include <atomic>
@@ -29,12 +30,24 @@ void write_at(int file, uint64_t offset, Bytes bytes) {
   }
 }
 
+/// Whoever owns a folder on the way may have put a link there since the path was found.
+Fd open_without_links(const fs::path& folder) {
+  Fd reached;
+  for (const fs::path& step : folder) {
+    reached = Fd(must(openat(reached ? reached.get() : AT_FDCWD, step.c_str(),
+                             O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC),
+                      "cannot open its folder"));
+  }
+  return reached;
+}
+
 /// The file, held against writers as far as its file system can. One that had it mapped already
 /// could change it later without changing its ctime.
 class Source {
  public:
   explicit Source(const fs::path& path)
-      : file_(must(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC), "cannot open it")),
+      : file_(must(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC),
+                   "cannot open it")),
         status_(fresh_status(fd())),
         system_(fd()) {
     if (!S_ISREG(status_.st_mode)) throw std::runtime_error("it is not a regular file");
@@ -43,7 +56,10 @@ class Source {
     if (system_.is_in_memory()) {
       throw std::runtime_error("it is on a file system in memory, where a change can go unnoticed");
     }
-    if (!system_.shows_every_writer() && !system_.is_overlay()) return;
+    if (system_.is_overlay()) {
+      throw std::runtime_error("it is on an overlay, where a change can go unnoticed");
+    }
+    if (!system_.shows_every_writer()) return;
     is_leased_ = fcntl(fd(), F_SETLEASE, F_RDLCK) == 0;
     if (is_leased_) return;
     if (errno == EAGAIN) throw std::runtime_error("some process has it open for writing");
@@ -75,16 +91,29 @@ class Source {
   bool is_leased_ = false;
 };
 
-/// Gives the seal the file's group and access list. False if that cannot be done.
-bool give_same_readers(const Source& source, int seal) {
+/// Gives the seal the file's group and access list, and returns the rights that its group and
+/// others may then have.
+mode_t give_same_readers(const Source& source, int seal) {
   constexpr const char* kList = "system.posix_acl_access";
-  if (fchown(seal, static_cast<uid_t>(-1), source.status().st_gid) != 0) return false;
+  constexpr mode_t kAll = S_IRGRP | S_IROTH;
+  const mode_t readers = source.status().st_mode & kAll;
+  const bool has_group = fchown(seal, static_cast<uid_t>(-1), source.status().st_gid) == 0;
   std::vector<char> list(XATTR_SIZE_MAX);
   const ssize_t bytes = fgetxattr(source.fd(), kList, list.data(), list.size());
-  if (bytes >= 0) return fsetxattr(seal, kList, list.data(), static_cast<size_t>(bytes), 0) == 0;
-  // The seal may have inherited a list from its folder.
-  return errno == ENOTSUP ||
-         (errno == ENODATA && (fremovexattr(seal, kList) == 0 || errno == ENODATA));
+  if (bytes < 0) {
+    // The seal may have inherited a list from its folder.
+    const bool has_no_list =
+        errno == ENOTSUP ||
+        (errno == ENODATA && (fremovexattr(seal, kList) == 0 || errno == ENODATA));
+    return has_no_list && (has_group || readers == kAll) ? readers : 0;
+  }
+  // Those who may write the file must not be able to open the seal for writing, even for a moment.
+  list.resize(static_cast<size_t>(bytes));
+  for (size_t at = sizeof(posix_acl_xattr_header) + offsetof(posix_acl_xattr_entry, e_perm);
+       at < list.size(); at += sizeof(posix_acl_xattr_entry)) {
+    list[at] &= R_OK;
+  }
+  return has_group && fsetxattr(seal, kList, list.data(), list.size(), 0) == 0 ? readers : 0;
 }
 
 /// A seal under a temporary name, which is removed unless it is published.
@@ -103,11 +132,7 @@ class Draft {
   // Jobs open the seal themselves where the daemon cannot. Digests let their reader test guesses of
   // the content, so they are no more public than it is.
   void publish(const Source& source) {
-    const mode_t mode = source.status().st_mode;
-    const bool is_public = (mode & S_IROTH) != 0;
-    const bool is_for_group =
-        is_public || ((mode & S_IRGRP) != 0 && give_same_readers(source, fd()));
-    must(fchmod(fd(), S_IRUSR | S_IWUSR | (is_for_group ? S_IRGRP : 0) | (mode & S_IROTH)),
+    must(fchmod(fd(), S_IRUSR | S_IWUSR | give_same_readers(source, fd())),
          "cannot write its seal");
     must(fsync(fd()), "cannot write its seal");
     must(rename(name_.c_str(), seal_.c_str()), "cannot replace its seal");
@@ -166,12 +191,14 @@ std::optional<Sha256> present_fingerprint(const Source& source) try {
 
 Sealed seal_file(const fs::path& path, size_t threads,
                  const std::function<void(uint64_t)>& progress) {
-  const Source source(path);
+  const Fd folder = open_without_links(path.parent_path());
+  const fs::path file = fmt::format("/proc/self/fd/{}", folder.get()) / path.filename();
+  const Source source(file);
   if (const auto present = present_fingerprint(source)) {
     progress(source.identity().size);
     return {*present, true};
   }
-  Draft draft(seal_path(fs::canonical(path)));
+  Draft draft(seal_path(file));
   if (const uid_t owner = fresh_status(draft.fd()).st_uid; owner != geteuid()) {
     throw std::runtime_error(fmt::format(
         "its seal would belong to user {}, as under root_squash: seal it as the nodes' sealer",

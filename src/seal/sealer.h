@@ -13,9 +13,9 @@ struct Sealed {
 };
 
 /// Reads the file with that many threads, and writes its seal, which appears whole or not at all.
-/// `progress` is told of bytes read, from one thread at a time. A writer that turns up meanwhile
-/// raises SIGIO, which the caller ignores. Throws an exception whose message is a clause about the
-/// file.
+/// The path is absolute, and it is an error if a link is on it. `progress` is told of bytes read,
+/// from one thread at a time. A writer that turns up meanwhile raises SIGIO, which the caller
+/// ignores. Throws an exception whose message is a clause about the file.
 Sealed seal_file(const std::filesystem::path& path, size_t threads,
                  const std::function<void(uint64_t bytes)>& progress);
 

@@ -5,7 +5,7 @@ import random
 import sys
 
 import pytest
-from pager_kit import MIB, run, run_job, was_paged
+from pager_kit import MIB, run, run_job
 
 # Python's own mappings keep a descriptor.
 SCRIPT = """
@@ -98,10 +98,18 @@ def test_another_process_has_only_a_mapping(start_cluster, work, on_overlay, acc
     assert any("index could not be paged: its file system can hide" in n for n in report["notes"])
 
 
-def test_a_sealed_file_on_an_overlay_is_paged(cluster, program, work, on_overlay):
+def test_nothing_on_an_overlay_is_sealed(program, work, on_overlay):
+    done = run([*on_overlay("job"), program, "seal", "overlay/index"], cwd=work)
+    assert done.returncode == 1 and "it is on an overlay" in done.stderr
+    assert not list((work / "job").glob(".*"))
+
+
+def test_a_seal_that_shows_through_an_overlay_is_ignored(cluster, program, work, on_overlay):
     command = [sys.executable, "-c", SCRIPT, "overlay/index", "O_RDONLY"]
     plain = run([*on_overlay("plain"), *command], cwd=work)
-    seal = ["sh", "-c", '"$0" seal overlay/index >&2 && exec "$@"', program]
-    done, report = run_job(cluster, work, command, prefix=[*on_overlay("job"), *seal])
+    prefix = on_overlay("job")
+    assert run([program, "seal", "lower/index"], cwd=work).returncode == 0
+    done, report = run_job(cluster, work, command, prefix=prefix)
     assert (done.returncode, done.stdout) == (0, plain.stdout), done.stderr
-    assert was_paged(report) and cluster.nodes()[0]["directory"]["from_disk"] > 0
+    assert any("on an overlay, where no seal counts" in note for note in report["notes"])
+    assert cluster.nodes()[0]["directory"]["from_disk"] == 0

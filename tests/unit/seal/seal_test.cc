@@ -181,6 +181,16 @@ TEST_F(SealTest, AFileThatIsOpenForWritingIsNotSealed) {
   EXPECT_THROW(seal(path), std::runtime_error);
 }
 
+TEST_F(SealTest, ALinkThatIsPutOnTheWayAfterAFileWasFoundIsNotFollowed) {
+  fs::create_directory(folder / "private");
+  fs::copy(path, folder / "private" / "secret");
+  fs::create_symlink("private/secret", folder / "file");
+  fs::create_symlink("private", folder / "way");
+  EXPECT_THROW(seal(folder / "file"), std::runtime_error);
+  EXPECT_THROW(seal(folder / "way" / "secret"), std::runtime_error);
+  EXPECT_FALSE(fs::exists(seal_path(folder / "private" / "secret")));
+}
+
 TEST_F(SealTest, AShiftedPageIsTheEndOfOnePageAndTheStartOfTheNext) {
   struct File final : SharedContent {
     bool vouched() const override { return true; }

@@ -1,0 +1,9 @@
+# Root's `seal FOLDER` followed a link that was planted meanwhile
+
+The command lists a folder first, and opened each file by name minutes later. If the folder's owner had made that name a link by then,
+root read the target and put a seal beside it.
+
+Links are now resolved once, in the arguments. The sealer walks each path with `O_NOFOLLOW`, and opens the file and makes its seal
+through the one descriptor of their folder. It does not use `openat2`, since files are also sealed on servers with older kernels.
+
+`ALinkThatIsPutOnTheWayAfterAFileWasFoundIsNotFollowed` fails without the fix. There is no cost.
