@@ -62,7 +62,7 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const volume::WitnessClient::Opti
                  std::bind_front(&Catalog::standing_changed, this)),
       dismantle_(cache.context.timers, [this] { dismantle(); }) {
   // A volume that no client opens is witnessed too, or its witnesses would forget it on a restart.
-  for (const auto& [name, stored_bytes, root, error, synced] : folder_.survey()) {
+  for (const auto& [name, stored_bytes, root, error, synced, roots_differ] : folder_.survey()) {
     if (!is_valid_name(name)) continue;
     Entry& entry = entries_[name] = {.error = error, .found_bytes = stored_bytes};
     if (!root) {
@@ -74,6 +74,7 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const volume::WitnessClient::Opti
     entry.witnessed = true;
     witnesses_.found(name, root->id);
     if (synced) witnesses_.saved(name, root->id);
+    if (roots_differ) open(name, entry.owner, [](const auto&, const auto&) {});
   }
 }
 

@@ -29,7 +29,10 @@ VolumeFolder::Found inspect(const fs::path& path) {
       return pread(file.get(), page.data(), kPageBytes, offset) > 0 ? page
                                                                     : decltype(page)(kPageBytes);
     };
-    found.root = volume::choose_root(read(volume::kMainRootSlot), read(volume::kSpareRootSlot));
+    const std::vector<std::byte> main = read(volume::kMainRootSlot);
+    const std::vector<std::byte> spare = read(volume::kSpareRootSlot);
+    found.root = volume::choose_root(main, spare);
+    found.roots_differ = main != spare;
     found.synced = fdatasync(file.get()) == 0;
   } catch (const std::runtime_error& error) {
     found.error = error.what();
@@ -63,10 +66,17 @@ std::vector<VolumeFolder::Found> VolumeFolder::survey() const {
 void VolumeFolder::create(const std::string& name, const volume::Root& root, const DiskDone& done) {
   const fs::path path = path_of(name);
   const fs::path unfinished = fs::path(path).replace_extension(kUnfinished);
+  // A file may have come into the store since the survey. It is neither replaced nor removed.
+  const auto named = std::make_shared<bool>();
+  const auto give_name = [=] {
+    must(renameat2(AT_FDCWD, unfinished.c_str(), AT_FDCWD, path.c_str(), RENAME_NOREPLACE),
+         "cannot name {}", path.string());
+    *named = true;
+  };
   const DiskDone give_up = [=, this](std::error_code error) {
     const auto remove_both = [=] {
       unlink(unfinished.c_str());
-      unlink(path.c_str());
+      if (*named) unlink(path.c_str());
     };
     disk_.offload(remove_both, lifetime_.guard([=](std::error_code) { done(error); }));
   };
@@ -78,8 +88,7 @@ void VolumeFolder::create(const std::string& name, const volume::Root& root, con
   };
   const DiskDone finish = step([=] { done({}); });
   const DiskDone save_name = step([=, this] { sync(finish); });
-  const DiskDone rename =
-      step([=, this] { disk_.offload([=] { fs::rename(unfinished, path); }, save_name); });
+  const DiskDone rename = step([=, this] { disk_.offload(give_name, save_name); });
   const auto write = lifetime_.guard(
       [=, this](std::error_code error, const std::shared_ptr<DiskFile>& file, uint64_t /*bytes*/) {
         error ? give_up(error) : volume::create_image(memory_, disk_, file, root, rename);

@@ -18,6 +18,8 @@ class VolumeFolder {
     std::string error;
     /// Whether the root is sure to survive a power loss.
     bool synced = false;
+    /// A crash or damage has left it one good root, until it is loaded.
+    bool roots_differ = false;
   };
   /// The file may be `gone` in spite of an error, but could then return after a power loss.
   using Removed = std::function<void(std::error_code, bool gone)>;
@@ -28,7 +30,7 @@ class VolumeFolder {
   /// Finds the volumes that earlier daemons left, and removes those that they did not finish.
   std::vector<Found> survey() const;
 
-  /// Leaves either a whole, synced volume or nothing.
+  /// Leaves either a whole, synced volume or nothing. It fails if the file exists.
   void create(const std::string& name, const volume::Root& root, const DiskDone& done);
   void load(const std::string& name, const volume::ImageLoaded& done);
   void remove(const std::string& name, const Removed& done);

@@ -4,6 +4,8 @@ namespace pagelend {
 namespace {
 
 constexpr const char* kSocket = "nbd.sock";
+constexpr const char* kCameLate =
+    "a volume of that name has come into the store since the node started: restart the node";
 
 std::string escaped_for_uri(std::string_view text) {
   std::string escaped;
@@ -47,11 +49,13 @@ void Volumes::shut_down(std::function<void()> done) {
 void Volumes::create(const Json& request, const Caller& caller, const AdminServer::Reply& reply) {
   const std::string name = request.at("name");
   const Json& size = request.at("size_bytes");
-  catalog_.create(name, size.is_number_unsigned() ? size.get<uint64_t>() : 0, caller.uid,
-                  [=, this](std::error_code error) {
-                    error ? reply.fail(fmt::format("cannot create {}: {}", name, error.message()))
-                          : reply.ok(describe(name, caller.uid));
-                  });
+  catalog_.create(
+      name, size.is_number_unsigned() ? size.get<uint64_t>() : 0, caller.uid,
+      [=, this](std::error_code error) {
+        if (!error) return reply.ok(describe(name, caller.uid));
+        reply.fail(fmt::format("cannot create {}: {}", name,
+                               error == std::errc::file_exists ? kCameLate : error.message()));
+      });
 }
 
 void Volumes::remove(const Json& request, const Caller& caller, const AdminServer::Reply& reply) {

@@ -1,8 +1,19 @@
 #include "store/file_backing.h"
 
+#include <utility>
+
 #include "core/base/check.h"
 
 namespace pagelend {
+namespace {
+
+/// A medium error comes as ENODATA under direct I/O, and a failed integrity check as EILSEQ.
+bool is_damage(std::error_code error) {
+  return error == std::errc::io_error || error == std::errc::no_message_available ||
+         error == std::errc::illegal_byte_sequence;
+}
+
+}  // namespace
 
 std::array<MutableBytes, 2> FileBacking::halves_of(const Frame& frame, Halves halves) {
   const size_t half = frame.bytes().size() / 2;
@@ -28,11 +39,33 @@ void FileBacking::read(std::vector<PageRead> pages, std::shared_ptr<const Preced
     }
     next = page.index + 1;
   }
-  disk_.submit(file_, std::move(transfer), std::move(precedence),
-               [pages = std::move(pages), done = std::move(done)](std::error_code error) mutable {
-                 for (PageRead& page : pages) page.intact = !error;
-                 done(std::move(pages));
-               });
+  auto finish = [self = *this, precedence, pages = std::move(pages),
+                 done = std::move(done)](std::error_code error) mutable {
+    if (is_damage(error) && pages.size() > 1) {
+      return self.read_singly(std::move(pages), precedence, std::move(done));
+    }
+    for (PageRead& page : pages) page.intact = !error;
+    done(std::move(pages));
+  };
+  disk_.submit(file_, std::move(transfer), std::move(precedence), std::move(finish));
+}
+
+// One bad sector fails a whole request, even if it lies in a gap.
+void FileBacking::read_singly(std::vector<PageRead> pages,
+                              const std::shared_ptr<const Precedence>& precedence, ReadDone done) {
+  struct Reading {
+    size_t left;
+    std::vector<PageRead> pages;
+    ReadDone done;
+  };
+  const auto all =
+      std::make_shared<Reading>(Reading{pages.size(), std::move(pages), std::move(done)});
+  for (PageRead& page : all->pages) {
+    read({std::move(page)}, precedence, [all, &page](std::vector<PageRead> one) {
+      page = std::exchange(one, {}).front();
+      if (--all->left == 0) all->done(std::move(all->pages));
+    });
+  }
 }
 
 }  // namespace pagelend

@@ -22,6 +22,9 @@ class FileBacking : public Backing {
             ReadDone done) override;
 
  private:
+  void read_singly(std::vector<PageRead> pages, const std::shared_ptr<const Precedence>& precedence,
+                   ReadDone done);
+
   Disk& disk_;
   std::shared_ptr<DiskFile> file_;
   Halves halves_;

@@ -275,6 +275,31 @@ def test_damage_on_disk_is_an_error(cluster):
         error_of(client.pread, MIB, 0)
 
 
+def test_roots_that_a_crash_left_unequal_are_mended_before_any_client_comes(cluster):
+    uri = cluster.create_volume(0, "v", "1M")
+    with connect(uri) as client:
+        client.pwrite(b"saved", 0, nbd.CMD_FLAG_FUA)
+    cluster.kill(0)
+    with open(cluster.store_dir(0) / "v.volume", "r+b", buffering=0) as file:
+        main = os.pread(file.fileno(), PAGE, 64 * PAGE)
+        os.pwrite(file.fileno(), b"torn", 100)
+        cluster.restart(0)
+        wait_for(lambda: os.pread(file.fileno(), PAGE, 0) == main, "the spare root to be mended")
+        cluster.kill(0)
+        os.pwrite(file.fileno(), b"rot", 64 * PAGE + 100)
+    cluster.restart(0)
+    with connect(uri) as client:
+        assert client.pread(5, 0) == b"saved"
+
+
+def test_create_leaves_a_volume_that_came_into_the_store_late(cluster):
+    image = gzip.decompress((FIXTURES / "format-1.volume.gz").read_bytes())
+    (cluster.store_dir(0) / "late.volume").write_bytes(image)
+    with pytest.raises(RuntimeError, match="restart the node"):
+        cluster.create_volume(0, "late", "1M")
+    assert [path.read_bytes() for path in cluster.store_dir(0).glob("*volume")] == [image]
+
+
 def test_a_volume_of_format_1_opens(cluster):
     cluster.kill(0)
     image = gzip.decompress((FIXTURES / "format-1.volume.gz").read_bytes())

@@ -34,7 +34,12 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
   void take_roots(std::vector<PageRead> roots) {
     roots_ = std::move(roots);
     try {
-      if (!roots_[0].intact) throw std::runtime_error("its root cannot be read from the disk");
+      if (std::ranges::none_of(roots_, &PageRead::intact)) {
+        throw std::runtime_error("its root cannot be read from the disk");
+      }
+      for (const PageRead& root : roots_) {
+        if (!root.intact) std::ranges::fill(root.frame.bytes(), std::byte{});
+      }
       image_->root = choose_root(roots_[1].frame.bytes(), roots_[0].frame.bytes());
     } catch (const std::runtime_error& error) {
       done_(nullptr, error.what());
@@ -81,7 +86,7 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
 
   // A node is lost to a read error only if the rest of the disk works.
   void read_again() {
-    file_.read({{kMainRootSlot, memory_.take_frame()}}, nullptr,
+    file_.read({{roots_[1].intact ? kMainRootSlot : kSpareRootSlot, memory_.take_frame()}}, nullptr,
                [self = shared_from_this()](const std::vector<PageRead>& root) {
                  if (!root.front().intact) return self->done_(nullptr, "the disk cannot be read");
                  self->second_try_ = true;

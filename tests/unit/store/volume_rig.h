@@ -7,13 +7,19 @@
 
 namespace pagelend::volume {
 
-/// Carries out each request after a random delay, so that requests overtake each other.
+/// Carries out each request after a random delay, so that requests overtake each other. Reads
+/// of `bad_byte` fail until it is written.
 class ShuffledFile : public DiskFile {
  public:
-  ShuffledFile(Timers& timers, Random& random, std::shared_ptr<DiskFile> file)
-      : timers_(timers), random_(random), file_(std::move(file)) {}
+  ShuffledFile(Timers& timers, Random& random, std::shared_ptr<DiskFile> file,
+               std::optional<uint64_t>& bad_byte)
+      : timers_(timers), random_(random), file_(std::move(file)), bad_byte_(bad_byte) {}
 
   void start(const Transfer& transfer, DiskDone done) override {
+    if (bad_byte_ && *bad_byte_ - transfer.offset < transfer.bytes()) {
+      if (transfer.kind == Transfer::Kind::read) return done(make_error_code(std::errc::io_error));
+      bad_byte_.reset();
+    }
     delays_.remove_if([](const Timer& timer) { return !timer.running(); });
     delays_.emplace_back(timers_, [this, &transfer, done] { file_->start(transfer, done); })
         .start_in(static_cast<int64_t>(random_() % 16 == 0 ? random_() % 50 : random_() % 8) * 1ms);
@@ -23,6 +29,7 @@ class ShuffledFile : public DiskFile {
   Timers& timers_;
   Random& random_;
   std::shared_ptr<DiskFile> file_;
+  std::optional<uint64_t>& bad_byte_;
   std::list<Timer> delays_;
 };
 
@@ -46,8 +53,8 @@ class VolumeRig : public Rig, Transport {
   }
 
   void start_opening() {
-    load_image(memory, disk, std::make_shared<ShuffledFile>(timers, random, file), file->size(),
-               [this](std::unique_ptr<Image> image, const std::string& error) {
+    load_image(memory, disk, std::make_shared<ShuffledFile>(timers, random, file, bad_byte),
+               file->size(), [this](std::unique_ptr<Image> image, const std::string& error) {
                  open_error = error;
                  if (image) volume.emplace(resources, resident, "test", std::move(image));
                });
@@ -104,6 +111,7 @@ class VolumeRig : public Rig, Transport {
   ResidentSet resident{context, memory};
   Resources resources{timers, memory, disk, owner};
   std::shared_ptr<MemoryFile> file;
+  std::optional<uint64_t> bad_byte;
   std::optional<Volume> volume;
   std::string open_error;
 

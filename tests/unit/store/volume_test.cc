@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "store/checksum.h"
+#include "store/file_backing.h"
 #include "unit/store/volume_rig.h"
 
 namespace pagelend::volume {
@@ -72,6 +73,38 @@ TEST_F(VolumeTest, ADamagedPageIsHealedByWritingIt) {
   save(7, 2);
   lose_power();
   EXPECT_EQ(rig->read(7), 2);
+}
+
+TEST_F(VolumeTest, AnUnreadableSectorInOrBetweenTheRootsLosesNothing) {
+  save(0, 1);
+  const auto file = rig->file;
+  for (const Slot slot : {kSpareRootSlot, Slot{30}, kMainRootSlot}) {
+    rig.emplace(file).bad_byte = slot * kPageBytes;
+    ASSERT_TRUE(rig->open()) << rig->open_error;
+    EXPECT_GT(rig->disk.counters().errors, 0);
+    EXPECT_EQ(rig->bad_byte.has_value(), slot == 30) << "a root is written again";
+    EXPECT_EQ(rig->read(0), 1);
+  }
+}
+
+TEST_F(VolumeTest, AnUnreadableSectorFailsOnlyItsOwnPageOfARequest) {
+  for (PageIndex page = 0; page < 8; ++page) ASSERT_FALSE(rig->write(page, page + 1));
+  ASSERT_FALSE(rig->flush());
+  rig->bad_byte = (kFirstSlot + 3) * kPageBytes;
+  FileBacking backing(rig->disk, std::make_shared<ShuffledFile>(rig->timers, rig->random, rig->file,
+                                                                rig->bad_byte));
+  const auto intact_of = [&](std::initializer_list<Slot> places) {
+    std::vector<PageRead> pages;
+    for (const Slot place : places) pages.push_back({kFirstSlot + place, rig->memory.take_frame()});
+    std::vector<bool> intact;
+    backing.read(std::move(pages), nullptr, [&](const std::vector<PageRead>& read) {
+      for (const PageRead& page : read) intact.push_back(page.intact);
+    });
+    rig->run_until([&] { return !intact.empty(); });
+    return intact;
+  };
+  EXPECT_EQ(intact_of({2, 4}), (std::vector{true, true}));
+  EXPECT_EQ(intact_of({2, 3, 4}), (std::vector{true, false, true}));
 }
 
 TEST_F(VolumeTest, TwoDamagedRootsOrALaterFormatAreRefused) {

@@ -1,0 +1,9 @@
+# `volume create` replaced a saved volume
+
+A node that started before its store was mounted did not know the volumes there. Creating one of the same name renamed a new file
+over the saved one, and a create that failed removed it. Only the list that was made at the start had been asked.
+
+The rename now has `RENAME_NOREPLACE`, and a failed create removes the name only if it gave it. The message says to restart the node.
+The unit waits for the default store's mount.
+
+`test_create_leaves_a_volume_that_came_into_the_store_late` fails without the fix. There is no cost.
