@@ -5,7 +5,6 @@
 #include "agent/grant.h"
 #include "agent/guards.h"
 #include "agent/hooks.h"
-#include "agent/line_reader.h"
 
 namespace pagelend::agent {
 namespace {
@@ -58,7 +57,6 @@ long advise_between_forks(Range range, int advice) {
 // has agreed to free is emptied at once, since the node would not hear when the kernel took it.
 long discard(const Session& session, Range range, int advice) {
   if (advice == MADV_FREE || advice == kInstallGuard) unshare_heap(session, range);
-  if (advice == kInstallGuard) line_reader.guarded.add(range);
   job::Grant& grant = own_grant();
   grant.discard_start = range.start;
   grant.discard_end = range.end;

@@ -44,7 +44,7 @@ inline constexpr int kNeverPagedAdvice = MADV_RANDOM;
 /// events. The node sets `result` and resolves the fault.
 struct Call {
   enum class Kind : uint32_t {
-    map,           ///< Page this fresh anonymous memory.
+    map,           ///< Page this anonymous memory, which is fresh unless `value` says no.
     map_file,      ///< Fill this fresh anonymous memory from the offered file, at offset `value`.
     grow,          ///< mremap added this to the mapping before it.
     import,        ///< Read the offered file into this, from byte `value`. Gives an ImportResult.
@@ -64,7 +64,10 @@ struct Call {
     room,  ///< Gives how many more bytes can become resident before anything is evicted.
     grant_mapping,  ///< Like `grant`, for a large mapping that has been made and is still unknown.
     reserve,        ///< Reserve the untouched memory here, which is about to be moved.
+    wake_agent,     ///< Send Kind::idle to the agent's thread.
   };
+  /// The value of `map` for static data, which may have been written already.
+  static constexpr uint64_t kHasContent = 1;
   /// Added to the offset of `map_file`.
   static constexpr uint64_t kSharedMapping = 1;
   /// The value of `fork` if the process has never had a page that must stay writable.

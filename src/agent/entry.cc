@@ -10,6 +10,7 @@
 #include "agent/apptainer.h"
 #include "agent/futexes.h"
 #include "agent/hooks.h"
+#include "agent/identity.h"
 #include "agent/last_thread.h"
 #include "agent/libc.h"
 #include "agent/link.h"
@@ -114,6 +115,9 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_clone3: return to(on_clone3);
     case SYS_pivot_root: open_passage(); break;
     case SYS_landlock_restrict_self: case SYS_seccomp: attach_now(); break;
+    case SYS_setuid: case SYS_setreuid: case SYS_setresuid: case SYS_setgid: case SYS_setregid:
+    case SYS_setresgid: case SYS_setgroups: case SYS_capset:
+      return after_identity_change(system_call(number, a, b, c));
     default: break;
   }
   // clang-format on
@@ -124,8 +128,11 @@ int page_static_data(dl_phdr_info* object, size_t /*size*/, void* /*unused*/) {
   for (const Elf64_Phdr& part : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
     if (part.p_type != PT_LOAD || part.p_memsz < part.p_filesz + kMinPagedStaticBytes) continue;
     const uintptr_t start = object->dlpi_addr + part.p_vaddr;
-    Session().call(job::Call::Kind::map, {round_up(start + part.p_filesz, kOsPageBytes),
-                                          round_up(start + part.p_memsz, kOsPageBytes)});
+    const Range data{round_up(start + part.p_filesz, kOsPageBytes),
+                     round_up(start + part.p_memsz, kOsPageBytes)};
+    // The loader has copied into it those of the libraries' variables that the program names.
+    if (!data.overlaps(own_data()))
+      Session().call(job::Call::Kind::map, data, job::Call::kHasContent);
   }
   return 0;
 }

@@ -74,7 +74,7 @@ bool try_to_page(const Session& session, Range mapping, Range range, int fd, off
   const Range from = pages_at(spare, range.bytes());
   const int64_t paged = session.call(job::Call::Kind::map_file, from,
                                      offset + (shared ? job::Call::kSharedMapping : 0));
-  session.change_layout(from, range, [&] {
+  session.change_layout(from, range, [=] {
     // A debugger that looked before the node had the range has left zeros there.
     advise(from, MADV_DONTNEED);
     const bool moved = paged == 0 && !failed(sys(SYS_mremap, spare, from.bytes(), from.bytes(),

@@ -28,8 +28,7 @@ void before_fork() {
   if (process->control == nullptr) return;
   session.call(job::Call::Kind::fork, {}, has_held_pages() ? 0 : job::Call::kMayProtect);
   // An eviction that is under way may have made read-only memory writable. Later ones do not.
-  const std::scoped_lock lock(process->layout);
-  ++process->forks;
+  between_evictions([] { return ++process->forks; });
 }
 
 // A session attaches the child. The child may need the pages that the parent is evicting, so the

@@ -32,8 +32,6 @@ struct LineReader {
   std::atomic<uintptr_t> base;
   Barred unreadable;
   Barred unwritable;
-  /// Guard regions hold no lines, but no list of mappings shows that they cannot be read.
-  Barred guarded;
 
  private:
   using Layout = lines::Layout;

@@ -156,7 +156,6 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
                          : locks && failed(lock_on_fault(session, mapping))   ? -EAGAIN
                                                                               : 0;
     if (refusal == 0) return start;
-    const Unmapping unmapping;
     session.change_layout(mapping, {}, [=] { return sys(SYS_munmap, start, bytes); });
     return refusal;
   }
@@ -213,10 +212,9 @@ long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) 
   if (writable && locks_future()) lock_on_fault(Session(), range);
   const auto protect = [&] {
     // Eviction changes the protection of read-only pages, and then changes it back.
-    process->layout.lock();
-    const long result =
-        sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, address, bytes, protection, key);
-    process->layout.unlock();
+    const long result = between_evictions([=] {
+      return sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, address, bytes, protection, key);
+    });
     return writable ? explain_refusal(result) : result;
   };
   if (may_be_granted()) {

@@ -69,6 +69,10 @@ Range own_data() {
           round_up(reinterpret_cast<uintptr_t>(_end), kOsPageBytes)};
 }
 
+__attribute__((naked)) long call_on_stack(void* /*top*/, long (* /*function*/)(void*)) {
+  asm("push %rbp; mov %rsp, %rbp; mov %rdi, %rsp; call *%rsi; leave; ret");
+}
+
 void give_up(const char* reason) {
   say({"this process cannot be paged: ", reason});
   for (;;) sys(SYS_exit_group, job::kFailureStatus);

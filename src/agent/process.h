@@ -1,9 +1,10 @@
 #pragma once
 
 #include <mutex>
+#include <new>
+#include <type_traits>
 
 #include "agent/system.h"
-#include "agent/unmapping.h"
 
 namespace pagelend::agent {
 
@@ -14,8 +15,13 @@ inline constexpr int kSetMemoryMerge = 67;
 struct Process {
   /// Held by one of the program's threads for a whole intercepted call.
   Lock calls;
-  /// Held while mappings change, and by the agent's thread while it carries out orders.
+  /// Held while mappings change, and by the agent's thread while it carries out orders. The
+  /// program's threads take it only through `between_evictions`.
   Lock layout;
+  /// Held by the one of them that uses `hook_stack`.
+  Lock hook_stack_user;
+  /// Held while the agent's thread is told of a change of user.
+  Lock identity;
   /// Held while the process gets its seccomp filter.
   Lock filter;
 
@@ -52,6 +58,7 @@ struct Process {
   /// Never written. The node watches it with a second userfaultfd, which so hears of every fork.
   std::byte fork_gate[kOsPageBytes];
   std::byte stack[32 * kOsPageBytes];
+  std::byte hook_stack[4 * kOsPageBytes];
 };
 /// Null outside a job.
 extern constinit Process* process;  // NOLINT(*-dynamic-static-initializers)
@@ -66,6 +73,22 @@ void attach_now();
 /// This library's zeroed data.
 Range own_data();
 [[noreturn]] void give_up(const char* reason);
+
+/// Calls `function` with the address `top`, on the stack that ends there.
+long call_on_stack(void* top, long (*function)(void*));
+
+/// Runs `change` under Process::layout. A fault there could wait for an eviction, and that for the
+/// lock. So it runs on a stack that is never paged, and must capture by value. Block signals first.
+template <class Change>
+long between_evictions(Change change) {
+  static_assert(std::is_trivially_destructible_v<Change> && sizeof change < kOsPageBytes);
+  const std::scoped_lock stack(process->hook_stack_user);
+  void* top = std::end(process->hook_stack) - kOsPageBytes;
+  return call_on_stack(new (top) Change(change), [](void* copy) -> long {
+    const std::scoped_lock lock(process->layout);
+    return (*static_cast<Change*>(copy))();
+  });
+}
 
 /// The time in which one of the program's threads may talk to the node. No signal handler runs
 /// meanwhile. A child of an attached process is attached by its first session.
@@ -88,21 +111,21 @@ class Session {
   int64_t call(job::Call::Kind kind, Range range, uint64_t value = 0) const;
 
   /// Runs a system call that unmaps, replaces or moves `from` and `to`, with no eviction in
-  /// between, and cancels the orders that it has made stale.
+  /// between, and cancels the orders that it has made stale. `change` must capture by value.
   template <class Change>
   long change_layout(Range from, Range to, Change change) const {
     if (is_granted()) return change();
-    const Unmapping unmapping;
     // A child may have its copy already, and the node must hear of it before this change.
     const Announcement announcement(*this, from);
-    const std::scoped_lock lock(process->layout);
-    const long result = change();
-    for (job::Order& order : process->control->orders) {
-      if (order.range.overlaps(from) || order.range.overlaps(to)) {
-        order.leave_posted(job::Order::State::cancelled);
+    return between_evictions([=] {
+      const long result = change();
+      for (job::Order& order : process->control->orders) {
+        if (order.range.overlaps(from) || order.range.overlaps(to)) {
+          order.leave_posted(job::Order::State::cancelled);
+        }
       }
-    }
-    return result;
+      return result;
+    });
   }
 
  private:

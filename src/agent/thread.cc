@@ -14,6 +14,7 @@
 #include "agent/folder.h"
 #include "agent/grant.h"
 #include "agent/guards.h"
+#include "agent/identity.h"
 #include "agent/last_thread.h"
 #include "agent/lifeline.h"
 #include "agent/lines.h"
@@ -243,14 +244,12 @@ bool serve(const Link& link, const Userfaultfds& fds) {
         continue;
       case Kind::stand_in:
         if (lifeline && !lifeline->arm()) return true;
-        {
-          const Unmapping of_spare(Unmapping::OfOwnMemory{});
-          place_stand_in(process->control->stand_in, request.fd, userfaultfd);
-        }
+        place_stand_in(process->control->stand_in, request.fd, userfaultfd);
         if (lifeline) lifeline->disarm();
         link.send({.kind = Kind::done});
         continue;
       case Kind::idle:
+        follow_identity();
         threads.exit_if_alone();
         continue;
       default:

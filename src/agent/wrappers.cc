@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "agent/hooks.h"
+#include "agent/identity.h"
 #include "agent/last_thread.h"
 #include "agent/libc.h"
 #include "agent/lines.h"
@@ -98,13 +99,28 @@ WRAPPER(closefrom, (int first)) {
 
 ATTACH_BEFORE(prlimit)
 ATTACH_BEFORE(prlimit64)
-ATTACH_BEFORE(seteuid)
-ATTACH_BEFORE(setresuid)
-ATTACH_BEFORE(setreuid)
 ATTACH_BEFORE(setrlimit)
 ATTACH_BEFORE(setrlimit64)
-ATTACH_BEFORE(setuid)
 ATTACH_BEFORE(shmget)
+
+/// The agent's thread follows each of these. Another user might be unable to attach later.
+#define CHANGES_IDENTITY(symbol, changes_user)                             \
+  WRAPPER(symbol, (long a, long b, long c)) {                              \
+    if (changes_user) attach_now();                                        \
+    return static_cast<int>(after_identity_change(NEXT(symbol, a, b, c))); \
+  }
+
+CHANGES_IDENTITY(capset, false)
+CHANGES_IDENTITY(initgroups, false)
+CHANGES_IDENTITY(setegid, false)
+CHANGES_IDENTITY(seteuid, true)
+CHANGES_IDENTITY(setgid, false)
+CHANGES_IDENTITY(setgroups, false)
+CHANGES_IDENTITY(setregid, false)
+CHANGES_IDENTITY(setresgid, false)
+CHANGES_IDENTITY(setresuid, true)
+CHANGES_IDENTITY(setreuid, true)
+CHANGES_IDENTITY(setuid, true)
 
 WRAPPER(pthread_attr_setstack, (long attributes, long stack, long bytes)) {
   const int error = NEXT(pthread_attr_setstack, attributes, stack, bytes);

@@ -1,10 +1,15 @@
 // Calls of the C library that the agent must not merely pass on.
 
+#include <grp.h>
+#include <linux/capability.h>
 #include <linux/sched.h>
 #include <sys/syscall.h>
 
 #include <atomic>
 #include <csignal>
+#include <filesystem>
+#include <fstream>
+#include <set>
 #include <thread>
 
 #include "kit.h"
@@ -58,6 +63,41 @@ void fork_beside(const std::function<void()>& change, const std::function<void()
     }
   });
   for (int round = 0; round < 150; ++round) in_child(child);
+}
+
+void expect_threads_to_be_alike() {
+  std::set<std::string> identities;
+  size_t threads = 0;
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::ifstream status(thread.path() / "status");
+    std::string identity;
+    for (std::string line; std::getline(status, line);) {
+      for (const char* field : {"Uid:", "Gid:", "Groups:", "CapPrm:", "CapEff:"})
+        identity += line.starts_with(field) ? line : "";
+    }
+    identities.insert(identity);
+    ++threads;
+  }
+  EXPECT(threads == (is_job() ? 2 : 1) && identities.size() == 1);
+}
+
+__attribute__((noinline)) void call_hooks(const std::stop_token& stop) {
+  char* block = map(16 * kHalf);
+  char* frame = static_cast<char*>(__builtin_frame_address(0));
+  frame -= reinterpret_cast<uintptr_t>(frame) % kHalf;
+  while (!stop.stop_requested()) {
+    madvise(frame - 2 * kHalf, 4 * kHalf, MADV_PAGEOUT);
+    EXPECT(mprotect(block, 16 * kHalf, kReadWrite) == 0);
+    EXPECT(mmap(block, 16 * kHalf, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == block);
+  }
+}
+
+// Only the top of a thread's stack is never paged.
+void call_hooks_from_deep_stack(const std::stop_token& stop) {
+  volatile char deep[200'000];
+  deep[0] = 1;
+  call_hooks(stop);
+  EXPECT(deep[0] == 1);
 }
 
 }  // namespace
@@ -155,4 +195,37 @@ SCENARIO(stack_mapping_grows) {
   churn();
   memory = static_cast<char*>(mremap(memory, kMiB, 2 * kMiB, MREMAP_MAYMOVE));
   EXPECT(memory != MAP_FAILED && holds(memory, kMiB, 1) && holds(memory + kMiB, kMiB, 0));
+}
+
+SCENARIO(overflow_and_give_up_root) {
+  constexpr gid_t kGroups[] = {5, 6};
+  char* memory = filled(kOverflow, 1);
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  __user_cap_data_struct only_ids[2] = {};
+  only_ids[0].effective = only_ids[0].permitted = 1U << CAP_SETUID | 1U << CAP_SETGID;
+  const std::function<long()> steps[] = {[] { return seteuid(7); },
+                                         [] { return seteuid(0); },
+                                         [&] { return syscall(SYS_capset, &header, only_ids); },
+                                         [&] { return setgroups(2, kGroups); },
+                                         [] { return syscall(SYS_setresgid, 7, 8, 9); },
+                                         [] { return setuid(65534); }};
+  for (const auto& step : steps) {
+    EXPECT(step() == 0);
+    expect_threads_to_be_alike();
+  }
+  churn();
+  EXPECT(holds(memory, kOverflow, 1));
+}
+
+SCENARIO(overflow_beside_hooks_on_deep_stacks) {
+  constexpr size_t kPart = 6 * kMiB;
+  std::jthread callers[8];
+  for (std::jthread& caller : callers) caller = std::jthread(call_hooks_from_deep_stack);
+  std::jthread readers[8];
+  for (std::jthread& reader : readers) {
+    reader = std::jthread([] {
+      const char* memory = filled(kPart, 1);
+      for (int round = 0; round < 10; ++round) EXPECT(holds(memory, kPart, 1));
+    });
+  }
 }

@@ -195,6 +195,14 @@ void Process::prepare_fork() {
 void Process::carry_out(const Call& call) {
   take_over_.follow(call);
   if (call.kind == job::Call::Kind::fork) return prepare_fork();
+  if (call.adopts_range()) {
+    adopter_.adopt(call.range);
+    return answer(0);
+  }
+  if (call.kind == job::Call::Kind::wake_agent) {
+    agent_->channel().send({.kind = job::Kind::idle});
+    return answer(0);
+  }
   if (call.kind == job::Call::Kind::announce) {
     if (fork_gate_) fork_gate_->order().announce(call.range);
     record_->announced = {call.range.start, call.range.end};
