@@ -25,6 +25,9 @@ inline constexpr int kFailureStatus = 125;
 /// The `number` of a refusal that says nothing about the job, since the node has not looked at it.
 inline constexpr uint64_t kNodeIsFull = 1;
 
+/// In Kind::forget_lease, it stands for all files that the keeper had before Kind::resume.
+inline constexpr uint64_t kEarlierLeases = UINT64_MAX;
+
 /// Whoever knows it belongs to the job.
 struct Token {
   uint64_t high = 0;

@@ -79,7 +79,7 @@ void Keeper::wait(int milliseconds) {
                                {links_.signals, POLLIN},
                                {links_.run_process, POLLIN}}};
   poll(ready.data(), ready.size(), leases_.shorten(milliseconds));
-  if (ready[0].revents == 0 && leases_.is_overdue()) {
+  if (ready[0].revents == 0 && leases_.is_overdue() && has_processes()) {
     awaits_report_ = false;
     fail("a file that it has mapped is about to be written, and its node's daemon does not answer");
   }
@@ -100,7 +100,6 @@ void Keeper::on_node() {
   const job::Message& message = parcel->message;
   if (message.kind == Kind::hold) userfaults_.emplace(message.process, std::move(parcel->fd));
   if (message.kind == Kind::let_go) userfaults_.erase(message.process);
-  if (message.kind == Kind::resume) leases_ = {};
   leases_.hear(*parcel);
   if (message.kind == Kind::refused) fail(parcel->text);
   if (message.kind == Kind::resume && finish_) send_parcel(links_.node, *finish_);

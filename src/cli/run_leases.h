@@ -11,7 +11,7 @@ namespace pagelend {
 /// `lease-break-time` even if the daemon has stalled, and the job must be dead by then.
 class LeaseWatch {
  public:
-  /// Takes Kind::watch_lease and Kind::forget_lease, and ignores all else.
+  /// Takes Kind::watch_lease, Kind::forget_lease and Kind::resume, and ignores all else.
   void hear(pager::Parcel& parcel);
   /// The timeout for a `poll` that would otherwise have this one, where negative is for ever.
   int shorten(int milliseconds) const;
@@ -27,7 +27,11 @@ class LeaseWatch {
     Time intact;
   };
 
+  void watch(uint64_t number, File file);
+
   std::map<uint64_t, File> files_;
+  /// Those of earlier daemons, until the new one has named all of its own.
+  std::vector<File> earlier_;
   Duration break_time_{};
   Time looked_;
 };

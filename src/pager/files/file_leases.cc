@@ -29,6 +29,19 @@ bool read_changes(int inotify) {
   return any;
 }
 
+// F_GETLEASE gives the same for a lease that a writer waits for as for none, but it does remove
+// one whose time is up.
+bool keeps_writers_out(int file, uint64_t bytes) {
+  struct stat status{};
+  fcntl(file, F_GETLEASE);
+  if (fstat(file, &status) != 0 || std::cmp_not_equal(status.st_size, bytes)) return false;
+  std::ifstream facts(fmt::format("/proc/self/fdinfo/{}", file));
+  for (std::string line; std::getline(facts, line);) {
+    if (line.starts_with("lock:") && line.find(" LEASE ") != std::string::npos) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Duration lease_break_time() {
@@ -96,8 +109,11 @@ FileLease::FileLease(FileLeases& leases, const OfferedFile& file, std::function<
       wanted_(std::move(wanted)),
       noticed_(leases.notice_changes_to(file.content.get())) {
   if (!is_lease_intact(file.content.get(), file.bytes())) {
-    leases_.stop_noticing(noticed_);
-    throw std::system_error(EAGAIN, std::generic_category());
+    if (!keeps_writers_out(file.content.get(), file.bytes())) {
+      leases_.stop_noticing(noticed_);
+      throw std::system_error(EAGAIN, std::generic_category());
+    }
+    leases_.look_.soon();
   }
   leases_.leases_.insert(this);
 }

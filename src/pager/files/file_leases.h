@@ -37,7 +37,7 @@ class FileLeases {
   std::optional<Watch> watch_changed_;
   /// Once for each lease, since those of one file get the same number.
   std::multiset<int> noticed_;
-  /// Runs while some file has no such number.
+  /// Runs while some file has no such number, and for a writer whose signal nobody has heard.
   Timer look_;
   std::set<FileLease*> leases_;
 };
@@ -46,8 +46,7 @@ class FileLeases {
 class FileLease {
  public:
   /// Takes over the leases of `file`, which outlives it. Throws std::system_error if a writer has
-  /// appeared already. `wanted` is called from the loop when one does, and must not destroy a
-  /// lease.
+  /// got past them. `wanted` is called from the loop when one waits, and must not destroy a lease.
   FileLease(FileLeases& leases, const OfferedFile& file, std::function<void()> wanted);
   FileLease(const FileLease&) = delete;
   FileLease& operator=(const FileLease&) = delete;

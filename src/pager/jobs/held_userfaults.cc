@@ -35,9 +35,14 @@ HeldUserfaults::HeldUserfaults(Timers& timers, BlockingCalls blocking,
       sockets_(descriptors.overdraw(blocking.user(), 2)),
       kill_marked_(timers, [this] { kill_marked(); }) {}
 
-Userfault HeldUserfaults::hold(Fd userfault) {
+Userfault HeldUserfaults::inherit(Fd userfault) {
   Userfault held(std::move(userfault));
   held_.emplace(held.fd(), Held{held, descriptors_.overdraw(blocking_.user(), 1)});
+  return held;
+}
+
+Userfault HeldUserfaults::hold(Fd userfault) {
+  Userfault held = inherit(std::move(userfault));
   if (!park(held.fd())) status_.fail("the node cannot keep another of its userfaultfds");
   return held;
 }

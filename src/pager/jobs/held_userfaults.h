@@ -23,6 +23,8 @@ class HeldUserfaults {
 
   /// Call it before the process can run.
   Userfault hold(Fd userfault);
+  /// The same for one that an earlier daemon has held, and so has parked.
+  Userfault inherit(Fd userfault);
   /// Its memory is dead, or none of it is watched any more.
   void let_go(int userfault) { held_.erase(userfault); }
   /// For when the keeper has gone. From now on, as long as any memory lives, it kills the user's

@@ -62,8 +62,11 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
   parts_.line_use = static_cast<job::LineUse>(start.line_use);
   record_->descriptors = {runner_->fd()};
   record_.set_owner(0);
-  runner_->send(
-      {.kind = earlier ? Kind::resume : Kind::accepted, .token = {start.token[0], start.token[1]}});
+  if (earlier) {
+    untold_.emplace();
+  } else {
+    runner_->send({.kind = Kind::accepted, .token = {start.token[0], start.token[1]}});
+  }
 }
 
 Job::~Job() {
@@ -131,6 +134,7 @@ Offer Job::with_seal(uint64_t process, Fd file) {
 
 void Job::tell_keeper(const job::Message& message, int fd) {
   if (!runner_) return;
+  if (untold_) return untold_->push_back({message, fd});
   if (message.kind == Kind::forget_lease && runner_->withdraw(Kind::watch_lease, message.process))
     return;
   runner_->send(message, {}, fd);
@@ -211,7 +215,10 @@ void Job::on_runner(const Parcel* parcel) {
   if (parcel == nullptr) {
     record_.set_owner(kept::kNobody);
     runner_.reset();
-    if (!reported_ || left_others_) held_userfaults_.kill_unattached();
+    if (!reported_ || left_others_) {
+      keep_leases();
+      held_userfaults_.kill_unattached();
+    }
     held_userfaults_.hunt();
     kill_all();
   } else if (parcel->message.kind == Kind::set_lines) {
@@ -247,7 +254,16 @@ void Job::fail(const std::string& reason) {
     runner_->refuse(reason);
     send_report();
   }
+  keep_leases();
   kill_all();
+}
+
+void Job::keep_leases() {
+  for (const auto& [number, process] : processes_) {
+    for (const Area& area : process->space().areas().within(job::kEverywhere)) {
+      if (area.file) kept_leases_.insert(area.file);
+    }
+  }
 }
 
 void Job::kill_all() {

@@ -51,9 +51,11 @@ class Job final : Process::Family {
 
  private:
   using Inherited = std::vector<std::pair<Process*, Process::Earlier>>;
+  using Untold = std::vector<std::pair<job::Message, int>>;
   /// The second half of `inherit`: with all tables whole, it goes on with what was under way.
   void resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir,
               const AddressSpace::FindContent& find_content);
+  void resume_keeper();
   Process* add_process(Userfault userfault, Process::Program program, uint64_t number);
   Process* add_child(const Process& parent, Userfault userfault) override;
   void ended(const Process& process) override;
@@ -62,6 +64,7 @@ class Job final : Process::Family {
   void tell_keeper(const job::Message& message, int fd);
   void on_runner(const Parcel* parcel);
   void send_report();
+  void keep_leases();
   void kill_all();
   void reap();
 
@@ -73,6 +76,11 @@ class Job final : Process::Family {
   JobParts parts_;
   RecentFiles recent_files_;
   MappedFiles files_;
+  /// No writer may get at these while a process could still read them: during a take-over, and
+  /// once the job has been ended.
+  std::set<std::shared_ptr<MappedFile>> kept_leases_;
+  /// What the keeper is told once the job has been taken over. Until then it keeps its leases.
+  std::optional<Untold> untold_;
   SpaceReaper reaper_;
   HeldUserfaults held_userfaults_;
   InheritedGates gates_;

@@ -33,13 +33,14 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
     if (found.file == 0) return;
     std::shared_ptr<MappedFile>& file = files[found.file];
     if (!file) file = files_.inherit(earlier.estate().find<kept::File>(found.file));
+    kept_leases_.insert(file);
     area.file = file;
   };
 
   Inherited all;
   for (const auto& found : earlier.all<kept::Process>()) {
     Process* process =
-        add_process(held_userfaults_.hold(inherit_descriptor(found, found->descriptors[0])),
+        add_process(held_userfaults_.inherit(inherit_descriptor(found, found->descriptors[0])),
                     {found->doorbell, found->makes_raw_calls}, found->number);
     if (process == nullptr) return;
     process->inherit_tables(found, find_content);
@@ -57,8 +58,18 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
     LineEdits::inherit(process->space(), found.the<kept::Space>());
 
   resume(earlier, all, heir, find_content);
+  if (killed_) return;
+  resume_keeper();
   parts_.status.note(
       "the node's daemon was replaced while it ran, and this report counts from then");
+}
+
+void Job::resume_keeper() {
+  runner_->send({.kind = job::Kind::resume, .token = {record_->token[0], record_->token[1]}});
+  const auto untold = std::exchange(untold_, std::nullopt).value_or(Untold());
+  for (const auto& [message, fd] : untold) tell_keeper(message, fd);
+  tell_keeper({.kind = job::Kind::forget_lease, .process = job::kEarlierLeases}, -1);
+  kept_leases_.clear();
 }
 
 void Job::resume(const kept::Estate::Node& earlier, const Inherited& all, const Heir& heir,

@@ -33,6 +33,9 @@ ParkedFiles::ParkedFiles(BlockingCalls blocking, const kept::Place& place) : blo
     sender_ = inherit_descriptor(earlier, earlier->descriptors[0]);
     receiver_ = std::make_shared<Fd>(inherit_descriptor(earlier, earlier->descriptors[1]));
     messages = earlier->messages;
+    // The earlier count must stay true until the loop runs, since another daemon may start from it.
+    dropping_ = true;
+    blocking_.run([] {}, lifetime_.guard([this] { dropping_ = false; }));
   } else {
     int ends[2] = {-1, -1};
     socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends);
