@@ -74,6 +74,7 @@ class Site:
     def kill(self) -> None:
         """Kills the holders too, so that no job waits for another daemon."""
         for daemon in self.daemons.values():
+            daemon.send_signal(signal.SIGSTOP)  # It would start another.
             if daemon.poll() is None and (holder := holder_of(daemon.pid)):
                 os.kill(holder, signal.SIGKILL)
             daemon.kill()

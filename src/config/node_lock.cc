@@ -1,14 +1,13 @@
 #include "config/node_lock.h"
 
 #include <fcntl.h>
-#include <poll.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <thread>
 
 #include "core/base/types.h"
+#include "os/processes.h"
 
 namespace pagelend {
 namespace {
@@ -29,11 +28,11 @@ bool is_ours(const std::filesystem::path& folder) {
 /// A dead daemon's lock lasts until its holder has closed it, which takes milliseconds.
 constexpr Duration kMaxWaitForHolder = 10s;
 
-// A process in another PID namespace has the number 0.
+// A process in another PID namespace has the number 0. Other threads may hang when the first has
+// gone, and the holder decides whether the lock must wait for those.
 bool is_dead(pid_t pid) {
-  const Fd process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
-  pollfd ended{.fd = process.get(), .events = POLLIN};
-  return process ? poll(&ended, 1, 0) == 1 : errno == ESRCH;
+  const Fd process = open_process(pid);
+  return process ? stat_of_thread(pid).state == 'Z' : errno == ESRCH;
 }
 
 std::optional<pid_t> living_claimant_of(const Fd& file) {

@@ -1,34 +1,37 @@
 #include "holder/holder.h"
 
 #include <fcntl.h>
-#include <linux/close_range.h>
+#include <malloc.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/time.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <set>
+#include <thread>
 
 #include "admin/unix_socket.h"
 #include "core/kept/estate.h"
+#include "holder/closing.h"
+#include "holder/daemon_end.h"
+#include "holder/finished_job.h"
 #include "holder/handover.h"
 #include "holder/mapped_memory.h"
+#include "os/processes.h"
 
 namespace pagelend::holder {
 namespace {
 
 /// A daemon reads the descriptors as fast as they come.
 constexpr long kSendSeconds = 10;
+constexpr unsigned kStartSeconds = 5;
 
 Fd make_file(const char* name) { return Fd(must(memfd_create(name, MFD_CLOEXEC), "memfd_create")); }
-
-Fd open_process(pid_t pid) {
-  return Fd(must(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)), "pidfd_open"));
-}
 
 ino_t inode_of(const std::filesystem::path& path) {
   struct stat status{};
@@ -41,15 +44,30 @@ void await_input(int fd) {
   }
 }
 
-// The signal's own action ends the process, wherever it may be waiting.
-void exit_in(Duration time) {
-  const itimerval timer{.it_value = {.tv_sec = time / 1s, .tv_usec = time % 1s / 1us}};
-  sigset_t alarm;
-  sigemptyset(&alarm);
-  sigaddset(&alarm, SIGALRM);
+// It would keep the memory of jobs that have gone.
+void unmap_shared_memory() {
+  std::ifstream mappings("/proc/self/maps");
+  for (std::string range, access, rest; std::getline(mappings >> range >> access, rest);) {
+    if (!access.ends_with('s')) continue;
+    const uintptr_t start = std::stoull(range, nullptr, 16);
+    munmap(reinterpret_cast<void*>(start),
+           std::stoull(range.substr(range.find('-') + 1), nullptr, 16) - start);
+  }
+}
+
+// Another of the daemon's threads may have had one of the C library's locks when this process was
+// cloned. So it takes now those that it will need. If it hangs it dies, and is replaced.
+void leave_daemon_behind() {
+  sigset_t blocked;
+  sigfillset(&blocked);
+  sigdelset(&blocked, SIGALRM);
+  sigprocmask(SIG_SETMASK, &blocked, nullptr);
   (void)std::signal(SIGALRM, SIG_DFL);
-  sigprocmask(SIG_UNBLOCK, &alarm, nullptr);
-  setitimer(ITIMER_REAL, &timer, nullptr);
+  alarm(kStartSeconds);
+  unmap_shared_memory();
+  mallinfo2();
+  std::thread([] {}).join();
+  alarm(0);
 }
 
 // A forked child's may have been read a moment ago, and have no record yet.
@@ -82,24 +100,16 @@ Held find_jobs(int records_file) {
   return held;
 }
 
-/// False if all jobs have ended first, as they do when the machine shuts down.
-bool await_daemon(int listener, std::vector<pollfd> ready) {
+/// False if the time is up, or all jobs have ended, as they do when the machine shuts down.
+bool await_daemon(int listener, std::vector<pollfd> ready, Time deadline) {
   ready.push_back({listener, POLLIN});
-  while (ready.size() > 1) {
-    if (poll(ready.data(), ready.size(), -1) <= 0) continue;
+  while (ready.size() > 1 && Time::clock::now() < deadline) {
+    const auto left = std::clamp<Duration>(deadline - Time::clock::now(), 1ms, 1h);
+    if (poll(ready.data(), ready.size(), static_cast<int>(left / 1ms)) <= 0) continue;
     if (ready.back().revents != 0) return true;
     std::erase_if(ready, [](const pollfd& keeper) { return keeper.revents != 0; });
   }
   return false;
-}
-
-void close_all_but(const std::set<int>& kept) {
-  unsigned first = 0;
-  for (const int fd : kept) {
-    if (std::cmp_less(first, fd)) close_range(first, static_cast<unsigned>(fd) - 1, 0);
-    first = static_cast<unsigned>(fd) + 1;
-  }
-  close_range(first, ~0U, 0);
 }
 
 }  // namespace
@@ -110,51 +120,85 @@ Holder::Holder(const std::filesystem::path& run_dir, int run_lock, Duration wait
       records_(make_file("pagelend-records")),
       frames_(make_file("pagelend-frames")),
       listener_(listen_unix(first_path_, 0600, SOCK_SEQPACKET)),
-      inode_(inode_of(first_path_)) {
-  // It must stay open, since closing it here would close it for the holder.
-  const int self = open_process(getpid()).release();
-  const auto pid = static_cast<pid_t>(
-      must(syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0), "cannot start a process"));
-  if (pid == 0) hold(self, run_lock, wait);
-  process_ = open_process(pid);
+      inode_(inode_of(first_path_)),
+      run_lock_(run_lock),
+      wait_(wait),
+      daemon_(open_process(getpid())) {
+  must(daemon_.get(), "pidfd_open");
+  start();
 }
 
 Holder::~Holder() {
   if (is_in_office()) unlink(path_.c_str());
   unlink(first_path_.c_str());
+  reap();
+}
+
+void Holder::reap() {
+  if (!process_) return;
   syscall(SYS_pidfd_send_signal, process_.get(), SIGKILL, nullptr, 0);
   siginfo_t ignored{};
   waitid(P_PIDFD, static_cast<id_t>(process_.get()), &ignored, WEXITED);
+  process_ = {};
 }
+
+void Holder::start() {
+  reap();
+  const pid_t daemon = getpid();
+  int process = -1;
+  const long pid = syscall(SYS_clone, CLONE_FILES | CLONE_PIDFD | SIGCHLD, 0, &process, 0, 0);
+  if (must(pid, "cannot start a process") == 0) live(daemon);
+  process_ = Fd(process);
+}
+
+bool Holder::is_alive() const { return process_ && !has_exited(process_.get()); }
 
 void Holder::take_office() const { rename(first_path_, path_); }
 
 bool Holder::is_in_office() const { return inode_of(path_) == inode_; }
 
 // Whoever ends the daemon by its name or its process group must miss this process.
-void Holder::hold(int daemon, int run_lock, Duration wait) const try {
+void Holder::live(pid_t daemon) const try {
   setsid();
   prctl(PR_SET_NAME, "page-holder");
-  sigset_t all;
-  sigfillset(&all);
-  sigprocmask(SIG_BLOCK, &all, nullptr);
-  await_input(daemon);
-  exit_in(wait);
-
-  auto [held, keepers] = is_in_office() ? find_jobs(records_.get()) : Held();
-  const std::vector<int> descriptors(held.begin(), held.end());
-  // The lock goes last, so that the next daemon finds the node's port free.
-  held.insert({records_.get(), frames_.get(), listener_.get(), run_lock});
-  close_all_but(held);
-  close(run_lock);
-
-  while (is_in_office() && await_daemon(listener_.get(), keepers)) {
-    const Fd next(accept(listener_.get(), nullptr, nullptr));
-    if (next && peer_of(next.get()).uid == geteuid()) hand_over(next.get(), descriptors);
-  }
+  leave_daemon_behind();
+  hold(daemon);
   _exit(0);
 } catch (const std::exception&) {
   _exit(1);
+}
+
+void Holder::hold(pid_t daemon) const {
+  await_main_threads_end(daemon, daemon_.get());
+  const Time deadline = Time::clock::now() + wait_;
+  const bool has_stopped = await_last_write(daemon, daemon_.get(), deadline);
+  // The table may be full.
+  close(daemon_.get());
+
+  auto [held, keepers] = is_in_office() ? find_jobs(records_.get()) : Held();
+  if (!has_stopped) {
+    // The locks stay with the daemon's threads, so no other daemon can have the jobs.
+    for (const pollfd& keeper : keepers) {
+      release_if_finished(keeper.fd);
+      shutdown(keeper.fd, SHUT_RDWR);
+    }
+    return;
+  }
+  const std::vector<int> descriptors(held.begin(), held.end());
+  // The lock goes last, so that the next daemon finds the node's port free.
+  held.insert({records_.get(), frames_.get(), listener_.get(), run_lock_});
+  close_all_but(held);
+  close(run_lock_);
+
+  while (is_in_office() && await_daemon(listener_.get(), keepers, deadline)) {
+    const Fd next(accept(listener_.get(), nullptr, nullptr));
+    if (next && peer_of(next.get()).uid == geteuid()) hand_over(next.get(), descriptors);
+  }
+  if (is_in_office()) {
+    for (const pollfd& keeper : keepers) release_if_finished(keeper.fd);
+  }
+  // A thread that hangs would keep the table open.
+  close_all_but({});
 }
 
 // The daemon closes the connection when it has taken over, or dies.

@@ -16,8 +16,8 @@ namespace pagelend::holder {
 /// without it.
 class Holder {
  public:
-  /// Make it before any thread or record. `run_lock` is the descriptor by which the daemon has
-  /// claimed `run_dir`. Throws std::system_error.
+  /// Make it on the main thread, before any record. `run_lock` is the descriptor by which the
+  /// daemon has claimed `run_dir`. Throws std::system_error.
   Holder(const std::filesystem::path& run_dir, int run_lock, Duration wait);
   Holder(const Holder&) = delete;
   Holder& operator=(const Holder&) = delete;
@@ -28,9 +28,14 @@ class Holder {
   void take_office() const;
   /// It becomes readable if the process is killed.
   int process() const { return process_.get(); }
+  bool is_alive() const;
+  /// Starts a process in the place of one that has been killed. Throws std::system_error.
+  void start();
 
  private:
-  [[noreturn]] void hold(int daemon, int run_lock, Duration wait) const;
+  void reap();
+  [[noreturn]] void live(pid_t daemon) const;
+  void hold(pid_t daemon) const;
   bool is_in_office() const;
   void hand_over(int socket, std::span<const int> descriptors) const;
 
@@ -41,6 +46,10 @@ class Holder {
   Fd listener_;
   /// Of the socket's file.
   ino_t inode_ = 0;
+  int run_lock_;
+  Duration wait_;
+  /// A pidfd.
+  Fd daemon_;
   Fd process_;
   kept::Heap heap_{records_.get(), frames_.get()};
 };

@@ -2,7 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "admin/unix_socket.h"
+#include "holder/closing.h"
 #include "holder/handover.h"
 
 namespace pagelend::holder {
@@ -24,6 +27,12 @@ Inheritance::Inheritance(const std::filesystem::path& run_dir) {
   } catch (const std::runtime_error& error) {
     spdlog::error("the last daemon's jobs cannot be taken over: {}", error.what());
   }
+}
+
+Inheritance::~Inheritance() {
+  std::vector<int> all(descriptors_.size());
+  std::ranges::transform(descriptors_, all.begin(), &Fd::release);
+  if (!all.empty()) close_all(std::move(all));
 }
 
 // A holder that has no jobs exits without a word.

@@ -14,6 +14,10 @@ class Inheritance {
  public:
   /// Call it with the node's folders claimed. It waits for the holder, and logs what goes wrong.
   explicit Inheritance(const std::filesystem::path& run_dir);
+  Inheritance(const Inheritance&) = delete;
+  Inheritance& operator=(const Inheritance&) = delete;
+  /// It can take long, but waits for no file server.
+  ~Inheritance();
 
   /// It is null if no jobs are waiting, or none can be taken over.
   const kept::Estate* estate() const { return estate_ ? &*estate_ : nullptr; }

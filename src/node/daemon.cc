@@ -59,6 +59,14 @@ bool start_log() {
   return true;
 }
 
+// A destructor would give up a job's leases, links or records halfway through a change. This frame
+// passes for the stack's last, so an exception finds no handler, and aborts where it is thrown.
+[[gnu::noinline]] void run_without_unwinding(const std::function<void()>& work) {
+  asm volatile(".cfi_undefined rip");
+  work();
+  asm volatile(".cfi_restore rip");
+}
+
 /// What a site's node and a local cluster's have in common.
 struct Daemon {
   explicit Daemon(const Config& config)
@@ -73,20 +81,22 @@ struct Daemon {
           node.volumes.shut_down([this] { handover.leave(); });
         }) {}
 
-  void run() {
+  /// `progressed` is called now and then, on another thread, while jobs are being taken over.
+  void run(const std::function<void()>& progressed = {}) {
     const Config& config = node.config;
     spdlog::info("{} is node {} of {}, at {}:{}, with {}", config.hosts[config.self].name,
                  config.self, config.hosts.size(), dotted(config.address().host),
                  config.address().port, format_size(config.memory_bytes));
-    handover.take_over(std::move(inheritance));
-    loop.run();
+    run_without_unwinding([&] {
+      handover.take_over(std::move(inheritance), progressed);
+      loop.run();
+    });
     spdlog::info("stopping");
   }
 
   Fd signals = prepare_process();
   Fd run_claim;
   Fd store_claim;
-  /// It is cloned while the process has one thread.
   std::unique_ptr<holder::Holder> holder;
   bool has_log = start_log();
   std::unique_ptr<holder::Inheritance> inheritance;
@@ -108,7 +118,7 @@ void serve_site_node(const Config& config) {
                           std::bind_front(&Lender::shed, &daemon.node.cache.lender),
                           MachineMemory(), config.keep_free_bytes);
   const ServiceManager service_manager(timers);
-  daemon.run();
+  daemon.run([&] { service_manager.feed(); });
 }
 
 void serve_local_node(const ClusterLayout& layout, size_t number) {

@@ -6,28 +6,51 @@
 
 #include "config/units.h"
 #include "holder/handover.h"
+#include "os/progress_watch.h"
 
 namespace pagelend {
 namespace {
 
 /// A job is in doubt for milliseconds, unless it has been stopped just then.
 constexpr Duration kMaxWaitForDoubts = 10s;
+/// A daemon whose holders cannot start must not spin.
+constexpr Duration kPauseBeforeNewHolder = 100ms;
+constexpr Duration kProgressInterval = 100ms;
 
 }  // namespace
 
-Handover::Handover(Node& node, const holder::Holder* holder)
-    : node_(node), holder_(holder), leave_(node.loop.timers(), [this] { leave(); }) {
-  if (holder_ == nullptr) return;
-  holder_gone_.emplace(node.loop, holder_->process(), EPOLLIN, [this](uint32_t) {
-    spdlog::error("the holder has been killed, so jobs will end when this daemon does");
+Handover::Handover(Node& node, holder::Holder* holder)
+    : node_(node),
+      holder_(holder),
+      replace_holder_(node.loop.timers(), [this] { replace_holder(); }),
+      leave_(node.loop.timers(), [this] { leave(); }) {
+  if (holder_ != nullptr) watch_holder();
+}
+
+void Handover::watch_holder() {
+  holder_gone_.emplace(node_.loop, holder_->process(), EPOLLIN, [this](uint32_t) {
+    spdlog::warn("the holder has been killed, and jobs depend on this daemon until it has another");
     holder_gone_->set_events(0);
+    replace_holder_.start_in(kPauseBeforeNewHolder);
   });
 }
 
+void Handover::replace_holder() try {
+  holder_gone_.reset();
+  holder_->start();
+  watch_holder();
+  spdlog::info("started another holder");
+} catch (const std::system_error&) {
+  replace_holder_.start_in(kPauseBeforeNewHolder);
+}
+
 // Closing the last descriptor of a job that was not taken over can take long.
-void Handover::take_over(std::unique_ptr<holder::Inheritance> inheritance) {
+void Handover::take_over(std::unique_ptr<holder::Inheritance> inheritance,
+                         const std::function<void()>& progressed) {
   if (const kept::Estate* earlier = inheritance->estate()) {
     const Time start = Time::clock::now();
+    std::optional<ProgressWatch> watch;
+    if (progressed) watch.emplace(kProgressInterval, progressed);
     node_.pager.inherit(*earlier);
     const PagerCounters& counters = node_.pager.counters();
     spdlog::info("took over {} of {} jobs in {}", counters.jobs_started - counters.jobs_failed,
@@ -46,8 +69,8 @@ void Handover::leave() {
   const Time now = node_.loop.timers().now();
   give_up_ = std::min(give_up_, now + kMaxWaitForDoubts);
   const kept::Heap& heap = *kept::Heap::current();
-  if (heap.count(kept::Kind::doubt) + heap.count(kept::Kind::replacement) > 0 && now < give_up_)
-    return leave_.start_in(1ms);
+  const bool is_in_doubt = heap.count(kept::Kind::doubt) + heap.count(kept::Kind::replacement) > 0;
+  if ((is_in_doubt || !holder_->is_alive()) && now < give_up_) return leave_.start_in(1ms);
   spdlog::info("stopping; {} jobs wait up to {} for the next daemon", jobs,
                format_duration(node_.config.restart_wait));
   spdlog::shutdown();

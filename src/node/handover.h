@@ -12,17 +12,22 @@ namespace pagelend {
 class Handover {
  public:
   /// `holder` is null if jobs end with the daemon.
-  Handover(Node& node, const holder::Holder* holder);
+  Handover(Node& node, holder::Holder* holder);
 
-  /// Call it last before the loop runs.
-  void take_over(std::unique_ptr<holder::Inheritance> inheritance);
+  /// Call it last before the loop runs. `progressed`, if set, is as in ProgressWatch.
+  void take_over(std::unique_ptr<holder::Inheritance> inheritance,
+                 const std::function<void()>& progressed);
   /// Stops the loop, or ends the process at once if jobs are to wait for the next daemon.
   void leave();
 
  private:
+  void watch_holder();
+  void replace_holder();
+
   Node& node_;
-  const holder::Holder* holder_;
+  holder::Holder* holder_;
   std::optional<Watch> holder_gone_;
+  Timer replace_holder_;
   Time give_up_ = kNever;
   Timer leave_;
 };

@@ -7,7 +7,7 @@ namespace pagelend {
 
 ServiceManager::ServiceManager(Timers& timers)
     : feed_(timers, [this] {
-        notify("WATCHDOG=1");
+        feed();
         feed_.start_in(feed_interval_);
       }) {
   const char* name = getenv("NOTIFY_SOCKET");
@@ -20,6 +20,10 @@ ServiceManager::ServiceManager(Timers& timers)
   const char* timeout_us = getenv("WATCHDOG_USEC");
   if (timeout_us != nullptr) feed_interval_ = std::strtoll(timeout_us, nullptr, 10) * 1us / 4;
   if (feed_interval_ > 0us) feed_.soon();
+}
+
+void ServiceManager::feed() const {
+  if (feed_interval_ > 0us) notify("WATCHDOG=1");
 }
 
 void ServiceManager::notify(std::string_view state) const {

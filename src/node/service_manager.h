@@ -14,6 +14,9 @@ class ServiceManager {
  public:
   explicit ServiceManager(Timers& timers);
 
+  /// For work that keeps the loop from running. Any thread may call it.
+  void feed() const;
+
  private:
   void notify(std::string_view state) const;
 

@@ -6,6 +6,7 @@
 
 #include "admin/listener.h"
 #include "admin/unix_socket.h"
+#include "holder/finished_job.h"
 #include "os/inherit_descriptor.h"
 #include "pager/jobs/job.h"
 #include "pager/jobs/node_parts.h"
@@ -198,10 +199,11 @@ void Pager::Lobby::inherit_job(const kept::Found<kept::Job>& earlier, const Job:
   } catch (const std::runtime_error& error) {
     const std::string reason = fmt::format(
         "its node's daemon has stopped, and the next one cannot take it over: {}", error.what());
+    const int keeper = earlier.estate().descriptor(earlier->descriptors[0]);
+    holder::release_if_finished(keeper);
     if (job != nullptr) return job->fail(reason);
     spdlog::warn("ended a job: {:?}", reason);
-    send_parcel(earlier.estate().descriptor(earlier->descriptors[0]), {.kind = Kind::refused},
-                reason);
+    send_parcel(keeper, {.kind = Kind::refused}, reason);
   }
 }
 

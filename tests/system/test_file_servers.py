@@ -2,13 +2,16 @@
 
 import os
 import random
+import signal
 import subprocess
 import sys
 import zlib
 from pathlib import Path
 
 import pytest
-from pager_kit import run, run_job
+from pager_kit import TIMEOUT, run, run_job, start_job
+
+from pagelend.cluster import wait_for
 
 pytestmark = pytest.mark.skipif(
     os.geteuid() != 0 or not os.access("/dev/fuse", os.R_OK), reason="needs root and FUSE"
@@ -21,11 +24,15 @@ WAYS = {
     "map": OPEN + "print(zlib.crc32(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)))",
     "read": OPEN + "print(zlib.crc32(file.read()))",
 }
+WAITS = OPEN + (
+    "import os; data = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ);"
+    "print('ready', os.getpid(), flush=True); input(); print(zlib.crc32(data))"
+)
 
 
 @pytest.fixture
 def cluster(start_cluster, work):
-    cluster = start_cluster(2, memory="32M", disk="none")
+    cluster = start_cluster(2, memory="32M", disk="none", restart_wait="5m")
     (work / "index").write_bytes(CONTENT)
     cluster.call("seal", work / "index")
     return cluster
@@ -105,3 +112,23 @@ for at in range(start, start + 2**30, 2**24):
     finally:
         server.kill()
         victim.wait(60)
+
+
+@pytest.mark.parametrize("operation", ["statfs", "flush"])
+def test_a_hung_server_holds_up_no_restart(cluster, mirror, work, operation):
+    (work / "big").write_bytes(4 * CONTENT)
+    server, index = mirror(operation)
+    big, daemon = Path(index).with_name("big"), cluster.daemon(0)
+    victim = subprocess.Popen(cluster.job(0, [sys.executable, "-c", WAYS["map"], big]))
+    try:
+        assert server.stdout.readline() == "hung\n"
+        other, _ = start_job(cluster, [sys.executable, "-c", WAITS, work / "big"])
+        os.kill(daemon, signal.SIGTERM)
+        wait_for(lambda: "State:\tZ" in Path(f"/proc/{daemon}/status").read_text(), "the stop")
+        cluster.restart(0)
+        assert len(list(Path(f"/proc/{daemon}/task").iterdir())) > 1
+        assert other.communicate("\n", TIMEOUT) == (f"{zlib.crc32(4 * CONTENT)}\n", "")
+    finally:
+        server.kill()
+        victim.kill()
+        victim.wait()

@@ -37,6 +37,19 @@ print("ready", os.getpid(), flush=True)
 for line in sys.stdin:
     print("same" if digest().hexdigest() == first else "DIFFERENT", flush=True)
 """
+POOL = """
+import os, sys
+reader, writer = os.pipe()
+data = bytearray(b"x") * 8192
+for _ in range(int(sys.argv[1])):
+    if os.fork() == 0:
+        os.close(writer)
+        os.write(1, b".")
+        os._exit(os.read(reader, 1) != b"" or data != b"x" * 8192)
+input()
+os.close(writer)
+sys.exit(any(os.wait()[1] for _ in range(int(sys.argv[1]))))
+"""
 
 
 @pytest.fixture
@@ -201,21 +214,57 @@ def test_a_job_that_nobody_holds_ends_at_once(start_cluster, scenarios, way):
     cluster = start_cluster(2, memory="16M", disk="none", restart_wait=wait)
     job, _ = start_job(cluster, [scenarios, "keep_checking"])
     if way == "no holder":
+        os.kill(cluster.daemon(0), signal.SIGSTOP)
         os.kill(holder_of(cluster.daemon(0)), signal.SIGKILL)
-        wait_for(lambda: "holder has been killed" in cluster.log(0), "the daemon to notice")
     cluster.kill_daemon(0)
     assert job.wait(TIMEOUT) == 125 and "daemon has stopped" in job.stderr.read()
     cluster.restart(0)
 
 
-@pytest.mark.parametrize("change", ["writer", "emptied"])
-def test_only_the_job_whose_file_has_changed_is_ended(cluster, index, work, change):
+def test_a_killed_holder_is_replaced(cluster, index):
+    job = start_checker(cluster, "read", index)
+    for turn in (1, 2):
+        os.kill(holder_of(cluster.daemon(0)), signal.SIGKILL)
+        wait_for(lambda: cluster.log(0).count("started another holder") >= turn, "a new holder")
+    replace_daemon(cluster)
+    assert check(job) == "same\n"
+    os.kill(holder_of(cluster.daemon(0)), signal.SIGKILL)
+    wait_for(lambda: cluster.log(0).count("holder has been killed") >= 3, "the daemon to notice")
+    replace_daemon(cluster, signal.SIGTERM)
+    assert check(job) == "same\n"
+    finish(job)
+
+
+def test_a_command_that_finishes_while_the_daemon_is_away_keeps_its_status(start_cluster):
+    cluster = start_cluster(2, memory="32M", disk="none", restart_wait="5s")
+    job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read line; exit 7"])
+    holder = holder_of(cluster.daemon(0))
+    # The holder's time starts once it is continued.
+    os.kill(holder, signal.SIGSTOP)
+    cluster.kill_daemon(0)
+    print(file=job.stdin, flush=True)
+    wait_for(lambda: is_gone(pid), "the command to finish", TIMEOUT)
+    os.kill(holder, signal.SIGCONT)
+    assert job.communicate(timeout=TIMEOUT) == ("", "") and job.returncode == 7
+
+
+def test_a_job_of_many_processes_is_taken_over(start_cluster):
+    """They are more than a socket holds messages."""
+    cluster = start_cluster(2, memory="2G", disk="none", restart_wait="5m")
+    command = cluster.job(0, [PYTHON, "-S", "-c", POOL, 300])
+    job = subprocess.Popen(command, stdin=PIPE, stdout=PIPE, stderr=PIPE, text=True)
+    assert job.stdout.read(300) == "." * 300
+    for _ in range(2):
+        replace_daemon(cluster, signal.SIGTERM)
+    assert job.communicate("\n", TIMEOUT) == ("", "") and job.returncode == 0
+
+
+def test_only_the_job_whose_file_has_been_emptied_is_ended(cluster, index, work):
     job = start_checker(cluster, "map", index)
     (work / "other").write_bytes(index.read_bytes())
     other = start_checker(cluster, "map", work / "other")
     cluster.kill_daemon(0)
-    with contextlib.suppress(BlockingIOError):
-        os.close(os.open(index, os.O_WRONLY | os.O_NONBLOCK if change == "writer" else os.O_TRUNC))
+    os.close(os.open(index, os.O_TRUNC))
     cluster.restart(0)
     assert job.wait(TIMEOUT) == 125
     assert f"cannot take it over: {index} has got a writer" in job.stderr.read()

@@ -10,6 +10,7 @@ import time
 
 import pytest
 from heap_job import heap_command, heap_job
+from pager_kit import start_job
 
 from pagelend.cluster import wait_for
 
@@ -124,6 +125,20 @@ def test_systemd_hears_that_the_node_is_ready_and_alive(make_site, work):
         systemd.settimeout(20)
         site.start(0, env={"NOTIFY_SOCKET": str(work / "notify"), "WATCHDOG_USEC": "400000"})
         assert [systemd.recv(99) for _ in range(3)] == [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"]
+
+
+def test_a_take_over_feeds_the_watchdog(make_site, work):
+    """The loop feeds it once when it starts, and not again for hours."""
+    site = make_site(1)
+    job, _ = start_job(site, ["sh", "-c", "echo ready $$; read line"])
+    site.daemons[0].kill()
+    site.daemons[0].wait()
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind(str(work / "notify"))
+        systemd.settimeout(60)
+        site.start(0, env={"NOTIFY_SOCKET": str(work / "notify"), "WATCHDOG_USEC": "9" * 11})
+        assert [systemd.recv(99) for _ in range(3)] == [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"]
+    assert job.communicate("\n", 60) == ("", "") and job.returncode == 0
 
 
 def test_a_node_refuses_to_start_and_says_why(make_site, work):

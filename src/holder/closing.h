@@ -1,0 +1,14 @@
+#pragma once
+
+// Closing a file waits for its server, which may never answer. These leave such a file to a thread
+// of its own, and go on with the others.
+
+#include <set>
+#include <vector>
+
+namespace pagelend::holder {
+
+void close_all(std::vector<int> descriptors);
+void close_all_but(const std::set<int>& kept);
+
+}  // namespace pagelend::holder

@@ -1,0 +1,36 @@
+#include "os/progress_watch.h"
+
+#include <pthread.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <utility>
+
+namespace pagelend {
+namespace {
+
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+}  // namespace
+
+ProgressWatch::ProgressWatch(Duration interval, std::function<void()> progressed) {
+  clockid_t clock{};
+  pthread_getcpuclockid(pthread_self(), &clock);
+  thread_ = std::jthread([=, progressed = std::move(progressed)](const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any stopped;
+    Duration seen = read_clock(clock);
+    progressed();
+    while (!stopped.wait_for(lock, stop, interval, [&] { return stop.stop_requested(); })) {
+      const Duration used = read_clock(clock);
+      if (std::exchange(seen, used) != used) progressed();
+    }
+  });
+}
+
+}  // namespace pagelend
