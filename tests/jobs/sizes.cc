@@ -254,7 +254,8 @@ SCENARIO(pool_is_paged_out) {
   pool(
       [&](char* heap, size_t bytes, uint64_t /*child*/) {
         EXPECT(close(go_on[1]) == 0 && madvise(heap, bytes, MADV_PAGEOUT) == 0);
-        while (own_resident_bytes() > 12 * kMiB) usleep(1000);
+        for (const time_t end = time(nullptr) + 120; own_resident_bytes() > 12 * kMiB; usleep(1000))
+          EXPECT(time(nullptr) < end);
         EXPECT(write(paged_out[1], &nothing, 1) == 1 && read(go_on[0], &nothing, 1) == 0);
         EXPECT(holds(heap, bytes, 1));
       },

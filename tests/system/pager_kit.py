@@ -1,10 +1,12 @@
 """What the pager's tests share."""
 
+import contextlib
 import json
 import mmap
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 TIMEOUT = int(os.environ.get("PAGER_TIMEOUT", "240"))
@@ -58,6 +60,28 @@ def is_gone(pid):
 
 def parent_of(pid):
     return int(Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[1])
+
+
+def open_files(task):
+    """For each descriptor in this folder of /proc that stays open meanwhile: its link, what that
+    names, and the file's status."""
+    files = []
+    for link in Path(task, "fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            name, status = os.readlink(link), link.stat()
+            if os.readlink(link) == name:
+                files.append((link, name, status))
+    return files
+
+
+def own_wait(action):
+    """How long `action` takes when it need not wait for a core: a timeout shows in every try."""
+    waits = []
+    for _ in range(3):
+        started = time.monotonic()
+        action()
+        waits.append(time.monotonic() - started)
+    return min(waits)
 
 
 def was_paged(report):

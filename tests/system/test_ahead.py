@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
+from pager_kit import open_files
 
 from pagelend.cluster import holder_of, wait_for
 
@@ -185,8 +186,8 @@ def test_a_scout_is_confined(start):
     status = wait_for(confined_scout, "a confined scout")
     assert "0" not in status["Uid"] + status["Gid"] + status["Groups"]
     assert int(status["CapEff"][0], 16) == 0
-    descriptors = Path(f"/proc/{status['Pid'][0]}/fd").iterdir()
-    (memory,) = [fd for fd in descriptors if fd.readlink().name == "mem"]
+    files = open_files(f"/proc/{status['Pid'][0]}")
+    (memory,) = [link for link, name, _ in files if name.endswith("/mem")]
     assert memory.lstat().st_mode & 0o200 == 0
     run.finish()
 

@@ -4,12 +4,12 @@ import json
 import os
 import shutil
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from heap_job import heap_command, heap_job
+from pager_kit import own_wait
 
 from pagelend.cluster import Cluster, wait_for
 
@@ -37,9 +37,8 @@ def test_status_tells_dead_and_paused_nodes_apart_at_once(start_cluster):
 
     cluster.kill(1)
     cluster.pause(2, 3)
-    started = time.monotonic()
+    assert own_wait(cluster.nodes) < 3
     nodes = cluster.nodes()
-    assert time.monotonic() - started < 3
     assert [node["state"] for node in nodes] == ["up", "down", "paused", "paused", "up"]
     assert [state_of(node["pid"]) for node in nodes[1:4]] == [None, "T", "T"]
     text = cluster.call("status", "--dir", cluster.dir)

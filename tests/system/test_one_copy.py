@@ -10,7 +10,7 @@ import zlib
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, run
+from pager_kit import MIB, open_files, run
 
 from pagelend.cluster import wait_for
 
@@ -95,12 +95,13 @@ def index(work):
 def start(start_cluster, index, ordinary_user):
     """start(way, memory) gives a cluster, and readers of two users that share the index."""
 
-    def start_readers(way, memory="48M", count=3, sealed=True):
+    def start_readers(way, memory="48M", count=3, sealed=True, options=()):
         cluster = start_cluster(4, memory=memory, disk="none", net_delay=0, always_borrow=True)
         if sealed:
             cluster.call("seal", index)
         readers = [
-            Reader(cluster, index, way, **(ordinary_user if i % 2 else {})) for i in range(count)
+            Reader(cluster, index, way, options, **(ordinary_user if i % 2 else {}))
+            for i in range(count)
         ]
 
         def all_share():
@@ -120,23 +121,25 @@ def ask_all(readers, expression):
 
 
 def image_files(cluster):
-    folder = Path(f"/proc/{cluster.nodes()[0]['pid']}/fd")
-    links = [link for link in folder.iterdir() if "pagelend-image" in os.path.realpath(link)]
-    return list({link.stat().st_ino: link for link in links}.values())
+    """Gives the status of each, by a link to it."""
+    files = open_files(f"/proc/{cluster.nodes()[0]['pid']}")
+    images = {stat.st_ino: (link, stat) for link, name, stat in files if "pagelend-image" in name}
+    return dict(images.values())
 
 
 def image_bytes(cluster):
-    return sum(file.stat().st_blocks * 512 for file in image_files(cluster))
+    return sum(status.st_blocks * 512 for status in image_files(cluster).values())
 
 
 def fetched(cluster):
+    """It counts pages only while no job reads lines."""
     faults = cluster.nodes()[0]["faults"]
     return faults["remote"] + faults["disk"]
 
 
 @both_ways
 def test_copies_that_would_not_fit_are_one_that_does(start, way):
-    cluster, readers = start(way, memory="96M", count=4)
+    cluster, readers = start(way, memory="96M", count=4, options=["--lines=off"])
     assert ask_all(readers, "zlib.crc32(data)") == {SUM}
     assert SIZE - MIB < image_bytes(cluster) < cluster.nodes()[0]["own_bytes"] < 96 * MIB
     before = fetched(cluster)
@@ -149,7 +152,7 @@ def test_copies_that_would_not_fit_are_one_that_does(start, way):
 
 @pytest.mark.parametrize("way, sealed", [("map", True), ("map", False), ("read", True)])
 def test_an_index_that_overflows_is_fetched_once_for_all(start, way, sealed):
-    cluster, readers = start(way, memory="48M", sealed=sealed)
+    cluster, readers = start(way, memory="48M", sealed=sealed, options=["--lines=off"])
     for _ in range(2):
         assert ask_all(readers, "probe(4000)") == {"True"}
         assert ask_all(readers, "in_threads(3)") == {f"{{{SUM}}}"}

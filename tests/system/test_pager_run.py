@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, copy_job_program, run, run_job, start_job
+from pager_kit import MIB, TIMEOUT, copy_job_program, open_files, run, run_job, start_job
 
 
 def test_streams_and_exit_status(cluster, work):
@@ -122,5 +122,5 @@ def test_an_agent_keeps_nothing_of_its_users_pipe_quota(cluster, scenarios):
     job, pid = start_job(cluster, [scenarios, "wait_for_input"])
     (agent,) = (task for task in Path(f"/proc/{pid}/task").iterdir() if task.name != str(pid))
     time.sleep(0.5)
-    assert not any(os.readlink(fd).startswith("pipe:") for fd in (agent / "fd").iterdir())
+    assert not any(name.startswith("pipe:") for _, name, _ in open_files(agent))
     job.communicate(timeout=TIMEOUT)
