@@ -1,4 +1,4 @@
-// A long read of a sealed file copies nothing: the node puts the file's shared pages in its place.
+// For a long read of a sealed file, the node puts the file's shared pages into the buffer.
 
 #include "agent/reads.h"
 
@@ -24,6 +24,10 @@ using Result = job::ImportResult;
 using Read = ssize_t(int, void*, size_t);
 using Pread = ssize_t(int, void*, size_t, off_t);
 
+/// The node writes this much to its disk for each call, while other threads' calls and this
+/// thread's signals wait.
+constexpr size_t kSliceBytes = size_t{16} << 20U;
+
 /// The last file that the node declined, so that streaming it costs one question. The answer may
 /// change once the process is paged.
 std::atomic<uint64_t> declined;
@@ -43,9 +47,10 @@ bool read_fully(int fd, Range range, off_t offset) {
 }
 
 // The node does not know of all memory that is present, such as what a raw MADV_FREE has left.
-bool read_into_present(int fd, Range range, off_t offset) {
+// The thread's stack may be small.
+[[gnu::noinline]] bool read_into_present(int fd, Range range, off_t offset) {
   const PageMap page_map;
-  uint64_t entries[256];
+  uint64_t entries[64];
   for (uintptr_t at = range.start; at < range.end;) {
     const size_t count = std::min(std::size(entries), (range.end - at) / kOsPageBytes);
     if (!page_map.read(pages_at(at, count * kOsPageBytes), entries)) return false;
@@ -60,26 +65,26 @@ bool read_into_present(int fd, Range range, off_t offset) {
   return true;
 }
 
-Imported import(int fd, const struct stat& file, Range buffer, off_t offset) {
-  const Range whole{round_up(buffer.start + 1, kOsPageBytes),
-                    round_down(buffer.end - 1, kOsPageBytes)};
-  const uint64_t position = offset + (whole.start - buffer.start);
-  const uint64_t identity = file.st_ino ^ (file.st_dev << 40U) ^ (file.st_ctim.tv_nsec << 20U) ^
-                            (may_be_granted() ? 1U << 31U : 0);
-  if (declined == identity || !is_writable_throughout(buffer, fd, offset)) return {};
+/// Nothing if the node declines the file.
+std::optional<Imported> import(int fd, Range slice, uint64_t position) {
   const Session session;
   const job::Message message{.kind = job::Kind::offer_import, .number = position % kOsPageBytes};
-  if (offer(session, message, fd, false).message.kind != job::Kind::accepted) {
-    declined = identity;
-    return {};
-  }
-  if (!refuse_raw_guards()) return {};
-  expect_paged_file(whole);
-  const int64_t answer = session.call(job::Call::Kind::import, whole, position);
-  if (answer <= 0) return {};
+  if (offer(session, message, fd, false).message.kind != job::Kind::accepted) return std::nullopt;
+  const Imported none{{slice.start, slice.start}};
+  if (!refuse_raw_guards()) return none;
+  expect_paged_file(slice);
+  const int64_t answer = session.call(job::Call::Kind::import, slice, position);
+  if (answer <= 0) return none;
   const auto result = std::bit_cast<Result>(answer);
-  const uintptr_t start = whole.start + result.skipped * kOsPageBytes;
-  return {{start, start + result.imported * kOsPageBytes}, start + result.fitting * kOsPageBytes};
+  const uintptr_t start = slice.start + result.skipped * kOsPageBytes;
+  return Imported{{start, start + result.imported * kOsPageBytes},
+                  start + result.fitting * kOsPageBytes};
+}
+
+// It ends where one of the node's pages of the file does.
+Range first_slice(Range rest, uint64_t position) {
+  if (rest.bytes() < kSliceBytes + Result::kMinBytes) return rest;
+  return pages_at(rest.start, kSliceBytes - (position & kOsPageBytes));
 }
 
 // Other jobs that read the same file are charged for some of its pages, so more may fit than did.
@@ -89,6 +94,16 @@ Range next_to_fit(Range rest) {
   return rest.within(pages_at(rest.start, room));
 }
 
+// In order, pages come at the link's speed. The program's own first touches would each wait.
+void touch_what_fits(const Imported& imported) {
+  for (Range part{imported.range.start, imported.fits_until}; !part.empty();
+       part = next_to_fit({part.end, imported.range.end})) {
+    for (uintptr_t at = part.start; at < part.end; at += kOsPageBytes) {
+      *reinterpret_cast<const volatile char*>(at);
+    }
+  }
+}
+
 /// The count of bytes read, or nothing if the whole read is the kernel's to do.
 std::optional<ssize_t> pread_shared(int fd, void* data, size_t bytes, off_t offset) {
   struct stat file = {};
@@ -96,23 +111,37 @@ std::optional<ssize_t> pread_shared(int fd, void* data, size_t bytes, off_t offs
       file.st_size - offset < static_cast<off_t>(Result::kMinBytes)) {
     return std::nullopt;
   }
+  // It reads nothing, and is the cancellation point.
+  if (libc_pread.get()(fd, data, 0, offset) != 0) return std::nullopt;
   bytes = std::min({bytes, static_cast<size_t>(file.st_size - offset), Result::kMaxBytes});
   const auto start = reinterpret_cast<uintptr_t>(data);
   const Range buffer{start, start + bytes};
-  const auto [shared, fits_until] = import(fd, file, buffer, offset);
-  if (shared.empty() ||
-      !read_into_present(fd, shared, static_cast<off_t>(offset + shared.start - start)) ||
-      !read_fully(fd, {buffer.start, shared.start}, offset) ||
-      !read_fully(fd, {shared.end, buffer.end}, static_cast<off_t>(offset + shared.end - start))) {
-    return std::nullopt;
-  }
-  // In order, pages come at the link's speed. The program's own first touches would each wait.
-  for (Range part{shared.start, fits_until}; !part.empty();
-       part = next_to_fit({part.end, shared.end})) {
-    for (uintptr_t at = part.start; at < part.end; at += kOsPageBytes) {
-      *reinterpret_cast<const volatile char*>(at);
+  const auto position_of = [&](uintptr_t at) { return static_cast<off_t>(offset + (at - start)); };
+  const uint64_t identity = file.st_ino ^ (file.st_dev << 40U) ^ (file.st_ctim.tv_nsec << 20U) ^
+                            (may_be_granted() ? 1U << 31U : 0);
+  if (declined == identity || !is_writable_throughout(buffer, fd, offset)) return std::nullopt;
+
+  uintptr_t filled = start;
+  for (Range rest{round_up(start + 1, kOsPageBytes), round_down(buffer.end - 1, kOsPageBytes)};
+       !rest.empty();) {
+    const Range slice = first_slice(rest, position_of(rest.start));
+    rest.start = slice.end;
+    const std::optional<Imported> imported = import(fd, slice, position_of(slice.start));
+    if (!imported) {
+      declined = identity;
+      break;
     }
+    const Range shared = imported->range;
+    if (shared.empty()) continue;
+    if (!read_into_present(fd, shared, position_of(shared.start)) ||
+        !read_fully(fd, {filled, shared.start}, position_of(filled))) {
+      return std::nullopt;
+    }
+    filled = shared.end;
+    touch_what_fits(*imported);
   }
+  if (filled == start || !read_fully(fd, {filled, buffer.end}, position_of(filled)))
+    return std::nullopt;
   return bytes;
 }
 

@@ -61,7 +61,8 @@ class Scratch::Store {
     start_inherited_.soon();
   }
 
-  Slot store(Frame frame, Age age) {
+  /// A spare page has no age.
+  Slot store(Frame frame, std::optional<Age> age) {
     if (open_ == nullptr) open_batch();
     Batch& batch = *open_;
     const Slot slot = batch.next_free;
@@ -86,6 +87,7 @@ class Scratch::Store {
     slots_.release(slot);
   }
 
+  bool is_staged(Slot slot) const { return staging_.holds(slot); }
   PageSet& pages() { return staging_; }
   const ScratchCounters& counters() const { return counters_; }
 
@@ -107,11 +109,12 @@ class Scratch::Store {
                .staged = {file_.place().owner, {.first_slot = slots_.first_of(segment)}}};
   }
 
-  void stage(Batch& batch, Slot slot, Frame frame, Age age) {
+  void stage(Batch& batch, Slot slot, Frame frame, std::optional<Age> age) {
     kept::in_order();
     batch.frame_of(slot) = frame.number() + 1;
+    if (!age) return staging_.hold_spare(slot, std::move(frame));
     staging_.hold(slot, std::move(frame));
-    staging_.evicted(slot, {}, age);
+    staging_.evicted(slot, {}, *age);
   }
 
   void stage_again(Slot slot, Bytes page) {
@@ -120,7 +123,7 @@ class Scratch::Store {
       slots_.take_again(segment);
       closed_.push_back(&add_batch(segment));
     }
-    stage(batches_.at(segment), slot, memory_.copy_to_frame(page), 0);
+    stage(batches_.at(segment), slot, memory_.copy_to_frame(page), Age{0});
   }
 
   bool find_free(Batch& batch, Slot from) const {
@@ -268,6 +271,8 @@ Scratch::Scratch(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, 
 Scratch::~Scratch() = default;
 
 Scratch::Slot Scratch::store(Frame frame, Age age) { return store_->store(std::move(frame), age); }
+Scratch::Slot Scratch::store_spare(Frame frame) { return store_->store(std::move(frame), {}); }
+bool Scratch::is_staged(Slot slot) const { return store_->is_staged(slot); }
 void Scratch::retain(Slot slot) { store_->retain(slot); }
 void Scratch::release(Slot slot) { store_->release(slot); }
 bool Scratch::has(Slot slot) const { return store_->has(slot); }

@@ -40,6 +40,10 @@ class Scratch {
   /// Takes an evicted dirty page, and gives a slot with one reference. Never waits: the frame stays
   /// charged until it is written, which is what slows a job down to the disk's speed.
   Slot store(Frame frame, Age age);
+  /// The same for a copy that may never be needed. It is not lent until it has been evicted.
+  Slot store_spare(Frame frame);
+  /// Whether the slot's frame still waits to be written.
+  bool is_staged(Slot slot) const;
 
   /// For fork.
   void retain(Slot slot);

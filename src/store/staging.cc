@@ -14,7 +14,11 @@ void Staging::written(PageIndex slot, bool is_shared) {
   if (found == held_.end()) return;
   Held page = std::move(found.value());
   held_.erase(found);
-  if (page.evicted || is_shared) set_->evicted(slot, std::move(page.frame), page.age);
+  if (page.evicted || is_shared) {
+    set_->evicted(slot, std::move(page.frame), page.age);
+  } else if (page.is_spare) {
+    on_disk(slot);
+  }
 }
 
 void Staging::forget(PageIndex slot) {

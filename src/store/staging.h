@@ -17,6 +17,8 @@ class Staging : public PageSet {
   /// The slot's content, which is about to be written. The front door has the page too, until it
   /// calls `evicted`.
   void hold(PageIndex slot, Frame frame) { held_[slot] = {std::move(frame)}; }
+  /// The same for a page that the front door does not have, and that is not to be lent.
+  void hold_spare(PageIndex slot, Frame frame) { held_[slot] = {std::move(frame), true}; }
   /// Empty unless the slot is held.
   Frame held(PageIndex slot) const;
   bool holds(PageIndex slot) const { return held_.contains(slot); }
@@ -39,6 +41,7 @@ class Staging : public PageSet {
  private:
   struct Held {
     Frame frame;
+    bool is_spare = false;
     bool evicted = false;
     Age age = 0;
   };

@@ -1,6 +1,8 @@
 // Things that programs do with mapped files.
 
+#include <pthread.h>
 #include <sys/file.h>
+#include <ucontext.h>
 
 #include <csignal>
 #include <thread>
@@ -24,6 +26,22 @@ void expect_bus_error(const char* address) {
   const int status = status_of(start_child([&] { word_at(address, 0); }));
   EXPECT(WIFSIGNALED(status) && WTERMSIG(status) == SIGBUS);
 }
+
+struct LongRead {
+  static constexpr size_t kBytes = 4 * kMiB;
+  static inline int file = -1;
+  static inline char* buffer = nullptr;
+
+  static void run() { EXPECT(pread(file, buffer, kBytes, 0) == static_cast<ssize_t>(kBytes)); }
+  /// It takes the file "index" if there is one. The process is then paged, and has been linked.
+  static void prepare() {
+    file = access("index", R_OK) == 0 ? open("index", O_RDONLY) : make_file("index", kBytes, 4);
+    filled(kOverflow, 1);
+    buffer = map(kBytes);
+    run();
+    buffer = map(kBytes);
+  }
+};
 
 }  // namespace
 
@@ -68,6 +86,46 @@ SCENARIO(another_process_writes) {
   });
   EXPECT(word_at(mapped, 0) == 11 && word_at(mapped, kOverflow - 8) == 22);
   EXPECT(status_of(watcher) == 0);
+}
+
+SCENARIO(a_closed_file_has_no_lock_and_no_writer) {
+  close(make_file("locked", 4 * kMiB, 4));
+  for (int round = 0; round < 300; ++round) {
+    const int writer = open("locked", O_RDWR);
+    EXPECT(flock(writer, LOCK_EX | LOCK_NB) == 0);
+    EXPECT(munmap(map(4 * kMiB, PROT_READ, MAP_PRIVATE, writer), 4 * kMiB) == 0);
+    EXPECT(close(writer) == 0);
+    const int reader = open("locked", O_RDONLY);
+    EXPECT(flock(reader, LOCK_EX | LOCK_NB) == 0 && fcntl(reader, F_SETLEASE, F_RDLCK) == 0);
+    EXPECT(close(reader) == 0);
+  }
+  churn();
+}
+
+SCENARIO(long_read_is_cancelled) {
+  LongRead::prepare();
+  const auto cancel_and_read = [](void* /*none*/) -> void* {
+    pthread_cancel(pthread_self());
+    LongRead::run();
+    return nullptr;
+  };
+  pthread_t thread{};
+  void* result = nullptr;
+  EXPECT(pthread_create(&thread, nullptr, cancel_and_read, nullptr) == 0);
+  EXPECT(pthread_join(thread, &result) == 0 && result == PTHREAD_CANCELED);
+}
+
+SCENARIO(long_read_on_a_small_stack) {
+  constexpr size_t kGuard = 16 * kHalf;
+  LongRead::prepare();
+  char* stack = map(kGuard + kHalf, PROT_NONE) + kGuard;
+  ucontext_t caller{};
+  ucontext_t fiber{};
+  EXPECT(mprotect(stack, kHalf, kReadWrite) == 0 && getcontext(&fiber) == 0);
+  fiber.uc_stack = {.ss_sp = stack, .ss_size = kHalf};
+  fiber.uc_link = &caller;
+  makecontext(&fiber, LongRead::run, 0);
+  EXPECT(swapcontext(&caller, &fiber) == 0);
 }
 
 SCENARIO(writer_came_first) {

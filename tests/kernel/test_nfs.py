@@ -161,6 +161,7 @@ def test_a_job_never_sees_a_change_on_the_server(nfs, start_cluster, work, how):
     later = reader.digest()
     report = reader.finish()
     if later != right:
+        assert how == "map", report
         assert (later, report["exit_status"]) == ("", 125), report
         assert "index" in reader.errors
 

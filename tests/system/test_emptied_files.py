@@ -41,15 +41,15 @@ def empty(path):
 
 
 @pytest.mark.parametrize("regrown", [False, True])
-def test_a_heap_that_was_read_from_it_stays_or_ends_its_job(cluster, index, regrown):
+def test_a_heap_that_was_read_from_it_stays(cluster, index, regrown):
     cluster.call("seal", index)
     job, _ = start_job(cluster, [sys.executable, "-c", READER, "read", index])
     empty(index)
     if regrown:
         os.truncate(index, SIZE)
     output, errors = job.communicate(f"{SIZE}\n", TIMEOUT)
-    assert (job.returncode, output) in ((0, "97\n"), (125, ""))
-    assert ("pagelend: " in errors) == (job.returncode == 125)
+    assert (job.returncode, output, errors) == (0, "97\n", "")
+    assert cluster.nodes()[0]["directory"]["from_disk"] > 0
 
 
 def test_it_cannot_be_grown_by_name_before_it_has_gone_back(cluster, index):

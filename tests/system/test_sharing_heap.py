@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from pager_kit import kernel_has_guards
+from pager_kit import kernel_has_guards, run_job, start_job
 
 SIZE = 40 * 2**20 + 1234
 
@@ -125,8 +125,8 @@ def test_the_heap_keeps_what_it_read_when_the_file_changes(run, change):
     assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
 
 
-@pytest.mark.parametrize("at, passes, copied", [(16, 8, True), (16, 1, False), (0, 8, False)])
-def test_a_shifted_file_that_is_read_often_from_a_quick_disk_is_copied(
+@pytest.mark.parametrize("at, passes, copied", [(16, 8, True), (16, 2, False), (0, 8, False)])
+def test_a_shifted_file_that_is_read_often_from_a_quick_disk_gives_way_to_its_copy(
     start_cluster, work, at, passes, copied
 ):
     cluster = start_cluster(3, memory="16M", disk="nvme", net_delay="2ms")
@@ -138,7 +138,34 @@ for _ in range({passes}):
         check({at} + offset, offset, 8192)
 """
     runner(cluster, work)(script)
-    assert (cluster.nodes()[0]["disk"]["written_bytes"] > SIZE * 0.9) == copied
+    passes_of_file = cluster.nodes()[0]["directory"]["from_disk"] * 8192 / SIZE - 1
+    assert (passes_of_file < passes * 0.55) == copied
+
+
+def test_the_copy_in_the_backing_store_is_not_lent(run, work):
+    script = PRELUDE + READ_ALL + 'check(16, 0, size); print("ready", 0, flush=True); input()'
+    job, _ = start_job(run.cluster, [sys.executable, "-c", script, work / "index", work / "copy"])
+    first = run.cluster.nodes()[0]
+    assert first["lent_bytes"] < SIZE / 4 and first["disk"]["written_bytes"] > SIZE * 0.75
+    assert job.communicate("\n", 60) == ("", "")
+
+
+def test_no_writer_of_a_file_that_has_been_read_waits_or_is_refused(run):
+    change = "os.write(os.open(path, os.O_WRONLY | os.O_NONBLOCK), bytes(2**20))"
+    outside = f"import os; path = {{path!r}}; {change}"
+    script = f"""
+import subprocess
+subprocess.run([sys.executable, "-c", f"{outside}"], env={{}}, check=True)
+check(16, 0, size)
+"""
+    assert is_shared(run(READ_ALL + script))
+
+
+@pytest.mark.parametrize("scenario", ["long_read_is_cancelled", "long_read_on_a_small_stack"])
+def test_a_long_read_is_like_the_c_librarys(run, scenarios, work, scenario):
+    done, _ = run_job(run.cluster, work, [scenarios, scenario])
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+    assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
 
 
 def test_a_buffer_that_is_used_again_gets_each_part_of_the_file(run):

@@ -113,7 +113,7 @@ def test_a_sealed_file_is_paged(start_cluster, server, work, lend):
 
 @both_ways
 @pytest.mark.parametrize("seal", ["good", "damaged"])
-def test_a_change_on_the_server_ends_the_job(start_cluster, server, way, seal):
+def test_a_change_on_the_server_ends_a_mapper_and_no_reader(start_cluster, server, way, seal):
     cluster = start_cluster(1, memory="16M", disk="none")
     server.seal()
     job = server.start(cluster, "data = load(); print(); input(); print(zlib.crc32(data))", way)
@@ -124,7 +124,11 @@ def test_a_change_on_the_server_ends_the_job(start_cluster, server, way, seal):
         with open(server.index.with_name(".index.pagelend-seal"), "r+b") as file:
             file.write(bytes(SIZE // 256))
     output, errors = job.communicate("\n", 120)
-    assert (job.returncode, output) == (125, "") and "file" in errors
+    if way == "read":
+        assert (job.returncode, output) == (0, f"{zlib.crc32(content(1))}\n"), errors
+        assert cluster.nodes()[0]["directory"]["from_disk"] > 0
+    else:
+        assert (job.returncode, output) == (125, "") and "file" in errors
 
 
 @both_ways

@@ -14,6 +14,8 @@ void FileAccess::prepare(Offer offer, std::function<void(OfferedFile&)> steps, P
     } catch (const std::runtime_error& error) {
       offered.why_not = error.what();
     }
+    // The program's descriptor has its locks, which must go as soon as the program closes it.
+    if (!offered.why_not.empty()) offered.shown = {};
   };
   blocking_.run(work, [file, done = std::move(done)] { done(file); });
 }
@@ -42,13 +44,16 @@ void FileAccess::prepare_again(OfferedFile& left, bool is_mapped, Prepared done)
                      std::move(done));
 }
 
-// No writer of an unsealed file ever meets a lease.
 void FileAccess::prepare_for_import(Offer offer, std::set<OfferedFile::Id> known, Prepared done) {
   const auto steps = [&disk = disk_, trust = seals_.trust_of(blocking_.user()),
                       shares = seals_.shares(), known = std::move(known)](OfferedFile& offered) {
-    if (!shares || known.contains(offered.id())) return;
-    offered.find_seal(trust);
-    if (offered.seal) offered.secure(disk);
+    if (known.contains(offered.id())) {
+      offered.rule_out_unseen_writer();
+    } else if (shares) {
+      offered.find_seal(trust);
+      if (offered.seal) offered.open_for_import(disk);
+    }
+    offered.shown = {};
   };
   prepare(std::move(offer), steps, std::move(done));
 }

@@ -43,7 +43,7 @@ class FileAccess {
   /// For a file that has been prepared for leaving, and is to be paged after all. With `is_mapped`,
   /// it must be recognised among a process's mappings.
   void prepare_again(OfferedFile& left, bool is_mapped, Prepared done);
-  /// It is leased only if it has a seal, and is none of the `known` files.
+  /// It is opened only if it has a seal, and is none of the `known` files.
   void prepare_for_import(Offer offer, std::set<OfferedFile::Id> known, Prepared done);
 
   /// As `inherit_file`, or `inherit_left_file`.

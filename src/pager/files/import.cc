@@ -1,155 +1,132 @@
 #include "pager/files/import.h"
 
-#include "pager/files/file_access.h"
-
 namespace pagelend::pager {
 namespace {
 
-using Rescue = kept::Import::Rescue;
-
-constexpr size_t kMaxRescuing = 3 * size_t{Backing::kMaxReadPages};
-constexpr size_t kReadsOfEachBeforeCopy = 3;
-/// In sizes of the file. A copy that is made only for speed must not be what fills the disk.
-constexpr uint64_t kFreeSpaceForCopy = 4;
+constexpr size_t kReadsOfEachBeforeCopies = 3;
 
 }  // namespace
 
 Import::Import(Timers& timers, Memory& memory, FileAccess& access, Scratch& scratch,
                TableBudget::Account& tables, JobStatus& status, std::shared_ptr<OfferedFile> file,
                size_t shift, Scratch::Slot first_slot, const kept::Found<kept::Import>* earlier)
-    : memory_(memory),
-      access_(access),
+    : timers_(timers),
+      memory_(memory),
       scratch_(scratch),
       tables_(tables),
       status_(status),
       ticket_(access.ticket_for(*file)),
       shift_(shift),
       file_(std::move(file)),
-      record_(kept::kNobody, {first_slot, static_cast<uint32_t>(shift), Rescue::none}),
+      pages_(static_cast<PageIndex>(SealLayout{file_bytes() - shift}.pages())),
+      record_(kept::kNobody,
+              {first_slot, static_cast<uint32_t>(shift), kept::Import::Rescue::begun}),
       file_record_(keep_file(record_.id(), *file_)),
-      rescue_(timers, [this] { rescue(); }),
-      overdue_(timers, [this] {
-        status_.fail(
-            "a sealed file that it had read is about to be written, and is too big to copy");
-      }) {
-  if (!ticket_) throw std::runtime_error("the user has too many files open on this node");
-  if (!tables.has_plenty_for(shared_table_bytes(file_bytes()))) {
-    throw std::runtime_error("the user's tables are full");
+      finish_inheriting_(timers, [this] { finish_inheriting(); }) {
+  // A heap that refers to it already cannot be refused.
+  if (earlier != nullptr) {
+    inherit_copies(*earlier);
+  } else if (!ticket_ || !tables.has_plenty_for(table_bytes())) {
+    throw std::runtime_error("the user has too many files open on this node");
   }
-  const bool needs_file = earlier == nullptr || (*earlier)->rescue != Rescue::finished;
-  if (needs_file && file_->is_leased)
-    lease_.emplace(access.leases(), *file_, [this] { on_writer(); });
-  if (needs_file) shared_ = access.open_shared(file_, shift);
-  used_.resize((file_bytes() - shift + kPageBytes - 1) / kPageBytes);
-  if (earlier != nullptr && (*earlier)->rescue != Rescue::none) inherit_rescue(*earlier);
-  tables.add(shared_table_bytes(file_bytes()));
+  shared_ = access.open_shared(file_, shift);
+  tables.add(table_bytes());
   record_.set_owner(status.record());
-}
-
-void Import::inherit_rescue(const kept::Found<kept::Import>& earlier) {
-  kept_slots_.inherit(earlier);
-  rescued_.resize(used_.size());
-  for (PageIndex index = 0; index < pages(); ++index) {
-    if (kept_slots_[index] == 0) continue;
-    rescued_[index] = kept_slots_[index] - 1;
-    if (!scratch_.has(*rescued_[index])) throw std::runtime_error("a page of it is missing");
-    scratch_.retain(*rescued_[index]);
-  }
-  record_->rescue = earlier->rescue;
-  if (earlier->rescue == Rescue::begun) rescue_.soon();
 }
 
 Import::~Import() {
   record_ = {};
-  tables_.remove(shared_table_bytes(file_bytes()));
-  memory_.release(charged_);
-  for (const auto& slot : rescued_) {
-    if (slot) scratch_.release(*slot);
+  tables_.remove(table_bytes());
+}
+
+size_t Import::table_bytes() const {
+  return shared_table_bytes(file_bytes()) + size_t{pages_} * 2 * sizeof(uint32_t);
+}
+
+void Import::inherit_copies(const kept::Found<kept::Import>& earlier) {
+  copies_.inherit(earlier);
+  for (PageIndex index = 0; index < copies_.end(); ++index) {
+    if (!has_copy(index)) continue;
+    if (!scratch_.has(copy_of(index))) throw std::runtime_error("a page of it is missing");
+    scratch_.retain(copy_of(index));
   }
+  finish_inheriting_.soon();
 }
 
-void Import::use(PageIndex first, PageIndex count) {
-  std::fill_n(used_.begin() + first, count, true);
+// The page tables have retained their pages by now. Release 0.2.0 made copies only once a writer
+// waited for the file's lease, which therefore stays until they are made.
+void Import::finish_inheriting() {
+  for (PageIndex index = 0; index < copies_.end(); ++index) {
+    if (!is_used(index)) drop_copy(index);
+  }
+  late_copy_.emplace(*this, 0, pages_, [this] {
+    file_record_->is_leased = false;
+    file_->drop_leases();
+  });
 }
 
-Stored Import::stored(PageIndex index) {
-  const std::optional<Scratch::Slot> slot = rescued_.empty() ? std::nullopt : rescued_[index];
-  return slot ? Stored{scratch_.pages(), *slot} : Stored{*this, index};
+bool Import::is_used(PageIndex index) const {
+  const uint32_t* references = references_.find(index);
+  return references != nullptr && *references > 0;
+}
+
+void Import::release(PageIndex index) {
+  if (--references_[index] == 0) drop_copy(index);
+}
+
+void Import::keep_copy(PageIndex index, Bytes page) {
+  if (!is_used(index) || has_copy(index)) return;
+  unwritten_.push_back(scratch_.store_spare(memory_.copy_to_frame(page)));
+  copies_.set(index, unwritten_.back() + 1);
+}
+
+void Import::drop_copy(PageIndex index) {
+  if (!has_copy(index)) return;
+  const Scratch::Slot slot = copy_of(index);
+  copies_.set(index, 0);
+  scratch_.release(slot);
+}
+
+size_t Import::unwritten() {
+  while (!unwritten_.empty() && !scratch_.is_staged(unwritten_.front())) unwritten_.pop_front();
+  return unwritten_.size();
 }
 
 void Import::fetch(PageIndex index, Urgency urgency, FetchDone done) {
-  ++fetching_;
-  shared_->fetch(index, urgency, [this, done = std::move(done)](const Fetched& fetched) {
-    --fetching_;
-    if (fetched.outcome == Outcome::damaged) status_.fail(file_->damage());
+  if (reads_copy(index)) return scratch_.pages().fetch(copy_of(index), urgency, std::move(done));
+  shared_->fetch(index, urgency, [this, index, done = std::move(done)](const Fetched& fetched) {
     if (fetched.outcome == Outcome::disk && shared_->prefers_disk()) count_quick_read();
-    if (!rescued_.empty()) rescue_.soon();
-    done(fetched);
+    if (fetched.outcome != Outcome::damaged) return done(fetched);
+    uses_copies_ = true;
+    if (has_copy(index)) return fetch(index, Urgency::fault, done);
+    if (is_used(index)) status_.fail(file_->damage());
+    done({.outcome = Outcome::superseded});
   });
 }
 
 // A shifted page takes reading and checking two of the file's, and one in the scratch only itself.
-// The copy is made once that has cost about as much as copying does.
 void Import::count_quick_read() {
-  if (shift_ == 0 || ++quick_reads_ != kReadsOfEachBeforeCopy * pages()) return;
-  const FileDisk& disk = access_.disk();
-  if (disk.serves(file_->status.st_dev) && disk.free_bytes() / kFreeSpaceForCopy > file_bytes()) {
-    start_rescue();
-  }
+  uses_copies_ |= shift_ != 0 && ++quick_reads_ == kReadsOfEachBeforeCopies * pages_;
 }
 
-void Import::on_writer() {
-  overdue_.start_in(lease_break_time() * 8 / 9);
-  start_rescue();
+void Import::hurry(PageIndex index) {
+  shared_->hurry(index);
+  if (reads_copy(index)) scratch_.pages().hurry(copy_of(index));
 }
 
-void Import::start_rescue() {
-  record_->rescue = Rescue::begun;
-  rescued_.resize(used_.size());
-  rescue_.soon();
+bool Import::fetch_line(const LineRequest& request, const std::shared_ptr<LineReceiver>& receiver) {
+  if (!reads_copy(request.page)) return shared_->fetch_line(request, receiver);
+  LineRequest of_copy = request;
+  of_copy.page = copy_of(request.page);
+  return scratch_.pages().fetch_line(of_copy, receiver);
 }
 
-void Import::rescue() {
-  Memory& memory = memory_;
-  const size_t most = std::clamp<size_t>(memory.limit() / 16, kRunPages, kMaxRescuing);
-  while (rescuing_ + kRunPages <= most) {
-    while (next_ < pages() && !used_[next_]) ++next_;
-    if (next_ >= pages()) break;
-    rescuing_ += kRunPages;
-    const PageIndex first = std::exchange(next_, next_ + kRunPages);
-    memory.charge(kRunPages, lifetime_.guard([this, first] { rescue_run(first); },
-                                             [&memory] { memory.release(kRunPages); }));
-  }
-  if (rescuing_ > 0 || fetching_ > 0) return;
-  record_->rescue = Rescue::finished;
-  overdue_.cancel();
-  shared_.reset();
-  lease_.reset();
+bool Import::wants_bytes(PageIndex index) {
+  return reads_copy(index) && scratch_.pages().wants_bytes(copy_of(index));
 }
 
-void Import::rescue_run(PageIndex first) {
-  Memory& memory = memory_;
-  const auto finish = [this, &memory] {
-    --rescuing_;
-    --charged_;
-    memory.release(1);
-    rescue_.soon();
-  };
-  charged_ += kRunPages;
-  for (PageIndex index = first; index < first + kRunPages; ++index) {
-    if (index >= pages() || !used_[index] || rescued_[index]) {
-      finish();
-      continue;
-    }
-    shared_->fetch(index, Urgency::ahead, [this, &memory, index, finish](const Fetched& page) {
-      if (page.bytes.empty())
-        return status_.fail("a sealed file that it had read could not be copied");
-      finish();
-      rescued_[index] =
-          scratch_.store(page.frame != nullptr ? *page.frame : memory.copy_to_frame(page.bytes), 0);
-      kept_slots_.set(index, *rescued_[index] + 1);
-    });
-  }
+void Import::evicted(PageIndex index, Frame frame, Age age) {
+  if (reads_copy(index)) scratch_.pages().evicted(copy_of(index), std::move(frame), age);
 }
 
 }  // namespace pagelend::pager

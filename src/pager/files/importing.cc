@@ -30,25 +30,45 @@ Range longest_absent(PageTable& table, Range range) {
 
 }  // namespace
 
-job::ImportResult import_into(AddressSpace& space, Imports::Imported& file, Range range,
-                              uint64_t offset, size_t room_pages) {
-  Import& import = file.import;
-  if (!import.is_open() || range.bytes() > job::ImportResult::kMaxBytes ||
-      offset > import.file_bytes() || range.bytes() > import.file_bytes() - offset ||
-      offset % kOsPageBytes != import.shift() || !is_anonymous(space.areas(), range)) {
-    return {};
+Importing::Importing(AddressSpace& space, std::shared_ptr<Imports::Imported> file, Range buffer,
+                     uint64_t offset)
+    : space_(space), file_(std::move(file)), buffer_(buffer) {
+  Import& import = file_->import;
+  if (!import.is_open() || buffer.bytes() > job::ImportResult::kMaxBytes ||
+      offset > import.file_bytes() || buffer.bytes() > import.file_bytes() - offset ||
+      offset % kOsPageBytes != import.shift() || !is_anonymous(space.areas(), buffer)) {
+    return;
   }
-  const Range part = longest_absent(space.table(), range);
-  if (part.bytes() < job::ImportResult::kMinBytes / 2) return {};
-  const size_t fitting = std::min(room_pages * kPageBytes, part.bytes());
-  const uint64_t position = offset - import.shift() + (part.start - range.start);
-  const uintptr_t origin = part.start - position % kPageBytes;
-  const auto first = static_cast<PageIndex>(position / kPageBytes);
-  import.use(first, static_cast<PageIndex>(round_up(part.end - origin, kPageBytes) / kPageBytes));
-  space.refer_to_slots(part, origin, file.first + first);
-  return {.skipped = (part.start - range.start) / kOsPageBytes,
-          .imported = part.bytes() / kOsPageBytes,
-          .fitting = fitting / kOsPageBytes};
+  const Range part = longest_absent(space.table(), buffer);
+  if (part.bytes() < job::ImportResult::kMinBytes / 2) return;
+  const uint64_t position = offset - import.shift() + (part.start - buffer.start);
+  part_ = part;
+  origin_ = part.start - position % kPageBytes;
+  first_ = static_cast<PageIndex>(position / kPageBytes);
+  end_ = static_cast<PageIndex>(first_ + round_up(part.end - origin_, kPageBytes) / kPageBytes);
+  for (PageIndex index = first_; index < end_; ++index) import.retain(index);
+}
+
+Importing::~Importing() {
+  for (PageIndex index = first_; index < end_; ++index) file_->import.release(index);
+}
+
+bool Importing::lacks_copies() const {
+  PageIndex index = first_;
+  while (index < end_ && file_->import.has_copy(index)) ++index;
+  return index < end_;
+}
+
+void Importing::make_copies(std::function<void()> done) {
+  copy_.emplace(file_->import, first_, end_, std::move(done));
+}
+
+job::ImportResult Importing::carry_out(size_t room_pages) {
+  if (part_.empty() || lacks_copies()) return {};
+  space_.refer_to_slots(part_, origin_, file_->first + first_);
+  return {.skipped = (part_.start - buffer_.start) / kOsPageBytes,
+          .imported = part_.bytes() / kOsPageBytes,
+          .fitting = std::min(room_pages * kPageBytes, part_.bytes()) / kOsPageBytes};
 }
 
 }  // namespace pagelend::pager

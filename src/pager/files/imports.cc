@@ -24,7 +24,7 @@ Imports::Imports(Timers& timers, Memory& memory, FileAccess& access, Scratch& sc
 
 Stored Imports::stored(Slot slot) {
   Imported& imported = imported_at(slot);
-  return imported.import.stored(slot - imported.first);
+  return {imported.import, slot - imported.first};
 }
 
 bool Imports::has(Slot slot) {
@@ -35,24 +35,22 @@ bool Imports::has(Slot slot) {
 void Imports::retain(Slot slot) {
   Imported& imported = imported_at(slot);
   ++imported.references;
-  imported.import.use(slot - imported.first, 1);
+  imported.import.retain(slot - imported.first);
 }
 
 void Imports::inherit(const kept::Estate::Node& job) {
   for (const auto& earlier : job.all<kept::Import>()) {
     const auto file = access_.inherit(earlier.the<kept::File>());
-    try {
-      imports_[earlier->first_slot] =
-          std::make_shared<Imported>(*this, file, earlier->shift, earlier->first_slot, &earlier);
-    } catch (const std::system_error&) {
-      throw std::runtime_error(fmt::format("{} has got a writer meanwhile", file->name));
-    }
+    imports_[earlier->first_slot] =
+        std::make_shared<Imported>(*this, file, earlier->shift, earlier->first_slot, &earlier);
     sweep_.start_in(kLinger);
   }
 }
 
 void Imports::release(Slot slot) {
-  if (--imported_at(slot).references == 0) sweep_.no_later_than(timers_.now() + kLinger);
+  Imported& imported = imported_at(slot);
+  imported.import.release(slot - imported.first);
+  if (--imported.references == 0) sweep_.no_later_than(timers_.now() + kLinger);
 }
 
 std::set<OfferedFile::Id> Imports::imported_files(size_t shift) const {
@@ -93,6 +91,9 @@ void Imports::sweep() {
   std::erase_if(imports_, [](const auto& entry) {
     return entry.second->references == 0 && entry.second.use_count() == 1;
   });
+  for (const auto& [first, imported] : imports_) {
+    if (imported->references == 0) sweep_.start_in(kLinger);
+  }
 }
 
 void Imports::note_unsealed() {

@@ -37,7 +37,7 @@ class Imports final : public Slots::OfFiles {
 
   /// `file` has been prepared. Null if it cannot be imported.
   std::shared_ptr<Imported> import(const std::shared_ptr<OfferedFile>& file, size_t shift);
-  /// Those for which `import` needs no seal and no lease at present.
+  /// Those for which `import` needs no seal at present.
   std::set<OfferedFile::Id> imported_files(size_t shift) const;
   /// Says in the job's report which of the files that it read would have been worth sealing.
   void note_unsealed();

@@ -10,6 +10,7 @@ namespace pagelend::pager {
 namespace {
 
 constexpr uint64_t kMaxFileBytes = uint64_t{4} << 40U;
+constexpr const char* kJustChanged = "it has just changed";
 
 void require(bool condition, const char* otherwise) {
   if (!condition) throw std::runtime_error(otherwise);
@@ -57,7 +58,6 @@ void OfferedFile::find_seal(Seal::Trust trust) try {
 }
 
 void OfferedFile::secure(const FileDisk& disk) {
-  constexpr const char* kJustChanged = "it has just changed";
   require(!seal || seal->file() == FileIdentity::of(status), kJustChanged);
   shown_seal = {};
   const FileSystem system(shown.get());
@@ -80,9 +80,27 @@ void OfferedFile::secure(const FileDisk& disk) {
   shown = {};
 }
 
-// Beside a seal, the agent has opened the file anew already.
+// A write through a mapping may change the ctime only later.
+void OfferedFile::rule_out_unseen_writer() const {
+  const FileSystem system(shown.get());
+  if (system.shows_every_writer() && !system.has_true_ctime()) with_lease(open_anew(shown), 0);
+}
+
+void OfferedFile::open_for_import(const FileDisk& disk) {
+  require(seal && seal->file() == FileIdentity::of(status), kJustChanged);
+  rule_out_unseen_writer();
+  const bool is_local = FileSystem(shown.get()).shows_every_writer();
+  content = disk.reopen(is_local ? open_anew(shown).get() : shown.get());
+}
+
+void OfferedFile::drop_leases() {
+  if (!std::exchange(is_leased, false)) return;
+  for (const Fd* each : {&content, &for_job}) fcntl(each->get(), F_SETLEASE, F_UNLCK);
+}
+
+// Beside a seal, the agent has opened the file anew if it could, and the node may be unable to.
 void OfferedFile::keep_for_later() {
-  if (!shown_seal) shown = open_anew(shown);
+  if (!shown_seal || FileSystem(shown.get()).shows_every_writer()) shown = open_anew(shown);
 }
 
 // On Btrfs and overlayfs it is not what stat gives.

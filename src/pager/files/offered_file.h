@@ -26,6 +26,12 @@ struct OfferedFile {
   void find_seal(Seal::Trust trust);
   /// Leases it where a lease can be trusted. Elsewhere it needs a seal.
   void secure(const FileDisk& disk);
+  /// These two are for an import, which goes by the seal alone and keeps no lease.
+  void rule_out_unseen_writer() const;
+  void open_for_import(const FileDisk& disk);
+
+  /// It waits for no server.
+  void drop_leases();
 
   /// Makes `shown` a descriptor that keeps none of the job's locks, to prepare the file by later.
   void keep_for_later();

@@ -1,6 +1,5 @@
 #include "pager/jobs/calls.h"
 
-#include "pager/files/importing.h"
 #include "pager/files/mapped_file.h"
 #include "pager/linux/proc_maps.h"
 
@@ -8,7 +7,7 @@ namespace pagelend::pager {
 
 using Kind = job::Call::Kind;
 
-int64_t Calls::carry_out(const Call& call) {
+std::optional<int64_t> Calls::carry_out(const Call& call) {
   const Range range = call.range;
   if (!call.has_valid_range() && !(call.kind == Kind::hide && range.empty())) return -EINVAL;
   switch (call.kind) {
@@ -57,11 +56,20 @@ int64_t Calls::map_file(const Call& call) {
                       .shared = (call.value & job::Call::kSharedMapping) != 0});
 }
 
-int64_t Calls::import(const Call& call) {
-  const auto file = std::move(offered_import);
+// The buffer may change while the copies are made, so it is looked at again afterwards.
+std::optional<int64_t> Calls::import(const Call& call) {
+  const std::unique_ptr<Importing> first_try = std::move(waiting_);
+  auto file = first_try ? first_try->file() : std::move(offered_import);
   if (!file || !userfault_.watches(call.range)) return 0;
-  const size_t room = room_beside(status_.touched_pages());
-  return std::bit_cast<int64_t>(import_into(space_, *file, call.range, call.value, room));
+  auto importing = std::make_unique<Importing>(space_, std::move(file), call.range, call.value);
+  if (first_try || !importing->lacks_copies())
+    return std::bit_cast<int64_t>(importing->carry_out(room_beside(status_.touched_pages())));
+  waiting_ = std::move(importing);
+  waiting_->make_copies([this, call] {
+    paging_.changes().add(call);
+    paging_.changes().apply();
+  });
+  return std::nullopt;
 }
 
 // A sixteenth is left for the rest of the heap.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pager/files/imports.h"
+#include "pager/files/importing.h"
 #include "pager/linux/userfault.h"
 #include "pager/paging/paging.h"
 #include "pager/prefetch/advice.h"
@@ -20,8 +20,8 @@ class Calls {
         paging_(paging),
         advice_(slicer, quota, space, paging.loader(), paging.evictor()) {}
 
-  /// Gives the call's result. Anything may be in the call.
-  int64_t carry_out(const Call& call);
+  /// Gives the call's result, or nothing if the call will come again. Anything may be in the call.
+  std::optional<int64_t> carry_out(const Call& call);
 
   /// The file for the next `map_file`.
   std::shared_ptr<MappedFile> offered;
@@ -31,7 +31,7 @@ class Calls {
 
  private:
   int64_t map_file(const Call& call);
-  int64_t import(const Call& call);
+  std::optional<int64_t> import(const Call& call);
   size_t room_beside(size_t pages) const;
   int64_t lock(Range range);
 
@@ -42,6 +42,8 @@ class Calls {
   Userfault& userfault_;
   Paging& paging_;
   Advice advice_;
+  /// The `import` that waits for its copies.
+  std::unique_ptr<Importing> waiting_;
 };
 
 }  // namespace pagelend::pager

@@ -214,7 +214,7 @@ void Process::carry_out(const Call& call) {
   }
   if (call.kind == job::Call::Kind::unshare)
     return images_.unshare(call.range, [this] { answer(0); });
-  answer(calls_.carry_out(call));
+  if (const std::optional<int64_t> result = calls_.carry_out(call)) answer(*result);
 }
 
 void Process::review() {

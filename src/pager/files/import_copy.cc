@@ -1,0 +1,82 @@
+#include "pager/files/import_copy.h"
+
+#include "pager/files/import.h"
+
+namespace pagelend::pager {
+namespace {
+
+constexpr size_t kMaxUnderWay = 3 * size_t{Backing::kMaxReadPages};
+constexpr Duration kLookForWritten = 500us;
+/// The disk reads ahead only while no fault waits, which may be never. This is longer than the wait
+/// for another node that loads the same pages.
+constexpr Duration kPatience = 200ms;
+
+}  // namespace
+
+ImportCopy::ImportCopy(Import& import, PageIndex first, PageIndex end, std::function<void()> done)
+    : import_(import),
+      next_(first),
+      end_(end),
+      done_(std::move(done)),
+      go_on_(import.timers_, [this] { go_on(); }),
+      hurry_(import.timers_, [this] {
+        for (const PageIndex index : std::set(fetching_)) import_.hurry(index);
+      }) {
+  go_on_.soon();
+}
+
+ImportCopy::~ImportCopy() { import_.memory_.release(charged_); }
+
+bool ImportCopy::is_wanted(PageIndex index) const {
+  return index < end_ && import_.is_used(index) && !import_.has_copy(index);
+}
+
+void ImportCopy::go_on() {
+  Memory& memory = import_.memory_;
+  const size_t most = std::clamp<size_t>(memory.limit() / 16, kRunPages, kMaxUnderWay);
+  const size_t most_unwritten = std::max<size_t>(4 * size_t{memory.tuning().write_batch}, most);
+  while (under_way_ + kRunPages <= most) {
+    while (next_ < end_ && !is_wanted(next_)) ++next_;
+    if (next_ >= end_) break;
+    if (import_.unwritten() >= most_unwritten) return go_on_.start_in(kLookForWritten);
+    under_way_ += kRunPages;
+    const PageIndex first = std::exchange(next_, next_ + kRunPages);
+    memory.charge(kRunPages, lifetime_.guard([this, first] { fetch_run(first); },
+                                             [&memory] { memory.release(kRunPages); }));
+  }
+  if (under_way_ > 0) return;
+  go_on_.cancel();
+  std::exchange(done_, {})();
+}
+
+void ImportCopy::fetch_run(PageIndex first) {
+  charged_ += kRunPages;
+  hurry_.start_in(kPatience);
+  for (PageIndex index = first; index < first + kRunPages; ++index) {
+    if (!is_wanted(index)) {
+      finish_page();
+      continue;
+    }
+    fetching_.insert(index);
+    import_.shared_->fetch(
+        index, Urgency::ahead,
+        lifetime_.guard([this, index](const Fetched& page) { arrived(index, page.bytes); }));
+  }
+}
+
+void ImportCopy::arrived(PageIndex index, Bytes page) {
+  fetching_.erase(index);
+  finish_page();
+  if (!page.empty()) return import_.keep_copy(index, page);
+  import_.uses_copies_ = true;
+  end_ = 0;
+}
+
+void ImportCopy::finish_page() {
+  --under_way_;
+  --charged_;
+  import_.memory_.release(1);
+  go_on_.soon();
+}
+
+}  // namespace pagelend::pager
