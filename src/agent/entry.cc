@@ -63,6 +63,19 @@ long set_break(uintptr_t wanted) {
   return reinterpret_cast<uintptr_t>(__curbrk) < wanted ? -ENOMEM : 0;
 }
 
+// It takes the place of libc's function, so it returns to that one's caller.
+long mmap_of_libc(uintptr_t address, size_t bytes, int protection, int flags, int fd,
+                  off_t offset) {
+  const bool may_be_threads = (flags & MAP_STACK) != 0 &&
+                              (makes_raw_calls || may_start_threads(__builtin_return_address(0)));
+  return as_libc(on_mmap(address, bytes, protection, flags, fd, offset, may_be_threads));
+}
+
+long mmap_by_number(uintptr_t address, size_t bytes, int protection, int flags, int fd,
+                    off_t offset) {
+  return on_mmap(address, bytes, protection, flags, fd, offset, (flags & MAP_STACK) != 0);
+}
+
 long on_mlock(uintptr_t address, size_t bytes) { return on_mlock2(address, bytes, 0); }
 
 long on_execve(const char* path, char* const* arguments, char* const* environment) {
@@ -85,7 +98,7 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
   };
   // clang-format off
   switch (number) {
-    case SYS_mmap: return to(on_mmap);
+    case SYS_mmap: return to(mmap_by_number);
     case SYS_munmap: return to(on_munmap);
     case SYS_mremap: return to(on_mremap);
     case SYS_mprotect: return to(on_mprotect);
@@ -181,9 +194,10 @@ void start_agent(int count, char** arguments, char** environment) {
   if (!is_pageable) attach_now();
   const auto forked = [] { after_fork(0); };
   __register_atfork(before_fork, forked, forked, nullptr);
-  patch({redirect<on_mmap>("mmap"), redirect<on_munmap>("munmap"), redirect<on_mremap>("mremap"),
-         redirect<on_mprotect>("mprotect"), redirect<on_pkey_mprotect>("pkey_mprotect"),
-         redirect<set_break>("brk"), redirect<on_madvise>("madvise"), redirect<on_mlock>("mlock"),
+  patch({Redirect{"mmap", reinterpret_cast<void*>(mmap_of_libc)}, redirect<on_munmap>("munmap"),
+         redirect<on_mremap>("mremap"), redirect<on_mprotect>("mprotect"),
+         redirect<on_pkey_mprotect>("pkey_mprotect"), redirect<set_break>("brk"),
+         redirect<on_madvise>("madvise"), redirect<on_mlock>("mlock"),
          redirect<on_mlock2>("mlock2"), redirect<on_mlockall>("mlockall"),
          redirect<on_munlockall>("munlockall"), redirect<on_prctl>("prctl"),
          redirect<on_syscall>("syscall"),

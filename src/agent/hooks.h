@@ -12,7 +12,10 @@ namespace pagelend::agent {
 /// Makes the program part of the job that its environment names. Only the first call counts.
 void start_agent(int count, char** arguments, char** environment);
 
-long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset);
+/// `is_thread_stack` need not be set for one that goes to `on_thread_stack` or `before_clone`
+/// later.
+long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
+             bool is_thread_stack);
 long on_munmap(uintptr_t address, size_t bytes);
 long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target);
 long on_mprotect(uintptr_t address, size_t bytes, int protection);

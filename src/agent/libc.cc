@@ -80,6 +80,11 @@ bool while_writable(Range code, Write write) {
   return !failed(sys(SYS_mprotect, code.start, code.bytes(), PROT_READ | PROT_EXEC));
 }
 
+const link_map* find_libc() {
+  return find_object(
+      [](const link_map& object) { return std::strstr(object.l_name, "/libc.so.6") != nullptr; });
+}
+
 const link_map* find_agent() {
   return find_object([](const link_map& object) { return object.l_ld == _DYNAMIC; });
 }
@@ -152,9 +157,16 @@ bool is_used_by_program(const char* name) {
 }
 
 void* find_in_libc(const char* name) {
-  const link_map* libc = find_object(
-      [](const link_map& object) { return std::strstr(object.l_name, "/libc.so.6") != nullptr; });
+  const link_map* libc = find_libc();
   return libc != nullptr ? find_symbol(*libc, name) : nullptr;
+}
+
+// Its dynamic section follows its code.
+bool may_start_threads(const void* code) {
+  const link_map* libc = find_libc();
+  const auto address = reinterpret_cast<uintptr_t>(code);
+  return libc == nullptr || find_symbol(*libc, "pthread_create") == nullptr ||
+         (libc->l_addr <= address && address < reinterpret_cast<uintptr_t>(libc->l_ld));
 }
 
 // One change of protection serves them all.

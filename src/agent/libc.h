@@ -28,6 +28,10 @@ bool redirect_libc(std::span<const Redirect> redirects);
 /// The address of one of libc's own symbols, whoever else defines it, or null.
 void* find_in_libc(const char* name);
 
+/// Whether the code may be the one that maps the stacks of libc's threads. Before glibc 2.34 that
+/// is in another library, and any code may be.
+bool may_start_threads(const void* code);
+
 /// The definition that the program would use without the agent, of a function that libc has too.
 /// Unlike dlsym it takes no lock and leaves dlerror alone, so a signal handler may call it.
 void* find_next(const char* name);

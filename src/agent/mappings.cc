@@ -54,9 +54,10 @@ bool is_pageable(int flags) {
 }
 
 // At a takeover the node knows the memory that it may page by its MAP_NORESERVE.
-bool page_anonymous(const Session& session, Range mapping, int protection, int flags) {
+bool page_anonymous(const Session& session, Range mapping, int protection, int flags,
+                    bool is_thread_stack) {
   Range paged = mapping;
-  if ((flags & MAP_STACK) != 0) {
+  if (is_thread_stack) {
     paged.end -= std::min(kStackTopBytes, mapping.bytes());
     if (session.is_granted()) {
       sys(SYS_mmap, paged.end, mapping.end - paged.end, protection,
@@ -121,7 +122,8 @@ void evict_before_hiding(Range range) {
 
 }  // namespace
 
-long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset) {
+long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
+             bool is_thread_stack) {
   if ((protection & PROT_EXEC) != 0) end_lines();
   const Session session;
   const bool anonymous = is_pageable(flags);
@@ -152,9 +154,10 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
   if (asks_later) ask_for_mapping(session, pages_at(start, bytes));
   if (anonymous) {
     const Range mapping = pages_at(start, bytes);
-    const long refusal = !page_anonymous(session, mapping, protection, flags) ? -ENOMEM
-                         : locks && failed(lock_on_fault(session, mapping))   ? -EAGAIN
-                                                                              : 0;
+    const long refusal = !page_anonymous(session, mapping, protection, flags, is_thread_stack)
+                             ? -ENOMEM
+                         : locks && failed(lock_on_fault(session, mapping)) ? -EAGAIN
+                                                                            : 0;
     if (refusal == 0) return start;
     session.change_layout(mapping, {}, [=] { return sys(SYS_munmap, start, bytes); });
     return refusal;

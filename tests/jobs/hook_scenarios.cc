@@ -3,6 +3,7 @@
 #include <grp.h>
 #include <linux/capability.h>
 #include <linux/sched.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <atomic>
@@ -228,4 +229,52 @@ SCENARIO(overflow_beside_hooks_on_deep_stacks) {
       for (int round = 0; round < 10; ++round) EXPECT(holds(memory, kPart, 1));
     });
   }
+}
+
+SCENARIO(overflow_in_small_pieces) {
+  std::vector<char*> pieces;
+  for (uint64_t tag = 1; tag <= 100; ++tag) pieces.push_back(filled(kMiB, tag));
+  EXPECT(resident_bytes() < 76 * kMiB);
+  for (uint64_t tag = 1; tag <= 100; ++tag) EXPECT(holds(pieces[tag - 1], kMiB, tag));
+}
+
+// With a third mapping for each, the kernel's 65,530 would run out.
+SCENARIO(overflow_with_stacks_of_coroutines) {
+  constexpr size_t kBytes = 32 * kHalf;
+  std::vector<char*> tops;
+  while (tops.size() < 23'000) {
+    char* stack = map(kBytes, kReadWrite, kAnonymous | MAP_STACK);
+    EXPECT(mprotect(stack, kHalf, PROT_NONE) == 0);
+    tops.push_back(stack + kBytes - kHalf);
+    fill(tops.back(), kHalf, tops.size());
+  }
+  for (size_t i = 0; i < tops.size(); ++i) EXPECT(holds(tops[i], kHalf, i + 1));
+  EXPECT(resident_bytes() < 76 * kMiB);
+}
+
+SCENARIO(overflow_with_a_librarys_array) {
+  constexpr size_t kBytes = 96 * kMiB;
+  void* array = dlsym(dlopen("./job_array_library", RTLD_NOW), "array");
+  fill(array, kBytes, 1);
+  EXPECT(holds(array, kBytes, 1) && resident_bytes() < 32 * kMiB);
+}
+
+SCENARIO(overflow_and_fork_in_an_empty_root) {
+  heap = filled(kOverflow, 1);
+  EXPECT(std::filesystem::create_directories("empty") && chroot("empty") == 0);
+  in_child([] { EXPECT(holds(heap, kOverflow, 1)); });
+}
+
+SCENARIO(overflow_and_fork_up_to_a_limit) {
+  heap = filled(kOverflow, 1);
+  const rlimit limit{30, 30};
+  int gate[2];
+  EXPECT(setrlimit(RLIMIT_NPROC, &limit) == 0 && pipe(gate) == 0);
+  std::vector<pid_t> children(20);
+  for (pid_t& child : children) {
+    child = start_child([&] { EXPECT(close(gate[1]) == 0 && read(gate[0], heap, 1) == 0); });
+    usleep(20'000);
+  }
+  EXPECT(close(gate[1]) == 0);
+  for (const pid_t child : children) EXPECT(status_of(child) == 0);
 }

@@ -43,3 +43,37 @@ def test_a_hook_on_a_paged_stack_does_not_hold_up_eviction(start_cluster, work, 
     job.insert(job.index("--"), "--memory=16M")
     assert passes(run(job))
     assert was_paged(json.loads((work / "report").read_text()))
+
+
+def test_the_stacks_of_coroutines_are_paged_whole(start_cluster, work, scenarios):
+    cluster = start_cluster(4, memory="64M", disk="none", net_delay=0)
+    done, report = run_job(cluster, work, [scenarios, "overflow_with_stacks_of_coroutines"])
+    assert passes(done), done
+    assert was_paged(report)
+
+
+@pytest.mark.xfail(strict=True, reason="a child needs /proc to reach its node from a new root")
+def test_a_child_runs_in_a_root_without_proc(cluster, work, scenarios):
+    done, _ = run_job(cluster, work, [scenarios, "overflow_and_fork_in_an_empty_root"])
+    assert passes(done), done
+
+
+@pytest.mark.xfail(strict=False, reason="the agent's threads count against the limit of processes")
+def test_a_job_has_as_many_processes_as_its_limit_allows(cluster, work, scenarios):
+    command = [scenarios, "overflow_and_fork_up_to_a_limit"]
+    # No other process has this user, whose processes the limit counts.
+    user = {"user": 61873, "group": 61873, "extra_groups": [], "cwd": work}
+    assert passes(run(command, **user))
+    done, _ = run_job(cluster, work, command, **user)
+    assert passes(done), done
+
+
+@pytest.mark.xfail(strict=True, reason="Chromium's zygote aborts on seeing the agent's thread")
+def test_chromium_prints_a_page(start_cluster, work):
+    page = work / "page.html"
+    page.write_text("<body><script>document.body.textContent = 6 * 7</script>")
+    options = """--headless --no-sandbox --disable-gpu --disable-quic --no-first-run --disable-sync
+        --disable-background-networking --disable-component-update --dump-dom"""
+    command = ["chromium", *options.split(), f"--user-data-dir={work}/profile", page.as_uri()]
+    done, _ = run_job(start_cluster(1, memory="1G", disk="none"), work, ["timeout", "60", *command])
+    assert done.returncode == 0 and ">42" in done.stdout

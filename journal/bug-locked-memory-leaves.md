@@ -1,0 +1,16 @@
+# Memory under `mlockall` or `MAP_LOCKED` went to the disk
+
+**How it showed.** Both calls succeeded and locked nothing, so a key in such memory could be written to the backing store.
+
+**Cause.** The hooks dropped the flag and skipped the call. The kernel's own `mlockall` would lock the agent's staging area and doorbell.
+
+**Fix.** Both follow the rule of `mlock`. `MCL_CURRENT` locks each anonymous mapping but the agent's, and under `MCL_FUTURE` the hooks lock
+what `mmap`, `brk` and `mprotect` add. Beyond an eighth of the job's memory a mapping stays paged, and the report says so.
+
+A lock grows with `mremap`, which no rule saw: a locked buffer that was grown could not be evicted any more. The node is now asked again.
+Every lock is left as one that takes effect on a fault, since `mremap` otherwise faults in what it adds, while it keeps evictions out.
+
+**Tests.** The scenarios `maps_locked_memory`, `locks_future_memory` and `locked_memory_outgrows_the_node`, and
+`test_mlockall_keeps_what_is_mapped`. All fail on 0.2.0.
+
+**Cost.** These calls can now fail at the user's limit of locked memory, as they do without pagelend.

@@ -1,0 +1,17 @@
+# `realloc` after a fork or a restart ended the process
+
+**How it showed.** From Linux 6.17, `malloc`, `fork`, `realloc` ended with "the kernel has moved only a part of its memory". Two more cases
+came out while the test was written: a move to a fixed address failed with EFAULT, and one with `MREMAP_DONTUNMAP` left wrong bytes.
+
+**Cause.** Watching a part of a buffer makes it several of the kernel's mappings. The agent found their ends by trying to move a range, and
+halving it on EFAULT. Since 6.17 the kernel moves several mappings at once, and can fail after it has moved some. Moving those again
+fails, or with `MREMAP_DONTUNMAP` moves the empty memory over the content.
+
+**Fix.** No move is ever asked for across two mappings. The agent finds their ends by asking to grow a range to the size of all addresses
+where it is, which changes nothing and fails differently for a range that spans two.
+
+**Test.** `test_a_mapping_that_a_fork_has_split_is_moved_whole` in `test_grants.py`. All three cases fail on 0.2.0, on a kernel that new.
+
+**Cost.** One or two more system calls for each `mremap` in a process that has split mappings, and one for each piece.
+
+**Rejected.** Counting a page that is no longer mapped as moved. With `MREMAP_DONTUNMAP` it is still mapped.
