@@ -219,6 +219,8 @@ struct Control {
   Call call;
   StandIn stand_in;
   std::array<Order, kMaxOrders> orders;
+  /// Set by the agent: where it finishes stopped calls, as stopped_call.h describes.
+  std::atomic<uintptr_t> finisher;
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
 };
 

@@ -23,6 +23,7 @@
 #include "agent/passage.h"
 #include "agent/process.h"
 #include "agent/stand_in.h"
+#include "agent/stopped_call.h"
 #include "agent/userfaultfd.h"
 
 namespace pagelend::agent {
@@ -138,6 +139,7 @@ bool attach(const Link& link, Userfaultfds& fds) {
   if (failed(control)) return fail("it has no address space or descriptor left");
   advise(pages_at(control, sizeof(job::Control)), MADV_DONTFORK);
   process->control = reinterpret_cast<job::Control*>(control);
+  process->control->finisher = reinterpret_cast<uintptr_t>(pagelend_finish_stopped_call);
   process->control->needs_filter = try_to_refuse_raw_guards() ? 0 : 1;
   return true;
 }

@@ -43,9 +43,9 @@ class RunAhead::Escort {
   ScoutProcess scout_;
 };
 
-RunAhead::RunAhead(ScoutPool& pool, pid_t process, JobPages& pages, Counters& counters)
+RunAhead::RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Counters& counters)
     : pool_(pool),
-      process_(process),
+      process_(std::move(process)),
       pages_(pages),
       counters_(counters),
       review_(pool.loop().timers(), [this] { review(); }) {}
@@ -73,7 +73,7 @@ void RunAhead::start_scout(pid_t id, Thread& thread) {
     thread.escort = std::make_unique<Escort>(*this, pool_, id, [&thread] { thread.lose_scout(); });
   } catch (const std::system_error& error) {
     thread.lose_scout();
-    spdlog::warn("no run-ahead for process {}: {}", process_, error.what());
+    spdlog::warn("no run-ahead for process {}: {}", process_.pid(), error.what());
   }
 }
 

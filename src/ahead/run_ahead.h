@@ -3,6 +3,7 @@
 #include <map>
 
 #include "ahead/scout_pool.h"
+#include "os/process_handle.h"
 
 namespace pagelend::ahead {
 
@@ -11,7 +12,7 @@ namespace pagelend::ahead {
 /// job: it then merely waits for each page in turn.
 class RunAhead {
  public:
-  RunAhead(ScoutPool& pool, pid_t process, JobPages& pages, Counters& counters);
+  RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Counters& counters);
   ~RunAhead();
 
   /// `thread` is its id in the process's own namespace. Calls nothing of `pages`.
@@ -42,7 +43,7 @@ class RunAhead {
   void review();
 
   ScoutPool& pool_;
-  pid_t process_;
+  ProcessHandle process_;
   JobPages& pages_;
   Counters& counters_;
   Lines lines_;

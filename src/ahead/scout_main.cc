@@ -1,4 +1,5 @@
-// pagelend-scout PROCESS THREAD: started by a node, which talks to it on its standard input.
+// pagelend-scout PROCESS THREAD USER: started by a node, which talks to it on its standard input.
+// Its standard output is a pidfd of the process.
 
 #include <string>
 
@@ -6,6 +7,7 @@
 #include "ahead/scout/job_thread.h"
 #include "ahead/scout/sandbox.h"
 #include "ahead/scout/scout.h"
+#include "os/process_handle.h"
 
 namespace pagelend::ahead {
 namespace {
@@ -20,7 +22,7 @@ void charge_to_job(pid_t process) {
   }
 }
 
-[[noreturn]] void serve(pid_t process, pid_t own_id) {
+[[noreturn]] void serve(pid_t process, pid_t own_id, uid_t user) {
   closefrom(STDERR_FILENO + 1);
   const pid_t thread = find_thread(process, own_id);
   Fd memory = open_thread_file(process, thread, "mem");
@@ -29,6 +31,8 @@ void charge_to_job(pid_t process) {
   const FaultSampler sampler(thread, job);
   // Opened last, this also shows that the id had not passed to another process's thread.
   const Fd maps = open_thread_file(process, thread, "maps");
+  const ProcessHandle handle(Fd(STDOUT_FILENO), process, user);
+  if (!handle.look_inside([](pid_t /*thread*/) { return true; })) _exit(1);
   Scout scout(STDIN_FILENO, job, maps, sampler);
   charge_to_job(process);
   enter_sandbox(STDIN_FILENO, {memory_fd, maps.get()});
@@ -41,8 +45,8 @@ void charge_to_job(pid_t process) {
 
 int main(int argc, char** argv) {
   try {
-    if (argc != 3) throw std::runtime_error("only a pagelend node starts this program");
-    pagelend::ahead::serve(std::stoi(argv[1]), std::stoi(argv[2]));
+    if (argc != 4) throw std::runtime_error("only a pagelend node starts this program");
+    pagelend::ahead::serve(std::stoi(argv[1]), std::stoi(argv[2]), std::stoul(argv[3]));
   } catch (const std::exception& error) {
     const auto* failure = dynamic_cast<const std::system_error*>(&error);
     const bool thread_has_ended =

@@ -14,13 +14,16 @@ constexpr int kMaxReportsAtOnce = 16;
 
 // The scout closes other descriptors itself. Here the loop would wait for that, and closing a job's
 // file can hang.
-pid_t spawn(std::string program, pid_t process, pid_t thread, const Fd& socket) {
-  std::string process_text = std::to_string(process);
+pid_t spawn(std::string program, const ProcessHandle& process, pid_t thread, const Fd& socket) {
+  std::string process_text = std::to_string(process.pid());
+  std::string user_text = std::to_string(process.user());
   std::string thread_text = std::to_string(thread);
-  std::array<char*, 4> arguments{program.data(), process_text.data(), thread_text.data(), nullptr};
+  std::array<char*, 5> arguments{program.data(), process_text.data(), thread_text.data(),
+                                 user_text.data(), nullptr};
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_adddup2(&actions, socket.get(), STDIN_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, process.fd(), STDOUT_FILENO);
   pid_t pid = 0;
   errno = posix_spawn(&pid, program.c_str(), &actions, nullptr, arguments.data(), environ);
   const int error = errno;
@@ -31,8 +34,9 @@ pid_t spawn(std::string program, pid_t process, pid_t thread, const Fd& socket) 
 
 }  // namespace
 
-ScoutProcess::ScoutProcess(EventLoop& loop, const std::filesystem::path& program, pid_t process,
-                           pid_t thread, OnReport on_report, std::function<void()> on_lost)
+ScoutProcess::ScoutProcess(EventLoop& loop, const std::filesystem::path& program,
+                           const ProcessHandle& process, pid_t thread, OnReport on_report,
+                           std::function<void()> on_lost)
     : on_report_(std::move(on_report)), on_lost_(std::move(on_lost)) {
   std::array<int, 2> ends{};
   must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()),

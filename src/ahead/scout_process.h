@@ -6,6 +6,7 @@
 
 #include "ahead/messages.h"
 #include "os/event_loop.h"
+#include "os/process_handle.h"
 
 namespace pagelend::ahead {
 
@@ -16,8 +17,8 @@ class ScoutProcess {
 
   /// Throws if the program cannot be started. `on_lost` is called if the scout ends or talks
   /// nonsense, and must destroy this object. `on_report` must not.
-  ScoutProcess(EventLoop& loop, const std::filesystem::path& program, pid_t process, pid_t thread,
-               OnReport on_report, std::function<void()> on_lost);
+  ScoutProcess(EventLoop& loop, const std::filesystem::path& program, const ProcessHandle& process,
+               pid_t thread, OnReport on_report, std::function<void()> on_lost);
   ScoutProcess(const ScoutProcess&) = delete;
   ScoutProcess& operator=(const ScoutProcess&) = delete;
   ~ScoutProcess();

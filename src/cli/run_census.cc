@@ -55,8 +55,7 @@ bool has_agent(pid_t process, const std::string& name) {
 }
 
 bool is_named_by_agent(pid_t process) {
-  return has_variable(process,
-                      fmt::format("{}={}", agent::kNamedVariable, pager::own_id_of(process)));
+  return has_variable(process, fmt::format("{}={}", agent::kNamedVariable, own_id_of(process)));
 }
 
 std::vector<std::string> words_in(pid_t process, const char* name) {

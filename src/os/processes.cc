@@ -70,6 +70,11 @@ bool is_stopped(pid_t pid) {
   return ProcessStat{.state = status_line(pid, "State:\t")[0]}.is_stopped();
 }
 
+pid_t own_id_of(pid_t thread) {
+  const std::string ids = "\t" + status_line(thread, "NSpid:\t");
+  return static_cast<pid_t>(std::strtol(ids.c_str() + ids.rfind('\t'), nullptr, 10));
+}
+
 bool belongs_to(pid_t pid, uid_t user) {
   struct stat status{};
   return user == 0 ||

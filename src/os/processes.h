@@ -36,6 +36,8 @@ ProcessStat stat_of_thread(pid_t thread);
 std::string status_line(pid_t pid, std::string_view name);
 /// Unlike `stat_of`, this never waits for a process that is in exec.
 bool is_stopped(pid_t pid);
+/// The id by which the thread knows itself, in its own PID namespace.
+pid_t own_id_of(pid_t thread);
 /// Whether `user` may look into the process. A pid can pass to another user, by reuse or by setuid.
 bool belongs_to(pid_t pid, uid_t user);
 /// The NAME=VALUE entries with which its program started.

@@ -1,14 +1,9 @@
 #include "pager/jobs/agent_link.h"
 
 #include <immintrin.h>
-#include <sys/syscall.h>
-
-#include <csignal>
 
 #include "os/inherit_descriptor.h"
 #include "pager/files/mapped_file.h"
-#include "pager/linux/proc_maps.h"
-#include "pager/linux/proc_threads.h"
 
 namespace pagelend::pager {
 namespace {
@@ -17,6 +12,11 @@ namespace {
 constexpr Duration kKeepBuffer = 500ms;
 /// A move takes about 10 µs. An agent that needs much longer has lost its core.
 constexpr Duration kLongestWaitForMove = 30us;
+/// A thread may be waiting inside fork for evictions, which need the agent and perhaps a lock that
+/// a held thread has. So a hold gives way. The next waits longer, in case the machine is just busy.
+constexpr Duration kFirstPatience = 100ms;
+constexpr Duration kMaxPatience = 3s;
+constexpr Duration kPauseBetweenHolds = 50ms;
 
 Fd inherited(const kept::Found<kept::Agent>* earlier, size_t place) {
   return earlier != nullptr ? inherit_descriptor(*earlier, (*earlier)->descriptors.at(place))
@@ -29,17 +29,19 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
                      AddressSpace& space, Paging& paging, Userfault& userfault,
                      std::unique_ptr<Channel> channel, uint64_t process, Listener& listener,
                      const kept::Found<kept::Agent>* earlier)
-    : loop_(loop),
-      blocking_(blocking),
-      status_(status),
+    : status_(status),
       space_(space),
       paging_(paging),
       userfault_(userfault),
       channel_(std::move(channel)),
-      pidfd_(earlier != nullptr ? inherited(earlier, 4) : open_process(channel_->peer().pid)),
+      process_(channel_->process()),
       lifeline_(inherited(earlier, 2)),
       control_(inherited(earlier, 1)),
       listener_(listener),
+      thread_hold_(loop, {blocking, process_.user()}, process_),
+      patience_(kFirstPatience),
+      give_way_(loop.timers(), [this] { give_way(); }),
+      try_again_(loop.timers(), [this] { wake(); }),
       free_buffer_(loop.timers(), [this] { control_.free_buffer(); }) {
   channel_->set_handler([this](Parcel* parcel) { on_message(parcel); });
   const auto charged = lifetime_.guard([this](void* /*none*/) {
@@ -49,6 +51,7 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
   space_.residency().charge_inherited(0, {nullptr, charged});
   if (earlier != nullptr) {
     thread_ = (*earlier)->thread;
+    process_.set_witness(thread_);
   } else {
     channel_->send({.kind = job::Kind::control, .process = process}, {}, control_.fd());
     send_lifeline();
@@ -70,7 +73,7 @@ void AgentLink::resume(int parked_files) {
 void AgentLink::finish_attaching(int parked_files) {
   const auto [process, gate] = listener_.kept_parts();
   record_ = {process,
-             {{channel_->fd(), control_.fd(), lifeline_.get(), gate, pidfd_.get()}, thread_}};
+             {{channel_->fd(), control_.fd(), lifeline_.get(), gate, process_.fd()}, thread_}};
   parked_files_ = parked_files;
   wake();
   let_program_start();
@@ -107,13 +110,14 @@ void AgentLink::give_back_written(uintptr_t address) {
   give_back({}, {});
 }
 
-void AgentLink::borrow(std::function<void()> lent) {
+void AgentLink::borrow(std::function<void(Grip)> lent) {
   borrower_ = std::move(lent);
   wake();
 }
 
 void AgentLink::end_loan() {
   is_lent_ = false;
+  release_threads();
   wake();
 }
 
@@ -122,18 +126,12 @@ void AgentLink::post_stand_in(int image) {
   driver().await_batch();
 }
 
-// The pid is that of whoever connected, which may have been long ago. A process that is spared
-// here is killed by its agent, once the channel closes.
-void AgentLink::kill(uid_t user) {
-  if (!belongs_to(channel_->peer().pid, user)) return;
-  syscall(SYS_pidfd_send_signal, pidfd_.get(), SIGKILL, nullptr, 0);
-}
-
 void AgentLink::on_message(Parcel* parcel) {
   if (parcel == nullptr) return listener_.agent_gone(orders().finish());
   if (parcel->message.kind == job::Kind::fork_gate) {
     if (!is_userfaultfd(parcel->fd.get())) return status_.fail("no userfaultfd reached the node");
     thread_ = static_cast<pid_t>(parcel->message.process);
+    process_.set_witness(thread_);
     return finish_attaching(
         listener_.open_fork_gate(std::move(parcel->fd), parcel->message.number));
   }
@@ -166,14 +164,15 @@ void AgentLink::batch_settled() { free_buffer_.start_in(kKeepBuffer); }
 
 bool AgentLink::has_other_work() {
   if (!record_ || is_lent_ || post_give_back()) return true;
-  if (!borrower_) return false;
+  if (!borrower_ || try_again_.running()) return false;
+  if (!are_threads_still()) return true;
   is_lent_ = true;
-  std::exchange(borrower_, {})();
+  std::exchange(borrower_, {})(*grip_);
   return true;
 }
 
 // Only the agent's own thread tells of a stop, since a ThreadHold stops all the others.
-bool AgentLink::is_stopped() const { return is_thread_stopped(channel_->peer().pid, thread_); }
+bool AgentLink::is_stopped() const { return process_.look(pagelend::is_stopped); }
 
 // The kernel's event for the agent's mmap removes the areas. True if nothing may be evicted now.
 bool AgentLink::post_give_back() {
@@ -191,21 +190,29 @@ bool AgentLink::post_give_back() {
     if (batch.size() == job::Control::kMaxOrders) break;
   }
   if (batch.empty()) {
-    giving_back_ = threads_are_held_ = false;
-    thread_hold_.reset();
+    giving_back_ = false;
+    release_threads();
     to_give_back_ = {};
     written_ = 0;
     if (given_back_) std::exchange(given_back_, {})();
     return false;
   }
-  if (!hold_threads()) return true;
+  if (try_again_.running()) return false;
+  if (!are_threads_still()) return true;
+  if (grip_ != Grip::firm) {
+    fail_unless_dying(
+        "a mapped file must go back to the kernel, and the node cannot trace the threads that "
+        "map it; is a debugger attached?");
+    return true;
+  }
   if (!std::ranges::all_of(batch,
                            [&](const auto& order) { return userfault_.watches(order.range); })) {
-    status_.fail("a mapped file was replaced unseen, and could not go back to the kernel");
+    fail_unless_dying("a mapped file was replaced unseen, and could not go back to the kernel");
     return true;
   }
   const auto settle = [this](const Orders::Entry& /*order*/, Orders::State state) {
-    if (state == Orders::State::kept) status_.fail("a mapped file could not go back to the kernel");
+    if (state == Orders::State::kept)
+      fail_unless_dying("a mapped file could not go back to the kernel");
   };
   orders().post(job::Kind::give_back, std::move(batch), settle, file->fd());
   driver().await_batch();
@@ -213,21 +220,39 @@ bool AgentLink::post_give_back() {
 }
 
 // True once our tables are the kernel's, and no thread but the agent's can change that.
-bool AgentLink::hold_threads() {
-  if (!thread_hold_ && thread_ != 0) {
-    thread_hold_.emplace(loop_, blocking_, channel_->peer(), thread_, [this](bool held) {
-      threads_are_held_ = held;
-      if (held) return wake();
-      status_.fail(
-          "a mapped file must go back to the kernel, and the node cannot "
-          "trace the threads that "
-          "map it; is a debugger attached?");
+bool AgentLink::are_threads_still() {
+  if (!grip_ && !give_way_.running()) {
+    give_way_.start_in(patience_);
+    thread_hold_.hold(control_.get().finisher, [this](Grip grip) {
+      grip_ = grip;
+      wake();
     });
   }
-  if (!threads_are_held_) return false;
-  if (!userfault_.has_event()) return true;
-  driver().wake_in(kRetryDelay);
-  return false;
+  if (!grip_) return false;
+  if (userfault_.has_event() || !paging_.changes().empty()) {
+    driver().wake_in(kRetryDelay);
+    return false;
+  }
+  give_way_.cancel();
+  patience_ = kFirstPatience;
+  return true;
+}
+
+void AgentLink::release_threads() {
+  give_way_.cancel();
+  grip_.reset();
+  thread_hold_.release();
+}
+
+void AgentLink::give_way() {
+  release_threads();
+  patience_ = std::min(2 * patience_, kMaxPatience);
+  try_again_.start_in(kPauseBetweenHolds);
+  wake();
+}
+
+void AgentLink::fail_unless_dying(const std::string& reason) {
+  if (process_.is_alive()) status_.fail(reason);
 }
 
 }  // namespace pagelend::pager

@@ -40,23 +40,25 @@ class AgentLink final : AgentDriver::Thread {
 
   Orders& orders() { return driver().orders(); }
   Channel& channel() { return *channel_; }
-  pid_t thread() const { return thread_; }
+  /// Its witness is the agent's thread.
+  const ProcessHandle& process() const { return process_; }
+  /// Only the process itself maps this memfd, and any that shares its memory.
+  uint64_t control_inode() const { return control_.inode(); }
 
   /// Gives back the files that writers wait for, and those that overlap `range`. Calls `done`, if
   /// there is one, when none is left.
   void give_back(Range range, std::function<void()> done);
   /// The same for the file that is mapped at this address.
   void give_back_written(uintptr_t address);
-  /// Calls `lent` from the loop once the agent is idle. It then gets no other work until
-  /// `end_loan`.
-  void borrow(std::function<void()> lent);
+  /// Calls `lent` from the loop once the agent is idle, the other threads are held, and no event
+  /// is on its way. That lasts, and the agent gets no other work, until `end_loan`.
+  void borrow(std::function<void(Grip)> lent);
   void end_loan();
   /// For the borrower. The orders are busy until the agent has carried out Orders::stand_in.
   void post_stand_in(int image);
-  const ucred& peer() const { return channel_->peer(); }
   void tell_unsupervised() { channel_->send({.kind = job::Kind::unsupervised}); }
-  /// It spares a process that is not `user`'s.
-  void kill(uid_t user);
+  /// Anything can fail in a process that is dying, and then does not matter.
+  void fail_unless_dying(const std::string& reason);
 
  private:
   void on_message(Parcel* parcel);
@@ -71,16 +73,16 @@ class AgentLink final : AgentDriver::Thread {
   bool has_other_work() override;
   bool is_stopped() const override;
   bool post_give_back();
-  bool hold_threads();
+  bool are_threads_still();
+  void release_threads();
+  void give_way();
 
-  EventLoop& loop_;
-  BlockingPool& blocking_;
   JobStatus& status_;
   AddressSpace& space_;
   Paging& paging_;
   Userfault& userfault_;
   std::unique_ptr<Channel> channel_;
-  Fd pidfd_;
+  ProcessHandle process_;
   /// Our end of the agent's Lifeline.
   Fd lifeline_;
   ControlMemory control_;
@@ -94,13 +96,19 @@ class AgentLink final : AgentDriver::Thread {
   std::optional<int> parked_files_;
   /// The agent's, as its process numbers it. It is zero until the agent has said.
   pid_t thread_ = 0;
-  std::optional<ThreadHold> thread_hold_;
-  bool threads_are_held_ = false;
+  ThreadHold thread_hold_;
+  /// It is set while the threads are held.
+  std::optional<Grip> grip_;
+  /// How long the next hold may take.
+  Duration patience_;
+  /// One runs while a hold is under way, and the other between two tries.
+  Timer give_way_;
+  Timer try_again_;
   bool giving_back_ = false;
   Range to_give_back_;
   uintptr_t written_ = 0;
   std::function<void()> given_back_;
-  std::function<void()> borrower_;
+  std::function<void(Grip)> borrower_;
   bool is_lent_ = false;
   Timer free_buffer_;
   Lifetime lifetime_;

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "os/event_loop.h"
+#include "os/process_handle.h"
 #include "pager/linux/blocking_pool.h"
 #include "pager/linux/datagrams.h"
 
@@ -23,6 +24,10 @@ class Channel {
 
   int fd() const { return socket_.get(); }
   const ucred& peer() const { return peer_; }
+  /// The peer. The first call takes a descriptor, and may throw std::system_error.
+  const ProcessHandle& process() {
+    return process_ ? *process_ : process_.emplace(ProcessHandle::peer_of(fd()));
+  }
   bool has_unsent() const { return !unsent_.empty(); }
   void set_handler(Handler handler) { handler_ = std::move(handler); }
 
@@ -48,6 +53,7 @@ class Channel {
   BlockingPool& blocking_;
   ClientSocket socket_;
   ucred peer_;
+  std::optional<ProcessHandle> process_;
   DescriptorBudget::Ticket ticket_;
   Handler handler_;
   std::deque<Unsent> unsent_;

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 namespace pagelend::pager {
 namespace {
@@ -24,6 +25,12 @@ ControlMemory::ControlMemory(Fd inherited) : file_(inherited ? std::move(inherit
 }
 
 ControlMemory::~ControlMemory() { munmap(control_, sizeof(job::Control)); }
+
+uint64_t ControlMemory::inode() const {
+  struct stat status{};
+  fstat(file_.get(), &status);
+  return status.st_ino;
+}
 
 void ControlMemory::free_buffer() {
   madvise(control_->buffer.data(), control_->buffer.size(), MADV_REMOVE);

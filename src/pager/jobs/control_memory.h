@@ -15,6 +15,7 @@ class ControlMemory {
   ~ControlMemory();
 
   int fd() const { return file_.get(); }
+  uint64_t inode() const;
   job::Control& get() { return *control_; }
   /// Gives the buffer's pages back to the kernel.
   void free_buffer();

@@ -16,11 +16,12 @@ Userfault watching(Fd fresh, Range page) {
 
 }  // namespace
 
-ForkGate::ForkGate(EventLoop& loop, BlockingCalls blocking, JobStatus& status, pid_t pid,
-                   Fd userfault, uintptr_t page, Userfault& pages, InheritedGates& children)
+ForkGate::ForkGate(EventLoop& loop, BlockingCalls blocking, JobStatus& status,
+                   ProcessHandle process, Fd userfault, uintptr_t page, Userfault& pages,
+                   InheritedGates& children)
     : blocking_(blocking),
       status_(status),
-      pid_(pid),
+      process_(std::move(process)),
       userfault_(watching(std::move(userfault), {page, page + kOsPageBytes})),
       pages_(pages),
       children_(children),
@@ -75,7 +76,9 @@ void ForkGate::hold() {
 
 // The second thread is the agent's.
 bool ForkGate::has_one_thread() const {
-  return threads_of(pid_).size() == 2 && memory_sharers(pid_, pid_).empty();
+  return process_.look([pid = process_.pid()](pid_t thread) {
+    return threads_of(pid).size() == 2 && memory_sharers(pid, thread).empty();
+  });
 }
 
 // smaps walks all page tables, which takes long in a large process.
@@ -86,7 +89,7 @@ void ForkGate::inspect(bool reads_mappings, Inspected done) {
     finish_inspections();
   };
   if (!reads_mappings) return finish({});
-  blocking_.fetch([pid = pid_] { return read_mappings(pid, "smaps"); },
+  blocking_.fetch([process = process_] { return read_mappings(process, "smaps"); },
                   lifetime_.guard(std::move(finish)));
 }
 

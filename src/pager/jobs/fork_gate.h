@@ -18,8 +18,8 @@ class ForkGate {
   /// Throws std::system_error if `userfault` is not new, or the page cannot be watched. With a
   /// `page` of 0 it is an earlier daemon's, which watches its page already. `pages` is the
   /// process's first userfaultfd.
-  ForkGate(EventLoop& loop, BlockingCalls blocking, JobStatus& status, pid_t pid, Fd userfault,
-           uintptr_t page, Userfault& pages, InheritedGates& children);
+  ForkGate(EventLoop& loop, BlockingCalls blocking, JobStatus& status, ProcessHandle process,
+           Fd userfault, uintptr_t page, Userfault& pages, InheritedGates& children);
 
   int fd() const { return userfault_.fd(); }
 
@@ -50,7 +50,7 @@ class ForkGate {
 
   BlockingCalls blocking_;
   JobStatus& status_;
-  pid_t pid_;
+  ProcessHandle process_;
   Userfault userfault_;
   Userfault& pages_;
   InheritedGates& children_;

@@ -115,7 +115,7 @@ void Process::inherit_tables(const Earlier& earlier,
 }
 
 void Process::resume_agent(const kept::Estate::Node& job, const kept::Found<kept::Agent>& earlier) {
-  fork_gate_.emplace(loop_, blocking_, status_, pid(),
+  fork_gate_.emplace(loop_, blocking_, status_, agent_->process(),
                      inherit_descriptor(earlier, earlier->descriptors[3]), 0, userfault_, gates_);
   fork_gate_->inherit_doubts(job, earlier->descriptors[3]);
   fork_gate_->order().announce({record_->announced[0], record_->announced[1]});
@@ -153,7 +153,7 @@ void Process::resume_events(const Earlier& earlier, const std::function<int(int3
                          UserfaultMemory::unheard(*earlier.the<kept::Messages>(),
                                                   recorded.empty() ? nullptr : &*recorded.back()),
                          child);
-  if (agent_) page_check_.start(pid());
+  if (agent_) page_check_.start(agent_->process());
   userfault_.wake_all();
 }
 

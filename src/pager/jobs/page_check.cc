@@ -1,7 +1,5 @@
 #include "pager/jobs/page_check.h"
 
-#include <fcntl.h>
-
 #include "pager/linux/proc_maps.h"
 
 namespace pagelend::pager {
@@ -23,8 +21,8 @@ PageCheck::PageCheck(Timers& timers, BlockingCalls blocking, JobStatus& status, 
       paging_(paging),
       await_calm_(timers, [this] { paging_.changes().apply(); }) {}
 
-void PageCheck::start(pid_t pid) {
-  pid_ = pid;
+void PageCheck::start(const ProcessHandle& process) {
+  process_ = process;
   if (is_due_) queue_step();
 }
 
@@ -55,7 +53,9 @@ bool PageCheck::advance() {
   }
   if (!seen_->is_whole) {
     if (memory_.status_at(seen_->ranges.front()) == ProcessMemory::Status::dead) return true;
-    status_.fail("the node's new daemon cannot see which pages one of its processes has");
+    // Memory that outlives its agent needs no check, and the step is dropped then.
+    if (process_.is_alive())
+      status_.fail("the node's new daemon cannot see which pages one of its processes has");
     return false;
   }
   correct(*seen_);
@@ -72,17 +72,16 @@ void PageCheck::ask_kernel() {
     if (ranges.empty() || ranges.back().end != chunk->range.start) ranges.push_back(chunk->range);
     ranges.back().end = chunk->range.end;
   }
-  blocking_.fetch([pid = pid_, ranges] { return look(pid, ranges); },
+  blocking_.fetch([process = process_, ranges] { return look(process, ranges); },
                   lifetime_.guard([this](const Seen& seen) {
                     seen_ = seen;
                     paging_.changes().apply();
                   }));
 }
 
-PageCheck::Seen PageCheck::look(pid_t pid, std::vector<Range> ranges) {
+PageCheck::Seen PageCheck::look(const ProcessHandle& process, std::vector<Range> ranges) {
   Seen seen{std::move(ranges)};
-  const Fd pagemap(
-      open(fmt::format("/proc/{}/pagemap", live_thread_of(pid)).c_str(), O_RDONLY | O_CLOEXEC));
+  const Fd pagemap = open_pagemap(process);
   std::array<uint64_t, 2048> room{};
   for (Range rest : seen.ranges) {
     while (!rest.empty() && seen.is_whole) {

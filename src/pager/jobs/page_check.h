@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "os/process_handle.h"
 #include "pager/linux/blocking_calls.h"
 #include "pager/paging/paging.h"
 
@@ -20,7 +21,7 @@ class PageCheck {
   bool is_due() const { return is_due_; }
   void set_due(bool is_due) { is_due_ = is_due; }
   /// Call it when the process has got an agent. Its faults wait until the check is over.
-  void start(pid_t pid);
+  void start(const ProcessHandle& process);
 
  private:
   /// For each of the kernel's pages in the ranges, in their order.
@@ -31,7 +32,7 @@ class PageCheck {
     bool is_whole = true;
   };
 
-  static Seen look(pid_t pid, std::vector<Range> ranges);
+  static Seen look(const ProcessHandle& process, std::vector<Range> ranges);
   void queue_step();
   bool advance();
   void ask_kernel();
@@ -43,7 +44,7 @@ class PageCheck {
   ProcessMemory& memory_;
   Paging& paging_;
   bool is_due_ = false;
-  pid_t pid_ = 0;
+  ProcessHandle process_;
   size_t attempts_ = 0;
   bool has_asked_ = false;
   std::optional<Seen> seen_;

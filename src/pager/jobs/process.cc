@@ -50,7 +50,7 @@ void Process::end_job_if_exposed() {
   const bool maps_files = std::ranges::any_of(space_.areas().within(job::kEverywhere),
                                               [](const Area& area) { return bool(area.file); });
   if (!maps_files && !space_.has_scratch_pages()) return;
-  status_.fail(
+  fail_if_in_use(
       "a child that was made behind the C library's back needs evicted pages, which is safe only "
       "where the job may use io_uring");
 }
@@ -86,8 +86,8 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents, const ForkD
 
 int Process::open_fork_gate(Fd userfault, uintptr_t page) try {
   if (!fork_gate_)
-    fork_gate_.emplace(loop_, blocking_, status_, pid(), std::move(userfault), page, userfault_,
-                       gates_);
+    fork_gate_.emplace(loop_, blocking_, status_, agent_->process(), std::move(userfault), page,
+                       userfault_, gates_);
   return held_userfaults_.parked_files();
 } catch (const std::system_error& error) {
   status_.fail(error.what());
@@ -111,7 +111,7 @@ void Process::tell_unsupervised() {
 // Closing the userfaultfd of a process that is still dying walks its page tables, or frees them.
 void Process::kill() {
   const bool has_gate = fork_gate_ && !userfault_.is_dead();
-  if (agent_) agent_->kill(blocking_.user());
+  if (agent_) agent_->process().kill();
   life_.kill();
   watch_.reset();
   if (!has_gate) return;
@@ -181,7 +181,9 @@ bool Process::may_share(const Content& content) {
   faults().suspect_files();
   return content.mapped != nullptr ||
          (!program_.makes_raw_calls && !agent_->orders().distrusts_clean_pages() &&
-          std::strtoull(status_line(pid(), "VmPin:").c_str(), nullptr, 10) == 0);
+          agent_->process().look([](pid_t thread) {
+            return std::strtoull(status_line(thread, "VmPin:").c_str(), nullptr, 10) == 0;
+          }));
 }
 
 // The C library writes to a child's heap before the child has an agent that could unshare it.
@@ -217,15 +219,30 @@ void Process::carry_out(const Call& call) {
   if (const std::optional<int64_t> result = calls_.carry_out(call)) answer(*result);
 }
 
+void Process::agent_gone(bool whole) {
+  is_shared_ = std::bind_front(does_another_map, agent_->process(), program_.doorbell,
+                               agent_->control_inode());
+  follow(life_.lose_agent(whole, facts()));
+}
+
+void Process::fail_if_in_use(const char* reason) {
+  if (!is_shared_) return status_.fail(reason);
+  if (std::exchange(is_asking_if_shared_, true)) return;
+  blocking_.fetch(is_shared_, lifetime_.guard([this, reason](bool is_shared) {
+    is_asking_if_shared_ = false;
+    if (is_shared) status_.fail(reason);
+  }));
+}
+
 void Process::review() {
   const Stage before = life_.stage();
   follow(life_.review(facts()));
   if (before != Stage::unattached || !life_.is_served()) return;
   if (images_.is_stuck()) {
-    status_.fail("a child that it forked behind the C library's back wrote to shared pages");
+    fail_if_in_use("a child that it forked behind the C library's back wrote to shared pages");
   }
   if (!space_.residency().may_grow()) {
-    status_.fail(
+    fail_if_in_use(
         "a child that it forked behind the C library's back needs memory, and cannot evict");
   }
 }
@@ -241,6 +258,7 @@ void Process::follow(ProcessLife::Step step) {
     });
   }
   if (step.failure != nullptr) status_.fail(step.failure);
+  if (step.failure_if_shared != nullptr) fail_if_in_use(step.failure_if_shared);
   if (step.kind == Kind::review_later) review_.start_in(step.wait);
   if (step.kind == Kind::go_on_without_agent) go_on_without_agent();
   if (step.kind == Kind::copy_children) changes().apply_later();
@@ -257,12 +275,11 @@ void Process::go_on_without_agent() {
   run_ahead_.reset();
   unpaged_watch_.reset();
   grant_.detach();
-  adopter_.attach(0);
+  adopter_.attach({});
   if (fork_gate_) gates_.add(Fd(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0)));
   agent_->forget_record();
   fork_gate_.reset();
   end_job_if_exposed();
-  if (remapper_->is_midway()) status_.fail(ProcessLife::kKilledWhileShared);
   take_over_.use(nullptr);
   images_.use(nullptr);
   remapper_.reset();

@@ -119,7 +119,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   void changed_image(Range range) override { images_.unshare(range, {}); }
 
   // These are what AgentLink tells.
-  void agent_gone(bool whole) override { follow(life_.lose_agent(whole, facts())); }
+  void agent_gone(bool whole) override;
   int open_fork_gate(Fd userfault, uintptr_t page) override;
   std::pair<kept::Id, int> kept_parts() const override {
     return {record_.id(), fork_gate_ ? fork_gate_->fd() : -1};
@@ -131,7 +131,11 @@ class Process final : Paging::Listener, AgentLink::Listener {
   void answer(int64_t result) { paging_.answer(result); }
   void prepare_fork();
   bool may_share(const Content& content);
-  ProcessLife::Facts facts() { return {userfault_.is_dead(), changes().has_forks()}; }
+  ProcessLife::Facts facts() {
+    return {userfault_.is_dead(), changes().has_forks(), remapper_ && remapper_->is_midway()};
+  }
+  /// Ends the job, unless the agent has gone and no other process shares the memory.
+  void fail_if_in_use(const char* reason);
   void review();
   void follow(ProcessLife::Step step);
   void go_on_without_agent();
@@ -168,6 +172,9 @@ class Process final : Paging::Listener, AgentLink::Listener {
   TakeOver take_over_;
   ProcessImages images_;
   ProcessLife life_;
+  /// It is set once the agent has gone, and belongs in the blocking pool.
+  std::function<bool()> is_shared_;
+  bool is_asking_if_shared_ = false;
   Timer review_;
   std::optional<Watch> watch_;
   Lifetime lifetime_;

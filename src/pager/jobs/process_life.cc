@@ -34,7 +34,10 @@ ProcessLife::Step ProcessLife::review(Facts facts) {
     case Stage::agent_gone: {
       if (facts.memory_is_dead) return end(facts);
       if (waited_ > kMaxDeathWait) {
-        return whole_ ? Step{Kind::go_on_without_agent} : Step{.failure = kKilledWhileShared};
+        if (whole_ && !facts.is_midway) return {Kind::go_on_without_agent};
+        return {.kind = Kind::review_later,
+                .wait = kUnattachedInterval,
+                .failure_if_shared = kKilledWhileShared};
       }
       const Duration wait = waited_ + kFirstDeathWait;
       waited_ += wait;

@@ -19,6 +19,8 @@ class ProcessLife {
     bool memory_is_dead = false;
     /// Some of its children have yet to be copied.
     bool has_forks = false;
+    /// Its mappings may differ from its tables.
+    bool is_midway = false;
   };
   struct Step {
     enum class Kind : uint8_t { none, review_later, go_on_without_agent, copy_children, remove };
@@ -27,6 +29,9 @@ class ProcessLife {
     Duration wait{};
     /// If it is set, the job ends with this message first.
     const char* failure = nullptr;
+    /// The same, but only if another process shares the memory. A thread that is slow to die, or
+    /// a reader of /proc, keeps it alive too.
+    const char* failure_if_shared = nullptr;
   };
 
   static constexpr char kKilledWhileShared[] =

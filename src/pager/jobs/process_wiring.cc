@@ -51,13 +51,14 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   calls_.pid = channel->peer().pid;
   agent_.emplace(node.loop, node.blocking, job.status, space_, paging_, userfault_,
                  std::move(channel), number_, static_cast<AgentLink::Listener&>(*this), earlier);
-  adopter_.attach(pid());
-  grant_.attach(agent_->orders().grant(), pid());
+  const ProcessHandle& process = agent_->process();
+  adopter_.attach(process);
+  grant_.attach(agent_->orders().grant(), process);
   unpaged_watch_.emplace(
       node.loop.timers(), node.slicer, job.blocking, job.unpaged, job.status, space_, loader(),
-      adopter_, grant_, pid(), program_.makes_raw_calls,
+      adopter_, grant_, process, program_.makes_raw_calls,
       [this] { return take_over_.left_bytes() + (lines_ ? lines_->bytes() : 0); });
-  run_ahead_.emplace(node.scouts, pid(), ahead_pages_, job.run_ahead);
+  run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead);
   lines_.emplace(node.loop, node.slicer, node.blocking, node.cache.resident, job.quota, job.status,
                  space_, ahead_pages_, *run_ahead_, *agent_, job.line_use, job.missing_processes,
                  program_.makes_raw_calls);
@@ -69,7 +70,7 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   life_.attach();
   review_.cancel();
   give_back_wanted_files();
-  if (earlier == nullptr) page_check_.start(pid());
+  if (earlier == nullptr) page_check_.start(process);
 }
 
 }  // namespace pagelend::pager

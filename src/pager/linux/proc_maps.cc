@@ -48,13 +48,35 @@ std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file) {
   return {};
 }
 
-size_t locked_bytes(pid_t pid) {
-  return std::strtoull(status_line(pid, "VmLck:\t").c_str(), nullptr, 10) * 1024;
+std::vector<KernelMapping> read_mappings(const ProcessHandle& process, std::string_view file) {
+  return process.look_inside([file](pid_t thread) {
+    std::ifstream text(fmt::format("/proc/{}/{}", thread, file));
+    return parse_mappings(text);
+  });
 }
 
-std::vector<uintptr_t> populated_halves(pid_t pid, Range range, size_t most) {
+bool does_another_map(const ProcessHandle& process, uintptr_t address, uint64_t inode) {
+  return std::ranges::any_of(all_processes(), [&](pid_t other) {
+    if (other == getpid() ||
+        (other == process.pid() && process.life() != ProcessHandle::Life::gone))
+      return false;
+    const std::vector<KernelMapping> mappings = read_mappings(other, "maps");
+    const auto has_address = [&](const auto& each) { return each.range.contains(address); };
+    const auto is_file = [&](const auto& each) {
+      return each.file.second == inode && each.name.starts_with("/memfd:");
+    };
+    return std::ranges::any_of(mappings, has_address) && std::ranges::any_of(mappings, is_file);
+  });
+}
+
+size_t locked_bytes(pid_t thread) {
+  return std::strtoull(status_line(thread, "VmLck:\t").c_str(), nullptr, 10) * 1024;
+}
+
+Fd open_pagemap(const ProcessHandle& process) { return process.open("pagemap", O_RDONLY); }
+
+std::vector<uintptr_t> populated_halves(const Fd& pagemap, Range range, size_t most) {
   constexpr uint64_t kPresentOrSwapped = uint64_t{3} << 62U;
-  const Fd pagemap(open(fmt::format("/proc/{}/pagemap", pid).c_str(), O_RDONLY | O_CLOEXEC));
   std::array<uint64_t, 2048> entries{};
   std::vector<uintptr_t> halves;
   for (uintptr_t at = range.start; at < range.end && halves.size() < most;) {
@@ -69,27 +91,21 @@ std::vector<uintptr_t> populated_halves(pid_t pid, Range range, size_t most) {
   return halves;
 }
 
-// The first thread may have exited, and then shows no memory.
-pid_t live_thread_of(pid_t pid) {
-  const auto has_memory = [](pid_t thread) { return !status_line(thread, "VmRSS:").empty(); };
-  if (has_memory(pid)) return pid;
-  const std::vector<pid_t> threads = threads_of(pid);
-  const auto found = std::ranges::find_if(threads, has_memory);
-  return found != threads.end() ? *found : pid;
-}
-
-ProcessSize size_of(pid_t pid) {
-  ProcessSize size;
-  std::ifstream text(fmt::format("/proc/{}/status", pid));
-  for (std::string line; std::getline(text, line);) {
-    const auto bytes = [&] { return std::strtoull(&line[line.find(':') + 1], nullptr, 10) * 1024; };
-    if (line.starts_with("VmRSS:")) size.resident = bytes();
-    if (line.starts_with("RssAnon:")) size.anonymous = bytes();
-    if (line.starts_with("VmData:") || line.starts_with("VmStk:")) size.writable += bytes();
-    if (line.starts_with("VmPTE:")) size.page_tables = bytes();
-  }
-  const pid_t live = size.writable == 0 ? live_thread_of(pid) : pid;
-  return live == pid ? size : size_of(live);
+ProcessSize size_of(const ProcessHandle& process) {
+  return process.look([](pid_t thread) {
+    ProcessSize size;
+    std::ifstream text(fmt::format("/proc/{}/status", thread));
+    for (std::string line; std::getline(text, line);) {
+      const auto bytes = [&] {
+        return std::strtoull(&line[line.find(':') + 1], nullptr, 10) * 1024;
+      };
+      if (line.starts_with("VmRSS:")) size.resident = bytes();
+      if (line.starts_with("RssAnon:")) size.anonymous = bytes();
+      if (line.starts_with("VmData:") || line.starts_with("VmStk:")) size.writable += bytes();
+      if (line.starts_with("VmPTE:")) size.page_tables = bytes();
+    }
+    return size;
+  });
 }
 
 }  // namespace pagelend::pager

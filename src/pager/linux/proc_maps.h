@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "os/processes.h"
+#include "os/process_handle.h"
 #include "pager/linux/userfault.h"
 
 namespace pagelend::pager {
@@ -42,8 +42,13 @@ std::vector<KernelMapping> parse_mappings(std::istream& text);
 
 /// `file` is "maps" or "smaps". Empty if the process has gone.
 std::vector<KernelMapping> read_mappings(pid_t pid, std::string_view file);
+/// All of them, or none if it is not alive or not its user's.
+std::vector<KernelMapping> read_mappings(const ProcessHandle& process, std::string_view file);
 
-/// What the kernel counts for a process, in bytes. All zero if it has gone.
+/// Whether any process but `process` has memory at `address` and maps the memfd with this inode.
+bool does_another_map(const ProcessHandle& process, uintptr_t address, uint64_t inode);
+
+/// What the kernel counts for a process, in bytes. All zero unless it is alive.
 struct ProcessSize {
   size_t resident = 0;
   size_t page_tables = 0;
@@ -52,12 +57,11 @@ struct ProcessSize {
   /// Its private writable mappings and its stack, resident or not.
   size_t writable = 0;
 };
-ProcessSize size_of(pid_t pid);
-/// One whose files in /proc show the process's memory.
-pid_t live_thread_of(pid_t pid);
-size_t locked_bytes(pid_t pid);
+ProcessSize size_of(const ProcessHandle& process);
+size_t locked_bytes(pid_t thread);
 
+Fd open_pagemap(const ProcessHandle& process);
 /// The addresses of the first half pages in the range that are in memory or swapped out.
-std::vector<uintptr_t> populated_halves(pid_t pid, Range range, size_t most);
+std::vector<uintptr_t> populated_halves(const Fd& pagemap, Range range, size_t most);
 
 }  // namespace pagelend::pager

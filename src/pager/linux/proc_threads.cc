@@ -17,16 +17,14 @@ std::vector<pid_t> memory_sharers(pid_t process, pid_t thread) {
   return others;
 }
 
-pid_t own_id_of(pid_t thread) {
-  const std::string ids = "\t" + status_line(thread, "NSpid:\t");
-  return static_cast<pid_t>(std::strtol(ids.c_str() + ids.rfind('\t'), nullptr, 10));
+pid_t tracer_of(pid_t thread) {
+  return static_cast<pid_t>(std::strtol(status_line(thread, "TracerPid:").c_str(), nullptr, 10));
 }
 
-bool is_thread_stopped(pid_t process, pid_t own_id) {
-  if (!is_stopped(process)) return false;
-  const std::vector<pid_t> threads = threads_of(process);
-  const auto thread = std::ranges::find(threads, own_id, own_id_of);
-  return thread == threads.end() || is_stopped(*thread);
+bool has_foreign_tracer(pid_t thread) {
+  const pid_t tracer = tracer_of(thread);
+  const bool is_ours = access(fmt::format("/proc/self/task/{}", tracer).c_str(), F_OK) == 0;
+  return tracer != 0 && !is_ours && !has_exited(tracer);
 }
 
 bool has_exited(pid_t thread) {

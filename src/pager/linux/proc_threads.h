@@ -14,11 +14,9 @@ namespace pagelend::pager {
 /// The processes other than `process` that share the memory of its thread `thread`.
 std::vector<pid_t> memory_sharers(pid_t process, pid_t thread);
 
-/// The id by which the thread knows itself, in its own PID namespace.
-pid_t own_id_of(pid_t thread);
-/// Whether a signal or a tracer has stopped the process, and its thread that knows itself by this
-/// id.
-bool is_thread_stopped(pid_t process, pid_t own_id);
+pid_t tracer_of(pid_t thread);
+/// Whether it has a tracer other than the daemon.
+bool has_foreign_tracer(pid_t thread);
 bool has_exited(pid_t thread);
 /// The system call in which the thread sleeps, -1 if it sleeps elsewhere, or nothing if it runs.
 std::optional<long> sleeping_call(pid_t thread);

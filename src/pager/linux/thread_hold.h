@@ -1,33 +1,37 @@
 #pragma once
 
-#include <sys/socket.h>
-
 #include <functional>
-#include <thread>
 
-#include "pager/linux/blocking_pool.h"
+#include "pager/linux/blocking_calls.h"
+#include "pager/linux/tracer.h"
 
 namespace pagelend::pager {
 
-/// Holds the threads that share a process's memory still, by ptrace, for as long as it lives. No
-/// call replaces a mapping only if it is unchanged, so this is how the agent can do that safely.
-/// The program notices no more than it would of a debugger. The loop's thread makes and destroys
-/// it.
+/// Holds the threads that share a process's memory still, by ptrace. No call replaces a mapping
+/// only if it is unchanged, so this is how the agent can do that safely. The process's witness is
+/// the agent's thread, and is spared. The loop's thread calls all members, and none of them waits.
 class ThreadHold {
  public:
-  /// `spared` is the agent's thread, as the process itself numbers it. `done` is called on the loop
-  /// once no other thread can change a mapping, or with false if one cannot be traced.
-  ThreadHold(EventLoop& loop, BlockingPool& blocking, const ucred& process, pid_t spared,
-             std::function<void(bool held)> done);
+  ThreadHold(EventLoop& loop, BlockingCalls blocking, ProcessHandle process);
   ThreadHold(const ThreadHold&) = delete;
   ThreadHold& operator=(const ThreadHold&) = delete;
-  ~ThreadHold() { tracer_->request_stop(); }
+  ~ThreadHold();
+
+  /// `done` is called on the loop once no other thread can change a mapping, unless `release` comes
+  /// first. That may be never, so the caller must give up in the end. `finisher` is as in Tracer.
+  void hold(uintptr_t finisher, std::function<void(Grip)> done);
+  void release();
 
  private:
-  Lifetime lifetime_;
-  /// The kernel lets the threads go when their tracer ends, even if the daemon is killed. It can
-  /// hang behind an exec, so the blocking pool joins it.
-  std::shared_ptr<std::jthread> tracer_;
+  class Tracing;
+
+  EventLoop& loop_;
+  BlockingCalls blocking_;
+  ProcessHandle process_;
+  /// It exists from `hold` until `release`.
+  std::optional<Lifetime> hold_;
+  /// Its thread can wait for an exec, so the blocking pool destroys it.
+  std::shared_ptr<std::unique_ptr<Tracing>> tracing_;
 };
 
 }  // namespace pagelend::pager

@@ -138,6 +138,15 @@ bool Changes::has_moves() const {
       queue_, [](const Change& change) { return std::holds_alternative<Moved>(change); });
 }
 
+bool Changes::vacates(Range range) const {
+  return std::ranges::any_of(queue_, [range](const Change& change) {
+    const auto* unmapped = std::get_if<Unmapped>(&change);
+    const auto* moved = std::get_if<Moved>(&change);
+    return (unmapped != nullptr && unmapped->range.overlaps(range)) ||
+           (moved != nullptr && moved->from.overlaps(range));
+  });
+}
+
 void Changes::apply() {
   const auto apply_any = [this](auto& change) { return apply(change); };
   for (size_t left = kMaxChangesAtOnce; !queue_.empty() && !given_up_; --left) {

@@ -82,6 +82,8 @@ class Changes {
   bool empty() const { return queue_.empty(); }
   bool has_forks() const;
   bool has_moves() const;
+  /// Whether one that waits unmaps or moves some of the range.
+  bool vacates(Range range) const;
 
  private:
   bool apply(Unmapped& change);

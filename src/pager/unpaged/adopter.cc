@@ -67,7 +67,7 @@ void Adopter::adopt_all(Everything everything, std::function<void()> done) {
 
 void Adopter::read_all() {
   look(
-      [pid = pid_] { return read_mappings(pid, "smaps"); },
+      [process = process_] { return read_mappings(process, "smaps"); },
       [this](const std::vector<KernelMapping>& mappings) {
         must_read_all_ = false;
         for (KernelMapping mapping : mappings) {
@@ -96,7 +96,7 @@ void Adopter::watch_gaps(Range range) {
 
 // The few pages that faults fill meanwhile are found by the search.
 void Adopter::adopt_growth_at(uintptr_t address) {
-  if (pid_ == 0 || std::exchange(looking_at_growth_, true)) return;
+  if (process_.pid() == 0 || std::exchange(looking_at_growth_, true)) return;
   const auto adopt_gap = [this, address](const std::vector<KernelMapping>& mappings) {
     looking_at_growth_ = false;
     for (const KernelMapping& mapping : mappings) {
@@ -109,7 +109,8 @@ void Adopter::adopt_growth_at(uintptr_t address) {
       adopt(gap);
     }
   };
-  blocking_.fetch([pid = pid_] { return read_mappings(pid, "maps"); }, lifetime_.guard(adopt_gap));
+  blocking_.fetch([process = process_] { return read_mappings(process, "maps"); },
+                  lifetime_.guard(adopt_gap));
 }
 
 void Adopter::avoid(Range range) {
@@ -142,11 +143,11 @@ void Adopter::go_on() {
       ranges.push_back(area.range);
     }
     return look(
-        [pid = pid_, ranges] {
-          const pid_t thread = live_thread_of(pid);
+        [process = process_, ranges] {
+          const Fd pagemap = open_pagemap(process);
           std::vector<uintptr_t> halves;
           for (const Range range : ranges) {
-            const auto found = populated_halves(thread, range, kSliceHalves - halves.size());
+            const auto found = populated_halves(pagemap, range, kSliceHalves - halves.size());
             halves.insert(halves.end(), found.begin(), found.end());
           }
           return halves;

@@ -20,7 +20,7 @@ class Adopter {
           Userfault& userfault, const Loader& loader, std::function<bool(uintptr_t)> prepay);
 
   /// Nothing is adopted before this.
-  void attach(pid_t pid) { pid_ = pid; }
+  void attach(const ProcessHandle& process) { process_ = process; }
   bool is_busy() const { return looking_ > 0 || unsearched_.size() > 0; }
 
   /// Whether a program that maps memory by its own system calls may have this paged.
@@ -61,7 +61,7 @@ class Adopter {
   Userfault& userfault_;
   const Loader& loader_;
   std::function<bool(uintptr_t)> prepay_;
-  pid_t pid_ = 0;
+  ProcessHandle process_;
   size_t looking_ = 0;
   bool looking_at_growth_ = false;
   /// What `adopt_all` was given, and has still to do.

@@ -31,7 +31,7 @@ Grant::Grant(Timers& timers, BlockingCalls blocking, Memory& memory, Quota& quot
       paging_(paging),
       reservation_(timers, quota,
                    {.revoke = [this] { take_over(); },
-                    .anonymous_pages = [this] { return own_pages_in(size_of(pid_)); }}),
+                    .anonymous_pages = [this] { return own_pages_in(size_of(process_)); }}),
       for_children_(timers, quota, {.revoke = [this] { take_over(); }}),
       shared_blocks_(timers, quota, userfault, [this] { take_over(); }),
       untouched_(userfault, makes_raw_calls ? 0 : quota.tuning().reserved_block),
@@ -76,9 +76,9 @@ size_t Grant::inherit(Grant& parent) {
   return in_vain;
 }
 
-void Grant::attach(job::Grant& shared, pid_t pid) {
+void Grant::attach(job::Grant& shared, const ProcessHandle& process) {
   shared_ = &shared;
-  pid_ = pid;
+  process_ = process;
   if (is_kernels()) reservation_.try_grow(slack_for(pages()));
   publish();
   if (holder_ == Holder::changing) await_hooks_.soon();
@@ -122,7 +122,7 @@ bool Grant::intercept_touch(uintptr_t address) {
   if (!is_kernels()) return true;
   using enum UntouchedBlocks::Size;
   const auto is_walk = [&] {
-    return !populated_halves(pid_, {page - kOsPageBytes, page}, 1).empty();
+    return !populated_halves(open_pagemap(process_), {page - kOsPageBytes, page}, 1).empty();
   };
   const auto size = pages() < quota_.spare() ? large : is_walk() ? doubled : small;
   untouched_.touch(address, size, reservation_) ? publish() : take_over();
@@ -140,7 +140,7 @@ void Grant::discarding(Range range) {
 void Grant::forget(Range range) {
   if (!shared_blocks_.forget(range) || shared_ == nullptr) return;
   publish();
-  review(size_of(pid_));
+  review(size_of(process_));
 }
 
 void Grant::unmapped(Range range) {
@@ -168,7 +168,7 @@ bool Grant::intercept(const Call& call) {
   } else if (call.kind == Kind::fork) {
     prepare_fork(call.value == job::Call::kMayProtect);
   } else if (call.kind == Kind::lock) {
-    finish(locked_bytes(pid_) + call.range.bytes() <= quota_.limit() * kPageBytes / 8, 1);
+    finish(process_.look(locked_bytes) + call.range.bytes() <= quota_.limit() * kPageBytes / 8, 1);
   } else {
     call_.reset();
     if (call.kind == Kind::on_fork) forget(call.range);
@@ -195,7 +195,7 @@ size_t Grant::own_pages_in(const ProcessSize& size) const {
 
 // Without /proc nothing is known of its size.
 void Grant::cover(size_t more_bytes) {
-  const ProcessSize size = size_of(pid_);
+  const ProcessSize size = size_of(process_);
   const size_t needed = pages_for(size, more_bytes);
   const size_t missing = needed - std::min(needed, pages());
   if (size.writable == 0 || missing > quota_.spare()) return take_over();
@@ -215,16 +215,16 @@ void Grant::cover_mapping(Range mapping) {
 // Protection costs a look at every page, and a fault for each block that is written afterwards. A
 // small part of the node's spare memory is cheaper.
 void Grant::prepare_fork(bool may_protect) {
-  const size_t own = own_pages_in(size_of(pid_));
+  const size_t own = own_pages_in(size_of(process_));
   if (!may_protect || own < std::max(quota_.spare() / 32, 4 * kLeastSlackPages))
     return reserve_for_child();
-  shared_blocks_.protect(blocking_, pid_, reservation_, [this] {
+  shared_blocks_.protect(blocking_, process_, reservation_, [this] {
     if (is_kernels()) reserve_for_child();
   });
 }
 
 void Grant::reserve_for_child() {
-  const ProcessSize size = size_of(pid_);
+  const ProcessSize size = size_of(process_);
   if (size.writable == 0) return take_over();
   const size_t before = for_children_.pages();
   for_children_.grow(pages_for(size, 0), [this, before](bool fits) {
@@ -275,7 +275,7 @@ bool Grant::is_wasteful() const {
 // A hook that starts after the lower limit has been published obeys it. Any other spoils the try.
 void Grant::shrink_to_need() {
   const uint32_t hooks = shared_->hooks;
-  const ProcessSize size = size_of(pid_);
+  const ProcessSize size = size_of(process_);
   const size_t needed = size.writable != 0 ? pages_for(size, 0) : pages();
   const size_t kept = std::min(needed + slack_for(needed), pages());
   publish(kept);

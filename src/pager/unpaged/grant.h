@@ -43,7 +43,7 @@ class Grant {
   /// Call it for a forked child. Gives the pages that were reserved for it in vain, and are free.
   size_t inherit(Grant& parent);
   /// `shared` lasts until `detach`.
-  void attach(job::Grant& shared, pid_t pid);
+  void attach(job::Grant& shared, const ProcessHandle& process);
   void detach();
 
   /// Has the pager take the process over, unless it has. That is done once it is no longer open.
@@ -100,7 +100,7 @@ class Grant {
   Holder holder_ = Holder::kernel;
   kept::Record<kept::Grant> record_{kept::kNobody, {static_cast<uint64_t>(holder_)}};
   job::Grant* shared_ = nullptr;
-  pid_t pid_ = 0;
+  ProcessHandle process_;
   /// The program's large static arrays, which the kernel has mapped and nothing marks.
   std::vector<Range> arrays_;
   std::vector<kept::Record<kept::Array>> kept_arrays_;

@@ -1,35 +1,18 @@
 #include "pager/unpaged/remapper.h"
 
 namespace pagelend::pager {
-namespace {
-
-/// A thread may be waiting inside fork for evictions, which need the agent.
-/// It is longer than ThreadHold waits for another tracer.
-constexpr Duration kMaxWaitForThreads = 3s;
-constexpr Duration kPause = 50ms;
-
-}  // namespace
 
 Remapper::Remapper(EventLoop& loop, BlockingPool& blocking, AgentLink& agent, Userfault& userfault,
                    Changes& changes, kept::Id space)
-    : loop_(loop),
-      blocking_(blocking),
+    : blocking_(blocking),
       agent_(agent),
       userfault_(userfault),
       changes_(changes),
       space_(space),
-      await_calm_(loop.timers(),
-                  [this] {
-                    if (userfault_.has_event() || !changes_.empty())
-                      return await_calm_.start_in(kRetryDelay);
-                    std::exchange(when_calm_, {})();
-                  }),
-      give_way_(loop.timers(),
-                [this] {
-                  return_agent();
-                  try_again_.start_in(kPause);
-                }),
-      try_again_(loop.timers(), [this] { borrow_agent(); }) {}
+      await_calm_(loop.timers(), [this] {
+        if (userfault_.has_event() || !changes_.empty()) return await_calm_.start_in(kRetryDelay);
+        std::exchange(when_calm_, {})();
+      }) {}
 
 void Remapper::add(Plan plan, std::function<void()> done) {
   plans_.emplace_back(std::move(plan), std::move(done));
@@ -37,35 +20,24 @@ void Remapper::add(Plan plan, std::function<void()> done) {
 }
 
 void Remapper::borrow_agent() {
-  agent_.borrow([this] { hold_threads(); });
-}
-
-void Remapper::return_agent() {
-  await_calm_.cancel();
-  hold_.reset();
-  agent_.end_loan();
-}
-
-void Remapper::hold_threads() {
-  give_way_.start_in(kMaxWaitForThreads);
-  hold_.emplace(loop_, blocking_, agent_.peer(), agent_.thread(), [this](bool held) {
-    when_calm_ = [this, held] {
-      give_way_.cancel();
-      held ? read_mappings() : follow({});
-    };
-    await_calm_.soon();
+  agent_.borrow([this](Grip grip) {
+    grip_ = grip;
+    read_mappings();
   });
 }
 
+// A dying process keeps the agent until its link breaks, which ends the remapper.
 void Remapper::read_mappings() {
-  const auto mappings = std::make_shared<std::vector<KernelMapping>>();
-  blocking_.run(
-      agent_.peer().uid,
-      [mappings, process = agent_.peer()] {
-        if (belongs_to(process.pid, process.uid))
-          *mappings = pager::read_mappings(process.pid, "smaps");
+  const ProcessHandle& process = agent_.process();
+  const bool may_go_on = grip_ == Grip::firm || (grip_ == Grip::loose && plans_.front().second);
+  blocking_.fetch(
+      process.user(),
+      [=] {
+        return may_go_on ? pager::read_mappings(process, "smaps") : std::vector<KernelMapping>();
       },
-      lifetime_.guard([this, mappings] { follow(*mappings); }));
+      lifetime_.guard([this](const std::vector<KernelMapping>& mappings) {
+        if (agent_.process().is_alive()) follow(mappings);
+      }));
 }
 
 void Remapper::follow(const std::vector<KernelMapping>& mappings) {
@@ -80,7 +52,7 @@ void Remapper::go_on() {
       changes_.add(Changes::Step{[this] { return advance(); }});
       return changes_.apply();
     }
-    return_agent();
+    agent_.end_loan();
     const std::function<void()> done = std::move(plans_.front().second);
     plans_.pop_front();
     if (!plans_.empty()) borrow_agent();
@@ -101,6 +73,28 @@ void Remapper::resume(Replacement replacement, bool was_held) {
   changes_.add(Changes::Step{[this] { return advance(); }});
 }
 
+// What a thread that was not held has done to the range shows as an event, or is about to.
+bool Remapper::take_result(const Replacement& next) {
+  if (agent_.orders().busy()) return false;
+  const job::StandIn& request = agent_.orders().stand_in();
+  placed_ = request.is_placed != 0;
+  if (!placed_ && !agent_.process().is_alive()) return false;
+  if (grip_ == Grip::loose && userfault_.has_event()) {
+    changes_.apply_later();
+    return false;
+  }
+  record_->was_held = is_held_;
+  changes_.forget_replacement(placed_ ? next.area.range : Range{}, request.spare);
+  if (grip_ == Grip::loose && changes_.vacates(next.area.range)) {
+    agent_.fail_unless_dying(
+        "a debugger kept the node from holding its threads, and one of them unmapped memory that "
+        "the node was replacing");
+    return false;
+  }
+  stage_ = Stage::finishing;
+  return true;
+}
+
 bool Remapper::advance() {
   const Replacement& next = replacements_.front();
   job::StandIn& request = agent_.orders().stand_in();
@@ -108,15 +102,9 @@ bool Remapper::advance() {
     request = {next.area.range, next.offset, next.protection, next.omitted_on_fork};
     begin(next);
     agent_.post_stand_in(next.image);
-    is_held_ = true;
+    is_held_ = grip_ == Grip::firm;
   }
-  if (stage_ == Stage::posted) {
-    if (agent_.orders().busy()) return false;
-    record_->was_held = is_held_;
-    placed_ = request.is_placed != 0;
-    changes_.forget_replacement(placed_ ? next.area.range : Range{}, request.spare);
-    stage_ = Stage::finishing;
-  }
+  if (stage_ == Stage::posted && !take_result(next)) return false;
   if (stage_ == Stage::finishing && !next.finish(placed_)) {
     changes_.apply_later();
     return false;

@@ -33,7 +33,8 @@ class Remapper {
            Changes& changes, kept::Id space);
 
   /// Plans are carried out in their order. What is left is dropped with the remapper.
-  /// `done` follows the plan's last replacement.
+  /// `done` follows the plan's last replacement. A plan that has one is waited for, and so is
+  /// carried out even if a debugger keeps the node from holding the threads.
   void add(Plan plan, std::function<void()> done = {});
   /// Waits for the result of one that an earlier daemon has posted. Call it before any change is
   /// added. `was_held` is as in its record.
@@ -45,15 +46,13 @@ class Remapper {
   enum class Stage : uint8_t { unposted, posted, finishing };
 
   void borrow_agent();
-  void hold_threads();
-  void return_agent();
   void read_mappings();
   void follow(const std::vector<KernelMapping>& mappings);
   void go_on();
   void begin(const Replacement& next);
   bool advance();
+  bool take_result(const Replacement& next);
 
-  EventLoop& loop_;
   BlockingPool& blocking_;
   AgentLink& agent_;
   Userfault& userfault_;
@@ -68,12 +67,10 @@ class Remapper {
   kept::Id space_;
   /// It exists while `is_midway`.
   kept::Record<kept::Replacement> record_;
-  std::optional<ThreadHold> hold_;
+  Grip grip_ = Grip::firm;
   /// What to do once the tables have caught up with the kernel's events.
   std::function<void()> when_calm_;
   Timer await_calm_;
-  Timer give_way_;
-  Timer try_again_;
   Lifetime lifetime_;
 };
 

@@ -21,17 +21,17 @@ bool is_worth_sharing(const KernelMapping& mapping) {
 }
 
 // Only pages that are there can be protected. The others stay on the process's own account.
-std::vector<Protected> protect_blocks(pid_t pid, Userfault userfault,
+std::vector<Protected> protect_blocks(const ProcessHandle& process, Userfault userfault,
                                       const std::set<uintptr_t>& known) {
   std::vector<Protected> blocks;
-  const pid_t thread = live_thread_of(pid);
-  for (const KernelMapping& mapping : read_mappings(pid, "smaps")) {
+  const Fd pagemap = open_pagemap(process);
+  for (const KernelMapping& mapping : read_mappings(process, "smaps")) {
     if (!is_worth_sharing(mapping) || !userfault.watch_writes(mapping.range)) continue;
     for (uintptr_t at = round_up(mapping.range.start, kBlockBytes);
          at + kBlockBytes <= mapping.range.end; at += kBlockBytes) {
       if (known.contains(at)) continue;
       const Range block{at, at + kBlockBytes};
-      const size_t halves = populated_halves(thread, block, kBlockHalves).size();
+      const size_t halves = populated_halves(pagemap, block, kBlockHalves).size();
       if (halves >= kBlockHalves / 2 && userfault.write_protect(block))
         blocks.push_back({at, halves / 2});
     }
@@ -67,7 +67,7 @@ void SharedBlocks::inherit(const SharedBlocks& parent) {
   pages_ = parent.pages_;
 }
 
-void SharedBlocks::protect(BlockingCalls blocking, pid_t pid, Reservation& own,
+void SharedBlocks::protect(BlockingCalls blocking, const ProcessHandle& process, Reservation& own,
                            std::function<void()> done) {
   if (!family_) join(std::make_shared<Family>(timers_, quota_));
   std::set<uintptr_t> known;
@@ -85,7 +85,7 @@ void SharedBlocks::protect(BlockingCalls blocking, pid_t pid, Reservation& own,
     userfault_.wake_all();
     done();
   };
-  blocking.fetch(std::bind_front(protect_blocks, pid, userfault_, std::move(known)),
+  blocking.fetch(std::bind_front(protect_blocks, process, userfault_, std::move(known)),
                  lifetime_.guard(share));
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "os/process_handle.h"
 #include "pager/linux/blocking_calls.h"
 #include "pager/linux/userfault.h"
 #include "pager/unpaged/reservation.h"
@@ -26,7 +27,8 @@ class SharedBlocks {
 
   void inherit(const SharedBlocks& parent);
   /// Protects the large, well filled mappings, and pays for them out of `own`, which outlives this.
-  void protect(BlockingCalls blocking, pid_t pid, Reservation& own, std::function<void()> done);
+  void protect(BlockingCalls blocking, const ProcessHandle& process, Reservation& own,
+               std::function<void()> done);
   /// A thread waits to write here. False if `own` cannot grow by the block, and it still waits.
   bool unshare(uintptr_t address, Reservation& own);
   bool holds(uintptr_t address) const;

@@ -21,19 +21,20 @@ std::string describe(const KernelMapping& mapping) {
   return fmt::format("the kernel's mapping of {}", mapping.name);
 }
 
-bool is_worth_noting(pid_t pid, const KernelMapping& mapping) {
+bool is_worth_noting(const ProcessHandle& process, const KernelMapping& mapping) {
   if (mapping.range.bytes() > kMaxSampledBytes && !mapping.anonymous) return true;
   const size_t enough = kWorthNotingBytes / kOsPageBytes;
   const Range sample = mapping.range.within({0, mapping.range.start + kMaxSampledBytes});
-  return populated_halves(pid, sample, enough).size() == enough;
+  return populated_halves(open_pagemap(process), sample, enough).size() == enough;
 }
 
 }  // namespace
 
 UnpagedWatch::UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blocking,
                            UnpagedCharges& charges, JobStatus& status, AddressSpace& space,
-                           const Loader& loader, Adopter& adopter, Grant& grant, pid_t pid,
-                           bool makes_raw_calls, std::function<size_t()> paid_files)
+                           const Loader& loader, Adopter& adopter, Grant& grant,
+                           ProcessHandle process, bool makes_raw_calls,
+                           std::function<size_t()> paid_files)
     : blocking_(blocking),
       charges_(charges),
       status_(status),
@@ -41,7 +42,7 @@ UnpagedWatch::UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blockin
       loader_(loader),
       adopter_(adopter),
       grant_(grant),
-      pid_(pid),
+      process_(std::move(process)),
       makes_raw_calls_(makes_raw_calls),
       paid_files_(std::move(paid_files)),
       explained_(kUsualBytes),
@@ -67,7 +68,7 @@ size_t UnpagedWatch::bytes_outside(const ProcessSize& size) const {
 }
 
 void UnpagedWatch::check() {
-  const ProcessSize size = size_of(pid_);
+  const ProcessSize size = size_of(process_);
   grant_.review(size);
   const size_t outside = bytes_outside(size);
   const size_t before = charged_;
@@ -80,9 +81,10 @@ void UnpagedWatch::check() {
     const size_t left = std::min(outside, *unexplained);
     explained_ = left + std::max(left / 2, kWorthNotingBytes);
   }
-  if (outside <= explained_ || !belongs_to(pid_, blocking_.user())) return;
+  if (outside <= explained_) return;
   // smaps walks all page tables, which takes long in a large process, so only adoption reads it.
-  look([pid = pid_, file = adopts() ? "smaps" : "maps"] { return read_mappings(pid, file); },
+  look([process = process_,
+        file = adopts() ? "smaps" : "maps"] { return read_mappings(process, file); },
        [this, outside](const std::vector<KernelMapping>& mappings) {
          if (loader_.paused()) return;
          unexplained_ = outside;
@@ -108,10 +110,10 @@ void UnpagedWatch::inspect(const std::vector<KernelMapping>& mappings) {
   }
   if (large.empty()) return;
   look(
-      [pid = pid_, large = std::move(large)] {
+      [process = process_, large = std::move(large)] {
         std::vector<std::string> names;
         for (const KernelMapping& mapping : large) {
-          if (is_worth_noting(pid, mapping)) names.push_back(describe(mapping));
+          if (is_worth_noting(process, mapping)) names.push_back(describe(mapping));
         }
         return names;
       },

@@ -17,7 +17,8 @@ class UnpagedWatch {
   /// `paid_files` gives the bytes of the process's mapped files that are charged for already.
   UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blocking, UnpagedCharges& charges,
                JobStatus& status, AddressSpace& space, const Loader& loader, Adopter& adopter,
-               Grant& grant, pid_t pid, bool makes_raw_calls, std::function<size_t()> paid_files);
+               Grant& grant, ProcessHandle process, bool makes_raw_calls,
+               std::function<size_t()> paid_files);
 
   UnpagedWatch(const UnpagedWatch&) = delete;
   UnpagedWatch& operator=(const UnpagedWatch&) = delete;
@@ -38,7 +39,7 @@ class UnpagedWatch {
   const Loader& loader_;
   Adopter& adopter_;
   Grant& grant_;
-  pid_t pid_;
+  ProcessHandle process_;
   bool makes_raw_calls_;
   std::function<size_t()> paid_files_;
   /// Bytes outside the pager that call for no closer look.

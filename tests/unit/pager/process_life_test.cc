@@ -18,7 +18,8 @@ ProcessLife attached() {
 ProcessLife::Step outlive_agent(ProcessLife& life, bool whole) {
   Duration waited{};
   ProcessLife::Step step = life.lose_agent(whole, {});
-  for (; step.kind == Kind::review_later && waited < 1s; step = life.review({})) {
+  for (; step.kind == Kind::review_later && step.failure_if_shared == nullptr && waited < 1s;
+       step = life.review({})) {
     EXPECT_FALSE(life.is_served());
     waited += step.wait;
   }
@@ -56,7 +57,11 @@ TEST(ProcessLife, LostPagesEndTheJobOnlyIfAnotherProcessNeedsThem) {
   EXPECT_EQ(attached().lose_agent(false, {true, false}).failure, nullptr);
   EXPECT_NE(attached().lose_agent(false, {true, true}).failure, nullptr);
   ProcessLife life = attached();
-  EXPECT_STREQ(outlive_agent(life, false).failure, ProcessLife::kKilledWhileShared);
+  const ProcessLife::Step step = outlive_agent(life, false);
+  EXPECT_STREQ(step.failure_if_shared, ProcessLife::kKilledWhileShared);
+  EXPECT_EQ(step.failure, nullptr);
+  EXPECT_FALSE(life.is_served());
+  EXPECT_EQ(life.review({.memory_is_dead = true}).kind, Kind::remove);
 }
 
 TEST(ProcessLife, AKilledProcessIsNeverServedAgain) {

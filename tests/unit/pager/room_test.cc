@@ -106,14 +106,16 @@ TEST(StoppedProcessTest, IsNotOneThatTheNodeItselfHoldsStill) {
   const std::shared_ptr<void> reap(nullptr, [child](void*) { kill(child, SIGKILL); });
   pid_t agent = 0;
   ASSERT_EQ(read(reader.get(), &agent, sizeof agent), sizeof agent);
+  const ProcessHandle process(open_process(child), child, geteuid());
+  process.set_witness(agent);
   {
-    const ThreadHold hold(live_job.live.loop, live_job.node.blocking, {child, geteuid(), getegid()},
-                          agent, [](bool) {});
+    ThreadHold hold(live_job.live.loop, live_job.job.blocking, process);
+    hold.hold(0, [](Grip) {});
     ASSERT_TRUE(turn_until(live_job.live.loop, [&] { return is_stopped(child); }));
-    EXPECT_FALSE(is_thread_stopped(child, agent));
+    EXPECT_FALSE(process.look(is_stopped));
   }
   kill(child, SIGSTOP);
-  EXPECT_TRUE(turn_until(live_job.live.loop, [&] { return is_thread_stopped(child, agent); }));
+  EXPECT_TRUE(turn_until(live_job.live.loop, [&] { return process.look(is_stopped); }));
 }
 
 /// A small file, on a node that has an idle lender.

@@ -1,0 +1,113 @@
+#include "os/process_handle.h"
+
+#include <elf.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/nsfs.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <csignal>
+#include <fstream>
+
+namespace pagelend {
+namespace {
+
+/// SO_PEERPIDFD, of Linux 6.5.
+constexpr int kPeerPidfd = 77;
+
+Fd open_file(pid_t thread, const char* name, int flags = O_RDONLY) {
+  return Fd(open(fmt::format("/proc/{}/{}", thread, name).c_str(), flags | O_CLOEXEC));
+}
+
+// Whoever makes a user namespace has all rights over its processes, whatever their ids.
+bool is_in_namespace_of(pid_t thread, uid_t user) {
+  bool is_users = false;
+  Fd space = open_file(thread, "ns/user");
+  while (Fd parent{ioctl(space.get(), NS_GET_PARENT)}) {
+    uid_t owner = 0;
+    is_users = ioctl(space.get(), NS_GET_OWNER_UID, &owner) == 0 && owner == user;
+    space = std::move(parent);
+  }
+  return is_users;
+}
+
+// The kernel says so of a program that is setuid or setgid, or has capabilities.
+bool has_started_with_more_rights(pid_t thread) {
+  const Fd vector = open_file(thread, "auxv");
+  for (Elf64_auxv_t entry{}; read(vector.get(), &entry, sizeof entry) == sizeof entry;) {
+    if (entry.a_type == AT_SECURE) return entry.a_un.a_val != 0;
+  }
+  return true;
+}
+
+}  // namespace
+
+ProcessHandle ProcessHandle::peer_of(int socket) {
+  ucred peer{};
+  socklen_t bytes = sizeof peer;
+  must(getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &bytes), "SO_PEERCRED");
+  int pidfd = -1;
+  bytes = sizeof pidfd;
+  // Kernels differ in how they say that the process has gone.
+  const int result = getsockopt(socket, SOL_SOCKET, kPeerPidfd, &pidfd, &bytes);
+  if (errno == EMFILE || errno == ENFILE || errno == ENOMEM) must(result, "SO_PEERPIDFD");
+  return {Fd(pidfd), peer.pid, peer.uid};
+}
+
+void ProcessHandle::set_witness(pid_t own_id) const {
+  const std::vector<pid_t> threads = threads_of(pid_);
+  // It is usually among the newest.
+  const auto found = std::ranges::find(threads.rbegin(), threads.rend(), own_id, own_id_of);
+  if (found != threads.rend() && !has_gone()) shared_->witness = *found;
+}
+
+// Nothing is known of a process that /proc does not show, as from another PID namespace.
+ProcessHandle::Life ProcessHandle::life() const {
+  const pid_t thread = live_thread();
+  const bool is_alive = thread != 0 ? has_memory(thread) : threads_of(pid_).empty();
+  if (has_gone()) return Life::gone;
+  return is_alive ? Life::alive : Life::dying;
+}
+
+void ProcessHandle::kill() const {
+  if (is_users(pid_)) syscall(SYS_pidfd_send_signal, fd(), SIGKILL, nullptr, 0);
+}
+
+Fd ProcessHandle::open(const char* name, int flags) const {
+  return look_inside([&](pid_t thread) { return open_file(thread, name, flags); });
+}
+
+// A process that has only made itself undumpable is still its user's.
+bool ProcessHandle::may_enter(pid_t thread) const {
+  return belongs_to(thread, user_) || (is_users(thread) && !has_started_with_more_rights(thread));
+}
+
+bool ProcessHandle::has_gone() const {
+  pollfd ended{.fd = fd(), .events = POLLIN};
+  return ended.fd < 0 || poll(&ended, 1, 0) > 0;
+}
+
+bool ProcessHandle::has_memory(pid_t thread) const {
+  size_t pages = 0;
+  std::ifstream(fmt::format("/proc/{}/task/{}/statm", pid_, thread)) >> pages;
+  return pages > 0;
+}
+
+// The first thread may have exited, and then shows no memory.
+pid_t ProcessHandle::live_thread() const {
+  if (witness() != 0) return witness();
+  const std::vector<pid_t> threads = threads_of(pid_);
+  const auto found = std::ranges::find_if(threads, [this](pid_t each) { return has_memory(each); });
+  return found != threads.end() ? *found : 0;
+}
+
+bool ProcessHandle::is_users(pid_t thread) const {
+  return user_ == 0 || status_line(thread, "Uid:\t") == fmt::format("{0}\t{0}\t{0}\t{0}", user_) ||
+         is_in_namespace_of(thread, user_);
+}
+
+}  // namespace pagelend

@@ -1,0 +1,390 @@
+// What a process may be doing when the node holds its threads still, or when it dies.
+
+#include <pthread.h>
+#include <sched.h>
+#include <sys/epoll.h>
+#include <sys/prctl.h>
+#include <sys/ptrace.h>
+#include <sys/random.h>
+#include <sys/socket.h>
+#include <sys/uio.h>
+
+#include <array>
+#include <atomic>
+#include <chrono>
+#include <csignal>
+#include <fstream>
+#include <memory>
+#include <thread>
+
+#include "kit.h"
+
+using namespace kit;  // NOLINT(google-build-using-namespace)
+using namespace std::chrono_literals;
+
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kPatience = 60s;
+
+void await(const std::function<bool()>& condition) {
+  for (const auto end = Clock::now() + kPatience; !condition(); usleep(200))
+    EXPECT(Clock::now() < end);
+}
+
+std::string status_line(pid_t thread, const std::string& name) {
+  std::ifstream text("/proc/" + std::to_string(thread) + "/status");
+  std::string line;
+  while (std::getline(text, line) && !line.starts_with(name)) continue;
+  return line.substr(std::min(line.size(), name.size() + 1));
+}
+
+char state_of(pid_t thread) { return status_line(thread, "State:")[0]; }
+
+/// The node holds the threads whenever a paged file goes back to the kernel.
+void cause_hold() {
+  static const int file = open("index", O_RDONLY);
+  char* mapping = map(kOverflow, PROT_READ, MAP_PRIVATE, file);
+  EXPECT(mprotect(mapping, kOverflow, kReadWrite) == 0 && munmap(mapping, kOverflow) == 0);
+}
+
+/// A thread that makes one system call.
+class Caller {
+ public:
+  explicit Caller(const std::function<long()>& call)
+      : thread_([=, this] {
+          id_ = gettid();
+          const long result = call();
+          result_ = result < 0 ? -errno : result;
+          is_done_ = true;
+        }) {}
+
+  /// Holds it while it sleeps in the call. False if it has returned.
+  bool hold() {
+    const auto is_in_call = [this] {
+      long call = -1;
+      std::ifstream("/proc/" + std::to_string(id_) + "/syscall") >> call;
+      return id_ != 0 && call >= 0 && state_of(id_) == 'S';
+    };
+    await([&] { return is_done_ || is_in_call(); });
+    const std::string before = status_line(id_, "voluntary_ctxt_switches:");
+    cause_hold();
+    await([&] {
+      return is_done_ || !is_job() ||
+             (status_line(id_, "voluntary_ctxt_switches:") != before && is_in_call());
+    });
+    return !is_done_;
+  }
+  bool is_done() const { return is_done_; }
+  pthread_t handle() { return thread_.native_handle(); }
+  long result() {
+    thread_.join();
+    return result_;
+  }
+
+ private:
+  std::atomic<pid_t> id_ = 0;
+  std::atomic<bool> is_done_ = false;
+  long result_ = 0;
+  std::jthread thread_;
+};
+
+using Ends = std::array<int, 2>;
+
+Ends make_pipe() {
+  Ends ends{};
+  EXPECT(pipe(ends.data()) == 0);
+  return ends;
+}
+
+Ends make_sockets(int type = SOCK_STREAM) {
+  Ends ends{};
+  EXPECT(socketpair(AF_UNIX, type, 0, ends.data()) == 0);
+  return ends;
+}
+
+template <class Transfer>
+void in_full(Transfer transfer, int file, char* data, size_t bytes) {
+  for (size_t done = 0; done < bytes;) {
+    const ssize_t more = transfer(file, data + done, bytes - done);
+    EXPECT(more > 0);
+    done += more;
+  }
+}
+
+constexpr size_t kBytes = 4 * kMiB;
+
+std::array<iovec, 3> parts_of(char* data) {
+  return {{{data, 1000}, {data + 1000, kBytes / 2}, {data + 1000 + kBytes / 2, kBytes / 2 - 1000}}};
+}
+
+/// `call` must move all of its buffer, although it is held after each part that `other` moves.
+template <class Other>
+void expect_whole(const std::function<long(char*)>& call, Other other, int file, bool receives) {
+  char* source = filled(kBytes, 1);
+  char* target = map(kBytes);
+  Caller caller([&] { return call(receives ? target : source); });
+  for (size_t done = 0; done < kBytes; done += kBytes / 4) {
+    EXPECT(caller.hold());
+    in_full(other, file, (receives ? source : target) + done, kBytes / 4);
+  }
+  EXPECT(caller.result() == kBytes && holds(target, kBytes, 1));
+}
+
+void expect_timeout(const std::function<long()>& call, long result) {
+  const auto start = Clock::now();
+  Caller caller(call);
+  while (caller.hold()) EXPECT(Clock::now() < start + kPatience / 3);
+  EXPECT(caller.result() == result && Clock::now() >= start + 500ms);
+}
+
+bool maps_an_image() {
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find("pagelend-image") != std::string::npos) return true;
+  }
+  return false;
+}
+
+/// Forks two workers. Each calls `go_on` once both share the table.
+std::array<pid_t, 2> start_sharers(char* table, const std::function<void()>& go_on) {
+  auto* sharing = new (map(kHalf, kReadWrite, MAP_SHARED | MAP_ANONYMOUS)) std::atomic<int>;
+  const auto work = [&] {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    bool shares = false;
+    await([&] {
+      EXPECT(holds(table, kOverflow / 4, 1));
+      if (!shares && (shares = !is_job() || maps_an_image())) ++*sharing;
+      return *sharing == 2;
+    });
+    go_on();
+  };
+  const std::array<pid_t, 2> workers{start_child(work), start_child(work)};
+  await([&] { return *sharing == 2; });
+  return workers;
+}
+
+char* evicted_table() {
+  char* table = filled(kOverflow, 1);
+  churn();
+  return table;
+}
+
+/// Each of these writes takes a part of the table out of its image.
+void write_here_and_there(char* table) {
+  for (size_t at = 0; at < kOverflow; at += kMiB) {
+    *static_cast<volatile char*>(&table[at]) = +table[at];
+  }
+}
+
+void pause_for_ever() {
+  for (;;) pause();
+}
+
+}  // namespace
+
+SCENARIO(one_hold) { cause_hold(); }
+
+SCENARIO(blocked_transfers) {
+  const Ends pipe = make_pipe();
+  expect_whole([&](char* data) { return write(pipe[1], data, kBytes); }, read, pipe[0], false);
+  expect_whole([&](char* data) { return writev(pipe[1], parts_of(data).data(), 3); }, read, pipe[0],
+               false);
+  const Ends ends = make_sockets();
+  const auto by_message = [&](auto call, int flags) {
+    return [=](char* data) {
+      auto parts = parts_of(data);
+      msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+      return call(ends[1], &message, flags);
+    };
+  };
+  expect_whole([&](char* data) { return send(ends[1], data, kBytes, 0); }, read, ends[0], false);
+  expect_whole(by_message(sendmsg, 0), read, ends[0], false);
+  expect_whole([&](char* data) { return recv(ends[1], data, kBytes, MSG_WAITALL); }, write, ends[0],
+               true);
+  expect_whole(by_message(recvmsg, MSG_WAITALL), write, ends[0], true);
+}
+
+// The buffer is paged, so many of the calls are waiting for a page when they are stopped.
+SCENARIO(busy_transfers) {
+  const Ends pipe = make_pipe();
+  char* data = filled(kOverflow, 1);
+  const pid_t reader = start_child([&] {
+    close(pipe[1]);
+    for (std::array<char, 65536> part{}; read(pipe[0], part.data(), part.size()) > 0;) continue;
+  });
+  const int zeros = open("/dev/zero", O_RDONLY);
+  Caller caller([&] {
+    EXPECT(write(pipe[1], data, kOverflow) == kOverflow);
+    EXPECT(getrandom(data, kOverflow, 0) == kOverflow);
+    EXPECT(read(zeros, data, kOverflow) == kOverflow && holds(data, kOverflow, 0));
+    return close(pipe[1]);
+  });
+  for (; !caller.is_done(); usleep(20'000)) cause_hold();
+  EXPECT(caller.result() == 0 && status_of(reader) == 0);
+}
+
+SCENARIO(timed_waits) {
+  epoll_event event{};
+  expect_timeout([&] { return epoll_wait(epoll_create1(0), &event, 1, 500); }, 0);
+  const sigset_t none{};
+  const timespec time{.tv_nsec = 500'000'000};
+  expect_timeout([&] { return sigtimedwait(&none, nullptr, &time); }, -EAGAIN);
+  const int socket = make_sockets()[0];
+  const timeval limit{.tv_usec = 520'000};
+  EXPECT(setsockopt(socket, SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit) == 0);
+  expect_timeout([&] { return recv(socket, &event, 1, 0); }, -EAGAIN);
+}
+
+SCENARIO(signals_still_end_calls) {
+  struct sigaction action{};
+  action.sa_handler = [](int /*signal*/) {};
+  EXPECT(sigaction(SIGUSR1, &action, nullptr) == 0);
+  const auto interrupt = [](const std::function<long()>& call) {
+    Caller caller(call);
+    EXPECT(caller.hold() && caller.hold() && pthread_kill(caller.handle(), SIGUSR1) == 0);
+    return caller.result();
+  };
+  epoll_event event{};
+  EXPECT(interrupt([&] { return epoll_wait(epoll_create1(0), &event, 1, -1); }) == -EINTR);
+  const Ends pipe = make_pipe();
+  static std::array<char, kMiB / 4> data;
+  EXPECT(interrupt([&] { return write(pipe[1], data.data(), data.size()); }) ==
+         fcntl(pipe[1], F_GETPIPE_SZ));
+
+  static bool has_unwound = false;
+  Caller cancelled([&] {
+    const std::shared_ptr<void> guard(nullptr, [](void* /*none*/) { has_unwound = true; });
+    return write(make_pipe()[1], data.data(), data.size());
+  });
+  EXPECT(cancelled.hold() && pthread_cancel(cancelled.handle()) == 0);
+  cancelled.result();
+  EXPECT(has_unwound);
+}
+
+SCENARIO(forks_during_holds) {
+  const volatile char* heap = filled(kOverflow, 1);
+  std::atomic<int> forks = 0;
+  std::atomic<int> held = 0;
+  const auto goes_on = [&] { return forks < 20 || held < 20; };
+  std::vector<std::jthread> threads;
+  for (unsigned seed = 0; seed < 4; ++seed) {
+    threads.emplace_back([&, seed]() mutable {
+      while (goes_on()) std::ignore = +heap[rand_r(&seed) % kOverflow];
+    });
+  }
+  threads.emplace_back([&] {
+    for (; goes_on(); ++forks) in_child([] {});
+  });
+  for (; goes_on(); ++held) cause_hold();
+}
+
+SCENARIO(execs_during_holds) {
+  for (int round = 0; round < 40; ++round) {
+    in_child([&] {
+      for (int idle = 0; idle < 32; ++idle) std::thread(pause_for_ever).detach();
+      // It goes as soon as the node has begun with the first thread.
+      const std::jthread last([] {
+        await([] { return !is_job() || status_line(getpid(), "TracerPid:") != "0"; });
+        execl("/bin/true", "true", nullptr);
+      });
+      for (;;) cause_hold();
+    });
+  }
+}
+
+SCENARIO(stops_during_holds) {
+  const pid_t worker = start_child([] {
+    for (;;) cause_hold();
+  });
+  for (int round = 0; round < 50; ++round) {
+    await([&] { return !is_job() || state_of(worker) == 't'; });
+    int status = 0;
+    EXPECT(kill(worker, SIGSTOP) == 0 && waitpid(worker, &status, WUNTRACED) == worker);
+    EXPECT(WIFSTOPPED(status) && kill(worker, SIGCONT) == 0);
+  }
+  EXPECT(kill(worker, SIGKILL) == 0 && status_of(worker) == SIGKILL);
+}
+
+SCENARIO(traced_sharer) {
+  char* table = evicted_table();
+  const Ends go = make_pipe();
+  const auto workers = start_sharers(table, [&] {
+    char byte = 0;
+    EXPECT(read(go[0], &byte, 1) == 1);
+    write_here_and_there(table);
+    EXPECT(holds(table, kOverflow, 1));
+  });
+  await([&] { return ptrace(PTRACE_SEIZE, workers[0], nullptr, nullptr) == 0; });
+  EXPECT(write(go[1], "go", 2) == 2);
+  for (const pid_t worker : workers) EXPECT(status_of(worker) == 0);
+}
+
+SCENARIO(undumpable_sharer) {
+  char* table = evicted_table();
+  const auto write_in_secret = [&] {
+    EXPECT(prctl(PR_SET_DUMPABLE, 0) == 0);
+    write_here_and_there(table);
+    EXPECT(holds(table, kOverflow, 1));
+  };
+  for (const pid_t worker : start_sharers(table, write_in_secret)) EXPECT(status_of(worker) == 0);
+}
+
+// So many mappings take the node long to read, and the workers die meanwhile.
+SCENARIO(sharers_die_during_holds) {
+  char* table = evicted_table();
+  for (int i = 0; i < 12000; ++i) map(kHalf, i % 2 == 0 ? PROT_READ : PROT_NONE);
+  const Ends go = make_pipe();
+  const auto workers = start_sharers(table, [&] {
+    char byte = 0;
+    EXPECT(read(go[0], &byte, 1) == 1);
+    write_here_and_there(table);
+    _exit(7);
+  });
+  EXPECT(write(go[1], "go", 2) == 2);
+  await([&] { return state_of(workers[0]) == 't' || state_of(workers[0]) == 'Z'; });
+  usleep(10'000);
+  for (const pid_t worker : workers) EXPECT(kill(worker, SIGKILL) == 0);
+  for (const pid_t worker : workers) status_of(worker);
+  EXPECT(holds(table, kOverflow, 1));
+}
+
+// The stop at its exit stands for any wait that no signal ends, such as fsync's.
+SCENARIO(worker_is_slow_to_die) {
+  const Ends ready = make_pipe();
+  const pid_t worker = start_child([&] {
+    evicted_table();
+    EXPECT(write(ready[1], "", 1) == 1);
+    pause_for_ever();
+  });
+  char byte = 0;
+  EXPECT(read(ready[0], &byte, 1) == 1);
+  EXPECT(ptrace(PTRACE_SEIZE, worker, nullptr, PTRACE_O_TRACEEXIT) == 0);
+  EXPECT(kill(worker, SIGKILL) == 0 && status_of(worker) >> 16 == PTRACE_EVENT_EXIT);
+  sleep(1);
+  EXPECT(ptrace(PTRACE_DETACH, worker, nullptr, nullptr) == 0 && status_of(worker) == SIGKILL);
+}
+
+// The test kills the parent, and the child reads their memory once the input has ended.
+SCENARIO(child_outlives_parent) {
+  const Ends go = make_pipe();
+  const Ends result = make_pipe();
+  const pid_t parent = start_child([&] {
+    static const char* table = evicted_table();
+    static const Ends ends{go[0], result[1]};
+    const auto check = [](void* /*unused*/) {
+      char byte = 0;
+      const bool is_right = read(ends[0], &byte, 1) == 1 && holds(table, kMiB, 1);
+      return static_cast<int>(write(ends[1], &is_right, 1));
+    };
+    EXPECT(clone(check, map(kMiB) + kMiB, CLONE_VM | SIGCHLD, nullptr) > 0);
+    dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+    pause_for_ever();
+  });
+  char byte = 0;
+  EXPECT(status_of(parent) == SIGKILL && read(STDIN_FILENO, &byte, 1) == 0);
+  EXPECT(write(go[1], "", 1) == 1 && read(result[0], &byte, 1) == 1 && byte == 1);
+}
+
+int main(int count, char** arguments) { return run_scenario(count, arguments); }

@@ -1,0 +1,120 @@
+"""A program does not notice that the node holds its threads, and a process may die at any time."""
+
+import os
+import select
+import signal
+import socket
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+from threading import Thread
+
+import pytest
+from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, run, run_job, start_job
+from test_neighbours import JOIN
+
+from pagelend.cluster import wait_for
+
+
+@pytest.fixture
+def holds(built_program, work):
+    with open(work / "index", "wb") as index:
+        index.truncate(32 * MIB)
+    return copy_job_program(built_program, work, "holds")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(4, memory="24M", disk="none", net_delay=0, restart_wait="5m")
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "blocked_transfers",
+        "busy_transfers",
+        "timed_waits",
+        "signals_still_end_calls",
+        "forks_during_holds",
+        "execs_during_holds",
+        "stops_during_holds",
+        "traced_sharer",
+        "undumpable_sharer",
+        "sharers_die_during_holds",
+    ],
+)
+def test_it_runs_as_without_pagelend(cluster, work, holds, ordinary_user, name):
+    plain = run([holds, name], **ordinary_user)
+    assert (plain.returncode, plain.stderr) == (0, "")
+    done, _ = run_job(cluster, work, [holds, name], **ordinary_user)
+    assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
+
+
+def test_a_process_that_is_slow_to_die_ends_no_job(cluster, work, holds, built_program):
+    """Without io_uring, memory that outlives its agent ends the job if anybody uses it."""
+    without_io_uring = copy_job_program(built_program, work, "without_io_uring")
+    done, _ = run_job(cluster, work, [holds, "worker_is_slow_to_die"], prefix=[without_io_uring])
+    assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
+
+
+def test_memory_outlives_a_process_that_dies_between_daemons(cluster, holds):
+    job, parent = start_job(cluster, [holds, "child_outlives_parent"])
+    cluster.kill_daemon(0)
+    os.kill(parent, signal.SIGKILL)
+    wait_for(lambda: is_gone(parent), "the parent to die", TIMEOUT)
+    cluster.restart(0)
+    assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
+
+
+def connect_as_one_user_and_become_another(connection, path, user):
+    def connect():
+        os.seteuid(user)
+        connection.connect(path)
+        os.seteuid(0)
+        os.setresuid(user - 1, user - 1, user - 1)
+
+    pipe = subprocess.PIPE
+    other = subprocess.Popen(["cat"], stdin=pipe, preexec_fn=connect, close_fds=False)
+    wait_for(lambda: "(sleeping)" in Path(f"/proc/{other.pid}/status").read_text(), "cat to wait")
+    return other
+
+
+def relay(job, path, for_agent):
+    """Passes one connection on. That of the agent's thread goes by `for_agent`."""
+    node = None
+    with suppress(OSError), job, socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as own:
+        while source := select.select([job, node] if node else [job], [], [])[0][0]:
+            message, files, _, _ = socket.recv_fds(source, 65536, 1)
+            if not message:
+                return
+            if source is job and message[0] == JOIN:
+                node = for_agent
+            elif node is None:
+                (node := own).connect(path)
+            socket.send_fds(node if source is job else job, [message], files)
+            for file in files:
+                os.close(file)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs two users")
+def test_the_node_stops_no_process_of_another_user(cluster, work, holds, ordinary_user):
+    """That process has the pid which once connected for the job, as if it had been used again."""
+    path = str(cluster.dir / "node0" / "run" / "jobs.sock")
+    for_agent, listener = (socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) for _ in range(2))
+    listener.bind(str(work / "jobs.sock"))
+    (work / "jobs.sock").chmod(0o666)
+    listener.listen()
+
+    def serve():
+        with suppress(OSError):
+            while job := listener.accept()[0]:
+                Thread(target=relay, args=(job, path, for_agent), daemon=True).start()
+
+    other = connect_as_one_user_and_become_another(for_agent, path, ordinary_user["user"])
+    with other, for_agent, listener:
+        Thread(target=serve, daemon=True).start()
+        command = ["env", f"PAGELEND_RUN_DIR={work}", holds, "one_hold"]
+        done, report = run_job(cluster, work, command, **ordinary_user)
+        listener.shutdown(socket.SHUT_RDWR)
+        assert other.poll() is None
+    assert done.returncode == 125 and "cannot trace the threads" in report["error"]
