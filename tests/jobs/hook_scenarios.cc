@@ -66,6 +66,24 @@ void fork_beside(const std::function<void()>& change, const std::function<void()
   for (int round = 0; round < 150; ++round) in_child(child);
 }
 
+// A child that finds `is_ordinary` set was copied while the memory had no advice.
+void advise_during_forks(const std::function<long(void*, size_t, int)>& advise) {
+  static std::atomic<bool> is_ordinary = true;
+  char* memory = filled(kMiB, 1);
+  churn();
+  for (const auto& advice :
+       {std::pair{MADV_DONTFORK, MADV_DOFORK}, std::pair{MADV_WIPEONFORK, MADV_KEEPONFORK}}) {
+    fork_beside(
+        [&] {
+          is_ordinary = false;
+          EXPECT(advise(memory, kMiB, advice.first) == 0 && usleep(500) == 0);
+          EXPECT(advise(memory, kMiB, advice.second) == 0);
+          is_ordinary = true;
+        },
+        [&] { EXPECT(!is_ordinary || holds(memory, 4 * kHalf, 1)); });
+  }
+}
+
 void expect_threads_to_be_alike() {
   std::set<std::string> identities;
   size_t threads = 0;
@@ -120,22 +138,12 @@ SCENARIO(forks_onto_a_stack_by_syscall) {
   EXPECT(child > 0 && status_of(static_cast<pid_t>(child)) == 0 && holds(heap, kOverflow, 1));
 }
 
-// A child that finds `is_ordinary` set was copied while the memory had no advice.
-SCENARIO(advises_during_forks) {
-  static std::atomic<bool> is_ordinary = true;
-  char* memory = filled(kMiB, 1);
-  churn();
-  for (const auto& advice :
-       {std::pair{MADV_DONTFORK, MADV_DOFORK}, std::pair{MADV_WIPEONFORK, MADV_KEEPONFORK}}) {
-    fork_beside(
-        [&] {
-          is_ordinary = false;
-          EXPECT(madvise(memory, kMiB, advice.first) == 0 && usleep(500) == 0);
-          EXPECT(madvise(memory, kMiB, advice.second) == 0);
-          is_ordinary = true;
-        },
-        [&] { EXPECT(!is_ordinary || holds(memory, 4 * kHalf, 1)); });
-  }
+SCENARIO(advises_during_forks) { advise_during_forks(madvise); }
+
+SCENARIO(overflow_and_advise_by_raw_calls_during_forks) {
+  advise_during_forks([raw = from_library()](void* memory, size_t bytes, int advice) {
+    return raw(SYS_madvise, memory, bytes, advice, 0, 0);
+  });
 }
 
 // A child that finds `is_wiped` set was copied before the memory was replaced.
@@ -277,4 +285,19 @@ SCENARIO(overflow_and_fork_up_to_a_limit) {
   }
   EXPECT(close(gate[1]) == 0);
   for (const pid_t child : children) EXPECT(status_of(child) == 0);
+}
+
+// For each line of input it checks all that it has, and says so.
+SCENARIO(wait_beside_hooks_on_deep_stacks) {
+  const char* memory = filled(kOverflow, 1);
+  std::jthread callers[4];
+  for (std::jthread& caller : callers) caller = std::jthread(call_hooks_from_deep_stack);
+  const std::jthread reader([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) EXPECT(holds(memory, kOverflow, 1));
+  });
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  while (std::getchar() != EOF) {
+    EXPECT(holds(memory, kMiB, 1) && munmap(filled(kHalf, 2), kHalf) == 0);
+    dprintf(STDOUT_FILENO, "right\n");
+  }
 }

@@ -1,13 +1,22 @@
 """What the agent's hooks must get right, beyond the scenarios that test_pager_semantics.py runs."""
 
 import json
+import os
+import signal
+import time
+from pathlib import Path
+from select import select
 
 import pytest
-from pager_kit import copy_job_program, run, run_job, was_paged
+from pager_kit import TIMEOUT, copy_job_program, run, run_job, start_job, was_paged
 
 
 def passes(done):
     return (done.returncode, done.stderr, done.stdout) == (0, "", "passed\n")
+
+
+def read(task, name):
+    return (task / name).read_text()
 
 
 def test_mlockall_keeps_what_is_mapped(start_cluster, work, scenarios):
@@ -45,6 +54,30 @@ def test_a_hook_on_a_paged_stack_does_not_hold_up_eviction(start_cluster, work, 
     assert was_paged(json.loads((work / "report").read_text()))
 
 
+def test_a_hook_on_a_paged_stack_does_not_hold_up_the_next_daemon(start_cluster, scenarios):
+    """That one serves no fault until the agent has finished the last one's evictions."""
+    cluster = start_cluster(3, memory="16M", disk="none", net_delay=0, restart_wait="5m")
+    job, pid = start_job(cluster, [scenarios, "wait_beside_hooks_on_deep_stacks"])
+    (agent,) = (
+        task for task in Path(f"/proc/{pid}/task").iterdir() if "pagelend" in read(task, "comm")
+    )
+    for _ in range(30):
+        # If the agent can be caught waiting for the lock, the daemon dies at that moment.
+        daemon = cluster.daemon(0)
+        for _ in range(100):
+            os.kill(daemon, signal.SIGCONT)
+            time.sleep(0.002)
+            os.kill(daemon, signal.SIGSTOP)
+            time.sleep(0.002)
+            if "futex" in read(agent, "wchan"):
+                break
+        cluster.kill_daemon(0)
+        cluster.restart(0)
+        print(file=job.stdin, flush=True)
+        assert select([job.stdout], [], [], TIMEOUT)[0] and job.stdout.readline() == "right\n"
+    assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
+
+
 def test_the_stacks_of_coroutines_are_paged_whole(start_cluster, work, scenarios):
     cluster = start_cluster(4, memory="64M", disk="none", net_delay=0)
     done, report = run_job(cluster, work, [scenarios, "overflow_with_stacks_of_coroutines"])
@@ -77,3 +110,10 @@ def test_chromium_prints_a_page(start_cluster, work):
     command = ["chromium", *options.split(), f"--user-data-dir={work}/profile", page.as_uri()]
     done, _ = run_job(start_cluster(1, memory="1G", disk="none"), work, ["timeout", "60", *command])
     assert done.returncode == 0 and ">42" in done.stdout
+
+
+@pytest.mark.xfail(strict=False, reason="no hook sees raw advice, so it can overtake a fork")
+def test_raw_advice_does_not_overtake_a_fork(cluster, built_program, work, scenarios):
+    copy_job_program(built_program, work, "raw_library")
+    done, _ = run_job(cluster, work, [scenarios, "overflow_and_advise_by_raw_calls_during_forks"])
+    assert passes(done), done
