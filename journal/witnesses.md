@@ -3,6 +3,8 @@
 A disk that is restored from a snapshot passes every checksum, so the node served data older than what it had
 flushed, and listed the volume as "ok". Nothing on that disk can tell. Only another machine can.
 
+[bug-old-disk.md](bug-old-disk.md) has what this design still got wrong, and what replaced those parts.
+
 | Option | Why not, or why |
 |---|---|
 | Wait for other nodes in each commit | A write is saved once it is on its owner's disk. This would make it depend on the network. |

@@ -12,12 +12,14 @@ namespace {
 struct Arguments {
   std::string config_file;
   std::string key_file;
+  std::string state_dir;
   std::string host;
 };
 
 void serve(const Arguments& arguments) {
   Config config = read_config_file(arguments.config_file, MachineMemory().read().total);
   if (!arguments.key_file.empty()) config.key_file = arguments.key_file;
+  config.state_dir = arguments.state_dir;
   const std::vector<std::string> unknown = resolve_hosts(config);
   config.self = find_self(config, arguments.host);
   if (!unknown.empty()) {
@@ -34,6 +36,9 @@ void add_node_command(CLI::App& app) {
   add_config_option(node, arguments->config_file);
   node.add_option("--key", arguments->key_file, "Read the key from here, not from key_file")
       ->type_name("FILE");
+  node.add_option("--state", arguments->state_dir,
+                  "Note the volumes' last commits here, off the store's disk, not in run_dir")
+      ->type_name("DIR");
   add_host_option(node, arguments->host);
   node.callback([arguments] { serve(*arguments); });
 }

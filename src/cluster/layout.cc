@@ -153,6 +153,7 @@ Config ClusterLayout::config(size_t node) const {
       .restart_wait = options_.restart_wait,
       .run_dir = run_dir(node),
       .store_dir = store_dir(node),
+      .state_dir = node_dir(node) / "state",
       .key_file = dir_ / kKey,
       .injected = options_.injected};
   for (const size_t other : all_nodes()) {

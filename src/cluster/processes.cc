@@ -92,6 +92,8 @@ void kill_processes(const ClusterLayout& layout, const std::vector<size_t>& node
   if (!left.empty())
     throw std::runtime_error(fmt::format("process {} does not end", *left.begin()));
   await(victims, kReapTimeout, [](const ProcessStat& process) { return process.state == 0; });
+  // The clients of a machine's volumes die with it, and so does what it has promised them.
+  for (const size_t node : nodes) unlink((layout.run_dir(node) / kPromisesFile).c_str());
 }
 
 }  // namespace pagelend

@@ -19,6 +19,9 @@ inline constexpr uint16_t kDefaultPort = 7468;
 /// cluster knows by it which processes are on which node.
 inline constexpr const char* kRunDirVariable = "PAGELEND_RUN_DIR";
 
+/// The file in run_dir that says which volumes have answered writes that are not saved yet.
+inline constexpr const char* kPromisesFile = "promises";
+
 /// No run_dir is longer, which leaves 46 bytes for the name of a unix socket in it.
 inline constexpr size_t kMaxRunDirBytes = 60;
 inline constexpr size_t kMaxHosts = 20000;
@@ -67,6 +70,8 @@ struct Config {
   std::filesystem::path run_dir = kDefaultRunDir;
   /// The backing store. It exists when the node is built, and only the daemon's user can enter it.
   std::filesystem::path store_dir = kDefaultStoreDir;
+  /// Has what must not be restored with an old copy of the store. If it is empty, run_dir has.
+  std::filesystem::path state_dir;
   std::filesystem::path key_file = kDefaultKeyFile;
 
   /// Set on the nodes of a local cluster, and never from a configuration file.

@@ -13,6 +13,8 @@ using volume::Standing;
 /// Jobs' heaps take up to twice their size on disk, so this is room for twice the node's memory.
 constexpr uint64_t kJobsSharePerMemory = 4;
 
+constexpr const char* kLastCommitsFile = "last-commits";
+
 bool is_valid_name(std::string_view name) {
   const auto is_plain = [](char c) {
     return (c >= '0' && c <= '9') || (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z');
@@ -39,11 +41,14 @@ uint64_t Catalog::Entry::stored_bytes() const {
   return open ? open->stored_bytes() : found_bytes;
 }
 
-Catalog::Catalog(Cache& cache, FileDisk& disk, const volume::WitnessClient::Options& witnesses,
-                 Outdated outdated)
+Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated outdated)
     : resident_(cache.resident),
       disk_(disk),
       folder_(cache.memory, disk),
+      last_commits_(
+          cache.context.timers, disk,
+          (config.state_dir.empty() ? config.run_dir : config.state_dir) / kLastCommitsFile),
+      promises_(cache.context.timers, disk, config.run_dir / kPromisesFile),
       resources_{cache.context.timers,
                  cache.memory,
                  disk,
@@ -52,29 +57,64 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const volume::WitnessClient::Opti
                  std::bind_front(&FileDisk::measure, &disk),
                  [this](const std::string& name, volume::CommitId id) {
                    const auto entry = entries_.find(name);
-                   if (entry != entries_.end() && entry->second.volume &&
+                   if (entry != entries_.end() && entry->second.volume && !entry->second.renewing &&
                        entry->second.volume->log().last_commit() == id) {
-                     witnesses_.saved(name, id);
+                     saved(name, id);
                    }
-                 }},
+                 },
+                 std::bind_front(&Catalog::number_commit, this),
+                 std::bind_front(&Promises::make, &promises_)},
       outdated_(std::move(outdated)),
-      witnesses_(cache.context, cache.epochs.members(), witnesses,
+      witnesses_(cache.context, cache.epochs.members(), {config.addresses(), config.epoch},
                  std::bind_front(&Catalog::standing_changed, this)),
       dismantle_(cache.context.timers, [this] { dismantle(); }) {
   // A volume that no client opens is witnessed too, or its witnesses would forget it on a restart.
-  for (const auto& [name, stored_bytes, root, error, synced, roots_differ] : folder_.survey()) {
+  for (const auto& [name, stored_bytes, file_id, root, error, synced, roots_differ] :
+       folder_.survey()) {
     if (!is_valid_name(name)) continue;
-    Entry& entry = entries_[name] = {.error = error, .found_bytes = stored_bytes};
+    Entry& entry =
+        entries_[name] = {.error = error, .found_bytes = stored_bytes, .file_id = file_id};
     if (!root) {
       spdlog::error("volume {} cannot be used: {}", name, error);
       continue;
     }
     entry.owner = root->owner_uid;
     entry.size_bytes = root->size_bytes;
-    entry.witnessed = true;
-    witnesses_.found(name, root->id);
-    if (synced) witnesses_.saved(name, root->id);
+    found(name, *root, synced);
+    if (stands(name, Standing::outdated)) standing_changed(name);
     if (roots_differ) open(name, entry.owner, [](const auto&, const auto&) {});
+  }
+}
+
+void Catalog::found(const std::string& name, const volume::Root& root, bool synced) {
+  Entry& entry = entries_.at(name);
+  entry.witnessed = true;
+  entry.found = root.id;
+  witnesses_.found(name, root.id, last_commits_.clues(name, root, entry.file_id));
+  if (synced) saved(name, root.id);
+}
+
+// A deleted volume goes on committing until it is dismantled, and its name may be another's by
+// then.
+void Catalog::number_commit(const std::string& name, volume::Root& root) {
+  const auto entry = entries_.find(name);
+  if (entry != entries_.end() && entry->second.volume &&
+      &entry->second.volume->log().root() == &root) {
+    root.file_id = entry->second.file_id;
+    witnesses_.number_commit(name, root);
+  } else {
+    root.id = root.id.next();
+  }
+}
+
+void Catalog::saved(const std::string& name, volume::CommitId id) {
+  witnesses_.saved(name, id);
+  note_commit(name);
+}
+
+void Catalog::note_commit(const std::string& name) {
+  if (const auto id = witnesses_.to_remember(name)) {
+    last_commits_.note(name, *id, entries_.at(name).file_id, witnesses_.standing(name));
   }
 }
 
@@ -98,14 +138,24 @@ bool Catalog::stands(const std::string& name, Standing standing) const {
   return entries_.at(name).witnessed && witnesses_.standing(name) == standing;
 }
 
+bool Catalog::is_refused(const std::string& name) const {
+  return stands(name, Standing::outdated) || stands(name, Standing::unconfirmed);
+}
+
 std::string Catalog::state_of(const std::string& name) const {
   const Entry& entry = entries_.at(name);
   if (!entry.error.empty()) return "unusable: " + entry.error;
   if (stands(name, Standing::outdated)) {
     return fmt::format(
-        "outdated: other nodes saw it {} after this copy of the disk was made. Put the newest disk "
-        "back, or run 'pagelend volume accept-loss {}'",
-        witnesses_.newest_known(name).deleted() ? "deleted" : "change", name);
+        "outdated: it was {} after this copy of the disk was made. Put the newest disk back, or "
+        "run 'pagelend volume accept-loss {}'",
+        witnesses_.newest_known(name).deleted() ? "deleted" : "changed", name);
+  }
+  if (stands(name, Standing::unconfirmed)) {
+    return fmt::format(
+        "unconfirmed: its file is a copy, which other nodes have not confirmed to be the newest. "
+        "Wait for them, or run 'pagelend volume accept-loss {}'",
+        name);
   }
   if (entry.volume && !entry.volume->log().read_only().empty()) {
     return "read-only: " + entry.volume->log().read_only();
@@ -138,14 +188,27 @@ void Catalog::open(const std::string& name, uid_t user, Opened done) {
     done(nullptr, error.what());
     return;
   }
-  load(name, [this, name, done = std::move(done)](const std::shared_ptr<volume::Volume>& volume,
-                                                  const std::string& error) {
-    if (!volume) return done(nullptr, error);
-    when_settled(name, [this, name, volume, done] {
-      if (!stands(name, Standing::outdated)) return done(volume, "");
-      done(nullptr, fmt::format("volume {} is {}", name, state_of(name)));
+  // A refused file is not loaded, which could change it. Loading may find another than the survey
+  // did.
+  unless_refused(name, done, [this, name, done] {
+    load(name, [this, name, done](const std::shared_ptr<volume::Volume>& volume,
+                                  const std::string& error) {
+      volume ? unless_refused(name, done, [=] { done(volume, ""); }) : done(nullptr, error);
     });
   });
+}
+
+void Catalog::unless_refused(const std::string& name, const Opened& done,
+                             std::function<void()> action) {
+  when_settled(name, [this, name, done, action = std::move(action)] {
+    if (!is_refused(name)) return action();
+    done(nullptr, fmt::format("volume {} is {}", name, state_of(name)));
+  });
+}
+
+std::function<void()> Catalog::untold_loss(const std::string& name) {
+  if (!promises_.is_broken(name)) return {};
+  return [this, name] { promises_.told(name); };
 }
 
 void Catalog::load(const std::string& name, Opened done) {
@@ -154,7 +217,10 @@ void Catalog::load(const std::string& name, Opened done) {
   if (entry.volume.use_count() == 1 && entry.volume->log().loaded_read_only()) entry.volume.reset();
   if (entry.volume) return done(entry.volume, "");
   entry.loading.push_back(std::move(done));
-  if (entry.loading.size() == 1) folder_.load(name, std::bind_front(&Catalog::loaded, this, name));
+  if (entry.loading.size() > 1) return;
+  promises_.check(name, entry.found, [this, name](std::error_code) {
+    folder_.load(name, std::bind_front(&Catalog::loaded, this, name));
+  });
 }
 
 void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> image,
@@ -165,9 +231,7 @@ void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> ima
     if (!image->read_only.empty()) {
       spdlog::error("volume {} is read-only: {}", name, image->read_only);
     }
-    entry.witnessed = true;
-    witnesses_.found(name, image->root.id);
-    if (image->synced) witnesses_.saved(name, image->root.id);
+    found(name, image->root, image->synced);
     entry.file = image->file;
     entry.volume = std::make_shared<volume::Volume>(resources_, resident_, name, std::move(image));
   }
@@ -185,7 +249,8 @@ void Catalog::standing_changed(const std::string& name) {
   if (found == entries_.end() || found->second.hidden) return;
   Entry& entry = found->second;
   if (witnesses_.needs_generation(name) && !entry.renewing) renew(name, [](const std::string&) {});
-  if (stands(name, Standing::outdated)) {
+  note_commit(name);
+  if (is_refused(name)) {
     spdlog::error("volume {} is {}", name, state_of(name));
     if (entry.volume) outdated_(*entry.volume);
   }
@@ -197,7 +262,10 @@ void Catalog::accept_loss(const std::string& name, uid_t user,
   at(name, user);
   when_settled(name, [this, name, done = std::move(done)] {
     if (entries_.at(name).renewing) return done("the loss is being accepted already");
-    renew(name, done);
+    renew(name, [this, name, done](const std::string& error) {
+      if (error.empty()) promises_.told(name);
+      done(error);
+    });
   });
 }
 
@@ -214,7 +282,7 @@ void Catalog::renew(const std::string& name, std::function<void(std::string)> do
     if (!volume) return finish(error);
     const volume::Log& log = volume->log();
     if (log.loaded_read_only()) {
-      if (stands(name, Standing::outdated)) witnesses_.began(name, log.last_commit());
+      if (is_refused(name)) witnesses_.began(name, log.last_commit());
       return finish("");
     }
     const volume::CommitId newest = std::max(witnesses_.newest_known(name), log.last_commit());
@@ -222,7 +290,7 @@ void Catalog::renew(const std::string& name, std::function<void(std::string)> do
         generation_after(newest.generation), [this, name, &log, finish](std::error_code failure) {
           if (failure) return finish(fmt::format("cannot write {}: {}", name, failure.message()));
           witnesses_.began(name, log.last_commit());
-          witnesses_.saved(name, log.last_commit());
+          saved(name, log.last_commit());
           finish("");
         });
   });
@@ -248,16 +316,18 @@ void Catalog::create(const std::string& name, uint64_t size_bytes, uid_t owner, 
     throw std::invalid_argument(
         fmt::format("a user may have {} volumes on a node: delete one first", kMaxVolumesOfUser));
   }
-  const volume::CommitId id{generation_after(0), 0};
+  const volume::CommitId id{generation_after(last_commits_.commit_of(name).generation), 0};
+  promises_.forget(name);
   entries_[name] = {.owner = owner, .size_bytes = size_bytes, .witnessed = true, .hidden = true};
   folder_.create(name, {.owner_uid = owner, .size_bytes = size_bytes, .id = id},
-                 [this, name, id, done = std::move(done)](std::error_code error) {
+                 [this, name, id, done = std::move(done)](std::error_code error, uint64_t file_id) {
                    if (error) {
                      entries_.erase(name);
                    } else {
                      entries_.at(name).hidden = false;
+                     entries_.at(name).file_id = file_id;
                      witnesses_.began(name, id);
-                     witnesses_.saved(name, id);
+                     saved(name, id);
                    }
                    done(error);
                  });
@@ -271,7 +341,11 @@ void Catalog::remove(const std::string& name, uid_t user, VolumeFolder::Removed 
   }
   entries_.at(name).hidden = true;
   folder_.remove(name, [this, name, done = std::move(done)](std::error_code error, bool gone) {
-    if (!error) witnesses_.deleted(name);
+    if (!error && entries_.at(name).witnessed) {
+      witnesses_.deleted(name);
+      note_commit(name);
+    }
+    if (gone) promises_.forget(name);
     if (!gone) {
       entries_.at(name).hidden = false;
     } else if (auto volume = std::move(entries_.extract(name).mapped().volume)) {
@@ -289,8 +363,8 @@ void Catalog::dismantle() {
 
 void Catalog::flush_all(std::function<void()> done) {
   const auto left = std::make_shared<size_t>(entries_.size() + 1);
-  const auto finish = [left, done = std::move(done)] {
-    if (--*left == 0) done();
+  const auto finish = [this, left, done = std::move(done)] {
+    if (--*left == 0) last_commits_.when_written([done](std::error_code) { done(); });
   };
   for (const auto& [name, entry] : entries_) {
     if (!entry.volume) {

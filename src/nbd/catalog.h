@@ -3,8 +3,11 @@
 #include <deque>
 #include <map>
 
+#include "config/config.h"
 #include "core/cache.h"
 #include "nbd/handshake.h"
+#include "nbd/last_commits.h"
+#include "nbd/promises.h"
 #include "nbd/volume_folder.h"
 #include "store/volume/witness_client.h"
 
@@ -31,6 +34,9 @@ class Catalog : public Exports {
     /// Those who wait for it to be loaded, and then those who wait for its witnesses.
     std::vector<Opened> loading;
     std::vector<std::function<void()>> asking;
+    /// Its file, as in volume::Root, and the commit that was found there.
+    uint64_t file_id = 0;
+    volume::CommitId found;
     /// Whether its witnesses know of it. They do not if its roots are damaged.
     bool witnessed = false;
     /// It is being created or deleted.
@@ -43,11 +49,11 @@ class Catalog : public Exports {
 
   /// Finds the volumes that earlier daemons left. Calls `outdated` if a volume that it has handed
   /// out turns out to be an old copy.
-  Catalog(Cache& cache, FileDisk& disk, const volume::WitnessClient::Options& witnesses,
-          Outdated outdated);
+  Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated outdated);
 
   std::vector<std::string> names(uid_t user) const override;
   void open(const std::string& name, uid_t user, Opened done) override;
+  std::function<void()> untold_loss(const std::string& name) override;
 
   // These throw std::exception with a message for the user. `done` comes later, once the change is
   // on disk.
@@ -65,11 +71,17 @@ class Catalog : public Exports {
   std::string state_of(const std::string& name) const;
 
  private:
+  void found(const std::string& name, const volume::Root& root, bool synced);
+  void number_commit(const std::string& name, volume::Root& root);
+  void saved(const std::string& name, volume::CommitId id);
+  void note_commit(const std::string& name);
+  void unless_refused(const std::string& name, const Opened& done, std::function<void()> action);
   void load(const std::string& name, Opened done);
   void loaded(const std::string& name, std::unique_ptr<volume::Image> image,
               const std::string& error);
   void when_settled(const std::string& name, std::function<void()> action);
   bool stands(const std::string& name, volume::Standing standing) const;
+  bool is_refused(const std::string& name) const;
   void standing_changed(const std::string& name);
   void renew(const std::string& name, std::function<void(std::string)> done);
   uint64_t free_disk_bytes();
@@ -78,6 +90,8 @@ class Catalog : public Exports {
   ResidentSet& resident_;
   FileDisk& disk_;
   VolumeFolder folder_;
+  LastCommits last_commits_;
+  Promises promises_;
   volume::Resources resources_;
   Outdated outdated_;
   volume::WitnessClient witnesses_;

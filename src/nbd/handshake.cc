@@ -146,21 +146,23 @@ void Handshake::meta_context(Bytes data) {
 void Handshake::open(std::string_view name) {
   state_ = State::opening;
   const bool block_status = context_for_ == name;
-  exports_.open(std::string(name), user_,
-                lifetime_.guard([this, block_status](std::shared_ptr<volume::Volume> volume,
-                                                     const std::string& error) {
-                  state_ = State::options;
-                  if (volume) {
-                    describe(*volume);
-                    terms_.block_status = block_status;
-                    if (option_ != Option::info) terms_.volume = std::move(volume);
-                  } else if (option_ == Option::export_name) {
-                    state_ = State::ended;
-                  } else {
-                    refuse(OptionReply::unknown_export, error);
-                  }
-                  wake_();
-                }));
+  exports_.open(
+      std::string(name), user_,
+      lifetime_.guard([this, block_status, asked = std::string(name)](
+                          std::shared_ptr<volume::Volume> volume, const std::string& error) {
+        state_ = State::options;
+        if (volume) {
+          describe(*volume);
+          terms_.block_status = block_status;
+          terms_.untold_loss = exports_.untold_loss(asked);
+          if (option_ != Option::info) terms_.volume = std::move(volume);
+        } else if (option_ == Option::export_name) {
+          state_ = State::ended;
+        } else {
+          refuse(OptionReply::unknown_export, error);
+        }
+        wake_();
+      }));
 }
 
 void Handshake::describe(const volume::Volume& volume) {

@@ -17,6 +17,9 @@ class Exports {
   virtual std::vector<std::string> names(uid_t user) const = 0;
   /// Calls `done` once, perhaps before returning.
   virtual void open(const std::string& name, uid_t user, Opened done) = 0;
+  /// Empty, unless the volume has lost writes that were answered and no client knows. Call what it
+  /// gives once one does.
+  virtual std::function<void()> untold_loss(const std::string& /*name*/) { return {}; }
 };
 
 /// What a handshake settles.
@@ -24,6 +27,8 @@ struct Terms {
   std::shared_ptr<volume::Volume> volume;
   bool structured_replies = false;
   bool block_status = false;
+  /// As in Exports. The connection's first FLUSH fails if it is set.
+  std::function<void()> untold_loss;
 };
 
 /// The server's side of the fixed newstyle negotiation.

@@ -216,16 +216,21 @@ void Session::finish_part(Place request) {
   if (--request->unfinished > 0) return;
   const bool writes =
       request->command != Command::read && request->command != Command::block_status;
-  const bool saves = request->command == Command::flush || (writes && (request->flags & kFua) != 0);
-  if (!saves || request->error != Error::none) {
+  if (!writes || request->error != Error::none) {
     reply(request);
     return;
   }
-  terms_.volume->flush(lifetime_.guard([this, request](std::error_code error) {
+  DiskDone answer = lifetime_.guard([this, request](std::error_code error) {
     request->fail(error);
-    reply(request);
     wake_();
-  }));
+    if (request->command == Command::flush && terms_.untold_loss) {
+      request->fail(make_error_code(std::errc::io_error));
+      std::exchange(terms_.untold_loss, {})();
+    }
+    reply(request);
+  });
+  const bool saves = request->command == Command::flush || (request->flags & kFua) != 0;
+  saves ? terms_.volume->flush(std::move(answer)) : terms_.volume->promise(std::move(answer));
 }
 
 void Session::reply(Place request) {

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "store/checksum.h"
+
 namespace pagelend::nbd {
 namespace {
 
@@ -16,6 +18,17 @@ Fd must_open(const fs::path& path, int flags) {
   return Fd(must(open(path.c_str(), flags | O_CLOEXEC, 0600), "cannot open {}", path.string()));
 }
 
+// A copy may get the same inode number, but not the same birth time. The device's number is left
+// out, since it can change with each boot.
+uint64_t id_of(const Fd& file) {
+  struct statx status = {};
+  must(statx(file.get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status), "statx");
+  if ((status.stx_mask & STATX_BTIME) == 0) status.stx_btime = {};
+  const std::array<uint64_t, 3> facts{
+      status.stx_ino, static_cast<uint64_t>(status.stx_btime.tv_sec), status.stx_btime.tv_nsec};
+  return checksum(std::as_bytes(std::span(facts))) | 1U;
+}
+
 VolumeFolder::Found inspect(const fs::path& path) {
   VolumeFolder::Found found{.name = path.stem()};
   try {
@@ -23,6 +36,7 @@ VolumeFolder::Found inspect(const fs::path& path) {
     struct stat status = {};
     must(fstat(file.get(), &status), "cannot examine {}", path.string());
     found.stored_bytes = static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE;
+    found.file_id = id_of(file);
     const auto read = [&](volume::Slot slot) {
       std::vector<std::byte> page(kPageBytes);
       const auto offset = static_cast<off_t>(slot * kPageBytes);
@@ -63,7 +77,8 @@ std::vector<VolumeFolder::Found> VolumeFolder::survey() const {
 
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
 
-void VolumeFolder::create(const std::string& name, const volume::Root& root, const DiskDone& done) {
+void VolumeFolder::create(const std::string& name, const volume::Root& empty, const Created& done) {
+  const auto root = std::make_shared<volume::Root>(empty);
   const fs::path path = path_of(name);
   const fs::path unfinished = fs::path(path).replace_extension(kUnfinished);
   // A file may have come into the store since the survey. It is neither replaced nor removed.
@@ -78,7 +93,7 @@ void VolumeFolder::create(const std::string& name, const volume::Root& root, con
       unlink(unfinished.c_str());
       if (*named) unlink(path.c_str());
     };
-    disk_.offload(remove_both, lifetime_.guard([=](std::error_code) { done(error); }));
+    disk_.offload(remove_both, lifetime_.guard([=](std::error_code) { done(error, 0); }));
   };
   // The steps are listed last first. Each begins when the one before it has succeeded.
   const auto step = [&](std::function<void()> action) -> DiskDone {
@@ -86,14 +101,14 @@ void VolumeFolder::create(const std::string& name, const volume::Root& root, con
       error ? give_up(error) : action();
     });
   };
-  const DiskDone finish = step([=] { done({}); });
+  const DiskDone finish = step([=] { done({}, root->file_id); });
   const DiskDone save_name = step([=, this] { sync(finish); });
   const DiskDone rename = step([=, this] { disk_.offload(give_name, save_name); });
   const auto write = lifetime_.guard(
       [=, this](std::error_code error, const std::shared_ptr<DiskFile>& file, uint64_t /*bytes*/) {
-        error ? give_up(error) : volume::create_image(memory_, disk_, file, root, rename);
+        error ? give_up(error) : volume::create_image(memory_, disk_, file, *root, rename);
       });
-  disk_.offload([=] { must_open(unfinished, O_CREAT | O_TRUNC | O_WRONLY); },
+  disk_.offload([=] { root->file_id = id_of(must_open(unfinished, O_CREAT | O_TRUNC | O_WRONLY)); },
                 step([=, this] { disk_.open_durable(unfinished, write); }));
 }
 

@@ -13,6 +13,8 @@ class VolumeFolder {
   struct Found {
     std::string name;
     uint64_t stored_bytes = 0;
+    /// As in volume::Root.
+    uint64_t file_id = 0;
     /// The root, or else why it cannot be had.
     std::optional<volume::Root> root;
     std::string error;
@@ -21,6 +23,7 @@ class VolumeFolder {
     /// A crash or damage has left it one good root, until it is loaded.
     bool roots_differ = false;
   };
+  using Created = std::function<void(std::error_code, uint64_t file_id)>;
   /// The file may be `gone` in spite of an error, but could then return after a power loss.
   using Removed = std::function<void(std::error_code, bool gone)>;
 
@@ -31,7 +34,7 @@ class VolumeFolder {
   std::vector<Found> survey() const;
 
   /// Leaves either a whole, synced volume or nothing. It fails if the file exists.
-  void create(const std::string& name, const volume::Root& root, const DiskDone& done);
+  void create(const std::string& name, const volume::Root& empty, const Created& done);
   void load(const std::string& name, const volume::ImageLoaded& done);
   void remove(const std::string& name, const Removed& done);
 

@@ -4,6 +4,7 @@ namespace pagelend {
 namespace {
 
 constexpr const char* kSocket = "nbd.sock";
+constexpr const char* kWitnessedFile = "witnessed";
 constexpr const char* kCameLate =
     "a volume of that name has come into the store since the node started: restart the node";
 
@@ -22,11 +23,20 @@ std::string escaped_for_uri(std::string_view text) {
 Volumes::Volumes(EventLoop& loop, Cache& cache, FileDisk& disk, AdminServer& admin,
                  const Config& config)
     : socket_(config.run_dir / kSocket),
-      witness_(cache.context.router),
-      catalog_(cache, disk, {config.addresses(), config.epoch},
+      witnessed_(loop.timers(), disk, config.store_dir / kWitnessedFile,
+                 nbd::RecordFile::Saving::lazily),
+      witness_(cache.context.router, std::bind_front(&Volumes::keep, this)),
+      catalog_(cache, disk, config,
                [this](const volume::Volume& volume) { server_.disconnect_from(volume); }),
       server_(loop, cache.memory, catalog_, socket_),
       finish_(loop.timers(), [this] { done_(); }) {
+  for (const std::string& key : witnessed_.keys()) {
+    Bytes rest = std::as_bytes(std::span(key));
+    volume::Witness::Key whose;
+    const auto word = witnessed_.get<volume::Witness::Word>(key);
+    if (word && decode(rest, whose.first) && decode(rest, whose.second))
+      witness_.remember(whose, *word);
+  }
   admin.on_slow("volume_create", std::bind_front(&Volumes::create, this));
   admin.on_slow("volume_delete", std::bind_front(&Volumes::remove, this));
   admin.on_slow("volume_accept_loss", std::bind_front(&Volumes::accept_loss, this));
@@ -39,11 +49,20 @@ Volumes::Volumes(EventLoop& loop, Cache& cache, FileDisk& disk, AdminServer& adm
   });
 }
 
+void Volumes::keep(const volume::Witness::Key& key, std::optional<volume::Witness::Word> word) {
+  std::vector<std::byte> bytes;
+  encode(key.first, bytes);
+  encode(key.second, bytes);
+  const std::string text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  word ? witnessed_.put(text, *word) : witnessed_.erase(text);
+}
+
 void Volumes::shut_down(std::function<void()> done) {
   done_ = std::move(done);
   finish_.start_in(kMaxShutDown);
   server_.close();
-  catalog_.flush_all([this] { finish_.soon(); });
+  catalog_.flush_all(
+      [this] { witnessed_.when_written([this](std::error_code) { finish_.soon(); }); });
 }
 
 void Volumes::create(const Json& request, const Caller& caller, const AdminServer::Reply& reply) {

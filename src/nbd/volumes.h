@@ -21,12 +21,14 @@ class Volumes {
  private:
   static constexpr Duration kMaxShutDown = 10s;
 
+  void keep(const volume::Witness::Key& key, std::optional<volume::Witness::Word> word);
   void create(const Json& request, const Caller& caller, const AdminServer::Reply& reply);
   void remove(const Json& request, const Caller& caller, const AdminServer::Reply& reply);
   void accept_loss(const Json& request, const Caller& caller, const AdminServer::Reply& reply);
   Json describe(const std::string& name, uid_t user) const;
 
   std::filesystem::path socket_;
+  nbd::RecordFile witnessed_;
   volume::Witness witness_;
   nbd::Catalog catalog_;
   nbd::Server server_;

@@ -2,10 +2,11 @@
 
 import gzip
 import shutil
+import signal
 
 import nbd
 import pytest
-from test_volumes import FIXTURES, connect, listing, restart
+from test_volumes import FIXTURES, PAGE, connect, listing, restart
 
 from pagelend.cluster import wait_for
 
@@ -29,20 +30,43 @@ def copy_disk(cluster, name):
     return shutil.copytree(cluster.store_dir(0), cluster.dir.parent / name)
 
 
-def return_on(cluster, copy):
+def notes(cluster):
+    """The file in which node 0 notes its volumes' last commits."""
+    return cluster.store_dir(0).with_name("state") / "last-commits"
+
+
+def return_on(cluster, copy, new_file=False, noted=None):
+    """Writes the disk back in place, unless `new_file`, and with `noted` the whole machine."""
     cluster.kill(0)
+    if new_file:
+        cluster.wipe(0)
+    if noted is not None:
+        notes(cluster).parent.mkdir(exist_ok=True)
+        notes(cluster).write_bytes(noted)
     shutil.copytree(copy, cluster.store_dir(0), dirs_exist_ok=True)
     cluster.restart(0)
+
+
+def settle_witnesses(cluster):
+    """Waits until all other nodes have on their disks the commit that node 0's root has."""
+    at = 64 * PAGE + 4120
+    commit = (cluster.store_dir(0) / "v.volume").read_bytes()[at : at + 16]
+    for file in (cluster.store_dir(node) / "witnessed" for node in (1, 2, 3)):
+        wait_for(lambda file=file: file.exists() and commit in file.read_bytes(), "a witness")
 
 
 def state(cluster, name="v"):
     return listing(cluster)[name]["state"].split(":")[0]
 
 
-def assert_refused(cluster, uri):
+def wait_for_state(cluster, wanted):
+    wait_for(lambda: state(cluster) == wanted, f"the volume to be {wanted}")
+
+
+def assert_refused(cluster, uri, why="outdated"):
     with pytest.raises(nbd.Error):
         read(uri)
-    assert state(cluster) == "outdated"
+    wait_for_state(cluster, why)
 
 
 def volume(cluster, verb):
@@ -67,12 +91,14 @@ def test_an_old_disk_is_refused_until_the_loss_is_accepted(cluster, history):
     restart(cluster)
     assert_refused(cluster, uri)
     return_on(cluster, new)
-    assert (read(uri), state(cluster)) == (b"new", "ok")
+    assert read(uri) == b"new"
+    wait_for_state(cluster, "ok")
 
     return_on(cluster, old)
     volume(cluster, "accept-loss")
     restart(cluster)
-    assert (read(uri), state(cluster)) == (b"old", "ok")
+    assert read(uri) == b"old"
+    wait_for_state(cluster, "ok")
     accepted = copy_disk(cluster, "accepted")
     save(uri, b"end")
     for copy in (new, accepted):
@@ -93,7 +119,8 @@ def test_a_volume_that_is_gone_does_not_come_back(cluster, history, again):
     if again != "never":
         save(cluster.create_volume(0, "v", "1M"), b"2nd")
         restart(cluster)
-        assert (read(uri), state(cluster)) == (b"2nd", "ok")
+        assert read(uri) == b"2nd"
+        wait_for_state(cluster, "ok")
     return_on(cluster, last)
     assert_refused(cluster, uri)
 
@@ -104,13 +131,79 @@ def test_a_volume_opens_without_witnesses_and_closes_when_they_object(cluster, h
     save(uri, b"own")
     restart(cluster)
     assert (read(uri), state(cluster)) == (b"own", "unverified")
-    return_on(cluster, old)
+    return_on(cluster, old, noted=b"")
     with connect(uri) as client:
         assert state(cluster) == "unverified"
         cluster.resume(1, 2, 3)
         wait_for(lambda: state(cluster) == "outdated", "the witnesses")
         with pytest.raises(nbd.Error):
             client.pread(3, 0)
+
+
+def test_a_disk_that_is_written_back_in_place_is_refused_without_witnesses(cluster, history):
+    uri, old = history
+    cluster.kill(1, 2, 3)
+    cluster.kill_daemon(0, signal.SIGTERM)
+    return_on(cluster, old)
+    assert_refused(cluster, uri)
+
+
+def test_a_copy_is_served_only_once_witnesses_or_its_user_confirm_it(cluster, history):
+    uri, old = history
+    new = copy_disk(cluster, "new")
+    settle_witnesses(cluster)
+    cluster.pause(1, 2, 3)
+    return_on(cluster, new, new_file=True)
+    assert_refused(cluster, uri, "unconfirmed")
+    cluster.resume(1, 2, 3)
+    wait_for_state(cluster, "ok")
+    cluster.kill(1, 2, 3)
+    cluster.kill_daemon(0, signal.SIGTERM)
+    cluster.restart(0)
+    assert read(uri) == b"new"
+
+    return_on(cluster, old, new_file=True, noted=b"")
+    assert_refused(cluster, uri, "unconfirmed")
+    volume(cluster, "accept-loss")
+    restart(cluster)
+    assert read(uri) == b"old"
+
+
+def test_witnesses_remember_through_a_restart_of_all_nodes(cluster, history):
+    uri, old = history
+    settle_witnesses(cluster)
+    cluster.kill(0, 1, 2, 3)
+    cluster.restart(1, 2, 3)
+    return_on(cluster, old, noted=b"")
+    wait_for_state(cluster, "outdated")
+    assert_refused(cluster, uri)
+
+
+def test_a_snapshot_of_the_machine_is_found_out_however_far_it_has_counted(cluster, history):
+    uri, old = history
+    settle_witnesses(cluster)
+    cluster.kill(1, 2, 3)
+    return_on(cluster, old, noted=b"")
+    for _ in range(3):
+        save(uri, b"own")
+    restart(cluster)
+    assert (read(uri), state(cluster)) == (b"own", "unverified")
+    cluster.kill(0)
+    cluster.restart(1, 2, 3, 0)
+    wait_for_state(cluster, "outdated")
+
+
+def test_an_accepted_loss_is_not_told_as_a_commit_that_was_never_made(cluster, history):
+    uri, old = history
+    return_on(cluster, old)
+    assert_refused(cluster, uri)
+    cluster.partition([1, 2, 3], [0], one_way=True)
+    volume(cluster, "accept-loss")
+    cluster.kill(0)
+    cluster.heal()
+    cluster.restart(0)
+    assert read(uri) == b"old"
+    wait_for_state(cluster, "ok")
 
 
 def test_a_volume_of_the_first_release_is_witnessed_from_its_next_write(cluster):

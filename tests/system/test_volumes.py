@@ -237,7 +237,39 @@ def test_a_node_that_is_told_to_stop_saves_what_was_not_flushed(make_site):
     site.start(0)
     site.wait_until_joined()
     with connect(uri) as client:
+        client.flush()
         assert client.pread(len(data), 100) == data
+
+
+def restart_daemon(cluster):
+    cluster.kill_daemon(0)
+    cluster.restart(0)
+
+
+def test_a_flush_fails_once_if_answered_writes_died_with_the_daemon(cluster):
+    uri = cluster.create_volume(0, "v", "1M")
+    client = nbd.NBD()
+    client.connect_uri(uri)
+    cluster.fault(0, disk_full=True)  # So that the write is not saved, however slow this is.
+    client.pwrite(b"lost", 0)
+    cluster.kill_daemon(0)
+    cluster.fault(0)
+    cluster.restart(0)
+    with connect(uri) as client:
+        assert client.pread(4, 0) == bytes(4)
+        client.pwrite(b"later", PAGE, nbd.CMD_FLAG_FUA)
+    restart_daemon(cluster)
+    with connect(uri) as one, connect(uri) as other:
+        for client in (one, other):
+            assert error_of(client.flush) == errno.EIO
+            client.flush()
+    with connect(uri) as client:
+        client.pwrite(b"kept", 0)
+        client.flush()
+    restart_daemon(cluster)
+    with connect(uri) as client:
+        client.flush()
+        assert client.pread(4, 0) == b"kept"
 
 
 def test_a_full_disk_is_an_error_until_there_is_room_again(cluster):
@@ -300,17 +332,21 @@ def test_create_leaves_a_volume_that_came_into_the_store_late(cluster):
     assert [path.read_bytes() for path in cluster.store_dir(0).glob("*volume")] == [image]
 
 
-def test_a_volume_of_format_1_opens(cluster):
+@pytest.mark.parametrize("fixture", ["format-1", "format-1-with-commit-id"])
+def test_a_volume_of_format_1_opens(cluster, fixture):
     cluster.kill(0)
-    image = gzip.decompress((FIXTURES / "format-1.volume.gz").read_bytes())
+    image = gzip.decompress((FIXTURES / f"{fixture}.volume.gz").read_bytes())
     (cluster.store_dir(0) / "old.volume").write_bytes(image)
     cluster.restart(0)
-    with connect(listing(cluster)["old"]["uri"]) as client:
-        assert client.get_size() == (10 << 30) + 1
-        assert client.pread(2 * PAGE, 0) == b"second".ljust(2 * PAGE, b"\0")
-        assert client.pread(8, 8 * MIB - 4) == b"two leaf"
-        assert client.pread(1, 10 << 30) == b"!"
-        client.pwrite(b"more", PAGE, nbd.CMD_FLAG_FUA)
+    for second_page in (b"", b"more"):
+        with connect(listing(cluster)["old"]["uri"]) as client:
+            assert client.get_size() == (10 << 30) + 1
+            assert client.pread(PAGE, 0) == b"second".ljust(PAGE, b"\0")
+            assert client.pread(PAGE, PAGE) == second_page.ljust(PAGE, b"\0")
+            assert client.pread(8, 8 * MIB - 4) == b"two leaf"
+            assert client.pread(1, 10 << 30) == b"!"
+            client.pwrite(b"more", PAGE, nbd.CMD_FLAG_FUA)
+        restart(cluster)
 
 
 def test_create_list_and_delete(cluster):

@@ -21,6 +21,7 @@ VolumeClient::VolumeClient(Node& node, SetOpener& opener, const EpochOptions& ep
       witnesses_(node.cache.context, node.cache.epochs.members(), {epochs.seeds, epochs.epoch},
                  [this](const std::string&) { begin_if_allowed(); }) {
   resources_.committed = std::bind_front(&volume::WitnessClient::saved, &witnesses_);
+  resources_.number_commit = std::bind_front(&volume::WitnessClient::number_commit, &witnesses_);
   if (stored.file) {
     open();
     return;
@@ -47,7 +48,7 @@ void VolumeClient::open() {
       node_.cache.memory, node_.disk, stored_.file, stored_.file->size(),
       lifetime_.guard([this](std::unique_ptr<volume::Image> image, const std::string& error) {
         if (!image) return fail_to_open(error);
-        witnesses_.found(kName, image->root.id);
+        witnesses_.found(kName, image->root.id, {.past = image->root.past});
         if (image->synced) witnesses_.saved(kName, image->root.id);
         volume_.emplace(resources_, node_.cache.resident, kName, std::move(image));
         begin_if_allowed();

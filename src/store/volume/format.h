@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "store/volume/commit_id.h"
+#include "store/volume/past.h"
 
 namespace pagelend::volume {
 
@@ -53,12 +53,15 @@ struct Root {
   uint64_t size_bytes = 0;
   std::array<Pointer, kRootPointers> top{};
   CommitId id;
+  /// Stands for the file that this root was written to, as against its copies. 0 if not known.
+  uint64_t file_id = 0;
+  Past past;
 
   PageIndex pages() const {
     return static_cast<PageIndex>((size_bytes + kPageBytes - 1) / kPageBytes);
   }
   static auto fields(auto& self) {
-    return std::tie(self.owner_uid, self.size_bytes, self.top, self.id);
+    return std::tie(self.owner_uid, self.size_bytes, self.top, self.id, self.file_id, self.past);
   }
 };
 

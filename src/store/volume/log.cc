@@ -211,6 +211,18 @@ void Log::admit_erasure(DiskDone done) {
   is_writable() && has_buffer_room() && !writer_.behind() ? done({}) : admit(std::move(done));
 }
 
+// If no word can be left, the changes are saved instead.
+void Log::promise(DiskDone done) {
+  const CommitId id = commit_due_ == kNever ? this_commit_ : image_->root.id.next();
+  if (id <= std::max(promised_, last_commit_)) return done({});
+  resources_.promise(name_, id,
+                     lifetime_.guard([this, id, done = std::move(done)](std::error_code error) {
+                       if (error) return flush(done);
+                       promised_ = std::max(promised_, id);
+                       done({});
+                     }));
+}
+
 void Log::flush(DiskDone done) {
   if (writer_.sync_failed()) {
     done(make_error_code(std::errc::io_error));
@@ -228,7 +240,10 @@ void Log::flush(DiskDone done) {
 void Log::begin_generation(uint64_t generation, DiskDone done) {
   admit_erasure([this, generation, done = std::move(done)](std::error_code error) {
     if (error) return done(error);
-    image_->root.id = std::max(image_->root.id, CommitId{generation, 0});
+    if (generation > image_->root.id.generation) {
+      image_->root.id = {generation, 0};
+      image_->root.past = {};
+    }
     changed();
     flush(done);
   });
@@ -269,7 +284,8 @@ void Log::commit() {
         if (content.empty() && node.level == 1) user_.emptied(node.index);
       },
       image_->root);
-  this_commit_ = image_->root.id = image_->root.id.next();
+  resources_.number_commit(name_, image_->root);
+  this_commit_ = image_->root.id;
   Frame root = resources_.memory.take_frame();
   encode_root(image_->root, root.bytes());
   commit_due_ = kNever;

@@ -26,6 +26,13 @@ struct Resources {
   std::function<void(std::function<void()>)> measure_disk = [](const auto& done) { done(); };
   /// Is told of each commit after its sync, and before any flush that it covers is answered.
   std::function<void(const std::string& name, CommitId)> committed = [](const auto&, CommitId) {};
+  /// Gives a root the id of its next commit, which is higher than the last.
+  std::function<void(const std::string& name, Root&)> number_commit = [](const auto&, Root& root) {
+    root.id = root.id.next();
+  };
+  /// Leaves word for the next daemon that writes are lost if it finds a commit before this one.
+  std::function<void(const std::string& name, CommitId, DiskDone)> promise =
+      [](const auto&, CommitId, const DiskDone& done) { done({}); };
   size_t unwritten_pages = 0;
   size_t leaves = 0;
   /// The memory that is charged for those leaves.
@@ -48,6 +55,7 @@ class Log : Backing {
   Log(Resources& resources, std::string name, std::unique_ptr<Image> image, User user);
   ~Log() override;
 
+  const Root& root() const { return image_->root; }
   uint64_t size_bytes() const { return image_->root.size_bytes; }
   /// Why it cannot be written, or empty.
   const std::string& read_only() const { return image_->read_only; }
@@ -68,6 +76,8 @@ class Log : Backing {
   /// The caller keeps the page until it calls `evicted`.
   void put(PageIndex page, Frame frame) { store(Name::of(0, page), std::move(frame)); }
   void erase(PageIndex page) { store(Name::of(0, page), {}); }
+  /// Waits until the changes made so far cannot be lost unnoticed, so that they may be answered.
+  void promise(DiskDone done);
   /// Saves every change made so far.
   void flush(DiskDone done);
   /// Commits under this generation from now on, and saves the first such commit.
@@ -122,6 +132,7 @@ class Log : Backing {
   Time gather_until_{};
   CommitId last_commit_ = image_->root.id;
   CommitId this_commit_;
+  CommitId promised_;
   bool failing_ = false;
   /// The owner has yet to be told of the pages that were found in the slots before this.
   Slot unannounced_;
@@ -131,6 +142,7 @@ class Log : Backing {
   size_t charged_ = 0;
   Timer advance_;
   Timer announce_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::volume

@@ -31,6 +31,8 @@ class Volume : Residence {
   void write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone done);
   /// Makes holes of [first, end). It takes time for each page, so keep the range short.
   void erase(PageIndex first, PageIndex end, DiskDone done);
+  /// Call it before a write or an erasure is answered, unless it is flushed first.
+  void promise(DiskDone done) { log_.promise(std::move(done)); }
   /// Saves every write and erasure that is done.
   void flush(DiskDone done) { log_.flush(std::move(done)); }
   void begin_generation(uint64_t generation, DiskDone done) {

@@ -43,19 +43,29 @@ struct VolumeTestimony {
 };
 
 /// Remembers the latest commits of other nodes' volumes, so that a node that returns on an old copy
-/// of its disk can find that out. It keeps them in memory only: owners tell a new witness again.
+/// of its disk can find that out. It does no I/O.
 class Witness {
  public:
   static constexpr size_t kMaxNameBytes = 64;
   /// A record takes up to 300 bytes. A witness serves about eight nodes.
   static constexpr size_t kMaxRecords = 8192;
 
-  explicit Witness(Router& router);
+  using Key = std::pair<Address, std::string>;
+  struct Word {
+    uint64_t run = 0;
+    CommitId id;
 
+    static auto fields(auto& self) { return std::tie(self.run, self.id); }
+  };
+  /// Is told of each record that changes or is forgotten, for the node's next daemon.
+  using Keep = std::function<void(const Key&, std::optional<Word>)>;
+
+  explicit Witness(Router& router, Keep keep = [](const Key&, std::optional<Word>) {});
+
+  void remember(Key key, Word word);
   size_t records() const { return records_.size(); }
 
  private:
-  using Key = std::pair<Address, std::string>;
   using Queue = std::list<const Key*>;
   struct Record {
     uint64_t run = 0;
@@ -64,10 +74,10 @@ class Witness {
   };
 
   void hear(const Peer& from, const VolumeNews& news);
-  void remember(Key key, uint64_t run, CommitId id);
   Queue& queue_of(CommitId id) { return id.deleted() ? deleted_ : live_; }
 
   Router& router_;
+  Keep keep_;
   std::map<Key, Record> records_;
   /// Both queues begin with the record that was told longest ago. Deletions are forgotten first, so
   /// a user who creates and deletes volumes without end displaces nobody's live volume.

@@ -28,7 +28,7 @@ class Witnesses : public testing::Test {
 
   void start(NodeIndex node) {
     lives_.erase(node);
-    lives_.try_emplace(node, world_, verdict_, node, EpochOptions{seeds_for(2), kEpoch});
+    lives_.try_emplace(node, world_, verdict_, node, EpochOptions{seeds_for(configured_), kEpoch});
   }
   void start_all(NodeIndex nodes) {
     for (NodeIndex node = 0; node < nodes; ++node) start(node);
@@ -42,12 +42,16 @@ class Witnesses : public testing::Test {
     as_owner([&](auto& client) { client.saved("v", id); });
     world_.run_for(1ms);
   }
+  void commit(volume::Root& root) {
+    as_owner([&](auto& client) { client.number_commit("v", root); });
+    save(root.id);
+  }
   Standing standing() { return lives_.at(0).client.standing("v"); }
   /// Restarts the owner on a disk with this commit, and gives the first verdict.
-  Standing return_with(CommitId id) {
+  Standing return_with(CommitId id, const volume::WitnessClient::Clues& clues = {}) {
     start(0);
     as_owner([&](auto& client) {
-      client.found("v", id);
+      client.found("v", id, clues);
       client.saved("v", id);
     });
     world_.run_until([&] { return standing() != Standing::asking; }, 10s);
@@ -60,6 +64,7 @@ class Witnesses : public testing::Test {
     }
   }
 
+  NodeIndex configured_ = 2;
   World world_{1, 32};
   Verdict verdict_{world_};
   std::map<NodeIndex, Life> lives_;
@@ -112,6 +117,68 @@ TEST_F(Witnesses, SpeakUpLateThoughTheOldDiskHasOvertakenThem) {
   world_.run_for(4 * kEpoch);
   EXPECT_EQ(standing(), Standing::outdated);
   EXPECT_EQ(return_with({1, 9}), Standing::outdated);
+}
+
+TEST_F(Witnesses, FindOutAnOldDiskThatHasCountedPastThemAndRestarted) {
+  start_all(4);
+  save({1, 5});
+  world_.network.isolate(std::vector<NodeIndex>{0});
+  volume::Root root{.id = {1, 1}};
+  for (size_t run = 0; run < volume::Past::kMaxSkips + 2; ++run) {
+    ASSERT_EQ(return_with(root.id, {.past = root.past}), Standing::unverified);
+    commit(root);
+  }
+  world_.network.heal();
+  EXPECT_EQ(return_with(root.id, {.past = root.past}), Standing::outdated);
+}
+
+TEST_F(Witnesses, VouchLateForTheNewestDiskThoughItHasGoneOnAlone) {
+  start_all(4);
+  volume::Root root{.id = {1, 5}};
+  save(root.id);
+  world_.network.isolate(std::vector<NodeIndex>{0});
+  ASSERT_EQ(return_with(root.id), Standing::unverified);
+  commit(root);
+  world_.network.heal();
+  EXPECT_EQ(return_with(root.id, {.past = root.past}), Standing::current);
+  commit(root);
+  EXPECT_EQ(return_with(root.id, {.past = root.past}), Standing::current);
+}
+
+TEST_F(Witnesses, DoNotVouchForWhatAnUnverifiedRunHasToldThem) {
+  for (NodeIndex node = 0; node < 4; ++node) start(node);
+  volume::Root root{.id = {1, 5}};
+  for (int run = 0; run < 4; ++run) {
+    EXPECT_EQ(return_with(root.id, {.past = root.past}), Standing::unverified) << run;
+    if (run == 1) commit(root);
+    world_.run_for(2 * kEpoch);
+  }
+  EXPECT_EQ(return_with({1, 5}), Standing::outdated);
+}
+
+TEST_F(Witnesses, DoNotVouchAlone) {
+  configured_ = 6;
+  start_all(6);
+  save({1, 1});
+  world_.run_for(2 * kEpoch);
+  world_.network.isolate(std::vector<NodeIndex>{1});
+  save({1, 2});
+  world_.network.heal();
+  world_.network.isolate(std::vector<NodeIndex>{0, 1});
+  EXPECT_EQ(return_with({1, 1}), Standing::unverified);
+  EXPECT_EQ(return_with({1, 1}, {.is_copy = true}), Standing::unconfirmed);
+}
+
+TEST_F(Witnesses, AreStillWaitedForAfterASlowStart) {
+  start_all(4);
+  save({1, 2});
+  start(0);
+  as_owner([](auto& client) { client.found("v", {1, 1}, {}); });
+  lives_.at(0).node.host.pause();
+  world_.run_for(20 * kEpoch);
+  lives_.at(0).node.host.resume();
+  world_.run_until([&] { return standing() != Standing::asking; }, 10s);
+  EXPECT_EQ(standing(), Standing::outdated);
 }
 
 TEST_F(Witnesses, FollowTheCommitsAfterAnAcceptedLoss) {

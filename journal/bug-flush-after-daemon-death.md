@@ -1,0 +1,16 @@
+# FLUSH confirmed writes that had died with the last daemon
+
+QEMU wrote a page, the daemon was killed and restarted, and QEMU connected again by itself. Its FLUSH succeeded, and the page held its old
+content. Answered writes are in the daemon's memory alone for up to a second, and the next daemon did not know that there had been any.
+
+Before a write is answered, the daemon now notes in `run_dir` which commit will save it. A daemon that finds an earlier commit fails FLUSH with EIO: once on
+each connection that is made before some client has had the error, as Linux does for `fsync`. The note lasts through further restarts until
+then. It goes with the machine, as the clients do. If it cannot be written, the write is saved before it is answered.
+
+Keeping the writes themselves would be better for the client. It takes a second copy of up to a second's writes, inside the node's memory,
+or a map in the holder that can be replayed. That was not built.
+
+The first write of each commit waits for one small write on a worker. Writes with FUA do not. A client that connects only after another has had the
+error is not told.
+
+`test_a_flush_fails_once_if_answered_writes_died_with_the_daemon` fails without the fix.

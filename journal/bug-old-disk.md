@@ -1,0 +1,36 @@
+# An old disk was served, and could become `ok` for good
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Served while the witnesses were silent | The node had no evidence of its own | The root names its file, and the last commit is noted outside the store | `test_a_copy_is_served_only_once_witnesses_or_its_user_confirm_it`, `test_a_disk_that_is_written_back_in_place_is_refused_without_witnesses` |
+| Served after a power cut of all nodes | Witnesses forgot | They write their records to their stores, half a second late | `test_witnesses_remember_through_a_restart_of_all_nodes` |
+| `ok` after one more restart | Witnesses vouched for what an unverified run had told them | The root says where the unverified commits began, and only what is known up to there counts | `DoNotVouchForWhatAnUnverifiedRunHasToldThem` |
+| `ok` after it had been written while cut off | Commits were compared by their count alone | Each run skips a random stretch of numbers, and the root lists the skips | `test_a_snapshot_of_the_machine_is_found_out_however_far_it_has_counted` |
+| `ok` on the word of one witness that lagged | Any knowledge counted | Three or most must answer, and one must know this very commit | `DoNotVouchAlone` |
+| By reading: no wait for witnesses after a slow start | The three epochs began before the node could ask | Only time in which it asks counts | `AreStillWaitedForAfterASlowStart` |
+| Refused again after `accept-loss` and a kill | The new generation's first commit was told as an outdated run's, plus one | It is told only under the new run | `test_an_accepted_loss_is_not_told_as_a_commit_that_was_never_made` |
+
+## Why a snapshot of the whole machine must be served
+
+Take two machines whose witnesses are all silent. One was killed and restarted. The other was copied at the moment of that kill, ran on,
+and was then put back. Every bit that either can read is the same, the notes and the file's identity included, so both decide alike. To
+refuse the second is to refuse the first, and then the loss of other nodes would cost a volume and not only speed. A clock does not help:
+a restart may take any time. So both are served as `unverified`, and the skips make sure that the second is found out by the first
+witness that returns. One disk that holds both the store and the notes, put back block by block, is the same case.
+
+## Choices
+
+- **Skips, and not a list of runs.** A witness would have to say whose record it holds, which is a new message. Skips need none, so
+  nodes of 0.2.0 still serve as witnesses during an upgrade. The root keeps the last 128, and always the one where an unverified stretch began.
+- **A witness is heard before it is told.** It keeps the higher number, so the old disk's would replace the evidence.
+- **The device is no part of a file's identity.** XFS derives its `f_fsid` from the device's number, which can change with a boot. An inode
+  number with a birth time in nanoseconds tells file systems apart too. Without birth times, a copy that gets the same inode is noticed only by the notes.
+- **Confirming a copy makes no commit.** The original would then be outdated, with the same content. The note holds the new identity until the next commit does.
+- **No flush waits for the note,** which is on another disk. It goes to the kernel at once, and is not synced. One that lags only notices less.
+- **A refused file is not loaded.** Its cleaner could otherwise commit.
+
+## Cost
+
+A copied file waits for witnesses or for `accept-loss`. A volume that nobody can vouch for stays `unverified`, where it was called `ok` after a
+restart. Each commit writes 128 bytes on a worker, and a witness syncs twice a second while it hears news. The new fields lie in bytes of the root that were
+zeros, so the format's version stays 1.
