@@ -8,7 +8,7 @@ any such job could, since the next daemon serves no fault until the agent has an
 **Fix.** The program's threads hold that lock only inside `between_evictions`, which copies the change to a stack of the agent's and runs it there.
 
 **Test.** `test_a_hook_on_a_paged_stack_does_not_hold_up_eviction` in `test_hooks.py` hangs on 0.2.0.
-`test_a_hook_on_a_paged_stack_does_not_hold_up_the_next_daemon` covers the restart.
+`test_a_hook_on_a_paged_stack_does_not_hold_up_the_next_daemon` covers the restart, and hung in three runs of four there.
 
 **Cost.** One more uncontended lock in `munmap`, `mremap`, `madvise` and `mprotect` of a paged process, and 16 KiB of addresses.
 
