@@ -59,6 +59,8 @@ bool any_is(std::span<Victim> victims, Fate fate) {
   return std::ranges::find(victims, fate, &Victim::fate) != victims.end();
 }
 
+bool has_left(const Victim& half) { return half.fate == Fate::gone || half.fate == Fate::missing; }
+
 bool any_has_events(std::span<Victim> victims) {
   return std::ranges::any_of(victims,
                              [](const Victim& victim) { return victim.order->events != 0; });
@@ -69,7 +71,7 @@ bool any_has_events(std::span<Victim> victims) {
 State outcome_of(const Order& order, std::span<Victim> halves) {
   const bool forked_without =
       (order.events & Order::kForked) != 0 && any_is(halves, Fate::put_back);
-  if (!any_is(halves, Fate::gone) && !any_is(halves, Fate::missing) && !forked_without) {
+  if (std::ranges::none_of(halves, has_left) && !forked_without) {
     if (any_is(halves, Fate::put_back)) return State::put_back;
     return any_is(halves, Fate::busy) ? State::cancelled : State::kept;
   }
@@ -110,10 +112,7 @@ void Eviction::carry_out(std::span<Order> orders) {
   while (!victims.empty()) {
     Order& order = *victims.front().order;
     const Victims halves = victims.first(order.range.bytes() / kOsPageBytes);
-    order.has_rest =
-        any_is(halves, Fate::stays) || any_is(halves, Fate::busy) || any_is(halves, Fate::put_back)
-            ? 1
-            : 0;
+    order.has_rest = std::ranges::all_of(halves, has_left) ? 0 : 1;
     order.state = damaged_ ? State::damaged : outcome_of(order, halves);
     victims = victims.subspan(halves.size());
   }

@@ -10,6 +10,7 @@
 #include <csignal>
 #include <fstream>
 #include <thread>
+#include <utility>
 
 #include "kit.h"
 
@@ -158,6 +159,44 @@ void read_the_agent_while_evicting(const std::function<ssize_t(const iovec&, cha
   }
 }
 
+bool shares_its_heap() {
+  std::ifstream text("/proc/self/maps");
+  std::string line;
+  while (std::getline(text, line) && line.find("pagelend-image") == std::string::npos) continue;
+  return !text.eof();
+}
+
+// Sharing replaces the workers' memory by the stored copies of its pages.
+void share_after_halves_stayed(const std::function<int(char*)>& keep,
+                               const std::function<int(char*)>& let_go) {
+  constexpr size_t kBytes = 2 * kOverflow;
+  constexpr size_t kStride = 601 * kHalf;
+  char* table = filled(kBytes, 1);
+  for (size_t at = 0; at < kBytes; at += kStride) {
+    table[at] = *static_cast<volatile char*>(table + at);
+    EXPECT(keep(table + at) == 0);
+  }
+  evict(table, kBytes);
+  for (size_t at = 0; at < kBytes; at += kStride) EXPECT(let_go(table + at) == 0);
+  auto& sharing = *new (map(kHalf, kReadWrite, MAP_SHARED | MAP_ANONYMOUS)) std::atomic<int>(0);
+  const auto work = [&] {
+    bool shares = false;
+    // Until both share, it keeps away from those halves, and from what is read ahead.
+    do {
+      for (size_t at = kStride / 3 / 8; at < kBytes / 8; at += kStride / 8) {
+        for (size_t word = at; word < std::min(at + kStride / 3 / 8, kBytes / 8);
+             word += 5 * kHalf / 8) {
+          EXPECT(reinterpret_cast<volatile uint64_t*>(table)[word] == word_of(1, word));
+        }
+      }
+      if (shares_its_heap() && !std::exchange(shares, true)) ++sharing;
+    } while (is_job() && sharing < 2);
+    EXPECT(holds(table, kBytes, 1));
+  };
+  const pid_t workers[] = {start_child(work), start_child(work)};
+  for (const pid_t worker : workers) EXPECT(status_of(worker) == 0);
+}
+
 void protect_a_table(int protection) {
   char* table = filled(2 * kOverflow, 3);
   EXPECT(mprotect(table, 2 * kOverflow, protection) == 0);
@@ -170,6 +209,16 @@ void protect_a_table(int protection) {
 }
 
 }  // namespace
+
+SCENARIO(workers_share_a_heap_that_had_locked_halves) {
+  share_after_halves_stayed([](char* half) { return mlock(half, kHalf); },
+                            [](char* half) { return munlock(half, kHalf); });
+}
+
+SCENARIO(workers_share_a_heap_that_had_halves_without_access) {
+  share_after_halves_stayed([](char* half) { return mprotect(half, kHalf, PROT_NONE); },
+                            [](char* half) { return mprotect(half, kHalf, kReadWrite); });
+}
 
 SCENARIO(agent_is_read_through_proc) {
   const int file = open("/proc/self/mem", O_RDONLY);

@@ -19,6 +19,8 @@ struct [[gnu::packed]] PageUse {
   uint32_t way : 2 = 0;
   /// For the front door: the page is resident, and somebody else's to evict.
   uint32_t is_shared : 1 = 0;
+  /// For the front door too: its process's agent has an order for it.
+  uint32_t ordered : 1 = 0;
   /// While it is queued, the ticket of its entry. From its eviction on, when that was.
   uint32_t mark : 24 = 0;
   /// How soon it has come back after its evictions. Zero if it never has.

@@ -17,8 +17,8 @@ constexpr size_t kMaxRegionBytes = size_t{4} << 30U;
 constexpr Duration kSweepInterval = 1s;
 
 bool is_inherited(PageRef page) {
-  return page.chunk->is_forked && page->source == Page::Source::scratch &&
-         page->slot < Slots::kFirstImported && page->state != Page::State::dirty && !page->pinned;
+  return page.chunk->is_forked && page->equals_slot() && page->slot < Slots::kFirstImported &&
+         !page->pinned;
 }
 
 // Images keep their names under the next daemon, so a count would not do.

@@ -37,7 +37,8 @@ class AbsenceMarks {
 
 /// Whether its content is in a set, and nowhere in the process.
 inline bool is_stored_only(PageRef page) {
-  return page->state == Page::State::absent && page->source != Page::Source::zeros;
+  return page->state == Page::State::absent && page->source != Page::Source::zeros &&
+         !page->incomplete;
 }
 
 }  // namespace pagelend::pager

@@ -47,6 +47,13 @@ void AddressSpace::make_dirty(PageRef page) {
   if (had_slot) slots_.release(page->slot);
 }
 
+// No half of an image's page is the process's own.
+void AddressSpace::mark_incomplete(PageRef page) {
+  if (page.chunk->image) return;
+  page->incomplete = true;
+  incomplete_.insert(page.key());
+}
+
 Range AddressSpace::first_slice(Range range) const {
   return areas_.first_part(table_.first_part(range, kSliceChunks), kSliceAreas);
 }
@@ -126,6 +133,7 @@ void AddressSpace::set_image_of_pages(const Area& slice) {
     for (PageRef page{chunk}; page; page = page.next()) {
       if (page->resident()) residency_.leave(page);
       page->state = State::absent;
+      page->incomplete = false;
     }
     chunk->image = slice.image;
     if (chunk->file) continue;
@@ -209,7 +217,8 @@ void AddressSpace::take_over(PageRef page) {
       .slot = model.slot, .source = model.source, .touched = model.touched, .pinned = model.pinned};
   if (model.touched) status_.add_touched(1);
   if (model.source == Source::scratch) slots_.retain(model.slot);
-  if (model.resident()) residency_.adopt(page, model.state);
+  if (model.resident()) return residency_.adopt(page, model.state);
+  if (model.incomplete) mark_incomplete(page);
 }
 
 void AddressSpace::clear(PageRef page, Range all) {

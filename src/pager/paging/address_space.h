@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "pager/paging/kept_areas.h"
 #include "pager/paging/residency.h"
 #include "pager/paging/slots.h"
@@ -37,6 +39,11 @@ class AddressSpace {
   Stored stored(PageRef page);
   /// The resident page is about to be written, so its stored copies are dead.
   void make_dirty(PageRef page);
+  /// The process may have a half of this page, which is stored and not resident. Whoever keeps
+  /// lines of it has been told.
+  void mark_incomplete(PageRef page);
+  /// The keys of those that have been marked since the last call.
+  std::set<uint64_t> take_incomplete() { return std::exchange(incomplete_, {}); }
 
   /// As much of the range's start as can be walked at once. Not empty, unless the range is.
   Range first_slice(Range range) const;
@@ -87,6 +94,7 @@ class AddressSpace {
   size_t counted_bytes_ = 0;
   PageTable table_;
   Residency residency_;
+  std::set<uint64_t> incomplete_;
   std::shared_ptr<void> among_twins_;
 };
 

@@ -16,8 +16,7 @@ std::optional<PageIndex> Content::index_of(PageRef page) const {
   if (mapped != nullptr) {
     return page.chunk->file.get() == mapped ? std::optional(page.file_page()) : std::nullopt;
   }
-  const bool is_ours = page->source == Page::Source::scratch && page->slot - first_slot < pages &&
-                       page->state != Page::State::dirty && !page->pinned;
+  const bool is_ours = page->equals_slot() && page->slot - first_slot < pages && !page->pinned;
   return is_ours ? std::optional(page->slot - first_slot) : std::nullopt;
 }
 

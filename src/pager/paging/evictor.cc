@@ -21,9 +21,9 @@ bool all_zero(const std::byte* bytes, size_t size) {
 
 }  // namespace
 
-Evictor::Evictor(Quota& quota, JobStatus& status, AddressSpace& space, Loader& loader,
+Evictor::Evictor(Quota& quota, JobStatus& status, AddressSpace& space,
                  std::function<void()> has_work)
-    : quota_(quota), status_(status), space_(space), loader_(loader), slots_(space.slots()) {
+    : quota_(quota), status_(status), space_(space), slots_(space.slots()) {
   space_.residency().on_victim = [this, has_work = std::move(has_work)](PageRef page) {
     if (page.chunk->image) return evict_from_image(page);
     victims_.push_back(page.key());
@@ -62,12 +62,12 @@ void Evictor::post() {
          copied_bytes + kPageBytes <= room;
        victims_.pop_front()) {
     const PageRef page = space_.table().at_key(victims_.front());
-    if (!page || !page->leaving || page->ordered) continue;
+    if (!page || !page->leaving || page->use.ordered) continue;
     if (page->pinned) {
       refused(page);
       continue;
     }
-    page->ordered = true;
+    page->use.ordered = true;
     const bool of_file = page.chunk->file != nullptr;
     if (!of_file && orders_->distrusts_clean_pages()) space_.make_dirty(page);
     Task task = Task::take_dirty;
@@ -122,7 +122,7 @@ void Evictor::resume() {
     if (!page->resident()) space_.residency().adopt(page, Page::State::clean);
     if (dirty) space_.make_dirty(page);
     space_.residency().choose(page);
-    page->ordered = true;
+    page->use.ordered = true;
   }
   orders_->resume(std::move(batch), settling());
 }
@@ -142,7 +142,7 @@ void Evictor::keep_all() {
   to_replace_ = 0;
   for (const uint64_t key : std::exchange(victims_, {})) {
     const PageRef page = space_.table().at_key(key);
-    if (page && !page->ordered) space_.residency().keep(page);
+    if (page && !page->use.ordered) space_.residency().keep(page);
   }
 }
 
@@ -177,7 +177,7 @@ bool Evictor::is_fruitless() {
 
 void Evictor::settle(const Orders::Entry& order, Orders::State state, const std::byte* buffer) {
   const PageRef page = space_.table().at_key(order.key);
-  page->ordered = false;
+  page->use.ordered = false;
   if (state == Orders::State::damaged) {
     status_.fail(
         "a raw system call moved, protected or forked memory in the middle of its eviction");
@@ -194,21 +194,15 @@ void Evictor::settle(const Orders::Entry& order, Orders::State state, const std:
     release_clean(page,
                   copied && order.range.bytes() == kPageBytes ? buffer + order.offset : nullptr);
   }
-  order.has_rest ? load_again(page) : count_success();
+  if (!order.has_rest) return count_success();
+  space_.mark_incomplete(page);
+  count_refusal();
 }
 
 void Evictor::count_success() {
   slots_.patches().tick();
   refusals_ -= std::min(refusals_, kRefusalsForEachEviction);
   if (++evicted_since_fruitless_ > space_.residency().size() / 8) fruitless_rounds_ = 0;
-}
-
-// Only whole pages are charged and evicted, so a half that has stayed would be beyond the limit
-// until its page is next missed, which may be never. The page comes back around that half.
-void Evictor::load_again(PageRef page) {
-  count_refusal();
-  quota_.force_charge(1);
-  loader_.load(page, Charge(quota_, 1), Urgency::ahead, false);
 }
 
 void Evictor::release_clean(PageRef page, const std::byte* bytes) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "pager/paging/address_space.h"
-#include "pager/paging/loader.h"
 #include "pager/paging/orders.h"
 
 namespace pagelend::pager {
@@ -11,8 +10,7 @@ namespace pagelend::pager {
 class Evictor {
  public:
   /// `has_work` is called when `post` should be, and does not call it at once.
-  Evictor(Quota& quota, JobStatus& status, AddressSpace& space, Loader& loader,
-          std::function<void()> has_work);
+  Evictor(Quota& quota, JobStatus& status, AddressSpace& space, std::function<void()> has_work);
 
   /// Null while the process has no agent.
   void use(Orders* orders) { orders_ = orders; }
@@ -51,14 +49,12 @@ class Evictor {
   void count_success();
   void release_clean(PageRef page, const std::byte* bytes);
   void store_dirty(PageRef page, const std::byte* bytes, bool has_rest);
-  void load_again(PageRef page);
   Scratch::Slot store_whole(PageRef page, const std::byte* bytes, Age age);
   Frame frame_of(PageRef page, const std::byte* bytes);
 
   Quota& quota_;
   JobStatus& status_;
   AddressSpace& space_;
-  Loader& loader_;
   Slots& slots_;
   Orders* orders_ = nullptr;
   /// Keys. At most one for each resident page counts.

@@ -56,7 +56,7 @@ void Faults::serve(const Fault& fault, Charge charge) {
   if (staging_.contains(fault.address)) return serve_staging(fault);
   const PageRef page = space_.page_at(fault.address);
   if (!page) return serve_unknown(fault);
-  if (page->ordered && !evictor_.recall(page.range())) return hold(fault);
+  if (page->use.ordered && !evictor_.recall(page.range())) return hold(fault);
   if (fault.protection && page->source == Page::Source::file) {
     status_.note("it wrote to a file that it had mapped read-only, which the kernel then refused");
     listener_.wrote_to_file(fault.address);
@@ -189,7 +189,9 @@ Status Faults::fill_run(Streaks::Run pages, PageRef faulted, Charge& charge) {
   for (PageRef page = pages.first; page && page.index <= pages.last.index; page = page.next()) {
     const uint64_t halves = page.range().bytes() == kPageBytes ? 3 : 1;
     const size_t half = (page.range().start - run.start) / kOsPageBytes;
-    if ((filled.halves >> half & halves) != halves) continue;
+    const uint64_t new_halves = filled.halves >> half & halves;
+    if (new_halves != 0) page->incomplete = true;
+    if (new_halves != halves) continue;
     const bool demanded = page.index == faulted.index;
     space_.residency().arrive(
         page, State::dirty,

@@ -39,6 +39,20 @@ void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
   if (fault) plan_early_wake(weak, *fault);
 }
 
+// Only whole pages are charged and evicted, so a half would be beyond the limit until its page is
+// next missed, which may be never. The page comes back around that half, in its turn among faults.
+void Loader::complete_marked() {
+  if (space_.residency().parked()) return;
+  for (const uint64_t key : space_.take_incomplete()) {
+    const auto charged = [this, key](Charge charge) {
+      const PageRef page = space_.table().at_key(key);
+      if (page && page->incomplete && is_worth_prefetching(page.range().start))
+        load(page, std::move(charge), Urgency::ahead, false);
+    };
+    quota_.charge(1, lifetime_.guard(charged), true);
+  }
+}
+
 void Loader::fetch(const std::shared_ptr<Load>& load, PageRef page) {
   const auto [set, index] = space_.stored(page);
   set.fetch(index, load->faults.empty() ? load->urgency : Urgency::fault,
@@ -157,6 +171,7 @@ void Loader::pause() {
 
 void Loader::resume() {
   if (std::exchange(paused_, false)) install_delayed();
+  complete_marked();
 }
 
 void Loader::forget_stale() {
@@ -235,9 +250,11 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
                        Bytes bytes) {
   const auto entry = loads_.find(install.key);
   if (entry == loads_.end()) return;
-  if (filled.status == ProcessMemory::Status::busy) return delay(entry->second, bytes);
   Load& load = *entry->second;
   const PageRef page = space_.table().at_key(load.key);
+  // A thread may write to the half that has come.
+  if (filled.progress && filled.status != ProcessMemory::Status::done) space_.mark_incomplete(page);
+  if (filled.status == ProcessMemory::Status::busy) return delay(entry->second, bytes);
   if (load.claim && filled.status != ProcessMemory::Status::failed) load.claim->publish();
   if (filled.status != ProcessMemory::Status::done) {
     if (filled.status == ProcessMemory::Status::failed) status_.fail(kNoMemoryForPage);
@@ -250,14 +267,14 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
   if (load.receipt) load.receipt->installed = true;
   const auto arrival =
       load.faults.empty() ? Residency::Arrival::prefetched : Residency::Arrival::demanded;
+  const bool dirty = install.writable || (filled.overlap && !page.is_read_only());
   if (load.claim && (!is_charged || load.claim->image().is_held(page.file_page()) ||
                      load.claim->pass_on(!load.faults.empty()))) {
     space_.residency().share(page);
   } else {
-    space_.residency().arrive(page, State::clean, arrival, load.charge);
+    space_.residency().arrive(page, dirty ? State::dirty : State::clean, arrival, load.charge);
   }
   if (!load.claim) loaded_privately(page);
-  const bool dirty = install.writable || (filled.overlap && !page.is_read_only());
   loads_.erase(loads_.find(load.key));
   if (dirty) space_.make_dirty(page);
 }
@@ -282,6 +299,7 @@ void Loader::count(const Load& load, PageRef page) {
 // Whoever waits faults again, and finds the page as it is now.
 void Loader::abandon(const Load& load, PageRef page) {
   if (page && page->state == State::loading) page->state = State::absent;
+  if (page && page->incomplete) space_.mark_incomplete(page);
   if (!load.faults.empty()) memory_.wake_all();
   loads_.erase(loads_.find(load.key));
 }

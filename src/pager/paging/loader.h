@@ -57,6 +57,7 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   void withdraw() { memory_.withdraw(*this); }
   /// While paused, the kernel's mappings have changed and ours have not, so nothing is installed.
   void pause();
+  /// It also starts on the pages that are incomplete.
   void resume();
   bool paused() const { return paused_; }
   /// Gives up the loads of pages that are gone. Call it after a change to the address space.
@@ -103,6 +104,7 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   void count(const Load& load, PageRef page);
   void abandon(const Load& load, PageRef page);
   void install_delayed();
+  void complete_marked();
   void plan_early_wake(const std::weak_ptr<Load>& load, Time fault);
   void wake_early();
 

@@ -43,6 +43,10 @@ void Orders::resume(std::vector<Entry> evictions, Settle settle) {
   kind_ = job::Kind::evict;
   orders_ = std::move(evictions);
   settle_ = std::move(settle);
+  // Nothing keeps their pages as they are from now on, so a further daemon must not find them.
+  for (size_t i = 0; i < orders_.size(); ++i) {
+    if (orders_[i].range.empty()) control_->orders[i].state = State::cancelled;
+  }
 }
 
 // Our bit keeps the agent from beginning another move while we wait for this one.

@@ -28,7 +28,7 @@ Paging::Paging(Slicer& slicer, Quota& quota, JobStatus& status, AddressSpace& sp
       doorbell_(doorbell),
       listener_(listener),
       loader_(timers_, quota, status, space, memory),
-      evictor_(quota, status, space, loader_, [this] { agent_ ? agent_->wake() : void(); }),
+      evictor_(quota, status, space, [this] { agent_ ? agent_->wake() : void(); }),
       faults_(timers_, quota, status, space, memory, loader_, evictor_, doorbell.staging(),
               listener),
       changes_(slicer, status, space, memory, loader_, evictor_, *this),

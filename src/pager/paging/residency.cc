@@ -27,6 +27,8 @@ void Residency::arrive(PageRef page, Page::State state, Arrival arrival, Charge&
   if (page.chunk->image) page.chunk->image->add_holder(page.file_page());
   if (!parked_ && page->use.evicted == 1) learn_from_return(page, arrival);
   page->state = state;
+  kept::in_order();
+  page->incomplete = false;
   if (page->source == Page::Source::file) page->slot = 0;
   if (!page->touched) status_.add_touched(1);
   page->touched = true;
@@ -43,7 +45,7 @@ void Residency::learn_from_return(PageRef page, Arrival arrival) {
   regrets_ += ((regretted ? 1 : 0) - regrets_) / kMemory;
   if (!regretted || regrets_ < kOften) return;
   for (PageRef near{page.chunk}; near; near = near.next()) {
-    if (!near->resident() || near->ordered || near->use.touched == 1) continue;
+    if (!near->resident() || near->use.ordered || near->use.touched == 1) continue;
     keep(near);
     touch(near);
   }
@@ -84,7 +86,7 @@ void Residency::touch(PageRef page) {
 }
 
 Age Residency::leave(PageRef page) {
-  PL_CHECK(page->resident() && !page->ordered);
+  PL_CHECK(page->resident() && !page->use.ordered);
   const Age age = set_.age(page->use);
   if (page->use.resident != 0) unlist(page);
   if (observer != nullptr) observer->leaving(page.range());

@@ -19,7 +19,7 @@ bool AheadPages::expect_use(uint64_t address, bool write) {
   const PageRef page = space_.table().find(address);
   if (!page) return true;
   if (write && page->state == Page::State::loading) loader_.expect_write(page);
-  if (!page->resident() || page->ordered) return !page->ordered;
+  if (!page->resident() || page->use.ordered) return !page->use.ordered;
   space_.residency().keep(page);
   space_.residency().touch(page);
   if (write && page->state == Page::State::clean && !page.is_read_only() && !loader_.paused()) {

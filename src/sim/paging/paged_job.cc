@@ -15,6 +15,16 @@ pager::Quota::Caps caps_for(Timers& timers, size_t cap) {
   return {std::make_shared<pager::Allocation>(timers, cap)};
 }
 
+template <class Visit>
+void for_each_paged_frame(FakeProcess& process, Visit visit) {
+  for (uintptr_t address = process.addresses().start;
+       const OsPage& page : process.pages(process.addresses())) {
+    if (page.frame && page.is_usable && !page.is_being_discarded && !page.is_unpaged)
+      visit(address, page);
+    address += kOsPageBytes;
+  }
+}
+
 }  // namespace
 
 // The addresses have room for the heap and half as much again, so that freed ones are soon reused.
@@ -126,12 +136,34 @@ size_t PagedJob::count_frames_beyond(size_t os_pages) {
   double frames = 0;
   for (Guest& guest : guests_) {
     if (guest.process.is_dead() || !guest.agent.is_accepted()) continue;
-    for (const OsPage& page : guest.process.pages(guest.process.addresses())) {
-      if (page.frame && page.is_usable && !page.is_being_discarded && !page.is_unpaged)
+    for_each_paged_frame(guest.process, [&](uintptr_t address, const OsPage& page) {
+      if (!guest.paged->entry_at(address).incomplete)
         frames += 1.0 / static_cast<double>(page.frame.use_count());
-    }
+    });
   }
   return static_cast<size_t>(frames);
+}
+
+// A worker may have installed a page that is still loading.
+std::string PagedJob::find_unmarked_half() {
+  std::string found;
+  for (size_t number = 0; Guest & guest : guests_) {
+    if (!guest.process.is_dead() && guest.agent.is_accepted() && guest.paged->is_current()) {
+      for_each_paged_frame(guest.process, [&](uintptr_t address, const OsPage& /*page*/) {
+        const pager::Page entry = guest.paged->entry_at(address);
+        if (entry.state == pager::Page::State::absent && !entry.incomplete)
+          found = fmt::format("process {} has an unmarked half at {:#x}", number, address);
+      });
+    }
+    ++number;
+  }
+  return found;
+}
+
+bool PagedJob::has_uncounted_pages() const {
+  return std::ranges::any_of(guests_, [](const Guest& guest) {
+    return guest.was_stopped && guest.paged && guest.paged->residency().has_uncharged();
+  });
 }
 
 std::string PagedJob::stalled_since(Duration time) const {
@@ -165,8 +197,10 @@ void PagedJob::guess() {
 }
 
 void PagedJob::stop_for(Duration time) {
-  Threads& threads = draw_guest().process.threads;
+  Guest& guest = draw_guest();
+  Threads& threads = guest.process.threads;
   if (threads.is_stopped()) return;
+  guest.was_stopped = true;
   node_.verdict.probe("fault: process stopped");
   narrate_(fmt::format("a process is stopped for {} ms", time / 1ms));
   threads.set_stopped(true);

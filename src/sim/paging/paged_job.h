@@ -44,8 +44,13 @@ class PagedJob final : Program::Job {
   const std::string& failure() const { return failure_; }
   pager::Quota& quota() { return quota_; }
 
-  /// The frames that its processes hold, if they could be more than `os_pages`. Otherwise fewer.
+  /// Incomplete pages aside, the frames that its processes hold, if they could be more than
+  /// `os_pages`. Otherwise fewer.
   size_t count_frames_beyond(size_t os_pages);
+  /// Says where a process has a half of a page that the daemon takes for wholly absent, if one has.
+  std::string find_unmarked_half();
+  /// A process has been stopped, and the daemon has not yet charged all of its pages again.
+  bool has_uncounted_pages() const;
   /// Says which step has lasted since `time`, if one has.
   std::string stalled_since(Duration time) const;
 
@@ -66,6 +71,7 @@ class PagedJob final : Program::Job {
     Program program;
     std::unique_ptr<PagedProcess> paged;
     bool has_ended = false;
+    bool was_stopped = false;
     /// Keeps the agent's messages in order.
     Duration last_message{};
   };

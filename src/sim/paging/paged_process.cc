@@ -35,6 +35,15 @@ void PagedProcess::start() {
   poll();
 }
 
+bool PagedProcess::is_current() {
+  return !process_.is_changing() && paging_.changes().empty() && !paging_.evictor().is_busy();
+}
+
+pager::Page PagedProcess::entry_at(uintptr_t address) {
+  const pager::PageRef page = space_->table().find(address);
+  return page ? *page : pager::Page{};
+}
+
 void PagedProcess::later(std::function<void()> action) {
   World& world = host_.world();
   world.scheduler.in(pace_.draw(world.random), lifetime_.guard([this, action = std::move(action)] {
@@ -132,8 +141,10 @@ void PagedProcess::finish_fork(PagedProcess& child,
     if (process_.is_changing()) return finish_fork(child, doubts);
     fork_order_.calm();
     doubts->settle(child.paging_, child.space_->areas());
-    for (const Range range : doubts->unknown) {
-      for (OsPage& page : child.process_.pages(range)) page.is_unpaged = true;
+    for (const auto& ranges : {doubts->unknown, doubts->perhaps_unmapped}) {
+      for (const Range range : ranges) {
+        for (OsPage& page : child.process_.pages(range)) page.is_unpaged = true;
+      }
     }
     child.paging_.changes().apply();
     process_.release_gate();

@@ -37,6 +37,10 @@ class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
     return {*space_, memory_, paging_.loader(), placement};
   }
   pager::Residency& residency() { return space_->residency(); }
+  /// Whether the tables have caught up with the kernel and with the agent.
+  bool is_current();
+  /// Gives an empty entry where there is none.
+  pager::Page entry_at(uintptr_t address);
 
  private:
   void set_reading(bool wanted) override;

@@ -12,11 +12,9 @@ constexpr Duration kEpoch = 100ms;
 /// No step takes this long, besides the time for which processes were stopped.
 constexpr Duration kLongestStep = 30s;
 constexpr Duration kLongestStop = 1500ms;
-/// The smallest real node keeps this many for pages in transit, and for those that a change of the
-/// mappings cuts in two. The simulated ones are too small to, so they may pass their limit by it.
-constexpr size_t kReservePages = 64;
-/// Half a page is left uncharged when, say, a fork meets its eviction, or a read its discard.
-constexpr size_t kStrayOsPages = 6;
+/// A real node has a reserve for the pages that a change of the mappings cuts in two. The simulated
+/// ones are too small to, so they may pass their limit by this many.
+constexpr size_t kPagesOver = 4;
 /// The pager counts pages of two OS pages.
 constexpr size_t kOsPagesInPage = kPageBytes / kOsPageBytes;
 
@@ -117,6 +115,8 @@ class PagingTrial {
     }
     const std::string stalled = each.job.stalled_since(world_.now() - kLongestStep - stopped_for_);
     if (!stalled.empty()) node_->broken(Promise::refusal_blocks_nothing, stalled);
+    const std::string half = each.job.failure().empty() ? each.job.find_unmarked_half() : "";
+    if (!half.empty()) node_->broken(Promise::newest_version, half);
     // The manual lets the daemon end a job whose raw system calls it cannot follow.
     const std::string& failure = each.job.failure();
     if (!failure.empty() &&
@@ -124,11 +124,12 @@ class PagingTrial {
       node_->broken(Promise::job_runs, failure);
   }
 
-  // The pages of a stopped process are not all counted, as the manual says.
+  // The pages of a stopped process are not all counted, and are an excess when it continues, as the
+  // manual says.
   bool check_limits() {
-    if (stopped_for_ > 0ns) return verdict_.failure().empty();
     const Memory& memory = node_->cache.memory;
-    if (memory.own() > memory.usable() + kReservePages) {
+    const bool may_have_excess = stopped_for_ > 0ns;
+    if (memory.own() - (may_have_excess ? memory.excess() : 0) > memory.limit() + kPagesOver) {
       node_->broken(Promise::within_limit,
                     fmt::format("{} of {} pages are charged", memory.own(), memory.limit()));
     }
@@ -136,12 +137,15 @@ class PagingTrial {
       if (!each.job.failure().empty()) continue;
       pager::Quota& quota = each.job.quota();
       const size_t charged = quota.tenant().charged;
-      const size_t most = charged * kOsPagesInPage + kStrayOsPages;
-      const size_t frames = each.job.count_frames_beyond(most);
-      if (charged <= quota.limit() + kReservePages && frames <= most) continue;
-      node_->broken(Promise::within_limit,
-                    fmt::format("a job holds {} OS pages, is charged for {} pages and may have {}",
-                                frames, charged, quota.limit()));
+      const size_t most = charged * kOsPagesInPage;
+      const size_t frames = each.job.has_uncounted_pages() ? 0 : each.job.count_frames_beyond(most);
+      const size_t peak = quota.peak() + (may_have_excess ? 0 : quota.peak_excess());
+      if (peak <= quota.limit() + kPagesOver && frames <= most) continue;
+      node_->broken(
+          Promise::within_limit,
+          fmt::format(
+              "a job holds {} OS pages, is charged for {} pages, at most {}, and may have {}",
+              frames, charged, peak, quota.limit()));
     }
     return verdict_.failure().empty();
   }

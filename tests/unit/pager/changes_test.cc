@@ -38,7 +38,7 @@ struct LateEventTest : testing::Test, LiveJob, Changes::Listener {
   Userfault userfault{Fd()};
   UserfaultMemory memory{userfault, node.installer, live.loop};
   Loader loader{timers, job.quota, job.status, *space, memory};
-  Evictor evictor{job.quota, job.status, *space, loader, [] {}};
+  Evictor evictor{job.quota, job.status, *space, [] {}};
   Changes changes{node.slicer, job.status, *space, memory, loader, evictor, *this};
 };
 

@@ -63,6 +63,16 @@ TEST_F(ForkedHeapTest, NorIsOneThatHasBeenWrittenInALine) {
   EXPECT_EQ(region()->index_of(child->page_at(kSecond)), std::nullopt);
 }
 
+TEST_F(ForkedHeapTest, NorIsOneOfWhichAHalfHadStayedAtTheFork) {
+  parent->mark_incomplete(parent->page_at(kSecond));
+  const std::unique_ptr<AddressSpace> later = job.make_space(node);
+  later->copy_from(*parent, job::kEverywhere);
+  region()->bind(image, *child);
+  EXPECT_EQ(region()->index_of(later->page_at(kFirst)), 0);
+  EXPECT_EQ(region()->index_of(later->page_at(kSecond)), std::nullopt);
+  EXPECT_EQ(later->take_incomplete(), std::set{later->page_at(kSecond).key()});
+}
+
 TEST_F(ForkedHeapTest, BoundSlotsLastAsLongAsTheImage) {
   region()->bind(image, *parent);
   parent.reset();

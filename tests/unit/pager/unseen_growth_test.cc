@@ -46,7 +46,7 @@ struct UnseenGrowthTest : testing::Test, LiveJob, Changes::Listener {
   SpaceReaper reaper{node.slicer, [] {}};
   SpaceReaper::Space space = reaper.share(job.make_space(node), {});
   Loader loader{timers, job.quota, job.status, *space, memory};
-  Evictor evictor{job.quota, job.status, *space, loader, [] {}};
+  Evictor evictor{job.quota, job.status, *space, [] {}};
   Changes changes{node.slicer, job.status, *space, memory, loader, evictor, *this};
 };
 
