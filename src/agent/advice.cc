@@ -5,6 +5,7 @@
 #include "agent/grant.h"
 #include "agent/guards.h"
 #include "agent/hooks.h"
+#include "agent/lines.h"
 
 namespace pagelend::agent {
 namespace {
@@ -75,6 +76,7 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
   const Range range = pages_at(address, bytes);
   if (advice == kInstallGuard && bytes == 0) return install_guard(range);
   if (address % kOsPageBytes != 0 || range.empty()) return pass_on();
+  const WithoutLines cleared(range);
   switch (advice) {
     case MADV_DONTNEED:
     case MADV_DONTNEED_LOCKED:
@@ -98,8 +100,14 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
   }
 }
 
+// Stubs make system calls.
+void before_own_filter() {
+  attach_now();
+  end_lines();
+}
+
 long on_prctl(int option, long a, long b, long c, long d) {
-  if (option == PR_SET_SECCOMP) attach_now();
+  if (option == PR_SET_SECCOMP) before_own_filter();
   return sys(SYS_prctl, option, option == kSetMemoryMerge ? 0 : a, b, c, d);
 }
 

@@ -22,6 +22,12 @@ constexpr uintptr_t kPreferredWorkplace = uintptr_t{0x2a5c} << 32U;
 /// Pages that differ from their files by patches alone. Unused places are 0.
 constinit std::array<uintptr_t, lines::Window::kMaxPatches> patched_pages{};
 
+/// The patches that may be in the code, whichever daemon or parent process asked for them. An
+/// unused place has the length 0.
+constinit std::array<Patch, lines::Window::kMaxPatches> placed{};
+
+Range span_of(const Patch& patch) { return {patch.address, patch.address + patch.span()}; }
+
 // The code may have been unmapped.
 bool is_at(uintptr_t address, std::span<const uint8_t> expected) {
   uint8_t code[Patch::kMaxBytes];
@@ -78,12 +84,38 @@ __attribute__((constructor)) void register_for_barriers() {
 
 }  // namespace
 
-bool set_patch(const Patch& patch, bool is_wanted) {
-  const std::span from(is_wanted ? patch.original : patch.patched);
-  const std::span to(is_wanted ? patch.patched : patch.original);
-  return is_at(patch.address, from.first(is_wanted ? patch.span() : patch.length)) &&
-         may_patch(round_down(patch.address, kOsPageBytes)) &&
-         replace(patch.address, to.first(patch.changed_bytes()));
+// It is listed first, since another thread may fork at any time.
+bool place_patch(const Patch& patch) {
+  auto* const place = std::ranges::find(placed, 0, &Patch::length);
+  if (place == placed.end() || has_patch_in(span_of(patch)) ||
+      !is_at(patch.address, std::span(patch.original).first(patch.span())) ||
+      !may_patch(round_down(patch.address, kOsPageBytes))) {
+    return false;
+  }
+  *place = patch;
+  if (replace(patch.address, std::span(patch.patched).first(patch.changed_bytes()))) return true;
+  place->length = 0;
+  return false;
+}
+
+// Dropping the page brings the file's code back, and takes no address space.
+bool remove_patches() {
+  bool had_any = false;
+  for (Patch& patch : placed) {
+    had_any |= patch.length != 0;
+    if (patch.length != 0 && is_at(patch.address, std::span(patch.patched).first(patch.length)) &&
+        !replace(patch.address, std::span(patch.original).first(patch.changed_bytes()))) {
+      advise(pages_at(round_down(patch.address, kOsPageBytes), 1), MADV_DONTNEED_LOCKED);
+    }
+    patch.length = 0;
+  }
+  return had_any;
+}
+
+bool has_patch_in(Range range) {
+  return std::ranges::any_of(placed, [&](const Patch& patch) {
+    return patch.length != 0 && range.overlaps(span_of(patch));
+  });
 }
 
 // The function exists for debuggers to break at. It only returns, and the next one is 16 bytes on.

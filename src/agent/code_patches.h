@@ -2,13 +2,18 @@
 
 // These change code while the program's threads run. One thread at a time may call them.
 
+#include "agent/system.h"
 #include "lines/window.h"
 
 namespace pagelend::agent {
 
-/// Puts the patch in or takes it out. False if the code is not what the patch expects, or cannot be
-/// changed.
-bool set_patch(const lines::Patch& patch, bool is_wanted);
+/// False if the code is not what the patch expects, if another patch depends on it, or if it cannot
+/// be changed.
+bool place_patch(const lines::Patch& patch);
+/// False if there was none.
+bool remove_patches();
+/// Any thread may call it.
+bool has_patch_in(Range range);
 
 /// From now on the dynamic loader calls `hook` before and after it maps or unmaps libraries. False
 /// if that cannot be arranged. Call it until it has succeeded once.

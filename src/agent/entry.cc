@@ -13,6 +13,8 @@
 #include "agent/identity.h"
 #include "agent/last_thread.h"
 #include "agent/libc.h"
+#include "agent/line_hooks.h"
+#include "agent/lines.h"
 #include "agent/link.h"
 #include "agent/loadable.h"
 #include "agent/locked_memory.h"
@@ -127,7 +129,14 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_clone: return to(on_clone);
     case SYS_clone3: return to(on_clone3);
     case SYS_pivot_root: open_passage(); break;
-    case SYS_landlock_restrict_self: case SYS_seccomp: attach_now(); break;
+    case SYS_landlock_restrict_self: attach_now(); break;
+    case SYS_seccomp: before_own_filter(); break;
+    case SYS_rseq: end_lines(); break;
+    case SYS_shmat: return to(on_shmat);
+    case SYS_arch_prctl: return to(on_arch_prctl);
+    case SYS_rt_sigaction: return to(on_rt_sigaction);
+    case SYS_setrlimit: return to(on_setrlimit);
+    case SYS_prlimit64: return to(on_prlimit);
     case SYS_setuid: case SYS_setreuid: case SYS_setresuid: case SYS_setgid: case SYS_setregid:
     case SYS_setresgid: case SYS_setgroups: case SYS_capset:
       return after_identity_change(system_call(number, a, b, c));
@@ -200,7 +209,9 @@ void start_agent(int count, char** arguments, char** environment) {
          redirect<on_madvise>("madvise"), redirect<on_mlock>("mlock"),
          redirect<on_mlock2>("mlock2"), redirect<on_mlockall>("mlockall"),
          redirect<on_munlockall>("munlockall"), redirect<on_prctl>("prctl"),
-         redirect<on_syscall>("syscall"),
+         redirect<on_syscall>("syscall"), redirect<on_shmat>("shmat"),
+         redirect<on_arch_prctl>("arch_prctl"), redirect<on_setrlimit>("setrlimit"),
+         redirect<on_prlimit>("prlimit"), sigaction_redirect(),
          Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)}});
   dl_iterate_phdr(page_static_data, nullptr);
 }

@@ -50,6 +50,8 @@ bool before_clone(uint64_t flags, uintptr_t child_id) {
   if ((flags & CLONE_CHILD_CLEARTID) != 0) keep_thread_id(child_id);
   before_new_namespaces(static_cast<long>(flags));
   const bool forks = (flags & CLONE_VM) == 0;
+  // A stub needs the thread's own storage. Such a child may share its parent's, or have none.
+  if (!forks) end_lines();
   forks ? before_fork() : attach_now();
   return forks;
 }

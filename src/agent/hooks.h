@@ -25,6 +25,8 @@ long on_brk(uintptr_t wanted);
 /// Empties a range, as madvise does with MADV_DONTNEED or MADV_FREE.
 long discard(const Session& session, Range range, int advice);
 long on_madvise(uintptr_t address, size_t bytes, int advice);
+/// Call it before the program confines itself by seccomp.
+void before_own_filter();
 long on_prctl(int option, long a, long b, long c, long d);
 
 /// Returns once the node has room for a copy of the process.

@@ -68,8 +68,9 @@ bool apply_edits(StubFrame& frame, std::byte* to, Range from, size_t way, uint64
   return true;
 }
 
-// The node withdraws lines before it sets `is_current` again, so the tag is checked after that. A
-// signal handler may have forked meanwhile, so the mapping is checked last.
+// The tag is checked last. The node withdraws lines before it sets `is_current` again, and the
+// agent unmaps the window before a new daemon clears `resuming`. A child of a raw fork has no
+// `control`.
 bool copy_from_cache(StubFrame& frame, std::byte* to, Range from) {
   const lines::Window& window = line_reader.window();
   const LineCache& cache = window.cache;
@@ -87,8 +88,8 @@ bool copy_from_cache(StubFrame& frame, std::byte* to, Range from) {
       if (spins == kSpinsForCurrent) return false;
       __builtin_ia32_pause();
     }
-    return cache.tags[way] == tag && line_reader.is_mapped() != 0 &&
-           process->control->resuming == 0;
+    return line_reader.is_mapped() != 0 && process->control->resuming == 0 &&
+           cache.tags[way] == tag;
   }
   return false;
 }
@@ -185,7 +186,7 @@ void Barred::add(Range range) {
 bool Barred::overlaps(Range range) const {
   const size_t known = count;
   for (size_t i = 0; i < known; ++i) {
-    if (i == entries.size() || range.overlaps({entries[i].start, entries[i].end})) return true;
+    if (i == entries.size() || entries[i].overlaps(range)) return true;
   }
   return false;
 }

@@ -1,23 +1,18 @@
 #pragma once
 
-#include "agent/system.h"
+#include "agent/line_calls.h"
 #include "lines/window.h"
 
 namespace pagelend::agent {
 
 /// Memory that the program has protected at some time. It only grows.
 struct Barred {
-  struct Entry {
-    std::atomic<uintptr_t> start;
-    std::atomic<uintptr_t> end;
-  };
-
   void add(Range range);
   bool overlaps(Range range) const;
 
   /// Beyond the array's size, everything is barred.
   std::atomic<size_t> count;
-  std::array<Entry, 64> entries;
+  std::array<AtomicRange, 64> entries;
 };
 
 /// What the stubs read through. It is plain static memory, which a forked child inherits.
@@ -27,8 +22,8 @@ struct LineReader {
   lines::Seats& seats() const { return at<lines::Seats>(Layout::kSeats); }
   const lines::Window& window() const { return at<lines::Window>(Layout::kWindow); }
 
-  /// The start of the reserved addresses, or 0. They are never given back, since a thread may be
-  /// inside a stub.
+  /// The start of the reserved addresses, or 0. They are given back only when lines have ended for
+  /// good.
   std::atomic<uintptr_t> base;
   Barred unreadable;
   Barred unwritable;
@@ -39,7 +34,7 @@ struct LineReader {
   struct Own {
     std::atomic<uint32_t> is_mapped;
   };
-  static_assert(sizeof(Own) <= Layout::kOwnBytes);
+  static_assert(sizeof(Own) <= Layout::kStacks);
 
   template <class Part>
   Part& at(size_t offset) const {
@@ -50,7 +45,7 @@ extern constinit LineReader line_reader;  // NOLINT(*-dynamic-static-initializer
 
 /// Stubs call this for absent memory. It gives the operand's bytes, or false if the thread must
 /// take the ordinary fault. At the end of a store it takes them, or gives false if the store must
-/// start again. It changes no vector register, and may be interrupted anywhere.
+/// start again. It changes no vector register.
 bool use_lines(lines::StubFrame& frame, uintptr_t address, size_t bytes, lines::Access access);
 
 }  // namespace pagelend::agent

@@ -2,10 +2,12 @@
 
 #include <link.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include "agent/code_patches.h"
 #include "agent/libc.h"
 #include "agent/line_reader.h"
+#include "agent/process.h"
 
 namespace pagelend::agent {
 namespace {
@@ -13,46 +15,47 @@ namespace {
 using job::Kind;
 using lines::Layout;
 
-/// Far from where the kernel puts mappings, so that the window never takes a place that the program
-/// has just unmapped and means to map again.
-constexpr uintptr_t kPreferredBase = uintptr_t{0x2a5d} << 32U;
+/// Far from where the kernel puts mappings, so that the window seldom takes a place that the
+/// program means to map.
+constexpr uintptr_t kBase = uintptr_t{0x2a5d} << 32U;
 constexpr int kAnonymous = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
 /// See `end_lines`.
 constinit std::atomic<bool> has_ended = false;
-/// The window may be there while `is_mapped` is 0, which is how a child knows that it is not its
-/// own.
+/// A bit for each signal that has a handler.
+constinit std::atomic<uint64_t> handled_signals = 0;
+/// From the mapping of the seats until the patches are out. A forked child inherits it.
 constinit std::atomic<bool> has_window = false;
+/// How often patches have come out, and after how many of those all threads were seen outside the
+/// stubs.
+constinit std::atomic<uint64_t> removals = 0;
+constinit std::atomic<uint64_t> left_after = 0;
 
 constinit bool is_loader_hooked = false;
+constinit uintptr_t stack_top = 0;
 
-bool is_mapped() { return line_reader.base != 0 && line_reader.is_mapped() != 0; }
+[[gnu::tls_model("initial-exec")]] constinit thread_local lines::Scratch scratch{};
 
-/// Waits until the patches are out. The node searches the process's code before it patches again.
-void pause_lines() {
-  constexpr timespec kPause{.tv_nsec = 1'000'000};
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  while (is_mapped()) {
-    line_reader.seats().wants_end = 1;
-    sys(SYS_nanosleep, &kPause, nullptr);
-  }
+bool may_be_in_stubs() { return left_after != removals; }
+
+rlim_t limit_of(int resource) {
+  rlimit limit{};
+  sys(SYS_prlimit64, 0, resource, nullptr, &limit);
+  return limit.rlim_cur;
 }
 
-bool reserve() {
-  is_loader_hooked = is_loader_hooked || hook_loader(pause_lines);
-  if (!is_loader_hooked) return false;
-  if (line_reader.base != 0) return true;
-  const long base = sys(SYS_mmap, kPreferredBase, Layout::kBytes, PROT_READ, kAnonymous, -1, 0);
-  if (failed(base)) return false;
-  const Range own = pages_at(base, Layout::kOwnBytes);
-  if (failed(sys(SYS_mprotect, own.start, own.bytes(), PROT_READ | PROT_WRITE)) ||
-      failed(advise(own, MADV_WIPEONFORK))) {
-    sys(SYS_munmap, base, Layout::kBytes);
-    return false;
-  }
-  advise(own, MADV_NOHUGEPAGE);
-  line_reader.base = base;
-  return true;
+bool has_address_limit() {
+  return limit_of(RLIMIT_AS) != RLIM_INFINITY || limit_of(RLIMIT_DATA) != RLIM_INFINITY;
+}
+
+/// What the main stack may grow into.
+Range stack_room() {
+  constexpr rlim_t kMostBytes = rlim_t{1} << 40U;
+  return {stack_top - std::min(limit_of(RLIMIT_STACK), kMostBytes), stack_top};
+}
+
+__attribute__((constructor)) void find_stack() {
+  stack_top = reinterpret_cast<uintptr_t>(__builtin_frame_address(0));
 }
 
 // Zeros are an empty window. Without a descriptor, that is what it maps.
@@ -60,74 +63,139 @@ bool map_part(size_t offset, size_t bytes, int protection, int fd) {
   const Range range = pages_at(line_reader.base + offset, bytes);
   const int flags = MAP_FIXED | (fd < 0 ? kAnonymous : MAP_SHARED);
   return !failed(sys(SYS_mmap, range.start, range.bytes(), protection, flags, fd, 0)) &&
-         !failed(advise(range, MADV_DONTDUMP));
+         !failed(advise(range, MADV_DONTDUMP)) && !failed(advise(range, job::kNeverPagedAdvice));
 }
 
 bool map_seats(int fd) {
   return map_part(Layout::kSeats, sizeof(lines::Seats), PROT_READ | PROT_WRITE, fd);
 }
 
-// Where a patch cannot be taken out, its stub stays in use, and finds nothing absent.
 void unmap_window() {
-  if (line_reader.base == 0) return;
-  for (const lines::Patch& patch : line_reader.window().known_patches()) set_patch(patch, false);
+  if (!has_window) return;
+  if (remove_patches()) ++removals;
   line_reader.is_mapped() = 0;
   map_part(Layout::kWindow, sizeof(lines::Window), PROT_READ, -1);
   map_seats(-1);
   has_window = false;
 }
 
-// A thread that sets `has_ended`, or begins to unload, looks at `is_mapped` next, so one of the two
-// sees the other.
-bool map_window(int fd) {
-  has_window = true;
-  if (!map_part(Layout::kWindow, sizeof(lines::Window), PROT_READ, fd)) return false;
-  line_reader.is_mapped() = 1;
-  return !has_ended && _r_debug.r_state != r_debug::RT_DELETE;
+// A child of a raw fork may have no agent's thread yet. If it has, only one of the two does this.
+void forget_parents_window() {
+  if (!process->lines.owns_window.exchange(true)) unmap_window();
 }
 
-bool map_stub(uintptr_t address) {
-  return sys(SYS_mmap, address, Layout::kStubMappingBytes, PROT_READ | PROT_EXEC,
-             kAnonymous | MAP_FIXED_NOREPLACE, -1, 0) == static_cast<long>(address);
+/// Holds off other threads that would take lines away, and waits until the patches are out.
+class Pause {
+ public:
+  Pause() : lock_(process->lines.ending) {
+    constexpr timespec kRest{.tv_nsec = 1'000'000};
+    forget_parents_window();
+    while (process->lines.is_serving || has_window) {
+      if (has_window) line_reader.seats().wants_end = 1;
+      sys(SYS_nanosleep, &kRest, nullptr);
+    }
+    const uint64_t removed = removals;
+    if (may_be_in_stubs() && wait_until_stubs_are_left()) left_after = removed;
+  }
+
+ private:
+  const SignalsBlocked signals_;
+  const std::scoped_lock<Lock> lock_;
+};
+
+/// The node searches the process's code before it patches again.
+void pause_lines() {
+  if (process != nullptr && (process->lines.is_serving || has_window || may_be_in_stubs())) {
+    const Pause pause;
+  }
 }
 
-bool has_patch_in(Range range) {
-  return is_mapped() &&
-         std::ranges::any_of(line_reader.window().known_patches(), [&](const lines::Patch& patch) {
-           return range.overlaps({patch.address, patch.address + patch.span()});
-         });
+void remove_lines() {
+  has_ended = true;
+  const Pause pause;
+  if (may_be_in_stubs()) return;
+  line_reader.base = 0;
+  unmap_all_for_lines();
+}
+
+// A thread that forbids lines looks at `is_serving` next, so one of the two sees the other.
+bool is_allowed() {
+  return !has_ended && handled_signals == 0 && _r_debug.r_state != r_debug::RT_DELETE;
+}
+
+bool reserve() {
+  if (has_address_limit()) return false;
+  is_loader_hooked = is_loader_hooked || hook_loader(pause_lines);
+  if (!is_loader_hooked) return false;
+  if (line_reader.base != 0) return true;
+  const Range own = pages_at(kBase, Layout::kOwnBytes);
+  if (!map_for_lines(pages_at(kBase, Layout::kBytes), PROT_READ) ||
+      failed(sys(SYS_mprotect, own.start, own.bytes(), PROT_READ | PROT_WRITE)) ||
+      failed(advise(own, MADV_WIPEONFORK))) {
+    return false;
+  }
+  advise(own, MADV_NOHUGEPAGE);
+  line_reader.base = kBase;
+  return true;
+}
+
+// It gives the address that the answer has in `process`.
+bool carry_out(const Link::Received& request, uintptr_t& address) {
+  const uint64_t number = request.message.number;
+  switch (request.message.kind) {
+    case Kind::map_seats:
+      address = reinterpret_cast<uintptr_t>(&scratch) -
+                reinterpret_cast<uintptr_t>(__builtin_thread_pointer());
+      if (number != Layout::kVersion || !reserve() || !map_seats(request.fd)) return false;
+      has_window = true;
+      return true;
+    case Kind::map_window:
+      address = reinterpret_cast<uintptr_t>(&use_lines);
+      if (!has_window || request.fd < 0 ||
+          !map_part(Layout::kWindow, sizeof(lines::Window), PROT_READ, request.fd)) {
+        return false;
+      }
+      line_reader.is_mapped() = 1;
+      return true;
+    case Kind::map_stub: {
+      const Range stub = pages_at(number, Layout::kStubMappingBytes);
+      return has_window && !stub.overlaps(stack_room()) &&
+             map_for_lines(stub, PROT_READ | PROT_EXEC);
+    }
+    case Kind::set_patch:
+      return has_window && place_patch(line_reader.window().known_patches()[number]);
+    default:
+      return false;
+  }
+}
+
+void serve(const auto& work) {
+  process->lines.is_serving = true;
+  forget_parents_window();
+  work();
+  process->lines.is_serving = false;
 }
 
 }  // namespace
 
 bool serve_lines(const Link& link, const Link::Received& request) {
-  bool done = false;
-  switch (request.message.kind) {
-    case Kind::map_seats:
-      done = request.message.number == Layout::kVersion && !has_ended && reserve() &&
-             map_seats(request.fd);
-      break;
-    case Kind::map_window:
-      done = request.fd >= 0 && line_reader.base != 0 && map_window(request.fd);
-      break;
-    case Kind::map_stub:
-      done = map_stub(request.message.number);
-      break;
-    case Kind::set_patch:
-      done = is_mapped() && !has_ended &&
-             set_patch(line_reader.window().known_patches()[request.message.number], true);
-      break;
-    case Kind::unmap_window:
-      unmap_window();
-      break;
-    default:
-      return false;
-  }
+  const Kind kind = request.message.kind;
+  if (kind < Kind::map_seats || kind > Kind::unmap_window) return false;
+  job::Message answer{.kind = Kind::lines_mapped};
+  serve([&] {
+    if (kind == Kind::unmap_window) return unmap_window();
+    if (is_allowed() && carry_out(request, answer.process)) answer.number = line_reader.base;
+  });
   sys(SYS_close, request.fd);
-  link.send({.kind = Kind::lines_mapped,
-             .process = reinterpret_cast<uintptr_t>(&use_lines),
-             .number = done ? line_reader.base.load() : 0});
+  link.send(answer);
   return true;
+}
+
+void give_up_lines() { serve(unmap_window); }
+
+void forget_inherited_lines() {
+  forget_parents_window();
+  left_after = removals.load();
 }
 
 void move_barred_lines(Range from, Range to) {
@@ -139,7 +207,7 @@ void move_barred_lines(Range from, Range to) {
 void prepare_lines_for(Range range, int protection, int key) {
   if ((protection & PROT_READ) == 0 || key != -1) line_reader.unreadable.add(range);
   if ((protection & PROT_WRITE) == 0) line_reader.unwritable.add(range);
-  if ((protection & PROT_EXEC) != 0 || has_patch_in(range)) end_lines();
+  if ((protection & PROT_EXEC) != 0) end_lines();
 }
 
 void end_lines() {
@@ -147,10 +215,26 @@ void end_lines() {
   pause_lines();
 }
 
-void give_up_lines() { unmap_window(); }
+void prepare_lines_for_signal(int number, sighandler_t handler) {
+  if (number <= 0 || number >= NSIG) return;
+  const uint64_t bit = uint64_t{1} << static_cast<unsigned>(number - 1);
+  if (handler == SIG_DFL || handler == SIG_IGN) {
+    handled_signals &= ~bit;
+  } else {
+    handled_signals |= bit;
+    pause_lines();
+  }
+}
 
-void forget_inherited_lines() {
-  if (has_window && !is_mapped()) unmap_window();
+void fit_lines_to_limits() {
+  if (process != nullptr && (process->lines.is_serving || line_reader.base != 0) &&
+      (has_address_limit() || is_for_lines(stack_room()))) {
+    remove_lines();
+  }
+}
+
+WithoutLines::WithoutLines(Range range) : free_(range) {
+  if (is_for_lines(range) || has_patch_in(range)) remove_lines();
 }
 
 }  // namespace pagelend::agent

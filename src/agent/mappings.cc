@@ -125,6 +125,8 @@ void evict_before_hiding(Range range) {
 long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
              bool is_thread_stack) {
   if ((protection & PROT_EXEC) != 0) end_lines();
+  const bool is_fixed = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0;
+  const WithoutLines cleared(pages_at(address, is_fixed ? bytes : 0));
   const Session session;
   const bool anonymous = is_pageable(flags);
   const bool read_only_file = (flags & MAP_ANONYMOUS) == 0 && protection == PROT_READ;
@@ -175,6 +177,7 @@ void on_thread_stack(uintptr_t top) {
 }
 
 long on_munmap(uintptr_t address, size_t bytes) {
+  const WithoutLines cleared(pages_at(address, bytes));
   const Session session;
   const Range range = pages_at(address, bytes);
   const long result =
@@ -184,6 +187,9 @@ long on_munmap(uintptr_t address, size_t bytes) {
 }
 
 long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
+  const bool stays = (flags & MREMAP_MAYMOVE) == 0;
+  const WithoutLines cleared(pages_at(address, stays ? std::max(bytes, new_bytes) : bytes));
+  const WithoutLines cleared_target(pages_at(target, (flags & MREMAP_FIXED) != 0 ? new_bytes : 0));
   const Session session;
   const Range from = pages_at(address, bytes);
   if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) target = 0;
@@ -207,6 +213,7 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
 
 long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) {
   const Range range = pages_at(address, bytes);
+  const WithoutLines cleared(range);
   prepare_lines_for(range, protection, key);
   if ((protection != PROT_READ || key != -1) && may_hold_paged_file(range)) {
     unpage_files(Session(), range);

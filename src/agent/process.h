@@ -4,6 +4,7 @@
 #include <new>
 #include <type_traits>
 
+#include "agent/line_calls.h"
 #include "agent/system.h"
 
 namespace pagelend::agent {
@@ -50,6 +51,7 @@ struct Process {
   /// No less than the process needs of its grant, or zero if that has not been counted yet.
   uint64_t promised;
   std::atomic<bool> has_small_pages;
+  LineCalls lines;
 
   /// Missing unless a call has just been answered. It then starts with `number`.
   alignas(kOsPageBytes) volatile uint64_t doorbell[kOsPageBytes / sizeof(uint64_t)];

@@ -129,11 +129,29 @@ WRAPPER(pthread_attr_setstack, (long attributes, long stack, long bytes)) {
 }
 
 WRAPPER(sigaction, (int number, const struct sigaction* action, long before)) {
-  if ((number == SIGSEGV || number == SIGBUS) && action != nullptr &&
-      action->sa_handler != SIG_DFL && action->sa_handler != SIG_IGN) {
-    end_lines();
-  }
+  if (action != nullptr) prepare_lines_for_signal(number, action->sa_handler);
   return NEXT(sigaction, number, reinterpret_cast<long>(action), before);
+}
+
+/// Each gives a pointer.
+#define SETS_HANDLER(symbol)                                                                     \
+  __attribute__((visibility("default"))) long wrap_##symbol(int, sighandler_t) __asm__(#symbol); \
+  static constinit Found<Function> next_##symbol(#symbol);                                       \
+  long wrap_##symbol(int number, sighandler_t handler) {                                         \
+    prepare_lines_for_signal(number, handler);                                                   \
+    return call(next_##symbol.get(), number, reinterpret_cast<long>(handler));                   \
+  }
+
+SETS_HANDLER(__sysv_signal)
+SETS_HANDLER(bsd_signal)
+SETS_HANDLER(signal)
+SETS_HANDLER(sigset)
+SETS_HANDLER(sysv_signal)
+
+// A thread that is cancelled inside a stub could not be unwound.
+WRAPPER(pthread_setcanceltype, (int type, long before)) {
+  if (type != PTHREAD_CANCEL_DEFERRED) end_lines();
+  return NEXT(pthread_setcanceltype, type, before);
 }
 
 // Nobody can search a library for what it may have protected once it is gone.

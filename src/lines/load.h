@@ -29,10 +29,13 @@ class Load {
     /// The address of its plain copy of the load.
     uint64_t fallback;
   };
-  /// The addresses, in the process, of its Window and of the agent's `use_lines`.
   struct Agent {
+    /// The addresses, in the process, of its Window, its stacks and the agent's `use_lines`.
     uint64_t window;
+    uint64_t stacks;
     uint64_t reader;
+    /// Where a thread has its Scratch, from its fs base.
+    int32_t scratch;
   };
 
   /// Empty for any other instruction. The code may be anything.

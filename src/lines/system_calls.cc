@@ -12,15 +12,26 @@
 namespace pagelend::lines {
 namespace {
 
-/// mmap can make code that nobody has searched, mremap can move what is unreadable, and a thread
-/// that looks ahead must hear of every unmapping.
-constexpr uint32_t kProtecting[] = {SYS_mprotect, SYS_pkey_mprotect, SYS_mmap, SYS_mremap,
-                                    SYS_munmap,   SYS_brk,           SYS_shmat};
-constexpr uint32_t kForking[] = {SYS_fork, SYS_clone, SYS_clone3};
+/// The first can make memory unreadable, make code that nobody has searched, or replace a stub. The
+/// others are those before which the agent ends lines.
+constexpr uint32_t kProtecting[] = {
+    SYS_mprotect, SYS_pkey_mprotect, SYS_mmap,      SYS_mremap,   SYS_munmap,     SYS_brk,
+    SYS_shmat,    SYS_rt_sigaction,  SYS_clone,     SYS_clone3,   SYS_arch_prctl, SYS_rseq,
+    SYS_seccomp,  SYS_prctl,         SYS_setrlimit, SYS_prlimit64};
+constexpr uint32_t kForking[] = {SYS_fork};
+/// The kernel restarts a sequence only at an address that follows these bytes, which glibc chose.
+constexpr uint8_t kRestartSignature[] = {0x53, 0x30, 0x05, 0x53};
+/// How `wrfsbase` goes on after its prefixes.
+constexpr uint8_t kBaseOpcode[] = {0x0f, 0xae};
 constexpr uint8_t kSystemCall[] = {0x0f, 0x05};
 /// A function that is called must leave these as they were.
 constexpr ZydisRegister kPreserved[] = {ZYDIS_REGISTER_RBX, ZYDIS_REGISTER_RBP, ZYDIS_REGISTER_R12,
                                         ZYDIS_REGISTER_R13, ZYDIS_REGISTER_R14, ZYDIS_REGISTER_R15};
+/// A wrapper gets its number in one of these, and nothing shows for certain where a function
+/// starts.
+constexpr ZydisRegister kFirstArguments[] = {ZYDIS_REGISTER_RDI, ZYDIS_REGISTER_RSI,
+                                             ZYDIS_REGISTER_RDX, ZYDIS_REGISTER_RCX};
+constexpr ZydisMnemonic kTraps[] = {ZYDIS_MNEMONIC_UD2, ZYDIS_MNEMONIC_HLT, ZYDIS_MNEMONIC_INT3};
 
 using Numbers = std::span<const uint32_t>;
 
@@ -64,6 +75,10 @@ class Flow {
   bool has_junk_in(size_t start, size_t end) const {
     return junk_.lower_bound(start) != junk_.lower_bound(end);
   }
+  bool has_way_into(size_t start, size_t end) const {
+    return ways_to_.lower_bound(start) != ways_to_.lower_bound(end);
+  }
+  size_t end_of(size_t at) const { return at + instructions_.at(at).info.length; }
   bool is_risky_call(size_t at, Numbers risky) const {
     return has_instruction(at) && may_be_risky({at, ZYDIS_REGISTER_RAX}, risky);
   }
@@ -79,15 +94,27 @@ class Flow {
     if (is_jump && instruction.operands[0].type == ZYDIS_OPERAND_TYPE_IMMEDIATE) {
       ways_to_.emplace(end + instruction.operands[0].imm.value.s, at);
     }
+    if (kind == ZYDIS_CATEGORY_CALL && instruction.operands[0].type == ZYDIS_OPERAND_TYPE_IMMEDIATE)
+      called_.insert(end + instruction.operands[0].imm.value.s);
+    if (instruction.info.mnemonic == ZYDIS_MNEMONIC_ENDBR64) called_.insert(at);
     const bool is_padding =
         instruction.info.mnemonic == ZYDIS_MNEMONIC_NOP && !ways_to_.contains(at);
-    if (kind != ZYDIS_CATEGORY_UNCOND_BR && kind != ZYDIS_CATEGORY_RET && !is_padding) {
+    if (kind != ZYDIS_CATEGORY_UNCOND_BR && kind != ZYDIS_CATEGORY_RET && !is_padding &&
+        std::ranges::count(kTraps, instruction.info.mnemonic) == 0) {
       ways_to_.emplace(end, at);
     }
     instructions_.emplace(at, instruction);
   }
 
-  // An instruction to which no way leads starts a function, or is reached from afar.
+  // A jump that is the only way to an instruction may be a tail call.
+  bool may_start_function(size_t at) const {
+    const auto [first, last] = ways_to_.equal_range(at);
+    return called_.contains(at) || std::all_of(first, last, [&](const auto& way) {
+             return instructions_.at(way.second).info.meta.category == ZYDIS_CATEGORY_UNCOND_BR;
+           });
+  }
+
+  // An instruction to which no way leads is reached from afar.
   bool may_be_risky(Question question, Numbers risky) const {
     std::set<Question> asked;
     for (std::vector<Question> open{question}; !open.empty();) {
@@ -95,7 +122,10 @@ class Flow {
       open.pop_back();
       if (!asked.emplace(at, name).second) continue;
       const auto [first, last] = ways_to_.equal_range(at);
-      if (first == last) return true;
+      if (first == last || std::ranges::count(kFirstArguments, name) > 0 ||
+          (std::ranges::count(kPreserved, name) == 0 && may_start_function(at))) {
+        return true;
+      }
       for (auto way = first; way != last; ++way) {
         const Instruction& before = instructions_.at(way->second);
         const ZydisDecodedOperand& source = before.operands[1];
@@ -126,6 +156,7 @@ class Flow {
 
   std::map<size_t, Instruction> instructions_;
   std::multimap<size_t, size_t> ways_to_;
+  std::set<size_t> called_;
   std::set<size_t> junk_;
 };
 
@@ -140,21 +171,46 @@ bool starts_instruction(std::span<const uint8_t> code, size_t at) {
   return flow.has_instruction(before) && !is_in_table;
 }
 
+/// Whether `is_risky` holds for an offset at which `pattern` starts in `part` of `code`.
+bool any_find(std::span<const uint8_t> code, std::span<const uint8_t> part,
+              std::span<const uint8_t> pattern, const auto& is_risky) {
+  const size_t end = part.data() - code.data() + part.size();
+  for (size_t at = end - part.size(); at < end; ++at) {
+    const void* found = memmem(&code[at], code.size() - at, pattern.data(), pattern.size());
+    at = found == nullptr ? end : static_cast<const uint8_t*>(found) - code.data();
+    if (at < end && is_risky(at)) return true;
+  }
+  return false;
+}
+
+// Its prefixes are 0xf3 and one for 64 bits, and its last byte names a register.
+bool sets_fs_base(std::span<const uint8_t> code, size_t opcode) {
+  return opcode >= 2 && opcode + 2 < code.size() && code[opcode - 2] == 0xf3 &&
+         (code[opcode - 1] & 0xf8U) == 0x48 && (code[opcode + 2] & 0xf8U) == 0xd0;
+}
+
 }  // namespace
 
 bool may_make(Calls calls, std::span<const uint8_t> code, std::span<const uint8_t> part) {
-  const Numbers risky = calls == Calls::protecting ? Numbers(kProtecting) : kForking;
-  const size_t end = part.data() - code.data() + part.size();
-  for (size_t at = end - part.size(); at < end; ++at) {
-    const void* found = memmem(&code[at], code.size() - at, kSystemCall, sizeof kSystemCall);
-    at = found == nullptr ? end : static_cast<const uint8_t*>(found) - code.data();
-    if (at >= end) break;
-    if (!starts_instruction(code, at)) continue;
+  const bool is_protecting = calls == Calls::protecting;
+  if (is_protecting &&
+      (any_find(code, part, kRestartSignature, [](size_t /*at*/) { return true; }) ||
+       any_find(code, part, kBaseOpcode, [&](size_t at) { return sets_fs_base(code, at); }))) {
+    return true;
+  }
+  return any_find(code, part, kSystemCall, [&](size_t at) {
     const size_t start = at - std::min(at, kSystemCallReach);
     const size_t bytes = std::min(code.size(), at + kSystemCallReach) - start;
-    if (Flow(code.subspan(start, bytes)).is_risky_call(at - start, risky)) return true;
-  }
-  return false;
+    return starts_instruction(code, at) &&
+           Flow(code.subspan(start, bytes))
+               .is_risky_call(at - start, is_protecting ? Numbers(kProtecting) : kForking);
+  });
+}
+
+// A thread may also have come to it by skipping the prefix of a longer one.
+bool is_entered_midway(std::span<const uint8_t> code, size_t at) {
+  const Flow flow(code);
+  return !flow.has_instruction(at) || flow.has_way_into(at + 1, flow.end_of(at));
 }
 
 }  // namespace pagelend::lines

@@ -9,11 +9,15 @@ namespace pagelend::lines {
 /// How much of the code on each side of a `syscall` instruction is searched for the call's number.
 inline constexpr size_t kSystemCallReach = 4096;
 
-/// System calls that the agent must see. `protecting` ones protect, map or move memory.
+/// System calls that the agent must see. `protecting` ones change memory, or what stubs rely on.
 enum class Calls : uint8_t { protecting, forking };
 
 /// Whether a `syscall` instruction that starts in `part` of `code` may make one of these calls.
-/// It may unless every way to it is seen to load the number of some other call.
+/// It may unless every way to it is seen to load the number of some other call. Restartable
+/// sequences and `wrfsbase` count as `protecting` calls.
 bool may_make(Calls calls, std::span<const uint8_t> code, std::span<const uint8_t> part);
+
+/// Whether a branch in `code` leads inside the instruction at this offset, as past a `lock` prefix.
+bool is_entered_midway(std::span<const uint8_t> code, size_t at);
 
 }  // namespace pagelend::lines

@@ -113,7 +113,17 @@ struct Registers {
   uint64_t flags;
 };
 
-/// What a stub puts on the stack for the agent, which copies the load's bytes into `operand`.
+/// A stub writes nothing on the program's stack, which may have no room. It keeps the registers
+/// that it needs in one of these, in the thread's own storage.
+using Scratch = std::array<uint64_t, 4>;
+
+/// The top of one of the agent's stacks, which a stub takes to call the agent.
+struct StackTop {
+  uint64_t is_taken;
+  uint64_t programs_stack_pointer;
+};
+
+/// What a stub puts on that stack for the agent, which copies the load's bytes into `operand`.
 struct StubFrame {
   static constexpr size_t kMaxOperandBytes = 32;
 
@@ -189,10 +199,14 @@ struct Seats {
 /// Where these lie in a process, from the address that its agent has reserved for them.
 struct Layout {
   /// It covers all of this file. An agent of another version than its daemon gets no lines.
-  static constexpr uint64_t kVersion = 1;
+  static constexpr uint64_t kVersion = 2;
 
-  /// The agent's own memory comes first. Fork leaves the child zeros there.
-  static constexpr size_t kOwnBytes = size_t{2} << 20U;
+  /// The agent's own memory comes first. Fork leaves the child zeros there. Most of it is stacks,
+  /// which have room for the C library's own signals.
+  static constexpr size_t kStacks = 4096;
+  static constexpr size_t kStackCount = 256;
+  static constexpr size_t kStackBytes = size_t{32} << 10U;
+  static constexpr size_t kOwnBytes = kStacks + kStackCount * kStackBytes;
   static constexpr size_t kSeats = kOwnBytes;
   static constexpr size_t kWindow = kSeats + (sizeof(Seats) + 4095) / 4096 * 4096;
   static constexpr size_t kBytes = kWindow + sizeof(Window);

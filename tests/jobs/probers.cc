@@ -5,10 +5,13 @@
 #include <linux/seccomp.h>
 #include <pthread.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/shm.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <ucontext.h>
 
+#include <array>
 #include <atomic>
 #include <chrono>
 #include <csetjmp>
@@ -28,11 +31,35 @@ asm(R"(
   .globl probe, probe_load, probe_next
 probe:
 probe_load:
+  .cfi_startproc
   mov (%rdi), %rdx
 probe_next:
   mov %rdx, %rax
   ret
+  .cfi_endproc
   .balign 4096
+)");
+
+// The first runs `probe` on a stack that has room for the return address alone. The second skips
+// its load's prefix if it is told to.
+extern "C" uint64_t probe_on_stack(const void* cell, void* top);
+extern "C" uint64_t probe_past_prefix(const void* cell, bool skips);
+asm(R"(
+  .text
+  .globl probe_on_stack, probe_past_prefix
+probe_on_stack:
+  xchg %rsi, %rsp
+  call probe
+  mov %rsi, %rsp
+  ret
+  .balign 32
+probe_past_prefix:
+  test %sil, %sil
+  jnz 1f
+  .byte 0x3e
+1:
+  {disp32} mov (%rdi), %rax
+  ret
 )");
 
 namespace {
@@ -302,6 +329,19 @@ SCENARIO(loads_a_harmless_library) {
   probers.patched().run_for(1000);
 }
 
+// The agent would end lines if it saw this, so it borrows the instruction of another system call.
+void confine_unseen(const sock_fprog& filter) {
+  const void* instruction = memmem(dlsym(RTLD_DEFAULT, "getppid"), 16, "\x0f\x05\xc3", 3);
+  EXPECT(instruction != nullptr);
+  long result = SYS_seccomp;
+  asm volatile("sub $128, %%rsp; call *%1; add $128, %%rsp"
+               : "+a"(result)
+               : "b"(instruction), "D"(SECCOMP_SET_MODE_FILTER), "S"(SECCOMP_FILTER_FLAG_TSYNC),
+                 "d"(&filter)
+               : "rcx", "r11", "memory");
+  EXPECT(result == 0);
+}
+
 // The kernel refuses to make the load's page writable, so it cannot change under a running thread.
 SCENARIO(never_has_writable_code) {
   const auto page = reinterpret_cast<uintptr_t>(probe_load);
@@ -314,7 +354,7 @@ SCENARIO(never_has_writable_code) {
   const sock_fprog filter{std::size(rules), rules};
   const char* table = filled(kTableBytes, kTableTag);
   EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
-  EXPECT(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter) == 0);
+  confine_unseen(filter);
   Probers(table).patched();
   wait_until([] { return !is_patched(); });
 }
@@ -378,7 +418,6 @@ sigjmp_buf escape;
 std::atomic<int> signals = 0;
 std::atomic<pid_t> forked = -1;
 
-// Nearly every signal finds the thread inside a stub, where it waits for a line.
 SCENARIO(takes_signals) {
   constexpr int kSignals = 1500;
   const Probers probers;
@@ -426,7 +465,245 @@ SCENARIO(catches_faults_the_old_way) {
   const Probers probers;
   probers.patched();
   signal(SIGBUS, [](int /*signal*/) { _exit(1); });
-  wait_until([] { return !is_patched(); });
+  EXPECT(!is_patched());
+}
+
+SCENARIO(handles_a_signal_only_at_first) {
+  signal(SIGUSR1, [](int /*signal*/) {});
+  expect_no_patch();
+  signal(SIGUSR1, SIG_DFL);
+  Probers().patched();
+}
+
+SCENARIO(handles_a_signal_in_a_child_of_a_raw_fork) {
+  const auto raw_fork = plain_call<pid_t()>("raw_fork");
+  const Probers probers;
+  probers.patched();
+  const pid_t child = raw_fork();
+  if (child == 0) {
+    signal(SIGUSR1, [](int /*signal*/) {});
+    _exit(is_patched() ? 1 : 0);
+  }
+  EXPECT(status_of(child) == 0);
+}
+
+/// Memory for a stack, of which only the last bytes may change.
+struct Canary {
+  Canary() { bytes.fill(0x5a); }
+  void* top() { return bytes.data() + bytes.size(); }
+  bool is_whole_but_for(size_t last) const {
+    return std::all_of(bytes.begin(), bytes.end() - last, [](char byte) { return byte == 0x5a; });
+  }
+
+  alignas(16) std::array<char, 8 * kHalf> bytes{};
+};
+
+// The small stack lies within the thread's own.
+SCENARIO(has_no_room_on_its_stack) {
+  const Probers::Probe on_small_stack = [](const void* cell) {
+    Canary stack;
+    const uint64_t value = probe_on_stack(cell, stack.top());
+    EXPECT(stack.is_whole_but_for(sizeof(void*)));
+    return value;
+  };
+  Probers(filled(kTableBytes, kTableTag), on_small_stack).patched().run_for(10'000);
+}
+
+SCENARIO(probes_on_a_signal_stack) {
+  const Probers probers;
+  signalled_table = probers.patched().table;
+  static Canary stack;
+  const stack_t other{.ss_sp = stack.bytes.data(), .ss_size = stack.bytes.size()};
+  struct sigaction action = {};
+  action.sa_flags = SA_ONSTACK;
+  action.sa_handler = [](int /*signal*/) {
+    const auto used =
+        static_cast<char*>(stack.top()) - static_cast<char*>(__builtin_frame_address(0));
+    const size_t word = ++signals * size_t{650'011} % (kTableBytes / 8);
+    EXPECT(probe(signalled_table + 8 * word) == word_of(kTableTag, word));
+    EXPECT(stack.is_whole_but_for(used + 512));
+  };
+  EXPECT(sigaltstack(&other, nullptr) == 0 && sigaction(SIGUSR1, &action, nullptr) == 0);
+  while (signals < 1000) raise(SIGUSR1);
+}
+
+/// From its count on, it can be unwound at any instruction.
+[[gnu::noipa]] void probe_for_ever(const char* table, std::atomic<int>& started) {
+  for (uint64_t word = ++started;;) {
+    word = word * 6364136223846793005U + 1442695040888963407U;
+    probe(table + 8 * ((word >> 20U) % (kTableBytes / 8)));
+  }
+}
+
+// The threads spend nearly all their time waiting at the load.
+SCENARIO(throws_from_a_handler) {
+  static std::atomic<int> unwound = 0;
+  struct Counted {
+    ~Counted() { ++unwound; }
+  };
+  const char* table = filled(kTableBytes, kTableTag);
+  std::vector<std::jthread> threads;
+  std::atomic<int> started = 0;
+  for (int seed = 0; seed < kProbers; ++seed) {
+    threads.emplace_back([&] {
+      try {
+        const Counted counted;
+        probe_for_ever(table, started);
+      } catch (int) {  // NOLINT(bugprone-empty-catch)
+      }
+    });
+  }
+  wait_until([&] { return started == kProbers && (!is_job() || is_patched()); });
+  signal(SIGUSR1, [](int number) { throw number; });
+  for (std::jthread& thread : threads) pthread_kill(thread.native_handle(), SIGUSR1);
+  threads.clear();
+  EXPECT(unwound == kProbers);
+}
+
+SCENARIO(is_cancelled_at_any_instruction) {
+  std::atomic<int> started = 0;
+  static std::atomic<bool> is_unwound = false;
+  struct Noted {
+    ~Noted() { is_unwound = true; }
+  };
+  const Probers probers;
+  probers.patched();
+  std::thread thread([&] {
+    const Noted noted;
+    // NOLINTNEXTLINE(cert-pos47-c, concurrency-thread-canceltype-asynchronous)
+    pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, nullptr);
+    probe_for_ever(probers.table, started);
+  });
+  wait_until([&] { return started == 1; });
+  probers.run_for(1000);
+  EXPECT(!is_patched() && pthread_cancel(thread.native_handle()) == 0);
+  thread.join();
+  EXPECT(is_unwound);
+}
+
+SCENARIO(skips_a_prefix) {
+  static std::atomic<bool> skips = false;
+  const Probers probers(filled(kTableBytes, kTableTag),
+                        [](const void* cell) { return probe_past_prefix(cell, skips); });
+  probers.run_for(50'000);
+  skips = true;
+  probers.run_for(1000);
+}
+
+/// Has `use` do something to the page of the load's stub, which a plain run has free.
+void use_the_stubs_place(const std::function<void(char*)>& use) {
+  const Probers probers;
+  probers.patched();
+  char* place = nullptr;
+  if (is_job()) {
+    const uint8_t* jump = std::find(probe_load, probe_next, 0xe9);
+    int32_t distance = 0;
+    std::memcpy(&distance, jump + 1, sizeof distance);
+    const uintptr_t stub = reinterpret_cast<uintptr_t>(jump) + 5 + distance;
+    place = reinterpret_cast<char*>(stub / kHalf * kHalf);
+  } else {
+    EXPECT(munmap(place = map(kHalf), kHalf) == 0);
+  }
+  use(place);
+  probers.run_for(1000);
+}
+
+SCENARIO(maps_where_a_stub_is) {
+  use_the_stubs_place([](char* place) {
+    EXPECT(mmap(place, kHalf, kReadWrite, kAnonymous | MAP_FIXED_NOREPLACE, -1, 0) == place);
+  });
+}
+
+SCENARIO(maps_over_a_stub) {
+  use_the_stubs_place([](char* place) {
+    EXPECT(mmap(place, kHalf, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == place);
+  });
+}
+
+SCENARIO(unmaps_a_stub) {
+  use_the_stubs_place([](char* place) { EXPECT(munmap(place, kHalf) == 0); });
+}
+
+SCENARIO(discards_a_stub) {
+  use_the_stubs_place([](char* place) { madvise(place, kHalf, MADV_DONTNEED); });
+}
+
+SCENARIO(moves_over_a_stub) {
+  char* other = filled(kHalf, 1);
+  use_the_stubs_place([other](char* place) {
+    EXPECT(mremap(other, kHalf, kHalf, MREMAP_MAYMOVE | MREMAP_FIXED, place) == place);
+  });
+}
+
+SCENARIO(attaches_a_segment_over_lines) {
+  char* victim = filled(kVictimBytes, 1);
+  const int segment = shmget(IPC_PRIVATE, kVictimBytes, 0600);
+  EXPECT(shmat(segment, nullptr, 0) != MAP_FAILED && shmctl(segment, IPC_RMID, nullptr) == 0);
+  const Probers probers;
+  probers.patched();
+  const size_t offset = read_from_line(victim, kVictimBytes, 1);
+  EXPECT(shmat(segment, victim, SHM_REMAP) == victim && probes_right(victim, offset, 0));
+}
+
+size_t mapped_bytes() {
+  char text[128] = {};
+  const int file = open("/proc/self/statm", O_RDONLY);
+  EXPECT(read(file, text, sizeof text - 1) > 0 && close(file) == 0);
+  return std::strtoull(text, nullptr, 10) * kHalf;
+}
+
+SCENARIO(has_an_address_limit) {
+  constexpr rlimit kLimit{rlim_t{1} << 40U, rlim_t{1} << 40U};
+  EXPECT(setrlimit(RLIMIT_AS, &kLimit) == 0);
+  expect_no_patch();
+}
+
+SCENARIO(limits_its_addresses_later) {
+  constexpr size_t kSpare = 64 * kMiB;
+  const char* table = filled(kTableBytes, kTableTag);
+  std::vector<std::jthread> threads;
+  std::atomic<bool> may_start = false;
+  for (int i = 0; i < kProbers; ++i) {
+    threads.emplace_back([&, word = size_t{1'000'003} * i](const std::stop_token& stop) mutable {
+      may_start.wait(false);
+      for (; !stop.stop_requested(); word += 650'011) probe(table + 8 * (word % (kTableBytes / 8)));
+    });
+  }
+  const rlimit limit{mapped_bytes() + kSpare + 4 * kMiB, RLIM_INFINITY};
+  may_start = true;
+  may_start.notify_all();
+  if (is_job()) wait_until(is_patched);
+  EXPECT(setrlimit(RLIMIT_AS, &limit) == 0);
+  map(kSpare, PROT_NONE);
+}
+
+// A stub asks for its thread's id when it waits.
+SCENARIO(forbids_the_calls_of_stubs) {
+  sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_gettid, 0, 1),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog filter{std::size(rules), rules};
+  const Probers probers;
+  probers.patched();
+  EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  EXPECT(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter) == 0);
+  probers.run_for(5000);
+}
+
+SCENARIO(shares_its_thread_storage) {
+  const Probers probers;
+  probers.patched();
+  const auto is_still_patched = [](void* /*argument*/) { return is_patched() ? 1 : 0; };
+  EXPECT(status_of(clone(is_still_patched, map(kMiB) + kMiB, CLONE_VM, nullptr)) == 0);
+}
+
+SCENARIO(reads_its_own_code) {
+  const Probers probers;
+  for (int round = 0; round < 200; ++round) {
+    probers.run_for(1000);
+    EXPECT(!is_patched());
+  }
 }
 
 // Stopping a thread, as ptrace does, would cut its write short.

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <atomic>
+#include <barrier>
 #include <chrono>
 #include <csignal>
 #include <random>
@@ -290,16 +291,38 @@ SCENARIO(has_a_library_that_may_fork) {
   }
 }
 
+// Each of two threads changes its own word by a locked instruction, and then reads the other's.
+// They cannot both find the old value. Half of the rounds begin with both lines in the cache.
+SCENARIO(buffers_no_store) {
+  constexpr size_t kRounds = 4000;
+  Writers writers(
+      [](uint64_t* word, size_t thread) { thread % 2 == 0 ? load(word) : fetch_add(word, 0); });
+  writers.patched(load).patched(fetch_add);
+  std::barrier turn(2);
+  std::array<std::array<bool, kRounds>, 2> found_old{};
+  std::atomic<size_t> arrivals = 0;
+  const auto play = [&](size_t side) {
+    for (size_t round = 0; round < kRounds; ++round) {
+      const auto index = [round](size_t whose) { return (2 * round + whose) * 650'011 % kWords; };
+      if (round % 2 == 0) load(writers.table + index(side));
+      turn.arrive_and_wait();
+      ++arrivals;
+      for (int spins = 0; spins < 100'000 && arrivals < 2 * round + 2;) ++spins;
+      fetch_add(writers.table + index(side), 1);
+      found_old[side][round] =
+          load(writers.table + index(1 - side)) == word_of(kTag, index(1 - side));
+    }
+  };
+  std::ignore = std::array{std::jthread(play, 0), std::jthread(play, 1)};
+  for (size_t round = 0; round < kRounds; ++round)
+    EXPECT(!found_old[0][round] || !found_old[1][round]);
+}
+
 // The handler changes the word that the interrupted store is changing.
 SCENARIO(takes_signals) {
   static thread_local uint64_t* current = nullptr;
   static thread_local uint64_t added = 0;
   static std::array<std::atomic<pthread_t>, kThreads> threads;
-  signal(SIGUSR1, [](int /*signal*/) {
-    if (current == nullptr) return;
-    fetch_add(current, 1);
-    ++added;
-  });
   Writers writers([](uint64_t* word, size_t thread) {
     threads[thread] = pthread_self();
     current = word;
@@ -308,6 +331,11 @@ SCENARIO(takes_signals) {
     fetch_add(word, -std::exchange(added, 0));
   });
   writers.patched(fetch_add).run_for(1000);
+  signal(SIGUSR1, [](int /*signal*/) {
+    if (current == nullptr) return;
+    fetch_add(current, 1);
+    ++added;
+  });
   for (size_t sent = 0; sent < 5000; ++sent, usleep(100)) {
     if (const pthread_t thread = threads[sent % kThreads]) pthread_kill(thread, SIGUSR1);
   }

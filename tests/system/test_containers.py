@@ -286,7 +286,9 @@ int count_wrong_probes() {
 }"""
     build = ["cc", "-O2", "-shared", "-fPIC", "-xc", "-", "-o", data / "table.so"]
     assert run(build, input=source).returncode == 0
-    script = "import ctypes; print(ctypes.CDLL('./table.so').count_wrong_probes())"
+    # Python's own handler would keep it from lines.
+    script = "import ctypes, signal; signal.signal(signal.SIGINT, signal.SIG_DFL); "
+    script += "print(ctypes.CDLL('./table.so').count_wrong_probes())"
     command = [*inside("bwrap --unshare-all", glibc), "/usr/bin/python3", "-c", script]
     monkeypatch.setenv("PAGELEND_LINES", "always")
     cluster = start_cluster(6, memory="48M", disk="none", always_borrow=True)

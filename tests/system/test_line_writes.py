@@ -38,6 +38,7 @@ def as_plain_run(cluster, job, scenario):
         "forks_beside_writers",
         "forks_and_diverges",
         "has_a_library_that_may_fork",
+        "buffers_no_store",
         "takes_signals",
         "stops_counting",
         "has_its_lines_ended_beside_writers",

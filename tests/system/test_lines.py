@@ -55,6 +55,21 @@ def as_plain_run(cluster, job, scenario, **options):
         "takes_signals",
         "catches_a_fault",
         "catches_faults_the_old_way",
+        "handles_a_signal_only_at_first",
+        "handles_a_signal_in_a_child_of_a_raw_fork",
+        "has_no_room_on_its_stack",
+        "probes_on_a_signal_stack",
+        "throws_from_a_handler",
+        "is_cancelled_at_any_instruction",
+        "maps_where_a_stub_is",
+        "maps_over_a_stub",
+        "unmaps_a_stub",
+        "discards_a_stub",
+        "moves_over_a_stub",
+        "attaches_a_segment_over_lines",
+        "limits_its_addresses_later",
+        "forbids_the_calls_of_stubs",
+        "shares_its_thread_storage",
         "waits_in_a_long_write",
         "changes_its_code",
         "generates_code",
@@ -70,11 +85,18 @@ def test_a_patched_program_that(lending, job, scenario):
     [
         "has_a_library_that_may_protect",
         "has_unloaded_a_library",
+        "has_an_address_limit",
+        "skips_a_prefix",
         "has_had_its_code_changed_from_outside",
     ],
 )
 def test_no_load_is_patched_in_a_program_that(lending, job, scenario):
     assert as_plain_run(lending, job, scenario)["lines"]["patched_loads"] == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the jump to a stub shows in the code")
+def test_a_program_that_reads_its_own_code_finds_it_unchanged(lending, job):
+    as_plain_run(lending, job, "reads_its_own_code")
 
 
 def test_an_ordinary_users_heap_is_read_by_lines_which_count_as_misses(lending, job, ordinary_user):

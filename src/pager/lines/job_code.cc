@@ -32,7 +32,7 @@ constexpr const char* kCLibraryNames[] = {"libc.so.6", "ld-linux-x86-64.so.2", "
 
 /// The kernel maps nothing lower.
 constexpr uint64_t kLowestAddress = 0x10000;
-/// What is left free for the main stack to grow into.
+/// What is left free for the main stack to grow into. The agent sees to larger limits.
 constexpr uint64_t kStackRoom = uint64_t{1} << 30U;
 
 // The pid may have passed to another user's process. The descriptor stays with the memory that it
@@ -78,12 +78,41 @@ bool is_agent(const KernelMapping& code) {
          code.name.starts_with("/memfd:pagelend-agent");
 }
 
-// Stubs call the agent, so its own loads are left alone.
+// The agent has redirected the C library's memory calls, and the loader protects only what it
+// loads. A second copy, as dlmopen makes, has not been redirected.
+bool is_c_library(const KernelMapping& code, const std::vector<KernelMapping>& mappings) {
+  const std::string name = std::filesystem::path(code.name).filename();
+  const auto is_named = [&](const char* start) { return name.starts_with(start); };
+  const auto starts_copy = [&](const KernelMapping& other) {
+    return other.file == code.file && other.offset == 0;
+  };
+  return std::ranges::any_of(kCLibraryNames, is_named) &&
+         std::ranges::count_if(mappings, starts_copy) == 1;
+}
+
+// Stubs call the agent, and the C library handles signals, so the loads of both are left alone.
 bool is_files_code(const std::vector<KernelMapping>& mappings, Range range) {
   return std::ranges::any_of(mappings, [&](const KernelMapping& mapping) {
     return mapping.range.within(range) == range && mapping.executable && !mapping.writable &&
-           !mapping.shared && !mapping.anonymous && !is_agent(mapping);
+           !mapping.shared && !mapping.anonymous && !is_agent(mapping) &&
+           !is_c_library(mapping, mappings);
   });
+}
+
+// A page that has been patched is a mapping of its own, so this reads across its ends.
+bool is_entered_midway(const Fd& memory, const Load& load, const std::vector<HotLoad>& known) {
+  const uint64_t page = round_down(load.address(), kOsPageBytes);
+  std::vector<uint8_t> code(3 * kOsPageBytes);
+  const Range around{page - kOsPageBytes, page + 2 * kOsPageBytes};
+  for (uint64_t at = 0; at < code.size(); at += kOsPageBytes) {
+    read_at(memory, around.start + at, std::span(code).subspan(at, kOsPageBytes));
+  }
+  for (const HotLoad& other : known) {
+    const Range span = other.load.span();
+    if (around.within(span) == span)
+      std::copy_n(other.load.code().begin(), span.bytes(), &code[span.start - around.start]);
+  }
+  return lines::is_entered_midway(code, load.address() - around.start);
 }
 
 /// The unmapped addresses, but for those that the heap and the stack may grow into.
@@ -115,18 +144,6 @@ std::optional<HotLoad> place_stub(const Load& load, std::vector<Range>& gaps) {
     }
   }
   return std::nullopt;
-}
-
-// The agent has redirected the C library's memory calls, and the loader protects only what it
-// loads. A second copy, as dlmopen makes, has not been redirected.
-bool is_c_library(const KernelMapping& code, const std::vector<KernelMapping>& mappings) {
-  const std::string name = std::filesystem::path(code.name).filename();
-  const auto is_named = [&](const char* start) { return name.starts_with(start); };
-  const auto starts_copy = [&](const KernelMapping& other) {
-    return other.file == code.file && other.offset == 0;
-  };
-  return std::ranges::any_of(kCLibraryNames, is_named) &&
-         std::ranges::count_if(mappings, starts_copy) == 1;
 }
 
 bool may_make(lines::Calls calls, const Fd& memory, Range code) {
@@ -168,13 +185,14 @@ bool calls_only_through_agent(const ucred& process, lines::Calls calls) {
 }
 
 Hazard hazard_of(pid_t process) {
-  constexpr uint64_t kFaultSignals = 1U << (SIGSEGV - 1U) | 1U << (SIGBUS - 1U);
+  // The C library's own two, for cancelling threads and for changing users, do none of that.
+  constexpr uint64_t kLibrarysSignals = uint64_t{3} << 31U;
   const auto tracer =
       static_cast<pid_t>(std::strtol(status_line(process, "TracerPid:").c_str(), nullptr, 10));
   const bool is_ours = access(fmt::format("/proc/self/task/{}", tracer).c_str(), F_OK) == 0;
   if (tracer != 0 && !is_ours && !has_exited(tracer)) return Hazard::traced;
   const uint64_t caught = std::strtoull(status_line(process, "SigCgt:").c_str(), nullptr, 16);
-  return (caught & kFaultSignals) != 0 ? Hazard::catches_faults : Hazard::none;
+  return (caught & ~kLibrarysSignals) != 0 ? Hazard::catches_signals : Hazard::none;
 }
 
 Survey survey_waits(const ucred& process, const std::vector<HotLoad>& known) {
@@ -210,7 +228,8 @@ Survey survey_waits(const ucred& process, const std::vector<HotLoad>& known) {
                            std::equal(code.begin(), code.begin() + load->span().bytes(),
                                       earlier->load.code().begin());
       if (is_same) hot = *earlier;
-    } else if (std::ranges::none_of(survey.loads, overlaps)) {
+    } else if (std::ranges::none_of(survey.loads, overlaps) &&
+               !is_entered_midway(memory, *load, known)) {
       hot = place_stub(*load, gaps);
     }
     if (!hot) continue;

@@ -17,8 +17,8 @@ enum class Hazard : uint8_t {
   none,
   /// A breakpoint could land on the bytes that a short load's jump borrows.
   traced,
-  /// A handler may look at where a fault happened, and would find a stub.
-  catches_faults,
+  /// A handler could enter a stub a second time, unwind from one, or run on the agent's stack.
+  catches_signals,
 };
 Hazard hazard_of(pid_t process);
 

@@ -50,7 +50,10 @@ void Patcher::map_window(const std::function<void(bool opened)>& done) {
   ask(kMapSeats, window_->seats_fd(), [=, this](const job::Message& seats) {
     if (seats.number == 0) return done(false);
     ask({.kind = Kind::map_window}, window_->window_fd(), [=, this](const job::Message& answer) {
-      agent_ = {.window = answer.number + lines::Layout::kWindow, .reader = answer.process};
+      agent_ = {.window = answer.number + lines::Layout::kWindow,
+                .stacks = answer.number + lines::Layout::kStacks,
+                .reader = answer.process,
+                .scratch = static_cast<int32_t>(seats.process)};
       if (answer.number == 0) return done(false);
       // From now on the agent has the window closed before the process gets more code.
       search_code(lines::Calls::protecting, done);

@@ -16,7 +16,8 @@ using job::kOsPageBytes;
 
 constexpr uint64_t kStatusFlags = 0x8d5;
 constexpr uint64_t kDirectionFlag = 0x400;
-constexpr size_t kRedZoneWords = 16;
+/// Well beyond the 16 that a function may use without moving the stack pointer.
+constexpr size_t kRedZoneWords = 48;
 
 struct State {
   std::array<uint64_t, 16> general;
@@ -36,6 +37,8 @@ struct Reader {
   /// So many stores are not taken.
   int losses = 0;
 } reader;
+
+thread_local Scratch scratch;
 
 [[gnu::target("general-regs-only"), gnu::no_sanitize("address", "thread", "undefined")]] bool
 read_operand(StubFrame& frame, uintptr_t /*address*/, size_t bytes, Access access) {
@@ -154,6 +157,7 @@ class StubTest : public testing::Test {
   uint8_t* code_ = space_ + kReach / 2;
   uint8_t* data_ = code_ + kOsPageBytes;
   SharedWindow window_{256};
+  std::vector<std::byte> stacks_{Layout::kStackCount * Layout::kStackBytes};
 };
 
 TEST_F(StubTest, LeavesEveryRegisterAsTheLoadOrStoreWould) {
@@ -186,8 +190,10 @@ TEST_F(StubTest, LeavesEveryRegisterAsTheLoadOrStoreWould) {
     const Load::Jump jump = jumps[random_() % jumps.size()];
     const uint64_t target = jump.targets.start + random_() % jump.targets.bytes();
     if (Range{uintptr_t(code_) - kOsPageBytes, page.end}.contains(target)) continue;
-    const Load::Stub stub =
-        load.stub(target, {uintptr_t(&window_.window()), uintptr_t(read_operand)});
+    const Load::Stub stub = load.stub(
+        target,
+        {uintptr_t(&window_.window()), uintptr_t(stacks_.data()), uintptr_t(read_operand),
+         static_cast<int32_t>(uintptr_t(&scratch) - uintptr_t(__builtin_thread_pointer()))});
     make_usable(reinterpret_cast<uint8_t*>(target), Layout::kStubMappingBytes);
     std::ranges::copy(stub.code, reinterpret_cast<uint8_t*>(target));
     std::copy_n(load.patch(jump, target).patched.begin(), info.length, harness.site);

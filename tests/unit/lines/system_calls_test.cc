@@ -49,6 +49,51 @@ TEST(SystemCalls, AWrapperMayMakeAny) {
   }));
 }
 
+TEST(SystemCalls, AWrapperMayMakeAnyWhateverComesBeforeIt) {
+  const std::function<void(Code&, const Xbyak::Label&)> endings[] = {
+      [](Code& code, const Xbyak::Label& /*wrapper*/) { code.ud2(); },
+      [](Code& code, const Xbyak::Label& /*wrapper*/) { code.hlt(); },
+      [](Code& code, const Xbyak::Label& wrapper) { code.jmp(wrapper); }};
+  for (const auto& end : endings) {
+    for (const Xbyak::Reg32& number : {edi, r9d}) {
+      EXPECT_TRUE(is_risky([&](Code& code) {
+        Xbyak::Label wrapper;
+        code.mov(number, SYS_getpid);
+        end(code, wrapper);
+        code.L(wrapper);
+        code.mov(eax, number);
+        code.syscall();
+      }));
+    }
+  }
+}
+
+TEST(SystemCalls, AWrapperMayFollowACallThatDoesNotReturn) {
+  EXPECT_TRUE(is_risky([](Code& code) {
+    code.mov(edi, 127);
+    code.mov(eax, SYS_exit_group);
+    code.syscall();
+    code.mov(rax, rdi);
+    code.syscall();
+  }));
+}
+
+TEST(SystemCalls, ARestartableSequenceIsARisk) {
+  EXPECT_TRUE(is_risky([](Code& code) {
+    for (const int byte : {0x0f, 0xb9, 0x3d}) code.db(byte);
+    code.dd(0x53053053);
+  }));
+}
+
+TEST(SystemCalls, SettingTheThreadsBaseIsARisk) {
+  for (const bool writes : {false, true}) {
+    EXPECT_EQ(is_risky([writes](Code& code) {
+                for (const int byte : {0xf3, 0x48, 0x0f, 0xae, writes ? 0xd0 : 0xc0}) code.db(byte);
+              }),
+              writes);
+  }
+}
+
 TEST(SystemCalls, ANumberIsFollowedRoundALoopOnEveryWay) {
   for (const int later : {SYS_futex, SYS_mprotect}) {
     EXPECT_EQ(is_risky([later](Code& code) {

@@ -1,0 +1,57 @@
+#include "agent/line_hooks.h"
+
+#include <asm/prctl.h>
+#include <sys/shm.h>
+
+#include "agent/lines.h"
+
+namespace pagelend::agent {
+namespace {
+
+constinit Found<decltype(sigaction), find_in_libc> inner_sigaction("__libc_sigaction");
+
+// libc keeps the first two real-time signals for itself.
+int on_sigaction(int number, const struct sigaction* action, struct sigaction* before) {
+  if (number == __SIGRTMIN || number == __SIGRTMIN + 1) {
+    errno = EINVAL;
+    return -1;
+  }
+  if (action != nullptr) prepare_lines_for_signal(number, action->sa_handler);
+  return inner_sigaction.get()(number, action, before);
+}
+
+}  // namespace
+
+// The kernel tells the node nothing of what a segment replaces. Its size is not known here.
+long on_shmat(int segment, uintptr_t address, int flags) {
+  if ((flags & (SHM_REMAP | SHM_EXEC)) != 0) end_lines();
+  const WithoutLines cleared(address != 0 ? Range{address, job::kEverywhere.end} : Range{});
+  return sys(SYS_shmat, segment, address, flags);
+}
+
+long on_arch_prctl(int option, uintptr_t address) {
+  if (option == ARCH_SET_FS) end_lines();
+  return sys(SYS_arch_prctl, option, address);
+}
+
+long on_rt_sigaction(int number, const void* action, void* before, size_t mask_bytes) {
+  if (action != nullptr) end_lines();
+  return sys(SYS_rt_sigaction, number, action, before, mask_bytes);
+}
+
+long on_setrlimit(int resource, const rlimit* limit) {
+  return on_prlimit(0, resource, limit, nullptr);
+}
+
+long on_prlimit(int pid, int resource, const rlimit* limit, rlimit* before) {
+  const long result = sys(SYS_prlimit64, pid, resource, limit, before);
+  if (limit != nullptr) fit_lines_to_limits();
+  return result;
+}
+
+Redirect sigaction_redirect() {
+  return {inner_sigaction.get() != nullptr ? "sigaction" : "",
+          reinterpret_cast<void*>(on_sigaction)};
+}
+
+}  // namespace pagelend::agent
