@@ -20,6 +20,7 @@ from pagelend.site import Site
 
 from .checker.jobs import ENTRY, entries, replay
 from .checker.verdict import EVIDENCE, ONLY_SPEED, OWN_DEMAND
+from .loads import is_client
 from .rounds import PROGRAM
 from .timing import CELLS_IN_MIB
 
@@ -54,10 +55,6 @@ def meminfo(name):
 def warm_free_memory(verdict):
     """A host takes back what a virtual machine leaves free, and is slow to return it."""
     take(max(meminfo("MemFree") - LEFT_COLD, mmap.PAGESIZE), "huge", verdict)
-
-
-def is_client(pid):
-    return proc.read(Path(f"/proc/{pid}/comm")).strip() == "promise_job"
 
 
 def hosted_mib(site):

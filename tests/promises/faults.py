@@ -4,18 +4,23 @@ import contextlib
 import os
 import signal
 import subprocess
+import sys
 import time
 
-from .loads import HANG_S, in_thread
+from .loads import HANG_S, SCRIPTS, in_thread
 from .schedule import DEATHS, KILLS, PARTITIONS, RACK, REPLACEMENTS, RETRY_S
+
+DUMP_HANG_S = 40
 
 
 class Injector:
-    def __init__(self, cluster, record, jobs, volumes):
+    def __init__(self, cluster, record, jobs, volumes, shared):
         self.cluster = cluster
         self.record = record
         self.jobs = jobs
         self.volumes = volumes
+        self.shared = shared
+        self.reader_hung = False
 
     def run(self, faults):
         """On a slow machine, a fault waits for those before it that hold what it needs."""
@@ -45,10 +50,15 @@ class Injector:
             return self.replace_daemons
         if kind in PARTITIONS:
             return self.partition
-        return getattr(self, kind.removeprefix("long-"), self.conditions)
+        return getattr(self, kind.removeprefix("long-").replace("-", "_"), self.conditions)
+
+    def volumes_on(self, nodes):
+        return [self.volumes[node] for node in nodes if node in self.volumes]
 
     def death(self, fault):
-        volumes = [self.volumes[node] for node in fault.nodes if node in self.volumes]
+        volumes = self.volumes_on(fault.nodes)
+        for volume in volumes if fault.kind == "older-disk" else ():
+            volume.wait_for_work()
         if fault.kind == "kill-daemon":
             self.kill_daemons(fault.nodes)
         if fault.kind == "power-loss":
@@ -93,6 +103,9 @@ class Injector:
         """A node without jobs would refuse the next one meanwhile, so each gets an idle one."""
         number = signal.SIGKILL if fault.kind in KILLS else signal.SIGTERM
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        volumes = self.volumes_on(fault.nodes)
+        for volume in volumes:
+            volume.wait_for_work()
         with contextlib.ExitStack() as idle_jobs:
             for node in fault.nodes:
                 command = self.cluster.job(node, ["sh", "-c", "echo; read line"])
@@ -100,6 +113,9 @@ class Injector:
                 self.cluster.kill_daemon(node, number)
             time.sleep(fault.for_s)
             self.cluster.restart(*fault.nodes)
+        for volume in volumes:
+            volume.crashed("daemon killed" if fault.kind in KILLS else "daemon stopped")
+            volume.connect()
 
     def pause(self, fault, for_s=None):
         self.cluster.pause(*fault.nodes)
@@ -128,6 +144,32 @@ class Injector:
         mib = int(self.cluster.options["memory"].removesuffix("M")) * 3 // 4
         options = ["--heap-mib", mib, "--write-percent", 30, "--seconds", fault.for_s]
         self.jobs.run_stamped(fault.nodes[0], *options, fits=True)
+
+    def dump(self, fault):
+        if self.reader_hung:  # Once is enough, since it takes long to tell.
+            return
+        pids = [pid for job in self.jobs.processes_on(fault.nodes[0]) for pid in job]
+        words = [sys.executable, SCRIPTS / "dump.py", fault.for_s, *pids]
+        try:
+            got = subprocess.check_output(list(map(str, words)), timeout=DUMP_HANG_S)
+            self.record.note("dump", bytes=int(got))
+        except subprocess.TimeoutExpired:
+            self.reader_hung = True
+            self.record.note("hang", what=f"a reader of the jobs of node {fault.nodes[0]}")
+
+    def stop_job(self, fault):
+        """As Ctrl-Z does, to the node's oldest job. Its daemon and its other jobs run on."""
+        job = next(filter(None, self.jobs.processes_on(fault.nodes[0])), [])
+        for number in (signal.SIGSTOP, signal.SIGCONT):
+            for pid in job:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, number)
+            time.sleep(fault.for_s * (number == signal.SIGSTOP))
+        self.record.note("stop", processes=len(job))
+
+    def touch(self, _):
+        """The file that all jobs share is opened for writing, and keeps its content."""
+        self.jobs.call("touch", self.shared["path"])
 
     def drain(self, fault):
         self.cluster.call("drain", *self.cluster.target(fault.nodes[0]))

@@ -7,6 +7,7 @@ import json
 import os
 import pwd
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -16,6 +17,7 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from harness import proc
 from pagelend.cluster import wait_for
 
 from .record import append
@@ -23,6 +25,7 @@ from .record import append
 HANG_S = 120  # A client that is this late, once its node is well, hangs.
 FILE_MIB = 24
 VOLUME_MIB = 28
+SCRIPTS = Path(__file__).parent / "clients"
 
 
 @dataclass(frozen=True)
@@ -50,6 +53,10 @@ def is_unlocked(path):
         except BlockingIOError:
             return False
     return True
+
+
+def is_client(pid):
+    return proc.read(Path(f"/proc/{pid}/comm")).startswith("promise_")
 
 
 class Jobs:
@@ -141,14 +148,22 @@ class Jobs:
         facts = {"number": number, "stamps": stamps, "fits": fits, "container": container}
         return self.run(node, command, lines=lines, **facts)
 
+    def run_table(self, node, draw):
+        """With the settings that a user has who chooses none."""
+        number, stamp = next(self.numbers), draw.getrandbits(62) + 1
+        command = [self.client.with_name("promise_table"), "--record"]
+        command += [self.record.jobs / str(number), "--seed", draw.getrandbits(62)]
+        command += ["--stamp", stamp, "--seconds", draw.uniform(3, 8)]
+        return self.run(node, command, number=number, stamps=[stamp])
+
     def run_meddler(self, node, file, draw):
         meddler = self.client.with_name("promise_meddler")
         command = [meddler, draw.getrandbits(62), file["path"]]
         return self.run(node, command, lines="always", meddles=True)
 
-    def run_genomics(self, node, job):
+    def run_genomics(self, node, job, lines=None):
         command = job.command(job.index())
-        return self.run(node, command, job.digest, plain_digest=job.plain().digest)
+        return self.run(node, command, job.digest, lines, plain_digest=job.plain().digest)
 
     def on(self, node):
         """An event for each of the node's jobs, set when all of its processes have gone."""
@@ -156,6 +171,10 @@ class Jobs:
 
     def pids_on(self, node):
         return [pid for where, pid in list(self.running.values()) if where == node]
+
+    def processes_on(self, node):
+        """Those of each job's program, without pagelend's own. The oldest job comes first."""
+        return [list(filter(is_client, proc.family(pid))) for pid in self.pids_on(node)]
 
 
 class StampedJobs:
@@ -227,7 +246,7 @@ class Volume:
             append(self.log, disk="offer", served=self.knock())
             self.cluster.call("volume", "accept-loss", *self.cluster.target(self.node), "checked")
             self.restored = False
-        script = Path(__file__).parent / "clients" / "volume.py"
+        script = SCRIPTS / "volume.py"
         words = [sys.executable, script, self.uri, self.log, next(self.first_ids), self.seconds]
         self.client = subprocess.Popen(list(map(str, words)))
 
@@ -243,9 +262,22 @@ class Volume:
             self.client.kill()
             self.record.note("hang", what=f"the client of node {self.node}'s volume")
 
-    def crashed(self):
+    def wait_for_work(self):
+        """A client first reads all of the volume. It has four requests under way at most, so the
+        fifth write with FUA shows that one has been answered."""
+        with open(self.log, "a+b") as log:
+            text = bytearray()
+
+            def has_worked():
+                text.extend(log.read())
+                saves = re.findall(rb'"op": "write".*"fua": true', text)
+                return len(saves) >= 5 or self.client.poll() is not None
+
+            wait_for(has_worked, "writes to the volume", HANG_S)
+
+    def crashed(self, how="crash"):
         self.wait()
-        append(self.log, disk="crash")
+        append(self.log, disk=how)
 
     def wiped(self):
         self.uri = None

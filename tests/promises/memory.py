@@ -1,11 +1,16 @@
 """Limits a round's jobs by a cgroup, and measures a node's memory from outside."""
 
 import contextlib
+import re
 import time
+from collections import Counter
 from pathlib import Path
 
 from harness import proc
 from pagelend.cluster import wait_for
+
+# Its access, its path and its proportional set size in KiB.
+MAPPING = re.compile(r"^\w+-\w+ (\S+) \S+ \S+ \d+ *([^\n]*)\n.*?^Pss: *(\d+)", re.M | re.S)
 
 
 @contextlib.contextmanager
@@ -24,22 +29,29 @@ def cgroup(name, mib):
         folder.rmdir()
 
 
+def data_bytes(pid):
+    """Its share of all that it maps, but for programs, libraries and memfds."""
+    mappings = MAPPING.findall(proc.read(Path(f"/proc/{pid}/smaps")))
+    code = {path for access, path, _ in mappings if "x" in access and path}
+    data = (kib for _, path, kib in mappings if path not in code and "/memfd:" not in path)
+    return sum(map(int, data)) << 10
+
+
 def measure(roots):
     """Shared memory is counted by its files, since nobody need have it mapped."""
-    pids = [pid for root in roots for pid in proc.family(root)]
-    files = proc.memory_files(pids)
-    sizes = [proc.sizes(pid, "smaps_rollup") for pid in pids]
-    unshared = sum(each["Pss"] - each["Pss_Shmem"] for each in sizes)
-    return {
-        "processes": max(1, len(pids)),
-        "bytes": unshared + sum(size for _, size in files),
-        "index_bytes": sum(size for name, size in files if "pagelend-image" in name),
-    }
+    pids = proc.address_spaces(pid for root in roots for pid in proc.family(root))
+    parts = Counter({pid: data_bytes(pid) for pid in pids})
+    for name, size in proc.memory_files(pids):
+        parts[name] += size
+    return parts
 
 
-def note_memory(record, node, pids):
-    """Processes are read one after another, so a page that moves between them can count twice.
-    The least of three readings is recorded."""
+def note_memory(record, node, jobs):
+    """Parts are read one after another, so a page that moves between them can count twice.
+    The least of three readings of each part is recorded."""
     began = time.monotonic()
-    least = min((measure(pids) for _ in range(3)), key=lambda reading: reading["bytes"])
-    record.note("memory", node=node["id"], began=began, limit=node["memory_bytes"], **least)
+    first, second, third = (measure([node["pid"], *jobs]) for _ in range(3))
+    least = first & second & third
+    files = {name: least.pop(name) for name in list(least) if isinstance(name, str)}
+    sizes = {"daemon": least.pop(node["pid"], 0), "others": list(least.values()), "files": files}
+    record.note("memory", node=node["id"], began=began, limit=node["memory_bytes"], **sizes)

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import json
 import os
 import random
@@ -22,7 +23,7 @@ from .loads import FILE_MIB, Jobs, StampedJobs, Style, Volume, in_thread, repeat
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("PAGELEND", REPOSITORY / "build" / "pagelend")).resolve()
 SETTLE_S = 30
-CLIENTS = ("promise_job", "promise_poker", "promise_meddler")
+CLIENTS = ("promise_job", "promise_poker", "promise_meddler", "promise_table")
 PARTS = ("pagelend", "libpagelend-agent.so", "pagelend-scout", *CLIENTS)
 
 
@@ -32,6 +33,7 @@ class Round:
     job_nodes: tuple[int, ...] = ()
     volume_nodes: tuple[int, ...] = ()
     page_out_nodes: tuple[int, ...] = ()
+    table_nodes: tuple[int, ...] = ()  # Where ordinary jobs run.
     meddler_nodes: tuple[int, ...] = ()  # Where the user `games` tries to spoil what jobs share.
     genomics: tuple = ()  # One job a node, from node 0 on.
     memory: str = "16M"
@@ -44,8 +46,7 @@ class Round:
     cgroup_mib: int = 0  # One limit for all the jobs.
     gap_s: float = schedule.MEAN_GAP_S
     reaches: tuple[str, ...] = ()  # Counts that show that it ran what it is for.
-    loses_no_job: bool = False  # Not even as the manual allows.
-    one_core: bool = False  # So that a lender's own job leaves it none.
+    cores: int = 0  # All nodes and jobs crowd onto so many.
     watch_s: float = 0.5  # Between statuses.
     restart_wait: str = "1s"  # A job whose daemon alone is killed must end after it.
     cluster: type = Cluster
@@ -56,6 +57,7 @@ class Round:
             self.job_nodes,
             self.volume_nodes,
             self.page_out_nodes,
+            self.table_nodes,
             range(len(self.genomics)),
         )
         return sorted(set().union(*clients))
@@ -69,7 +71,7 @@ MANY_THREADS = Style(threads=(4, 16, 16), options=("--hurry", "--remap"))
 READERS = Style(threads=(1, 4, 16), options=("--hurry",), write_percents=(0, 0, 5))
 PROBERS = Style(
     threads=(8, 16, 32),
-    options=("--signals", "--remap"),
+    options=("--remap",),
     always=("--probe", "--hurry"),
     write_percents=(0, 1, 5),
     seconds=(3, 8),
@@ -77,6 +79,7 @@ PROBERS = Style(
 )
 POKERS = replace(PROBERS, always=(*PROBERS.always, "--poke"), write_percents=(50, 80), loading=0.1)
 LIGHT = Style(threads=(1, 4, 16), options=("--light", "--sparse", "--hurry", "--thorough"))
+CUTTERS = Style(threads=(1, 4), always=("--remap", "--truncate"), file_mib=FILE_MIB)
 KILL_OR_STOP = ("replace-killed", "replace-stopped")
 POOL = Style(
     threads=(1, 4, 8),
@@ -179,7 +182,7 @@ ROUNDS = {
         job_nodes=(0,),
         style=replace(READERS, threads=(16,), heap_mib=16),
         kinds=("demand", "repeat", "spike", "one-way"),
-        one_core=True,
+        cores=1,  # So that a lender's own job leaves it none.
     ),
     "witnesses": Round(
         6,
@@ -188,10 +191,69 @@ ROUNDS = {
         gap_s=0.4,
         reaches=("old disks that had to be refused",),
     ),
+    "silent-witnesses": Round(
+        2,
+        volume_nodes=(0, 1),
+        kinds=("older-disk", "older-disk", "older-disk", "partition", "long-pause", "kill"),
+        reaches=("old disks that had to be refused",),
+    ),
+    "flushes": Round(
+        2,
+        volume_nodes=(0, 1),
+        kinds=(*KILL_OR_STOP, "replace-at-once"),
+        restart_wait="2m",
+        reaches=("flushes of writes that an earlier daemon answered",),
+    ),
+    "ordinary": Round(
+        4,
+        table_nodes=(0, 1, 2, 3),
+        memory="32M",
+        disk="none",
+        kinds=("repeat", "reorder", "loss", "partition"),
+        gap_s=1,
+        cores=4,
+        reaches=("pages that scouts fetched",),
+    ),
+    "dumps": Round(
+        2,
+        table_nodes=(0,),
+        job_nodes=(1,),
+        memory="20M",
+        disk="none",
+        kinds=("dump",),
+        reaches=("bytes read from outside",),
+    ),
+    "neighbours": Round(
+        4,
+        job_nodes=(0, 0, 0),
+        memory="32M",
+        style=Style(options=("--hurry", "--remap", "--thorough")),
+        kinds=("stop-job", "stop-job", "touch", "kill", "partition"),
+        spare_owners=True,
+        reaches=("processes stopped",),
+    ),
+    "reshaped": Round(
+        4,
+        job_nodes=(0, 1, 2),
+        style=Style(
+            options=("--thorough", "--hurry", "--hide", "--move"),
+            always=("--reshape", "--kill-children"),
+        ),
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+        reaches=("children killed", "heaps grown by mremap"),
+    ),
+    "emptied": Round(
+        4,
+        job_nodes=(0, 1, 1),
+        style=replace(CUTTERS, always=(*CUTTERS.always, "--empty")),
+        spare_owners=True,
+        reaches=("files cut under their mapping",),
+    ),
     "truncated": Round(
         4,
         job_nodes=(0, 1, 1),
-        style=Style(threads=(1, 4), always=("--remap", "--truncate"), file_mib=FILE_MIB),
+        style=CUTTERS,
         spare_owners=True,
         reaches=("files cut under their mapping",),
     ),
@@ -301,6 +363,13 @@ ROUNDS = {
         spare_owners=True,
         reaches=("lines fetched", "lines written"),
     ),
+    "handlers": Round(
+        6,
+        job_nodes=(0, 1),
+        style=replace(PROBERS, always=(*PROBERS.always, "--signals")),
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+    ),
     "user-lines": Round(
         6,
         job_nodes=(0, 0, 1),
@@ -326,13 +395,21 @@ ROUNDS = {
         kinds=(*KILL_OR_STOP, "replace-killed", "loss", "late", "stutter"),
         restart_wait="2m",
         reaches=("jobs finished under another daemon",),
-        loses_no_job=True,
     ),
     "pool": Round(
         8,
         job_nodes=(0, 1),
         memory="32M",
         style=POOL,
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+        reaches=("rounds of reads in a shared forked heap",),
+    ),
+    "hidden-pool": Round(
+        8,
+        job_nodes=(0, 1),
+        memory="32M",
+        style=replace(POOL, always=(*POOL.always, "--hide")),
         kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=("rounds of reads in a shared forked heap",),
@@ -420,7 +497,8 @@ def with_restarts(plan):
 
 RESTARTED = (
     "compressed users large pinned orphans imports truncated robust cgroup late patches one-copy "
-    "untouched lines written-lines one-copy-lines pool pool-lines containers meddlers genomics"
+    "untouched lines written-lines one-copy-lines pool pool-lines containers meddlers genomics "
+    "ordinary reshaped"
 )
 ROUNDS |= {f"restarts-{name}": with_restarts(ROUNDS[name]) for name in RESTARTED.split()}
 ROUNDS |= {
@@ -449,7 +527,7 @@ def watch_memory(jobs, nodes, stop):
     while not stop.wait(0.25):
         for node in jobs.cluster.nodes():
             if node["up"] and node["id"] in nodes:
-                memory.note_memory(jobs.record, node, [node["pid"], *jobs.pids_on(node["id"])])
+                memory.note_memory(jobs.record, node, jobs.pids_on(node["id"]))
 
 
 def united(status):
@@ -493,8 +571,18 @@ def use_earlier_release(plan, jobs, volumes, shared):
     cluster.up()
 
 
+def run_genomics(jobs, node, job, lines):
+    return jobs.run_genomics(node, job, next(lines))
+
+
 def job_loads(plan, jobs, shared, seed, prefix):
-    loads = [functools.partial(jobs.run_genomics, *pair) for pair in enumerate(plan.genomics)]
+    loads = [
+        functools.partial(run_genomics, jobs, node, job, itertools.cycle(("auto", "off")))
+        for node, job in enumerate(plan.genomics)
+    ]
+    for number, node in enumerate(plan.table_nodes):
+        draw = random.Random(f"{seed}/tables/{number}")
+        loads.append(functools.partial(jobs.run_table, node, draw))
     for node in plan.page_out_nodes:
         options = ("--page-out", "--heap-mib", 1, "--seconds", 2, "--seed", seed)
         loads.append(functools.partial(jobs.run_stamped, node, *options))
@@ -519,7 +607,7 @@ def audit(injector, volumes):
 @contextlib.contextmanager
 def cores_of(plan):
     cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, [max(cores)] if plan.one_core else cores)
+    os.sched_setaffinity(0, sorted(cores)[-plan.cores :])
     try:
         yield
     finally:
@@ -545,8 +633,8 @@ def play(plan, record, seed, faults):
         plan.cluster(program, folder, size, restart_wait=plan.restart_wait, **options) as cluster,
     ):
         local = plan.cluster is Cluster
-        demands = {"reaches": plan.reaches, "loses_no_job": plan.loses_no_job}
-        record.note("round", seed=seed, lenders=plan.lenders, local=local, **demands, **options)
+        facts = {"lenders": plan.lenders, "local": local, "reaches": plan.reaches}
+        record.note("round", seed=seed, **facts, **options)
         jobs = Jobs(cluster, record)
         volumes = {node: Volume(cluster, record, node, seed) for node in plan.volume_nodes}
         shared = jobs.stamp(cluster.dir / "shared", FILE_MIB, seed + 1)
@@ -563,7 +651,7 @@ def play(plan, record, seed, faults):
         if local:
             threads.append(in_thread(record, watch_memory, jobs, owners, stop))
             threads.append(in_thread(record, watch_jobs, cluster, record, stop))
-        injector = Injector(cluster, record, jobs, volumes)
+        injector = Injector(cluster, record, jobs, volumes, shared)
         injector.run(drawn)
         settle(cluster, record)
         audit(injector, volumes)

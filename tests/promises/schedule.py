@@ -18,7 +18,10 @@ RACK = "kill-rack"  # Half of the lenders die at once. Only rounds that name it 
 KILLS = ("replace-killed", "replace-at-once")
 REPLACEMENTS = (*KILLS, "replace-stopped")
 SLOW = "slow"  # Lenders answer late, but in time. Only rounds that name it have it.
+# What other programs on a job's own node do to it. Only rounds that name these have them.
+NEIGHBOURS = ("dump", "stop-job", "touch")
 LENGTHS_S = {
+    "stop-job": (1, 3),
     "replace-at-once": (0, 0.02),
     SLOW: (1, 3),
     "long-pause": (2, 4),
@@ -66,7 +69,7 @@ def nodes_of(kind, draw, owners, lenders, spare_owners):
     everyone = owners + lenders
     if kind == RACK:
         return draw.sample(lenders, len(lenders) // 2)
-    if kind == "replace-at-once":
+    if kind in ("replace-at-once", *NEIGHBOURS):
         return [draw.choice(owners)]
     if kind in PARTITIONS + PACKETS:
         return draw.sample(everyone, draw.randint(1, len(everyone) // 2))

@@ -1,5 +1,7 @@
 """The checker accepts what the promises allow, and nothing else."""
 
+from collections import Counter
+
 import pytest
 
 from .checker import jobs
@@ -12,6 +14,8 @@ from .checker.verdict import (
     LISTED,
     MEMORY,
     NEWEST,
+    NO_EXCESS,
+    OLD_DISK,
     ONLY_SPEED,
     SAVED,
     Excuses,
@@ -20,7 +24,10 @@ from .checker.verdict import (
 from .checker.volumes import VolumeModel
 from .record import Record
 
+MB = 1_000_000
 CRASH = [{"disk": "crash"}]
+KILL = [{"disk": "daemon killed"}]
+STOP = [{"disk": "daemon stopped"}]
 
 
 def write(stamp, fua=False):
@@ -36,6 +43,7 @@ def reply(number, got=None):
 
 
 FLUSH = [{"id": 80, "op": "flush"}, reply(80)]
+FAILED_FLUSH = FLUSH[:1] + [{"id": 80, "error": "EIO"}]
 VOLUME_HISTORIES = {
     "newest": (write(1) + write(2) + read(2), None),
     "stale": (write(1) + write(2) + read(1), NEWEST),
@@ -48,7 +56,14 @@ VOLUME_HISTORIES = {
     "lost write returns": (write(1) + write(2) + CRASH + read(1) + read(2), SAVED),
     "torn page": (write(1) + write(2) + CRASH + read(2, 1), SAVED),
     "survives a wipe": (write(1) + FLUSH + [{"disk": "wipe"}] + read(1), NEWEST),
-    "error with no fault": (FLUSH[:1] + [{"id": 80, "error": "EIO"}], ONLY_SPEED),
+    "error with no fault": (FAILED_FLUSH, ONLY_SPEED),
+    "write outlives its daemon": (write(1) + KILL + FLUSH + read(1), None),
+    "loss is told": (write(1) + KILL + FAILED_FLUSH + FLUSH + read(0), None),
+    "lost write is confirmed": (write(1) + KILL + FLUSH + read(0), SAVED),
+    "confirmed two daemons later": (write(1) + KILL + KILL + FLUSH + read(0), SAVED),
+    "flushes go on failing": (write(1) + KILL + FAILED_FLUSH + FAILED_FLUSH, ONLY_SPEED),
+    "orderly stop loses a write": (write(1) + STOP + read(0), SAVED),
+    "orderly stop fails a flush": (write(1) + STOP + FAILED_FLUSH, ONLY_SPEED),
 }
 
 
@@ -91,61 +106,73 @@ def test_a_cut_file_has_lost_its_end(stamp, broken):
 
 
 @pytest.mark.parametrize(
-    ("served", "kind", "broken"), [(False, "kill", []), (True, "kill", [SAVED]), (True, "loss", [])]
+    ("served", "kind", "broken"),
+    [(False, "kill", []), (True, "kill", [OLD_DISK]), (True, "partition", [OLD_DISK])],
 )
-def test_an_old_disk_is_refused_if_a_witness_can_know(served, kind, broken):
+def test_an_old_disk_is_refused_whatever_its_witnesses_do(served, kind, broken):
     verdict = Verdict()
     model = VolumeModel(0, Excuses([{"kind": kind, "nodes": [0], "began": 0, "t": 9}]), verdict)
-    saves = write(1, fua=True) + write(2, fua=True)
+    saves = write(1, fua=True)
     history = [{"disk": "copy"}, *saves, {"disk": "restore"}, {"disk": "offer", "served": served}]
     for now, line in enumerate(history):
         model.take({"t": now, **line})
     assert list(verdict.broken) == broken
 
 
-@pytest.mark.parametrize(("mib", "broken"), [(30, []), (40, [MEMORY])])
-def test_only_code_and_tables_come_on_top_of_a_nodes_memory(mib, broken):
-    sizes = {"limit": 16 << 20, "bytes": mib << 20, "index_bytes": 0}
-    verdict = Verdict()
-    check_memory([{"node": 0, "began": 1, "t": 2, "processes": 2, **sizes}], Excuses([]), verdict)
-    assert list(verdict.broken) == broken
-
-
 @pytest.mark.parametrize(
-    ("kind", "unpaged_mib", "excess_mib", "broken"),
-    [("pause", 1, 7, []), ("loss", 12, 4, []), ("loss", 1, 1, [MEMORY]), ("loss", 30, 7, [MEMORY])],
-)
-def test_an_excess_needs_a_reason(kind, unpaged_mib, excess_mib, broken):
-    sizes = {"limit": 16, "peak_unpaged": unpaged_mib, "peak_excess": excess_mib}
-    report = {f"{name}_bytes": mib << 20 for name, mib in sizes.items()}
-    job = {"node": 0, "began": 1, "t": 3, "command": ["x"], "report": report}
-    verdict = Verdict()
-    jobs.check_excess(job, Excuses([{"kind": kind, "nodes": [0], "began": 2, "t": 4}]), verdict)
-    assert list(verdict.broken) == broken
-
-
-@pytest.mark.parametrize(
-    ("kind", "node", "status", "broken"),
+    ("daemon_mb", "others_mb", "shared_mb", "broken"),
     [
-        ("kill", 0, -9, []),
-        ("kill-daemon", 0, 125, []),
-        ("kill-daemon", 0, -9, [CLEAR_END]),
-        ("disk-full", 0, -11, [CLEAR_END]),
-        ("pause", 0, 125, [ONLY_SPEED]),
-        ("kill", 1, 125, [ONLY_SPEED]),
+        (10, [1, 14], 4, []),
+        (10, [1, 14], 5, [NO_EXCESS]),
+        (10, [1, 14], 6, [MEMORY]),
+        (1, [0, 0, 0, 20], 0, [MEMORY]),
+        (28, [], 0, [MEMORY]),
     ],
 )
-def test_only_its_own_node_may_end_a_job(kind, node, status, broken):
-    job = {
-        "node": 0,
-        "began": 1,
-        "t": 3,
-        "command": ["x"],
-        "status": status,
-        "said": "pagelend: why",
-    }
+def test_pages_stay_within_a_nodes_memory(daemon_mb, others_mb, shared_mb, broken):
+    sizes = {"daemon": daemon_mb * MB, "others": [mb * MB for mb in others_mb]}
+    reading = {"node": 0, "began": 1, "t": 2, "limit": 16 * MB, "files": {"frames": shared_mb * MB}}
+    job = {"node": 0, "began": 0, "t": 3, "report": {"peak_excess_bytes": MB}}
     verdict = Verdict()
-    check_failure(job, Excuses([{"kind": kind, "nodes": [node], "began": 2, "t": 4}]), verdict)
+    check_memory([reading | sizes], [job], verdict)
+    assert list(verdict.broken) == broken
+
+
+@pytest.mark.parametrize(("excess", "broken"), [(0, []), (8192, [NO_EXCESS])])
+def test_even_a_brief_excess_counts(excess, broken):
+    report = {"peak_resident_bytes": MB, "limit_bytes": MB, "peak_excess_bytes": excess}
+    report |= {name: Counter() for name in ("evictions", "lines", "run_ahead", "wait_us")}
+    verdict = Verdict()
+    jobs.check_report({"node": 0, "command": ["x"], "report": Counter(report)}, verdict)
+    assert list(verdict.broken) == broken
+
+
+NO_DAEMON = "its node's daemon has stopped, and the job's pages have gone with it"
+
+
+@pytest.mark.parametrize(
+    ("kind", "node", "status", "said", "broken"),
+    [
+        ("kill", 0, -9, "", []),
+        ("kill-daemon", 0, 125, NO_DAEMON, []),
+        ("kill-daemon", 0, -9, "", [CLEAR_END]),
+        ("kill", 0, 125, "a page of it is missing", [ONLY_SPEED]),
+        ("kill", 1, 125, NO_DAEMON, [ONLY_SPEED]),
+        ("pause", 0, 125, NO_DAEMON, [ONLY_SPEED]),
+        ("disk-full", 0, 125, "No space left on device", []),
+        ("disk-full", 0, 125, "a page could not be read back", [ONLY_SPEED]),
+        ("disk-full", 0, -11, "", [CLEAR_END]),
+        ("fail-syncs", 0, 125, "Input/output error", [ONLY_SPEED]),
+        ("replace-killed", 0, 125, "one of its mappings was being replaced", [GOES_ON]),
+        ("replace-stopped", 0, 125, "its file has got a writer", [GOES_ON]),
+        ("replace-killed", 0, 125, NO_DAEMON, [GOES_ON]),
+    ],
+)
+def test_a_job_may_end_only_of_its_own_nodes_fault(kind, node, status, said, broken):
+    job = {"node": 0, "began": 1, "t": 3, "worked": (1, 1), "command": ["x"], "status": status}
+    excuses = Excuses([{"kind": kind, "nodes": [node], "began": 2, "t": 4}])
+    verdict = Verdict()
+    check_failure(job | {"said": f"pagelend: {said}"}, excuses, verdict)
     assert list(verdict.broken) == broken
 
 
@@ -180,26 +207,13 @@ def test_a_node_is_down_only_while_it_is_killed(kind, until, broken):
 
 
 @pytest.mark.parametrize(
-    ("kind", "said", "broken"),
+    ("uids", "broken"),
     [
-        ("replace-killed", "one of its mappings was being replaced", []),
-        ("replace-stopped", "one of its mappings was being replaced", [GOES_ON]),
-        ("replace-stopped", "own has got a writer", []),
-        ("replace-killed", "shared has got a writer", [GOES_ON]),
-        ("replace-killed", "a page of it is missing", [GOES_ON]),
+        ([None, 7, None], []),
+        ([7, None, 7], [LISTED]),
+        ([None, None, None], [LISTED]),
+        ([7, 0, 7], [LISTED]),
     ],
-)
-def test_a_job_is_lost_with_its_daemon_only_as_the_manual_says(kind, said, broken):
-    command = ["x", "--rewrite", "own", "--map", "own", "--map", "shared"]
-    job = {"node": 0, "began": 1, "t": 3, "command": command, "status": 125}
-    excuses = Excuses([{"kind": kind, "nodes": [0], "began": 2, "t": 4}])
-    verdict = Verdict()
-    check_failure(job | {"said": f"pagelend: {said}"}, excuses, verdict)
-    assert list(verdict.broken) == broken
-
-
-@pytest.mark.parametrize(
-    ("uids", "broken"), [([7, 7, None], []), ([7, None, 7], [LISTED]), ([7, 0, 7], [LISTED])]
 )
 def test_a_job_is_listed_as_its_users_for_as_long_as_it_runs(uids, broken):
     entry = {"node": "node0", "pid": 5, "command": "promise_job"}
@@ -208,6 +222,6 @@ def test_a_job_is_listed_as_its_users_for_as_long_as_it_runs(uids, broken):
         for now, uid in enumerate(uids)
     ]
     verdict = Verdict()
-    job = {"node": 0, "pid": 5, "uid": 7, "began": 0, "t": 2}
+    job = {"node": 0, "pid": 5, "uid": 7, "began": 0, "t": 2, "worked": (0.5, 1.5)}
     check_listings(listings, [job], Excuses([]), verdict)
     assert list(verdict.broken) == broken

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import math
 import os
 import signal
 import statistics
@@ -23,6 +24,10 @@ CELLS_IN_MIB = 512
 DEADLINE_MS = 50
 BEFORE_DISK_P999_MS = 15
 DISK_MS = 8 + 1024 / 200  # One request of 1 MiB.
+# The disk takes four requests of 1 MiB in this time. A fault can wait for those that have started,
+# and for the other threads', so no longer a queue than that counts as disk time.
+DISK_TURN_MS = 21
+AT_ONCE = 4
 LOSS_COST = 0.10
 OUTAGE_S = 20
 LOADED_MACHINE_MS = 2000
@@ -118,7 +123,8 @@ def measure_waits(verdict):
             figures = (round(figure, 1) for figure in astuple(waits))
             print(how, count, threads, lines or "auto", *figures, sep=" | ", flush=True)
             what = f"{how}, {count} lenders, {threads} threads, lines {lines}: {waits}"
-            in_time = waits.longest <= DEADLINE_MS + waits.queue_max + DISK_MS
+            queue = min(waits.queue_max, DISK_TURN_MS * math.ceil(threads / AT_ONCE))
+            in_time = waits.longest <= DEADLINE_MS + queue + DISK_MS
             verdict.require(in_time and waits.before_disk_max <= DEADLINE_MS, ONLY_SPEED, what)
             verdict.require(waits.before_disk_p999 < BEFORE_DISK_P999_MS, ONLY_SPEED, what)
 

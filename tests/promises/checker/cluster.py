@@ -1,13 +1,19 @@
 """Judges what `pagelend status` said during and after the faults."""
 
 import itertools
+import math
 
-from ..schedule import DEATHS, RACK, REPLACEMENTS, STALLS
-from .verdict import EVIDENCE, GOES_ON, MEMORY, NEWEST, ONLY_SPEED, RECOVERY
+from ..schedule import DEATHS, RACK, REPLACEMENTS
+from .verdict import EVIDENCE, MEMORY, NEWEST, NO_EXCESS, ONLY_SPEED, RECOVERY
 
 RECOVERY_S = 5  # Ten epochs of a local cluster.
-CODE_BYTES = 10_000_000  # What a process may have on top of its node's memory.
+# What a process may have that is neither code nor a page: its stacks, buffers and small tables.
+# What one leaves unused does not go to another, since a node here has only 16 MB.
+DAEMONS_OWN_BYTES = 10_000_000
+OWN_BYTES = 2_000_000
 TABLES_SHARE = 0.005
+RECORDS = "/memfd:pagelend-records (deleted)"  # The daemon's tables.
+LINKS = "/memfd:pagelend (deleted)"  # What agents share with it.
 
 
 def last_status_of_each_boot(record, verdict):
@@ -18,7 +24,8 @@ def last_status_of_each_boot(record, verdict):
             what = f"node {node['id']} held {used} bytes at {event['t']}"
             verdict.require(used <= node["memory_bytes"], MEMORY, what)
             verdict.counts["statuses"] += 1
-            verdict.counts["statuses with an excess"] += node["excess_bytes"] > 0
+            excess = node["excess_bytes"]
+            verdict.require(not excess, NO_EXCESS, f"{what}, and an excess of {excess}")
             verdict.counts["statuses with second copies"] += node["replica_bytes"] > 0
             same_start = boots.get(node["boot"], node)["pid"] == node["pid"]
             verdict.require(same_start, NEWEST, f"node {node['id']} used a boot id again")
@@ -35,19 +42,30 @@ def check_deaths(statuses, excuses, verdict):
             verdict.require(killed, ONLY_SPEED, f"node {node['id']} died before {event['t']}")
 
 
-def check_memory(readings, excuses, verdict):
+def reported_excess(reading, jobs):
+    """A job that died with its node has no report, and may have had any."""
+    return sum(
+        job["report"].get("peak_excess_bytes", math.inf)
+        for job in jobs
+        if job["node"] == reading["node"] and job["began"] <= reading["t"]
+        if reading["began"] <= job["t"]
+    )
+
+
+def check_memory(readings, jobs, verdict):
     """The readings are of /proc, so they do not rely on what the node counts."""
     for reading in readings:
         verdict.counts["readings of a node's memory"] += 1
-        verdict.counts["readings with one copy of an index"] += reading["index_bytes"] > 0
-        if excuses.kinds(reading["node"], reading["began"] - RECOVERY_S, reading["t"]) & set(
-            STALLS
-        ):
-            continue
-        over = reading["bytes"] - reading["limit"] * (1 + TABLES_SHARE)
-        each = round(over / reading["processes"])
-        verdict.at_most("bytes a process on top of its node's memory", each)
-        verdict.require(each < CODE_BYTES, MEMORY, f"/proc showed {reading}")
+        images = (name for name in reading["files"] if "pagelend-image" in name)
+        verdict.counts["readings with one copy of an index"] += any(images)
+        files = dict(reading["files"])
+        daemon = reading["daemon"] + files.pop(RECORDS, 0) + files.pop(LINKS, 0)
+        pages = sum(files.values()) + max(0, daemon - DAEMONS_OWN_BYTES)
+        pages += sum(max(0, size - OWN_BYTES) for size in reading["others"])
+        verdict.at_most("percent of a node's memory in /proc", 100 * pages // reading["limit"])
+        if (over := pages - reading["limit"] * (1 + TABLES_SHARE)) > 0:
+            promise = NO_EXCESS if over <= reported_excess(reading, jobs) else MEMORY
+            verdict.violation(promise, f"/proc showed {pages} bytes of pages: {reading}")
 
 
 def count_unwritten(jobs, boots, verdict):
@@ -76,9 +94,11 @@ def count_turns(statuses, verdict):
 
 def check_cluster(record, excuses, verdict):
     boots = last_status_of_each_boot(record, verdict)
-    check_memory(record.events("memory"), excuses, verdict)
+    check_memory(record.events("memory"), record.events("job"), verdict)
     count_unwritten(record.events("job"), boots, verdict)
     count_turns(record.events("status"), verdict)
+    verdict.counts["bytes read from outside"] = sum(e["bytes"] for e in record.events("dump"))
+    verdict.counts["processes stopped"] = sum(e["processes"] for e in record.events("stop"))
     for node in boots:
         verdict.counts["pages from lenders"] += node["owner"]["fetched_remote"]
         verdict.counts["pages from their own node"] += node["faults"]["local"]
@@ -94,8 +114,6 @@ def check_cluster(record, excuses, verdict):
         verdict.require(verdict.counts[source], EVIDENCE, f"no {source}")
         for count in event["reaches"]:
             verdict.require(verdict.counts[count], EVIDENCE, f"no {count}")
-        lost = verdict.counts["jobs ended by their own node's fault"]
-        verdict.require(not (lost and event["loses_no_job"]), GOES_ON, f"{lost} jobs were lost")
         if event["local"]:  # A site's status cannot tell a dead node from a silent one.
             check_deaths(record.events("status"), excuses, verdict)
     for event in record.events("earlier seal"):

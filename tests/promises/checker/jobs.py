@@ -5,18 +5,28 @@ import re
 import signal
 import struct
 
-from ..schedule import DEATHS, DISKS, KILLS, REPLACEMENTS, STALLS
-from .verdict import CLEAR_END, GOES_ON, MEMORY, NEWEST, ONLY_SPEED, OWN_DEMAND
+from ..schedule import DEATHS, REPLACEMENTS
+from .verdict import CLEAR_END, GOES_ON, MEMORY, NEWEST, NO_EXCESS, ONLY_SPEED, OWN_DEMAND
 
 ENTRY = struct.Struct("<QQIIIHBx")
 READ, WRITE, DISCARD, FORK, DONE, REWRITE, TRUNCATE, INHERIT, GROW, SHARE = range(10)
+START, MOVE, KILL = range(10, 13)
 GARBLED = 2**64 - 1
 MISSING = 2**64 - 2
 NAMES = {0: "zeros", GARBLED: "garbled bytes", MISSING: "beyond the end of the file"}
 ORPHAN = 2**32 - 1  # The process that outlives its command.
 ENDED = 125
-UNCHARGED_BYTES = 8 << 20  # Of what a process has outside the pager.
 KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
+# What a job that is ended must be told, by the fault of its own node.
+NO_DAEMON = "daemon has stopped(?!.*cannot take it over)|node is not running|was killed"
+UNREADABLE = "could not be (read|copied)"
+REASONS = {
+    **dict.fromkeys(DEATHS, NO_DAEMON),
+    "disk-full": "No space left",
+    "fail-writes": "Input/output error",
+    "fail-reads": UNREADABLE,
+    "corrupt-reads": UNREADABLE,
+}
 
 
 def name_of(job):
@@ -68,62 +78,52 @@ def replay(job, accesses, verdict):
             verdict.counts["jobs taken over as they grew"] += stamp
         elif act == SHARE:
             verdict.counts["rounds of reads in a shared forked heap"] += not job["stamps"][0]
-        else:
+        elif act == MOVE:
+            verdict.counts["heaps grown by mremap"] += 1
+        elif act == KILL:
+            verdict.counts["children killed"] += heaps.pop(stamp, None) is not None
+        elif act == DONE:
             del heaps[process]
     verdict.counts["job reads"] += reads
     return set(heaps)
 
 
-def limit_of_takeovers(job, kinds):
-    """Which of the cases in docs/restarts.md has ended the job, if one can have."""
-    words = job["command"]
-    own_file = words[words.index("--rewrite") + 1] if "--rewrite" in words else None
-    if words.count(own_file) > 1 and f"{own_file} has got a writer" in job["said"]:
-        return "since they wrote their paged file meanwhile"
-    if kinds & set(KILLS) and "mappings was being replaced" in job["said"]:
-        return "since a mapping was being replaced"
-    return None
+def working_time(record, job):
+    """From when to when the command's own process is known to have run, in seconds."""
+    accesses = entries(record.jobs / str(job["number"])) if "number" in job else ()
+    marks = [e[0] / 1e6 for e in accesses if e[-1] in (START, DONE) and e[-3] == 0]
+    return (marks[0], marks[-1]) if marks else None
 
 
 def check_failure(job, excuses, verdict):
+    """A fault excuses only the end that it causes. A daemon that is replaced excuses none."""
     kinds = excuses.kinds(job["node"], job["began"], job["t"])
-    what = f"{name_of(job)} ended with {job['status']}: {job['said']!r}"
+    what = f"{name_of(job)} ended with {job['status']}: {job['said']!r}, after {sorted(kinds)}"
     told = job["status"] == ENDED and "pagelend: " in job["said"]
+    caused = any(re.search(REASONS[kind], job["said"]) for kind in kinds & REASONS.keys())
+    refused = not job["worked"] and kinds & set(DEATHS)
     with_machine = job["status"] in KILLED and kinds & (set(DEATHS) - {"kill-daemon"})
-    verdict.counts["jobs ended by their own node's fault"] += 1
-    if kinds & {*DEATHS, *DISKS}:
-        verdict.require(told or with_machine, CLEAR_END, f"{what} after {kinds}")
-    elif kinds & set(REPLACEMENTS):
-        limit = told and limit_of_takeovers(job, kinds)
-        verdict.require(limit, GOES_ON, f"{what} after {kinds}")
-        verdict.counts[f"jobs lost with their daemon {limit or 'for no stated reason'}"] += 1
+    if with_machine or (told and (caused or refused)):
+        verdict.counts["jobs ended by their own node's fault"] += 1
+    elif kinds & REASONS.keys() and not told:
+        verdict.violation(CLEAR_END, what)
     else:
-        verdict.violation(ONLY_SPEED, what)
+        verdict.violation(GOES_ON if kinds & set(REPLACEMENTS) else ONLY_SPEED, what)
 
 
 def check_ended_orphan(job, excuses, verdict):
     verdict.counts["children left behind, and ended by their own node's fault"] += 1
-    excused = excuses.kinds(job["node"], job["began"], job["t"]) & {*DEATHS, *DISKS}
+    excused = excuses.kinds(job["node"], job["began"], job["t"]) & REASONS.keys()
     verdict.require(excused, ONLY_SPEED, f"the child that {name_of(job)} left was ended")
-
-
-def check_excess(job, excuses, verdict):
-    """Only a stop, or memory that is left to the kernel, may take a job over its limit."""
-    report = job["report"]
-    if not (excess := report["peak_excess_bytes"]):
-        return
-    verdict.counts["jobs over their limit for a while"] += 1
-    verdict.counts["jobs over it by more than half"] += excess > report["limit_bytes"] / 2
-    stopped = excuses.kinds(job["node"], job["began"], job["t"]) & set(STALLS)
-    unpaged = report["peak_unpaged_bytes"] > UNCHARGED_BYTES
-    explained = stopped or (unpaged and excess <= report["limit_bytes"] * 3 / 8)
-    verdict.require(explained, MEMORY, f"{name_of(job)} had an excess of {excess} bytes")
 
 
 def check_report(job, verdict):
     report, who = job["report"], name_of(job)
     peak, limit = report["peak_resident_bytes"], report["limit_bytes"]
     verdict.require(peak <= limit, MEMORY, f"{who} had {peak} bytes resident, of {limit}")
+    excess = report["peak_excess_bytes"]
+    verdict.require(not excess, NO_EXCESS, f"{who} was {excess} bytes over its {limit} for a while")
+    verdict.counts["pages that scouts fetched"] += report["run_ahead"]["prefetched"]
     verdict.counts["pages fetched ahead"] += report["prefetched"]
     verdict.counts["jobs that evicted"] += any(report["evictions"].values())
     verdict.counts["loads redirected"] += report["lines"]["patched_loads"]
@@ -143,13 +143,13 @@ def check_job(record, job, excuses, verdict):
         for name in set(re.findall(r"meddled with (\S+)\n", job["said"])):
             verdict.counts[f"jobs that meddled with {name}"] += 1
         return
+    job["worked"] = working_time(record, job)
     unfinished = set()
     if "number" in job:
         accesses = entries(record.jobs / str(job["number"]))
         unfinished = replay(job, accesses, verdict)
     if "faults" in job["report"]:
         check_report(job, verdict)
-        check_excess(job, excuses, verdict)
     if job["status"] != 0:
         check_failure(job, excuses, verdict)
         return

@@ -2,18 +2,20 @@
 
 from collections import Counter, defaultdict
 
-from ..schedule import DEATHS, DISKS, PARTITIONS, RETRY_S
+from ..schedule import DEATHS, DISKS, REPLACEMENTS, RETRY_S
 
 SHOWN = 5
 
 # The promises, by the names that docs/promises.md uses.
 SAVED = "saved"
+OLD_DISK = "old-disk"
 NEWEST = "newest"
 ONLY_SPEED = "only-speed"
 OWN_DEMAND = "own-demand"
 CLEAR_END = "clear-end"
 GOES_ON = "goes-on"
 MEMORY = "memory"
+NO_EXCESS = "no-excess"
 RECOVERY = "recovery"
 LISTED = "listed"
 EVIDENCE = "evidence"  # The run itself was sound, and exercised what it is meant to.
@@ -57,24 +59,16 @@ class Excuses:
         self.faults = faults
 
     def kinds(self, node, began, ended):
+        """A start on a failing disk is also of the kind of that failure."""
         return {
-            fault["kind"]
+            kind
             for fault in self.faults
             if node in fault["nodes"] and fault["began"] <= ended and began <= fault["t"]
+            for kind in (fault["kind"], *fault.get("options", {}).keys() & DISKS)
         }
 
-    def silenced_witnesses(self, node, began, ended):
-        """Whether all three that hear of each commit may have missed it, or forgotten it."""
-        during = [f for f in self.faults if f["began"] <= ended and began <= f["t"]]
-        lossy = [fault for fault in during if fault["kind"] not in ("repeat", "reorder", *DISKS)]
-        is_cut_off = any(
-            fault["kind"] in PARTITIONS or (fault["kind"] not in DEATHS and node in fault["nodes"])
-            for fault in lossy
-        )
-        return is_cut_off or len({n for fault in lossy for n in fault["nodes"]} - {node}) >= 3
-
     def volume_error(self, node, op, began, ended):
-        if self.kinds(node, began, ended) & {*DEATHS, *DISKS}:
+        if self.kinds(node, began, ended) & {*DEATHS, *DISKS, *REPLACEMENTS}:
             return True
         if op in ("read", "connect"):
             return False

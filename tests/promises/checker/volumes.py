@@ -6,10 +6,9 @@ writer, with one request at a time. A request that failed may or may not have ta
 
 from collections import defaultdict
 
-from .verdict import NEWEST, ONLY_SPEED, SAVED
+from .verdict import NEWEST, OLD_DISK, ONLY_SPEED, SAVED
 
 CELLS_IN_PAGE = 4
-TELLING_S = 0.05
 BLANK = frozenset({0})
 
 
@@ -43,7 +42,9 @@ class VolumeModel:
         self.pending = {}
         self.writes = {}
         self.copy = None
-        self.commits = []  # When those since the copy were answered.
+        self.saved_since_copy = False
+        self.restarted = False  # No FLUSH has been answered since a crash.
+        self.owed = {}  # What that FLUSH confirms, of the writes that a killed daemon answered.
 
     def take(self, line):
         if "served" in line:
@@ -56,25 +57,31 @@ class VolumeModel:
             self.failed(self.pending.pop(line["id"]), line)
         else:
             request = self.pending.pop(line["id"])
-            self.commits += [line["t"]] if request["op"] == "write" and request["fua"] else []
+            self.saved_since_copy |= request["op"] == "write" and request["fua"]
             self.answered(request, line["got"])
 
     def offered_old_disk(self, line):
-        """Witnesses are told after the answer, so a node may die with its last commits untold."""
-        told = [at for at in self.commits if at < self.commits[-1] - TELLING_S]
+        """Only the volume's file is old, so its node can tell, whatever the witnesses do."""
         self.verdict.counts["old disks refused"] += not line["served"]
-        if told and not self.excuses.silenced_witnesses(self.node, told[-1], line["t"]):
+        if self.saved_since_copy:
             self.verdict.counts["old disks that had to be refused"] += 1
             what = f"volume {self.node} was served from an old disk at {line['t']}"
-            self.verdict.require(not line["served"], SAVED, what)
+            self.verdict.require(not line["served"], OLD_DISK, what)
 
     def disk_changed(self, how):
         self.verdict.counts["volume crashes"] += how == "crash"
-        if how == "wipe":
+        self.restarted |= how != "daemon stopped"
+        if how == "daemon killed":
+            self.owed = {cell: self.now[cell] for cell in self.unsaved} | self.owed
+        elif how != "daemon stopped":
+            self.owed = {}
+        if how == "daemon stopped":
+            self.lasting.update({cell: self.now[cell] for cell in self.unsaved})
+        elif how == "wipe":
             self.lasting = blank()
         elif how == "copy":
             self.copy = self.lasting.copy()
-            self.commits = []
+            self.saved_since_copy = False
         elif how == "restore":
             self.lasting = self.copy
         self.now = self.lasting.copy()
@@ -114,9 +121,22 @@ class VolumeModel:
     def failed(self, request, reply):
         self.verdict.counts["volume errors"] += 1
         excused = self.excuses.volume_error(self.node, request["op"], request["t"], reply["t"])
+        if request["op"] == "flush" and self.restarted:
+            self.verdict.counts["flushes that told of lost writes"] += not excused
+            excused = True
+            self.first_flush(confirms=False)
         what = f"volume {self.node}, {request['op']} {request['id']}: {reply['error']}"
         unreadable = request["op"] in ("read", "connect")
         self.verdict.require(excused, SAVED if unreadable else ONLY_SPEED, what)
+
+    def first_flush(self, confirms):
+        """The machine and its client outlive a killed daemon, so writes that were answered are
+        either kept, or their loss fails the next FLUSH. The client sends nothing before that."""
+        self.verdict.counts["flushes of writes that an earlier daemon answered"] += bool(self.owed)
+        if confirms:
+            self.now.update(self.owed)
+            self.lasting.update(self.owed)
+        self.restarted, self.owed = False, {}
 
     def answered(self, request, got):
         if request["op"] == "read":
@@ -126,6 +146,7 @@ class VolumeModel:
             self.verdict.counts["flushes"] += 1
             for cell, replaced in request["replaces"].items():
                 self.lasting[cell] -= replaced
+            self.first_flush(confirms=True)
             self.unsaved = {cell for cell in self.unsaved if len(self.lasting[cell]) > 1}
         elif request["op"] != "connect":
             self.verdict.counts["volume writes"] += 1

@@ -58,6 +58,10 @@ struct Options {
   bool short_code = false;
   bool signals = false;
   bool truncate = false;
+  bool empty = false;
+  bool hide = false;
+  bool move = false;
+  bool kill_children = false;
   bool robust = false;
   uint32_t grow_mib = 0;
   uint32_t pool = 0;
@@ -108,6 +112,7 @@ class Job {
   }
 
   void run() {
+    record_.mark(Act::start);
     fill();
     if (options_.signals) take_signals();
     if (options_.pool > 0) run_pool();
@@ -123,6 +128,8 @@ class Job {
       if (!options_.reshape) continue;
       if (options_.probe) beside_readers(&Job::discard_under_probes);
       discard();
+      if (options_.move) move_heap();
+      if (options_.hide) hide_halves();
       if (round % 4 == 0) options_.probe ? beside_readers(&Job::fork_child) : fork_child();
     }
     finish();
@@ -355,8 +362,12 @@ class Job {
   void truncate(uint16_t region) {
     wait_for_child();
     const uint32_t cells = regions_[region].size();
-    const uint32_t left = 2 * (random_() % (cells / 2));
-    std::filesystem::resize_file(options_.rewrite, left * sizeof(Cell));
+    const uint32_t left = options_.empty ? 0 : 2 * (random_() % (cells / 2));
+    if (options_.empty) {
+      require(close(open(options_.rewrite.c_str(), O_RDONLY | O_TRUNC)) == 0, "open");
+    } else {
+      std::filesystem::resize_file(options_.rewrite, left * sizeof(Cell));
+    }
     note({.cell = left, .region = region, .act = Act::truncate});
     for (int step = 0; step < 100; ++step) {
       const uint32_t cell = random_() % (step % 2 == 0 ? cells : kHot);
@@ -394,12 +405,32 @@ class Job {
   }
 
   void discard(uint32_t first, uint32_t cells) {
-    if (random_() % 2 == 0) {
+    if (random_() % 2 == 0 && !options_.move) {  // mremap takes only one mapping.
       map_zeros(&heap()[first], cells);
     } else {
       require(madvise(&heap()[first], cells * sizeof(Cell), MADV_DONTNEED) == 0, "madvise");
     }
     note({.stamp = cells, .cell = first, .act = Act::discard});
+  }
+
+  // As realloc does with a large block, which grows and shrinks again.
+  void move_heap() {
+    const size_t bytes = heap().size_bytes();
+    void* start = mremap(heap().data(), bytes, 2 * bytes, MREMAP_MAYMOVE);
+    require(start != MAP_FAILED && mremap(start, 2 * bytes, bytes, 0) == start, "mremap");
+    regions_[0] = {static_cast<Cell*>(start), heap().size()};
+    note({.act = Act::move});
+  }
+
+  // Half of each of some 8 KB pages is without access while the page is told to leave.
+  void hide_halves() {
+    for (int step = 0; step < 20; ++step) {
+      const uint32_t cell = 2 * (random_() % (changing_cells() / 2));
+      note(write(cell, random_()));
+      require(mprotect(&heap()[cell], 2 * sizeof(Cell), PROT_NONE) == 0, "mprotect");
+      evict(heap()[cell]);
+      require(mprotect(&heap()[cell], 2 * sizeof(Cell), PROT_READ | PROT_WRITE) == 0, "mprotect");
+    }
   }
 
   // Returns true in the child.
@@ -421,6 +452,7 @@ class Job {
   void run_pool() {
     std::vector<pid_t> workers;
     for (uint32_t worker = 0; worker < options_.pool; ++worker) {
+      if (options_.hide) hide_halves();
       if (start_child()) work_in_pool();
       workers.push_back(child_);
       write_few();
@@ -456,13 +488,24 @@ class Job {
   // The child works on its copy of the heap while the parent changes the original.
   void fork_child() {
     wait_for_child();
-    if (!start_child()) return;
+    if (!start_child()) {
+      if (options_.kill_children && random_() % 2 == 0) kill_child();
+      return;
+    }
     scatter();
     discard();
     scatter();
     if (options_.thorough && random_() % 4 == 0) read_all();
     note({.act = Act::done});
     _exit(0);
+  }
+
+  // As a pool does with a worker that it no longer needs, at any moment from the fork on.
+  void kill_child() {
+    usleep(random_() % (1U << random_() % 16));
+    require(kill(child_, SIGKILL) == 0 && waitpid(child_, nullptr, 0) == child_, "kill");
+    note({.stamp = children_, .act = Act::kill});
+    child_ = 0;
   }
 
   void wait_for_child() {
@@ -491,7 +534,7 @@ class Job {
     wait_for_child();
     read_all();
     if (options_.orphan) leave_orphan();
-    note({.act = Act::done});
+    record_.mark(Act::done);
   }
 
   const Options& options_;
@@ -543,6 +586,10 @@ int main(int argc, char** argv) try {
   run->add_flag("--signals", options.signals, "Read in a signal handler too");
   run->add_flag("--truncate", options.truncate,
                 "At times cut the rewritten file under its mapping");
+  run->add_flag("--empty", options.empty, "With --truncate, do so by O_RDONLY | O_TRUNC");
+  run->add_flag("--hide", options.hide, "Before forks, evict pages that half lack access");
+  run->add_flag("--move", options.move, "With --reshape, grow and shrink the heap by mremap");
+  run->add_flag("--kill-children", options.kill_children, "With --reshape, kill half of them");
   run->add_flag("--robust", options.robust, "Have threads exit while they hold robust mutexes");
   run->add_option("--grow-mib", options.grow_mib, "In some round, take this much more memory");
   run->add_option("--pool", options.pool, "First fork so many workers, which mostly read");

@@ -88,14 +88,18 @@ enum class Act : uint8_t {
   truncate,
   inherit,
   grow,
-  share
+  share,
+  start,
+  move,
+  kill
 };
 
 // checker/jobs.py reads this layout.
 struct alignas(32) Entry {
   uint64_t began_us = 0;
-  // For discard, the number of cells. For fork, the child's number. For inherit, the lock's result.
-  // For grow, whether the heap was paged only afterwards. For share, whether it lay in an image.
+  // For discard, the number of cells. For fork and kill, the child's number. For inherit, the
+  // lock's result. For grow, whether the heap was paged only afterwards. For share, whether it lay
+  // in an image.
   uint64_t stamp = 0;
   uint32_t cell = 0;
   uint32_t wait_us = 0;
@@ -118,6 +122,9 @@ class Record {
     const auto bytes = static_cast<ssize_t>(entries.size_bytes());
     require(write(fd_, entries.data(), bytes) == bytes, "record");
   }
+
+  // Of the command's own process.
+  void mark(Act act) const { append(std::array{Entry{.began_us = now_us(), .act = act}}); }
 
  private:
   int fd_;

@@ -115,6 +115,9 @@ def main(uri, path, first_id, seconds):
     def work(turn):
         Connection(uri, record, ids).work(turn, random.Random(f"{first_id}/{turn}"), end)
 
+    # A client that connects again learns by a FLUSH whether its earlier writes have lasted.
+    if (first := Connection(uri, record, ids)).alive():
+        first.flush()
     threads = [threading.Thread(target=work, args=(turn,)) for turn in range(CONNECTIONS)]
     for thread in threads:
         thread.start()

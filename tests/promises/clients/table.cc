@@ -1,0 +1,129 @@
+// An ordinary job: a few threads use single words of a large table for as long as it runs, and each
+// collects its results in a buffer. It makes no other system call, so scouts can run far ahead.
+
+#include <CLI/CLI.hpp>
+#include <random>
+#include <thread>
+#include <vector>
+
+#include "job_record.h"
+
+namespace promises {
+namespace {
+
+constexpr uint32_t kWordsInMib = (1 << 20) / sizeof(uint64_t);
+constexpr uint32_t kBufferEntries = 8192;
+
+struct Options {
+  std::string record;
+  uint64_t seed = 1;
+  uint64_t stamp = 1;
+  uint32_t heap_mib = 48;
+  uint32_t threads = 2;
+  uint32_t write_percent = 50;
+  double seconds = 1;
+};
+
+template <typename Element>
+std::span<Element> allocate(size_t count) {
+  void* start = mmap(nullptr, count * sizeof(Element), PROT_READ | PROT_WRITE,
+                     MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  require(start != MAP_FAILED, "mmap");
+  return {static_cast<Element*>(start), count};
+}
+
+class Results {
+ public:
+  explicit Results(const Record& record) : record_(record) {}
+
+  void add(const Entry& entry) {
+    if (used_ == buffer_.size()) flush();
+    buffer_[used_++] = entry;
+  }
+
+  void flush() { record_.append(buffer_.first(std::exchange(used_, 0))); }
+
+ private:
+  const Record& record_;
+  std::span<Entry> buffer_ = allocate<Entry>(kBufferEntries);
+  size_t used_ = 0;
+};
+
+// The record has each word as a cell of its own.
+class Table {
+ public:
+  explicit Table(const Options& options)
+      : options_(options),
+        record_(options.record),
+        words_(allocate<uint64_t>(size_t{options.heap_mib} * kWordsInMib)) {}
+
+  void run() const {
+    record_.mark(Act::start);
+    for (uint32_t word = 0; word < words_.size(); ++word) write(word, options_.stamp);
+    const uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
+    std::vector<std::jthread> threads;
+    threads.reserve(options_.threads);
+    for (uint32_t thread = 0; thread < options_.threads; ++thread) {
+      threads.emplace_back([=, this] { work(thread, end); });
+    }
+    threads.clear();
+    Results results(record_);
+    for (uint32_t word = 0; word < words_.size(); word += Cell().size()) results.add(read(word));
+    results.flush();
+    record_.mark(Act::done);
+  }
+
+ private:
+  Entry read(uint32_t word) const {
+    const uint64_t value = words_[word];
+    return {.stamp = value == 0 ? kZeros : value ^ noise(word, 1), .cell = word};
+  }
+
+  Entry write(uint32_t word, uint64_t stamp) const {
+    words_[word] = stamp ^ noise(word, 1);
+    return {.stamp = stamp, .cell = word, .act = Act::write};
+  }
+
+  // Thread t has the words t, t + threads, and so on. It often returns to one that it has used.
+  void work(uint32_t thread, uint64_t end) const {
+    std::mt19937_64 random(options_.seed + thread);
+    std::vector<uint32_t> recent(1024, thread);
+    Results results(record_);
+    while (now_us() < end) {
+      for (int step = 0; step < 500; ++step) {
+        uint32_t& word = recent[random() % recent.size()];
+        if (random() % 8 != 0) {
+          word = random() % (words_.size() / options_.threads) * options_.threads + thread;
+        }
+        const bool writes = random() % 100 < options_.write_percent;
+        results.add(writes ? write(word, random() & kPlainMask) : read(word));
+      }
+    }
+    results.flush();
+  }
+
+  const Options& options_;
+  Record record_;
+  std::span<uint64_t> words_;
+};
+
+}  // namespace
+}  // namespace promises
+
+int main(int argc, char** argv) try {
+  promises::Options options;
+  CLI::App app("Fill a table, use it at random, then read a word of every 2 KiB");
+  app.add_option("--record", options.record)->required();
+  app.add_option("--seed", options.seed);
+  app.add_option("--stamp", options.stamp, "What all words have at first");
+  app.add_option("--heap-mib", options.heap_mib);
+  app.add_option("--threads", options.threads);
+  app.add_option("--write-percent", options.write_percent);
+  app.add_option("--seconds", options.seconds);
+  CLI11_PARSE(app, argc, argv);
+  promises::Table(options).run();
+  return 0;
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "%s\n", error.what());
+  return 3;
+}
