@@ -139,7 +139,7 @@ class Jobs:
 
     def run_stamped(self, node, *options, load=None, maps=(), fits=False, lines=None, container=""):
         number = next(self.numbers)
-        client = self.client.with_name("promise_poker") if "--poke" in options else self.client
+        client = self.client.with_name("promise_poker") if "--probe" in options else self.client
         command = [*container.split(), client, "run", "--record", self.record.jobs / str(number)]
         command += options
         command += ["--load", load["path"]] if load else []
@@ -149,12 +149,12 @@ class Jobs:
         return self.run(node, command, lines=lines, **facts)
 
     def run_table(self, node, draw):
-        """With the settings that a user has who chooses none."""
+        """Without lines, so that it keeps evicting."""
         number, stamp = next(self.numbers), draw.getrandbits(62) + 1
         command = [self.client.with_name("promise_table"), "--record"]
         command += [self.record.jobs / str(number), "--seed", draw.getrandbits(62)]
         command += ["--stamp", stamp, "--seconds", draw.uniform(3, 8)]
-        return self.run(node, command, number=number, stamps=[stamp])
+        return self.run(node, command, lines="off", number=number, stamps=[stamp])
 
     def run_meddler(self, node, file, draw):
         meddler = self.client.with_name("promise_meddler")

@@ -28,7 +28,7 @@ constexpr uint32_t kCellsInPage = 8192 / sizeof(Cell);
 constexpr uint32_t kRoundAccesses = 500;
 constexpr uint64_t kHot = 64 * uint64_t{kCellsInPage};
 constexpr uint32_t kOrphan = UINT32_MAX;  // Its process number.
-// No store is patched in a program that has such a call, so there is a build without.
+// A program that has such a call gets no lines, so the probes run in a build without.
 constexpr bool kMakesRawForks = RAW_FORKS;
 
 struct Options {
