@@ -71,6 +71,7 @@ void Handover::leave() {
   const kept::Heap& heap = *kept::Heap::current();
   const bool is_in_doubt = heap.count(kept::Kind::doubt) + heap.count(kept::Kind::replacement) > 0;
   if ((is_in_doubt || !holder_->is_alive()) && now < give_up_) return leave_.start_in(1ms);
+  node_.pager.save_histories();
   spdlog::info("stopping; {} jobs wait up to {} for the next daemon", jobs,
                format_duration(node_.config.restart_wait));
   spdlog::shutdown();

@@ -36,6 +36,13 @@ Fd inherit_listener(const kept::Estate* earlier) {
   return inherit_descriptor(listener, listener->descriptors[0]);
 }
 
+std::vector<MemoryCgroup> cgroups_of(const kept::Found<kept::Cgroup>& innermost) {
+  std::vector<MemoryCgroup> all{{innermost.text(), innermost->is_v1}};
+  while (all.size() <= innermost->depth)
+    all.insert(all.begin(), {all.front().path.parent_path(), innermost->is_v1});
+  return all;
+}
+
 }  // namespace
 
 /// Takes connections, and passes each to the job that it names.
@@ -151,7 +158,11 @@ Job& Pager::Lobby::add_job(std::unique_ptr<Channel> runner, const kept::Job& sta
                            const std::optional<kept::Estate::Node>& earlier) {
   const job::Token token{start.token[0], start.token[1]};
   const std::string step(description.substr(0, description.find('\n')));
-  auto caps = allocations_.around(runner->peer(), step, start.step_bytes);
+  pager::Allocations::Origin origin = allocations_.origin_of(runner->peer());
+  origin.is_inherited = earlier.has_value();
+  if (const auto cgroup = earlier ? earlier->newest<kept::Cgroup>() : std::nullopt)
+    origin.cgroups = cgroups_of(*cgroup);
+  auto caps = allocations_.around(origin, step, start.step_bytes);
   if (start.cap_bytes != 0) {
     caps.push_back(std::make_shared<pager::Allocation>(
         node_.loop.timers(), std::max(start.cap_bytes / kPageBytes, kMinCapPages)));
@@ -162,6 +173,7 @@ Job& Pager::Lobby::add_job(std::unique_ptr<Channel> runner, const kept::Job& sta
   };
   auto job = std::make_unique<Job>(node_, std::move(runner), start, description, std::move(caps),
                                    over, earlier);
+  job->keep_cgroups(origin.cgroups);
   return *jobs_.emplace(token, std::move(job)).first->second;
 }
 
@@ -214,6 +226,10 @@ Pager::Pager(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
 void Pager::inherit(const kept::Estate& earlier) { lobby_->inherit(earlier); }
 
 Pager::~Pager() = default;
+
+void Pager::save_histories() {
+  for (const auto& [token, job] : lobby_->jobs()) job->save_history();
+}
 
 const PagerCounters& Pager::counters() const { return lobby_->counters(); }
 

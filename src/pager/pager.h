@@ -27,6 +27,8 @@ class Pager {
   /// Takes over the jobs of the daemon that has left `earlier`, which the constructor was given
   /// too, and ends those that it cannot take. Call it before the loop runs.
   void inherit(const kept::Estate& earlier);
+  /// Brings up to date what the next daemon will put in the jobs' reports.
+  void save_histories();
 
   const PagerCounters& counters() const;
   std::vector<JobFacts> jobs();

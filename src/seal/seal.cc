@@ -77,14 +77,13 @@ Seal::Seal(int file, Trust trust, Fd shown)
   read_head(status, static_cast<uint64_t>(seal.st_size), trust.max_file_bytes);
 }
 
-Seal::Seal(Fd seal, std::filesystem::path file_path, const struct stat& file, uid_t maker)
+Seal::Seal(Fd seal, std::filesystem::path file_path, const struct stat& file, uid_t maker,
+           const Sha256& fingerprint)
     : file_path_(std::move(file_path)),
       seal_(std::move(seal)),
       maker_(maker),
-      device_(file.st_dev) {
-  read_head(file, static_cast<uint64_t>(fresh_status(seal_.get()).st_size),
-            SealLayout::kMaxFileBytes);
-}
+      device_(file.st_dev),
+      header_{.file = FileIdentity::of(file), .fingerprint = fingerprint} {}
 
 void Seal::read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_file_bytes) {
   require(read_all(seal_.get(), 0, std::span(&header_, 1)) && header_.magic == SealHeader::kMagic,
@@ -97,17 +96,24 @@ void Seal::read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_
   require(file_bytes() > 0 && file_bytes() <= SealLayout::kMaxFileBytes &&
               layout.seal_bytes() == seal_bytes,
           kDamaged);
-  groups_.resize(layout.groups());
-  require(read_all(seal_.get(), sizeof header_, std::span(groups_)), kDamaged);
-  require(fingerprint_of(file_bytes(), groups_) == fingerprint(), kDamaged);
+  require(!groups().empty(), kDamaged);
+}
+
+const std::vector<Sha256>& Seal::groups() const {
+  const std::scoped_lock lock(groups_->reading);
+  if (groups_->digests) return *groups_->digests;
+  std::vector<Sha256> digests(SealLayout{file_bytes()}.groups());
+  const bool is_sound = read_all(seal_.get(), sizeof header_, std::span(digests)) &&
+                        fingerprint_of(file_bytes(), digests) == fingerprint();
+  return groups_->digests.emplace(is_sound ? std::move(digests) : std::vector<Sha256>{});
 }
 
 std::vector<Sha256> Seal::page_digests(uint64_t group) const try {
   const SealLayout layout{file_bytes()};
   std::vector<Sha256> digests(layout.pages_in(group));
   const uint64_t offset = layout.offset_of_page_digest(group * SealLayout::kGroupPages);
-  if (!read_all(seal_.get(), offset, std::span(digests))) return {};
-  return digest_of_group(digests) == groups_.at(group) ? digests : std::vector<Sha256>{};
+  if (groups().empty() || !read_all(seal_.get(), offset, std::span(digests))) return {};
+  return digest_of_group(digests) == groups().at(group) ? digests : std::vector<Sha256>{};
 } catch (const std::system_error&) {
   return {};
 }
@@ -137,7 +143,7 @@ std::vector<Seal::Verdict> Seal::check(std::span<const PageRead> pages) const {
 }
 
 bool Seal::is_whole() const {
-  for (uint64_t group = 0; group < groups_.size(); ++group) {
+  for (uint64_t group = 0; group < SealLayout{file_bytes()}.groups(); ++group) {
     if (page_digests(group).empty()) return false;
   }
   return true;

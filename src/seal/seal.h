@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+#include <mutex>
 #include <optional>
 
 #include "core/owner/backing.h"
@@ -32,8 +34,10 @@ class Seal {
   /// clause about the file, such as "it has no seal".
   Seal(int file, Trust trust, Fd shown = {});
 
-  /// One that an earlier daemon had found for the file as it was then. It throws in the same way.
-  Seal(Fd seal, std::filesystem::path file_path, const struct stat& file, uid_t maker);
+  /// One that an earlier daemon had found for the file as it was then. It is not read until a page
+  /// is checked, and counts as damaged unless it still has this fingerprint.
+  Seal(Fd seal, std::filesystem::path file_path, const struct stat& file, uid_t maker,
+       const Sha256& fingerprint);
   int fd() const { return seal_.get(); }
 
   /// The seals of root and of the named sealer are shared by all users, and anybody else's by that
@@ -53,7 +57,15 @@ class Seal {
   bool is_whole() const;
 
  private:
+  struct Groups {
+    std::mutex reading;
+    /// It is empty if they are damaged.
+    std::optional<std::vector<Sha256>> digests;
+  };
+
   void read_head(const struct stat& file, uint64_t seal_bytes, uint64_t max_file_bytes);
+  /// Reads them once. Throws std::system_error.
+  const std::vector<Sha256>& groups() const;
   /// Empty if they are damaged.
   std::vector<Sha256> page_digests(uint64_t group) const;
 
@@ -62,7 +74,7 @@ class Seal {
   uid_t maker_ = 0;
   dev_t device_ = 0;
   SealHeader header_;
-  std::vector<Sha256> groups_;
+  std::unique_ptr<Groups> groups_ = std::make_unique<Groups>();
 };
 
 }  // namespace pagelend

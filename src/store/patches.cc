@@ -21,6 +21,9 @@ constexpr uint32_t kTrialPeriod = 64;
 constexpr uint32_t kMemoriesUnused = 3;
 /// One is looked at for each so many evictions, which bounds the extra fetches and writes.
 constexpr uint32_t kEvictionsForEachLook = 4;
+/// Shedding needs this many pages beyond a full node's limit, and looks at this many slots a call.
+constexpr size_t kSheddingPages = 128;
+constexpr size_t kLooksToShed = 4096;
 
 template <class Record>
 Record read_record(Bytes bytes) {
@@ -316,7 +319,29 @@ void Patches::write_out_if_unused() {
       patches_.find(slot).empty()) {
     return;
   }
-  fetch(slot, Urgency::guess, [this, slot](const Fetched& fetched) {
+  write_out(slot, Urgency::guess);
+}
+
+// No memory can be waited for, since the patches may have it all. One page may always go ahead.
+bool Patches::shed() {
+  const auto has_excess = [this] { return !patches_.empty() && pool_.pages_ > budget(); };
+  least_own_ = std::min(least_own_, memory_.own());
+  const size_t ceiling = std::max(least_own_ + kSheddingPages, memory_.limit());
+  size_t room = std::clamp<size_t>(ceiling - std::min(ceiling, memory_.own()), 1, kSheddingPages);
+  room -= std::min(room, writing_out_);
+  for (size_t looks = 0; looks < kLooksToShed && room > 0 && has_excess(); ++looks) {
+    const Slot slot = kFirstSlot + static_cast<Slot>(++hand_ % entries_.size());
+    if (patches_.find(slot).empty()) continue;
+    --room;
+    write_out(slot, Urgency::ahead);
+  }
+  return has_excess();
+}
+
+void Patches::write_out(Slot slot, Urgency urgency) {
+  ++writing_out_;
+  fetch(slot, urgency, [this, slot](const Fetched& fetched) {
+    --writing_out_;
     if (fetched.bytes.empty() || patches_.find(slot).empty()) return;
     rebase(slot, memory_.copy_to_frame(fetched.bytes), 0);
   });
@@ -344,11 +369,14 @@ void Patches::watch(Slot slot, const Watch& watch) {
   settle();
 }
 
+size_t Patches::budget() const {
+  return std::min(memory_.tuning().patch_pool, Shelves::kMaxFrames / 2);
+}
+
 // As the pool fills, only ever smaller patches are made, which save the most for their memory.
 size_t Patches::most_blocks() const {
-  const size_t budget = std::min(memory_.tuning().patch_pool, Shelves::kMaxFrames / 2);
-  if (pool_.pages_ >= budget) return 0;
-  return std::min(kMaxBlocks, 2 * kMaxBlocks * (budget - pool_.pages_) / budget);
+  if (pool_.pages_ >= budget()) return 0;
+  return std::min(kMaxBlocks, 2 * kMaxBlocks * (budget() - pool_.pages_) / budget());
 }
 
 void Patches::learn(bool paid) { paid_ += ((paid ? 1 : 0) - paid_) / kOutcomesRecalled; }

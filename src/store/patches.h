@@ -75,6 +75,9 @@ class Patches : public PageSet {
   /// Brings what `has` and `retain` read into the processor's cache. The slot may be any number.
   void expect(Slot slot) const;
   void finish_inheriting(const kept::Estate::Node& earlier);
+  /// An earlier daemon may have had more memory. This writes out some patches if the node has more
+  /// than it may, and is to be called again until it gives false.
+  bool shed();
 
   void fetch(Slot slot, Urgency urgency, FetchDone done) override;
   void hurry(Slot slot) override;
@@ -120,6 +123,8 @@ class Patches : public PageSet {
   void rebase(Slot slot, Frame frame, Age age);
   void release_base(Slot base);
   void write_out_if_unused();
+  void write_out(Slot slot, Urgency urgency);
+  size_t budget() const;
   void use(std::unique_ptr<Sketcher> sketcher);
   const Sketcher& sketcher();
   Sketcher::Result sketch(Bytes page) { return sketcher()(page); }
@@ -145,6 +150,9 @@ class Patches : public PageSet {
   size_t pages_ = 0;
   /// Where the search for unused patches stands.
   size_t hand_ = 0;
+  size_t writing_out_ = 0;
+  /// The least memory that the node has used since patches began to be shed.
+  size_t least_own_ = SIZE_MAX;
   /// The share of watched pages that have lately left as a patch.
   double paid_ = 1;
   uint32_t unwatched_ = 0;

@@ -44,7 +44,7 @@ def finish(jobs):
 
 @pytest.fixture
 def roomy(start_cluster):
-    return start_cluster(2, memory="512M", disk="none", net_delay=0)
+    return start_cluster(2, memory="512M", disk="none", net_delay=0, restart_wait="5m")
 
 
 def test_four_jobs_in_one_cgroup_share_its_limit(in_cgroup, roomy):
@@ -57,6 +57,34 @@ def test_a_job_leaves_room_for_another_program_in_its_cgroup(in_cgroup, roomy):
     finish([start([*in_cgroup, *roomy.job(0, heap(200))])])
     other.communicate(timeout=TIMEOUT)
     assert other.returncode == 0
+
+
+def test_jobs_in_the_background_share_their_cgroup_after_a_restart(in_cgroup, roomy):
+    """Each starts to fill its heap after a line of input, when its `pagelend run` has gone."""
+    script = 'exec 3<&0; { read line; exec "$@"; } <&3 &'
+    jobs = [
+        start([*in_cgroup, *roomy.job(0, ["sh", "-c", script, "sh", *heap(120)])]) for _ in "ab"
+    ]
+    assert [job.wait(TIMEOUT) for job in jobs] == [0, 0]
+    roomy.kill_daemon(0)
+    roomy.restart(0)
+    for _ in range(2):
+        for job in jobs:
+            print(file=job.stdin, flush=True)
+            assert job.stdout.readline() == "ready\n"
+    for job in jobs:
+        assert job.communicate(timeout=TIMEOUT) == ("", "")
+
+
+def test_a_job_that_fits_its_cgroup_loses_no_page_to_a_restart(in_cgroup, roomy, work):
+    job = start([*in_cgroup, *roomy.job(0, heap(96), work / "report.json")])
+    assert job.stdout.readline() == "ready\n"
+    roomy.kill_daemon(0)
+    roomy.restart(0)
+    print(file=job.stdin, flush=True)
+    finish([job])
+    report = json.loads((work / "report.json").read_text())
+    assert report["takeovers"] == 1 and sum(report["evictions"].values()) == 0
 
 
 def test_page_tables_count_against_the_cgroup(in_cgroup, roomy):

@@ -9,7 +9,7 @@ import zlib
 from pathlib import Path
 
 import pytest
-from pager_kit import TIMEOUT, run, run_job, start_job
+from pager_kit import TIMEOUT, is_gone, run, run_job, start_job
 
 from pagelend.cluster import wait_for
 
@@ -57,6 +57,13 @@ def mirror(cluster, work):
     for server in servers:
         server.kill()
         server.wait()
+
+
+def stop_daemon(cluster):
+    """It waits only for the first thread, since a server may keep the others."""
+    daemon = cluster.daemon(0)
+    os.kill(daemon, signal.SIGTERM)
+    wait_for(lambda: is_gone(daemon), "the daemon to stop", TIMEOUT)
 
 
 def test_an_unsealed_file_on_fuse_is_left_to_the_kernel(cluster, mirror, work):
@@ -123,8 +130,7 @@ def test_a_hung_server_holds_up_no_restart(cluster, mirror, work, operation):
     try:
         assert server.stdout.readline() == "hung\n"
         other, _ = start_job(cluster, [sys.executable, "-c", WAITS, work / "big"])
-        os.kill(daemon, signal.SIGTERM)
-        wait_for(lambda: "State:\tZ" in Path(f"/proc/{daemon}/status").read_text(), "the stop")
+        stop_daemon(cluster)
         cluster.restart(0)
         assert len(list(Path(f"/proc/{daemon}/task").iterdir())) > 1
         assert other.communicate("\n", TIMEOUT) == (f"{zlib.crc32(4 * CONTENT)}\n", "")
@@ -132,3 +138,19 @@ def test_a_hung_server_holds_up_no_restart(cluster, mirror, work, operation):
         server.kill()
         victim.kill()
         victim.wait()
+
+
+def test_a_take_over_does_not_wait_for_a_server(cluster, mirror, work):
+    (work / "big").write_bytes(4 * CONTENT)
+    cluster.call("seal", work / "big")
+    server, _ = mirror()
+    enter = ["nsenter", "--mount", f"--target={server.pid}"]
+    command = [*enter, sys.executable, "-c", WAITS, work / "mount" / "big"]
+    job, _ = start_job(cluster, command)
+    assert cluster.nodes()[0]["shared"]
+    server.send_signal(signal.SIGSTOP)
+    stop_daemon(cluster)
+    cluster.restart(0)
+    wait_for(lambda: "took over 1 of 1 jobs" in cluster.log(0), "the take-over")
+    server.send_signal(signal.SIGCONT)
+    assert job.communicate("\n", TIMEOUT) == (f"{zlib.crc32(4 * CONTENT)}\n", "")

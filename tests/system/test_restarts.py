@@ -4,15 +4,18 @@ import contextlib
 import json
 import os
 import random
+import resource
+import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from select import select
 from subprocess import PIPE
 
 import pytest
-from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, run, start_job
+from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, parent_of, run, start_job
 
 from pagelend.cluster import holder_of, wait_for
 
@@ -36,6 +39,22 @@ with open(path, "rb") as file:
 print("ready", os.getpid(), flush=True)
 for line in sys.stdin:
     print("same" if digest().hexdigest() == first else "DIFFERENT", flush=True)
+"""
+MAPPER = """
+import mmap, os, sys
+maps = [mmap.mmap(os.open(path, os.O_RDONLY), 0, prot=mmap.PROT_READ) for path in sys.argv[1:]]
+print("ready", os.getpid(), flush=True)
+input()
+"""
+# Its pages are mostly zeros, so that they leave as patches.
+PATCHED = """
+import mmap, os
+data = mmap.mmap(-1, 256 << 20, flags=mmap.MAP_PRIVATE)
+def content(at): return at.to_bytes(8, "little") * 75
+for at in range(0, len(data), 8192): data[at : at + 600] = content(at)
+print("ready", os.getpid(), flush=True)
+input()
+assert all(data[at : at + 601] == content(at) + bytes(1) for at in range(0, len(data), 8192))
 """
 POOL = """
 import os, sys
@@ -77,6 +96,21 @@ def start_checker(cluster, how, index):
 def check(job):
     print(file=job.stdin, flush=True)
     return job.stdout.readline()
+
+
+def await_writer(path):
+    def is_breaking(lock):
+        return "BREAKING" in lock and f":{path.stat().st_ino} " in lock
+
+    locks = Path("/proc/locks")
+    wait_for(lambda: any(map(is_breaking, locks.read_text().splitlines())), "a writer", TIMEOUT)
+
+
+def has_said_finish(job, keeper):
+    """`pagelend run` unblocks signals once it has the status, and wakes the keeper before."""
+    return "SigBlk:\t0000000000000000" in Path(f"/proc/{job.pid}/status").read_text() and (
+        "State:\tS" in Path(f"/proc/{keeper}/status").read_text()
+    )
 
 
 def finish(job):
@@ -236,16 +270,89 @@ def test_a_killed_holder_is_replaced(cluster, index):
 
 
 def test_a_command_that_finishes_while_the_daemon_is_away_keeps_its_status(start_cluster):
-    cluster = start_cluster(2, memory="32M", disk="none", restart_wait="5s")
+    cluster = start_cluster(2, memory="32M", disk="none", restart_wait="1s")
     job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read line; exit 7"])
-    holder = holder_of(cluster.daemon(0))
+    holder, keeper = holder_of(cluster.daemon(0)), parent_of(parent_of(pid))
     # The holder's time starts once it is continued.
     os.kill(holder, signal.SIGSTOP)
     cluster.kill_daemon(0)
     print(file=job.stdin, flush=True)
-    wait_for(lambda: is_gone(pid), "the command to finish", TIMEOUT)
+    wait_for(lambda: has_said_finish(job, keeper), "the command's end to be told", TIMEOUT)
     os.kill(holder, signal.SIGCONT)
     assert job.communicate(timeout=TIMEOUT) == ("", "") and job.returncode == 7
+
+
+def test_a_command_that_has_finished_need_not_be_taken_over(cluster, index):
+    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
+    keeper = parent_of(parent_of(pid))
+    cluster.kill_daemon(0)
+    os.kill(pid, signal.SIGUSR1)
+    wait_for(lambda: has_said_finish(job, keeper), "the command's end to be told", TIMEOUT)
+    os.close(os.open(index, os.O_TRUNC))
+    cluster.restart(0)
+    assert job.communicate(timeout=TIMEOUT) == ("", "") and job.returncode == -signal.SIGUSR1
+    wait_for(lambda: "cannot take it over" in cluster.log(0), "the refusal to be logged")
+
+
+def test_a_job_outlives_a_daemon_that_dies_of_an_exception(cluster, index):
+    """Whatever the daemon needs next for the second job's tables, it cannot have it."""
+    job, daemon = start_checker(cluster, "read", index), cluster.daemon(0)
+    grow = "m = mmap.mmap(-1, 1 << 32, 0x4002); m[:: 1 << 16] = bytes(1 << 16)"
+    other, _ = start_job(cluster, [PYTHON, "-c", MAPPER + grow, index])
+    resource.prlimit(daemon, resource.RLIMIT_CORE, (0, 0))
+    resource.prlimit(daemon, resource.RLIMIT_AS, (MIB, MIB))
+    print(file=other.stdin, flush=True)
+    wait_for(lambda: is_gone(daemon), "the daemon to fail", TIMEOUT)
+    other.kill()
+    cluster.restart(0)
+    assert check(job) == "same\n" and "bad_alloc" in cluster.log(0)
+    finish(job)
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
+def test_a_report_covers_what_came_before_a_restart(cluster, index, work, number):
+    script = "b'x' * (96 << 20)" + MAPPER
+    command = cluster.job(0, [PYTHON, "-c", script, index], work / "report")
+    job = subprocess.Popen(command, stdin=PIPE, stdout=PIPE, stderr=PIPE, text=True)
+    assert job.stdout.readline().startswith("ready")
+    index.open("ab").close()
+
+    def age():
+        return cluster.nodes()[0]["job_list"][0]["wall_us"]
+
+    ready = age()
+    wait_for(lambda: age() > ready + 500_000, "the job's figures to be saved")
+    before = age()
+    replace_daemon(cluster, number)
+    assert age() > before
+    assert job.communicate("\n", TIMEOUT) == ("", "") and job.returncode == 0
+    report = json.loads((work / "report").read_text())
+    assert report["takeovers"] == 1 and report["peak_touched_bytes"] >= 96 * MIB
+    assert report["evictions"]["dirty"] >= 64 * MIB // 8192
+    assert any("it got a writer" in note for note in report["notes"])
+
+
+def test_a_smaller_node_writes_out_the_patches_that_it_cannot_keep(start_cluster):
+    cluster = start_cluster(3, memory="128M", disk="none", net_delay=0, restart_wait="5m")
+    job, _ = start_job(cluster, [PYTHON, "-c", PATCHED])
+    cluster.kill_daemon(0, signal.SIGTERM)
+    settings = cluster.dir / "cluster.json"
+    settings.write_text(json.dumps(json.loads(settings.read_text()) | {"memory_bytes": 12 * MIB}))
+    cluster.restart(0)
+    assert job.communicate("\n", TIMEOUT) == ("", "") and job.returncode == 0
+    assert cluster.nodes()[0]["memory_bytes"] == 12 * MIB
+
+
+def test_a_restart_does_not_need_a_seal_that_has_been_replaced(cluster, index):
+    cluster.call("seal", index)
+    job = start_checker(cluster, "read", index)
+    assert cluster.nodes()[0]["shared"]
+    for path in (index, index.with_name(".index.pagelend-seal")):
+        path.chmod(0o644)
+        path.write_bytes(b"new")
+    replace_daemon(cluster, signal.SIGTERM)
+    assert check(job) == "same\n"
+    finish(job)
 
 
 def test_a_job_of_many_processes_is_taken_over(start_cluster):
@@ -257,6 +364,38 @@ def test_a_job_of_many_processes_is_taken_over(start_cluster):
     for _ in range(2):
         replace_daemon(cluster, signal.SIGTERM)
     assert job.communicate("\n", TIMEOUT) == ("", "") and job.returncode == 0
+
+
+def test_a_writer_that_came_while_the_daemon_was_away_gets_the_file(cluster, index):
+    job = start_checker(cluster, "map", index)
+    cluster.kill_daemon(0)
+    writer = subprocess.Popen(["sh", "-c", 'printf new 1<> "$0"', index])
+    await_writer(index)
+    cluster.restart(0)
+    assert writer.wait(TIMEOUT) == 0 and check(job) == "DIFFERENT\n"
+    assert job.communicate(timeout=TIMEOUT)[0] == "" and job.returncode == 0
+
+
+@pytest.mark.parametrize("emptied", ["before", "after"])
+def test_a_job_that_is_refused_is_dead_before_its_files_can_be_written(cluster, index, emptied):
+    """A daemon takes the files over one by one, and may or may not have come to the writer's."""
+    before, after = (shutil.copy(index, index.with_name(name)) for name in ("before", "after"))
+    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, before, index, after])
+    process = os.pidfd_open(pid)
+
+    def finds_the_job_dead():
+        with open(index, "r+b"):
+            return select([process], [], [], 0)[0] != []
+
+    cluster.kill_daemon(0)
+    with ThreadPoolExecutor() as threads:
+        writer = threads.submit(finds_the_job_dead)
+        await_writer(index)
+        os.close(os.open(index.with_name(emptied), os.O_TRUNC))
+        cluster.restart(0)
+    os.close(process)
+    assert job.wait(TIMEOUT) == 125 and "cannot take it over" in job.stderr.read()
+    assert writer.result()
 
 
 def test_only_the_job_whose_file_has_been_emptied_is_ended(cluster, index, work):

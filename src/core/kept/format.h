@@ -1,8 +1,8 @@
 #pragma once
 
 // What a daemon keeps in shared memory, so that the next one can take its jobs over. An upgrade
-// reads an older release's records, so any change here needs a new kFormat and a reader for the old
-// one. docs/restarts.md describes the format.
+// reads an older release's records, so a change here needs a new kFormat and a reader for the old
+// one, unless it adds a kind that a job can do without. docs/restarts.md describes the format.
 
 #include <array>
 #include <cstddef>
@@ -54,6 +54,10 @@ enum class Kind : uint8_t {
   lender,
   lent_block,
   line_edits,
+  cgroup,
+  history,
+  note,
+  expected_forks,
 };
 
 /// The memory is cut into slabs. Each starts with this, and then has cells of one size.
@@ -122,6 +126,43 @@ struct Job {
   uint8_t line_use;
 };
 
+/// The memory cgroup in which a Job was started. Its tail is the cgroup's folder.
+struct Cgroup {
+  static constexpr Kind kKind = Kind::cgroup;
+  /// How many are above it.
+  uint32_t depth;
+  bool is_v1;
+};
+
+/// What a Job's report is made of. It lags by a moment.
+struct History {
+  static constexpr Kind kKind = Kind::history;
+  struct Peaks {
+    uint64_t limit_pages;
+    uint64_t resident_pages;
+    uint64_t touched_pages;
+    uint64_t excess_pages;
+    uint64_t unpaged_bytes;
+  };
+  /// The buckets, and the count, sum and maximum in nanoseconds.
+  using Waits = std::array<uint64_t, 768 + 3>;
+
+  /// By the monotonic clock.
+  int64_t started_ns;
+  Peaks peaks;
+  /// In the order of pager/jobs/job_history.cc. The unused ones are 0.
+  std::array<uint64_t, 32> counts;
+  int64_t scout_ns;
+  Waits waits;
+  Waits waits_before_disk;
+};
+
+/// Its tail is a line of a Job's report.
+struct Note {
+  static constexpr Kind kKind = Kind::note;
+  uint64_t unused;
+};
+
 struct ParkedFiles {
   static constexpr Kind kKind = Kind::parked_files;
   /// The sending end and the receiving end.
@@ -149,6 +190,12 @@ struct Process {
   uint64_t forking_parent;
   /// The change that the agent has announced.
   Wide announced;
+};
+
+/// Threads of a Process that have been let into the C library's fork, and have no child yet.
+struct ExpectedForks {
+  static constexpr Kind kKind = Kind::expected_forks;
+  uint64_t count;
 };
 
 /// The last read of a process's userfaultfd.

@@ -1,27 +1,11 @@
 #include "pager/files/kept_file.h"
 
-#include <future>
-#include <thread>
-
 #include "os/inherit_descriptor.h"
 
 namespace pagelend::pager {
 namespace {
 
-/// The node's other jobs wait meanwhile.
-constexpr Duration kMaxWaitForServer = 5s;
 constexpr int64_t kSecond = 1s / 1ns;
-
-Seal read_seal(Fd seal, const OfferedFile& file, uid_t maker) {
-  std::packaged_task task([seal = std::move(seal), name = file.name, status = file.status,
-                           maker]() mutable { return Seal(std::move(seal), name, status, maker); });
-  std::future<Seal> read = task.get_future();
-  std::thread(std::move(task)).detach();
-  if (read.wait_for(kMaxWaitForServer) != std::future_status::ready) {
-    throw std::runtime_error("its server does not answer");
-  }
-  return read.get();
-}
 
 kept::Descriptors<3> descriptors_of(const OfferedFile& file) {
   if (!file.content) return {-1, file.shown.get(), file.shown_seal.get()};
@@ -65,10 +49,8 @@ void inherit_file(const kept::Found<kept::File>& earlier, OfferedFile& file) try
   if (file.is_leased)
     must(fcntl(file.content.get(), F_SETOWN, getpid()), "the node cannot lease it");
   if (earlier->descriptors[2] < 0) return;
-  file.seal =
-      read_seal(inherit_descriptor(earlier, earlier->descriptors[2]), file, earlier->sealer);
-  if (file.seal->fingerprint() != earlier->fingerprint)
-    throw std::runtime_error("its seal has changed");
+  file.seal.emplace(inherit_descriptor(earlier, earlier->descriptors[2]), file.name, file.status,
+                    earlier->sealer, earlier->fingerprint);
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(
       fmt::format("{} could not be opened again: {}", file.name, error.what()));

@@ -9,9 +9,9 @@ namespace pagelend::pager {
 kept::Record<kept::File> keep_file(kept::Id owner, const OfferedFile& file);
 
 /// Makes `file` what an earlier daemon had, with the same leases and seal. The caller checks the
-/// leases. It waits a few seconds at most for the file's server. Throws std::runtime_error.
+/// leases. It does not wait for the file's server. Throws std::runtime_error.
 void inherit_file(const kept::Found<kept::File>& earlier, OfferedFile& file);
-/// The same for a file that had only been examined. It does not wait.
+/// The same for a file that had only been examined.
 void inherit_left_file(const kept::Found<kept::File>& earlier, OfferedFile& file);
 
 }  // namespace pagelend::pager

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/random.h>
 
+#include <climits>
 #include <nlohmann/json.hpp>
 
 #include "pager/jobs/report.h"
@@ -34,6 +35,7 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
       node_(node),
       parts_(node, runner_->peer().uid, std::move(caps), node.compressed,
              std::bind_front(&Job::fail, this), {record_.id(), earlier}),
+      history_(node.loop.timers(), parts_, earlier),
       recent_files_(node.loop.timers(), node.cache.memory, node.cache.owner, parts_.files,
                     parts_.tables),
       files_(node.loop.timers(), parts_.files, parts_.quota, parts_.tables, parts_.status,
@@ -54,7 +56,10 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
                        {start.token[0], start.token[1]}, [this] { reap_.soon(); },
                        {record_.id(), earlier}),
       gates_(node.loop, node.loop.timers(), held_userfaults_, record_.id()),
-      reap_(node.loop.timers(), [this] { reap(); }) {
+      reap_(node.loop.timers(), [this] { reap(); }),
+      shed_patches_(node.loop.timers(), [this] {
+        if (!killed_ && parts_.patches.shed()) shed_patches_.start_in(1ms);
+      }) {
   ++node.counters.jobs_started;
   ++node.counters.jobs_running;
   runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
@@ -64,6 +69,7 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
   record_.set_owner(0);
   if (earlier) {
     untold_.emplace();
+    shed_patches_.soon();
   } else {
     runner_->send({.kind = Kind::accepted, .token = {start.token[0], start.token[1]}});
   }
@@ -72,6 +78,15 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
 Job::~Job() {
   --node_.counters.jobs_running;
   facts().log_as_finished(failure_);
+}
+
+void Job::keep_cgroups(std::span<const MemoryCgroup> cgroups) {
+  // A user can nest cgroups more deeply than any path may be.
+  while (cgroups.back().path.native().size() > PATH_MAX)
+    cgroups = cgroups.first(cgroups.size() - 1);
+  cgroup_ = {record_.id(),
+             {static_cast<uint32_t>(cgroups.size() - 1), cgroups.back().v1},
+             kept::tail_of(cgroups.back().path.native())};
 }
 
 const JobFacts& Job::facts() {
@@ -87,7 +102,7 @@ const JobFacts& Job::facts() {
     parts_.imports.note_unsealed();
   }
   const JobStatus& status = parts_.status;
-  facts_.wall_us = (now - started_) / 1us;
+  facts_.wall_us = (now - history_.started()) / 1us;
   facts_.wait_us = status.counters().waits.sum() / 1us;
   facts_.resident_bytes = parts_.quota.held() * kPageBytes;
   facts_.touched_bytes = std::max(status.touched_pages() * kPageBytes, facts_.resident_bytes);
@@ -237,7 +252,7 @@ void Job::send_report() {
   if (std::exchange(reported_, true)) return;
   files_.note_unsealed();
   parts_.imports.note_unsealed();
-  nlohmann::json report = report_of(parts_);
+  nlohmann::json report = report_of(parts_, history_.peaks());
   report["processes"] = record_->processes_started;
   report["takeovers"] = record_->takeovers;
   runner_->send({.kind = Kind::report},

@@ -1,11 +1,13 @@
 #pragma once
 
 #include "admin/job_facts.h"
+#include "config/machine_memory.h"
 #include "core/base/lifetime.h"
 #include "os/cpu_meter.h"
 #include "pager/files/file_access.h"
 #include "pager/files/mapped_file.h"
 #include "pager/jobs/held_userfaults.h"
+#include "pager/jobs/job_history.h"
 #include "pager/jobs/job_parts.h"
 #include "pager/jobs/node_parts.h"
 #include "pager/jobs/process.h"
@@ -46,6 +48,10 @@ class Job final : Process::Family {
   void note(std::string_view text) { parts_.status.note(text); }
   void fail(const std::string& reason);
 
+  /// Records them for the next daemon, since `pagelend run` may be gone by then. Outermost first.
+  void keep_cgroups(std::span<const MemoryCgroup> cgroups);
+  void save_history() { history_.save(); }
+
   /// Any user can ask, so it looks at each process at most once a second.
   const JobFacts& facts();
 
@@ -74,6 +80,8 @@ class Job final : Process::Family {
   std::function<void()> over_;
   NodeParts& node_;
   JobParts parts_;
+  JobHistory history_;
+  kept::Record<kept::Cgroup> cgroup_;
   RecentFiles recent_files_;
   MappedFiles files_;
   /// No writer may get at these while a process could still read them: during a take-over, and
@@ -90,7 +98,6 @@ class Job final : Process::Family {
   std::vector<uint64_t> ended_;
   JobFacts facts_{.pid = runner_->peer().pid, .uid = parts_.blocking.user(), .way = "agent"};
   CpuMeter cpu_;
-  Time started_ = node_.loop.timers().now();
   Time next_cpu_look_{};
   std::string failure_;
   bool reported_ = false;
@@ -98,6 +105,7 @@ class Job final : Process::Family {
   bool left_others_ = false;
   bool killed_ = false;
   Timer reap_;
+  Timer shed_patches_;
   Lifetime lifetime_;
 };
 

@@ -25,7 +25,7 @@ nlohmann::json buckets_of(const WaitHistogram& waits) {
 
 }  // namespace
 
-nlohmann::json report_of(const JobParts& job) {
+nlohmann::json report_of(const JobParts& job, const kept::History::Peaks& peaks) {
   const PagingCounters& counters = job.status.counters();
   return {
       {"faults", {{"local", counters.local}, {"remote", counters.remote}, {"disk", counters.disk}}},
@@ -52,11 +52,11 @@ nlohmann::json report_of(const JobParts& job) {
       {"wait_us", summary_of(counters.waits)},
       {"wait_histogram_us", buckets_of(counters.waits)},
       {"wait_before_disk_us", summary_of(counters.waits_before_disk)},
-      {"limit_bytes", job.quota.highest_limit() * kPageBytes},
-      {"peak_resident_bytes", job.quota.peak() * kPageBytes},
-      {"peak_touched_bytes", job.status.peak_touched_pages() * kPageBytes},
-      {"peak_excess_bytes", job.quota.peak_excess() * kPageBytes},
-      {"peak_unpaged_bytes", job.unpaged.peak_bytes()},
+      {"limit_bytes", peaks.limit_pages * kPageBytes},
+      {"peak_resident_bytes", peaks.resident_pages * kPageBytes},
+      {"peak_touched_bytes", peaks.touched_pages * kPageBytes},
+      {"peak_excess_bytes", peaks.excess_pages * kPageBytes},
+      {"peak_unpaged_bytes", peaks.unpaged_bytes},
       {"notes", job.status.notes()},
   };
 }

@@ -40,13 +40,16 @@ Allocations::Allocations(Timers& timers, size_t node_pages, std::filesystem::pat
       root_(std::move(root)),
       update_(timers, [this] { update_all(); }) {}
 
-std::vector<std::shared_ptr<Allocation>> Allocations::around(const ucred& process,
+Allocations::Origin Allocations::origin_of(const ucred& process) const {
+  return {process.uid, MachineMemory(root_, std::to_string(process.pid)).cgroups()};
+}
+
+std::vector<std::shared_ptr<Allocation>> Allocations::around(const Origin& origin,
                                                              const std::string& step,
                                                              uint64_t step_bytes) {
   std::vector<std::shared_ptr<Allocation>> found;
-  const MachineMemory machine(root_, std::to_string(process.pid));
-  const uint64_t installed = machine.installed();
-  for (const MemoryCgroup& cgroup : machine.cgroups()) {
+  const uint64_t installed = MachineMemory(root_).installed();
+  for (const MemoryCgroup& cgroup : origin.cgroups) {
     const uint64_t limit = cgroup.limit();
     if (limit >= installed) continue;
     Watched& watched = cgroups_.try_emplace(cgroup.path, Watched{.cgroup = cgroup}).first->second;
@@ -56,13 +59,13 @@ std::vector<std::shared_ptr<Allocation>> Allocations::around(const ucred& proces
       allocation = std::make_shared<Allocation>(timers_, cap_pages(limit), entitles);
       watched = {.allocation = allocation, .cgroup = cgroup};
     }
-    update(watched);
+    if (!origin.is_inherited) update(watched);
     found.push_back(std::move(allocation));
     update_.soon();
   }
   std::erase_if(steps_, [](const auto& known) { return known.second.expired(); });
   if (step_bytes == 0 || step_bytes >= installed) return found;
-  std::weak_ptr<Allocation>& known = steps_[{process.uid, step}];
+  std::weak_ptr<Allocation>& known = steps_[{origin.user, step}];
   found.push_back(known.expired() ? std::make_shared<Allocation>(timers_, cap_pages(step_bytes))
                                   : known.lock());
   known = found.back();

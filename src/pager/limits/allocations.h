@@ -17,9 +17,19 @@ class Allocations {
   /// `root` holds proc and sys.
   Allocations(Timers& timers, size_t node_pages, std::filesystem::path root = "/");
 
-  /// Gives one for each memory limit above the process, outermost first. `step` is the Slurm step
+  /// Where a job has started.
+  struct Origin {
+    uid_t user = 0;
+    /// Outermost first.
+    std::vector<MemoryCgroup> cgroups;
+    /// The job is being taken over, and has memory there that is not charged until the loop runs.
+    bool is_inherited = false;
+  };
+  Origin origin_of(const ucred& process) const;
+
+  /// Gives one for each memory limit above the job, outermost first. `step` is the Slurm step
   /// that it says it is in, if `step_bytes` is not zero. The caller joins them all at once.
-  std::vector<std::shared_ptr<Allocation>> around(const ucred& process, const std::string& step,
+  std::vector<std::shared_ptr<Allocation>> around(const Origin& origin, const std::string& step,
                                                   uint64_t step_bytes);
 
  private:

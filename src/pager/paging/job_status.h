@@ -34,6 +34,8 @@ class JobStatus {
     count(node_counters_);
   }
   const PagingCounters& counters() const { return counters_; }
+  /// Goes on from what earlier daemons have counted for the job.
+  void inherit(const PagingCounters& earlier) { counters_ = earlier; }
 
   /// Adds a line to the report, unless it is there already or there are too many.
   void note(std::string_view text) {

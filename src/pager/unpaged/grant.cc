@@ -55,6 +55,7 @@ void Grant::add_array(Range range) {
 
 void Grant::inherit(const kept::Found<kept::Grant>& earlier) {
   for (const auto& array : earlier.all<kept::Array>()) add_array({array->start, array->end});
+  is_inherited_ = true;
   const auto holder = static_cast<Holder>(earlier->holder);
   holder == Holder::changing ? take_over() : set_holder(holder);
 }
@@ -79,6 +80,8 @@ size_t Grant::inherit(Grant& parent) {
 void Grant::attach(job::Grant& shared, const ProcessHandle& process) {
   shared_ = &shared;
   process_ = process;
+  // Until it is charged, its cgroup's figures would show what it has as other programs' memory.
+  if (is_kernels() && is_inherited_) reservation_.try_grow(pages_for(size_of(process_), 0));
   if (is_kernels()) reservation_.try_grow(slack_for(pages()));
   publish();
   if (holder_ == Holder::changing) await_hooks_.soon();

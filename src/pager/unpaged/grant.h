@@ -99,6 +99,8 @@ class Grant {
   Paging& paging_;
   Holder holder_ = Holder::kernel;
   kept::Record<kept::Grant> record_{kept::kNobody, {static_cast<uint64_t>(holder_)}};
+  /// From an earlier daemon, whose reservation has gone with it.
+  bool is_inherited_ = false;
   job::Grant* shared_ = nullptr;
   ProcessHandle process_;
   /// The program's large static arrays, which the kernel has mapped and nothing marks.

@@ -49,6 +49,10 @@ TEST(KeptFormat, ChangesOnlyWithItsNumber) {
   expect<Lender>(32, 32);
   expect<LentBlock>(33, 4112);
   expect<LineEdits>(34, 8);
+  expect<Cgroup>(35, 8);
+  expect<History>(36, 12648);
+  expect<Note>(37, 8);
+  expect<ExpectedForks>(38, 8);
 }
 
 }  // namespace

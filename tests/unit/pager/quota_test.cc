@@ -216,9 +216,9 @@ TEST_F(QuotaTest, ACgroupIsOneAllocationAndGivesWayToItsOtherPrograms) {
   machine.write("proc/8/cgroup", "0::/job/task1\n");
   machine.set_bytes("job/memory.max", 320);
   Allocations allocations(timers, kLimit, machine.path());
-  const auto first = allocations.around({.pid = 7, .uid = 1}, "", 0);
+  const auto first = allocations.around(allocations.origin_of({.pid = 7, .uid = 1}), "", 0);
   ASSERT_EQ(first.size(), 1);
-  EXPECT_EQ(first, allocations.around({.pid = 8, .uid = 2}, "", 0));
+  EXPECT_EQ(first, allocations.around(allocations.origin_of({.pid = 8, .uid = 2}), "", 0));
   EXPECT_EQ(first[0]->cap() * kPageBytes, 286 * kMiB);
 
   machine.write("sys/fs/cgroup/job/memory.stat",
@@ -231,11 +231,15 @@ TEST_F(QuotaTest, ASlurmStepIsOneAllocationForItsOwnUserAlone) {
   const FakeMachine machine;
   machine.set_available(900);
   Allocations allocations(timers, kLimit, machine.path());
-  const auto step = allocations.around({.pid = 7, .uid = 1}, "42.0", 320 * kMiB);
+  const auto step =
+      allocations.around(allocations.origin_of({.pid = 7, .uid = 1}), "42.0", 320 * kMiB);
   ASSERT_EQ(step.size(), 1);
-  EXPECT_EQ(step, allocations.around({.pid = 8, .uid = 1}, "42.0", 320 * kMiB));
-  EXPECT_NE(step, allocations.around({.pid = 8, .uid = 1}, "42.1", 320 * kMiB));
-  EXPECT_NE(step, allocations.around({.pid = 8, .uid = 2}, "42.0", 320 * kMiB));
+  EXPECT_EQ(step,
+            allocations.around(allocations.origin_of({.pid = 8, .uid = 1}), "42.0", 320 * kMiB));
+  EXPECT_NE(step,
+            allocations.around(allocations.origin_of({.pid = 8, .uid = 1}), "42.1", 320 * kMiB));
+  EXPECT_NE(step,
+            allocations.around(allocations.origin_of({.pid = 8, .uid = 2}), "42.0", 320 * kMiB));
 }
 
 TEST_F(QuotaTest, TablesEndTheLargestJobOfTheUserWhoIsPastTheirLimit) {
