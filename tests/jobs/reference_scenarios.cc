@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <thread>
 #include <utility>
@@ -197,6 +198,22 @@ void share_after_halves_stayed(const std::function<int(char*)>& keep,
   for (const pid_t worker : workers) EXPECT(status_of(worker) == 0);
 }
 
+/// Copies of the descriptors that the agent's thread has for userfaultfds.
+std::vector<int> agents_userfaultfds() {
+  constexpr unsigned kOfThread = O_EXCL;
+  std::vector<int> copies;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    const long thread = syscall(SYS_pidfd_open, std::stoi(task.path().filename()), kOfThread);
+    for (const auto& file : std::filesystem::directory_iterator(task.path() / "fd")) {
+      std::error_code closed;
+      if (read_symlink(file, closed) != "anon_inode:[userfaultfd]") continue;
+      copies.push_back(
+          static_cast<int>(syscall(SYS_pidfd_getfd, thread, std::stoi(file.path().filename()), 0)));
+    }
+  }
+  return copies;
+}
+
 void protect_a_table(int protection) {
   char* table = filled(2 * kOverflow, 3);
   EXPECT(mprotect(table, 2 * kOverflow, protection) == 0);
@@ -218,6 +235,29 @@ SCENARIO(workers_share_a_heap_that_had_locked_halves) {
 SCENARIO(workers_share_a_heap_that_had_halves_without_access) {
   share_after_halves_stayed([](char* half) { return mprotect(half, kHalf, PROT_NONE); },
                             [](char* half) { return mprotect(half, kHalf, kReadWrite); });
+}
+
+// As a daemon does that dies in the middle of an install, after which the program writes there.
+SCENARIO(workers_share_a_heap_with_halves_that_the_node_has_not_heard_of) {
+  std::map<char*, std::string> right;
+  std::vector<int> userfaultfds;
+  size_t installed = 0;
+  const auto spoil = [&](char* half) {
+    right[half].assign(half, kHalf);
+    std::memset(half, 7, kHalf);
+    return 0;
+  };
+  const auto install = [&](char* half) {
+    if (userfaultfds.empty()) userfaultfds = agents_userfaultfds();
+    uffdio_copy copy{.dst = reinterpret_cast<uintptr_t>(half),
+                     .src = reinterpret_cast<uintptr_t>(right[half].data()),
+                     .len = kHalf};
+    for (const int fd : userfaultfds) installed += ioctl(fd, UFFDIO_COPY, &copy) == 0 ? 1 : 0;
+    std::memcpy(half, right[half].data(), kHalf);
+    return 0;
+  };
+  share_after_halves_stayed(spoil, install);
+  EXPECT(!is_job() || installed > 0);
 }
 
 SCENARIO(agent_is_read_through_proc) {

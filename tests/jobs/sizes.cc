@@ -1,5 +1,7 @@
 // Scenarios about how much memory a job has, and who holds it.
 
+#include <sys/syscall.h>
+
 #include <atomic>
 #include <fstream>
 #include <thread>
@@ -277,6 +279,22 @@ SCENARIO(owner_dies_after_a_fork) {
     in_child([] {});
   }).join();
   EXPECT(pthread_mutex_trylock(mutex) == EOWNERDEAD);
+}
+
+// The first fork protects the heap. The second child has no agent, and there is no room for it.
+SCENARIO(raw_child_writes_all) {
+  constexpr size_t kBytes = 160 * kMiB;
+  const SystemCall call = from_library();
+  char* heap = filled(kBytes, 1);
+  in_child([] {});
+  pause_for_test();
+  const auto child = static_cast<pid_t>(call(SYS_fork, nullptr, 0, 0, 0, 0));
+  if (child == 0) {
+    alarm(60);
+    fill(heap, kBytes, 2);
+    _exit(holds(heap, kBytes, 2) ? 0 : 1);
+  }
+  EXPECT(status_of(child) == 0 && holds(heap, kBytes, 1));
 }
 
 SCENARIO(pool_writes_all) {

@@ -152,6 +152,14 @@ def test_a_pool_that_writes_what_it_shares_stays_within_the_node(start_cluster, 
     assert 128 * MIB < peak <= (256 + 9) * MIB
 
 
+def test_a_child_without_an_agent_writes_what_it_shares(start_cluster, built_program, work, sizes):
+    cluster = start_cluster(2, memory="256M", disk="none", net_delay=0)
+    copy_job_program(built_program, work, "raw_library")
+    parent = Paused(cluster, [sizes, "raw_child_writes_all"], work / "report", cwd=work)
+    assert parent.anonymous_bytes() > 160 * MIB and parent.is_paged()
+    parent.finish()
+
+
 def test_a_large_mapping_that_is_hardly_touched_stays_with_the_kernel(start_cluster, work, sizes):
     cluster = start_cluster(1, memory="512M", disk="none", net_delay=0)
     report = Paused(cluster, [sizes, "maps_4_gib_and_uses_little"], work / "report").finish()

@@ -86,7 +86,8 @@ std::function<bool(bool)> enter_image(AddressSpace& space, const Area& area,
 
 std::vector<Remapper::Replacement> plan_sharing(AddressSpace& space, const Content& content,
                                                 const std::shared_ptr<Image>& image,
-                                                const std::vector<KernelMapping>& actual) {
+                                                const std::vector<KernelMapping>& actual,
+                                                const CheckPages& check) {
   if (content.forked) content.forked->bind(image, space);
   std::vector<Remapper::Replacement> replacements;
   for (const KernelMapping& mapping : actual) {
@@ -98,7 +99,8 @@ std::vector<Remapper::Replacement> plan_sharing(AddressSpace& space, const Conte
         const ImageFiles::Place place = image->files()->place_of(rest.offset);
         const Area part = rest.within({0, rest.range.start + place.bytes_left});
         rest = rest.within({part.range.end, rest.range.end});
-        const auto is_unchanged = [&space, content, part] {
+        const auto is_unchanged = [&space, content, part, check] {
+          if (!part.file && !check(part.range)) return false;
           const std::vector<Area> now = stretches_in(space, content, part.range);
           return now.size() == 1 && now[0].range == part.range && now[0].offset == part.offset;
         };

@@ -7,11 +7,16 @@
 
 namespace pagelend::pager {
 
+/// Asks the kernel which pages the process has in a range, and corrects the tables. False if it
+/// does not tell.
+using CheckPages = std::function<bool(Range)>;
+
 /// Maps the image wherever the process has a megabyte or more of the content, unwritten. `space`
 /// outlives the replacements.
 std::vector<Remapper::Replacement> plan_sharing(AddressSpace& space, const Content& content,
                                                 const std::shared_ptr<Image>& image,
-                                                const std::vector<KernelMapping>& actual);
+                                                const std::vector<KernelMapping>& actual,
+                                                const CheckPages& check);
 
 /// Puts private memory in the place of `area`, which maps an image. `refused` is called if the
 /// kernel does not. Empty if the mappings there are not all that, and nothing else.

@@ -18,7 +18,8 @@ Range longest_absent(PageTable& table, Range range) {
   };
   for (Chunk* chunk : table.overlapping(range)) {
     for (PageRef page{chunk}; page; page = page.next()) {
-      if ((page->state == Page::State::absent && !page->pinned) || !page.range().overlaps(range))
+      if ((page->state == Page::State::absent && !page->pinned && !page->incomplete) ||
+          !page.range().overlaps(range))
         continue;
       end_at(page.range().start);
       start = page.range().end;

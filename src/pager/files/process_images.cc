@@ -34,9 +34,11 @@ ProcessImages::ProcessImages(ImageCatalog& catalog, Slicer& slicer, AddressSpace
 // The loader reports its last pages when it is destroyed.
 ProcessImages::~ProcessImages() { loader_.pause(); }
 
-void ProcessImages::use(Remapper* remapper, std::function<bool(const Content&)> may_share) {
+void ProcessImages::use(Remapper* remapper, std::function<bool(const Content&)> may_share,
+                        CheckPages check) {
   remapper_ = remapper;
   may_share_ = std::move(may_share);
+  check_ = std::move(check);
   if (remapper_ != nullptr && !to_unshare_.empty()) start_unsharing();
 }
 
@@ -77,7 +79,7 @@ std::vector<Remapper::Replacement> ProcessImages::Reader::plan(
   is_planned_ = false;
   std::vector<Remapper::Replacement> replacements;
   if (is_reading() && process_.may_share_(content_)) {
-    replacements = plan_sharing(process_.space_, content_, image, actual);
+    replacements = plan_sharing(process_.space_, content_, image, actual, process_.check_);
   }
   // What is still private may have to stay so, and looking for it is not free.
   asks_at_ = replacements.empty() ? 2 * samples_ + 64 : samples_;

@@ -17,8 +17,9 @@ class ProcessImages {
   ProcessImages& operator=(const ProcessImages&) = delete;
   ~ProcessImages();
 
-  /// Null while the process has no agent. `may_share` is asked with its threads held.
-  void use(Remapper* remapper, std::function<bool(const Content&)> may_share = {});
+  /// Null while the process has no agent. The others are called with its threads held.
+  void use(Remapper* remapper, std::function<bool(const Content&)> may_share = {},
+           CheckPages check = {});
   /// Call it after the process's areas have changed.
   void follow_areas();
 
@@ -78,6 +79,7 @@ class ProcessImages {
   ForkedHeap& forked_heap_;
   Remapper* remapper_ = nullptr;
   std::function<bool(const Content&)> may_share_;
+  CheckPages check_;
   size_t loads_ = 0;
   /// How often it has had to unshare, which makes it slower to share again.
   size_t setbacks_ = 0;

@@ -64,19 +64,30 @@ bool PageCheck::advance() {
   return true;
 }
 
-void PageCheck::ask_kernel() {
-  has_asked_ = true;
+bool PageCheck::check_now(Range range) {
+  const Seen seen = look(process_, chunks_in(range));
+  if (seen.is_whole) correct(seen);
+  return seen.is_whole;
+}
+
+std::vector<Range> PageCheck::chunks_in(Range range) const {
   std::vector<Range> ranges;
-  for (const Chunk* chunk : space_.table().overlapping(job::kEverywhere)) {
+  for (const Chunk* chunk : space_.table().overlapping(range)) {
     if (chunk->image) continue;
     if (ranges.empty() || ranges.back().end != chunk->range.start) ranges.push_back(chunk->range);
     ranges.back().end = chunk->range.end;
   }
-  blocking_.fetch([process = process_, ranges] { return look(process, ranges); },
-                  lifetime_.guard([this](const Seen& seen) {
-                    seen_ = seen;
-                    paging_.changes().apply();
-                  }));
+  return ranges;
+}
+
+void PageCheck::ask_kernel() {
+  has_asked_ = true;
+  blocking_.fetch(
+      [process = process_, ranges = chunks_in(job::kEverywhere)] { return look(process, ranges); },
+      lifetime_.guard([this](const Seen& seen) {
+        seen_ = seen;
+        paging_.changes().apply();
+      }));
 }
 
 PageCheck::Seen PageCheck::look(const ProcessHandle& process, std::vector<Range> ranges) {
@@ -108,8 +119,9 @@ void PageCheck::correct(const Seen& seen) {
       for (PageRef page{chunk}; page; page = page.next()) {
         const size_t first = std::exchange(half, half + page.range().bytes() / kOsPageBytes);
         if (page->source == Page::Source::zeros) continue;
-        if (!page->resident() && seen.present[first] && seen.present[half - 1]) {
-          space_.residency().adopt(page, Page::State::clean);
+        if (!page->resident() && (seen.present[first] || seen.present[half - 1])) {
+          if (PageObserver* lines = space_.residency().observer) lines->changing(page.range());
+          space_.mark_incomplete(page);
         }
         if (page->resident() && !chunk->file && (seen.writable[first] || seen.writable[half - 1])) {
           space_.make_dirty(page);

@@ -22,6 +22,9 @@ class PageCheck {
   void set_due(bool is_due) { is_due_ = is_due; }
   /// Call it when the process has got an agent. Its faults wait until the check is over.
   void start(const ProcessHandle& process);
+  /// The same check of a range that is about to be replaced, while the threads are held. The agent
+  /// of 0.2.0 does not report every half that stays. False if the kernel does not tell.
+  bool check_now(Range range);
 
  private:
   /// For each of the kernel's pages in the ranges, in their order.
@@ -33,6 +36,7 @@ class PageCheck {
   };
 
   static Seen look(const ProcessHandle& process, std::vector<Range> ranges);
+  std::vector<Range> chunks_in(Range range) const;
   void queue_step();
   bool advance();
   void ask_kernel();

@@ -97,7 +97,8 @@ void AddressSpace::discard(Range range) {
   if (residency_.observer != nullptr) residency_.observer->changing(range);
   for (const uintptr_t edge : {range.start, range.end}) {
     const PageRef page = table_.find(edge);
-    if (page && page.range().start != edge && (page->touched || page->state != State::absent)) {
+    if (page && page.range().start != edge &&
+        (page->touched || page->incomplete || page->state != State::absent)) {
       split_at(edge);
     }
   }

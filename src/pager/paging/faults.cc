@@ -114,6 +114,11 @@ void Faults::serve_staging(const Fault& fault) {
 // Filling the page proves that the address is still ours: a raw mremap has made a mapping longer.
 void Faults::serve_unknown(const Fault& fault) {
   const Range half = half_at(fault.address);
+  // A fork has left it protected. Only a child's doubts can hide that it is a page of a file.
+  if (fault.protection && suspicion() != Suspicion::fork) {
+    if (memory_.unprotect(half) == Status::busy) hold_briefly(fault);
+    return;
+  }
   if (suspicion() != Suspicion::none && !is_anonymous_growth(half)) {
     const Status status = memory_.status_at(half);
     if (status == Status::busy) return hold_briefly(fault);
