@@ -41,7 +41,8 @@ class Contained:
         report.parent.chmod(0o777)
         for folder in (self.image.root, self.cluster.dir.parent):
             folder.chmod(0o755)
-        return [*(AS_NOBODY if os.geteuid() == 0 else []), *self.cluster.job(node, command, report)]
+        user = AS_NOBODY if os.geteuid() == 0 else []
+        return [*user, "env", "PAGELEND_LINES=auto", *self.cluster.job(node, command, report)]
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:

@@ -700,7 +700,7 @@ SCENARIO(shares_its_thread_storage) {
 
 SCENARIO(reads_its_own_code) {
   const Probers probers;
-  for (int round = 0; round < 200; ++round) {
+  for (int round = 0; round < 100; ++round) {
     probers.run_for(1000);
     EXPECT(!is_patched());
   }

@@ -1,0 +1,21 @@
+# Lines did not give way to the program
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A crash after `mmap` with `MAP_FIXED`, or `munmap` | A stub lay in a hole that the program had left | Every hook that changes a range first takes out all stubs, patches and the window, if one lies there | `maps_over_a_stub` and four others |
+| Loads read the old heap after `shmat(SHM_REMAP)` | The kernel sends no event | `shmat` is a hook, and ends lines | `attaches_a_segment_over_lines` |
+| `malloc` failed under `ulimit -v` | The window took 110 MB for good | No lines under a limit on addresses or data. Setting one gives the addresses back | `has_an_address_limit`, `limits_its_addresses_later` |
+| A program's filter killed it in a stub | Stubs call `gettid` and `futex` | Installing a filter ends lines | `forbids_the_calls_of_stubs` |
+| A crash in code that jumps past its `lock` prefix | The jump covered the branch's target | An instruction is refused if a branch within 4 KB leads inside it | `skips_a_prefix` |
+| Per-CPU counters lost updates | The kernel does not restart a sequence from a stub | No lines if the code has glibc's signature for abort handlers, or registers sequences itself | `SystemCalls.ARestartableSequenceIsARisk` |
+| A raw `munmap` went unseen | The search took `ud2` to fall through into a wrapper, and so knew its number | Traps end a way. A number is unknown if it passes through one of the first four arguments, or a place where a function may start | `SystemCalls.AWrapperMayMakeAnyWhateverComesBeforeIt` |
+| By reading: a line of a dead daemon could be used | The reader checked the tag before `resuming` | The tag is checked last | `LineReader.UsesNoLineOfADaemonThatIsReplacedMeanwhile` |
+| A child of a raw fork kept its patches when lines should end, and a new patch could have overwritten the bytes that they borrow | Only the daemon's window listed the patches | The agent keeps its own list, takes out a parent's first, and refuses a patch that overlaps another | `handles_a_signal_in_a_child_of_a_raw_fork` |
+
+The scenarios are in `test_lines.py`. The stricter search refuses none of the test machine's system libraries of under 5 MB that the old one took.
+
+Checking `resuming` first of all was wrong: a child of a raw fork has no control memory, and crashed.
+
+## What is left
+
+A branch from afar, or through a register, into the middle of an instruction is not seen. Nor is a raw `madvise` that discards a stub.
