@@ -1,6 +1,10 @@
 // pagelend-scout PROCESS THREAD USER: started by a node, which talks to it on its standard input.
 // Its standard output is a pidfd of the process.
 
+#include <linux/capability.h>
+#include <sys/syscall.h>
+
+#include <array>
 #include <string>
 
 #include "ahead/scout/cgroups.h"
@@ -22,12 +26,27 @@ void charge_to_job(pid_t process) {
   }
 }
 
+// Opened with CAP_SYS_ADMIN, it would show physical addresses.
+Fd open_pagemap(pid_t process, pid_t thread) {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> before{};
+  must(syscall(SYS_capget, &header, before.data()), "capget");
+  auto lesser = before;
+  lesser[0].effective &= ~(1U << CAP_SYS_ADMIN);
+  must(syscall(SYS_capset, &header, lesser.data()), "capset");
+  Fd pagemap = open_thread_file(process, thread, "pagemap");
+  must(syscall(SYS_capset, &header, before.data()), "capset");
+  return pagemap;
+}
+
 [[noreturn]] void serve(pid_t process, pid_t own_id, uid_t user) {
   closefrom(STDERR_FILENO + 1);
   const pid_t thread = find_thread(process, own_id);
   Fd memory = open_thread_file(process, thread, "mem");
+  Fd pagemap = open_pagemap(process, thread);
   const int memory_fd = memory.get();
-  const JobMemory job(std::move(memory));
+  const int pagemap_fd = pagemap.get();
+  const JobMemory job(std::move(memory), std::move(pagemap));
   const FaultSampler sampler(thread, job);
   // Opened last, this also shows that the id had not passed to another process's thread.
   const Fd maps = open_thread_file(process, thread, "maps");
@@ -35,7 +54,7 @@ void charge_to_job(pid_t process) {
   if (!handle.look_inside([](pid_t /*thread*/) { return true; })) _exit(1);
   Scout scout(STDIN_FILENO, job, maps, sampler);
   charge_to_job(process);
-  enter_sandbox(STDIN_FILENO, {memory_fd, maps.get()});
+  enter_sandbox(STDIN_FILENO, {memory_fd, pagemap_fd, maps.get()});
   scout.serve();
   _exit(0);
 }

@@ -1,11 +1,12 @@
 // A job for test_ahead.py: `ahead_job independent|chained|checked MEGABYTES PROBES THREADS` prints
-// checksums, as does `ahead_job mapped FILE PROBES`. `ahead_job remap` is for one race.
+// checksums, as does `ahead_job mapped FILE PROBES`. `remap` and `holes` each try one effect.
 //
 // It probes a table that holds no zero, so only a scout, which reads zeros from missing pages, ever
 // takes the paths that are meant to be seen from outside.
 
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -99,6 +100,24 @@ uint64_t probe_file(const char* path, uint64_t count) {
   return sum;
 }
 
+/// Only a scout reads the shared memory, in which a read of a hole makes a page. Returns how many
+/// pages it has.
+long count_touched_rows() {
+  constexpr size_t kBytes = size_t{256} << 20U;
+  table.resize((size_t{48} << 20U) / sizeof(uint64_t));
+  for (size_t i = 0; i < table.size(); ++i) table[i] = content(i);
+  const int file = memfd_create("rows", 0);
+  (void)!ftruncate(file, kBytes);
+  const volatile char* rows =
+      static_cast<char*>(mmap(nullptr, kBytes, PROT_READ, MAP_SHARED, file, 0));
+  for (uint64_t i = 0; i < 100'000; ++i) {
+    if (table[mix(i) % table.size()] == 0) (void)rows[mix(~i) % kBytes];
+  }
+  struct stat facts = {};
+  fstat(file, &facts);
+  return facts.st_blocks / 8;
+}
+
 size_t descriptors() {
   return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
 }
@@ -109,6 +128,10 @@ int main(int /*argc*/, char** argv) {
   const std::string mode = argv[1];
   if (mode == "remap") {
     std::cout << "wrong " << remap_while_watched() << '\n';
+    return 0;
+  }
+  if (mode == "holes") {
+    std::cout << "pages " << count_touched_rows() << '\n';
     return 0;
   }
   if (mode == "mapped") {

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from pager_kit import open_files
+from pager_kit import open_files, run_job
 
 from pagelend.cluster import holder_of, wait_for
 
@@ -270,3 +270,10 @@ def test_a_read_from_outside_leaves_no_zeros_in_a_new_mapping(start_cluster, job
     cluster = start_cluster(1, memory=MEMORY, disk="none")
     command = cluster.job(0, [job_program, "remap"])
     assert subprocess.check_output(command, cwd=work, timeout=120) == b"wrong 0\n"
+
+
+def test_a_scout_fills_no_hole_of_shared_memory(start_cluster, job_program, work):
+    cluster = start_cluster(4, memory=MEMORY, disk="none")
+    done, report = run_job(cluster, work, [job_program, "holes"])
+    assert (done.returncode, done.stdout, done.stderr) == (0, "pages 0\n", "")
+    assert report["run_ahead"]["runs"] > 0

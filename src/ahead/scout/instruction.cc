@@ -94,7 +94,7 @@ const ZydisDecodedOperand* Instruction::memory_operand() const {
 std::vector<Instruction> decode_block(const JobMemory& job, uint64_t address,
                                       std::span<const PatchedLoad> patched) {
   std::array<std::byte, kMaxBlockBytes> code{};
-  Bytes rest(code.data(), job.read(address, code));
+  Bytes rest(code.data(), job.read_present(address, code));
   for (const PatchedLoad& load : patched) {
     for (size_t i = 0; i < std::min(load.length, load.original.size()); ++i) {
       const uint64_t offset = load.address + i - address;

@@ -11,8 +11,10 @@ namespace pagelend::ahead {
 /// blocks nor tells the handler: it fails, as at an address that is not mapped.
 class JobMemory {
  public:
-  /// Takes a descriptor of /proc/PID/mem.
-  explicit JobMemory(Fd memory) : memory_(std::move(memory)) {}
+  /// Takes descriptors of /proc/PID/mem and pagemap. Without the second, all memory counts as
+  /// present.
+  explicit JobMemory(Fd memory, Fd pagemap = {})
+      : memory_(std::move(memory)), pagemap_(std::move(pagemap)) {}
 
   /// Returns how many bytes could be read, from the start.
   size_t read(uint64_t address, MutableBytes into) const {
@@ -21,12 +23,32 @@ class JobMemory {
     return got < 0 ? 0 : static_cast<size_t>(got);
   }
 
+  /// The same for an address that the program might never read. Reading an absent page has effects:
+  /// it fills a hole in shared memory, waits for a file's server, or makes page tables.
+  size_t read_present(uint64_t address, MutableBytes into) const {
+    size_t bytes = 0;
+    while (bytes < into.size() && is_present(address + bytes)) {
+      bytes += kKernelPageBytes - (address + bytes) % kKernelPageBytes;
+    }
+    return bytes == 0 ? 0 : read(address, into.first(std::min(bytes, into.size())));
+  }
+
   static bool can_be_mapped(uint64_t address) {
     return address >= uint64_t{1} << 16U && address < uint64_t{1} << 47U;
   }
 
  private:
+  static constexpr uint64_t kKernelPageBytes = 4096;
+
+  bool is_present(uint64_t address) const {
+    uint64_t entry = 0;
+    const auto offset = static_cast<off_t>(address / kKernelPageBytes * sizeof entry);
+    return !pagemap_ ||
+           (pread(pagemap_.get(), &entry, sizeof entry, offset) > 0 && entry >> 63U != 0);
+  }
+
   Fd memory_;
+  Fd pagemap_;
 };
 
 }  // namespace pagelend::ahead

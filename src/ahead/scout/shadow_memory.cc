@@ -52,7 +52,7 @@ ShadowMemory::Line& ShadowMemory::find(uint64_t address) {
   Line& line = take_line();
   line = {.address = address, .next_in_slot = first};
   first = &line;
-  const bool missing = job_.read(address, copy_of(line)) != kLineBytes;
+  const bool missing = job_.read_present(address, copy_of(line)) != kLineBytes;
   if (missing) copy_of(line).fill(std::byte{0});
   report({.address = address, .missing = missing});
   return line;
