@@ -10,7 +10,7 @@
 #include <fstream>
 
 #include "config/machine_memory.h"
-#include "store/file_disk.h"
+#include "swap/area.h"
 #include "swap/blocks.h"
 #include "swap/daemon_set.h"
 #include "swap/fuse_file.h"
@@ -27,6 +27,8 @@ constexpr int kRequestsPerTurn = 32;
 
 // The kernel waits for this process when memory is short, so it must never wait for the kernel.
 void become_independent_of_reclaim() {
+  // Code that had to be read later would need its file system.
+  must(mlockall(MCL_CURRENT), "cannot lock the swap server's memory");
   must(mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT), "cannot lock the swap server's memory");
   std::ofstream("/proc/self/oom_score_adj") << -1000;
   mallopt(M_TRIM_THRESHOLD, -1);
@@ -53,8 +55,12 @@ class Server : SetOpener {
       : counters_(counters),
         socket_(node.run_dir / kPageSocket),
         memory_(loop_.timers(), node.memory_bytes / kPageBytes, kPageBytes),
-        disk_(loop_, node.store_dir, node.disk),
-        scratch_(loop_.timers(), memory_, disk_, *this,
+        store_(node.store_dir),
+        area_(loop_, node.store_dir, node.disk,
+              {store_.device(), store_.number(),
+               [this](uint64_t bytes) { return store_.reserve(bytes); }},
+              [this] { watch_.set_events(EPOLLIN); }),
+        scratch_(loop_.timers(), memory_, area_, *this,
                  [this](const std::string& reason) { fail(reason); }),
         blocks_(memory_, scratch_),
         file_(std::move(fuse_connection), device_bytes),
@@ -81,7 +87,12 @@ class Server : SetOpener {
 
   bool has_failed() const { return counters_.failure[0] != 0; }
 
-  // What has been written stays readable, and the kernel keeps a page whose write fails.
+  bool is_full() const { return memory_.room() < kRequestPages; }
+  // The file system may be waiting for a task that is waiting for us. The kernel keeps a page whose
+  // write fails, and tries again later.
+  bool refuses_writes() const { return has_failed() || (is_full() && area_.is_starved()); }
+
+  // What has been written stays readable.
   void fail(const std::string& reason) {
     reason.copy(counters_.failure.data(), counters_.failure.size() - 1);
     watch_.set_events(EPOLLIN);
@@ -90,7 +101,7 @@ class Server : SetOpener {
   void take_requests(uint32_t events) {
     if ((events & EPOLLERR) != 0) return loop_.stop();
     for (int taken = 0; taken < kRequestsPerTurn; ++taken) {
-      if (memory_.room() < kRequestPages && !has_failed()) return await_room();
+      if (is_full() && !refuses_writes()) return await_room();
       const std::optional<Request> request = file_.take();
       if (!request) break;
       start(*request);
@@ -114,7 +125,7 @@ class Server : SetOpener {
       blocks_.discard(first, count);
       return file_.succeed(request);
     }
-    if (has_failed()) return file_.fail(request.id, EIO);
+    if (refuses_writes()) return file_.fail(request.id, EIO);
     for (Block i = 0; i < count; ++i) {
       blocks_.write(first + i, request.data.subspan(i * kBlockBytes, kBlockBytes));
     }
@@ -151,7 +162,8 @@ class Server : SetOpener {
   std::filesystem::path socket_;
   EventLoop loop_;
   Memory memory_;
-  FileDisk disk_;
+  RawStore store_;
+  Area area_;
   Scratch scratch_;
   Blocks blocks_;
   FuseFile file_;

@@ -28,12 +28,12 @@ struct ServerCounters {
   /// Of reads that waited for a lender or the disk.
   WaitHistogram waits;
   /// Why no more can be written, or empty.
-  std::array<char, 256> failure{};
+  std::array<char, 512> failure{};
 };
 
 /// Makes this process the swap server, which alone holds what the kernel has swapped out. It never
-/// waits for the daemon, for a job or for swap. It ignores signals, and exits when the kernel has
-/// closed the file of `fuse_connection`.
+/// waits for the daemon, a job, a file system or swap. It ignores signals, and exits when the
+/// kernel has closed the file of `fuse_connection`.
 [[noreturn]] void serve(Fd fuse_connection, uint64_t device_bytes, const NodeFacts& node,
                         ServerCounters& counters);
 

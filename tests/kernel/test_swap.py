@@ -300,8 +300,14 @@ def test_a_damaged_slot_is_never_read(swapping, work):
     with hold(swapping, work, "holder_static", "heap", 2 * NODE_MB) as job:
         time.sleep(1)
         files = Path(f"/proc/{server(swapping)}/fd").iterdir()
-        scratch = max(files, key=lambda file: file.stat().st_size)
-        shell(f"dd if=/dev/zero of={scratch} bs=1M seek=2 count=8 conv=notrunc,fsync")
+        first = min((int(file.name), file) for file in files if file.stat().st_size >= 64 * MB)[1]
+        # The server writes past the file, which is immutable.
+        extents = re.findall(r": +(\d+)\.\. *\d+: +(\d+):", shell(f"filefrag -ev -b4096 {first}"))
+        blocks = [int(start) + at for start, count in extents for at in range(int(count))]
+        with open("/dev/vda", "r+b", buffering=0) as disk:
+            for block in blocks[512:2560]:
+                os.pwrite(disk.fileno(), bytes(4096), block * 4096)
+            os.fsync(disk.fileno())
         output, errors = job.process.communicate("\n", timeout=100)
     assert (job.process.returncode, output) == (125, "") and "damaged a page" in errors
 
@@ -325,21 +331,6 @@ def test_a_full_device_ends_the_job_with_a_message(swapping, work):
     swap(swapping, "on", "--size=16M")
     done = run_alone(swapping, work, f"heap {3 * NODE_MB}")
     assert done.returncode == 125 and re.search("device is full|lack of memory", done.stderr)
-
-
-def test_a_full_disk_ends_the_job_with_a_message(start_cluster, work):
-    (work / "cluster").mkdir()
-    shell(f"mount -t tmpfs -o size=8M,mode=755 small {work}/cluster")
-    try:
-        cluster = start_cluster(1, f"{NODE_MB}M")
-        swap(cluster, "on")
-        done = run_alone(cluster, work, f"heap {3 * NODE_MB}")
-        assert done.returncode == 125 and "No space left" in done.stderr
-        wait_for(lambda: areas() == [], "swap to go off")
-    finally:
-        shutil.copytree(work / "cluster", work / "copy", ignore=shutil.ignore_patterns("*.sock"))
-        cluster.down()
-        shell(f"umount --lazy {work}/cluster; rmdir {work}/cluster; mv {work}/copy {work}/cluster")
 
 
 def test_only_root_has_the_device_and_the_switch(swapping, work):
