@@ -45,12 +45,17 @@ job::LineUse line_use_of(const RunOptions& options) {
       fmt::format("PAGELEND_LINES must be auto, always or off, not {:?}", name));
 }
 
-uint64_t cap_of(const RunOptions& options) {
-  const uint64_t allocated = allocated_bytes();
-  if (options.memory.empty()) return allocated;
+uint64_t asked_bytes(const RunOptions& options) {
+  if (options.memory.empty()) return 0;
   const uint64_t asked = parse_size(options.memory);
   if (asked < kMinCapBytes) throw std::invalid_argument("--memory must be at least 2M");
-  return allocated != 0 ? std::min(asked, allocated) : asked;
+  return asked;
+}
+
+uint64_t cap_of(const RunOptions& options) {
+  const uint64_t allocated = allocated_bytes();
+  const uint64_t asked = asked_bytes(options);
+  return allocated != 0 && asked != 0 ? std::min(asked, allocated) : std::max(asked, allocated);
 }
 
 int exit_status_of(const Supervisor::Ending& ending) {
@@ -110,7 +115,7 @@ int run(const RunOptions& options, bool& has_started) {
   const std::string description =
       fmt::format("{}\n{:.{}}", slurm_step().name, fmt::to_string(fmt::join(options.command, " ")),
                   JobFacts::kMaxCommandBytes);
-  const SwapFloor swap(run_dir, cap_bytes, description);
+  const SwapFloor swap(run_dir, asked_bytes(options), description, options.or_unpaged);
   const Launch launch(options.command, swap, options.swap);
   Supervisor supervisor(run_dir, cap_bytes, launch.has_agent(), description);
   if (launch.has_agent()) supervisor.set_lines(line_use);

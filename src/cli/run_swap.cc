@@ -1,6 +1,7 @@
 #include "cli/run_swap.h"
 
 #include <fmt/core.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -19,8 +20,15 @@
 namespace pagelend {
 namespace {
 
-/// The command's parent and grandparent, the relay and the keeper, stay outside the job's cgroup.
-constexpr int kCompanions = 2;
+/// Names the cgroup of a job that swaps, which may have no name of ours.
+constexpr const char* kCgroupVariable = "PAGELEND_SWAP_CGROUP";
+
+bool is_inside_job() {
+  const std::string cgroup = swap::cgroup_of(getpid()).path;
+  const char* named = std::getenv(kCgroupVariable);
+  return cgroup.find(swap::kJobCgroupPrefix) != std::string::npos ||
+         (named != nullptr && cgroup == named);
+}
 
 void warn(Json& report, const std::string& text) {
   report["notes"].push_back(text);
@@ -45,29 +53,33 @@ void warn_of_unpaged_memory(Json& report) {
 }  // namespace
 
 SwapFloor::SwapFloor(const std::filesystem::path& run_dir, uint64_t cap_bytes,
-                     std::string description)
+                     std::string description, bool or_unpaged)
     : service_(swap::service_dir(run_dir)),
       cap_bytes_(cap_bytes),
       description_(std::move(description)),
+      or_unpaged_(or_unpaged),
       on_(std::getenv(job::kTokenVariable) == nullptr && swap::is_on(run_dir)) {
   if (on_) name_ = fmt::format("{}-{}", getpid(), std::random_device()());
 }
 
 bool SwapFloor::is_the_only_way() const {
-  return on_ && (!swap::kernel_suits_agent() || swap::cgroup_of(getpid()).path.native().find(
-                                                    swap::kJobCgroupPrefix) != std::string::npos);
+  return on_ && (!swap::kernel_suits_agent() || is_inside_job());
 }
 
 void SwapFloor::enter() const {
+  rlimit step{};
+  getrlimit(RLIMIT_RSS, &step);
   try {
     admin_call(service_, swap::kEnterVerb,
                {{"name", name_},
                 {"description", description_},
                 {"cap_bytes", cap_bytes_},
-                {"companions", kCompanions}});
+                {"step_bytes", step.rlim_cur}});
+    setenv(kCgroupVariable, swap::cgroup_of(getpid()).path.c_str(), 1);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "pagelend: the job cannot use kernel swap: {}\n", error.what());
-    _exit(job::kFailureStatus);
+    fmt::print(stderr, "pagelend: {} cannot use kernel swap: {}\n",
+               or_unpaged_ ? "this job runs unpaged: it" : "the job", error.what());
+    if (!or_unpaged_) _exit(job::kFailureStatus);
   }
 }
 
@@ -83,6 +95,7 @@ std::string SwapFloor::account(Json& report, bool has_agent, int wait_status) co
     return {};
   }
   Json swap = figures();
+  if (swap.empty() && or_unpaged_) report.erase("way");
   if (swap.empty()) return {};
   std::string failure = swap["error"];
   const Json escaped = swap["escaped"];

@@ -10,15 +10,17 @@ namespace pagelend {
 /// Linux 6.12, pages that the agent evicted after the kernel had swapped them came back wrong.
 class SwapFloor {
  public:
-  /// `cap_bytes` is zero for none.
-  SwapFloor(const std::filesystem::path& run_dir, uint64_t cap_bytes, std::string description);
+  /// `cap_bytes` is zero for none. The swap service finds the job's allocations itself.
+  SwapFloor(const std::filesystem::path& run_dir, uint64_t cap_bytes, std::string description,
+            bool or_unpaged);
 
   /// It counts as off inside a job that has the agent.
   bool is_on() const { return on_; }
   /// It is on, and the kernel is too old for the agent or we are inside a job that swaps.
   bool is_the_only_way() const;
 
-  /// Call it in the command's process, before the exec. It exits if that fails.
+  /// Call it in the command's process, before the exec. It exits if that fails, unless the command
+  /// may run unpaged.
   void enter() const;
 
   /// Says in the report which way the job was paged, with swap's figures, and names on standard
@@ -31,6 +33,7 @@ class SwapFloor {
   std::filesystem::path service_;
   uint64_t cap_bytes_;
   std::string description_;
+  bool or_unpaged_;
   bool on_;
   std::string name_;
 };

@@ -105,8 +105,9 @@ void add_swap_command(CLI::App& app) {
     return command;
   };
   CLI::App* on = add("on", "Make a node this machine's swap device, for its jobs alone", turn_on);
-  on->add_option("--size", arguments->size,
-                 "The device's size (default: 4 times the node's memory, and at least 4G)")
+  on->add_option(
+        "--size", arguments->size,
+        "The device's size (default: 4 times the node's memory or 4G, if the store has room)")
       ->type_name("SIZE");
   on->add_flag("--foreground", arguments->foreground, "Stay until SIGTERM or SIGINT turns it off");
   add("off", "Turn it off again", turn_off)

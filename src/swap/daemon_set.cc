@@ -15,6 +15,14 @@ constexpr size_t kMaxUnsent = size_t{1} << 18U;
 
 uint32_t checksum_of(Bytes page) { return std::max(static_cast<uint32_t>(checksum(page)), 1U); }
 
+Fd try_to_connect(const std::filesystem::path& socket) {
+  try {
+    return connect_unix(socket);
+  } catch (const std::system_error&) {
+    return {};
+  }
+}
+
 }  // namespace
 
 DaemonSet::DaemonSet(EventLoop& loop, Memory& memory, Backing& backing,
@@ -25,8 +33,8 @@ DaemonSet::DaemonSet(EventLoop& loop, Memory& memory, Backing& backing,
       socket_(std::move(socket)),
       check_interval_(check_interval),
       check_daemon_(loop.timers(), [this] { check_daemon(); }),
-      connect_(loop.timers(), [this] { connect(); }) {
-  connect();
+      connect_(loop.timers(), [this] { connect_again(); }) {
+  use(try_to_connect(socket_));
 }
 
 void DaemonSet::fetch(PageIndex index, Urgency urgency, FetchDone done) {
@@ -52,15 +60,22 @@ void DaemonSet::forget(PageIndex index) {
   while (fetches_.contains(index)) answer(fetches_.find(index), {Outcome::superseded});
 }
 
-void DaemonSet::connect() {
-  try {
-    link_.emplace(
-        loop_, connect_unix(socket_),
-        [this](const PageMessage& message, Bytes page) { receive(message, page); },
-        [this] { disconnect(); });
-  } catch (const std::system_error&) {
-    return connect_.start_in(kConnectInterval);
-  }
+// Opening a socket by its name can wait for the journal of that name's file system.
+void DaemonSet::connect_again() {
+  connector_.run(
+      [this, done = lifetime_.guard([this](Fd& socket) { use(std::move(socket)); })]() mutable {
+        loop_.post([done, socket = std::make_shared<Fd>(try_to_connect(socket_))]() mutable {
+          done(*socket);
+        });
+      });
+}
+
+void DaemonSet::use(Fd socket) {
+  if (!socket) return connect_.start_in(kConnectInterval);
+  link_.emplace(
+      loop_, std::move(socket),
+      [this](const PageMessage& message, Bytes page) { receive(message, page); },
+      [this] { disconnect(); });
   link_lifetime_.emplace();
   pinged_ = silent_ = false;
   // Runs that are cut short by dead pages could be too many to queue, so the daemon is told of the

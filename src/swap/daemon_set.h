@@ -7,6 +7,7 @@
 #include "core/base/sparse_array.h"
 #include "core/owner/backing.h"
 #include "core/owner/page_set.h"
+#include "store/workers.h"
 #include "swap/page_link.h"
 
 namespace pagelend::swap {
@@ -41,7 +42,8 @@ class DaemonSet : public PrivateSet {
   using Fetches = std::multimap<PageIndex, Fetch>;
 
   bool daemon_answers() const { return link_ && !silent_; }
-  void connect();
+  void connect_again();
+  void use(Fd socket);
   void disconnect();
   void send(const PageMessage& message, Frame page = {});
   void receive(const PageMessage& message, Bytes page);
@@ -72,6 +74,7 @@ class DaemonSet : public PrivateSet {
   Timer check_daemon_;
   Timer connect_;
   Lifetime lifetime_;
+  Workers connector_{1};
 };
 
 }  // namespace pagelend::swap

@@ -1,31 +1,39 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "config/machine_memory.h"
+#include "os/fd.h"
+#include "swap/overrides.h"
 
 namespace pagelend::swap {
 
-/// Keeps all cgroups but those of jobs from swapping. A cgroup that it closes keeps its old setting
-/// in an extended attribute, so a later fence can lift what a killed one has left.
+/// Keeps all cgroups but those of jobs from swapping. It can lift what a killed one has left.
 class Fence {
  public:
   /// `root` is the top of the memory controller's tree.
-  explicit Fence(MemoryCgroup root) : root_(std::move(root)) {}
+  explicit Fence(MemoryCgroup root);
 
   /// Call it again and again: cgroups come, and systemd resets their settings.
-  void enclose(const std::set<std::filesystem::path>& jobs) const { enclose(root_.path, jobs); }
-  void lift() const { lift(root_.path); }
+  void enclose(const std::set<std::filesystem::path>& jobs);
+  /// Gives every cgroup its own settings back.
+  void lift();
 
  private:
-  void enclose(const std::filesystem::path& cgroup,
-               const std::set<std::filesystem::path>& jobs) const;
+  void hear_owners();
+  void enclose(const std::filesystem::path& cgroup, const std::set<std::filesystem::path>& jobs);
   void lift(const std::filesystem::path& cgroup) const;
-  void close(const std::filesystem::path& cgroup) const;
-  void open(const std::filesystem::path& cgroup) const;
-  const char* setting() const { return root_.v1 ? "memory.swappiness" : "memory.swap.max"; }
+  void close(const std::filesystem::path& cgroup);
+  std::string owners_setting(const std::filesystem::path& cgroup) const;
+  Override setting_of(const std::filesystem::path& cgroup) const {
+    return {cgroup, root_.v1 ? "memory.swappiness" : "memory.swap.max"};
+  }
 
   MemoryCgroup root_;
+  /// Only the write itself shows that an owner wants the zero that is there already.
+  Fd writes_;
+  std::map<std::filesystem::path, int> watches_;
 };
 
 }  // namespace pagelend::swap

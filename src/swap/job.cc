@@ -45,10 +45,11 @@ Json waits_since(const WaitHistogram& before, const WaitHistogram& now) {
 }  // namespace
 
 Job::Job(Terms terms, std::unique_ptr<JobCgroup> cgroup, const ServerCounters& device)
-    : terms_(std::move(terms)), cgroup_(std::move(cgroup)), device_at_start_(device) {
-  facts_ = {.pid = terms_.companions.empty() ? 0 : stat_of(terms_.companions.back()).parent,
-            .uid = terms_.user,
-            .way = "swap"};
+    : terms_(std::move(terms)),
+      cgroup_(std::move(cgroup)),
+      keeper_(open_process(terms_.companions.back())),
+      device_at_start_(device) {
+  facts_ = {.pid = stat_of(terms_.companions.back()).parent, .uid = terms_.user, .way = "swap"};
   facts_.describe(terms_.description);
 }
 
@@ -57,8 +58,9 @@ void Job::look(Time now) {
   if (failure_.empty() && cgroup_->killed_for_memory() > 0) {
     failure_ = "the kernel killed one of its processes for lack of memory";
   }
-  if (cgroup_->processes().empty() && cgroup_->remove()) return cgroup_.reset();
-  if (!failure_.empty()) cgroup_->kill();
+  if (cgroup_->is_over()) return cgroup_.reset();
+  // Whoever has killed all in the starter's cgroup has missed the job's own.
+  if (!failure_.empty() || has_exited(keeper_)) cgroup_->kill();
   charged_ = cgroup_->charged();
   needed_ = cgroup_->needed();
   major_faults_ = cgroup_->major_faults();
@@ -66,8 +68,7 @@ void Job::look(Time now) {
   if (std::exchange(swapped_, swapped) != swapped || charged_ <= limit_) last_progress_ = now;
   if (now - last_progress_ > kMaxStall) {
     end("it is over its share, and no more of it can be swapped out: its memory is locked, the "
-        "swap "
-        "device is full, or its cgroup may not swap");
+        "swap device is full, or its cgroup may not swap");
   }
   last_seen_ = now;
   peak_needed_ = std::max(peak_needed_, needed_);
@@ -86,12 +87,25 @@ void Job::hold_to(uint64_t share) {
   limit_ = limit;
 }
 
+void Job::read_allocations() {
+  allocations_.clear();
+  MemoryCgroup cgroup = cgroup_->cgroup();
+  if (cgroup_->is_own()) cgroup.path = cgroup.path.parent_path();
+  for (; access((cgroup.path / "cgroup.procs").c_str(), F_OK) == 0;
+       cgroup.path = cgroup.path.parent_path()) {
+    allocations_[cgroup.path] = owners_limit(cgroup);
+  }
+  const std::string step = terms_.description.substr(0, terms_.description.find('\n'));
+  const std::string name = step.empty() ? std::to_string(terms_.companions.back()) : step;
+  allocations_[fmt::format("{} {}", terms_.user, name)] = terms_.step_bytes;
+  std::erase_if(allocations_, [installed = MachineMemory().installed()](const auto& each) {
+    return each.second >= installed;
+  });
+}
+
 void Job::look_for_escapes() {
-  if (!cgroup_ || terms_.companions.empty()) return;
-  for (std::vector<pid_t> unvisited{terms_.companions.back()}; !unvisited.empty();) {
-    const pid_t process = unvisited.back();
-    unvisited.pop_back();
-    std::ranges::copy(listed_children_of(process), std::back_inserter(unvisited));
+  if (!cgroup_ || has_exited(keeper_)) return;
+  for (const pid_t process : descendants_of(terms_.companions.back())) {
     if (std::ranges::count(terms_.companions, process) > 0) continue;
     if (lies_within(cgroup_of(process).path, cgroup_->path())) continue;
     // Under cgroup v1 a process that is exiting is shown at the root.

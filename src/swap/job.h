@@ -17,6 +17,7 @@ class Job {
     /// The command's nearest ancestors, which accompany it. The last adopts the job's orphans.
     std::vector<pid_t> companions;
     uint64_t cap_bytes = 0;
+    uint64_t step_bytes = 0;
     std::string description;
   };
 
@@ -32,6 +33,9 @@ class Job {
   /// Measures the job, and notices if it is over or stuck.
   void look(Time now);
   void hold_to(uint64_t share);
+  /// The limits that it shares with other jobs, by a name for each.
+  const std::map<std::string, uint64_t>& allocations() const { return allocations_; }
+  void read_allocations();
   /// Notes those of the companions' descendants that have left the job's cgroup.
   void look_for_escapes();
   void end(const std::string& reason);
@@ -47,6 +51,8 @@ class Job {
  private:
   Terms terms_;
   std::unique_ptr<JobCgroup> cgroup_;
+  Fd keeper_;
+  std::map<std::string, uint64_t> allocations_;
   ServerCounters device_at_start_;
   JobFacts facts_;
   CpuMeter cpu_;

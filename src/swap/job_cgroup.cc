@@ -1,32 +1,22 @@
 #include "swap/job_cgroup.h"
 
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 
-#include "os/fd.h"
+#include "os/processes.h"
+#include "swap/blocks.h"
 #include "swap/cgroup_files.h"
+#include "swap/overrides.h"
 
 namespace pagelend::swap {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* kOthers = "pagelend-others";
-/// Processes fork while they are being moved.
-constexpr int kMaxMoves = 20;
-
-void move_all(const fs::path& from, const fs::path& to) {
-  for (const pid_t pid : processes_in(from)) write_word(to / "cgroup.procs", std::to_string(pid));
-}
-
 uint64_t read_bytes(const fs::path& file) {
   return std::strtoull(read_word(file).c_str(), nullptr, 10);
-}
-
-void add_processes(const fs::path& cgroup, std::vector<pid_t>& all) {
-  std::ranges::copy(processes_in(cgroup), std::back_inserter(all));
-  for (const fs::path& child : folders_in(cgroup)) add_processes(child, all);
 }
 
 bool remove_cgroups(const fs::path& cgroup) {
@@ -34,58 +24,66 @@ bool remove_cgroups(const fs::path& cgroup) {
   return rmdir(cgroup.c_str()) == 0 || errno == ENOENT;
 }
 
+bool limit_children_of(const fs::path& cgroup) {
+  return write_word(cgroup / "cgroup.subtree_control", "+memory");
+}
+
+// A number can pass to a stranger at any time, so the process is asked for its parent once it is
+// held.
+void kill_below(pid_t parent) {
+  for (const pid_t child : listed_children_of(parent)) {
+    const Fd handle = open_process(child);
+    if (stat_of(child).parent != parent) continue;
+    kill_below(child);
+    syscall(SYS_pidfd_send_signal, handle.get(), SIGKILL, nullptr, 0);
+  }
+}
+
 }  // namespace
 
-fs::path Nest::path_for(const fs::path& cgroup) {
-  return cgroup.filename() == kOthers ? cgroup.parent_path() : cgroup;
+uint64_t JobCgroup::charged() const {
+  return read_bytes(path() / (cgroup_.v1 ? "memory.usage_in_bytes" : "memory.current")) / jobs();
 }
 
-bool Nest::prepare() const {
-  if (cgroup_.v1) return true;
-  for (int moves = 0; moves < kMaxMoves; ++moves) {
-    if (write_word(cgroup_.path / "cgroup.subtree_control", "+memory")) return true;
-    if (errno != EBUSY) return false;
-    mkdir((cgroup_.path / kOthers).c_str(), 0755);
-    move_all(cgroup_.path, cgroup_.path / kOthers);
-  }
-  errno = EBUSY;
-  return false;
+uint64_t JobCgroup::swapped() const {
+  return cgroup_.v1 ? read_entry(path() / "memory.stat", "total_swap")
+                    : read_bytes(path() / "memory.swap.current") / jobs();
 }
 
-Nest::~Nest() {
-  const fs::path others = cgroup_.path / kOthers;
-  if (access(others.c_str(), F_OK) != 0) return;
-  if (!write_word(cgroup_.path / "cgroup.subtree_control", "-memory")) return;
-  for (int moves = 0; moves < kMaxMoves && rmdir(others.c_str()) != 0; ++moves) {
-    move_all(others, cgroup_.path);
-  }
+uint64_t JobCgroup::major_faults() const {
+  return read_entry(path() / "memory.stat", "pgmajfault") / jobs();
 }
 
-JobCgroup::JobCgroup(std::shared_ptr<Nest> nest, const std::string& name)
-    : nest_(std::move(nest)), cgroup_(nest_->cgroup()) {
-  must(nest_->prepare() ? 0 : -1, "cannot limit memory below the cgroup {}", path().native());
-  cgroup_.path /= name;
+uint64_t JobCgroup::killed_for_memory() const {
+  if (!is_own()) return 0;
+  return read_entry(path() / (cgroup_.v1 ? "memory.oom_control" : "memory.events"), "oom_kill");
+}
+
+OwnCgroup::OwnCgroup(const MemoryCgroup& parent, const std::string& name)
+    : JobCgroup({parent.path / name, parent.v1}), leaf_(parent.v1 ? path() : path() / "processes") {
+  must(parent.v1 || limit_children_of(parent.path) ? 0 : -1,
+       "cannot limit memory below the cgroup {}", parent.path.native());
   must(mkdir(path().c_str(), 0755), "cannot create the cgroup {}", path().native());
-  // It has inherited the fence's zero. Swapping costs no more here than reading a file again.
-  if (cgroup_.v1) write_word(path() / "memory.swappiness", "100");
+  if (parent.v1) {
+    // It has inherited the fence's zero. Swapping costs no more here than reading a file again.
+    write_word(path() / "memory.swappiness", "100");
+  } else {
+    // The parent's manager cannot take the controller away now, which would empty the account.
+    limit_children_of(path());
+    mkdir(leaf_.c_str(), 0755);
+  }
 }
 
-JobCgroup::~JobCgroup() { remove(); }
+OwnCgroup::~OwnCgroup() { remove_cgroups(path()); }
 
-bool JobCgroup::remove() const { return remove_cgroups(path()); }
-
-void JobCgroup::add(pid_t process) const {
-  must(write_word(path() / "cgroup.procs", std::to_string(process)) ? 0 : -1,
+void OwnCgroup::add(pid_t process) const {
+  must(write_word(leaf_ / "cgroup.procs", std::to_string(process)) ? 0 : -1,
        "cannot enter the cgroup {}", path().native());
 }
 
-std::vector<pid_t> JobCgroup::processes() const {
-  std::vector<pid_t> all;
-  add_processes(path(), all);
-  return all;
-}
+std::vector<pid_t> OwnCgroup::processes() const { return processes_within(path()); }
 
-void JobCgroup::kill() const {
+void OwnCgroup::kill() {
   if (write_word(path() / "cgroup.kill", "1")) return;
   // A process in another PID namespace is listed as 0.
   for (const pid_t pid : processes()) {
@@ -93,27 +91,55 @@ void JobCgroup::kill() const {
   }
 }
 
+// It cannot be removed until its last process has finished exiting.
+bool OwnCgroup::is_over() { return processes().empty() && remove_cgroups(path()); }
+
 // Unlike memory.max, memory.high never kills a job that is quicker than its writes to swap.
-void JobCgroup::set_limit(uint64_t bytes) const {
-  write_word(path() / (cgroup_.v1 ? "memory.limit_in_bytes" : "memory.high"),
+void OwnCgroup::set_limit(uint64_t bytes) {
+  write_word(path() / (cgroup().v1 ? "memory.limit_in_bytes" : "memory.high"),
              std::to_string(bytes));
 }
 
-uint64_t JobCgroup::charged() const {
-  return read_bytes(path() / (cgroup_.v1 ? "memory.usage_in_bytes" : "memory.current"));
+BorrowedCgroup::BorrowedCgroup(MemoryCgroup cgroup, std::shared_ptr<Limits> limits, pid_t keeper)
+    : JobCgroup(std::move(cgroup)),
+      limits_(std::move(limits)),
+      keeper_(keeper),
+      keeper_handle_(open_process(keeper)) {
+  must(keeper_handle_.get(), "cannot follow the job's keeper");
+  limits_->try_emplace(this);
 }
 
-uint64_t JobCgroup::swapped() const {
-  return cgroup_.v1 ? read_entry(path() / "memory.stat", "total_swap")
-                    : read_bytes(path() / "memory.swap.current");
+BorrowedCgroup::~BorrowedCgroup() {
+  limits_->erase(this);
+  if (limits_->empty()) Override(path(), "memory.high").restore();
 }
 
-uint64_t JobCgroup::major_faults() const {
-  return read_entry(path() / "memory.stat", "pgmajfault");
+std::vector<pid_t> BorrowedCgroup::processes() const {
+  if (has_exited(keeper_handle_)) return {};
+  std::vector<pid_t> all = descendants_of(keeper_);
+  std::erase_if(all, [](pid_t process) { return stat_of(process).has_ended(); });
+  return all;
 }
 
-uint64_t JobCgroup::killed_for_memory() const {
-  return read_entry(path() / (cgroup_.v1 ? "memory.oom_control" : "memory.events"), "oom_kill");
+void BorrowedCgroup::kill() {
+  killed_ = true;
+  if (!has_exited(keeper_handle_)) kill_below(keeper_);
+}
+
+// The keeper may be stopped.
+bool BorrowedCgroup::is_over() {
+  return has_exited(keeper_handle_) || (killed_ && processes().empty());
+}
+
+void BorrowedCgroup::set_limit(uint64_t bytes) {
+  limits_->at(this) = bytes;
+  uint64_t sum = 0;
+  for (const auto& [job, limit] : *limits_) {
+    if (!limit) return;
+    sum += *limit;
+  }
+  sum = std::min(sum, owners_limit(cgroup()));
+  Override(path(), "memory.high").set(std::to_string(sum / kBlockBytes * kBlockBytes));
 }
 
 }  // namespace pagelend::swap

@@ -1,64 +1,94 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <optional>
 
 #include "config/machine_memory.h"
+#include "os/fd.h"
 
 namespace pagelend::swap {
 
-/// The cgroup in which a process that starts jobs is, made fit to hold theirs. A job's cgroup is
-/// always below its starter's, so every limit of Slurm's or systemd's still binds it.
-///
-/// Under cgroup v2 a cgroup with processes cannot limit its children. So the processes wait in a
-/// child of their own for as long as this object lives.
-class Nest {
+/// The cgroup that holds one job to its share. Jobs that share one each count for an equal part.
+class JobCgroup {
  public:
-  /// The nest that a process in `cgroup` starts its jobs in.
-  static std::filesystem::path path_for(const std::filesystem::path& cgroup);
-
-  explicit Nest(MemoryCgroup cgroup) : cgroup_(std::move(cgroup)) {}
-  Nest(const Nest&) = delete;
-  Nest& operator=(const Nest&) = delete;
-  ~Nest();
+  JobCgroup(const JobCgroup&) = delete;
+  JobCgroup& operator=(const JobCgroup&) = delete;
+  virtual ~JobCgroup() = default;
 
   const MemoryCgroup& cgroup() const { return cgroup_; }
-  /// False, with errno set, if its children cannot be limited. A reload of systemd can undo it.
-  bool prepare() const;
+  const std::filesystem::path& path() const { return cgroup_.path; }
+  /// Whether everything in it is this job's.
+  virtual bool is_own() const = 0;
+
+  /// The job's.
+  virtual std::vector<pid_t> processes() const = 0;
+  virtual void kill() = 0;
+  /// Whether the job's last process has gone.
+  virtual bool is_over() = 0;
+
+  /// Returns when the kernel has swapped out the excess, or has given up.
+  virtual void set_limit(uint64_t bytes) = 0;
+  /// With the file pages that nobody has mapped, and without.
+  uint64_t charged() const;
+  uint64_t needed() const { return cgroup_.needed() / jobs(); }
+  uint64_t swapped() const;
+  uint64_t major_faults() const;
+  /// Zero unless it is the job's own.
+  uint64_t killed_for_memory() const;
+
+ protected:
+  explicit JobCgroup(MemoryCgroup cgroup) : cgroup_(std::move(cgroup)) {}
+  virtual size_t jobs() const { return 1; }
 
  private:
   MemoryCgroup cgroup_;
 };
 
-/// The cgroup that holds one job to its share.
-class JobCgroup {
+/// One that is made for the job.
+class OwnCgroup : public JobCgroup {
  public:
   /// Throws std::system_error.
-  JobCgroup(std::shared_ptr<Nest> nest, const std::string& name);
-  JobCgroup(const JobCgroup&) = delete;
-  JobCgroup& operator=(const JobCgroup&) = delete;
-  ~JobCgroup();
+  OwnCgroup(const MemoryCgroup& parent, const std::string& name);
+  ~OwnCgroup() override;
 
-  const std::filesystem::path& path() const { return cgroup_.path; }
-  const Nest& nest() const { return *nest_; }
   /// Throws std::system_error.
   void add(pid_t process) const;
-  std::vector<pid_t> processes() const;
-  void kill() const;
-  /// Fails until its last process has finished exiting.
-  bool remove() const;
 
-  /// Returns when the kernel has swapped out the excess, or has given up.
-  void set_limit(uint64_t bytes) const;
-  /// With the file pages that nobody has mapped, and without.
-  uint64_t charged() const;
-  uint64_t needed() const { return cgroup_.needed(); }
-  uint64_t swapped() const;
-  uint64_t major_faults() const;
-  uint64_t killed_for_memory() const;
+  bool is_own() const override { return true; }
+  std::vector<pid_t> processes() const override;
+  void kill() override;
+  bool is_over() override;
+  void set_limit(uint64_t bytes) override;
 
  private:
-  std::shared_ptr<Nest> nest_;
-  MemoryCgroup cgroup_;
+  std::filesystem::path leaf_;
+};
+
+/// The one of cgroup v2 in which the job was started. No process moves, so its manager still finds
+/// them all. Its memory.high is the sum of its jobs' shares for as long as it has any.
+class BorrowedCgroup : public JobCgroup {
+ public:
+  /// The limit of each job in it, once that is known.
+  using Limits = std::map<const BorrowedCgroup*, std::optional<uint64_t>>;
+
+  /// The job is the descendants of `keeper`, and ends with it. Throws std::system_error.
+  BorrowedCgroup(MemoryCgroup cgroup, std::shared_ptr<Limits> limits, pid_t keeper);
+  ~BorrowedCgroup() override;
+
+  bool is_own() const override { return false; }
+  std::vector<pid_t> processes() const override;
+  void kill() override;
+  bool is_over() override;
+  void set_limit(uint64_t bytes) override;
+
+ private:
+  size_t jobs() const override { return limits_->size(); }
+
+  std::shared_ptr<Limits> limits_;
+  pid_t keeper_;
+  Fd keeper_handle_;
+  bool killed_ = false;
 };
 
 }  // namespace pagelend::swap

@@ -2,6 +2,7 @@
 
 #include "admin/client.h"
 #include "os/processes.h"
+#include "pager/limits/allocations.h"
 #include "swap/cgroup_files.h"
 #include "swap/protocol.h"
 #include "swap/shares.h"
@@ -19,10 +20,10 @@ constexpr Duration kPatrolInterval = 1s;
 constexpr Duration kKeepReport = 5s;
 constexpr size_t kMaxNameBytes = 64;
 
-std::vector<pid_t> ancestors_of(const Caller& caller, size_t most) {
+std::vector<pid_t> ancestors_of(const Caller& caller) {
   std::vector<pid_t> ancestors;
   for (pid_t pid = stat_of(caller.pid).parent;
-       ancestors.size() < most && belongs_to(pid, caller.uid); pid = stat_of(pid).parent) {
+       ancestors.size() < kCompanions && belongs_to(pid, caller.uid); pid = stat_of(pid).parent) {
     ancestors.push_back(pid);
   }
   return ancestors;
@@ -30,7 +31,7 @@ std::vector<pid_t> ancestors_of(const Caller& caller, size_t most) {
 
 }  // namespace
 
-Jobs::Jobs(Timers& timers, NodeFacts node, const ServerCounters& device, const Fence& fence)
+Jobs::Jobs(Timers& timers, NodeFacts node, const ServerCounters& device, Fence& fence)
     : timers_(timers),
       node_(std::move(node)),
       device_(device),
@@ -44,8 +45,8 @@ void Jobs::enter(const Json& request, const Caller& caller) {
   if (!closed_for_.empty()) throw std::runtime_error(closed_for_);
   const Name name{caller.uid, request.at("name")};
   const uint64_t cap_bytes = request.at("cap_bytes");
-  const Job::Terms terms{caller.uid, ancestors_of(caller, request.at("companions")),
-                         cap_bytes != 0 ? cap_bytes : UINT64_MAX, request.value("description", "")};
+  const Job::Terms terms{caller.uid, ancestors_of(caller), cap_bytes != 0 ? cap_bytes : UINT64_MAX,
+                         request.value("step_bytes", UINT64_MAX), request.value("description", "")};
   if (name.second.size() > kMaxNameBytes || jobs_.contains(name)) {
     throw std::runtime_error("the job's name is too long, or taken");
   }
@@ -57,10 +58,7 @@ void Jobs::enter(const Json& request, const Caller& caller) {
   }
   // A job that another job starts is a part of that.
   if (job_of(caller.pid) != nullptr) return;
-  std::unique_ptr<JobCgroup> cgroup = make_cgroup(cgroup_of(caller.pid));
-  if (!belongs_to(caller.pid, caller.uid)) throw std::runtime_error("the caller has gone");
-  cgroup->add(caller.pid);
-  jobs_.emplace(name, Entry{Job(terms, std::move(cgroup), device_)});
+  jobs_.emplace(name, Entry{Job(terms, placement_.place(caller, terms.companions), device_)});
   patrol();
   balance();
 }
@@ -69,18 +67,11 @@ const Job* Jobs::job_of(pid_t process) const {
   const fs::path inner = cgroup_of(process).path;
   for (const auto& [name, entry] : jobs_) {
     const JobCgroup* cgroup = entry.job.cgroup();
-    if (cgroup != nullptr && lies_within(inner, cgroup->path())) return &entry.job;
+    if (cgroup != nullptr && cgroup->is_own() && lies_within(inner, cgroup->path())) {
+      return &entry.job;
+    }
   }
   return nullptr;
-}
-
-std::unique_ptr<JobCgroup> Jobs::make_cgroup(MemoryCgroup starters) {
-  starters.path = Nest::path_for(starters.path);
-  std::erase_if(nests_, [](const auto& each) { return each.second.expired(); });
-  std::shared_ptr<Nest> nest = nests_[starters.path].lock();
-  if (!nest) nests_[starters.path] = nest = std::make_shared<Nest>(starters);
-  return std::make_unique<JobCgroup>(
-      nest, fmt::format("{}{}-{}", kJobCgroupPrefix, getpid(), ++started_));
 }
 
 Json Jobs::report(const Json& request, const Caller& caller) {
@@ -108,9 +99,7 @@ void Jobs::end_all(const std::string& reason) {
 
 void Jobs::balance() {
   const Time now = timers_.now();
-  const uint64_t transit = transit_bytes(node_.memory_bytes);
   std::vector<Job*> running;
-  std::vector<Demand> demands;
   uint64_t used = 0;
   for (auto& [name, entry] : jobs_) {
     Job& job = entry.job;
@@ -121,12 +110,10 @@ void Jobs::balance() {
     }
     if (job.cgroup() == nullptr) continue;
     running.push_back(&job);
-    demands.push_back({job.used(), job.share()});
     used += job.used();
   }
-  charge_node(used > 0 ? used + transit / 2 : 0);
-  const std::vector<uint64_t> shares = shares_of(node_.memory_bytes - transit, demands);
-  for (size_t i = 0; i < running.size(); ++i) running[i]->hold_to(shares[i]);
+  charge_node(used > 0 ? used + transit_bytes(node_.memory_bytes) / 2 : 0, running.size());
+  share_out(running);
 
   std::erase_if(jobs_, [now](const auto& each) {
     const auto& [job, reported, logged] = each.second;
@@ -135,10 +122,39 @@ void Jobs::balance() {
   if (!jobs_.empty()) balance_.start_at(Time::clock::now() + kBalanceInterval);
 }
 
+// The node and each allocation are divided among their jobs, and a job gets its least part.
+void Jobs::share_out(const std::vector<Job*>& running) const {
+  struct Pool {
+    uint64_t bytes = 0;
+    std::vector<Job*> jobs;
+  };
+  const uint64_t node = node_.memory_bytes - transit_bytes(node_.memory_bytes);
+  std::map<std::string, Pool> pools{{"", {node - std::min(node, others_bytes_), running}}};
+  for (Job* job : running) {
+    for (const auto& [name, limit] : job->allocations()) {
+      pools[name].bytes = pager::usable_bytes(limit);
+      pools[name].jobs.push_back(job);
+    }
+  }
+  std::map<Job*, uint64_t> least;
+  for (const auto& [name, pool] : pools) {
+    std::vector<Demand> demands;
+    demands.reserve(pool.jobs.size());
+    for (const Job* job : pool.jobs) demands.push_back({job->used(), job->share()});
+    for (size_t i = 0; const uint64_t share : shares_of(pool.bytes, demands)) {
+      uint64_t& so_far = least.try_emplace(pool.jobs[i++], share).first->second;
+      so_far = std::min(so_far, share);
+    }
+  }
+  for (const auto& [job, share] : least) job->hold_to(share);
+}
+
 // A daemon that is down has nothing to give up, and its successor is told at the next turn.
-void Jobs::charge_node(uint64_t bytes) const {
-  const Json use{{"bytes", bytes}};
-  admin_call_all({{node_.run_dir, kChargeVerb, use}}, kBalanceInterval);
+void Jobs::charge_node(uint64_t bytes, size_t jobs) {
+  const Json use{{"bytes", bytes}, {"jobs", jobs}};
+  const Json answer =
+      admin_call_all({{node_.run_dir, kChargeVerb, use}}, kBalanceInterval)[0].result;
+  if (answer.is_object()) others_bytes_ = answer.value("others_bytes", uint64_t{0});
 }
 
 void Jobs::list_jobs() {
@@ -157,7 +173,7 @@ void Jobs::patrol() {
   for (auto& [name, entry] : jobs_) {
     const JobCgroup* cgroup = entry.job.cgroup();
     if (cgroup == nullptr) continue;
-    cgroup->nest().prepare();
+    entry.job.read_allocations();
     cgroups.insert(cgroup->path());
     entry.job.look_for_escapes();
   }

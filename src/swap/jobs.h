@@ -3,6 +3,7 @@
 #include "admin/server.h"
 #include "swap/fence.h"
 #include "swap/job.h"
+#include "swap/placement.h"
 
 namespace pagelend::swap {
 
@@ -14,7 +15,7 @@ class Jobs {
   static constexpr size_t kMaxJobsOfUser = 256;
 
   /// Puts up the fence.
-  Jobs(Timers& timers, NodeFacts node, const ServerCounters& device, const Fence& fence);
+  Jobs(Timers& timers, NodeFacts node, const ServerCounters& device, Fence& fence);
 
   /// These two serve kEnterVerb and kReportVerb, and throw what the caller is to be told.
   void enter(const Json& request, const Caller& caller);
@@ -34,21 +35,22 @@ class Jobs {
     bool logged = false;
   };
 
-  /// Null if the process is in no job.
+  /// Null unless the process is in a job's own cgroup.
   const Job* job_of(pid_t process) const;
-  std::unique_ptr<JobCgroup> make_cgroup(MemoryCgroup starters);
   void balance();
-  void charge_node(uint64_t bytes) const;
+  void share_out(const std::vector<Job*>& running) const;
+  void charge_node(uint64_t bytes, size_t jobs);
   void list_jobs();
   void patrol();
 
   Timers& timers_;
   NodeFacts node_;
   const ServerCounters& device_;
-  const Fence& fence_;
+  Fence& fence_;
   std::map<Name, Entry> jobs_;
-  std::map<std::filesystem::path, std::weak_ptr<Nest>> nests_;
-  uint64_t started_ = 0;
+  Placement placement_;
+  /// What the node's other jobs may keep, as the daemon last said.
+  uint64_t others_bytes_ = 0;
   std::string closed_for_;
   Timer balance_;
   Timer patrol_;

@@ -17,7 +17,7 @@ NodeShare::NodeShare(EventLoop& loop, Cache& cache, const FileDisk& disk, AdminS
       resident_(cache.resident),
       pages_(loop, memory_, cache.owner, run_dir / kPageSocket),
       lapse_(loop.timers(), [this] {
-        charge(0);
+        charge(0, 0);
         jobs_.clear();
       }) {
   admin.on(kFactsVerb, [this, &disk](const Json&, const Caller& caller) {
@@ -40,9 +40,10 @@ NodeShare::NodeShare(EventLoop& loop, Cache& cache, const FileDisk& disk, AdminS
     caller.require_admin();
     const size_t pages = request.at("bytes").get<uint64_t>() / kPageBytes;
     const uint64_t memory_bytes = memory_.limit() * kPageBytes;
-    charge(std::min(pages, (memory_bytes - transit_bytes(memory_bytes) / 2) / kPageBytes));
+    const size_t claimed = resident_.claimed_beside(request.value("jobs", size_t{1}));
+    charge(std::min(pages, (memory_bytes - transit_bytes(memory_bytes) / 2) / kPageBytes), claimed);
     lapse_.start_in(kLapse);
-    return Json::object();
+    return Json{{"others_bytes", claimed * kPageBytes}};
   });
 }
 
@@ -58,9 +59,12 @@ std::vector<JobFacts> NodeShare::jobs() const {
   return jobs;
 }
 
-void NodeShare::charge(size_t pages) {
+// The kernel lets a job pass its share while its pages are being written. Those are on their way
+// out, so no other job's must go in their place.
+void NodeShare::charge(size_t pages, size_t claimed) {
+  const size_t fixed = std::min(pages, memory_.limit() - std::min(claimed, memory_.limit()));
+  resident_.add_fixed(static_cast<ptrdiff_t>(fixed - std::exchange(fixed_, fixed)));
   const size_t before = std::exchange(charged_, pages);
-  resident_.add_fixed(static_cast<ptrdiff_t>(pages) - static_cast<ptrdiff_t>(before));
   pages > before ? memory_.charge_unbidden(pages - before) : memory_.release(before - pages);
 }
 

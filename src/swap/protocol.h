@@ -15,15 +15,18 @@ inline constexpr const char* kJobsVerb = "swap_jobs";
 inline std::filesystem::path service_dir(const std::filesystem::path& run_dir) {
   return run_dir / "swap";
 }
-/// Moves the caller into a new job's cgroup. It takes `name`, `description`, `cap_bytes` and the
-/// number of `companions`.
+/// Makes the caller the command of a new job. It takes `name`, `description`, `cap_bytes`, and the
+/// `step_bytes` that the job shares with the other tasks of its Slurm step.
 inline constexpr const char* kEnterVerb = "enter";
 /// Gives the report of the caller's job `name`.
 inline constexpr const char* kReportVerb = "report";
 inline constexpr const char* kStatusVerb = "status";
 inline constexpr const char* kOffVerb = "off";
 
-/// The name of each job's cgroup starts with this.
+/// The command's parent and grandparent: the relay and the keeper.
+inline constexpr size_t kCompanions = 2;
+
+/// The name of a cgroup that is made for a job starts with this.
 inline constexpr const char* kJobCgroupPrefix = "pagelend-job-";
 
 /// The part of a node that cgroups do not get. Half of it is for pages on their way to the disk,

@@ -11,6 +11,8 @@
 #include "admin/client.h"
 #include "config/node_lock.h"
 #include "config/units.h"
+#include "os/descriptor_limit.h"
+#include "store/scratch.h"
 #include "swap/device.h"
 #include "swap/jobs.h"
 #include "swap/protocol.h"
@@ -30,6 +32,14 @@ NodeFacts facts_of(const fs::path& run_dir) {
   return {facts.at("memory_bytes"), run_dir, facts.at("store_dir").get<std::string>(),
           DiskModel{facts.at("simulated"), Duration(facts.at("latency_ns").get<int64_t>()),
                     facts.at("at_once"), facts.at("bytes_per_second")}};
+}
+
+// A full device ends only the job that needs more, and a full disk ends them all.
+uint64_t default_bytes(const NodeFacts& node) {
+  const uint64_t free = fs::space(node.store_dir).available;
+  const uint64_t fitting = (free - std::min(free, Scratch::kAllowanceBytes)) / 2;
+  return std::clamp(std::min(std::max(4 * node.memory_bytes, kMinDefaultBytes), fitting),
+                    Device::kMinBytes, Device::kMaxBytes);
 }
 
 void check_machine(const MemoryCgroup& root) {
@@ -59,7 +69,7 @@ Fd catch_stop_signals() {
 /// Lives while jobs may enter and ask for their reports.
 class Service {
  public:
-  Service(const NodeFacts& node, const Device& device, const Fence& fence, int signals)
+  Service(const NodeFacts& node, const Device& device, Fence& fence, int signals)
       : run_dir_(node.run_dir),
         device_(device),
         jobs_(loop_.timers(), node, device.counters(), fence),
@@ -142,16 +152,15 @@ void run_service(const fs::path& run_dir, uint64_t device_bytes,
   const MemoryCgroup root = MachineMemory().cgroups().front();
   check_machine(root);
   const NodeFacts node = facts_of(run_dir);
-  if (device_bytes == 0) {
-    device_bytes = std::clamp(4 * node.memory_bytes, kMinDefaultBytes, Device::kMaxBytes);
-  }
+  if (device_bytes == 0) device_bytes = default_bytes(node);
   const Fd claim = claim_folder(service_dir(run_dir), 0755);
   const Fd signals = catch_stop_signals();
+  raise_descriptor_limit();
   Device device(device_bytes, node);
   // We must be able to end jobs when the device has failed, or the machine is out of memory.
   must(mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT), "cannot lock memory");
   std::ofstream("/proc/self/oom_score_adj") << -1000;
-  const Fence fence(root);
+  Fence fence(root);
   try {
     Service service(node, device, fence, signals.get());
     device.turn_on();

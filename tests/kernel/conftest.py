@@ -9,9 +9,11 @@ from pathlib import Path
 import pytest
 from guest import shell, wait_until_joined
 
-from pagelend.cluster import Cluster
+from pagelend.cluster import Cluster, wait_for
 
 sys.path.append(str(Path(__file__).parents[1] / "system"))
+
+from swap_kit import CGROUPS, NODE_MB, areas, settings, swap  # noqa: E402
 
 # Every job here mostly waits, and would say so on standard error.
 os.environ["PAGELEND_ADVICE"] = "off"
@@ -51,6 +53,18 @@ def start_cluster(work):
     for cluster in clusters:
         cluster.down()
         print(f"--- log of node 0\n{cluster.log(0)}", end="")
+
+
+@pytest.fixture
+def swapping(start_cluster):
+    """A cluster whose node 0 is the machine's swap device."""
+    before = settings()
+    cluster = start_cluster(5, f"{NODE_MB}M")
+    swap(cluster, "on")
+    yield cluster
+    cluster.down()
+    wait_for(lambda: areas() == [] and settings() == before, "the machine to be as it was")
+    assert not list(CGROUPS.rglob("pagelend-job-*"))
 
 
 @pytest.fixture(scope="module")

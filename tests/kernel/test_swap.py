@@ -18,56 +18,25 @@ from pathlib import Path
 import pytest
 from guest import AS_NOBODY, BUILD, KERNEL, MB, NOBODY, attempt, needs_the_agent, nodes, shell
 from heap_job import heap_job
+from swap_kit import (
+    ALLOWANCE,
+    CGROUPS,
+    NODE_MB,
+    V2,
+    areas,
+    finish,
+    hold,
+    kilobytes,
+    run_alone,
+    status,
+    swap,
+)
 
 from pagelend.cluster import wait_for
 
-NODE_MB = 16
-# What a process may have on top of its node's memory, for code and tables.
-ALLOWANCE = 10 * MB
-CGROUPS = Path("/sys/fs/cgroup")
-V2 = (CGROUPS / "cgroup.controllers").exists()
-
-
-def swap(cluster, verb, *words):
-    return cluster.call("swap", verb, *cluster.target(0), *words)
-
-
-def status(cluster):
-    return json.loads(swap(cluster, "status", "--json"))
-
-
-def areas():
-    return Path("/proc/swaps").read_text().splitlines()[1:]
-
-
-def settings():
-    """Every cgroup that is kept from swapping."""
-    name = "memory.swap.max" if V2 else "memory.swappiness"
-    return {file for file in CGROUPS.rglob(name) if file.read_text() == "0\n"}
-
-
-@pytest.fixture
-def swapping(start_cluster):
-    """A cluster whose node 0 is the machine's swap device."""
-    before = settings()
-    cluster = start_cluster(5, f"{NODE_MB}M")
-    swap(cluster, "on")
-    yield cluster
-    cluster.down()
-    wait_for(lambda: areas() == [] and settings() == before, "the machine to be as it was")
-    assert not list(CGROUPS.rglob("pagelend-job-*")) + list(CGROUPS.rglob("pagelend-others"))
-
-
-def kilobytes(pid, file, name):
-    with contextlib.suppress(OSError, TypeError):
-        return int(
-            re.search(rf"^{name}:\s+(\d+)", Path(f"/proc/{pid}/{file}").read_text(), re.M)[1]
-        )
-    return 0
-
 
 @contextlib.contextmanager
-def held_within(limit):
+def held_within(limit, in_a_file=False):
     """Watches the proportional set size of all of nobody's programs together."""
     done = threading.Event()
     sizes = []
@@ -75,8 +44,12 @@ def held_within(limit):
     def watch():
         while not done.wait(0.2):
             pids = subprocess.run(["pgrep", "-U", "nobody"], capture_output=True).stdout.split()
-            jobs = [int(pid) for pid in pids if b"pagelend-job-" in read(b"/proc/%s/cgroup" % pid)]
+            jobs = [int(pid) for pid in pids if is_of_a_job(pid)]
             sizes.append(sum(kilobytes(pid, "smaps_rollup", "Pss") for pid in jobs) << 10)
+
+    def is_of_a_job(pid):
+        inside = b"pagelend-job-" in read(b"/proc/%s/cgroup" % pid)
+        return inside and read(b"/proc/%s/comm" % pid) != b"page-relay\n"
 
     def read(path):
         with contextlib.suppress(OSError), open(path, "rb") as file:
@@ -91,23 +64,7 @@ def held_within(limit):
         done.set()
         watcher.join()
     # A thrashing file mapping is mostly unmapped, so zero only tells that we missed the job.
-    assert 0 < max(sizes) <= limit
-
-
-def hold(cluster, work, program, *words, prefix=(), options=(), **how):
-    """A running holder. Its report is in `work` once it has ended."""
-    if not (work / program).exists():
-        shutil.copy(BUILD / f"job_{program}", work / program)
-    command = cluster.job(0, [work / program, *words], work / "report")
-    command[2:2] = options
-    return heap_job(
-        [*prefix, *command], **{**NOBODY, "cwd": work, "stderr": subprocess.PIPE, **how}
-    )
-
-
-def finish(job, work):
-    _, errors = job.process.communicate(timeout=100)
-    return json.loads((work / "report").read_text()), errors
+    assert (0 if in_a_file else limit / 3) < max(sizes) <= limit
 
 
 def test_a_swapping_job_is_listed(swapping, work):
@@ -142,7 +99,7 @@ def test_three_times_the_node_is_held_within_it(swapping, work, program, kind):
     # The agent would take a dynamic program, and cannot know what memory it will use.
     options = ["--swap"] if program == "holder" and KERNEL >= (6, 8) else []
     how = {"options": options, "preexec_fn": unlimit_stack}
-    with held_within(NODE_MB * MB + ALLOWANCE):
+    with held_within(NODE_MB * MB + ALLOWANCE, in_a_file=kind == "file"):
         with hold(swapping, work, program, kind, 3 * NODE_MB, 2, **how) as job:
             job.check()
             resident = kilobytes(job.pid, "smaps_rollup", "Pss") << 10
@@ -214,7 +171,7 @@ def test_a_real_program_whose_bulk_is_beyond_the_agent(swapping, work, prepare):
     assert (work / "plain").stat().st_size > 0
     shell("sync; echo 1 >/proc/sys/vm/drop_caches")  # A cached input is not charged to the job.
     run = " ".join(swapping.job(0, [], work / "report")).replace(" run ", " run --swap ")
-    with held_within(NODE_MB * MB + ALLOWANCE):
+    with held_within(NODE_MB * MB + ALLOWANCE, in_a_file=prepare is output_in_a_writable_mapping):
         done = attempt(f"{AS_NOBODY} {run} {command} | md5sum", timeout=600, **how)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", plain)
     assert status(swapping)["written"] > 1000
@@ -320,12 +277,6 @@ def test_the_death_of_the_server_ends_jobs_and_swap(swapping, work):
     wait_for(lambda: areas() == [], "swap to go off")
 
 
-def run_alone(cluster, work, words):
-    shutil.copy(BUILD / "job_holder_static", work)
-    command = cluster.job(0, [work / "job_holder_static", words])
-    return attempt(f"{' '.join(command)} </dev/null")
-
-
 def test_a_full_device_ends_the_job_with_a_message(swapping, work):
     swap(swapping, "off")
     swap(swapping, "on", "--size=16M")
@@ -405,7 +356,7 @@ def test_the_unit_swaps_for_a_job_in_an_allocation(site, work):
             "56",
         ]
         with heap_job([*allocate, *run]) as job:
-            assert ".scope/pagelend-job-" in Path(f"/proc/{job.pid}/cgroup").read_text()
+            assert Path(f"/proc/{job.pid}/cgroup").read_text().endswith(".scope\n")
             wait_for(lambda: nodes()[1]["hosted_bytes"] > 0, "the lender")
             assert "PROBLEM" not in shell("pagelend doctor")
             shell("systemctl daemon-reload; systemctl restart pagelend")

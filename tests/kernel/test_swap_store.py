@@ -1,4 +1,4 @@
-"""Kernel swap needs nothing of its backing store's file system but space, and harms nothing there."""
+"""Kernel swap needs only space of its backing store's file system, and harms nothing there."""
 
 import contextlib
 import os
@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from guest import BUILD, MB, attempt, shell
 from heap_job import heap_job
-from test_swap import NODE_MB, areas, hold, run_alone, status, swap
+from swap_kit import NODE_MB, areas, hold, run_alone, status, swap
 
 from pagelend.cluster import Cluster, wait_for
 
@@ -111,7 +111,7 @@ def test_other_files_stay_whole_and_the_space_comes_back(disk, work, kind):
 def test_a_full_disk_ends_the_job_with_a_message(disk, work):
     shell(f"{MAKE['ext4']} {disk} 16M")
     with cluster_on(disk) as cluster:
-        swap(cluster, "on")
+        swap(cluster, "on", "--size=1G")
         done = run_alone(cluster, work, f"heap {3 * NODE_MB}")
         assert done.returncode == 125 and "No space left" in done.stderr
         wait_for(lambda: areas() == [], "swap to go off")

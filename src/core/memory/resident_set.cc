@@ -135,6 +135,17 @@ void ResidentSet::add_fixed(ptrdiff_t pages) {
   memory_.tell_watchers();
 }
 
+size_t ResidentSet::claimed_beside(size_t parties) const {
+  const size_t equal = equal_share(parties);
+  const size_t growth = memory_.usable() / 32;
+  size_t claimed = 0;
+  for (const Tenant* tenant : tenants_) {
+    if (tenant->load() > 0) claimed += std::min(tenant->load() + growth, share_of(*tenant, equal));
+  }
+  if (claimed == 0) return 0;
+  return claimed + memory_.limit() - memory_.usable() + headroom_ + memory_.tuning().in_transit;
+}
+
 // A dirty victim frees nothing until it is written, so evicting goes on until a sixteenth of memory
 // is in transit. That is what fills write batches when they are needed, and only then.
 size_t ResidentSet::shortfall() const {
@@ -162,9 +173,9 @@ void ResidentSet::unblock() {
 }
 
 // Those without an allocation divide what the others do not use, but keep a little in any case.
-size_t ResidentSet::equal_share() const {
+size_t ResidentSet::equal_share(size_t other_parties) const {
   size_t allocated = 0;
-  size_t others = 0;
+  size_t others = other_parties;
   for (const Tenant* tenant : tenants_) {
     allocated += std::min(tenant->allocated, tenant->load());
     if (tenant->allocated == 0 && tenant->load() > 0) ++others;

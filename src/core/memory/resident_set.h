@@ -106,6 +106,9 @@ class ResidentSet final : private Memory::Watcher {
   /// This many more charged pages are neither in this set nor on their way out, so that others must
   /// go in their place. Negative to undo.
   void add_fixed(ptrdiff_t pages);
+  /// The memory that this many parties with fixed pages must leave, so that the tenants keep their
+  /// shares and can grow into them.
+  size_t claimed_beside(size_t parties) const;
 
  private:
   friend class Tenant;
@@ -116,7 +119,7 @@ class ResidentSet final : private Memory::Watcher {
   size_t shortfall() const;
   bool pressed() const;
   void unblock();
-  size_t equal_share() const;
+  size_t equal_share(size_t other_parties = 0) const;
   size_t share_of(const Tenant& tenant, size_t equal_share) const;
   /// For own demand it is the one furthest beyond its share, and for guests the longest idle.
   Tenant* next_to_give(Need need, bool counts_reserved) const;
