@@ -39,7 +39,8 @@ groups:
 
       - alert: PagelendGoingToDisk
         expr: >
-          sum without (source) (rate(pagelend_faults_total{source="disk"}[5m])) > 100
+          sum without (source) (rate(pagelend_faults_total{source="disk"}[5m]))
+          - rate(pagelend_disk_faults_by_choice_total[5m]) > 100
           and on (job, instance)
           sum by (job, instance) (pagelend_free_bytes) > 0.1 * sum by (job, instance) (pagelend_memory_bytes)
         for: 10m

@@ -17,8 +17,10 @@ tests:
       - {series: 'pagelend_directory_fetches_total{node="well"}', values: 0+90000x99}
       - {series: 'pagelend_directory_wasted_fetches_total{node="misled"}', values: 0+9000x99}
       - {series: 'pagelend_faults_total{node="well",source="remote"}', values: 0+90000x99}
-      - {series: 'pagelend_faults_total{node="well",source="disk"}', values: 0+30x99}
+      - {series: 'pagelend_faults_total{node="well",source="disk"}', values: 0+6030x99}
+      - {series: 'pagelend_disk_faults_by_choice_total{node="well"}', values: 0+6000x99}
       - {series: 'pagelend_faults_total{node="slow",source="disk"}', values: 0+6000x99}
+      - {series: 'pagelend_disk_faults_by_choice_total{node="slow"}', values: 0+0x99}
       - {series: 'pagelend_memory_bytes{node="well"}', values: 100+0x99}
       - {series: 'pagelend_free_bytes{node="well"}', values: 50+0x99}
       - {series: 'pagelend_disk_errors_total{node="well"}', values: 3+0x99}
@@ -42,6 +44,7 @@ tests:
     interval: 15s
     input_series:
       - {series: 'pagelend_faults_total{node="slow",source="disk"}', values: 0+6000x99}
+      - {series: 'pagelend_disk_faults_by_choice_total{node="slow"}', values: 0+0x99}
       - {series: 'pagelend_memory_bytes{node="slow"}', values: 100+0x99}
       - {series: 'pagelend_free_bytes{node="slow"}', values: 1+0x99}
       - {series: 'pagelend_directory_fetches_total{node="slow"}', values: 0+90000x99}
