@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "agent/protocol.h"
 #include "cli/decimal.h"
 #include "os/fd.h"
 
@@ -46,7 +47,8 @@ int run_command_line(int argc, char** argv) {
         stderr, "pagelend: {}\nSee '{} --help'.\n",
         misspelt ? fmt::format("'{}' is not a command", at->remaining().front()) : error.what(),
         command);
-    return kUsageError;
+    // Any other status of `run` is its command's.
+    return at->get_name() == "run" ? job::kFailureStatus : kUsageError;
   }
 }
 

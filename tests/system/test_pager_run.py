@@ -19,6 +19,14 @@ def test_streams_and_exit_status(cluster, work):
     assert report["exit_status"] == 7
 
 
+@pytest.mark.parametrize("option", ["--lines=sometimes", "--no-such-option", "--memory=many"])
+def test_a_wrong_option_does_not_pass_for_the_commands_status(cluster, option):
+    command = cluster.job(0, ["echo", "ran"])
+    command.insert(2, option)
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert (done.returncode, done.stdout) == (125, "") and done.stderr.startswith("pagelend: ")
+
+
 def test_the_job_sees_nothing_of_ours(cluster, work):
     look = "ls /proc/self/fd; grep -E '^Sig(Blk|Ign)' /proc/self/status; ulimit -n; echo $0 $*"
     command = ["sh", "-c", look, "--help", "--report", "", "a b"]
