@@ -6,10 +6,10 @@ import shutil
 import signal
 import socket
 import subprocess
-import time
 
 import pytest
 from heap_job import heap_command, heap_job
+from pager_kit import own_wait
 from pager_kit import start_job
 
 from pagelend.cluster import wait_for
@@ -32,9 +32,8 @@ def test_status_needs_no_particular_node(make_site):
     site = make_site(4)
     site.daemons[0].kill()
     site.daemons[1].send_signal(signal.SIGSTOP)
-    started = time.monotonic()
+    assert own_wait(site.nodes) < 3
     nodes = site.nodes()
-    assert time.monotonic() - started < 3
     assert [node["up"] for node in nodes] == [False, False, True, True]
     assert [node["name"] for node in nodes] == site.hosts
     assert nodes[3]["pid"] == site.daemons[3].pid
