@@ -65,6 +65,7 @@ struct Call {
     grant_mapping,  ///< Like `grant`, for a large mapping that has been made and is still unknown.
     reserve,        ///< Reserve the untouched memory here, which is about to be moved.
     wake_agent,     ///< Send Kind::idle to the agent's thread.
+    touch,          ///< Act as on a fault here, a write if `value` is 1. Gives 0 if none is needed.
   };
   /// The value of `map` for static data, which may have been written already.
   static constexpr uint64_t kHasContent = 1;

@@ -13,6 +13,7 @@
 #include "agent/grant.h"
 #include "agent/guards.h"
 #include "agent/libc.h"
+#include "agent/memory_file.h"
 #include "agent/offer.h"
 #include "agent/page_map.h"
 #include "agent/process.h"
@@ -159,7 +160,9 @@ std::optional<ssize_t> read_shared(int fd, void* data, size_t bytes) {
 
 ssize_t read_from_kernel(int fd, void* data, size_t bytes) {
   if (const auto count = read_shared(fd, data, bytes)) return *count;
-  return libc_read.get()(fd, data, bytes);
+  return transfer_whole(fd, bytes, -1, false, [=](size_t done) {
+    return libc_read.get()(fd, static_cast<char*>(data) + done, bytes - done);
+  });
 }
 
 // A library that replaces the function may give other bytes than the descriptor's file has.
@@ -172,7 +175,10 @@ ssize_t on_pread(Pread* next, int fd, void* data, size_t bytes, off_t offset) {
   if (next == libc_pread.get() && is_worth_sharing(bytes)) {
     if (const auto count = pread_shared(fd, data, bytes, offset)) return *count;
   }
-  return next(fd, data, bytes, offset);
+  return transfer_whole(fd, bytes, offset, false, [=](size_t done) {
+    return next(fd, static_cast<char*>(data) + done, bytes - done,
+                offset + static_cast<off_t>(done));
+  });
 }
 
 }  // namespace

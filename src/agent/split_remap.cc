@@ -62,7 +62,6 @@ long remap_in_pieces(Range from, size_t new_bytes, int flags, uintptr_t target) 
 
 }  // namespace
 
-bool may_be_split() { return is_split; }
 void note_split() { is_split = true; }
 
 // Only a plain move can fail halfway. The kernel checks any other request, and changes nothing.

@@ -4,8 +4,7 @@
 
 namespace pagelend::agent {
 
-/// False only if no mapping of this process or its parents has been split behind its back.
-bool may_be_split();
+/// Call it once a mapping of this process may have been split behind the program's back.
 void note_split();
 
 /// mremap, also for memory that the program has as one mapping and the kernel as several, as it may

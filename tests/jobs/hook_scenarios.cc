@@ -301,3 +301,31 @@ SCENARIO(wait_beside_hooks_on_deep_stacks) {
     dprintf(STDOUT_FILENO, "right\n");
   }
 }
+
+// Julia writes its code that way, which overrides the protection.
+SCENARIO(uses_its_memory_file) {
+  constexpr size_t kBytes = 16 * kHalf;
+  const int file = open("/proc/self/mem", O_RDWR);
+  const auto at = [](const char* memory) { return reinterpret_cast<off_t>(memory); };
+  char* buffer = map(kBytes);
+  for (const int protection : {kReadWrite, PROT_READ | PROT_EXEC, PROT_NONE}) {
+    char* memory = filled(4 * kBytes, 1);
+    char* untouched = map(kBytes, protection);
+    EXPECT(mprotect(memory, 4 * kBytes, protection) == 0);
+    churn();
+    EXPECT(pread(file, buffer, kBytes, at(memory)) == kBytes && holds(buffer, kBytes, 1));
+    EXPECT(lseek(file, at(memory + 2 * kBytes), SEEK_SET) > 0 && read(file, buffer, 8) == 8);
+    EXPECT(*reinterpret_cast<uint64_t*>(buffer) == word_of(1, 2 * kBytes / 8));
+    fill(buffer, kBytes, 2);
+    for (const char* to : {memory, memory + kBytes, untouched})
+      EXPECT(pwrite(file, buffer, kBytes, at(to)) == kBytes);
+    EXPECT(lseek(file, at(memory + 3 * kBytes), SEEK_SET) > 0 && write(file, buffer, 8) == 8);
+    EXPECT(mprotect(memory, 4 * kBytes, PROT_READ) == 0 &&
+           mprotect(untouched, kBytes, PROT_READ) == 0);
+    churn();
+    for (const char* to : {memory, memory + kBytes, untouched}) EXPECT(holds(to, kBytes, 2));
+    EXPECT(holds(memory + 3 * kBytes, 8, 2));
+  }
+  EXPECT(munmap(buffer + kHalf, kHalf) == 0 && pread(file, buffer, 8, at(buffer + kHalf)) == -1 &&
+         errno == EIO);
+}

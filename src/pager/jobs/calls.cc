@@ -31,6 +31,8 @@ std::optional<int64_t> Calls::carry_out(const Call& call) {
         if (const PageRef page = space_.page_at(address)) page->pinned = true;
       }
       return 0;
+    case Kind::touch:
+      return touch(range.start, call.value != 0) ? 1 : 0;
     case Kind::will_need:
       advice_.will_need(range);
       return 0;
@@ -70,6 +72,16 @@ std::optional<int64_t> Calls::import(const Call& call) {
     paging_.changes().apply();
   });
   return std::nullopt;
+}
+
+bool Calls::touch(uintptr_t address, bool writes) {
+  const PageRef page = space_.page_at(address);
+  if (!page || (writes && page.chunk->file)) return false;
+  const bool is_protected = writes && page->state == Page::State::clean;
+  if (page->resident() && !page->use.ordered && !is_protected) return false;
+  paging_.faults().serve(
+      {.address = address, .write = writes, .protection = is_protected, .seen = timers_.now()});
+  return true;
 }
 
 // A sixteenth is left for the rest of the heap.

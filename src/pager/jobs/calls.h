@@ -12,7 +12,8 @@ class Calls {
  public:
   Calls(Slicer& slicer, const Memory& memory, Quota& quota, JobStatus& status, AddressSpace& space,
         Userfault& userfault, Paging& paging)
-      : memory_(memory),
+      : timers_(slicer.timers()),
+        memory_(memory),
         quota_(quota),
         status_(status),
         space_(space),
@@ -34,7 +35,9 @@ class Calls {
   std::optional<int64_t> import(const Call& call);
   size_t room_beside(size_t pages) const;
   int64_t lock(Range range);
+  bool touch(uintptr_t address, bool writes);
 
+  const Timers& timers_;
   const Memory& memory_;
   const Quota& quota_;
   JobStatus& status_;

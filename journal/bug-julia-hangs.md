@@ -1,0 +1,18 @@
+# Julia hung once it was paged
+
+**How it showed.** Julia's first compilation after paging had started never ended. It writes its code through `/proc/self/mem`, and tries
+for ever when that fails.
+
+**Cause.** The kernel does not let an access through that file wait for a userfaultfd. So it gave EIO for every page that was untouched,
+evicted or, for a write, clean.
+
+**Fix.** After EIO or a short count on such a file, the hooks of `read`, `write`, `pread` and `pwrite` bring the page in and go on. An
+ordinary fault does that where the protection allows it. Elsewhere the node is asked to act as if there had been one.
+
+**Test.** The scenario `uses_its_memory_file`, which fails on 0.2.0. Julia from conda-forge then compiled and ran beside 1.3 GB on a node of 1 GiB.
+
+**Cost.** `write` and `pwrite` now pass through the agent, and a short `pread` or `pwrite` in an attached process costs an `fstat`.
+
+**Rejected.** Making the page writable for a moment. Other threads could have written to it meanwhile, and the hook would have to know its protection.
+
+**What is left.** `readv`, `writev`, stdio's writes, and other processes, such as debuggers, still get EIO there.

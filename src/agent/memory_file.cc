@@ -1,0 +1,82 @@
+#include "agent/memory_file.h"
+
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <unistd.h>
+
+#include "agent/files.h"
+#include "agent/libc.h"
+
+namespace pagelend::agent {
+namespace {
+
+using Write = ssize_t(int, const void*, size_t);
+using Pwrite = ssize_t(int, const void*, size_t, off_t);
+
+ssize_t on_write(int fd, const void* data, size_t bytes) {
+  static constinit Found<Write> next("write");
+  return transfer_whole(fd, bytes, -1, true, [&](size_t done) {
+    return next.get()(fd, static_cast<const char*>(data) + done, bytes - done);
+  });
+}
+
+ssize_t on_pwrite(Pwrite* next, int fd, const void* data, size_t bytes, off_t offset) {
+  return transfer_whole(fd, bytes, offset, true, [&](size_t done) {
+    return next(fd, static_cast<const char*>(data) + done, bytes - done,
+                offset + static_cast<off_t>(done));
+  });
+}
+
+}  // namespace
+
+bool may_be_memory_file(int fd) {
+  struct statfs system{};
+  struct stat file{};
+  return process != nullptr && process->control != nullptr && sys(SYS_fstat, fd, &file) == 0 &&
+         file.st_mode == (S_IFREG | S_IRUSR | S_IWUSR) && file.st_size == 0 &&
+         sys(SYS_fstatfs, fd, &system) == 0 && system.f_type == PROC_SUPER_MAGIC;
+}
+
+// That file overrides a page's protection, which a fault does not. So the node must then act as if
+// there had been one.
+bool bring_in(uintptr_t address, bool writes) {
+  constexpr timespec kPause{.tv_nsec = 100'000};
+  const Range half = pages_at(round_down(address, kOsPageBytes), kOsPageBytes);
+  if (writes && may_hold_paged_file(half)) unpage_files(Session(), half);
+  if (advise(half, writes ? MADV_POPULATE_WRITE : MADV_POPULATE_READ) != -EINVAL ||
+      Session().call(job::Call::Kind::touch, half, writes ? 1 : 0) <= 0) {
+    return false;
+  }
+  sys(SYS_nanosleep, &kPause, nullptr);
+  return true;
+}
+
+uintptr_t position_of(int fd) { return sys(SYS_lseek, fd, 0, SEEK_CUR); }
+
+}  // namespace pagelend::agent
+
+using pagelend::agent::Found;
+using pagelend::agent::on_pwrite;
+using pagelend::agent::on_write;
+using pagelend::agent::Pwrite;
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+#pragma GCC visibility push(default)
+
+extern "C" ssize_t write(int fd, const void* data, size_t bytes) {
+  return on_write(fd, data, bytes);
+}
+
+extern "C" ssize_t pwrite(int fd, const void* data, size_t bytes, off_t offset) {
+  static constinit Found<Pwrite> next("pwrite");
+  return on_pwrite(next.get(), fd, data, bytes, offset);
+}
+
+extern "C" ssize_t pwrite64(int fd, const void* data, size_t bytes, off_t offset) {
+  static constinit Found<Pwrite> next("pwrite64");
+  return on_pwrite(next.get(), fd, data, bytes, offset);
+}
+
+#pragma GCC visibility pop
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

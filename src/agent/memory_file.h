@@ -1,0 +1,42 @@
+#pragma once
+
+// An access through /proc/self/mem cannot wait for a page, and fails with EIO instead. Some
+// compilers write their code that way. So the hooks bring the page in, and try again.
+
+#include <sys/types.h>
+
+#include <cerrno>
+#include <cstdint>
+
+namespace pagelend::agent {
+
+/// Whether this may be a descriptor of a job's /proc/self/mem. It leaves errno alone.
+bool may_be_memory_file(int fd);
+/// Asks for the page. True if that was not enough yet, and it is worth asking again.
+bool bring_in(uintptr_t address, bool writes);
+uintptr_t position_of(int fd);
+
+/// Gives the result of `transfer(0)`, which reads or writes all but that many of `bytes`, as if
+/// every page were resident. A negative `offset` stands for the descriptor's position.
+template <class Transfer>
+ssize_t transfer_whole(int fd, size_t bytes, off_t offset, bool writes, Transfer transfer) {
+  // A page can be evicted between two tries, but hardly this often.
+  constexpr int kMaxTries = 8;
+  ssize_t count = transfer(0);
+  // Pipes and sockets are often short, and their users go on by themselves.
+  const bool may_lack_page =
+      count < 0 ? errno == EIO : offset >= 0 && count > 0 && static_cast<size_t>(count) < bytes;
+  if (!may_lack_page || !may_be_memory_file(fd)) return count;
+  size_t done = count < 0 ? 0 : count;
+  for (int tries = 0; done < bytes && tries < kMaxTries;) {
+    if (!bring_in(offset < 0 ? position_of(fd) : offset + done, writes)) ++tries;
+    count = transfer(done);
+    if (count == 0 || (count < 0 && errno != EIO)) break;
+    if (count < 0) continue;
+    done += count;
+    tries = 0;
+  }
+  return done > 0 ? static_cast<ssize_t>(done) : count;
+}
+
+}  // namespace pagelend::agent
