@@ -53,6 +53,28 @@ bool is_pageable(int flags) {
          (flags & (MAP_HUGETLB | MAP_GROWSDOWN)) == 0;
 }
 
+bool is_read_only_file(int protection, int flags) {
+  return (flags & MAP_ANONYMOUS) == 0 && protection == PROT_READ;
+}
+
+int flags_for_kernel(const Session& session, size_t bytes, int protection, int flags) {
+  const bool anonymous = is_pageable(flags);
+  const bool read_only_file = is_read_only_file(protection, flags);
+  if (anonymous || read_only_file) flags &= ~MAP_LOCKED;
+  if ((anonymous && !session.is_granted()) || read_only_file) flags &= ~MAP_POPULATE;
+  if ((flags & MAP_TYPE) == MAP_PRIVATE && (flags & MAP_HUGETLB) == 0 &&
+      ((protection & PROT_WRITE) == 0 || !is_absurd(bytes))) {
+    flags |= MAP_NORESERVE;
+  }
+  return flags;
+}
+
+long refuse(const Session& session, Range mapping, long error) {
+  session.change_layout(mapping, {},
+                        [=] { return sys(SYS_munmap, mapping.start, mapping.bytes()); });
+  return error;
+}
+
 // At a takeover the node knows the memory that it may page by its MAP_NORESERVE.
 bool page_anonymous(const Session& session, Range mapping, int protection, int flags,
                     bool is_thread_stack) {
@@ -129,7 +151,6 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
   const WithoutLines cleared(pages_at(address, is_fixed ? bytes : 0));
   const Session session;
   const bool anonymous = is_pageable(flags);
-  const bool read_only_file = (flags & MAP_ANONYMOUS) == 0 && protection == PROT_READ;
   if (!anonymous) count_shared(session, bytes);
   // No fork may meet the attaching, so that comes before a second thread. A thread's stack starts
   // without access or is large, unlike the one that posix_spawn maps.
@@ -142,29 +163,19 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
                           may_ask_later(session, bytes);
   if (adds_memory && !asks_later) ask_for(session, bytes);
   const bool locks = anonymous && ((flags & MAP_LOCKED) != 0 || (adds_memory && locks_future()));
-  if (anonymous || read_only_file) flags &= ~MAP_LOCKED;
-  if ((anonymous && !session.is_granted()) || read_only_file) flags &= ~MAP_POPULATE;
-  if ((flags & MAP_TYPE) == MAP_PRIVATE && (flags & MAP_HUGETLB) == 0 &&
-      ((protection & PROT_WRITE) == 0 || !is_absurd(bytes))) {
-    flags |= MAP_NORESERVE;
-  }
+  flags = flags_for_kernel(session, bytes, protection, flags);
   const auto map = [=] { return sys(SYS_mmap, address, bytes, protection, flags, fd, offset); };
   const long start =
       (flags & MAP_FIXED) != 0 ? session.change_layout(pages_at(address, bytes), {}, map) : map();
   if (failed(start)) return explain_refusal(start);
   forget_files(session, pages_at(start, bytes));
   if (asks_later) ask_for_mapping(session, pages_at(start, bytes));
-  if (anonymous) {
-    const Range mapping = pages_at(start, bytes);
-    const long refusal = !page_anonymous(session, mapping, protection, flags, is_thread_stack)
-                             ? -ENOMEM
-                         : locks && failed(lock_on_fault(session, mapping)) ? -EAGAIN
-                                                                            : 0;
-    if (refusal == 0) return start;
-    session.change_layout(mapping, {}, [=] { return sys(SYS_munmap, start, bytes); });
-    return refusal;
-  }
-  if (read_only_file) {
+  if (anonymous &&
+      !page_anonymous(session, pages_at(start, bytes), protection, flags, is_thread_stack))
+    return refuse(session, pages_at(start, bytes), -ENOMEM);
+  if (locks && failed(lock_on_fault(session, pages_at(start, bytes))))
+    return refuse(session, pages_at(start, bytes), -EAGAIN);
+  if (is_read_only_file(protection, flags)) {
     page_file(session, pages_at(start, bytes), fd, offset, (flags & MAP_TYPE) != MAP_PRIVATE);
   }
   return start;
