@@ -50,11 +50,13 @@ void reserve_anchors() {
   reservation = sys(SYS_mmap, 0, kMaxAnchors * kOsPageBytes, PROT_NONE, kReserved, -1, 0);
 }
 
+// Each has the offset that suits its place, so the kernel makes one mapping of neighbours that keep
+// the same open file.
 bool anchor(Range mapping, int fd) {
   const size_t free = std::ranges::find(uses, 0) - uses;
   if (failed(reservation) || free == kMaxAnchors ||
       failed(sys(SYS_mmap, address_of(free), kOsPageBytes, PROT_NONE, MAP_PRIVATE | MAP_FIXED, fd,
-                 0))) {
+                 free * kOsPageBytes))) {
     return false;
   }
   add(mapping, free);

@@ -27,6 +27,12 @@ long open_seal(const char* file_in_proc) {
 
 }  // namespace
 
+std::array<char, 40> name_in_proc(int fd) {
+  std::array<char, 40> name{"/proc/thread-self/fd/"};
+  std::to_chars(name.data() + std::strlen(name.data()), name.data() + name.size(), fd);
+  return name;
+}
+
 bool is_locked(int fd) {
   struct flock lock{.l_type = F_WRLCK};
   return !failed(sys(SYS_fcntl, fd, F_OFD_GETLK, &lock)) && lock.l_type != F_UNLCK;
@@ -34,18 +40,17 @@ bool is_locked(int fd) {
 
 Link::Received offer(const Session& session, job::Message message, int fd, bool takes_nodes_fd) {
   if (!session.attach()) return {};
-  char in_proc[40] = "/proc/thread-self/fd/";
-  std::to_chars(in_proc + std::strlen(in_proc), std::end(in_proc), fd);
+  const std::array in_proc = name_in_proc(fd);
   message.process = process->number;
   return ask_node([&](const Link& link) {
     long own = -1;
-    if (const long seal = open_seal(in_proc); !failed(seal)) {
+    if (const long seal = open_seal(in_proc.data()); !failed(seal)) {
       link.send({.kind = job::Kind::offer_seal, .process = message.process},
                 static_cast<int>(seal));
       sys(SYS_close, seal);
       // The node may keep what it gets, and the program's own descriptor would keep its flock.
       const bool only_reads = (sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) == O_RDONLY;
-      if (only_reads && !is_locked(fd)) own = sys(SYS_open, in_proc, kForReading);
+      if (only_reads && !is_locked(fd)) own = sys(SYS_open, in_proc.data(), kForReading);
     }
     link.send(message, failed(own) ? fd : static_cast<int>(own));
     if (!failed(own)) sys(SYS_close, own);

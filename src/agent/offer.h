@@ -9,6 +9,9 @@ namespace pagelend::agent {
 /// job opens both, since a file server may admit the user and refuse the daemon.
 Link::Received offer(const Session& session, job::Message message, int fd, bool takes_nodes_fd);
 
+/// The path by which its file can be opened anew.
+std::array<char, 40> name_in_proc(int fd);
+
 /// Closing any descriptor of such a file could end the program's record locks on it.
 bool is_locked(int fd);
 

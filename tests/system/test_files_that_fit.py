@@ -1,11 +1,13 @@
 """A mapped file that fits stays the kernel's, and is paged once memory runs short."""
 
+import copy
 import os
 import random
 import signal
 import subprocess
 import sys
 import zlib
+from pathlib import Path
 
 import pytest
 from pager_kit import MIB, run, run_job, start_job
@@ -168,4 +170,35 @@ def test_a_stopped_job_holds_up_no_other_and_is_taken_over_when_it_goes_on(start
     os.kill(mapper.pid, signal.SIGCONT)
     wait_for(lambda: not mapper.is_the_kernels(), "the file to be paged")
     assert mapper.ask("zlib.crc32(data)") == SUM
+    mapper.finish()
+
+
+def test_it_is_paged_by_the_next_daemon_if_one_dies_midway(start_cluster, index):
+    cluster = start_cluster(3, memory="64M", disk="none", net_delay=0, restart_wait="5m")
+    mapper = Mapper(cluster, index)
+    sleeper = copy.copy(mapper)
+    sleeper.pid = int(mapper.ask("os.fork() or libc.pause()"))
+    wait_for(lambda: len(os.listdir(f"/proc/{sleeper.pid}/task")) > 1, "the child's agent")
+    os.kill(sleeper.pid, signal.SIGSTOP)
+    try:
+        assert mapper.ask(OVERFLOW) == str(80 * MIB)
+        wait_for(lambda: not mapper.is_the_kernels(), "the parent's mapping to be paged")
+        assert sleeper.is_the_kernels()
+        cluster.kill_daemon(0)
+        cluster.restart(0)
+        os.kill(sleeper.pid, signal.SIGCONT)
+        assert mapper.ask(OVERFLOW) == str(80 * MIB)
+        wait_for(lambda: not sleeper.is_the_kernels(), "the child's to be paged")
+    finally:
+        os.kill(sleeper.pid, signal.SIGKILL)
+    assert mapper.ask("zlib.crc32(data)") == SUM
+    mapper.finish()
+
+
+def test_many_mappings_of_one_open_file_take_few_more_of_the_kernels(cluster, index):
+    mapper = Mapper(cluster, index)
+    more = "libc.mmap(None, 2 << 20, mmap.PROT_READ, mmap.MAP_SHARED, fd, ctypes.c_long(0))"
+    assert mapper.ask(f"len({{{more} for _ in range(200)}})") == "200"
+    lines = Path(f"/proc/{mapper.pid}/maps").read_text().splitlines()
+    assert sum(str(index) in line and " ---p " in line for line in lines) == 1
     mapper.finish()

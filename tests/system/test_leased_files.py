@@ -1,10 +1,12 @@
 """Changes that a read lease misses or cannot hold off, and jobs with very many files."""
 
+import contextlib
 import os
 import signal
 import subprocess
 import sys
 import time
+from select import select
 
 import pytest
 from pager_kit import MIB, is_gone, run, start_job
@@ -27,6 +29,16 @@ print(data[int(input())])
 def index(work):
     (work / "index").write_bytes(b"a" * SIZE)
     return work / "index"
+
+
+@contextlib.contextmanager
+def paused(cluster):
+    daemon = cluster.daemon(0)
+    os.kill(daemon, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(daemon, signal.SIGCONT)
 
 
 def is_the_kernels(pid, path):
@@ -70,6 +82,78 @@ def test_a_job_that_reads_on_while_its_file_is_emptied_gets_no_other_byte(cluste
     os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
     errors = job.communicate("", 60)[1]
     assert job.returncode in (-signal.SIGBUS, 125) and "Assertion" not in errors
+
+
+def test_touching_a_file_whose_pages_are_being_read_ends_no_job(start_cluster, index):
+    cluster = start_cluster(1, memory="16M", disk="hdd")
+    reader = READER.replace("print(data[int(input())])", "") + (
+        "import random, threading\n"
+        "def probe():\n"
+        "    while not done:\n"
+        "        at = random.randrange(len(data) - 9000)\n"
+        "        assert zlib.crc32(memoryview(data)[at : at + 9000]) == zlib.crc32(b'a' * 9000)\n"
+        "done = False\n"
+        "[threading.Thread(target=probe).start() for _ in range(16)]\n"
+        "done = sys.stdin.read() == ''\n"
+    )
+    job, pid = start_job(cluster, [sys.executable, "-c", reader, index])
+    assert not is_the_kernels(pid, index)
+    before = cluster.nodes()[0]["faults"]["disk"]
+    wait_for(lambda: cluster.nodes()[0]["faults"]["disk"] > before + 300, "its reads")
+    with paused(cluster):
+        assert run(["touch", index]).returncode == 0
+    wait_for(lambda: is_gone(pid) or is_the_kernels(pid, index), "the file to go back")
+    errors = job.communicate("", 60)[1]
+    assert job.returncode == 0 and "Error" not in errors, errors
+
+
+# For each line it reads one byte, runs the line, and prints that byte again.
+PEEKER = """
+import fcntl, mmap, os, sys
+fd = os.open(sys.argv[1], os.O_RDONLY)
+data = mmap.mmap(fd, 0, prot=mmap.PROT_READ)
+print("ready", os.getpid(), flush=True)
+for line in sys.stdin:
+    print((data[0], eval(line), data[0])[2], flush=True)
+"""
+
+
+def peek(job, line):
+    print(line, file=job.stdin, flush=True)
+    return job.stdout.readline()
+
+
+@pytest.mark.parametrize("first", ["None", "fcntl.lockf(fd, fcntl.LOCK_SH)"])
+def test_a_file_that_the_job_empties_has_gone_back_when_the_open_returns(cluster, index, first):
+    job, pid = start_job(cluster, [sys.executable, "-c", PEEKER, index])
+    assert peek(job, first) == "97\n" and not is_the_kernels(pid, index)
+    assert peek(job, "os.open(sys.argv[1], os.O_RDONLY | os.O_TRUNC)") == ""
+    job.communicate("", 60)
+    assert job.returncode == -signal.SIGBUS
+
+
+@pytest.mark.xfail(strict=False, reason="nothing makes such an open wait for the node")
+def test_a_file_that_another_program_empties_gives_no_old_byte(cluster, index):
+    job, _ = start_job(cluster, [sys.executable, "-c", PEEKER, index])
+    assert [peek(job, "None") for _ in range(20)] == ["97\n"] * 20
+    with paused(cluster):
+        os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
+        print("None", file=job.stdin, flush=True)
+        select([job.stdout], [], [], 3)
+    assert job.communicate("", 60)[0] == ""
+
+
+@pytest.mark.parametrize(
+    "where",
+    ["job", pytest.param("outside", marks=pytest.mark.xfail(strict=True, reason="the lease"))],
+)
+def test_an_open_for_writing_that_does_not_block_succeeds(cluster, index, where):
+    job, pid = start_job(cluster, [sys.executable, "-c", READER, index])
+    assert not is_the_kernels(pid, index)
+    truncate = ["truncate", "-s", MIB, index]
+    done = run(cluster.job(0, truncate) if where == "job" else truncate)
+    job.communicate(f"{2 * MIB}\n", 60)
+    assert (done.returncode, done.stderr, job.returncode) == (0, "", -signal.SIGBUS)
 
 
 def test_the_keeper_ends_the_job_before_a_writer_gets_past_a_stalled_daemon(cluster, index):

@@ -1,5 +1,7 @@
 #include "pager/files/file_access.h"
 
+#include <fcntl.h>
+
 #include "seal/file_system.h"
 
 namespace pagelend::pager {
@@ -39,9 +41,13 @@ void FileAccess::prepare_for_mapping(Offer& offer, Prepared done) {
   prepare_for_paging(std::move(offer), false, std::move(done));
 }
 
-void FileAccess::prepare_again(OfferedFile& left, bool is_mapped, Prepared done) {
-  prepare_for_paging({std::move(left.shown), std::move(left.shown_seal)}, is_mapped,
-                     std::move(done));
+void FileAccess::prepare_again(OfferedFile& left, Prepared done) {
+  prepare_for_paging({std::move(left.shown), std::move(left.shown_seal)}, false, std::move(done));
+}
+
+void FileAccess::prepare_for_taking_over(const OfferedFile& left, Prepared done) {
+  const auto copy = [](const Fd& file) { return Fd(fcntl(file.get(), F_DUPFD_CLOEXEC, 0)); };
+  prepare_for_paging({copy(left.shown), copy(left.shown_seal)}, true, std::move(done));
 }
 
 void FileAccess::prepare_for_import(Offer offer, std::set<OfferedFile::Id> known, Prepared done) {

@@ -40,9 +40,11 @@ class FileAccess {
   /// These take the offer's descriptors. For leaving with the kernel, the file is only examined.
   void prepare_for_leaving(Offer& offer, Prepared done);
   void prepare_for_mapping(Offer& offer, Prepared done);
-  /// For a file that has been prepared for leaving, and is to be paged after all. With `is_mapped`,
-  /// it must be recognised among a process's mappings.
-  void prepare_again(OfferedFile& left, bool is_mapped, Prepared done);
+  /// For a file that has been prepared for leaving, and is to be paged after all.
+  void prepare_again(OfferedFile& left, Prepared done);
+  /// The same once it must be recognised among a process's mappings. It keeps its descriptors, for
+  /// the sake of a next daemon.
+  void prepare_for_taking_over(const OfferedFile& left, Prepared done);
   /// It is opened only if it has a seal, and is none of the `known` files.
   void prepare_for_import(Offer offer, std::set<OfferedFile::Id> known, Prepared done);
 

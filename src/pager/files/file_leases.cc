@@ -29,19 +29,6 @@ bool read_changes(int inotify) {
   return any;
 }
 
-// F_GETLEASE gives the same for a lease that a writer waits for as for none, but it does remove
-// one whose time is up.
-bool keeps_writers_out(int file, uint64_t bytes) {
-  struct stat status{};
-  fcntl(file, F_GETLEASE);
-  if (fstat(file, &status) != 0 || std::cmp_not_equal(status.st_size, bytes)) return false;
-  std::ifstream facts(fmt::format("/proc/self/fdinfo/{}", file));
-  for (std::string line; std::getline(facts, line);) {
-    if (line.starts_with("lock:") && line.find(" LEASE ") != std::string::npos) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 Duration lease_break_time() {
@@ -55,6 +42,19 @@ bool is_lease_intact(int file, uint64_t bytes) {
   struct stat status{};
   return fcntl(file, F_GETLEASE) == F_RDLCK && fstat(file, &status) == 0 &&
          std::cmp_equal(status.st_size, bytes);
+}
+
+// F_GETLEASE gives the same for a lease that a writer waits for as for none, but it does remove
+// one whose time is up.
+bool keeps_writers_out(int file, uint64_t bytes) {
+  struct stat status{};
+  fcntl(file, F_GETLEASE);
+  if (fstat(file, &status) != 0 || std::cmp_not_equal(status.st_size, bytes)) return false;
+  std::ifstream facts(fmt::format("/proc/self/fdinfo/{}", file));
+  for (std::string line; std::getline(facts, line);) {
+    if (line.starts_with("lock:") && line.find(" LEASE ") != std::string::npos) return true;
+  }
+  return false;
 }
 
 FileLeases::FileLeases(EventLoop& loop)

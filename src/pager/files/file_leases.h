@@ -67,5 +67,7 @@ class FileLease {
 /// Whether no writer waits for the descriptor's lease or has got past it, and the file still has
 /// that size.
 bool is_lease_intact(int file, uint64_t bytes);
+/// The same, but a writer may be waiting.
+bool keeps_writers_out(int file, uint64_t bytes);
 
 }  // namespace pagelend::pager

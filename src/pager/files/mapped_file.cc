@@ -87,7 +87,7 @@ void MappedFiles::offer(Offer offer, size_t bytes, std::function<void(Answer)> d
   }
   auto examined = [this, bytes, paged, done = std::move(done)](const auto& file) {
     auto left = leave(file, bytes);
-    left ? done({.left = std::move(left)}) : access_.prepare_again(*file, false, paged);
+    left ? done({.left = std::move(left)}) : access_.prepare_again(*file, paged);
   };
   access_.prepare_for_leaving(offer, lifetime_.guard(std::move(examined)));
 }
@@ -132,13 +132,13 @@ std::shared_ptr<KernelFile> MappedFiles::inherit_left(const kept::Found<kept::Fi
   return add_left(file, access_.ticket_for(*file));
 }
 
-// Should the daemon die before the file is paged, it stays the kernel's.
 void MappedFiles::take_over(const std::shared_ptr<KernelFile>& file) {
-  file->record() = {};
-  access_.prepare_again(file->file(), true, opening([this, weak = std::weak_ptr(file)](auto paged) {
-                          if (const auto left = weak.lock()) left->page_as(std::move(paged));
-                          hooks_.take_over();
-                        }));
+  access_.prepare_for_taking_over(file->file(),
+                                  opening([this, weak = std::weak_ptr(file)](auto paged) {
+                                    if (const auto left = weak.lock())
+                                      left->page_as(std::move(paged));
+                                    hooks_.take_over();
+                                  }));
 }
 
 // NOLINTEND(*NewDeleteLeaks)
@@ -185,8 +185,6 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
   }
 }
 
-// A lease that a writer waits for looks like one that has lapsed, after which anything may have
-// been written.
 std::shared_ptr<MappedFile> MappedFiles::inherit(const kept::Found<kept::File>& earlier) try {
   std::shared_ptr<OfferedFile> file = access_.inherit(earlier);
   auto mapped = std::make_shared<MappedFile>(timers_, access_, tables_, status_, file,

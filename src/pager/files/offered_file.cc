@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include "pager/files/file_leases.h"
 #include "seal/file_system.h"
 #include "store/file_disk.h"
 
@@ -120,12 +121,12 @@ std::string OfferedFile::damage() const {
       name);
 }
 
-// A lease that a writer waits for looks like one that the kernel has taken away.
+// No lease keeps the times from being set. They count only for a read that outlasts the lease.
 bool OfferedFile::is_unchanged() const {
   struct stat now{};
-  return is_leased && fstat(content.get(), &now) == 0 && now.st_size == status.st_size &&
-         (fcntl(content.get(), F_GETLEASE) == F_RDLCK ||
-          FileIdentity::of(now).mtime_ns == FileIdentity::of(status).mtime_ns);
+  return is_leased &&
+         (is_lease_intact(content.get(), bytes()) || keeps_writers_out(content.get(), bytes()) ||
+          (fstat(content.get(), &now) == 0 && FileIdentity::of(now) == FileIdentity::of(status)));
 }
 
 }  // namespace pagelend::pager

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kMaxTakeOver = 1s;
 constexpr size_t kMaxParts = 16384;
 
+bool is_due(const KernelMappings::Part& part) { return part.mapping->file->paged() != nullptr; }
+
 }  // namespace
 
 KernelFile::KernelFile(Timers& timers, KernelFileUsers& users, Quota& quota,
@@ -115,10 +117,17 @@ void KernelMappings::erase(Range range) {
   std::ranges::move(left, std::back_inserter(parts_));
 }
 
-std::vector<KernelMappings::Part> KernelMappings::due() const {
-  std::vector<Part> due;
-  std::ranges::copy_if(parts_, std::back_inserter(due),
-                       [](const Part& part) { return part.mapping->file->paged() != nullptr; });
+bool KernelMappings::has_due() const { return std::ranges::any_of(parts_, is_due); }
+
+std::vector<std::shared_ptr<KernelMappings::KeptPart>> KernelMappings::take_due() {
+  std::vector<std::shared_ptr<KeptPart>> due;
+  for (KeptPart& part : std::exchange(parts_, {})) {
+    if (is_due(part)) {
+      due.push_back(std::make_shared<KeptPart>(std::move(part)));
+    } else {
+      parts_.push_back(std::move(part));
+    }
+  }
   return due;
 }
 

@@ -89,20 +89,22 @@ class KernelMappings {
     std::shared_ptr<Mapping> mapping;
   };
 
+  struct KeptPart : Part {
+    kept::Record<kept::LeftMapping> record;
+  };
+
   explicit KernelMappings(kept::Id owner) : owner_(owner) {}
 
   void copy_from(const KernelMappings& parent);
   void add(Range range, std::shared_ptr<Mapping> mapping);
   void erase(Range range);
-  /// Those whose files are ready to be paged.
-  std::vector<Part> due() const;
+  /// Whether the file of some is ready to be paged.
+  bool has_due() const;
+  /// Takes those out. A next daemon finds each for as long as it lasts.
+  std::vector<std::shared_ptr<KeptPart>> take_due();
   size_t bytes() const;
 
  private:
-  struct KeptPart : Part {
-    kept::Record<kept::LeftMapping> record;
-  };
-
   KeptPart keep(Part part) const;
 
   kept::Id owner_;

@@ -46,20 +46,21 @@ void TakeOver::use(Remapper* remapper) {
   page_due_files();
 }
 
-void TakeOver::follow(const Call& call) {
+bool TakeOver::follow(const Call& call) {
   using Kind = job::Call::Kind;
   if (call.kind == Kind::give_back || call.kind == Kind::forget_files) mappings_.erase(call.range);
-  if (call.kind != Kind::leave_file) return;
+  if (call.kind != Kind::leave_file) return true;
   auto mapping = std::exchange(offered_, {});
-  if (!mapping || mapping->bytes != call.range.bytes()) return;
+  if (!mapping || mapping->bytes != call.range.bytes()) return false;
   const bool is_due = mapping->file->paged() != nullptr;
   mappings_.add(call.range, std::move(mapping));
   if (is_due) page_due_files();
+  return true;
 }
 
 // The agent tells the node of forks and the like only once the heap is paged.
 void TakeOver::page_due_files() {
-  if (remapper_ == nullptr || mappings_.due().empty()) return;
+  if (remapper_ == nullptr || !mappings_.has_due()) return;
   grant_.take_over();
   if (grant_.is_open()) return await_heap_.start_in(1ms);
   faults_.suspect_files();
@@ -68,14 +69,13 @@ void TakeOver::page_due_files() {
 
 std::vector<Remapper::Replacement> TakeOver::plan(const std::vector<KernelMapping>& actual) {
   std::vector<Remapper::Replacement> replacements;
-  for (const KernelMappings::Part& part : mappings_.due()) {
-    mappings_.erase(part.range);
-    const std::shared_ptr<MappedFile> file = part.mapping->file->paged();
+  for (const auto& part : mappings_.take_due()) {
+    const std::shared_ptr<MappedFile> file = part->mapping->file->paged();
     const auto decline = [this, file](std::string_view reason) {
       status_.note(fmt::format("{} could not be paged: {}", file->name(), reason));
     };
     if (actual.empty()) decline("the node cannot trace the process that maps it");
-    for (const Area& area : areas_in(part.range, file, actual)) {
+    for (const Area& area : areas_in(part->range, file, actual)) {
       // The part keeps the memory set aside until the kernel has let go of it.
       const auto finish = [this, area, part, decline](bool placed) {
         placed ? space_.map(area) : decline("the kernel refused another mapping");

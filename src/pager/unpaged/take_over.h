@@ -24,8 +24,9 @@ class TakeOver {
   void use(Remapper* remapper);
   /// For the process's next Call::Kind::leave_file.
   void offer(std::shared_ptr<KernelMappings::Mapping> mapping) { offered_ = std::move(mapping); }
-  /// Call it for each call of the agent's.
-  void follow(const Call& call);
+  /// Call it for each call of the agent's. False if it lacks its offer, which an earlier daemon
+  /// had.
+  bool follow(const Call& call);
   void page_due_files();
   size_t left_bytes() const { return mappings_.bytes(); }
 

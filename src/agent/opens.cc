@@ -1,0 +1,88 @@
+// Hides the node's leases from the two kinds of open that do not simply wait for them. libc makes
+// neither by itself. Its <fcntl.h> may define these functions inline, so they have other names
+// here.
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "agent/files.h"
+#include "agent/libc.h"
+#include "agent/offer.h"
+
+namespace pagelend::agent {
+namespace {
+
+/// The node gives a file back, or ends the job that has it, within 20 s.
+constexpr int kMaxPauses = 2500;
+constexpr timespec kPause{.tv_nsec = 10'000'000};
+
+bool is_regular(int folder, const char* path, int flags) {
+  struct stat file{};
+  return !failed(sys(SYS_newfstatat, folder, path, &file, flags)) && S_ISREG(file.st_mode);
+}
+
+// A writer waits until every mapping of the file has gone back to the kernel. But closing its
+// descriptor would end the program's record locks.
+void await_emptied(int fd) {
+  if (!is_regular(fd, "", AT_EMPTY_PATH)) return;
+  if (is_locked(fd)) return unpage_files(Session(), job::kEverywhere);
+  long writer = -EINTR;
+  while (writer == -EINTR) writer = sys(SYS_open, name_in_proc(fd).data(), O_WRONLY | O_CLOEXEC);
+  if (!failed(writer)) sys(SYS_close, writer);
+}
+
+template <class Open>
+int on_open(int folder, const char* path, int flags, Open open) {
+  int fd = open();
+  if (process == nullptr || (flags & O_PATH) != 0) return fd;
+  const bool only_reads = (flags & O_ACCMODE) == O_RDONLY;
+  for (int left = kMaxPauses;
+       fd < 0 && errno == EWOULDBLOCK && !only_reads && left > 0 && is_regular(folder, path, 0);
+       --left) {
+    sys(SYS_nanosleep, &kPause, nullptr);
+    fd = open();
+  }
+  if (fd >= 0 && only_reads && (flags & O_TRUNC) != 0) await_emptied(fd);
+  return fd;
+}
+
+using Open = int(const char*, int, ...);
+using OpenAt = int(int, const char*, int, ...);
+
+// musl has only the plainest of these names.
+void* find_open(const char* name) {
+  void* found = find_next(name);
+  return found != nullptr ? found
+                          : find_next(std::strstr(name, "at") != nullptr ? "openat" : "open");
+}
+
+}  // namespace
+
+// NOLINTBEGIN(*-macro-parentheses)
+
+/// Each passes on a mode, whether its caller has given one or not.
+#define OPEN(name, symbol)                                                                   \
+  __attribute__((visibility("default"))) int name(const char*, int, mode_t) __asm__(symbol); \
+  int name(const char* path, int flags, mode_t mode) {                                       \
+    static constinit Found<Open, find_open> next(symbol);                                    \
+    return on_open(AT_FDCWD, path, flags, [&] { return next.get()(path, flags, mode); });    \
+  }
+#define OPEN_AT(name, symbol)                                                                     \
+  __attribute__((visibility("default"))) int name(int, const char*, int, mode_t) __asm__(symbol); \
+  int name(int folder, const char* path, int flags, mode_t mode) {                                \
+    static constinit Found<OpenAt, find_open> next(symbol);                                       \
+    return on_open(folder, path, flags, [&] { return next.get()(folder, path, flags, mode); });   \
+  }
+
+OPEN(wrap_open, "open")
+OPEN(wrap_open64, "open64")
+OPEN(wrap_checked_open, "__open_2")
+OPEN(wrap_checked_open64, "__open64_2")
+OPEN_AT(wrap_openat, "openat")
+OPEN_AT(wrap_openat64, "openat64")
+OPEN_AT(wrap_checked_openat, "__openat_2")
+OPEN_AT(wrap_checked_openat64, "__openat64_2")
+
+// NOLINTEND(*-macro-parentheses)
+
+}  // namespace pagelend::agent
