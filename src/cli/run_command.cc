@@ -39,7 +39,7 @@ std::map<std::string, job::LineUse> line_uses() {
 job::LineUse line_use_of(const RunOptions& options) {
   const char* variable = std::getenv("PAGELEND_LINES");
   std::string name = options.lines;
-  if (name.empty()) name = variable != nullptr && *variable != '\0' ? variable : "auto";
+  if (name.empty()) name = variable != nullptr && *variable != '\0' ? variable : "off";
   if (line_uses().contains(name)) return line_uses().at(name);
   throw std::invalid_argument(
       fmt::format("PAGELEND_LINES must be auto, always or off, not {:?}", name));
@@ -156,8 +156,8 @@ void add_run_command(CLI::App& app) {
                     "If the node is down or cannot page it, runs it unpaged and says so");
   command
       ->add_option("--lines", options->lines,
-                   "Patches its hot loads to fetch parts of pages: while that is quicker (auto, "
-                   "the default), always, or never (off). PAGELEND_LINES sets the same")
+                   "Patches its hot loads to fetch parts of pages: never (off, the default), "
+                   "while that is quicker (auto), or always. PAGELEND_LINES sets the same")
       ->check(CLI::IsMember(line_uses()));
   const auto words =
       add_words_option(*command, "COMMAND", "The command and its arguments, after --");

@@ -125,9 +125,16 @@ def test_a_file_is_read_by_lines(lending, job, scenario, sealed):
     assert as_plain_run(lending, job, scenario)["lines"]["fetched"] > 30_000
 
 
-def test_a_job_that_asks_for_nothing_is_patched(start_cluster, job):
+def test_a_job_that_leaves_it_to_the_node_is_patched(start_cluster, job, monkeypatch):
+    monkeypatch.setenv("PAGELEND_LINES", "auto")
     cluster = start_cluster(9, memory="32M", disk="none", net_delay=0)
     assert as_plain_run(cluster, job, "probes")["lines"]["patched_loads"] > 0
+
+
+def test_a_job_that_asks_for_nothing_finds_its_code_unchanged(start_cluster, job):
+    cluster = start_cluster(9, memory="32M", disk="none", net_delay=0)
+    report = as_plain_run(cluster, job, "reads_its_own_code")
+    assert report["faults"]["remote"] > 10_000 and report["lines"]["patched_loads"] == 0
 
 
 def test_a_user_can_turn_lines_off(lending, job):
