@@ -145,17 +145,20 @@ class Injector:
         options = ["--heap-mib", mib, "--write-percent", 30, "--seconds", fault.for_s]
         self.jobs.run_stamped(fault.nodes[0], *options, fits=True)
 
-    def dump(self, fault):
+    def dump(self, fault, way="proc"):
         if self.reader_hung:  # Once is enough, since it takes long to tell.
             return
         pids = [pid for job in self.jobs.processes_on(fault.nodes[0]) for pid in job]
-        words = [sys.executable, SCRIPTS / "dump.py", fault.for_s, *pids]
+        words = [sys.executable, SCRIPTS / "dump.py", way, fault.for_s, *pids]
         try:
             got = subprocess.check_output(list(map(str, words)), timeout=DUMP_HANG_S)
             self.record.note("dump", bytes=int(got))
         except subprocess.TimeoutExpired:
             self.reader_hung = True
             self.record.note("hang", what=f"a reader of the jobs of node {fault.nodes[0]}")
+
+    def dump_by_call(self, fault):
+        self.dump(fault, "call")
 
     def stop_job(self, fault):
         """As Ctrl-Z does, to the node's oldest job. Its daemon and its other jobs run on."""

@@ -220,7 +220,7 @@ ROUNDS = {
         job_nodes=(1,),
         memory="20M",
         disk="none",
-        kinds=("dump",),
+        kinds=("dump", "dump", "dump-by-call"),
         reaches=("bytes read from outside",),
     ),
     "neighbours": Round(

@@ -19,7 +19,7 @@ KILLS = ("replace-killed", "replace-at-once")
 REPLACEMENTS = (*KILLS, "replace-stopped")
 SLOW = "slow"  # Lenders answer late, but in time. Only rounds that name it have it.
 # What other programs on a job's own node do to it. Only rounds that name these have them.
-NEIGHBOURS = ("dump", "stop-job", "touch")
+NEIGHBOURS = ("dump", "dump-by-call", "stop-job", "touch")
 LENGTHS_S = {
     "stop-job": (1, 3),
     "replace-at-once": (0, 0.02),

@@ -22,7 +22,7 @@ FAULTS = {
     "patches": 5,
     "restarts": 10,
     "ordinary": 4,
-    "dumps": 6,
+    "dumps": 9,
     "neighbours": 5,
     "reshaped": 5,
     "hidden-pool": 3,

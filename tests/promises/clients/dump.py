@@ -1,6 +1,6 @@
-"""A reader from outside, such as a debugger or a profiler: dump.py SECONDS PID...
+"""A reader from outside, such as a debugger or a profiler: dump.py proc|call SECONDS PID...
 
-It reads the start of each anonymous mapping again and again, through /proc and by a system call,
+It reads the start of each anonymous mapping again and again, through /proc or by a system call,
 and prints how many bytes it got.
 """
 
@@ -32,21 +32,23 @@ def pages(pid):
         yield from range(start, min(end, start + START_BYTES), PAGE)
 
 
-def dump(pid):
+def dump(pid, way):
     got = 0
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         with open(f"/proc/{pid}/mem", "rb") as file:
             for address in pages(pid):
+                if way == "call":
+                    got += read_by_call(pid, address)
+                    continue
                 with contextlib.suppress(OSError):  # As for a page that is not resident.
                     got += len(os.pread(file.fileno(), PAGE, address))
-                got += read_by_call(pid, address)
     return got
 
 
-def main(seconds, *pids):
+def main(way, seconds, *pids):
     end, got = time.monotonic() + float(seconds), 0
     while time.monotonic() < end:
-        got += sum(dump(int(pid)) for pid in pids)
+        got += sum(dump(int(pid), way) for pid in pids)
     print(got)
 
 
