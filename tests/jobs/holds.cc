@@ -13,6 +13,7 @@
 #include <atomic>
 #include <chrono>
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <memory>
 #include <thread>
@@ -385,6 +386,70 @@ SCENARIO(child_outlives_parent) {
   char byte = 0;
   EXPECT(status_of(parent) == SIGKILL && read(STDIN_FILENO, &byte, 1) == 0);
   EXPECT(write(go[1], "", 1) == 1 && read(result[0], &byte, 1) == 1 && byte == 1);
+}
+
+// Nothing shows from outside that the child belongs to the job.
+SCENARIO(orphan_without_environment) {
+  static const char* table = evicted_table();
+  const auto check = [](void* /*unused*/) {
+    for (char** entry = environ; *entry != nullptr; ++entry) **entry = 'x';
+    dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+    char byte = 0;
+    EXPECT(read(STDIN_FILENO, &byte, 1) == 0 && holds(table, kOverflow, 1));
+    return 0;
+  };
+  status_of(clone(check, map(kMiB, kReadWrite, MAP_SHARED | MAP_ANONYMOUS) + kMiB,
+                  CLONE_VM | SIGCHLD, nullptr));
+}
+
+namespace {
+
+// The worker has all of the job's memory when it is stopped, and its parent then needs some.
+void work_beside_stopped_worker(const std::function<void(pid_t)>& stop,
+                                const std::function<void(pid_t)>& resume) {
+  const Ends ready = make_pipe();
+  const pid_t worker = start_child([&] {
+    const volatile char* table = filled(kOverflow, 1);
+    EXPECT(write(ready[1], "", 1) == 1);
+    for (size_t at = 0;; at += kHalf) std::ignore = +table[at % kOverflow];
+  });
+  char byte = 0;
+  EXPECT(read(ready[0], &byte, 1) == 1);
+  for (int round = 0; round < 12; ++round) {
+    usleep(100'000);
+    stop(worker);
+    usleep(50'000);
+    EXPECT(munmap(filled(2 * kMiB, 2), 2 * kMiB) == 0);
+    resume(worker);
+  }
+  EXPECT(kill(worker, SIGKILL) == 0 && status_of(worker) == SIGKILL);
+}
+
+void for_each_thread(pid_t process, const std::function<void(pid_t)>& visit) {
+  const std::string threads = "/proc/" + std::to_string(process) + "/task";
+  for (const auto& entry : std::filesystem::directory_iterator(threads))
+    visit(std::stoi(entry.path().filename()));
+}
+
+}  // namespace
+
+SCENARIO(stopped_worker) {
+  const auto stop = [](pid_t worker) {
+    EXPECT(kill(worker, SIGSTOP) == 0 && waitpid(worker, nullptr, WUNTRACED) == worker);
+  };
+  work_beside_stopped_worker(stop, [](pid_t worker) { EXPECT(kill(worker, SIGCONT) == 0); });
+}
+
+SCENARIO(debugged_worker) {
+  const auto attach = [](pid_t thread) {
+    await([&] { return ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) == 0; });
+    EXPECT(ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr) == 0);
+  };
+  const auto detach = [](pid_t thread) {
+    await([&] { return ptrace(PTRACE_DETACH, thread, nullptr, nullptr) == 0; });
+  };
+  work_beside_stopped_worker([&](pid_t worker) { for_each_thread(worker, attach); },
+                             [&](pid_t worker) { for_each_thread(worker, detach); });
 }
 
 int main(int count, char** arguments) { return run_scenario(count, arguments); }

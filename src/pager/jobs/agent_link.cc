@@ -4,12 +4,16 @@
 
 #include "os/inherit_descriptor.h"
 #include "pager/files/mapped_file.h"
+#include "pager/linux/proc_threads.h"
 
 namespace pagelend::pager {
 namespace {
 
-/// A process that goes on evicting keeps its buffer.
-constexpr Duration kKeepBuffer = 500ms;
+/// A process that goes on evicting keeps its buffer, and its agent's tracer if it is stopped.
+constexpr Duration kTimeUntilRest = 500ms;
+/// An agent that is this slow with a batch may be stopped.
+constexpr Duration kFirstLook = 10ms;
+constexpr Duration kMaxLookInterval = 500ms;
 /// A move takes about 10 µs. An agent that needs much longer has lost its core.
 constexpr Duration kLongestWaitForMove = 30us;
 /// A thread may be waiting inside fork for evictions, which need the agent and perhaps a lock that
@@ -29,7 +33,8 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
                      AddressSpace& space, Paging& paging, Userfault& userfault,
                      std::unique_ptr<Channel> channel, uint64_t process, Listener& listener,
                      const kept::Found<kept::Agent>* earlier)
-    : status_(status),
+    : blocking_(blocking),
+      status_(status),
       space_(space),
       paging_(paging),
       userfault_(userfault),
@@ -42,7 +47,11 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
       patience_(kFirstPatience),
       give_way_(loop.timers(), [this] { give_way(); }),
       try_again_(loop.timers(), [this] { wake(); }),
-      free_buffer_(loop.timers(), [this] { control_.free_buffer(); }) {
+      look_for_stop_(loop.timers(), [this] { look_for_stop(); }),
+      rest_(loop.timers(), [this] {
+        control_.free_buffer();
+        lone_agent_.reset();
+      }) {
   channel_->set_handler([this](Parcel* parcel) { on_message(parcel); });
   const auto charged = lifetime_.guard([this](void* /*none*/) {
     is_charged_ = true;
@@ -65,6 +74,7 @@ void AgentLink::resume(int parked_files) {
       static_cast<uint64_t>(Time::clock::now().time_since_epoch().count());
   paging_.evictor().resume();
   channel_->send({.kind = job::Kind::resume, .number = resuming_});
+  look_for_stop_.start_in(next_look_ = kFirstLook);
   driver().await_batch();
   finish_attaching(parked_files);
 }
@@ -147,7 +157,8 @@ void AgentLink::on_message(Parcel* parcel) {
 }
 
 void AgentLink::start_batch(job::Kind kind, size_t orders, int file) {
-  free_buffer_.cancel();
+  rest_.cancel();
+  look_for_stop_.start_in(next_look_ = kFirstLook);
   channel_->send({.kind = kind, .number = orders}, {}, file);
 }
 
@@ -160,7 +171,10 @@ void AgentLink::await_move() {
   }
 }
 
-void AgentLink::batch_settled() { free_buffer_.start_in(kKeepBuffer); }
+void AgentLink::batch_settled() {
+  look_for_stop_.cancel();
+  rest_.start_in(kTimeUntilRest);
+}
 
 bool AgentLink::has_other_work() {
   if (!record_ || is_lent_ || post_give_back()) return true;
@@ -171,8 +185,28 @@ bool AgentLink::has_other_work() {
   return true;
 }
 
-// Only the agent's own thread tells of a stop, since a ThreadHold stops all the others.
-bool AgentLink::is_stopped() const { return process_.look(pagelend::is_stopped); }
+// Only the agent's own thread tells of a stop, since a ThreadHold stops all the others. A stop
+// counts only if the node cannot make the agent run.
+bool AgentLink::is_stopped() const {
+  const bool is_refused = lone_agent_ && lone_agent_->state() == LoneThread::State::refused;
+  return process_.look([is_refused](pid_t agent) {
+    return pagelend::is_stopped(agent) && (is_refused || has_foreign_tracer(agent));
+  });
+}
+
+// A stopped process would otherwise keep its pages, and its files, from everybody else.
+void AgentLink::look_for_stop() try {
+  look_for_stop_.start_in(next_look_ = std::min(2 * next_look_, kMaxLookInterval));
+  if (lone_agent_ && lone_agent_->state() == LoneThread::State::running) return;
+  const auto needs_help = [](pid_t agent) {
+    return pagelend::is_stopped(agent) && tracer_of(agent) == 0;
+  };
+  if (process_.look(needs_help))
+    lone_agent_.emplace(BlockingCalls(blocking_, process_.user()), process_);
+} catch (const std::system_error&) {
+  // No thread can be started at present, and the next look tries again.
+  lone_agent_.reset();
+}
 
 // The kernel's event for the agent's mmap removes the areas. True if nothing may be evicted now.
 bool AgentLink::post_give_back() {

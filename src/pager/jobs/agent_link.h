@@ -2,6 +2,7 @@
 
 #include "pager/jobs/channel.h"
 #include "pager/jobs/control_memory.h"
+#include "pager/linux/lone_thread.h"
 #include "pager/linux/thread_hold.h"
 #include "pager/linux/userfault.h"
 #include "pager/paging/paging.h"
@@ -72,11 +73,13 @@ class AgentLink final : AgentDriver::Thread {
   void batch_settled() override;
   bool has_other_work() override;
   bool is_stopped() const override;
+  void look_for_stop();
   bool post_give_back();
   bool are_threads_still();
   void release_threads();
   void give_way();
 
+  BlockingPool& blocking_;
   JobStatus& status_;
   AddressSpace& space_;
   Paging& paging_;
@@ -110,7 +113,11 @@ class AgentLink final : AgentDriver::Thread {
   std::function<void()> given_back_;
   std::function<void(Grip)> borrower_;
   bool is_lent_ = false;
-  Timer free_buffer_;
+  /// It exists while a stopped process has work for its agent, and a little longer.
+  std::optional<LoneThread> lone_agent_;
+  Duration next_look_{};
+  Timer look_for_stop_;
+  Timer rest_;
   Lifetime lifetime_;
 };
 

@@ -48,7 +48,9 @@ size_t Allocation::floor() const {
 }
 
 bool Allocation::admits(const Quota& member, size_t pages) const {
-  return held_ + pages <= cap_ || member.held_ + pages <= floor();
+  const size_t evictable = member.tenant_.staying() + member.tenant_.leaving() + member.asked_;
+  return held_ + pages <= cap_ || member.held_ + pages <= floor() ||
+         evictable + pages <= member.own_floor();
 }
 
 void Allocation::grew(size_t pages) {
@@ -82,10 +84,12 @@ void Allocation::balance() {
 void Allocation::trim(size_t pages) {
   for (const Quota* member : members_) pages -= std::min(pages, member->tenant_.leaving());
   for (auto member = members_.rbegin(); member != members_.rend() && pages > 0; ++member) {
-    const size_t spare = (*member)->held_ - std::min((*member)->held_, floor() - floor() / 4);
     Tenant& tenant = (*member)->tenant_;
+    const size_t kept = (*member)->own_floor() / 4 * 3;
+    size_t spare = (*member)->held_ - std::min((*member)->held_, floor() - floor() / 4);
+    if (kept > 0) spare = std::min(spare, tenant.staying() - std::min(tenant.staying(), kept));
     pages -= std::min(pages, tenant.evict(std::min(std::max(pages, batch_for(cap_)), spare)));
-    if (tenant.staying() > 0 || tenant.reserved > 0) break;
+    if (tenant.staying() > kept || tenant.reserved > 0) break;
   }
 }
 

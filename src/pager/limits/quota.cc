@@ -132,6 +132,7 @@ void Quota::release(size_t pages) {
 void Quota::count(size_t pages) {
   held_ += pages;
   const size_t has = held_ - asked_;
+  if (frozen_ > 0) unbidden_ = has;
   highest_limit_ = std::max(highest_limit_, lowest(caps_, memory_.limit()));
   const size_t excess = std::min(unbidden_, has - std::min(has, highest_limit_));
   peak_ = std::max(peak_, has - excess);

@@ -78,6 +78,11 @@ class Quota {
   void charge_unbidden(size_t pages);
   void release(size_t pages);
 
+  /// A frozen process holds pages and cannot evict them, as under a debugger. While the job has
+  /// one, its other processes get a little room beyond its caps, since the frozen one may wait for
+  /// them.
+  void add_frozen(ptrdiff_t processes) { frozen_ += static_cast<size_t>(processes); }
+
  private:
   friend class Allocation;
   friend class Reservation;
@@ -90,6 +95,8 @@ class Quota {
 
   size_t room() const;
   size_t margin() const { return tuning_.unreserved; }
+  /// The evictable pages that it may have whatever its caps say.
+  size_t own_floor() const { return frozen_ > 0 ? std::max(limit_ / 8, 4 * longest_run()) : 0; }
   void reserve(size_t pages);
   void unreserve(size_t pages);
   bool revoke_a_reservation();
@@ -112,6 +119,7 @@ class Quota {
   size_t asked_ = 0;
   /// Since the last charge that found room.
   size_t unbidden_ = 0;
+  size_t frozen_ = 0;
   size_t peak_ = 0;
   size_t peak_excess_ = 0;
   std::deque<Waiter> waiters_;

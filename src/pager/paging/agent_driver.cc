@@ -5,6 +5,8 @@ namespace {
 
 /// A silent agent is given this long, unless its process is seen to be stopped.
 constexpr Duration kMaxSilence = 1s;
+/// One that is merely slow should not take its job over a cap.
+constexpr Duration kSilenceUntilFrozen = 5s;
 constexpr Duration kLookInterval = 20ms;
 constexpr Duration kRestWhenFruitless = 1s;
 /// Each with its rest. One round takes milliseconds, and may fail for a reason that passes.
@@ -33,6 +35,7 @@ AgentDriver::AgentDriver(Timers& timers, Quota& quota, JobStatus& status, Reside
 
 AgentDriver::~AgentDriver() {
   evictor_.use(nullptr);
+  set_frozen(false);
   count_stuck(0);
 }
 
@@ -48,6 +51,7 @@ void AgentDriver::await_batch() {
 void AgentDriver::batch_done() {
   if (!orders_.busy()) return;
   silence_.cancel();
+  set_frozen(false);
   if (std::exchange(is_silent_, false)) residency_.unpark();
   orders_.finish();
   changes_.apply();
@@ -75,10 +79,16 @@ bool AgentDriver::is_spared() const {
 }
 
 void AgentDriver::on_silence() {
-  is_silent_ = timers_.now() - posted_ >= kMaxSilence || thread_.is_stopped();
-  if (!is_silent_) return silence_.start_in(kLookInterval);
+  const Duration waited = timers_.now() - posted_;
+  set_frozen(waited >= kSilenceUntilFrozen || thread_.is_stopped());
+  if (!is_frozen_) silence_.start_in(waited < kMaxSilence ? kLookInterval : kMaxSilence);
+  if ((!is_frozen_ && waited < kMaxSilence) || std::exchange(is_silent_, true)) return;
   park();
   changes_.apply();
+}
+
+void AgentDriver::set_frozen(bool is_frozen) {
+  if (std::exchange(is_frozen_, is_frozen) != is_frozen) quota_.add_frozen(is_frozen ? 1 : -1);
 }
 
 void AgentDriver::rest() {

@@ -39,6 +39,7 @@ class AgentDriver {
   void work();
   bool is_spared() const;
   void on_silence();
+  void set_frozen(bool is_frozen);
   void rest();
   void count_stuck(size_t pages);
   void park();
@@ -55,6 +56,8 @@ class AgentDriver {
   bool held_ = false;
   /// The process is parked until the agent has finished its batch.
   bool is_silent_ = false;
+  /// As in Quota.
+  bool is_frozen_ = false;
   /// Its part of the job's stuck pages.
   size_t stuck_pages_ = 0;
   Time posted_;

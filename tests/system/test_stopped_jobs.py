@@ -1,0 +1,53 @@
+"""A process that is stopped gives its memory up like any other, and holds up nobody."""
+
+import os
+import signal
+from pathlib import Path
+
+import pytest
+from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, start_job
+
+from pagelend.cluster import wait_for
+
+
+def status_line(pid, name):
+    return Path(f"/proc/{pid}/status").read_text().partition(f"{name}:")[2].split()[0]
+
+
+def all_threads_are_stopped(pid):
+    return {status_line(thread, "State") for thread in os.listdir(f"/proc/{pid}/task")} == {"T"}
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_stopped_job_is_evicted_for_another(start_cluster, work, scenarios, restarts):
+    cluster = start_cluster(1, memory="16M", disk="none", restart_wait="5m")
+    job, pid = start_job(cluster, [scenarios, "wait_with_dirty_pages"])
+    os.kill(pid, signal.SIGSTOP)
+    wait_for(lambda: all_threads_are_stopped(pid), "the job to stop", TIMEOUT)
+    if restarts:
+        cluster.kill_daemon(0)
+        cluster.restart(0)
+
+    def has_given_way():
+        others = [start_job(cluster, [scenarios, "wait_for_input"])[0] for _ in range(3)]
+        anonymous_bytes = int(status_line(pid, "RssAnon")) * 1024
+        for other in others:
+            assert other.communicate(timeout=TIMEOUT) == ("passed\n", "")
+        return anonymous_bytes < 6 * MIB
+
+    try:
+        wait_for(has_given_way, "its pages to leave", TIMEOUT / 4)
+        wait_for(lambda: all_threads_are_stopped(pid), "its agent to stop again", TIMEOUT)
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
+
+
+@pytest.mark.parametrize("name", ["stopped_worker", "debugged_worker"])
+def test_a_stopped_worker_does_not_hang_a_job_with_a_cap(start_cluster, built_program, work, name):
+    cluster = start_cluster(1, memory="64M", disk="none")
+    holds = copy_job_program(built_program, work, "holds")
+    done, report = run_job(cluster, work, [holds, name], prefix=["prlimit", f"--rss={8 * MIB}"])
+    assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
+    assert report["peak_resident_bytes"] <= report["limit_bytes"] <= 8 * MIB
+    assert report["peak_excess_bytes"] <= 4 * MIB
