@@ -65,6 +65,8 @@ class ProcessHandle {
   }
   /// A file of its folder in /proc, such as "mem", or none.
   Fd open(const char* name, int flags) const;
+  /// Whether the user may signal the thread.
+  bool is_users(pid_t thread) const;
   /// Whether the thread runs a program that the user has started, with no more than their rights.
   bool may_enter(pid_t thread) const;
 
@@ -79,7 +81,6 @@ class ProcessHandle {
   bool has_gone() const;
   bool has_memory(pid_t thread) const;
   pid_t live_thread() const;
-  bool is_users(pid_t thread) const;
 
   std::shared_ptr<Shared> shared_;
   pid_t pid_ = 0;

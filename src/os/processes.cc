@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <memory>
 #include <sstream>
 
 namespace pagelend {
@@ -37,6 +38,7 @@ ProcessStat read_stat(const std::string& path) {
   ProcessStat stat;
   long user_ticks = 0;
   long system_ticks = 0;
+  uint64_t end_of_code = 0;
   fields >> stat.state >> stat.parent;
   skip(4);
   fields >> stat.flags;
@@ -44,6 +46,9 @@ ProcessStat read_stat(const std::string& path) {
   fields >> user_ticks >> system_ticks;
   skip(4);
   fields >> stat.threads;
+  skip(6);
+  fields >> end_of_code;
+  stat.has_program = end_of_code != 0;
   stat.running_time = (user_ticks + system_ticks) * 10ms;
   return fields ? stat : ProcessStat();
 }
@@ -83,7 +88,12 @@ bool belongs_to(pid_t pid, uid_t user) {
 
 std::vector<std::string> environment_of(pid_t pid) {
   std::vector<std::string> entries;
-  std::ifstream text(fmt::format("/proc/{}/environ", pid));
+  // One read gets all of it, even if the process runs another program meanwhile.
+  constexpr size_t kMaxBytes = size_t{2} << 20U;
+  const auto buffer = std::make_unique_for_overwrite<char[]>(kMaxBytes);
+  std::ifstream text;
+  text.rdbuf()->pubsetbuf(buffer.get(), kMaxBytes);
+  text.open(fmt::format("/proc/{}/environ", pid));
   for (std::string entry; std::getline(text, entry, '\0');) entries.push_back(entry);
   return entries;
 }

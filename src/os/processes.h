@@ -22,6 +22,8 @@ struct ProcessStat {
   /// It is counted in steps of 10 ms.
   Duration running_time{};
   int threads = 0;
+  /// False while exec is loading it.
+  bool has_program = false;
 
   bool is_stopped() const { return state == 'T' || state == 't'; }
   /// This holds from before the process leaves its cgroup or closes its files.

@@ -4,6 +4,7 @@ import os
 import resource
 import signal
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -141,3 +142,40 @@ def test_killing_the_process_group_ends_what_has_left_the_group(cluster):
         os.killpg(job.pid, signal.SIGKILL)
         assert job.wait(TIMEOUT) == -signal.SIGKILL
         wait_for(lambda: is_gone(left), "the job to be ended")
+
+
+def kill_at_once(pids):
+    for number in (signal.SIGSTOP, signal.SIGKILL):
+        for pid in pids:
+            os.kill(pid, number)
+
+
+def test_an_orphan_that_nobody_can_find_does_not_wait_for_ever(cluster, built_program, work):
+    holds = copy_job_program(built_program, work, "holds")
+    job, child = start_job(cluster, [holds, "orphan_without_environment"])
+    relay = parent_of(parent_of(child))
+    kill_at_once([job.pid, parent_of(relay), relay])
+    job.stdin.close()
+    try:
+        wait_for(lambda: is_gone(child), "the orphan to end", TIMEOUT / 4)
+    finally:
+        with suppress(ProcessLookupError):
+            os.kill(child, signal.SIGKILL)
+    assert "does not hold" not in job.stderr.read()
+    wait_for(lambda: cluster.nodes()[0]["jobs"] == 0, "the job to be over", TIMEOUT)
+
+
+def test_a_program_that_is_just_starting_ends_with_its_job(cluster):
+    """It runs one program after another, and has no environment while each is loaded."""
+    again = 'exec sh -c "$0" "$0"'
+    for _ in range(20):
+        script = f"sh -c '{again}' '{again}' 2> /dev/null & echo ready $!; wait"
+        job, child = start_job(cluster, ["sh", "-c", script])
+        relay = parent_of(parent_of(child))
+        kill_at_once([job.pid, parent_of(relay), relay])
+        try:
+            wait_for(lambda: is_gone(child), "the program to end", TIMEOUT / 8)
+        finally:
+            with suppress(ProcessLookupError):
+                os.kill(child, signal.SIGKILL)
+        job.communicate()

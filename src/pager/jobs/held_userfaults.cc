@@ -1,8 +1,8 @@
 #include "pager/jobs/held_userfaults.h"
 
-#include <sys/syscall.h>
+#include <poll.h>
 
-#include <csignal>
+#include <thread>
 
 #include "pager/linux/proc_maps.h"
 
@@ -10,14 +10,33 @@ namespace pagelend::pager {
 namespace {
 
 constexpr Duration kMaxPause = 10s;
+/// Being killed is the better end, so that gets this long.
+constexpr Duration kTimeToDie = 1s;
+constexpr Duration kRefusalInterval = 100ms;
+constexpr Duration kLongestExec = 2s;
+constexpr int kMaxRounds = 16;
 
-// The pidfd comes first, so that a pid which passes to another process meanwhile does no harm.
-void kill_all_with(const std::string& mark, uid_t user) {
-  for (const pid_t pid : all_processes()) {
-    const Fd process = open_process(pid);
-    if (!belongs_to(pid, user) || !has_variable(pid, mark)) continue;
-    syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0);
+// An environment reads as empty if its program is replaced meanwhile, or has yet to be loaded.
+bool is_marked(const ProcessHandle& process, const std::string& mark) {
+  const Time give_up = Time::clock::now() + kLongestExec;
+  for (int empty = 0; empty < kMaxRounds && process.is_alive() && Time::clock::now() < give_up;) {
+    const std::vector<std::string> entries = process.look_inside(environment_of);
+    if (!entries.empty()) return std::ranges::count(entries, mark) > 0;
+    process.look(stat_of).has_program ? void(++empty) : std::this_thread::sleep_for(1ms);
   }
+  return false;
+}
+
+/// False if it has found none.
+bool kill_all_with(const std::string& mark, uid_t user) {
+  bool has_found = false;
+  for (const pid_t pid : all_processes()) {
+    const ProcessHandle process(open_process(pid), pid, user);
+    if (!process.is_users(pid) || !is_marked(process, mark)) continue;
+    process.kill();
+    has_found = true;
+  }
+  return has_found;
 }
 
 }  // namespace
@@ -33,7 +52,8 @@ HeldUserfaults::HeldUserfaults(Timers& timers, BlockingCalls blocking,
       gone_(std::move(gone)),
       parked_(blocking, place),
       sockets_(descriptors.overdraw(blocking.user(), 2)),
-      kill_marked_(timers, [this] { kill_marked(); }) {}
+      kill_marked_(timers, [this] { kill_marked(); }),
+      refuse_faults_(timers, [this] { refuse_faults(); }) {}
 
 Userfault HeldUserfaults::inherit(Fd userfault) {
   Userfault held(std::move(userfault));
@@ -55,6 +75,35 @@ bool HeldUserfaults::park(int userfault) {
   return parked_.keep_only(all);
 }
 
+void HeldUserfaults::abandon(int userfault) {
+  if (const auto held = held_.find(userfault); held != held_.end())
+    held->second.is_abandoned = true;
+  if (!refuse_faults_.running()) refuse_faults_.start_in(kTimeToDie);
+}
+
+// A fault that has been read before comes again once its thread is woken.
+void HeldUserfaults::refuse_faults() {
+  for (auto& [fd, held] : held_) {
+    if (!held.is_abandoned || !(held.is_abandoned = !held.userfault.is_dead())) continue;
+    pollfd readable{.fd = fd, .events = POLLIN};
+    std::array<uffd_msg, 16> room{};
+    if (poll(&readable, 1, 0) == 1 && readable.revents == POLLIN) {
+      for (const uffd_msg& message : held.userfault.read(room)) refuse(held.userfault, message);
+    }
+    held.userfault.wake_all();
+    refuse_faults_.start_in(kRefusalInterval);
+  }
+}
+
+void HeldUserfaults::refuse(Userfault& userfault, const uffd_msg& message) {
+  if (message.event == UFFD_EVENT_FORK)
+    abandon(hold(Fd(static_cast<int>(message.arg.fork.ufd))).fd());
+  if (message.event != UFFD_EVENT_PAGEFAULT) return;
+  const uintptr_t half = round_down(message.arg.pagefault.address, kOsPageBytes);
+  if ((message.arg.pagefault.flags & UFFD_PAGEFAULT_FLAG_WP) == 0) return userfault.poison(half);
+  userfault.make_writable({half, half + kOsPageBytes});
+}
+
 void HeldUserfaults::hunt() {
   if (any_left()) kill_marked_.start_in(std::exchange(pause_, std::min(2 * pause_, kMaxPause)));
 }
@@ -71,12 +120,17 @@ void HeldUserfaults::kill_marked() {
                 lifetime_.guard([this] { hunt(); }));
 }
 
-// The second round finds what was forked during the first.
-void HeldUserfaults::kill_unattached() const {
-  blocking_.run([mark = mark_, user = blocking_.user()] {
+// Each round finds what was forked during the one before.
+void HeldUserfaults::kill_unattached() {
+  is_killing_ = true;
+  const auto kill = [mark = mark_, user = blocking_.user()] {
     kill_all_with(mark, user);
-    kill_all_with(mark, user);
-  });
+    for (int round = 1; round < kMaxRounds && kill_all_with(mark, user);) ++round;
+  };
+  blocking_.run(kill, lifetime_.guard([this] {
+    is_killing_ = false;
+    gone_();
+  }));
 }
 
 }  // namespace pagelend::pager

@@ -27,22 +27,29 @@ class HeldUserfaults {
   Userfault inherit(Fd userfault);
   /// Its memory is dead, or none of it is watched any more.
   void let_go(int userfault) { held_.erase(userfault); }
+  /// Nobody serves it any more. If its memory stays alive, whoever waits for a page gets an error,
+  /// be it a process that could not be killed or a reader from outside.
+  void abandon(int userfault);
   /// For when the keeper has gone. From now on, as long as any memory lives, it kills the user's
   /// processes that have the job's token in their environment.
   void hunt();
   /// Kills them once in any case, since a small program has no userfaultfd to show that it lives.
-  void kill_unattached() const;
-  bool empty() const { return held_.empty(); }
+  /// The job must last until then, or a program that starts would drop the token and run on.
+  void kill_unattached();
+  bool empty() const { return held_.empty() && !is_killing_; }
 
  private:
   struct Held {
     Userfault userfault;
     DescriptorBudget::Ticket ticket;
+    bool is_abandoned = false;
   };
 
   bool park(int userfault);
   bool any_left();
   void kill_marked();
+  void refuse_faults();
+  void refuse(Userfault& userfault, const uffd_msg& message);
 
   BlockingCalls blocking_;
   DescriptorBudget& descriptors_;
@@ -53,8 +60,10 @@ class HeldUserfaults {
   DescriptorBudget::Ticket sockets_;
   /// By descriptor.
   std::map<int, Held> held_;
+  bool is_killing_ = false;
   Duration pause_ = 20ms;
   Timer kill_marked_;
+  Timer refuse_faults_;
   Lifetime lifetime_;
 };
 

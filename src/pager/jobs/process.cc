@@ -113,6 +113,7 @@ void Process::kill() {
   const bool has_gate = fork_gate_ && !userfault_.is_dead();
   if (agent_) agent_->process().kill();
   life_.kill();
+  held_userfaults_.abandon(userfault_.fd());
   watch_.reset();
   if (!has_gate) return;
   Fd copy(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0));
@@ -231,6 +232,7 @@ void Process::fail_if_in_use(const char* reason) {
   blocking_.fetch(is_shared_, lifetime_.guard([this, reason](bool is_shared) {
     is_asking_if_shared_ = false;
     if (is_shared) status_.fail(reason);
+    if (life_.stage() == Stage::agent_gone) held_userfaults_.abandon(userfault_.fd());
   }));
 }
 

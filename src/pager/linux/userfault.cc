@@ -161,6 +161,12 @@ Status Userfault::make_writable(Range range) {
   return first == Status::busy ? first : make_writable({middle, range.end});
 }
 
+// UFFDIO_POISON, of Linux 6.6, has the layout of UFFDIO_CONTINUE.
+void Userfault::poison(uintptr_t half) {
+  uffdio_continue request{.range = {half, kOsPageBytes}};
+  ioctl(fd(), _IOWR(UFFDIO, 8, uffdio_continue), &request);
+}
+
 void Userfault::wake(Range range) {
   uffdio_range request = kernel_range(range);
   ioctl(fd(), UFFDIO_WAKE, &request);

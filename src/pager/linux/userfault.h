@@ -40,6 +40,8 @@ class Userfault {
   /// At most kMaxZeroBytes, writable.
   Filled fill_with_zeros(Range range, bool wakes = true);
   Status make_writable(Range range);
+  /// From now on a touch of this missing half page gives SIGBUS, and a system call EFAULT.
+  void poison(uintptr_t half);
   void wake(Range range);
   void wake_all();
   bool is_dead() const;
