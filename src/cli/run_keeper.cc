@@ -7,6 +7,7 @@
 
 #include "cli/run_descendants.h"
 #include "cli/run_inheritance.h"
+#include "os/descriptor_limit.h"
 #include "pager/linux/datagrams.h"
 
 namespace pagelend {
@@ -56,7 +57,7 @@ void Keeper::follow_command() {
 
 // Whoever reads the job's output, or wants to unmount its folder, must not wait for us.
 void Keeper::let_go_of_run() {
-  std::set<int> kept{links_.node, links_.run, links_.signals};
+  std::set<int> kept{links_.node, links_.run, links_.signals, links_.parked_files};
   for (const auto& [number, userfault] : userfaults_) kept.insert(userfault.fd());
   for (const int file : leases_.descriptors()) kept.insert(file);
   // Containers forbid `unshare`.
@@ -98,7 +99,7 @@ void Keeper::on_node() {
     return fail("its node's daemon has stopped, and the job's pages have gone with it");
   }
   const job::Message& message = parcel->message;
-  if (message.kind == Kind::hold) userfaults_.emplace(message.process, std::move(parcel->fd));
+  if (message.kind == Kind::hold) hold(message.process, std::move(parcel->fd));
   if (message.kind == Kind::let_go) userfaults_.erase(message.process);
   leases_.hear(*parcel);
   if (message.kind == Kind::refused) fail(parcel->text);
@@ -107,6 +108,14 @@ void Keeper::on_node() {
     awaits_report_ = false;
     send_parcel(links_.run, message, parcel->text);
   }
+}
+
+// A job may have more processes than descriptors, and the table must keep room for other uses. The
+// parked files keep the rest open, and only a process that is no descendant then goes unseen.
+void Keeper::hold(uint64_t process, Fd userfault) {
+  const bool has_room = std::cmp_less(userfault.get(), raise_descriptor_limit() / 2);
+  if (userfault && (has_room || links_.parked_files < 0))
+    userfaults_.emplace(process, std::move(userfault));
 }
 
 void Keeper::on_run() { exit_seen_ = !pager::receive_parcel(links_.run) && errno != EAGAIN; }

@@ -26,6 +26,8 @@ class Keeper {
     int run_process;
     /// A signalfd for all signals.
     int signals;
+    /// The socket in which the node parks all the job's userfaultfds. It may be negative.
+    int parked_files;
   };
 
   explicit Keeper(Links links) : links_(links) {}
@@ -39,6 +41,7 @@ class Keeper {
   void let_go_of_run();
   void wait(int milliseconds);
   void on_node();
+  void hold(uint64_t process, Fd userfault);
   void on_run();
   void on_signal();
   void on_run_killed();

@@ -60,6 +60,7 @@ Supervisor::Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool h
                                                       answer ? answer->text : "its daemon died"));
   }
   token_ = answer->message.token;
+  parked_files_ = std::move(answer->fd);
 }
 
 void Supervisor::set_lines(job::LineUse use) {
@@ -84,7 +85,7 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
   keeper_ = static_cast<pid_t>(
       must(syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0), "cannot start a process"));
   if (keeper_ == 0) {
-    Keeper({node_.get(), to_run.get(), self.get(), signals.get()}).live([&] {
+    Keeper({node_.get(), to_run.get(), self.get(), signals.get(), parked_files_.get()}).live([&] {
       return relay_.start([&] { return launch.start(run_dir_, token_); });
     });
   }

@@ -42,6 +42,7 @@ class Supervisor {
 
   std::filesystem::path run_dir_;
   Fd node_;
+  Fd parked_files_;
   job::Token token_;
   Fd to_keeper_;
   Relay relay_;

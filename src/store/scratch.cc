@@ -15,6 +15,7 @@ namespace {
 // How often an unfinished batch asks whether memory is waiting for it, and how long it may stay.
 constexpr Duration kStallCheck = 2ms;
 constexpr Duration kMaxBatchAge = 500ms;
+constexpr Duration kPauseWhenFull = 100ms;
 
 }  // namespace
 
@@ -33,7 +34,7 @@ class Scratch::Store {
         check_open_(timers, [this] { check_open_batch(); }),
         trim_(timers, [this] { trim(); }),
         report_(timers, [this, failed = std::move(failed)] { failed(std::string(failure_)); }),
-        start_inherited_(timers, [this] { start_closed(); }) {
+        start_later_(timers, [this] { start_closed(); }) {
     if (!place.earlier) return;
     slots_.extend_to(file_.end());
     for (const auto& staged : file_.place().earlier->all<kept::StagedPages>()) {
@@ -58,7 +59,7 @@ class Scratch::Store {
     }
     slots_.finish_retaining();
     counters_.live_pages = slots_.live();
-    start_inherited_.soon();
+    start_later_.soon();
   }
 
   /// A spare page has no age.
@@ -88,6 +89,7 @@ class Scratch::Store {
   }
 
   bool is_staged(Slot slot) const { return staging_.holds(slot); }
+  void on_full(std::function<bool()> make_room) { make_room_ = std::move(make_room); }
   PageSet& pages() { return staging_; }
   const ScratchCounters& counters() const { return counters_; }
 
@@ -205,8 +207,16 @@ class Scratch::Store {
       frames[page.index - first] = std::move(page.frame);
     }
     file_.write(first, std::move(frames), [this, &batch](std::error_code error) {
-      error ? fail(error.message()) : finish(batch);
+      error ? write_failed(batch, error) : finish(batch);
     });
+  }
+
+  void write_failed(Batch& batch, std::error_code error) {
+    const bool is_full = error == std::errc::no_space_on_device || error.value() == EDQUOT;
+    if (!is_full || !make_room_ || !make_room_()) return fail(error.message());
+    --under_way_;
+    closed_.push_front(&batch);
+    start_later_.no_later_than(timers_.now() + kPauseWhenFull);
   }
 
   void finish(Batch& batch) {
@@ -257,11 +267,12 @@ class Scratch::Store {
   size_t under_way_ = 0;
   size_t discarding_ = 0;
   std::string failure_;
+  std::function<bool()> make_room_;
   ScratchCounters counters_;
   Timer check_open_;
   Timer trim_;
   Timer report_;
-  Timer start_inherited_;
+  Timer start_later_;
 };
 
 Scratch::Scratch(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed,
@@ -273,6 +284,7 @@ Scratch::~Scratch() = default;
 Scratch::Slot Scratch::store(Frame frame, Age age) { return store_->store(std::move(frame), age); }
 Scratch::Slot Scratch::store_spare(Frame frame) { return store_->store(std::move(frame), {}); }
 bool Scratch::is_staged(Slot slot) const { return store_->is_staged(slot); }
+void Scratch::on_full(std::function<bool()> make_room) { store_->on_full(std::move(make_room)); }
 void Scratch::retain(Slot slot) { store_->retain(slot); }
 void Scratch::release(Slot slot) { store_->release(slot); }
 bool Scratch::has(Slot slot) const { return store_->has(slot); }

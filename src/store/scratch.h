@@ -37,6 +37,10 @@ class Scratch {
   /// Slots need not be released first. Do not destroy it from within a fetch's callback.
   ~Scratch();
 
+  /// `make_room` is asked from the loop whenever the disk is full. If it gives true, the write is
+  /// tried again a little later, and otherwise it has failed.
+  void on_full(std::function<bool()> make_room);
+
   /// Takes an evicted dirty page, and gives a slot with one reference. Never waits: the frame stays
   /// charged until it is written, which is what slows a job down to the disk's speed.
   Slot store(Frame frame, Age age);

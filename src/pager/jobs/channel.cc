@@ -42,8 +42,10 @@ void Channel::on_ready(uint32_t events) {
   if ((events & EPOLLOUT) != 0) flush();
   const uid_t user = peer_.uid;
   BlockingPool& blocking = blocking_;
-  std::optional<Parcel> parcel = receive_parcel(socket_, blocking.has_room(user));
+  std::optional<Parcel> parcel =
+      receive_parcel(socket_, assured_descriptors_ > 0 || blocking.has_room(user));
   if (!parcel && errno == EAGAIN) return;
+  if (parcel && parcel->fd && assured_descriptors_ > 0) --assured_descriptors_;
   if (parcel && (parcel->has_excess || parcel->message.version != job::kProtocolVersion)) {
     refuse(parcel->has_excess ? "the node can take no more of the user's descriptors"
                               : "the node runs another version of pagelend");

@@ -55,6 +55,8 @@ class Channel {
   ucred peer_;
   std::optional<ProcessHandle> process_;
   DescriptorBudget::Ticket ticket_;
+  /// It may bring this many even if its user has no room. A process needs both to attach.
+  int assured_descriptors_ = 2;
   Handler handler_;
   std::deque<Unsent> unsent_;
   std::optional<Watch> watch_;
