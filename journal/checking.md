@@ -383,5 +383,4 @@ the order of writes and the restart. The local cluster's `power-loss` is the tes
 ## A short play that missed its feature
 
 The test suite's play of `written-lines` has ten faults. In 2 of 7 runs on a busy machine it kept every promise, but ended before any store had been patched, and
-failed for lack of evidence. We did not find out whether the rule for MEGAHIT (73c85f5) made that more likely. The test now goes on to the next seeds in that one case, up
-to four. Any broken promise in any of them fails it, as does never reaching the feature.
+failed for lack of evidence. The test then went on to further seeds, until [the cause](bug-rounds-tried-again.md) was found.

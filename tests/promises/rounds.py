@@ -78,7 +78,10 @@ PROBERS = Style(
     lines=("always", "always", "auto"),
 )
 POKERS = replace(PROBERS, always=(*PROBERS.always, "--poke"), write_percents=(50, 80), loading=0.1)
-LIGHT = Style(threads=(1, 4, 16), options=("--light", "--sparse", "--hurry", "--thorough"))
+# A file that is loaded is written to the scratch, which would hide the writes that patches save.
+LIGHT = Style(
+    threads=(1, 4, 16), options=("--light", "--sparse", "--hurry", "--thorough"), loading=0
+)
 CUTTERS = Style(threads=(1, 4), always=("--remap", "--truncate"), file_mib=FILE_MIB)
 KILL_OR_STOP = ("replace-killed", "replace-stopped")
 POOL = Style(
