@@ -100,9 +100,9 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
   }
 }
 
-// Stubs make system calls.
+// Stubs make system calls too.
 void before_own_filter() {
-  attach_now();
+  leave_counting_to_node(Session());
   end_lines();
 }
 

@@ -24,8 +24,12 @@ size_t shared_bytes = 0;
 /// Grant::protected_bytes, which a forked child inherits here.
 uint64_t protected_bytes = 0;
 
+/// The node then does all the counting.
+bool may_not_open = false;
+
 // The fields are pages: all, resident, of files, code, nothing, and writable.
 uint64_t count_needed() {
+  if (may_not_open) return job::kEverywhere.end;
   const long file = sys(SYS_open, "/proc/thread-self/statm", O_RDONLY | O_CLOEXEC);
   char text[128];
   const long bytes = sys(SYS_read, file, text, sizeof text);
@@ -92,6 +96,8 @@ void count_shared(const Session& session, size_t bytes) {
   shared_bytes += std::min(bytes, job::kEverywhere.end);
   if (shared_bytes > kUnattachedBytes) session.attach();
 }
+
+void leave_counting_to_node(const Session& session) { may_not_open = session.attach(); }
 
 bool may_be_granted() {
   return process->control == nullptr || process->control->grant.holder != Holder::node;

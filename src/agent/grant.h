@@ -20,6 +20,8 @@ void reserve_untouched(const Session& session, Range range);
 void count_protected(const Session& session, size_t bytes);
 /// Call it before mapping a file or shared memory, which the node watches from outside.
 void count_shared(const Session& session, size_t bytes);
+/// Counting opens a file, which a filter of the program's may forbid.
+void leave_counting_to_node(const Session& session);
 /// False once the process is known to be paged. It needs no session.
 bool may_be_granted();
 

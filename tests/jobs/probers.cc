@@ -543,6 +543,7 @@ SCENARIO(throws_from_a_handler) {
   };
   const char* table = filled(kTableBytes, kTableTag);
   std::vector<std::jthread> threads;
+  threads.reserve(kProbers);
   std::atomic<int> started = 0;
   for (int seed = 0; seed < kProbers; ++seed) {
     threads.emplace_back([&] {
@@ -662,6 +663,7 @@ SCENARIO(limits_its_addresses_later) {
   constexpr size_t kSpare = 64 * kMiB;
   const char* table = filled(kTableBytes, kTableTag);
   std::vector<std::jthread> threads;
+  threads.reserve(kProbers);
   std::atomic<bool> may_start = false;
   for (int i = 0; i < kProbers; ++i) {
     threads.emplace_back([&, word = size_t{1'000'003} * i](const std::stop_token& stop) mutable {

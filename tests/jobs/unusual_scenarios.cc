@@ -1,8 +1,11 @@
 // Calls that few programs make, and that change or read memory behind a pager's back.
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
 #include <sched.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 #include <sys/shm.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -232,6 +235,30 @@ void overflow_while_locking(useconds_t lock_time) {
 }
 
 }  // namespace
+
+namespace {
+
+/// The program itself makes neither call.
+void overflow_without(uint32_t call, uint32_t other_call) {
+  constexpr uint64_t kTag = 0xd1342543de82ef95;
+  sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, call, 1, 0),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, other_call, 0, 1),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog filter{std::size(rules), rules};
+  EXPECT(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  EXPECT(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0);
+  EXPECT(holds(filled(3 * kOverflow, kTag), 3 * kOverflow, kTag));
+}
+
+}  // namespace
+
+SCENARIO(overflow_without_opening_files) { overflow_without(SYS_open, SYS_openat); }
+
+SCENARIO(overflow_without_masking_or_advising) {
+  overflow_without(SYS_rt_sigprocmask, SYS_madvise);
+}
 
 SCENARIO(overflow_while_locking_briefly) { overflow_while_locking(1'000'000); }
 

@@ -1,0 +1,19 @@
+# A program's own seccomp filter killed it inside `malloc`
+
+## Cause
+
+Hooks run on the program's threads, and so under its filter. While a process fits, the hook for `mmap` and `brk` opened
+`/proc/thread-self/statm` to count its memory. A filter that only forbade opening files therefore killed it.
+
+## Fix
+
+Once a program installs a filter, the agent opens no file to count, and asks the node at each growth. That costs such a process a round trip
+for each mapping, for as long as it fits. `test_own_filters.py` shows it, and failed before.
+
+## Still open
+
+Every hook calls `rt_sigprocmask`, most call `madvise`, mapping a file needs a socket, and a forked child attaches itself. A filter that lists
+what it allows meets these. The second case of that test shows it, and is expected to fail.
+
+The agent could add a rule that allows its own `syscall` instruction. That was not done, since any code in the process could jump there, and the
+filter would then protect nothing.
