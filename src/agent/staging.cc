@@ -208,25 +208,22 @@ void Staging::release(std::span<Victim> victims) {
   const bool trusts_clean = any_in(kClean) && !kernel_users_.has_merged_pages();
   if (!trusts_clean && any_in(kClean)) process->control->distrusts_clean_pages = 1;
 
-  // MADV_FREE drops a page that has just been unmapped for swapping, whoever refers to it. A
-  // clean page has no writer, so that is safe for it, but it is the last resort.
-  const bool reclaims = !has_swap_ || !allow_migration();
+  // MADV_FREE drops a page that has just been unmapped for swapping, whoever refers to it.
   const bool reclaims_dirty = !has_swap_ && any_in(kDirty) && !kernel_users_.may_write_unmarked();
   for (const bool again : {false, true}) {
     const bool dirty = reclaims_dirty && !lacks_pipe_ && any_in(kDirty);
-    const bool clean = reclaims && trusts_clean && any_in(kClean);
+    const bool clean = !has_swap_ && trusts_clean && any_in(kClean);
     if (!dirty && !clean) break;
     if (again) empty_page_queues();
     release_by_reclaim(victims, dirty, clean);
   }
   littered_ |= any_in(kDirty) || any_in(kClean);
-  if (!reclaims && trusts_clean) {
-    int calls_left = kMaxMigrations;
-    release_by_migration(victims, kClean, calls_left);
-  }
-  if ((reclaims_dirty && !lacks_pipe_) || !any_in(kDirty)) return;
-  int calls_left = allow_migration() ? kMaxMigrations : 0;
-  release_by_migration(victims, kDirty, calls_left);
+  const auto migrate_zone = [&](Zone zone) {
+    int calls_left = allow_migration() ? kMaxMigrations : 0;
+    release_by_migration(victims, zone, calls_left);
+  };
+  if (has_swap_ && trusts_clean) migrate_zone(kClean);
+  if ((!reclaims_dirty || lacks_pipe_) && any_in(kDirty)) migrate_zone(kDirty);
 }
 
 // MADV_FREE marks a page as clean, and MADV_PAGEOUT then frees it only if it still is and nothing

@@ -427,6 +427,11 @@ SCENARIO(overflow_together_without_access) {
   pause();
 }
 
+SCENARIO(overflow_with_clean_pages) {
+  char* table = filled(kOverflow, 6);
+  for (int pass = 0; pass < 400; ++pass) EXPECT(holds(table, kOverflow, 6));
+}
+
 SCENARIO(overflow_with_merging_asked_for) {
   char* table = filled(kOverflow, 6);
   from_library()(SYS_madvise, table, kOverflow, MADV_MERGEABLE, 0, 0);

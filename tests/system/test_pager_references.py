@@ -93,3 +93,14 @@ def test_no_dirty_page_is_reclaimed_beside_swap_where_mbind_is_refused(cluster, 
     done, report = run_job(cluster, work, [scenarios, "pipe_holds_dirty_pages"], prefix=trace)
     assert done.returncode == 125 and "cannot leave" in done.stderr
     assert report["evictions"]["dirty"] == 0
+
+
+def test_nor_is_a_clean_one(cluster, work, scenarios):
+    """A pipe that holds it would miss a later write. Here the swap comes after 1000 batches."""
+    refusals = ["-e", "inject=mbind:error=EPERM", "-e", "inject=sysinfo:error=EPERM:when=1000+"]
+    trace = ["strace", "-f", "--seccomp-bpf", "-o", work / "calls", "-etrace=mbind,sysinfo,madvise"]
+    command = [scenarios, "overflow_with_clean_pages"]
+    done, report = run_job(cluster, work, command, prefix=[*trace, *refusals])
+    assert done.returncode == 125 and "cannot leave" in done.stderr
+    before, _, after = (work / "calls").read_text().partition("(INJECTED)")
+    assert report["evictions"]["clean"] > 0 and "MADV_FREE" in before and "MADV_FREE" not in after
