@@ -3,6 +3,12 @@
 #include "pager/files/image.h"
 
 namespace pagelend::pager {
+namespace {
+
+/// Evictions that are under way make room far sooner.
+constexpr Duration kMaxPauseWithoutRoom = 1s;
+
+}  // namespace
 
 Residency::Residency(Slicer& slicer, Quota& quota, FixedPages& parked, const TableBudget& tables,
                      JobStatus& status, PageTable& table)
@@ -14,7 +20,8 @@ Residency::Residency(Slicer& slicer, Quota& quota, FixedPages& parked, const Tab
       table_(table),
       id_(set_.attach(*this)),
       settle_(slicer, [this] { settle(); }),
-      charge_rest_(slicer.timers(), [this] { charge_rest(); }) {}
+      charge_rest_(slicer.timers(), [this] { charge_rest(); }),
+      end_pauses_(slicer.timers(), [this] { end_pauses(); }) {}
 
 Residency::~Residency() {
   PL_CHECK(size_ == 0);
@@ -144,16 +151,27 @@ void Residency::charge_inherited(size_t at_once, std::shared_ptr<void> pause) {
   quota_.force_charge(at_once);
   count_parked();
   pauses_.push_back(std::move(pause));
+  end_pauses_.start_in(kMaxPauseWithoutRoom);
   if (pauses_.size() == 1 || owed_ == 0) charge_rest();
 }
 
 void Residency::charge_rest() {
-  if (owed_ == 0) return pauses_.clear();
+  if (owed_ == 0) {
+    end_pauses_.cancel();
+    return pauses_.clear();
+  }
+  end_pauses_.start_in(kMaxPauseWithoutRoom);
   quota_.charge(std::min(owed_, quota_.longest_run()), lifetime_.guard([this](Charge charge) {
     for (; charge.pages() > 0 && owed_ > 0; --owed_, --uncharged_) charge.spend_one();
     count_parked();
     charge_rest_.soon();
   }));
+}
+
+// The pause holds the fork, and so all of the parent's new children, which get no agent meanwhile.
+// They may have all of the memory, and then only they can make the room.
+void Residency::end_pauses() {
+  if (parked_) pauses_.clear();
 }
 
 void Residency::unpark() {

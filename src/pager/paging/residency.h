@@ -52,7 +52,8 @@ class Residency : private Residence {
 
   void park();
   /// For a forked child, whose pages are not charged yet. Charges this many at once, and the rest
-  /// as room is made, whether or not it is parked meanwhile. It keeps `pause` until then.
+  /// as room is made, whether or not it is parked meanwhile. It keeps `pause` until then, or until
+  /// it has waited in vain for a while and is parked.
   void charge_inherited(size_t at_once, std::shared_ptr<void> pause);
   /// Pages that were left uncharged because it was parked are charged at once, as an excess.
   void unpark();
@@ -74,6 +75,7 @@ class Residency : private Residence {
   bool settled() const { return listed_ == (parked_ ? 0 : size_); }
   void settle();
   void charge_rest();
+  void end_pauses();
   void count_parked();
   void learn_from_return(PageRef page, Arrival arrival);
 
@@ -103,6 +105,7 @@ class Residency : private Residence {
   std::vector<std::shared_ptr<void>> pauses_;
   SlicedTask settle_;
   Timer charge_rest_;
+  Timer end_pauses_;
   Lifetime lifetime_;
 };
 

@@ -21,6 +21,7 @@ class Adopter {
 
   /// Nothing is adopted before this.
   void attach(const ProcessHandle& process) { process_ = process; }
+  const AreaMap& adopted() const { return space_.areas(); }
   bool is_busy() const { return looking_ > 0 || unsearched_.size() > 0; }
 
   /// Whether a program that maps memory by its own system calls may have this paged.

@@ -302,7 +302,7 @@ void Grant::await_hooks() {
     return await_hooks_.start_in(kRetryDelay + std::min(waited, kMaxHookTime) / 4);
   }
   if (shared_ == nullptr) {
-    untouched_.open_all();
+    untouched_.open_all(adopter_.adopted());
     return release_all();
   }
   count_used(0);

@@ -55,7 +55,9 @@ void UntouchedBlocks::forget(Range range) {
   ranges_.erase(range);
 }
 
-void UntouchedBlocks::open_all() {
+// A child that is forked in the middle of a takeover may have evicted pages in these blocks.
+void UntouchedBlocks::open_all(const AreaMap& paged) {
+  for (const Area& area : paged.within(job::kEverywhere)) forget(area.range);
   for (const Area& part : ranges_.within(job::kEverywhere)) userfault_.unwatch(part.range);
   forget(job::kEverywhere);
 }

@@ -29,8 +29,8 @@ class UntouchedBlocks {
   bool open(Range range, Reservation& own);
   /// The range has been unmapped or moved.
   void forget(Range range);
-  /// Opens all without a reservation.
-  void open_all();
+  /// Opens all without a reservation, but for what has come to be `paged`.
+  void open_all(const AreaMap& paged);
 
  private:
   size_t block_at(uintptr_t address, Size size) const;

@@ -131,7 +131,7 @@ void PagedProcess::inherit(PagedProcess& parent) {
 
 std::shared_ptr<void> PagedProcess::keep_gate_closed() {
   process_.hold_gate();
-  return {&process_, [](FakeProcess* process) { process->release_gate(); }};
+  return {&process_, lifetime_.guard([](FakeProcess* process) { process->release_gate(); })};
 }
 
 // The child does not run before this, so it is still there.

@@ -87,6 +87,26 @@ TEST_F(ForkRoomTest, AChildThatIsLargerThanItsRoomWaitsForTheRestEvenWithAnAgent
   EXPECT_LE(job.quota.peak(), job.quota.limit());
 }
 
+// It cannot evict before it has an agent, and gets none while its fork is held.
+TEST_F(ForkRoomTest, AForkIsNotHeldForRoomThatOnlyItsChildCanMake) {
+  ask_with(100);
+  ASSERT_TRUE(forks_within(5s));
+  for (size_t page = 100; page < 300; ++page) {
+    const uintptr_t address = kStart + page * kPageBytes;
+    space->map({.range = {address, address + kPageBytes}});
+    space->residency().adopt(space->page_at(address), Page::State::dirty);
+  }
+  const auto child = reaper.share(job.make_space(node), {});
+  child->copy_from(*space, job::kEverywhere);
+  auto pause = std::make_shared<int>();
+  const std::weak_ptr<int> paused = pause;
+  ASSERT_TRUE(room.pass_to(child->residency(), std::move(pause)));
+  space->discard(job::kEverywhere);
+  ASSERT_FALSE(paused.expired());
+  EXPECT_TRUE(turn_until(live.loop, [&] { return paused.expired(); }, 20s));
+  EXPECT_TRUE(child->residency().has_uncharged());
+}
+
 // A process that counts as stopped has its pages given to others, and comes back as an excess.
 TEST(StoppedProcessTest, IsNotOneThatTheNodeItselfHoldsStill) {
   LiveJob live_job;

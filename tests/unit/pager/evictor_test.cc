@@ -1,0 +1,47 @@
+#include "pager/paging/evictor.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/pager/live_job.h"
+
+namespace pagelend::pager {
+namespace {
+
+/// A daemon has died after it had settled the order for a clean page that was put back.
+struct SettledOrderTest : testing::Test, LiveJob, Orders::Agent {
+  static constexpr Range kPage{Chunk::kMaxBytes, Chunk::kMaxBytes + kPageBytes};
+
+  SettledOrderTest() {
+    space->map({.range = kPage});
+    space->residency().adopt(space->page_at(kPage.start), Page::State::dirty);
+    control->orders[0].range = kPage;
+    control->orders[0].task = job::Order::Task::drop;
+    control->orders[0].state = Orders::State::put_back;
+    control->unsettled_evictions = 1;
+  }
+
+  void take_over() {
+    Orders orders(*control, *this);
+    evictor.use(&orders);
+    EXPECT_NO_THROW(evictor.resume());
+    evictor.use(nullptr);
+  }
+
+  void start_batch(job::Kind /*kind*/, size_t /*orders*/, int /*file*/) override {}
+  void await_move() override {}
+  void batch_settled() override {}
+
+  std::unique_ptr<job::Control> control = std::make_unique<job::Control>();
+  std::unique_ptr<AddressSpace> space = job.make_space(node);
+  Evictor evictor{job.quota, job.status, *space, [] {}};
+};
+
+TEST_F(SettledOrderTest, IsNotFoundAgainAfterItsPageHasBeenCut) {
+  take_over();
+  space->unmap({kPage.start, kPage.start + kOsPageBytes});
+  take_over();
+  EXPECT_EQ(space->page_at(kPage.start + kOsPageBytes)->state, Page::State::dirty);
+}
+
+}  // namespace
+}  // namespace pagelend::pager
