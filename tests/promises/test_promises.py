@@ -34,6 +34,9 @@ FAULTS = {
 EXCESS = {NO_EXCESS: "a file that goes back to the kernel, a stop or a fork can cause an excess"}
 STRICT = ("crashes", "stale", "ordinary", "flushes", "silent-witnesses")
 OPEN = {name: EXCESS for name in FAULTS if name not in STRICT}
+OPEN["lines"] = OPEN["written-lines"] = EXCESS | {
+    MEMORY: "the daemon keeps what it took to search code"
+}
 OPEN["restarts"] = EXCESS | {GOES_ON: "a writer during a restart ends a job"}
 OPEN["emptied"] = EXCESS | dict.fromkeys((NEWEST, ONLY_SPEED), "O_RDONLY | O_TRUNC is seen late")
 OPEN["neighbours"] = EXCESS | {
