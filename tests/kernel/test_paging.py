@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from pathlib import Path
 
 import pytest
 from guest import AS_NOBODY, BUILD, KERNEL, attempt, needs_the_agent
@@ -13,6 +14,7 @@ SCENARIOS = """
     file_mapping_changes library_discards ring_reads_into_a_fixed_buffer
     pinned_writes_under_a_key read_only_table
 """
+STRICT = {"ratio": "1000", "memory": "2"}
 
 
 def run_as_job(cluster, work, program, arguments):
@@ -31,6 +33,23 @@ def test_scenario(start_cluster, work, program, arguments):
     done = run_as_job(start_cluster(3, "16M"), work, program, arguments)
     assert (done.returncode, done.stderr) == (0, "")
     assert sum(json.loads((work / "report").read_text())["evictions"].values()) > 0
+
+
+@pytest.fixture
+def strict_overcommit():
+    settings = {Path(f"/proc/sys/vm/overcommit_{name}"): value for name, value in STRICT.items()}
+    before = {path: path.read_text() for path in settings}
+    for path, value in settings.items():
+        path.write_text(value)
+    yield
+    for path in reversed(before):
+        path.write_text(before[path])
+
+
+@needs_the_agent
+def test_a_strict_kernel_lets_no_memory_escape(strict_overcommit, start_cluster, work):
+    done = run_as_job(start_cluster(3, "64M"), work, "scenarios", "overflow_in_small_pieces")
+    assert (done.returncode, done.stderr) == (0, "")
 
 
 @pytest.mark.skipif(KERNEL >= (6, 8), reason="this kernel can move pages")

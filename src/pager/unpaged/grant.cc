@@ -1,5 +1,7 @@
 #include "pager/unpaged/grant.h"
 
+#include "agent/overcommit.h"
+
 namespace pagelend::pager {
 namespace {
 
@@ -82,6 +84,8 @@ void Grant::attach(job::Grant& shared, const ProcessHandle& process) {
   process_ = process;
   // Until it is charged, its cgroup's figures would show what it has as other programs' memory.
   if (is_kernels() && is_inherited_) reservation_.try_grow(pages_for(size_of(process_), 0));
+  // A strict kernel drops the flag by which a takeover finds the memory, so that must come first.
+  if (is_kernels() && agent::overcommit_policy() == agent::Overcommit::strict) take_over();
   if (is_kernels()) reservation_.try_grow(slack_for(pages()));
   publish();
   if (holder_ == Holder::changing) await_hooks_.soon();
@@ -152,7 +156,8 @@ void Grant::unmapped(Range range) {
 }
 
 bool Grant::intercept(const Call& call) {
-  constexpr std::array kNeedThePager{Kind::map_file, Kind::import, Kind::pin, Kind::page_out};
+  constexpr std::array kNeedThePager{Kind::map_file, Kind::import, Kind::pin, Kind::page_out,
+                                     Kind::touch};
   if (!is_open()) return false;
   call_ = call;
   if (!is_kernels() || std::ranges::count(kNeedThePager, call.kind) > 0 ||
