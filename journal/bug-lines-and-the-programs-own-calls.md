@@ -14,6 +14,7 @@
 
 The scenarios are in `test_lines.py`. The stricter search refuses none of the test machine's system libraries of under 5 MB that the old one took.
 
+The check of branches at first kept 3,000 decoded instructions, which left 3.9 MB in each of the daemon's threads. It now keeps only their offsets.
 Checking `resuming` first of all was wrong: a child of a raw fork has no control memory, and crashed.
 
 ## What is left

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -58,16 +59,13 @@ struct Instruction {
 /// stretch may start inside an instruction, since decoding falls into step within a few of them.
 class Flow {
  public:
-  explicit Flow(std::span<const uint8_t> code) {
-    ZydisDecoder decoder;
-    ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
+  explicit Flow(std::span<const uint8_t> code) : code_(code) {
+    ZydisDecoderInit(&decoder_, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
     for (size_t at = 0; at < code.size();) {
-      Instruction next{};
-      const bool is_valid = ZYAN_SUCCESS(
-          ZydisDecoderDecodeFull(&decoder, &code[at], code.size() - at, &next.info, next.operands));
-      if (is_valid) add(at, next);
-      if (!is_valid) junk_.insert(at);
-      at += is_valid ? next.info.length : 1;
+      const std::optional<Instruction> next = decode(at);
+      if (next) add(at, *next);
+      if (!next) junk_.insert(at);
+      at += next ? next->info.length : 1;
     }
   }
 
@@ -78,7 +76,7 @@ class Flow {
   bool has_way_into(size_t start, size_t end) const {
     return ways_to_.lower_bound(start) != ways_to_.lower_bound(end);
   }
-  size_t end_of(size_t at) const { return at + instructions_.at(at).info.length; }
+  size_t end_of(size_t at) const { return at + instruction_at(at).info.length; }
   bool is_risky_call(size_t at, Numbers risky) const {
     return has_instruction(at) && may_be_risky({at, ZYDIS_REGISTER_RAX}, risky);
   }
@@ -86,6 +84,15 @@ class Flow {
  private:
   /// What a register holds just before the instruction at an offset.
   using Question = std::pair<size_t, ZydisRegister>;
+
+  // Decoded, they would take megabytes of the node's memory.
+  std::optional<Instruction> decode(size_t at) const {
+    Instruction next{};
+    const bool is_valid = ZYAN_SUCCESS(ZydisDecoderDecodeFull(
+        &decoder_, &code_[at], code_.size() - at, &next.info, next.operands));
+    return is_valid ? std::optional(next) : std::nullopt;
+  }
+  Instruction instruction_at(size_t at) const { return decode(at).value(); }
 
   void add(size_t at, const Instruction& instruction) {
     const ZydisInstructionCategory kind = instruction.info.meta.category;
@@ -103,14 +110,14 @@ class Flow {
         std::ranges::count(kTraps, instruction.info.mnemonic) == 0) {
       ways_to_.emplace(end, at);
     }
-    instructions_.emplace(at, instruction);
+    instructions_.insert(at);
   }
 
   // A jump that is the only way to an instruction may be a tail call.
   bool may_start_function(size_t at) const {
     const auto [first, last] = ways_to_.equal_range(at);
     return called_.contains(at) || std::all_of(first, last, [&](const auto& way) {
-             return instructions_.at(way.second).info.meta.category == ZYDIS_CATEGORY_UNCOND_BR;
+             return instruction_at(way.second).info.meta.category == ZYDIS_CATEGORY_UNCOND_BR;
            });
   }
 
@@ -127,7 +134,7 @@ class Flow {
         return true;
       }
       for (auto way = first; way != last; ++way) {
-        const Instruction& before = instructions_.at(way->second);
+        const Instruction before = instruction_at(way->second);
         const ZydisDecodedOperand& source = before.operands[1];
         const bool is_move =
             before.info.mnemonic == ZYDIS_MNEMONIC_MOV && before.operands[0].size >= 32;
@@ -154,7 +161,9 @@ class Flow {
            from.type == ZYDIS_OPERAND_TYPE_REGISTER && from.reg.value == to.reg.value;
   }
 
-  std::map<size_t, Instruction> instructions_;
+  std::span<const uint8_t> code_;
+  ZydisDecoder decoder_{};
+  std::set<size_t> instructions_;
   std::multimap<size_t, size_t> ways_to_;
   std::set<size_t> called_;
   std::set<size_t> junk_;
