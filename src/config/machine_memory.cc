@@ -2,9 +2,13 @@
 
 #include <algorithm>
 #include <fstream>
+#include <iterator>
 #include <limits>
 #include <map>
+#include <sstream>
 #include <string>
+
+#include "config/cgroup_settings.h"
 
 namespace pagelend {
 namespace {
@@ -38,8 +42,15 @@ fs::path MemoryCgroup::limit_file() const {
 }
 
 uint64_t MemoryCgroup::limit() const {
-  return std::min(read_number(limit_file(), kNoLimit),
-                  v1 ? kNoLimit : read_number(path / "memory.high", kNoLimit));
+  uint64_t high = 0;
+  if (v1 || !(std::istringstream(Override(path, "memory.high").owners()) >> high)) high = kNoLimit;
+  return std::min(hard_limit(), high);
+}
+
+uint64_t MemoryCgroup::hard_limit() const { return read_number(limit_file(), kNoLimit); }
+
+uint64_t MemoryCgroup::usage() const {
+  return read_number(path / (v1 ? "memory.usage_in_bytes" : "memory.current"), 0);
 }
 
 // The kernel counts pages marked MADV_FREE among the inactive file pages.
@@ -48,15 +59,26 @@ uint64_t MemoryCgroup::needed() const {
   const std::string prefix = v1 ? "total_" : "";
   const uint64_t unmapped = less(stat[prefix + "inactive_file"] + stat[prefix + "active_file"],
                                  stat[v1 ? "total_mapped_file" : "file_mapped"]);
-  return less(read_number(path / (v1 ? "memory.usage_in_bytes" : "memory.current"), 0), unmapped);
+  return less(usage(), unmapped);
 }
 
 // Shared memory is on the lists of anonymous pages, and pages marked MADV_FREE are not.
 uint64_t MemoryCgroup::unreclaimable() const {
   auto stat = read_table(path / "memory.stat");
   const std::string prefix = v1 ? "total_" : "";
+  const uint64_t kernel = std::max(stat["pagetables"] + stat["kernel_stack"],
+                                   less(stat["kernel"], stat["slab_reclaimable"]));
   return stat[prefix + "active_anon"] + stat[prefix + "inactive_anon"] +
-         stat[prefix + "unevictable"] + stat["pagetables"] + stat["kernel_stack"];
+         stat[prefix + "unevictable"] + kernel + stat["sock"];
+}
+
+std::vector<pid_t> MemoryCgroup::processes() const {
+  std::ifstream list(path / "cgroup.procs");
+  std::vector<pid_t> all{std::istream_iterator<pid_t>(list), {}};
+  for (const fs::path& child : folders_in(path)) {
+    std::ranges::copy(MemoryCgroup{child, v1}.processes(), std::back_inserter(all));
+  }
+  return all;
 }
 
 MachineMemory::MachineMemory(const fs::path& root, const std::string& process)

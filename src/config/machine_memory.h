@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
 #include <filesystem>
 #include <vector>
@@ -9,12 +11,18 @@ namespace pagelend {
 /// One cgroup of the memory controller. Each call reads the kernel's files afresh.
 struct MemoryCgroup {
   std::filesystem::path limit_file() const;
-  /// The largest number if there is none.
+  /// Each is the largest number if there is none. For root, `limit` leaves out what pagelend has
+  /// set.
   uint64_t limit() const;
+  uint64_t hard_limit() const;
+  /// All that is charged to it.
+  uint64_t usage() const;
   /// What its programs need, which leaves out file pages that nobody has mapped.
   uint64_t needed() const;
-  /// What the kernel cannot take back without swap.
+  /// What the kernel cannot take back without swap. Under v1 the kernel's own memory is missing.
   uint64_t unreclaimable() const;
+  /// Those of the cgroups below it too.
+  std::vector<pid_t> processes() const;
 
   std::filesystem::path path;
   bool v1 = false;

@@ -3,9 +3,9 @@
 #include <map>
 #include <set>
 
+#include "config/cgroup_settings.h"
 #include "config/machine_memory.h"
 #include "os/fd.h"
-#include "swap/overrides.h"
 
 namespace pagelend::swap {
 

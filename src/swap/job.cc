@@ -2,7 +2,7 @@
 
 #include <fmt/core.h>
 
-#include "os/processes.h"
+#include "os/descendants.h"
 #include "swap/cgroup_files.h"
 
 namespace pagelend::swap {
@@ -93,7 +93,7 @@ void Job::read_allocations() {
   if (cgroup_->is_own()) cgroup.path = cgroup.path.parent_path();
   for (; access((cgroup.path / "cgroup.procs").c_str(), F_OK) == 0;
        cgroup.path = cgroup.path.parent_path()) {
-    allocations_[cgroup.path] = owners_limit(cgroup);
+    allocations_[cgroup.path] = cgroup.limit();
   }
   const std::string step = terms_.description.substr(0, terms_.description.find('\n'));
   const std::string name = step.empty() ? std::to_string(terms_.companions.back()) : step;

@@ -5,10 +5,9 @@
 
 #include <csignal>
 
-#include "os/processes.h"
+#include "os/descendants.h"
 #include "swap/blocks.h"
 #include "swap/cgroup_files.h"
-#include "swap/overrides.h"
 
 namespace pagelend::swap {
 namespace {
@@ -28,22 +27,9 @@ bool limit_children_of(const fs::path& cgroup) {
   return write_word(cgroup / "cgroup.subtree_control", "+memory");
 }
 
-// A number can pass to a stranger at any time, so the process is asked for its parent once it is
-// held.
-void kill_below(pid_t parent) {
-  for (const pid_t child : listed_children_of(parent)) {
-    const Fd handle = open_process(child);
-    if (stat_of(child).parent != parent) continue;
-    kill_below(child);
-    syscall(SYS_pidfd_send_signal, handle.get(), SIGKILL, nullptr, 0);
-  }
-}
-
 }  // namespace
 
-uint64_t JobCgroup::charged() const {
-  return read_bytes(path() / (cgroup_.v1 ? "memory.usage_in_bytes" : "memory.current")) / jobs();
-}
+uint64_t JobCgroup::charged() const { return cgroup_.usage() / jobs(); }
 
 uint64_t JobCgroup::swapped() const {
   return cgroup_.v1 ? read_entry(path() / "memory.stat", "total_swap")
@@ -81,7 +67,7 @@ void OwnCgroup::add(pid_t process) const {
        "cannot enter the cgroup {}", path().native());
 }
 
-std::vector<pid_t> OwnCgroup::processes() const { return processes_within(path()); }
+std::vector<pid_t> OwnCgroup::processes() const { return cgroup().processes(); }
 
 void OwnCgroup::kill() {
   if (write_word(path() / "cgroup.kill", "1")) return;
@@ -117,13 +103,20 @@ BorrowedCgroup::~BorrowedCgroup() {
 std::vector<pid_t> BorrowedCgroup::processes() const {
   if (has_exited(keeper_handle_)) return {};
   std::vector<pid_t> all = descendants_of(keeper_);
-  std::erase_if(all, [](pid_t process) { return stat_of(process).has_ended(); });
+  std::erase_if(all, [this](pid_t process) {
+    return stat_of(process).has_ended() || !lies_within(cgroup_of(process).path, path());
+  });
   return all;
 }
 
+// A number can pass to a stranger at any time, so a process is asked for its place once it is held.
 void BorrowedCgroup::kill() {
   killed_ = true;
-  if (!has_exited(keeper_handle_)) kill_below(keeper_);
+  for (const pid_t process : processes()) {
+    const Fd handle = open_process(process);
+    if (!lies_within(cgroup_of(process).path, path())) continue;
+    syscall(SYS_pidfd_send_signal, handle.get(), SIGKILL, nullptr, 0);
+  }
 }
 
 // The keeper may be stopped.
@@ -138,7 +131,7 @@ void BorrowedCgroup::set_limit(uint64_t bytes) {
     if (!limit) return;
     sum += *limit;
   }
-  sum = std::min(sum, owners_limit(cgroup()));
+  sum = std::min(sum, cgroup().limit());
   Override(path(), "memory.high").set(std::to_string(sum / kBlockBytes * kBlockBytes));
 }
 

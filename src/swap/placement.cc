@@ -9,7 +9,6 @@
 
 #include "os/processes.h"
 #include "swap/cgroup_files.h"
-#include "swap/overrides.h"
 #include "swap/protocol.h"
 
 namespace pagelend::swap {
@@ -89,7 +88,7 @@ std::unique_ptr<JobCgroup> Placement::borrow(const MemoryCgroup& cgroup, uid_t u
   }
   const auto may_swap = [user](pid_t process) { return was_started_by(process, user); };
   if (lies_within(cgroup_of(getpid()).path, cgroup.path) ||
-      !std::ranges::all_of(processes_within(cgroup.path), may_swap)) {
+      !std::ranges::all_of(cgroup.processes(), may_swap)) {
     throw std::runtime_error(fmt::format(
         "it may not leave its cgroup {}, where the swap service or other users' processes would "
         "swap with it. Give it a cgroup of its own, as srun and systemd-run --user --scope do",

@@ -116,7 +116,8 @@ class Service {
     if (!device_.is_on()) stop(kTurnedOff);
     // Nobody could reach us any more, as when a local cluster's folder has been deleted.
     if (access(service_dir(run_dir_).c_str(), F_OK) != 0) stop("its node's run_dir was deleted");
-    if (stopping_ && jobs_.are_reported()) loop_.stop();
+    // The last answer goes out in the turn after it was given.
+    if (stopping_ && jobs_.are_reported() && std::exchange(is_done_, true)) loop_.stop();
     check_.start_in(kCheckInterval);
   }
 
@@ -143,6 +144,7 @@ class Service {
   Watch on_signal_;
   Timer check_;
   bool stopping_ = false;
+  bool is_done_ = false;
 };
 
 }  // namespace

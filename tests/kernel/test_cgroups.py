@@ -1,7 +1,12 @@
 """Jobs under a limit of cgroup v2, as Slurm and systemd set one."""
 
+from pathlib import Path
+
 import pytest
-from guest import AS_NOBODY, needs_the_agent, shell
+from guest import AS_NOBODY, BUILD, attempt, needs_the_agent, shell
+from heap_job import heap_job
+
+from pagelend.cluster import wait_for
 
 pytestmark = needs_the_agent
 
@@ -30,3 +35,36 @@ def test_two_jobs_share_one_limit(start_cluster, work, own_cgroups):
     )
     assert output == "oom_kill 0\n"
     assert (work / "output").stat().st_size == (work / "input").stat().st_size
+
+
+@pytest.fixture
+def limited(work):
+    cgroup = Path("/sys/fs/cgroup") / work.name
+    shell(f"mkdir {cgroup}; echo 120M >{cgroup}/memory.max")
+    yield cgroup
+    assert "oom_kill 0" in (cgroup / "memory.events").read_text().splitlines()
+    wait_for(lambda: (cgroup / "memory.high").read_text() == "max\n", "the cgroup's own limit")
+
+
+def holder_in(cgroup, cluster, megabytes):
+    enter = ["sh", "-c", f'echo 0 >{cgroup}/cgroup.procs && exec "$@"', "sh"]
+    return heap_job([*enter, *cluster.job(0, [BUILD / "job_holder", "heap", str(megabytes)])])
+
+
+def test_a_program_waits_until_the_job_has_made_room(start_cluster, limited):
+    """The node is paused, and so as late as it can be."""
+    cluster = start_cluster(1, "400M")
+    take = f"echo 0 >{limited}/cgroup.procs; head -c 60M /dev/zero >/dev/shm/{limited.name}"
+    with holder_in(limited, cluster, 130) as job:
+        daemon = cluster.nodes()[0]["pid"]
+        done = attempt(f"kill -STOP {daemon}; ({take}) & sleep 4; kill -CONT {daemon}; wait $!")
+        shell(f"rm /dev/shm/{limited.name}")
+        assert done.returncode == 0
+        job.check()
+
+
+def test_a_program_that_fits_only_just_is_not_held_back_for_ever(start_cluster, limited):
+    take = f"echo 0 >{limited}/cgroup.procs; head -c 112M /dev/zero >/dev/shm/{limited.name}"
+    with holder_in(limited, start_cluster(1, "400M"), 2):
+        wait_for(lambda: (limited / "memory.high").read_text() != "max\n", "the brake")
+        shell(f"({take}); grep -qx max {limited}/memory.high; rm /dev/shm/{limited.name}")

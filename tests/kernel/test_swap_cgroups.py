@@ -154,7 +154,7 @@ def test_a_job_with_the_agent_keeps_its_share_beside_one_that_swaps(start_cluste
     swap(cluster, "on")
     with hold(cluster, work, "holder", "heap", 16) as small:
         with hold(cluster, work, "holder_static", "heap", 70) as large:
-            assert kilobytes(large.pid, "status", "VmRSS") > 24 << 10
+            assert int((cgroup_of(large.pid).parent / "memory.high").read_text()) > 28 * MB
         small.process.communicate(timeout=100)
     report = json.loads((work / "report").read_text())
     assert (report["way"], sum(report["evictions"].values())) == ("agent", 0)

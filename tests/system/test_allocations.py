@@ -5,9 +5,12 @@ import os
 import resource
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, was_paged
+
+from pagelend.cluster import wait_for
 
 # Arguments: MiB to fill, and bytes from one filled page to the next. It checks them all after each
 # line of input, and at its end.
@@ -87,9 +90,23 @@ def test_a_job_that_fits_its_cgroup_loses_no_page_to_a_restart(in_cgroup, roomy,
     assert report["takeovers"] == 1 and sum(report["evictions"].values()) == 0
 
 
-def test_page_tables_count_against_the_cgroup(in_cgroup, roomy):
+@pytest.mark.xfail(
+    ":memory:" in Path("/proc/self/cgroup").read_text(),
+    strict=False,
+    reason="under cgroup v1 nothing holds a program back until the job has made room",
+)
+def test_a_job_gives_way_to_a_program_that_comes_later(in_cgroup, roomy):
+    with start([*in_cgroup, *roomy.job(0, heap(200))]) as job:
+        assert job.stdout.readline() == "ready\n"
+        other = subprocess.run([*in_cgroup, sys.executable, "-c", "bytes([1]) * (70 << 20)"])
+        job.communicate(timeout=TIMEOUT)
+    assert (job.returncode, other.returncode) == (0, 0)
+
+
+@pytest.mark.parametrize("mib", [128, 200], ids=["few", "most of the limit"])
+def test_page_tables_count_against_the_cgroup(in_cgroup, roomy, mib):
     """Each page has 4 KiB of the kernel's tables to itself, which stay when it is evicted."""
-    finish([start([*in_cgroup, *roomy.job(0, heap(128, step=2 * MIB))])])
+    finish([start([*in_cgroup, *roomy.job(0, heap(mib, step=2 * MIB))])])
 
 
 def test_a_slurm_steps_tasks_share_its_allocation_without_a_cgroup(roomy):
@@ -102,6 +119,27 @@ def test_a_slurm_steps_tasks_share_its_allocation_without_a_cgroup(roomy):
         assert task.stdout.readline() == "ready\n"
         print(file=task.stdin, flush=True)
     assert roomy.status()["nodes"][0]["own_bytes"] <= 96 * MIB
+    finish(tasks)
+
+
+def test_a_slurm_step_has_room_for_all_that_slurm_counts(roomy):
+    """That is the resident size of each process, `pagelend run` and its helpers included."""
+
+    def resident(pid):
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        own = int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * 4096
+        return own + sum(map(resident, children))
+
+    options = {
+        "env": {**os.environ, "SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0"},
+        "preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_RSS, (200 * MIB, 200 * MIB)),
+    }
+    tasks = [start(roomy.job(0, heap(50)), **options) for _ in range(4)]
+    for task in tasks:
+        assert task.stdout.readline() == "ready\n"
+    wait_for(lambda: 100 * MIB < sum(resident(task.pid) for task in tasks) < 200 * MIB, "room")
+    for task in tasks:
+        print(file=task.stdin, flush=True)
     finish(tasks)
 
 

@@ -3,13 +3,20 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <fstream>
+#include <future>
 
 #include "core/base/types.h"
+#include "os/descendants.h"
 
 namespace pagelend::pager {
 namespace {
 
 constexpr Duration kUpdateInterval = 50ms;
+/// While no cgroup has a limit.
+constexpr Duration kIdleInterval = 250ms;
+/// Slurm looks once a second at most.
+constexpr Duration kStepInterval = 100ms;
 constexpr size_t kMinCapPages = 256;
 
 size_t cap_pages(uint64_t limit_bytes, uint64_t others_bytes = 0) {
@@ -20,6 +27,25 @@ size_t cap_pages(uint64_t limit_bytes, uint64_t others_bytes = 0) {
 bool is_administrators(const MemoryCgroup& cgroup) {
   struct stat limit = {};
   return stat(cgroup.limit_file().c_str(), &limit) == 0 && limit.st_uid == 0;
+}
+
+// As Slurm counts it, with a shared page in each process that maps it.
+uint64_t resident_bytes_from(pid_t process) {
+  std::vector<pid_t> all = descendants_of(process);
+  all.push_back(process);
+  uint64_t pages = 0;
+  for (const pid_t each : all) {
+    uint64_t size = 0;
+    uint64_t resident = 0;
+    std::ifstream(fmt::format("/proc/{}/statm", each)) >> size >> resident;
+    pages += resident;
+  }
+  return pages * getpagesize();
+}
+
+void follow(uint64_t& others_bytes, uint64_t used, const Allocation& allocation) {
+  const uint64_t others = used - std::min(used, allocation.occupied() * kPageBytes);
+  others_bytes = std::max(others, others_bytes / 16 * 15);
 }
 
 }  // namespace
@@ -38,53 +64,102 @@ Allocations::Allocations(Timers& timers, size_t node_pages, std::filesystem::pat
     : timers_(timers),
       node_pages_(node_pages),
       root_(std::move(root)),
-      update_(timers, [this] { update_all(); }) {}
+      update_(timers, [this] { update_all(); }),
+      update_steps_(timers, [this] { update_steps(); }) {}
+
+Allocations::~Allocations() {
+  if (std::ranges::none_of(cgroups_, [](auto& each) { return each.second.brake.has_value(); }))
+    return;
+  cgroups_.clear();
+  std::promise<void> released;
+  writer_.run([&] { released.set_value(); });
+  released.get_future().wait();
+}
 
 Allocations::Origin Allocations::origin_of(const ucred& process) const {
-  return {process.uid, MachineMemory(root_, std::to_string(process.pid)).cgroups()};
+  return {process.uid, process.pid, MachineMemory(root_, std::to_string(process.pid)).cgroups()};
 }
 
 std::vector<std::shared_ptr<Allocation>> Allocations::around(const Origin& origin,
                                                              const std::string& step,
                                                              uint64_t step_bytes) {
   std::vector<std::shared_ptr<Allocation>> found;
-  const uint64_t installed = MachineMemory(root_).installed();
   for (const MemoryCgroup& cgroup : origin.cgroups) {
-    const uint64_t limit = cgroup.limit();
-    if (limit >= installed) continue;
-    Watched& watched = cgroups_.try_emplace(cgroup.path, Watched{.cgroup = cgroup}).first->second;
-    auto allocation = watched.allocation.lock();
+    auto allocation = cgroups_[cgroup.path].allocation.lock();
+    if (!allocation) cgroups_.erase(cgroup.path);
+    Watched& watched = cgroups_[cgroup.path];
     if (!allocation) {
+      const uint64_t limit = cgroup.limit() < installed_ ? cgroup.limit() : UINT64_MAX;
       const bool entitles = limit / kPageBytes < node_pages_ && is_administrators(cgroup);
-      allocation = std::make_shared<Allocation>(timers_, cap_pages(limit), entitles);
-      watched = {.allocation = allocation, .cgroup = cgroup};
+      watched.allocation = allocation =
+          std::make_shared<Allocation>(timers_, cap_pages(limit), entitles);
+      watched.cgroup = cgroup;
     }
     if (!origin.is_inherited) update(watched);
     found.push_back(std::move(allocation));
     update_.soon();
   }
-  std::erase_if(steps_, [](const auto& known) { return known.second.expired(); });
-  if (step_bytes == 0 || step_bytes >= installed) return found;
-  std::weak_ptr<Allocation>& known = steps_[{origin.user, step}];
-  found.push_back(known.expired() ? std::make_shared<Allocation>(timers_, cap_pages(step_bytes))
-                                  : known.lock());
-  known = found.back();
+  if (step_bytes == 0 || step_bytes >= installed_) return found;
+  Step& known = steps_[{origin.user, step}];
+  found.push_back(known.allocation.lock());
+  if (!found.back()) {
+    found.back() = std::make_shared<Allocation>(timers_, cap_pages(step_bytes));
+    known = {.allocation = found.back(), .bytes = step_bytes};
+  }
+  known.runners.insert(origin.process);
+  update_steps_.no_later_than(timers_.now() + kStepInterval);
   return found;
+}
+
+// A node must not be slowed down while it makes room.
+bool Allocations::can_brake(const MemoryCgroup& cgroup) const {
+  return !cgroup.v1 && geteuid() == 0 && !read_word(cgroup.path / "memory.high").empty() &&
+         std::ranges::count(MachineMemory(root_).cgroups(), cgroup.path, &MemoryCgroup::path) == 0;
 }
 
 void Allocations::update(Watched& watched) {
   const auto allocation = watched.allocation.lock();
-  const uint64_t used = watched.cgroup.unreclaimable();
-  const uint64_t others = used - std::min(used, allocation->occupied() * kPageBytes);
-  watched.others_bytes = std::max(others, watched.others_bytes / 16 * 15);
-  allocation->set_cap(cap_pages(watched.cgroup.limit(), watched.others_bytes));
+  const MemoryCgroup& cgroup = watched.cgroup;
+  const bool had_limit = watched.limit < installed_;
+  uint64_t limit = watched.limit = cgroup.limit();
+  if (limit >= installed_) {
+    watched.brake.reset();
+    return allocation->set_cap(cap_pages(UINT64_MAX));
+  }
+  if (!had_limit && can_brake(cgroup)) watched.brake.emplace(cgroup, writer_);
+  const uint64_t used = cgroup.unreclaimable() + (cgroup.v1 ? watched.tables.bytes(cgroup) : 0);
+  if (watched.brake) limit = watched.brake->update(timers_.now(), limit, used, allocation->held());
+  follow(watched.others_bytes, used, *allocation);
+  allocation->set_cap(cap_pages(limit, watched.others_bytes));
 }
 
 // An inner cgroup's path comes later, so its division among the members is the one that stays.
 void Allocations::update_all() {
   std::erase_if(cgroups_, [](const auto& known) { return known.second.allocation.expired(); });
-  for (auto& [path, watched] : cgroups_) update(watched);
-  if (!cgroups_.empty()) update_.start_in(kUpdateInterval);
+  for (auto& [path, watched] : cgroups_) {
+    update(watched);
+    update_.no_later_than(timers_.now() +
+                          (watched.limit < installed_ ? kUpdateInterval : kIdleInterval));
+  }
+}
+
+void Allocations::update_steps() {
+  const Time began = Time::clock::now();
+  std::erase_if(steps_, [](const auto& known) { return known.second.allocation.expired(); });
+  for (auto& [name, step] : steps_) {
+    uint64_t used = 0;
+    std::erase_if(step.runners, [&used](pid_t runner) {
+      const uint64_t bytes = resident_bytes_from(runner);
+      used += bytes;
+      return bytes == 0;
+    });
+    const auto allocation = step.allocation.lock();
+    follow(step.others_bytes, used, *allocation);
+    allocation->set_cap(cap_pages(step.bytes, step.others_bytes));
+  }
+  // Looking takes at most a twentieth of the time.
+  const Duration took = Time::clock::now() - began;
+  if (!steps_.empty()) update_steps_.start_in(std::max(kStepInterval, 20 * took));
 }
 
 }  // namespace pagelend::pager

@@ -4,22 +4,29 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "config/machine_memory.h"
 #include "pager/limits/allocation.h"
+#include "pager/limits/brake.h"
+#include "pager/limits/kernel_tables.h"
 
 namespace pagelend::pager {
 
 /// Finds the allocations that a new job shares with others, and keeps their caps up to date with
-/// what else runs in their cgroups.
+/// what else runs in them.
 class Allocations {
  public:
   /// `root` holds proc and sys.
   Allocations(Timers& timers, size_t node_pages, std::filesystem::path root = "/");
+  Allocations(const Allocations&) = delete;
+  Allocations& operator=(const Allocations&) = delete;
+  ~Allocations();
 
   /// Where a job has started.
   struct Origin {
     uid_t user = 0;
+    pid_t process = 0;
     /// Outermost first.
     std::vector<MemoryCgroup> cgroups;
     /// The job is being taken over, and has memory there that is not charged until the loop runs.
@@ -27,8 +34,9 @@ class Allocations {
   };
   Origin origin_of(const ucred& process) const;
 
-  /// Gives one for each memory limit above the job, outermost first. `step` is the Slurm step
-  /// that it says it is in, if `step_bytes` is not zero. The caller joins them all at once.
+  /// Gives one for each cgroup above the job, outermost first, since any may yet get a limit.
+  /// `step` is the Slurm step that it says it is in, if `step_bytes` is not zero. The caller joins
+  /// them all at once.
   std::vector<std::shared_ptr<Allocation>> around(const Origin& origin, const std::string& step,
                                                   uint64_t step_bytes);
 
@@ -38,17 +46,33 @@ class Allocations {
     MemoryCgroup cgroup;
     /// What the cgroup holds besides its jobs' charges. It follows a fall slowly.
     uint64_t others_bytes = 0;
+    /// At the last look.
+    uint64_t limit = UINT64_MAX;
+    KernelTables tables;
+    std::optional<Brake> brake;
+  };
+  struct Step {
+    std::weak_ptr<Allocation> allocation;
+    uint64_t bytes = 0;
+    /// Each job's `pagelend run`.
+    std::set<pid_t> runners;
+    uint64_t others_bytes = 0;
   };
 
+  bool can_brake(const MemoryCgroup& cgroup) const;
   void update(Watched& watched);
   void update_all();
+  void update_steps();
 
   Timers& timers_;
   size_t node_pages_;
   std::filesystem::path root_;
+  uint64_t installed_ = MachineMemory(root_).installed();
+  Workers writer_{1};
   std::map<std::filesystem::path, Watched> cgroups_;
-  std::map<std::pair<uid_t, std::string>, std::weak_ptr<Allocation>> steps_;
+  std::map<std::pair<uid_t, std::string>, Step> steps_;
   Timer update_;
+  Timer update_steps_;
 };
 
 /// What may be resident in an allocation of this size, which also has to hold code, stacks and

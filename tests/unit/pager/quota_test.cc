@@ -217,14 +217,27 @@ TEST_F(QuotaTest, ACgroupIsOneAllocationAndGivesWayToItsOtherPrograms) {
   machine.set_bytes("job/memory.max", 320);
   Allocations allocations(timers, kLimit, machine.path());
   const auto first = allocations.around(allocations.origin_of({.pid = 7, .uid = 1}), "", 0);
-  ASSERT_EQ(first.size(), 1);
-  EXPECT_EQ(first, allocations.around(allocations.origin_of({.pid = 8, .uid = 2}), "", 0));
-  EXPECT_EQ(first[0]->cap() * kPageBytes, 286 * kMiB);
+  ASSERT_EQ(first.size(), 3);
+  EXPECT_EQ(first[1], allocations.around(allocations.origin_of({.pid = 8, .uid = 2}), "", 0)[1]);
+  EXPECT_EQ(first[1]->cap() * kPageBytes, 286 * kMiB);
 
   machine.write("sys/fs/cgroup/job/memory.stat",
                 fmt::format("active_anon {}\npagetables {}\n", 100 * kMiB, 8 * kMiB));
   world.run_for(100ms);
-  EXPECT_EQ(first[0]->cap() * kPageBytes, 186 * kMiB);
+  EXPECT_EQ(first[1]->cap() * kPageBytes, 186 * kMiB);
+}
+
+TEST_F(QuotaTest, ALimitThatIsSetAfterAJobsStartBindsIt) {
+  const FakeMachine machine;
+  machine.set_available(900);
+  machine.write("proc/7/cgroup", "0::/job\n");
+  Allocations allocations(timers, kLimit, machine.path());
+  const auto caps = allocations.around(allocations.origin_of({.pid = 7, .uid = 1}), "", 0);
+  world.run_for(1s);
+  machine.set_bytes("job/memory.max", 320);
+  world.run_for(1s);
+  ASSERT_FALSE(caps.empty());
+  EXPECT_EQ(caps.back()->cap() * kPageBytes, 286 * kMiB);
 }
 
 TEST_F(QuotaTest, ASlurmStepIsOneAllocationForItsOwnUserAlone) {
@@ -233,7 +246,7 @@ TEST_F(QuotaTest, ASlurmStepIsOneAllocationForItsOwnUserAlone) {
   Allocations allocations(timers, kLimit, machine.path());
   const auto step =
       allocations.around(allocations.origin_of({.pid = 7, .uid = 1}), "42.0", 320 * kMiB);
-  ASSERT_EQ(step.size(), 1);
+  ASSERT_EQ(step.size(), 2);
   EXPECT_EQ(step,
             allocations.around(allocations.origin_of({.pid = 8, .uid = 1}), "42.0", 320 * kMiB));
   EXPECT_NE(step,
