@@ -1,0 +1,14 @@
+# An allocation's limit was passed by memory that the node did not count
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Under cgroup v1 the kernel killed a job with a sparse heap. | `memory.stat` has no page tables there, and a job is charged for them only up to three eighths of its limit. | `KernelTables` adds up the processes' `VmPTE`, and follows the cgroup's kernel memory in between. That figure alone would count dentries. | `test_page_tables_count_against_the_cgroup` |
+| Slurm's `OverMemoryKill` killed a step of four tasks. | A step without a cgroup had one fixed margin, and each task brings about 10 MB of helpers. | The node adds up the resident sizes of the step's processes, as Slurm does. | `test_a_slurm_step_has_room_for_all_that_slurm_counts` |
+| By reading, a limit that was set after a job's start was never kept. | Only cgroups that had a limit were watched. | All above a job are. | `ALimitThatIsSetAfterAJobsStartBindsIt` |
+
+## Cost, and what is left
+
+A node with jobs reads their cgroups' limits four times a second. Reading `/proc` for a step takes up to a twentieth of its main thread.
+
+A step whose helpers alone pass its limit, as 64 tasks in 200 MB do, is still killed by `OverMemoryKill`. A limit that is set later does not
+become the job's share of the node. And if it is set below what the job already has, the kernel acts before the node can.

@@ -1,0 +1,31 @@
+# The kernel killed a paged job when another program in its cgroup grew
+
+**This is fixed under cgroup v2, and open under v1.**
+
+## How it showed
+
+A job had filled its cgroup of 256 MiB, and something wrote 64 MiB to `/dev/shm` or started a static program. The kernel killed the job.
+
+## Cause
+
+The node looks at the cgroup every 50 ms, and only then evicts. Nothing held the newcomer back meanwhile.
+
+## Fix
+
+Under v2 the node keeps `memory.high` 3% and 8 MiB below the hard limit, where the kernel slows down whatever allocates. It lets go if the jobs
+give nothing for 5 s, so that a program that only just fits is not slowed for ever. `Brake` does this.
+
+| Under v1 | Result |
+|---|---|
+| Look every 2 ms | Built and removed. All three kinds of newcomer still had the job killed, in four runs of four on a busy machine, two of them at a high priority. |
+| `oom_kill_disable` | Not built. Only a fault in user mode waits. A `write` to tmpfs gets ENOMEM and a `read` into fresh memory EFAULT, and the cgroup hangs if the daemon dies. |
+| Stop the newcomer, by a signal, the freezer or `ptrace` | Not built. Its parent sees the first, Slurm owns the second, and the third takes over programs that are no jobs. |
+
+## Tests
+
+`test_a_program_waits_until_the_job_has_made_room` in `tests/kernel/test_cgroups.py`. For v1, `test_a_job_gives_way_to_a_program_that_comes_later`
+is expected to fail.
+
+## Cost
+
+Under v2, jobs keep that much less of their allocation. If the daemon is killed and none follows it, the cgroup keeps the lower `memory.high`.

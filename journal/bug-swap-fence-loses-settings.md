@@ -1,0 +1,9 @@
+# Turning swap off did not restore every cgroup's setting
+
+Both were found by reading. Under cgroup v1 a new cgroup copies its parent's `memory.swappiness`, which was our zero, and kept it for
+good. And a `MemorySwapMax` that was set while swap was on was overwritten with the older value.
+
+The fence now records every cgroup that it closes, with the value that it wrote. Another value is the owner's new one. An owner's zero
+looks like ours, so the fence also watches the file with inotify. Under v1, a zero without a record below a cgroup with one is inherited.
+
+`SwapFence` tests both, on plain folders. Kernel swap under v1 itself is still untested. The cost is one inotify watch for each closed cgroup.
