@@ -32,10 +32,6 @@ and never arrive.
 The relay does not reap the command. It exits, and the keeper inherits the dead process with its status and
 its CPU time, so the keeper's protocol did not change.
 
-## What is left
-
-A command that has left the group gets a signal twice if it is also sent to every process of the job.
-
 ## Ctrl-Z and `fg` under `timeout`
 
 The terminal test once hung after `fg`. A loop of stops and continues showed why.

@@ -9,6 +9,7 @@
 #include "admin/job_facts.h"
 #include "agent/self_sizing.h"
 #include "cli/options.h"
+#include "cli/run_last_signals.h"
 #include "cli/run_summary.h"
 #include "cli/run_supervisor.h"
 #include "cli/target.h"
@@ -59,8 +60,7 @@ uint64_t cap_of(const RunOptions& options) {
 }
 
 int exit_status_of(const Supervisor::Ending& ending) {
-  if (!ending.failure.empty()) return job::kFailureStatus;
-  const int status = ending.wait_status;
+  const int status = ending.final_status();
   return WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status);
 }
 
@@ -85,14 +85,6 @@ void write_report(nlohmann::json report, const Supervisor::Ending& ending, const
   if (!file) return;
   const std::string text = report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
   must(dprintf(file.get(), "%s\n", text.c_str()), "cannot write the report");
-}
-
-// A command that died of a signal makes us die of the same, without a core file of our own.
-void pass_on_signal(int signal) {
-  const rlimit no_core{};
-  setrlimit(RLIMIT_CORE, &no_core);
-  (void)std::signal(signal, SIG_DFL);
-  (void)raise(signal);
 }
 
 int run_unpaged(const std::vector<std::string>& command, const char* reason) {
@@ -132,7 +124,7 @@ int run(const RunOptions& options, bool& has_started) {
   for (const std::string& note : ending.notes) report["notes"].push_back(note);
   write_report(std::move(report), ending, file);
   if (ending.failure.empty() && WIFSIGNALED(ending.wait_status)) {
-    pass_on_signal(WTERMSIG(ending.wait_status));
+    die_of(WTERMSIG(ending.wait_status));
   }
   return exit_status_of(ending);
 }

@@ -47,7 +47,7 @@ void Keeper::follow_command() {
   finish_ = {.kind = Kind::finish, .number = has_children_ ? 1U : 0U};
   send_parcel(links_.node, *finish_);
   while (awaits_report_) wait(kForEver);
-  links_.run_process = -1;
+  links_.run_process = links_.questions = -1;
   // If we stay, nobody's `wait` learns of the command's use of resources.
   const auto end = std::chrono::steady_clock::now() + kGrace;
   while (failure_.empty() && has_processes() && std::chrono::steady_clock::now() < end) wait(1);
@@ -75,10 +75,11 @@ void Keeper::stay() {
 }
 
 void Keeper::wait(int milliseconds) {
-  std::array<pollfd, 4> ready{{{links_.node, POLLIN},
+  std::array<pollfd, 5> ready{{{links_.node, POLLIN},
                                {exit_seen_ ? -1 : links_.run, POLLIN},
                                {links_.signals, POLLIN},
-                               {links_.run_process, POLLIN}}};
+                               {links_.run_process, POLLIN},
+                               {links_.questions, POLLIN}}};
   poll(ready.data(), ready.size(), leases_.shorten(milliseconds));
   if (ready[0].revents == 0 && leases_.is_overdue() && has_processes()) {
     awaits_report_ = false;
@@ -87,6 +88,7 @@ void Keeper::wait(int milliseconds) {
   if (ready[0].revents != 0) on_node();
   if (ready[1].revents != 0) on_run();
   if (ready[2].revents != 0) on_signal();
+  if (ready[4].revents != 0) Witness::testify(links_.questions);
   if (ready[3].revents != 0 && ready[1].revents == 0) on_run_killed();
 }
 

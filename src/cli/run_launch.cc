@@ -84,6 +84,11 @@ pid_t Launch::start(const fs::path& run_dir, const job::Token& token) const {
   // The node cannot find the command before that has started, and nobody else may be left to.
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(job::kFailureStatus);
+  // Slurm started `pagelend run` in the command's place, and scripts count on leading their group.
+  if (variable("SLURM_TASK_PID") == std::to_string(run_)) {
+    setenv("SLURM_TASK_PID", std::to_string(getpid()).c_str(), 1);
+    if (getpgrp() == run_) setpgid(0, 0);
+  }
   if (!has_agent()) swap_.enter();
   setenv(kRunDirVariable, run_dir.c_str(), 1);
   if (has_agent()) {

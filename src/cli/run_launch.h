@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <filesystem>
@@ -36,8 +37,9 @@ class Launch {
   const SwapFloor& swap_;
   std::string program_;
   std::string agent_;
+  pid_t run_ = getpid();
   sigset_t blocked_{};
-  struct sigaction on_child_{};
+  struct sigaction on_child_ {};
   rlimit descriptors_{};
 };
 

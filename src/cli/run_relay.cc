@@ -20,18 +20,8 @@ namespace {
 constexpr const char* kName = "page-relay";
 /// Slurm and systemd signal a job's processes one by one, so the relay's copy may come this late.
 constexpr timespec kSweepTime{.tv_nsec = 20'000'000};
-/// How often a stopped relay, or a command that may want the terminal, is looked for.
+/// How often a command that may want the terminal is looked for.
 constexpr int kLookMilliseconds = 50;
-
-/// Takes one pending instance of a blocked signal. Its `si_signo` is zero if there is none.
-siginfo_t take_signal(int number, timespec patience = {}) {
-  sigset_t wanted;
-  sigemptyset(&wanted);
-  sigaddset(&wanted, number);
-  siginfo_t signal{};
-  sigtimedwait(&wanted, &signal, &patience);
-  return signal;
-}
 
 // Whoever picks `pagelend run` by its name or its arguments must miss the relay.
 void take_own_name() {
@@ -54,13 +44,13 @@ struct Relay::Question {
 /// The relay's own side.
 class Relay::Process {
  public:
-  Process(int socket, pid_t run, pid_t command)
-      : socket_(socket), command_(command), run_leads_(run == getpgrp()) {}
+  Process(int socket, const Witness& witness, pid_t run, pid_t command)
+      : socket_(socket), witness_(witness), command_(command), run_leads_(run == getpgrp()) {}
 
   void follow_command(const Fd& keeper) {
     TerminalLoan terminal(command_, run_leads_);
     const Fd command = open_process(command_);
-    close_all_but({socket_, terminal.fd(), command.get(), keeper.get()});
+    close_all_but({socket_, witness_.answers(), terminal.fd(), command.get(), keeper.get()});
     for (;;) {
       std::array<pollfd, 3> ready{
           {{command.get(), POLLIN}, {socket_, POLLIN}, {keeper.get(), POLLIN}}};
@@ -83,10 +73,17 @@ class Relay::Process {
       socket_ = -1;
       return;
     }
-    const siginfo_t copy = take_signal(question.number, question.is_owed ? kSweepTime : timespec{});
-    const bool to_group = copy.si_signo != 0 && copy.si_pid == question.sender;
+    const timespec patience = question.is_owed ? kSweepTime : timespec{};
+    const bool to_group = take_signal_of(question.number, question.sender, patience);
+    // A command in our group has had the signal either way.
+    const bool matters = to_group && getpgid(command_) != getpgrp();
+    const bool to_all = witness_.has_had(keeper_, question.number, question.sender,
+                                         matters ? patience : timespec{}) &&
+                        to_group;
     if (question.number == SIGCONT) terminal.before_continuing();
-    if (question.sender != command_ && question.sender != getpid()) deliver(question, to_group);
+    if (!to_all && question.sender != command_ && question.sender != getpid()) {
+      deliver(question, to_group);
+    }
     send(socket_, &to_group, sizeof to_group, MSG_NOSIGNAL);
   }
 
@@ -102,6 +99,8 @@ class Relay::Process {
   }
 
   int socket_;
+  const Witness& witness_;
+  pid_t keeper_ = getppid();
   pid_t command_;
   bool run_leads_;
 };
@@ -140,7 +139,7 @@ Relay::Started Relay::start(const std::function<pid_t()>& start_command) const {
   std::ignore = write(writer.get(), &command, sizeof command);
   if (command < 0) _exit(0);
   take_own_name();
-  Process(theirs_.get(), run_, command).follow_command(keeper);
+  Process(theirs_.get(), witness_, run_, command).follow_command(keeper);
   _exit(0);
 }
 
@@ -164,14 +163,8 @@ void Relay::pass_on(const signalfd_siginfo& signal) const {
 }
 
 bool Relay::ask(const Question& question) const {
-  if (send(ours_.get(), &question, sizeof question, MSG_NOSIGNAL) < 0) return false;
-  // It may have been stopped with our group, of which only we have been continued.
-  for (pollfd answered{ours_.get(), POLLIN}; poll(&answered, 1, kLookMilliseconds) == 0;) {
-    if (is_stopped(relay_)) kill(relay_, SIGCONT);
-  }
-  bool to_group = false;
-  recv(ours_.get(), &to_group, sizeof to_group, 0);
-  return to_group;
+  return send(ours_.get(), &question, sizeof question, MSG_NOSIGNAL) > 0 &&
+         await_answer(ours_.get(), relay_);
 }
 
 }  // namespace pagelend

@@ -11,6 +11,7 @@
 #include "cli/run_descendants.h"
 #include "cli/run_inheritance.h"
 #include "cli/run_keeper.h"
+#include "cli/run_last_signals.h"
 #include "os/descriptor_limit.h"
 #include "os/processes.h"
 
@@ -26,13 +27,6 @@ std::optional<pager::Parcel> await_parcel(int socket) {
     pollfd readable{.fd = socket, .events = POLLIN};
     poll(&readable, 1, -1);
   }
-}
-
-// What the command has dealt with must not hit us now.
-void unblock_signals() {
-  drop_pending_signals();
-  const sigset_t all = all_signals();
-  sigprocmask(SIG_UNBLOCK, &all, nullptr);
 }
 
 }  // namespace
@@ -74,6 +68,10 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
   const sigset_t all = all_signals();
   sigprocmask(SIG_BLOCK, &all, nullptr);
   const Fd signals(must(signalfd(-1, &all, SFD_CLOEXEC | SFD_NONBLOCK), "signalfd"));
+  sigset_t child_ends;
+  sigemptyset(&child_ends);
+  sigaddset(&child_ends, SIGCHLD);
+  const Fd children(must(signalfd(-1, &child_ends, SFD_CLOEXEC | SFD_NONBLOCK), "signalfd"));
   const Fd self = open_process(getpid());
   must(self.get(), "pidfd_open");
   std::array<int, 2> ends{};
@@ -85,14 +83,14 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
   keeper_ = static_cast<pid_t>(
       must(syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0, 0, 0, 0), "cannot start a process"));
   if (keeper_ == 0) {
-    Keeper({node_.get(), to_run.get(), self.get(), signals.get(), parked_files_.get()}).live([&] {
-      return relay_.start([&] { return launch.start(run_dir_, token_); });
-    });
+    Keeper({node_.get(), to_run.get(), self.get(), children.get(), relay_.witness().questions(),
+            parked_files_.get()})
+        .live([&] { return relay_.start([&] { return launch.start(run_dir_, token_); }); });
   }
   Census census(launch.has_agent());
   follow_keeper(signals.get(), census);
   ending_.notes = census.notes();
-  unblock_signals();
+  keep_status_through_signals(ending_.final_status());
   return ending_;
 }
 
@@ -129,7 +127,7 @@ void Supervisor::on_keeper(const pager::Parcel& parcel) {
     ending_.wait_status = static_cast<int>(parcel.message.number);
     shutdown(to_keeper_.get(), SHUT_WR);
     // A paused node may never send the report.
-    unblock_signals();
+    keep_status_through_signals(ending_.final_status());
   }
   if (kind == Kind::refused && ending_.failure.empty()) ending_.failure = parcel.text;
   if (kind == Kind::report) ending_.report = parcel.text;

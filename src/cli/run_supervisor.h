@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/wait.h>
+
 #include "cli/run_census.h"
 #include "cli/run_launch.h"
 #include "cli/run_relay.h"
@@ -22,6 +24,11 @@ class Supervisor {
     std::string failure;
     /// What the Census has found.
     std::set<std::string> notes;
+
+    /// How `pagelend run` is to end, as from waitpid.
+    int final_status() const {
+      return failure.empty() ? wait_status : W_EXITCODE(job::kFailureStatus, 0);
+    }
   };
 
   /// Starts a job on the node. `cap_bytes` is zero for none. Throws RunFailure.

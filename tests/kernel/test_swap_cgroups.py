@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from guest import AS_NOBODY, MB, attempt, needs_the_agent, shell
 from heap_job import heap_job
-from swap_kit import ALLOWANCE, CGROUPS, NODE_MB, finish, hold, kilobytes, status, swap
+from swap_kit import CGROUPS, NODE_MB, finish, hold, kilobytes, status, swap
 
 from pagelend.cluster import wait_for
 
@@ -123,10 +123,14 @@ def test_the_unit_that_started_a_job_signals_and_kills_it(service, work):
 @pytest.mark.parametrize("limit", ["infinity", "500M"], ids=["own cgroup", "the scope's"])
 def test_a_reload_of_systemd_gives_a_job_no_more(swapping, work, limit):
     scope = ["systemd-run", "--quiet", "--scope", "-p", f"MemoryMax={limit}"]
-    with hold(swapping, work, "holder_static", "heap", 3 * NODE_MB, prefix=scope, user=0) as job:
+    with hold(swapping, work, "holder_static", "heap", 20, prefix=scope, user=0) as job:
         shell("systemctl daemon-reload")
+        account = cgroup_of(job.pid)
+        wait_for((account / "memory.current").exists, "the memory controller")
+        counts = (account / name for name in ("memory.current", "memory.swap.current"))
+        assert sum(int(count.read_text()) for count in counts) > 16 * MB
         job.check()
-        assert kilobytes(job.pid, "status", "VmRSS") << 10 < NODE_MB * MB + ALLOWANCE
+        assert kilobytes(job.pid, "status", "VmRSS") < 19 << 10
 
 
 @pytest.mark.parametrize("limit", ["CPUQuota=300%", "DevicePolicy=closed", "MemoryMax=500M"])

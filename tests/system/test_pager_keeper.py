@@ -122,7 +122,8 @@ def test_a_process_that_ends_just_after_the_command_is_waited_for(cluster, work)
 
 
 def test_the_keeper_awaits_no_report_for_a_pagelend_run_that_has_gone(cluster):
-    job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read go"])
+    """The signal ends its wait, and is too late to change the command's status."""
+    job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read go; exit 3"])
     keeper, status = parent_of(parent_of(pid)), Path(f"/proc/{job.pid}/status")
     daemon = cluster.nodes()[0]["pid"]
     os.kill(daemon, signal.SIGSTOP)
@@ -130,7 +131,7 @@ def test_the_keeper_awaits_no_report_for_a_pagelend_run_that_has_gone(cluster):
     wait_for(lambda: "SigBlk:\t0000000000000000" in status.read_text(), "the command to exit")
     job.terminate()
     wait_for(lambda: is_gone(keeper), "the keeper to leave")
-    assert (job.wait(TIMEOUT), job.stdout.read()) == (-signal.SIGTERM, "")
+    assert (job.wait(TIMEOUT), job.stdout.read()) == (3, "")
     os.kill(daemon, signal.SIGCONT)
     wait_for(lambda: cluster.nodes()[0]["jobs"] == 0, "the job to be over")
 

@@ -61,9 +61,10 @@ def test_a_burst_of_queued_signals_arrives_whole(listen):
     assert heard(job) == [signal.SIGRTMIN] * 53
 
 
-def test_a_signal_to_every_process_arrives_once(listen):
+@pytest.mark.parametrize("group", ["same", "own"])
+def test_a_signal_to_every_process_arrives_once(listen, group):
     """As from Slurm or systemd, while `pagelend run` waits for a core."""
-    job, pid = listen()
+    job, pid = listen(group)
     job.send_signal(signal.SIGSTOP)
     for target in {job.pid, parent_of(parent_of(pid)), parent_of(pid), pid}:
         os.kill(target, signal.SIGRTMIN)

@@ -161,6 +161,24 @@ def test_one_setting_pages_the_scripts_and_steps_of_a_partition(as_user, site, w
 
 
 @needs_slurm
+def test_a_paged_script_leads_its_process_group(as_user, work):
+    (work / "script").write_text(
+        """#!/bin/bash -e
+        test -n "$PAGELEND_JOB" -a $SLURM_TASK_PID = $$
+        mkfifo ready
+        sh -c 'echo >ready; exec sleep 100' &
+        read <ready
+        trap '' TERM
+        kill -- -$$
+        wait $! || echo ended with $?
+        """
+    )
+    batch = ["sbatch", "--wait", "-p", "paged", "--mem=100M", "-o", "out", "script"]
+    assert slurm(as_user, *batch).returncode == 0
+    assert (work / "out").read_text().endswith("ended with 143\n")
+
+
+@needs_slurm
 def test_such_jobs_run_unpaged_with_a_warning_if_they_cannot_be_paged(as_user, site):
     static = slurm(as_user, "srun", "-p", "paged", "/sbin/ldconfig", "--version")
     assert static.returncode == 0 and "ldconfig" in static.stdout
