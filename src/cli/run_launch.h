@@ -39,7 +39,7 @@ class Launch {
   std::string agent_;
   pid_t run_ = getpid();
   sigset_t blocked_{};
-  struct sigaction on_child_ {};
+  struct sigaction on_child_{};
   rlimit descriptors_{};
 };
 

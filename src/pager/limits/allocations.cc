@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <fstream>
-#include <future>
 
 #include "core/base/types.h"
 #include "os/descendants.h"
@@ -66,15 +65,6 @@ Allocations::Allocations(Timers& timers, size_t node_pages, std::filesystem::pat
       root_(std::move(root)),
       update_(timers, [this] { update_all(); }),
       update_steps_(timers, [this] { update_steps(); }) {}
-
-Allocations::~Allocations() {
-  if (std::ranges::none_of(cgroups_, [](auto& each) { return each.second.brake.has_value(); }))
-    return;
-  cgroups_.clear();
-  std::promise<void> released;
-  writer_.run([&] { released.set_value(); });
-  released.get_future().wait();
-}
 
 Allocations::Origin Allocations::origin_of(const ucred& process) const {
   return {process.uid, process.pid, MachineMemory(root_, std::to_string(process.pid)).cgroups()};

@@ -19,9 +19,6 @@ class Allocations {
  public:
   /// `root` holds proc and sys.
   Allocations(Timers& timers, size_t node_pages, std::filesystem::path root = "/");
-  Allocations(const Allocations&) = delete;
-  Allocations& operator=(const Allocations&) = delete;
-  ~Allocations();
 
   /// Where a job has started.
   struct Origin {

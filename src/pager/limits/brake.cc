@@ -18,9 +18,8 @@ Brake::Brake(MemoryCgroup cgroup, Workers& writer)
     : cgroup_(std::move(cgroup)), writer_(writer), high_(cgroup_.path, "memory.high", "brake") {}
 
 Brake::~Brake() {
-  writer_.run([high = high_] {
-    if (!high.has_other_holder()) high.restore();
-  });
+  shared_->released = true;
+  if (!high_.has_other_holder()) high_.restore();
 }
 
 uint64_t Brake::update(Time now, uint64_t limit, uint64_t used, size_t held) {
@@ -43,10 +42,11 @@ uint64_t Brake::update(Time now, uint64_t limit, uint64_t used, size_t held) {
 void Brake::put(std::optional<uint64_t> bytes) {
   const std::string value = bytes ? std::to_string(*bytes) : "";
   const bool is_there = bytes ? read_word(high_.file()) == value : !high_.is_in_force();
-  if (is_there || high_.has_other_holder() || writing_->exchange(true)) return;
-  writer_.run([high = high_, value, writing = writing_] {
-    value.empty() ? high.restore() : high.set(value);
-    *writing = false;
+  if (is_there || high_.has_other_holder() || shared_->writing.exchange(true)) return;
+  writer_.run([high = high_, value, shared = shared_] {
+    if (!value.empty()) high.set(value);
+    if (value.empty() || shared->released) high.restore();
+    shared->writing = false;
   });
 }
 

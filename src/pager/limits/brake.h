@@ -25,6 +25,11 @@ class Brake {
   uint64_t update(Time now, uint64_t limit, uint64_t used, size_t held);
 
  private:
+  struct Shared {
+    std::atomic<bool> writing = false;
+    std::atomic<bool> released = false;
+  };
+
   void put(std::optional<uint64_t> bytes);
 
   MemoryCgroup cgroup_;
@@ -33,7 +38,7 @@ class Brake {
   /// While the brake acts: the least that the jobs have held, and when they came down to that.
   size_t least_held_ = SIZE_MAX;
   Time gave_at_{};
-  std::shared_ptr<std::atomic<bool>> writing_ = std::make_shared<std::atomic<bool>>();
+  std::shared_ptr<Shared> shared_ = std::make_shared<Shared>();
 };
 
 }  // namespace pagelend::pager
