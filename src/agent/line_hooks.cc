@@ -3,6 +3,7 @@
 #include <asm/prctl.h>
 #include <sys/shm.h>
 
+#include "agent/files.h"
 #include "agent/lines.h"
 
 namespace pagelend::agent {
@@ -18,6 +19,14 @@ int on_sigaction(int number, const struct sigaction* action, struct sigaction* b
   }
   if (action != nullptr) prepare_lines_for_signal(number, action->sa_handler);
   return inner_sigaction.get()(number, action, before);
+}
+
+// Leaving an image takes spare addresses. The node maps none during a session, or under a limit.
+template <class Call>
+long with_private_heap(Call call) {
+  const Session session;
+  unshare_heap(session, job::kEverywhere);
+  return call();
 }
 
 }  // namespace
@@ -44,7 +53,9 @@ long on_setrlimit(int resource, const rlimit* limit) {
 }
 
 long on_prlimit(int pid, int resource, const rlimit* limit, rlimit* before) {
-  const long result = sys(SYS_prlimit64, pid, resource, limit, before);
+  const auto set = [=] { return sys(SYS_prlimit64, pid, resource, limit, before); };
+  const bool bounds_memory = limit != nullptr && (resource == RLIMIT_AS || resource == RLIMIT_DATA);
+  const long result = bounds_memory ? with_private_heap(set) : set();
   if (limit != nullptr) fit_lines_to_limits();
   return result;
 }

@@ -118,6 +118,23 @@ std::vector<Sha256> Seal::page_digests(uint64_t group) const try {
   return {};
 }
 
+std::vector<Sha256> Seal::digests_from_content(uint64_t group) const try {
+  // The file may be open for direct I/O.
+  struct alignas(kPageBytes) Page {
+    std::array<std::byte, kPageBytes> bytes;
+  };
+  if (content_ < 0 || groups().empty()) return {};
+  std::vector<Page> pages(SealLayout{file_bytes()}.pages_in(group));
+  read_at(content_, group * SealLayout::kGroupPages * kPageBytes,
+          std::as_writable_bytes(std::span(pages)));
+  std::vector<Sha256> digests(pages.size());
+  std::ranges::transform(pages, digests.begin(),
+                         [](const Page& page) { return sha256(page.bytes); });
+  return digest_of_group(digests) == groups().at(group) ? digests : std::vector<Sha256>{};
+} catch (const std::system_error&) {
+  return {};
+}
+
 std::vector<Seal::Verdict> Seal::check(std::span<const PageRead> pages) const {
   std::vector<Verdict> verdicts;
   std::optional<uint64_t> group;
@@ -131,6 +148,7 @@ std::vector<Seal::Verdict> Seal::check(std::span<const PageRead> pages) const {
     if (group != page.index / SealLayout::kGroupPages) {
       group = page.index / SealLayout::kGroupPages;
       digests = page_digests(*group);
+      if (digests.empty()) digests = digests_from_content(*group);
     }
     if (digests.empty()) {
       verdicts.push_back(Verdict::unknown);

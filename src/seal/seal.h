@@ -52,6 +52,10 @@ class Seal {
   uint64_t file_bytes() const { return header_.file.size; }
   const std::filesystem::path& file_path() const { return file_path_; }
 
+  /// Digests that the seal no longer gives, as when its server has removed it, are from now on
+  /// made again from the file. That takes reading a group each time. `file` stays open.
+  void fall_back_on(int file) { content_ = file; }
+
   /// Judges each page's bytes. It blocks on the seal's file, and any thread may call it.
   std::vector<Verdict> check(std::span<const PageRead> pages) const;
   bool is_whole() const;
@@ -68,9 +72,12 @@ class Seal {
   const std::vector<Sha256>& groups() const;
   /// Empty if they are damaged.
   std::vector<Sha256> page_digests(uint64_t group) const;
+  /// Empty unless the file has the group's sealed content.
+  std::vector<Sha256> digests_from_content(uint64_t group) const;
 
   std::filesystem::path file_path_;
   Fd seal_;
+  int content_ = -1;
   uid_t maker_ = 0;
   dev_t device_ = 0;
   SealHeader header_;

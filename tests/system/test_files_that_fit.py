@@ -1,6 +1,7 @@
 """A mapped file that fits stays the kernel's, and is paged once memory runs short."""
 
 import copy
+import ctypes
 import os
 import random
 import signal
@@ -177,16 +178,20 @@ def test_it_is_paged_by_the_next_daemon_if_one_dies_midway(start_cluster, index)
     cluster = start_cluster(3, memory="64M", disk="none", net_delay=0, restart_wait="5m")
     mapper = Mapper(cluster, index)
     sleeper = copy.copy(mapper)
-    sleeper.pid = int(mapper.ask("os.fork() or libc.pause()"))
-    wait_for(lambda: len(os.listdir(f"/proc/{sleeper.pid}/task")) > 1, "the child's agent")
-    os.kill(sleeper.pid, signal.SIGSTOP)
+    sleeper.pid = int(mapper.ask("os.fork() or (open(sys.argv[1] + '.forked', 'w'), libc.pause())"))
+    wait_for(index.with_suffix(".forked").exists, "the child")
+    tasks = f"/proc/{sleeper.pid}/task"
+    agent = next(int(each) for each in os.listdir(tasks) if int(each) != sleeper.pid)
+    ptrace, seize, interrupt, detach = ctypes.CDLL(None).ptrace, 0x4206, 0x4207, 17
+    assert ptrace(seize, agent, None, None) == 0 and ptrace(interrupt, agent, None, None) == 0
+    os.waitpid(agent, 0x40000000)  # __WALL
     try:
         assert mapper.ask(OVERFLOW) == str(80 * MIB)
         wait_for(lambda: not mapper.is_the_kernels(), "the parent's mapping to be paged")
         assert sleeper.is_the_kernels()
         cluster.kill_daemon(0)
         cluster.restart(0)
-        os.kill(sleeper.pid, signal.SIGCONT)
+        assert ptrace(detach, agent, None, None) == 0
         assert mapper.ask(OVERFLOW) == str(80 * MIB)
         wait_for(lambda: not sleeper.is_the_kernels(), "the child's to be paged")
     finally:

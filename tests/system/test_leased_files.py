@@ -201,3 +201,30 @@ def test_one_jobs_many_files_leave_room_for_another_jobs_processes_and_index(
     assert not is_the_kernels(pid, index)
     assert reader.communicate("0\n", 60)[0] == "97\n"
     mapper.communicate("\n", 60)
+
+
+def test_a_job_may_map_more_files_than_it_may_have_open(cluster, work):
+    (work / "many").mkdir()
+    for name in range(300):
+        (work / "many" / str(name)).write_bytes(bytes(1 << 16))
+    command = cluster.job(0, [sys.executable, "-c", MAPPER, work / "many"], work / "report")
+    pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
+    job = subprocess.Popen(["prlimit", "--nofile=128", *map(str, command)], text=True, **pipes)
+    assert job.stdout.readline().startswith("ready")
+    assert (
+        run(cluster.job(0, [sys.executable, "-c", "import os; os.urandom(20 << 20)"])).returncode
+        == 0
+    )
+    assert len(os.listdir(f"/proc/{job.pid}/fd")) < 64
+    errors = job.communicate("\n", 60)[1]
+    assert job.returncode == 0, errors
+    assert "ulimit -n" in (work / "report").read_text()
+
+
+def test_no_lease_outlasts_the_job(cluster, index):
+    reader = READER.replace("print(data[int(input())])", "os._exit(0)")
+    for _ in range(10):
+        subprocess.run(
+            cluster.job(0, [sys.executable, "-c", reader, index]), check=True, timeout=60
+        )
+        os.close(os.open(index, os.O_WRONLY | os.O_NONBLOCK))

@@ -193,6 +193,20 @@ def test_a_change_to_the_heap_is_that_processs_alone(start, change):
     assert changer.shared_bytes() > SIZE / 2
 
 
+@pytest.mark.parametrize("limit, size", [("RLIMIT_AS", "VmSize"), ("RLIMIT_DATA", "VmData")])
+def test_a_sharer_that_is_close_to_its_limit_can_write(start, limit, size):
+    _, (changer, other) = start("read", count=2)
+    status = Path(f"/proc/{changer.pid}/status").read_text()
+    most = int(status.partition(f"{size}:")[2].split()[0]) * 1024 + 3 * MIB
+    set_limit = f"(r := __import__('resource')).setrlimit(r.{limit}, ({most}, {most}))"
+    assert changer.ask(set_limit) == "None"
+    for _ in range(3):
+        assert ask_all([changer, other], "zlib.crc32(data)") == {SUM}
+    assert changer.ask(f"data.__setitem__({AT}, 7) or data[{AT}]") == "7"
+    assert other.ask("zlib.crc32(data)") == SUM
+    changer.finish()
+
+
 def test_a_job_takes_over_no_more_than_its_cap_allows(start_cluster, index, work):
     cluster = start_cluster(3, memory="128M", disk="none", net_delay=0)
     cluster.call("seal", index)

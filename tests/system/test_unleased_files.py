@@ -131,6 +131,21 @@ def test_a_change_on_the_server_ends_a_mapper_and_no_reader(start_cluster, serve
         assert (job.returncode, output) == (125, "") and "file" in errors
 
 
+def test_a_mapper_outlives_a_seal_that_its_server_no_longer_gives(start_cluster, server):
+    cluster = start_cluster(1, memory="16M", disk="none")
+    server.seal()
+    job = server.start(cluster, "data = load(); print(); input(); print(zlib.crc32(data))", "map")
+    job.stdout.readline()
+    os.truncate(server.index.with_name(".index.pagelend-seal"), 0)
+    seal = server.seen.with_name(".index.pagelend-seal")
+    assert (
+        run([*server.enter(READERS[0]), "dd", f"if={seal}", "iflag=nocache", "count=0"]).returncode
+        == 0
+    )
+    assert job.communicate("\n", 120) == (f"{zlib.crc32(content(1))}\n", "")
+    assert cluster.nodes()[0]["directory"]["from_disk"] * 8192 > SIZE / 2
+
+
 @both_ways
 @pytest.mark.parametrize("sealed_again", [False, True])
 def test_each_open_sees_the_file_as_its_server_has_it(cluster, server, program, way, sealed_again):

@@ -124,7 +124,8 @@ std::vector<Remapper::Replacement> plan_unsharing(AddressSpace& space, const Are
   std::vector<Remapper::Replacement> replacements;
   size_t bytes = 0;
   for (const KernelMapping& mapping : overlapping(actual, area.range)) {
-    if (!mapping.has_flag("ui") || mapping.own_bytes > 0 || mapping.protection_key != 0) return {};
+    if (!mapping.has_flag("ui") || mapping.copied_bytes > 0 || mapping.protection_key != 0)
+      return {};
     Area part = area.within(mapping.range);
     part.image = nullptr;
     bytes += part.range.bytes();

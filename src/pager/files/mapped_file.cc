@@ -38,6 +38,7 @@ MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account&
         fd());
   }
   if (file_->seal) {
+    if (!lease_) file_->seal->fall_back_on(file_->content.get());
     sealed_ = access.open_shared(file_, 0);
     tables.add(shared_table_bytes(bytes()));
   } else {
@@ -52,6 +53,12 @@ MappedFile::~MappedFile() {
   note_if_unsealed();
   if (sealed_) tables_.remove(shared_table_bytes(bytes()));
   if (unsealed_ && !is_wanted()) recent_.close(std::move(unsealed_), *file_);
+}
+
+void MappedFile::drop_lease() {
+  writer_appeared_.cancel();
+  overdue_.cancel();
+  lease_.reset();
 }
 
 void MappedFile::note_if_unsealed() const {
@@ -173,6 +180,8 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
   if (!tables_.has_plenty_for(table_bytes)) {
     return decline("the user's jobs have mapped more than a node of this size can track");
   }
+  if (file->is_leased && !keeper_has_room())
+    return decline("the job has too many files mapped for its 'ulimit -n'");
   DescriptorBudget::Ticket ticket = access_.ticket_for(*file);
   if (!ticket) return decline("the user has too many files mapped on this node");
   try {
@@ -193,6 +202,29 @@ std::shared_ptr<MappedFile> MappedFiles::inherit(const kept::Found<kept::File>& 
   return mapped;
 } catch (const std::system_error&) {
   throw std::runtime_error(fmt::format("{} has got a writer meanwhile", earlier.text()));
+}
+
+// Half of the keeper's descriptors are for processes, and it has two for each file during a
+// restart.
+void MappedFiles::set_keeper_limit(uint64_t descriptors) {
+  constexpr uint64_t kUsual = 1024;
+  max_leased_ = (descriptors != 0 ? descriptors : kUsual) / 5;
+}
+
+bool MappedFiles::keeper_has_room() const {
+  const auto is_leased = [](const auto& entry) {
+    const auto mapped = entry.second.lock();
+    return mapped && mapped->is_leased();
+  };
+  return files_.size() < max_leased_ ||
+         std::cmp_less(std::ranges::count_if(files_, is_leased), max_leased_);
+}
+
+void MappedFiles::drop_leases() {
+  note_unsealed();
+  for (const auto& [id, known] : std::exchange(files_, {})) {
+    if (const auto mapped = known.lock()) mapped->drop_lease();
+  }
 }
 
 void MappedFiles::note_unsealed() const {

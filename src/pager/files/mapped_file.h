@@ -47,11 +47,15 @@ class MappedFile {
   const KernelMapping::File& name_in_proc() const { return file_->name_in_proc; }
   void set_name_in_proc(KernelMapping::File name) { file_->name_in_proc = std::move(name); }
   std::string damage() const { return file_->damage(); }
+  bool is_leased() const { return lease_.has_value(); }
   bool is_sealed() const { return !unsealed_; }
   /// The only descriptor of the file that the job may be given.
   int fd() const { return file_->for_job.get(); }
   /// A writer is waiting for every mapping of it to go back to the kernel.
   bool is_wanted() const { return lease_ && lease_->is_wanted(); }
+
+  /// No process has it mapped any more.
+  void drop_lease();
 
   /// Says in the job's report what sealing would have saved, if anything.
   void note_if_unsealed() const;
@@ -93,6 +97,10 @@ class MappedFiles {
   /// Decides about a mapping of `bytes`, where 0 means that it cannot stay the kernel's. `done` is
   /// called later, unless this has been destroyed.
   void offer(Offer offer, size_t bytes, std::function<void(Answer)> done);
+  /// The keeper has a descriptor of each leased file. 0 means that its limit is not known.
+  void set_keeper_limit(uint64_t descriptors);
+  /// All of the job's processes are dead, and whatever follows the job must find no lease.
+  void drop_leases();
   void note_unsealed() const;
   size_t lent_pages() const;
   /// Takes over a file that an earlier daemon was paging. Throws std::runtime_error.
@@ -109,6 +117,7 @@ class MappedFiles {
   std::shared_ptr<KernelFile> add_left(const std::shared_ptr<OfferedFile>& file,
                                        DescriptorBudget::Ticket ticket);
   void take_over(const std::shared_ptr<KernelFile>& file);
+  bool keeper_has_room() const;
   void on_writer();
 
   Timers& timers_;
@@ -122,6 +131,7 @@ class MappedFiles {
   RecentFiles& recent_;
   std::map<OfferedFile::Id, std::weak_ptr<MappedFile>> files_;
   size_t sweep_at_ = 64;
+  size_t max_leased_ = 0;
   /// Some have expired.
   std::vector<std::weak_ptr<KernelFile>> left_;
   Lifetime lifetime_;

@@ -64,6 +64,7 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
   ++node.counters.jobs_running;
   runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
   facts_.describe(description);
+  files_.set_keeper_limit(limits_of(runner_->peer().pid, "Max open files").hard);
   parts_.line_use = static_cast<job::LineUse>(start.line_use);
   record_->descriptors = {runner_->fd()};
   record_.set_owner(0);
@@ -243,6 +244,10 @@ void Job::on_runner(const Parcel* parcel) {
     left_others_ = parcel->message.number != 0;
     for (const auto& [number, process] : processes_) {
       if (left_others_) process->tell_unsupervised();
+    }
+    if (std::ranges::all_of(processes_, [](const auto& each) { return each.second->is_dead(); }) &&
+        !left_others_) {
+      files_.drop_leases();
     }
     send_report();
   }

@@ -178,12 +178,15 @@ void Process::wrote_to_file(uintptr_t address) {
 }
 
 // A raw mremap cannot span two kinds of memory, and a device would go on reading the old pages.
+// A private copy is made beside the image, for which a limit may leave no room.
 bool Process::may_share(const Content& content) {
   faults().suspect_files();
   return content.mapped != nullptr ||
          (!program_.makes_raw_calls && !agent_->orders().distrusts_clean_pages() &&
           agent_->process().look([](pid_t thread) {
-            return std::strtoull(status_line(thread, "VmPin:").c_str(), nullptr, 10) == 0;
+            return std::strtoull(status_line(thread, "VmPin:").c_str(), nullptr, 10) == 0 &&
+                   limits_of(thread, "Max address space").soft == Limits::kNone &&
+                   limits_of(thread, "Max data size").soft == Limits::kNone;
           }));
 }
 
@@ -196,7 +199,7 @@ void Process::prepare_fork() {
 }
 
 void Process::carry_out(const Call& call) {
-  take_over_.follow(call);
+  if (!take_over_.follow(call)) return answer(-EAGAIN);
   if (call.kind == job::Call::Kind::fork) return prepare_fork();
   if (call.adopts_range()) {
     adopter_.adopt(call.range);

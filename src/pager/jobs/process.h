@@ -60,6 +60,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Evictor& evictor() { return paging_.evictor(); }
   Loader& loader() { return paging_.loader(); }
   size_t untouched_pages() const { return grant_.untouched_pages(); }
+  bool is_dead() const { return userfault_.is_dead(); }
   bool is_paged() const { return !grant_.is_kernels(); }
   TakeOver& take_over() { return take_over_; }
 

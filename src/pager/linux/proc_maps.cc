@@ -26,8 +26,10 @@ std::vector<KernelMapping> parse_mappings(std::istream& text) {
       mapping.anonymous = mapping.file.second == 0 && !mapping.shared;
     } else if (!mappings.empty() && line.starts_with("Rss:")) {
       mappings.back().resident_bytes = std::strtoull(&line[4], nullptr, 10) * 1024;
-    } else if (!mappings.empty() && (line.starts_with("Anonymous:") || line.starts_with("Swap:"))) {
-      mappings.back().own_bytes += std::strtoull(&line[line.find(':') + 1], nullptr, 10) * 1024;
+    } else if (!mappings.empty() && (line.starts_with("Anonymous:") || line.starts_with("Swap"))) {
+      const size_t bytes = std::strtoull(&line[line.find(':') + 1], nullptr, 10) * 1024;
+      if (!line.starts_with("SwapPss:")) mappings.back().own_bytes += bytes;
+      if (!line.starts_with("Swap:")) mappings.back().copied_bytes += bytes;
     } else if (!mappings.empty() && line.starts_with("ProtectionKey:")) {
       mappings.back().protection_key = std::strtoul(&line[line.find(':') + 1], nullptr, 10);
     } else if (!mappings.empty() && line.starts_with("VmFlags:")) {
@@ -71,6 +73,21 @@ bool does_another_map(const ProcessHandle& process, uintptr_t address, uint64_t 
 
 size_t locked_bytes(pid_t thread) {
   return std::strtoull(status_line(thread, "VmLck:\t").c_str(), nullptr, 10) * 1024;
+}
+
+Limits limits_of(pid_t pid, std::string_view name) {
+  std::ifstream text(fmt::format("/proc/{}/limits", pid));
+  for (std::string line; std::getline(text, line);) {
+    if (!line.starts_with(name)) continue;
+    std::istringstream fields(line.substr(name.size()));
+    const auto next = [&] {
+      std::string word;
+      fields >> word;
+      return word == "unlimited" ? Limits::kNone : std::strtoull(word.c_str(), nullptr, 10);
+    };
+    return {.soft = next(), .hard = next()};
+  }
+  return {};
 }
 
 Fd open_pagemap(const ProcessHandle& process) { return process.open("pagemap", O_RDONLY); }

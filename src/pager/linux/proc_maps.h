@@ -29,6 +29,9 @@ struct KernelMapping {
   size_t resident_bytes = 0;
   /// Anonymous or swapped out.
   size_t own_bytes = 0;
+  /// The same without shared memory that is swapped out. A swapped page that many processes have
+  /// inherited may be missed.
+  size_t copied_bytes = 0;
   unsigned long protection_key = 0;
   std::string flags;
 
@@ -59,6 +62,14 @@ struct ProcessSize {
 };
 ProcessSize size_of(const ProcessHandle& process);
 size_t locked_bytes(pid_t thread);
+
+struct Limits {
+  static constexpr uint64_t kNone = UINT64_MAX;
+  uint64_t soft = 0;
+  uint64_t hard = 0;
+};
+/// `name` is that of a line in /proc/PID/limits, which anybody may read. Zero if it has gone.
+Limits limits_of(pid_t pid, std::string_view name);
 
 Fd open_pagemap(const ProcessHandle& process);
 /// The addresses of the first half pages in the range that are in memory or swapped out.

@@ -127,6 +127,23 @@ TEST(ProcMaps, ReadsSmaps) {
   EXPECT_EQ(mappings[1].name, "/a file-name (deleted)");
 }
 
+TEST(ProcMaps, TellsAnImagesSwappedPagesFromCopies) {
+  std::istringstream text(
+      "7f00a000-7f01a000 rw-p 00000000 00:01 9       /memfd:pagelend-image (deleted)\n"
+      "Anonymous:             0 kB\n"
+      "Swap:                 16 kB\n"
+      "SwapPss:               0 kB\n"
+      "7f01a000-7f02a000 rw-p 00010000 00:01 9       /memfd:pagelend-image (deleted)\n"
+      "Anonymous:             4 kB\n"
+      "Swap:                 16 kB\n"
+      "SwapPss:               8 kB\n");
+  const auto mappings = parse_mappings(text);
+  ASSERT_EQ(mappings.size(), 2);
+  EXPECT_EQ(mappings[0].own_bytes, 16384);
+  EXPECT_EQ(mappings[0].copied_bytes, 0);
+  EXPECT_EQ(mappings[1].copied_bytes, 12288);
+}
+
 TEST(EarlyWake, FollowsTheRoundTripAndIsSeldomTooSoon) {
   constexpr int kFaults = 4000;
   EarlyWake early;

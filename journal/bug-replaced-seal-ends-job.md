@@ -1,0 +1,13 @@
+# A seal that was replaced on a file server ended jobs
+
+**How it showed.** It was found by reading. An NFS server forgets a file that another machine has removed, so sealing an unchanged index again,
+as after `chmod`, makes the old seal unreadable. Without a lease, the next page from disk then ended every job that mapped the index.
+
+**Fix.** The node has each group's digest in memory. Where the seal does not give a group's page digests, it reads the group from the file and makes them
+again. An import changes over to [its copy](bug-heap-depends-on-file.md).
+
+**Test.** `test_a_mapper_outlives_a_seal_that_its_server_no_longer_gives`, which empties the seal behind FUSE. It has not been tried on NFS.
+
+**Cost.** From then on, each page from disk takes reading and hashing a megabyte.
+
+**What is left.** A daemon that takes the job over reads the groups' digests from the old seal too, and ends the job if that has gone.
