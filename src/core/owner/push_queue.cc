@@ -1,9 +1,16 @@
 #include "core/owner/push_queue.h"
 
 namespace pagelend {
+namespace {
+
+/// Time enough to find one lender dead and turn to the next, and well within a fault's 50 ms.
+constexpr Duration kLongestStall = 15ms;
+
+}  // namespace
 
 void PushQueue::queue(PageIndex index, Frame frame, Age age) {
   if (holds(index)) return;
+  if (waiting_.empty() && sent_.empty()) stalled_since_ = kNever;
   waiting_.emplace(index, Page{.frame = std::move(frame), .age = age});
   borrowing_.pushes.wake(*this);
 }
@@ -61,7 +68,7 @@ void PushQueue::send(const Peer& lender, Pages::iterator next) {
   const Ticket ticket = borrowing_.pushes.send(
       *this, lender, message, std::span(borrowing_.encrypted).first(message.pages.size() * each));
   for (const auto& page : message.pages) sent_.at(page.index).ticket = ticket;
-  flights_[ticket] = {lender, std::move(message.pages)};
+  flights_[ticket] = {lender, std::move(message.pages), borrowing_.context.now()};
 }
 
 void PushQueue::answered(Ticket ticket, uint8_t accepted) {
@@ -82,8 +89,20 @@ void PushQueue::answered(Ticket ticket, uint8_t accepted) {
     waiting_.insert(std::move(page));
     failed(index, flight.lender, failures);
   }
+  stalled_since_ = accepted != 0 ? kNever : std::min(stalled_since_, flight.sent);
   flights_.erase(ticket);
+  give_up_if_stalled();
   if (!waiting_.empty()) borrowing_.pushes.wake(*this);
+}
+
+// A node that is cut off finds its lenders silent one after another, and whoever needs the pages'
+// frames must not wait for that.
+void PushQueue::give_up_if_stalled() {
+  if (stalled_since_ > borrowing_.context.now() - kLongestStall) return;
+  if (borrowing_.memory.awaited() == 0) return;
+  for (size_t left = waiting_.size(); left > 0 && !waiting_.empty(); --left) {
+    unplaced(waiting_.extract(waiting_.begin()).key());
+  }
 }
 
 }  // namespace pagelend

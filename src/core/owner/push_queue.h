@@ -55,11 +55,13 @@ class PushQueue : PushClient::Pusher {
   struct Flight {
     Peer lender;
     std::vector<PushPages::Page> pages;
+    Time sent;
   };
   using Pages = std::map<PageIndex, Page>;
 
   bool push_some() override;
   void answered(Ticket ticket, uint8_t accepted) override;
+  void give_up_if_stalled();
   void send(const Peer& lender, Pages::iterator next);
 
   Borrowing& borrowing_;
@@ -72,6 +74,8 @@ class PushQueue : PushClient::Pusher {
   RoomQuestions questions_{borrowing_.placement, borrowing_.pushes, *this};
   /// Waiting pages leave in order of index, from here, wrapping around.
   PageIndex cursor_ = 0;
+  /// When the first of the pushes was sent that have failed since a page was last taken.
+  Time stalled_since_ = kNever;
 };
 
 }  // namespace pagelend

@@ -40,6 +40,27 @@ TEST_F(Room, AFullLenderShowsFewOfItsOldPagesAtATimeButGivesUpAll) {
   EXPECT_EQ(node.lender.counters().displaced, 1000);
 }
 
+TEST_F(Room, NobodyWaitsLongForTheFramesOfPagesWhoseLendersAreAllSilent) {
+  for (sim::NodeIndex node = 4; node <= 30; ++node) {
+    lenders.push_back(std::make_unique<LenderNode>(world, node));
+    placement.lenders.push_back(lenders.back()->host.peer());
+  }
+  lend(2048);
+  world.run_for(100ms);
+  world.network.isolate({0});
+  for (PageIndex index = 2048; index < 3072; ++index) evict(index);
+  const size_t others = memory.room();
+  memory.force_charge(others);
+  const Duration start = world.now();
+  bool charged = false;
+  memory.charge(1, [&] { charged = true; });
+  ASSERT_TRUE(world.run_until([&] { return charged; }, 1s));
+  EXPECT_LT((world.now() - start) / 1ms, 30);
+  memory.release(others + 1);
+  EXPECT_GT(owner.counters().not_placed, 0);
+  read(3071);
+}
+
 TEST_F(Room, AClosedLenderStillTakesWhatWasSentButAsksForNoMore) {
   placement.lenders.resize(1);
   lenders[0]->lender.set_terms({.intake = 0, .latecomers_above = kPages - 10});
