@@ -21,8 +21,8 @@ which then woke the loop, and neighbours were merged over gaps of up to 32 pages
 
 io_uring would do as well, but sites turn it off. AIO is asked not to wait, and whatever it refuses or
 cuts short goes to a worker, as do long reads, writes, and files on other devices. The simulated disk
-takes the same path and still pays its model. One risk remains: ext4 may read an extent block that it
-has not cached while a request is submitted, and the loop then waits for that.
+takes the same path and still pays its model. The loop no longer submits the
+batches itself: see [bug-hung-disk-stops-daemon.md](bug-hung-disk-stops-daemon.md).
 
 ## The choice
 

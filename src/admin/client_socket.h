@@ -14,6 +14,8 @@ namespace pagelend {
 /// Closes clients' sockets on other threads. One thread calls all members.
 class Closer {
  public:
+  explicit Closer(Timers& timers) : workers_(timers, kThreads, kUsersFilesThread) {}
+
   void close(Fd socket);
   /// So many are waiting that no more clients should be let in.
   bool is_behind() const { return waiting_ >= kMaxWaiting; }
@@ -23,7 +25,7 @@ class Closer {
   static constexpr size_t kThreads = 4;
 
   std::atomic<size_t> waiting_ = 0;
-  Workers workers_{kThreads, kUsersFilesThread};
+  Workers workers_;
 };
 
 /// The daemon's end of a user's connection, which does not block. A client can send any descriptor,

@@ -18,6 +18,7 @@ constexpr Duration kFirstCheck = 50ms;
 Listener::Listener(EventLoop& loop, std::filesystem::path path, int type, Hooks hooks, Fd inherited)
     : path_(std::move(path)),
       hooks_(std::move(hooks)),
+      closer_(std::make_shared<Closer>(loop.timers())),
       is_inherited_(inherited),
       socket_(inherited ? std::move(inherited) : listen_unix(path_, 0666, type)),
       watch_(loop, socket_.get(), EPOLLIN, [this](uint32_t) { accept_client(); }),

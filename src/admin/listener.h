@@ -37,7 +37,7 @@ class Listener {
 
   std::filesystem::path path_;
   Hooks hooks_;
-  std::shared_ptr<Closer> closer_ = std::make_shared<Closer>();
+  std::shared_ptr<Closer> closer_;
   bool is_inherited_;
   Fd socket_;
   Watch watch_;

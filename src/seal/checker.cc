@@ -43,7 +43,7 @@ void Checker::start(dev_t device) {
     running_.erase(batch);
     for (Task& task : tasks) finish(task);
   });
-  workers_.try_emplace(device, kThreads, kUsersFilesThread)
+  workers_.try_emplace(device, loop_.timers(), kThreads, kUsersFilesThread)
       .first->second.run([this, &tasks = batch->tasks, finish_all] {
         for (Task& task : tasks) task.verdicts = task.seal->check(task.pages);
         loop_.post(finish_all);

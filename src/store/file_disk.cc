@@ -216,7 +216,8 @@ FileDisk::FileDisk(EventLoop& loop, std::filesystem::path folder, const DiskMode
     : Disk(loop.timers(), model),
       loop_(loop),
       folder_(std::move(folder)),
-      workers_(std::make_shared<Workers>(model.simulated ? kMaxSimulatedThreads : kMaxThreads)) {
+      workers_(std::make_shared<Workers>(loop.timers(),
+                                         model.simulated ? kMaxSimulatedThreads : kMaxThreads)) {
   if (std::filesystem::create_directories(folder_)) {
     std::filesystem::permissions(folder_, std::filesystem::perms::owner_all);
   }
@@ -238,7 +239,7 @@ FileDisk::FileDisk(EventLoop& loop, std::filesystem::path folder, const DiskMode
 FileDisk::FileDisk(EventLoop& loop)
     : Disk(loop.timers(), {}),
       loop_(loop),
-      workers_(std::make_shared<Workers>(kMaxThreads, kUsersFilesThread)) {}
+      workers_(std::make_shared<Workers>(loop.timers(), kMaxThreads, kUsersFilesThread)) {}
 
 FileDisk& FileDisk::disk_of(dev_t device) {
   if (serves(device)) return *this;

@@ -10,11 +10,11 @@
 
 namespace pagelend {
 
-/// The daemon's disk: real files, read and written on worker threads, but for short reads on the
-/// backing store's device. A real disk bypasses the kernel's page cache, which would hold a second
-/// copy outside the node's limit. Under a simulated one that cache is left on, so that hundreds of
-/// nodes do not queue for the machine's one disk. After construction, nothing that the loop's
-/// thread calls waits for the disk, which may be frozen.
+/// The daemon's disk: real files, read and written on worker threads. A real disk bypasses the
+/// kernel's page cache, which would hold a second copy outside the node's limit. Under a simulated
+/// one that cache is left on, so that hundreds of nodes do not queue for the machine's one disk.
+/// After construction, nothing that the loop's thread calls waits for the disk, which may be
+/// frozen.
 class FileDisk : public Disk {
  public:
   /// Creates `folder`, for the daemon's user alone. Throws std::system_error.

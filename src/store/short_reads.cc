@@ -9,6 +9,7 @@ namespace pagelend {
 namespace {
 
 constexpr size_t kMaxInFlight = 32;
+constexpr size_t kSubmitters = 2;
 
 }  // namespace
 
@@ -18,11 +19,16 @@ bool ShortReads::suits(const Transfer& transfer) {
 }
 
 ShortReads::ShortReads(EventLoop& loop)
-    : finished_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
+    : loop_(loop),
+      finished_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
       watch_(loop, finished_.get(), EPOLLIN, [this](uint32_t) { collect(); }),
-      submit_(loop.timers(), [this] { submit(); }) {}
+      submit_(loop.timers(), [this] { submit(); }),
+      submitters_(loop.timers(), kSubmitters) {}
 
-ShortReads::~ShortReads() { syscall(SYS_io_destroy, context_); }
+ShortReads::~ShortReads() {
+  submitters_.stop();
+  syscall(SYS_io_destroy, context_);
+}
 
 void ShortReads::start(int fd, const Transfer& transfer, Done done) {
   Read& read = reads_[++last_serial_];
@@ -48,11 +54,15 @@ void ShortReads::start(int fd, const Transfer& transfer, Done done) {
 // each read, as it does one that would have to wait.
 void ShortReads::submit() {
   if (context_ == 0) syscall(SYS_io_setup, kMaxInFlight, &context_);
-  const std::vector<iocb*> blocks = std::exchange(fresh_, {});
-  const long taken = std::max(syscall(SYS_io_submit, context_, blocks.size(), blocks.data()), 0L);
-  for (const iocb* block : std::span(blocks).subspan(static_cast<size_t>(taken))) {
-    finish(block->aio_data, -1);
-  }
+  auto refused = lifetime_.guard([this](const std::vector<iocb*>& blocks) {
+    for (const iocb* block : blocks) finish(block->aio_data, -1);
+  });
+  submitters_.run([&loop = loop_, context = context_, blocks = std::exchange(fresh_, {}),
+                   refused]() mutable {
+    const long taken = std::max(syscall(SYS_io_submit, context, blocks.size(), blocks.data()), 0L);
+    blocks.erase(blocks.begin(), blocks.begin() + taken);
+    if (!blocks.empty()) loop.post([refused, blocks]() mutable { refused(blocks); });
+  });
 }
 
 void ShortReads::collect() {

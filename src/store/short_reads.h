@@ -6,14 +6,17 @@
 #include <array>
 #include <unordered_map>
 
+#include "core/base/lifetime.h"
 #include "os/event_loop.h"
 #include "store/disk.h"
+#include "store/workers.h"
 
 namespace pagelend {
 
-/// Hands short reads straight to the kernel, in batches. Through a worker thread each would cost
-/// two wake-ups, which is as long as a flash disk takes. For files on a local disk only, since the
-/// loop's thread enters their file system.
+/// Hands short reads to the kernel in batches, and hears of their end on the loop's thread. Through
+/// a worker each would cost two wake-ups, which is as long as a flash disk takes. A batch goes in
+/// on another thread, since even with RWF_NOWAIT a file system may first wait for its own tables.
+/// For files on the store's disk only, since they share those few threads.
 class ShortReads {
  public:
   /// False if the read was not made in full, for whatever reason: a worker should make it.
@@ -43,6 +46,7 @@ class ShortReads {
   void collect();
   void finish(uint64_t serial, int64_t result);
 
+  EventLoop& loop_;
   aio_context_t context_ = 0;
   Fd finished_;
   Watch watch_;
@@ -50,6 +54,8 @@ class ShortReads {
   std::unordered_map<uint64_t, Read> reads_;
   uint64_t last_serial_ = 0;
   std::vector<iocb*> fresh_;
+  Lifetime lifetime_;
+  Workers submitters_;
 };
 
 }  // namespace pagelend

@@ -3,22 +3,42 @@
 #include <csignal>
 
 namespace pagelend {
+namespace {
+
+constexpr Duration kTryAgainAfter = 10ms;
+
+}  // namespace
 
 void Workers::run(std::function<void()> task) {
   std::unique_lock lock(mutex_);
   if (stopped_) return;
   tasks_.push_back(std::move(task));
-  const bool short_handed = tasks_.size() > idle_ && threads_.size() < max_threads_;
+  const bool short_handed = is_short_handed();
   lock.unlock();
   wake_.notify_one();
-  if (!short_handed) return;
+  if (short_handed) hire();
+}
 
+void Workers::hire() {
   sigset_t all;
   sigset_t before;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);
-  threads_.emplace_back([this] { work(); });
+  try {
+    threads_.emplace_back([this] { work(); });
+  } catch (const std::system_error&) {
+    try_again_.no_later_than(timers_.now() + kTryAgainAfter);
+  }
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+// Several tasks may have been refused a thread, and each that is running may wait for ever.
+void Workers::try_again() {
+  std::unique_lock lock(mutex_);
+  if (stopped_ || !is_short_handed()) return;
+  lock.unlock();
+  try_again_.start_in(kTryAgainAfter);
+  hire();
 }
 
 void Workers::stop() {

@@ -7,16 +7,21 @@
 #include <thread>
 #include <vector>
 
+#include "core/base/timers.h"
 #include "os/thread_names.h"
 
 namespace pagelend {
 
 /// Threads for blocking calls. One is started only when all others are busy, so a node that never
-/// uses its disk has none. They receive no signals. One thread calls all members.
+/// uses its disk has none. They receive no signals. While the machine refuses a thread, tasks
+/// wait for the others or for a later try. The timers' thread calls all members.
 class Workers {
  public:
-  explicit Workers(size_t max_threads, const char* name = "pagelend-disk")
-      : max_threads_(max_threads), name_(name) {}
+  Workers(Timers& timers, size_t max_threads, const char* name = "pagelend-disk")
+      : timers_(timers),
+        max_threads_(max_threads),
+        name_(name),
+        try_again_(timers, [this] { try_again(); }) {}
   Workers(const Workers&) = delete;
   Workers& operator=(const Workers&) = delete;
   ~Workers() { stop(); }
@@ -28,8 +33,12 @@ class Workers {
   void stop();
 
  private:
+  bool is_short_handed() const { return tasks_.size() > idle_ && threads_.size() < max_threads_; }
+  void hire();
+  void try_again();
   void work();
 
+  Timers& timers_;
   size_t max_threads_;
   const char* name_;
   std::vector<std::thread> threads_;
@@ -38,6 +47,7 @@ class Workers {
   std::deque<std::function<void()>> tasks_;
   size_t idle_ = 0;
   bool stopped_ = false;
+  Timer try_again_;
 };
 
 }  // namespace pagelend

@@ -21,7 +21,7 @@ ImageCatalog::ImageCatalog(EventLoop& loop, BlockingPool& blocking, DescriptorBu
       descriptors_(descriptors),
       memory_(memory),
       resident_(resident),
-      punchers_(kPunchers) {}
+      punchers_(loop.timers(), kPunchers) {}
 
 void ImageCatalog::ask(const std::string& content, uint64_t bytes, uid_t user, Reader& reader) {
   Entry& entry = entries_[content];

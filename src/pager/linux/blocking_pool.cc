@@ -4,7 +4,7 @@ namespace pagelend::pager {
 
 void BlockingPool::run(uid_t user, std::function<void()> work, std::function<void()> done,
                        size_t descriptors) {
-  Lane& lane = lanes_[user];
+  Lane& lane = lanes_.try_emplace(user, loop_.timers()).first->second;
   const auto errand = lane.unfinished.insert(
       lane.unfinished.end(), {descriptors_.overdraw(user, descriptors), std::move(done)});
   const auto finish = lifetime_.guard([this, user, &lane, errand] {

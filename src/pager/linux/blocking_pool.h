@@ -61,8 +61,10 @@ class BlockingPool {
     std::function<void()> done;
   };
   struct Lane {
+    explicit Lane(Timers& timers) : workers(timers, kThreadsOfUser, kUsersFilesThread) {}
+
     std::list<Unfinished> unfinished;
-    Workers workers{kThreadsOfUser, kUsersFilesThread};
+    Workers workers;
   };
 
   EventLoop& loop_;

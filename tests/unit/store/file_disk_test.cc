@@ -1,10 +1,14 @@
 #include "store/file_disk.h"
 
 #include <fcntl.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <fstream>
+#include <future>
 
 #include "store/file_backing.h"
 #include "unit/store/rig.h"
@@ -102,6 +106,49 @@ TEST_P(FileDiskTest, ShortReadsComeBackRightAlsoPastTheEnd) {
               });
   }
   loop.run();
+}
+
+// A page that is missing makes the kernel wait inside the call, as a file system's tables can.
+TEST_P(FileDiskTest, TheLoopsThreadNeverWaitsInsideARead) {
+  Fd faults(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC)));
+  if (!faults) GTEST_SKIP() << "needs a userfaultfd for the kernel's faults";
+  const auto file = disk.create_temporary();
+  ASSERT_FALSE(perform(file, Kind::write, 0, page(7)));
+  void* start =
+      mmap(nullptr, kPageBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  uffdio_api api{.api = UFFD_API, .features = UFFD_FEATURE_THREAD_ID};
+  uffdio_register missing{{reinterpret_cast<uintptr_t>(start), kPageBytes},
+                          UFFDIO_REGISTER_MODE_MISSING};
+  ASSERT_EQ(ioctl(faults.get(), UFFDIO_API, &api), 0);
+  ASSERT_EQ(ioctl(faults.get(), UFFDIO_REGISTER, &missing), 0);
+  auto waiting_thread = std::async(std::launch::async, [&] {
+    const Fd closed_at_the_end = std::move(faults);
+    uffd_msg fault{};
+    return ::read(closed_at_the_end.get(), &fault, sizeof fault) > 0 ? fault.arg.pagefault.feat.ptid
+                                                                     : 0;
+  });
+  const MutableBytes bytes(static_cast<std::byte*>(start), kPageBytes);
+  Transfer transfer;
+  transfer.add(bytes);
+  disk.submit(file, transfer, nullptr, [this](std::error_code) { loop.stop(); });
+  loop.run();
+  EXPECT_THAT(waiting_thread.get(), testing::Not(testing::AnyOf(0, gettid())));
+  EXPECT_TRUE(holds(bytes, 7));
+  munmap(start, kPageBytes);
+}
+
+TEST_P(FileDiskTest, ARequestWaitsWhileNoThreadCanBeStarted) {
+  pthread_attr_t usual;
+  pthread_attr_t impossible;
+  pthread_getattr_default_np(&usual);
+  pthread_attr_init(&impossible);
+  pthread_attr_setstacksize(&impossible, size_t{1} << 60U);
+  pthread_setattr_default_np(&impossible);
+  bool refusing = true;
+  Timer relent(loop.timers(), [&] { refusing = pthread_setattr_default_np(&usual) != 0; });
+  relent.start_in(50ms);
+  EXPECT_FALSE(perform(disk.create_temporary(), Kind::write, 0, page(1)));
+  EXPECT_FALSE(refusing);
 }
 
 TEST_P(FileDiskTest, AFileOfOddLengthEndsInZerosAndKeepsItsFlags) {
