@@ -46,10 +46,14 @@ void check_reachable(const Config& config, const Host& self) {
 
 }  // namespace
 
+uint32_t look_up(const Host& host) {
+  return look_up(without_leading_zeros(host.name.substr(0, host.name.find(':'))));
+}
+
 std::vector<std::string> resolve_hosts(Config& config) {
   std::vector<std::string> unknown;
   for (Host& host : config.hosts) {
-    host.address.host = look_up(without_leading_zeros(host.name.substr(0, host.name.find(':'))));
+    host.address.host = look_up(host);
     if (host.address.host == 0) unknown.push_back(host.name);
   }
   return unknown;

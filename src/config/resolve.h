@@ -4,6 +4,9 @@
 
 namespace pagelend {
 
+/// The host's address, or 0. It blocks.
+uint32_t look_up(const Host& host);
+
 /// Looks up each host's address, which blocks. Returns the names that have none.
 std::vector<std::string> resolve_hosts(Config& config);
 

@@ -64,6 +64,8 @@ class Catalog : public Exports {
   /// Makes the volume's present content its newest. `done` gets an error message, or an empty one.
   void accept_loss(const std::string& name, uid_t user, std::function<void(std::string)> done);
 
+  void set_seeds(const std::vector<Address>& seeds) { witnesses_.set_seeds(seeds); }
+
   /// Flushes every open volume, and calls `done` when each has been saved or has failed.
   void flush_all(std::function<void()> done);
 

@@ -12,6 +12,8 @@ class Controls {
  public:
   Controls(Node& node, const swap::NodeShare& swap);
 
+  void hosts_changed() { survey_.set_hosts(node_.config.hosts); }
+
  private:
   std::vector<JobFacts> jobs() const;
   Json status() const;

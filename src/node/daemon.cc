@@ -15,6 +15,7 @@
 #include "node/controls.h"
 #include "node/handover.h"
 #include "node/headroom.h"
+#include "node/late_names.h"
 #include "node/own_cores.h"
 #include "node/service_manager.h"
 #include "os/descriptor_limit.h"
@@ -105,6 +106,11 @@ struct Daemon {
   Handover handover{node, holder.get()};
   swap::NodeShare swap_share{loop, node.cache, node.disk, node.admin, node.config.run_dir};
   Controls controls;
+  LateNames late_names{loop, node.config.hosts, [this] {
+                         node.cache.epochs.set_seeds(node.config.addresses());
+                         node.volumes.set_seeds(node.config.addresses());
+                         controls.hosts_changed();
+                       }};
   OwnCores own_cores{node};
   Watch end_on_signal;
 };

@@ -21,7 +21,8 @@ struct Node {
   Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlier = nullptr);
 
   EventLoop& loop;
-  const Config config;
+  /// Only hosts' addresses change, from none to one.
+  Config config;
   Footprint footprint{loop.timers()};
   UdpTransport transport;
   Router router;

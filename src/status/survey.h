@@ -43,6 +43,9 @@ class Survey {
   /// Requests carry `padding` bytes more, to try whether large messages get through.
   Survey(Timers& timers, Router& router, std::vector<Host> hosts, size_t padding = 0);
 
+  /// The same hosts, with more addresses.
+  void set_hosts(std::vector<Host> hosts) { hosts_ = std::move(hosts); }
+
   /// Calls `done` once, within kTimeout of the survey's start. Callers share a survey that is under
   /// way. Throws if it has kMaxCallers.
   void start(Done done);

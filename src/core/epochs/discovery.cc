@@ -16,6 +16,12 @@ constexpr int kEarlyProbes = 3;
 constexpr int kPlansToJoin = 3;
 /// Groups that merge at the same time can tear a node from its seed again.
 constexpr int kPlansWithSeed = 8;
+/// A sweep of the seeds takes this many steps, which is two epochs.
+constexpr size_t kSweepSteps = 32;
+/// The early probes reach this many seeds, and a group of this size is soon found by others'
+/// probes.
+constexpr size_t kTooFewToSweep = 5;
+constexpr size_t kTooManyToSweep = 16;
 
 }  // namespace
 
@@ -33,13 +39,35 @@ Discovery::Discovery(Context& context, ControlLink& link, Pace pace, const Roste
                     ask_around_.start_in(pace_.hurried());
                   }),
       probe_early_(context.timers, [this] { probe_early(); }),
+      sweep_(context.timers, [this] { sweep(); }),
       ask_contact_(context.timers, [this] {
         if (!roster_.contains(contact_)) greet(contact_);
       }) {
   // By then a crowd that has started together has been polled.
   probe_early_.start_in(pace_.hurried() * 3 / 2);
+  sweep_.start_in(pace_.epoch);
   link.on<Hello>([this](const Peer& from, auto& hello) { greeted(from, hello); });
   link.on<Join>([this](const Peer&, auto& join) { admit(join); });
+}
+
+void Discovery::set_seeds(std::vector<Address> seeds) {
+  seeds_ = std::move(seeds);
+  swept_ = 0;
+  sweep_.start_in(pace_.epoch);
+  probe();
+}
+
+// Where most hosts are off, probes would take dozens of epochs to hit one that is on. So a node
+// that has started and found few others greets each seed once. Nodes begin at different places.
+void Discovery::sweep() {
+  if (seeds_.size() <= kTooFewToSweep || roster_.size() >= kTooManyToSweep) return;
+  const size_t first = Hash()(context_.self.address) % seeds_.size();
+  const size_t end = std::min(swept_ + seeds_.size() / kSweepSteps + 1, seeds_.size());
+  for (; swept_ < end; ++swept_) {
+    const Address& seed = seeds_[(first + swept_) % seeds_.size()];
+    if (roster_.find(seed) == nullptr) greet({.address = seed});
+  }
+  if (swept_ < seeds_.size()) sweep_.start_in(pace_.patience());
 }
 
 // The first absent seed draws a starting cluster together at once. Neighbouring addresses are

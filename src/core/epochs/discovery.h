@@ -28,6 +28,8 @@ class Discovery {
   Discovery(Context& context, ControlLink& link, Pace pace, const Roster& roster,
             std::vector<Address> seeds, Listener& listener);
 
+  void set_seeds(std::vector<Address> seeds);
+
   /// Greets these, and a few seeds and former members that are not members now.
   void probe(std::vector<Address> chosen = {});
   /// Call it with each plan. It forgets the joiners that are in.
@@ -56,6 +58,7 @@ class Discovery {
   };
 
   void probe_early();
+  void sweep();
   Hello hello() const;
   void greet(const Peer& peer) { link_.send(peer, hello()); }
   bool has_seed() const;
@@ -82,6 +85,9 @@ class Discovery {
   Timer ask_around_;
   int early_probes_ = 0;
   Timer probe_early_;
+  /// How many of the seeds the sweep has passed.
+  size_t swept_ = 0;
+  Timer sweep_;
   Peer contact_;
   Timer ask_contact_;
 };

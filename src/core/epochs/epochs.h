@@ -50,6 +50,8 @@ class Epochs final : private Rounds::Listener {
   const std::vector<Peer>& members() const { return roster_.members(); }
   bool is_member(const Peer& peer) const { return roster_.contains(peer); }
   void on_members_changed(Roster::Listener listener) { roster_.on_change(std::move(listener)); }
+  /// Replaces those of the options.
+  void set_seeds(std::vector<Address> seeds) { rounds_.set_seeds(std::move(seeds)); }
 
   /// Own demand is about to grow by this many pages. They are not offered for that long.
   void expect_demand(size_t pages, Duration within) { offer_.expect_demand(pages, within); }

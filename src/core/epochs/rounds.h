@@ -29,6 +29,7 @@ class Rounds final : private Discovery::Listener, private RosterSync::Listener {
          Listener& listener);
 
   const RoundCounters& counters() const { return counters_; }
+  void set_seeds(std::vector<Address> seeds) { discovery_.set_seeds(std::move(seeds)); }
 
  private:
   Round round() const override { return poll_.round; }

@@ -60,6 +60,16 @@ TEST_P(Membership, ARestartedNodeThatKnowsNobodyIsFound) {
   EXPECT_LE(cluster.epochs_until_united(), 2);
 }
 
+TEST_P(Membership, TheFewNodesThatAreOnFindEachOtherAmongManyThatAreOff) {
+  EpochOptions options;
+  for (const NodeIndex node : node_range(0, 2000)) options.seeds.push_back(address_of(node));
+  EpochCluster cluster(0, GetParam());
+  for (const NodeIndex node : {300U, 900U, 1500U}) cluster.start(node, options);
+  EXPECT_LE(cluster.epochs_until_united(), 5);
+  cluster.start(600, options);
+  EXPECT_LE(cluster.epochs_until_united(), 5);
+}
+
 TEST_P(Membership, ANodeComesBackFromALongPause) {
   EpochCluster cluster(50, GetParam());
   cluster.world.run_for(3 * kEpoch);

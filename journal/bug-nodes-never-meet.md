@@ -1,0 +1,10 @@
+# Nodes that were up did not find each other
+
+**Few hosts on.** Of 400 hosts five were on. A restarted node greeted the first host, its neighbours and two at random in each epoch, so it stayed alone
+for dozens of epochs, and served an old disk meanwhile. Now a node that has fewer than 16 members an epoch after its start greets every
+configured host once, over two epochs. That is more than 64 messages an epoch if it has over 128 hosts, and no fewer can find one host among all.
+`TheFewNodesThatAreOnFindEachOtherAmongManyThatAreOff` fails without the fix.
+
+**No name service.** Names were looked up once, and a host without an address was dropped for good. Now a thread looks those up again, after 1 s and then ever
+less often, down to every 30 s. What it finds goes to the membership, the witnesses and `status`.
+`test_nodes_that_start_before_their_names_resolve_meet_later` fails without the fix. A name whose address changes still needs a restart.
