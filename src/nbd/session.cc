@@ -187,20 +187,21 @@ void Session::write_page(Place request, uint32_t bytes, Bytes data) {
     finish_part(request);
   });
   waiting_ = true;
-  terms_.volume->begin_write(
-      page, lifetime_.guard([=, this](std::error_code error, const Frame& frame) {
-        waiting_ = false;
-        request->fail(error);
-        if (!error) {
-          const MutableBytes to = frame.bytes().subspan(from, bytes);
-          data.empty() ? (void)std::ranges::fill(to, std::byte{})
-                       : (void)std::copy(data.begin(), data.end(), to.begin());
-          ++held_;
-          ++request->unfinished;
-          terms_.volume->write(page, frame, from, from + bytes, written);
-        }
-        advance(request, bytes);
-      }));
+  const auto fill = lifetime_.guard([=, this](std::error_code error, const Frame& frame) {
+    waiting_ = false;
+    request->fail(error);
+    if (!error) {
+      const MutableBytes to = frame.bytes().subspan(from, bytes);
+      data.empty() ? (void)std::ranges::fill(to, std::byte{})
+                   : (void)std::copy(data.begin(), data.end(), to.begin());
+      ++held_;
+      ++request->unfinished;
+      terms_.volume->write(page, frame, from, from + bytes, written);
+    }
+    advance(request, bytes);
+  });
+  const bool erasing = data.empty() && (request->flags & kNoHole) == 0;
+  erasing ? terms_.volume->begin_erasing_part(fill) : terms_.volume->begin_write(page, fill);
 }
 
 void Session::advance(Place request, uint32_t bytes) {

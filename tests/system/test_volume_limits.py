@@ -2,6 +2,7 @@
 
 import errno
 import random
+import shutil
 import subprocess
 
 import nbd
@@ -52,6 +53,19 @@ def test_a_volume_that_has_filled_the_disk_can_be_rewritten_and_trimmed(
         assert all(
             client.pread(MIB, at) == model[at : at + MIB] for at in range(0, len(model), MIB)
         )
+
+
+def test_a_trim_that_covers_pages_in_part_works_on_a_full_disk(small_disk, start_cluster):
+    cluster = start_cluster(1, folder=small_disk / "cluster", memory="16M", disk="none")
+    with connect(cluster.create_volume(0, "v", "16M")) as client:
+        client.pwrite(b"x" * 16 * MIB, 0, nbd.CMD_FLAG_FUA)
+        (small_disk / "other").write_bytes(bytes(shutil.disk_usage(small_disk).free - 8 * MIB))
+        with pytest.raises(nbd.Error, match="ENOSPC"):
+            for _ in range(100):
+                client.pwrite(b"x", 0, nbd.CMD_FLAG_FUA)
+        client.trim(16 * MIB - PAGE, PAGE // 2, nbd.CMD_FLAG_FUA)
+        edge = b"x" * (PAGE // 2)
+        assert client.pread(16 * MIB, 0) == edge + bytes(16 * MIB - PAGE) + edge
 
 
 def test_writing_and_trimming_all_over_a_volume_leaves_no_tables(start_cluster):

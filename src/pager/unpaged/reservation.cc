@@ -30,13 +30,14 @@ bool Reservation::try_grow(size_t pages) {
 
 void Reservation::grow(size_t pages, std::function<void(bool)> grown) {
   to_grow_ = pages;
+  given_up_ = false;
   grown_ = std::move(grown);
   grow_a_slice();
 }
 
 void Reservation::grow_a_slice() {
   const size_t slice = std::min(to_grow_, quota_.memory_.free() + kMostDroppedAtOnce);
-  const bool fits = to_grow_ <= quota_.spare() && try_grow(slice);
+  const bool fits = !given_up_ && to_grow_ <= quota_.spare() && try_grow(slice);
   to_grow_ -= slice;
   if (fits && to_grow_ > 0) return grow_.next_turn();
   std::exchange(grown_, {})(fits);
@@ -46,6 +47,9 @@ void Reservation::shrink(size_t pages) {
   pages = std::min(pages, pages_);
   pages_ -= pages;
   if (pages > 0) quota_.unreserve(pages);
+  // Whoever has given all up would not give up what came later, and that would block other
+  // revocations.
+  if (pages_ == 0 && is_growing()) given_up_ = true;
 }
 
 void Reservation::take_from(Reservation& other, size_t pages) {

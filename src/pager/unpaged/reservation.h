@@ -29,7 +29,7 @@ class Reservation {
   /// The same in slices. It calls `grown` unless it is destroyed, perhaps before returning, and may
   /// keep a part when it fails. It is not growing already.
   void grow(size_t pages, std::function<void(bool)> grown);
-  /// By at most what it has.
+  /// By at most what it has. If nothing is left, a growth that is under way fails.
   void shrink(size_t pages);
   void take_from(Reservation& other, size_t pages);
 
@@ -43,6 +43,7 @@ class Reservation {
   size_t pages_ = 0;
   bool revoked_ = false;
   size_t to_grow_ = 0;
+  bool given_up_ = false;
   std::function<void(bool)> grown_;
   Timer grow_;
   Timer revoke_;

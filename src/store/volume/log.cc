@@ -182,11 +182,11 @@ ptrdiff_t Log::room_in_file() const {
          static_cast<ptrdiff_t>(image_->segments.retired() + freed_by_commit_.size());
 }
 
-bool Log::admits() const {
+bool Log::admits(bool tight) const {
   const size_t retired = image_->segments.retired();
   const bool freeing = retired > 0 || !freed_by_commit_.empty() || cleaner_.has_work();
   return has_buffer_room() && !writer_.behind() && !cleaner_.is_behind() &&
-         (retired < kCommitFromRetired || room_in_file() > 0) && !(freeing && disk_is_tight());
+         (retired < kCommitFromRetired || room_in_file() > 0) && !(freeing && tight);
 }
 
 void Log::admit(DiskDone done) {
@@ -198,7 +198,7 @@ void Log::admit(DiskDone done) {
     if (awaiting_admission_.size() > 1) return;
     mend_root(resources_.memory, file_, *image_,
               [this](std::error_code error) { error ? failed(error) : advance_.soon(); });
-  } else if (awaiting_admission_.empty() && admits()) {
+  } else if (awaiting_admission_.empty() && admits(disk_is_tight())) {
     done({});
   } else {
     awaiting_admission_.push_back(std::move(done));
@@ -252,6 +252,7 @@ void Log::begin_generation(uint64_t generation, DiskDone done) {
 void Log::advance() {
   account();
   if (!is_writable()) return;
+  // Workers measure the disk at any time. A write must not wait for work that was not started.
   const bool tight = disk_is_tight();
   if (!writer_.committing() && commit_due_ != kNever) {
     const bool nodes_crowd_out_pages =
@@ -270,7 +271,7 @@ void Log::advance() {
     }
   }
   if (!writer_.behind() && has_buffer_room() && unannounced_ == 0) cleaner_.run(tight);
-  while (!awaiting_admission_.empty() && admits()) {
+  while (!awaiting_admission_.empty() && admits(tight)) {
     const DiskDone done = std::move(awaiting_admission_.front());
     awaiting_admission_.pop_front();
     done({});

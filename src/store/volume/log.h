@@ -105,7 +105,7 @@ class Log : Backing {
   bool has_buffer_room() const;
   bool disk_is_tight() const { return resources_.free_disk_bytes() < Resources::kReserveBytes; }
   ptrdiff_t room_in_file() const;
-  bool admits() const;
+  bool admits(bool tight) const;
   void advance();
   void commit();
   void committed();

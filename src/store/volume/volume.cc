@@ -11,6 +11,8 @@ using Arrival = ResidentSet::Arrival;
 /// A leaf's pointers, and the frames and uses of its pages.
 constexpr size_t kTablePagesOfLeaf =
     kFanout * (sizeof(Pointer) + sizeof(Frame) + sizeof(PageUse)) / kPageBytes;
+/// Dropping this many hosted pages to make room takes about a millisecond.
+constexpr size_t kMostChargedAtOnce = 2048;
 
 Volume::Volume(Resources& resources, ResidentSet& resident, std::string name,
                std::unique_ptr<Image> image)
@@ -24,7 +26,8 @@ Volume::Volume(Resources& resources, ResidentSet& resident, std::string name,
                 [this](uint32_t leaf) {
                   drop_tables(leaf);
                   charge_tables(log_.leaves());
-                }}) {
+                }}),
+      charge_more_(resources.timers, [this] { charge_tables(log_.leaves()); }) {
   charge_tables(log_.leaves());
 }
 
@@ -58,7 +61,9 @@ void Volume::drop_tables(uint32_t leaf) {
 // Only volumes that were written on a larger node can have tables of over half its memory.
 void Volume::charge_tables(size_t leaves) {
   const size_t others = resources_.table_pages - table_pages_;
-  const size_t pages = std::min(leaves * kTablePagesOfLeaf, memory_.limit() / 2 - others);
+  const size_t due = std::min(leaves * kTablePagesOfLeaf, memory_.limit() / 2 - others);
+  const size_t pages = std::min(due, table_pages_ + kMostChargedAtOnce);
+  if (pages < due) charge_more_.next_turn();
   const size_t before = std::exchange(table_pages_, pages);
   if (pages == before) return;
   resources_.table_pages = others + pages;
@@ -136,10 +141,20 @@ void Volume::begin_write(PageIndex page, ReadDone done) {
     if (error) return done(error, {});
     const auto proceed = [this, page, done] {
       if (!log_.has_room_for(page)) return done(make_error_code(std::errc::no_space_on_device), {});
-      await_frame(memory_, lifetime_.guard([done](const Frame& frame) { done({}, frame); }));
+      give_frame(done);
     };
     log_.has_room_for(page) ? proceed() : resources_.measure_disk(lifetime_.guard(proceed));
   });
+}
+
+void Volume::begin_erasing_part(ReadDone done) {
+  log_.admit([this, done = std::move(done)](std::error_code error) {
+    error ? done(error, {}) : give_frame(done);
+  });
+}
+
+void Volume::give_frame(const ReadDone& done) {
+  await_frame(memory_, lifetime_.guard([done](const Frame& frame) { done({}, frame); }));
 }
 
 void Volume::write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone done) {

@@ -27,6 +27,8 @@ class Volume : Residence {
 
   /// Waits until a page may be written, and gives the frame to fill for `write`.
   void begin_write(PageIndex page, ReadDone done);
+  /// The same for zeroing a part of a page that is no hole, which may use the disk's reserve.
+  void begin_erasing_part(ReadDone done);
   /// Takes bytes [from, to) of the page from the frame. Reads see them from when `done` is called.
   void write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone done);
   /// Makes holes of [first, end). It takes time for each page, so keep the range short.
@@ -58,6 +60,7 @@ class Volume : Residence {
   void fetch(PageIndex page, const Frame& frame);
   void finish_load(PageIndex page, std::error_code error);
   void install(PageIndex page, Frame frame, ResidentSet::Arrival arrival);
+  void give_frame(const ReadDone& done);
   void put(PageIndex page, Frame frame);
   Frame take_out(PageIndex page);
   void drop_tables(uint32_t leaf);
@@ -73,6 +76,7 @@ class Volume : Residence {
   std::unordered_map<PageIndex, Load> loads_;
   size_t table_pages_ = 0;
   uint32_t dismantled_leaves_ = 0;
+  Timer charge_more_;
   Lifetime lifetime_;
 };
 

@@ -311,6 +311,32 @@ TEST_F(VolumeTest, ALargeFileIsUsableWhileTheOwnerIsStillBeingToldOfIt) {
   EXPECT_EQ(rig->read(1), 99);
 }
 
+TEST_F(VolumeTest, AWriteIsNotLeftWaitingWhenTheDiskBecomesTightAtAnyMoment) {
+  for (size_t roomy_look = 0; roomy_look < 4; ++roomy_look) {
+    restart_on(VolumeRig::create(1024));
+    for (PageIndex page = 0; page < 512; ++page) ASSERT_FALSE(rig->write(page, 1));
+    ASSERT_FALSE(rig->erase(1, 512));
+    ASSERT_FALSE(rig->flush());
+    rig->run_for(10s);
+    rig->resources.free_disk_bytes = [roomy_look, looks = size_t{0}]() mutable {
+      return looks++ == roomy_look ? UINT64_MAX : Resources::kReserveBytes - 1;
+    };
+    EXPECT_FALSE(rig->write(0, 2));
+  }
+}
+
+TEST_F(VolumeTest, TheTablesOfALargeVolumeTakeTheirMemoryOverSeveralTurns) {
+  constexpr PageIndex kLeaves = 1000;
+  restart_on(VolumeRig::create(uint64_t{kLeaves} * kFanout), 16384);
+  for (PageIndex leaf = 0; leaf < kLeaves; ++leaf) ASSERT_FALSE(rig->write(leaf * kFanout, 1));
+  ASSERT_FALSE(rig->flush());
+  const size_t all = rig->resources.table_pages;
+  restart_on(rig->file, 16384);
+  EXPECT_LT(rig->resources.table_pages, all);
+  rig->run_for(1ms);
+  EXPECT_EQ(rig->resources.table_pages, all);
+}
+
 TEST_F(VolumeTest, LeavesNoMemoryChargedWhenDestroyedAtWork) {
   for (PageIndex page = 0; page < 3000; ++page) ASSERT_FALSE(rig->write(page * 7, 1));
   rig->volume->read_ahead(0, 1000);
