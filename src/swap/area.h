@@ -50,7 +50,7 @@ class Area : public FileDisk {
   bool starved_ = false;
   Timer starve_;
   Lifetime lifetime_;
-  Workers grower_{1};
+  Workers grower_{loop_.timers(), 1};
 };
 
 }  // namespace pagelend::swap

@@ -74,7 +74,7 @@ class DaemonSet : public PrivateSet {
   Timer check_daemon_;
   Timer connect_;
   Lifetime lifetime_;
-  Workers connector_{1};
+  Workers connector_{loop_.timers(), 1};
 };
 
 }  // namespace pagelend::swap
