@@ -40,4 +40,8 @@ The terminal test once hung after `fg`. A loop of stops and continues showed why
 |---|---|
 | Pass SIGCONT on, then lend the terminal and continue again | 1 in under 600 rounds: the reader saw itself in the background, and its SIGTTIN came after the second SIGCONT |
 | Lend and continue, then pass SIGCONT on | 6 in under 2,400: the second SIGCONT cancelled the next Ctrl-Z |
-| **Lend, then pass on the only SIGCONT** | 1 in under 3,600: a Ctrl-Z typed within milliseconds of `fg` was lost. We did not find why. |
+| **Lend, then pass on the only SIGCONT** | 1 in under 3,600: a Ctrl-Z typed within milliseconds of `fg` was lost. |
+
+A Ctrl-Z that comes between the lending and the SIGCONT goes to a group that is still stopped, and the kernel discards it with that SIGCONT.
+With the relay's `kill` delayed by `strace`, it was lost. bash's own `fg` makes the same two calls, and with the same delay a plain run lost it too.
+So this was left.
