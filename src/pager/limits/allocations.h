@@ -65,7 +65,7 @@ class Allocations {
   size_t node_pages_;
   std::filesystem::path root_;
   uint64_t installed_ = MachineMemory(root_).installed();
-  Workers writer_{1};
+  Workers writer_{timers_, 1};
   std::map<std::filesystem::path, Watched> cgroups_;
   std::map<std::pair<uid_t, std::string>, Step> steps_;
   Timer update_;
