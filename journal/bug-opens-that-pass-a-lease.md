@@ -10,7 +10,10 @@ waits for all leases. If that could end the program's record locks, it has the p
 the second kind again for 25 s. It cannot tell the node's lease from another program's, so it waits for those too.
 [Imports](bug-heap-depends-on-file.md) no longer have a lease.
 
-**Tests.** `test_a_file_that_the_job_empties_has_gone_back_when_the_open_returns` and `test_an_open_for_writing_that_does_not_block_succeeds[job]`.
+**Fix, for all.** A read from the disk that found the file emptied ended the job, as damage. It now waits for the mapping to go back, and the
+thread gets the kernel's answer.
+
+**Tests.** `test_a_read_that_finds_the_file_emptied_ends_in_a_bus_error`, `test_a_file_that_the_job_empties_has_gone_back_when_the_open_returns` and `test_an_open_for_writing_that_does_not_block_succeeds[job]`.
 
 **Still open,** for programs outside a job and for raw system calls. [changing-files.md](changing-files.md) has what else was considered. It comes
 with paging a file that somebody may write, and has nothing to do with images or imports. `test_a_file_that_another_program_empties_gives_no_old_byte`

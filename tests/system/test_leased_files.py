@@ -23,6 +23,20 @@ zlib.crc32(memoryview(data)[: 4 << 20])
 print("ready", os.getpid(), flush=True)
 print(data[int(input())])
 """
+# Its threads read all over the file until its input ends.
+PROBER = (
+    READER.replace("print(data[int(input())])", "")
+    + """
+import random, threading
+def probe():
+    while not done:
+        at = random.randrange(len(data) - 9000)
+        assert zlib.crc32(memoryview(data)[at : at + 9000]) == zlib.crc32(b"a" * 9000)
+done = False
+[threading.Thread(target=probe).start() for _ in range(16)]
+done = sys.stdin.read() == ""
+"""
+)
 
 
 @pytest.fixture
@@ -39,6 +53,11 @@ def paused(cluster):
         yield
     finally:
         os.kill(daemon, signal.SIGCONT)
+
+
+def await_disk_reads(cluster):
+    before = cluster.nodes()[0]["faults"]["disk"]
+    wait_for(lambda: cluster.nodes()[0]["faults"]["disk"] > before + 300, "its reads")
 
 
 def is_the_kernels(pid, path):
@@ -81,25 +100,24 @@ def test_a_job_that_reads_on_while_its_file_is_emptied_gets_no_other_byte(cluste
     wait_for(lambda: cluster.nodes()[0]["faults"]["remote"] > 100, "its pages to come and go")
     os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
     errors = job.communicate("", 60)[1]
-    assert job.returncode in (-signal.SIGBUS, 125) and "Assertion" not in errors
+    assert job.returncode == -signal.SIGBUS and "Assertion" not in errors, errors
+
+
+def test_a_read_that_finds_the_file_emptied_ends_in_a_bus_error(start_cluster, index):
+    cluster = start_cluster(1, memory="16M", disk="hdd")
+    job, _ = start_job(cluster, [sys.executable, "-c", PROBER, index])
+    await_disk_reads(cluster)
+    with paused(cluster):
+        os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
+    assert job.wait(60) == -signal.SIGBUS, job.communicate()
+    job.communicate()
 
 
 def test_touching_a_file_whose_pages_are_being_read_ends_no_job(start_cluster, index):
     cluster = start_cluster(1, memory="16M", disk="hdd")
-    reader = READER.replace("print(data[int(input())])", "") + (
-        "import random, threading\n"
-        "def probe():\n"
-        "    while not done:\n"
-        "        at = random.randrange(len(data) - 9000)\n"
-        "        assert zlib.crc32(memoryview(data)[at : at + 9000]) == zlib.crc32(b'a' * 9000)\n"
-        "done = False\n"
-        "[threading.Thread(target=probe).start() for _ in range(16)]\n"
-        "done = sys.stdin.read() == ''\n"
-    )
-    job, pid = start_job(cluster, [sys.executable, "-c", reader, index])
+    job, pid = start_job(cluster, [sys.executable, "-c", PROBER, index])
     assert not is_the_kernels(pid, index)
-    before = cluster.nodes()[0]["faults"]["disk"]
-    wait_for(lambda: cluster.nodes()[0]["faults"]["disk"] > before + 300, "its reads")
+    await_disk_reads(cluster)
     with paused(cluster):
         assert run(["touch", index]).returncode == 0
     wait_for(lambda: is_gone(pid) or is_the_kernels(pid, index), "the file to go back")

@@ -93,6 +93,7 @@ void MappedFiles::offer(Offer offer, size_t bytes, std::function<void(Answer)> d
     return access_.prepare_for_mapping(offer, paged);
   }
   auto examined = [this, bytes, paged, done = std::move(done)](const auto& file) {
+    if (!file->why_not.empty()) return paged(file);
     auto left = leave(file, bytes);
     left ? done({.left = std::move(left)}) : access_.prepare_again(*file, paged);
   };
@@ -110,7 +111,6 @@ Prepared MappedFiles::opening(std::function<void(std::shared_ptr<MappedFile>)> d
 
 std::shared_ptr<KernelMappings::Mapping> MappedFiles::leave(
     const std::shared_ptr<OfferedFile>& file, size_t bytes) {
-  if (!file->why_not.empty()) return nullptr;
   std::erase_if(left_, [](const auto& known) { return known.expired(); });
   const auto known = std::ranges::find_if(left_, [&](const auto& each) {
     return each.lock()->file().id() == file->id() && !each.lock()->is_revoked();

@@ -54,6 +54,11 @@ class MappedFile {
   /// A writer is waiting for every mapping of it to go back to the kernel.
   bool is_wanted() const { return lease_ && lease_->is_wanted(); }
 
+  /// The same, or else the node is about to hear of a writer or that it has been emptied.
+  bool is_going_back() const {
+    return is_wanted() || (lease_ && !is_lease_intact(file_->content.get(), bytes()));
+  }
+
   /// No process has it mapped any more.
   void drop_lease();
 

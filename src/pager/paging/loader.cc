@@ -189,7 +189,9 @@ void Loader::forget_stale() {
 void Loader::arrived(Load& load, const Fetched& fetched) {
   if (fetched.outcome == Outcome::damaged) {
     const PageRef page = space_.table().at_key(load.key);
-    if (page && page.chunk->file) status_.fail(page.chunk->file->damage());
+    // Whoever waits is woken when the mapping has gone, and gets the kernel's answer.
+    if (!page || (page.chunk->file && page.chunk->file->is_going_back())) return;
+    if (page.chunk->file) status_.fail(page.chunk->file->damage());
     status_.fail("a page could not be read back: the disk failed, or returned other bytes");
     return;
   }
