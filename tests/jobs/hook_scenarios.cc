@@ -242,6 +242,9 @@ SCENARIO(overflow_beside_hooks_on_deep_stacks) {
 SCENARIO(overflow_in_small_pieces) {
   std::vector<char*> pieces;
   for (uint64_t tag = 1; tag <= 100; ++tag) pieces.push_back(filled(kMiB, tag));
+  // This one came while the process still fitted.
+  EXPECT(madvise(pieces[5], kMiB, MADV_PAGEOUT) == 0);
+  for (int left = 600; is_present(pieces[5]); usleep(100'000)) EXPECT(--left > 0);
   EXPECT(resident_bytes() < 76 * kMiB);
   for (uint64_t tag = 1; tag <= 100; ++tag) EXPECT(holds(pieces[tag - 1], kMiB, tag));
 }
