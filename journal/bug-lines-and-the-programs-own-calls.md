@@ -20,3 +20,4 @@ Checking `resuming` first of all was wrong: a child of a raw fork has no control
 ## What is left
 
 A branch from afar, or through a register, into the middle of an instruction is not seen. Nor is a raw `madvise` that discards a stub.
+Both crash a job that has asked for lines. `test_a_jump_and_its_stub_outlast_a_program_that` shows them, and is expected to fail.

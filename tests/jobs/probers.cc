@@ -44,6 +44,7 @@ probe_next:
 // its load's prefix if it is told to.
 extern "C" uint64_t probe_on_stack(const void* cell, void* top);
 extern "C" uint64_t probe_past_prefix(const void* cell, bool skips);
+extern "C" uint8_t prefixed_probe[];
 asm(R"(
   .text
   .globl probe_on_stack, probe_past_prefix
@@ -58,6 +59,12 @@ probe_past_prefix:
   jnz 1f
   .byte 0x3e
 1:
+  {disp32} mov (%rdi), %rax
+  ret
+  .balign 32
+  .globl prefixed_probe
+prefixed_probe:
+  .byte 0x3e
   {disp32} mov (%rdi), %rax
   ret
 )");
@@ -591,6 +598,14 @@ SCENARIO(skips_a_prefix) {
   probers.run_for(1000);
 }
 
+SCENARIO(skips_a_prefix_through_a_pointer) {
+  const Probers probers(filled(kTableBytes, kTableTag),
+                        reinterpret_cast<Probers::Probe>(+prefixed_probe));
+  probers.run_for(100'000);
+  EXPECT(reinterpret_cast<Probers::Probe>(prefixed_probe + 1)(probers.table) ==
+         word_of(kTableTag, 0));
+}
+
 /// Has `use` do something to the page of the load's stub, which a plain run has free.
 void use_the_stubs_place(const std::function<void(char*)>& use) {
   const Probers probers;
@@ -627,6 +642,12 @@ SCENARIO(unmaps_a_stub) {
 
 SCENARIO(discards_a_stub) {
   use_the_stubs_place([](char* place) { madvise(place, kHalf, MADV_DONTNEED); });
+}
+
+SCENARIO(discards_a_stub_behind_the_library) {
+  use_the_stubs_place([raw = plain_call<long(char*, size_t, int)>("raw_madvise")](char* place) {
+    raw(place, kHalf, MADV_DONTNEED);
+  });
 }
 
 SCENARIO(moves_over_a_stub) {

@@ -99,6 +99,14 @@ def test_a_program_that_reads_its_own_code_finds_it_unchanged(lending, job):
     as_plain_run(lending, job, "reads_its_own_code")
 
 
+@pytest.mark.xfail(strict=False, reason="neither the node nor the agent sees it coming")
+@pytest.mark.parametrize(
+    "scenario", ["skips_a_prefix_through_a_pointer", "discards_a_stub_behind_the_library"]
+)
+def test_a_jump_and_its_stub_outlast_a_program_that(lending, job, scenario):
+    as_plain_run(lending, job, scenario)
+
+
 def test_an_ordinary_users_heap_is_read_by_lines_which_count_as_misses(lending, job, ordinary_user):
     report = as_plain_run(lending, job, "probes", **{**ordinary_user, "cwd": job.parent})
     lines = report["lines"]
