@@ -72,7 +72,7 @@ Json node_status(const Node& node) {
           {"members", cache.epochs.members().size()},
           {"memory_bytes", memory.limit() * kPageBytes},
           {"own_bytes", (memory.own() - memory.excess()) * kPageBytes},
-          {"excess_bytes", memory.excess() * kPageBytes},
+          {"excess_bytes", (memory.excess() + memory.overlooked_excess()) * kPageBytes},
           {"hosted_bytes", memory.hosted() * kPageBytes},
           {"replica_bytes", memory.replicas() * kPageBytes},
           {"free_bytes", memory.room_to_host() * kPageBytes},

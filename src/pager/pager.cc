@@ -27,6 +27,9 @@ constexpr size_t kMinCapPages = 256;
 /// It fits a record, and is more than a status shows.
 constexpr size_t kMaxDescriptionBytes = 4096;
 
+constexpr job::Message kNodeIsFull{.kind = Kind::refused, .number = job::kNodeIsFull};
+constexpr const char* kTooManyProcesses = "the user has too many processes on the node";
+
 /// Whether another message follows it on its connection.
 bool has_sequel(Kind kind) { return kind == Kind::want_device || kind == Kind::offer_seal; }
 
@@ -84,10 +87,9 @@ class Pager::Lobby {
 };
 
 void Pager::Lobby::admit(ClientSocket socket, const ucred& peer) {
-  DescriptorBudget::Ticket ticket = node_.descriptors.take(peer.uid, 1);
+  DescriptorBudget::Ticket ticket = node_.descriptors.take_for_connection(peer.uid);
   if (!ticket) {
-    send_parcel(socket.get(), {.kind = Kind::refused, .number = job::kNodeIsFull},
-                "the user has too many processes on the node");
+    send_parcel(socket.get(), kNodeIsFull, kTooManyProcesses);
     return;
   }
   auto channel = std::make_unique<Channel>(node_.loop, node_.blocking, std::move(socket), peer,
@@ -109,7 +111,11 @@ void Pager::Lobby::reap() {
 
 void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel) {
   const job::Message& message = parcel.message;
-  if (message.kind == Kind::start) return start_job(std::move(channel), parcel);
+  const bool is_full = !node_.descriptors.has_room(channel->peer().uid, 0);
+  if (message.kind == Kind::start) {
+    return is_full ? channel->send(kNodeIsFull, kTooManyProcesses)
+                   : start_job(std::move(channel), parcel);
+  }
   const auto found = jobs_.find(message.token);
   if (found == jobs_.end()) return channel->refuse("its job is over");
   Job& job = *found->second;
@@ -123,6 +129,7 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
       return job.join(channel, std::move(parcel.fd),
                       {message.number, message.kind == Kind::join_raw});
     case Kind::claim:
+      if (is_full) job.fail("it has too many processes for its node");
       return job.claim(channel, message.process);
     case Kind::offer_seal:
       return job.offer_seal(message.process, parcel.fd);

@@ -156,7 +156,10 @@ std::array<pid_t, 2> start_sharers(char* table, const std::function<void()>& go_
     bool shares = false;
     await([&] {
       EXPECT(holds(table, kOverflow / 4, 1));
-      if (!shares && (shares = !is_job() || maps_an_image())) ++*sharing;
+      if (!shares && (!is_job() || maps_an_image())) {
+        shares = true;
+        ++*sharing;
+      }
       return *sharing == 2;
     });
     go_on();
@@ -270,6 +273,7 @@ SCENARIO(forks_during_holds) {
   std::atomic<int> held = 0;
   const auto goes_on = [&] { return forks < 20 || held < 20; };
   std::vector<std::jthread> threads;
+  threads.reserve(5);
   for (unsigned seed = 0; seed < 4; ++seed) {
     threads.emplace_back([&, seed]() mutable {
       while (goes_on()) std::ignore = +heap[rand_r(&seed) % kOverflow];
@@ -450,6 +454,37 @@ SCENARIO(debugged_worker) {
   };
   work_beside_stopped_worker([&](pid_t worker) { for_each_thread(worker, attach); },
                              [&](pid_t worker) { for_each_thread(worker, detach); });
+}
+
+// Each is attached, and all are alive at once.
+SCENARIO(hundred_workers) {
+  const char* table = evicted_table();
+  const Ends end = make_pipe();
+  std::vector<pid_t> workers(100);
+  for (pid_t& worker : workers) {
+    worker = start_child([&] {
+      char byte = 0;
+      EXPECT(close(end[1]) == 0 && read(end[0], &byte, 1) == 0 && holds(table, kHalf, 1));
+    });
+    await([&] { return status_line(worker, "Threads:") == "2" || state_of(worker) == 'Z'; });
+    // As a script that does not look at its parts' statuses.
+    usleep(2000);
+    if (state_of(worker) == 'Z') return;
+  }
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  char byte = 0;
+  EXPECT(read(STDIN_FILENO, &byte, 1) == 0 && close(end[1]) == 0);
+  for (const pid_t worker : workers) EXPECT(status_of(worker) == 0);
+}
+
+// It overflows for longer than the node puts up with memory that cannot leave.
+SCENARIO(small_lock) {
+  const pid_t locker = start_child([] {
+    EXPECT(mlock(filled(3 * kMiB, 1), 3 * kMiB) == 0);
+    pause_for_ever();
+  });
+  for (const auto end = Clock::now() + 7s; Clock::now() < end;) churn();
+  EXPECT(kill(locker, SIGKILL) == 0 && status_of(locker) == SIGKILL);
 }
 
 int main(int count, char** arguments) { return run_scenario(count, arguments); }

@@ -10,7 +10,7 @@ import time
 
 import nbd
 import pytest
-from pager_kit import TIMEOUT
+from pager_kit import TIMEOUT, start_job
 from test_volumes import MIB, PAGE, connect, listing
 
 HEAP = """
@@ -95,3 +95,23 @@ def test_an_idle_volume_leaves_memory_to_a_job(start_cluster, work):
         time.sleep(2.5)
         subprocess.run(heap_job(cluster, 40, work / "report"), check=True, timeout=TIMEOUT)
     assert json.loads((work / "report").read_text())["faults"]["disk"] < 100
+
+
+FILLER = """
+import os, shutil, sys
+blocks = []
+while shutil.disk_usage(sys.argv[1]).free > 24 << 20:
+    blocks.append(os.urandom(1 << 20))
+print("ready", os.getpid(), flush=True)
+sys.stdin.read()
+"""
+
+
+def test_a_full_disk_ends_the_job_that_has_most_of_it(own_disk, start_cluster):
+    cluster = start_cluster(1, folder=own_disk / "cluster", memory="16M", disk="none")
+    large, _ = start_job(cluster, [sys.executable, "-c", FILLER, own_disk])
+    try:
+        subprocess.run(heap_job(cluster, 80), check=True, timeout=TIMEOUT)
+    finally:
+        errors = large.communicate(timeout=TIMEOUT)[1]
+    assert large.returncode == 125 and "backing store is full" in errors

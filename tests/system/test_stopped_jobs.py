@@ -2,6 +2,8 @@
 
 import os
 import signal
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -51,3 +53,40 @@ def test_a_stopped_worker_does_not_hang_a_job_with_a_cap(start_cluster, built_pr
     assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
     assert report["peak_resident_bytes"] <= report["limit_bytes"] <= 8 * MIB
     assert report["peak_excess_bytes"] <= 4 * MIB
+
+
+DEBUGGER = """
+import ctypes, sys
+seize, interrupt = 0x4206, 0x4207
+for thread in map(int, sys.argv[1:]):
+    for request in seize, interrupt:
+        assert ctypes.CDLL(None).ptrace(request, thread, None, None) == 0
+sys.stdin.read()
+"""
+
+
+@pytest.fixture
+def frozen_job(start_cluster):
+    """Gives the cluster of a job that has filled its node, and is then stopped by a debugger."""
+    cluster = start_cluster(1, memory="32M", disk="none")
+    fill = "import os; x = os.urandom(48 << 20); print('ready', os.getpid(), flush=True); input()"
+    job, pid = start_job(cluster, [sys.executable, "-c", fill])
+    threads = os.listdir(f"/proc/{pid}/task")
+    debugger = subprocess.Popen([sys.executable, "-c", DEBUGGER, *threads], stdin=subprocess.PIPE)
+    wait_for(lambda: {status_line(each, "State") for each in threads} == {"t"}, "a stop", TIMEOUT)
+    yield cluster
+    debugger.communicate(timeout=TIMEOUT)
+    assert job.communicate("\n", timeout=TIMEOUT) == ("", "") and job.returncode == 0
+
+
+def test_status_shows_what_a_debugged_job_has_too_much(frozen_job, scenarios):
+    other, _ = start_job(frozen_job, [scenarios, "wait_for_input"])
+    assert frozen_job.nodes()[0]["excess_bytes"] >= 4 * MIB
+    assert other.communicate(timeout=TIMEOUT) == ("passed\n", "")
+
+
+def test_a_debugged_job_gets_no_other_ended_for_a_small_lock(frozen_job, built_program, work):
+    done, _ = run_job(
+        frozen_job, work, [copy_job_program(built_program, work, "holds"), "small_lock"]
+    )
+    assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")

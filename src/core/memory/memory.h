@@ -93,6 +93,10 @@ class Memory {
   size_t own() const { return own_; }
   /// The part of `own` that came unbidden, and for which room is still being made.
   size_t excess() const { return std::min(unbidden_, own_ - std::min(own_, usable())); }
+  /// Pages that cannot leave at present, and are not part of `own`, so that other work goes on.
+  void overlook(ptrdiff_t pages) { overlooked_ += static_cast<size_t>(pages); }
+  /// Those of them that take the node over its limit.
+  size_t overlooked_excess() const { return overlooked_ - std::min(overlooked_, free()); }
   size_t hosted() const { return hosted_; }
   /// Second copies of other lenders' pages. Their memory counts as free.
   size_t replicas() const { return replicas_; }
@@ -195,6 +199,7 @@ class Memory {
   size_t own_ = 0;
   /// Since the last charge that found room.
   size_t unbidden_ = 0;
+  size_t overlooked_ = 0;
   size_t hosted_ = 0;
   size_t replicas_ = 0;
   size_t hosted_cap_;

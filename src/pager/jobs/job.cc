@@ -72,7 +72,8 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
     untold_.emplace();
     shed_patches_.soon();
   } else {
-    runner_->send({.kind = Kind::accepted, .token = {start.token[0], start.token[1]}});
+    runner_->send({.kind = Kind::accepted, .token = {start.token[0], start.token[1]}}, {},
+                  held_userfaults_.parked_files());
   }
 }
 

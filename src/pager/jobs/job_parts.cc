@@ -18,6 +18,7 @@ JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& set
       status(node.counters.paging, fail, place.owner),
       quota(node.cache.memory, node.cache.resident, std::move(caps)),
       scratch(node.loop.timers(), node.cache.memory, node.disk, sets, fail, place),
+      rival(node.rivals, user, status, scratch),
       tables(node.tables, user, [this] { status.fail(kTooManyTables); }),
       patches(node.cache.memory, scratch, node.patches, place),
       imports(node.loop.timers(), node.cache.memory, files, scratch, tables, status),

@@ -5,6 +5,7 @@
 #include "pager/files/forked_heap.h"
 #include "pager/files/imports.h"
 #include "pager/limits/quota.h"
+#include "pager/limits/rivals.h"
 #include "pager/paging/address_space.h"
 #include "pager/paging/job_status.h"
 #include "pager/paging/slots.h"
@@ -29,6 +30,7 @@ struct JobParts {
   JobStatus status;
   Quota quota;
   Scratch scratch;
+  Rivals::Entry rival;
   /// What the tables of its processes and files take.
   TableBudget::Account tables;
   Patches patches;

@@ -6,6 +6,7 @@
 #include "pager/files/file_leases.h"
 #include "pager/files/image_catalog.h"
 #include "pager/limits/fixed_pages.h"
+#include "pager/limits/rivals.h"
 #include "pager/limits/table_budget.h"
 #include "pager/linux/blocking_pool.h"
 #include "pager/linux/installer.h"
@@ -33,6 +34,7 @@ struct NodeParts {
   Slicer slicer{loop.timers()};
   Installer installer{loop.workers(), cache.memory.limit()};
   TableBudget tables{cache.memory, cache.resident};
+  Rivals rivals{loop.timers(), cache.memory.limit()};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);
   PagerCounters counters;
   CompressedTier compressed{

@@ -23,6 +23,10 @@ class DescriptorBudget {
   /// Files can be left to the kernel and processes cannot, so files get only three quarters of what
   /// `take` gives, and small ones half.
   Ticket take_for_file(uid_t user, size_t descriptors, uint64_t file_bytes);
+  /// A connection gets a sixteenth more, so that the node can hear whose process it must refuse.
+  Ticket take_for_connection(uid_t user) {
+    return is_within(user, 1, quarter_ + quarter_ / 16) ? overdraw(user, 1) : nullptr;
+  }
   bool has_room(uid_t user, size_t descriptors) const;
   /// For descriptors that are open already.
   Ticket overdraw(uid_t user, size_t descriptors);

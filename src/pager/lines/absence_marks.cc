@@ -1,6 +1,6 @@
 #include "pager/lines/absence_marks.h"
 
-#include <fcntl.h>
+#include "pager/linux/proc_maps.h"
 
 namespace pagelend::pager {
 namespace {
@@ -10,13 +10,13 @@ constexpr size_t kMaxUnreviewed = 65536;
 
 }  // namespace
 
-AbsenceMarks::AbsenceMarks(Slicer& slicer, pid_t process, AddressSpace& space,
+AbsenceMarks::AbsenceMarks(Slicer& slicer, const ProcessHandle& process, AddressSpace& space,
                            lines::SharedWindow& window)
-    : pagemap_(must(open(fmt::format("/proc/{}/pagemap", process).c_str(), O_RDONLY | O_CLOEXEC),
-                    "cannot open a job's pagemap")),
+    : pagemap_(open_pagemap(process)),
       space_(space),
       window_(window),
       mark_some_(slicer, [this] { mark_some(); }) {
+  must(pagemap_.get(), "cannot open a job's pagemap");
   review(job::kEverywhere);
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "lines/shared_window.h"
+#include "os/process_handle.h"
 #include "pager/paging/address_space.h"
 
 namespace pagelend::pager {
@@ -12,7 +13,8 @@ namespace pagelend::pager {
 class AbsenceMarks {
  public:
   /// Throws std::system_error.
-  AbsenceMarks(Slicer& slicer, pid_t process, AddressSpace& space, lines::SharedWindow& window);
+  AbsenceMarks(Slicer& slicer, const ProcessHandle& process, AddressSpace& space,
+               lines::SharedWindow& window);
 
   /// Call it before the range's content can change. Its lines are gone when this returns.
   void withdraw(Range range) { window_.withdraw(range); }

@@ -35,16 +35,7 @@ constexpr uint64_t kLowestAddress = 0x10000;
 /// What is left free for the main stack to grow into. The agent sees to larger limits.
 constexpr uint64_t kStackRoom = uint64_t{1} << 30U;
 
-// The pid may have passed to another user's process. The descriptor stays with the memory that it
-// was opened on, so the check comes after it.
-Fd open_memory(const ucred& process) {
-  for (const pid_t thread : threads_of(process.pid)) {
-    if (has_exited(thread)) continue;
-    Fd memory(open(fmt::format("/proc/{}/mem", thread).c_str(), O_RDWR | O_CLOEXEC));
-    if (memory && belongs_to(thread, process.uid)) return memory;
-  }
-  return {};
-}
+Fd open_memory(const ProcessHandle& process) { return process.open("mem", O_RDWR); }
 
 bool read_at(const Fd& memory, uint64_t address, std::span<uint8_t> bytes) {
   return pread(memory.get(), bytes.data(), bytes.size(), static_cast<off_t>(address)) ==
@@ -165,9 +156,9 @@ bool may_make(lines::Calls calls, const Fd& memory, Range code) {
 
 }  // namespace
 
-bool calls_only_through_agent(const ucred& process, lines::Calls calls) {
+bool calls_only_through_agent(const ProcessHandle& process, lines::Calls calls) {
   const Fd memory = open_memory(process);
-  const std::vector<KernelMapping> mappings = read_mappings(process.pid, "maps");
+  const std::vector<KernelMapping> mappings = read_mappings(process, "maps");
   // A page that has been patched is a mapping of its own, so neighbours are joined.
   std::vector<Range> codes;
   size_t bytes = 0;
@@ -184,21 +175,21 @@ bool calls_only_through_agent(const ucred& process, lines::Calls calls) {
          std::ranges::none_of(codes, [&](Range code) { return may_make(calls, memory, code); });
 }
 
-Hazard hazard_of(pid_t process) {
+Hazard hazard_of(const ProcessHandle& process) {
   // The C library's own two, for cancelling threads and for changing users, do none of that.
   constexpr uint64_t kLibrarysSignals = uint64_t{3} << 31U;
-  const auto tracer =
-      static_cast<pid_t>(std::strtol(status_line(process, "TracerPid:").c_str(), nullptr, 10));
-  const bool is_ours = access(fmt::format("/proc/self/task/{}", tracer).c_str(), F_OK) == 0;
-  if (tracer != 0 && !is_ours && !has_exited(tracer)) return Hazard::traced;
-  const uint64_t caught = std::strtoull(status_line(process, "SigCgt:").c_str(), nullptr, 16);
-  return (caught & ~kLibrarysSignals) != 0 ? Hazard::catches_signals : Hazard::none;
+  return process.look([&](pid_t /*thread*/) {
+    if (has_foreign_tracer(process.pid())) return Hazard::traced;
+    const uint64_t caught =
+        std::strtoull(status_line(process.pid(), "SigCgt:").c_str(), nullptr, 16);
+    return (caught & ~kLibrarysSignals) != 0 ? Hazard::catches_signals : Hazard::none;
+  });
 }
 
-Survey survey_waits(const ucred& process, const std::vector<HotLoad>& known) {
+Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known) {
   const Fd memory = open_memory(process);
   const std::vector<uint64_t> samples =
-      memory ? sample_waits(process.pid) : std::vector<uint64_t>();
+      memory ? sample_waits(process.pid()) : std::vector<uint64_t>();
   if (samples.size() < kMinSamples) return {};
   std::map<uint64_t, double> shares;
   for (const uint64_t address : samples)
@@ -206,7 +197,7 @@ Survey survey_waits(const ucred& process, const std::vector<HotLoad>& known) {
   std::multimap<double, uint64_t, std::greater<>> hottest;
   for (const auto& [address, share] : shares) hottest.emplace(share, address);
 
-  const std::vector<KernelMapping> mappings = read_mappings(process.pid, "maps");
+  const std::vector<KernelMapping> mappings = read_mappings(process, "maps");
   std::vector<Range> gaps = gaps_between(mappings);
   Survey survey;
   for (const auto& [share, address] : hottest) {
@@ -239,14 +230,14 @@ Survey survey_waits(const ucred& process, const std::vector<HotLoad>& known) {
   return survey;
 }
 
-bool write_stub(const ucred& process, uint64_t address, std::span<const uint8_t> code) {
+bool write_stub(const ProcessHandle& process, uint64_t address, std::span<const uint8_t> code) {
   return write_at(open_memory(process), address, code);
 }
 
-bool unpatch_if_stopped(const ucred& process, std::span<const lines::Patch> patches) {
+bool unpatch_if_stopped(const ProcessHandle& process, std::span<const lines::Patch> patches) {
   const auto is_still = [](pid_t thread) { return is_stopped(thread) || has_exited(thread); };
   const Fd memory = open_memory(process);
-  if (!std::ranges::all_of(threads_of(process.pid), is_still)) return false;
+  if (!std::ranges::all_of(threads_of(process.pid()), is_still)) return false;
   for (const lines::Patch& patch : patches) {
     std::vector<uint8_t> found(patch.length);
     if (read_at(memory, patch.address, found) &&

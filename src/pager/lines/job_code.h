@@ -3,12 +3,11 @@
 // Reads and changes the code of a job's process. All but `hazard_of` may block, and belong in the
 // blocking pool.
 
-#include <sys/socket.h>
-
 #include <vector>
 
 #include "lines/load.h"
 #include "lines/system_calls.h"
+#include "os/process_handle.h"
 
 namespace pagelend::pager {
 
@@ -20,7 +19,7 @@ enum class Hazard : uint8_t {
   /// A handler could enter a stub a second time, unwind from one, or run on the agent's stack.
   catches_signals,
 };
-Hazard hazard_of(pid_t process);
+Hazard hazard_of(const ProcessHandle& process);
 
 /// A load at which threads often wait for a page, with a free place that a jump from it reaches.
 struct HotLoad {
@@ -37,15 +36,15 @@ struct Survey {
 };
 
 /// Watches for some milliseconds where the threads wait. `known` loads keep their places.
-Survey survey_waits(const ucred& process, const std::vector<HotLoad>& known);
+Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known);
 
 /// False if some code that the process has loaded may make such system calls by itself.
-bool calls_only_through_agent(const ucred& process, lines::Calls calls);
+bool calls_only_through_agent(const ProcessHandle& process, lines::Calls calls);
 
 /// `address` is in memory that the agent has just mapped for it.
-bool write_stub(const ucred& process, uint64_t address, std::span<const uint8_t> code);
+bool write_stub(const ProcessHandle& process, uint64_t address, std::span<const uint8_t> code);
 
 /// Takes out those of the patches that are in place. False, and does nothing, if a thread runs.
-bool unpatch_if_stopped(const ucred& process, std::span<const lines::Patch> patches);
+bool unpatch_if_stopped(const ProcessHandle& process, std::span<const lines::Patch> patches);
 
 }  // namespace pagelend::pager

@@ -41,8 +41,8 @@ class LineServer::Receiver final : public LineReceiver {
   LineServer* server;
 };
 
-LineServer::LineServer(EventLoop& loop, Slicer& slicer, pid_t process, AddressSpace& space,
-                       size_t lines, size_t resident_pages, Hooks hooks)
+LineServer::LineServer(EventLoop& loop, Slicer& slicer, const ProcessHandle& process,
+                       AddressSpace& space, size_t lines, size_t resident_pages, Hooks hooks)
     : loop_(loop),
       space_(space),
       hooks_(std::move(hooks)),

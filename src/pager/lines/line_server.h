@@ -36,8 +36,8 @@ class LineServer final : public ahead::JobLines {
   };
 
   /// Throws std::system_error.
-  LineServer(EventLoop& loop, Slicer& slicer, pid_t process, AddressSpace& space, size_t lines,
-             size_t resident_pages, Hooks hooks);
+  LineServer(EventLoop& loop, Slicer& slicer, const ProcessHandle& process, AddressSpace& space,
+             size_t lines, size_t resident_pages, Hooks hooks);
   ~LineServer() override;
 
   lines::SharedWindow& window() { return window_; }

@@ -32,8 +32,7 @@ void Patcher::survey(std::function<void(Survey)> done) {
   known.reserve(sites_.size());
   for (const Site& site : sites_) known.push_back(site.hot);
   blocking_.fetch(
-      channel_.peer().uid,
-      [process = channel_.peer(), known] { return survey_waits(process, known); },
+      process().user(), [process = process(), known] { return survey_waits(process, known); },
       lifetime_.guard(std::move(done)));
 }
 
@@ -63,8 +62,8 @@ void Patcher::map_window(const std::function<void(bool opened)>& done) {
 
 void Patcher::search_code(lines::Calls calls, std::function<void(bool lacks_them)> done) {
   blocking_.fetch(
-      channel_.peer().uid,
-      [process = channel_.peer(), calls] { return calls_only_through_agent(process, calls); },
+      process().user(),
+      [process = process(), calls] { return calls_only_through_agent(process, calls); },
       lifetime_.guard(std::move(done)));
 }
 
@@ -93,10 +92,8 @@ void Patcher::add_site(const HotLoad& hot, const std::function<void()>& done) {
       [=, this](const job::Message& answer) {
         if (answer.number == 0) return done();
         blocking_.fetch(
-            channel_.peer().uid,
-            [process = channel_.peer(), hot, stub] {
-              return write_stub(process, hot.target, stub.code);
-            },
+            process().user(),
+            [process = process(), hot, stub] { return write_stub(process, hot.target, stub.code); },
             lifetime_.guard(written));
       });
 }
@@ -128,8 +125,8 @@ void Patcher::look_for_debugger() {
   patches.reserve(sites_.size());
   for (const Site& site : sites_) patches.push_back(site.patch);
   blocking_.fetch(
-      channel_.peer().uid,
-      [process = channel_.peer(), patches] { return unpatch_if_stopped(process, patches); },
+      process().user(),
+      [process = process(), patches] { return unpatch_if_stopped(process, patches); },
       lifetime_.guard([this](bool was_stopped) {
         if (!was_stopped && !unanswered_.empty()) look_for_debugger_.start_in(kLookInterval);
       }));

@@ -20,7 +20,7 @@ class Patcher {
         channel_(channel),
         look_for_debugger_(timers, [this] { look_for_debugger(); }) {}
 
-  pid_t process() const { return channel_.peer().pid; }
+  const ProcessHandle& process() const { return channel_.process(); }
   /// The loads that are patched now. Their ranges are empty.
   std::vector<ahead::PatchedLoad> loads() const;
 

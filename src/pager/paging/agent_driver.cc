@@ -36,6 +36,7 @@ AgentDriver::AgentDriver(Timers& timers, Quota& quota, JobStatus& status, Reside
 AgentDriver::~AgentDriver() {
   evictor_.use(nullptr);
   set_frozen(false);
+  count_overlooked(0);
   count_stuck(0);
 }
 
@@ -52,6 +53,7 @@ void AgentDriver::batch_done() {
   if (!orders_.busy()) return;
   silence_.cancel();
   set_frozen(false);
+  count_overlooked(0);
   if (std::exchange(is_silent_, false)) residency_.unpark();
   orders_.finish();
   changes_.apply();
@@ -84,7 +86,12 @@ void AgentDriver::on_silence() {
   if (!is_frozen_) silence_.start_in(waited < kMaxSilence ? kLookInterval : kMaxSilence);
   if ((!is_frozen_ && waited < kMaxSilence) || std::exchange(is_silent_, true)) return;
   park();
+  count_overlooked(residency_.uncharged());
   changes_.apply();
+}
+
+void AgentDriver::count_overlooked(size_t pages) {
+  quota_.memory().overlook(static_cast<ptrdiff_t>(pages - std::exchange(overlooked_pages_, pages)));
 }
 
 void AgentDriver::set_frozen(bool is_frozen) {
@@ -95,7 +102,7 @@ void AgentDriver::rest() {
   park();
   unpark_.start_in(kRestWhenFruitless);
   count_stuck(residency_.size());
-  const bool crowds = residency_.has_uncharged() || status_.stuck_pages() > quota_.limit() / 2;
+  const bool crowds = status_.stuck_pages() > quota_.limit() / 2 || status_.crowds_node();
   if (crowds && evictor_.fruitless_rounds() >= kMaxFruitlessRounds) {
     status_.fail(
         "over half of its memory is locked or pinned, or without access, and cannot leave");

@@ -40,6 +40,7 @@ class AgentDriver {
   bool is_spared() const;
   void on_silence();
   void set_frozen(bool is_frozen);
+  void count_overlooked(size_t pages);
   void rest();
   void count_stuck(size_t pages);
   void park();
@@ -60,6 +61,8 @@ class AgentDriver {
   bool is_frozen_ = false;
   /// Its part of the job's stuck pages.
   size_t stuck_pages_ = 0;
+  /// Its part of those that the node does not count.
+  size_t overlooked_pages_ = 0;
   Time posted_;
   Timer work_;
   Timer silence_;

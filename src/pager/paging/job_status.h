@@ -56,6 +56,8 @@ class JobStatus {
   /// Stuck pages are those of processes that are resting because none could be evicted.
   void add_stuck(ptrdiff_t pages) { stuck_pages_ += static_cast<size_t>(pages); }
   size_t stuck_pages() const { return stuck_pages_; }
+  /// Whether the node has too many, and this job is the one to go.
+  std::function<bool()> crowds_node = [] { return false; };
 
  private:
   PagingCounters& node_counters_;

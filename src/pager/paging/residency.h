@@ -31,6 +31,7 @@ class Residency : private Residence {
   size_t parked_on_node() const { return node_parked_.total(); }
   /// Some of its resident pages are not charged.
   bool has_uncharged() const { return uncharged_ > 0; }
+  size_t uncharged() const { return uncharged_; }
   /// False once a parked process has taken all that it may.
   bool may_grow() const { return !parked_ || size_ < parked_limit_; }
 

@@ -1,0 +1,37 @@
+"""A job with many processes runs whole or is ended with a message, whoever lacks descriptors."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run, run_job
+
+from pagelend.cluster import wait_for
+
+
+@pytest.fixture
+def workers(built_program, work):
+    return [copy_job_program(built_program, work, "holds"), "hundred_workers"]
+
+
+@pytest.mark.parametrize("limit", range(512, 540, 4))
+def test_no_worker_dies_in_silence_at_the_daemons_limit(start_cluster, work, workers, limit):
+    """A process takes seven descriptors, so each of these limits runs out at another of them."""
+    cluster = start_cluster(1, memory="16M", disk="none")
+    cluster.kill(0)
+    restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, 0]
+    assert run(["prlimit", f"--nofile={limit}", *restart]).returncode == 0
+    done, report = run_job(cluster, work, workers, stdin=subprocess.DEVNULL)
+    assert done.returncode == 125 and "too many processes" in report["error"]
+
+
+def test_a_job_may_have_more_processes_than_descriptors(start_cluster, workers, ordinary_user):
+    cluster = start_cluster(1, memory="24M", disk="none")
+    command = ["prlimit", "--nofile=64", *cluster.job(0, workers)]
+    pipes = {name: subprocess.PIPE for name in ("stdin", "stdout", "stderr")}
+    with subprocess.Popen(command, text=True, **pipes, **ordinary_user) as job:
+        keeper = parent_of(parent_of(int(job.stdout.readline().split()[1])))
+        descriptors = len(list(Path(f"/proc/{keeper}/fd").iterdir()))
+        assert job.communicate(timeout=TIMEOUT) == ("passed\n", "") and job.returncode == 0
+    wait_for(lambda: is_gone(keeper), "the keeper to go", TIMEOUT)
+    assert descriptors < 48
