@@ -138,7 +138,7 @@ std::optional<HotLoad> place_stub(const Load& load, std::vector<Range>& gaps) {
 }
 
 bool may_make(lines::Calls calls, const Fd& memory, Range code) {
-  constexpr size_t kStepBytes = size_t{1} << 20U;
+  constexpr size_t kStepBytes = size_t{64} << 10U;
   std::vector<uint8_t> bytes;
   for (uint64_t start = code.start; start < code.end; start += kStepBytes) {
     const Range part = code.within({start, start + kStepBytes});

@@ -1,0 +1,12 @@
+# Processes outlived their job
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| With `pagelend run`, its keeper and its relay killed, a program that was just starting ran on | The node finds such a process by the token in its environment, which reads as empty during `exec`. And the job was over before the search began, so the new program's agent dropped the token. | The search waits for an `exec`, and the job lasts until the search has ended | `test_a_program_that_is_just_starting_ends_with_its_job` |
+| An orphan without an agent or a token waited for a page for ever, and so could a reader from outside | Its userfaultfd stays open, so that nobody reads zeros, and nobody served it | After a second the node poisons the pages that are waited for | `test_an_orphan_that_nobody_can_find_does_not_wait_for_ever` |
+
+Both tests fail on 0.2.0. Mending only the empty environment, which was the first guess, did not make the first one pass.
+
+**Still open.** If `pagelend run`, the keeper and the daemon are all killed, a child without an agent waits at its next evicted page until it is
+killed. No process is left that could end it, and closing its userfaultfd would give it zeros. `test_a_child_without_an_agent_ends_when_nobody_is_left`
+is expected to fail.
