@@ -16,7 +16,8 @@ than the jobs reported. One that is over by more breaks `memory`.
 
 ## What is still open
 
-`no-excess` is broken. Jobs that rewrite a file which they have mapped go over a limit of 16 MiB by up to 4.8 MB, when [the file goes back to the kernel](excess.md#the-last-two).
-A job with a pool of workers went over by 2.5 MB on 0.2.0 without any stop. The short form expects both.
+`no-excess` is broken. Jobs that rewrite a file which they have mapped go over a limit of 16 MiB by up to 5.2 MB, when [the file goes back to the kernel](excess.md#the-last-two).
+That was so in 20 of the 23 jobs that had an excess in some long plays. The other three had memory that was left to the kernel while their daemons were replaced, and one was 90 MB over
+on a node of 512 MB. The short form expects an excess in the rounds whose jobs map files.
 
 An excess that the node does not report is seen only if it lasts through three readings of `/proc`.

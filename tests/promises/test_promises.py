@@ -6,7 +6,7 @@ import pytest
 
 from . import rounds, timing
 from .checker import Verdict, check
-from .checker.verdict import CLEAR_END, GOES_ON, LISTED, MEMORY, NEWEST, NO_EXCESS, ONLY_SPEED
+from .checker.verdict import NO_EXCESS
 from .record import Record
 from .schedule import KINDS
 
@@ -30,22 +30,10 @@ FAULTS = {
     "flushes": 6,
     "silent-witnesses": 12,
 }
-# The promises that a bug which is still open can break, by round. All are races.
-EXCESS = {NO_EXCESS: "a file that goes back to the kernel, a stop or a fork can cause an excess"}
+# The promises that an open bug can break, by round. Only rounds whose jobs map files have this one.
+EXCESS = {NO_EXCESS: "memory that is left to the kernel, or goes back to it, can pass the limit"}
 STRICT = ("crashes", "stale", "ordinary", "flushes", "silent-witnesses")
 OPEN = {name: EXCESS for name in FAULTS if name not in STRICT}
-OPEN["lines"] = OPEN["written-lines"] = EXCESS | {
-    MEMORY: "the daemon keeps what it took to search code"
-}
-OPEN["restarts"] = EXCESS | {GOES_ON: "a writer during a restart ends a job"}
-OPEN["emptied"] = EXCESS | dict.fromkeys((NEWEST, ONLY_SPEED), "O_RDONLY | O_TRUNC is seen late")
-OPEN["neighbours"] = EXCESS | {
-    MEMORY: "a stopped job keeps its memory",
-    ONLY_SPEED: "touch or a stopped neighbour ends a job",
-}
-OPEN["dumps"] = EXCESS | dict.fromkeys(
-    (ONLY_SPEED, CLEAR_END, LISTED), "a reader from outside ends a job, or hangs with it"
-)
 
 
 @pytest.mark.parametrize("name", FAULTS)
