@@ -21,3 +21,5 @@ That was so in 20 of the 23 jobs that had an excess in some long plays. The othe
 on a node of 512 MB. The short form expects an excess in the rounds whose jobs map files.
 
 An excess that the node does not report is seen only if it lasts through three readings of `/proc`.
+
+In one of about a dozen short plays of `dumps`, a status had a node one page over its limit, with no excess. The cause is not known, and that round expects it.
