@@ -17,5 +17,8 @@ For addresses that it has computed, a scout asks `pagemap` first, and takes an a
 Each copy of a present kilobyte takes two system calls in place of one. That was not measured. A file's page that the process has not
 touched reads as zeros.
 
-If the program makes a hole between the two calls, the read fills it again, with the zeros that the program would read there. Only one that
-serves that hole by a userfaultfd on another mapping could tell. No test has shown that.
+That was not enough: a hole that the program punched between the two calls was filled again. The case `punches` of the same test showed it.
+So a scout now reads a page that is not anonymous only in a mapping that it has seen to be a file or an image. It looks once a second.
+
+Shared memory that takes such a file's addresses within that second can still meet the race. The program reads the same zeros either way,
+unless it serves that hole by a userfaultfd on another mapping. No test has shown that.

@@ -46,7 +46,7 @@ Fd open_pagemap(pid_t process, pid_t thread) {
   Fd pagemap = open_pagemap(process, thread);
   const int memory_fd = memory.get();
   const int pagemap_fd = pagemap.get();
-  const JobMemory job(std::move(memory), std::move(pagemap));
+  JobMemory job(std::move(memory), std::move(pagemap));
   const FaultSampler sampler(thread, job);
   // Opened last, this also shows that the id had not passed to another process's thread.
   const Fd maps = open_thread_file(process, thread, "maps");

@@ -1,5 +1,6 @@
 // A job for test_ahead.py: `ahead_job independent|chained|checked MEGABYTES PROBES THREADS` prints
-// checksums, as does `ahead_job mapped FILE PROBES`. `remap` and `holes` each try one effect.
+// checksums, as does `ahead_job mapped FILE PROBES`. `remap`, `holes` and `punches` each try one
+// effect.
 //
 // It probes a table that holds no zero, so only a scout, which reads zeros from missing pages, ever
 // takes the paths that are meant to be seen from outside.
@@ -118,6 +119,31 @@ long count_touched_rows() {
   return facts.st_blocks / 8;
 }
 
+/// The same, for a page that a thread keeps making and punching out. Returns how often it came
+/// back.
+long count_refilled_holes() {
+  constexpr size_t kBytes = 4096;
+  table.resize((size_t{48} << 20U) / sizeof(uint64_t));
+  for (size_t i = 0; i < table.size(); ++i) table[i] = content(i);
+  const int file = memfd_create("row", 0);
+  (void)!ftruncate(file, kBytes);
+  volatile char* row =
+      static_cast<char*>(mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+  long refilled = 0;
+  std::jthread puncher([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      *row = 1;
+      fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kBytes);
+      refilled += lseek(file, 0, SEEK_DATA) == 0 ? 1 : 0;
+    }
+  });
+  for (uint64_t i = 0; i < 100'000; ++i) {
+    if (table[mix(i) % table.size()] == 0) (void)row[mix(~i) % kBytes];
+  }
+  puncher = {};
+  return refilled;
+}
+
 size_t descriptors() {
   return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
 }
@@ -132,6 +158,10 @@ int main(int /*argc*/, char** argv) {
   }
   if (mode == "holes") {
     std::cout << "pages " << count_touched_rows() << '\n';
+    return 0;
+  }
+  if (mode == "punches") {
+    std::cout << "pages " << count_refilled_holes() << '\n';
     return 0;
   }
   if (mode == "mapped") {

@@ -272,8 +272,9 @@ def test_a_read_from_outside_leaves_no_zeros_in_a_new_mapping(start_cluster, job
     assert subprocess.check_output(command, cwd=work, timeout=120) == b"wrong 0\n"
 
 
-def test_a_scout_fills_no_hole_of_shared_memory(start_cluster, job_program, work):
+@pytest.mark.parametrize("mode", ["holes", "punches"])
+def test_a_scout_fills_no_hole_of_shared_memory(start_cluster, job_program, work, mode):
     cluster = start_cluster(4, memory=MEMORY, disk="none")
-    done, report = run_job(cluster, work, [job_program, "holes"])
+    done, report = run_job(cluster, work, [job_program, mode])
     assert (done.returncode, done.stdout, done.stderr) == (0, "pages 0\n", "")
     assert report["run_ahead"]["runs"] > 0

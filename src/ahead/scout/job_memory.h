@@ -2,6 +2,9 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+#include <vector>
+
 #include "core/base/types.h"
 #include "os/fd.h"
 
@@ -11,6 +14,9 @@ namespace pagelend::ahead {
 /// blocks nor tells the handler: it fails, as at an address that is not mapped.
 class JobMemory {
  public:
+  /// The first address of a mapping, and the one after its last.
+  using Span = std::pair<uint64_t, uint64_t>;
+
   /// Takes descriptors of /proc/PID/mem and pagemap. Without the second, all memory counts as
   /// present.
   explicit JobMemory(Fd memory, Fd pagemap = {})
@@ -33,22 +39,33 @@ class JobMemory {
     return bytes == 0 ? 0 : read(address, into.first(std::min(bytes, into.size())));
   }
 
+  /// A page of shared memory can become a hole just after it was seen present. So of all pages that
+  /// are not anonymous, `read_present` reads only those of these mappings, which are in order.
+  void allow_files(std::vector<Span> mappings) { files_ = std::move(mappings); }
+
   static bool can_be_mapped(uint64_t address) {
     return address >= uint64_t{1} << 16U && address < uint64_t{1} << 47U;
   }
 
  private:
   static constexpr uint64_t kKernelPageBytes = 4096;
+  static constexpr uint64_t kPresent = uint64_t{1} << 63U;
+  static constexpr uint64_t kOfFile = uint64_t{1} << 61U;
 
   bool is_present(uint64_t address) const {
     uint64_t entry = 0;
     const auto offset = static_cast<off_t>(address / kKernelPageBytes * sizeof entry);
-    return !pagemap_ ||
-           (pread(pagemap_.get(), &entry, sizeof entry, offset) > 0 && entry >> 63U != 0);
+    if (!pagemap_) return true;
+    if (pread(pagemap_.get(), &entry, sizeof entry, offset) <= 0 || (entry & kPresent) == 0)
+      return false;
+    if ((entry & kOfFile) == 0) return true;
+    const auto file = std::ranges::upper_bound(files_, address, {}, &Span::second);
+    return file != files_.end() && file->first <= address;
   }
 
   Fd memory_;
   Fd pagemap_;
+  std::vector<Span> files_;
 };
 
 }  // namespace pagelend::ahead

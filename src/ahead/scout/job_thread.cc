@@ -17,6 +17,16 @@ bool is_device(std::string_view line) {
          line.find("[vfio") != std::string_view::npos;
 }
 
+// A file system in memory has no device. Nor has one on a server, which programs are loaded from.
+bool may_be_shared_memory(std::string_view line) {
+  const auto has = [line](std::string_view text) {
+    return line.find(text) != std::string_view::npos;
+  };
+  if (has(" /memfd:")) return !has(" /memfd:pagelend-") && !has("/libpagelend-agent");
+  const bool is_shared = line.substr(line.find(' ') + 4).starts_with('s');
+  return has(" /dev/") || (is_shared && has(" 00:"));
+}
+
 void for_each_line(const Fd& file, const auto& visit) {
   std::array<char, 4096> piece{};
   std::string text;
@@ -64,6 +74,17 @@ std::vector<uint64_t> images_in(const Fd& maps) {
     if (is_code && first_byte != 0) images.push_back(std::exchange(first_byte, 0));
   });
   return images;
+}
+
+std::vector<JobMemory::Span> files_without_holes(const Fd& maps) {
+  std::vector<JobMemory::Span> files;
+  for_each_line(maps, [&](std::string_view line) {
+    if (line.find_first_of("/[") == std::string_view::npos || may_be_shared_memory(line)) return;
+    auto& [start, end] = files.emplace_back();
+    std::from_chars(std::from_chars(line.begin(), line.end(), start, 16).ptr + 1, line.end(), end,
+                    16);
+  });
+  return files;
 }
 
 bool maps_a_device(const Fd& maps) {

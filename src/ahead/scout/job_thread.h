@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "os/fd.h"
+#include "ahead/scout/job_memory.h"
 
 namespace pagelend::ahead {
 
@@ -17,6 +17,9 @@ Fd open_thread_file(pid_t process, pid_t thread, std::string_view name);
 
 /// Where the text of a /proc maps file shows the first byte of a file that also has code mapped.
 std::vector<uint64_t> images_in(const Fd& maps);
+
+/// Its mappings of files in which a read fills no hole: all but the program's shared memory.
+std::vector<JobMemory::Span> files_without_holes(const Fd& maps);
 
 /// Whether the text of a /proc maps file shows a device, where even a read can have an effect.
 bool maps_a_device(const Fd& maps);

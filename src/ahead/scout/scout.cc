@@ -30,8 +30,9 @@ Duration work_so_far() {
 
 }  // namespace
 
-Scout::Scout(int socket, const JobMemory& job, const Fd& maps, const FaultSampler& sampler)
+Scout::Scout(int socket, JobMemory& job, const Fd& maps, const FaultSampler& sampler)
     : socket_(socket),
+      job_(job),
       maps_(maps),
       sampler_(sampler),
       machine_(job, [this](Sighting seen) { sight(seen); }) {}
@@ -126,6 +127,7 @@ bool Scout::has_ended() const { return barren_ >= kMaxBarrenSlices; }
 bool Scout::job_has_device() {
   if (now() >= next_look_at_maps_) {
     job_has_device_ = maps_a_device(maps_);
+    job_.allow_files(files_without_holes(maps_));
     next_look_at_maps_ = now() + 1s;
   }
   return job_has_device_;

@@ -11,7 +11,7 @@ namespace pagelend::ahead {
 /// Takes the daemon's orders, runs ahead of one thread and reports the pages that it comes to.
 class Scout {
  public:
-  Scout(int socket, const JobMemory& job, const Fd& maps, const FaultSampler& sampler);
+  Scout(int socket, JobMemory& job, const Fd& maps, const FaultSampler& sampler);
 
   /// Returns when the daemon closes the socket.
   void serve();
@@ -31,6 +31,7 @@ class Scout {
   void send_report(bool paused = false);
 
   int socket_;
+  JobMemory& job_;
   const Fd& maps_;
   const FaultSampler& sampler_;
   Machine machine_;

@@ -63,7 +63,7 @@ class BlindScoutTest : public testing::Test {
     must(socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data()), "no socket");
     socket_ = Fd(ends[0]);
     scout_ = std::jthread([end = Fd(ends[1])] {
-      const JobMemory job(Fd(open("/proc/self/mem", O_RDONLY | O_CLOEXEC)));
+      JobMemory job(Fd(open("/proc/self/mem", O_RDONLY | O_CLOEXEC)));
       const Fd no_maps;
       const FaultSampler sampler(gettid(), job);
       Scout(end.get(), job, no_maps, sampler).serve();
