@@ -173,9 +173,12 @@ TEST_F(Witnesses, AreStillWaitedForAfterASlowStart) {
   start_all(4);
   save({1, 2});
   start(0);
+  world_.network.isolate(std::vector<NodeIndex>{0});
   as_owner([](auto& client) { client.found("v", {1, 1}, {}); });
+  world_.run_for(1ms);
   lives_.at(0).node.host.pause();
   world_.run_for(20 * kEpoch);
+  world_.network.heal();
   lives_.at(0).node.host.resume();
   world_.run_until([&] { return standing() != Standing::asking; }, 10s);
   EXPECT_EQ(standing(), Standing::outdated);
