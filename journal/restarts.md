@@ -73,7 +73,6 @@ The prefetch's gain is smaller than the noise. Not tried: building the tables on
 
 ## Left
 
-- A holder that is killed is not replaced.
 - Neither the simulator nor a fuzzer takes a job over.
 - Only one format exists, so no test upgrades from an older one. A unit test pins its numbers and sizes.
 - Shared copies and the compressed tier start empty.

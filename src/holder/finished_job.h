@@ -11,8 +11,13 @@ namespace pagelend::holder {
 /// own status stands.
 inline void release_if_finished(int keeper) {
   job::Message message;
-  if (recv(keeper, &message, sizeof message, MSG_PEEK | MSG_DONTWAIT) != sizeof message ||
-      message.kind != job::Kind::finish) {
+  const auto next_is = [&](job::Kind kind) {
+    return recv(keeper, &message, sizeof message, MSG_DONTWAIT) == sizeof message &&
+           message.kind == kind;
+  };
+  // A small program may have run without the daemon having read the message before.
+  if (!next_is(job::Kind::finish) &&
+      (message.kind != job::Kind::set_lines || !next_is(job::Kind::finish))) {
     return;
   }
   const job::Message report{.kind = job::Kind::report};

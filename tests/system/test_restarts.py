@@ -139,10 +139,14 @@ def test_a_job_keeps_its_lent_pages(start_cluster, index, number, how):
     job = start_checker(cluster, how, index)
     assert check(job) == "same\n"
     for _ in range(2):
+        lent = cluster.nodes()[0]["lent_bytes"]
         replace_daemon(cluster, number)
+        assert cluster.nodes()[0]["lent_bytes"] > lent * 4 / 5
         assert check(job) == "same\n"
-        faults = cluster.nodes()[0]["faults"]
-        assert faults["remote"] > 2000 and faults["disk"] < faults["remote"] / 4
+        # Faults also go to the disk when a lender is late, as on a busy machine.
+        node = cluster.nodes()[0]
+        assert node["faults"]["remote"] > 2000
+        assert node["owner"]["wasted_fetches"] == node["owner"]["rejected"] == 0
     finish(job)
 
 

@@ -58,6 +58,7 @@ enum class Kind : uint8_t {
   history,
   note,
   expected_forks,
+  overtaken,
 };
 
 /// The memory is cut into slabs. Each starts with this, and then has cells of one size.
@@ -261,6 +262,13 @@ struct Event {
   uint64_t to;
   uint64_t moved_bytes;
   uint64_t moving_bytes;
+};
+
+/// What was still an area where a move has landed. It belongs to that Event.
+struct Overtaken {
+  static constexpr Kind kKind = Kind::overtaken;
+  uint64_t start;
+  uint64_t end;
 };
 
 /// It belongs to a Space whose process may write in lines.

@@ -60,8 +60,7 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
   resume(earlier, all, heir, find_content);
   if (killed_) return;
   resume_keeper();
-  parts_.status.note(
-      "the node's daemon was replaced while it ran, and this report counts from then");
+  parts_.status.note("the node's daemon was replaced while it ran");
 }
 
 void Job::resume_keeper() {
@@ -107,6 +106,7 @@ void Process::inherit_tables(const Earlier& earlier,
   if (!earlier.newest<kept::Agent>()) space_.residency().park();
   space_.inherit(earlier.the<kept::Space>(), find_content);
   grant_.inherit(earlier.the<kept::Grant>());
+  fork_room_.inherit(earlier);
   images_.follow_areas();
   page_check_.set_due(true);
   loader().pause();

@@ -44,6 +44,7 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
   memory_.record().set_owner(record_.id());
   space_.record().set_owner(record_.id());
   grant_.record().set_owner(record_.id());
+  fork_room_.record().set_owner(record_.id());
 }
 
 void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel,

@@ -9,6 +9,8 @@ constexpr Duration kLookInterval = 1ms;
 constexpr Duration kMaxStall = 10s;
 /// After that the fork is taken to have failed.
 constexpr Duration kKeepRoom = 2s;
+/// The same for one that has to wait for a take-over to end.
+constexpr Duration kKeepInherited = 120s;
 /// Nothing tells of a fork that failed, so more than this many at once are taken to have.
 constexpr size_t kMaxForks = 4;
 /// A process cannot evict while it is copied, so this part more is left free for other jobs.
@@ -23,10 +25,12 @@ ForkRoom::ForkRoom(Timers& timers, Quota& quota, FixedPages& fork_pages, const R
       fork_pages_(fork_pages),
       parent_(parent),
       gather_(timers, [this] { gather(); }),
-      expire_(timers, [this] {
-        forks_ = 0;
-        set_pages(0);
-      }) {}
+      expire_(timers,
+              [this] {
+                record_->count = forks_ = 0;
+                set_pages(0);
+              }),
+      keep_(timers, [this] { record_->count = std::min(record_->count, forks_); }) {}
 
 ForkRoom::~ForkRoom() { set_pages(0); }
 
@@ -38,10 +42,18 @@ void ForkRoom::make(std::function<void()> ready) {
   gather();
 }
 
+void ForkRoom::inherit(const kept::Estate::Node& process) {
+  const auto earlier = process.newest<kept::ExpectedForks>();
+  record_->count = forks_ = earlier ? (*earlier)->count : 0;
+  if (forks_ > 0) expire_.start_in(kKeepInherited);
+}
+
+// The fork stays in the record until the child has one.
 bool ForkRoom::pass_to(Residency& child, std::shared_ptr<void> pause) {
   if (forks_ == 0) return false;
   const size_t room = pages_ / forks_--;
   set_pages(pages_ - room);
+  keep_.soon();
   child.charge_inherited(stalled_ ? SIZE_MAX : room, std::move(pause));
   return true;
 }
@@ -63,6 +75,7 @@ void ForkRoom::gather() {
     stalled_ = pages_ < wanted;
     set_pages(std::min(pages_, needed));
     expire_.start_in(kKeepRoom);
+    record_->count = forks_;
     return std::exchange(ready_, {})();
   }
   if (pages_ > before) return gather_.start_in(1ns);

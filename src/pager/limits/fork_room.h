@@ -22,6 +22,10 @@ class ForkRoom {
   /// False if no room was asked for.
   bool pass_to(Residency& child, std::shared_ptr<void> pause);
 
+  kept::Record<kept::ExpectedForks>& record() { return record_; }
+  /// Expects the forks that an earlier daemon has let this process begin. They have no room.
+  void inherit(const kept::Estate::Node& process);
+
  private:
   void gather();
   void take(Charge charge);
@@ -41,6 +45,8 @@ class ForkRoom {
   Time progressed_;
   Timer gather_;
   Timer expire_;
+  kept::Record<kept::ExpectedForks> record_{kept::kNobody, {}};
+  Timer keep_;
   Lifetime lifetime_;
 };
 

@@ -59,8 +59,13 @@ void Changes::keep(Change& change) const {
   }
 }
 
-// The move had landed on no area, or the job would have been in doubt.
-void Changes::inherit(const kept::Event& event) {
+void Changes::keep_overtaken(const Record& move, Range range) {
+  overtaken_.emplace_back(move.id(), kept::Overtaken{range.start, range.end});
+}
+
+// LateEvents hears again all that it had heard, and so comes to the same state.
+void Changes::inherit(const kept::Found<kept::Event>& earlier) {
+  const kept::Event& event = *earlier;
   const Range range{event.start, event.end};
   Record record(space_.record().id(), event);
   record->moved_bytes = event.moving_bytes;
@@ -68,7 +73,12 @@ void Changes::inherit(const kept::Event& event) {
   if (event.type == Type::unmapped) {
     late_events_.admit_unmap(range);
   } else {
-    late_events_.admit_move({}, range, {event.to, event.to + range.bytes()});
+    AreaMap areas;
+    for (const auto& area : earlier.all<kept::Overtaken>()) {
+      areas.put({.range = {area->start, area->end}});
+      keep_overtaken(record, {area->start, area->end});
+    }
+    late_events_.admit_move(areas, range, {event.to, event.to + range.bytes()});
   }
   if (event.stage == Stage::applied || event.moving_bytes == range.bytes())
     return void(finish(record));
@@ -95,6 +105,7 @@ void Changes::forget_late_events() {
   late_events_.clear();
   for (Record& record : applied_) record = {};
   applied_.clear();
+  overtaken_.clear();
   doubt_ = {};
 }
 
@@ -194,11 +205,14 @@ bool Changes::apply(Unmapped& change) {
     const auto admitted = late_events_.admit_unmap(change.range);
     if (!admitted) return give_up();
     const std::vector<Range>& parts = *admitted;
-    if (parts.empty()) return true;
+    if (parts.empty()) return finish(change.record);
     change.range = parts.front();
     if (parts.size() > 1) {
+      // It goes with the part that is applied last.
+      Record record = std::move(change.record);
       queue_.pop_front();
-      for (const Range part : parts) queue_.emplace_front(Unmapped{part, true});
+      for (const Range part : parts)
+        queue_.emplace_front(Unmapped{part, true, std::exchange(record, {})});
       apply_more_.ask();
       return false;
     }
@@ -221,11 +235,10 @@ bool Changes::apply(Discarded& change) {
 bool Changes::apply(Moved& change) {
   const Range to{change.to, change.to + change.from.bytes()};
   if (to.overlaps(change.from)) return true;
-  if (!std::exchange(change.admitted, true) &&
-      !late_events_.admit_move(space_.areas(), change.from, to)) {
-    return give_up();
+  if (!std::exchange(change.admitted, true)) {
+    if (!late_events_.admit_move(space_.areas(), change.from, to)) return give_up();
+    for (const Area& area : space_.areas().within(to)) keep_overtaken(change.record, area.range);
   }
-  if (late_events_.has_overtaken() && !doubt_) doubt_ = status_.doubt(kOutOfOrder);
   kept::Event& record = *change.record;
   record.stage = Stage::admitted;
   for (const Range range : {change.from, to}) {

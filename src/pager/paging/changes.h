@@ -70,7 +70,7 @@ class Changes {
 
   void add(Change change);
   /// Goes on with an unmap or a move that an earlier daemon had begun or finished.
-  void inherit(const kept::Event& event);
+  void inherit(const kept::Found<kept::Event>& earlier);
   /// For a Step: drops the events of the agent's making memory at `spare` and moving it to `range`.
   void forget_replacement(Range range, Range spare);
   /// For when nobody is left to answer.
@@ -93,6 +93,7 @@ class Changes {
   bool apply(const Call& call);
   static bool apply(const Step& step) { return step.advance(); }
   void keep(Change& change) const;
+  void keep_overtaken(const Record& move, Range range);
   bool finish(Record& record);
   void forget_late_events();
   /// Nothing while the kernel is busy with an event.
@@ -113,6 +114,7 @@ class Changes {
   LateEvents late_events_;
   /// The events that `late_events_` has heard of, for the next daemon's.
   std::vector<Record> applied_;
+  std::vector<kept::Record<kept::Overtaken>> overtaken_;
   kept::Record<kept::Doubt> doubt_;
   bool given_up_ = false;
   SlicedTask apply_more_;

@@ -16,8 +16,6 @@ class LateEvents {
   /// The parts of the range that are still to be unmapped. Nothing if it may be late, and would
   /// take what has moved in.
   std::optional<std::vector<Range>> admit_unmap(Range range);
-  /// Whether a move has landed on an area, which nothing but this object remembers.
-  bool has_overtaken() const { return !overtaken_.empty(); }
   /// The parts of the range that moves have filled where there was no area. What a raw mremap had
   /// added to a mapping may have been there, in which case an unmap of it may be late.
   std::vector<Area> filled_unseen(Range range) const { return filled_unseen_.within(range); }

@@ -81,7 +81,7 @@ void Paging::inherit_events(const std::vector<kept::Found<kept::Event>>& recorde
     if (event.kind != Kind::fork || event.child >= 0) on_event(event);
   };
   for (const auto& event : recorded) {
-    event->stage == kept::Event::Stage::heard ? hear(message_of(*event)) : changes_.inherit(*event);
+    event->stage == kept::Event::Stage::heard ? hear(message_of(*event)) : changes_.inherit(event);
   }
   for (const KernelMessage& event : unheard) hear(event);
   if (agent_) agent_->orders().end_reading();

@@ -53,6 +53,7 @@ TEST(KeptFormat, ChangesOnlyWithItsNumber) {
   expect<History>(36, 12648);
   expect<Note>(37, 8);
   expect<ExpectedForks>(38, 8);
+  expect<Overtaken>(39, 16);
 }
 
 }  // namespace

@@ -1,0 +1,16 @@
+# A command that had exited with 0 got status 125
+
+**How it showed.** The command finished while the daemon was away, and none came. `pagelend run` then said that the job had been ended.
+
+**Cause.** The keeper waited for a report, and took the end of its connection for the job's loss.
+
+**Fix.** Before the holder or the next daemon gives a job up, it looks whether the keeper has said `finish`, and answers that with an empty report.
+
+**What lost.** The keeper could simply ignore the connection's end once no process is left. But agents kill their processes when their own links
+close, which can come first, and `a; true` would then pass for a success. Only the side that closes knows the order.
+
+**A wrong guess.** We took `finish` for the only message that can be waiting. A small program can run before the daemon has read `set_lines`, which a busy machine showed.
+
+**Tests.** In `test_restarts.py`: `test_a_command_that_finishes_while_the_daemon_is_away_keeps_its_status` and `test_a_command_that_has_finished_need_not_be_taken_over`.
+
+**Cost.** Such a job's report has no counts, and its status comes only after `restart_wait`.

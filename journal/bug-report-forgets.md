@@ -1,0 +1,11 @@
+# A restart wiped a job's counts, peaks, notes and age
+
+**Cause.** They were in ordinary memory.
+
+**Fix.** `JobHistory` copies them into records four times a second, and at an orderly stop.
+
+**What lost.** Counting straight into a record would make the layout of `PagingCounters` a part of the format.
+
+**Test.** `test_a_report_covers_what_came_before_a_restart`.
+
+**Cost.** 13 KB a job. A crash loses the last 0.25 s. The list of jobs forgets the processor time of processes that had ended.

@@ -1,0 +1,9 @@
+# A next daemon with less memory hung a job that had patches
+
+**Cause.** All patches were inherited, and filled the node. They were written out only as other pages were evicted, and none was left to evict.
+
+**Fix.** After a take-over, `Patches::shed` writes out patches until they fit their budget. It cannot wait for memory, so it may use 128 pages more.
+
+**Test.** `test_a_smaller_node_writes_out_the_patches_that_it_cannot_keep`.
+
+**Cost.** The node is over its new limit until the disk has taken them.

@@ -1,0 +1,95 @@
+// Programs that tests/system/test_restart_moments.py catches at one moment. Each says "ready PID",
+// and most go on after a line of input.
+
+#include <sys/syscall.h>
+
+#include <atomic>
+#include <thread>
+#include <utility>
+
+#include "agent/system.h"
+#include "kit.h"
+
+using namespace kit;  // NOLINT(google-build-using-namespace)
+
+namespace {
+
+void say_ready() { dprintf(STDOUT_FILENO, "ready %d\n", getpid()); }
+
+void await_line() {
+  char line = 0;
+  EXPECT(read(STDIN_FILENO, &line, 1) == 1);
+}
+
+[[gnu::flatten]] void move_raw(const char* from, const char* to) {
+  EXPECT(pagelend::agent::system_call(SYS_mremap, reinterpret_cast<long>(from), kMiB, kMiB,
+                                      MREMAP_MAYMOVE | MREMAP_FIXED,
+                                      reinterpret_cast<long>(to)) == reinterpret_cast<long>(to));
+}
+
+/// Three places of a MiB, 2 MiB apart. The first and the last are filled, and paged out.
+char* three_places() {
+  char* places = map(6 * kMiB);
+  EXPECT(munmap(places + 2 * kMiB, kMiB) == 0);
+  fill(places, kMiB, 1);
+  fill(places + 4 * kMiB, kMiB, 2);
+  churn();
+  return places;
+}
+
+}  // namespace
+
+SCENARIO(one_move_follows_another) {
+  char* places = three_places();
+  std::atomic<int> started = 0;
+  std::thread first([&] {
+    move_raw(places + 4 * kMiB, places + 2 * kMiB);
+    move_raw(places + 2 * kMiB, places + 4 * kMiB);
+    ++started;
+    await_line();
+    move_raw(places, places + 2 * kMiB);
+  });
+  while (started == 0) usleep(1000);
+  EXPECT(munmap(places + 2 * kMiB, kMiB) == 0);
+  say_ready();
+  for (unsigned char unused = 0; mincore(places, kHalf, &unused) == 0;) usleep(1000);
+  move_raw(places + 4 * kMiB, places);
+  first.join();
+  EXPECT(holds(places, kMiB, 2) && holds(places + 2 * kMiB, kMiB, 1));
+}
+
+SCENARIO(moves_without_a_pause) {
+  char* places = three_places();
+  std::atomic<bool> is_over = false;
+  char* moving = places;
+  std::thread mover([&] {
+    await_line();
+    // Nothing else is mapped there.
+    for (auto* to = reinterpret_cast<char*>(1UL << 40U); !is_over; to += 2 * kMiB)
+      move_raw(std::exchange(moving, to), to);
+  });
+  usleep(100'000);
+  say_ready();
+  for (unsigned char unused = 0; mincore(places, kHalf, &unused) == 0;) usleep(1000);
+  EXPECT(holds(places + 4 * kMiB, kHalf, 2));
+  is_over = true;
+  mover.join();
+  EXPECT(holds(moving, kMiB, 1));
+}
+
+SCENARIO(outgrows_its_node_beside_memory_calls) {
+  constexpr size_t kBytes = 24 * kMiB;
+  const char* file = map(kBytes, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
+  const char first = file[0];
+  char* hole = map(3 * kHalf) + kHalf;
+  for (int i = 0; i < 2; ++i) {
+    std::thread([hole] {
+      for (;;) munmap(hole, kHalf);
+    }).detach();
+  }
+  say_ready();
+  await_line();
+  EXPECT(holds(filled(80 * kMiB, 1), 80 * kMiB, 1) && file[0] == first);
+}
+
+int main(int count, char** arguments) { return run_scenario(count, arguments); }

@@ -1,0 +1,114 @@
+"""A daemon dies at a moment that chance would seldom hit."""
+
+import os
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from pager_kit import MIB, TIMEOUT, copy_job_program, start_job
+from tracer import Tracer
+
+from pagelend.cluster import wait_for
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="it traces other processes")
+
+READ, MREMAP, CLONE = 0, 25, 56
+WAITS = {7, 232, 271, 281, 441}
+FORKS = """
+import os
+data = bytearray(b"x") * (48 << 20)
+print("ready", os.getpid(), flush=True)
+input()
+if os.fork() == 0: os._exit(data.count(b"x") != len(data))
+print("passed" if os.wait()[1] == 0 else "WRONG")
+"""
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(3, memory="32M", disk="none", net_delay=0, restart_wait="5m")
+
+
+@pytest.fixture
+def restarts(built_program, work):
+    return copy_job_program(built_program, work, "restarts")
+
+
+def threads(pid):
+    return list(Path(f"/proc/{pid}/task").iterdir())
+
+
+def passes(job, text=None):
+    output, errors = job.communicate(text, TIMEOUT)
+    assert (job.returncode, output, errors) == (0, "passed\n", "")
+
+
+def test_a_fork_that_is_under_way_needs_no_io_uring(cluster, built_program, work):
+    forbid = copy_job_program(built_program, work, "without_io_uring")
+    for _ in range(20):
+        job, pid = start_job(cluster, [forbid, sys.executable, "-c", FORKS])
+        daemon, tracer, began = cluster.daemon(0), Tracer(pid), time.monotonic()
+        print(file=job.stdin, flush=True)
+        tracer.run_to(lambda number, _: number == CLONE)
+        frozen = Tracer(daemon)
+        # A daemon expects a fork for 2 s, and a busy machine may have taken longer.
+        if time.monotonic() - began < 2:
+            break
+        frozen.let_go()
+        tracer.kill()
+        job.communicate(timeout=TIMEOUT)
+    else:
+        pytest.skip("the machine is too busy")
+    frozen.kill()
+    tracer.let_go()
+    cluster.restart(0)
+    passes(job)
+
+
+def test_two_raw_moves_that_the_kernel_tells_out_of_order(cluster, restarts):
+    """The daemon has applied both, and has not heard that the first has unmapped its source."""
+    job, pid = start_job(cluster, [restarts, "one_move_follows_another"])
+    daemon = Tracer(cluster.daemon(0))
+    print(file=job.stdin, flush=True)
+
+    def both_wait():
+        calls = [(task / "syscall").read_text().split()[0] for task in threads(pid)]
+        return calls.count(str(MREMAP)) == 2
+
+    def reads_events(number, file):
+        return number == READ and "userfaultfd" in os.readlink(f"/proc/{daemon.thread}/fd/{file}")
+
+    wait_for(both_wait, "both moves", TIMEOUT)
+    daemon.run_to(reads_events)
+    daemon.run_to(lambda number, _: number in WAITS)
+    daemon.kill()
+    cluster.restart(0)
+    passes(job)
+
+
+@pytest.mark.xfail(strict=False, reason="the node finds no calm moment, and gives up")
+def test_a_thread_that_moves_memory_without_a_pause(cluster, restarts):
+    job, _ = start_job(cluster, [restarts, "moves_without_a_pause"])
+    cluster.kill_daemon(0)
+    print(file=job.stdin, flush=True)
+    cluster.restart(0)
+    job.wait(20)
+    passes(job)
+
+
+@pytest.mark.xfail(strict=False, reason="the daemon's death lets the threads go")
+def test_the_replacement_of_a_mapping_beside_threads_in_hooks(start_cluster, restarts, work):
+    cluster = start_cluster(3, memory="64M", disk="none", net_delay=0, restart_wait="5m")
+    (work / "index").write_bytes(b"x" * 24 * MIB)
+    for _ in range(4):
+        command = [restarts, "outgrows_its_node_beside_memory_calls"]
+        job, pid = start_job(cluster, command, cwd=work)
+        agent = next(task for task in threads(pid) if (task / "comm").read_text() == "pagelend\n")
+        tracer = Tracer(int(agent.name))
+        print(file=job.stdin, flush=True)
+        if tracer.run_to(lambda number, _: number == MREMAP):
+            cluster.kill_daemon(0)
+            tracer.let_go()
+            cluster.restart(0)
+        passes(job)

@@ -1,0 +1,49 @@
+"""Runs a thread from one system call to the next."""
+
+import ctypes
+import os
+import signal
+from pathlib import Path
+
+SEIZE, INTERRUPT, SYSCALL, DETACH = 0x4206, 0x4207, 24, 17
+MARK_CALLS, ANY_CHILD = 1, 0x40000000
+
+
+class Tracer:
+    """The thread stands still from now on, but for `run_to`."""
+
+    def __init__(self, thread):
+        self.thread = thread
+        self.request(SEIZE, MARK_CALLS)
+        self.request(INTERRUPT)
+        os.waitpid(thread, ANY_CHILD)
+
+    def request(self, number, data=0):
+        if ctypes.CDLL(None, use_errno=True).ptrace(number, self.thread, None, ctypes.c_long(data)):
+            raise OSError(ctypes.get_errno(), "ptrace")
+
+    def run_to(self, wanted):
+        """Stops where a call starts or ends of whose number and first argument `wanted` holds.
+
+        False if the thread has ended first.
+        """
+        pending = 0
+        while True:
+            self.request(SYSCALL, pending)
+            status = os.waitpid(self.thread, ANY_CHILD)[1]
+            if not os.WIFSTOPPED(status):
+                return False
+            is_call = os.WSTOPSIG(status) == signal.SIGTRAP | 0x80
+            pending = 0 if is_call or status >> 16 else os.WSTOPSIG(status)
+            if is_call:
+                number, argument = Path(f"/proc/{self.thread}/syscall").read_text().split()[:2]
+                if wanted(int(number), int(argument, 16)):
+                    return True
+
+    def let_go(self):
+        self.request(DETACH)
+
+    def kill(self):
+        """For a process's first thread."""
+        os.kill(self.thread, signal.SIGKILL)
+        os.waitpid(self.thread, ANY_CHILD)
