@@ -17,6 +17,13 @@ constexpr Duration kMaxWaitForDoubts = 10s;
 constexpr Duration kPauseBeforeNewHolder = 100ms;
 constexpr Duration kProgressInterval = 100ms;
 
+// Closing the last descriptor of a job that was not taken over can take long.
+void close_later(std::unique_ptr<holder::Inheritance> inheritance) try {
+  std::thread([inheritance = std::move(inheritance)] {}).detach();
+} catch (const std::system_error&) {
+  spdlog::warn("no thread could be started, so jobs have waited for files to be closed");
+}
+
 }  // namespace
 
 Handover::Handover(Node& node, holder::Holder* holder)
@@ -44,13 +51,16 @@ void Handover::replace_holder() try {
   replace_holder_.start_in(kPauseBeforeNewHolder);
 }
 
-// Closing the last descriptor of a job that was not taken over can take long.
 void Handover::take_over(std::unique_ptr<holder::Inheritance> inheritance,
                          const std::function<void()>& progressed) {
   if (const kept::Estate* earlier = inheritance->estate()) {
     const Time start = Time::clock::now();
     std::optional<ProgressWatch> watch;
-    if (progressed) watch.emplace(kProgressInterval, progressed);
+    try {
+      if (progressed) watch.emplace(kProgressInterval, progressed);
+    } catch (const std::system_error&) {
+      spdlog::warn("no thread could be started, so the watchdog is not fed during the take-over");
+    }
     node_.pager.inherit(*earlier);
     const PagerCounters& counters = node_.pager.counters();
     spdlog::info("took over {} of {} jobs in {}", counters.jobs_started - counters.jobs_failed,
@@ -59,7 +69,7 @@ void Handover::take_over(std::unique_ptr<holder::Inheritance> inheritance,
   }
   holder_ != nullptr ? holder_->take_office()
                      : void(unlink((node_.config.run_dir / holder::kSocketName).c_str()));
-  std::thread([inheritance = std::move(inheritance)] {}).detach();
+  close_later(std::move(inheritance));
 }
 
 // Destroying the node would give up the jobs' leases and lent pages.
