@@ -20,6 +20,9 @@ none holds one off for longer than 45 s.
 last page that refers to it. An import takes no lease. The agent imports 16 MiB at a time, since its other calls wait meanwhile.
 An import that release 0.2.0 made is copied when it is taken over, and keeps its lease until then.
 
+The first version left the read to the kernel whenever a page failed its check, and so let silent damage through. It now does that only
+if the file has changed or the seal is damaged, and otherwise ends the job (`test_a_read_gives_no_byte_that_differs_from_a_good_seal`).
+
 **Tests.** `test_a_change_on_the_server_ends_a_mapper_and_no_reader`, `test_a_heap_that_was_read_from_it_stays` and
 `test_no_writer_of_a_file_that_has_been_read_waits_or_is_refused` failed before. `CopyTest` has the parts.
 

@@ -142,6 +142,22 @@ for _ in range({passes}):
     assert (passes_of_file < passes * 0.55) == copied
 
 
+@pytest.mark.parametrize("damaged", ["file", "seal"])
+def test_a_read_gives_no_byte_that_differs_from_a_good_seal(run, work, damaged):
+    """One file's header on another's digests is what silent damage looks like."""
+    (work / "other").write_bytes(random.Random(1).randbytes(SIZE - 9999) + bytes(9999))
+    run.cluster.call("seal", work / "other")
+    seal = work / ".index.pagelend-seal"
+    digests = (work / ".other.pagelend-seal").read_bytes()[48:]
+    sound = seal.read_bytes()
+    seal.write_bytes(sound[:48] + digests if damaged == "file" else sound[:-999] + bytes(999))
+    script = PRELUDE + READ_ALL + "check(16, 0, size)"
+    done, _ = run_job(run.cluster, work, [sys.executable, "-c", script, "index", "copy"])
+    assert done.returncode == (125 if damaged == "file" else 0), done.stderr
+    assert ("other bytes" in done.stderr) == (damaged == "file")
+    assert run.cluster.nodes()[0]["directory"]["from_disk"] * 8192 > SIZE / 2
+
+
 def test_the_copy_in_the_backing_store_is_not_lent(run, work):
     script = PRELUDE + READ_ALL + 'check(16, 0, size); print("ready", 0, flush=True); input()'
     job, _ = start_job(run.cluster, [sys.executable, "-c", script, work / "index", work / "copy"])

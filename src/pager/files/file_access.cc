@@ -64,6 +64,12 @@ void FileAccess::prepare_for_import(Offer offer, std::set<OfferedFile::Id> known
   prepare(std::move(offer), steps, std::move(done));
 }
 
+void FileAccess::look_for_change(const std::shared_ptr<OfferedFile>& file,
+                                 std::function<void(bool)> done) {
+  blocking_.fetch([&offered = *file] { return offered.has_changed(); },
+                  [file, done = std::move(done)](bool has_changed) { done(has_changed); });
+}
+
 std::shared_ptr<OfferedFile> FileAccess::inherit(const kept::Found<kept::File>& earlier) {
   auto file = blocking_.keep(OfferedFile{});
   (earlier->descriptors[0] < 0 ? inherit_left_file : inherit_file)(earlier, *file);

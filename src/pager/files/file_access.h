@@ -48,6 +48,9 @@ class FileAccess {
   /// It is opened only if it has a seal, and is none of the `known` files.
   void prepare_for_import(Offer offer, std::set<OfferedFile::Id> known, Prepared done);
 
+  /// As OfferedFile::has_changed. `done` is called later.
+  void look_for_change(const std::shared_ptr<OfferedFile>& file, std::function<void(bool)> done);
+
   /// As `inherit_file`, or `inherit_left_file`.
   std::shared_ptr<OfferedFile> inherit(const kept::Found<kept::File>& earlier);
 

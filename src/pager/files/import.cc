@@ -12,6 +12,7 @@ Import::Import(Timers& timers, Memory& memory, FileAccess& access, Scratch& scra
                size_t shift, Scratch::Slot first_slot, const kept::Found<kept::Import>* earlier)
     : timers_(timers),
       memory_(memory),
+      access_(access),
       scratch_(scratch),
       tables_(tables),
       status_(status),

@@ -61,6 +61,7 @@ class Import : public PageSet {
 
   Timers& timers_;
   Memory& memory_;
+  FileAccess& access_;
   Scratch& scratch_;
   TableBudget::Account& tables_;
   JobStatus& status_;

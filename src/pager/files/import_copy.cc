@@ -66,10 +66,21 @@ void ImportCopy::fetch_run(PageIndex first) {
 
 void ImportCopy::arrived(PageIndex index, Bytes page) {
   fetching_.erase(index);
+  if (page.empty() && end_ > 0) return give_up();
   finish_page();
-  if (!page.empty()) return import_.keep_copy(index, page);
+  if (!page.empty()) import_.keep_copy(index, page);
+}
+
+// The kernel is left to read a file that has changed. One that has not, and yet differs from a
+// good seal, would give the job wrong bytes that way.
+void ImportCopy::give_up() {
   import_.uses_copies_ = true;
   end_ = 0;
+  import_.access_.look_for_change(import_.file_, lifetime_.guard([this](bool has_changed) {
+    const OfferedFile& file = *import_.file_;
+    if (!has_changed && !file.has_damaged_seal) return import_.status_.fail(file.damage());
+    finish_page();
+  }));
 }
 
 void ImportCopy::finish_page() {

@@ -14,8 +14,8 @@ class Import;
 /// disk takes them.
 class ImportCopy {
  public:
-  /// `import` outlives it. `done` is called from the loop, also if a page could not be had, and may
-  /// destroy this.
+  /// `import` outlives it. `done` is called from the loop, and may destroy this. Some pages
+  /// then lack a copy if the file has changed, or its seal is damaged.
   ImportCopy(Import& import, PageIndex first, PageIndex end, std::function<void()> done);
   ImportCopy(const ImportCopy&) = delete;
   ImportCopy& operator=(const ImportCopy&) = delete;
@@ -26,6 +26,7 @@ class ImportCopy {
   void go_on();
   void fetch_run(PageIndex first);
   void arrived(PageIndex index, Bytes page);
+  void give_up();
   void finish_page();
 
   Import& import_;

@@ -36,6 +36,8 @@ struct OfferedFile {
   /// Makes `shown` a descriptor that keeps none of the job's locks, to prepare the file by later.
   void keep_for_later();
   void find_name_in_proc();
+  /// Whether it has changed since it was examined, or its server no longer knows it.
+  bool has_changed() const;
 
   /// Whether its lease shows that it is as it was. It waits for no server.
   bool is_unchanged() const;
