@@ -50,6 +50,7 @@ void FileBacking::read(std::vector<PageRead> pages, std::shared_ptr<const Preced
   disk_.submit(file_, std::move(transfer), std::move(precedence), std::move(finish));
 }
 
+// NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
 // One bad sector fails a whole request, even if it lies in a gap.
 void FileBacking::read_singly(std::vector<PageRead> pages,
                               const std::shared_ptr<const Precedence>& precedence, ReadDone done) {
@@ -61,11 +62,12 @@ void FileBacking::read_singly(std::vector<PageRead> pages,
   const auto all =
       std::make_shared<Reading>(Reading{pages.size(), std::move(pages), std::move(done)});
   for (PageRead& page : all->pages) {
-    read({std::move(page)}, precedence, [all, &page](std::vector<PageRead> one) {
+    read({std::exchange(page, {})}, precedence, [all, &page](std::vector<PageRead> one) {
       page = std::exchange(one, {}).front();
       if (--all->left == 0) all->done(std::move(all->pages));
     });
   }
 }
+// NOLINTEND(*NewDeleteLeaks)
 
 }  // namespace pagelend
