@@ -61,7 +61,7 @@ int64_t Calls::map_file(const Call& call) {
 // The buffer may change while the copies are made, so it is looked at again afterwards.
 std::optional<int64_t> Calls::import(const Call& call) {
   const std::unique_ptr<Importing> first_try = std::move(waiting_);
-  auto file = first_try ? first_try->file() : std::move(offered_import);
+  auto file = first_try ? first_try->file() : std::exchange(offered_import, {});
   if (!file || !userfault_.watches(call.range)) return 0;
   auto importing = std::make_unique<Importing>(space_, std::move(file), call.range, call.value);
   if (first_try || !importing->lacks_copies())
