@@ -25,8 +25,20 @@ struct RunOptions {
   Target target;
   std::string report;
   std::string memory;
+  /// Also pages shared memory, writable file mappings and the main stack, whose gain was not
+  /// measured. It is off because nothing is then fetched ahead: a job of 9.5 GB took 172 s by swap
+  /// and 45 s with the agent. Turn it on if the bulk of a program is such memory. See
+  /// journal/kernel-swap.md.
   bool swap = false;
+  /// Lets the command run while its node is down. That gains no speed, and nothing was measured.
+  /// It is off because a job that needs paging would then run out of memory. Turn it on where all
+  /// jobs pass through here and most fit, as Slurm's plugin does. See
+  /// journal/bug-or-unpaged-and-swap.md.
   bool or_unpaged = false;
+  /// With lines, release 0.2.0 finished 308 jobs an hour in the large night, and 82 without. They
+  /// are off because a program that reads its own code finds the jumps in it. Turn them on for a
+  /// program that probes a large table and never reads or copies its code, such as kraken2. See
+  /// journal/lines-off-by-default.md.
   std::string lines;
   std::vector<std::string> command;
 };

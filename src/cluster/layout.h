@@ -12,6 +12,7 @@ struct ClusterOptions {
   size_t nodes = 0;
   uint64_t memory_bytes = uint64_t{64} << 20U;
   bool lend = true;
+  /// Config::always_borrow says what it gains, and why it is off.
   bool always_borrow = false;
   /// Zero stands for the default for that much memory.
   Duration epoch{};

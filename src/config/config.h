@@ -57,7 +57,10 @@ struct Config {
   uint64_t keep_free_bytes = 0;
   /// False: evictions go to disk only, and nothing is hosted.
   bool lend = true;
-  /// True: pages go to lenders even if the node's own disk is quicker.
+  /// True: pages go to lenders even if the node's own disk is quicker, which spares that disk the
+  /// reads. That gain was not measured. It is off because jobs are then slower: kraken2 on `nvme`
+  /// took 7.1 to 7.9 s against 3.9 to 4.4. Turn it on where other work needs the disk, or to test
+  /// lenders. See journal/quick-disks.md.
   bool always_borrow = false;
   /// The account whose seals all users share, as they do root's.
   uint32_t sealer = 0;
