@@ -65,7 +65,7 @@ Mappings now count too: 8,192 processes could each have held 262,144 of them.
 ## What is left
 
 - The loop's `ioctl`s on a userfaultfd take the process's memory locks, which an `mprotect` of
-  gigabytes holds for long. Only a thread for each job would cure that. It was not measured.
+  gigabytes holds for long. The agent now [slices such calls](bug-daemon-waits-for-mapping-lock.md).
 - A job that makes its userfaultfd block at the right instant costs 100 ms, and is ended.
 - On a full node, others may need victims from a process that is being copied. The fork leaves them a
   128th of its size, and beyond that they wait. The benchmark's node is not full.

@@ -6,6 +6,7 @@
 #include "agent/guards.h"
 #include "agent/hooks.h"
 #include "agent/lines.h"
+#include "agent/slices.h"
 
 namespace pagelend::agent {
 namespace {
@@ -73,6 +74,12 @@ long discard(const Session& session, Range range, int advice) {
 
 long on_madvise(uintptr_t address, size_t bytes, int advice) {
   const auto pass_on = [&] { return sys(SYS_madvise, address, bytes, advice); };
+  const auto advise_part = [&](uintptr_t at, size_t part) {
+    return advise(pages_at(at, part), advice);
+  };
+  const auto discard_part = [&](uintptr_t at, size_t part) {
+    return discard(Session(), pages_at(at, part), advice);
+  };
   const Range range = pages_at(address, bytes);
   if (advice == kInstallGuard && bytes == 0) return install_guard(range);
   if (address % kOsPageBytes != 0 || range.empty()) return pass_on();
@@ -81,8 +88,12 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
     case MADV_DONTNEED:
     case MADV_DONTNEED_LOCKED:
     case MADV_FREE:
+      return in_slices(address, bytes, discard_part, may_be_granted);
     case kInstallGuard:
-      return discard(Session(), range, advice);
+      return discard_part(address, bytes);
+    case MADV_POPULATE_READ:
+    case MADV_POPULATE_WRITE:
+      return in_slices(address, bytes, advise_part);
     case MADV_DONTFORK:
     case MADV_DOFORK:
     case MADV_WIPEONFORK:

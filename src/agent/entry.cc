@@ -23,6 +23,7 @@
 #include "agent/reads.h"
 #include "agent/rings.h"
 #include "agent/self_sizing.h"
+#include "agent/stopped_call.h"
 #include "agent/thread.h"
 #include "agent/tools.h"
 
@@ -143,7 +144,8 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     default: break;
   }
   // clang-format on
-  return system_call(number, a, b, c, d, e, f);
+  const SystemCall call{number, {a, b, c, d, e, f}};
+  return call.is_timed() ? make_timed_call(call) : system_call(number, a, b, c, d, e, f);
 }
 
 int page_static_data(dl_phdr_info* object, size_t /*size*/, void* /*unused*/) {

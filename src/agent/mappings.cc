@@ -8,6 +8,7 @@
 #include "agent/link.h"
 #include "agent/locked_memory.h"
 #include "agent/overcommit.h"
+#include "agent/slices.h"
 #include "agent/split_remap.h"
 
 namespace pagelend::agent {
@@ -57,11 +58,16 @@ bool is_read_only_file(int protection, int flags) {
   return (flags & MAP_ANONYMOUS) == 0 && protection == PROT_READ;
 }
 
+bool populates_in_slices(size_t bytes, int flags) {
+  return bytes > kSliceBytes && (flags & (MAP_POPULATE | MAP_NONBLOCK)) == MAP_POPULATE;
+}
+
 int flags_for_kernel(const Session& session, size_t bytes, int protection, int flags) {
   const bool anonymous = is_pageable(flags);
   const bool read_only_file = is_read_only_file(protection, flags);
   if (anonymous || read_only_file) flags &= ~MAP_LOCKED;
-  if ((anonymous && !session.is_granted()) || read_only_file) flags &= ~MAP_POPULATE;
+  if ((anonymous && !session.is_granted()) || read_only_file || populates_in_slices(bytes, flags))
+    flags &= ~MAP_POPULATE;
   if ((flags & MAP_TYPE) == MAP_PRIVATE && (flags & MAP_HUGETLB) == 0 &&
       ((protection & PROT_WRITE) == 0 || !is_absurd(bytes))) {
     flags |= MAP_NORESERVE;
@@ -142,10 +148,22 @@ void evict_before_hiding(Range range) {
   }
 }
 
-}  // namespace
+// As for MAP_POPULATE, a failure leaves the rest to faults. So does the start of paging.
+void populate(Range mapping, int protection, int flags) {
+  if (is_read_only_file(protection, flags)) return;
+  const bool writes = (flags & MAP_TYPE) == MAP_PRIVATE && (protection & PROT_WRITE) != 0;
+  for (uintptr_t at = mapping.start; at < mapping.end;) {
+    const Range slice = mapping.within({at, round_down(at, kSliceBytes) + kSliceBytes});
+    if ((is_pageable(flags) && !may_be_granted()) ||
+        failed(advise(slice, writes ? MADV_POPULATE_WRITE : MADV_POPULATE_READ))) {
+      return;
+    }
+    at = slice.end;
+  }
+}
 
-long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
-             bool is_thread_stack) {
+long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
+                bool is_thread_stack) {
   if ((protection & PROT_EXEC) != 0) end_lines();
   const bool is_fixed = (flags & (MAP_FIXED | MAP_FIXED_NOREPLACE)) != 0;
   const WithoutLines cleared(pages_at(address, is_fixed ? bytes : 0));
@@ -181,13 +199,7 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
   return start;
 }
 
-void on_thread_stack(uintptr_t top) {
-  if (process == nullptr) return;
-  Session().call(Kind::pin,
-                 {round_down(top - kOsPageBytes, kOsPageBytes), round_up(top, kOsPageBytes)});
-}
-
-long on_munmap(uintptr_t address, size_t bytes) {
+long unmap_memory(uintptr_t address, size_t bytes) {
   const WithoutLines cleared(pages_at(address, bytes));
   const Session session;
   const Range range = pages_at(address, bytes);
@@ -195,6 +207,30 @@ long on_munmap(uintptr_t address, size_t bytes) {
       session.change_layout(range, {}, [=] { return sys(SYS_munmap, address, bytes); });
   if (!failed(result)) forget_files(session, range);
   return result;
+}
+
+}  // namespace
+
+long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
+             bool is_thread_stack) {
+  const long start = map_memory(address, bytes, protection, flags, fd, offset, is_thread_stack);
+  if (!failed(start) && populates_in_slices(bytes, flags))
+    populate(pages_at(start, bytes), protection, flags);
+  return start;
+}
+
+void on_thread_stack(uintptr_t top) {
+  if (process == nullptr) return;
+  Session().call(Kind::pin,
+                 {round_down(top - kOsPageBytes, kOsPageBytes), round_up(top, kOsPageBytes)});
+}
+
+// Once the process is paged, the kernel refuses the node's calls meanwhile, and none of them waits.
+long on_munmap(uintptr_t address, size_t bytes) {
+  const size_t done = take_slices(address, bytes, [](uintptr_t at, size_t part) {
+    return may_be_granted() && !failed(unmap_memory(at, part));
+  });
+  return unmap_memory(address + done, bytes - done);
 }
 
 long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
@@ -233,8 +269,10 @@ long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) 
   if (writable && locks_future()) lock_on_fault(Session(), range);
   const auto protect = [&] {
     // Eviction changes the protection of read-only pages, and then changes it back.
-    const long result = between_evictions([=] {
-      return sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, address, bytes, protection, key);
+    const long result = in_slices(address, bytes, [&](uintptr_t at, size_t part) {
+      return between_evictions([=] {
+        return sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, at, part, protection, key);
+      });
     });
     return writable ? explain_refusal(result) : result;
   };

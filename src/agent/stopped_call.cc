@@ -1,19 +1,16 @@
 #include "agent/stopped_call.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 
 #include <cerrno>
 #include <ctime>
 
+#include "agent/libc.h"
 #include "agent/system.h"
 
 namespace pagelend::agent {
-
-struct SystemCall {
-  long number;
-  long arguments[6];
-};
 
 struct Outcome {
   /// The call's result, or what the node has put in r11.
@@ -109,6 +106,13 @@ using Timeout = CallShape::Timeout;
 
 constexpr long kSecond = 1'000'000'000;
 
+// The C library's way may use vector registers.
+KEEPS_VECTORS long nanoseconds_now() {
+  timespec now{};
+  system_call(SYS_clock_gettime, CLOCK_MONOTONIC, reinterpret_cast<long>(&now));
+  return now.tv_sec * kSecond + now.tv_nsec;
+}
+
 /// A call for what remains, and the memory that its arguments point to.
 class Rest {
  public:
@@ -119,6 +123,10 @@ class Rest {
   KEEPS_VECTORS bool skip_bytes(size_t done) {
     long* data = &call_.arguments[shape_.place];
     if (shape_.flags_place != 0 && !takes_all(call_.arguments[shape_.flags_place])) return false;
+    if (shape_.data == Data::count) {
+      data[0] -= static_cast<long>(done);
+      return data[0] != 0;
+    }
     if (shape_.data == Data::buffer) {
       data[0] += static_cast<long>(done);
       data[1] -= static_cast<long>(done);
@@ -141,22 +149,19 @@ class Rest {
     return skip_in_message(done);
   }
 
-  /// False if a socket's timeout is over, which no argument can shorten.
-  KEEPS_VECTORS bool skip_time(long waited) {
+  /// Gives 0, or the call's error if it is over.
+  KEEPS_VECTORS long skip_time(long waited) {
     long& argument = call_.arguments[shape_.place];
-    if (waited == 0 || shape_.timeout == Timeout::none) return true;
+    if (waited == 0 || shape_.timeout == Timeout::none) return 0;
     if (shape_.timeout == Timeout::milliseconds) {
       const long left = static_cast<int>(argument) - waited / 1'000'000;
       if (static_cast<int>(argument) > 0) argument = left > 0 ? left : 0;
     } else if (shape_.timeout == Timeout::timespec) {
       if (argument != 0) argument = shorten(*reinterpret_cast<const timespec*>(argument), waited);
     } else {
-      timeval limit{};
-      ask_socket(shape_.timeout == Timeout::sending ? SO_SNDTIMEO : SO_RCVTIMEO, limit);
-      return (limit.tv_sec | limit.tv_usec) == 0 || limit.tv_sec > waited / kSecond ||
-             limit.tv_sec * kSecond + limit.tv_usec * 1000 > waited;
+      return await_socket(waited);
     }
-    return true;
+    return 0;
   }
 
   /// Having got through a first piece counts as a stop, since the others are still to come.
@@ -173,6 +178,20 @@ class Rest {
     socklen_t bytes = sizeof value;
     system_call(SYS_getsockopt, call_.arguments[0], SOL_SOCKET, option,
                 reinterpret_cast<long>(&value), reinterpret_cast<long>(&bytes));
+  }
+
+  // No argument shortens a socket's timeout. The kernel restarts ppoll with what remains.
+  KEEPS_VECTORS long await_socket(long waited) {
+    const bool sends = shape_.timeout == Timeout::sending;
+    timeval limit{};
+    ask_socket(sends ? SO_SNDTIMEO : SO_RCVTIMEO, limit);
+    if ((limit.tv_sec | limit.tv_usec) == 0) return 0;
+    const long left = shorten({limit.tv_sec, limit.tv_usec * 1000}, waited);
+    if ((left_.tv_sec | left_.tv_nsec) == 0) return -EAGAIN;
+    pollfd socket{static_cast<int>(call_.arguments[0]), sends ? short{POLLOUT} : short{POLLIN}};
+    const long ready = system_call(SYS_ppoll, reinterpret_cast<long>(&socket), 1, left);
+    if (ready == 0) return -EAGAIN;
+    return ready == -EINTR ? ready : 0;
   }
 
   KEEPS_VECTORS bool takes_all(long flags) const {
@@ -211,25 +230,40 @@ class Rest {
   timespec left_{};
 };
 
-}  // namespace
-
-// Nothing tells how long the call had waited before its first stop, so time counts from then.
-extern "C" KEEPS_VECTORS __attribute__((used)) long pagelend_make_rest_of_call(
-    const SystemCall* call, long stop) {
-  long done = 0;
-  long first_stop = 0;
-  Outcome outcome{stop, 1};
-  while (outcome.was_stopped != 0) {
-    if (outcome.value > 0) done += outcome.value;
-    if (outcome.value > 0 || first_stop >= 0) first_stop = outcome.value;
+/// `done` bytes have been moved, and the present wait began at `began`, just now.
+KEEPS_VECTORS long make_rest(const SystemCall* call, long done, long began) {
+  long waited = 0;
+  Outcome outcome{};
+  for (;;) {
     Rest rest(*call);
     if (done > 0 && !rest.skip_bytes(done)) return done;
-    outcome = rest.skip_time(first_stop - outcome.value) ? rest.make() : Outcome{-EAGAIN, 0};
+    const long error = rest.skip_time(waited);
+    outcome = error == 0 ? rest.make() : Outcome{error, 0};
+    if (outcome.was_stopped == 0) break;
+    done += outcome.value;
+    const long now = nanoseconds_now();
+    if (outcome.value > 0) began = now;
+    waited = now - began;
   }
   if (done > 0) return outcome.value > 0 ? done + outcome.value : done;
   const bool is_connecting =
       call->number == SYS_connect && (outcome.value == -EALREADY || outcome.value == -EAGAIN);
   return is_connecting ? -EINPROGRESS : outcome.value;
+}
+
+}  // namespace
+
+// Nothing tells how long such a call had waited before its first stop, so time counts from then.
+extern "C" KEEPS_VECTORS __attribute__((used)) long pagelend_make_rest_of_call(
+    const SystemCall* call, long done) {
+  return make_rest(call, done, nanoseconds_now());
+}
+
+long make_timed_call(const SystemCall& call) {
+  static constinit Found<decltype(clock_gettime), find_in_libc> libc_clock("clock_gettime");
+  timespec now{};
+  libc_clock.get()(CLOCK_MONOTONIC, &now);
+  return make_rest(&call, 0, now.tv_sec * kSecond + now.tv_nsec);
 }
 
 }  // namespace pagelend::agent

@@ -15,13 +15,13 @@ namespace pagelend::job {
 
 /// What the rest of a system call is made of.
 struct CallShape {
-  enum class Data : uint8_t { none, buffer, vector, message };
+  enum class Data : uint8_t { none, count, buffer, vector, message };
   enum class Timeout : uint8_t { none, milliseconds, timespec, receiving, sending };
 
   Data data = Data::none;
   /// The last two are options of a socket, which is the first argument.
   Timeout timeout = Timeout::none;
-  /// The argument that has the buffer or the timeout.
+  /// The argument that has the data or the timeout.
   int place = 0;
   /// The argument with a socket's flags, if it is not 0.
   int flags_place = 0;
@@ -42,7 +42,9 @@ KEEPS_VECTORS constexpr CallShape shape_of(long number) {
     case SYS_recvmsg: return {Data::message, Timeout::receiving, 1, 2};
     case SYS_getrandom: return {Data::buffer, Timeout::none, 0};
     case SYS_accept: case SYS_accept4: case SYS_recvmmsg: return {Data::none, Timeout::receiving};
-    case SYS_connect: case SYS_sendmmsg: case SYS_sendfile: return {Data::none, Timeout::sending};
+    case SYS_connect: case SYS_sendmmsg: return {Data::none, Timeout::sending};
+    case SYS_sendfile: return {Data::count, Timeout::sending, 3};
+    case SYS_copy_file_range: return {Data::count, Timeout::none, 4};
     case SYS_epoll_wait: case SYS_epoll_pwait: return {Data::none, Timeout::milliseconds, 3};
     case SYS_epoll_pwait2: case SYS_semtimedop: return {Data::none, Timeout::timespec, 3};
     case SYS_rt_sigtimedwait: return {Data::none, Timeout::timespec, 2};
@@ -54,10 +56,30 @@ KEEPS_VECTORS constexpr CallShape shape_of(long number) {
 
 }  // namespace pagelend::job
 
+namespace pagelend::agent {
+
+struct SystemCall {
+  long number;
+  long arguments[6];
+
+  /// One of its arguments limits its wait.
+  bool is_timed() const {
+    using Timeout = job::CallShape::Timeout;
+    const job::CallShape shape = job::shape_of(number);
+    if (shape.timeout == Timeout::milliseconds) return static_cast<int>(arguments[shape.place]) > 0;
+    return shape.timeout == Timeout::timespec && arguments[shape.place] != 0;
+  }
+};
+
+/// Makes a call that `is_timed`, and notes when it began, so that no stop makes it longer.
+long make_timed_call(const SystemCall& call);
+
+}  // namespace pagelend::agent
+
 /// The node has the kernel restart the call with the thread's address just behind the first
 /// instruction here, which is as long as `syscall`. So the thread begins with that instruction,
 /// unless a signal's handler runs first, and the call is rightly over.
 ///
 /// It uses the two registers that any call spoils. rcx is where the call returns. r11 is the count
-/// of bytes so far or, if the call has given EINTR, minus the time in nanoseconds.
+/// of bytes so far, which is 0 if the call has given EINTR.
 extern "C" __attribute__((visibility("hidden"))) void pagelend_finish_stopped_call();

@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/random.h>
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 
@@ -13,6 +14,7 @@
 #include <atomic>
 #include <chrono>
 #include <csignal>
+#include <deque>
 #include <filesystem>
 #include <fstream>
 #include <memory>
@@ -140,6 +142,21 @@ void expect_timeout(const std::function<long()>& call, long result) {
   EXPECT(caller.result() == result && Clock::now() >= start + 500ms);
 }
 
+/// Each call times out after 2 s. A hold just before that must not give it another 2 s.
+void expect_on_time(std::initializer_list<std::function<long()>> calls) {
+  cause_hold();
+  const auto start = Clock::now();
+  std::deque<Caller> callers(calls.begin(), calls.end());
+  std::this_thread::sleep_for(1800ms);
+  const auto before_hold = Clock::now();
+  callers.back().hold();
+  for (Caller& caller : callers) {
+    const long result = caller.result();
+    EXPECT((result == 0 || result == -EAGAIN) && Clock::now() >= start + 2s);
+  }
+  EXPECT(Clock::now() < before_hold + 2s);
+}
+
 bool maps_an_image() {
   std::ifstream maps("/proc/self/maps");
   for (std::string line; std::getline(maps, line);) {
@@ -208,6 +225,11 @@ SCENARIO(blocked_transfers) {
   expect_whole([&](char* data) { return recv(ends[1], data, kBytes, MSG_WAITALL); }, write, ends[0],
                true);
   expect_whole(by_message(recvmsg, MSG_WAITALL), write, ends[0], true);
+  const int file = memfd_create("source", 0);
+  in_full(write, file, filled(kBytes, 1), kBytes);
+  off_t offset = 0;
+  expect_whole([&](char* /*data*/) { return sendfile(ends[1], file, &offset, kBytes); }, read,
+               ends[0], false);
 }
 
 // The buffer is paged, so many of the calls are waiting for a page when they are stopped.
@@ -239,6 +261,46 @@ SCENARIO(timed_waits) {
   const timeval limit{.tv_usec = 520'000};
   EXPECT(setsockopt(socket, SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit) == 0);
   expect_timeout([&] { return recv(socket, &event, 1, 0); }, -EAGAIN);
+}
+
+SCENARIO(waits_that_are_held_late) {
+  epoll_event event{};
+  const int events = epoll_create1(0);
+  const sigset_t none{};
+  const timespec time{.tv_sec = 2};
+  expect_on_time({[&] { return epoll_wait(events, &event, 1, 2000); },
+                  [&] { return epoll_pwait(events, &event, 1, 2000, &none); },
+                  [&] { return epoll_pwait2(events, &event, 1, &time, &none); },
+                  [&] { return syscall(SYS_epoll_wait, events, &event, 1, 2000); },
+                  [&] { return sigtimedwait(&none, nullptr, &time); }});
+}
+
+SCENARIO(socket_that_is_held_late) {
+  const int socket = make_sockets()[0];
+  const timeval limit{.tv_sec = 2};
+  EXPECT(setsockopt(socket, SOL_SOCKET, SO_RCVTIMEO, &limit, sizeof limit) == 0);
+  char byte = 0;
+  expect_on_time({[&] { return recv(socket, &byte, 1, 0); }});
+}
+
+SCENARIO(timed_waits_are_the_librarys) {
+  sigset_t wanted{};
+  EXPECT(sigaddset(&wanted, SIGUSR1) == 0 && sigprocmask(SIG_BLOCK, &wanted, nullptr) == 0);
+  const timespec time{.tv_sec = 60};
+  siginfo_t about{};
+  EXPECT(raise(SIGUSR1) == 0 && sigtimedwait(&wanted, &about, &time) == SIGUSR1);
+  EXPECT(about.si_code == SI_USER);
+  epoll_event event{};
+  EXPECT(epoll_wait(-1, &event, 1, 1) == -1 && errno == EBADF);
+
+  static bool has_unwound = false;
+  Caller cancelled([&] {
+    const std::shared_ptr<void> guard(nullptr, [](void* /*none*/) { has_unwound = true; });
+    return epoll_wait(epoll_create1(0), &event, 1, 600'000);
+  });
+  EXPECT(cancelled.hold() && pthread_cancel(cancelled.handle()) == 0);
+  cancelled.result();
+  EXPECT(has_unwound);
 }
 
 SCENARIO(signals_still_end_calls) {
@@ -454,6 +516,26 @@ SCENARIO(debugged_worker) {
   };
   work_beside_stopped_worker([&](pid_t worker) { for_each_thread(worker, attach); },
                              [&](pid_t worker) { for_each_thread(worker, detach); });
+}
+
+// It goes on until its input ends.
+SCENARIO(raw_protections_beside_faults) {
+  const volatile char* table = evicted_table();
+  const std::jthread reader([=](const std::stop_token& stop) {
+    for (size_t at = 0; !stop.stop_requested(); at += kHalf) std::ignore = +table[at % kOverflow];
+  });
+  const std::jthread protector([=](const std::stop_token& stop) {
+    for (long more = 0; !stop.stop_requested(); more ^= PROT_EXEC) {
+      long number = SYS_mprotect;
+      asm volatile("syscall"
+                   : "+a"(number)
+                   : "D"(table), "S"(kOverflow), "d"(kReadWrite | more)
+                   : "rcx", "r11", "memory");
+    }
+  });
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  char byte = 0;
+  EXPECT(read(STDIN_FILENO, &byte, 1) == 0);
 }
 
 // Each is attached, and all are alive at once.

@@ -34,6 +34,8 @@ def cluster(start_cluster):
         "blocked_transfers",
         "busy_transfers",
         "timed_waits",
+        "waits_that_are_held_late",
+        "timed_waits_are_the_librarys",
         "signals_still_end_calls",
         "forks_during_holds",
         "execs_during_holds",
@@ -47,6 +49,12 @@ def test_it_runs_as_without_pagelend(cluster, work, holds, ordinary_user, name):
     plain = run([holds, name], **ordinary_user)
     assert (plain.returncode, plain.stderr) == (0, "")
     done, _ = run_job(cluster, work, [holds, name], **ordinary_user)
+    assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
+
+
+@pytest.mark.xfail(strict=False, reason="nothing tells how long a socket had waited already")
+def test_a_hold_does_not_make_a_sockets_timeout_longer(cluster, work, holds):
+    done, _ = run_job(cluster, work, [holds, "socket_that_is_held_late"])
     assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
 
 

@@ -180,3 +180,16 @@ def test_a_program_that_is_just_starting_ends_with_its_job(cluster):
             with suppress(ProcessLookupError):
                 os.kill(child, signal.SIGKILL)
         job.communicate()
+
+
+@pytest.mark.xfail(strict=False, reason="no process is left that could end it")
+def test_a_child_without_an_agent_ends_when_nobody_is_left(cluster, leave_child):
+    job, child = leave_child("exec sleep 1000")
+    kill_at_once([job.pid, parent_of(child), cluster.nodes()[0]["pid"]])
+    job.stdin.close()
+    try:
+        wait_for(lambda: is_gone(child), "the child to end", 3)
+    finally:
+        with suppress(ProcessLookupError):
+            os.kill(child, signal.SIGKILL)
+    assert "does not hold" not in job.stderr.read()

@@ -31,19 +31,21 @@ bool sleeps_harmlessly(pid_t thread, bool has_sibling) {
   return call != SYS_mmap && call != SYS_munmap && call != SYS_mremap && call != SYS_shmat;
 }
 
-// Any other file may rightly give less than was asked for.
-bool is_endless(pid_t thread, int file) {
+std::string path_of(pid_t thread, int file) {
   std::error_code closed;
-  const auto path =
-      std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", thread, file), closed);
-  return path == "/dev/zero" || path == "/dev/urandom" || path == "/dev/random";
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/fd/{}", thread, file), closed);
 }
 
+// Other files may rightly give less than was asked for, and a pipe may take less from sendfile.
 bool may_be_cut_short(pid_t thread, const user_regs_struct& registers) {
   const auto call = static_cast<long>(registers.orig_rax);
   if (static_cast<long>(registers.rax) <= 0) return false;
-  if (call == SYS_read || call == SYS_readv)
-    return is_endless(thread, static_cast<int>(registers.rdi));
+  const auto file = static_cast<int>(registers.rdi);
+  if (call == SYS_read || call == SYS_readv) {
+    const std::string path = path_of(thread, file);
+    return path == "/dev/zero" || path == "/dev/urandom" || path == "/dev/random";
+  }
+  if (call == SYS_sendfile) return path_of(thread, file).starts_with("socket:");
   return job::shape_of(call).data != job::CallShape::Data::none;
 }
 
@@ -55,7 +57,7 @@ void mend_call(pid_t thread, user_regs_struct registers, uintptr_t finisher) {
   const bool has_rest = has_failed ? job::shape_of(call).timeout != job::CallShape::Timeout::none
                                    : may_be_cut_short(thread, registers);
   if (has_rest && finisher != 0) {
-    registers.r11 = has_failed ? -(Time::clock::now().time_since_epoch() / 1ns) : registers.rax;
+    registers.r11 = has_failed ? 0 : registers.rax;
     registers.rip = finisher + kSystemCallBytes;
   } else if (!has_failed || call == SYS_connect) {
     return;
