@@ -60,6 +60,7 @@ def finish(job, work):
 
 
 def run_alone(cluster, work, words):
+    """Its input never ends, so it keeps its memory until it is ended."""
     shutil.copy(BUILD / "job_holder_static", work)
     command = cluster.job(0, [work / "job_holder_static", words])
-    return attempt(f"{' '.join(command)} </dev/null")
+    return attempt(f"mkfifo {work}/input; {' '.join(command)} <>{work}/input")
