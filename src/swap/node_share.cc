@@ -40,10 +40,10 @@ NodeShare::NodeShare(EventLoop& loop, Cache& cache, const FileDisk& disk, AdminS
     caller.require_admin();
     const size_t pages = request.at("bytes").get<uint64_t>() / kPageBytes;
     const uint64_t memory_bytes = memory_.limit() * kPageBytes;
-    const size_t claimed = resident_.claimed_beside(request.value("jobs", size_t{1}));
-    charge(std::min(pages, (memory_bytes - transit_bytes(memory_bytes) / 2) / kPageBytes), claimed);
+    charge(std::min(pages, (memory_bytes - transit_bytes(memory_bytes) / 2) / kPageBytes),
+           request.value("jobs", size_t{0}));
     lapse_.start_in(kLapse);
-    return Json{{"others_bytes", claimed * kPageBytes}};
+    return Json{{"others_bytes", resident_.claimed_beside(charged_) * kPageBytes}};
   });
 }
 
@@ -59,12 +59,10 @@ std::vector<JobFacts> NodeShare::jobs() const {
   return jobs;
 }
 
-// The kernel lets a job pass its share while its pages are being written. Those are on their way
-// out, so no other job's must go in their place.
-void NodeShare::charge(size_t pages, size_t claimed) {
-  const size_t fixed = std::min(pages, memory_.limit() - std::min(claimed, memory_.limit()));
-  resident_.add_fixed(static_cast<ptrdiff_t>(fixed - std::exchange(fixed_, fixed)));
+void NodeShare::charge(size_t pages, size_t jobs) {
   const size_t before = std::exchange(charged_, pages);
+  resident_.set_outsiders(jobs);
+  resident_.add_fixed(static_cast<ptrdiff_t>(pages) - static_cast<ptrdiff_t>(before));
   pages > before ? memory_.charge_unbidden(pages - before) : memory_.release(before - pages);
 }
 

@@ -19,14 +19,12 @@ class NodeShare {
   std::vector<JobFacts> jobs() const;
 
  private:
-  /// `claimed` is what the node's other jobs may keep.
-  void charge(size_t pages, size_t claimed);
+  void charge(size_t pages, size_t jobs);
 
   Memory& memory_;
   ResidentSet& resident_;
   PageCache pages_;
   size_t charged_ = 0;
-  size_t fixed_ = 0;
   std::vector<JobFacts> jobs_;
   Timer lapse_;
 };

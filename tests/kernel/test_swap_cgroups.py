@@ -158,7 +158,8 @@ def test_a_job_with_the_agent_keeps_its_share_beside_one_that_swaps(start_cluste
     swap(cluster, "on")
     with hold(cluster, work, "holder", "heap", 16) as small:
         with hold(cluster, work, "holder_static", "heap", 70) as large:
-            assert int((cgroup_of(large.pid).parent / "memory.high").read_text()) > 28 * MB
+            assert int((cgroup_of(large.pid).parent / "memory.high").read_text()) > 24 * MB
+            large.check()
         small.process.communicate(timeout=100)
     report = json.loads((work / "report").read_text())
     assert (report["way"], sum(report["evictions"].values())) == ("agent", 0)

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMaxLeaving = 16384;
 /// Far longer than a write takes to free its pages.
 constexpr Duration kLongestBlock = 100ms;
+/// Outsiders that are to give way have usually begun to by then.
+constexpr Duration kOutsidersTime = 1s;
 /// A few round trips.
 constexpr Duration kSettling = 1ms;
 /// By then a tenant that was asked for its reserved memory usually has pages to evict.
@@ -31,7 +33,7 @@ void ResidentSet::demand_grew() {
   if (memory_.awaited() == 0) {
     unblock_.cancel();
   } else {
-    unblock_.no_later_than(context_.now() + kLongestBlock);
+    unblock_.no_later_than(context_.now() + longest_block());
   }
 }
 
@@ -135,15 +137,31 @@ void ResidentSet::add_fixed(ptrdiff_t pages) {
   memory_.tell_watchers();
 }
 
-size_t ResidentSet::claimed_beside(size_t parties) const {
-  const size_t equal = equal_share(parties);
+size_t ResidentSet::claimed_beside(size_t pages) const {
+  const size_t equal = equal_share();
   const size_t growth = memory_.usable() / 32;
   size_t claimed = 0;
+  size_t counted = pages;
   for (const Tenant* tenant : tenants_) {
     if (tenant->load() > 0) claimed += std::min(tenant->load() + growth, share_of(*tenant, equal));
+    counted += tenant->reserved;
   }
   if (claimed == 0) return 0;
-  return claimed + memory_.limit() - memory_.usable() + headroom_ + memory_.tuning().in_transit;
+  const size_t buffers = fixed_ - std::min(fixed_, counted) + memory_.awaited();
+  return claimed + buffers + memory_.limit() - memory_.usable() + headroom_ +
+         memory_.tuning().in_transit;
+}
+
+bool ResidentSet::outsiders_must_give() const {
+  if (outsiders_ == 0) return false;
+  const size_t equal = equal_share();
+  return std::ranges::all_of(tenants_, [&](const Tenant* tenant) {
+    return tenant->load() <= share_of(*tenant, equal) / 8 * 7;
+  });
+}
+
+Duration ResidentSet::longest_block() const {
+  return outsiders_must_give() ? kOutsidersTime : kLongestBlock;
 }
 
 // A dirty victim frees nothing until it is written, so evicting goes on until a sixteenth of memory
@@ -169,13 +187,13 @@ void ResidentSet::unblock() {
   to_unblock_ = memory_.awaited();
   evict_.soon();
   if (size_ == 0) memory_.admit_first_waiter();
-  unblock_.start_in(kLongestBlock);
+  unblock_.start_in(longest_block());
 }
 
 // Those without an allocation divide what the others do not use, but keep a little in any case.
-size_t ResidentSet::equal_share(size_t other_parties) const {
+size_t ResidentSet::equal_share() const {
   size_t allocated = 0;
-  size_t others = other_parties;
+  size_t others = outsiders_;
   for (const Tenant* tenant : tenants_) {
     allocated += std::min(tenant->allocated, tenant->load());
     if (tenant->allocated == 0 && tenant->load() > 0) ++others;
@@ -237,7 +255,7 @@ void ResidentSet::evict(const Replacement::Victims& victims) {
 
 void ResidentSet::evict_ahead() {
   const size_t missing = std::min(shortfall(), kMaxLeaving - std::min(leaving_, kMaxLeaving));
-  const size_t wanted = missing == 0 ? 0 : std::max(missing, batch_);
+  const size_t wanted = missing == 0 || outsiders_must_give() ? 0 : std::max(missing, batch_);
   if (wanted + to_unblock_ + to_shed_ == 0) return;
   evicted_at_ = context_.now();
   arrivals_ = 0;

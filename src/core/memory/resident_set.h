@@ -106,9 +106,11 @@ class ResidentSet final : private Memory::Watcher {
   /// This many more charged pages are neither in this set nor on their way out, so that others must
   /// go in their place. Negative to undo.
   void add_fixed(ptrdiff_t pages);
-  /// The memory that this many parties with fixed pages must leave, so that the tenants keep their
+  /// This many parties have fixed pages and a share each, and give way by themselves.
+  void set_outsiders(size_t parties) { outsiders_ = parties; }
+  /// The memory that they must leave besides their own `pages`, so that the tenants keep their
   /// shares and can grow into them.
-  size_t claimed_beside(size_t parties) const;
+  size_t claimed_beside(size_t pages) const;
 
  private:
   friend class Tenant;
@@ -118,8 +120,10 @@ class ResidentSet final : private Memory::Watcher {
   void count_reuse(const PageUse& use);
   size_t shortfall() const;
   bool pressed() const;
+  bool outsiders_must_give() const;
+  Duration longest_block() const;
   void unblock();
-  size_t equal_share(size_t other_parties = 0) const;
+  size_t equal_share() const;
   size_t share_of(const Tenant& tenant, size_t equal_share) const;
   /// For own demand it is the one furthest beyond its share, and for guests the longest idle.
   Tenant* next_to_give(Need need, bool counts_reserved) const;
@@ -143,6 +147,7 @@ class ResidentSet final : private Memory::Watcher {
   size_t to_unblock_ = 0;
   size_t leaving_ = 0;
   size_t fixed_ = 0;
+  size_t outsiders_ = 0;
   size_t batch_;
   size_t headroom_;
   Timer evict_;
