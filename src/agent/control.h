@@ -185,7 +185,7 @@ struct StandIn {
   /// Set by the agent: where it has made the memory, and whether that has reached its place.
   Range spare;
   uint8_t is_placed;
-  /// No hook could run meanwhile, even if the daemon had died and so let the threads go.
+  /// No hook could change the range meanwhile, even if the daemon's death let the threads go.
   uint8_t kept_hooks_out;
 };
 

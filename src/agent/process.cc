@@ -137,13 +137,8 @@ int64_t Session::call(job::Call::Kind kind, Range range, uint64_t value) const {
   call.kind = kind;
   call.range = range;
   call.value = value;
-  process->caller = Process::kWaiting;
   ++call.number;
   [[maybe_unused]] const uint64_t answered = process->doorbell[0];
-  for (uint32_t state = Process::kWaiting; !process->caller.compare_exchange_strong(state, 0);
-       state = Process::kWaiting) {
-    sys(SYS_futex, &process->caller, FUTEX_WAIT_PRIVATE, Process::kDetained, 0);
-  }
   follow_takeover();
   return call.result;
 }

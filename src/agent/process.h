@@ -26,11 +26,11 @@ struct Process {
   /// Held while the process gets its seccomp filter.
   Lock filter;
 
-  /// Whether the holder of `calls` waits for the node's answer. The agent's thread can keep it
-  /// waiting for longer.
-  std::atomic<uint32_t> caller;
-  static constexpr uint32_t kWaiting = 1;
-  static constexpr uint32_t kDetained = 2;
+  /// What the hook that holds `layout` changes.
+  Range changing[2];
+  /// The agent's thread is replacing a mapping. No hook begins a change meanwhile, even if the
+  /// daemon dies and so lets the threads go.
+  std::atomic<uint32_t> is_replacing;
 
   /// Null until the process is attached.
   job::Control* control;
@@ -79,17 +79,26 @@ Range own_data();
 /// Calls `function` with the address `top`, on the stack that ends there.
 long call_on_stack(void* top, long (*function)(void*));
 
-/// Runs `change` under Process::layout. A fault there could wait for an eviction, and that for the
-/// lock. So it runs on a stack that is never paged, and must capture by value. Block signals first.
+/// Runs `change` of these mappings under Process::layout. A fault there could wait for an eviction,
+/// and that for the lock. So it runs on a stack that is never paged, and must capture by value.
+/// Block signals first.
 template <class Change>
-long between_evictions(Change change) {
-  static_assert(std::is_trivially_destructible_v<Change> && sizeof change < kOsPageBytes);
+long between_evictions(Change change, Range from = job::kEverywhere, Range to = {}) {
+  const auto locked = [=] {
+    const std::scoped_lock lock(process->layout);
+    process->changing[0] = from;
+    process->changing[1] = to;
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    while (process->is_replacing != 0)
+      sys(SYS_futex, &process->is_replacing, FUTEX_WAIT_PRIVATE, 1, 0);
+    return change();
+  };
+  using Locked = decltype(locked);
+  static_assert(std::is_trivially_destructible_v<Locked> && sizeof locked < kOsPageBytes);
   const std::scoped_lock stack(process->hook_stack_user);
   void* top = std::end(process->hook_stack) - kOsPageBytes;
-  return call_on_stack(new (top) Change(change), [](void* copy) -> long {
-    const std::scoped_lock lock(process->layout);
-    return (*static_cast<Change*>(copy))();
-  });
+  new (top) Locked(locked);
+  return call_on_stack(top, [](void* copy) -> long { return (*static_cast<Locked*>(copy))(); });
 }
 
 /// The time in which one of the program's threads may talk to the node. No signal handler runs
@@ -119,7 +128,7 @@ class Session {
     if (is_granted()) return change();
     // A child may have its copy already, and the node must hear of it before this change.
     const Announcement announcement(*this, from);
-    return between_evictions([=] {
+    const auto change_and_cancel = [=] {
       const long result = change();
       for (job::Order& order : process->control->orders) {
         if (order.range.overlaps(from) || order.range.overlaps(to)) {
@@ -127,7 +136,8 @@ class Session {
         }
       }
       return result;
-    });
+    };
+    return between_evictions(change_and_cancel, from, to);
   }
 
  private:

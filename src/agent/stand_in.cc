@@ -10,26 +10,23 @@
 namespace pagelend::agent {
 namespace {
 
-/// Keeps a thread that waits for the node's answer inside its call.
-class Detention {
+/// Keeps hooks from beginning to change mappings.
+class Replacing {
  public:
-  Detention() {
-    uint32_t waiting = Process::kWaiting;
-    has_thread_ = process->caller.compare_exchange_strong(waiting, Process::kDetained);
+  Replacing() { process->is_replacing = 1; }
+  Replacing(const Replacing&) = delete;
+  Replacing& operator=(const Replacing&) = delete;
+  ~Replacing() {
+    process->is_replacing = 0;
+    sys(SYS_futex, &process->is_replacing, FUTEX_WAKE_PRIVATE, 1);
   }
-  Detention(const Detention&) = delete;
-  Detention& operator=(const Detention&) = delete;
-  ~Detention() {
-    if (!has_thread_) return;
-    process->caller = Process::kWaiting;
-    sys(SYS_futex, &process->caller, FUTEX_WAKE_PRIVATE, 1);
-  }
-
-  explicit operator bool() const { return has_thread_; }
-
- private:
-  bool has_thread_;
 };
+
+bool has_begun_to_change(Range range) {
+  const auto overlaps = [range](Range other) { return other.overlaps(range); };
+  return (process->layout.is_held() && std::ranges::any_of(process->changing, overlaps)) ||
+         process->forks > 0;
+}
 
 }  // namespace
 
@@ -43,11 +40,11 @@ int stand_in_protection() {
 
 // It is set up elsewhere and moved into place, so that no system call can see it unwatched.
 void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
+  const Replacing replacing;
+  request.kept_hooks_out = has_begun_to_change(request.range) ? 0 : 1;
   // A hook may have been told that its range holds no image, and be about to make its system call.
   // A thread that is about to fork has been told the same.
   const std::unique_lock no_hooks(process->calls, std::try_to_lock);
-  const Detention caller;
-  request.kept_hooks_out = (no_hooks || caller) && process->forks == 0 ? 1 : 0;
   if (image >= 0 && (!no_hooks || process->layout.is_held() || process->forks > 0)) {
     return void(sys(SYS_close, image));
   }

@@ -59,19 +59,23 @@ SCENARIO(one_move_follows_another) {
 }
 
 SCENARIO(moves_without_a_pause) {
+  // More than the node remembers.
+  constexpr size_t kLeastMoves = 5000;
   char* places = three_places();
+  std::atomic<size_t> moves = 0;
   std::atomic<bool> is_over = false;
   char* moving = places;
   std::thread mover([&] {
     await_line();
     // Nothing else is mapped there.
-    for (auto* to = reinterpret_cast<char*>(1UL << 40U); !is_over; to += 2 * kMiB)
+    for (auto* to = reinterpret_cast<char*>(1UL << 40U); !is_over; to += 2 * kMiB, ++moves)
       move_raw(std::exchange(moving, to), to);
   });
   usleep(100'000);
   say_ready();
   for (unsigned char unused = 0; mincore(places, kHalf, &unused) == 0;) usleep(1000);
-  EXPECT(holds(places + 4 * kMiB, kHalf, 2));
+  EXPECT(holds(places + 4 * kMiB, kMiB, 2));
+  while (moves < kLeastMoves) usleep(1000);
   is_over = true;
   mover.join();
   EXPECT(holds(moving, kMiB, 1));
@@ -79,8 +83,8 @@ SCENARIO(moves_without_a_pause) {
 
 SCENARIO(outgrows_its_node_beside_memory_calls) {
   constexpr size_t kBytes = 24 * kMiB;
-  const char* file = map(kBytes, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
-  const char first = file[0];
+  char* file = map(kBytes, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
+  EXPECT(file[0] == 'x');
   char* hole = map(3 * kHalf) + kHalf;
   for (int i = 0; i < 2; ++i) {
     std::thread([hole] {
@@ -89,7 +93,14 @@ SCENARIO(outgrows_its_node_beside_memory_calls) {
   }
   say_ready();
   await_line();
-  EXPECT(holds(filled(80 * kMiB, 1), 80 * kMiB, 1) && file[0] == first);
+  std::thread replacer([file] {
+    await_line();
+    EXPECT(mmap(file, kMiB, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == file);
+    fill(file, kMiB, 2);
+  });
+  EXPECT(holds(filled(80 * kMiB, 1), 80 * kMiB, 1));
+  replacer.join();
+  EXPECT(holds(file, kMiB, 2) && file[kMiB] == 'x');
 }
 
 int main(int count, char** arguments) { return run_scenario(count, arguments); }

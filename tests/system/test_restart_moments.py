@@ -87,17 +87,14 @@ def test_two_raw_moves_that_the_kernel_tells_out_of_order(cluster, restarts):
     passes(job)
 
 
-@pytest.mark.xfail(strict=False, reason="the node finds no calm moment, and gives up")
 def test_a_thread_that_moves_memory_without_a_pause(cluster, restarts):
     job, _ = start_job(cluster, [restarts, "moves_without_a_pause"])
     cluster.kill_daemon(0)
     print(file=job.stdin, flush=True)
     cluster.restart(0)
-    job.wait(20)
     passes(job)
 
 
-@pytest.mark.xfail(strict=False, reason="the daemon's death lets the threads go")
 def test_the_replacement_of_a_mapping_beside_threads_in_hooks(start_cluster, restarts, work):
     cluster = start_cluster(3, memory="64M", disk="none", net_delay=0, restart_wait="5m")
     (work / "index").write_bytes(b"x" * 24 * MIB)
@@ -107,8 +104,11 @@ def test_the_replacement_of_a_mapping_beside_threads_in_hooks(start_cluster, res
         agent = next(task for task in threads(pid) if (task / "comm").read_text() == "pagelend\n")
         tracer = Tracer(int(agent.name))
         print(file=job.stdin, flush=True)
-        if tracer.run_to(lambda number, _: number == MREMAP):
-            cluster.kill_daemon(0)
-            tracer.let_go()
-            cluster.restart(0)
+        assert tracer.run_to(lambda number, _: number == MREMAP)
+        cluster.kill_daemon(0)
+        # A thread now maps other memory in the place that the agent is about to fill.
+        print(file=job.stdin, flush=True)
+        time.sleep(0.1)
+        tracer.let_go()
+        cluster.restart(0)
         passes(job)

@@ -21,6 +21,9 @@ constexpr Duration kLongestWaitForMove = 30us;
 constexpr Duration kFirstPatience = 100ms;
 constexpr Duration kMaxPatience = 3s;
 constexpr Duration kPauseBetweenHolds = 50ms;
+/// Many times kRetryDelay, so that the pages which the kernel has refused get in.
+constexpr Duration kCalmTime = 1ms;
+constexpr Duration kMaxPauseInReading = 20ms;
 
 Fd inherited(const kept::Found<kept::Agent>* earlier, size_t place) {
   return earlier != nullptr ? inherit_descriptor(*earlier, (*earlier)->descriptors.at(place))
@@ -47,6 +50,7 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
       patience_(kFirstPatience),
       give_way_(loop.timers(), [this] { give_way(); }),
       try_again_(loop.timers(), [this] { wake(); }),
+      await_calm_(loop.timers(), [this] { await_calm(); }),
       look_for_stop_(loop.timers(), [this] { look_for_stop(); }),
       rest_(loop.timers(), [this] {
         control_.free_buffer();
@@ -157,6 +161,7 @@ void AgentLink::on_message(Parcel* parcel) {
 }
 
 void AgentLink::start_batch(job::Kind kind, size_t orders, int file) {
+  last_batch_ = kind;
   rest_.cancel();
   look_for_stop_.start_in(next_look_ = kFirstLook);
   channel_->send({.kind = kind, .number = orders}, {}, file);
@@ -251,6 +256,27 @@ bool AgentLink::post_give_back() {
   orders().post(job::Kind::give_back, std::move(batch), settle, file->fd());
   driver().await_batch();
   return true;
+}
+
+Duration AgentLink::make_calm() {
+  const Time now = Time::clock::now();
+  if (!await_calm_.running()) {
+    calm_wanted_since_ = now;
+    await_calm_.soon();
+  }
+  return grip_ ? Duration{} : std::min((now - calm_wanted_since_) / 4, kMaxPauseInReading);
+}
+
+// A batch of evictions may be waiting for a held thread's lock, so only a hold that is in use
+// lasts.
+void AgentLink::await_calm() {
+  if (paging_.changes().needs_calm()) {
+    if (!try_again_.running()) are_threads_still();
+    await_calm_.start_in(kCalmTime);
+  } else if (!is_lent_ && !(orders().busy() && last_batch_ == job::Kind::give_back)) {
+    release_threads();
+    wake();
+  }
 }
 
 // True once our tables are the kernel's, and no thread but the agent's can change that.

@@ -57,6 +57,9 @@ class AgentLink final : AgentDriver::Thread {
   void end_loan();
   /// For the borrower. The orders are busy until the agent has carried out Orders::stand_in.
   void post_stand_in(int image);
+  /// Holds the threads until Changes has had its calm moment. Gives the time for which no more
+  /// events should be read, so that few come before the threads are held.
+  Duration make_calm();
   void tell_unsupervised() { channel_->send({.kind = job::Kind::unsupervised}); }
   /// Anything can fail in a process that is dying, and then does not matter.
   void fail_unless_dying(const std::string& reason);
@@ -75,6 +78,7 @@ class AgentLink final : AgentDriver::Thread {
   bool is_stopped() const override;
   void look_for_stop();
   bool post_give_back();
+  void await_calm();
   bool are_threads_still();
   void release_threads();
   void give_way();
@@ -107,6 +111,9 @@ class AgentLink final : AgentDriver::Thread {
   /// One runs while a hold is under way, and the other between two tries.
   Timer give_way_;
   Timer try_again_;
+  Time calm_wanted_since_;
+  Timer await_calm_;
+  job::Kind last_batch_ = job::Kind::evict;
   bool giving_back_ = false;
   Range to_give_back_;
   uintptr_t written_ = 0;

@@ -121,7 +121,7 @@ void Process::kill() {
 }
 
 void Process::set_reading(bool wanted) {
-  if (watch_) watch_->set_events(wanted ? uint32_t{EPOLLIN} : 0);
+  if (watch_) watch_->set_events(wanted && !read_again_.running() ? uint32_t{EPOLLIN} : 0);
 }
 
 void Process::set_current(bool current) {
@@ -143,6 +143,10 @@ bool Process::admit_event(const KernelMessage& event) {
 
 void Process::events_read() {
   if (fork_gate_) fork_gate_->settle();
+  const Duration pause = agent_ && changes().needs_calm() ? agent_->make_calm() : Duration{};
+  if (pause == Duration{}) return;
+  read_again_.start_in(pause);
+  set_reading(false);
 }
 
 bool Process::admit_fault(Fault& fault) {

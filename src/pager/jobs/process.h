@@ -177,6 +177,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   std::function<bool()> is_shared_;
   bool is_asking_if_shared_ = false;
   Timer review_;
+  Timer read_again_;
   std::optional<Watch> watch_;
   Lifetime lifetime_;
 };

@@ -11,6 +11,7 @@ constexpr size_t kMaxChanges = 65536;
 constexpr size_t kMaxChangesAtOnce = 64;
 /// Of those that are kept until no other is on its way.
 constexpr size_t kMaxApplied = 4096;
+constexpr size_t kEventsUntilCalmIsNeeded = kMaxApplied / 8;
 constexpr const char* kOutOfOrder = "the kernel had told of its raw system calls out of order";
 constexpr const char* kTooLate =
     "a raw system call moved memory, and the kernel told of that too late to follow it";
@@ -33,8 +34,10 @@ Changes::Changes(Slicer& slicer, JobStatus& status, AddressSpace& space, Process
 void Changes::add(Change change) {
   const Call* call = std::get_if<Call>(&change);
   if (call != nullptr && call->empties_range()) queue_.emplace_back(Discarded{call->range});
-  if (std::holds_alternative<Unmapped>(change))
+  if (std::holds_alternative<Unmapped>(change) || std::holds_alternative<Moved>(change)) {
+    ++events_since_calm_;
     await_calm_.no_later_than(timers_.now() + kRetryDelay);
+  }
   keep(change);
   queue_.push_back(std::move(change));
 }
@@ -69,6 +72,7 @@ void Changes::inherit(const kept::Found<kept::Event>& earlier) {
   const Range range{event.start, event.end};
   Record record(space_.record().id(), event);
   record->moved_bytes = event.moving_bytes;
+  ++events_since_calm_;
   await_calm_.start_in(kRetryDelay);
   if (event.type == Type::unmapped) {
     late_events_.admit_unmap(range);
@@ -107,7 +111,10 @@ void Changes::forget_late_events() {
   applied_.clear();
   overtaken_.clear();
   doubt_ = {};
+  events_since_calm_ = 0;
 }
+
+bool Changes::needs_calm() const { return events_since_calm_ >= kEventsUntilCalmIsNeeded; }
 
 void Changes::await_calm() {
   queue_.empty() && !memory_.has_event() ? forget_late_events() : await_calm_.start_in(kRetryDelay);

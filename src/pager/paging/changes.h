@@ -80,6 +80,9 @@ class Changes {
   void apply_later() { apply_more_.ask(); }
 
   bool empty() const { return queue_.empty(); }
+  /// Many events have come without a moment in which none was on its way. Late ones cannot be told
+  /// apart for much longer, and the kernel installs no page meanwhile.
+  bool needs_calm() const;
   bool has_forks() const;
   bool has_moves() const;
   /// Whether one that waits unmaps or moves some of the range.
@@ -116,6 +119,7 @@ class Changes {
   std::vector<Record> applied_;
   std::vector<kept::Record<kept::Overtaken>> overtaken_;
   kept::Record<kept::Doubt> doubt_;
+  size_t events_since_calm_ = 0;
   bool given_up_ = false;
   SlicedTask apply_more_;
   Timer await_calm_;
