@@ -6,11 +6,15 @@ The tests are in `test_restart_moments.py`, and stop a thread at the system call
 |---|---|---|
 | Two raw moves are told out of order | Only `LateEvents` knew that a move had landed on an area. | A record has those areas, and every unmap keeps its record, so the next daemon replays them all. |
 | A fork, without io_uring | The next daemon did not know that it had been announced, and took it for a raw one. | A record counts such forks. |
-| The agent replaces a mapping while a thread is in a hook | The daemon's death lets the threads go. | **Open.** The tracer would have to outlive the daemon. |
-| A thread moves memory by raw calls without a pause | Neither `LateEvents` nor `PageCheck` finds a calm moment. | **Open.** In our test the first gave up before the second's 1,000 tries. |
+| The agent replaces a mapping while a thread is in a hook | The daemon's death lets the threads go. | A hook waits for the agent before it changes any mapping, and notes which one it changes. Only a change of the same range that had already begun is a doubt. |
+| A thread moves memory by raw calls without a pause | Neither `LateEvents` nor `PageCheck` finds a calm moment. | After 512 events without one, the node holds the threads until it has had one. It reads events ever more slowly until they are held. |
 
-The first two cost nothing that we could name. More than 4,096 events without a calm moment are still a doubt.
+The first two cost nothing that we could name, and the third a memory fence in each such hook. The fourth needs no restart: it stops a process that
+unmaps or moves without a pause for about 1 ms in every 512 events. If the node cannot trace it, more than 4,096 are still too many.
 A daemon of 0.2.0 does not know the new record of a move, so do not go back to it after a crash while jobs wait.
+
+**Still open, by reading.** A death ends the job if it falls between the agent's last question to the node and the node's note of the result, and
+a thread is inside `fork`, or has begun to change that very range, or the program makes raw calls. Only a tracer that outlives the daemon would close that.
 
 **Not reproduced.** By reading, a parent that is killed inside `fork` and in the middle of an eviction can end its job. 270 kills of
 workers that forked in a loop, 120 of them while evicting, ended none.

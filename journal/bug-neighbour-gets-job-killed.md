@@ -18,7 +18,7 @@ give nothing for 5 s, so that a program that only just fits is not slowed for ev
 | Under v1 | Result |
 |---|---|
 | Look every 2 ms | Built and removed. All three kinds of newcomer still had the job killed, in four runs of four on a busy machine, two of them at a high priority. |
-| `oom_kill_disable` | Not built. Only a fault in user mode waits. A `write` to tmpfs gets ENOMEM and a `read` into fresh memory EFAULT, and the cgroup hangs if the daemon dies. |
+| `oom_kill_disable` | Tried by hand, once with each of four newcomers. Nothing was killed, and none ran rightly: a write to tmpfs failed, small programs got ENOMEM as they loaded, a static one had not finished after 25 s, and a `read` of `/dev/zero` came back short, with status 0. Only a fault in user mode waits. A kill is better than that. |
 | Stop the newcomer, by a signal, the freezer or `ptrace` | Not built. Its parent sees the first, Slurm owns the second, and the third takes over programs that are no jobs. |
 
 ## Tests

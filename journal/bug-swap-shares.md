@@ -15,8 +15,9 @@ The swap service divided the whole node among its own jobs, and the daemon charg
 The daemon answers each charge with what its own jobs may keep, and the service divides the rest. The service also reads the limits
 above each job every second, and divides each among the jobs below it. A job gets its least part.
 
-The first fix still cost the small job 6 MiB. The likely cause was that the kernel lets a job pass `memory.high` while its pages are being
-written. That part now counts as on its way out, so nothing is evicted for it.
+The first fix still cost the small job 6 MiB. The kernel lets a job pass `memory.high` while its pages are being written, and the node evicted to make up
+for that. Now it evicts nothing while a job swaps and every tenant is well within its share, unless a charge has waited for a second. The answer also counts
+the node's own buffers, so the job that swaps gives way for those.
 
 ## Tests
 
@@ -25,4 +26,4 @@ In `tests/kernel/test_swap_cgroups.py`: `test_a_job_with_the_agent_keeps_its_sha
 
 ## Cost
 
-Beside a job with the agent, jobs that swap also leave room for it to grow and for its evictions: about a tenth of a small node.
+Beside a job with the agent, jobs that swap also leave room for it to grow and for its evictions: about a tenth of a small node. A fault may wait for up to a second while they give way.
