@@ -340,9 +340,11 @@ bool Patches::shed() {
 
 void Patches::write_out(Slot slot, Urgency urgency) {
   ++writing_out_;
-  fetch(slot, urgency, [this, slot](const Fetched& fetched) {
+  fetch(slot, urgency, [this, slot, urgency](const Fetched& fetched) {
     --writing_out_;
     if (fetched.bytes.empty() || patches_.find(slot).empty()) return;
+    // Nothing has been charged for its frame.
+    if (urgency == Urgency::guess && !memory_.can_spare_frame()) return;
     rebase(slot, memory_.copy_to_frame(fetched.bytes), 0);
   });
 }

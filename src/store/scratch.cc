@@ -100,6 +100,9 @@ class Scratch::Store {
     Time last_grown{};
     Slot next_free = 0;
     kept::Record<kept::StagedPages> staged;
+    /// Those under way, and how one has failed.
+    size_t writes = 0;
+    std::error_code error;
 
     uint32_t& frame_of(Slot slot) const { return staged->frames[slot - staged->first_slot]; }
   };
@@ -160,17 +163,16 @@ class Scratch::Store {
   }
 
   // Frames for the pages in between cannot wait for memory, which may be waiting for this batch.
-  // So they come from the reserve, and one batch may always go ahead.
+  // So they come from the reserve. If that is short, one batch goes ahead without them.
   void start_closed() {
     while (!closed_.empty()) {
       Batch& batch = *closed_.front();
       const std::vector<Slot> between = live_between(batch);
-      if (under_way_ > 0 && !between.empty() && memory_.own() + between.size() > memory_.limit()) {
-        return;
-      }
+      const bool is_short = !between.empty() && !memory_.can_spare_frames(between.size());
+      if (under_way_ > 0 && is_short) return;
       closed_.pop_front();
       ++under_way_;
-      if (between.empty()) {
+      if (between.empty() || is_short) {
         write(batch, {});
         continue;
       }
@@ -206,9 +208,25 @@ class Scratch::Store {
       if (!page.intact) return fail("a page could not be read back intact");
       frames[page.index - first] = std::move(page.frame);
     }
-    file_.write(first, std::move(frames), [this, &batch](std::error_code error) {
-      error ? write_failed(batch, error) : finish(batch);
-    });
+    write_around_live(batch, first, frames);
+  }
+
+  // One request, unless some live pages have no frame.
+  void write_around_live(Batch& batch, Slot first, std::span<Frame> frames) {
+    batch.error = {};
+    const auto done = [this, &batch](std::error_code error) {
+      if (error) batch.error = error;
+      if (--batch.writes == 0) batch.error ? write_failed(batch, batch.error) : finish(batch);
+    };
+    for (Slot at = 0; at < frames.size(); ++at) {
+      if (!frames[at]) continue;
+      const Slot start = at;
+      std::vector<Frame> run;
+      for (; at < frames.size() && (frames[at] || slots_.references(first + at) == 0); ++at)
+        run.push_back(std::move(frames[at]));
+      ++batch.writes;
+      file_.write(first + start, std::move(run), done);
+    }
   }
 
   void write_failed(Batch& batch, std::error_code error) {

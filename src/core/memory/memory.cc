@@ -137,7 +137,9 @@ void Memory::serve_waiters() {
 }
 
 void Memory::admit_first_waiter() {
-  if (!waiters_.empty() && own_ <= limit_) serve_first_waiter();
+  if (waiters_.empty() || own_ > limit_) return;
+  if (own_ + waiters_.front().pages > limit_) unbidden_ += waiters_.front().pages;
+  serve_first_waiter();
 }
 
 void Memory::serve_first_waiter() {

@@ -114,7 +114,8 @@ class Memory {
            std::min(own_ + guests + guests * line_tags_bytes(page_bytes_) / page_bytes_, limit_);
   }
   /// Whether a frame that is not needed, but would save time, leaves half of the reserve.
-  bool can_spare_frame() const { return own_ < usable() + reserve_ / 2; }
+  bool can_spare_frame() const { return can_spare_frames(1); }
+  bool can_spare_frames(size_t count) const { return own_ + count <= usable() + reserve_ / 2; }
   /// What the callers of `charge` are waiting for.
   size_t awaited() const { return awaited_; }
 
@@ -128,7 +129,7 @@ class Memory {
   void charge_ahead(size_t pages, std::function<void()> charged);
 
   /// Serves the first caller of `charge` although there is no room, unless the limit has been
-  /// passed already. For when nothing is left to evict.
+  /// passed already. For when nothing is left to evict. If it passes the limit, it is excess.
   void admit_first_waiter();
 
   /// Charges pages that are resident already, such as a forked child's. May pass the limit.

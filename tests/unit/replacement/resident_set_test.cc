@@ -90,6 +90,15 @@ TEST_F(ResidentSetTest, ALargeChargeThatCanNeverFitDoesNotBlockTheOthers) {
   EXPECT_EQ(charged, 1);
 }
 
+TEST_F(ResidentSetTest, WhatIsAdmittedBeyondTheLimitIsExcess) {
+  memory.force_charge(memory.usable());
+  bool charged = false;
+  memory.charge(kRunPages, [&] { charged = true; });
+  ASSERT_TRUE(world.run_until([&] { return charged; }, 200ms));
+  ASSERT_GT(memory.own(), memory.limit());
+  EXPECT_EQ(memory.excess(), kRunPages);
+}
+
 TEST_F(ResidentSetTest, TheSearchThroughStaleEntriesLetsOtherEventsIn) {
   constexpr size_t kGone = 200'000;
   uses.resize(kGone + 1);

@@ -149,6 +149,18 @@ TEST_F(PatchesTest, ASparsePageIsAPatchAloneUntilItStaysUnused) {
   for (Page& page : pages) read(page);
 }
 
+TEST_F(PatchesTest, AnUnusedPatchStaysWhileTheNodeHasNoRoomForItsPage) {
+  std::vector<Page> pages(200);
+  for (Page& page : pages) write(page, 20);
+  for (Page& page : pages) evict(page);
+  const size_t rest = memory.limit() - memory.own();
+  memory.force_charge(rest);
+  for (size_t evictions = 0; evictions < 4 * memory.limit(); ++evictions) pool.tick();
+  EXPECT_EQ(memory.own(), memory.limit());
+  memory.release(rest);
+  for (Page& page : pages) read(page);
+}
+
 TEST_F(PatchesTest, TheyKeepToAnEighthOfTheNode) {
   std::vector<Page> pages = evicted_pages(memory.limit());
   for (int round = 0; round < 3; ++round) {

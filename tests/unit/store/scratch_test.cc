@@ -93,6 +93,30 @@ TEST_F(ScratchTest, MemoryNeverWaitsLongForAHalfFullBatch) {
   EXPECT_TRUE(run_until([&] { return charged; }, 15ms));
 }
 
+TEST_F(ScratchTest, ABatchGoesAroundLivePagesWhenThereIsNoRoomToRecallThem) {
+  std::vector<std::pair<Slot, uint64_t>> pages;
+  Random random(7);
+  uint64_t content = 0;
+  for (; content < 16000; ++content) pages.emplace_back(store(content), content);
+  const auto rewrite_one = [&] {
+    auto& page = pages[random() % pages.size()];
+    scratch->release(page.first);
+    page = {store(content), content};
+    ++content;
+  };
+  while (disk.counters().reads == 0) rewrite_one();
+  run_for(2s);
+  const uint64_t writes = disk.counters().writes;
+  for (int i = 0; i < 16; ++i) rewrite_one();
+  const size_t rest = memory.limit() - memory.own();
+  memory.force_charge(rest);
+  EXPECT_TRUE(run_until([&] { return memory.own() == rest || memory.own() > memory.limit(); }));
+  EXPECT_EQ(memory.own(), rest);
+  EXPECT_GT(disk.counters().writes, writes + 2);
+  memory.release(rest);
+  for (const auto& [slot, held] : pages) EXPECT_EQ(fetch(slot, held), Outcome::disk);
+}
+
 struct RandomRewriteTest : ScratchTest, testing::WithParamInterface<FakeOwner::Lender> {};
 INSTANTIATE_TEST_SUITE_P(Lenders, RandomRewriteTest,
                          testing::Values(FakeOwner::Lender::absent, FakeOwner::Lender::answering,
