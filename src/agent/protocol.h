@@ -38,6 +38,9 @@ struct Token {
 /// When a job's hot loads are patched to read lines.
 enum class LineUse : uint8_t { while_quicker, always, never };
 
+/// What else a job has only if it asks. Each is one bit.
+enum Shortcut : uint8_t { kImages = 1 };
+
 enum class Kind : uint32_t {
   // Between `pagelend run`, or its keeper, and the node. The job ends with the connection.
   start,   ///< `number` is the job's cap in bytes, or 0. Answered by `accepted`, with the token.
@@ -49,7 +52,8 @@ enum class Kind : uint32_t {
   forget_lease,  ///< That file is paged no more.
   finish,        ///< The command has exited, leaving others if `number` is 1. Answered by `report`.
   report,        ///< The text is JSON.
-  set_lines,     ///< `number` is a LineUse. It comes before the command starts.
+  /// `number` is a LineUse, and `process` has the Shortcuts. It comes before the command starts.
+  set_lines,
 
   // From an agent, each with the job's token.
   want_device,  ///< Answered by `accepted`, with /dev/userfaultfd if there is one.

@@ -40,6 +40,12 @@ struct RunOptions {
   /// program that probes a large table and never reads or copies its code, such as kraken2. See
   /// journal/lines-off-by-default.md.
   std::string lines;
+  /// With images, processes that page the same index or forked heap have one resident copy of it.
+  /// Four kraken2 jobs then took 11 s against 15, and four bwa jobs 35 s against over 120. They are
+  /// off because each change-over stops the threads, which a system call can show. Turn them on for
+  /// jobs or forked workers on one node that only compute and use ordinary files. See
+  /// journal/images-off-by-default.md.
+  std::string images;
   std::vector<std::string> command;
 };
 
@@ -49,10 +55,24 @@ std::map<std::string, job::LineUse> line_uses() {
 }
 
 // The parser would check the variable for every command, not only for this one.
+std::string choice_of(const std::string& option, const char* variable) {
+  if (!option.empty()) return option;
+  const char* value = std::getenv(variable);
+  return value != nullptr && *value != '\0' ? value : "off";
+}
+
+bool is_on(const std::string& option, const char* variable) {
+  const std::string choice = choice_of(option, variable);
+  if (choice == "on" || choice == "off") return choice == "on";
+  throw std::invalid_argument(fmt::format("{} must be on or off, not {:?}", variable, choice));
+}
+
+uint64_t shortcuts_of(const RunOptions& options) {
+  return is_on(options.images, "PAGELEND_IMAGES") ? job::kImages : 0;
+}
+
 job::LineUse line_use_of(const RunOptions& options) {
-  const char* variable = std::getenv("PAGELEND_LINES");
-  std::string name = options.lines;
-  if (name.empty()) name = variable != nullptr && *variable != '\0' ? variable : "off";
+  const std::string name = choice_of(options.lines, "PAGELEND_LINES");
   if (line_uses().contains(name)) return line_uses().at(name);
   throw std::invalid_argument(
       fmt::format("PAGELEND_LINES must be auto, always or off, not {:?}", name));
@@ -112,6 +132,7 @@ int run_unpaged(const std::vector<std::string>& command, const char* reason) {
 
 int run(const RunOptions& options, bool& has_started) {
   const job::LineUse line_use = line_use_of(options);
+  const uint64_t shortcuts = shortcuts_of(options);
   const std::filesystem::path run_dir = options.target.run_dir();
   // A daemon that hangs would otherwise keep the job waiting.
   if (options.or_unpaged) admin_call(run_dir, "status", Json::object(), kAnswerTimeout);
@@ -122,7 +143,7 @@ int run(const RunOptions& options, bool& has_started) {
   const SwapFloor swap(run_dir, asked_bytes(options), description, options.or_unpaged);
   const Launch launch(options.command, swap, options.swap);
   Supervisor supervisor(run_dir, cap_bytes, launch.has_agent(), description);
-  if (launch.has_agent()) supervisor.set_lines(line_use);
+  if (launch.has_agent()) supervisor.ask_for(line_use, shortcuts);
   Fd file;
   if (!options.report.empty()) {
     file = Fd(must(open(options.report.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
@@ -163,6 +184,11 @@ void add_run_command(CLI::App& app) {
                    "Patches its hot loads to fetch parts of pages: never (off, the default), "
                    "while that is quicker (auto), or always. PAGELEND_LINES sets the same")
       ->check(CLI::IsMember(line_uses()));
+  command
+      ->add_option("--images", options->images,
+                   "Shares one resident copy of an index or a forked heap with other processes "
+                   "(default: off). PAGELEND_IMAGES sets the same")
+      ->check(CLI::IsMember({"on", "off"}));
   const auto words =
       add_words_option(*command, "COMMAND", "The command and its arguments, after --");
   command->positionals_at_end();

@@ -37,7 +37,7 @@ class Supervisor {
              const std::string& description);
 
   /// Call it before `run`, for a job with the agent.
-  void set_lines(job::LineUse use);
+  void ask_for(job::LineUse lines, uint64_t shortcuts);
 
   /// Returns once the command has exited. Afterwards no signal is blocked.
   Ending run(const Launch& launch);

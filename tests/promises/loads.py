@@ -106,6 +106,7 @@ class Jobs:
             with open(folder / "log", "w") as log:
                 paged = self.cluster.job(node, command, report)
                 paged[2:2] = ["--lines", lines] if lines else []
+                paged[2:2] = ["--images", "on"]
                 paged[:0] = self.prefix
                 job = subprocess.Popen(paged, cwd=folder, stdout=log, stderr=log, **self.as_user)
             ended = threading.Event()

@@ -18,6 +18,20 @@ from pagelend.site import Site
 REPOSITORY = Path(__file__).resolve().parents[2]
 # On a busy machine any job may wait for long, and tests compare what it prints with a plain run.
 os.environ["PAGELEND_ADVICE"] = "off"
+# The jobs of these ask for images, which are off by default.
+WITH_IMAGES = {
+    f"test_{name}"
+    for name in (
+        "forked_heap held_threads lines line_waits line_writes one_copy pager_references "
+        "restart_moments restarts sharing sharing_heap"
+    ).split()
+}
+
+
+@pytest.fixture(autouse=True)
+def images(request, monkeypatch):
+    if request.module.__name__ in WITH_IMAGES:
+        monkeypatch.setenv("PAGELEND_IMAGES", "on")
 
 
 @pytest.fixture(scope="session")

@@ -138,6 +138,22 @@ def fetched(cluster):
 
 
 @both_ways
+def test_a_job_that_does_not_ask_shares_no_image(start, way, index, monkeypatch):
+    cluster, sharers = start(way, count=2)
+    monkeypatch.delenv("PAGELEND_IMAGES")
+    others = [Reader(cluster, index, way), Reader(cluster, index, way)]
+    late = Reader(cluster, index, way, ["--images=on"])
+    before = fetched(cluster)
+    for _ in range(3):
+        assert ask_all(others, "zlib.crc32(data)") == {SUM}
+    assert fetched(cluster) - before > SIZE / 8192
+    wait_for(lambda: late.ask("zlib.crc32(data)") == SUM and late.shared_bytes(), "an image")
+    assert [reader.shared_bytes() for reader in others] == [0, 0]
+    for reader in (*sharers, *others, late):
+        reader.finish()
+
+
+@both_ways
 def test_copies_that_would_not_fit_are_one_that_does(start, way):
     cluster, readers = start(way, memory="96M", count=4, options=["--lines=off"])
     assert ask_all(readers, "zlib.crc32(data)") == {SUM}

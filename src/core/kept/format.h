@@ -59,6 +59,7 @@ enum class Kind : uint8_t {
   note,
   expected_forks,
   overtaken,
+  shortcuts,
 };
 
 /// The memory is cut into slabs. Each starts with this, and then has cells of one size.
@@ -125,6 +126,12 @@ struct Job {
   uint32_t processes_started;
   uint32_t takeovers;
   uint8_t line_use;
+};
+
+/// Those that a Job has asked for, if any.
+struct Shortcuts {
+  static constexpr Kind kKind = Kind::shortcuts;
+  uint64_t bits;
 };
 
 /// The memory cgroup in which a Job was started. Its tail is the cgroup's folder.

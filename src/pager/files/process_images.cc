@@ -44,6 +44,7 @@ void ProcessImages::use(Remapper* remapper, std::function<bool(const Content&)> 
 
 void ProcessImages::loaded(PageRef page) {
   if (++loads_ % kLoadsASample != 0 || remapper_ == nullptr) return;
+  if (!status_.has_asked_for(job::kImages)) return;
   if (const Content* content = content_of(page, slots_)) {
     count_sample(content->file, *content);
   } else if (const auto forked = forked_heap_.content_of(page)) {

@@ -66,6 +66,8 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
   facts_.describe(description);
   files_.set_keeper_limit(limits_of(runner_->peer().pid, "Max open files").hard);
   parts_.line_use = static_cast<job::LineUse>(start.line_use);
+  if (const auto asked = earlier ? earlier->newest<kept::Shortcuts>() : std::nullopt)
+    parts_.status.ask_for((*asked)->bits);
   record_->descriptors = {runner_->fd()};
   record_.set_owner(0);
   if (earlier) {
@@ -241,6 +243,7 @@ void Job::on_runner(const Parcel* parcel) {
   } else if (parcel->message.kind == Kind::set_lines) {
     parts_.line_use = static_cast<job::LineUse>(parcel->message.number);
     record_->line_use = static_cast<uint8_t>(parts_.line_use);
+    parts_.status.ask_for(parcel->message.process);
   } else if (parcel->message.kind == Kind::finish && !reported_) {
     left_others_ = parcel->message.number != 0;
     for (const auto& [number, process] : processes_) {

@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "agent/protocol.h"
 #include "core/kept/record.h"
 #include "pager/paging/counters.h"
 
@@ -18,6 +19,13 @@ class JobStatus {
       : node_counters_(node_counters), fail_(std::move(fail)), record_(record) {}
 
   void fail(const std::string& reason) const { fail_(reason); }
+
+  bool has_asked_for(job::Shortcut shortcut) const {
+    return shortcuts_ && (shortcuts_->bits & shortcut) != 0;
+  }
+  void ask_for(uint64_t shortcuts) {
+    if (shortcuts != 0) shortcuts_ = {record_, {shortcuts}};
+  }
 
   /// The owner of all that is kept of the job for the next daemon.
   kept::Id record() const { return record_; }
@@ -63,6 +71,7 @@ class JobStatus {
   PagingCounters& node_counters_;
   std::function<void(const std::string&)> fail_;
   kept::Id record_;
+  kept::Record<kept::Shortcuts> shortcuts_;
   PagingCounters counters_;
   std::set<std::string> notes_;
   size_t touched_pages_ = 0;

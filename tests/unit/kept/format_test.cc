@@ -54,6 +54,7 @@ TEST(KeptFormat, ChangesOnlyWithItsNumber) {
   expect<Note>(37, 8);
   expect<ExpectedForks>(38, 8);
   expect<Overtaken>(39, 16);
+  expect<Shortcuts>(40, 8);
 }
 
 }  // namespace
