@@ -2,10 +2,15 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
+from pathlib import Path
+
+from pagelend.cluster import holder_of, wait_for
 
 from .loads import HANG_S, SCRIPTS, in_thread
 from .schedule import DEATHS, KILLS, PARTITIONS, RACK, REPLACEMENTS, RETRY_S
@@ -21,6 +26,7 @@ class Injector:
         self.volumes = volumes
         self.shared = shared
         self.reader_hung = False
+        self.index_lock = threading.Lock()
 
     def run(self, faults):
         """On a slow machine, a fault waits for those before it that hold what it needs."""
@@ -117,6 +123,13 @@ class Injector:
             volume.crashed("daemon killed" if fault.kind in KILLS else "daemon stopped")
             volume.connect()
 
+    def kill_holder(self, fault):
+        daemon = self.cluster.daemon(fault.nodes[0])
+        holder = wait_for(lambda: holder_of(daemon), "a holder")
+        os.kill(holder, signal.SIGKILL)
+        wait_for(lambda: holder_of(daemon) not in (None, holder), "another holder")
+        time.sleep(fault.for_s)
+
     def pause(self, fault, for_s=None):
         self.cluster.pause(*fault.nodes)
         time.sleep(for_s or fault.for_s)
@@ -160,19 +173,50 @@ class Injector:
     def dump_by_call(self, fault):
         self.dump(fault, "call")
 
-    def stop_job(self, fault):
-        """As Ctrl-Z does, to the node's oldest job. Its daemon and its other jobs run on."""
-        job = next(filter(None, self.jobs.processes_on(fault.nodes[0])), [])
+    def oldest_job(self, fault):
+        return next(filter(None, self.jobs.processes_on(fault.nodes[0])), [])
+
+    def stop(self, pids, for_s):
         for number in (signal.SIGSTOP, signal.SIGCONT):
-            for pid in job:
+            for pid in pids:
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(pid, number)
-            time.sleep(fault.for_s * (number == signal.SIGSTOP))
-        self.record.note("stop", processes=len(job))
+            time.sleep(for_s * (number == signal.SIGSTOP))
+        self.record.note("stop", processes=len(pids))
+
+    def stop_job(self, fault):
+        """As Ctrl-Z does, to the node's oldest job. Its daemon and its other jobs run on."""
+        self.stop(self.oldest_job(fault), fault.for_s)
+
+    def stop_process(self, fault):
+        self.stop(self.oldest_job(fault)[-1:], fault.for_s)
+
+    def trace(self, fault):
+        """strace attaches to a running job, follows its threads and children, and leaves."""
+        if pids := [f"--attach={pid}" for pid in self.oldest_job(fault)]:
+            limit = ["timeout", "--foreground", f"--kill-after={DUMP_HANG_S}", str(fault.for_s)]
+            command = [*limit, "strace", "-fo", os.devnull, *pids]
+            done = subprocess.run(command, capture_output=True, text=True, timeout=HANG_S)
+            if done.returncode == 128 + signal.SIGKILL:
+                self.record.note("hang", what=f"strace on a job of node {fault.nodes[0]}")
+            self.record.note("trace", processes=done.stderr.count(" attached"))
 
     def touch(self, _):
         """The file that all jobs share is opened for writing, and keeps its content."""
         self.jobs.call("touch", self.shared["path"])
+
+    def rewrite_index(self, _):
+        """It is written in place, with the bytes that it has."""
+        with self.index_lock, open(self.shared["path"], "r+b") as file:
+            file.write(Path(self.shared["path"]).read_bytes())
+
+    def replace_index(self, _):
+        """A copy takes its name, and is sealed unless a job's lease or a writer is in the way."""
+        path = self.shared["path"]
+        with self.index_lock:
+            os.rename(shutil.copy(path, f"{path}.new"), path)
+            with contextlib.suppress(subprocess.CalledProcessError):
+                self.jobs.seal(self.shared)
 
     def drain(self, fault):
         self.cluster.call("drain", *self.cluster.target(fault.nodes[0]))

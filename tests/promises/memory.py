@@ -9,8 +9,8 @@ from pathlib import Path
 from harness import proc
 from pagelend.cluster import wait_for
 
-# Its access, its path and its proportional set size in KiB.
-MAPPING = re.compile(r"^\w+-\w+ (\S+) \S+ \S+ \d+ *([^\n]*)\n.*?^Pss: *(\d+)", re.M | re.S)
+# Its start, its access, its path and its proportional set size in KiB.
+MAPPING = re.compile(r"^(\w+)-\w+ (\S+) \S+ \S+ \d+ *([^\n]*)\n.*?^Pss: *(\d+)", re.M | re.S)
 
 
 @contextlib.contextmanager
@@ -29,9 +29,20 @@ def cgroup(name, mib):
         folder.rmdir()
 
 
+def mappings_in(smaps):
+    """A mapping that has merged with the next while the file was read comes again, and replaces
+    all that were listed from its start on."""
+    listed = []
+    for start, *facts in MAPPING.findall(smaps):
+        while listed and listed[-1][0] >= int(start, 16):
+            listed.pop()
+        listed.append((int(start, 16), facts))
+    return [facts for _, facts in listed]
+
+
 def data_bytes(pid):
     """Its share of all that it maps, but for programs, libraries and memfds."""
-    mappings = MAPPING.findall(proc.read(Path(f"/proc/{pid}/smaps")))
+    mappings = mappings_in(proc.read(Path(f"/proc/{pid}/smaps")))
     code = {path for access, path, _ in mappings if "x" in access and path}
     data = (kib for _, path, kib in mappings if path not in code and "/memfd:" not in path)
     return sum(map(int, data)) << 10

@@ -508,6 +508,24 @@ ROUNDS |= {
     f"storm-{name}": replace(ROUNDS[f"restarts-{name}"], kinds=("replace-at-once",), gap_s=0.4)
     for name in ("users", "untouched", "late", "written-lines", "pool", "one-copy", "meddlers")
 }
+WATCHED = (*schedule.ON_JOBS, *schedule.REPLACEMENTS, schedule.HOLDER)
+ROUNDS |= {
+    f"watched-{name}": replace(
+        ROUNDS[f"restarts-{name}"],
+        # No file gets a writer, since a traced job would be ended for that.
+        style=replace(style, options=tuple(each for each in style.options if each != "--remap")),
+        kinds=WATCHED,
+        gap_s=0.3,
+        reaches=("jobs finished under another daemon", "processes traced", "processes stopped"),
+    )
+    for name in ("reshaped", "pool", "written-lines", "pinned", "cgroup")
+    for style in [ROUNDS[name].style]
+}
+ROUNDS["changing-index"] = replace(
+    ROUNDS["restarts-one-copy"],
+    kinds=(*schedule.ON_INDEX, "replace-index", *schedule.REPLACEMENTS),
+    gap_s=0.3,
+)
 
 
 def note_status(cluster, record):

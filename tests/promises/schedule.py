@@ -19,7 +19,10 @@ KILLS = ("replace-killed", "replace-at-once")
 REPLACEMENTS = (*KILLS, "replace-stopped")
 SLOW = "slow"  # Lenders answer late, but in time. Only rounds that name it have it.
 # What other programs on a job's own node do to it. Only rounds that name these have them.
-NEIGHBOURS = ("dump", "dump-by-call", "stop-job", "touch")
+ON_JOBS = ("dump", "dump-by-call", "stop-job", "stop-process", "trace")
+ON_INDEX = ("touch", "rewrite-index", "replace-index")
+NEIGHBOURS = ON_JOBS + ON_INDEX
+HOLDER = "kill-holder"  # The daemon must start another. Only rounds that name it have it.
 LENGTHS_S = {
     "stop-job": (1, 3),
     "replace-at-once": (0, 0.02),
@@ -41,6 +44,8 @@ class Fault:
         """What no other fault may use meanwhile."""
         if self.kind in PARTITIONS:
             return {"network"}
+        if self.kind in NEIGHBOURS:
+            return {("jobs", node) for node in self.nodes}
         parts = ["conditions"] if self.kind in (*PACKETS, SLOW) else ["process"]
         parts += ["conditions"] if self.kind in (*DISKS, *DEATHS, *REPLACEMENTS, RACK) else []
         return {(part, node) for part in parts for node in self.nodes}
@@ -69,7 +74,7 @@ def nodes_of(kind, draw, owners, lenders, spare_owners):
     everyone = owners + lenders
     if kind == RACK:
         return draw.sample(lenders, len(lenders) // 2)
-    if kind in ("replace-at-once", *NEIGHBOURS):
+    if kind in ("replace-at-once", HOLDER, *NEIGHBOURS):
         return [draw.choice(owners)]
     if kind in PARTITIONS + PACKETS:
         return draw.sample(everyone, draw.randint(1, len(everyone) // 2))

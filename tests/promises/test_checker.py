@@ -22,6 +22,7 @@ from .checker.verdict import (
     Verdict,
 )
 from .checker.volumes import VolumeModel
+from .memory import mappings_in
 from .record import Record
 
 MB = 1_000_000
@@ -160,6 +161,7 @@ NO_DAEMON = "its node's daemon has stopped, and the job's pages have gone with i
         ("kill", 1, 125, NO_DAEMON, [ONLY_SPEED]),
         ("pause", 0, 125, NO_DAEMON, [ONLY_SPEED]),
         ("disk-full", 0, 125, "No space left on device", []),
+        ("disk-full", 0, 125, "its node's backing store is full", []),
         ("disk-full", 0, 125, "a page could not be read back", [ONLY_SPEED]),
         ("disk-full", 0, -11, "", [CLEAR_END]),
         ("fail-syncs", 0, 125, "Input/output error", [ONLY_SPEED]),
@@ -225,3 +227,9 @@ def test_a_job_is_listed_as_its_users_for_as_long_as_it_runs(uids, broken):
     job = {"node": 0, "pid": 5, "uid": 7, "began": 0, "t": 2, "worked": (0.5, 1.5)}
     check_listings(listings, [job], Excuses([]), verdict)
     assert list(verdict.broken) == broken
+
+
+def test_mappings_that_merge_while_they_are_read_count_once():
+    seen = (("1000-2000", 4), ("2000-3000", 4), ("3000-4000", 4), ("2000-5000", 12))
+    smaps = "".join(f"{place} rw-p 00000000 00:00 0 \nPss: {kib} kB\n" for place, kib in seen)
+    assert [kib for *_, kib in mappings_in(smaps)] == ["4", "12"]

@@ -99,6 +99,7 @@ def check_cluster(record, excuses, verdict):
     count_turns(record.events("status"), verdict)
     verdict.counts["bytes read from outside"] = sum(e["bytes"] for e in record.events("dump"))
     verdict.counts["processes stopped"] = sum(e["processes"] for e in record.events("stop"))
+    verdict.counts["processes traced"] = sum(e["processes"] for e in record.events("trace"))
     for node in boots:
         verdict.counts["pages from lenders"] += node["owner"]["fetched_remote"]
         verdict.counts["pages from their own node"] += node["faults"]["local"]

@@ -22,7 +22,7 @@ NO_DAEMON = "daemon has stopped(?!.*cannot take it over)|node is not running|was
 UNREADABLE = "could not be (read|copied)"
 REASONS = {
     **dict.fromkeys(DEATHS, NO_DAEMON),
-    "disk-full": "No space left",
+    "disk-full": "No space left|backing store is full",
     "fail-writes": "Input/output error",
     "fail-reads": UNREADABLE,
     "corrupt-reads": UNREADABLE,
