@@ -62,8 +62,9 @@ def is_client(pid):
 class Jobs:
     """Runs one job at a time for each caller. Any thread may call."""
 
-    def __init__(self, cluster, record):
+    def __init__(self, cluster, record, images=False):
         self.cluster = cluster
+        self.images = images
         self.user = pwd.getpwuid(os.geteuid())
         self.as_user = {}
         self.prefix = []
@@ -106,7 +107,7 @@ class Jobs:
             with open(folder / "log", "w") as log:
                 paged = self.cluster.job(node, command, report)
                 paged[2:2] = ["--lines", lines] if lines else []
-                paged[2:2] = ["--images", "on"]
+                paged[2:2] = ["--images", "on"] if self.images else []
                 paged[:0] = self.prefix
                 job = subprocess.Popen(paged, cwd=folder, stdout=log, stderr=log, **self.as_user)
             ended = threading.Event()

@@ -42,6 +42,7 @@ class Round:
     kinds: tuple[str, ...] = schedule.KINDS
     spare_owners: bool = False  # Faults of the process and the disk then hit only lenders.
     style: Style = Style()
+    images: bool = False  # Jobs share resident copies of indexes and forked heaps.
     users: tuple[str | None, ...] = ()  # Who run the jobs, in turn. None is root.
     cgroup_mib: int = 0  # One limit for all the jobs.
     gap_s: float = schedule.MEAN_GAP_S
@@ -337,6 +338,7 @@ ROUNDS = {
         memory="32M",
         users=(None, "nobody", "daemon"),
         style=replace(READERS, options=("--hurry", "--remap", "--thorough"), loading=0.8),
+        images=True,
         kinds=without(*schedule.DISKS),
         watch_s=0.01,  # An eviction from the copy takes its frames only for a moment.
         spare_owners=True,
@@ -387,6 +389,7 @@ ROUNDS = {
         memory="24M",
         users=(None, "nobody"),
         style=replace(PROBERS, loading=0.8),
+        images=True,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=("readings with one copy of an index", "lines fetched"),
@@ -404,6 +407,7 @@ ROUNDS = {
         job_nodes=(0, 1),
         memory="32M",
         style=POOL,
+        images=True,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=("rounds of reads in a shared forked heap",),
@@ -413,6 +417,7 @@ ROUNDS = {
         job_nodes=(0, 1),
         memory="32M",
         style=replace(POOL, always=(*POOL.always, "--hide")),
+        images=True,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=("rounds of reads in a shared forked heap",),
@@ -422,6 +427,7 @@ ROUNDS = {
         job_nodes=(0, 1),
         memory="32M",
         style=replace(POOL, always=(*POOL.always, "--probe"), lines=PROBERS.lines),
+        images=True,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=("rounds of reads in a shared forked heap", "lines fetched"),
@@ -454,6 +460,7 @@ ROUNDS = {
         memory="32M",
         users=(None, "nobody"),
         style=replace(PROBERS, loading=0.8, threads=(4, 8), lines=("always", "off")),
+        images=True,
         kinds=without(*schedule.DISKS),
         spare_owners=True,
         reaches=tuple(
@@ -656,7 +663,7 @@ def play(plan, record, seed, faults):
         local = plan.cluster is Cluster
         facts = {"lenders": plan.lenders, "local": local, "reaches": plan.reaches}
         record.note("round", seed=seed, **facts, **options)
-        jobs = Jobs(cluster, record)
+        jobs = Jobs(cluster, record, plan.images)
         volumes = {node: Volume(cluster, record, node, seed) for node in plan.volume_nodes}
         shared = jobs.stamp(cluster.dir / "shared", FILE_MIB, seed + 1)
         if plan.earlier:

@@ -6,7 +6,7 @@ import pytest
 
 from . import rounds, timing
 from .checker import Verdict, check
-from .checker.verdict import MEMORY, NO_EXCESS
+from .checker.verdict import NO_EXCESS
 from .record import Record
 from .schedule import KINDS
 
@@ -34,7 +34,6 @@ FAULTS = {
 EXCESS = {NO_EXCESS: "memory that is left to the kernel, or goes back to it, can pass the limit"}
 STRICT = ("crashes", "stale", "ordinary", "flushes", "silent-witnesses")
 OPEN = {name: EXCESS for name in FAULTS if name not in STRICT}
-OPEN["dumps"] = EXCESS | {MEMORY: "a node can charge one page beyond its limit"}
 
 
 @pytest.mark.parametrize("name", FAULTS)
