@@ -8,6 +8,7 @@
 
 #include <csignal>
 
+#include "ahead/launcher.h"
 #include "cluster/faults.h"
 #include "config/node_lock.h"
 #include "config/resolve.h"
@@ -60,6 +61,14 @@ bool start_log() {
   return true;
 }
 
+bool start_launcher() try {
+  ahead::start_launcher();
+  return true;
+} catch (const std::system_error& error) {
+  spdlog::warn("jobs get no run-ahead until the node restarts: {}", error.what());
+  return false;
+}
+
 // A destructor would give up a job's leases, links or records halfway through a change. This frame
 // passes for the stack's last, so an exception finds no handler, and aborts where it is thrown.
 [[gnu::noinline]] void run_without_unwinding(const std::function<void()>& work) {
@@ -100,6 +109,7 @@ struct Daemon {
   Fd store_claim;
   std::unique_ptr<holder::Holder> holder;
   bool has_log = start_log();
+  bool has_launcher = start_launcher();
   std::unique_ptr<holder::Inheritance> inheritance;
   EventLoop loop;
   Node node;

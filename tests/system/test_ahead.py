@@ -1,5 +1,6 @@
 """Run-ahead saves waits, stays inside the limit, turns itself down and has no other effect."""
 
+import contextlib
 import ctypes
 import json
 import os
@@ -278,3 +279,28 @@ def test_a_scout_fills_no_hole_of_shared_memory(start_cluster, job_program, work
     done, report = run_job(cluster, work, [job_program, mode])
     assert (done.returncode, done.stdout, done.stderr) == (0, "pages 0\n", "")
     assert report["run_ahead"]["runs"] > 0
+
+
+def test_a_scout_ends_while_the_node_can_start_no_thread(start, work):
+    v1 = Path("/sys/fs/cgroup/pids")
+    group = (v1 if v1.is_dir() else v1.parent) / work.name
+    if not os.access(group.parent, os.W_OK):
+        pytest.skip("needs a cgroup of its own")
+    run = start()
+    group.mkdir()
+    try:
+        if not (group / "pids.max").exists():
+            pytest.skip("needs the pids controller")
+        wait_for(run.scouts, "a scout")
+        (group / "cgroup.procs").write_text(str(run.node))
+        (group / "pids.max").write_text("0")
+        for scout in run.scouts():
+            os.kill(scout, signal.SIGKILL)
+        wait_for(lambda: not run.scouts(), "the scouts to be reaped")
+        (group / "pids.max").write_text("max")
+        assert run.finish()["takeovers"] == 0
+    finally:
+        for pid in (group / "cgroup.procs").read_text().split():
+            with contextlib.suppress(ProcessLookupError):
+                (group.parent / "cgroup.procs").write_text(pid)
+        group.rmdir()
