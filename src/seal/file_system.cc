@@ -7,6 +7,7 @@
 #include <sys/vfs.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "os/fd.h"
 
@@ -65,6 +66,19 @@ struct stat fresh_status(int file) {
           .st_size = static_cast<off_t>(fresh.stx_size),
           .st_mtim = time_of(fresh.stx_mtime),
           .st_ctim = time_of(fresh.stx_ctime)};
+}
+
+// The known file servers' clients do that themselves. A read-only file system has no sync.
+struct stat settled_status(int file) {
+  if (FileSystem(file).is_unknown() && fdatasync(file) != 0 && errno != EINVAL && errno != EROFS) {
+    must(-1, "cannot save what has been written to it");
+  }
+  return fresh_status(file);
+}
+
+bool shows_own_ctime(const struct stat& status) {
+  return std::tie(status.st_ctim.tv_sec, status.st_ctim.tv_nsec) >
+         std::tie(status.st_mtim.tv_sec, status.st_mtim.tv_nsec);
 }
 
 }  // namespace pagelend

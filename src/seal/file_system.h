@@ -21,6 +21,8 @@ class FileSystem {
   /// Writing to such a file through a mapping can leave its ctime as it was, so it is never sealed.
   bool is_in_memory() const;
   bool is_file_server() const;
+  /// FUSE, for one. Its ctime may be made up, and may not wait for what a mapping has written.
+  bool is_unknown() const { return !shows_every_writer() && !is_file_server(); }
   /// An overlay hides mappings from a lease and may have a layer in memory, so nothing on it is
   /// sealed. Any user can mount one, without nosuid, whose layers claim anything.
   bool is_overlay() const;
@@ -37,5 +39,12 @@ class FileSystem {
 /// Like fstat, but it asks the file's server, whatever this machine has cached. Throws
 /// std::system_error.
 struct stat fresh_status(int file);
+
+/// The same, once the server has all that this machine has written through mappings.
+struct stat settled_status(int file);
+
+/// Whether the file's ctime has moved on without its mtime. A seal's has, unless the file system
+/// has no true one and shows the mtime or the time of birth in its place, as sshfs and FAT do.
+bool shows_own_ctime(const struct stat& status);
 
 }  // namespace pagelend

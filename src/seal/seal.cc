@@ -74,6 +74,8 @@ Seal::Seal(int file, Trust trust, Fd shown)
   if (is_for_all && !has_true_owner) maker_ = alone(trust);
   require(!system.is_in_memory(), "it is on a file system in memory, where no seal counts");
   require(!system.is_overlay(), "it is on an overlay, where no seal counts");
+  require(!system.is_unknown() || shows_own_ctime(seal),
+          "its seal does not show that its file system keeps a ctime, so seal it again");
   read_head(status, static_cast<uint64_t>(seal.st_size), trust.max_file_bytes);
 }
 

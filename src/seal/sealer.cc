@@ -48,7 +48,7 @@ class Source {
   explicit Source(const fs::path& path)
       : file_(must(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC),
                    "cannot open it")),
-        status_(fresh_status(fd())),
+        status_(settled_status(fd())),
         system_(fd()) {
     if (!S_ISREG(status_.st_mode)) throw std::runtime_error("it is not a regular file");
     if (status_.st_size == 0) throw std::runtime_error("it is empty");
@@ -69,6 +69,7 @@ class Source {
 
   int fd() const { return file_.get(); }
   const struct stat& status() const { return status_; }
+  const FileSystem& system() const { return system_; }
   FileIdentity identity() const { return FileIdentity::of(status_); }
 
   /// From then on, any change gets another ctime. A server's clock may be far from ours.
@@ -132,6 +133,7 @@ class Draft {
   // Jobs open the seal themselves where the daemon cannot. Digests let their reader test guesses of
   // the content, so they are no more public than it is.
   void publish(const Source& source) {
+    if (source.system().is_unknown()) prove_ctime(source);
     must(fchmod(fd(), S_IRUSR | S_IWUSR | give_same_readers(source, fd())),
          "cannot write its seal");
     must(fsync(fd()), "cannot write its seal");
@@ -139,6 +141,15 @@ class Draft {
   }
 
  private:
+  void prove_ctime(const Source& source) const {
+    must(fsync(fd()), "cannot write its seal");
+    source.outlast_tick();
+    must(fchmod(fd(), S_IRUSR), "cannot write its seal");
+    if (!shows_own_ctime(fresh_status(fd()))) {
+      throw std::runtime_error("its file system keeps no ctime, so a change can go unnoticed");
+    }
+  }
+
   fs::path seal_;
   std::string name_;
   Fd file_;

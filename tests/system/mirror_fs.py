@@ -3,6 +3,7 @@
 It says "ready" once mounted. When pagelend asks for OPERATION, which may end in -FILE, it says
 "hung" and never answers.
 If SQUASH_ROOT is set, root can open nothing, and attributes are cached for an hour, much as on NFS.
+If NO_CTIME is set, the mtime stands for the ctime, as on sshfs.
 """
 
 import errno
@@ -40,7 +41,7 @@ class Mirror(fusepy.Operations):
         return {
             **plain,
             "st_nlink": 1,
-            "st_ctime": status.st_ctime_ns,
+            "st_ctime": status.st_mtime_ns if "NO_CTIME" in os.environ else status.st_ctime_ns,
             "st_mtime": status.st_mtime_ns,
         }
 
@@ -64,7 +65,7 @@ class Mirror(fusepy.Operations):
     def rename(self, path, new):
         os.rename(path, FOLDER + new)
 
-    chmod, chown = staticmethod(os.chmod), staticmethod(os.chown)
+    chmod, chown, unlink = map(staticmethod, (os.chmod, os.chown, os.unlink))
 
 
 options = {"suid": True, "default_permissions": True, "attr_timeout": 3600} if SQUASH_ROOT else {}

@@ -140,6 +140,57 @@ def test_a_hung_server_holds_up_no_restart(cluster, mirror, work, operation):
         victim.wait()
 
 
+def test_a_hung_server_holds_up_no_scout(cluster, mirror, work):
+    """A scout that had the node's descriptors would hang as it closed them."""
+    (work / "big").write_bytes(4 * CONTENT)
+    cluster.call("seal", work / "big")
+    server, _ = mirror()
+    enter = ["nsenter", "--mount", f"--target={server.pid}"]
+    idle, _ = start_job(cluster, [*enter, sys.executable, "-c", WAITS, work / "mount" / "big"])
+    assert cluster.nodes()[0]["shared"]
+    server.send_signal(signal.SIGSTOP)
+    source, prober = Path(__file__).with_name("ahead_job.cc"), work / "ahead_job"
+    subprocess.run(["g++", "-std=c++20", "-O2", "-pthread", source, "-o", prober], check=True)
+    done, report = run_job(cluster, work, [prober, "independent", "48", "150000", "1"])
+    assert done.returncode == 0 and report["run_ahead"]["prefetched"] > 0
+    stop_daemon(cluster)
+    cluster.restart(0)
+    server.send_signal(signal.SIGCONT)
+    assert idle.communicate("\n", TIMEOUT) == (f"{zlib.crc32(4 * CONTENT)}\n", "")
+
+
+def test_a_read_sees_what_a_mapping_has_written_to_a_sealed_file(cluster, mirror, work):
+    (work / "big").write_bytes(4 * CONTENT)
+    server, _ = mirror()
+    enter, big = ["nsenter", "--mount", f"--target={server.pid}"], work / "mount" / "big"
+    assert run([*enter, cluster.program, "seal", big]).returncode == 0
+    whole = run(cluster.job(0, [*enter, sys.executable, "-c", WAYS["read"], big]))
+    assert whole.stdout == f"{zlib.crc32(4 * CONTENT)}\n" and cluster.nodes()[0]["shared"]
+    # With a record lock, the agent opens and closes nothing, so nothing else flushes the page.
+    script = OPEN + (
+        "import fcntl; both = open(sys.argv[1], 'r+b', 0); fcntl.lockf(both, fcntl.LOCK_EX);"
+        "data = mmap.mmap(both.fileno(), 0); data[70000:70003] = b'new';"
+        "print(file.read()[70000:70003])"
+    )
+    assert run(cluster.job(0, [*enter, sys.executable, "-c", script, big])).stdout == "b'new'\n"
+
+
+def test_no_seal_counts_where_the_ctime_is_made_up(cluster, mirror, work, monkeypatch):
+    (work / "big").write_bytes(4 * CONTENT)
+    monkeypatch.setenv("NO_CTIME", "1")
+    server, _ = mirror()
+    enter, big = ["nsenter", "--mount", f"--target={server.pid}"], work / "mount" / "big"
+    refused = run([*enter, cluster.program, "seal", big])
+    assert refused.returncode == 1 and "keeps no ctime" in refused.stderr
+    # Release 0.2.0 made such a seal, whose header has the mtime twice.
+    cluster.call("seal", work / "big")
+    with open(work / ".big.pagelend-seal", "r+b", 0) as seal:
+        os.pwrite(seal.fileno(), os.pread(seal.fileno(), 8, 40), 32)
+    done, report = run_job(cluster, work, [*enter, sys.executable, "-c", WAYS["map"], big])
+    assert done.stdout == f"{zlib.crc32(4 * CONTENT)}\n" and cluster.nodes()[0]["shared"] == []
+    assert any("keeps a ctime" in note for note in report["notes"])
+
+
 def test_a_take_over_does_not_wait_for_a_server(cluster, mirror, work):
     (work / "big").write_bytes(4 * CONTENT)
     cluster.call("seal", work / "big")

@@ -43,7 +43,7 @@ void OfferedFile::examine() {
   const int access = flags & (O_ACCMODE | O_PATH);
   require(access != O_RDWR, kHasWriter);
   require(access == O_RDONLY, "it is not open for reading");
-  status = fresh_status(shown.get());
+  status = settled_status(shown.get());
   require(S_ISREG(status.st_mode), "it is not a regular file");
   require(bytes() <= kMaxFileBytes, "it is over 4 TiB");
   // A memfd has writers that no lease knows of.
