@@ -363,9 +363,9 @@ bool Patches::would_watch(Slot slot) {
   return base_of(slot) != kZeros && (paid_ >= kLeastPaid || ++unwatched_ % kTrialPeriod == 0);
 }
 
-// Nothing has been charged for its frame, which must not take the node over its limit.
+// Nothing has been charged for its frame.
 void Patches::watch(Slot slot, const Watch& watch) {
-  if (most_blocks() == 0 || memory_.own() >= memory_.limit()) return;
+  if (most_blocks() == 0 || !memory_.can_spare_frame()) return;
   watches_.erase(slot);
   watches_.put(slot, std::as_bytes(std::span(&watch, 1)));
   settle();

@@ -115,9 +115,7 @@ class CompressedTier::Set : public PrivateSet {
   }
 
   // The victim keeps its frame until a lender has answered, so the copy needs room of its own.
-  bool has_room() const {
-    return tier_.memory_.own() + kMostPagesForACopy <= tier_.memory_.limit();
-  }
+  bool has_room() const { return tier_.memory_.can_spare_frames(kMostPagesForACopy); }
 
   void keep(PageIndex index, Bytes page) {
     if (!has_room()) return;

@@ -182,6 +182,16 @@ TEST_F(PatchesTest, PagesThatAreOnlyReadAreSoonNotWatched) {
   EXPECT_LE(pool.pages(), 1);
 }
 
+TEST_F(PatchesTest, WatchesLeaveHalfOfTheReserve) {
+  std::vector<Page> pages = evicted_pages(1000);
+  const size_t rest = memory.usable() + memory.tuning().reserve / 2 - 2 - memory.own();
+  memory.force_charge(rest);
+  for (Page& page : pages) read(page);
+  EXPECT_GT(pool.pages(), 0);
+  EXPECT_LE(memory.own(), memory.usable() + memory.tuning().reserve / 2);
+  memory.release(rest);
+}
+
 TEST_F(PatchesTest, EveryLineMayBeAmendedOnceAfterThePatchIsFull) {
   Page page = evicted_pages(1).front();
   while (patches.line_of(*page.slot, 0).may_amend) amend(page, random() % 32, 1);
