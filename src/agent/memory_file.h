@@ -5,10 +5,14 @@
 
 #include <sys/types.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdint>
 
 namespace pagelend::agent {
+
+/// The program has opened a file of that name.
+inline constinit std::atomic<bool> has_opened_memory_file = false;
 
 /// Whether this may be a descriptor of a job's /proc/self/mem. It leaves errno alone.
 bool may_be_memory_file(int fd);
@@ -24,8 +28,9 @@ ssize_t transfer_whole(int fd, size_t bytes, off_t offset, bool writes, Transfer
   constexpr int kMaxTries = 8;
   ssize_t count = transfer(0);
   // Pipes and sockets are often short, and their users go on by themselves.
+  const bool is_short = count > 0 && static_cast<size_t>(count) < bytes;
   const bool may_lack_page =
-      count < 0 ? errno == EIO : offset >= 0 && count > 0 && static_cast<size_t>(count) < bytes;
+      count < 0 ? errno == EIO : is_short && (offset >= 0 || has_opened_memory_file);
   if (!may_lack_page || !may_be_memory_file(fd)) return count;
   size_t done = count < 0 ? 0 : count;
   for (int tries = 0; done < bytes && tries < kMaxTries;) {

@@ -5,8 +5,11 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <string_view>
+
 #include "agent/files.h"
 #include "agent/libc.h"
+#include "agent/memory_file.h"
 #include "agent/offer.h"
 
 namespace pagelend::agent {
@@ -35,6 +38,8 @@ template <class Open>
 int on_open(int folder, const char* path, int flags, Open open) {
   int fd = open();
   if (process == nullptr || (flags & O_PATH) != 0) return fd;
+  if (fd >= 0 && (std::string_view(path) == "mem" || std::string_view(path).ends_with("/mem")))
+    has_opened_memory_file = true;
   const bool only_reads = (flags & O_ACCMODE) == O_RDONLY;
   for (int left = kMaxPauses;
        fd < 0 && errno == EWOULDBLOCK && !only_reads && left > 0 && is_regular(folder, path, 0);

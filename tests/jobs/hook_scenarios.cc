@@ -332,3 +332,30 @@ SCENARIO(uses_its_memory_file) {
   EXPECT(munmap(buffer + kHalf, kHalf) == 0 && pread(file, buffer, 8, at(buffer + kHalf)) == -1 &&
          errno == EIO);
 }
+
+SCENARIO(uses_its_memory_file_beyond_a_resident_page) {
+  constexpr size_t kBytes = 16 * kHalf;
+  const int file = open("/proc/self/mem", O_RDWR);
+  char* source = filled(kBytes, 1);
+  char* target = filled(kBytes, 2);
+  churn();
+  char* buffer = filled(kBytes, 3);
+  const auto seek_to_resident = [file](char* memory) {
+    fill(memory, kHalf, 1);
+    return lseek(file, reinterpret_cast<off_t>(memory), SEEK_SET) > 0;
+  };
+  EXPECT(seek_to_resident(source) && read(file, buffer, kBytes) == kBytes);
+  EXPECT(seek_to_resident(target) && write(file, buffer, kBytes) == kBytes);
+  EXPECT(holds(target, kBytes, 1));
+}
+
+// It fits, so the fork leaves its dirty pages write-protected.
+SCENARIO(keep_patching_code_after_a_fork) {
+  constexpr size_t kBytes = 16 * kMiB;
+  const int file = open("/proc/self/mem", O_RDWR);
+  char* code = filled(kBytes, 1);
+  in_child([] {});
+  EXPECT(mprotect(code, kBytes, PROT_READ | PROT_EXEC) == 0);
+  for (size_t at = 0; at < kBytes; at += kMiB)
+    EXPECT(pwrite(file, "x", 1, reinterpret_cast<off_t>(code + at)) == 1 && code[at] == 'x');
+}

@@ -36,6 +36,12 @@ def test_a_table_that_the_loader_has_copied_keeps_its_values(cluster, built_prog
     assert was_paged(report)
 
 
+def test_code_that_a_fork_has_protected_can_be_patched(start_cluster, work, scenarios):
+    cluster = start_cluster(2, memory="256M", disk="none", net_delay=0)
+    done, _ = run_job(cluster, work, [scenarios, "keep_patching_code_after_a_fork"])
+    assert passes(done), done
+
+
 def test_the_agents_thread_follows_each_change_of_user(cluster, work, scenarios):
     command = [scenarios, "overflow_and_give_up_root"]
     assert passes(run(command))

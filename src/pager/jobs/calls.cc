@@ -77,11 +77,14 @@ std::optional<int64_t> Calls::import(const Call& call) {
 bool Calls::touch(uintptr_t address, bool writes) {
   const PageRef page = space_.page_at(address);
   if (!page || (writes && page.chunk->file)) return false;
-  const bool is_protected = writes && page->state == Page::State::clean;
-  if (page->resident() && !page->use.ordered && !is_protected) return false;
+  const bool is_in_place = page->resident() && !page->use.ordered;
+  if (is_in_place && !writes) return false;
+  // A dirty page can be write-protected too, by a fork or by an eviction that came to nothing.
+  const bool is_ready = is_in_place && page->state == Page::State::dirty;
+  const bool is_protected = writes && page->resident();
   paging_.faults().serve(
       {.address = address, .write = writes, .protection = is_protected, .seen = timers_.now()});
-  return true;
+  return !is_ready;
 }
 
 // A sixteenth is left for the rest of the heap.
