@@ -12,6 +12,10 @@ where it is, which changes nothing and fails differently for a range that spans 
 
 **Test.** `test_a_mapping_that_a_fork_has_split_is_moved_whole` in `test_grants.py`. All three cases fail on 0.2.0, on a kernel that new.
 
+**What that fix missed.** A tester of shared images found that a move of two mappings to a fixed address, which Linux allows from 6.17, failed with EFAULT if the
+program itself had split them. The kernel refuses it under a userfaultfd. Any attached process now makes such a move in pieces: see the scenario `moves_two_mappings_at_once`.
+A range with a hole in it still gets EFAULT, as on older kernels.
+
 **Cost.** One or two more system calls for each `mremap` in a process that has split mappings, and one for each piece.
 
 **Rejected.** Counting a page that is no longer mapped as moved. With `MREMAP_DONTUNMAP` it is still mapped.

@@ -68,10 +68,12 @@ void note_split() { is_split = true; }
 long remap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr_t target) {
   const auto ask_kernel = [=] { return sys(SYS_mremap, address, bytes, new_bytes, flags, target); };
   const Range from = pages_at(address, bytes);
-  if (!is_split || !has_no_hole(from)) return ask_kernel();
   const Range to = pages_at(target, new_bytes);
   const bool is_plain_move =
       (flags & MREMAP_FIXED) != 0 && to.bytes() == from.bytes() && !to.overlaps(from);
+  // The kernel moves several mappings at once only if no userfaultfd watches them.
+  const bool may_be_refused = is_split || (is_plain_move && process->control != nullptr);
+  if (!may_be_refused || !has_no_hole(from)) return ask_kernel();
   const long moved = is_plain_move && spans_mappings(from) ? -EFAULT : ask_kernel();
   return moved == -EFAULT ? remap_in_pieces(from, new_bytes, flags, target) : moved;
 }

@@ -359,3 +359,14 @@ SCENARIO(keep_patching_code_after_a_fork) {
   for (size_t at = 0; at < kBytes; at += kMiB)
     EXPECT(pwrite(file, "x", 1, reinterpret_cast<off_t>(code + at)) == 1 && code[at] == 'x');
 }
+
+// Linux allows it from 6.17.
+SCENARIO(moves_two_mappings_at_once) {
+  char* memory = filled(kOverflow, 1);
+  EXPECT(mprotect(memory, kHalf, PROT_READ) == 0);
+  char* target = map(kOverflow, PROT_NONE);
+  void* moved = mremap(memory, kOverflow, kOverflow, MREMAP_MAYMOVE | MREMAP_FIXED, target);
+  if (!is_job() && moved == MAP_FAILED) return;
+  EXPECT(moved == target && holds(target, kOverflow, 1));
+  EXPECT(read(open("/dev/zero", O_RDONLY), target, 1) == -1 && errno == EFAULT);
+}
