@@ -14,6 +14,7 @@
 #include "cli/run_supervisor.h"
 #include "cli/target.h"
 #include "config/units.h"
+#include "pager/unpaged/core_files.h"
 
 namespace pagelend {
 namespace {
@@ -103,16 +104,31 @@ void give_sizing_advice(const nlohmann::json& report) {
   }
 }
 
+bool has_incomplete_core(const nlohmann::json& report) {
+  const nlohmann::json notes = report.value("notes", nlohmann::json::array());
+  return std::ranges::count(notes, pager::kIncompleteCore) > 0;
+}
+
+// The node looks only now and then, and may miss a quick dump.
+void note_commands_core(nlohmann::json& report, int wait_status) {
+  const bool was_paged = report.value("/faults/local"_json_pointer, uint64_t{0}) > 0;
+  if (was_paged && WIFSIGNALED(wait_status) && WCOREDUMP(wait_status) &&
+      !has_incomplete_core(report))
+    report["notes"].push_back(pager::kIncompleteCore);
+}
+
 void write_report(nlohmann::json report, const Supervisor::Ending& ending, const Fd& file) {
   report["wall_s"] = std::chrono::duration<double>(ending.wall).count();
   report["exit_status"] = exit_status_of(ending);
+  note_commands_core(report, ending.wait_status);
   if (!ending.failure.empty()) {
     report["error"] = ending.failure;
     fmt::print(stderr, "pagelend: the job was ended: {}\n", printable(ending.failure));
   } else if (isatty(STDERR_FILENO) != 0 && report.contains("faults")) {
     fmt::print(stderr, "{}", summary_of_job(report));
-  } else if (ending.wait_status != 0) {
-    give_sizing_advice(report);
+  } else {
+    if (ending.wait_status != 0) give_sizing_advice(report);
+    if (has_incomplete_core(report)) fmt::print(stderr, "pagelend: {}\n", pager::kIncompleteCore);
   }
   if (!file) return;
   const std::string text = report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
