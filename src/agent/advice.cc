@@ -37,7 +37,8 @@ bool forks_end_soon(const Session& /*session*/) {
 }
 
 long advise_and_tell(const Session& session, Range range, int advice, Kind kind) {
-  const long result = advise(range, advice);
+  const auto give = [=] { return advise(range, advice); };
+  const long result = kind == Kind::on_fork ? between_evictions(give, range) : give();
   const bool matters = !session.is_granted() || kind != Kind::will_need;
   if (result != -EINVAL && matters) session.call(kind, range, advice);
   return result;

@@ -189,6 +189,16 @@ struct StandIn {
   uint8_t kept_hooks_out;
 };
 
+/// Every hook that changes or copies mappings passes it. So once the node has closed it and finds
+/// no change under way, only the agent's thread or a raw system call can make one.
+struct Gate {
+  /// Set by the agent. That of 0.2.0 knows no gate.
+  std::atomic<uint32_t> is_heeded;
+  /// Set by the node. It is a futex.
+  std::atomic<uint32_t> is_closed;
+  std::atomic<uint32_t> changes;
+};
+
 struct Control {
   /// A small node uses only a part of each.
   static constexpr size_t kMaxOrders = 256;
@@ -222,6 +232,7 @@ struct Control {
   std::array<Order, kMaxOrders> orders;
   /// Set by the agent: where it finishes stopped calls, as stopped_call.h describes.
   std::atomic<uintptr_t> finisher;
+  Gate gate;
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
 };
 

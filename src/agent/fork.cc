@@ -28,7 +28,10 @@ void before_fork() {
   if (process->control == nullptr) return;
   session.call(job::Call::Kind::fork, {}, has_held_pages() ? 0 : job::Call::kMayProtect);
   // An eviction that is under way may have made read-only memory writable. Later ones do not.
-  between_evictions([] { return ++process->forks; });
+  between_evictions([] {
+    ++process->control->gate.changes;
+    return ++process->forks;
+  });
 }
 
 // A session attaches the child. The child may need the pages that the parent is evicting, so the
@@ -36,7 +39,10 @@ void before_fork() {
 long after_fork(long child) {
   if (process == nullptr) return child;
   // A child's count starts at zero.
-  if (process->forks > 0) --process->forks;
+  if (process->forks > 0) {
+    --process->forks;
+    --process->control->gate.changes;
+  }
   if (child < 0) return child;
   if (process->control == nullptr) {
     if (process->owner == 0) process->owner = sys(SYS_getpid);

@@ -5,6 +5,7 @@
 
 #include "agent/files.h"
 #include "agent/lines.h"
+#include "agent/process.h"
 
 namespace pagelend::agent {
 namespace {
@@ -35,7 +36,8 @@ long with_private_heap(Call call) {
 long on_shmat(int segment, uintptr_t address, int flags) {
   if ((flags & (SHM_REMAP | SHM_EXEC)) != 0) end_lines();
   const WithoutLines cleared(address != 0 ? Range{address, job::kEverywhere.end} : Range{});
-  return sys(SYS_shmat, segment, address, flags);
+  const SignalsBlocked signals;
+  return past_gate([=] { return sys(SYS_shmat, segment, address, flags); });
 }
 
 long on_arch_prctl(int option, uintptr_t address) {

@@ -183,8 +183,10 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
   const bool locks = anonymous && ((flags & MAP_LOCKED) != 0 || (adds_memory && locks_future()));
   flags = flags_for_kernel(session, bytes, protection, flags);
   const auto map = [=] { return sys(SYS_mmap, address, bytes, protection, flags, fd, offset); };
+  // The node may be taking over the mappings of this file, by a list that lacks the new one.
+  const auto add = [=] { return is_read_only_file(protection, flags) ? past_gate(map) : map(); };
   const long start =
-      (flags & MAP_FIXED) != 0 ? session.change_layout(pages_at(address, bytes), {}, map) : map();
+      (flags & MAP_FIXED) != 0 ? session.change_layout(pages_at(address, bytes), {}, map) : add();
   if (failed(start)) return explain_refusal(start);
   forget_files(session, pages_at(start, bytes));
   if (asks_later) ask_for_mapping(session, pages_at(start, bytes));
@@ -270,9 +272,11 @@ long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) 
   const auto protect = [&] {
     // Eviction changes the protection of read-only pages, and then changes it back.
     const long result = in_slices(address, bytes, [&](uintptr_t at, size_t part) {
-      return between_evictions([=] {
-        return sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, at, part, protection, key);
-      });
+      return between_evictions(
+          [=] {
+            return sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, at, part, protection, key);
+          },
+          pages_at(at, part));
     });
     return writable ? explain_refusal(result) : result;
   };

@@ -110,7 +110,7 @@ void attach_now() {
   if (process != nullptr && process->control == nullptr) Session().attach();
 }
 
-Session::Session() : lock_(process->calls) {
+Session::Session() {
   if (process->control == nullptr && is_known_to_node) {
     process->number = process->doorbell[0];
     if (process->number == 0) give_up("its node's daemon has died");

@@ -79,6 +79,26 @@ Range own_data();
 /// Calls `function` with the address `top`, on the stack that ends there.
 long call_on_stack(void* top, long (*function)(void*));
 
+inline void await_open_gate() {
+  if (process->control == nullptr) return;
+  std::atomic<uint32_t>& is_closed = process->control->gate.is_closed;
+  while (is_closed != 0) sys(SYS_futex, &is_closed, FUTEX_WAIT, 1, 0);
+}
+
+/// Runs `change` once the node's gate is open. Block signals first.
+template <class Change>
+long past_gate(const Change& change) {
+  if (process == nullptr || process->control == nullptr) return change();
+  job::Gate& gate = process->control->gate;
+  for (++gate.changes; gate.is_closed != 0; ++gate.changes) {
+    --gate.changes;
+    await_open_gate();
+  }
+  const long result = change();
+  --gate.changes;
+  return result;
+}
+
 /// Runs `change` of these mappings under Process::layout. A fault there could wait for an eviction,
 /// and that for the lock. So it runs on a stack that is never paged, and must capture by value.
 /// Block signals first.
@@ -98,7 +118,8 @@ long between_evictions(Change change, Range from = job::kEverywhere, Range to = 
   const std::scoped_lock stack(process->hook_stack_user);
   void* top = std::end(process->hook_stack) - kOsPageBytes;
   new (top) Locked(locked);
-  return call_on_stack(top, [](void* copy) -> long { return (*static_cast<Locked*>(copy))(); });
+  return call_on_stack(top,
+                       [](void* copy) -> long { return past_gate(*static_cast<Locked*>(copy)); });
 }
 
 /// The time in which one of the program's threads may talk to the node. No signal handler runs
@@ -125,7 +146,7 @@ class Session {
   /// between, and cancels the orders that it has made stale. `change` must capture by value.
   template <class Change>
   long change_layout(Range from, Range to, Change change) const {
-    if (is_granted()) return change();
+    if (is_granted()) return past_gate(change);
     // A child may have its copy already, and the node must hear of it before this change.
     const Announcement announcement(*this, from);
     const auto change_and_cancel = [=] {
@@ -158,8 +179,14 @@ class Session {
     const Session* session_;
   };
 
+  /// A hook that waits inside its session keeps an image from being placed.
+  static Lock& calls_behind_gate() {
+    await_open_gate();
+    return process->calls;
+  }
+
   SignalsBlocked signals_;
-  std::scoped_lock<Lock> lock_;
+  std::scoped_lock<Lock> lock_{calls_behind_gate()};
 };
 
 }  // namespace pagelend::agent

@@ -1,5 +1,6 @@
 #include "agent/stopped_call.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
@@ -105,6 +106,11 @@ using Data = CallShape::Data;
 using Timeout = CallShape::Timeout;
 
 constexpr long kSecond = 1'000'000'000;
+constexpr long kReady = 0;
+constexpr long kBroken = 1;
+/// Values of Outcome::was_stopped.
+constexpr long kByNode = 1;
+constexpr long kAtEndOfPiece = 2;
 
 // The C library's way may use vector registers.
 KEEPS_VECTORS long nanoseconds_now() {
@@ -149,6 +155,14 @@ class Rest {
     return skip_in_message(done);
   }
 
+  /// A call that has moved bytes ends at any signal, and leaves an error to the next. A new one
+  /// would not, so it is made only once it can move some itself. False if it is over instead.
+  KEEPS_VECTORS bool await_progress(long waited) {
+    if (shape_.timeout == Timeout::none) return true;
+    return (system_call(SYS_fcntl, call_.arguments[0], F_GETFL) & O_NONBLOCK) == 0 &&
+           await_file(has_socket_timeout(waited)) == kReady;
+  }
+
   /// Gives 0, or the call's error if it is over.
   KEEPS_VECTORS long skip_time(long waited) {
     long& argument = call_.arguments[shape_.place];
@@ -159,7 +173,9 @@ class Rest {
     } else if (shape_.timeout == Timeout::timespec) {
       if (argument != 0) argument = shorten(*reinterpret_cast<const timespec*>(argument), waited);
     } else {
-      return await_socket(waited);
+      // No argument shortens a socket's timeout.
+      const long state = has_socket_timeout(waited) ? await_file(true) : kReady;
+      if (state < 0) return state;
     }
     return 0;
   }
@@ -169,7 +185,7 @@ class Rest {
     const Outcome outcome = pagelend_try_call(&call_);
     const bool ends_piece =
         piece_.iov_len > 0 && outcome.value == static_cast<long>(piece_.iov_len);
-    return {outcome.value, ends_piece ? 1 : outcome.was_stopped};
+    return {outcome.value, ends_piece ? kAtEndOfPiece : outcome.was_stopped};
   }
 
  private:
@@ -180,18 +196,24 @@ class Rest {
                 reinterpret_cast<long>(&value), reinterpret_cast<long>(&bytes));
   }
 
-  // No argument shortens a socket's timeout. The kernel restarts ppoll with what remains.
-  KEEPS_VECTORS long await_socket(long waited) {
-    const bool sends = shape_.timeout == Timeout::sending;
+  /// Notes what is left of it.
+  KEEPS_VECTORS bool has_socket_timeout(long waited) {
     timeval limit{};
-    ask_socket(sends ? SO_SNDTIMEO : SO_RCVTIMEO, limit);
-    if ((limit.tv_sec | limit.tv_usec) == 0) return 0;
-    const long left = shorten({limit.tv_sec, limit.tv_usec * 1000}, waited);
-    if ((left_.tv_sec | left_.tv_nsec) == 0) return -EAGAIN;
-    pollfd socket{static_cast<int>(call_.arguments[0]), sends ? short{POLLOUT} : short{POLLIN}};
-    const long ready = system_call(SYS_ppoll, reinterpret_cast<long>(&socket), 1, left);
+    ask_socket(shape_.timeout == Timeout::sending ? SO_SNDTIMEO : SO_RCVTIMEO, limit);
+    shorten({limit.tv_sec, limit.tv_usec * 1000}, waited);
+    return (limit.tv_sec | limit.tv_usec) != 0;
+  }
+
+  /// Gives kReady, kBroken, -EAGAIN or -EINTR. After a stop, the kernel restarts ppoll with what
+  /// remains.
+  KEEPS_VECTORS long await_file(bool has_timeout) {
+    pollfd file{static_cast<int>(call_.arguments[0]),
+                shape_.timeout == Timeout::sending ? short{POLLOUT} : short{POLLIN}};
+    const long ready = system_call(SYS_ppoll, reinterpret_cast<long>(&file), 1,
+                                   has_timeout ? reinterpret_cast<long>(&left_) : 0);
     if (ready == 0) return -EAGAIN;
-    return ready == -EINTR ? ready : 0;
+    if (ready == -EINTR) return ready;
+    return (file.revents & POLLERR) != 0 ? kBroken : kReady;
   }
 
   KEEPS_VECTORS bool takes_all(long flags) const {
@@ -233,11 +255,12 @@ class Rest {
 /// `done` bytes have been moved, and the present wait began at `began`, just now.
 KEEPS_VECTORS long make_rest(const SystemCall* call, long done, long began) {
   long waited = 0;
-  Outcome outcome{};
+  Outcome outcome{0, kByNode};
   for (;;) {
     Rest rest(*call);
     if (done > 0 && !rest.skip_bytes(done)) return done;
-    const long error = rest.skip_time(waited);
+    if (done > 0 && outcome.was_stopped == kByNode && !rest.await_progress(waited)) return done;
+    const long error = done > 0 ? 0 : rest.skip_time(waited);
     outcome = error == 0 ? rest.make() : Outcome{error, 0};
     if (outcome.was_stopped == 0) break;
     done += outcome.value;

@@ -140,6 +140,7 @@ bool attach(const Link& link, Userfaultfds& fds) {
   advise(pages_at(control, sizeof(job::Control)), MADV_DONTFORK);
   process->control = reinterpret_cast<job::Control*>(control);
   process->control->finisher = reinterpret_cast<uintptr_t>(pagelend_finish_stopped_call);
+  process->control->gate.is_heeded = 1;
   process->control->needs_filter = try_to_refuse_raw_guards() ? 0 : 1;
   return true;
 }

@@ -20,6 +20,9 @@ constexpr uint32_t kProtecting[] = {
     SYS_shmat,    SYS_rt_sigaction,  SYS_clone,     SYS_clone3,   SYS_arch_prctl, SYS_rseq,
     SYS_seccomp,  SYS_prctl,         SYS_setrlimit, SYS_prlimit64};
 constexpr uint32_t kForking[] = {SYS_fork};
+constexpr uint32_t kRemapping[] = {SYS_mprotect, SYS_pkey_mprotect, SYS_mmap,  SYS_mremap,
+                                   SYS_munmap,   SYS_brk,           SYS_shmat, SYS_madvise,
+                                   SYS_clone,    SYS_clone3,        SYS_fork};
 /// The kernel restarts a sequence only at an address that follows these bytes, which glibc chose.
 constexpr uint8_t kRestartSignature[] = {0x53, 0x30, 0x05, 0x53};
 /// How `wrfsbase` goes on after its prefixes.
@@ -35,6 +38,11 @@ constexpr ZydisRegister kFirstArguments[] = {ZYDIS_REGISTER_RDI, ZYDIS_REGISTER_
 constexpr ZydisMnemonic kTraps[] = {ZYDIS_MNEMONIC_UD2, ZYDIS_MNEMONIC_HLT, ZYDIS_MNEMONIC_INT3};
 
 using Numbers = std::span<const uint32_t>;
+
+Numbers numbers_of(Calls calls) {
+  if (calls == Calls::protecting) return kProtecting;
+  return calls == Calls::forking ? Numbers(kForking) : kRemapping;
+}
 
 ZydisRegister whole(ZydisRegister name) {
   return ZydisRegisterGetLargestEnclosing(ZYDIS_MACHINE_MODE_LONG_64, name);
@@ -211,8 +219,7 @@ bool may_make(Calls calls, std::span<const uint8_t> code, std::span<const uint8_
     const size_t start = at - std::min(at, kSystemCallReach);
     const size_t bytes = std::min(code.size(), at + kSystemCallReach) - start;
     return starts_instruction(code, at) &&
-           Flow(code.subspan(start, bytes))
-               .is_risky_call(at - start, is_protecting ? Numbers(kProtecting) : kForking);
+           Flow(code.subspan(start, bytes)).is_risky_call(at - start, numbers_of(calls));
   });
 }
 

@@ -45,6 +45,10 @@ std::string status_line(pid_t thread, const std::string& name) {
 
 char state_of(pid_t thread) { return status_line(thread, "State:")[0]; }
 
+/// The node stops the threads only of a process that has code with raw memory calls.
+bool has_raw_code() { return std::getenv("RAW_CODE") != nullptr; }
+bool is_stopped_by_holds() { return is_job() && has_raw_code(); }
+
 /// The node holds the threads whenever a paged file goes back to the kernel.
 void cause_hold() {
   static const int file = open("index", O_RDONLY);
@@ -74,11 +78,12 @@ class Caller {
     const std::string before = status_line(id_, "voluntary_ctxt_switches:");
     cause_hold();
     await([&] {
-      return is_done_ || !is_job() ||
+      return is_done_ || !is_stopped_by_holds() ||
              (status_line(id_, "voluntary_ctxt_switches:") != before && is_in_call());
     });
     return !is_done_;
   }
+  std::string sleeps() const { return status_line(id_, "voluntary_ctxt_switches:"); }
   bool is_done() const { return is_done_; }
   pthread_t handle() { return thread_.native_handle(); }
   long result() {
@@ -329,6 +334,61 @@ SCENARIO(signals_still_end_calls) {
   EXPECT(has_unwound);
 }
 
+// Both calls have moved bytes when they are held.
+SCENARIO(begun_transfers_end_as_usual) {
+  EXPECT(signal(SIGUSR1, [](int /*signal*/) {}) != SIG_ERR);
+  const Ends pipe = make_pipe();
+  static std::array<char, kMiB / 4> data;
+  Caller writer([&] { return write(pipe[1], data.data(), data.size()); });
+  EXPECT(writer.hold() && pthread_kill(writer.handle(), SIGUSR1) == 0);
+  await([&] { return writer.is_done(); });
+  EXPECT(writer.result() == fcntl(pipe[1], F_GETPIPE_SZ));
+
+  // A socket that is closed with bytes unread resets its peer.
+  const Ends ends = make_sockets();
+  EXPECT(write(ends[0], "", 1) == 1 && write(ends[1], data.data(), 100) == 100);
+  Caller reader([&] { return recv(ends[0], data.data(), 1000, MSG_WAITALL); });
+  EXPECT(reader.hold() && close(ends[1]) == 0 && reader.result() == 100);
+  if (is_stopped_by_holds()) EXPECT(read(ends[0], data.data(), 1) == -1 && errno == ECONNRESET);
+}
+
+// No call can be disturbed, whichever it is, since its thread is never woken.
+SCENARIO(sleepers_are_left_alone) {
+  const int file = open("index", O_RDONLY);
+  const Ends ends = make_sockets();
+  const int least = 200;
+  EXPECT(setsockopt(ends[0], SOL_SOCKET, SO_RCVLOWAT, &least, sizeof least) == 0);
+  std::array<char, least> data{};
+  EXPECT(write(ends[1], data.data(), least / 2) == least / 2);
+  Caller reader([&] { return read(ends[0], data.data(), least); });
+  EXPECT(reader.hold());
+  const std::string before = reader.sleeps();
+  cause_hold();
+  // It fits at first, and is taken over once the heap has overflowed.
+  char* small = map(2 * kMiB, PROT_READ, MAP_SHARED, file);
+  churn();
+  EXPECT(holds(small, 2 * kMiB, 0) && reader.sleeps() == before);
+  EXPECT(write(ends[1], data.data(), least / 2) == least / 2 && reader.result() == least);
+}
+
+// Whatever the hooks do to a mapping as it goes back must last.
+SCENARIO(hooks_change_a_file_that_goes_back) {
+  constexpr size_t kBytes = 2 * kMiB;
+  churn();
+  const int file = make_file("small", kBytes, 4);
+  for (int round = 0; round < 400; ++round) {
+    char* mapped = map(kBytes, PROT_READ, MAP_SHARED, file);
+    std::jthread writer([] { close(open("small", O_WRONLY)); });
+    usleep(round * 7 % 1500);
+    if (round % 2 == 0) EXPECT(munmap(mapped, kBytes) == 0);
+    const int how = round % 2 == 0 ? MAP_FIXED_NOREPLACE : MAP_FIXED;
+    const bool is_ours = mmap(mapped, kBytes, kReadWrite, kAnonymous | how, -1, 0) == mapped;
+    if (is_ours) fill(mapped, kHalf, 5);
+    writer.join();
+    if (is_ours) EXPECT(holds(mapped, kHalf, 5) && munmap(mapped, kBytes) == 0);
+  }
+}
+
 SCENARIO(forks_during_holds) {
   const volatile char* heap = filled(kOverflow, 1);
   std::atomic<int> forks = 0;
@@ -520,18 +580,14 @@ SCENARIO(debugged_worker) {
 
 // It goes on until its input ends.
 SCENARIO(raw_protections_beside_faults) {
-  const volatile char* table = evicted_table();
+  char* table = evicted_table();
   const std::jthread reader([=](const std::stop_token& stop) {
-    for (size_t at = 0; !stop.stop_requested(); at += kHalf) std::ignore = +table[at % kOverflow];
+    while (!stop.stop_requested()) EXPECT(holds(table, kOverflow, 1));
   });
   const std::jthread protector([=](const std::stop_token& stop) {
-    for (long more = 0; !stop.stop_requested(); more ^= PROT_EXEC) {
-      long number = SYS_mprotect;
-      asm volatile("syscall"
-                   : "+a"(number)
-                   : "D"(table), "S"(kOverflow), "d"(kReadWrite | more)
-                   : "rcx", "r11", "memory");
-    }
+    const SystemCall call = from_library();
+    for (long more = 0; !stop.stop_requested(); more ^= PROT_EXEC)
+      call(SYS_mprotect, table, kOverflow, kReadWrite | more, 0, 0);
   });
   dprintf(STDOUT_FILENO, "ready %d\n", getpid());
   char byte = 0;
@@ -569,4 +625,7 @@ SCENARIO(small_lock) {
   EXPECT(kill(locker, SIGKILL) == 0 && status_of(locker) == SIGKILL);
 }
 
-int main(int count, char** arguments) { return run_scenario(count, arguments); }
+int main(int count, char** arguments) {
+  if (has_raw_code()) from_library();
+  return run_scenario(count, arguments);
+}

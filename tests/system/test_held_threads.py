@@ -20,6 +20,7 @@ from pagelend.cluster import wait_for
 def holds(built_program, work):
     with open(work / "index", "wb") as index:
         index.truncate(32 * MIB)
+    copy_job_program(built_program, work, "raw_library")
     return copy_job_program(built_program, work, "holds")
 
 
@@ -28,34 +29,52 @@ def cluster(start_cluster):
     return start_cluster(4, memory="24M", disk="none", net_delay=0, restart_wait="5m")
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        "blocked_transfers",
-        "busy_transfers",
-        "timed_waits",
-        "waits_that_are_held_late",
-        "timed_waits_are_the_librarys",
-        "signals_still_end_calls",
-        "forks_during_holds",
-        "execs_during_holds",
-        "stops_during_holds",
-        "traced_sharer",
-        "undumpable_sharer",
-        "sharers_die_during_holds",
-    ],
-)
-def test_it_runs_as_without_pagelend(cluster, work, holds, ordinary_user, name):
-    plain = run([holds, name], **ordinary_user)
-    assert (plain.returncode, plain.stderr) == (0, "")
-    done, _ = run_job(cluster, work, [holds, name], **ordinary_user)
-    assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
+RAW_CODE = ["env", "RAW_CODE=1"]
+ANY_HOLD = ["forks_during_holds", "traced_sharer", "undumpable_sharer"]
+AT_THE_GATE = [
+    "sleepers_are_left_alone",
+    "socket_that_is_held_late",
+    "hooks_change_a_file_that_goes_back",
+]
+BY_PTRACE = [
+    "blocked_transfers",
+    "busy_transfers",
+    "begun_transfers_end_as_usual",
+    "timed_waits",
+    "waits_that_are_held_late",
+    "timed_waits_are_the_librarys",
+    "signals_still_end_calls",
+    "execs_during_holds",
+    "stops_during_holds",
+    "sharers_die_during_holds",
+]
 
 
-@pytest.mark.xfail(strict=False, reason="nothing tells how long a socket had waited already")
-def test_a_hold_does_not_make_a_sockets_timeout_longer(cluster, work, holds):
-    done, _ = run_job(cluster, work, [holds, "socket_that_is_held_late"])
-    assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
+@pytest.fixture
+def passes_as_plainly(cluster, work, ordinary_user):
+    def check(*command):
+        plain = run(command, **ordinary_user)
+        assert (plain.returncode, plain.stderr) == (0, "")
+        done, _ = run_job(cluster, work, command, **ordinary_user)
+        assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
+
+    return check
+
+
+@pytest.mark.parametrize("name", ANY_HOLD + AT_THE_GATE)
+def test_a_process_whose_hooks_are_held(passes_as_plainly, holds, name):
+    passes_as_plainly(holds, name)
+
+
+@pytest.mark.parametrize("name", ANY_HOLD + BY_PTRACE)
+def test_a_process_whose_threads_are_stopped(passes_as_plainly, holds, name):
+    passes_as_plainly(*RAW_CODE, holds, name)
+
+
+@pytest.mark.xfail(strict=False, reason="a stop ends some calls in a way that cannot be mended")
+@pytest.mark.parametrize("name", ["sleepers_are_left_alone", "socket_that_is_held_late"])
+def test_a_stop_disturbs_no_call(passes_as_plainly, holds, name):
+    passes_as_plainly(*RAW_CODE, holds, name)
 
 
 def test_a_process_that_is_slow_to_die_ends_no_job(cluster, work, holds, built_program):
@@ -121,7 +140,7 @@ def test_the_node_stops_no_process_of_another_user(cluster, work, holds, ordinar
     other = connect_as_one_user_and_become_another(for_agent, path, ordinary_user["user"])
     with other, for_agent, listener:
         Thread(target=serve, daemon=True).start()
-        command = ["env", f"PAGELEND_RUN_DIR={work}", holds, "one_hold"]
+        command = [*RAW_CODE, f"PAGELEND_RUN_DIR={work}", holds, "one_hold"]
         done, report = run_job(cluster, work, command, **ordinary_user)
         listener.shutdown(socket.SHUT_RDWR)
         assert other.poll() is None

@@ -40,6 +40,7 @@ def test_large_calls_are_made_in_slices(start_cluster, work):
 @pytest.mark.xfail(strict=False, reason="no hook sees a raw call, to make it in slices")
 def test_the_daemon_never_sleeps_on_a_jobs_mapping_lock(start_cluster, built_program, work):
     cluster = start_cluster(1, memory="24M", disk="none")
+    copy_job_program(built_program, work, "raw_library")
     holds = copy_job_program(built_program, work, "holds")
     job, _ = start_job(cluster, [holds, "raw_protections_beside_faults"], cwd=work)
     place = Path(f"/proc/{cluster.nodes()[0]['pid']}/wchan")

@@ -64,7 +64,8 @@ def test_a_change_that_overtakes_a_fork_ends_only_a_child_that_needs_it(run_scen
 
 
 MAP_AND_WRITE = """
-import mmap, os
+import ctypes, mmap, os, sys
+libraries = [ctypes.CDLL(name) for name in sys.argv[1:]]
 with open("index", "rb") as file:
     mapped = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
 print("ready", os.getpid(), flush=True)
@@ -74,12 +75,23 @@ print("opened")
 """
 
 
-def test_a_file_cannot_go_back_under_a_debugger(cluster, work):
+def write_under_a_debugger(cluster, work, *libraries):
     ptrace_seize = 0x4206
     (work / "index").write_bytes(os.urandom(32 << 20))
-    job, pid = start_job(cluster, ["/usr/bin/python3", "-c", MAP_AND_WRITE], cwd=work)
+    job, pid = start_job(cluster, ["/usr/bin/python3", "-c", MAP_AND_WRITE, *libraries], cwd=work)
     assert ctypes.CDLL(None).ptrace(ptrace_seize, pid, None, None) == 0
     print(file=job.stdin, flush=True)
+    return job, pid
+
+
+def test_a_file_goes_back_under_a_debugger(cluster, work):
+    job, pid = write_under_a_debugger(cluster, work)
+    assert os.waitpid(pid, 0)[1] == 0
+    assert job.communicate(timeout=TIMEOUT) == ("opened\n", "") and job.returncode == 0
+
+
+def test_with_raw_calls_a_file_cannot_go_back_under_a_debugger(cluster, work):
+    job, pid = write_under_a_debugger(cluster, work, "./job_raw_library")
     assert os.WIFSIGNALED(os.waitpid(pid, 0)[1])
     output, errors = job.communicate(timeout=TIMEOUT)
     assert (job.returncode, output) == (125, "") and "is a debugger attached" in errors

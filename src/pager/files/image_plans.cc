@@ -87,7 +87,8 @@ std::function<bool(bool)> enter_image(AddressSpace& space, const Area& area,
 std::vector<Remapper::Replacement> plan_sharing(AddressSpace& space, const Content& content,
                                                 const std::shared_ptr<Image>& image,
                                                 const std::vector<KernelMapping>& actual,
-                                                const CheckPages& check) {
+                                                const CheckPages& check,
+                                                const std::function<void()>& refused) {
   if (content.forked) content.forked->bind(image, space);
   std::vector<Remapper::Replacement> replacements;
   for (const KernelMapping& mapping : actual) {
@@ -110,7 +111,7 @@ std::vector<Remapper::Replacement> plan_sharing(AddressSpace& space, const Conte
                                 .image = place.for_jobs,
                                 .offset = place.offset,
                                 .is_still_wanted = is_unchanged,
-                                .finish = enter_image(space, part, [] {})});
+                                .finish = enter_image(space, part, refused)});
       }
     }
   }

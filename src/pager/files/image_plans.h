@@ -16,7 +16,8 @@ using CheckPages = std::function<bool(Range)>;
 std::vector<Remapper::Replacement> plan_sharing(AddressSpace& space, const Content& content,
                                                 const std::shared_ptr<Image>& image,
                                                 const std::vector<KernelMapping>& actual,
-                                                const CheckPages& check);
+                                                const CheckPages& check,
+                                                const std::function<void()>& refused);
 
 /// Puts private memory in the place of `area`, which maps an image. `refused` is called if the
 /// kernel does not. Empty if the mappings there are not all that, and nothing else.

@@ -10,6 +10,7 @@ constexpr size_t kLoadsASample = 31;
 /// Changing over stops the process for a millisecond or more, and so do this many loads.
 constexpr size_t kFirstSamples = 4;
 constexpr size_t kMaxSetbacks = 24;
+constexpr size_t kMaxRefusals = 16;
 /// A write takes this much of a forked heap out of its image, and twice as much for each two
 /// earlier.
 constexpr size_t kUnsharedBlockBytes = size_t{1} << 20U;
@@ -60,7 +61,8 @@ void ProcessImages::count_sample(const std::weak_ptr<const void>& source, const 
 }
 
 void ProcessImages::Reader::loaded_some() {
-  if (++samples_ < asks_at_ + (kFirstSamples << process_.setbacks_) || is_planned_ || !is_reading())
+  if (++samples_ < asks_at_ + (kFirstSamples << process_.setbacks_) || is_planned_ ||
+      !placing_.expired() || !is_reading())
     return;
   asks_at_ = samples_;
   process_.catalog_.ask(content_.name, uint64_t{content_.pages} * kPageBytes, process_.user_,
@@ -80,7 +82,14 @@ std::vector<Remapper::Replacement> ProcessImages::Reader::plan(
   is_planned_ = false;
   std::vector<Remapper::Replacement> replacements;
   if (is_reading() && process_.may_share_(content_)) {
-    replacements = plan_sharing(process_.space_, content_, image, actual, process_.check_);
+    const auto placing = std::make_shared<bool>();
+    placing_ = placing;
+    // The agent refuses while a hook is under way, and no further load may come to ask again.
+    const auto refused = [self = std::weak_ptr(self_), image, placing] {
+      const auto reader = self.lock();
+      if (reader && ++(*reader)->refusals_ <= kMaxRefusals) (*reader)->share(image);
+    };
+    replacements = plan_sharing(process_.space_, content_, image, actual, process_.check_, refused);
   }
   // What is still private may have to stay so, and looking for it is not free.
   asks_at_ = replacements.empty() ? 2 * samples_ + 64 : samples_;

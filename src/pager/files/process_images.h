@@ -53,7 +53,10 @@ class ProcessImages {
     Content content_;
     size_t samples_ = 0;
     size_t asks_at_ = 0;
+    size_t refusals_ = 0;
     bool is_planned_ = false;
+    /// It lasts as long as the last plan's replacements, during which threads go on loading.
+    std::weak_ptr<void> placing_;
     /// A plan may outlast it.
     std::shared_ptr<Reader*> self_ = std::make_shared<Reader*>(this);
   };

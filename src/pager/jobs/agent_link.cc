@@ -46,7 +46,7 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
       lifeline_(inherited(earlier, 2)),
       control_(inherited(earlier, 1)),
       listener_(listener),
-      thread_hold_(loop, {blocking, process_.user()}, process_),
+      hold_(loop, {blocking, process_.user()}, process_, control_.get()),
       patience_(kFirstPatience),
       give_way_(loop.timers(), [this] { give_way(); }),
       try_again_(loop.timers(), [this] { wake(); }),
@@ -152,6 +152,7 @@ void AgentLink::on_message(Parcel* parcel) {
   if (resuming_ != 0 && parcel->message.kind != job::Kind::read_events) {
     if (parcel->message.kind != job::Kind::resume || parcel->message.number != resuming_) return;
     control_.get().resuming = resuming_ = 0;
+    hold_.forget_earlier();
     return driver().batch_done();
   }
   if (parcel->message.kind == job::Kind::lines_mapped)
@@ -283,7 +284,7 @@ void AgentLink::await_calm() {
 bool AgentLink::are_threads_still() {
   if (!grip_ && !give_way_.running()) {
     give_way_.start_in(patience_);
-    thread_hold_.hold(control_.get().finisher, [this](Grip grip) {
+    hold_.hold([this](Grip grip) {
       grip_ = grip;
       wake();
     });
@@ -301,7 +302,7 @@ bool AgentLink::are_threads_still() {
 void AgentLink::release_threads() {
   give_way_.cancel();
   grip_.reset();
-  thread_hold_.release();
+  hold_.release();
 }
 
 void AgentLink::give_way() {

@@ -2,8 +2,8 @@
 
 #include "pager/jobs/channel.h"
 #include "pager/jobs/control_memory.h"
+#include "pager/jobs/mapping_hold.h"
 #include "pager/linux/lone_thread.h"
-#include "pager/linux/thread_hold.h"
 #include "pager/linux/userfault.h"
 #include "pager/paging/paging.h"
 
@@ -103,7 +103,7 @@ class AgentLink final : AgentDriver::Thread {
   std::optional<int> parked_files_;
   /// The agent's, as its process numbers it. It is zero until the agent has said.
   pid_t thread_ = 0;
-  ThreadHold thread_hold_;
+  MappingHold hold_;
   /// It is set while the threads are held.
   std::optional<Grip> grip_;
   /// How long the next hold may take.

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "pager/files/mapped_file.h"
+#include "pager/linux/proc_threads.h"
 
 namespace pagelend::pager {
 
@@ -181,9 +182,11 @@ void Process::wrote_to_file(uintptr_t address) {
          : status_.fail("it wrote to a read-only mapping of a file");
 }
 
+// A debugger's write to an image would cause no fault.
 // A raw mremap cannot span two kinds of memory, and a device would go on reading the old pages.
 // A private copy is made beside the image, for which a limit may leave no room.
 bool Process::may_share(const Content& content) {
+  if (has_foreign_tracer(agent_->process().pid())) return false;
   faults().suspect_files();
   return content.mapped != nullptr ||
          (!program_.makes_raw_calls && !agent_->orders().distrusts_clean_pages() &&

@@ -156,12 +156,10 @@ bool may_make(lines::Calls calls, const Fd& memory, Range code) {
 
 }  // namespace
 
-bool calls_only_through_agent(const ProcessHandle& process, lines::Calls calls) {
-  const Fd memory = open_memory(process);
+std::vector<Range> foreign_code(const ProcessHandle& process) {
   const std::vector<KernelMapping> mappings = read_mappings(process, "maps");
   // A page that has been patched is a mapping of its own, so neighbours are joined.
   std::vector<Range> codes;
-  size_t bytes = 0;
   for (const KernelMapping& mapping : mappings) {
     if (!mapping.executable || mapping.anonymous || is_agent(mapping) ||
         is_c_library(mapping, mappings)) {
@@ -169,10 +167,21 @@ bool calls_only_through_agent(const ProcessHandle& process, lines::Calls calls) 
     }
     if (codes.empty() || codes.back().end != mapping.range.start) codes.push_back(mapping.range);
     codes.back().end = mapping.range.end;
-    bytes += mapping.range.bytes();
   }
-  return !codes.empty() && bytes <= kMaxSearchedBytes &&
+  return codes;
+}
+
+bool lacks_calls(const ProcessHandle& process, std::span<const Range> codes, lines::Calls calls,
+                 size_t most_bytes) {
+  const Fd memory = open_memory(process);
+  size_t bytes = 0;
+  for (const Range code : codes) bytes += code.bytes();
+  return !codes.empty() && bytes <= most_bytes &&
          std::ranges::none_of(codes, [&](Range code) { return may_make(calls, memory, code); });
+}
+
+bool calls_only_through_agent(const ProcessHandle& process, lines::Calls calls) {
+  return lacks_calls(process, foreign_code(process), calls, kMaxSearchedBytes);
 }
 
 Hazard hazard_of(const ProcessHandle& process) {

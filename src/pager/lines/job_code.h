@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "agent/control.h"
 #include "lines/load.h"
 #include "lines/system_calls.h"
 #include "os/process_handle.h"
@@ -38,6 +39,11 @@ struct Survey {
 /// Watches for some milliseconds where the threads wait. `known` loads keep their places.
 Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known);
 
+/// Where the process has code from files, other than the agent's and the C library's.
+std::vector<job::Range> foreign_code(const ProcessHandle& process);
+/// False if that code may make such system calls, or is too large to search.
+bool lacks_calls(const ProcessHandle& process, std::span<const job::Range> codes,
+                 lines::Calls calls, size_t most_bytes);
 /// False if some code that the process has loaded may make such system calls by itself.
 bool calls_only_through_agent(const ProcessHandle& process, lines::Calls calls);
 

@@ -1,0 +1,90 @@
+#include "pager/jobs/mapping_hold.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+
+#include <climits>
+
+#include "pager/lines/job_code.h"
+
+namespace pagelend::pager {
+namespace {
+
+/// The search makes code resident, which counts against a job beyond its first few MiB.
+constexpr size_t kMaxSearchedBytes = size_t{16} << 20U;
+/// A hook that takes this long belongs to a stopped thread, or waits for a file server.
+constexpr Duration kMaxWaitForHooks = 3s;
+constexpr Duration kFirstLook = 50us;
+
+/// Gives the process's code, or nothing if that may change mappings by itself.
+std::vector<job::Range> search(const ProcessHandle& process, const std::vector<job::Range>& known) {
+  const std::vector<job::Range> code = foreign_code(process);
+  return code == known || lacks_calls(process, code, lines::Calls::remapping, kMaxSearchedBytes)
+             ? code
+             : std::vector<job::Range>();
+}
+
+}  // namespace
+
+MappingHold::MappingHold(EventLoop& loop, BlockingCalls blocking, const ProcessHandle& process,
+                         job::Control& control)
+    : timers_(loop.timers()),
+      blocking_(blocking),
+      process_(process),
+      control_(control),
+      threads_(loop, blocking, process),
+      await_hooks_(timers_, [this] { await_hooks(); }) {}
+
+void MappingHold::hold(std::function<void(Grip)> done) {
+  if (control_.gate.is_heeded == 0 || has_raw_calls_ || in_vain_ > kMaxWaitForHooks) {
+    return threads_.hold(control_.finisher, [this, done = std::move(done)](Grip grip) {
+      in_vain_ = {};
+      done(grip);
+    });
+  }
+  done_ = std::move(done);
+  since_ = timers_.now();
+  if (!std::exchange(is_searching_, true)) search_code();
+}
+
+void MappingHold::search_code() {
+  blocking_.fetch(std::bind_front(search, process_, searched_),
+                  lifetime_.guard([this](const std::vector<job::Range>& code) {
+                    is_searching_ = false;
+                    searched_ = code;
+                    has_raw_calls_ = code.empty();
+                    if (done_) go_on();
+                  }));
+}
+
+void MappingHold::go_on() {
+  if (has_raw_calls_) return hold(std::exchange(done_, {}));
+  set_gate(true);
+  await_hooks();
+}
+
+void MappingHold::await_hooks() {
+  if (control_.gate.changes != 0)
+    return await_hooks_.start_in(kFirstLook + (timers_.now() - since_) / 8);
+  in_vain_ = {};
+  std::exchange(done_, {})(Grip::firm);
+}
+
+void MappingHold::release() {
+  if (std::exchange(done_, {})) in_vain_ += timers_.now() - since_;
+  await_hooks_.cancel();
+  if (has_closed_gate_) set_gate(false);
+  threads_.release();
+}
+
+void MappingHold::forget_earlier() {
+  if (!has_closed_gate_) set_gate(false);
+}
+
+void MappingHold::set_gate(bool is_closed) {
+  has_closed_gate_ = is_closed;
+  control_.gate.is_closed = is_closed ? 1 : 0;
+  if (!is_closed) syscall(SYS_futex, &control_.gate.is_closed, FUTEX_WAKE, INT_MAX);
+}
+
+}  // namespace pagelend::pager
