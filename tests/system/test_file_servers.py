@@ -159,6 +159,22 @@ def test_a_hung_server_holds_up_no_scout(cluster, mirror, work):
     assert idle.communicate("\n", TIMEOUT) == (f"{zlib.crc32(4 * CONTENT)}\n", "")
 
 
+def test_a_job_that_has_read_a_file_does_not_wait_for_its_server(cluster, mirror, work):
+    (work / "big").write_bytes(4 * CONTENT)
+    cluster.call("seal", work / "big")
+    server, _ = mirror()
+    script = OPEN + (
+        "import os; data = file.read(); file.close();"
+        "print('ready', os.getpid(), flush=True); input(); print(zlib.crc32(data))"
+    )
+    enter = ["nsenter", "--mount", f"--target={server.pid}"]
+    job, _ = start_job(cluster, [*enter, sys.executable, "-c", script, work / "mount" / "big"])
+    assert cluster.nodes()[0]["shared"]
+    server.send_signal(signal.SIGSTOP)
+    cluster.kill(1)
+    assert job.communicate("\n", TIMEOUT) == (f"{zlib.crc32(4 * CONTENT)}\n", "")
+
+
 def test_a_read_sees_what_a_mapping_has_written_to_a_sealed_file(cluster, mirror, work):
     (work / "big").write_bytes(4 * CONTENT)
     server, _ = mirror()

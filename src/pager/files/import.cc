@@ -1,9 +1,13 @@
 #include "pager/files/import.h"
 
+#include <sys/sysmacros.h>
+
 namespace pagelend::pager {
 namespace {
 
 constexpr size_t kReadsOfEachBeforeCopies = 3;
+/// Changing over is for good, so a server that is merely busy must not bring it about.
+constexpr Duration kSilence = 2s;
 
 }  // namespace
 
@@ -23,6 +27,7 @@ Import::Import(Timers& timers, Memory& memory, FileAccess& access, Scratch& scra
       record_(kept::kNobody,
               {first_slot, static_cast<uint32_t>(shift), kept::Import::Rescue::begun}),
       file_record_(keep_file(record_.id(), *file_)),
+      look_for_silence_(timers, [this] { look_for_silence(); }),
       finish_inheriting_(timers, [this] { finish_inheriting(); }) {
   // A heap that refers to it already cannot be refused.
   if (earlier != nullptr) {
@@ -95,6 +100,28 @@ size_t Import::unwritten() {
 
 void Import::fetch(PageIndex index, Urgency urgency, FetchDone done) {
   if (reads_copy(index)) return scratch_.pages().fetch(copy_of(index), urgency, std::move(done));
+  const bool is_on_a_disk = major(file_->status.st_dev) != 0;
+  if (is_on_a_disk || !has_copy(index)) return fetch_shared(index, urgency, std::move(done));
+  const uint64_t number = ++asks_;
+  asked_.emplace(number, Asked{index, timers_.now(), std::move(done)});
+  look_for_silence_.no_later_than(timers_.now() + kSilence);
+  fetch_shared(index, urgency, [this, number](const Fetched& fetched) {
+    if (const auto asked = asked_.extract(number)) asked.mapped().done(fetched);
+  });
+}
+
+void Import::look_for_silence() {
+  if (asked_.empty()) return;
+  const Time due = asked_.begin()->second.at + kSilence;
+  if (timers_.now() < due) return look_for_silence_.no_later_than(due);
+  uses_copies_ = true;
+  for (auto& [number, asked] : std::exchange(asked_, {})) {
+    has_copy(asked.index) ? fetch(asked.index, Urgency::fault, std::move(asked.done))
+                          : asked.done({.outcome = Outcome::superseded});
+  }
+}
+
+void Import::fetch_shared(PageIndex index, Urgency urgency, FetchDone done) {
   shared_->fetch(index, urgency, [this, index, done = std::move(done)](const Fetched& fetched) {
     if (fetched.outcome == Outcome::disk && shared_->prefers_disk()) count_quick_read();
     if (fetched.outcome != Outcome::damaged) return done(fetched);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "core/base/sparse_array.h"
 #include "pager/files/file_access.h"
 #include "pager/files/import_copy.h"
@@ -13,8 +15,8 @@ namespace pagelend::pager {
 
 /// A sealed file that a job has read into its heap, where the file's shared pages stand in for
 /// private ones. Nothing can keep a file from changing, so each page that the heap refers to also
-/// has a copy in the scratch. The copies are not lent or read until the file fails its seal, or the
-/// job keeps reading it from a quick disk, where they are cheaper.
+/// has a copy in the scratch. The copies are not lent or read until the file fails its seal, its
+/// server is silent, or the job keeps reading it from a quick disk, where they are cheaper.
 class Import : public PageSet {
  public:
   /// `file` is sealed, and has been prepared. Page i starts at byte `shift` + i × the page size.
@@ -47,6 +49,14 @@ class Import : public PageSet {
  private:
   friend class ImportCopy;
 
+  struct Asked {
+    PageIndex index;
+    Time at;
+    FetchDone done;
+  };
+
+  void fetch_shared(PageIndex index, Urgency urgency, FetchDone done);
+  void look_for_silence();
   size_t table_bytes() const;
   bool is_used(PageIndex index) const;
   Scratch::Slot copy_of(PageIndex index) const { return copies_[index] - 1; }
@@ -78,6 +88,10 @@ class Import : public PageSet {
   /// For each page that has a copy, one more than its slot.
   kept::NumberArray<kept::Kind::rescued_slots> copies_{record_.id()};
   std::deque<Scratch::Slot> unwritten_;
+  /// The fetches that a file server could keep waiting, oldest first.
+  std::map<uint64_t, Asked> asked_;
+  uint64_t asks_ = 0;
+  Timer look_for_silence_;
   Timer finish_inheriting_;
   std::optional<ImportCopy> late_copy_;
 };
