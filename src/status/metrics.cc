@@ -56,7 +56,7 @@ const std::vector<Metric>& metrics() {
        {"pushed", "refused", "not_placed"}},
       {"fetched_remote_pages_total", "Pages fetched from lenders.", "/owner/fetched_remote"},
       {"fetched_disk_pages_total", "Pages fetched from disk.", "/owner/fetched_disk"},
-      {"wasted_fetches_total", "Fetches from a node that lacked the page.",
+      {"wasted_fetches_total", "Fetches from a lender that lacked the page.",
        "/owner/wasted_fetches"},
       {"rejected_pages_total", "Fetched pages that failed their check.", "/owner/rejected"},
       {"hedged_fetches_total", "Fetches that went to disk because a lender was late.",

@@ -135,9 +135,11 @@ void Fetches::hedge(PageIndex index, Pending& pending) {
 }
 
 void Fetches::fail(PageIndex index, Failure failure) {
-  if (failure == Failure::missing) ++borrowing_.counters.wasted_fetches;
-  if (failure == Failure::rejected) ++borrowing_.counters.rejected;
   Pending& pending = pending_.at(index);
+  // A mirror is asked on the chance that it has the page.
+  if (failure == Failure::missing && pending.replica != Replica::asked)
+    ++borrowing_.counters.wasted_fetches;
+  if (failure == Failure::rejected) ++borrowing_.counters.rejected;
   pending.ticket = 0;
   pending.looking = !pending.on_disk;
   if (pending.replica == Replica::asked) {

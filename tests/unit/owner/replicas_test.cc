@@ -92,6 +92,15 @@ TEST_F(Replication, AnOlderReplicaIsNeverTakenForThePage) {
   EXPECT_EQ(owner.counters().rejected, 1);
 }
 
+TEST_F(Replication, AMirrorThatHasNoReplicaYetHasLostNoPage) {
+  evict(kLent);
+  world.run_for(1ms);
+  kill_lender();
+  EXPECT_EQ(read(kLent), Outcome::disk);
+  EXPECT_GT(lenders[1]->lender.counters().missed + lenders[2]->lender.counters().missed, 0);
+  EXPECT_EQ(owner.counters().wasted_fetches, 0);
+}
+
 TEST_F(Replication, ReplicasCountAsFreeMemoryAndGoFirst) {
   Memory& mirror = lenders[1]->memory;
   ASSERT_GT(mirror.replicas(), 100);
