@@ -7,3 +7,6 @@ threads is made anew for each burst of calls, so often there is no other thread 
 would let a hung file server stop the node.
 
 `ARequestWaitsWhileNoThreadCanBeStarted` fails without the fix. There is no cost.
+
+A tester of operations found that a take-over still ended every job with a shared copy, which it empties on several threads. It now does without
+those that it cannot have, and so does the holder. The test is `test_jobs_that_share_a_copy_are_taken_over_without_threads`.

@@ -4,6 +4,7 @@
 #include <malloc.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
@@ -56,7 +57,8 @@ void unmap_shared_memory() {
 }
 
 // Another of the daemon's threads may have had one of the C library's locks when this process was
-// cloned. So it takes now those that it will need. If it hangs it dies, and is replaced.
+// cloned. So it takes now those that it will need. If it hangs, the daemon replaces it, and
+// the alarm is for when that has died.
 void leave_daemon_behind() {
   sigset_t blocked;
   sigfillset(&blocked);
@@ -66,7 +68,11 @@ void leave_daemon_behind() {
   alarm(kStartSeconds);
   unmap_shared_memory();
   mallinfo2();
-  std::thread([] {}).join();
+  try {
+    std::thread([] {}).join();
+  } catch (const std::system_error&) {
+    // The attempt has taken the locks too, and a holder can do without threads.
+  }
   alarm(0);
 }
 
@@ -94,7 +100,8 @@ Held find_jobs(int records_file) {
   for (const auto& job : estate.root().all<kept::Job>())
     held.keepers.push_back({job->descriptors[0], POLLRDHUP});
   if (held.keepers.empty()) return {};
-  held.descriptors = estate.named_descriptors();
+  for (const auto& [descriptor, owners] : estate.named_descriptors())
+    held.descriptors.insert(descriptor);
   held.descriptors.merge(all_userfaultfds());
   std::erase_if(held.descriptors, [](int fd) { return fcntl(fd, F_GETFD) < 0; });
   return held;
@@ -123,7 +130,8 @@ Holder::Holder(const std::filesystem::path& run_dir, int run_lock, Duration wait
       inode_(inode_of(first_path_)),
       run_lock_(run_lock),
       wait_(wait),
-      daemon_(open_process(getpid())) {
+      daemon_(open_process(getpid())),
+      ready_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
   must(daemon_.get(), "pidfd_open");
   start();
 }
@@ -144,14 +152,26 @@ void Holder::reap() {
 
 void Holder::start() {
   reap();
+  eventfd_t earlier = 0;
+  eventfd_read(ready_.get(), &earlier);
   const pid_t daemon = getpid();
   int process = -1;
   const long pid = syscall(SYS_clone, CLONE_FILES | CLONE_PIDFD | SIGCHLD, 0, &process, 0, 0);
   if (must(pid, "cannot start a process") == 0) live(daemon);
   process_ = Fd(process);
+  pid_ = static_cast<pid_t>(pid);
 }
 
-bool Holder::is_alive() const { return process_ && !has_exited(process_.get()); }
+bool Holder::is_ready() const {
+  pollfd ready{.fd = ready_.get(), .events = POLLIN};
+  return process_ && !has_exited(process_.get()) && poll(&ready, 1, 0) == 1;
+}
+
+// Until it is ready, it has nothing else to sleep for but its second thread.
+bool Holder::is_stuck() const {
+  const ProcessStat stat = stat_of(pid_);
+  return stat.state == 'S' && stat.threads == 1 && !is_ready();
+}
 
 void Holder::take_office() const { rename(first_path_, path_); }
 
@@ -162,6 +182,7 @@ void Holder::live(pid_t daemon) const try {
   setsid();
   prctl(PR_SET_NAME, "page-holder");
   leave_daemon_behind();
+  eventfd_write(ready_.get(), 1);
   hold(daemon);
   _exit(0);
 } catch (const std::exception&) {

@@ -28,8 +28,11 @@ class Holder {
   void take_office() const;
   /// It becomes readable if the process is killed.
   int process() const { return process_.get(); }
-  bool is_alive() const;
-  /// Starts a process in the place of one that has been killed. Throws std::system_error.
+  /// It is alive, and has shown that it can do its work.
+  bool is_ready() const;
+  /// It waits for a lock that another thread had when it was cloned, and will never be ready.
+  bool is_stuck() const;
+  /// Starts a process in the place of one that is dead or stuck. Throws std::system_error.
   void start();
 
  private:
@@ -51,6 +54,9 @@ class Holder {
   /// A pidfd.
   Fd daemon_;
   Fd process_;
+  pid_t pid_ = 0;
+  /// An eventfd, which the process makes readable.
+  Fd ready_;
   kept::Heap heap_{records_.get(), frames_.get()};
 };
 

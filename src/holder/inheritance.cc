@@ -2,7 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
+#include <future>
+#include <thread>
 
 #include "admin/unix_socket.h"
 #include "holder/closing.h"
@@ -13,6 +14,8 @@ namespace {
 
 /// A holder answers within milliseconds, unless it has been stopped.
 constexpr long kReceiveSeconds = 10;
+/// Only a file whose server hangs takes longer to close.
+constexpr Duration kClosingPatience = 1s;
 
 }  // namespace
 
@@ -30,9 +33,28 @@ Inheritance::Inheritance(const std::filesystem::path& run_dir) {
 }
 
 Inheritance::~Inheritance() {
-  std::vector<int> all(descriptors_.size());
-  std::ranges::transform(descriptors_, all.begin(), &Fd::release);
+  std::vector<int> all;
+  all.reserve(descriptors_.size());
+  for (auto& [number, descriptor] : descriptors_) all.push_back(descriptor.release());
   if (!all.empty()) close_all(std::move(all));
+}
+
+void Inheritance::let_go_of(kept::Id job) {
+  std::promise<std::vector<int>> given;
+  std::packaged_task closing([all = given.get_future()]() mutable { close_all(all.get()); });
+  const std::future<void> closed = closing.get_future();
+  try {
+    std::thread(std::move(closing)).detach();
+  } catch (const std::system_error&) {
+    return;
+  }
+  std::vector<int> all;
+  for (const int earlier : of_job_[job]) {
+    auto found = descriptors_.extract(estate_.value().take_descriptor(earlier));
+    if (!found.empty()) all.push_back(found.mapped().release());
+  }
+  given.set_value(std::move(all));
+  closing_hangs_ = closing_hangs_ || closed.wait_for(kClosingPatience) != std::future_status::ready;
 }
 
 // A holder that has no jobs exits without a word.
@@ -54,10 +76,13 @@ void Inheritance::receive() {
     }
     for (size_t i = 0; i < files.size(); ++i) {
       numbers[message.numbers[i]] = files[i].get();
-      descriptors_.push_back(std::move(files[i]));
+      descriptors_.emplace(numbers[message.numbers[i]], std::move(files[i]));
     }
   }
   estate_.emplace(records_->bytes(), frames_->bytes(), std::move(numbers));
+  for (const auto& [earlier, owners] : estate_->named_descriptors()) {
+    if (owners.size() == 1) of_job_[*owners.begin()].push_back(earlier);
+  }
 }
 
 }  // namespace pagelend::holder

@@ -21,12 +21,18 @@ class Inheritance {
 
   /// It is null if no jobs are waiting, or none can be taken over.
   const kept::Estate* estate() const { return estate_ ? &*estate_ : nullptr; }
+  /// Closes the descriptors of a job that has made its own copies, so that the next finds room.
+  void let_go_of(kept::Id job);
 
  private:
   void receive();
 
   Fd socket_;
-  std::vector<Fd> descriptors_;
+  /// By this process's numbers.
+  std::map<int, Fd> descriptors_;
+  /// The earlier daemon's numbers of those that only one job names.
+  std::map<kept::Id, std::vector<int>> of_job_;
+  bool closing_hangs_ = false;
   std::optional<MappedMemory> records_;
   std::optional<MappedMemory> frames_;
   std::optional<kept::Estate> estate_;

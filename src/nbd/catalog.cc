@@ -55,21 +55,16 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
                  cache.owner,
                  [this] { return free_disk_bytes(); },
                  std::bind_front(&FileDisk::measure, &disk),
-                 [this](const std::string& name, volume::CommitId id) {
-                   const auto entry = entries_.find(name);
-                   if (entry != entries_.end() && entry->second.volume && !entry->second.renewing &&
-                       entry->second.volume->log().last_commit() == id) {
-                     saved(name, id);
-                   }
-                 },
+                 std::bind_front(&Catalog::committed, this),
                  std::bind_front(&Catalog::number_commit, this),
                  std::bind_front(&Promises::make, &promises_)},
       outdated_(std::move(outdated)),
       witnesses_(cache.context, cache.epochs.members(), {config.addresses(), config.epoch},
                  std::bind_front(&Catalog::standing_changed, this)),
-      dismantle_(cache.context.timers, [this] { dismantle(); }) {
+      dismantle_(cache.context.timers, [this] { dismantle(); }),
+      destroy_abandoned_(cache.context.timers, [this] { abandoned_.clear(); }) {
   // A volume that no client opens is witnessed too, or its witnesses would forget it on a restart.
-  for (const auto& [name, stored_bytes, file_id, root, error, synced, roots_differ] :
+  for (const auto& [name, stored_bytes, file_id, root, error, sync_error, roots_differ] :
        folder_.survey()) {
     if (!is_valid_name(name)) continue;
     Entry& entry =
@@ -80,7 +75,8 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
     }
     entry.owner = root->owner_uid;
     entry.size_bytes = root->size_bytes;
-    found(name, *root, synced);
+    entry.sync_error = sync_error;
+    found(name, *root, !sync_error);
     if (stands(name, Standing::outdated)) standing_changed(name);
     if (roots_differ) open(name, entry.owner, [](const auto&, const auto&) {});
   }
@@ -105,6 +101,19 @@ void Catalog::number_commit(const std::string& name, volume::Root& root) {
   } else {
     root.id = root.id.next();
   }
+}
+
+void Catalog::committed(const std::string& name, volume::CommitId id) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
+  if (!entry.volume || entry.volume->log().last_commit() != id) return;
+  if (entry.awaits_generation) {
+    if (id.generation != entry.volume->log().root().id.generation) return;
+    entry.awaits_generation = false;
+    witnesses_.began(name, id);
+  }
+  saved(name, id);
 }
 
 void Catalog::saved(const std::string& name, volume::CommitId id) {
@@ -228,10 +237,11 @@ void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> ima
   Entry& entry = entries_.at(name);
   entry.error = error;
   if (image) {
+    if (entry.sync_error) image->note_failed_sync(entry.sync_error);
     if (!image->read_only.empty()) {
       spdlog::error("volume {} is read-only: {}", name, image->read_only);
     }
-    found(name, image->root, image->synced);
+    found(name, image->root, image->synced && !entry.sync_error);
     entry.file = image->file;
     entry.volume = std::make_shared<volume::Volume>(resources_, resident_, name, std::move(image));
   }
@@ -286,14 +296,26 @@ void Catalog::renew(const std::string& name, std::function<void(std::string)> do
       return finish("");
     }
     const volume::CommitId newest = std::max(witnesses_.newest_known(name), log.last_commit());
+    const uint64_t generation = generation_after(newest.generation);
     volume->begin_generation(
-        generation_after(newest.generation), [this, name, &log, finish](std::error_code failure) {
-          if (failure) return finish(fmt::format("cannot write {}: {}", name, failure.message()));
-          witnesses_.began(name, log.last_commit());
-          saved(name, log.last_commit());
-          finish("");
+        generation, [this, name] { entries_.at(name).awaits_generation = true; },
+        [this, name, finish](std::error_code failure) {
+          finish(failure ? abandon_generation(name, failure) : "");
         });
   });
+}
+
+// A log tries a commit again until it succeeds, so only its end takes a generation back.
+std::string Catalog::abandon_generation(const std::string& name, std::error_code failure) {
+  Entry& entry = entries_.at(name);
+  std::string message = fmt::format("cannot write {}: {}", name, failure.message());
+  if (!entry.awaits_generation || entry.volume->log().sync_failed()) return message;
+  if (!is_refused(name) || entry.volume.use_count() > 1)
+    return message + ". The loss will be accepted once the disk works, unless the node stops first";
+  entry.awaits_generation = false;
+  abandoned_.push_back(std::move(entry.volume));
+  destroy_abandoned_.soon();
+  return message;
 }
 
 void Catalog::create(const std::string& name, uint64_t size_bytes, uid_t owner, DiskDone done) {

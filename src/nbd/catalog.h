@@ -42,6 +42,10 @@ class Catalog : public Exports {
     /// It is being created or deleted.
     bool hidden = false;
     bool renewing = false;
+    /// A new generation has been begun, and its first commit is still being tried.
+    bool awaits_generation = false;
+    /// Of the sync when the node started.
+    std::error_code sync_error;
 
     uint64_t stored_bytes() const;
   };
@@ -76,6 +80,7 @@ class Catalog : public Exports {
   void found(const std::string& name, const volume::Root& root, bool synced);
   void number_commit(const std::string& name, volume::Root& root);
   void saved(const std::string& name, volume::CommitId id);
+  void committed(const std::string& name, volume::CommitId id);
   void note_commit(const std::string& name);
   void unless_refused(const std::string& name, const Opened& done, std::function<void()> action);
   void load(const std::string& name, Opened done);
@@ -86,6 +91,7 @@ class Catalog : public Exports {
   bool is_refused(const std::string& name) const;
   void standing_changed(const std::string& name);
   void renew(const std::string& name, std::function<void(std::string)> done);
+  std::string abandon_generation(const std::string& name, std::error_code failure);
   uint64_t free_disk_bytes();
   void dismantle();
 
@@ -100,6 +106,9 @@ class Catalog : public Exports {
   std::map<std::string, Entry> entries_;
   std::deque<std::shared_ptr<volume::Volume>> deleted_;
   Timer dismantle_;
+  /// These must not commit again, and cannot be destroyed from their own callbacks.
+  std::vector<std::shared_ptr<volume::Volume>> abandoned_;
+  Timer destroy_abandoned_;
   /// What volumes leave of the disk to jobs, and when that is worked out again.
   uint64_t jobs_share_bytes_ = 0;
   Time share_known_until_{};

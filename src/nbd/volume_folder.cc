@@ -47,7 +47,7 @@ VolumeFolder::Found inspect(const fs::path& path) {
     const std::vector<std::byte> spare = read(volume::kSpareRootSlot);
     found.root = volume::choose_root(main, spare);
     found.roots_differ = main != spare;
-    found.synced = fdatasync(file.get()) == 0;
+    if (fdatasync(file.get()) != 0) found.sync_error = {errno, std::generic_category()};
   } catch (const std::runtime_error& error) {
     found.error = error.what();
   }

@@ -18,8 +18,8 @@ class VolumeFolder {
     /// The root, or else why it cannot be had.
     std::optional<volume::Root> root;
     std::string error;
-    /// Whether the root is sure to survive a power loss.
-    bool synced = false;
+    /// Unless there is one, the root is sure to survive a power loss.
+    std::error_code sync_error;
     /// A crash or damage has left it one good root, until it is loaded.
     bool roots_differ = false;
   };

@@ -15,6 +15,7 @@ namespace {
 constexpr Duration kMaxWaitForDoubts = 10s;
 /// A daemon whose holders cannot start must not spin.
 constexpr Duration kPauseBeforeNewHolder = 100ms;
+constexpr Duration kHolderLookInterval = 2ms;
 constexpr Duration kProgressInterval = 100ms;
 
 // Closing the last descriptor of a job that was not taken over can take long.
@@ -30,6 +31,7 @@ Handover::Handover(Node& node, holder::Holder* holder)
     : node_(node),
       holder_(holder),
       replace_holder_(node.loop.timers(), [this] { replace_holder(); }),
+      await_holder_(node.loop.timers(), [this] { await_holder(); }),
       leave_(node.loop.timers(), [this] { leave(); }) {
   if (holder_ != nullptr) watch_holder();
 }
@@ -38,6 +40,7 @@ void Handover::watch_holder() {
   holder_gone_.emplace(node_.loop, holder_->process(), EPOLLIN, [this](uint32_t) {
     spdlog::warn("the holder has been killed, and jobs depend on this daemon until it has another");
     holder_gone_->set_events(0);
+    await_holder_.cancel();
     replace_holder_.start_in(kPauseBeforeNewHolder);
   });
 }
@@ -46,9 +49,14 @@ void Handover::replace_holder() try {
   holder_gone_.reset();
   holder_->start();
   watch_holder();
-  spdlog::info("started another holder");
+  await_holder_.start_in(kHolderLookInterval);
 } catch (const std::system_error&) {
   replace_holder_.start_in(kPauseBeforeNewHolder);
+}
+
+void Handover::await_holder() {
+  if (holder_->is_ready()) return spdlog::info("started another holder");
+  holder_->is_stuck() ? replace_holder() : await_holder_.start_in(kHolderLookInterval);
 }
 
 void Handover::take_over(std::unique_ptr<holder::Inheritance> inheritance,
@@ -61,7 +69,7 @@ void Handover::take_over(std::unique_ptr<holder::Inheritance> inheritance,
     } catch (const std::system_error&) {
       spdlog::warn("no thread could be started, so the watchdog is not fed during the take-over");
     }
-    node_.pager.inherit(*earlier);
+    node_.pager.inherit(*earlier, [&](kept::Id job) { inheritance->let_go_of(job); });
     const PagerCounters& counters = node_.pager.counters();
     spdlog::info("took over {} of {} jobs in {}", counters.jobs_started - counters.jobs_failed,
                  earlier->root().all<kept::Job>().size(),
@@ -80,7 +88,7 @@ void Handover::leave() {
   give_up_ = std::min(give_up_, now + kMaxWaitForDoubts);
   const kept::Heap& heap = *kept::Heap::current();
   const bool is_in_doubt = heap.count(kept::Kind::doubt) + heap.count(kept::Kind::replacement) > 0;
-  if ((is_in_doubt || !holder_->is_alive()) && now < give_up_) return leave_.start_in(1ms);
+  if ((is_in_doubt || !holder_->is_ready()) && now < give_up_) return leave_.start_in(1ms);
   node_.pager.save_histories();
   spdlog::info("stopping; {} jobs wait up to {} for the next daemon", jobs,
                format_duration(node_.config.restart_wait));

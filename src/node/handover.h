@@ -23,11 +23,13 @@ class Handover {
  private:
   void watch_holder();
   void replace_holder();
+  void await_holder();
 
   Node& node_;
   holder::Holder* holder_;
   std::optional<Watch> holder_gone_;
   Timer replace_holder_;
+  Timer await_holder_;
   Time give_up_ = kNever;
   Timer leave_;
 };

@@ -64,7 +64,7 @@ class Pager::Lobby {
 
   const PagerCounters& counters() const { return node_.counters; }
   const auto& jobs() const { return jobs_; }
-  void inherit(const kept::Estate& earlier);
+  void inherit(const kept::Estate& earlier, const TakenOver& taken_over);
 
  private:
   void admit(ClientSocket socket, const ucred& peer);
@@ -73,7 +73,7 @@ class Pager::Lobby {
   void start_job(std::unique_ptr<Channel> runner, const Parcel& request);
   Job& add_job(std::unique_ptr<Channel> runner, const kept::Job& start,
                std::string_view description, const std::optional<kept::Estate::Node>& earlier);
-  void inherit_job(const kept::Found<kept::Job>& earlier, const Job::Heir& heir);
+  bool inherit_job(const kept::Found<kept::Job>& earlier, const Job::Heir& heir);
 
   NodeParts node_;
   pager::Allocations allocations_{node_.loop.timers(), node_.cache.memory.limit()};
@@ -185,7 +185,7 @@ Job& Pager::Lobby::add_job(std::unique_ptr<Channel> runner, const kept::Job& sta
 }
 
 // An image that one job lets go of would be emptied, so all are kept until the last job is back.
-void Pager::Lobby::inherit(const kept::Estate& earlier) {
+void Pager::Lobby::inherit(const kept::Estate& earlier, const TakenOver& taken_over) {
   std::map<kept::Id, std::shared_ptr<pager::Image>> images;
   const Job::Heir heir{.adopt =
                            [this](Fd connection) {
@@ -201,10 +201,12 @@ void Pager::Lobby::inherit(const kept::Estate& earlier) {
                                image = node_.images.inherit(earlier.find<kept::Image>(id));
                              return image;
                            }};
-  for (const auto& job : earlier.root().all<kept::Job>()) inherit_job(job, heir);
+  for (const auto& job : earlier.root().all<kept::Job>()) {
+    if (inherit_job(job, heir)) taken_over(job.id());
+  }
 }
 
-void Pager::Lobby::inherit_job(const kept::Found<kept::Job>& earlier, const Job::Heir& heir) {
+bool Pager::Lobby::inherit_job(const kept::Found<kept::Job>& earlier, const Job::Heir& heir) {
   Job* job = nullptr;
   try {
     if (earlier->protocol != job::kProtocolVersion)
@@ -215,14 +217,19 @@ void Pager::Lobby::inherit_job(const kept::Found<kept::Job>& earlier, const Job:
     job = &add_job(heir.adopt(inherit_descriptor(earlier, earlier->descriptors[0])), start,
                    earlier.text(), earlier);
     job->inherit(earlier, heir);
+    return true;
   } catch (const std::runtime_error& error) {
     const std::string reason = fmt::format(
         "its node's daemon has stopped, and the next one cannot take it over: {}", error.what());
     const int keeper = earlier.estate().descriptor(earlier->descriptors[0]);
     holder::release_if_finished(keeper);
-    if (job != nullptr) return job->fail(reason);
-    spdlog::warn("ended a job: {:?}", reason);
-    send_parcel(keeper, {.kind = Kind::refused}, reason);
+    if (job != nullptr) {
+      job->fail(reason);
+    } else {
+      spdlog::warn("ended a job: {:?}", reason);
+      send_parcel(keeper, {.kind = Kind::refused}, reason);
+    }
+    return false;
   }
 }
 
@@ -230,7 +237,9 @@ Pager::Pager(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
              const std::filesystem::path& run_dir, const kept::Estate* earlier)
     : lobby_(std::make_unique<Lobby>(loop, cache, disk, seals, run_dir, earlier)) {}
 
-void Pager::inherit(const kept::Estate& earlier) { lobby_->inherit(earlier); }
+void Pager::inherit(const kept::Estate& earlier, const TakenOver& taken_over) {
+  lobby_->inherit(earlier, taken_over);
+}
 
 Pager::~Pager() = default;
 

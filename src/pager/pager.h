@@ -24,9 +24,11 @@ class Pager {
         const std::filesystem::path& run_dir, const kept::Estate* earlier = nullptr);
   ~Pager();
 
+  /// The job needs none of the estate's descriptors any more.
+  using TakenOver = std::function<void(kept::Id job)>;
   /// Takes over the jobs of the daemon that has left `earlier`, which the constructor was given
   /// too, and ends those that it cannot take. Call it before the loop runs.
-  void inherit(const kept::Estate& earlier);
+  void inherit(const kept::Estate& earlier, const TakenOver& taken_over);
   /// Brings up to date what the next daemon will put in the jobs' reports.
   void save_histories();
 

@@ -8,8 +8,10 @@ target_sources(job_scenarios PRIVATE file_scenarios.cc hidden_scenarios.cc large
                reference_scenarios.cc raw_races.cc unusual_scenarios.cc)
 target_sources(job_scenarios PRIVATE exit_scenarios.cc futex_scenarios.cc move_races.cc
                hook_scenarios.cc)
-add_library(job_slow_reads MODULE slow_reads.cc)
-set_target_properties(job_slow_reads PROPERTIES PREFIX "" SUFFIX "")
+foreach(name no_threads slow_reads stuck_holder)
+  add_library(job_${name} MODULE ${name}.cc)
+  set_target_properties(job_${name} PROPERTIES PREFIX "" SUFFIX "")
+endforeach()
 add_library(job_raw_library MODULE raw_library.cc)
 set_target_properties(job_raw_library PROPERTIES PREFIX "" SUFFIX "")
 # A scenario copies its code.

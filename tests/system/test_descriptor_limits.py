@@ -1,5 +1,6 @@
 """A job with many processes runs whole or is ended with a message, whoever lacks descriptors."""
 
+import os
 import subprocess
 from pathlib import Path
 
@@ -23,6 +24,23 @@ def test_no_worker_dies_in_silence_at_the_daemons_limit(start_cluster, work, wor
     assert run(["prlimit", f"--nofile={limit}", *restart]).returncode == 0
     done, report = run_job(cluster, work, workers, stdin=subprocess.DEVNULL)
     assert done.returncode == 125 and "too many processes" in report["error"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it takes three users")
+def test_jobs_that_have_over_half_of_the_daemons_descriptors_are_taken_over(start_cluster, workers):
+    limit = 3200
+    cluster = start_cluster(1, memory="64M", disk="none", restart_wait="5m")
+    restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, 0]
+    cluster.kill(0)
+    assert run(["prlimit", f"--nofile={limit}", *restart]).returncode == 0
+    pipes = {name: subprocess.PIPE for name in ("stdin", "stdout", "stderr")}
+    command = cluster.job(0, workers)
+    jobs = [subprocess.Popen(command, text=True, user=2001 + n, **pipes) for n in range(3)]
+    assert all(job.stdout.readline().startswith("ready") for job in jobs)
+    assert len(os.listdir(f"/proc/{cluster.daemon(0)}/fd")) > limit / 2
+    cluster.kill_daemon(0)
+    assert run(["prlimit", f"--nofile={limit}", *restart]).returncode == 0
+    assert [job.communicate(timeout=TIMEOUT) for job in jobs] == [("passed\n", "")] * 3
 
 
 def test_a_job_may_have_more_processes_than_descriptors(start_cluster, workers, ordinary_user):

@@ -273,6 +273,52 @@ def test_a_killed_holder_is_replaced(cluster, index):
     finish(job)
 
 
+@pytest.fixture
+def restart_with(cluster, built_program, work, monkeypatch):
+    """Starts node 0 again with a library of tests/jobs, whose switch is `work / library`.on."""
+
+    def restart(library):
+        with monkeypatch.context() as daemon:
+            daemon.setenv("LD_PRELOAD", str(copy_job_program(built_program, work, library)))
+            daemon.setenv(library.upper(), str(work / f"{library}.on"))
+            replace_daemon(cluster, signal.SIGTERM)
+
+    return restart
+
+
+@pytest.mark.parametrize("stop", ["at once, in order", "killed later"])
+def test_a_new_holder_that_hangs_loses_no_job(cluster, index, work, restart_with, stop):
+    job, switch = start_checker(cluster, "read", index), work / "stuck_holder.on"
+    restart_with("stuck_holder")
+    wait_for(lambda: holder_of(cluster.daemon(0)), "the holder")
+    switch.touch()
+    os.kill(holder_of(cluster.daemon(0)), signal.SIGKILL)
+    wait_for(lambda: not switch.exists(), "the next holder to hang")
+    if stop == "killed later":
+        wait_for(lambda: "started another holder" in cluster.log(0), "a new holder")
+    replace_daemon(cluster, signal.SIGKILL if stop == "killed later" else signal.SIGTERM)
+    assert check(job) == "same\n"
+    finish(job)
+
+
+def test_jobs_that_share_a_copy_are_taken_over_without_threads(cluster, index, work, restart_with):
+    cluster.call("seal", index)
+    jobs = [start_checker(cluster, "map", index) for _ in range(2)]
+
+    def share_a_copy():
+        assert [check(job) for job in jobs] == ["same\n"] * 2
+        return "pagelend-image" in run(["ls", "-l", f"/proc/{cluster.daemon(0)}/fd"]).stdout
+
+    wait_for(share_a_copy, "a shared copy", TIMEOUT)
+    (work / "no_threads.on").touch()
+    restart_with("no_threads")
+    wait_for(lambda: "no thread could be started" in cluster.log(0), "the take-over")
+    (work / "no_threads.on").unlink()
+    for job in jobs:
+        assert check(job) == "same\n"
+        finish(job)
+
+
 def test_a_command_that_finishes_while_the_daemon_is_away_keeps_its_status(start_cluster):
     cluster = start_cluster(2, memory="32M", disk="none", restart_wait="1s")
     job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read line; exit 7"])

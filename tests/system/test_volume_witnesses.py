@@ -3,6 +3,7 @@
 import gzip
 import shutil
 import signal
+import time
 
 import nbd
 import pytest
@@ -104,6 +105,35 @@ def test_an_old_disk_is_refused_until_the_loss_is_accepted(cluster, history):
     for copy in (new, accepted):
         return_on(cluster, copy)
         assert_refused(cluster, uri)
+
+
+def fail_to_accept_loss(cluster):
+    cluster.fault(0, disk_full=True)
+    with pytest.raises(RuntimeError, match="No space"):
+        volume(cluster, "accept-loss")
+    cluster.fault(0)
+
+
+def test_a_loss_that_could_not_be_accepted_leaves_the_newest_disk_good(cluster, history):
+    uri, old = history
+    new = copy_disk(cluster, "new")
+    return_on(cluster, old)
+    fail_to_accept_loss(cluster)
+    time.sleep(2.5)  # A failed write is tried again after a second, and witnesses soon hear.
+    assert_refused(cluster, uri)
+    return_on(cluster, new)
+    assert read(uri) == b"new"
+    wait_for_state(cluster, "ok")
+
+
+def test_a_loss_that_could_not_be_accepted_under_a_client_is_accepted_later(cluster, history):
+    uri, old = history
+    cluster.kill(1, 2, 3)
+    return_on(cluster, old, noted=b"")
+    with connect(uri):
+        assert state(cluster) == "unverified"
+        fail_to_accept_loss(cluster)
+        wait_for_state(cluster, "ok")
 
 
 @pytest.mark.parametrize("again", ["never", "after deleting", "on an empty disk"])

@@ -272,6 +272,24 @@ def test_a_flush_fails_once_if_answered_writes_died_with_the_daemon(cluster):
         assert client.pread(4, 0) == b"kept"
 
 
+def test_a_sync_that_fails_as_a_volume_is_opened_fails_its_flushes(cluster):
+    """The last daemon may have died before it had synced its root."""
+    uri = cluster.create_volume(0, "v", "1M")
+    with connect(uri) as client:
+        client.pwrite(b"saved", 0, nbd.CMD_FLAG_FUA)
+    cluster.kill_daemon(0)
+    cluster.fault(0, fail_syncs=True)
+    cluster.restart(0)
+    for _ in range(2):
+        with connect(uri) as client:
+            assert client.pread(5, 0) == b"saved"
+            assert error_of(client.flush) == error_of(client.pwrite, b"more", 0) == errno.EIO
+        cluster.fault(0)
+    restart_daemon(cluster)
+    with connect(uri) as client:
+        client.pwrite(b"more", 0, nbd.CMD_FLAG_FUA)
+
+
 def test_a_full_disk_is_an_error_until_there_is_room_again(cluster):
     uri = cluster.create_volume(0, "v", "32M")
     with connect(uri) as client:

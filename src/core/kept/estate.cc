@@ -36,16 +36,21 @@ std::span<const Header* const> Estate::owned_by(Id owner, Kind kind) const {
   });
 }
 
-std::set<int> Estate::named_descriptors() const {
-  std::set<int> named;
+std::map<int, std::set<Id>> Estate::named_descriptors() const {
+  std::map<int, std::set<Id>> named;
   for (const Header* record : by_id_) {
     const Header* top = record->descriptors > 0 ? record : nullptr;
     while (top != nullptr && top->owner != 0) top = header_of(top->owner);
-    if (top != nullptr)
-      named.insert(descriptors_of(*record).begin(), descriptors_of(*record).end());
+    if (top == nullptr) continue;
+    for (const int descriptor : descriptors_of(*record)) named[descriptor].insert(top->id);
   }
   named.erase(-1);
   return named;
+}
+
+int Estate::take_descriptor(int32_t earlier) {
+  const auto found = descriptors_.extract(earlier);
+  return found.empty() ? -1 : found.mapped();
 }
 
 Bytes Estate::frame(uint32_t number) const {

@@ -43,8 +43,11 @@ class Estate {
     Id id_;
   };
 
-  /// The earlier daemon's numbers of the descriptors that those records name which count.
-  std::set<int> named_descriptors() const;
+  /// The earlier daemon's numbers of the descriptors that those records name which count, each with
+  /// the records at the top under which it is named.
+  std::map<int, std::set<Id>> named_descriptors() const;
+  /// Gives this process's number for it, or -1. It is missing from now on.
+  int take_descriptor(int32_t earlier);
   /// The owner of the records that have none.
   Node root() const { return {*this, 0}; }
   /// These three throw std::runtime_error if there is none.

@@ -65,11 +65,16 @@ ImageFiles::ImageFiles(const kept::Found<kept::Image>& earlier)
   }
   std::vector<std::jthread> punchers;
   for (uint64_t start = 0; start < bytes_; start += part_bytes_) {
-    punchers.emplace_back([this, start] {
+    const auto empty_part = [this, start] {
       std::vector<PageIndex> pages(std::min(part_bytes_, bytes_ - start) / kPageBytes);
       std::iota(pages.begin(), pages.end(), static_cast<PageIndex>(start / kPageBytes));
       punch(pages);
-    });
+    };
+    try {
+      punchers.emplace_back(empty_part);
+    } catch (const std::system_error&) {
+      empty_part();
+    }
   }
 }
 

@@ -9,10 +9,6 @@ namespace {
 
 constexpr size_t kMaxNodeReads = 16;
 
-std::string failed_sync(std::error_code error) {
-  return fmt::format("a sync failed: {}", error.message());
-}
-
 class LogReader : public std::enable_shared_from_this<LogReader> {
  public:
   LogReader(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file, Slot file_slots,
@@ -124,7 +120,7 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
     file_.sync([self = shared_from_this()](std::error_code error) {
       Image& image = *self->image_;
       image.synced = !error;
-      if (error) image.read_only = failed_sync(error);
+      if (error) image.note_failed_sync(error);
       if (error || !image.stale_root) return self->finish();
       mend_root(self->memory_, self->file_, image, [self](std::error_code) { self->finish(); });
     });
@@ -146,6 +142,11 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
 
 }  // namespace
 
+void Image::note_failed_sync(std::error_code error) {
+  sync_failed = true;
+  read_only = fmt::format("a sync failed: {}", error.message());
+}
+
 void create_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file,
                   const Root& root, DiskDone done) {
   const Frame frame = memory.take_frame();
@@ -164,7 +165,7 @@ void mend_root(Memory& memory, LogFile& file, Image& image, DiskDone done) {
   const Frame root = memory.take_frame();
   encode_root(image.root, root.bytes());
   const auto synced = [&image, done](std::error_code error) {
-    if (error) image.read_only = failed_sync(error);
+    if (error) image.note_failed_sync(error);
     image.stale_root.reset();
     done(error);
   };

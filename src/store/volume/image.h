@@ -20,6 +20,10 @@ struct Image {
   std::optional<Slot> stale_root;
   /// Whether the root is sure to survive a power loss.
   bool synced = false;
+  /// What that sync covered may be lost, and a second one would not say so.
+  bool sync_failed = false;
+
+  void note_failed_sync(std::error_code error);
 };
 
 /// Writes an empty volume into an empty file, and syncs it. Calls `done` once, later.

@@ -191,8 +191,7 @@ bool Log::admits(bool tight) const {
 
 void Log::admit(DiskDone done) {
   if (!read_only().empty()) {
-    done(make_error_code(writer_.sync_failed() ? std::errc::io_error
-                                               : std::errc::operation_not_permitted));
+    done(make_error_code(sync_failed() ? std::errc::io_error : std::errc::operation_not_permitted));
   } else if (image_->stale_root) {
     awaiting_admission_.push_back(std::move(done));
     if (awaiting_admission_.size() > 1) return;
@@ -224,7 +223,7 @@ void Log::promise(DiskDone done) {
 }
 
 void Log::flush(DiskDone done) {
-  if (writer_.sync_failed()) {
+  if (sync_failed()) {
     done(make_error_code(std::errc::io_error));
   } else if (commit_due_ == kNever && !writer_.committing()) {
     done({});
@@ -237,16 +236,18 @@ void Log::flush(DiskDone done) {
   }
 }
 
-void Log::begin_generation(uint64_t generation, DiskDone done) {
-  admit_erasure([this, generation, done = std::move(done)](std::error_code error) {
-    if (error) return done(error);
-    if (generation > image_->root.id.generation) {
-      image_->root.id = {generation, 0};
-      image_->root.past = {};
-    }
-    changed();
-    flush(done);
-  });
+void Log::begin_generation(uint64_t generation, std::function<void()> begun, DiskDone done) {
+  admit_erasure(
+      [this, generation, begun = std::move(begun), done = std::move(done)](std::error_code error) {
+        if (error) return done(error);
+        if (generation > image_->root.id.generation) {
+          image_->root.id = {generation, 0};
+          image_->root.past = {};
+        }
+        begun();
+        changed();
+        flush(done);
+      });
 }
 
 void Log::advance() {
@@ -313,7 +314,7 @@ void Log::committed() {
 
 void Log::failed(std::error_code error) {
   if (writer_.sync_failed() && read_only().empty()) {
-    image_->read_only = fmt::format("a sync failed: {}", error.message());
+    image_->note_failed_sync(error);
     spdlog::error("volume {} is read-only until the node restarts: {}", name_, read_only());
   } else if (!std::exchange(failing_, true)) {
     spdlog::error("cannot write volume {}, and will try again: {}", name_, error.message());

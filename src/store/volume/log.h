@@ -59,8 +59,9 @@ class Log : Backing {
   uint64_t size_bytes() const { return image_->root.size_bytes; }
   /// Why it cannot be written, or empty.
   const std::string& read_only() const { return image_->read_only; }
-  /// It has been read-only from the start, so the file has all that it knows.
-  bool loaded_read_only() const { return !read_only().empty() && !writer_.sync_failed(); }
+  bool sync_failed() const { return image_->sync_failed; }
+  /// It is read-only for a damaged map, so the file has all that it knows.
+  bool loaded_read_only() const { return !read_only().empty() && !sync_failed(); }
   size_t leaves() const { return image_->map.leaves(); }
   /// Whether it is sure to hold zeros and takes no space.
   bool is_hole(PageIndex page) const;
@@ -80,8 +81,9 @@ class Log : Backing {
   void promise(DiskDone done);
   /// Saves every change made so far.
   void flush(DiskDone done);
-  /// Commits under this generation from now on, and saves the first such commit.
-  void begin_generation(uint64_t generation, DiskDone done);
+  /// Commits under this generation from now on, and saves the first such commit. Once `begun`
+  /// has been called, that commit is tried until it succeeds, even if `done` gets an error.
+  void begin_generation(uint64_t generation, std::function<void()> begun, DiskDone done);
   /// The last commit that was saved, or the one that was loaded.
   CommitId last_commit() const { return last_commit_; }
 

@@ -37,8 +37,8 @@ class Volume : Residence {
   void promise(DiskDone done) { log_.promise(std::move(done)); }
   /// Saves every write and erasure that is done.
   void flush(DiskDone done) { log_.flush(std::move(done)); }
-  void begin_generation(uint64_t generation, DiskDone done) {
-    log_.begin_generation(generation, std::move(done));
+  void begin_generation(uint64_t generation, std::function<void()> begun, DiskDone done) {
+    log_.begin_generation(generation, std::move(begun), std::move(done));
   }
 
   /// Frees a little of its memory, so that destroying a large volume stalls nobody. False once

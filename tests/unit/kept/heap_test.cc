@@ -20,7 +20,9 @@ TEST(KeptHeap, ARecordCountsOnlyUnderAnOwnerThatDoes) {
 
   job.set_owner(0);
   const auto left = memory.left();
-  EXPECT_EQ(left.estate.named_descriptors(), (std::set{7, 8}));
+  std::set<int> named;
+  for (const auto& [descriptor, owners] : left.estate.named_descriptors()) named.insert(descriptor);
+  EXPECT_EQ(named, (std::set{7, 8}));
   EXPECT_EQ(left.estate.root().the<kept::Job>().text(), "a step");
   EXPECT_EQ(left.estate.root().the<kept::Job>().doubt(), "why");
   doubt = {};
