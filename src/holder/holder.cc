@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <malloc.h>
 #include <poll.h>
+#include <pthread.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/mman.h>
@@ -14,7 +15,6 @@
 #include <csignal>
 #include <fstream>
 #include <set>
-#include <thread>
 
 #include "admin/unix_socket.h"
 #include "core/kept/estate.h"
@@ -68,11 +68,10 @@ void leave_daemon_behind() {
   alarm(kStartSeconds);
   unmap_shared_memory();
   mallinfo2();
-  try {
-    std::thread([] {}).join();
-  } catch (const std::system_error&) {
-    // The attempt has taken the locks too, and a holder can do without threads.
-  }
+  // A failed attempt takes the locks too, and a holder can do without threads.
+  pthread_t thread{};
+  if (pthread_create(&thread, nullptr, [](void* none) { return none; }, nullptr) == 0)
+    pthread_join(thread, nullptr);
   alarm(0);
 }
 

@@ -228,7 +228,7 @@ void Catalog::load(const std::string& name, Opened done) {
   entry.loading.push_back(std::move(done));
   if (entry.loading.size() > 1) return;
   promises_.check(name, entry.found, [this, name](std::error_code) {
-    folder_.load(name, std::bind_front(&Catalog::loaded, this, name));
+    folder_.load(name, entries_.at(name).file_id, std::bind_front(&Catalog::loaded, this, name));
   });
 }
 
@@ -236,7 +236,10 @@ void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> ima
                      const std::string& error) {
   Entry& entry = entries_.at(name);
   entry.error = error;
-  if (image) {
+  // The file may have been written over, or a store mounted, since its identity was checked.
+  if (image && entry.size_bytes != 0 && image->root.owner_uid != entry.owner) {
+    entry.error = VolumeFolder::explain(make_error_code(std::errc::file_exists));
+  } else if (image) {
     if (entry.sync_error) image->note_failed_sync(entry.sync_error);
     if (!image->read_only.empty()) {
       spdlog::error("volume {} is read-only: {}", name, image->read_only);
@@ -246,7 +249,7 @@ void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> ima
     entry.volume = std::make_shared<volume::Volume>(resources_, resident_, name, std::move(image));
   }
   for (const Opened& done : std::exchange(entry.loading, {})) {
-    done(entry.volume, fmt::format("volume {} cannot be opened: {}", name, error));
+    done(entry.volume, fmt::format("volume {} cannot be opened: {}", name, entry.error));
   }
 }
 
@@ -362,20 +365,21 @@ void Catalog::remove(const std::string& name, uid_t user, VolumeFolder::Removed 
     throw std::runtime_error(fmt::format("a client is opening volume {}", name));
   }
   entries_.at(name).hidden = true;
-  folder_.remove(name, [this, name, done = std::move(done)](std::error_code error, bool gone) {
-    if (!error && entries_.at(name).witnessed) {
-      witnesses_.deleted(name);
-      note_commit(name);
-    }
-    if (gone) promises_.forget(name);
-    if (!gone) {
-      entries_.at(name).hidden = false;
-    } else if (auto volume = std::move(entries_.extract(name).mapped().volume)) {
-      deleted_.push_back(std::move(volume));
-      dismantle_.soon();
-    }
-    done(error, gone);
-  });
+  folder_.remove(name, entry.file_id,
+                 [this, name, done = std::move(done)](std::error_code error, bool gone) {
+                   if (!error && entries_.at(name).witnessed) {
+                     witnesses_.deleted(name);
+                     note_commit(name);
+                   }
+                   if (gone) promises_.forget(name);
+                   if (!gone) {
+                     entries_.at(name).hidden = false;
+                   } else if (auto volume = std::move(entries_.extract(name).mapped().volume)) {
+                     deleted_.push_back(std::move(volume));
+                     dismantle_.soon();
+                   }
+                   done(error, gone);
+                 });
 }
 
 void Catalog::dismantle() {

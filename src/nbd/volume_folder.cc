@@ -29,6 +29,14 @@ uint64_t id_of(const Fd& file) {
   return checksum(std::as_bytes(std::span(facts))) | 1U;
 }
 
+// A store may be mounted after the node has started, and have somebody else's volume of that name.
+void refuse_other_file(int folder, const fs::path& path, uint64_t file_id) {
+  const Fd file(openat(folder, path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  if (file_id == 0 || (!file && errno == ENOENT)) return;
+  must(file.get(), "cannot open {}", path.string());
+  if (id_of(file) != file_id) throw std::system_error(make_error_code(std::errc::file_exists));
+}
+
 VolumeFolder::Found inspect(const fs::path& path) {
   VolumeFolder::Found found{.name = path.stem()};
   try {
@@ -112,21 +120,37 @@ void VolumeFolder::create(const std::string& name, const volume::Root& empty, co
                 step([=, this] { disk_.open_durable(unfinished, write); }));
 }
 
-void VolumeFolder::load(const std::string& name, const volume::ImageLoaded& done) {
+void VolumeFolder::load(const std::string& name, uint64_t file_id,
+                        const volume::ImageLoaded& done) {
   const auto opened = [this, done](std::error_code error, const std::shared_ptr<DiskFile>& file,
                                    uint64_t bytes) {
     error ? done(nullptr, error.message())
           : volume::load_image(memory_, disk_, file, bytes, lifetime_.guard(done));
   };
-  disk_.open_durable(path_of(name), lifetime_.guard(opened));
+  const fs::path path = path_of(name);
+  disk_.offload([=] { refuse_other_file(AT_FDCWD, path, file_id); },
+                lifetime_.guard([=, this](std::error_code error) {
+                  if (error) return done(nullptr, explain(error));
+                  disk_.open_durable(path, lifetime_.guard(opened));
+                }));
 }
 
-void VolumeFolder::remove(const std::string& name, const Removed& done) {
-  disk_.offload([path = path_of(name)] { fs::remove(path); },
-                lifetime_.guard([this, done](std::error_code error) {
-                  if (error) return done(error, false);
-                  sync([done](std::error_code unsynced) { done(unsynced, true); });
-                }));
+void VolumeFolder::remove(const std::string& name, uint64_t file_id, const Removed& done) {
+  const auto unlink_file = [path = path_of(name), file_id] {
+    const Fd folder = must_open(path.parent_path(), O_PATH | O_DIRECTORY);
+    refuse_other_file(folder.get(), path.filename(), file_id);
+    if (unlinkat(folder.get(), path.filename().c_str(), 0) != 0 && errno != ENOENT)
+      throw std::system_error(errno, std::generic_category());
+  };
+  disk_.offload(unlink_file, lifetime_.guard([this, done](std::error_code error) {
+    if (error) return done(error, false);
+    sync([done](std::error_code unsynced) { done(unsynced, true); });
+  }));
+}
+
+std::string VolumeFolder::explain(std::error_code error) {
+  if (error != std::errc::file_exists) return error.message();
+  return "a volume of that name has come into the store since the node started: restart the node";
 }
 
 void VolumeFolder::sync(const DiskDone& done) {

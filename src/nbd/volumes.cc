@@ -5,8 +5,6 @@ namespace {
 
 constexpr const char* kSocket = "nbd.sock";
 constexpr const char* kWitnessedFile = "witnessed";
-constexpr const char* kCameLate =
-    "a volume of that name has come into the store since the node started: restart the node";
 
 std::string escaped_for_uri(std::string_view text) {
   std::string escaped;
@@ -72,8 +70,7 @@ void Volumes::create(const Json& request, const Caller& caller, const AdminServe
       name, size.is_number_unsigned() ? size.get<uint64_t>() : 0, caller.uid,
       [=, this](std::error_code error) {
         if (!error) return reply.ok(describe(name, caller.uid));
-        reply.fail(fmt::format("cannot create {}: {}", name,
-                               error == std::errc::file_exists ? kCameLate : error.message()));
+        reply.fail(fmt::format("cannot create {}: {}", name, nbd::VolumeFolder::explain(error)));
       });
 }
 
@@ -89,7 +86,7 @@ void Volumes::remove(const Json& request, const Caller& caller, const AdminServe
     if (!error) return reply.ok();
     reply.fail(gone ? fmt::format("{} is deleted, but may return after a power loss: {}", name,
                                   error.message())
-                    : fmt::format("cannot delete {}: {}", name, error.message()));
+                    : fmt::format("cannot delete {}: {}", name, nbd::VolumeFolder::explain(error)));
   });
 }
 

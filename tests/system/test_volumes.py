@@ -350,6 +350,19 @@ def test_create_leaves_a_volume_that_came_into_the_store_late(cluster):
     assert [path.read_bytes() for path in cluster.store_dir(0).glob("*volume")] == [image]
 
 
+def test_a_volume_that_came_into_the_store_late_is_not_taken_for_its_namesake(cluster):
+    image = gzip.decompress((FIXTURES / "format-1.volume.gz").read_bytes())
+    uri, file = cluster.create_volume(0, "late", "1M"), cluster.store_dir(0) / "late.volume"
+    file.rename(file.with_name("hidden"))
+    file.write_bytes(image)
+    for verb in ("delete", "accept-loss"):
+        with pytest.raises(RuntimeError, match="restart the node"):
+            cluster.call("volume", verb, *cluster.target(0), "late")
+    with pytest.raises(nbd.Error):
+        nbd.NBD().connect_uri(uri)
+    assert file.read_bytes() == image
+
+
 @pytest.mark.parametrize("fixture", ["format-1", "format-1-with-commit-id"])
 def test_a_volume_of_format_1_opens(cluster, fixture):
     cluster.kill(0)
