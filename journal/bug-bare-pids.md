@@ -21,6 +21,10 @@ them too, and the node writes stubs into a process.
 Memory that outlives its agent ends the job only if another process is found to map the agent's control block. The first idea
 was to ask whether the process is still dying. But any reader of `/proc` keeps memory alive too, the node's own included.
 
+That fix first took the user from the connection, which has the effective one. A tester of the core found that a worker which root had forked under
+`seteuid` then counted as nobody's: its heap was not paged, and giving a file back ended its job. The handle now passes to the job's user if that
+is one of the process's ids (`test_a_worker_that_is_forked_as_another_user_is_still_the_jobs`).
+
 **Cost.** Each look at a process reads one or two more small files. That was not timed. The search for a sharer reads every
 process's `maps`, but only where the job would have been ended before.
 

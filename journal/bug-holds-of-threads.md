@@ -1,11 +1,36 @@
 # Holding a process's threads showed, or hung it
 
-The node stops a process's threads by `ptrace` while the agent replaces a mapping. The tests are scenarios of `tests/jobs/holds.cc`.
+Nothing else may change a mapping while the agent replaces it. In 0.2.0 the node stopped the process's threads by `ptrace` for that.
+The tests are in `test_held_threads.py`, and most are scenarios of `tests/jobs/holds.cc`.
+
+## Most processes are no longer stopped
+
+A stop ends a system call as a signal would. The review of 0.2.0 found short writes and timeouts that never expired. Once those were mended, testers found five
+more calls that returned early, `io_uring_enter` among them, and short writes across a restart. Mending calls one by one would never have ended.
+
+So the node now searches the process's code for raw memory calls, as it does for lines. If there is none, only hooks can change mappings. The node closes
+a gate in the shared memory, and waits until no hook is past it (`MappingHold`). Other threads run on or sleep on, and a debugger is no obstacle.
+
+| Test | Shows |
+|---|---|
+| `sleepers_are_left_alone` | A thread in a call is not even woken. It fails under `ptrace`. |
+| `test_a_hook_waits_while_its_mapping_is_replaced` | The gate holds. `hooks_change_a_file_that_goes_back` races for the same, but passed with the gate left open. |
+| `test_a_file_goes_back_under_a_debugger` | That used to end the job. |
+
+Threads are still stopped if the search finds such a call, if the code is over 16 MiB, if the agent is of 0.2.0, or if a hook stays past the gate for 3 s.
+
+**Cost.** The search takes about a millisecond a MiB, at a process's first hold and after it has loaded a library. It makes that code resident. Each hook has two more atomic operations.
+
+**What failed.** Processes then shared an index only in part. One that goes on loading while its image is placed asked again at once, got an empty plan, and
+backed off for too long. And a hook that waited at the gate inside its session had the image refused. Hooks now wait before their session, and a refusal is tried again.
+
+## Where threads are stopped
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A blocked `write` gave a short count | The stop ends a call as a signal would | The agent makes the rest of the call | `blocked_transfers` |
+| A blocked `write` gave a short count | The stop ends it | The agent makes the rest of the call | `blocked_transfers` |
 | The same, and a stray EINTR, now and then | A thread that was waiting for a page stopped only after its tracer had gone | The tracer stays until each thread has stopped | `busy_transfers` |
+| The same at an orderly restart | The daemon exited between a stop and its mending | It waits for its tracers | `writes_during_holds` |
 | A timeout never expired | Each stop restarted the call with its whole timeout | The agent restarts it with what remains | `timed_waits` |
 | It still took up to twice as long | Nothing showed when the call had begun | The agent makes `epoll_wait` and its like itself, if they have a timeout, and notes the time | `waits_that_are_held_late` |
 | Giving a file back hung beside `fork` | The fork waited for evictions, which waited for the hold | One hold for all uses, which gives way after 0.1 to 3 s | `forks_during_holds` |
@@ -13,26 +38,28 @@ The node stops a process's threads by `ptrace` while the agent replaces a mappin
 | SIGSTOP was never reported | Held threads did not join the stop | They are resumed with another interruption pending | `stops_during_holds` |
 | `strace` on a worker ended its job | A thread has one tracer | The private copy comes back without the hold | `traced_sharer` |
 
-All fail on 0.2.0, but for `forks_during_holds`, which is a race and passed there in the one run that was made.
+Each fails without its fix, but for `forks_during_holds`, which is a race and passed on 0.2.0 in the one run that was made.
+These fixes brought three bugs of their own, which a tester of shared images found.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A reset stream passed for one that had ended, and a begun `write` stayed blocked after a signal | The rest was a new call, which had moved nothing yet | It is made only once `ppoll` says that it can move bytes | `begun_transfers_end_as_usual` |
+| A second hold during one `vfork` never succeeded | The tracer kept the parent, and forgot its child | It looks for the child each time | `spawned_child_opens_paged_files` |
 
 **Finishing a call.** The tracer only changes registers, in one step, and the agent does the rest (`agent/stopped_call.h`). A tracer
 that advanced the buffer itself would have had to stay until the call returned, to add up the counts. Had the daemon died
-meanwhile, the program would have sent bytes twice.
+meanwhile, the program would have sent bytes twice. Only `sendfile` to a socket is finished: to a pipe it rightly stops when that is full.
 
-A socket's timeout is no argument, so after a second stop the agent waits for what remains in `ppoll`. Only `sendfile` to a socket is finished:
-to a pipe it rightly stops when that is full, and its rest could wait for ever.
+**Rejected.** Leaving only sleeping threads alone: a running one can be inside `write` too. Interrupting the tracer with a signal: `PTRACE_SEIZE` is
+restarted whatever the handler's flags. Asking the scheduler how long a thread has slept: one that began a new call just then would time out early.
 
-**Cost.** Each such wait reads the clock once, without a system call.
+## What is left
 
-**Rejected.** Leaving a sleeping thread alone: nothing keeps it from waking and changing the mapping, and a running thread can be
-inside `write` too. Interrupting the tracer with a signal: `PTRACE_SEIZE` is restarted whatever the handler's flags.
+All but the last concern only a process whose threads are stopped. `test_a_stop_disturbs_no_call` is expected to fail, as is a crash in `writes_during_holds`.
 
-**What is left.**
-
-- Nothing tells how long a socket, or a call by a raw `syscall` instruction, had waited before its first stop. So its timeout can take twice
-  its length. `test_a_hold_does_not_make_a_sockets_timeout_longer` is expected to fail. It would take a hook on each of a dozen functions, `write` among them.
-  The scheduler's `exec_start` would tell too, but a thread that began a new call just then would time out early, and late is the lesser wrong.
-- `splice`, `sendmmsg`, `recvmmsg`, and `recvmsg` with control data can still give less than was
-  asked for. So can any call under the agent of 0.2.0, or if the daemon dies between a stop and its mending.
+- A socket's own timeout, or that of a raw call, can take twice its length.
+- `splice`, `pwritev2`, `sendmmsg`, `recvmmsg`, `recvmsg` with control data, `io_uring_enter`, `io_getevents` and a `read` with a low-water mark can give less than was
+  asked for. So can any call under the agent of 0.2.0, or if the daemon crashes between a stop and its mending.
 - Under another tracer, a thread that unmaps the very range that is being replaced ends the job, and an `mprotect` of that range at that
   moment could be undone. A mapped file that must go back still ends the job then, since nothing would show a race.
+- The search misses code that a program generates, or loads during a hold. A raw call of that code on the very mapping that is being replaced would not be held.

@@ -7,6 +7,7 @@
 #include "config/units.h"
 #include "holder/handover.h"
 #include "os/progress_watch.h"
+#include "pager/linux/thread_hold.h"
 
 namespace pagelend {
 namespace {
@@ -88,7 +89,8 @@ void Handover::leave() {
   give_up_ = std::min(give_up_, now + kMaxWaitForDoubts);
   const kept::Heap& heap = *kept::Heap::current();
   const bool is_in_doubt = heap.count(kept::Kind::doubt) + heap.count(kept::Kind::replacement) > 0;
-  if ((is_in_doubt || !holder_->is_ready()) && now < give_up_) return leave_.start_in(1ms);
+  if ((is_in_doubt || pager::ThreadHold::any_under_way() || !holder_->is_ready()) && now < give_up_)
+    return leave_.start_in(1ms);
   node_.pager.save_histories();
   spdlog::info("stopping; {} jobs wait up to {} for the next daemon", jobs,
                format_duration(node_.config.restart_wait));

@@ -12,6 +12,8 @@
 #include <algorithm>
 #include <csignal>
 #include <fstream>
+#include <iterator>
+#include <sstream>
 
 namespace pagelend {
 namespace {
@@ -56,6 +58,15 @@ ProcessHandle ProcessHandle::peer_of(int socket) {
   const int result = getsockopt(socket, SOL_SOCKET, kPeerPidfd, &pidfd, &bytes);
   if (errno == EMFILE || errno == ENFILE || errno == ENOMEM) must(result, "SO_PEERPIDFD");
   return {Fd(pidfd), peer.pid, peer.uid};
+}
+
+void ProcessHandle::pass_to(uid_t user) {
+  const auto is_theirs = [user](pid_t thread) {
+    std::istringstream ids(status_line(thread, "Uid:\t"));
+    const bool has_id = std::count(std::istream_iterator<uid_t>(ids), {}, user) > 0;
+    return (has_id || is_in_namespace_of(thread, user)) && !has_started_with_more_rights(thread);
+  };
+  if (user != user_ && look(is_theirs)) user_ = user;
 }
 
 void ProcessHandle::set_witness(pid_t own_id) const {

@@ -25,6 +25,9 @@ class ProcessHandle {
       : shared_(std::make_shared<Shared>(std::move(pidfd))), pid_(pid), user_(user) {}
   /// Whoever has connected the socket, however long ago. Throws std::system_error.
   static ProcessHandle peer_of(int socket);
+  /// The kernel names a peer by its effective user, which may be one that it has taken on for a
+  /// while. So it passes to `user`, if that has started its program and has not given it up.
+  void pass_to(uid_t user);
 
   /// Whatever is learnt by it counts only if the process has not gone afterwards.
   pid_t pid() const { return pid_; }

@@ -1,7 +1,9 @@
 // What a process may be doing when the node holds its threads still, or when it dies.
 
+#include <poll.h>
 #include <pthread.h>
 #include <sched.h>
+#include <spawn.h>
 #include <sys/epoll.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
@@ -386,6 +388,49 @@ SCENARIO(hooks_change_a_file_that_goes_back) {
     if (is_ours) fill(mapped, kHalf, 5);
     writer.join();
     if (is_ours) EXPECT(holds(mapped, kHalf, 5) && munmap(mapped, kBytes) == 0);
+  }
+}
+
+// Each of the child's two opens takes a hold, while its parent sleeps in vfork.
+SCENARIO(spawned_child_opens_paged_files) {
+  churn();
+  posix_spawn_file_actions_t actions{};
+  EXPECT(posix_spawn_file_actions_init(&actions) == 0);
+  for (const char* name : {"first", "second"}) {
+    map(kOverflow, PROT_READ, MAP_SHARED, make_file(name, kOverflow, 0));
+    EXPECT(posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, name, O_WRONLY, 0) == 0);
+  }
+  pid_t child = 0;
+  std::array<char*, 2> words{program_invocation_name};
+  EXPECT(posix_spawn(&child, "/bin/true", &actions, nullptr, words.data(), environ) == 0);
+  EXPECT(status_of(child) == 0);
+}
+
+SCENARIO(worker_is_forked_as_another_user) {
+  const int file = open("index", O_RDONLY);
+  char* mapping = map(kOverflow, PROT_READ, MAP_PRIVATE, file);
+  EXPECT(seteuid(1234) == 0);
+  in_child([&] { EXPECT(mprotect(mapping, kOverflow, kReadWrite) == 0); });
+}
+
+// It goes on until its input ends.
+SCENARIO(writes_during_holds) {
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  static std::array<char, kMiB / 8> data;
+  for (pollfd input{.fd = STDIN_FILENO, .events = POLLIN}; poll(&input, 1, 0) == 0;) {
+    std::vector<Ends> pipes(32);
+    std::deque<Caller> writers;
+    for (Ends& pipe : pipes) {
+      pipe = make_pipe();
+      writers.emplace_back([pipe] { return write(pipe[1], data.data(), data.size()); });
+    }
+    EXPECT(writers.back().hold());
+    for (size_t i = 0; i < pipes.size(); ++i) {
+      std::array<char, data.size()> copy{};
+      EXPECT(!writers[i].is_done());
+      in_full(read, pipes[i][0], copy.data(), copy.size());
+      EXPECT(writers[i].result() == data.size() && close(pipes[i][0]) + close(pipes[i][1]) == 0);
+    }
   }
 }
 

@@ -5,13 +5,16 @@ import select
 import signal
 import socket
 import subprocess
+import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from threading import Thread
 
 import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, run, run_job, start_job
 from test_neighbours import JOIN
+from tracer import Tracer
 
 from pagelend.cluster import wait_for
 
@@ -30,7 +33,12 @@ def cluster(start_cluster):
 
 
 RAW_CODE = ["env", "RAW_CODE=1"]
-ANY_HOLD = ["forks_during_holds", "traced_sharer", "undumpable_sharer"]
+ANY_HOLD = [
+    "forks_during_holds",
+    "traced_sharer",
+    "undumpable_sharer",
+    "spawned_child_opens_paged_files",
+]
 AT_THE_GATE = [
     "sleepers_are_left_alone",
     "socket_that_is_held_late",
@@ -75,6 +83,62 @@ def test_a_process_whose_threads_are_stopped(passes_as_plainly, holds, name):
 @pytest.mark.parametrize("name", ["sleepers_are_left_alone", "socket_that_is_held_late"])
 def test_a_stop_disturbs_no_call(passes_as_plainly, holds, name):
     passes_as_plainly(*RAW_CODE, holds, name)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change its user")
+def test_a_worker_that_is_forked_as_another_user_is_still_the_jobs(cluster, work, holds):
+    done, _ = run_job(cluster, work, [holds, "worker_is_forked_as_another_user"], cwd=work)
+    assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
+
+
+def is_traced(pid):
+    return "TracerPid:\t0\n" not in Path(f"/proc/{pid}/status").read_text()
+
+
+UNMENDED = pytest.mark.xfail(strict=False, reason="the daemon dies between a stop and its mending")
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, pytest.param(signal.SIGKILL, marks=UNMENDED)])
+def test_a_daemon_that_goes_during_a_stop_cuts_no_write_short(cluster, work, holds, number):
+    job, pid = start_job(cluster, [*RAW_CODE, holds, "writes_during_holds"], cwd=work)
+    for _ in range(5):
+        daemon, end = cluster.daemon(0), time.monotonic() + 1
+        with suppress(FileNotFoundError, ProcessLookupError):
+            while is_traced(pid) and time.monotonic() < end:
+                continue
+            while not is_traced(pid) and time.monotonic() < end:
+                continue
+        os.kill(daemon, number)
+        wait_for(partial(is_gone, daemon), "the daemon to go", TIMEOUT)
+        cluster.restart(0)
+    assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
+
+
+WAITS_TO_UNMAP = """
+import mmap, os
+mapped = mmap.mmap(os.open("index", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+print("ready", os.getpid(), flush=True)
+input()
+mapped.close()
+print("index" not in "".join(m for m in open("/proc/self/maps") if " r--s " in m), flush=True)
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
+def test_a_hook_waits_while_its_mapping_is_replaced(cluster, work, holds):
+    mmap, futex = 9, 202
+    job, pid = start_job(cluster, ["/usr/bin/python3", "-c", WAITS_TO_UNMAP], cwd=work)
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    agent = Tracer(next(int(t.name) for t in tasks if (t / "comm").read_text() == "pagelend\n"))
+    with subprocess.Popen(["touch", work / "index"]):
+        assert agent.run_to(lambda number, _: number == mmap)
+        print(file=job.stdin, flush=True)
+        call = Path(f"/proc/{pid}/syscall")
+        try:
+            wait_for(lambda: call.read_text().startswith(f"{futex} "), "the hook to wait", 10)
+        finally:
+            agent.let_go()
+    assert job.communicate(timeout=TIMEOUT) == ("True\n", "")
 
 
 def test_a_process_that_is_slow_to_die_ends_no_job(cluster, work, holds, built_program):

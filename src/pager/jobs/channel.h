@@ -25,7 +25,7 @@ class Channel {
   int fd() const { return socket_.get(); }
   const ucred& peer() const { return peer_; }
   /// The peer. The first call takes a descriptor, and may throw std::system_error.
-  const ProcessHandle& process() {
+  ProcessHandle& process() {
     return process_ ? *process_ : process_.emplace(ProcessHandle::peer_of(fd()));
   }
   bool has_unsent() const { return !unsent_.empty(); }

@@ -51,6 +51,7 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
 void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel,
                      const kept::Found<kept::Agent>* earlier) {
   calls_.pid = channel->peer().pid;
+  channel->process().pass_to(job.blocking.user());
   agent_.emplace(node.loop, node.blocking, job.status, space_, paging_, userfault_,
                  std::move(channel), number_, static_cast<AgentLink::Listener&>(*this), earlier);
   const ProcessHandle& process = agent_->process();

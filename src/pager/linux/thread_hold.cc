@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kFirstPause = 100us;
 constexpr Duration kLongestPause = 20ms;
 
+std::atomic<int> tracing_threads = 0;
+
 }  // namespace
 
 /// A thread with a Tracer. It ends once it has let all threads go, and the kernel lets them go if
@@ -25,7 +27,9 @@ class ThreadHold::Tracing {
 
   /// Throws std::system_error.
   Tracing(const ProcessHandle& process, Wish first)
-      : tracer_(process), wish_(std::move(first)), thread_([this] { run(); }) {}
+      : tracer_(process), wish_(std::move(first)), thread_([this] { run(); }) {
+    ++tracing_threads;
+  }
   Tracing(const Tracing&) = delete;
   Tracing& operator=(const Tracing&) = delete;
   ~Tracing() {
@@ -59,6 +63,7 @@ class ThreadHold::Tracing {
       if (!is_over && !wish_) changed_.wait_for(lock, pause);
     }
     has_ended_ = true;
+    --tracing_threads;
   }
 
   /// True if nothing is left to do.
@@ -101,6 +106,8 @@ void ThreadHold::hold(uintptr_t finisher, std::function<void(Grip)> done) try {
   // No thread can be started at present, and the caller tries again.
   hold_.reset();
 }
+
+bool ThreadHold::any_under_way() { return tracing_threads > 0; }
 
 void ThreadHold::release() {
   hold_.reset();

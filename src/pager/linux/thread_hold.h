@@ -22,6 +22,9 @@ class ThreadHold {
   void hold(uintptr_t finisher, std::function<void(Grip)> done);
   void release();
 
+  /// If the daemon exits meanwhile, a thread may go on with a call that its stop has cut short.
+  static bool any_under_way();
+
  private:
   class Tracing;
 

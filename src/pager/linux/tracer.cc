@@ -23,11 +23,16 @@ constexpr size_t kSystemCallBytes = 2;
 /// A thread that shows no tracer may have had one a moment ago.
 constexpr int kMaxRefusals = 8;
 
-bool sleeps_harmlessly(pid_t thread, bool has_sibling) {
+std::vector<pid_t> sharers_of(const ProcessHandle& process) {
+  return process.look(std::bind_front(memory_sharers, process.pid()));
+}
+
+bool sleeps_harmlessly(pid_t thread, const ProcessHandle& process) {
   const std::optional<long> call = sleeping_call(thread);
   if (!call) return false;
   // It may be about to make a thread, unless it waits for a child of vfork, which is held too.
-  if (call == SYS_clone || call == SYS_clone3 || call == SYS_vfork) return has_sibling;
+  if (call == SYS_clone || call == SYS_clone3 || call == SYS_vfork)
+    return !sharers_of(process).empty();
   return call != SYS_mmap && call != SYS_munmap && call != SYS_mremap && call != SYS_shmat;
 }
 
@@ -87,9 +92,7 @@ std::optional<Grip> Tracer::try_to_hold(uintptr_t finisher) {
     if (!std::ranges::all_of(seized_, is_still)) return std::nullopt;
     if (!process_.look_inside([](pid_t /*thread*/) { return true; })) return Grip::none;
     if (!seize_all(process_.pid())) return std::nullopt;
-    const auto sharers = process_.look(std::bind_front(memory_sharers, process_.pid()));
-    has_sibling_ |= !sharers.empty();
-    if (!std::ranges::all_of(sharers, std::bind_front(&Tracer::seize_all, this)))
+    if (!std::ranges::all_of(sharers_of(process_), std::bind_front(&Tracer::seize_all, this)))
       return std::nullopt;
   }
   return grip_;
@@ -109,7 +112,6 @@ void Tracer::keep_holding() {
 
 bool Tracer::try_to_let_go() {
   grip_ = Grip::firm;
-  has_sibling_ = false;
   refusals_ = 0;
   notice_stops();
   const std::scoped_lock lock(mutex_);
@@ -139,7 +141,7 @@ void Tracer::notice_stops() {
 
 // A thread that is inside another call stops before it runs the program's code again.
 bool Tracer::is_still(pid_t id, const Thread& thread) const {
-  return thread.has_stopped || has_exited(id) || sleeps_harmlessly(id, has_sibling_) ||
+  return thread.has_stopped || has_exited(id) || sleeps_harmlessly(id, process_) ||
          stat_of_thread(id).running_time > thread.ran + kEnoughRunning;
 }
 

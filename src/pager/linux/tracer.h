@@ -55,7 +55,6 @@ class Tracer {
   std::mutex mutex_;
   /// These are of the present hold.
   Grip grip_ = Grip::firm;
-  bool has_sibling_ = false;
   int refusals_ = 0;
 };
 
