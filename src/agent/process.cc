@@ -18,6 +18,7 @@
 #include "agent/ring_sites.h"
 #include "agent/rings.h"
 #include "agent/thread.h"
+#include "agent/tracing.h"
 
 // The linker's names for this library's zeroed data.
 // NOLINTNEXTLINE(bugprone-reserved-identifier)
@@ -41,8 +42,8 @@ void start_thread() {
   constexpr int kFlags =
       CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM;
   const auto libc_clone = reinterpret_cast<decltype(&clone)>(find_in_libc("clone"));
-  if (libc_clone == nullptr ||
-      libc_clone(run_agent_thread, std::end(process->stack), kFlags, nullptr) < 0) {
+  if (libc_clone == nullptr || libc_clone(run_agent_thread, std::end(process->stack),
+                                          kFlags | flags_against_tracer(), nullptr) < 0) {
     give_up("no thread can be started for it");
   }
   while (process->started.load() == 0) {
@@ -98,6 +99,7 @@ void attach_program() {
          job::kNeverPagedAdvice);
   sys(SYS_prctl, kSetMemoryMerge, 0);
   process->owner = sys(SYS_getpid);
+  look_at_tracer();
   try_to_refuse_raw_guards();
   rlimit stack{};
   sys(SYS_getrlimit, RLIMIT_STACK, &stack);
