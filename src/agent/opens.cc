@@ -1,10 +1,13 @@
-// Hides the node's leases from the two kinds of open that do not simply wait for them. libc makes
-// neither by itself. Its <fcntl.h> may define these functions inline, so they have other names
-// here.
+// Hides the node's leases from the two kinds of open that do not simply wait for them, neither of
+// which libc makes by itself, and notices the files of /proc that paging would break. libc's
+// headers may define these functions inline, so they have other names here.
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 
+#include <cstdio>
 #include <string_view>
 
 #include "agent/files.h"
@@ -34,12 +37,40 @@ void await_emptied(int fd) {
   if (!failed(writer)) sys(SYS_close, writer);
 }
 
+// An evicted page loses its soft-dirty bit, and a collector would take it for unwritten. Until
+// those bits are first cleared, the kernel shows every page as written. So what would clear them
+// goes nowhere. False if that cannot be arranged.
+bool keep_soft_dirty_bits(int fd, std::string_view path) {
+  struct statfs system{};
+  if (!path.ends_with("clear_refs") || failed(sys(SYS_fstatfs, fd, &system)) ||
+      system.f_type != PROC_SUPER_MAGIC)
+    return true;
+  const long nowhere = sys(SYS_open, "/dev/null", O_WRONLY | O_CLOEXEC);
+  if (failed(nowhere)) return false;
+  const long result = sys(SYS_dup3, nowhere, fd, sys(SYS_fcntl, fd, F_GETFD) != 0 ? O_CLOEXEC : 0);
+  sys(SYS_close, nowhere);
+  return !failed(result);
+}
+
+FILE* on_open_stream(const char* path, FILE* stream) {
+  if (process == nullptr || stream == nullptr || keep_soft_dirty_bits(fileno(stream), path))
+    return stream;
+  (void)fclose(stream);
+  errno = EACCES;
+  return nullptr;
+}
+
 template <class Open>
 int on_open(int folder, const char* path, int flags, Open open) {
   int fd = open();
   if (process == nullptr || (flags & O_PATH) != 0) return fd;
   if (fd >= 0 && (std::string_view(path) == "mem" || std::string_view(path).ends_with("/mem")))
     has_opened_memory_file = true;
+  if (fd >= 0 && !keep_soft_dirty_bits(fd, path)) {
+    sys(SYS_close, fd);
+    errno = EACCES;
+    return -1;
+  }
   const bool only_reads = (flags & O_ACCMODE) == O_RDONLY;
   for (int left = kMaxPauses;
        fd < 0 && errno == EWOULDBLOCK && !only_reads && left > 0 && is_regular(folder, path, 0);
@@ -54,9 +85,12 @@ int on_open(int folder, const char* path, int flags, Open open) {
 using Open = int(const char*, int, ...);
 using OpenAt = int(int, const char*, int, ...);
 
+using OpenStream = FILE*(const char*, const char*);
+
 // musl has only the plainest of these names.
 void* find_open(const char* name) {
   void* found = find_next(name);
+  if (found == nullptr && name[0] == 'f') return find_next("fopen");
   return found != nullptr ? found
                           : find_next(std::strstr(name, "at") != nullptr ? "openat" : "open");
 }
@@ -78,6 +112,12 @@ void* find_open(const char* name) {
     static constinit Found<OpenAt, find_open> next(symbol);                                       \
     return on_open(folder, path, flags, [&] { return next.get()(folder, path, flags, mode); });   \
   }
+#define OPEN_STREAM(name, symbol)                                                              \
+  __attribute__((visibility("default"))) FILE* name(const char*, const char*) __asm__(symbol); \
+  FILE* name(const char* path, const char* mode) {                                             \
+    static constinit Found<OpenStream, find_open> next(symbol);                                \
+    return on_open_stream(path, next.get()(path, mode));                                       \
+  }
 
 OPEN(wrap_open, "open")
 OPEN(wrap_open64, "open64")
@@ -87,6 +127,8 @@ OPEN_AT(wrap_openat, "openat")
 OPEN_AT(wrap_openat64, "openat64")
 OPEN_AT(wrap_checked_openat, "__openat_2")
 OPEN_AT(wrap_checked_openat64, "__openat64_2")
+OPEN_STREAM(wrap_fopen, "fopen")
+OPEN_STREAM(wrap_fopen64, "fopen64")
 
 // NOLINTEND(*-macro-parentheses)
 
