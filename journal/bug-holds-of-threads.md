@@ -18,6 +18,7 @@ a gate in the shared memory, and waits until no hook is past it (`MappingHold`).
 | `test_a_file_goes_back_under_a_debugger` | That used to end the job. |
 
 Threads are still stopped if the search finds such a call, if the code is over 16 MiB, if the agent is of 0.2.0, or if a hook stays past the gate for 3 s.
+The shared liburing is not searched, since it maps only its own rings. Of nine other common libraries, libgomp, OpenSSL and jemalloc among them, none had such a call.
 
 **Cost.** The search takes about a millisecond a MiB, at a process's first hold and after it has loaded a library. It makes that code resident. Each hook has two more atomic operations.
 

@@ -74,6 +74,11 @@ def test_a_process_whose_hooks_are_held(passes_as_plainly, holds, name):
     passes_as_plainly(holds, name)
 
 
+def test_the_raw_calls_of_liburing_get_no_thread_stopped(passes_as_plainly, holds):
+    preload = 'LD_PRELOAD="$LD_PRELOAD liburing.so.2" exec "$@"'
+    passes_as_plainly("sh", "-c", preload, "sh", holds, "sleepers_are_left_alone")
+
+
 @pytest.mark.parametrize("name", ANY_HOLD + BY_PTRACE)
 def test_a_process_whose_threads_are_stopped(passes_as_plainly, holds, name):
     passes_as_plainly(*RAW_CODE, holds, name)

@@ -18,7 +18,7 @@ constexpr Duration kFirstLook = 50us;
 
 /// Gives the process's code, or nothing if that may change mappings by itself.
 std::vector<job::Range> search(const ProcessHandle& process, const std::vector<job::Range>& known) {
-  const std::vector<job::Range> code = foreign_code(process);
+  const std::vector<job::Range> code = foreign_code(process, lines::Calls::remapping);
   return code == known || lacks_calls(process, code, lines::Calls::remapping, kMaxSearchedBytes)
              ? code
              : std::vector<job::Range>();

@@ -81,6 +81,11 @@ bool is_c_library(const KernelMapping& code, const std::vector<KernelMapping>& m
          std::ranges::count_if(mappings, starts_copy) == 1;
 }
 
+// Its raw calls map and unmap only its own rings.
+bool is_liburing(const KernelMapping& code) {
+  return std::filesystem::path(code.name).filename().native().starts_with("liburing.so.");
+}
+
 // Stubs call the agent, and the C library handles signals, so the loads of both are left alone.
 bool is_files_code(const std::vector<KernelMapping>& mappings, Range range) {
   return std::ranges::any_of(mappings, [&](const KernelMapping& mapping) {
@@ -156,13 +161,14 @@ bool may_make(lines::Calls calls, const Fd& memory, Range code) {
 
 }  // namespace
 
-std::vector<Range> foreign_code(const ProcessHandle& process) {
+std::vector<Range> foreign_code(const ProcessHandle& process, lines::Calls calls) {
   const std::vector<KernelMapping> mappings = read_mappings(process, "maps");
   // A page that has been patched is a mapping of its own, so neighbours are joined.
   std::vector<Range> codes;
   for (const KernelMapping& mapping : mappings) {
     if (!mapping.executable || mapping.anonymous || is_agent(mapping) ||
-        is_c_library(mapping, mappings)) {
+        is_c_library(mapping, mappings) ||
+        (calls == lines::Calls::remapping && is_liburing(mapping))) {
       continue;
     }
     if (codes.empty() || codes.back().end != mapping.range.start) codes.push_back(mapping.range);
@@ -181,7 +187,7 @@ bool lacks_calls(const ProcessHandle& process, std::span<const Range> codes, lin
 }
 
 bool calls_only_through_agent(const ProcessHandle& process, lines::Calls calls) {
-  return lacks_calls(process, foreign_code(process), calls, kMaxSearchedBytes);
+  return lacks_calls(process, foreign_code(process, calls), calls, kMaxSearchedBytes);
 }
 
 Hazard hazard_of(const ProcessHandle& process) {

@@ -39,8 +39,8 @@ struct Survey {
 /// Watches for some milliseconds where the threads wait. `known` loads keep their places.
 Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known);
 
-/// Where the process has code from files, other than the agent's and the C library's.
-std::vector<job::Range> foreign_code(const ProcessHandle& process);
+/// Where the process has code from files, but for that whose `calls` are known to do no harm.
+std::vector<job::Range> foreign_code(const ProcessHandle& process, lines::Calls calls);
 /// False if that code may make such system calls, or is too large to search.
 bool lacks_calls(const ProcessHandle& process, std::span<const job::Range> codes,
                  lines::Calls calls, size_t most_bytes);
