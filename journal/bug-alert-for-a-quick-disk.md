@@ -1,5 +1,7 @@
 # A critical alert fired on healthy nodes
 
+Found by the review of 0.2.0.
+
 A node whose disk is quicker than the network reads it by choice, and `PagelendGoingToDisk` took any disk faults beside idle memory for a
 failure. The node already counted those faults for its trials of lines. They are now a metric, which the rule subtracts.
 

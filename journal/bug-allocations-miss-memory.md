@@ -1,5 +1,7 @@
 # An allocation's limit was passed by memory that the node did not count
 
+Found by the review of 0.2.0.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | Under cgroup v1 the kernel killed a job with a sparse heap. | `memory.stat` has no page tables there, and a job is charged for them only up to three eighths of its limit. | `KernelTables` adds up the processes' `VmPTE`, and follows the cgroup's kernel memory in between. That figure alone would count dentries. | `test_page_tables_count_against_the_cgroup` |

@@ -1,5 +1,7 @@
 # Anchors used up a program's mappings
 
+Found by the review of 0.2.0.
+
 **How it showed.** A program that mapped 60,000 parts of one file got ENOMEM at about the 57,300th.
 
 **Cause.** Each of the first 8,192 had an anchor, which was a mapping of its own.

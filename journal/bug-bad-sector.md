@@ -1,5 +1,7 @@
 # One bad sector lost a volume, or sound pages
 
+Found by the review of 0.2.0.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | One unreadable sector in the first 520 KiB, and the volume never opened | Both roots and the slots between them are read in one request, and an error failed all its pages | A request that fails with a medium's error is made again page by page, and either root is enough | `AnUnreadableSectorInOrBetweenTheRootsLosesNothing` |

@@ -1,5 +1,7 @@
 # The daemon knew processes by bare pids
 
+First found by the review of 0.2.0.
+
 | How it showed | Cause | Test |
 |---|---|---|
 | The daemon stopped another user's process, which had the pid that once connected for a job | Only some uses of the pid checked its owner | `test_the_node_stops_no_process_of_another_user` |

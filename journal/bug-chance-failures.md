@@ -1,5 +1,7 @@
 # Tests that failed by chance on a busy machine
 
+Found by the review of 0.2.0.
+
 | Test | Cause | Change |
 |---|---|---|
 | Two in `test_one_copy.py` | They bound `faults.remote`, which counts lines too. | Their jobs run with `--lines=off`. The bounds are the same. |

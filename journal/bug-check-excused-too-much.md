@@ -1,5 +1,7 @@
 # The check excused broken promises
 
+Found by the review of 0.2.0.
+
 ## How it showed
 
 0.2.0 passed `tests/promises`, and a second check that had no excuses found it breaking several promises. Ours had been written from the manual's limits.

@@ -1,5 +1,7 @@
 # 28,432 faults missed the zeros that ordinary jobs read
 
+Found by the review of 0.2.0.
+
 ## How it showed
 
 [Scouts' reads of the staging area](bug-zeros-from-the-staging-area.md) gave zeros to 84 of 360 ordinary jobs on a busy machine. The check never saw one.

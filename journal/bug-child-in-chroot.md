@@ -1,5 +1,7 @@
 # Children die in a root without `/proc` (open)
 
+Found by the review of 0.2.0.
+
 **How it shows.** After `chroot` into an empty folder, every forked child of an attached process exits with status 125 and a message.
 
 **Cause.** The child connects to its node by a path, which in a new root leads through `/proc/thread-self/fd`.

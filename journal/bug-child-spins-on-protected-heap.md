@@ -1,5 +1,7 @@
 # A forked child faulted for ever on its protected heap
 
+Found by the review of 0.2.0.
+
 A fork of a process that fits write-protects its large mappings, so that each block is charged when it is first written. If there was no
 room for a block and the child had no agent, the node gave up after 500 ms and forgot the blocks, but left them protected. It took each
 further write fault for a missing page, found the page there, and woke the thread. The child and the daemon spun.

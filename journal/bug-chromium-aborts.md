@@ -1,5 +1,7 @@
 # Headless Chromium aborts (open)
 
+Found by the review of 0.2.0.
+
 **How it shows.** It dies of SIGABRT in any job. With `--no-zygote` it is right.
 
 **Cause.** Its zygote counts the entries of `/proc/self/task` before it forks, and finds the agent's thread.

@@ -1,5 +1,7 @@
 # A clean page could be dropped under its holder, beside swap
 
+Found by the review of 0.2.0.
+
 On a machine with swap, where a sandbox refuses `mbind`, clean pages were checked by `MADV_FREE` as a last resort. If the kernel had just unmapped
 such a page for swapping, that advice dropped it although a pipe still held it, and the pipe then missed the program's later writes. We found this by
 reading, and have not seen it happen.

@@ -1,5 +1,7 @@
 # `syscall(SYS_clone3)` was not seen as a fork
 
+Found by the review of 0.2.0.
+
 **How it showed.** Its child was ended when it read its parent's heap. With lines, it saw stores that the parent made after the fork.
 
 **Cause.** The hook for `syscall` knew `fork`, and `clone` without a stack. For a `clone` with a stack it was worse: the child went on

@@ -1,5 +1,7 @@
 # A closed file stayed locked, and open for writing
 
+Found by the review of 0.2.0.
+
 **How it showed.** After `mmap`, `munmap` and `close`, a `flock` of the same file failed at times, and so did running it.
 
 **Cause.** The agent shows the node the program's own descriptor. The node answered first, and closed it later on another thread.

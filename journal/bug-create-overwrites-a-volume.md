@@ -1,5 +1,7 @@
 # `volume create` replaced a saved volume
 
+First found by the review of 0.2.0.
+
 A node that started before its store was mounted did not know the volumes there. Creating one of the same name renamed a new file
 over the saved one, and a create that failed removed it. Only the list that was made at the start had been asked.
 

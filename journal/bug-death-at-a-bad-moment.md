@@ -1,5 +1,7 @@
 # A daemon's death during raw moves, a fork or a replacement ended the job
 
+Found by the review of 0.2.0.
+
 The tests are in `test_restart_moments.py`, and stop a thread at the system call in question.
 
 | Moment | Cause | Now |

@@ -1,5 +1,7 @@
 # A daemon that died of an exception took its jobs with it
 
+Found by the review of 0.2.0.
+
 **Cause.** Unwinding ran the destructors, which shut down links, and gave up leases, lent pages and the holder.
 
 **Fix.** The take-over and the loop run below a frame that passes for the stack's last. An exception finds no handler, and aborts where it is thrown, like any other crash.

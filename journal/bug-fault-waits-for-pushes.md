@@ -1,5 +1,7 @@
 # Faults waited 100 to 200 ms for memory on a node that was cut off
 
+Found by the review of 0.2.0.
+
 Evicted pages keep their frames until a lender has taken them. A whole window goes to one lender, so two dozen were found silent one after
 another, and meanwhile the node had no free frame.
 

@@ -1,5 +1,7 @@
 # A file stayed with the kernel for good after a restart
 
+Found by the review of 0.2.0.
+
 **How it showed.** If the daemon died while a mapped file passed from the kernel to the pager, the next one never paged it.
 
 **Cause.** The daemon dropped the file's record when it began, since it gave the descriptors away, and each mapping's record before replacing it.

@@ -1,5 +1,7 @@
 # A command that had exited with 0 got status 125
 
+Found by the review of 0.2.0.
+
 **How it showed.** The command finished while the daemon was away, and none came. `pagelend run` then said that the job had been ended.
 
 **Cause.** The keeper waited for a report, and took the end of its connection for the job's loss.

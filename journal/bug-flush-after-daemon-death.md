@@ -1,5 +1,7 @@
 # FLUSH confirmed writes that had died with the last daemon
 
+Found by the review of 0.2.0.
+
 QEMU wrote a page, the daemon was killed and restarted, and QEMU connected again by itself. Its FLUSH succeeded, and the page held its old
 content. Answered writes are in the daemon's memory alone for up to a second, and the next daemon did not know that there had been any.
 

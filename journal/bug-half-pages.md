@@ -1,5 +1,7 @@
 # Workers read zeros where half of a page had stayed
 
+Found by the review of 0.2.0.
+
 ## How it showed
 
 Forked workers read zeros, or a word as it was before their parent wrote it, in 4 KB of their heap. The job exited with 0.

@@ -1,5 +1,7 @@
 # A heap depended on the sealed file that it had been read from
 
+Found by the review of 0.2.0.
+
 **How it showed.**
 
 - Where there is no lease, a job that read a sealed file, changed it and saved it in place was ended halfway, and the file was lost.

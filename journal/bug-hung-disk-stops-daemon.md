@@ -1,5 +1,7 @@
 # A short read stopped the daemon's main thread
 
+Found by the review of 0.2.0.
+
 With its store's disk hung, a node answered nobody. The main thread submitted short reads itself, with `RWF_NOWAIT`, but ext4 reads a
 file's extent tree inside `io_submit` all the same. On a disk that works, each such read held up every fault for a disk's time.
 

@@ -1,5 +1,7 @@
 # A restart beside a hung file server hung every job
 
+Found by the review of 0.2.0.
+
 **Cause.** A thread that waits for a FUSE server cannot be killed. The holder waited for the daemon's pidfd, which waits for all threads.
 
 **Fix.** The holder hears of the main thread's death by `PR_SET_PDEATHSIG`, and counts `restart_wait` from then. After a second it goes on if only threads

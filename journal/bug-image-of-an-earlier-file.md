@@ -1,5 +1,7 @@
 # A job got the image of a file that it no longer had
 
+Found by the review of 0.2.0.
+
 **How it showed.** A job unmapped file A and mapped its private file B. When another user's job began to read A, the first read
 A's bytes in B, and the second read B's as A. Both exited with 0. Imports did the same.
 

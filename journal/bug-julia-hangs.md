@@ -1,5 +1,7 @@
 # Julia hung once it was paged
 
+First found by the review of 0.2.0.
+
 **How it showed.** Julia's first compilation after paging had started never ended. It writes its code through `/proc/self/mem`, and tries
 for ever when that fails.
 

@@ -1,5 +1,7 @@
 # A killed holder was never replaced
 
+First found by the review of 0.2.0.
+
 **Cause.** The holder is cloned without `exec`, since that would unshare the descriptors, and so it was made only while the daemon had one thread.
 
 **Fix.** The daemon clones another after 0.1 s, and an orderly stop waits for that. Another thread may hold one of the C library's locks at that moment,

@@ -1,5 +1,7 @@
 # A cancelled script that exited with 9 was recorded as signal 15
 
+Found by the review of 0.2.0.
+
 Slurm signals a job's processes one by one. If the command had exited before the signal reached `pagelend run`, that had unblocked its
 signals, so that a user could end its wait for a paused node. It then died of the signal.
 

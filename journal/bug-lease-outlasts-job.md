@@ -1,5 +1,7 @@
 # A lease outlasted its job
 
+Found by the review of 0.2.0.
+
 **How it showed.** In `pagelend run -- program && truncate ...`, the second command could fail with EAGAIN.
 
 **Cause.** A lease went with the last page table that had its file, and those are freed in slices after the job has ended.

@@ -1,5 +1,7 @@
 # A job read an old byte after its own write, during a restart
 
+Found by the review of 0.2.0.
+
 **How it showed.** A job opened its paged file for writing while the daemon was away. The next daemon ended the job, but the `open` returned
 first, and the job wrote a byte and read the old one through its mapping. Any writer that only waited ended the job too.
 

@@ -1,5 +1,7 @@
 # The static arrays of a library from `dlopen` are not paged (open)
 
+Found by the review of 0.2.0.
+
 **How it shows.** A node of 64 MiB holds 320 MiB. The report names the memory, and it is charged to the job.
 
 **Cause.** The agent looks for such arrays only at the start, and the loader maps them by its own system calls.

@@ -1,5 +1,7 @@
 # A sharer under `ulimit -v` was ended when it wrote
 
+Found by the review of 0.2.0.
+
 **How it showed.** A process that was within a few MiB of `ulimit -v` or `ulimit -d` wrote to a heap that it shared, and its job was ended.
 
 **Cause.** Private memory is made beside the image and then moved over it, which takes as many addresses again.

@@ -1,5 +1,7 @@
 # Lines did not give way to the program
 
+Found by the review of 0.2.0.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A crash after `mmap` with `MAP_FIXED`, or `munmap` | A stub lay in a hole that the program had left | Every hook that changes a range first takes out all stubs, patches and the window, if one lies there | `maps_over_a_stub` and four others |

@@ -1,5 +1,7 @@
 # Memory under `mlockall` or `MAP_LOCKED` went to the disk
 
+Found by the review of 0.2.0.
+
 **How it showed.** Both calls succeeded and locked nothing, so a key in such memory could be written to the backing store.
 
 **Cause.** The hooks dropped the flag and skipped the call. The kernel's own `mlockall` would lock the agent's staging area and doorbell.

@@ -1,5 +1,7 @@
 # A long read ignored cancellation, and overran a small stack
 
+Found by the review of 0.2.0.
+
 **How it showed.** A thread that only made long reads of a sealed file was never cancelled. A coroutine with a stack of 4 KiB died in one.
 
 **Cause.** The agent served such a read by raw calls alone, with a buffer of 2 KiB in a frame below which it called on.

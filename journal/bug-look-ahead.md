@@ -1,5 +1,7 @@
 # Looking ahead had effects, and is gone
 
+Found by the review of 0.2.0.
+
 ## How it showed
 
 A thread that waited for a line [interpreted its own code](look-ahead.md), also down branches that the program never took.

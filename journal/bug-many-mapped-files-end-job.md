@@ -1,5 +1,7 @@
 # A job with more mapped files than `ulimit -n` was ended
 
+Found by the review of 0.2.0.
+
 **How it showed.** "Too many open files" ended a program that never had more than one open.
 
 **Cause.** The keeper has a descriptor for each leased file, under the job's own limit and in the table of `pagelend run`.

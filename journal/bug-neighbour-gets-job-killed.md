@@ -1,5 +1,7 @@
 # The kernel killed a paged job when another program in its cgroup grew
 
+Found by the review of 0.2.0.
+
 **This is fixed under cgroup v2, and open under v1.**
 
 ## How it showed

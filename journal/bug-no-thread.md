@@ -1,5 +1,7 @@
 # The daemon aborted when it could not start a thread
 
+First found by the review of 0.2.0.
+
 At its cgroup's `pids.max`, a daemon that wanted one more disk thread let `std::system_error` escape, and answered writes went with it.
 
 A refused thread is now tried again every 10 ms for as long as tasks wait. Merely ignoring the error is not enough: a user's pool of

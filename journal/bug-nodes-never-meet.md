@@ -1,5 +1,7 @@
 # Nodes that were up did not find each other
 
+Found by the review of 0.2.0.
+
 **Few hosts on.** Of 400 hosts five were on. A restarted node greeted the first host, its neighbours and two at random in each epoch, so it stayed alone
 for dozens of epochs, and served an old disk meanwhile. Now a node that has fewer than 16 members an epoch after its start greets every
 configured host once, over two epochs. That is more than 64 messages an epoch if it has over 128 hosts, and no fewer can find one host among all.

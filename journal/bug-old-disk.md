@@ -1,5 +1,7 @@
 # An old disk was served, and could become `ok` for good
 
+Found by the review of 0.2.0.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | Served while the witnesses were silent | The node had no evidence of its own | The root names its file, and the last commit is noted outside the store | `test_a_copy_is_served_only_once_witnesses_or_its_user_confirm_it`, `test_a_disk_that_is_written_back_in_place_is_refused_without_witnesses` |

@@ -1,5 +1,7 @@
 # Two kinds of open did not wait for a mapping to go back
 
+Found by the review of 0.2.0.
+
 **How it showed.** After `O_RDONLY | O_TRUNC`, a paged mapping gave the old bytes for a moment, where a plain run dies of SIGBUS.
 And `truncate`, which opens with `O_NONBLOCK`, failed with EAGAIN on a paged file.
 

@@ -1,5 +1,7 @@
 # `--or-unpaged` failed a command that the swap service refused
 
+Found by the review of 0.2.0.
+
 A static program in a cgroup without the memory controller gave status 125, and so would every such task under Slurm's plugin. The
 service is asked by the command's own process, after `pagelend run` has decided that the job has started.
 

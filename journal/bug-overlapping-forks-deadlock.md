@@ -1,5 +1,7 @@
 # Overlapping forks could deadlock
 
+Found by the review of 0.2.0.
+
 Seed 811582 of the paging simulator stalled in `fork`, and then crashed as it cleaned up.
 
 A child that is larger than the room that was made for it holds its parent's fork until the rest is charged. That gate holds the parent's other

@@ -1,5 +1,7 @@
 # A program's own seccomp filter killed it inside `malloc`
 
+Found by the review of 0.2.0.
+
 ## Cause
 
 Hooks run on the program's threads, and so under its filter. While a process fits, the hook for `mmap` and `brk` opened

@@ -1,5 +1,7 @@
 # The agent's threads count against `ulimit -u` (open)
 
+Found by the review of 0.2.0.
+
 **How it shows.** Under a limit of 30 processes, a paged program cannot fork 20 workers. `fork` fails, or a worker exits with status 125.
 
 **Cause.** Each attached process has one more thread, and the kernel counts threads.

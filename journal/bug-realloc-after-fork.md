@@ -1,5 +1,7 @@
 # `realloc` after a fork or a restart ended the process
 
+First found by the review of 0.2.0.
+
 **How it showed.** From Linux 6.17, `malloc`, `fork`, `realloc` ended with "the kernel has moved only a part of its memory". Two more cases
 came out while the test was written: a move to a fixed address failed with EFAULT, and one with `MREMAP_DONTUNMAP` left wrong bytes.
 

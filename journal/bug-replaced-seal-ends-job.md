@@ -1,6 +1,6 @@
 # A seal that was replaced on a file server ended jobs
 
-**How it showed.** It was found by reading. An NFS server forgets a file that another machine has removed, so sealing an unchanged index again,
+**How it showed.** The review of 0.2.0 found it by reading. An NFS server forgets a file that another machine has removed, so sealing an unchanged index again,
 as after `chmod`, makes the old seal unreadable. Without a lease, the next page from disk then ended every job that mapped the index.
 
 **Fix.** The node has each group's digest in memory. Where the seal does not give a group's page digests, it reads the group from the file and makes them

@@ -1,5 +1,7 @@
 # A restart wiped a job's counts, peaks, notes and age
 
+Found by the review of 0.2.0.
+
 **Cause.** They were in ordinary memory.
 
 **Fix.** `JobHistory` copies them into records four times a second, and at an orderly stop.

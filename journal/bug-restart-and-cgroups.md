@@ -1,5 +1,7 @@
 # A restart lost or shrank a cgroup's allocation
 
+Found by the review of 0.2.0.
+
 **How it showed.** Jobs whose `pagelend run` had exited each got the cgroup's whole limit, and the kernel killed one. A job that fitted its cgroup was partly evicted.
 
 **Cause.** The cgroup was looked up by the pid of `pagelend run`. It was also measured before the job was charged, so the job's memory passed for other programs'.

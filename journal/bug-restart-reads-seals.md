@@ -1,5 +1,7 @@
 # A restart read seals again, and ended jobs if that failed
 
+Found by the review of 0.2.0.
+
 **How it showed.** A file server that paused for 5 s ended its jobs, and held up all others. So did a seal that had been replaced long before.
 
 **Fix.** An inherited seal is not read until a page is checked, on the checker's thread. Its groups' digests must then give the fingerprint that the record has. Otherwise it counts as damaged.

@@ -1,5 +1,7 @@
 # The check tried again until it got lines
 
+Found by the review of 0.2.0.
+
 ## How it showed
 
 The short play of `written-lines` now and then ended without a written line, and `run waits` had jobs that fetched none. The test then went on to

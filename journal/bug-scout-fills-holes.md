@@ -1,5 +1,7 @@
 # A scout filled holes in shared memory
 
+Found by its fixer.
+
 ## How it showed
 
 A scout reads where the program never does, since it takes missing pages for zeros. A read through `/proc/PID/mem` is a real fault, and in

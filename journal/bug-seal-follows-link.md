@@ -1,5 +1,7 @@
 # Root's `seal FOLDER` followed a link that was planted meanwhile
 
+Found by the review of 0.2.0.
+
 The command lists a folder first, and opened each file by name minutes later. If the folder's owner had made that name a link by then,
 root read the target and put a seal beside it.
 

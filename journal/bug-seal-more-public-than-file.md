@@ -1,5 +1,7 @@
 # A user who was denied a file could read its seal
 
+Found by the review of 0.2.0.
+
 A seal confirms any guess of a page's content. If the file was readable by others, the seal got mode 644 without a look at the group or
 the access list, either of which can shut somebody out.
 

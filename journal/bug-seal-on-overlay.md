@@ -1,5 +1,7 @@
 # A changed file kept its seal on an overlay
 
+Found by the review of 0.2.0.
+
 A new job got a file's old content from lenders. A seal goes by the ctime, and on overlayfs a write through a mapping can leave that in
 two ways: the sealer's lease does not see a mapping that exists already, and the upper layer may be a tmpfs.
 

@@ -1,5 +1,7 @@
 # A command in its own process group got a signal twice
 
+Found by the review of 0.2.0.
+
 A signal that Slurm or systemd sent to every process reached the command, `pagelend run` and the relay. The relay's copy made it look like a signal
 to the group that the command had left, so it was passed on.
 

@@ -1,5 +1,7 @@
 # A next daemon with less memory hung a job that had patches
 
+Found by the review of 0.2.0.
+
 **Cause.** All patches were inherited, and filled the node. They were written out only as other pages were evicted, and none was left to evict.
 
 **Fix.** After a take-over, `Patches::shed` writes out patches until they fit their budget. It cannot wait for memory, so it may use 128 pages more.

@@ -1,5 +1,7 @@
 # A hook faulted on its stack while it held the lock that eviction needs
 
+Found by the review of 0.2.0.
+
 **How it showed.** Under `--memory`, a job whose threads called `mprotect` from deep in their stacks stood still for ever. After a restart
 any such job could, since the next daemon serves no fault until the agent has answered.
 

@@ -1,5 +1,7 @@
 # Stacks of coroutines were not paged, and took too many mappings
 
+Found by the review of 0.2.0.
+
 **How it showed.** A program with 30,000 guarded stacks had `mmap` fail after about 21,800, with 170 MiB resident on a node of 64. `mremap`
 of such a stack failed with EFAULT.
 

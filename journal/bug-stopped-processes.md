@@ -1,5 +1,7 @@
 # A stopped process kept its memory
 
+Found by the review of 0.2.0.
+
 **How it showed.** Stopped jobs held 460 MiB on a node of 256, and `status` showed no excess. After a restart a stopped job kept
 nearly the whole node. Under a cap, a job hung when one of its processes was stopped and another needed a page, as with gdb.
 

@@ -1,5 +1,7 @@
 # Under `vm.overcommit_memory=2`, memory escaped the limit
 
+Found by the review of 0.2.0.
+
 **How it showed.** A node of 64 MiB held 101 MiB, and evicted nothing.
 
 **Cause.** A takeover finds the memory that it may page by the flag that `MAP_NORESERVE` leaves, and a strict kernel never sets that.

@@ -1,5 +1,7 @@
 # Stubs overran small stacks, and could not be unwound
 
+Found by the review of 0.2.0.
+
 ## How it showed
 
 - A stub wrote up to 1,104 bytes below the stack pointer. A coroutine with a stack of 512 bytes printed a wrong sum, and OCaml 5 programs crashed.

@@ -1,5 +1,7 @@
 # Kernel swap deadlocked the backing store's file system
 
+Found by the review of 0.2.0.
+
 ## How it showed
 
 Two jobs swapped under a hard limit, and made folders on the ext4 that had `store_dir`. Within a minute the jobs, the swap server and

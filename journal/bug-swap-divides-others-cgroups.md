@@ -1,5 +1,7 @@
 # A job that swapped took its cgroup away from Slurm or systemd
 
+Found by the review of 0.2.0.
+
 ## How it showed
 
 All under cgroup v2.

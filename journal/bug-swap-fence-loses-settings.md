@@ -1,6 +1,6 @@
 # Turning swap off did not restore every cgroup's setting
 
-Both were found by reading. Under cgroup v1 a new cgroup copies its parent's `memory.swappiness`, which was our zero, and kept it for
+The review of 0.2.0 found both by reading. Under cgroup v1 a new cgroup copies its parent's `memory.swappiness`, which was our zero, and kept it for
 good. And a `MemorySwapMax` that was set while swap was on was overwritten with the older value.
 
 The fence now records every cgroup that it closes, with the value that it wrote. Another value is the owner's new one. An owner's zero

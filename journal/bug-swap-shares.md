@@ -1,5 +1,7 @@
 # Jobs that swapped took more than their shares
 
+Found by the review of 0.2.0.
+
 ## How it showed
 
 A job with the agent that held a quarter of its node lost nearly every page to a static program. And by reading, each task of an

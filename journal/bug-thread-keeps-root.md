@@ -1,5 +1,7 @@
 # The agent's thread stayed root after `setuid`
 
+Found by the review of 0.2.0.
+
 **How it showed.** A program that had dropped root still had one thread with user 0 and all capabilities, whose stack the others could write.
 
 **Cause.** The kernel keeps these for each thread, and the C library changes them only in the threads that it knows.

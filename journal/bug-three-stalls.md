@@ -1,5 +1,7 @@
 # Three stalls that were found by reading
 
+Found by the review of 0.2.0.
+
 | Stall | Cause | Fix | Test |
 |---|---|---|---|
 | A volume's write waited with nothing to wake it | One turn looked at the disk's free space twice, while workers measure it. The first look started no cleaning, and the second made the write wait for it. | One look a turn | `AWriteIsNotLeftWaitingWhenTheDiskBecomesTightAtAnyMoment` |

@@ -1,5 +1,7 @@
 # `touch` ended a job that had the file mapped
 
+Found by the review of 0.2.0.
+
 **How it showed.** The job was ended, with a message that its file had changed.
 
 **Cause.** `touch` begins to break the lease, and then sets the times. `F_GETLEASE` shows a lease that is being broken as none, so the node

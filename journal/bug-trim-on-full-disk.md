@@ -1,5 +1,7 @@
 # On a full disk, a TRIM that began inside a page failed
 
+Found by the review of 0.2.0.
+
 The partial page was zeroed as an ordinary write, which is refused when the disk is nearly full. The rest of the request was then skipped, so no space came back.
 
 Zeroing part of a page for TRIM, or for WRITE_ZEROES without `NO_HOLE`, may now use the reserve that volumes leave for erasing. It still waits

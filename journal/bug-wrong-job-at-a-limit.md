@@ -1,5 +1,7 @@
 # At a limit, the wrong thing ended
 
+Found by the review of 0.2.0.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | At the user's limit of descriptors, workers died in silence and the job went on | The node refused the agent's connection or its fork gate, and did not end the job | A connection can always bring two descriptors. Connections get a sixteenth more than the limit, so the node hears whose they are, and ends that job. | `test_no_worker_dies_in_silence_at_the_daemons_limit` |

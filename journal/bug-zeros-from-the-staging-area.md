@@ -1,5 +1,7 @@
 # A reader of the staging area turned heap pages to zeros
 
+Found by the review of 0.2.0.
+
 ## How it showed
 
 4 KB of a heap read as zeros, and the job exited with 0. It hit 84 of 360 ordinary jobs on a busy machine, and LuaJIT and bwa.

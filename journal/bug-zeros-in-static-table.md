@@ -1,5 +1,7 @@
 # A library's table had zeros at `main`
 
+Found by the review of 0.2.0.
+
 **How it showed.** A program that names a library's initialised table of 100 MB read zeros in most of it, with status 0.
 
 **Cause.** The loader copies such a table into the program's static data before the agent starts. The agent asked for that
