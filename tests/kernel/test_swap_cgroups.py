@@ -156,8 +156,10 @@ def test_a_job_that_has_no_safe_place_is_refused_or_runs_unpaged(swapping, tasks
 def test_a_job_with_the_agent_keeps_its_share_beside_one_that_swaps(start_cluster, work):
     cluster = start_cluster(2, "64M")
     swap(cluster, "on")
+    other = work / "other"  # For a report of its own.
+    shell(f"mkdir -m 1777 {other}")
     with hold(cluster, work, "holder", "heap", 16) as small:
-        with hold(cluster, work, "holder_static", "heap", 70) as large:
+        with hold(cluster, other, "holder_static", "heap", 70) as large:
             assert int((cgroup_of(large.pid).parent / "memory.high").read_text()) > 24 * MB
             large.check()
         small.process.communicate(timeout=100)
