@@ -6,5 +6,11 @@ there was none with the script's number.
 Where `SLURM_TASK_PID` names `pagelend run`, the command now gets that variable for itself, and a group of its own if `pagelend run` led one. The relay
 passes on what is sent to the old group. This needed [the fix for signals that arrived twice](bug-signal-arrives-twice.md).
 
-`test_a_paged_script_leads_its_process_group` shows it. SIGSTOP cannot be passed on, so with `proctrack/pgid`, which signals only that group,
-a suspension does not stop a command that ignores SIGTSTP.
+`test_a_paged_script_leads_its_process_group` shows it.
+
+A tester of imports found two regressions of this fix, and `test_pager_signals.py` shows both.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With `proctrack/pgid`, a suspension missed the command. | SIGSTOP went to the old group, and a stopped relay passes nothing on. | The keeper sees the relay stop, and stops the command's group. If that is still stopped 0.1 s after the relay has gone on, the keeper continues it. |
+| Ctrl-Z hung `srun --pty`. | The kernel ignores it in an orphaned group, and the new group has a parent in the session. | The relay continues the command if its own group is orphaned. The command gets a SIGCONT that a plain run would not. |

@@ -8,6 +8,7 @@
 #include "cli/run_descendants.h"
 #include "cli/run_inheritance.h"
 #include "os/descriptor_limit.h"
+#include "os/processes.h"
 #include "pager/linux/datagrams.h"
 
 namespace pagelend {
@@ -43,7 +44,10 @@ void Keeper::live(const std::function<Relay::Started()>& start) {
 }
 
 void Keeper::follow_command() {
-  while (!exit_seen_ && failure_.empty()) wait(kForEver);
+  while (!exit_seen_ && failure_.empty()) {
+    wait(continue_at_ == kNever ? kForEver : kLookMilliseconds);
+    continue_command_if_due();
+  }
   finish_ = {.kind = Kind::finish, .number = has_children_ ? 1U : 0U};
   send_parcel(links_.node, *finish_);
   while (awaits_report_) wait(kForEver);
@@ -71,6 +75,7 @@ void Keeper::stay() {
     wait(has_children_ && failure_.empty() ? kForEver : kLookMilliseconds);
     if (!failure_.empty()) kill_descendants(failure_);
     reap();
+    if (links_.node < 0 && !has_children_) refuse_faults();
   }
 }
 
@@ -145,7 +150,11 @@ void Keeper::fail(const std::string& reason) {
 void Keeper::reap() {
   int status = 0;
   pid_t child = 0;
-  while ((child = waitpid(-1, &status, WNOHANG | __WALL)) > 0) {
+  while ((child = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED | __WALL)) > 0) {
+    if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
+      if (child == started_.relay) follow_relay(WIFSTOPPED(status));
+      continue;
+    }
     if (child == started_.relay) {
       started_.relay = 0;
       if (WIFSIGNALED(status)) fail("its relay was killed");
@@ -155,6 +164,44 @@ void Keeper::reap() {
     send_parcel(links_.run, {.kind = Kind::exited, .number = static_cast<uint64_t>(status)});
   }
   has_children_ = child == 0;
+}
+
+// The relay cannot pass on a SIGSTOP to the group that the command would have led.
+void Keeper::follow_relay(bool is_stopped) {
+  const pid_t command = started_.command;
+  continue_at_ = !is_stopped && has_stopped_command_ ? Time::clock::now() + kGrace : kNever;
+  if (!is_stopped || command == 0 || getpgid(command) != command ||
+      getpgid(started_.relay) != getppid() || getsid(command) != getsid(started_.relay)) {
+    return;
+  }
+  has_stopped_command_ = true;
+  killpg(command, SIGSTOP);
+}
+
+// The relay has usually passed the SIGCONT on by then, but our stop may have come after it.
+void Keeper::continue_command_if_due() {
+  if (Time::clock::now() < continue_at_) return;
+  continue_at_ = kNever;
+  has_stopped_command_ = false;
+  if (started_.command != 0 && is_stopped(started_.command)) killpg(started_.command, SIGCONT);
+}
+
+// Another program may wait for a page of the dead job, and keep its memory alive. It would read
+// zeros if the userfaultfd closed. Faults that the daemon had read come again once they are woken.
+void Keeper::refuse_faults() {
+  std::array<uffd_msg, 64> room{};
+  for (auto& [number, userfault] : userfaults_) {
+    for (const uffd_msg& message : userfault.read(room)) {
+      if (message.event == UFFD_EVENT_PAGEFAULT)
+        userfault.poison(job::round_down(message.arg.pagefault.address, job::kOsPageBytes));
+      if (message.event != UFFD_EVENT_FORK) continue;
+      const auto child = static_cast<int>(message.arg.fork.ufd);
+      uint64_t unused = number;
+      while (userfaults_.contains(unused)) ++unused;
+      userfaults_.emplace(unused, Fd(child));
+    }
+    userfault.wake_all();
+  }
 }
 
 bool Keeper::has_processes() const {

@@ -48,6 +48,9 @@ class Keeper {
   void on_run_killed();
   void fail(const std::string& reason);
   void reap();
+  void follow_relay(bool is_stopped);
+  void continue_command_if_due();
+  void refuse_faults();
   bool has_processes() const;
 
   Links links_;
@@ -58,6 +61,9 @@ class Keeper {
   /// `pagelend run` has outlived the command, so it was not killed together with that.
   bool exit_seen_ = false;
   bool has_children_ = true;
+  /// The command has been stopped along with the relay. It is due to go on once that has.
+  bool has_stopped_command_ = false;
+  Time continue_at_ = kNever;
   bool awaits_report_ = links_.node >= 0;
   /// What the node has been told of the command's end.
   std::optional<job::Message> finish_;

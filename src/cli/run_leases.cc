@@ -36,7 +36,7 @@ void LeaseWatch::hear(pager::Parcel& parcel) {
 
 // The kernel's count for a writer does not start again with a new daemon.
 void LeaseWatch::watch(uint64_t number, File file) {
-  if (files_.empty()) break_time_ = pager::lease_break_time();
+  if (files_.empty()) break_time_ = lease_break_time();
   for (const File& earlier : earlier_) {
     if (inode_of(earlier.fd) == inode_of(file.fd))
       file.intact = std::min(file.intact, earlier.intact);

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <sys/wait.h>
 
+#include "os/processes.h"
+
 namespace pagelend {
 namespace {
 
@@ -11,6 +13,9 @@ bool is_pipe(int fd) {
   struct stat status = {};
   return fstat(fd, &status) == 0 && S_ISFIFO(status.st_mode);
 }
+
+// No shell of this session watches over it, as under `srun --pty`.
+bool is_own_group_orphaned() { return getsid(stat_of(getpgrp()).parent) != getsid(0); }
 
 }  // namespace
 
@@ -33,6 +38,8 @@ void TerminalLoan::follow_command() {
   siginfo_t stop{};
   waitid(P_PID, command_, &stop, WSTOPPED | WNOHANG);
   if (stop.si_pid == 0 || stop.si_status == SIGSTOP) return;
+  // In such a group the kernel would have ignored the signal.
+  if (is_own_group_orphaned()) return void(killpg(group, SIGCONT));
   is_stopped_ = true;
   killpg(0, stop.si_status);
 }

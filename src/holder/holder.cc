@@ -14,6 +14,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <functional>
 #include <set>
 
 #include "admin/unix_socket.h"
@@ -23,6 +24,7 @@
 #include "holder/finished_job.h"
 #include "holder/handover.h"
 #include "holder/mapped_memory.h"
+#include "holder/waiting_writers.h"
 #include "os/processes.h"
 
 namespace pagelend::holder {
@@ -39,10 +41,12 @@ ino_t inode_of(const std::filesystem::path& path) {
   return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
 }
 
-void await_input(int fd) {
-  pollfd ready{.fd = fd, .events = POLLIN};
-  while (poll(&ready, 1, -1) != 1) {
-  }
+using Look = std::function<Duration()>;
+
+/// Calls `look` first, and waits for no longer than that says.
+int poll_after(const Look& look, std::span<pollfd> ready, Duration most = 1h) {
+  const Duration time = std::max<Duration>(std::min(look(), most), 1ms);
+  return poll(ready.data(), ready.size(), static_cast<int>(time / 1ms));
 }
 
 // It would keep the memory of jobs that have gone.
@@ -86,10 +90,11 @@ std::set<int> all_userfaultfds() {
   return found;
 }
 
-/// Both are empty if there are no jobs.
+/// All are empty if there are no jobs.
 struct Held {
   std::set<int> descriptors;
   std::vector<pollfd> keepers;
+  WaitingWriters writers;
 };
 
 Held find_jobs(int records_file) {
@@ -99,6 +104,7 @@ Held find_jobs(int records_file) {
   for (const auto& job : estate.root().all<kept::Job>())
     held.keepers.push_back({job->descriptors[0], POLLRDHUP});
   if (held.keepers.empty()) return {};
+  held.writers = WaitingWriters(estate);
   for (const auto& [descriptor, owners] : estate.named_descriptors())
     held.descriptors.insert(descriptor);
   held.descriptors.merge(all_userfaultfds());
@@ -107,11 +113,10 @@ Held find_jobs(int records_file) {
 }
 
 /// False if the time is up, or all jobs have ended, as they do when the machine shuts down.
-bool await_daemon(int listener, std::vector<pollfd> ready, Time deadline) {
+bool await_daemon(int listener, std::vector<pollfd> ready, Time deadline, const Look& look) {
   ready.push_back({listener, POLLIN});
   while (ready.size() > 1 && Time::clock::now() < deadline) {
-    const auto left = std::clamp<Duration>(deadline - Time::clock::now(), 1ms, 1h);
-    if (poll(ready.data(), ready.size(), static_cast<int>(left / 1ms)) <= 0) continue;
+    if (poll_after(look, ready, deadline - Time::clock::now()) <= 0) continue;
     if (ready.back().revents != 0) return true;
     std::erase_if(ready, [](const pollfd& keeper) { return keeper.revents != 0; });
   }
@@ -195,7 +200,8 @@ void Holder::hold(pid_t daemon) const {
   // The table may be full.
   close(daemon_.get());
 
-  auto [held, keepers] = is_in_office() ? find_jobs(records_.get()) : Held();
+  Held jobs = is_in_office() ? find_jobs(records_.get()) : Held();
+  auto& [held, keepers, writers] = jobs;
   if (!has_stopped) {
     // The locks stay with the daemon's threads, so no other daemon can have the jobs.
     for (const pollfd& keeper : keepers) {
@@ -210,9 +216,15 @@ void Holder::hold(pid_t daemon) const {
   close_all_but(held);
   close(run_lock_);
 
-  while (is_in_office() && await_daemon(listener_.get(), keepers, deadline)) {
+  // Once a daemon has taken over, the leases are its business.
+  const Look look = [&] { return is_in_office() ? jobs.writers.look() : Duration(1h); };
+  while (is_in_office() && await_daemon(listener_.get(), keepers, deadline, look)) {
     const Fd next(accept(listener_.get(), nullptr, nullptr));
-    if (next && peer_of(next.get()).uid == geteuid()) hand_over(next.get(), descriptors);
+    if (!next || peer_of(next.get()).uid != geteuid() || !hand_over(next.get(), descriptors))
+      continue;
+    // The daemon closes the connection when it has taken over, or dies.
+    for (std::array closed{pollfd{next.get(), POLLIN}}; poll_after(look, closed) != 1;) {
+    }
   }
   if (is_in_office()) {
     for (const pollfd& keeper : keepers) release_if_finished(keeper.fd);
@@ -221,15 +233,14 @@ void Holder::hold(pid_t daemon) const {
   close_all_but({});
 }
 
-// The daemon closes the connection when it has taken over, or dies.
-void Holder::hand_over(int socket, std::span<const int> descriptors) const {
+bool Holder::hand_over(int socket, std::span<const int> descriptors) const {
   wait_up_to(socket, kSendSeconds);
-  if (!send_descriptors(socket, std::array{records_.get(), frames_.get()})) return;
+  if (!send_descriptors(socket, std::array{records_.get(), frames_.get()})) return false;
   for (size_t count = 1; count > 0; descriptors = descriptors.subspan(count)) {
     count = std::min(descriptors.size(), Handover::kMaxDescriptors);
-    if (!send_descriptors(socket, descriptors.first(count))) return;
+    if (!send_descriptors(socket, descriptors.first(count))) return false;
   }
-  await_input(socket);
+  return true;
 }
 
 }  // namespace pagelend::holder

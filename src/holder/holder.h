@@ -40,7 +40,7 @@ class Holder {
   [[noreturn]] void live(pid_t daemon) const;
   void hold(pid_t daemon) const;
   bool is_in_office() const;
-  void hand_over(int socket, std::span<const int> descriptors) const;
+  bool hand_over(int socket, std::span<const int> descriptors) const;
 
   std::filesystem::path path_;
   std::filesystem::path first_path_;

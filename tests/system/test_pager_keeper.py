@@ -3,6 +3,8 @@
 import os
 import resource
 import signal
+import subprocess
+import sys
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -10,7 +12,7 @@ from pathlib import Path
 import pytest
 from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run, run_job, start_job
 
-from pagelend.cluster import wait_for
+from pagelend.cluster import holder_of, wait_for
 
 
 @pytest.fixture
@@ -193,3 +195,36 @@ def test_a_child_without_an_agent_ends_when_nobody_is_left(cluster, leave_child)
         with suppress(ProcessLookupError):
             os.kill(child, signal.SIGKILL)
     assert "does not hold" not in job.stderr.read()
+
+
+HOLDS = """
+import ctypes, os
+data = bytearray(b"x") * (48 << 20)
+open("address", "w").write(str(ctypes.addressof(ctypes.c_char.from_buffer(data))))
+print("ready", os.getpid(), flush=True)
+input()
+"""
+READS = """
+import ctypes, sys
+size, vector = 48 << 20, ctypes.c_size_t * 2
+room = ctypes.create_string_buffer(size)
+to, source = vector(ctypes.addressof(room), size), vector(int(open("address").read()), size)
+one, none = ctypes.c_long(1), ctypes.c_long(0)
+got = ctypes.CDLL(None).process_vm_readv(int(sys.argv[1]), to, one, source, one, none)
+assert got < size and room.raw.count(b"x") == max(got, 0)
+"""
+
+
+def test_a_reader_of_a_job_that_loses_its_daemon_gets_an_error(start_cluster, work):
+    cluster = start_cluster(1, memory="16M", disk="none", restart_wait="5m")
+    job, pid = start_job(cluster, [sys.executable, "-c", HOLDS], cwd=work)
+    keeper, holder = parent_of(parent_of(pid)), holder_of(cluster.daemon(0))
+    cluster.kill_daemon(0)
+    reader = subprocess.Popen([sys.executable, "-c", READS, str(pid)], cwd=work)
+    try:
+        wait_for(lambda: ") D " in Path(f"/proc/{reader.pid}/stat").read_text(), "its fault")
+        os.kill(holder, signal.SIGKILL)
+        assert (job.wait(TIMEOUT), reader.wait(30)) == (125, 0)
+    finally:
+        reader.kill()
+    wait_for(lambda: is_gone(keeper), "the keeper to go")

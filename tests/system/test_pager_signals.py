@@ -72,12 +72,22 @@ def test_a_signal_to_every_process_arrives_once(listen, group):
     assert sorted(heard(job)) == [signal.SIGCONT, signal.SIGRTMIN]
 
 
-def test_a_stopped_group_goes_on_when_pagelend_run_is_continued(listen):
-    job, pid = listen()
+@pytest.mark.parametrize("group", ["same", "own"])
+def test_a_stopped_group_goes_on_when_pagelend_run_is_continued(listen, group):
+    job, pid = listen(group)
     os.killpg(job.pid, signal.SIGSTOP)
     wait_for(lambda: ") T " in Path(f"/proc/{pid}/stat").read_text(), "the job to stop")
     job.send_signal(signal.SIGCONT)
     assert heard(job) == [signal.SIGCONT]
+
+
+def test_a_command_in_its_own_group_is_not_left_stopped_by_a_short_stop(listen):
+    job, _ = listen("own")
+    for _ in range(20):
+        os.killpg(job.pid, signal.SIGSTOP)
+        time.sleep(0.001)
+        os.killpg(job.pid, signal.SIGCONT)
+        assert set(heard(job)) == {signal.SIGCONT}
 
 
 def test_the_job_is_ended_with_its_relay(listen):
@@ -121,3 +131,14 @@ def test_the_terminal_serves_the_command(cluster, work, shell, prefix):
     shell("in 2\n", "out 2")
     shell("\x03", "ask>")
     shell("echo status $?\n", "status 130")
+
+
+def test_a_terminal_without_a_shell_cannot_stop_the_command(cluster, shell):
+    """As under `srun --pty`, where nobody could continue it."""
+    command = cluster.job(0, ["timeout", "100", "sed", "-u", "s/in/out/"])
+    shell(f"exec {shlex.join(map(str, command))}\n", "\n")
+    shell("in 1\n", "out 1")
+    shell("\x1a", "^Z")
+    time.sleep(0.2)  # Until it has stopped, it could still take a line.
+    shell("in 2\n", "out 2")
+    shell("\x04", "")

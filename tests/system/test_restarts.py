@@ -426,6 +426,26 @@ def test_a_writer_that_came_while_the_daemon_was_away_gets_the_file(cluster, ind
     assert job.communicate(timeout=TIMEOUT)[0] == "" and job.returncode == 0
 
 
+def test_a_suspended_job_is_dead_before_its_file_can_be_written(cluster, index):
+    """Its keeper is stopped too, so only the holder can see to that."""
+    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
+    others = [job.pid, parent_of(parent_of(pid)), parent_of(pid)]
+    for each in (*others, pid, cluster.daemon(0)):
+        os.kill(each, signal.SIGSTOP)
+    writer = subprocess.Popen(["sh", "-c", 'printf new 1<> "$0"', index])
+    try:
+        await_writer(index)
+        cluster.kill_daemon(0)
+        wait_for(lambda: is_gone(pid) or writer.poll() is not None, "the job's end", TIMEOUT)
+        assert writer.poll() is None
+    finally:
+        for each in (pid, *others):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(each, signal.SIGCONT)
+    assert job.wait(TIMEOUT) == 125 and "about to be written" in job.stderr.read()
+    assert writer.wait(TIMEOUT) == 0
+
+
 @pytest.mark.parametrize("emptied", ["before", "after"])
 def test_a_job_that_is_refused_is_dead_before_its_files_can_be_written(cluster, index, emptied):
     """A daemon takes the files over one by one, and may or may not have come to the writer's."""

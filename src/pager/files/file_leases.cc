@@ -31,13 +31,6 @@ bool read_changes(int inotify) {
 
 }  // namespace
 
-Duration lease_break_time() {
-  constexpr int kDefault = 45;
-  int seconds = 0;
-  std::ifstream("/proc/sys/fs/lease-break-time") >> seconds;
-  return std::chrono::seconds(seconds > 0 ? std::min(seconds, kDefault) : kDefault);
-}
-
 bool is_lease_intact(int file, uint64_t bytes) {
   struct stat status{};
   return fcntl(file, F_GETLEASE) == F_RDLCK && fstat(file, &status) == 0 &&

@@ -3,14 +3,12 @@
 #include <set>
 
 #include "os/event_loop.h"
+#include "os/lease_break_time.h"
 #include "pager/files/offered_file.h"
 
 namespace pagelend::pager {
 
 class FileLease;
-
-/// How long the kernel makes a writer wait for a lease, up to its default of 45 s.
-Duration lease_break_time();
 
 /// Hears from the kernel that somebody wants to write a leased file, by SIGIO, or has emptied one
 /// with `O_RDONLY | O_TRUNC`, which breaks no lease, by inotify. One a process.

@@ -1,0 +1,76 @@
+#include "holder/waiting_writers.h"
+
+#include <fmt/format.h>
+
+#include "agent/protocol.h"
+#include "os/lease_break_time.h"
+#include "os/process_handle.h"
+
+namespace pagelend::holder {
+namespace {
+
+/// In each `lease-break-time`.
+constexpr int kLooks = 45;
+/// A keeper that runs acts after 25.
+constexpr int kLooksUntilDue = 30;
+/// A writer that is there at the first look may have waited for 20 under the daemon.
+constexpr int kFirstLooksUntilDue = 20;
+
+bool has_waiting_writer(int file) {
+  std::ifstream facts(fmt::format("/proc/self/fdinfo/{}", file));
+  for (std::string line; std::getline(facts, line);) {
+    if (line.starts_with("lock:") && line.find(" BREAKING ") != std::string::npos) return true;
+  }
+  return false;
+}
+
+void kill_peer(int socket) try {
+  ProcessHandle::peer_of(socket).kill();
+} catch (const std::system_error&) {
+  return;  // It has gone.
+}
+
+}  // namespace
+
+WaitingWriters::WaitingWriters(const kept::Estate& estate)
+    : interval_(lease_break_time() / kLooks) {
+  const Time due = Time::clock::now() + kFirstLooksUntilDue * interval_;
+  for (const auto& found : estate.root().all<kept::Job>()) {
+    Job job{found->descriptors[0]};
+    for (const auto& process : found.all<kept::Process>()) {
+      if (const auto agent = process.newest<kept::Agent>())
+        job.agents.push_back((*agent)->descriptors[0]);
+    }
+    for (const auto& file : found.all<kept::File>()) {
+      if (file->is_leased && file->descriptors[0] >= 0)
+        job.leases.push_back({file->descriptors[0], due});
+    }
+    if (!job.leases.empty()) jobs_.push_back(std::move(job));
+  }
+}
+
+Duration WaitingWriters::look() {
+  const Time now = Time::clock::now();
+  for (auto job = jobs_.begin(); job != jobs_.end();) {
+    bool is_due = false;
+    for (Lease& lease : job->leases) {
+      if (!has_waiting_writer(lease.file)) lease.due = now + kLooksUntilDue * interval_;
+      is_due |= now >= lease.due;
+    }
+    if (is_due) end(*job);
+    job = is_due ? jobs_.erase(job) : job + 1;
+  }
+  return jobs_.empty() ? 1h : interval_;
+}
+
+void WaitingWriters::end(const Job& job) {
+  job::Message refusal{.kind = job::Kind::refused};
+  std::string reason =
+      "a file that it has mapped is about to be written, and its node has no daemon";
+  job::Datagram datagram(refusal, reason.data(), reason.size());
+  sendmsg(job.keeper, datagram.to_send(-1), MSG_DONTWAIT | MSG_NOSIGNAL);
+  for (const int agent : job.agents) kill_peer(agent);
+  shutdown(job.keeper, SHUT_RDWR);
+}
+
+}  // namespace pagelend::holder
