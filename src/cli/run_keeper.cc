@@ -189,18 +189,12 @@ void Keeper::continue_command_if_due() {
 // Another program may wait for a page of the dead job, and keep its memory alive. It would read
 // zeros if the userfaultfd closed. Faults that the daemon had read come again once they are woken.
 void Keeper::refuse_faults() {
-  std::array<uffd_msg, 64> room{};
   for (auto& [number, userfault] : userfaults_) {
-    for (const uffd_msg& message : userfault.read(room)) {
-      if (message.event == UFFD_EVENT_PAGEFAULT)
-        userfault.poison(job::round_down(message.arg.pagefault.address, job::kOsPageBytes));
-      if (message.event != UFFD_EVENT_FORK) continue;
-      const auto child = static_cast<int>(message.arg.fork.ufd);
+    for (Fd& child : userfault.refuse_faults()) {
       uint64_t unused = number;
       while (userfaults_.contains(unused)) ++unused;
-      userfaults_.emplace(unused, Fd(child));
+      userfaults_.emplace(unused, std::move(child));
     }
-    userfault.wake_all();
   }
 }
 

@@ -1,7 +1,5 @@
 #include "pager/jobs/held_userfaults.h"
 
-#include <poll.h>
-
 #include <thread>
 
 #include "pager/linux/proc_maps.h"
@@ -81,27 +79,12 @@ void HeldUserfaults::abandon(int userfault) {
   if (!refuse_faults_.running()) refuse_faults_.start_in(kTimeToDie);
 }
 
-// A fault that has been read before comes again once its thread is woken.
 void HeldUserfaults::refuse_faults() {
   for (auto& [fd, held] : held_) {
     if (!held.is_abandoned || !(held.is_abandoned = !held.userfault.is_dead())) continue;
-    pollfd readable{.fd = fd, .events = POLLIN};
-    std::array<uffd_msg, 16> room{};
-    if (poll(&readable, 1, 0) == 1 && readable.revents == POLLIN) {
-      for (const uffd_msg& message : held.userfault.read(room)) refuse(held.userfault, message);
-    }
-    held.userfault.wake_all();
+    for (Fd& child : held.userfault.refuse_faults()) abandon(hold(std::move(child)).fd());
     refuse_faults_.start_in(kRefusalInterval);
   }
-}
-
-void HeldUserfaults::refuse(Userfault& userfault, const uffd_msg& message) {
-  if (message.event == UFFD_EVENT_FORK)
-    abandon(hold(Fd(static_cast<int>(message.arg.fork.ufd))).fd());
-  if (message.event != UFFD_EVENT_PAGEFAULT) return;
-  const uintptr_t half = round_down(message.arg.pagefault.address, kOsPageBytes);
-  if ((message.arg.pagefault.flags & UFFD_PAGEFAULT_FLAG_WP) == 0) return userfault.poison(half);
-  userfault.make_writable({half, half + kOsPageBytes});
 }
 
 void HeldUserfaults::hunt() {

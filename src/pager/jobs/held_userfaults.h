@@ -49,7 +49,6 @@ class HeldUserfaults {
   bool any_left();
   void kill_marked();
   void refuse_faults();
-  void refuse(Userfault& userfault, const uffd_msg& message);
 
   BlockingCalls blocking_;
   DescriptorBudget& descriptors_;

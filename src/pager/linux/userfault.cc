@@ -1,5 +1,6 @@
 #include "pager/linux/userfault.h"
 
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 
@@ -165,6 +166,24 @@ Status Userfault::make_writable(Range range) {
 void Userfault::poison(uintptr_t half) {
   uffdio_continue request{.range = {half, kOsPageBytes}};
   ioctl(fd(), _IOWR(UFFDIO, 8, uffdio_continue), &request);
+}
+
+// A fault that has been read before comes again once its thread is woken.
+std::vector<Fd> Userfault::refuse_faults() {
+  std::vector<Fd> children;
+  pollfd readable{.fd = fd(), .events = POLLIN};
+  std::array<uffd_msg, 64> room{};
+  const bool has_some = poll(&readable, 1, 0) == 1 && readable.revents == POLLIN;
+  for (const uffd_msg& message : has_some ? read(room) : std::span<uffd_msg>()) {
+    if (message.event == UFFD_EVENT_FORK)
+      children.emplace_back(static_cast<int>(message.arg.fork.ufd));
+    if (message.event != UFFD_EVENT_PAGEFAULT) continue;
+    const uintptr_t half = round_down(message.arg.pagefault.address, kOsPageBytes);
+    const bool is_missing = (message.arg.pagefault.flags & UFFD_PAGEFAULT_FLAG_WP) == 0;
+    is_missing ? poison(half) : void(make_writable({half, half + kOsPageBytes}));
+  }
+  wake_all();
+  return children;
 }
 
 void Userfault::wake(Range range) {

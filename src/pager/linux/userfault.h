@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "os/fd.h"
 #include "pager/paging/process_memory.h"
@@ -40,8 +41,9 @@ class Userfault {
   /// At most kMaxZeroBytes, writable.
   Filled fill_with_zeros(Range range, bool wakes = true);
   Status make_writable(Range range);
-  /// From now on a touch of this missing half page gives SIGBUS, and a system call EFAULT.
-  void poison(uintptr_t half);
+  /// For memory that nobody serves any more. Whoever waits for a page gets SIGBUS, or EFAULT in a
+  /// system call. Call it again and again. Gives the userfaultfds of children forked meanwhile.
+  std::vector<Fd> refuse_faults();
   void wake(Range range);
   void wake_all();
   bool is_dead() const;
@@ -59,6 +61,7 @@ class Userfault {
   static constexpr size_t kMaxZeroBytes = 64 * kOsPageBytes;
 
  private:
+  void poison(uintptr_t half);
   /// `request` fills part of the range, and gives the bytes that it has, or 0 with errno set.
   template <class Request>
   Filled fill_by(Range range, Request request);
