@@ -27,3 +27,5 @@ Counting the daemon's records and the agents' links as pages put sound nodes up 
 
 `OPEN` in `test_promises.py` names the promises that an open bug can break in a round. The test is then an expected failure, and any other
 promise still fails it. The long form has no such list.
+
+At first any excess counted as that open bug. One that neither a stop nor unpaged memory explains now breaks `memory`, and so fails the test as it did in 0.2.0.

@@ -1,7 +1,5 @@
 """The checker accepts what the promises allow, and nothing else."""
 
-from collections import Counter
-
 import pytest
 
 from .checker import jobs
@@ -139,12 +137,22 @@ def test_pages_stay_within_a_nodes_memory(daemon_mb, others_mb, shared_mb, broke
     assert list(verdict.broken) == broken
 
 
-@pytest.mark.parametrize(("excess", "broken"), [(0, []), (8192, [NO_EXCESS])])
-def test_even_a_brief_excess_counts(excess, broken):
-    report = {"peak_resident_bytes": MB, "limit_bytes": MB, "peak_excess_bytes": excess}
-    report |= {name: Counter() for name in ("evictions", "lines", "run_ahead", "wait_us")}
+@pytest.mark.parametrize(
+    ("kind", "unpaged_mb", "excess", "broken"),
+    [
+        ("loss", 12, 0, []),
+        ("loss", 12, 8192, [NO_EXCESS]),
+        ("pause", 1, 7 * MB, [NO_EXCESS]),
+        ("loss", 1, 8192, [MEMORY]),
+        ("loss", 30, 7 * MB, [MEMORY]),
+    ],
+)
+def test_even_a_brief_excess_counts(kind, unpaged_mb, excess, broken):
+    sizes = {"limit": 16 * MB, "peak_unpaged": unpaged_mb * MB, "peak_excess": excess}
+    report = {f"{name}_bytes": size for name, size in sizes.items()}
+    job = {"node": 0, "began": 1, "t": 3, "command": ["x"], "report": report}
     verdict = Verdict()
-    jobs.check_report({"node": 0, "command": ["x"], "report": Counter(report)}, verdict)
+    jobs.check_excess(job, Excuses([{"kind": kind, "nodes": [0], "began": 2, "t": 4}]), verdict)
     assert list(verdict.broken) == broken
 
 

@@ -121,7 +121,7 @@ def measure_waits(verdict):
         for how in SILENCES:
             waits = outage(verdict, how, count, threads, lines=lines)
             figures = (round(figure, 1) for figure in astuple(waits))
-            print(how, count, threads, lines or "auto", *figures, sep=" | ", flush=True)
+            print(how, count, threads, lines or "off", *figures, sep=" | ", flush=True)
             what = f"{how}, {count} lenders, {threads} threads, lines {lines}: {waits}"
             queue = min(waits.queue_max, DISK_TURN_MS * math.ceil(threads / AT_ONCE))
             in_time = waits.longest <= DEADLINE_MS + queue + DISK_MS

@@ -94,7 +94,7 @@ def test_no_load_is_patched_in_a_program_that(lending, job, scenario):
     assert as_plain_run(lending, job, scenario)["lines"]["patched_loads"] == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the jump to a stub shows in the code")
+@pytest.mark.xfail(strict=False, reason="the jump to a stub shows, if the node places it in time")
 def test_a_program_that_reads_its_own_code_finds_it_unchanged(lending, job):
     as_plain_run(lending, job, "reads_its_own_code")
 

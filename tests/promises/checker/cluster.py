@@ -1,7 +1,6 @@
 """Judges what `pagelend status` said during and after the faults."""
 
 import itertools
-import math
 
 from ..schedule import DEATHS, RACK, REPLACEMENTS
 from .verdict import EVIDENCE, MEMORY, NEWEST, NO_EXCESS, ONLY_SPEED, RECOVERY
@@ -43,9 +42,9 @@ def check_deaths(statuses, excuses, verdict):
 
 
 def reported_excess(reading, jobs):
-    """A job that died with its node has no report, and may have had any."""
+    """A job that died with its node has no report, and may have had up to the node's size."""
     return sum(
-        job["report"].get("peak_excess_bytes", math.inf)
+        job["report"].get("peak_excess_bytes", reading["limit"])
         for job in jobs
         if job["node"] == reading["node"] and job["began"] <= reading["t"]
         if reading["began"] <= job["t"]

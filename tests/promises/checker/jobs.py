@@ -5,7 +5,7 @@ import re
 import signal
 import struct
 
-from ..schedule import DEATHS, REPLACEMENTS
+from ..schedule import DEATHS, REPLACEMENTS, STALLS
 from .verdict import CLEAR_END, GOES_ON, MEMORY, NEWEST, NO_EXCESS, ONLY_SPEED, OWN_DEMAND
 
 ENTRY = struct.Struct("<QQIIIHBx")
@@ -16,6 +16,8 @@ MISSING = 2**64 - 2
 NAMES = {0: "zeros", GARBLED: "garbled bytes", MISSING: "beyond the end of the file"}
 ORPHAN = 2**32 - 1  # The process that outlives its command.
 ENDED = 125
+UNCHARGED_BYTES = 8 << 20  # Of what a process has outside the pager.
+STOPS = {*STALLS, "stop-job", "stop-process", "trace"}
 KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
 # What a job that is ended must be told, by the fault of its own node.
 NO_DAEMON = "daemon has stopped(?!.*cannot take it over)|node is not running|was killed"
@@ -117,12 +119,21 @@ def check_ended_orphan(job, excuses, verdict):
     verdict.require(excused, ONLY_SPEED, f"the child that {name_of(job)} left was ended")
 
 
+def check_excess(job, excuses, verdict):
+    """Any excess breaks a promise. Unless a stop, or memory that is left to the kernel, explains
+    it, that is the promise about memory itself."""
+    report = job["report"]
+    excess, limit = report["peak_excess_bytes"], report["limit_bytes"]
+    stopped = excuses.kinds(job["node"], job["began"], job["t"]) & STOPS
+    unpaged = report["peak_unpaged_bytes"] > UNCHARGED_BYTES and excess <= limit * 3 / 8
+    what = f"{name_of(job)} was {excess} bytes over its {limit} for a while"
+    verdict.require(not excess, NO_EXCESS if stopped or unpaged else MEMORY, what)
+
+
 def check_report(job, verdict):
     report, who = job["report"], name_of(job)
     peak, limit = report["peak_resident_bytes"], report["limit_bytes"]
     verdict.require(peak <= limit, MEMORY, f"{who} had {peak} bytes resident, of {limit}")
-    excess = report["peak_excess_bytes"]
-    verdict.require(not excess, NO_EXCESS, f"{who} was {excess} bytes over its {limit} for a while")
     verdict.counts["pages that scouts fetched"] += report["run_ahead"]["prefetched"]
     verdict.counts["pages fetched ahead"] += report["prefetched"]
     verdict.counts["jobs that evicted"] += any(report["evictions"].values())
@@ -150,6 +161,7 @@ def check_job(record, job, excuses, verdict):
         unfinished = replay(job, accesses, verdict)
     if "faults" in job["report"]:
         check_report(job, verdict)
+        check_excess(job, excuses, verdict)
     if job["status"] != 0:
         check_failure(job, excuses, verdict)
         return
