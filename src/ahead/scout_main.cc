@@ -20,7 +20,7 @@ namespace {
 // change cgroups, and its jobs are still far better off with scouts.
 void charge_to_job(pid_t process) {
   try {
-    share_cpu_cgroups(process);
+    if (!share_cpu_cgroups(process)) _exit(0);
   } catch (const std::system_error& error) {
     (void)std::fprintf(stderr, "pagelend-scout: the node pays for this scout: %s\n", error.what());
   }

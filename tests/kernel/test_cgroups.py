@@ -1,5 +1,6 @@
 """Jobs under a limit of cgroup v2, as Slurm and systemd set one."""
 
+import json
 from pathlib import Path
 
 import pytest
@@ -68,3 +69,28 @@ def test_a_program_that_fits_only_just_is_not_held_back_for_ever(start_cluster, 
     with holder_in(limited, start_cluster(1, "400M"), 2):
         wait_for(lambda: (limited / "memory.high").read_text() != "max\n", "the brake")
         shell(f"({take}); grep -qx max {limited}/memory.high; rm /dev/shm/{limited.name}")
+
+
+PROBER = """
+import random
+heap = bytearray(random.randbytes(1 << 20)) * 24
+for _ in range(6000):
+    heap[random.randrange(len(heap))]
+"""
+
+
+@pytest.mark.parametrize("most", ["max", "20"])
+def test_scouts_take_none_of_a_jobs_last_tasks(start_cluster, work, most):
+    cluster, cgroup = start_cluster(2, "128M"), Path("/sys/fs/cgroup") / work.name
+    (work / "prober.py").write_text(PROBER)
+    job = cluster.job(0, ["python3", work / "prober.py"], work / "report")
+    job[2:2] = ["--memory", "12M"]
+    shell(
+        f"""
+        echo +pids >/sys/fs/cgroup/cgroup.subtree_control
+        mkdir {cgroup}; echo {most} >{cgroup}/pids.max
+        (echo 0 >{cgroup}/cgroup.procs; exec {" ".join(job)})
+        """
+    )
+    scout_us = json.loads((work / "report").read_text())["run_ahead"]["scout_us"]
+    assert (scout_us > 0) == (most == "max")

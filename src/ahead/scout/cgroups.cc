@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <filesystem>
 #include <fstream>
 #include <set>
 #include <string>
@@ -25,17 +26,32 @@ std::set<std::string> cpu_cgroups_of(const std::string& process) {
   return v1.empty() ? v2 : v1;
 }
 
+// Joining a cgroup passes its limit of tasks, and the program's own next thread is then refused.
+bool is_short_of_tasks(std::filesystem::path folder) {
+  constexpr long kPlenty = 1024;
+  for (; folder.has_relative_path(); folder = folder.parent_path()) {
+    long most = 0;
+    long present = 0;
+    if (std::ifstream(folder / "pids.max") >> most &&
+        std::ifstream(folder / "pids.current") >> present && most - present < kPlenty)
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
-void share_cpu_cgroups(pid_t process) {
+bool share_cpu_cgroups(pid_t process) {
   const std::set<std::string> own = cpu_cgroups_of("self");
   for (const std::string& folder : cpu_cgroups_of(std::to_string(process))) {
     // A path that goes up leaves the cgroups that this process can see.
     if (own.contains(folder) || (folder + "/").find("/../") != std::string::npos) continue;
+    if (is_short_of_tasks(folder)) return false;
     const std::string members = folder + "/cgroup.procs";
     const Fd file(must(open(members.c_str(), O_WRONLY | O_CLOEXEC), "cannot open {}", members));
     must(write(file.get(), "0", 1), "cannot join {}", folder);
   }
+  return true;
 }
 
 }  // namespace pagelend::ahead
