@@ -9,6 +9,9 @@
 
 Both tests fail without the fix.
 
+At first the sealer saw to it only on FUSE. A seal that was made on the server's own disk then counted through FUSE only if a tick of the clock had
+happened to pass, which a test showed. Elsewhere the sealer now sets the seal's mtime back.
+
 **Rejected.** Refusing all of FUSE, which has Ceph's and Gluster's clients too. A probe by the sealer alone would have left the seals of
 earlier releases in force.
 

@@ -133,7 +133,7 @@ class Draft {
   // Jobs open the seal themselves where the daemon cannot. Digests let their reader test guesses of
   // the content, so they are no more public than it is.
   void publish(const Source& source) {
-    if (source.system().is_unknown()) prove_ctime(source);
+    source.system().is_unknown() ? prove_ctime(source) : set_mtime_back();
     must(fchmod(fd(), S_IRUSR | S_IWUSR | give_same_readers(source, fd())),
          "cannot write its seal");
     must(fsync(fd()), "cannot write its seal");
@@ -141,6 +141,12 @@ class Draft {
   }
 
  private:
+  // Another machine may see this seal through FUSE, and then looks for the same sign.
+  void set_mtime_back() const {
+    const timespec earlier{.tv_sec = fresh_status(fd()).st_mtim.tv_sec - 2};
+    must(futimens(fd(), std::array{earlier, earlier}.data()), "cannot write its seal");
+  }
+
   void prove_ctime(const Source& source) const {
     must(fsync(fd()), "cannot write its seal");
     source.outlast_tick();
