@@ -15,6 +15,11 @@ constexpr int kForReading = O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY;
 /// The session guards it. A thread's stack may be small.
 char path[PATH_MAX + 32];
 
+// Closing any descriptor of a file ends the process's record locks on it. So the agent opens no
+// file anew once the program has asked for such a lock, and the first one waits for that close.
+std::atomic<bool> takes_record_locks;
+std::atomic<long> process_that_opens_anew;
+
 long open_seal(const char* file_in_proc) {
   const long length = sys(SYS_readlink, file_in_proc, path, PATH_MAX);
   if (failed(length) || path[0] != '/') return -ENOENT;
@@ -38,6 +43,14 @@ bool is_locked(int fd) {
   return !failed(sys(SYS_fcntl, fd, F_OFD_GETLK, &lock)) && lock.l_type != F_UNLCK;
 }
 
+void before_record_lock() {
+  constexpr timespec kPause{.tv_nsec = 100'000};
+  takes_record_locks = true;
+  while (process_that_opens_anew != 0 && process_that_opens_anew == sys(SYS_getpid)) {
+    sys(SYS_nanosleep, &kPause, nullptr);
+  }
+}
+
 Link::Received offer(const Session& session, job::Message message, int fd, bool takes_nodes_fd) {
   if (!session.attach()) return {};
   const std::array in_proc = name_in_proc(fd);
@@ -50,10 +63,13 @@ Link::Received offer(const Session& session, job::Message message, int fd, bool 
       sys(SYS_close, seal);
       // The node may keep what it gets, and the program's own descriptor would keep its flock.
       const bool only_reads = (sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) == O_RDONLY;
-      if (only_reads && !is_locked(fd)) own = sys(SYS_open, in_proc.data(), kForReading);
+      process_that_opens_anew = sys(SYS_getpid);
+      if (only_reads && !takes_record_locks && !is_locked(fd))
+        own = sys(SYS_open, in_proc.data(), kForReading);
     }
     link.send(message, failed(own) ? fd : static_cast<int>(own));
     if (!failed(own)) sys(SYS_close, own);
+    process_that_opens_anew = 0;
     return link.receive(takes_nodes_fd);
   });
 }

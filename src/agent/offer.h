@@ -14,5 +14,7 @@ std::array<char, 40> name_in_proc(int fd);
 
 /// Closing any descriptor of such a file could end the program's record locks on it.
 bool is_locked(int fd);
+/// Call it before the program takes one.
+void before_record_lock();
 
 }  // namespace pagelend::agent

@@ -66,11 +66,16 @@ bool read_fully(int fd, Range range, off_t offset) {
   return true;
 }
 
+/// `position` is that in the file of some page of the buffer.
+bool is_accepted(const Session& session, int fd, uint64_t position) {
+  const job::Message message{.kind = job::Kind::offer_import, .number = position % kOsPageBytes};
+  return offer(session, message, fd, false).message.kind == job::Kind::accepted;
+}
+
 /// Nothing if the node declines the file.
 std::optional<Imported> import(int fd, Range slice, uint64_t position) {
   const Session session;
-  const job::Message message{.kind = job::Kind::offer_import, .number = position % kOsPageBytes};
-  if (offer(session, message, fd, false).message.kind != job::Kind::accepted) return std::nullopt;
+  if (!is_accepted(session, fd, position)) return std::nullopt;
   const Imported none{{slice.start, slice.start}};
   if (!refuse_raw_guards()) return none;
   expect_paged_file(slice);
@@ -105,8 +110,13 @@ void touch_what_fits(const Imported& imported) {
   }
 }
 
-/// The count of bytes read, or nothing if the whole read is the kernel's to do.
-std::optional<ssize_t> pread_shared(int fd, void* data, size_t bytes, off_t offset) {
+/// A read that is worth offering to the node.
+struct LongRead {
+  size_t bytes;
+  uint64_t identity;
+};
+
+std::optional<LongRead> long_read(int fd, void* data, size_t bytes, off_t offset) {
   struct stat file = {};
   if (failed(sys(SYS_fstat, fd, &file)) || !S_ISREG(file.st_mode) || offset < 0 ||
       file.st_size - offset < static_cast<off_t>(Result::kMinBytes)) {
@@ -114,13 +124,19 @@ std::optional<ssize_t> pread_shared(int fd, void* data, size_t bytes, off_t offs
   }
   // It reads nothing, and is the cancellation point.
   if (libc_pread.get()(fd, data, 0, offset) != 0) return std::nullopt;
-  bytes = std::min({bytes, static_cast<size_t>(file.st_size - offset), Result::kMaxBytes});
-  const auto start = reinterpret_cast<uintptr_t>(data);
-  const Range buffer{start, start + bytes};
-  const auto position_of = [&](uintptr_t at) { return static_cast<off_t>(offset + (at - start)); };
   const uint64_t identity = file.st_ino ^ (file.st_dev << 40U) ^ (file.st_ctim.tv_nsec << 20U) ^
                             (may_be_granted() ? 1U << 31U : 0);
-  if (declined == identity || !is_writable_throughout(buffer, fd, offset)) return std::nullopt;
+  if (declined == identity) return std::nullopt;
+  return LongRead{std::min({bytes, static_cast<size_t>(file.st_size - offset), Result::kMaxBytes}),
+                  identity};
+}
+
+/// False if the whole read is the kernel's to do.
+bool fill_shared(int fd, void* data, LongRead read, off_t offset) {
+  const auto start = reinterpret_cast<uintptr_t>(data);
+  const Range buffer{start, start + read.bytes};
+  const auto position_of = [&](uintptr_t at) { return static_cast<off_t>(offset + (at - start)); };
+  if (!is_writable_throughout(buffer, fd, offset)) return false;
 
   uintptr_t filled = start;
   for (Range rest{round_up(start + 1, kOsPageBytes), round_down(buffer.end - 1, kOsPageBytes)};
@@ -129,33 +145,42 @@ std::optional<ssize_t> pread_shared(int fd, void* data, size_t bytes, off_t offs
     rest.start = slice.end;
     const std::optional<Imported> imported = import(fd, slice, position_of(slice.start));
     if (!imported) {
-      declined = identity;
+      declined = read.identity;
       break;
     }
     const Range shared = imported->range;
     if (shared.empty()) continue;
     if (!read_into_present(fd, shared, position_of(shared.start)) ||
         !read_fully(fd, {filled, shared.start}, position_of(filled))) {
-      return std::nullopt;
+      return false;
     }
     filled = shared.end;
     touch_what_fits(*imported);
   }
-  if (filled == start || !read_fully(fd, {filled, buffer.end}, position_of(filled)))
-    return std::nullopt;
-  return bytes;
+  return filled != start && read_fully(fd, {filled, buffer.end}, position_of(filled));
 }
 
 bool is_worth_sharing(size_t bytes) { return bytes >= Result::kMinBytes && process != nullptr; }
 
+// Others may share the position. So this read takes its bytes before it touches the buffer, and
+// gives back those that the file does not have.
 std::optional<ssize_t> read_shared(int fd, void* data, size_t bytes) {
   if (!is_worth_sharing(bytes)) return std::nullopt;
   const off_t offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
-  const std::optional<ssize_t> count = pread_shared(fd, data, bytes, offset);
-  if (!count) return std::nullopt;
-  // If another reader has moved the position meanwhile, this one gets the bytes that it skips now.
-  const off_t end = sys(SYS_lseek, fd, *count, SEEK_CUR);
-  return end == offset + *count ? count : libc_pread.get()(fd, data, *count, end - *count);
+  const std::optional<LongRead> read = long_read(fd, data, bytes, offset);
+  if (!read) return std::nullopt;
+  if (!is_accepted(Session(), fd, offset - reinterpret_cast<uintptr_t>(data))) {
+    declined = read->identity;
+    return std::nullopt;
+  }
+  const auto wanted = static_cast<long>(read->bytes);
+  const off_t end = sys(SYS_lseek, fd, wanted, SEEK_CUR);
+  if (failed(end)) return std::nullopt;
+  if (end == offset + wanted && fill_shared(fd, data, *read, offset)) return wanted;
+  const long count = sys(SYS_pread64, fd, data, wanted, end - wanted);
+  if (count != wanted) sys(SYS_lseek, fd, std::max(count, 0L) - wanted, SEEK_CUR);
+  if (failed(count)) errno = static_cast<int>(-count);
+  return failed(count) ? -1 : count;
 }
 
 ssize_t read_from_kernel(int fd, void* data, size_t bytes) {
@@ -173,7 +198,8 @@ ssize_t on_read(int fd, void* data, size_t bytes) {
 
 ssize_t on_pread(Pread* next, int fd, void* data, size_t bytes, off_t offset) {
   if (next == libc_pread.get() && is_worth_sharing(bytes)) {
-    if (const auto count = pread_shared(fd, data, bytes, offset)) return *count;
+    const std::optional<LongRead> read = long_read(fd, data, bytes, offset);
+    if (read && fill_shared(fd, data, *read, offset)) return static_cast<ssize_t>(read->bytes);
   }
   return transfer_whole(fd, bytes, offset, false, [=](size_t done) {
     return next(fd, static_cast<char*>(data) + done, bytes - done,

@@ -9,6 +9,7 @@
 #include "agent/libc.h"
 #include "agent/lines.h"
 #include "agent/namespaces.h"
+#include "agent/offer.h"
 #include "agent/passage.h"
 #include "agent/stopped_call.h"
 
@@ -23,6 +24,12 @@ long call(Function* next, long a = 0, long b = 0, long c = 0, long d = 0, long e
   // An old libc lacks it, and the program has found it here by a weak reference.
   errno = ENOSYS;
   return -1;
+}
+
+bool sets_record_lock(int command) {
+  constexpr int kSetLock = 6;
+  constexpr int kAwaitLock = 7;
+  return command == kSetLock || command == kAwaitLock;
 }
 
 struct CloneStart {
@@ -107,6 +114,17 @@ WRAPPER(closefrom, (int first)) {
                        on_close_range(std::max(first, 0), ~0U, 0) == 0;
   return is_done ? 0 : NEXT(closefrom, first);
 }
+
+#define MAY_LOCK(symbol, condition)                       \
+  WRAPPER(symbol, (int fd, int command, long argument)) { \
+    if (condition) before_record_lock();                  \
+    return NEXT(symbol, fd, command, argument);           \
+  }
+
+MAY_LOCK(fcntl, sets_record_lock(command))
+MAY_LOCK(fcntl64, sets_record_lock(command))
+MAY_LOCK(lockf, true)
+MAY_LOCK(lockf64, true)
 
 /// Each could keep a process from attaching later. Or it would hide its growth.
 #define ATTACH_BEFORE(symbol)                         \

@@ -158,6 +158,49 @@ def test_a_read_gives_no_byte_that_differs_from_a_good_seal(run, work, damaged):
     assert run.cluster.nodes()[0]["directory"]["from_disk"] * 8192 > SIZE / 2
 
 
+def test_long_reads_drop_no_record_lock_of_another_thread(run):
+    run(
+        """
+import fcntl, threading
+def read():
+    for _ in range(40):
+        for at in range(0, size - 2**21, 2**21):
+            heap.madvise(mmap.MADV_DONTNEED, 0, 2**21)
+            assert pread(fd, start, 2**21, at) == 2**21
+pread = ctypes.CDLL(None).pread
+start = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(heap)))
+heap.madvise(21, 0, 4096)  # MADV_PAGEOUT has the process paged although it fits.
+reader = threading.Thread(target=read)
+reader.start()
+while reader.is_alive():
+    fcntl.lockf(fd, fcntl.LOCK_SH)
+    assert "POSIX" in open(f"/proc/self/fdinfo/{fd}").read()
+    fcntl.lockf(fd, fcntl.LOCK_UN)
+"""
+    )
+    assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
+
+
+def test_threads_that_share_a_position_leave_it_at_the_end(run):
+    run(
+        """
+from concurrent.futures import ThreadPoolExecutor
+def read(start):
+    heap.madvise(mmap.MADV_DONTNEED, start, 2**23)
+    count = os.fdopen(fd, "rb", 0, closefd=False).readinto(view[start : start + 2**23])
+    assert not any(view[start + count : start + 2**23 : 512])
+    return count
+heap.madvise(21, 0, 4096)  # MADV_PAGEOUT has the process paged although it fits.
+with ThreadPoolExecutor(4) as pool:
+    for _ in range(10):
+        os.lseek(fd, -3 * 2**22, os.SEEK_END)
+        assert sum(pool.map(read, range(0, 2**25, 2**23))) == 3 * 2**22
+        assert os.lseek(fd, 0, os.SEEK_CUR) == size
+"""
+    )
+    assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
+
+
 def test_the_copy_in_the_backing_store_is_not_lent(run, work):
     script = PRELUDE + READ_ALL + 'check(16, 0, size); print("ready", 0, flush=True); input()'
     job, _ = start_job(run.cluster, [sys.executable, "-c", script, work / "index", work / "copy"])
