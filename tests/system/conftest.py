@@ -30,7 +30,7 @@ WITH_IMAGES = {
 
 @pytest.fixture(autouse=True)
 def images(request, monkeypatch):
-    if request.module.__name__ in WITH_IMAGES:
+    if request.module.__name__ in WITH_IMAGES or "workers_share_a_heap" in request.node.name:
         monkeypatch.setenv("PAGELEND_IMAGES", "on")
 
 
