@@ -81,7 +81,8 @@ void HeldUserfaults::abandon(int userfault) {
 
 void HeldUserfaults::refuse_faults() {
   for (auto& [fd, held] : held_) {
-    if (!held.is_abandoned || !(held.is_abandoned = !held.userfault.is_dead())) continue;
+    held.is_abandoned = held.is_abandoned && !held.userfault.is_dead();
+    if (!held.is_abandoned) continue;
     for (Fd& child : held.userfault.refuse_faults()) abandon(hold(std::move(child)).fd());
     refuse_faults_.start_in(kRefusalInterval);
   }
