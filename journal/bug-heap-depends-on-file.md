@@ -30,3 +30,6 @@ if the file has changed or the seal is damaged, and otherwise ends the job (`tes
 
 **Cost.** The read fetches all of its pages, and runs at the speed at which the node's disk writes. Each job takes the index's size in the
 backing store, as it does with an unsealed file, and does so even if the index then stays resident.
+
+**Found later, by the tests on NFS.** A page that left the buffer while the copies were made had none, and for that one page all 16 MiB were left to the kernel.
+The bytes were right, but no longer shared. An import now takes the longest stretch that has copies (`ABufferThatHasMoreRoomAfterwardsGetsWhatWasCopied`).

@@ -219,7 +219,10 @@ def test_a_finished_jobs_pages_leave_the_lenders(swapping, work):
     with hold(swapping, work, "holder_static", "heap", 3 * NODE_MB) as job:
         job.check()
         assert hosted() > NODE_MB * MB
-    wait_for(lambda: hosted() < 8 * MB > swapping.nodes()[0]["own_bytes"], "the memory")
+    # Until any swapoff, each core keeps some freed slots, whose clusters are not discarded.
+    file = work / "other-swap"
+    shell(f"head -c 1M /dev/zero >{file}; mkswap -q {file}; swapon {file}; swapoff {file}")
+    wait_for(lambda: hosted() < 2 * MB > swapping.nodes()[0]["own_bytes"], "the memory")
 
 
 @pytest.mark.parametrize("sign", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "stopped"])

@@ -64,12 +64,23 @@ void Importing::make_copies(std::function<void()> done) {
   copy_.emplace(file_->import, first_, end_, std::move(done));
 }
 
+// A page that was resident when the copies were begun has none, and may have left since.
 job::ImportResult Importing::carry_out(size_t room_pages) {
-  if (part_.empty() || lacks_copies()) return {};
-  space_.refer_to_slots(part_, origin_, file_->first + first_);
-  return {.skipped = (part_.start - buffer_.start) / kOsPageBytes,
-          .imported = part_.bytes() / kOsPageBytes,
-          .fitting = std::min(room_pages * kPageBytes, part_.bytes()) / kOsPageBytes};
+  const auto address_of = [this](PageIndex index) {
+    return origin_ + (index - first_) * kPageBytes;
+  };
+  Range part{part_.start, part_.start};
+  for (PageIndex start = first_, index = first_; index < end_; ++index) {
+    if (!file_->import.has_copy(index)) start = index + 1;
+    const Range run = part_.within({address_of(start), address_of(index + 1)});
+    if (!run.empty() && run.bytes() > part.bytes()) part = run;
+  }
+  if (part.empty()) return {};
+  const auto passed = static_cast<PageIndex>((part.start - origin_) / kPageBytes);
+  space_.refer_to_slots(part, address_of(first_ + passed), file_->first + first_ + passed);
+  return {.skipped = (part.start - buffer_.start) / kOsPageBytes,
+          .imported = part.bytes() / kOsPageBytes,
+          .fitting = std::min(room_pages * kPageBytes, part.bytes()) / kOsPageBytes};
 }
 
 }  // namespace pagelend::pager

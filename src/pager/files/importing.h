@@ -20,8 +20,8 @@ class Importing {
   bool lacks_copies() const;
   /// As ImportCopy. The copies last as long as this, or a page that refers to them.
   void make_copies(std::function<void()> done);
-  /// It imports nothing if it lacks copies, and the address space must not have changed since this
-  /// was made. `room_pages` more can be resident before any is evicted.
+  /// It imports the longest stretch that has copies. The address space must not have changed since
+  /// this was made. `room_pages` more can be resident before any is evicted.
   job::ImportResult carry_out(size_t room_pages);
 
  private:

@@ -72,6 +72,20 @@ TEST_F(CopyTest, NothingIsImportedWithoutItsCopy) {
   EXPECT_EQ(Importing(*space, imported, kBuffer, 0).carry_out(0).imported, 0);
 }
 
+// As if its first and last pages had been resident, and had left while the copies were made.
+TEST_F(CopyTest, ABufferThatHasMoreRoomAfterwardsGetsWhatWasCopied) {
+  const Range inner{kStart + kPageBytes, kBuffer.end - kPageBytes};
+  Importing first(*space, imported, inner, kPageBytes);
+  bool is_done = false;
+  first.make_copies([&] { is_done = true; });
+  ASSERT_TRUE(turn_until(live.loop, [&] { return is_done; }));
+  const job::ImportResult result = Importing(*space, imported, kBuffer, 0).carry_out(0);
+  EXPECT_EQ(result.skipped * kOsPageBytes, kPageBytes);
+  ASSERT_EQ(result.imported * kOsPageBytes, inner.bytes());
+  const auto [set, index] = space->stored(space->page_at(inner.start));
+  EXPECT_EQ(index, 1);
+}
+
 TEST_F(CopyTest, ACopyGoesWithThePageThatNeededIt) {
   ASSERT_EQ(read(), kBuffer.bytes());
   EXPECT_EQ(copies(), kPages);
