@@ -405,6 +405,27 @@ SCENARIO(read_only_pages_take_no_write_as_they_leave) {
   }
 }
 
+// Read-ahead overshoots the end of each walk.
+SCENARIO(walks_between_memory_without_access) {
+  constexpr size_t kBytes = 2 * kOverflow;
+  constexpr size_t kStep = kMiB / 2;
+  char* table = map(kBytes);
+  for (size_t at = 0; at < kBytes; at += kStep) fill(table + at, kStep, 1 + at);
+  EXPECT(mprotect(table, kBytes, PROT_NONE) == 0);
+  churn();
+  const auto count_hidden = [&] {
+    size_t present = 0;
+    for (size_t at = 0; at < kBytes; at += kHalf)
+      present += at / kStep % 2 == 1 && is_present(table + at) ? 1 : 0;
+    return present;
+  };
+  const size_t before = count_hidden();
+  for (size_t at = 0; at < kBytes; at += 2 * kStep)
+    EXPECT(mprotect(table + at, kStep, kReadWrite) == 0);
+  for (size_t at = 0; at < kBytes; at += 2 * kStep) EXPECT(holds(table + at, kStep, 1 + at));
+  EXPECT(count_hidden() <= before);
+}
+
 // Each is too small to be worth evicting beforehand.
 SCENARIO(overflow_with_scraps_without_access) {
   constexpr size_t kScrap = 16 * kHalf;

@@ -146,6 +146,17 @@ void Loader::prefetch(std::span<const uintptr_t> addresses, Urgency urgency, boo
   }
 }
 
+void Loader::guess(std::vector<uintptr_t> addresses, Urgency urgency, bool writable,
+                   const std::shared_ptr<Receipt>& receipt) {
+  if (paused_) return;
+  std::erase_if(addresses, [this](uintptr_t address) {
+    const PageRef page = space_.table().find(address);
+    return page && page->state == State::absent && !page.is_read_only() &&
+           page->source != Page::Source::zeros && !known_access_.covers(page.range());
+  });
+  prefetch(addresses, urgency, writable, receipt);
+}
+
 bool Loader::is_worth_prefetching(uintptr_t address) {
   if (const PageRef page = space_.table().find(address)) {
     return page->state == State::absent && page->source != Page::Source::zeros;

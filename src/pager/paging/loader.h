@@ -4,6 +4,7 @@
 #include "pager/files/image.h"
 #include "pager/paging/address_space.h"
 #include "pager/paging/held_page.h"
+#include "pager/paging/known_access.h"
 #include "pager/prefetch/early_wake.h"
 
 namespace pagelend::pager {
@@ -43,6 +44,10 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   /// memory for them.
   void prefetch(std::span<const uintptr_t> addresses, Urgency urgency, bool writable = false,
                 const std::shared_ptr<Receipt>& receipt = {});
+  /// The same for pages that the program has not asked for, and may have no access to.
+  void guess(std::vector<uintptr_t> addresses, Urgency urgency, bool writable,
+             const std::shared_ptr<Receipt>& receipt = {});
+  KnownAccess& known_access() { return known_access_; }
   bool is_worth_prefetching(uintptr_t address);
   /// Maps the page if it is absent here and its image has it, which takes no charge.
   bool map_if_resident(uintptr_t address);
@@ -113,6 +118,7 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   JobStatus& status_;
   AddressSpace& space_;
   ProcessMemory& memory_;
+  KnownAccess known_access_{memory_};
   /// By the page's key. Each holds a page's charge, so the node's memory bounds them.
   tsl::robin_map<uint64_t, std::shared_ptr<Load>> loads_;
   std::vector<std::weak_ptr<Load>> delayed_;

@@ -113,6 +113,7 @@ void Paging::on_fault(Fault fault) {
   if (doorbell_.staging().contains(fault.address)) return faults_.serve(fault);
   fault.seen = timers_.now();
   if (!listener_.admit_fault(fault)) return;
+  loader_.known_access().faulted(fault.address);
   if (!fault.protection) loader_.heard_fault(fault.address);
   if (changes_.empty()) unmap_lost_halves(loader_.take_unmapped(), memory_, changes_);
   faults_.serve(fault);
@@ -128,6 +129,11 @@ void Paging::on_doorbell() {
   if (std::exchange(last_call_, number) == number) return;
   const Call copy{call.kind, call.range, call.value};
   if (listener_.admit_call(copy)) changes_.add(copy);
+}
+
+void Paging::vacating(Range range) {
+  loader_.known_access().forget(range);
+  listener_.vacating(range);
 }
 
 void Paging::applied() {

@@ -84,7 +84,7 @@ class Paging : Changes::Listener {
   int64_t grow(Range range);
 
  private:
-  void vacating(Range range) override { listener_.vacating(range); }
+  void vacating(Range range) override;
   void carry_out(const Call& call) override { listener_.carry_out(call); }
   bool has_one_thread() override { return listener_.has_one_thread(); }
   void applied() override;

@@ -26,6 +26,7 @@ void Advice::will_need(Range range) {
 size_t Advice::hide(Range range) {
   const size_t limit = quota_.limit();
   if (!range.empty()) {
+    loader_.known_access().forget(range);
     if (range.bytes() / kPageBytes < limit / 16 || space_.residency().size() < limit / 4) return 0;
     page_out(range);
   }

@@ -11,8 +11,7 @@ std::optional<uint64_t> AheadPages::evicted(uint64_t address) {
 void AheadPages::prefetch(uint64_t address, Urgency urgency, bool writable, Arrived arrived) {
   // While there is idle memory, long reads move pages there, and scattered ones would hold them up.
   if (placement_.would_place(kAgeBuckets - 1)) urgency = Urgency::guess;
-  const uintptr_t page = address;
-  loader_.prefetch({&page, 1}, urgency, writable, std::make_shared<Receipt>(std::move(arrived)));
+  loader_.guess({address}, urgency, writable, std::make_shared<Receipt>(std::move(arrived)));
 }
 
 bool AheadPages::expect_use(uint64_t address, bool write) {

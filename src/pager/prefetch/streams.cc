@@ -85,7 +85,7 @@ void Streams::fetch(uintptr_t origin, ReadAhead::Pages pages, bool write) {
     address = origin + static_cast<uintptr_t>(distance) * kPageBytes;
     distance += pages.stride;
   }
-  loader_.prefetch(addresses, Urgency::ahead, write);
+  loader_.guess(std::move(addresses), Urgency::ahead, write);
 }
 
 }  // namespace pagelend::pager

@@ -1,0 +1,29 @@
+#include "pager/paging/known_access.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace pagelend::pager {
+
+void KnownAccess::faulted(uintptr_t address) {
+  const uintptr_t half = round_down(address, kOsPageBytes);
+  halves_.erase(std::exchange(recent_[next_++ % recent_.size()], half));
+  halves_.insert(half);
+}
+
+void KnownAccess::forget(Range range) {
+  if (range.empty()) return;
+  halves_.erase(halves_.lower_bound(range.start), halves_.lower_bound(range.end));
+}
+
+bool KnownAccess::covers(Range range) const {
+  const auto is_joined_to = [&](uintptr_t half) {
+    return memory_.watches_as_one(
+        {std::min(range.start, half), std::max(range.end, half + kOsPageBytes)});
+  };
+  const auto above = halves_.lower_bound(range.start);
+  return (above != halves_.begin() && is_joined_to(*std::prev(above))) ||
+         (above != halves_.end() && is_joined_to(*above));
+}
+
+}  // namespace pagelend::pager
