@@ -16,7 +16,8 @@ where it is, which changes nothing and fails differently for a range that spans 
 
 **What that fix missed.** A tester of shared images found that a move of two mappings to a fixed address, which Linux allows from 6.17, failed with EFAULT if the
 program itself had split them. The kernel refuses it under a userfaultfd. Any attached process now makes such a move in pieces: see the scenario `moves_two_mappings_at_once`.
-A range with a hole in it still gets EFAULT, as on older kernels.
+A range with a hole in it still gets EFAULT, as on older kernels. A tester of the core got EFAULT for memory of which the node had let only a part be locked. A refused lock now
+counts as a split: see `grows_what_it_has_locked_in_pieces`.
 
 **Cost.** One or two more system calls for each `mremap` in a process that has split mappings, and one for each piece.
 

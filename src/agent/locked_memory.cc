@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "agent/proc_file.h"
+#include "agent/split_remap.h"
 
 namespace pagelend::agent {
 namespace {
@@ -13,7 +14,10 @@ constinit std::atomic<bool> has_locked = false;
 
 bool may_lock(const Session& session, Range range) {
   has_locked = true;
-  return !session.attach() || session.call(job::Call::Kind::lock, range) != 0;
+  if (!session.attach() || session.call(job::Call::Kind::lock, range) != 0) return true;
+  // The range stays apart from a neighbour that is locked.
+  note_split();
+  return false;
 }
 
 // The kernel's own call would lock the agent's staging area, into which no page could then be

@@ -370,3 +370,15 @@ SCENARIO(moves_two_mappings_at_once) {
   EXPECT(moved == target && holds(target, kOverflow, 1));
   EXPECT(read(open("/dev/zero", O_RDONLY), target, 1) == -1 && errno == EFAULT);
 }
+
+// The node lets only the first pieces be locked.
+SCENARIO(grows_what_it_has_locked_in_pieces) {
+  constexpr size_t kBytes = 4 * kMiB;
+  churn();
+  char* memory = filled(kBytes, 1);
+  for (size_t at = 0; at < kBytes; at += kMiB / 2) {
+    if (mlock(memory + at, kMiB / 2) != 0) return;
+  }
+  void* grown = mremap(memory, kBytes, kBytes + kMiB, MREMAP_MAYMOVE);
+  EXPECT(grown != MAP_FAILED && holds(grown, kBytes, 1));
+}
