@@ -84,3 +84,23 @@ SCENARIO(vast_memory_outlives_parents_and_children) {
   char byte = 0;
   EXPECT(close(ends[1]) == 0 && read(ends[0], &byte, 1) == 1);
 }
+
+// A page in each megabyte needs as many tables as the whole megabyte. Each worker has its own part.
+SCENARIO(wait_with_a_pool_of_64) {
+  constexpr size_t kWorkers = 64;
+  constexpr size_t kPart = 16 * kMiB;
+  churn();
+  char* memory = map(kWorkers * kPart);
+  for (size_t at = 0; at < kWorkers * kPart; at += kMiB) fill(memory + at, kHalf, 1 + at);
+  churn();
+  std::vector<pid_t> workers;
+  for (size_t start = 0; workers.size() < kWorkers; start += kPart) {
+    workers.push_back(start_child([=] {
+      EXPECT(std::getchar() == EOF);
+      for (size_t at = start; at < start + kPart; at += kMiB)
+        EXPECT(holds(memory + at, kHalf, 1 + at) && holds(memory + at + kHalf, kHalf, 0));
+    }));
+  }
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  for (const pid_t worker : workers) EXPECT(status_of(worker) == 0);
+}

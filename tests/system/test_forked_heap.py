@@ -27,3 +27,13 @@ def test_it_goes_on_under_the_next_daemon(start_cluster, work):
     cluster.restart(0)
     (work / "restarted").touch()
     assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_large_pool_does_not_use_up_the_tables(start_cluster, scenarios, restarts):
+    cluster = start_cluster(2, memory="32M", disk="none", net_delay=0, restart_wait="5m")
+    job, _ = start_job(cluster, [scenarios, "wait_with_a_pool_of_64"])
+    if restarts:
+        cluster.kill_daemon(0)
+        cluster.restart(0)
+    assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")

@@ -72,7 +72,7 @@ bool PageCheck::check_now(Range range) {
 
 std::vector<Range> PageCheck::chunks_in(Range range) const {
   std::vector<Range> ranges;
-  for (const Chunk* chunk : space_.table().overlapping(range)) {
+  for (const Chunk* chunk : space_.table().overlapping_as_they_are(range)) {
     if (chunk->image) continue;
     if (ranges.empty() || ranges.back().end != chunk->range.start) ranges.push_back(chunk->range);
     ranges.back().end = chunk->range.end;
@@ -115,8 +115,15 @@ PageCheck::Seen PageCheck::look(const ProcessHandle& process, std::vector<Range>
 void PageCheck::correct(const Seen& seen) {
   size_t half = 0;
   for (const Range range : seen.ranges) {
-    for (Chunk* chunk : space_.table().overlapping(range)) {
-      for (PageRef page{chunk}; page; page = page.next()) {
+    for (const Chunk* chunk : space_.table().overlapping_as_they_are(range)) {
+      const size_t halves = chunk->range.bytes() / kOsPageBytes;
+      const auto present = seen.present.begin() + static_cast<ptrdiff_t>(half);
+      if (chunk->is_folded() &&
+          std::none_of(present, present + static_cast<ptrdiff_t>(halves), std::identity())) {
+        half += halves;
+        continue;
+      }
+      for (PageRef page = space_.table().find(chunk->range.start); page; page = page.next()) {
         const size_t first = std::exchange(half, half + page.range().bytes() / kOsPageBytes);
         if (page->source == Page::Source::zeros) continue;
         if (!page->resident() && (seen.present[first] || seen.present[half - 1])) {

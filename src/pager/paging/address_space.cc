@@ -27,7 +27,11 @@ AddressSpace::AddressSpace(Slicer& slicer, Quota& quota, FixedPages& parked,
 AddressSpace::~AddressSpace() { unmap(job::kEverywhere); }
 
 PageRef AddressSpace::page_at(uintptr_t address) {
-  if (const PageRef page = table_.find(address)) return page;
+  if (const PageRef page = table_.find(address)) {
+    // Its chunk may just have been unfolded.
+    has_room();
+    return page;
+  }
   const Area* area = areas_.find(address);
   return area != nullptr && has_room() ? table_.create(*area, address) : PageRef{};
 }
@@ -176,6 +180,7 @@ void AddressSpace::copy_from(AddressSpace& parent, Range slice) {
         if (page->state == State::dirty) count_forked(page);
       }
       model->forked_pages = chunk.forked_pages;
+      table_.fold(chunk);
     }
   }
   if (among_twins_ && !parent.among_twins_) parent.among_twins_ = slots_.twins().join();

@@ -3,10 +3,6 @@
 namespace pagelend::pager {
 namespace {
 
-/// The slot and the flags.
-constexpr size_t kKeptBytesOfEntry = sizeof(Page) - sizeof(PageUse);
-static_assert(kKeptBytesOfEntry == 5);
-
 /// Where the chunk belongs, if the daemon has died in the middle of moving it.
 uintptr_t origin_of(const kept::Chunk& chunk, const std::vector<kept::Found<kept::Event>>& events) {
   for (const auto& move : events) {
@@ -37,14 +33,11 @@ void AddressSpace::inherit(const kept::Found<kept::Space>& earlier,
 // A dirty page's slot only served to find its changes. An image starts empty.
 void AddressSpace::inherit_chunk(const kept::Found<kept::Chunk>& earlier, uintptr_t origin) {
   const Range range{origin + earlier->start, origin + earlier->end};
-  if (!table_.overlapping(range).empty()) return;
+  if (!table_.overlapping_as_they_are(range).empty()) return;
   const Area* area = areas_.find(range.start);
   if (area == nullptr) throw std::runtime_error("some of its pages have no mapping");
-  std::vector<Page> pages(earlier.tail().size() / earlier->entry_bytes);
-  for (Bytes entries = earlier.tail(); Page & page : pages) {
-    std::ranges::copy(entries.first(earlier->entry_bytes).last(kKeptBytesOfEntry),
-                      reinterpret_cast<std::byte*>(&page) + sizeof(PageUse));
-    entries = entries.subspan(earlier->entry_bytes);
+  std::vector<Page> pages = pages_of(earlier.tail(), earlier->entry_bytes);
+  for (Page& page : pages) {
     if (page.state == Page::State::dirty) page.source = Page::Source::zeros;
     if (page.state == Page::State::loading || area->image) page.state = Page::State::absent;
     slots_.expect(page.slot);
@@ -60,7 +53,9 @@ void AddressSpace::inherit_chunk(const kept::Found<kept::Chunk>& earlier, uintpt
                     .image = area->image,
                     .file_page = static_cast<PageIndex>(area->within(range).offset / kPageBytes),
                     .pages = pages};
-  for (PageRef page{&table_.copy(model, range)}; page; page = page.next()) take_over(page);
+  Chunk& chunk = table_.copy(model, range);
+  for (PageRef page{&chunk}; page; page = page.next()) take_over(page);
+  if (earlier->entry_bytes < sizeof(Page)) table_.fold(chunk);
 }
 
 }  // namespace pagelend::pager

@@ -151,6 +151,10 @@ void Evictor::trim(size_t pages) {
   const size_t goal = std::min(residency.leaving() + pages, residency.size());
   for (size_t left = kMaxSearchedChunks; left > 0 && residency.leaving() < goal; --left) {
     Chunk* chunk = space_.table().following(hand_);
+    if (chunk->is_folded()) {
+      hand_ = chunk->range.end;
+      continue;
+    }
     PageRef page = chunk->range.contains(hand_) ? space_.table().find(hand_) : PageRef{chunk};
     for (; page && residency.leaving() < goal; page = page.next()) {
       if (page->resident()) residency.choose(page);

@@ -5,11 +5,15 @@
 namespace pagelend::pager {
 namespace {
 
+/// The slot and the flags.
+constexpr size_t kKeptBytesOfEntry = sizeof(Page) - sizeof(PageUse);
+static_assert(kKeptBytesOfEntry == 5);
+
 size_t pages_between(uintptr_t origin, uintptr_t end) {
   return round_up(end - origin, kPageBytes) / kPageBytes;
 }
 
-size_t bytes_of(const Chunk& chunk) { return 2 * sizeof(Chunk) + chunk.pages.size_bytes(); }
+size_t bytes_of(const Chunk& chunk) { return 2 * sizeof(Chunk) + chunk.record.tail().size(); }
 
 /// The part of `model` in `range`, without its pages. `skipped` is set to those before it.
 Chunk part_of(const Chunk& model, Range range, size_t& skipped) {
@@ -24,18 +28,28 @@ Chunk part_of(const Chunk& model, Range range, size_t& skipped) {
 
 }  // namespace
 
+std::vector<Page> pages_of(Bytes entries, size_t entry_bytes) {
+  std::vector<Page> pages(entries.size() / entry_bytes);
+  for (Page& page : pages) {
+    std::ranges::copy(entries.first(entry_bytes).last(kKeptBytesOfEntry),
+                      reinterpret_cast<std::byte*>(&page) + sizeof(PageUse));
+    entries = entries.subspan(entry_bytes);
+  }
+  return pages;
+}
+
 PageRef PageTable::find(uintptr_t address) {
   for (const uintptr_t start : {address, address - Chunk::kMaxBytes}) {
     Chunk* chunk = shortcut_at(start);
     if (chunk == nullptr || !chunk->range.contains(address)) continue;
-    return {chunk, (address - chunk->origin) / kPageBytes};
+    return {&unfold(*chunk), (address - chunk->origin) / kPageBytes};
   }
   const auto after = chunks_.upper_bound(address);
   if (after == chunks_.begin()) return {};
   Chunk& chunk = std::prev(after)->second;
   if (!chunk.range.contains(address)) return {};
   shortcut_at(chunk.range.start) = &chunk;
-  return {&chunk, (address - chunk.origin) / kPageBytes};
+  return {&unfold(chunk), (address - chunk.origin) / kPageBytes};
 }
 
 PageRef PageTable::at_key(uint64_t key) {
@@ -46,6 +60,12 @@ PageRef PageTable::at_key(uint64_t key) {
 }
 
 std::vector<Chunk*> PageTable::overlapping(Range range) {
+  std::vector<Chunk*> chunks = overlapping_as_they_are(range);
+  for (Chunk* chunk : chunks) unfold(*chunk);
+  return chunks;
+}
+
+std::vector<Chunk*> PageTable::overlapping_as_they_are(Range range) {
   std::vector<Chunk*> chunks;
   auto at = chunks_.upper_bound(range.start);
   if (at != chunks_.begin()) --at;
@@ -64,9 +84,9 @@ Range PageTable::first_part(Range range, size_t chunks) const {
 }
 
 Chunk* PageTable::following(uintptr_t address) {
-  if (const PageRef page = find(address)) return page.chunk;
   if (chunks_.empty()) return nullptr;
-  const auto found = chunks_.upper_bound(address);
+  auto found = chunks_.upper_bound(address);
+  if (found != chunks_.begin() && std::prev(found)->second.range.contains(address)) --found;
   return &(found != chunks_.end() ? found : chunks_.begin())->second;
 }
 
@@ -126,18 +146,44 @@ void PageTable::erase(Chunk& chunk) {
   chunks_.erase(chunks_.find(chunk.range.start));
 }
 
-kept::Record<kept::Chunk> PageTable::record_of(const Chunk& chunk, bool is_backup) const {
+// The pages have no history in this process, so they lose nothing with their PageUse.
+void PageTable::fold(Chunk& chunk) {
+  std::vector<std::byte> entries;
+  entries.reserve(chunk.pages.size() * kKeptBytesOfEntry);
+  for (const Page& page : chunk.pages) {
+    if (page.state != Page::State::absent || page.incomplete) return;
+    const Bytes kept = std::as_bytes(std::span(&page, 1)).last(kKeptBytesOfEntry);
+    entries.insert(entries.end(), kept.begin(), kept.end());
+  }
+  bytes_ -= bytes_of(chunk);
+  chunk.record = record_of(chunk, false, entries);
+  chunk.pages = {};
+  bytes_ += bytes_of(chunk);
+}
+
+Chunk& PageTable::unfold(Chunk& chunk) {
+  if (!chunk.is_folded()) return chunk;
+  std::vector<Page> pages = pages_of(chunk.record.tail(), kKeptBytesOfEntry);
+  bytes_ -= bytes_of(chunk);
+  chunk.pages = pages;
+  store(chunk);
+  bytes_ += bytes_of(chunk);
+  return chunk;
+}
+
+kept::Record<kept::Chunk> PageTable::record_of(const Chunk& chunk, bool is_backup,
+                                               Bytes entries) const {
   return {owner_,
           {.origin = chunk.origin,
            .start = static_cast<uint32_t>(chunk.range.start - chunk.origin),
            .end = static_cast<uint32_t>(chunk.range.end - chunk.origin),
-           .entry_bytes = sizeof(Page),
+           .entry_bytes = static_cast<uint8_t>(entries.size() / chunk.pages.size()),
            .is_backup = is_backup},
-          std::as_bytes(chunk.pages)};
+          entries};
 }
 
 void PageTable::store(Chunk& chunk) const {
-  chunk.record = record_of(chunk, false);
+  chunk.record = record_of(chunk, false, std::as_bytes(chunk.pages));
   chunk.pages = {reinterpret_cast<Page*>(chunk.record.tail().data()), chunk.pages.size()};
 }
 

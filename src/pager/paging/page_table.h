@@ -48,11 +48,17 @@ struct [[gnu::packed]] Page {
 };
 static_assert(sizeof(Page) == 13);
 
+/// Reads a kept chunk's entries, each of which ends with a page's slot and flags.
+std::vector<Page> pages_of(Bytes entries, size_t entry_bytes);
+
 /// The pages of a short stretch of one area. mmap works in half pages, so the first and the last
 /// may have only one half in `range`. The other half, if mapped, is a page of another chunk.
 struct Chunk {
   static constexpr size_t kMaxPages = 128;
   static constexpr size_t kMaxBytes = kMaxPages * kPageBytes;
+
+  /// It takes under half the memory, and has no `pages` until the table is next asked for them.
+  bool is_folded() const { return pages.empty(); }
 
   uint64_t id = 0;
   Range range;
@@ -113,9 +119,12 @@ class PageTable {
 
   /// The chunks that overlap the range, in order.
   std::vector<Chunk*> overlapping(Range range);
+  /// The same, but some may be folded.
+  std::vector<Chunk*> overlapping_as_they_are(Range range);
   /// The range up to where more than this many chunks would overlap it.
   Range first_part(Range range, size_t chunks) const;
   /// The first chunk that ends after `address`, or else the first of all. Null if there is none.
+  /// It may be folded.
   Chunk* following(uintptr_t address);
 
   /// Adds a chunk of absent pages around an address of `area` that has none.
@@ -123,16 +132,21 @@ class PageTable {
   /// Adds a copy of the part of `model` in `range`, pages included.
   Chunk& copy(const Chunk& model, Range range);
   /// While the result exists, the next daemon finds the chunk as it is now.
-  kept::Record<kept::Chunk> back_up(const Chunk& chunk) const { return record_of(chunk, true); }
+  kept::Record<kept::Chunk> back_up(const Chunk& chunk) const {
+    return record_of(chunk, true, std::as_bytes(chunk.pages));
+  }
   /// Makes the chunk end at `address`.
   void cut(Chunk& chunk, uintptr_t address);
   void move(Chunk& chunk, uintptr_t start);
   void erase(Chunk& chunk);
+  /// For a new chunk. It does nothing unless all of the pages are wholly absent.
+  void fold(Chunk& chunk);
 
  private:
-  kept::Record<kept::Chunk> record_of(const Chunk& chunk, bool is_backup) const;
+  kept::Record<kept::Chunk> record_of(const Chunk& chunk, bool is_backup, Bytes entries) const;
   /// Copies its pages into a new record.
   void store(Chunk& chunk) const;
+  Chunk& unfold(Chunk& chunk);
   Chunk& insert(Chunk chunk);
   Chunk*& shortcut_at(uintptr_t address) {
     return shortcuts_[address / Chunk::kMaxBytes & (shortcuts_.size() - 1)];

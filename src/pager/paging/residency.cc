@@ -223,6 +223,7 @@ void Residency::settle() {
   for (size_t left = kSliceChunks; left > 0 && !settled(); --left) {
     Chunk* chunk = table_.following(hand_);
     hand_ = chunk->range.end;
+    if (chunk->is_folded()) continue;
     for (PageRef page{chunk}; page; page = page.next()) {
       if (!page->resident() || page->use.is_shared != 0 || (page->use.resident != 0) != parked_)
         continue;
