@@ -17,4 +17,4 @@ since the fork, the node keeps the advice in its tables and ignores `smaps`. A t
 **Rejected.** Waiting inside the hook's session until the fork ends. `fork` takes malloc's locks after the agent's handler, and their
 holder may be waiting for a session. So the hook lets go every 5 ms.
 
-**What is left.** No hook sees advice that is given by a raw call, or a fork that is made by one. See `bug-raw-advice-overtakes-fork.md`.
+**What is left.** No hook sees advice that is given by a raw call, or a fork that is made by one. [The first is fixed in another way](bug-raw-advice-overtakes-fork.md).

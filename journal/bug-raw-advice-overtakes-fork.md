@@ -1,17 +1,23 @@
-# Fork advice by a raw call can overtake a fork (open)
+# Fork advice by a raw call overtook a fork (open for raw forks)
 
-**How it shows.** One thread forks while another gives `MADV_DONTFORK` or `MADV_WIPEONFORK` by its own `syscall` instruction. The child
-then reads zeros in evicted pages that it has inherited, with no message. Advice from the C library beside a raw fork can do the same.
+**How it showed.** Its fixer found by reading that one thread can fork while another gives `MADV_DONTFORK` or `MADV_WIPEONFORK` by its own `syscall`
+instruction. The child then read zeros in evicted pages that it had inherited, or its parent's bytes in memory that was wiped, with no message.
 
 **Cause.** That of [the case with the C library's calls](bug-advice-overtakes-fork.md), but no hook can wait here.
 
-**What was considered, and not built.**
+**Fix.** The child of a fork that the C library has announced keeps all of its tables until its agent attaches, which is its first act. The node then reads the
+child's own `smaps`, and only then lets the program go on. A record keeps that state through a restart. If the child touches wiped memory sooner, or
+changes its mappings, the parent's advice decides as before.
 
-| Way | What speaks against it |
+**Tests.** `test_raw_advice_does_not_overtake_a_fork`, which failed before, and the scenario `child_uses_wiped_memory_before_its_agent`.
+
+**Cost.** Each fork of a paged process reads `smaps` twice, and the child waits for the second.
+
+**Still open.** Advice from another thread can overtake a *raw* fork. That child has no agent, and can give advice of its own before anybody knows its pid.
+`test_advice_does_not_overtake_a_raw_fork` shows it, and is expected to fail.
+
+| Not built | What speaks against it |
 |---|---|
 | Read the parent's `smaps` before the fork too, and end the job where the two differ | Advice that is given and undone in between is missed. |
 | Ask the child's userfaultfd | It shows whether a mapping is there, but not whether it was wiped. |
 | Refuse raw advice by the seccomp filter | That fails correct programs, and the filter exists only from Linux 6.13. |
-| Read the child's own `smaps` when its agent attaches | This looks sound for the C library's forks, and is the fix to try. The node must then know which forks are those, and keep the undecided areas through a restart. |
-
-**Test.** `test_raw_advice_does_not_overtake_a_fork` in `test_hooks.py`, expected to fail.

@@ -40,6 +40,14 @@ void start_checking_heap() {
   check_heap();
 }
 
+[[noreturn]] __attribute__((force_align_arg_pointer)) void start_using_wiped_heap() {
+  EXPECT(holds(heap, kMiB / 4, 0));
+  fill(heap, kMiB / 2, 2);
+  churn();
+  EXPECT(holds(heap, kMiB / 2, 2) && holds(heap + kMiB / 2, kMiB / 2, 0));
+  _exit(0);
+}
+
 bool is_resident(char* memory, size_t bytes) {
   for (size_t at = 0; at < bytes; at += kHalf) {
     if (!is_present(memory + at)) return false;
@@ -55,20 +63,26 @@ void expect_to_stay(char* memory, size_t bytes) {
   EXPECT(is_resident(memory, bytes) && holds(memory, bytes, 1));
 }
 
+using InChild = std::function<void(const std::function<void()>&)>;
+
 /// Forks again and again while a thread repeats `change`.
-void fork_beside(const std::function<void()>& change, const std::function<void()>& child) {
+void fork_beside(const std::function<void()>& change, const std::function<void()>& child,
+                 const InChild& start = in_child) {
   const std::jthread thread([&](const std::stop_token& stop) {
     for (unsigned round = 0; !stop.stop_requested(); ++round) {
       usleep(round * 37 % 1000);
       change();
     }
   });
-  for (int round = 0; round < 150; ++round) in_child(child);
+  for (int round = 0; round < 150; ++round) start(child);
 }
 
 // A child that finds `is_ordinary` set was copied while the memory had no advice.
-void advise_during_forks(const std::function<long(void*, size_t, int)>& advise) {
+// One that finds `is_wiped` set was copied while it had MADV_WIPEONFORK.
+void advise_during_forks(const std::function<long(void*, size_t, int)>& advise,
+                         const InChild& start = in_child) {
   static std::atomic<bool> is_ordinary = true;
+  static std::atomic<bool> is_wiped = false;
   char* memory = filled(kMiB, 1);
   churn();
   for (const auto& advice :
@@ -76,11 +90,18 @@ void advise_during_forks(const std::function<long(void*, size_t, int)>& advise) 
     fork_beside(
         [&] {
           is_ordinary = false;
-          EXPECT(advise(memory, kMiB, advice.first) == 0 && usleep(500) == 0);
+          EXPECT(advise(memory, kMiB, advice.first) == 0);
+          is_wiped = advice.first == MADV_WIPEONFORK;
+          usleep(500);
+          is_wiped = false;
           EXPECT(advise(memory, kMiB, advice.second) == 0);
           is_ordinary = true;
         },
-        [&] { EXPECT(!is_ordinary || holds(memory, 4 * kHalf, 1)); });
+        [&] {
+          EXPECT(!is_ordinary || holds(memory, 4 * kHalf, 1));
+          EXPECT(!is_wiped || holds(memory + kMiB / 2, 4 * kHalf, 0));
+        },
+        start);
   }
 }
 
@@ -144,6 +165,27 @@ SCENARIO(overflow_and_advise_by_raw_calls_during_forks) {
   advise_during_forks([raw = from_library()](void* memory, size_t bytes, int advice) {
     return raw(SYS_madvise, memory, bytes, advice, 0, 0);
   });
+}
+
+SCENARIO(overflow_and_advise_during_raw_forks) {
+  advise_during_forks(madvise, [raw = from_library()](const std::function<void()>& body) {
+    const long child = raw(SYS_fork, nullptr, 0, 0, 0, 0);
+    if (child == 0) {
+      body();
+      _exit(0);
+    }
+    EXPECT(status_of(static_cast<pid_t>(child)) == 0);
+  });
+}
+
+// The child runs before it has an agent, as it does in another library's fork handler.
+SCENARIO(child_uses_wiped_memory_before_its_agent) {
+  heap = filled(kMiB, 1);
+  EXPECT(madvise(heap, kMiB, MADV_WIPEONFORK) == 0);
+  churn();
+  const long child =
+      syscall(SYS_clone, SIGCHLD, stack_that_returns_to(start_using_wiped_heap), 0, 0, 0);
+  EXPECT(child > 0 && status_of(static_cast<pid_t>(child)) == 0 && holds(heap, kMiB, 1));
 }
 
 // A child that finds `is_wiped` set was copied before the memory was replaced.

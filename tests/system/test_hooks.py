@@ -118,10 +118,18 @@ def test_chromium_prints_a_page(start_cluster, work):
     assert done.returncode == 0 and ">42" in done.stdout
 
 
-@pytest.mark.xfail(strict=False, reason="no hook sees raw advice, so it can overtake a fork")
 def test_raw_advice_does_not_overtake_a_fork(cluster, built_program, work, scenarios):
     copy_job_program(built_program, work, "raw_library")
     done, _ = run_job(cluster, work, [scenarios, "overflow_and_advise_by_raw_calls_during_forks"])
+    assert passes(done), done
+
+
+@pytest.mark.xfail(
+    strict=False, reason="nobody can read the mappings of a raw fork's child in time"
+)
+def test_advice_does_not_overtake_a_raw_fork(cluster, built_program, work, scenarios):
+    copy_job_program(built_program, work, "raw_library")
+    done, _ = run_job(cluster, work, [scenarios, "overflow_and_advise_during_raw_forks"])
     assert passes(done), done
 
 

@@ -60,6 +60,7 @@ enum class Kind : uint8_t {
   expected_forks,
   overtaken,
   shortcuts,
+  undecided_advice,
 };
 
 /// The memory is cut into slabs. Each starts with this, and then has cells of one size.
@@ -204,6 +205,12 @@ struct Process {
 struct ExpectedForks {
   static constexpr Kind kKind = Kind::expected_forks;
   uint64_t count;
+};
+
+/// The tables of a forked Process still have what fork advice may have kept from it.
+struct UndecidedAdvice {
+  static constexpr Kind kKind = Kind::undecided_advice;
+  uint64_t unused;
 };
 
 /// The last read of a process's userfaultfd.

@@ -57,11 +57,7 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
         lone_agent_.reset();
       }) {
   channel_->set_handler([this](Parcel* parcel) { on_message(parcel); });
-  const auto charged = lifetime_.guard([this](void* /*none*/) {
-    is_charged_ = true;
-    let_program_start();
-  });
-  space_.residency().charge_inherited(0, {nullptr, charged});
+  space_.residency().charge_inherited(0, hold_program());
   if (earlier != nullptr) {
     thread_ = (*earlier)->thread;
     process_.set_witness(thread_);
@@ -93,10 +89,18 @@ void AgentLink::finish_attaching(int parked_files) {
   let_program_start();
 }
 
+std::shared_ptr<void> AgentLink::hold_program() {
+  ++program_holds_;
+  return {nullptr, lifetime_.guard([this](void* /*none*/) {
+            --program_holds_;
+            let_program_start();
+          })};
+}
+
 // A forked child could copy every page that it has, so it waits until all of them are charged. Its
 // agent evicts meanwhile.
 void AgentLink::let_program_start() {
-  if (!is_charged_ || !parked_files_) return;
+  if (program_holds_ > 0 || !parked_files_) return;
   channel_->send({.kind = job::Kind::accepted}, {}, *std::exchange(parked_files_, {}));
 }
 

@@ -60,6 +60,8 @@ class AgentLink final : AgentDriver::Thread {
   /// Holds the threads until Changes has had its calm moment. Gives the time for which no more
   /// events should be read, so that few come before the threads are held.
   Duration make_calm();
+  /// A program that has just got its agent does not go on until the result has gone.
+  std::shared_ptr<void> hold_program();
   void tell_unsupervised() { channel_->send({.kind = job::Kind::unsupervised}); }
   /// Anything can fail in a process that is dying, and then does not matter.
   void fail_unless_dying(const std::string& reason);
@@ -97,8 +99,7 @@ class AgentLink final : AgentDriver::Thread {
   kept::Record<kept::Agent> record_;
   /// The number of the Kind::resume that the agent has yet to answer, or 0.
   uint64_t resuming_ = 0;
-  /// All pages that the process has inherited are charged.
-  bool is_charged_ = false;
+  size_t program_holds_ = 0;
   /// The answer to the agent's fork gate, until that has been sent.
   std::optional<int> parked_files_;
   /// The agent's, as its process numbers it. It is zero until the agent has said.

@@ -107,6 +107,7 @@ void Process::inherit_tables(const Earlier& earlier,
   space_.inherit(earlier.the<kept::Space>(), find_content);
   grant_.inherit(earlier.the<kept::Grant>());
   fork_room_.inherit(earlier);
+  if (earlier.newest<kept::UndecidedAdvice>()) fork_advice_.await_agent();
   images_.follow_areas();
   page_check_.set_due(true);
   loader().pause();
@@ -119,6 +120,7 @@ void Process::resume_agent(const kept::Estate::Node& job, const kept::Found<kept
                      inherit_descriptor(earlier, earlier->descriptors[3]), 0, userfault_, gates_);
   fork_gate_->inherit_doubts(job, earlier->descriptors[3]);
   fork_gate_->order().announce({record_->announced[0], record_->announced[1]});
+  ask_for_fork_advice();
   agent_->resume(held_userfaults_.parked_files());
 }
 

@@ -29,10 +29,7 @@ void PageCheck::start(const ProcessHandle& process) {
 void PageCheck::queue_step() {
   has_asked_ = false;
   seen_.reset();
-  paging_.changes().add(Changes::Step{[this] { return advance(); }});
-  paging_.loader().pause();
-  paging_.agent()->hold(true);
-  paging_.changes().apply_later();
+  paging_.queue_step([this] { return advance(); });
 }
 
 // The kernel shows the mappings as they are after the changes that wait behind this step. What an

@@ -31,7 +31,9 @@ void Process::inherit(Process& parent) {
   const auto pause = parent.fork_gate_ ? parent.fork_gate_->keep_closed() : nullptr;
   if (const size_t freed = grant_.inherit(parent.grant_); freed > 0) {
     space_.residency().charge_inherited(freed, pause);
-  } else if (!parent.fork_room_.pass_to(space_.residency(), pause)) {
+  } else if (parent.fork_room_.pass_to(space_.residency(), pause)) {
+    if (!grant_.is_kernels()) fork_advice_.await_agent();
+  } else {
     end_job_if_exposed();
   }
   page_check_.set_due(parent.page_check_.is_due());
@@ -69,26 +71,20 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents, const ForkD
     record_->forking_parent = 0;
     return changes().apply();
   }
-  std::vector<Area> replaced;
-  for (const Range range : doubts.replaced)
-    std::ranges::copy(space_.areas().within(range), std::back_inserter(replaced));
-  for (const KernelMapping& mapping : parents) take_fork_advice(space_, mapping);
-  for (const Area& area : replaced) {
-    space_.set_fork_advice(area.range, area.wiped_on_fork ? MADV_WIPEONFORK : MADV_KEEPONFORK);
-    space_.set_fork_advice(area.range, area.omitted_on_fork ? MADV_DONTFORK : MADV_DOFORK);
-  }
-  for (const Area& area : space_.areas().within(job::kEverywhere)) {
-    if (area.omitted_on_fork) changes().add(Changes::Unmapped{area.range});
-    if (area.wiped_on_fork) changes().add(Changes::Discarded{area.range});
-  }
+  fork_advice_.follow(parents, doubts.replaced);
   record_->forking_parent = 0;
   changes().apply();
+}
+
+void Process::ask_for_fork_advice() {
+  fork_advice_.ask_child(agent_->process(), agent_->control_inode(), agent_->hold_program());
 }
 
 int Process::open_fork_gate(Fd userfault, uintptr_t page) try {
   if (!fork_gate_)
     fork_gate_.emplace(loop_, blocking_, status_, agent_->process(), std::move(userfault), page,
                        userfault_, gates_);
+  ask_for_fork_advice();
   return held_userfaults_.parked_files();
 } catch (const std::system_error& error) {
   status_.fail(error.what());
@@ -131,6 +127,7 @@ void Process::set_current(bool current) {
 
 bool Process::admit_event(const KernelMessage& event) {
   using Kind = KernelMessage::Kind;
+  fork_advice_.before_event();
   if (event.kind == Kind::discard) grant_.discarding(event.range);
   if (event.kind != Kind::fork && grant_.is_kernels()) {
     if (event.kind != Kind::discard) grant_.unmapped(event.range);
@@ -152,6 +149,7 @@ void Process::events_read() {
 
 bool Process::admit_fault(Fault& fault) {
   loop_.polling().faulted(loop_.timers().now());
+  fork_advice_.before_fault(fault.address);
   if (fault.protection && grant_.intercept_write(fault.address)) return false;
   if (!fault.protection && grant_.is_open() && space_.areas().find(fault.address) == nullptr &&
       grant_.intercept_touch(fault.address))

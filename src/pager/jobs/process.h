@@ -3,6 +3,7 @@
 #include "pager/files/process_images.h"
 #include "pager/jobs/agent_link.h"
 #include "pager/jobs/calls.h"
+#include "pager/jobs/fork_advice.h"
 #include "pager/jobs/fork_gate.h"
 #include "pager/jobs/page_check.h"
 #include "pager/jobs/process_life.h"
@@ -99,6 +100,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   void inherit(Process& parent);
   void inspect_fork(Process* parent);
   void follow_fork(const std::vector<KernelMapping>& parents, const ForkDoubts& doubts);
+  void ask_for_fork_advice();
   /// Ends the job if the process has no agent, and could read zeros once the daemon has died.
   void end_job_if_exposed();
 
@@ -158,6 +160,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   UserfaultMemory memory_;
   Paging paging_;
   PageCheck page_check_;
+  ForkAdvice fork_advice_{blocking_, space_, paging_, record_.id()};
   Calls calls_;
   ForkFlush fork_flush_;
   ForkRoom fork_room_;

@@ -48,6 +48,13 @@ void Paging::detach() {
   agent_.reset();
 }
 
+void Paging::queue_step(std::function<bool()> advance) {
+  changes_.add(Changes::Step{std::move(advance)});
+  loader_.pause();
+  agent_->hold(true);
+  changes_.apply_later();
+}
+
 // The kernel hands out faults before events, but a thread that caused an event has moved on by now.
 void Paging::read_messages() {
   if (agent_ && !agent_->orders().begin_reading()) return listener_.set_reading(false);

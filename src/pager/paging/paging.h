@@ -75,6 +75,9 @@ class Paging : Changes::Listener {
                       const std::vector<KernelMessage>& unheard,
                       const std::function<int(int32_t)>& child);
 
+  /// Adds a Changes::Step to a process that has an agent. Nothing is loaded or evicted until then.
+  void queue_step(std::function<bool()> advance);
+
   /// Call it while the kernel has messages.
   void read_messages();
   /// Ends the call that is being carried out.

@@ -55,6 +55,7 @@ TEST(KeptFormat, ChangesOnlyWithItsNumber) {
   expect<ExpectedForks>(38, 8);
   expect<Overtaken>(39, 16);
   expect<Shortcuts>(40, 8);
+  expect<UndecidedAdvice>(41, 8);
 }
 
 }  // namespace

@@ -1,0 +1,69 @@
+#include "pager/jobs/fork_advice.h"
+
+#include "pager/unpaged/adopter.h"
+
+namespace pagelend::pager {
+
+void ForkAdvice::follow(const std::vector<KernelMapping>& parents,
+                        std::span<const Range> replaced) {
+  std::vector<Area> unchanged;
+  for (const Range range : replaced)
+    std::ranges::copy(space_.areas().within(range), std::back_inserter(unchanged));
+  for (const KernelMapping& mapping : parents) take_fork_advice(space_, mapping);
+  for (const Area& area : unchanged) {
+    space_.set_fork_advice(area.range, area.wiped_on_fork ? MADV_WIPEONFORK : MADV_KEEPONFORK);
+    space_.set_fork_advice(area.range, area.omitted_on_fork ? MADV_DONTFORK : MADV_DOFORK);
+  }
+  if (!undecided_) apply();
+}
+
+void ForkAdvice::before_event() {
+  if (undecided_ && !has_asked_) apply();
+}
+
+// Another library's fork handler can run before the agent's.
+void ForkAdvice::before_fault(uintptr_t address) {
+  if (!undecided_ || has_asked_) return;
+  const Area* area = space_.areas().find(address);
+  if (area == nullptr || !area->wiped_on_fork) return;
+  apply();
+  paging_.changes().apply();
+}
+
+void ForkAdvice::ask_child(const ProcessHandle& child, uint64_t control,
+                           std::shared_ptr<void> hold) {
+  if (!undecided_ || std::exchange(has_asked_, true)) return;
+  paging_.queue_step([this, control, hold = std::move(hold)] {
+    if (!answer_) return false;
+    take_childs(*std::exchange(answer_, {}), control);
+    apply();
+    return true;
+  });
+  blocking_.fetch([child] { return read_mappings(child, "smaps"); },
+                  lifetime_.guard([this](const std::vector<KernelMapping>& mappings) {
+                    answer_ = mappings;
+                    paging_.changes().apply();
+                  }));
+}
+
+void ForkAdvice::take_childs(const std::vector<KernelMapping>& mappings, uint64_t control) {
+  if (mappings.empty()) return;
+  uintptr_t end = 0;
+  for (const KernelMapping& mapping : mappings) {
+    if (mapping.shared && mapping.file.second == control) continue;
+    if (end < mapping.range.start)
+      space_.set_fork_advice({end, mapping.range.start}, MADV_DONTFORK);
+    take_fork_advice(space_, mapping);
+    end = mapping.range.end;
+  }
+}
+
+void ForkAdvice::apply() {
+  for (const Area& area : space_.areas().within(job::kEverywhere)) {
+    if (area.omitted_on_fork) paging_.changes().add(Changes::Unmapped{area.range});
+    if (area.wiped_on_fork) paging_.changes().add(Changes::Discarded{area.range});
+  }
+  undecided_ = {};
+}
+
+}  // namespace pagelend::pager

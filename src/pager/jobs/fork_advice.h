@@ -1,0 +1,44 @@
+#pragma once
+
+#include "os/process_handle.h"
+#include "pager/linux/blocking_calls.h"
+#include "pager/linux/proc_maps.h"
+#include "pager/paging/paging.h"
+
+namespace pagelend::pager {
+
+/// Takes out of a forked child's tables what MADV_DONTFORK and MADV_WIPEONFORK have kept from it.
+/// No event reports that advice, and another thread's raw call can change it before the parent's
+/// mappings are read. So the child's own mappings decide, unless it needs an answer before it has
+/// an agent, and so before anybody knows its pid.
+class ForkAdvice {
+ public:
+  ForkAdvice(BlockingCalls blocking, AddressSpace& space, Paging& paging, kept::Id process)
+      : blocking_(blocking), space_(space), paging_(paging), process_(process) {}
+
+  /// The child's first act will be to start its agent.
+  void await_agent() { undecided_ = {process_, {}}; }
+  /// Notes the parent's advice, but for where the parent has had other mappings since the fork.
+  void follow(const std::vector<KernelMapping>& parents, std::span<const Range> replaced);
+  /// The child is about to be served, so it gets what its parent's advice says.
+  void before_event();
+  void before_fault(uintptr_t address);
+  /// The child has got its agent, which may have mapped the memfd `control` where something was
+  /// omitted. `hold` keeps its program from giving advice of its own.
+  void ask_child(const ProcessHandle& child, uint64_t control, std::shared_ptr<void> hold);
+
+ private:
+  void take_childs(const std::vector<KernelMapping>& mappings, uint64_t control);
+  void apply();
+
+  BlockingCalls blocking_;
+  AddressSpace& space_;
+  Paging& paging_;
+  kept::Id process_;
+  kept::Record<kept::UndecidedAdvice> undecided_;
+  bool has_asked_ = false;
+  std::optional<std::vector<KernelMapping>> answer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace pagelend::pager
