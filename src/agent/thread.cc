@@ -72,10 +72,11 @@ void map_zeros_at(const volatile void* page) {
 /// Below where programs are loaded. If anything is there, the process is merely attached at once.
 constexpr uintptr_t kUnmappedAddress = 0x100000;
 
-// A kernel that knows the request finds nothing to move.
+// A kernel that knows the request finds nothing to move, unless a reader has left zeros there.
 bool can_move(int userfaultfd, uintptr_t empty) {
   MoveRequest probe{.to = empty, .from = empty + kOsPageBytes, .bytes = kOsPageBytes};
-  return sys(SYS_ioctl, userfaultfd, kMoveIoctl, &probe) == -ENOENT;
+  const long result = sys(SYS_ioctl, userfaultfd, kMoveIoctl, &probe);
+  return result == -ENOENT || result == -EEXIST || result == -EBUSY || result == 0;
 }
 
 bool introduce(const Link& link, Userfaultfds& fds) {

@@ -36,6 +36,19 @@ def test_a_table_that_the_loader_has_copied_keeps_its_values(cluster, built_prog
     assert was_paged(report)
 
 
+def test_a_process_can_be_read_before_it_is_attached(cluster):
+    """As gcore does."""
+    script = '$| = 1; print "ready $$\\n"; <STDIN>; $n = 20e6; print length("a" x $n)'
+    job, pid = start_job(cluster, ["sh", "-c", f"ulimit -s 8192 && exec perl -e '{script}'"])
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+            start, end = (int(word, 16) for word in line.split()[0].split("-"))
+            if " rw-p " in line:
+                os.pread(memory.fileno(), end - start, start)
+    assert len(os.listdir(f"/proc/{pid}/task")) == 1
+    assert job.communicate(timeout=TIMEOUT)[0] == "20000000"
+
+
 def test_code_that_a_fork_has_protected_can_be_patched(start_cluster, work, scenarios):
     cluster = start_cluster(2, memory="256M", disk="none", net_delay=0)
     done, _ = run_job(cluster, work, [scenarios, "keep_patching_code_after_a_fork"])
