@@ -62,7 +62,8 @@ void Evictor::post() {
          copied_bytes + kPageBytes <= room;
        victims_.pop_front()) {
     const PageRef page = space_.table().at_key(victims_.front());
-    if (!page || !page->leaving || page->use.ordered) continue;
+    // It may have gone into an image since it was chosen, and be that image's victim by now.
+    if (!page || !page->leaving || page->use.ordered || page.chunk->image) continue;
     if (page->pinned) {
       refused(page);
       continue;

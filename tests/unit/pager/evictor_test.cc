@@ -43,5 +43,21 @@ TEST_F(SettledOrderTest, IsNotFoundAgainAfterItsPageHasBeenCut) {
   EXPECT_EQ(space->page_at(kPage.start + kOsPageBytes)->state, Page::State::dirty);
 }
 
+using VictimTest = SettledOrderTest;
+
+TEST_F(VictimTest, GetsNoOrderOnceItIsInAnImage) {
+  const PageRef page = space->page_at(kPage.start);
+  space->residency().choose(page);
+  // Only its identity counts.
+  page.chunk->image = {std::make_shared<int>(), reinterpret_cast<Image*>(this)};
+  Orders orders(*control, *this);
+  evictor.use(&orders);
+  evictor.post();
+  EXPECT_FALSE(orders.busy());
+  page.chunk->image = nullptr;
+  orders.finish();
+  evictor.use(nullptr);
+}
+
 }  // namespace
 }  // namespace pagelend::pager
