@@ -66,6 +66,9 @@ struct Call {
     reserve,        ///< Reserve the untouched memory here, which is about to be moved.
     wake_agent,     ///< Send Kind::idle to the agent's thread.
     touch,          ///< Act as on a fault here, a write if `value` is 1. Gives 0 if none is needed.
+    /// With this range, `value` bytes of the process are without access. Gives how many more may
+    /// follow before the next count, negated if they must be evicted first.
+    count_hidden,
   };
   /// The value of `map` for static data, which may have been written already.
   static constexpr uint64_t kHasContent = 1;

@@ -99,6 +99,8 @@ void count_shared(const Session& session, size_t bytes) {
 
 void leave_counting_to_node(const Session& session) { may_not_open = session.attach(); }
 
+bool may_open_files() { return !may_not_open; }
+
 bool may_be_granted() {
   return process->control == nullptr || process->control->grant.holder != Holder::node;
 }

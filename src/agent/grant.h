@@ -22,6 +22,8 @@ void count_protected(const Session& session, size_t bytes);
 void count_shared(const Session& session, size_t bytes);
 /// Counting opens a file, which a filter of the program's may forbid.
 void leave_counting_to_node(const Session& session);
+/// False after that.
+bool may_open_files();
 /// False once the process is known to be paged. It needs no session.
 bool may_be_granted();
 

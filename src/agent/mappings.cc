@@ -3,6 +3,7 @@
 #include "agent/anchors.h"
 #include "agent/files.h"
 #include "agent/grant.h"
+#include "agent/hiding.h"
 #include "agent/hooks.h"
 #include "agent/lines.h"
 #include "agent/link.h"
@@ -131,21 +132,6 @@ bool move_kernel_break(const Session& session, uintptr_t to) {
   if (to > kernel_break && locks_future()) lock_on_fault(session, between);
   kernel_break = to;
   return true;
-}
-
-// It gives up when the pages stop leaving, as pinned ones do.
-void evict_before_hiding(Range range) {
-  constexpr size_t kMinBytes = size_t{128} << 10U;
-  constexpr timespec kPause{.tv_nsec = 1'000'000};
-  constexpr int kMaxIdlePauses = 250;
-  if (range.bytes() < kMinBytes) return;
-  int64_t least = Session().call(Kind::hide, range);
-  for (int idle = 0; least > 0 && idle < kMaxIdlePauses; ++idle) {
-    sys(SYS_nanosleep, &kPause, nullptr);
-    const int64_t left = Session().call(Kind::hide, {});
-    if (left < least) idle = 0;
-    least = std::min(least, left);
-  }
 }
 
 // As for MAP_POPULATE, a failure leaves the rest to faults. So does the start of paging.
@@ -280,12 +266,14 @@ long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) 
     });
     return writable ? explain_refusal(result) : result;
   };
+  const bool hides = (protection & (PROT_READ | PROT_WRITE)) == 0;
+  if (hides) evict_if_crowded(range);
   if (may_be_granted()) {
     const Session session;
     writable ? ask_for(session, bytes) : count_protected(session, bytes);
     if (session.is_granted()) return protect();
   }
-  if ((protection & (PROT_READ | PROT_WRITE)) == 0) evict_before_hiding(range);
+  if (hides) evict_if_large(range);
   const SignalsBlocked signals;
   return protect();
 }

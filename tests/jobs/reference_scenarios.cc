@@ -214,6 +214,19 @@ std::vector<int> agents_userfaultfds() {
   return copies;
 }
 
+void hide_scraps_and_read_them(size_t bytes, const std::function<void()>& meanwhile) {
+  constexpr size_t kScrap = 16 * kHalf;
+  std::vector<char*> scraps;
+  while (scraps.size() < bytes / kScrap) {
+    scraps.push_back(filled(kScrap, scraps.size() + 1));
+    EXPECT(mprotect(scraps.back(), kScrap, PROT_NONE) == 0);
+  }
+  meanwhile();
+  for (uint64_t tag = 0; char* scrap : scraps) {
+    EXPECT(mprotect(scrap, kScrap, kReadWrite) == 0 && holds(scrap, kScrap, ++tag));
+  }
+}
+
 void protect_a_table(int protection) {
   char* table = filled(2 * kOverflow, 3);
   EXPECT(mprotect(table, 2 * kOverflow, protection) == 0);
@@ -427,20 +440,36 @@ SCENARIO(walks_between_memory_without_access) {
 }
 
 // Each is too small to be worth evicting beforehand.
+SCENARIO(scraps_without_access) { hide_scraps_and_read_them(2 * kOverflow, churn); }
+
+SCENARIO(workers_keep_scraps_without_access) {
+  std::vector<pid_t> workers(6);
+  auto& hidden = *new (map(kHalf, kReadWrite, MAP_SHARED | MAP_ANONYMOUS)) std::atomic<size_t>(0);
+  const auto await_others = [&] {
+    for (++hidden; hidden < workers.size();) usleep(1000);
+  };
+  for (pid_t& worker : workers)
+    worker = start_child([&] { hide_scraps_and_read_them(3 * kMiB + kMiB / 2, await_others); });
+  for (const pid_t worker : workers) EXPECT(status_of(worker) == 0);
+}
+
+// The node hears nothing of a raw mprotect.
 SCENARIO(overflow_with_scraps_without_access) {
   constexpr size_t kScrap = 16 * kHalf;
+  const SystemCall call = from_library();
   for (size_t bytes = 0; bytes < 2 * kOverflow; bytes += kScrap) {
-    EXPECT(mprotect(filled(kScrap, 5), kScrap, PROT_NONE) == 0);
+    EXPECT(call(SYS_mprotect, filled(kScrap, 5), kScrap, PROT_NONE, 0, 0) == 0);
   }
 }
 
 // Under a cap of 8 MiB each has under half of it, and all together have more than the whole.
 SCENARIO(overflow_together_without_access) {
   constexpr size_t kScrap = 16 * kHalf;
+  const SystemCall call = from_library();
   for (int child = 0; child < 6; ++child) {
-    start_child([] {
+    start_child([call] {
       for (size_t bytes = 0; bytes < 3 * kMiB; bytes += kScrap) {
-        EXPECT(mprotect(filled(kScrap, 5), kScrap, PROT_NONE) == 0);
+        EXPECT(call(SYS_mprotect, filled(kScrap, 5), kScrap, PROT_NONE, 0, 0) == 0);
       }
       pause();
     });

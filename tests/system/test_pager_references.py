@@ -63,15 +63,18 @@ def test_no_page_counts_as_clean_once_ksm_works(cluster, built_program, work, sc
     assert clean < 50 if scanned else clean > 5000
 
 
-def test_memory_without_access_that_cannot_fit_ends_the_job(cluster, work, scenarios):
+def test_memory_without_access_that_cannot_fit_ends_the_job(
+    cluster, built_program, work, scenarios
+):
+    copy_job_program(built_program, work, "raw_library")
     done, report = run_job(cluster, work, [scenarios, "overflow_with_scraps_without_access"])
     assert done.returncode == 125 and "without access" in report["error"]
 
 
-def run_small_job(cluster, memory, command):
+def run_small_job(cluster, memory, command, **options):
     words = cluster.job(0, command)
     words.insert(words.index("--"), f"--memory={memory}")
-    return subprocess.run(words, capture_output=True, text=True, timeout=60)
+    return subprocess.run(words, capture_output=True, text=True, timeout=60, **options)
 
 
 def test_a_small_job_writes_to_another_process(cluster):
@@ -87,9 +90,12 @@ def test_a_call_that_pins_more_than_its_job_may_have_ends_it(cluster, scenarios)
     assert done.returncode == 125 and "locked or pinned" in done.stderr
 
 
-def test_processes_that_together_keep_more_than_the_cap_end_their_job(start_cluster, scenarios):
+def test_processes_that_together_keep_more_than_the_cap_end_their_job(
+    start_cluster, built_program, work, scenarios
+):
+    copy_job_program(built_program, work, "raw_library")
     cluster = start_cluster(1, memory="64M", disk="none", net_delay=0)
-    done = run_small_job(cluster, "8M", [scenarios, "overflow_together_without_access"])
+    done = run_small_job(cluster, "8M", [scenarios, "overflow_together_without_access"], cwd=work)
     assert done.returncode == 125 and "without access" in done.stderr
 
 

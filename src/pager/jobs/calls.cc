@@ -37,10 +37,13 @@ std::optional<int64_t> Calls::carry_out(const Call& call) {
       advice_.will_need(range);
       return 0;
     case Kind::page_out:
+      paging_.loader().known_access().forget(range);
       advice_.page_out(range);
       return 0;
     case Kind::hide:
       return static_cast<int64_t>(advice_.hide(range));
+    case Kind::count_hidden:
+      return count_hidden(std::min(call.value, job::kEverywhere.end));
     default:
       return -EINVAL;
   }
@@ -85,6 +88,14 @@ bool Calls::touch(uintptr_t address, bool writes) {
   paging_.faults().serve(
       {.address = address, .write = writes, .protection = is_protected, .seen = timers_.now()});
   return !is_ready;
+}
+
+// A count is slow, so there is one for each 32nd of the job's memory that loses its access.
+int64_t Calls::count_hidden(size_t bytes) {
+  quota_.hidden_bytes += bytes - std::exchange(hidden_bytes_, bytes);
+  const size_t limit = quota_.limit() * kPageBytes;
+  const auto step = static_cast<int64_t>(limit / 32);
+  return quota_.hidden_bytes > limit / 4 ? -step : step;
 }
 
 // A sixteenth is left for the rest of the heap.

@@ -20,6 +20,9 @@ class Calls {
         userfault_(userfault),
         paging_(paging),
         advice_(slicer, quota, space, paging.loader(), paging.evictor()) {}
+  Calls(const Calls&) = delete;
+  Calls& operator=(const Calls&) = delete;
+  ~Calls() { count_hidden(0); }
 
   /// Gives the call's result, or nothing if the call will come again. Anything may be in the call.
   std::optional<int64_t> carry_out(const Call& call);
@@ -33,18 +36,20 @@ class Calls {
  private:
   int64_t map_file(const Call& call);
   std::optional<int64_t> import(const Call& call);
+  int64_t count_hidden(size_t bytes);
   size_t room_beside(size_t pages) const;
   int64_t lock(Range range);
   bool touch(uintptr_t address, bool writes);
 
   const Timers& timers_;
   const Memory& memory_;
-  const Quota& quota_;
+  Quota& quota_;
   JobStatus& status_;
   AddressSpace& space_;
   Userfault& userfault_;
   Paging& paging_;
   Advice advice_;
+  size_t hidden_bytes_ = 0;
   /// The `import` that waits for its copies.
   std::unique_ptr<Importing> waiting_;
 };

@@ -83,6 +83,9 @@ class Quota {
   /// them.
   void add_frozen(ptrdiff_t processes) { frozen_ += static_cast<size_t>(processes); }
 
+  /// What the job's processes have last counted of their pages without access.
+  size_t hidden_bytes = 0;
+
  private:
   friend class Allocation;
   friend class Reservation;

@@ -1,0 +1,14 @@
+# Memory that lost its access in small pieces ended the job
+
+**How it showed.** The review of 0.2.0 kept data without access in pieces of 64 KB, and the job was ended for memory that cannot leave.
+
+**Cause.** No page without access can be evicted, and the hook for `mprotect` evicted only large ranges beforehand, and none while the job fitted.
+
+**Fix.** Each time a process has hidden a 32nd of the job's memory, its hook reads in `smaps` how much it has without access, and tells the node. While the job's processes
+together have over a quarter, every range is evicted before it loses its access. A count tells a program that hides ever more from one that hides the same pages again and again.
+
+**Tests.** The scenarios `scraps_without_access` and `workers_keep_scraps_without_access`. The two tests of the rule that ends such a job now hide by raw calls.
+
+**Cost.** That reading of `smaps`. A job that fits, but keeps over a quarter of its memory without access, is now paged.
+
+**What is left.** No hook sees a raw `mprotect`, and under a program's own seccomp filter the hook opens no file. Such jobs are still ended.

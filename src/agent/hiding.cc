@@ -1,0 +1,89 @@
+#include "agent/hiding.h"
+
+#include <charconv>
+
+#include "agent/grant.h"
+#include "agent/proc_file.h"
+#include "agent/process.h"
+
+namespace pagelend::agent {
+namespace {
+
+using Kind = job::Call::Kind;
+
+/// The node is asked about each range of this size.
+constexpr size_t kLargeBytes = size_t{128} << 10U;
+
+/// How much more may lose its access before the process counts again. Only a count can tell a
+/// program that hides ever more from one that hides the same pages again and again.
+constinit std::atomic<int64_t> bytes_until_count = int64_t{512} << 10U;
+/// The job had too much without access at the last count.
+constinit std::atomic<bool> is_crowded = false;
+
+/// The anonymous pages that have no access, and at most how many the range will add, in bytes.
+size_t count_hidden(Range range) {
+  constexpr std::string_view kField = "Anonymous:";
+  size_t hidden = 0;
+  size_t most = 0;
+  for_each_line("/proc/thread-self/smaps", [&](std::string_view line) {
+    if (line.starts_with(kField)) {
+      size_t kib = 0;
+      std::from_chars(&line[line.find_first_not_of(' ', kField.size())], line.end(), kib);
+      hidden += std::min(kib << 10U, most);
+    } else if (line.find('-') < line.find(':')) {
+      const OwnMapping mapping(line);
+      const bool has_access = (mapping.protection & (PROT_READ | PROT_WRITE)) != 0;
+      const Range part = has_access ? mapping.range.within(range) : mapping.range;
+      most = part.empty() ? 0 : part.bytes();
+    }
+    return true;
+  });
+  return hidden;
+}
+
+int64_t count_present(Range small) {
+  unsigned char halves[kLargeBytes / kOsPageBytes] = {};
+  sys(SYS_mincore, small.start, small.bytes(), halves);
+  return std::ranges::count_if(halves, [](unsigned char half) { return (half & 1U) != 0; });
+}
+
+int64_t count_leaving() { return Session().call(Kind::hide, {}); }
+
+// It gives up when the pages stop leaving, as pinned ones do.
+template <class Count>
+void await_departure(Count count_left) {
+  constexpr timespec kPause{.tv_nsec = 200'000};
+  constexpr int kMaxIdlePauses = 1250;
+  int64_t least = count_left();
+  for (int idle = 0; least > 0 && idle < kMaxIdlePauses; ++idle) {
+    sys(SYS_nanosleep, &kPause, nullptr);
+    const int64_t left = count_left();
+    if (left < least) idle = 0;
+    least = std::min(least, left);
+  }
+}
+
+}  // namespace
+
+void evict_if_crowded(Range range) {
+  if (range.empty() || range.end > job::kEverywhere.end) return;
+  if (process->control == nullptr || !may_open_files()) return;
+  bytes_until_count -= static_cast<int64_t>(range.bytes());
+  if (bytes_until_count < 0) {
+    const size_t hidden = count_hidden(range);
+    const int64_t answer = Session().call(Kind::count_hidden, range, hidden);
+    is_crowded = answer < 0;
+    bytes_until_count = answer < 0 ? -answer : answer;
+  }
+  if (!is_crowded) return;
+  Session().call(Kind::page_out, range);
+  await_departure(
+      [&] { return range.bytes() < kLargeBytes ? count_present(range) : count_leaving(); });
+}
+
+void evict_if_large(Range range) {
+  if (range.bytes() >= kLargeBytes && Session().call(Kind::hide, range) > 0)
+    await_departure(count_leaving);
+}
+
+}  // namespace pagelend::agent
