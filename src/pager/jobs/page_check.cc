@@ -108,30 +108,31 @@ PageCheck::Seen PageCheck::look(const ProcessHandle& process, std::vector<Range>
   return seen;
 }
 
-// An untouched page that is present stays the kernel's, since a discard may be about to empty it.
 void PageCheck::correct(const Seen& seen) {
   size_t half = 0;
   for (const Range range : seen.ranges) {
     for (const Chunk* chunk : space_.table().overlapping_as_they_are(range)) {
-      const size_t halves = chunk->range.bytes() / kOsPageBytes;
-      const auto present = seen.present.begin() + static_cast<ptrdiff_t>(half);
-      if (chunk->is_folded() &&
-          std::none_of(present, present + static_cast<ptrdiff_t>(halves), std::identity())) {
-        half += halves;
-        continue;
-      }
-      for (PageRef page = space_.table().find(chunk->range.start); page; page = page.next()) {
-        const size_t first = std::exchange(half, half + page.range().bytes() / kOsPageBytes);
-        if (page->source == Page::Source::zeros) continue;
-        if (!page->resident() && (seen.present[first] || seen.present[half - 1])) {
-          if (PageObserver* lines = space_.residency().observer) lines->changing(page.range());
-          space_.mark_incomplete(page);
-        }
-        if (page->resident() && !chunk->file && (seen.writable[first] || seen.writable[half - 1])) {
-          space_.make_dirty(page);
-        }
-      }
+      const size_t first = std::exchange(half, half + chunk->range.bytes() / kOsPageBytes);
+      const auto at = [&](size_t each) {
+        return seen.present.begin() + static_cast<ptrdiff_t>(each);
+      };
+      if (!chunk->is_folded() || std::any_of(at(first), at(half), std::identity()))
+        correct_chunk(space_.table().find(chunk->range.start), seen, first);
     }
+  }
+}
+
+// An untouched page that is present stays the kernel's, since a discard may be about to empty it.
+void PageCheck::correct_chunk(PageRef page, const Seen& seen, size_t half) {
+  for (; page; page = page.next()) {
+    const size_t first = std::exchange(half, half + page.range().bytes() / kOsPageBytes);
+    if (page->source == Page::Source::zeros) continue;
+    if (!page->resident() && (seen.present[first] || seen.present[half - 1])) {
+      if (PageObserver* lines = space_.residency().observer) lines->changing(page.range());
+      space_.mark_incomplete(page);
+    }
+    if (page->resident() && !page.chunk->file && (seen.writable[first] || seen.writable[half - 1]))
+      space_.make_dirty(page);
   }
 }
 

@@ -41,6 +41,8 @@ class PageCheck {
   bool advance();
   void ask_kernel();
   void correct(const Seen& seen);
+  /// `page` is the chunk's first, and `half` its place in `seen`.
+  void correct_chunk(PageRef page, const Seen& seen, size_t half);
 
   BlockingCalls blocking_;
   JobStatus& status_;
