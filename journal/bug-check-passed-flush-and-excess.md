@@ -22,4 +22,4 @@ on a node of 512 MB. The short form expects an excess in the rounds whose jobs m
 
 An excess that the node does not report is seen only if it lasts through three readings of `/proc`.
 
-In one of about a dozen short plays of `dumps`, a status had a node one page over its limit, with no excess. The cause is not known, and that round expects it.
+In one of about a dozen short plays of `dumps`, a status had a node one page over its limit, with no excess. [That is fixed](bug-node-over-its-limit.md).
