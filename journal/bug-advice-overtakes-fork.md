@@ -1,5 +1,7 @@
 # A child got the fork advice that came after its fork
 
+Found by the review of 0.2.0.
+
 **How it showed.** One thread forked while another gave `MADV_DONTFORK`. Some children read zeros in the evicted pages of memory
 that they had inherited. A scenario that was written for the fix showed the reverse too: a child read its parent's bytes in
 `MADV_WIPEONFORK` memory, which the parent had replaced just after the fork.

@@ -1,5 +1,7 @@
 # The check passed a false FLUSH and a brief excess
 
+Found by the review of 0.2.0.
+
 ## How it showed
 
 No check noticed that [a FLUSH confirmed writes which had died with the last daemon](bug-flush-after-daemon-death.md). Each took a daemon's death for its machine's,

@@ -1,5 +1,7 @@
 # Processes outlived their job
 
+Found by the review of 0.2.0.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | With `pagelend run`, its keeper and its relay killed, a program that was just starting ran on | The node finds such a process by the token in its environment, which reads as empty during `exec`. And the job was over before the search began, so the new program's agent dropped the token. | The search waits for an `exec`, and the job lasts until the search has ended | `test_a_program_that_is_just_starting_ends_with_its_job` |

@@ -1,5 +1,7 @@
 # `kill -- -$$` failed in a paged batch script
 
+First found by the review of 0.2.0.
+
 Slurm makes a task the leader of a process group, and under the plugin that task is `pagelend run`. The script stayed in its group, so
 there was none with the script's number.
 
