@@ -236,6 +236,8 @@ struct Control {
   /// Set by the agent: where it finishes stopped calls, as stopped_call.h describes.
   std::atomic<uintptr_t> finisher;
   Gate gate;
+  /// Set by the node: what the agent would rather keep must leave, since nothing else does.
+  std::atomic<uint8_t> insists;
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
 };
 

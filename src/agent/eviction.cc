@@ -207,8 +207,10 @@ void Eviction::take_protected(Victims victims, int protection) {
   };
   if (std::ranges::none_of(victims, is_wanted)) return;
   const bool read_only = (protection & PROT_WRITE) == 0;
-  // A child would inherit them writable.
-  if ((read_only && process->forks > 0) || !staging_.protect(protection | PROT_WRITE, -1)) return;
+  // A child would inherit them writable, and a raw mprotect that came meanwhile would be undone.
+  const bool is_risky =
+      process->forks > 0 || (makes_raw_protections && process->control->insists == 0);
+  if ((read_only && is_risky) || !staging_.protect(protection | PROT_WRITE, -1)) return;
   for_each_run(victims, is_wanted, [&](Victims run) {
     if (!read_only || make_writable(run)) return;
     const Fate fate =

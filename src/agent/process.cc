@@ -64,6 +64,7 @@ bool is_cut_off() {
 
 constinit Process* process = nullptr;
 constinit bool makes_raw_calls = false;
+constinit bool makes_raw_protections = false;
 
 Range own_data() {
   return {round_down(reinterpret_cast<uintptr_t>(__bss_start), kOsPageBytes),
@@ -89,6 +90,7 @@ void attach_program() {
   reserve_anchors();
   const RawCalls raw_calls = raw_calls_of_program();
   makes_raw_calls = raw_calls.changes_memory;
+  makes_raw_protections = raw_calls.calls_mprotect;
   for (const Range site : raw_calls.ring_sites) {
     if (!site.empty() && restricts_rings()) divert_ring_site(site);
   }

@@ -66,6 +66,8 @@ struct Process {
 extern constinit Process* process;  // NOLINT(*-dynamic-static-initializers)
 /// The program makes memory system calls of its own, so the node must look for its mappings.
 extern constinit bool makes_raw_calls;  // NOLINT(*-dynamic-static-initializers)
+/// The same for mprotect, of which nothing tells.
+extern constinit bool makes_raw_protections;  // NOLINT(*-dynamic-static-initializers)
 
 /// Makes a new program part of its job, or exits with a message. Most programs are short and small,
 /// so each is attached to the node only when it grows, starts a thread or needs the node otherwise.

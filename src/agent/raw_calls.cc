@@ -20,16 +20,11 @@ using Code = std::span<const unsigned char>;
 constexpr size_t kReach = 64;
 
 // mov $number, %eax, or the same with %rax.
-bool loads_memory_call(Code code) {
-  for (const unsigned char number : {SYS_mmap, SYS_madvise}) {
-    const unsigned char narrow[] = {0xb8, number, 0, 0, 0};
-    const unsigned char wide[] = {0x48, 0xc7, 0xc0, number, 0, 0, 0};
-    if (memmem(code.data(), code.size(), narrow, sizeof narrow) != nullptr ||
-        memmem(code.data(), code.size(), wide, sizeof wide) != nullptr) {
-      return true;
-    }
-  }
-  return false;
+bool loads(Code code, unsigned char number) {
+  const unsigned char narrow[] = {0xb8, number, 0, 0, 0};
+  const unsigned char wide[] = {0x48, 0xc7, 0xc0, number, 0, 0, 0};
+  return memmem(code.data(), code.size(), narrow, sizeof narrow) != nullptr ||
+         memmem(code.data(), code.size(), wide, sizeof wide) != nullptr;
 }
 
 // The length of a push, or of a mov, lea or xor that does not use %rip. Otherwise 0.
@@ -85,7 +80,8 @@ void RawCalls::search(Code code, uintptr_t address) {
     for (; found != 0; found &= found - 1) {
       const size_t end = at + std::countr_zero(found);
       const Code before = code.first(end).last(std::min(end, kReach));
-      changes_memory |= loads_memory_call(before);
+      changes_memory |= loads(before, SYS_mmap) || loads(before, SYS_madvise);
+      calls_mprotect |= loads(before, SYS_mprotect);
       const Range site{address + end - ring_site_bytes(before), address + end};
       if (site.empty()) continue;
       auto* const place = std::ranges::find_if(

@@ -146,6 +146,26 @@ inline void replace_during_eviction(const std::function<void(char*, size_t)>& re
   }
 }
 
+/// Has `protect` make pages writable just as the first of them leaves, if one does. Many others can
+/// leave, so the node need not insist on these.
+inline void protect_during_eviction(const std::function<long(char*, size_t, int)>& protect) {
+  constexpr size_t kBytes = 256 * kHalf;
+  char* memory = map(kBytes);
+  const int zeros = open("/dev/zero", O_RDONLY);
+  madvise(memory, kHalf, MADV_PAGEOUT);
+  const char* others = filled(kOverflow, 1);
+  for (uint64_t round = 1; round <= 60; ++round) {
+    fill(memory, kBytes, round);
+    EXPECT(protect(memory, kBytes, PROT_READ) == 0);
+    madvise(memory, kBytes, MADV_PAGEOUT);
+    for (int tries = 0; tries < 20'000 && is_present(memory);) ++tries;
+    EXPECT(protect(memory, kBytes, kReadWrite) == 0);
+    usleep(3000);
+    EXPECT(holds(memory, kBytes, round) && read(zeros, memory, kBytes) == kBytes);
+  }
+  EXPECT(holds(others, kOverflow, 1));
+}
+
 inline bool is_job() { return std::getenv("PAGELEND_JOB") != nullptr; }
 
 inline std::map<std::string, void (*)()>& scenarios() {

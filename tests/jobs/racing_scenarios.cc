@@ -161,3 +161,9 @@ SCENARIO(threads_unmap_during_a_fork) {
     });
   }
 }
+
+SCENARIO(overflow_and_protect_in_a_library) {
+  protect_during_eviction([call = from_library()](char* memory, size_t bytes, int protection) {
+    return call(SYS_mprotect, memory, static_cast<long>(bytes), protection, 0, 0);
+  });
+}

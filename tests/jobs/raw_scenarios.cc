@@ -77,6 +77,20 @@ SCENARIO(raw_mmap_races_eviction) {
   });
 }
 
+SCENARIO(raw_mprotect_races_eviction) {
+  protect_during_eviction([](char* memory, size_t bytes, int protection) {
+    return sys(SYS_mprotect, memory, bytes, protection);
+  });
+}
+
+SCENARIO(raw_program_outgrows_its_node_with_a_read_only_table) {
+  char* table = map(kOverflow);
+  madvise(table, kHalf, MADV_PAGEOUT);
+  fill(table, kOverflow, 3);
+  EXPECT(sys(SYS_mprotect, table, kOverflow, PROT_READ) == 0);
+  EXPECT(holds(table, kOverflow, 3) && holds(table, kOverflow, 3));
+}
+
 SCENARIO(raw_fork) {
   char* memory = filled(kOverflow, 1);
   const long child = sys(SYS_fork);

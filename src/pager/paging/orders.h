@@ -49,6 +49,7 @@ class Orders {
   bool is_anchored() const { return control_->is_anchored != 0; }
   bool needs_filter() const { return control_->needs_filter != 0; }
   bool distrusts_clean_pages() const { return control_->distrusts_clean_pages != 0; }
+  void insist() { control_->insists = 1; }
   bool busy() const { return busy_; }
   /// The userfaultfd is read only between these two. False if the agent is slow over a move: it
   /// then says Kind::read_events when it has finished, and there is no reading to end.

@@ -1,0 +1,17 @@
+# Eviction undid a raw `mprotect` (partly open)
+
+**How it showed.** The review of 0.2.0 made read-only pages writable by a `syscall` instruction just as they left, and then got SIGSEGV.
+
+**Cause.** The kernel moves only writable pages, so the agent makes read-only ones writable for a moment and then restores what it had looked up. No event tells of a change in between.
+
+**Fix.** The search for raw calls in a program's file also looks for `mprotect`. In such a program read-only pages stay, until what cannot leave crowds the job and two rounds of evictions
+have freed nothing. The node then insists for good, since the job would otherwise be ended.
+
+**Tests.** The scenarios `raw_mprotect_races_eviction` and `raw_program_outgrows_its_node_with_a_read_only_table`.
+
+**Cost.** Such a program has less room for its other pages, and pauses for about two seconds before the node insists.
+
+**Failed.** Insisting after two fruitless rounds of any kind. A small program's own `MADV_PAGEOUT` brings those about.
+
+**Still open.** The race is as before once the node insists, and for a raw call in a library, which `test_a_librarys_raw_mprotect_is_not_undone` shows.
+[No way to close it](pins.md) has been found.
