@@ -2,17 +2,20 @@
 
 ## Why
 
-A process changes over to an image, and back at each write, while the node [holds its threads](bug-holds-of-threads.md). A hold ends a
-blocked system call as a signal would. The agent finishes the common ones, but a tester of shared images found seven more whose result changed,
-with two forked workers and no fault. One of them made a broken TCP stream pass for a clean end. A default must be right for a
-program that nobody has examined, and that list had not run dry.
+A process changes over to an image, and back at each write, whenever other jobs make that worthwhile. A default must be right for a program that nobody
+has examined, and testers' lists of what then goes wrong had not run dry.
 
-Rarer things end a job only if it has images: a tight `prlimit` from outside, a write under a debugger beside an unmap, and a raw `fork`
-that writes to a shared heap.
+At first each change stopped the threads, which changed the results of system calls. [Most processes are no longer stopped](bug-holds-of-threads.md), but one
+with raw memory calls or much code still is. And a heap that has become a file's mapping is not quite the same memory. It
+[lost its locks, and could not be left after `mseal`](bug-marks-and-limits-at-a-replacement.md). Those are mended, and these are not:
+
+- A tight `prlimit` from outside ends the job at its next write.
+- So does a write under a debugger beside a raw unmap, and one by the child of a raw `fork`.
+- A raw `MADV_FREE` is refused.
 
 | Option | Verdict |
 |---|---|
-| Share only mapped files, which never change back | The first change-over still holds the threads, whenever another user's job starts. |
+| Share only mapped files, which never change back | The first change-over still stops some programs' threads, whenever another user's job starts. |
 | Delete images | Several jobs on one index would have no way to fit a node. |
 | **Off unless the job asks** | Chosen. `test_a_job_that_does_not_ask_shares_no_image` shows it. |
 

@@ -6,6 +6,7 @@
 #include "agent/guards.h"
 #include "agent/hooks.h"
 #include "agent/lines.h"
+#include "agent/marks.h"
 #include "agent/slices.h"
 
 namespace pagelend::agent {
@@ -85,7 +86,13 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
   if (advice == kInstallGuard && bytes == 0) return install_guard(range);
   if (address % kOsPageBytes != 0 || range.empty()) return pass_on();
   const WithoutLines cleared(range);
+  if (advice == MADV_DONTDUMP || advice == MADV_DONTFORK) note_mark();
   switch (advice) {
+    case MADV_DONTDUMP:
+    case MADV_DODUMP: {
+      const SignalsBlocked signals;
+      return past_gate(pass_on);
+    }
     case MADV_DONTNEED:
     case MADV_DONTNEED_LOCKED:
     case MADV_FREE:

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "agent/apptainer.h"
+#include "agent/files.h"
 #include "agent/futexes.h"
 #include "agent/hooks.h"
 #include "agent/identity.h"
@@ -41,6 +42,9 @@ namespace {
 
 /// Smaller static data counts as the program's code.
 constexpr size_t kMinPagedStaticBytes = size_t{1} << 20U;
+
+/// Of Linux 6.10.
+constexpr long kSysMseal = 462;
 
 long as_libc(long result) {
   if (!failed(result)) return result;
@@ -81,6 +85,13 @@ long mmap_by_number(uintptr_t address, size_t bytes, int protection, int flags, 
 
 long on_mlock(uintptr_t address, size_t bytes) { return on_mlock2(address, bytes, 0); }
 
+// Nothing can be replaced once it is sealed.
+long on_mseal(uintptr_t address, size_t bytes, unsigned long flags) {
+  const Session session;
+  unpage_files(session, pages_at(address, bytes));
+  return past_gate([=] { return sys(kSysMseal, address, bytes, flags); });
+}
+
 long on_execve(const char* path, char* const* arguments, char* const* environment) {
   return on_execveat(AT_FDCWD, path, arguments, environment, 0);
 }
@@ -109,6 +120,7 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_brk: return to(on_brk);
     case SYS_madvise: return to(on_madvise);
     case SYS_prctl: return to(on_prctl);
+    case kSysMseal: return to(on_mseal);
     case SYS_mlock: return to(on_mlock);
     case SYS_mlock2: return to(on_mlock2);
     case SYS_mlockall: return to(on_mlockall);
@@ -205,15 +217,25 @@ void start_agent(int count, char** arguments, char** environment) {
   if (!is_pageable) attach_now();
   const auto forked = [] { after_fork(0); };
   __register_atfork(before_fork, forked, forked, nullptr);
-  patch({Redirect{"mmap", reinterpret_cast<void*>(mmap_of_libc)}, redirect<on_munmap>("munmap"),
-         redirect<on_mremap>("mremap"), redirect<on_mprotect>("mprotect"),
-         redirect<on_pkey_mprotect>("pkey_mprotect"), redirect<set_break>("brk"),
-         redirect<on_madvise>("madvise"), redirect<on_mlock>("mlock"),
-         redirect<on_mlock2>("mlock2"), redirect<on_mlockall>("mlockall"),
-         redirect<on_munlockall>("munlockall"), redirect<on_prctl>("prctl"),
-         redirect<on_syscall>("syscall"), redirect<on_shmat>("shmat"),
-         redirect<on_arch_prctl>("arch_prctl"), redirect<on_setrlimit>("setrlimit"),
-         redirect<on_prlimit>("prlimit"), sigaction_redirect(),
+  patch({Redirect{"mmap", reinterpret_cast<void*>(mmap_of_libc)},
+         redirect<on_munmap>("munmap"),
+         redirect<on_mremap>("mremap"),
+         redirect<on_mprotect>("mprotect"),
+         redirect<on_pkey_mprotect>("pkey_mprotect"),
+         redirect<set_break>("brk"),
+         redirect<on_madvise>("madvise"),
+         redirect<on_mlock>("mlock"),
+         redirect<on_mlock2>("mlock2"),
+         redirect<on_mseal>("mseal"),
+         redirect<on_mlockall>("mlockall"),
+         redirect<on_munlockall>("munlockall"),
+         redirect<on_prctl>("prctl"),
+         redirect<on_syscall>("syscall"),
+         redirect<on_shmat>("shmat"),
+         redirect<on_arch_prctl>("arch_prctl"),
+         redirect<on_setrlimit>("setrlimit"),
+         redirect<on_prlimit>("prlimit"),
+         sigaction_redirect(),
          Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)}});
   dl_iterate_phdr(page_static_data, nullptr);
 }

@@ -15,11 +15,6 @@ __attribute__((naked)) long call_and_return(long /*a*/, long /*b*/, long /*c*/, 
   asm("mov %r9, %rax; mov %rcx, %r10; syscall; ret");
 }
 
-// The kernel reads a signal mask before it finds that nothing can be done with it.
-bool is_readable(const uint64_t* word) {
-  return word != nullptr && sys(SYS_rt_sigprocmask, -1, word, 0, sizeof *word) != -EFAULT;
-}
-
 }  // namespace
 
 void before_fork() {

@@ -30,6 +30,15 @@ long with_private_heap(Call call) {
   return call();
 }
 
+// A file goes back by a descriptor, which the agent's thread must be able to receive.
+void before_descriptor_limit(int pid, const rlimit* limit) {
+  constexpr rlim_t kEnoughForAgent = 16;
+  if ((pid == 0 || pid == sys(SYS_getpid)) && is_readable(&limit->rlim_cur) &&
+      limit->rlim_cur < kEnoughForAgent) {
+    unpage_files(Session(), job::kEverywhere);
+  }
+}
+
 }  // namespace
 
 // The kernel tells the node nothing of what a segment replaces. Its size is not known here.
@@ -56,6 +65,7 @@ long on_setrlimit(int resource, const rlimit* limit) {
 
 long on_prlimit(int pid, int resource, const rlimit* limit, rlimit* before) {
   const auto set = [=] { return sys(SYS_prlimit64, pid, resource, limit, before); };
+  if (limit != nullptr && resource == RLIMIT_NOFILE) before_descriptor_limit(pid, limit);
   const bool bounds_memory = limit != nullptr && (resource == RLIMIT_AS || resource == RLIMIT_DATA);
   const long result = bounds_memory ? with_private_heap(set) : set();
   if (limit != nullptr) fit_lines_to_limits();

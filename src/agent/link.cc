@@ -111,14 +111,17 @@ Link::Received Link::receive(bool takes_fd) const {
   Received received;
   job::Datagram datagram(received.message, received.text, sizeof received.text - 1);
   long bytes = 0;
+  msghdr* header = nullptr;
   do {
-    bytes = sys(SYS_recvmsg, socket_, datagram.to_receive(takes_fd), MSG_CMSG_CLOEXEC);
+    header = datagram.to_receive(takes_fd);
+    bytes = sys(SYS_recvmsg, socket_, header, MSG_CMSG_CLOEXEC);
   } while (bytes == -EINTR);
   if (bytes == -EAGAIN) return {.message = {.kind = job::Kind::idle}};
   if (bytes < static_cast<long>(sizeof received.message)) {
     return {.text = "the node's daemon cannot be reached", .is_lost = true};
   }
   received.fd = datagram.received_fd();
+  if (received.fd < 0 && (header->msg_flags & MSG_CTRUNC) != 0) received.fd = kDroppedFd;
   return received;
 }
 

@@ -36,6 +36,9 @@ bool confirm_job(char** environment, int& device);
 /// A blocking connection to the node's job socket. Any thread may use one, the agent's included.
 class Link {
  public:
+  /// In place of a descriptor for which the process's limit has left no room.
+  static constexpr int kDroppedFd = -2;
+
   struct Received {
     job::Message message;
     /// The receiver closes it. Negative for none.

@@ -2,6 +2,7 @@
 
 #include "agent/reads.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -169,6 +170,8 @@ std::optional<ssize_t> read_shared(int fd, void* data, size_t bytes) {
   const off_t offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
   const std::optional<LongRead> read = long_read(fd, data, bytes, offset);
   if (!read) return std::nullopt;
+  // The kernel would refuse a direct read whose length has been cut at the file's end.
+  if (read->bytes != bytes && (sys(SYS_fcntl, fd, F_GETFL) & O_DIRECT) != 0) return std::nullopt;
   if (!is_accepted(Session(), fd, offset - reinterpret_cast<uintptr_t>(data))) {
     declined = read->identity;
     return std::nullopt;

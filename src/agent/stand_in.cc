@@ -3,6 +3,8 @@
 #include <sys/resource.h>
 
 #include "agent/files.h"
+#include "agent/link.h"
+#include "agent/marks.h"
 #include "agent/process.h"
 #include "agent/split_remap.h"
 #include "agent/userfaultfd.h"
@@ -42,6 +44,7 @@ int stand_in_protection() {
 void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
   const Replacing replacing;
   request.kept_hooks_out = has_begun_to_change(request.range) ? 0 : 1;
+  if (image == Link::kDroppedFd) return;
   // A hook may have been told that its range holds no image, and be about to make its system call.
   // A thread that is about to fork has been told the same.
   const std::unique_lock no_hooks(process->calls, std::try_to_lock);
@@ -56,6 +59,7 @@ void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
   sys(SYS_close, image);
   if (failed(spare)) return;
   request.spare = pages_at(spare, bytes);
+  const Marks marks(request.range);
   uffdio_register watch{.range = {request.spare.start, bytes},
                         .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP |
                                 (image < 0 ? 0 : UFFDIO_REGISTER_MODE_MINOR)};
@@ -70,7 +74,7 @@ void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
                       !failed(sys(SYS_mprotect, spare, bytes, protection)) &&
                       !failed(sys(SYS_mremap, spare, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED,
                                   request.range.start));
-  if (!placed) sys(SYS_munmap, spare, bytes);
+  placed ? marks.restore() : void(sys(SYS_munmap, spare, bytes));
   if (placed && image >= 0) note_split();
   request.is_placed = placed ? 1 : 0;
 }

@@ -49,6 +49,11 @@ inline long advise(Range range, int advice) {
   return sys(SYS_madvise, range.start, range.bytes(), advice);
 }
 
+/// The kernel reads a signal mask before it finds that nothing can be done with it.
+inline bool is_readable(const uint64_t* word) {
+  return word != nullptr && sys(SYS_rt_sigprocmask, -1, word, 0, sizeof *word) != -EFAULT;
+}
+
 /// The whole pages that a system call's address and length stand for.
 inline Range pages_at(uintptr_t start, size_t bytes) {
   return {start, start + round_up(bytes, kOsPageBytes)};

@@ -8,6 +8,7 @@
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/random.h>
+#include <sys/resource.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
@@ -404,6 +405,13 @@ SCENARIO(spawned_child_opens_paged_files) {
   std::array<char*, 2> words{program_invocation_name};
   EXPECT(posix_spawn(&child, "/bin/true", &actions, nullptr, words.data(), environ) == 0);
   EXPECT(status_of(child) == 0);
+}
+
+SCENARIO(file_goes_back_without_descriptors) {
+  char* mapping = map(kOverflow, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
+  const rlimit none{};
+  EXPECT(setrlimit(RLIMIT_NOFILE, &none) == 0 && mprotect(mapping, kOverflow, kReadWrite) == 0);
+  EXPECT(holds(mapping, kMiB, 0));
 }
 
 SCENARIO(worker_is_forked_as_another_user) {

@@ -3,6 +3,8 @@
 import json
 import os
 import random
+import re
+import resource
 import signal
 import subprocess
 import sys
@@ -10,7 +12,7 @@ import zlib
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, open_files, run
+from pager_kit import MIB, copy_job_program, open_files, run
 
 from pagelend.cluster import wait_for
 
@@ -221,6 +223,69 @@ def test_a_sharer_that_is_close_to_its_limit_can_write(start, limit, size):
     assert changer.ask(f"data.__setitem__({AT}, 7) or data[{AT}]") == "7"
     assert other.ask("zlib.crc32(data)") == SUM
     changer.finish()
+
+
+def flags_at(reader, offset):
+    address = int(reader.ask("start")) + offset
+    smaps = Path(f"/proc/{reader.pid}/smaps").read_text()
+    for low, high, flags in re.findall(r"^(\w+)-(\w+) .*?^VmFlags:(.*?)$", smaps, re.M | re.S):
+        if int(low, 16) <= address < int(high, 16):
+            return set(flags.split())
+
+
+MARKED = f"c_void_p(base + {AT // 8192 * 8192}), 16384"
+WRITE = f"data.__setitem__({AT}, 7) or data[{AT}]"
+
+
+@pytest.mark.parametrize(
+    "call, flag",
+    [
+        (f"libc.mlock2({MARKED}, 1)", "lo"),
+        (f"libc.madvise({MARKED}, mmap.MADV_DONTDUMP)", "dd"),
+    ],
+    ids=["mlock", "dontdump"],
+)
+def test_a_sharers_marks_outlast_its_image(start, call, flag):
+    _, (changer, _) = start("read", count=2)
+    assert changer.ask(call) == "0" and changer.ask(WRITE) == "7"
+    assert flag in flags_at(changer, AT) and flag not in flags_at(changer, 0)
+    changer.finish()
+
+
+def test_a_sharer_that_seals_its_heap_can_write(start):
+    _, (changer, other) = start("read", count=2)
+    if changer.ask("libc.syscall(462, c_void_p(base), c_long(size), c_long(0))") != "0":
+        pytest.skip("this kernel has no mseal")
+    for _ in range(3):
+        assert ask_all([changer, other], "zlib.crc32(data)") == {SUM}
+    assert changer.ask(WRITE) == "7"
+    changer.finish()
+
+
+def test_a_process_without_room_for_a_descriptor_keeps_private_pages(start, index):
+    cluster, readers = start("read", count=2)
+    late = Reader(cluster, index, "read", ["--memory", "16M"])
+    assert late.ask("(r := __import__('resource')).setrlimit(r.RLIMIT_NOFILE, (0, 0))") == "None"
+    for _ in range(3):
+        assert ask_all([late, *readers], "zlib.crc32(data)") == {SUM}
+    assert late.shared_bytes() == 0
+    late.finish()
+
+
+@pytest.mark.xfail(strict=True, reason="a private copy is made beside the image")
+def test_a_sharer_can_write_under_a_limit_from_outside(start):
+    _, (changer, _) = start("read", count=2)
+    status = Path(f"/proc/{changer.pid}/status").read_text()
+    most = int(status.partition("VmSize:")[2].split()[0]) * 1024 + MIB // 2
+    resource.prlimit(changer.pid, resource.RLIMIT_AS, (most, most))
+    assert changer.ask(WRITE) == "7"
+
+
+@pytest.mark.xfail(strict=True, reason="the kernel refuses MADV_FREE on a mapping of a file")
+def test_a_sharer_can_free_by_a_raw_call(start, built_program, work):
+    _, (changer, _) = start("read", count=2)
+    library = copy_job_program(built_program, work, "raw_library")
+    assert changer.ask(f"ctypes.CDLL('{library}').raw_call(28, {MARKED}, 8)") == "0"
 
 
 def test_a_job_takes_over_no_more_than_its_cap_allows(start_cluster, index, work):

@@ -201,6 +201,21 @@ with ThreadPoolExecutor(4) as pool:
     assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
 
 
+def test_a_direct_read_may_ask_for_more_than_the_file_has(run):
+    run(
+        """
+import fcntl
+heap.madvise(21, 0, 4096)  # MADV_PAGEOUT has the process paged although it fits.
+start = size // 4096 * 4096 - 2**21
+expected = os.pread(fd, 2**19, size - 2**19)
+fcntl.fcntl(fd, fcntl.F_SETFL, os.O_DIRECT)
+os.lseek(fd, start, os.SEEK_SET)
+count = os.fdopen(fd, "rb", 0, closefd=False).readinto(view[: 2**22])
+assert size % 512 != 0 and count == size - start and view[count - 2**19 : count] == expected
+"""
+    )
+
+
 def test_the_copy_in_the_backing_store_is_not_lent(run, work):
     script = PRELUDE + READ_ALL + 'check(16, 0, size); print("ready", 0, flush=True); input()'
     job, _ = start_job(run.cluster, [sys.executable, "-c", script, work / "index", work / "copy"])

@@ -59,7 +59,7 @@ std::vector<Area> stretches_in(AddressSpace& space, const Content& content, Rang
 bool is_plain_paged_memory(const KernelMapping& mapping) {
   return mapping.anonymous && mapping.has_flag("um") && mapping.has_flag("rd") &&
          !mapping.executable && mapping.protection_key == 0 && !mapping.has_flag("wf") &&
-         !mapping.has_flag("lo");
+         !mapping.has_flag("lo") && !mapping.has_flag("sl");
 }
 
 int protection_of(const KernelMapping& mapping) {

@@ -1,0 +1,18 @@
+# Replacing a mapping lost its marks, or failed
+
+Testers of shared images and of imports found these. The agent replaces a mapping when an image comes or goes, and when a file changes hands.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Locked memory could go to the disk after a write to a shared heap, and `MADV_DONTDUMP` was forgotten | The new mapping got only the old one's protection | The agent reads the marks from `smaps`, and puts them back (`Marks`) | `test_a_sharers_marks_outlast_its_image` |
+| Under `ulimit -n 8`, a file that had to go back ended the job | The agent's thread could not receive its descriptor | Files go back before the program sets a limit under 16 | `file_goes_back_without_descriptors` |
+| Such a process was ended, with a false message, when another job read its index | The agent took the image's missing descriptor for a request for private memory | It refuses a request whose descriptor the kernel has dropped | `test_a_process_without_room_for_a_descriptor_keeps_private_pages` |
+| After `mseal`, a write to a shared heap ended the job | A sealed mapping cannot be replaced | Files go back and images are left first, and sealed memory gets no image | `test_a_sharer_that_seals_its_heap_can_write` |
+
+Each test fails without its fix.
+
+**Cost.** If a program has locked the range, or has ever given `MADV_DONTDUMP` or `MADV_DONTFORK`, each replacement reads `smaps`, which is slow in a large process.
+Files that go back early are outside the job's limit from then on.
+
+**Still open.** Another process can lower a limit unseen: that of addresses ends a sharer at its next write, and that of descriptors a job whose file must go back.
+A raw `MADV_FREE` on a shared heap gives EINVAL. `test_a_sharer_can_write_under_a_limit_from_outside` and `test_a_sharer_can_free_by_a_raw_call` are expected to fail.
