@@ -20,7 +20,7 @@ a gate in the shared memory, and waits until no hook is past it (`MappingHold`).
 Threads are still stopped if the search finds such a call, if the code is over 16 MiB, if the agent is of 0.2.0, or if a hook stays past the gate for 3 s.
 The shared liburing is not searched, since it maps only its own rings. Of nine other common libraries, libgomp, OpenSSL and jemalloc among them, none had such a call.
 
-**Cost.** The search takes about a millisecond a MiB, at a process's first hold and after it has loaded a library. It makes that code resident. Each hook has two more atomic operations.
+**Cost.** The search takes about a millisecond a MiB, at a process's first hold and after it has loaded a library. It makes that code resident, uncharged. Each hook has two more atomic operations.
 
 **What failed.** Processes then shared an index only in part. One that goes on loading while its image is placed asked again at once, got an empty plan, and
 backed off for too long. And a hook that waited at the gate inside its session had the image refused. Hooks now wait before their session, and a refusal is tried again.

@@ -4,7 +4,8 @@ Testers of shared images and of imports found these. The agent replaces a mappin
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| Locked memory could go to the disk after a write to a shared heap, and `MADV_DONTDUMP` was forgotten | The new mapping got only the old one's protection | The agent reads the marks from `smaps`, and puts them back (`Marks`) | `test_a_sharers_marks_outlast_its_image` |
+| Locked memory could go to the disk after a write to a shared heap, and `MADV_DONTDUMP` was forgotten | The new mapping got only the old one's protection | The agent reads the marks from `smaps`, and puts them back (`Marks`) | `test_a_sharers_marks_outlast_its_image`, `file_goes_back_with_its_marks` |
+| `mlockall` passed a shared heap over | It looks like a file | It leaves its images first | `test_mlockall_leaves_no_heap_in_an_image` |
 | Under `ulimit -n 8`, a file that had to go back ended the job | The agent's thread could not receive its descriptor | Files go back before the program sets a limit under 16 | `file_goes_back_without_descriptors` |
 | Such a process was ended, with a false message, when another job read its index | The agent took the image's missing descriptor for a request for private memory | It refuses a request whose descriptor the kernel has dropped | `test_a_process_without_room_for_a_descriptor_keeps_private_pages` |
 | After `mseal`, a write to a shared heap ended the job | A sealed mapping cannot be replaced | Files go back and images are left first, and sealed memory gets no image | `test_a_sharer_that_seals_its_heap_can_write` |

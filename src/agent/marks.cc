@@ -2,10 +2,6 @@
 
 #include <sys/mman.h>
 
-#include <charconv>
-#include <cstring>
-#include <utility>
-
 #include "agent/proc_file.h"
 
 namespace pagelend::agent {
@@ -13,24 +9,9 @@ namespace {
 
 constinit std::atomic<bool> has_marks = false;
 
-/// Gives the start of each line to `visit`, until that gives false.
-template <class Visit>
-void for_each_line(const char* path, Visit visit) {
-  const ProcFile file(path);
-  char room[4096];
-  char line[160];
-  size_t length = 0;
-  for (size_t position = 0;;) {
-    const std::span<char> text = file.read(std::span<char>(room), position);
-    if (text.empty()) return;
-    position += text.size();
-    for (const char letter : text) {
-      if (letter != '\n' && length + 1 < sizeof line) line[length++] = letter;
-      if (letter != '\n') continue;
-      line[length] = '\0';
-      if (!visit(line, line + std::exchange(length, 0))) return;
-    }
-  }
+bool has_flag(std::string_view flags, std::string_view wanted) {
+  while (!flags.empty() && !flags.starts_with(wanted)) flags.remove_prefix(1);
+  return !flags.empty();
 }
 
 }  // namespace
@@ -41,15 +22,12 @@ void note_mark() { has_marks = true; }
 Marks::Marks(Range range) {
   if (!has_marks && sys(SYS_msync, range.start, range.bytes(), MS_INVALIDATE) != -EBUSY) return;
   Range mapping;
-  for_each_line("/proc/thread-self/smaps", [&](const char* line, const char* end) {
-    Range read;
-    const char* dash = std::from_chars(line, end, read.start, 16).ptr;
-    if (*dash == '-') {
-      std::from_chars(dash + 1, end, read.end, 16);
-      mapping = read;
-    } else if (std::strncmp(line, "VmFlags:", 8) == 0 && mapping.overlaps(range)) {
-      const auto has = [line](const char* flag) { return std::strstr(line, flag) != nullptr; };
-      add({mapping.within(range), has(" lo"), has(" dd"), has(" dc")});
+  for_each_line("/proc/thread-self/smaps", [&](std::string_view line) {
+    // The names of an entry's fields start with a capital.
+    if (line[0] < 'A' || line[0] > 'Z') mapping = OwnMapping(line).range;
+    if (line.starts_with("VmFlags:") && mapping.overlaps(range)) {
+      add({mapping.within(range), has_flag(line, " lo"), has_flag(line, " dd"),
+           has_flag(line, " dc")});
     }
     return mapping.start < range.end;
   });

@@ -19,6 +19,7 @@
 #include "agent/lifeline.h"
 #include "agent/lines.h"
 #include "agent/link.h"
+#include "agent/marks.h"
 #include "agent/memory_anchor.h"
 #include "agent/passage.h"
 #include "agent/process.h"
@@ -171,8 +172,10 @@ void give_back(std::span<Order> orders, int file) {
   for (Order& order : orders) {
     if (!order.leave_posted(Order::State::claimed)) continue;
     const int sharing = order.task == Order::Task::map_shared ? MAP_SHARED : MAP_PRIVATE;
+    const Marks marks(order.range);
     const long mapped = sys(SYS_mmap, order.range.start, order.range.bytes(), PROT_READ,
                             sharing | MAP_FIXED, file, order.offset);
+    if (!failed(mapped)) marks.restore();
     order.state = failed(mapped) ? Order::State::kept : Order::State::evicted;
   }
   sys(SYS_close, file);

@@ -407,6 +407,18 @@ SCENARIO(spawned_child_opens_paged_files) {
   EXPECT(status_of(child) == 0);
 }
 
+SCENARIO(file_goes_back_with_its_marks) {
+  char* mapping = map(kOverflow, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
+  EXPECT(madvise(mapping, kMiB, MADV_DONTDUMP) == 0);
+  EXPECT(mprotect(mapping, kOverflow, kReadWrite) == 0);
+  std::ifstream smaps("/proc/self/smaps");
+  std::string line;
+  const auto start = reinterpret_cast<uintptr_t>(mapping);
+  while (std::getline(smaps, line) && std::strtoull(line.c_str(), nullptr, 16) != start) continue;
+  while (std::getline(smaps, line) && !line.starts_with("VmFlags:")) continue;
+  EXPECT(line.find(" dd") != std::string::npos);
+}
+
 SCENARIO(file_goes_back_without_descriptors) {
   char* mapping = map(kOverflow, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
   const rlimit none{};

@@ -43,6 +43,7 @@ AT_THE_GATE = [
     "sleepers_are_left_alone",
     "socket_that_is_held_late",
     "hooks_change_a_file_that_goes_back",
+    "file_goes_back_with_its_marks",
     "file_goes_back_without_descriptors",
 ]
 BY_PTRACE = [

@@ -252,6 +252,12 @@ def test_a_sharers_marks_outlast_its_image(start, call, flag):
     changer.finish()
 
 
+def test_mlockall_leaves_no_heap_in_an_image(start):
+    _, (changer, _) = start("read", count=2)
+    assert changer.ask("libc.mlockall(1)") == "0" and changer.shared_bytes() == 0
+    changer.finish()
+
+
 def test_a_sharer_that_seals_its_heap_can_write(start):
     _, (changer, other) = start("read", count=2)
     if changer.ask("libc.syscall(462, c_void_p(base), c_long(size), c_long(0))") != "0":

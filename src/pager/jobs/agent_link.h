@@ -62,6 +62,7 @@ class AgentLink final : AgentDriver::Thread {
   Duration make_calm();
   /// A program that has just got its agent does not go on until the result has gone.
   std::shared_ptr<void> hold_program();
+  size_t searched_bytes() const { return hold_.searched_bytes(); }
   void tell_unsupervised() { channel_->send({.kind = job::Kind::unsupervised}); }
   /// Anything can fail in a process that is dying, and then does not matter.
   void fail_unless_dying(const std::string& reason);

@@ -10,19 +10,11 @@
 namespace pagelend::pager {
 namespace {
 
-/// The search makes code resident, which counts against a job beyond its first few MiB.
+/// The search makes code resident, outside the node's limit.
 constexpr size_t kMaxSearchedBytes = size_t{16} << 20U;
 /// A hook that takes this long belongs to a stopped thread, or waits for a file server.
 constexpr Duration kMaxWaitForHooks = 3s;
 constexpr Duration kFirstLook = 50us;
-
-/// Gives the process's code, or nothing if that may change mappings by itself.
-std::vector<job::Range> search(const ProcessHandle& process, const std::vector<job::Range>& known) {
-  const std::vector<job::Range> code = foreign_code(process, lines::Calls::remapping);
-  return code == known || lacks_calls(process, code, lines::Calls::remapping, kMaxSearchedBytes)
-             ? code
-             : std::vector<job::Range>();
-}
 
 }  // namespace
 
@@ -48,13 +40,24 @@ void MappingHold::hold(std::function<void(Grip)> done) {
 }
 
 void MappingHold::search_code() {
-  blocking_.fetch(std::bind_front(search, process_, searched_),
-                  lifetime_.guard([this](const std::vector<job::Range>& code) {
-                    is_searching_ = false;
-                    searched_ = code;
-                    has_raw_calls_ = code.empty();
-                    if (done_) go_on();
-                  }));
+  const auto search = [process = process_, known = searched_] {
+    const std::vector<job::Range> code = foreign_code(process, lines::Calls::remapping);
+    return std::pair(code,
+                     (code == known && !code.empty()) ||
+                         lacks_calls(process, code, lines::Calls::remapping, kMaxSearchedBytes));
+  };
+  blocking_.fetch(search, lifetime_.guard([this](const auto& found) {
+    is_searching_ = false;
+    searched_ = found.first;
+    has_raw_calls_ = !found.second;
+    if (done_) go_on();
+  }));
+}
+
+size_t MappingHold::searched_bytes() const {
+  size_t bytes = 0;
+  for (const job::Range code : searched_) bytes += code.bytes();
+  return bytes <= kMaxSearchedBytes ? bytes : 0;
 }
 
 void MappingHold::go_on() {

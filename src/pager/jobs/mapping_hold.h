@@ -22,6 +22,8 @@ class MappingHold {
   void release();
   /// Opens a gate that an earlier daemon has left closed.
   void forget_earlier();
+  /// The code that the search has made resident, for which the job must not be charged.
+  size_t searched_bytes() const;
 
  private:
   void search_code();
@@ -39,7 +41,7 @@ class MappingHold {
   Time since_;
   /// How long holds have waited in vain, since the last that succeeded.
   Duration in_vain_{};
-  /// The code that has been found free of such calls.
+  /// The code of the last search.
   std::vector<job::Range> searched_;
   bool is_searching_ = false;
   bool has_raw_calls_ = false;
