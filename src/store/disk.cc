@@ -76,11 +76,12 @@ void Disk::start_waiting() {
 
 bool Disk::start_next() {
   const bool room = has_room_for_bulk();
-  const auto urgent = std::ranges::find_if(waiting_, [room](const Request& request) {
-    return room ? request.urgent() : request.urgent_read();
-  });
+  const auto turn = [room](const Request& request) {
+    return (room ? request.urgent() : request.urgent_read()) ? request.waits_since() : kNever;
+  };
+  const auto urgent = std::ranges::min_element(waiting_, {}, turn);
   if (urgent != waiting_.end() &&
-      (faults_waiting_.empty() || urgent->submitted < faults_waiting_.front().submitted)) {
+      turn(*urgent) < (faults_waiting_.empty() ? kNever : faults_waiting_.front().submitted)) {
     start(waiting_, urgent);
   } else if (!faults_waiting_.empty()) {
     start(faults_waiting_, faults_waiting_.begin());
@@ -133,7 +134,7 @@ void Disk::start(Queue& from, Queue::iterator request) {
 }
 
 void Disk::count(const Request& request) {
-  const Duration wait = timers_.now() - request.submitted;
+  const Duration wait = timers_.now() - request.waits_since();
   if (request.urgent_read()) {
     ++counters_.urgent_reads;
     counters_.urgent_queue_wait += wait;

@@ -91,7 +91,7 @@ struct DiskCounters {
   uint64_t written_bytes = 0;
   uint64_t syncs = 0;
   uint64_t errors = 0;
-  /// Reads that were urgent when they started, and how long they had been queued.
+  /// Reads that were urgent when they started, and how long they had been queued as such.
   uint64_t urgent_reads = 0;
   Duration urgent_queue_wait{};
   Duration max_urgent_queue_wait{};
@@ -103,8 +103,9 @@ struct DiskCounters {
 /// I/O itself; FileDisk and MemoryDisk supply the files. Core's thread only. Destroy it before the
 /// node's Memory, since pending requests hold frames; they are then never answered.
 ///
-/// Urgent requests start before all others. A request that has started cannot be overtaken, so all
-/// but urgent reads also leave a quarter of the disk's slots free and keep few bytes in flight.
+/// Urgent requests start before all others, in the order in which they became urgent. A request
+/// that has started cannot be overtaken, so all but urgent reads also leave a quarter of the disk's
+/// slots free and keep few bytes in flight.
 /// The queue is bounded by the node's memory, which every read and write holds some of.
 class Disk {
  public:
@@ -143,6 +144,9 @@ class Disk {
 
     bool urgent() const { return precedence && precedence->urgent; }
     bool urgent_read() const { return urgent() && transfer.kind == Transfer::Kind::read; }
+    Time waits_since() const {
+      return urgent() ? std::max(submitted, precedence->promoted) : submitted;
+    }
     size_t payload() const;
   };
   using Queue = std::list<Request>;

@@ -15,6 +15,8 @@ struct Precedence {
   bool urgent = false;
   /// Nobody wants this request any more. Unless it has started, it may fail and cost nothing.
   bool withdrawn = false;
+  /// When it became urgent, if that was after it was submitted. Urgent requests go in that order.
+  Time promoted{};
 };
 
 struct PageRead {

@@ -22,7 +22,8 @@ void DiskReads::read(PageIndex index, bool urgent) {
   const auto [place, is_new] = wanted_.try_emplace(index);
   Wanted& wanted = place->second;
   if (urgent && !std::exchange(wanted.urgent, true)) ++urgent_pages_;
-  if (wanted.request) wanted.request->urgent |= urgent;
+  if (urgent && wanted.request && !std::exchange(wanted.request->urgent, true))
+    wanted.request->promoted = timers_.now();
   if (is_new && fresh_.empty()) gather_until_ = timers_.now() + kLongestGathering;
   if (is_new) fresh_.push_back(index);
   if (wanted.request) return;

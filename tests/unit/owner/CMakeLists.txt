@@ -1,1 +1,1 @@
-pagelend_test(owner_test pagelend_sim_world)
+pagelend_test(owner_test pagelend_sim_world pagelend_store)
