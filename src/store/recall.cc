@@ -43,7 +43,7 @@ void Recall::read_the_rest(Task& task) {
     task.done(std::move(found));
     return;
   }
-  backing_.read(std::move(missing), nullptr,
+  backing_.read(std::move(missing), precedence_,
                 lifetime_.guard([found = std::move(found),
                                  done = std::move(task.done)](std::vector<PageRead> read) {
                   read.insert(read.end(), found.begin(), found.end());

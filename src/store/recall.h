@@ -15,8 +15,14 @@ class Recall {
  public:
   static constexpr Duration kPatience = 5ms;
 
-  Recall(Timers& timers, Memory& memory, PageSet& pages, Backing& backing)
-      : timers_(timers), memory_(memory), pages_(pages), backing_(backing) {}
+  /// `precedence` is that of the writes.
+  Recall(Timers& timers, Memory& memory, PageSet& pages, Backing& backing,
+         std::shared_ptr<const Precedence> precedence)
+      : timers_(timers),
+        memory_(memory),
+        pages_(pages),
+        backing_(backing),
+        precedence_(std::move(precedence)) {}
 
   /// `slots` is sorted and spans at most kMaxReadPages. Takes a frame for each without waiting.
   /// Calls `done` once, later, unless this is destroyed first. The pages come in any order, and one
@@ -40,6 +46,7 @@ class Recall {
   Memory& memory_;
   PageSet& pages_;
   Backing& backing_;
+  std::shared_ptr<const Precedence> precedence_;
   std::list<std::shared_ptr<Task>> tasks_;
   Lifetime lifetime_;
 };

@@ -15,6 +15,8 @@ namespace {
 // How often an unfinished batch asks whether memory is waiting for it, and how long it may stay.
 constexpr Duration kStallCheck = 2ms;
 constexpr Duration kMaxBatchAge = 500ms;
+// Memory that has been awaited for this long is waiting for the disk.
+constexpr Duration kLongStall = 10ms;
 constexpr Duration kPauseWhenFull = 100ms;
 
 }  // namespace
@@ -30,8 +32,9 @@ class Scratch::Store {
         slots_(memory.tuning().write_batch, kAllowanceBytes / kPageBytes),
         file_(disk, memory.page_bytes(), place),
         staging_(opener.open(file_)),
-        recall_(timers, memory, staging_, file_),
+        recall_(timers, memory, staging_, file_, file_.precedence()),
         check_open_(timers, [this] { check_open_batch(); }),
+        check_under_way_(timers, [this] { check_batches_under_way(); }),
         trim_(timers, [this] { trim(); }),
         report_(timers, [this, failed = std::move(failed)] { failed(std::string(failure_)); }),
         start_later_(timers, [this] { start_closed(); }) {
@@ -156,6 +159,14 @@ class Scratch::Store {
     check_open_.start_in(kStallCheck);
   }
 
+  // Their frames may be the only memory to be had, and faults must not wait for read-ahead.
+  void check_batches_under_way() {
+    Precedence& precedence = *file_.precedence();
+    if (!precedence.urgent) precedence.promoted = timers_.now();
+    precedence.urgent = under_way_ > 0 && memory_.awaited_since() <= timers_.now() - kLongStall;
+    if (under_way_ > 0) check_under_way_.start_in(kStallCheck);
+  }
+
   void close_batch() {
     check_open_.cancel();
     closed_.push_back(std::exchange(open_, nullptr));
@@ -172,6 +183,7 @@ class Scratch::Store {
       if (under_way_ > 0 && is_short) return;
       closed_.pop_front();
       ++under_way_;
+      check_under_way_.no_later_than(timers_.now() + kStallCheck);
       if (between.empty() || is_short) {
         write(batch, {});
         continue;
@@ -288,6 +300,7 @@ class Scratch::Store {
   std::function<bool()> make_room_;
   ScratchCounters counters_;
   Timer check_open_;
+  Timer check_under_way_;
   Timer trim_;
   Timer report_;
   Timer start_later_;

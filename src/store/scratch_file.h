@@ -19,6 +19,9 @@ class ScratchFile : public Backing {
   void write(PageIndex first, std::vector<Frame> frames, DiskDone done);
   void discard(PageIndex first, PageIndex count, DiskDone done);
 
+  /// That of all its writes.
+  const std::shared_ptr<Precedence>& precedence() const { return writes_; }
+
   /// No slot from this one on has been written.
   PageIndex end() const { return checksums_.end(); }
   bool belongs_to_job() const override { return true; }

@@ -29,7 +29,8 @@ Frame::~Frame() {
 }
 
 Memory::Memory(Timers& timers, size_t limit_pages, size_t page_bytes)
-    : page_bytes_(page_bytes),
+    : timers_(timers),
+      page_bytes_(page_bytes),
       limit_(limit_pages),
       tuning_{limit_pages},
       hosted_cap_(limit_pages),
@@ -49,14 +50,14 @@ void Memory::charge(size_t pages, std::function<void()> charged) {
     return;
   }
   awaited_ += pages;
-  waiters_.push_back({pages, std::move(charged)});
+  waiters_.push_back({pages, std::move(charged), timers_.now()});
   tell_watchers();
 }
 
 void Memory::charge_ahead(size_t pages, std::function<void()> charged) {
-  if (waiters_.empty()) return charge(pages, std::move(charged));
+  if (try_charge(pages)) return charged();
   awaited_ += pages;
-  waiters_.insert(waiters_.begin() + waiters_ahead_++, {pages, std::move(charged)});
+  waiters_.insert(waiters_.begin() + waiters_ahead_++, {pages, std::move(charged), timers_.now()});
   wake_waiters_.soon();
   tell_watchers();
 }

@@ -118,6 +118,8 @@ class Memory {
   bool can_spare_frames(size_t count) const { return own_ + count <= usable() + reserve_ / 2; }
   /// What the callers of `charge` are waiting for.
   size_t awaited() const { return awaited_; }
+  /// Since when the next of them to be served has waited, or kNever.
+  Time awaited_since() const { return waiters_.empty() ? kNever : waiters_.front().since; }
 
   /// Charges pages that are about to become resident. False if there is no room, or others wait.
   [[nodiscard]] bool try_charge(size_t pages);
@@ -174,6 +176,7 @@ class Memory {
   struct Waiter {
     size_t pages;
     std::function<void()> charged;
+    Time since;
   };
 
   struct FrameUse {
@@ -193,6 +196,7 @@ class Memory {
   void serve_waiters();
   void serve_first_waiter();
 
+  Timers& timers_;
   size_t page_bytes_;
   size_t limit_;
   Tuning tuning_;

@@ -152,7 +152,7 @@ void Quota::ask_node(size_t pages, Charged charged, bool urgent) {
   };
   auto guarded =
       lifetime_.guard(std::move(granted), [&memory = memory_, pages] { memory.release(pages); });
-  if (memory_.awaited() > 0 && (urgent || tenant_.is_well_within_share())) {
+  if (urgent || (memory_.awaited() > 0 && tenant_.is_well_within_share())) {
     return memory_.charge_ahead(pages, std::move(guarded));
   }
   memory_.charge(pages, std::move(guarded));

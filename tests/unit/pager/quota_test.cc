@@ -60,6 +60,19 @@ struct QuotaTest : testing::Test {
   ResidentSet resident{host.context(), memory};
 };
 
+TEST_F(QuotaTest, TheFirstFaultToWaitForMemoryIsTheFirstToGetIt) {
+  Quota quota(memory, resident, {});
+  memory.force_charge(memory.room());
+  std::vector<int> served;
+  host.turn([&] {
+    for (const int fault : {1, 2, 3})
+      quota.charge(1, [&, fault](Charge /*charge*/) { served.push_back(fault); }, true);
+  });
+  ASSERT_EQ(memory.awaited(), 3);
+  host.turn([&] { memory.release(1); });
+  EXPECT_EQ(served, (std::vector{1, 2, 3}));
+}
+
 TEST_F(QuotaTest, UnbiddenPagesAreExcessOnlyUntilThereIsRoomAndHoldUpOthers) {
   Quota quota(memory, resident, {});
   quota.force_charge(1000);

@@ -93,6 +93,29 @@ TEST_F(ScratchTest, MemoryNeverWaitsLongForAHalfFullBatch) {
   EXPECT_TRUE(run_until([&] { return charged; }, 15ms));
 }
 
+struct ScratchBehindReads : ScratchTest {
+  /// Half a second of them.
+  void read_ahead() {
+    const std::shared_ptr<DiskFile> file = disk.create_temporary();
+    Transfer page;
+    page.add_gap(kPageBytes);
+    for (int i = 0; i < 200; ++i) disk.submit(file, page, nullptr, [](std::error_code) {});
+  }
+  bool gets_memory_within(Duration limit) {
+    memory.force_charge(memory.room());
+    memory.charge(1, [] {});
+    return run_until([this] { return memory.awaited() == 0; }, limit) && disk.queued() > 100;
+  }
+};
+
+TEST_F(ScratchBehindReads, AWriteGoesAheadOfThemOnlyOnceMemoryWaitsForIt) {
+  read_ahead();
+  for (uint64_t content = 0; content < memory.tuning().write_batch; ++content) store(content);
+  run_for(50ms);
+  EXPECT_EQ(disk.counters().writes, 0);
+  EXPECT_TRUE(gets_memory_within(35ms));
+}
+
 TEST_F(ScratchTest, ABatchGoesAroundLivePagesWhenThereIsNoRoomToRecallThem) {
   std::vector<std::pair<Slot, uint64_t>> pages;
   Random random(7);
