@@ -12,5 +12,5 @@ lease does it compare the times, and then the ctime too.
 
 **Test.** `test_touching_a_file_whose_pages_are_being_read_ends_no_job`.
 
-**What is left.** The mapping still goes back to the kernel, and a job with a process that stays stopped for 20 s from then is still ended. A lease that has
+**What is left.** The mapping still goes back to the kernel [for 5 s](bug-file-is-never-paged-again.md), and a job with a process that stays stopped for 20 s from then is still ended. A lease that has
 begun to break cannot be renewed without a gap, and `touch` has spoilt the times by which the gap could be checked.

@@ -6,10 +6,11 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 from select import select
 
 import pytest
-from pager_kit import MIB, is_gone, run, start_job
+from pager_kit import MIB, is_gone, run, run_job, start_job
 
 from pagelend.cluster import wait_for
 
@@ -125,6 +126,17 @@ def test_touching_a_file_whose_pages_are_being_read_ends_no_job(start_cluster, i
     assert job.returncode == 0 and "Error" not in errors, errors
 
 
+def test_no_thread_without_the_daemons_descriptors_can_take_a_writers_signal(cluster):
+    apart = []
+    for thread in Path(f"/proc/{cluster.daemon(0)}/task").iterdir():
+        with contextlib.suppress(OSError):
+            apart += [thread] * (os.listdir(thread / "fd") == ["0", "1", "2"])
+    assert apart
+    for thread in apart:
+        blocked = (thread / "status").read_text().partition("SigBlk:")[2].split()[0]
+        assert int(blocked, 16) >> (signal.SIGIO - 1) & 1
+
+
 # For each line it reads one byte, runs the line, and prints that byte again.
 PEEKER = """
 import fcntl, mmap, os, sys
@@ -139,6 +151,43 @@ for line in sys.stdin:
 def peek(job, line):
     print(line, file=job.stdin, flush=True)
     return job.stdout.readline()
+
+
+def test_a_file_is_an_excess_until_its_writer_has_gone_and_is_then_paged_again(cluster, index):
+    def read_all():
+        assert peek(job, "print(data.find(b'b'), end=' ')") == f"{SIZE - 1} 97\n"
+
+    os.truncate(index, 2 * SIZE)
+    job, pid = start_job(cluster, [sys.executable, "-c", PEEKER, index])
+    assert peek(job, "None") == "97\n" and not is_the_kernels(pid, index)
+    with open(index, "r+b", buffering=0) as writer:
+        os.pwrite(writer.fileno(), b"b", SIZE - 1)
+        read_all()
+        assert peek(job, "data.find(b'c')") == "97\n" and is_the_kernels(pid, index)
+        wait_for(lambda: cluster.nodes()[0]["excess_bytes"] >= SIZE, "the excess to show")
+    wait_for(lambda: not is_the_kernels(pid, index), "the file to be paged again", 60)
+    read_all()
+    wait_for(lambda: cluster.nodes()[0]["excess_bytes"] == 0, "the excess to go")
+    with open(index, "r+b", buffering=0) as writer:
+        writer.write(b"c")
+        assert peek(job, "None") == "99\n"
+    job.communicate("", 60)
+    assert job.returncode == 0
+
+
+def test_the_report_has_all_the_excess_of_a_file_that_the_job_writes(cluster, work, index):
+    script = f"""
+import json, mmap, subprocess, sys, zlib
+file = open(sys.argv[1], "r+b")
+data = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+zlib.crc32(data)
+while json.loads(subprocess.check_output(sys.argv[2:]))["nodes"][0]["excess_bytes"] < {SIZE}:
+    pass
+"""
+    os.truncate(index, 2 * SIZE)
+    status = [cluster.program, "status", "--dir", cluster.dir, "--json"]
+    _, report = run_job(cluster, work, [sys.executable, "-c", script, index, *status])
+    assert report["exit_status"] == 0 and report["peak_excess_bytes"] >= SIZE
 
 
 @pytest.mark.parametrize("first", ["None", "fcntl.lockf(fd, fcntl.LOCK_SH)"])

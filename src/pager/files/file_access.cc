@@ -5,6 +5,11 @@
 #include "seal/file_system.h"
 
 namespace pagelend::pager {
+namespace {
+
+Fd copy(const Fd& file) { return Fd(fcntl(file.get(), F_DUPFD_CLOEXEC, 0)); }
+
+}  // namespace
 
 void FileAccess::prepare(Offer offer, std::function<void(OfferedFile&)> steps, Prepared done) {
   const auto file = blocking_.keep(
@@ -46,8 +51,12 @@ void FileAccess::prepare_again(OfferedFile& left, Prepared done) {
 }
 
 void FileAccess::prepare_for_taking_over(const OfferedFile& left, Prepared done) {
-  const auto copy = [](const Fd& file) { return Fd(fcntl(file.get(), F_DUPFD_CLOEXEC, 0)); };
   prepare_for_paging({copy(left.shown), copy(left.shown_seal)}, true, std::move(done));
+}
+
+std::shared_ptr<OfferedFile> FileAccess::keep_for_later(const OfferedFile& leased) {
+  return blocking_.keep(
+      OfferedFile{.shown = copy(leased.for_job), .name = leased.name, .status = leased.status});
 }
 
 void FileAccess::prepare_for_import(Offer offer, std::set<OfferedFile::Id> known, Prepared done) {

@@ -45,6 +45,8 @@ class FileAccess {
   /// The same once it must be recognised among a process's mappings. It keeps its descriptors, for
   /// the sake of a next daemon.
   void prepare_for_taking_over(const OfferedFile& left, Prepared done);
+  /// A leased file, as if it had been prepared for leaving. It waits for no server.
+  std::shared_ptr<OfferedFile> keep_for_later(const OfferedFile& leased);
   /// It is opened only if it has a seal, and is none of the `known` files.
   void prepare_for_import(Offer offer, std::set<OfferedFile::Id> known, Prepared done);
 

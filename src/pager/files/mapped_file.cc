@@ -59,6 +59,7 @@ void MappedFile::drop_lease() {
   writer_appeared_.cancel();
   overdue_.cancel();
   lease_.reset();
+  successor.reset();
 }
 
 void MappedFile::note_if_unsealed() const {
@@ -140,12 +141,18 @@ std::shared_ptr<KernelFile> MappedFiles::inherit_left(const kept::Found<kept::Fi
 }
 
 void MappedFiles::take_over(const std::shared_ptr<KernelFile>& file) {
-  access_.prepare_for_taking_over(file->file(),
-                                  opening([this, weak = std::weak_ptr(file)](auto paged) {
-                                    if (const auto left = weak.lock())
-                                      left->page_as(std::move(paged));
-                                    hooks_.take_over();
-                                  }));
+  const auto prepared = [this, weak = std::weak_ptr(file)](const auto& offered) {
+    const auto left = weak.lock();
+    if (!left) return;
+    // A writer may also leave the file empty for a while.
+    if (left->awaits_writer() && !offered->why_not.empty()) return left->await_writer();
+    opening([&](std::shared_ptr<MappedFile> paged) {
+      const bool has_writer = offered->why_not == OfferedFile::kHasWriter;
+      has_writer ? left->await_writer() : left->page_as(std::move(paged));
+    })(offered);
+    hooks_.take_over();
+  };
+  access_.prepare_for_taking_over(file->file(), lifetime_.guard(prepared));
 }
 
 // NOLINTEND(*NewDeleteLeaks)
@@ -154,7 +161,16 @@ void MappedFiles::take_over(const std::shared_ptr<KernelFile>& file) {
 void MappedFiles::on_writer() {
   for (const auto& known : left_) {
     const auto left = known.lock();
-    if (left && left->paged() && left->paged()->is_wanted()) left->page_as(nullptr);
+    if (left && left->paged() && left->paged()->is_wanted()) left->await_writer();
+  }
+  for (const auto& [id, known] : files_) {
+    const auto mapped = known.lock();
+    if (!mapped || !mapped->is_wanted() || mapped->successor) continue;
+    const auto file = access_.keep_for_later(mapped->offered());
+    auto ticket = access_.ticket_for(*file);
+    if (!ticket || !file->shown) continue;
+    mapped->successor = add_left(file, std::move(ticket));
+    mapped->successor->await_writer();
   }
   give_back_();
 }
@@ -172,7 +188,7 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
   }
   std::weak_ptr<MappedFile>& known = files_[file->id()];
   if (auto mapped = known.lock())
-    return mapped->is_wanted() ? decline(OfferedFile::kHasWriter) : mapped;
+    return mapped->is_wanted() ? decline(file->why_not = OfferedFile::kHasWriter) : mapped;
 
   const size_t table_bytes = file->seal ? shared_table_bytes(file->bytes())
                                         : UnsealedPages::table_bytes_for(file->bytes());
@@ -190,7 +206,7 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
     known = mapped;
     return mapped;
   } catch (const std::system_error&) {
-    return decline(OfferedFile::kHasWriter);
+    return decline(file->why_not = OfferedFile::kHasWriter);
   }
 }
 

@@ -66,6 +66,10 @@ class MappedFile {
   void note_if_unsealed() const;
   uint64_t disk_reads = 0;
 
+  /// Once it is wanted: what its mappings are of while the kernel has them. It may be null.
+  std::shared_ptr<KernelFile> successor;
+  const OfferedFile& offered() const { return *file_; }
+
  private:
   void on_writer();
 

@@ -42,8 +42,10 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
              node.kernel_files, recent_files_,
              {.writer_appeared =
                   [this] {
-                    for (const auto& [number, process] : processes_)
+                    for (const auto& [number, process] : processes_) {
+                      process->take_over().follow_wanted_files();
                       process->give_back_wanted_files();
+                    }
                   },
               .take_over =
                   [this] {

@@ -48,7 +48,8 @@ kept::History::Peaks JobHistory::peaks() const {
   return {.limit_pages = std::max(before.limit_pages, job_.quota.highest_limit()),
           .resident_pages = std::max(before.resident_pages, job_.quota.peak()),
           .touched_pages = std::max(before.touched_pages, job_.status.peak_touched_pages()),
-          .excess_pages = std::max(before.excess_pages, job_.quota.peak_excess()),
+          .excess_pages = std::max(
+              {size_t{before.excess_pages}, job_.quota.peak_excess(), job_.unpaged.peak_excess()}),
           .unpaged_bytes = std::max(before.unpaged_bytes, job_.unpaged.peak_bytes())};
 }
 

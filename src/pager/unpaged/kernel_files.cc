@@ -5,6 +5,8 @@ namespace {
 
 /// A stopped process cannot be taken over, and other jobs must not wait for it.
 constexpr Duration kMaxTakeOver = 1s;
+/// Paging a file and giving it back each hold the job's threads, and a writer often comes again.
+constexpr Duration kPauseForWriter = 5s;
 constexpr size_t kMaxParts = 16384;
 
 bool is_due(const KernelMappings::Part& part) { return part.mapping->file->paged() != nullptr; }
@@ -78,7 +80,14 @@ void KernelFile::revoke() {
 
 void KernelFile::page_as(std::shared_ptr<MappedFile> paged) {
   paged_ = std::move(paged);
+  awaits_writer_ = false;
   if (!paged_) stop_paying();
+}
+
+void KernelFile::await_writer() {
+  page_as(nullptr);
+  is_revoked_ = awaits_writer_ = true;
+  take_over_.start_in(kPauseForWriter);
 }
 
 // The next job takes the charge over. If it has no room, its mappings must be paged too.
@@ -133,7 +142,9 @@ std::vector<std::shared_ptr<KernelMappings::KeptPart>> KernelMappings::take_due(
 
 size_t KernelMappings::bytes() const {
   size_t bytes = 0;
-  for (const Part& part : parts_) bytes += part.range.bytes();
+  for (const Part& part : parts_) {
+    if (!part.mapping->file->awaits_writer()) bytes += part.range.bytes();
+  }
   return bytes;
 }
 

@@ -29,7 +29,8 @@ class KernelFile {
   KernelFile& operator=(const KernelFile&) = delete;
   ~KernelFile();
 
-  /// Called once, from the loop, when the job must give up the memory. It leads to `page_as`.
+  /// Called from the loop when the job must give up the memory. It leads to `page_as` or to
+  /// `await_writer`.
   std::function<void()> take_over;
 
   OfferedFile& file() { return *file_; }
@@ -42,8 +43,11 @@ class KernelFile {
   void remove_mapping(size_t bytes);
 
   bool is_revoked() const { return is_revoked_; }
-  /// Its lease or seal has been checked again. Null if it cannot be paged, or has a writer by now.
+  /// Its lease or seal has been checked again. Null if it cannot be paged.
   void page_as(std::shared_ptr<MappedFile> paged);
+  /// It cannot be paged before its writer has gone, so `take_over` is called again in a while.
+  void await_writer();
+  bool awaits_writer() const { return awaits_writer_; }
   const std::shared_ptr<MappedFile>& paged() const { return paged_; }
 
  private:
@@ -66,6 +70,7 @@ class KernelFile {
   /// It is among the users as long as it has this.
   std::optional<Reservation> reservation_;
   bool is_revoked_ = false;
+  bool awaits_writer_ = false;
   std::shared_ptr<MappedFile> paged_;
   Timer take_over_;
   Timer stop_paying_;
@@ -102,6 +107,7 @@ class KernelMappings {
   bool has_due() const;
   /// Takes those out. A next daemon finds each for as long as it lasts.
   std::vector<std::shared_ptr<KeptPart>> take_due();
+  /// It leaves out the files that have a writer, for which no memory is set aside.
   size_t bytes() const;
 
  private:

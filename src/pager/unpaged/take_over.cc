@@ -58,6 +58,16 @@ bool TakeOver::follow(const Call& call) {
   return true;
 }
 
+void TakeOver::follow_wanted_files() {
+  for (const Area& area : space_.areas().within(job::kEverywhere)) {
+    if (!area.file || !area.file->successor) continue;
+    const size_t bytes = area.range.bytes();
+    area.file->successor->inherit_mapping(bytes);
+    mappings_.add(area.range,
+                  std::make_shared<KernelMappings::Mapping>(area.file->successor, bytes));
+  }
+}
+
 // The agent tells the node of forks and the like only once the heap is paged.
 void TakeOver::page_due_files() {
   if (remapper_ == nullptr || !mappings_.has_due()) return;
@@ -79,14 +89,19 @@ std::vector<Remapper::Replacement> TakeOver::plan(const std::vector<KernelMappin
       // The part keeps the memory set aside until the kernel has let go of it.
       const auto finish = [this, area, part, decline](bool placed) {
         placed ? space_.map(area) : decline("the kernel refused another mapping");
+        if (area.file->is_wanted()) follow_wanted_files();
         paged_();
         return true;
+      };
+      const auto is_still_wanted = [this, area, part] {
+        if (area.file->is_wanted()) mappings_.add(area.range, part->mapping);
+        return !area.file->is_wanted();
       };
       replacements.push_back({.area = area,
                               .is_new = true,
                               .protection = job::StandIn::kForFile,
                               .omitted_on_fork = area.omitted_on_fork,
-                              .is_still_wanted = [file] { return !file->is_wanted(); },
+                              .is_still_wanted = is_still_wanted,
                               .finish = finish});
     }
   }

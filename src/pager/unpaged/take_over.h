@@ -27,6 +27,8 @@ class TakeOver {
   /// Call it for each call of the agent's. False if it lacks its offer, which an earlier daemon
   /// had.
   bool follow(const Call& call);
+  /// Call it when paged files are about to go back to the kernel, so that they are paged again.
+  void follow_wanted_files();
   void page_due_files();
   size_t left_bytes() const { return mappings_.bytes(); }
 

@@ -73,10 +73,10 @@ void UnpagedWatch::check() {
   if (size.is_dumping_core && !grant_.is_kernels()) status_.note(kIncompleteCore);
   grant_.review(size);
   const size_t outside = bytes_outside(size);
-  const size_t before = charged_;
-  charges_.set(charged_, (outside - std::min(outside, kUsualBytes)) / kPageBytes);
-  next_check_.start_in(makes_raw_calls_ || charged_ > before + kRunPages ? kCloseInterval
-                                                                         : kInterval);
+  const size_t before = part_.charged;
+  charges_.set(part_, (outside - std::min(outside, kUsualBytes)) / kPageBytes);
+  next_check_.start_in(makes_raw_calls_ || part_.charged > before + kRunPages ? kCloseInterval
+                                                                              : kInterval);
   charges_.saw(outside - size.page_tables);
   if (looking_ > 0 || loader_.paused() || adopter_.is_busy()) return;
   if (const auto unexplained = std::exchange(unexplained_, {})) {

@@ -22,7 +22,7 @@ class UnpagedWatch {
 
   UnpagedWatch(const UnpagedWatch&) = delete;
   UnpagedWatch& operator=(const UnpagedWatch&) = delete;
-  ~UnpagedWatch() { charges_.set(charged_, 0); }
+  ~UnpagedWatch() { charges_.set(part_, 0); }
 
  private:
   size_t bytes_outside(const ProcessSize& size) const;
@@ -44,7 +44,7 @@ class UnpagedWatch {
   std::function<size_t()> paid_files_;
   /// Bytes outside the pager that call for no closer look.
   size_t explained_;
-  size_t charged_ = 0;
+  UnpagedCharges::Part part_;
   /// While an inspection is under way, the bytes that called for it.
   std::optional<size_t> unexplained_;
   size_t looking_ = 0;
