@@ -86,8 +86,14 @@ pid_t spawn(std::vector<std::string> command, const Fd& input, const Fd& output)
 
 void start_launcher() {
   static Launcher& started = *new Launcher;
-  started.call(
-      [] { return must(close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE), "close_range"); });
+  started.call([] {
+    // The handler of that signal needs a descriptor which this thread is about to lose.
+    sigset_t writer_waits;
+    sigemptyset(&writer_waits);
+    sigaddset(&writer_waits, SIGIO);
+    pthread_sigmask(SIG_BLOCK, &writer_waits, nullptr);
+    return must(close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE), "close_range");
+  });
   launcher = &started;
 }
 
