@@ -146,7 +146,14 @@ def job_time(verdict, job, kill_after_s=None):
             time.sleep(kill_after_s)
             silence_fullest(jobs.cluster, "kill", 1, verdict)
         running.join()
-        return jobs.record.events("job")[0]["report"]["wall_s"]
+        report = jobs.record.events("job")[0]["report"]
+    print(
+        f"  {'with' if kill_after_s else 'without'} a loss: {report['wall_s']:.2f} s,",
+        f"{report['wait_us']['count']} waits with a median of {report['wait_us']['p50']} µs,",
+        f"{report['wait_before_disk_us']['count']} of them for the disk",
+        flush=True,
+    )
+    return report["wall_s"]
 
 
 def measure_loss(verdict, repeats=3):
