@@ -22,6 +22,9 @@ The agent makes these calls in slices of 32 MiB (`agent/slices.h`). The node get
 
 `test_large_calls_are_made_in_slices` fails on 0.2.0. A call of 32 GiB is now a thousand calls.
 
+A tester found two corners of that. A `munmap` that met a sealed page had already unmapped its start, so a range with a seal is not sliced
+(`sealed_page_stops_whole_calls`). And memory that may only be written cannot be populated by advice, so that is left to `mmap`.
+
 ## Still open
 
 A raw system call is not sliced, and neither is a `fork`, which the loop can meet as it reads `pagemap` for lines.

@@ -9,6 +9,10 @@ together have over a quarter, every range is evicted before it loses its access.
 
 **Tests.** The scenarios `scraps_without_access` and `workers_keep_scraps_without_access`. The two tests of the rule that ends such a job now hide by raw calls.
 
+**The fix was slow at first,** as a tester found. A range counted by its addresses, so hiding a large reserve read `smaps` each time, in 11 to 25 ms. It now counts by its
+resident pages, and takes 0.1 ms. And a job that had once been crowded waited 0.4 s whenever it hid a locked page. Locked pages are now not awaited, others that stay only once,
+and a crowded process counts again sooner. `test_hiding.py` shows both.
+
 **Cost.** That reading of `smaps`. A job that fits, but keeps over a quarter of its memory without access, is now paged.
 
 **What is left.** No hook sees a raw `mprotect`, and under a program's own seccomp filter the hook opens no file. Such jobs are still ended.

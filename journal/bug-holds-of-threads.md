@@ -40,11 +40,12 @@ backed off for too long. And a hook that waited at the gate inside its session h
 | `strace` on a worker ended its job | A thread has one tracer | The private copy comes back without the hold | `traced_sharer` |
 
 Each fails without its fix, but for `forks_during_holds`, which is a race and passed on 0.2.0 in the one run that was made.
-These fixes brought three bugs of their own, which a tester of shared images found.
+These fixes brought bugs of their own, which testers found.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | A reset stream passed for one that had ended, and a begun `write` stayed blocked after a signal | The rest was a new call, which had moved nothing yet | It is made only once `ppoll` says that it can move bytes | `begun_transfers_end_as_usual` |
+| A jump out of a signal's handler left the only thread open to cancellation at any moment | The agent's timed wait allowed that even with one thread | It does as the C library does | `timed_waits_are_the_librarys` |
 | A second hold during one `vfork` never succeeded | The tracer kept the parent, and forgot its child | It looks for the child each time | `spawned_child_opens_paged_files` |
 
 **Finishing a call.** The tracer only changes registers, in one step, and the agent does the rest (`agent/stopped_call.h`). A tracer

@@ -22,3 +22,6 @@ counts as a split: see `grows_what_it_has_locked_in_pieces`.
 **Cost.** One or two more system calls for each `mremap` in a process that has split mappings, and one for each piece.
 
 **Rejected.** Counting a page that is no longer mapped as moved. With `MREMAP_DONTUNMAP` it is still mapped.
+
+A tester found that moving in pieces had broken two moves. A ring of perf's or aio's passed for several mappings, since it may never grow, and its move gave EINVAL. And a move that met a sealed
+page ended the process halfway. Both now go to the kernel whole (`moves_a_mapping_that_may_not_grow`, `sealed_page_stops_whole_calls`).

@@ -19,6 +19,7 @@
 #include "agent/link.h"
 #include "agent/loadable.h"
 #include "agent/locked_memory.h"
+#include "agent/marks.h"
 #include "agent/namespaces.h"
 #include "agent/passage.h"
 #include "agent/reads.h"
@@ -89,7 +90,9 @@ long on_mlock(uintptr_t address, size_t bytes) { return on_mlock2(address, bytes
 long on_mseal(uintptr_t address, size_t bytes, unsigned long flags) {
   const Session session;
   unpage_files(session, pages_at(address, bytes));
-  return past_gate([=] { return sys(kSysMseal, address, bytes, flags); });
+  const long result = past_gate([=] { return sys(kSysMseal, address, bytes, flags); });
+  if (!failed(result)) note_seal(pages_at(address, bytes));
+  return result;
 }
 
 long on_execve(const char* path, char* const* arguments, char* const* environment) {

@@ -3,6 +3,8 @@
 #include <charconv>
 
 #include "agent/grant.h"
+#include "agent/marks.h"
+#include "agent/page_map.h"
 #include "agent/proc_file.h"
 #include "agent/process.h"
 
@@ -19,6 +21,15 @@ constexpr size_t kLargeBytes = size_t{128} << 10U;
 constinit std::atomic<int64_t> bytes_until_count = int64_t{512} << 10U;
 /// The job had too much without access at the last count.
 constinit std::atomic<bool> is_crowded = false;
+
+/// Some of the small ranges whose pages did not leave, by their starts. They are not awaited again.
+constinit std::atomic<uintptr_t> staying[64];
+
+// A crowded process counts again soon, since what crowded it may have its access back.
+size_t weight_of(Range range) {
+  if (is_crowded) return std::max(range.bytes(), kLargeBytes);
+  return range.bytes() < kLargeBytes ? range.bytes() : PageMap().most_resident_bytes(range);
+}
 
 /// The anonymous pages that have no access, and at most how many the range will add, in bytes.
 size_t count_hidden(Range range) {
@@ -51,7 +62,7 @@ int64_t count_leaving() { return Session().call(Kind::hide, {}); }
 
 // It gives up when the pages stop leaving, as pinned ones do.
 template <class Count>
-void await_departure(Count count_left) {
+bool await_departure(Count count_left) {
   constexpr timespec kPause{.tv_nsec = 200'000};
   constexpr int kMaxIdlePauses = 1250;
   int64_t least = count_left();
@@ -61,6 +72,7 @@ void await_departure(Count count_left) {
     if (left < least) idle = 0;
     least = std::min(least, left);
   }
+  return least <= 0;
 }
 
 }  // namespace
@@ -68,7 +80,7 @@ void await_departure(Count count_left) {
 void evict_if_crowded(Range range) {
   if (range.empty() || range.end > job::kEverywhere.end) return;
   if (process->control == nullptr || !may_open_files()) return;
-  bytes_until_count -= static_cast<int64_t>(range.bytes());
+  bytes_until_count -= static_cast<int64_t>(weight_of(range));
   if (bytes_until_count < 0) {
     const size_t hidden = count_hidden(range);
     const int64_t answer = Session().call(Kind::count_hidden, range, hidden);
@@ -77,8 +89,10 @@ void evict_if_crowded(Range range) {
   }
   if (!is_crowded) return;
   Session().call(Kind::page_out, range);
-  await_departure(
-      [&] { return range.bytes() < kLargeBytes ? count_present(range) : count_leaving(); });
+  if (range.bytes() >= kLargeBytes) return void(await_departure(count_leaving));
+  std::atomic<uintptr_t>& stayer = staying[range.start / kOsPageBytes % std::size(staying)];
+  if (stayer == range.start || is_any_locked(range)) return;
+  if (!await_departure([&] { return count_present(range); })) stayer = range.start;
 }
 
 void evict_if_large(Range range) {

@@ -141,6 +141,12 @@ bool is_defined(const char* name) {
   return object != nullptr;
 }
 
+// The loader copies a variable that the program names into the program.
+void* find_libc_variable(const char* name) {
+  void* copy = find_symbol(program_object(), name);
+  return copy != nullptr ? copy : find_in_libc(name);
+}
+
 bool is_defined_by_program(const char* name) {
   return find_symbol(program_object(), name) != nullptr;
 }

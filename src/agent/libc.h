@@ -28,6 +28,9 @@ bool redirect_libc(std::span<const Redirect> redirects);
 /// The address of one of libc's own symbols, whoever else defines it, or null.
 void* find_in_libc(const char* name);
 
+/// Where one of libc's variables really is, or null.
+void* find_libc_variable(const char* name);
+
 /// Whether the code may be the one that maps the stacks of libc's threads. Before glibc 2.34 that
 /// is in another library, and any code may be.
 bool may_start_threads(const void* code);

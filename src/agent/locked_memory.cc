@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "agent/files.h"
+#include "agent/marks.h"
 #include "agent/proc_file.h"
 #include "agent/split_remap.h"
 
@@ -47,10 +48,8 @@ long lock_on_fault(const Session& session, Range range) {
   return may_lock(session, range) ? sys(SYS_mlock2, range.start, range.bytes(), MLOCK_ONFAULT) : 0;
 }
 
-// Only a locked mapping refuses to be invalidated.
 void review_lock(const Session& session, Range mapping) {
-  if (!has_locked || sys(SYS_msync, mapping.start, mapping.bytes(), MS_INVALIDATE) != -EBUSY)
-    return;
+  if (!has_locked || !is_any_locked(mapping)) return;
   sys(SYS_munlock, mapping.start, mapping.bytes());
   lock_on_fault(session, mapping);
 }

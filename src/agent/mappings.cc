@@ -8,6 +8,7 @@
 #include "agent/lines.h"
 #include "agent/link.h"
 #include "agent/locked_memory.h"
+#include "agent/marks.h"
 #include "agent/overcommit.h"
 #include "agent/slices.h"
 #include "agent/split_remap.h"
@@ -59,15 +60,17 @@ bool is_read_only_file(int protection, int flags) {
   return (flags & MAP_ANONYMOUS) == 0 && protection == PROT_READ;
 }
 
-bool populates_in_slices(size_t bytes, int flags) {
-  return bytes > kSliceBytes && (flags & (MAP_POPULATE | MAP_NONBLOCK)) == MAP_POPULATE;
+bool populates_in_slices(size_t bytes, int protection, int flags) {
+  return bytes > kSliceBytes && (protection & PROT_READ) != 0 &&
+         (flags & (MAP_POPULATE | MAP_NONBLOCK)) == MAP_POPULATE;
 }
 
 int flags_for_kernel(const Session& session, size_t bytes, int protection, int flags) {
   const bool anonymous = is_pageable(flags);
   const bool read_only_file = is_read_only_file(protection, flags);
   if (anonymous || read_only_file) flags &= ~MAP_LOCKED;
-  if ((anonymous && !session.is_granted()) || read_only_file || populates_in_slices(bytes, flags))
+  if ((anonymous && !session.is_granted()) || read_only_file ||
+      populates_in_slices(bytes, protection, flags))
     flags &= ~MAP_POPULATE;
   if ((flags & MAP_TYPE) == MAP_PRIVATE && (flags & MAP_HUGETLB) == 0 &&
       ((protection & PROT_WRITE) == 0 || !is_absurd(bytes))) {
@@ -202,7 +205,7 @@ long unmap_memory(uintptr_t address, size_t bytes) {
 long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
              bool is_thread_stack) {
   const long start = map_memory(address, bytes, protection, flags, fd, offset, is_thread_stack);
-  if (!failed(start) && populates_in_slices(bytes, flags))
+  if (!failed(start) && populates_in_slices(bytes, protection, flags))
     populate(pages_at(start, bytes), protection, flags);
   return start;
 }
@@ -215,8 +218,9 @@ void on_thread_stack(uintptr_t top) {
 
 // Once the process is paged, the kernel refuses the node's calls meanwhile, and none of them waits.
 long on_munmap(uintptr_t address, size_t bytes) {
-  const size_t done = take_slices(address, bytes, [](uintptr_t at, size_t part) {
-    return may_be_granted() && !failed(unmap_memory(at, part));
+  const size_t done = take_slices(address, bytes, [=](uintptr_t at, size_t part) {
+    return may_be_granted() && !may_be_sealed(pages_at(address, bytes)) &&
+           !failed(unmap_memory(at, part));
   });
   return unmap_memory(address + done, bytes - done);
 }

@@ -8,6 +8,8 @@ namespace pagelend::agent {
 namespace {
 
 constinit std::atomic<bool> has_marks = false;
+constinit std::atomic<uintptr_t> seals_start = UINTPTR_MAX;
+constinit std::atomic<uintptr_t> seals_end = 0;
 
 bool has_flag(std::string_view flags, std::string_view wanted) {
   while (!flags.empty() && !flags.starts_with(wanted)) flags.remove_prefix(1);
@@ -18,9 +20,21 @@ bool has_flag(std::string_view flags, std::string_view wanted) {
 
 void note_mark() { has_marks = true; }
 
-// Reading smaps takes long in a large process. Only a locked mapping refuses to be invalidated.
+void note_seal(Range range) {
+  seals_start = std::min<uintptr_t>(seals_start, range.start);
+  seals_end = std::max<uintptr_t>(seals_end, range.end);
+}
+
+bool may_be_sealed(Range range) { return range.start < seals_end && seals_start < range.end; }
+
+// Only a locked mapping refuses to be invalidated.
+bool is_any_locked(Range range) {
+  return sys(SYS_msync, range.start, range.bytes(), MS_INVALIDATE) == -EBUSY;
+}
+
+// Reading smaps takes long in a large process.
 Marks::Marks(Range range) {
-  if (!has_marks && sys(SYS_msync, range.start, range.bytes(), MS_INVALIDATE) != -EBUSY) return;
+  if (!has_marks && !is_any_locked(range)) return;
   Range mapping;
   for_each_line("/proc/thread-self/smaps", [&](std::string_view line) {
     // The names of an entry's fields start with a capital.

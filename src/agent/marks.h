@@ -7,6 +7,12 @@ namespace pagelend::agent {
 /// The program has given MADV_DONTDUMP or MADV_DONTFORK.
 void note_mark();
 
+/// The program has sealed the range by `mseal`. Call it in a session.
+void note_seal(Range range);
+/// The kernel checks a whole call for seals first, so such a range must not be changed in parts.
+bool may_be_sealed(Range range);
+bool is_any_locked(Range range);
+
 /// The locks and the advice that the program has put on mappings which are about to be replaced.
 class Marks {
  public:

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
+
+#include <iterator>
 
 #include "agent/system.h"
 
@@ -20,6 +23,31 @@ class PageMap {
     const auto bytes = static_cast<long>(range.bytes() / kOsPageBytes * sizeof *entries);
     return sys(SYS_pread64, file_, entries, bytes, range.start / kOsPageBytes * sizeof *entries) ==
            bytes;
+  }
+  /// At least the range's resident bytes. It is quick in a range that is mostly untouched.
+  size_t most_resident_bytes(Range range) const {
+    /// The request and the results of PAGEMAP_SCAN, of Linux 6.7.
+    struct Run {
+      Range range;
+      uint64_t kinds;
+    } runs[16] = {};
+    constexpr uint64_t kPresent = 8;
+    struct {
+      uint64_t bytes, flags;
+      Range range;
+      uint64_t reached;
+      Run* runs;
+      uint64_t most_runs, most_pages, inverted, all_of, any_of, returned;
+    } scan{.bytes = sizeof scan,
+           .range = range,
+           .runs = runs,
+           .most_runs = std::size(runs),
+           .all_of = kPresent};
+    const long found = sys(SYS_ioctl, file_, _IOWR('f', 16, scan), &scan);
+    if (failed(found)) return range.bytes();
+    size_t bytes = range.end - scan.reached;
+    for (const Run& run : runs) bytes += run.range.bytes();
+    return bytes;
   }
   /// The top two bits mean present and swapped.
   static bool has_content(uint64_t entry) { return entry >> 62U != 0; }

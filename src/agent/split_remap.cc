@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 
+#include "agent/marks.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -11,10 +12,13 @@ std::atomic<bool> is_split;
 
 // Nothing tells where the kernel's mappings end, but it refuses to grow a range that spans two. No
 // other range can grow this much where it is, so nothing changes.
+// It also refuses any part of a mapping that may never grow, such as a ring of perf's.
 bool spans_mappings(Range range) {
   constexpr size_t kAllAddresses = (size_t{1} << 47U) - kOsPageBytes;
-  return range.bytes() > kOsPageBytes &&
-         sys(SYS_mremap, range.start, range.bytes(), kAllAddresses, 0) == -EFAULT;
+  const auto is_refused = [&](size_t bytes) {
+    return sys(SYS_mremap, range.start, bytes, kAllAddresses, 0) == -EFAULT;
+  };
+  return range.bytes() > kOsPageBytes && is_refused(range.bytes()) && !is_refused(kOsPageBytes);
 }
 
 bool has_no_hole(Range range) {
@@ -73,7 +77,7 @@ long remap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uintptr
       (flags & MREMAP_FIXED) != 0 && to.bytes() == from.bytes() && !to.overlaps(from);
   // The kernel moves several mappings at once only if no userfaultfd watches them.
   const bool may_be_refused = is_split || (is_plain_move && process->control != nullptr);
-  if (!may_be_refused || !has_no_hole(from)) return ask_kernel();
+  if (!may_be_refused || may_be_sealed(from) || !has_no_hole(from)) return ask_kernel();
   const long moved = is_plain_move && spans_mappings(from) ? -EFAULT : ask_kernel();
   return moved == -EFAULT ? remap_in_pieces(from, new_bytes, flags, target) : moved;
 }

@@ -46,6 +46,8 @@ int start_clone(void* start) {
 // It is a cancellation point, in the way that libc makes one.
 long wait_cancellably(const SystemCall& wait) {
   static constinit Found<int(int, int*)> set_cancel_type("pthread_setcanceltype");
+  static constinit Found<char, find_libc_variable> has_one_thread("__libc_single_threaded");
+  if (has_one_thread.get() != nullptr && *has_one_thread.get() != 0) return make_timed_call(wait);
   int type = 0;
   set_cancel_type.get()(PTHREAD_CANCEL_ASYNCHRONOUS, &type);
   const long result = make_timed_call(wait);

@@ -301,6 +301,15 @@ SCENARIO(timed_waits_are_the_librarys) {
   epoll_event event{};
   EXPECT(epoll_wait(-1, &event, 1, 1) == -1 && errno == EBADF);
 
+  static int type = -1;
+  EXPECT(signal(SIGALRM, [](int /*signal*/) {
+           pthread_setcanceltype(PTHREAD_CANCEL_DEFERRED, &type);
+         }) != SIG_ERR);
+  ualarm(10'000, 10'000);
+  EXPECT(epoll_wait(epoll_create1(0), &event, 1, 600'000) == -1);
+  EXPECT(type == PTHREAD_CANCEL_DEFERRED && signal(SIGALRM, SIG_IGN) != SIG_ERR);
+  ualarm(0, 0);
+
   static bool has_unwound = false;
   Caller cancelled([&] {
     const std::shared_ptr<void> guard(nullptr, [](void* /*none*/) { has_unwound = true; });
@@ -535,7 +544,9 @@ SCENARIO(sharers_die_during_holds) {
     _exit(7);
   });
   EXPECT(write(go[1], "go", 2) == 2);
-  await([&] { return state_of(workers[0]) == 't' || state_of(workers[0]) == 'Z'; });
+  await([&] {
+    return !is_stopped_by_holds() || state_of(workers[0]) == 't' || state_of(workers[0]) == 'Z';
+  });
   usleep(10'000);
   for (const pid_t worker : workers) EXPECT(kill(worker, SIGKILL) == 0);
   for (const pid_t worker : workers) status_of(worker);

@@ -424,3 +424,32 @@ SCENARIO(grows_what_it_has_locked_in_pieces) {
   void* grown = mremap(memory, kBytes, kBytes + kMiB, MREMAP_MAYMOVE);
   EXPECT(grown != MAP_FAILED && holds(grown, kBytes, 1));
 }
+
+// The kernel refuses the whole of each call, and then has changed nothing.
+SCENARIO(sealed_page_stops_whole_calls) {
+  constexpr long kSeal = 462;
+  constexpr size_t kBytes = 3 * kOverflow;
+  char* memory = map(kBytes);
+  char* target = map(kBytes, PROT_NONE);
+  fill(memory, kHalf, 1);
+  const bool is_sealed = syscall(kSeal, memory + kBytes - 2 * kHalf, kHalf, 0) == 0;
+  if (is_sealed) EXPECT(munmap(memory, kBytes) == -1 && holds(memory, kHalf, 1));
+  churn();
+  if (!is_sealed) return;
+  char* rest = memory + kBytes - 2 * kHalf;
+  EXPECT(mremap(rest, 2 * kHalf, 2 * kHalf, MREMAP_MAYMOVE | MREMAP_FIXED, target) == MAP_FAILED);
+}
+
+SCENARIO(moves_a_mapping_that_may_not_grow) {
+  churn();
+  void* ring = nullptr;
+  if (syscall(SYS_io_setup, 256, &ring) != 0) return;
+  size_t bytes = 0;
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.find("[aio]") == std::string::npos) continue;
+    bytes = std::strtoull(&line[line.find('-') + 1], nullptr, 16) - reinterpret_cast<size_t>(ring);
+  }
+  char* target = map(bytes, PROT_NONE);
+  EXPECT(mremap(ring, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, target) == target);
+}

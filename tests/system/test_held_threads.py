@@ -37,6 +37,7 @@ ANY_HOLD = [
     "forks_during_holds",
     "traced_sharer",
     "undumpable_sharer",
+    "sharers_die_during_holds",
     "spawned_child_opens_paged_files",
 ]
 AT_THE_GATE = [
@@ -56,7 +57,6 @@ BY_PTRACE = [
     "signals_still_end_calls",
     "execs_during_holds",
     "stops_during_holds",
-    "sharers_die_during_holds",
 ]
 
 

@@ -90,7 +90,14 @@ def test_a_file_goes_back_under_a_debugger(cluster, work):
     assert job.communicate(timeout=TIMEOUT) == ("opened\n", "") and job.returncode == 0
 
 
-def test_with_raw_calls_a_file_cannot_go_back_under_a_debugger(cluster, work):
+@pytest.mark.xfail(strict=True, reason="its threads must be stopped, and can have only one tracer")
+def test_with_raw_calls_a_file_goes_back_under_a_debugger(cluster, work):
+    job, pid = write_under_a_debugger(cluster, work, "./job_raw_library")
+    os.waitpid(pid, 0)
+    assert job.communicate(timeout=TIMEOUT) == ("opened\n", "")
+
+
+def test_a_file_that_cannot_go_back_ends_the_job_before_it_is_written(cluster, work):
     job, pid = write_under_a_debugger(cluster, work, "./job_raw_library")
     assert os.WIFSIGNALED(os.waitpid(pid, 0)[1])
     output, errors = job.communicate(timeout=TIMEOUT)
