@@ -43,16 +43,19 @@ class RunAhead::Escort {
   ScoutProcess scout_;
 };
 
-RunAhead::RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Counters& counters)
+RunAhead::RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Counters& counters,
+                   bool is_wanted)
     : pool_(pool),
       process_(std::move(process)),
       pages_(pages),
       counters_(counters),
+      is_wanted_(is_wanted),
       review_(pool.loop().timers(), [this] { review(); }) {}
 
 RunAhead::~RunAhead() = default;
 
 void RunAhead::stalled(pid_t thread, const Stall& stall) {
+  if (!is_wanted_) return;
   if (!review_.running()) review_.start_in(kReviewPeriod);
   pool_.sample_load();
   Thread& stalling = threads_[thread];

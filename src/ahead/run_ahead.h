@@ -12,7 +12,8 @@ namespace pagelend::ahead {
 /// job: it then merely waits for each page in turn.
 class RunAhead {
  public:
-  RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Counters& counters);
+  RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Counters& counters,
+           bool is_wanted);
   ~RunAhead();
 
   /// `thread` is its id in the process's own namespace. Calls nothing of `pages`.
@@ -46,6 +47,7 @@ class RunAhead {
   ProcessHandle process_;
   JobPages& pages_;
   Counters& counters_;
+  bool is_wanted_;
   Lines lines_;
   std::map<pid_t, Thread> threads_;
   Timer review_;

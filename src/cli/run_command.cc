@@ -47,6 +47,12 @@ struct RunOptions {
   /// jobs or forked workers on one node that only compute and use ordinary files. See
   /// journal/images-off-by-default.md.
   std::string images;
+  /// Scouts run ahead of a waiting thread, and find the pages that it will need next. A prototype
+  /// took one thread of kraken2 from 86 s to 6.5, and bwa from 70 s to 13. They are off because
+  /// their wrong guesses can get a correct job ended. Turn them on for a program that probes a
+  /// large index, unless it forks a large pool or keeps much memory without access. See
+  /// journal/scouts-off-by-default.md.
+  std::string scouts;
   std::vector<std::string> command;
 };
 
@@ -69,7 +75,10 @@ bool is_on(const std::string& option, const char* variable) {
 }
 
 uint64_t shortcuts_of(const RunOptions& options) {
-  return is_on(options.images, "PAGELEND_IMAGES") ? job::kImages : 0;
+  uint64_t bits = 0;
+  if (is_on(options.images, "PAGELEND_IMAGES")) bits |= job::kImages;
+  if (is_on(options.scouts, "PAGELEND_SCOUTS")) bits |= job::kScouts;
+  return bits;
 }
 
 job::LineUse line_use_of(const RunOptions& options) {
@@ -204,6 +213,11 @@ void add_run_command(CLI::App& app) {
       ->add_option("--images", options->images,
                    "Shares one resident copy of an index or a forked heap with other processes "
                    "(default: off). PAGELEND_IMAGES sets the same")
+      ->check(CLI::IsMember({"on", "off"}));
+  command
+      ->add_option("--scouts", options->scouts,
+                   "Runs ahead of its waiting threads, to fetch their next pages "
+                   "(default: off). PAGELEND_SCOUTS sets the same")
       ->check(CLI::IsMember({"on", "off"}));
   const auto words =
       add_words_option(*command, "COMMAND", "The command and its arguments, after --");

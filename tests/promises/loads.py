@@ -62,8 +62,9 @@ def is_client(pid):
 class Jobs:
     """Runs one job at a time for each caller. Any thread may call."""
 
-    def __init__(self, cluster, record, images=False):
+    def __init__(self, cluster, record, images=False, scouts=(True, False)):
         self.cluster = cluster
+        self.scouts = itertools.cycle(scouts)
         self.images = images
         self.user = pwd.getpwuid(os.geteuid())
         self.as_user = {}
@@ -108,6 +109,7 @@ class Jobs:
                 paged = self.cluster.job(node, command, report)
                 paged[2:2] = ["--lines", lines] if lines else []
                 paged[2:2] = ["--images", "on"] if self.images else []
+                paged[2:2] = ["--scouts", "on"] if next(self.scouts) else []
                 paged[:0] = self.prefix
                 job = subprocess.Popen(paged, cwd=folder, stdout=log, stderr=log, **self.as_user)
             ended = threading.Event()

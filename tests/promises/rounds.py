@@ -43,6 +43,7 @@ class Round:
     spare_owners: bool = False  # Faults of the process and the disk then hit only lenders.
     style: Style = Style()
     images: bool = False  # Jobs share resident copies of indexes and forked heaps.
+    scouts: tuple[bool, ...] = (True, False)  # Whether each job in turn asks for them.
     users: tuple[str | None, ...] = ()  # Who run the jobs, in turn. None is root.
     cgroup_mib: int = 0  # One limit for all the jobs.
     gap_s: float = schedule.MEAN_GAP_S
@@ -216,6 +217,7 @@ ROUNDS = {
         kinds=("repeat", "reorder", "loss", "partition"),
         gap_s=1,
         cores=4,
+        scouts=(True,),
         reaches=("pages that scouts fetched",),
     ),
     "dumps": Round(
@@ -663,7 +665,7 @@ def play(plan, record, seed, faults):
         local = plan.cluster is Cluster
         facts = {"lenders": plan.lenders, "local": local, "reaches": plan.reaches}
         record.note("round", seed=seed, **facts, **options)
-        jobs = Jobs(cluster, record, plan.images)
+        jobs = Jobs(cluster, record, plan.images, plan.scouts)
         volumes = {node: Volume(cluster, record, node, seed) for node in plan.volume_nodes}
         shared = jobs.stamp(cluster.dir / "shared", FILE_MIB, seed + 1)
         if plan.earlier:

@@ -69,7 +69,7 @@ def checked_jobs(verdict, **options):
         record = Record(folder)
         with Cluster(PROGRAM, record.folder / "cluster", 1 + len(LENDERS), **options) as cluster:
             wait_for(lambda: all(node["weight_bytes"] for node in cluster.nodes()), "offers")
-            yield Jobs(cluster, record)
+            yield Jobs(cluster, record, scouts=(True,))
         for job in record.events("job"):
             check_job(record, job, Excuses([]), verdict)
 

@@ -26,10 +26,17 @@ WITH_IMAGES = {
         "restart_moments restarts sharing sharing_heap"
     ).split()
 }
+# The same for scouts.
+WITH_SCOUTS = {
+    f"test_{name}"
+    for name in "ahead containers file_servers line_waits line_writes lines one_copy walks".split()
+}
 
 
 @pytest.fixture(autouse=True)
-def images(request, monkeypatch):
+def shortcuts(request, monkeypatch):
+    if request.module.__name__ in WITH_SCOUTS or "without_access" in request.node.name:
+        monkeypatch.setenv("PAGELEND_SCOUTS", "on")
     if request.module.__name__ in WITH_IMAGES or "workers_share_a_heap" in request.node.name:
         monkeypatch.setenv("PAGELEND_IMAGES", "on")
 

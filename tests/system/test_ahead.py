@@ -304,3 +304,9 @@ def test_a_scout_ends_while_the_node_can_start_no_thread(start, work):
             with contextlib.suppress(ProcessLookupError):
                 (group.parent / "cgroup.procs").write_text(pid)
         group.rmdir()
+
+
+def test_a_job_that_does_not_ask_gets_no_scout(start, monkeypatch):
+    monkeypatch.delenv("PAGELEND_SCOUTS")
+    report = start(probes=20_000).finish()
+    assert misses(report) > 2000 and report["run_ahead"]["runs"] == 0

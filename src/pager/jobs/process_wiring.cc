@@ -62,7 +62,8 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
       adopter_, grant_, process, program_.makes_raw_calls, [this] {
         return take_over_.left_bytes() + agent_->searched_bytes() + (lines_ ? lines_->bytes() : 0);
       });
-  run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead);
+  run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead,
+                     job.status.has_asked_for(job::kScouts));
   lines_.emplace(node.loop, node.slicer, node.blocking, node.cache.resident, job.quota, job.status,
                  space_, ahead_pages_, *run_ahead_, *agent_, job.line_use, job.missing_processes,
                  program_.makes_raw_calls);
