@@ -17,7 +17,7 @@ Eight threads read 90 MB at random on a node of 64 MB, and lose all eight lender
 | Before | 102, 105 | 170, 172 |
 | With the first fix | 28, 30 | 115 to 210 |
 | And the third | | 135 to 179 |
-| With all three | | 52 to 61 |
+| With all three | 28 to 38 | 52 to 61 |
 
 **Cost.** The disk looks through all its background requests to pick one. While memory is stalled, writes may take three of a hard disk's four slots from faults.
 

@@ -153,7 +153,10 @@ def peek(job, line):
     return job.stdout.readline()
 
 
-def test_a_file_is_an_excess_until_its_writer_has_gone_and_is_then_paged_again(cluster, index):
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_file_is_an_excess_until_its_writer_has_gone_and_is_then_paged_again(
+    cluster, index, restart
+):
     def read_all():
         assert peek(job, "print(data.find(b'b'), end=' ')") == f"{SIZE - 1} 97\n"
 
@@ -164,6 +167,9 @@ def test_a_file_is_an_excess_until_its_writer_has_gone_and_is_then_paged_again(c
         os.pwrite(writer.fileno(), b"b", SIZE - 1)
         read_all()
         assert peek(job, "data.find(b'c')") == "97\n" and is_the_kernels(pid, index)
+        if restart:
+            cluster.kill_daemon(0)
+            cluster.restart(0)
         wait_for(lambda: cluster.nodes()[0]["excess_bytes"] >= SIZE, "the excess to show")
     wait_for(lambda: not is_the_kernels(pid, index), "the file to be paged again", 60)
     read_all()
