@@ -10,3 +10,6 @@ configured host once, over two epochs. That is more than 64 messages an epoch if
 **No name service.** Names were looked up once, and a host without an address was dropped for good. Now a thread looks those up again, after 1 s and then ever
 less often, down to every 30 s. What it finds goes to the membership, the witnesses and `status`.
 `test_nodes_that_start_before_their_names_resolve_meet_later` fails without the fix. A name whose address changes still needs a restart.
+
+**A late network.** A tester of operations cut a restarted node off for its first four epochs. It had greeted all hosts by then, and was still alone 80 epochs later. A node that is alone now does that
+again every six epochs (`ANodeWhoseNetworkComesUpLateFindsTheFewThatAreOn`). It costs a lone node a message for each host each time. Two small groups among many hosts that are off still meet slowly.

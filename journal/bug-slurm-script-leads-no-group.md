@@ -16,3 +16,10 @@ A tester of imports found two regressions of this fix, and `test_pager_signals.p
 |---|---|---|
 | With `proctrack/pgid`, a suspension missed the command. | SIGSTOP went to the old group, and a stopped relay passes nothing on. | The keeper sees the relay stop, and stops the command's group. If that is still stopped 0.1 s after the relay has gone on, the keeper continues it. |
 | Ctrl-Z hung `srun --pty`. | The kernel ignores it in an orphaned group, and the new group has a parent in the session. | The relay continues the command if its own group is orphaned. The command gets a SIGCONT that a plain run would not. |
+
+A second tester found two more.
+
+| How it showed | Fix |
+|---|---|
+| With `proctrack/pgid`, children outlived the job, since Slurm killed only the old group. | While the command's group has members, a stand-in stays in the old one, and a watcher kills them when that dies. |
+| Ctrl-Z still hung `srun --pty` if only a child of the command stopped. | A task with a terminal gets no group of its own, as in 0.2.0. So `kill -- -$$` still fails there. |

@@ -87,7 +87,9 @@ pid_t Launch::start(const fs::path& run_dir, const job::Token& token) const {
   // Slurm started `pagelend run` in the command's place, and scripts count on leading their group.
   if (variable("SLURM_TASK_PID") == std::to_string(run_)) {
     setenv("SLURM_TASK_PID", std::to_string(getpid()).c_str(), 1);
-    if (getpgrp() == run_) setpgid(0, 0);
+    // Under `srun --pty` the kernel ignores Ctrl-Z for the old group, and would not for a new one.
+    if (getpgrp() == run_ && !Fd(open("/dev/tty", O_RDONLY | O_CLOEXEC | O_NONBLOCK)))
+      setpgid(0, 0);
   }
   if (!has_agent()) swap_.enter();
   setenv(kRunDirVariable, run_dir.c_str(), 1);

@@ -5,6 +5,7 @@
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <fstream>
@@ -29,6 +30,33 @@ void take_own_name() {
   std::ifstream file("/proc/self/cmdline");
   const auto bytes = std::distance(std::istreambuf_iterator<char>(file), {});
   if (bytes > 0) std::strncpy(program_invocation_name, kName, bytes - 1);
+}
+
+// Slurm may know a task only by its group, and kill that when the job ends. So while the command's
+// group has members, one process stands in for them there, and another kills them if it dies.
+void stand_in_for_group(pid_t command) {
+  const auto is_left = [command](pid_t other) {
+    return other != command && getpgid(other) == command;
+  };
+  std::array<int, 2> ends{};
+  if (std::ranges::none_of(all_processes(), is_left) ||
+      socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) != 0 || fork() != 0) {
+    return;
+  }
+  const pid_t watcher = fork();
+  if (watcher >= 0) setpgid(watcher == 0 ? getpid() : watcher, 0);
+  pollfd gone{ends.at(watcher == 0 ? 0 : 1), POLLIN};
+  close_all_but({gone.fd});
+  while (killpg(command, 0) == 0) {
+    if (poll(&gone, 1, kLookMilliseconds) == 0) continue;
+    if (watcher == 0) killpg(command, SIGKILL);
+    return;
+  }
+}
+
+bool is_slurms_task(pid_t run) {
+  const char* task = std::getenv("SLURM_TASK_PID");
+  return task != nullptr && task == std::to_string(run) && getpgrp() == run;
 }
 
 }  // namespace
@@ -140,6 +168,7 @@ Relay::Started Relay::start(const std::function<pid_t()>& start_command) const {
   if (command < 0) _exit(0);
   take_own_name();
   Process(theirs_.get(), witness_, run_, command).follow_command(keeper);
+  if (is_slurms_task(run_)) stand_in_for_group(command);
   _exit(0);
 }
 

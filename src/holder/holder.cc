@@ -112,6 +112,15 @@ Held find_jobs(int records_file) {
   return held;
 }
 
+// A keeper that has been stopped would end its job only after that had run on for a moment.
+void give_up(const Held& jobs) {
+  for (const pollfd& keeper : jobs.keepers) {
+    release_if_finished(keeper.fd);
+    shutdown(keeper.fd, SHUT_RDWR);
+  }
+  jobs.writers.kill_all();
+}
+
 /// False if the time is up, or all jobs have ended, as they do when the machine shuts down.
 bool await_daemon(int listener, std::vector<pollfd> ready, Time deadline, const Look& look) {
   ready.push_back({listener, POLLIN});
@@ -202,14 +211,9 @@ void Holder::hold(pid_t daemon) const {
 
   Held jobs = is_in_office() ? find_jobs(records_.get()) : Held();
   auto& [held, keepers, writers] = jobs;
-  if (!has_stopped) {
-    // The locks stay with the daemon's threads, so no other daemon can have the jobs.
-    for (const pollfd& keeper : keepers) {
-      release_if_finished(keeper.fd);
-      shutdown(keeper.fd, SHUT_RDWR);
-    }
-    return;
-  }
+  // The locks stay with the daemon's threads, so no other daemon can have the jobs.
+  if (!has_stopped) return give_up(jobs);
+  writers.look();
   const std::vector<int> descriptors(held.begin(), held.end());
   // The lock goes last, so that the next daemon finds the node's port free.
   held.insert({records_.get(), frames_.get(), listener_.get(), run_lock_});
@@ -226,9 +230,7 @@ void Holder::hold(pid_t daemon) const {
     for (std::array closed{pollfd{next.get(), POLLIN}}; poll_after(look, closed) != 1;) {
     }
   }
-  if (is_in_office()) {
-    for (const pollfd& keeper : keepers) release_if_finished(keeper.fd);
-  }
+  if (is_in_office()) give_up(jobs);
   // A thread that hangs would keep the table open.
   close_all_but({});
 }

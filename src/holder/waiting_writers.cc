@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "agent/protocol.h"
+#include "holder/finished_job.h"
 #include "os/lease_break_time.h"
 #include "os/process_handle.h"
 
@@ -13,8 +16,9 @@ namespace {
 constexpr int kLooks = 45;
 /// A keeper that runs acts after 25.
 constexpr int kLooksUntilDue = 30;
-/// A writer that is there at the first look may have waited for 20 under the daemon.
-constexpr int kFirstLooksUntilDue = 20;
+/// A writer that is there at the first look, unknown to the daemon, is taken to have waited so
+/// long.
+constexpr int kLooksMissed = 10;
 
 bool has_waiting_writer(int file) {
   std::ifstream facts(fmt::format("/proc/self/fdinfo/{}", file));
@@ -34,7 +38,6 @@ void kill_peer(int socket) try {
 
 WaitingWriters::WaitingWriters(const kept::Estate& estate)
     : interval_(lease_break_time() / kLooks) {
-  const Time due = Time::clock::now() + kFirstLooksUntilDue * interval_;
   for (const auto& found : estate.root().all<kept::Job>()) {
     Job job{found->descriptors[0]};
     for (const auto& process : found.all<kept::Process>()) {
@@ -43,19 +46,20 @@ WaitingWriters::WaitingWriters(const kept::Estate& estate)
     }
     for (const auto& file : found.all<kept::File>()) {
       if (file->is_leased && file->descriptors[0] >= 0)
-        job.leases.push_back({file->descriptors[0], due});
+        job.leased_files.push_back(file->descriptors[0]);
     }
-    if (!job.leases.empty()) jobs_.push_back(std::move(job));
+    if (!job.leased_files.empty()) jobs_.push_back(std::move(job));
   }
 }
 
 Duration WaitingWriters::look() {
   const Time now = Time::clock::now();
+  const Time guess = std::exchange(has_looked_, true) ? now : now - kLooksMissed * interval_;
   for (auto job = jobs_.begin(); job != jobs_.end();) {
     bool is_due = false;
-    for (Lease& lease : job->leases) {
-      if (!has_waiting_writer(lease.file)) lease.due = now + kLooksUntilDue * interval_;
-      is_due |= now >= lease.due;
+    for (const int file : job->leased_files) {
+      is_due |= has_waiting_writer(file) &&
+                now >= writers_arrival(file, guess) + kLooksUntilDue * interval_;
     }
     if (is_due) end(*job);
     job = is_due ? jobs_.erase(job) : job + 1;
@@ -63,7 +67,12 @@ Duration WaitingWriters::look() {
   return jobs_.empty() ? 1h : interval_;
 }
 
+void WaitingWriters::kill_all() const {
+  for (const Job& job : jobs_) std::ranges::for_each(job.agents, kill_peer);
+}
+
 void WaitingWriters::end(const Job& job) {
+  release_if_finished(job.keeper);
   job::Message refusal{.kind = job::Kind::refused};
   std::string reason =
       "a file that it has mapped is about to be written, and its node has no daemon";

@@ -16,23 +16,21 @@ class WaitingWriters {
 
   /// Gives the time until it is to be called again.
   Duration look();
+  /// For when nobody will look any more. Their keepers must have been given up first.
+  void kill_all() const;
 
  private:
-  struct Lease {
-    int file;
-    /// When a writer that is waiting must be taken to get in soon.
-    Time due;
-  };
   struct Job {
     int keeper;
     /// Their connections.
     std::vector<int> agents;
-    std::vector<Lease> leases;
+    std::vector<int> leased_files;
   };
 
   static void end(const Job& job);
 
   Duration interval_{};
+  bool has_looked_ = false;
   std::vector<Job> jobs_;
 };
 

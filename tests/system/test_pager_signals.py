@@ -5,6 +5,7 @@ import pty
 import select
 import shlex
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -137,6 +138,29 @@ def test_a_terminal_without_a_shell_cannot_stop_the_command(cluster, shell):
     """As under `srun --pty`, where nobody could continue it."""
     command = cluster.job(0, ["timeout", "100", "sed", "-u", "s/in/out/"])
     shell(f"exec {shlex.join(map(str, command))}\n", "\n")
+    shell("in 1\n", "out 1")
+    shell("\x1a", "^Z")
+    time.sleep(0.2)  # Until it has stopped, it could still take a line.
+    shell("in 2\n", "out 2")
+    shell("\x04", "")
+
+
+def as_slurms_task(cluster, script):
+    """The words of a shell that puts `pagelend run` in its own place, as Slurm's plugin does."""
+    return f"SLURM_TASK_PID=$$ exec {shlex.join(map(str, cluster.job(0, ['sh', '-c', script])))}"
+
+
+def test_what_slurms_task_leaves_behind_dies_with_the_group_that_slurm_knows(cluster):
+    words = as_slurms_task(cluster, "sleep 300 >/dev/null 2>&1 & echo $!")
+    with subprocess.Popen(["sh", "-c", words], stdout=subprocess.PIPE, process_group=0) as job:
+        child = int(job.stdout.readline())
+    assert job.returncode == 0 and os.getpgid(child) != job.pid
+    os.killpg(job.pid, signal.SIGKILL)
+    wait_for(lambda: is_gone(child), "the child's end")
+
+
+def test_slurms_terminal_cannot_stop_a_child_of_the_command(cluster, shell):
+    shell(as_slurms_task(cluster, "trap : TSTP; sed -u s/in/out/; true") + "\n", "\n")
     shell("in 1\n", "out 1")
     shell("\x1a", "^Z")
     time.sleep(0.2)  # Until it has stopped, it could still take a line.

@@ -16,6 +16,7 @@ from subprocess import PIPE
 
 import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, parent_of, run, start_job
+from tracer import ANY_CHILD, Tracer
 
 from pagelend.cluster import holder_of, wait_for
 
@@ -426,24 +427,70 @@ def test_a_writer_that_came_while_the_daemon_was_away_gets_the_file(cluster, ind
     assert job.communicate(timeout=TIMEOUT)[0] == "" and job.returncode == 0
 
 
-def test_a_suspended_job_is_dead_before_its_file_can_be_written(cluster, index):
-    """Its keeper is stopped too, so only the holder can see to that."""
-    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
-    others = [job.pid, parent_of(parent_of(pid)), parent_of(pid)]
-    for each in (*others, pid, cluster.daemon(0)):
+@contextlib.contextmanager
+def suspended(job, pid):
+    """Its keeper is stopped too, and so ends nothing."""
+    processes = [job.pid, parent_of(parent_of(pid)), parent_of(pid), pid]
+    for each in processes:
         os.kill(each, signal.SIGSTOP)
-    writer = subprocess.Popen(["sh", "-c", 'printf new 1<> "$0"', index])
     try:
-        await_writer(index)
-        cluster.kill_daemon(0)
-        wait_for(lambda: is_gone(pid) or writer.poll() is not None, "the job's end", TIMEOUT)
-        assert writer.poll() is None
+        yield
     finally:
-        for each in (pid, *others):
+        for each in processes:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(each, signal.SIGCONT)
+
+
+def start_writer(path):
+    writer = subprocess.Popen(["sh", "-c", 'printf new 1<> "$0"', path])
+    await_writer(path)
+    return writer
+
+
+def test_a_suspended_job_is_dead_before_its_file_can_be_written(cluster, index):
+    """Another job has the file too, and keeps the status with which it has finished meanwhile."""
+    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
+    finished, other = start_job(cluster, [PYTHON, "-c", MAPPER, index])
+    keeper = parent_of(parent_of(other))
+    with suspended(job, pid):
+        os.kill(cluster.daemon(0), signal.SIGSTOP)
+        os.kill(other, signal.SIGUSR1)
+        wait_for(lambda: has_said_finish(finished, keeper), "the command's end to be told", TIMEOUT)
+        writer = start_writer(index)
+        cluster.kill_daemon(0)
+        wait_for(lambda: is_gone(pid) or writer.poll() is not None, "the job's end", TIMEOUT)
+        assert is_gone(pid)
+    assert job.wait(TIMEOUT) == 125 and "about to be written" in job.stderr.read()
+    assert finished.communicate(timeout=TIMEOUT) == ("", "")
+    assert writer.wait(TIMEOUT) == 0
+
+
+def test_a_restart_does_not_count_a_writers_wait_anew(cluster, index):
+    """The agent stands still, as in a frozen cgroup, so the file cannot go back."""
+    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    agent = int(next(task for task in tasks if (task / "comm").read_text() == "pagelend\n").name)
+    Tracer(agent)
+    with suspended(job, pid):
+        cluster.kill_daemon(0)
+        wait_for(lambda: cluster.daemon(0) == 0, "the holder to have looked at the leases")
+        writer = start_writer(index)
+        time.sleep(26)  # The kernel waits for 45 s, and a daemon for 20.
+        cluster.restart(0)
+        wait_for(lambda: is_gone(pid) or writer.poll() is not None, "the job's end", TIMEOUT)
+        assert is_gone(pid)
+        os.waitpid(agent, ANY_CHILD)
     assert job.wait(TIMEOUT) == 125 and "about to be written" in job.stderr.read()
     assert writer.wait(TIMEOUT) == 0
+
+
+def test_a_suspended_job_with_a_paged_file_is_killed_when_no_daemon_comes(start_cluster, index):
+    cluster = start_cluster(2, memory="32M", disk="none", restart_wait="1s")
+    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
+    with suspended(job, pid):
+        cluster.kill_daemon(0)
+        wait_for(lambda: is_gone(pid), "the job's end")
+    assert job.wait(TIMEOUT) == 125 and "daemon has stopped" in job.stderr.read()
 
 
 @pytest.mark.parametrize("emptied", ["before", "after"])

@@ -18,6 +18,8 @@ constexpr int kPlansToJoin = 3;
 constexpr int kPlansWithSeed = 8;
 /// A sweep of the seeds takes this many steps, which is two epochs.
 constexpr size_t kSweepSteps = 32;
+/// For a node that is still alone, since its network may have been down.
+constexpr int kEpochsBetweenSweeps = 4;
 /// The early probes reach this many seeds, and a group of this size is soon found by others'
 /// probes.
 constexpr size_t kTooFewToSweep = 5;
@@ -61,13 +63,17 @@ void Discovery::set_seeds(std::vector<Address> seeds) {
 // that has started and found few others greets each seed once. Nodes begin at different places.
 void Discovery::sweep() {
   if (seeds_.size() <= kTooFewToSweep || roster_.size() >= kTooManyToSweep) return;
+  if (swept_ == seeds_.size()) {
+    if (roster_.size() > 1) return;
+    swept_ = 0;
+  }
   const size_t first = Hash()(context_.self.address) % seeds_.size();
   const size_t end = std::min(swept_ + seeds_.size() / kSweepSteps + 1, seeds_.size());
   for (; swept_ < end; ++swept_) {
     const Address& seed = seeds_[(first + swept_) % seeds_.size()];
     if (roster_.find(seed) == nullptr) greet({.address = seed});
   }
-  if (swept_ < seeds_.size()) sweep_.start_in(pace_.patience());
+  sweep_.start_in(swept_ < seeds_.size() ? pace_.patience() : kEpochsBetweenSweeps * pace_.epoch);
 }
 
 // The first absent seed draws a starting cluster together at once. Neighbouring addresses are

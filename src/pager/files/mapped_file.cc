@@ -70,7 +70,11 @@ void MappedFile::note_if_unsealed() const {
 // Should the daemon stall, the keeper ends the job a little later.
 void MappedFile::on_writer() {
   status_.note(fmt::format("{} went back to the kernel: it got a writer", file_->name));
-  overdue_.start_in(lease_break_time() * 4 / 9);
+  const Time now = Time::clock::now();
+  const Duration ninth = lease_break_time() / 9;
+  // A writer may have waited for an earlier daemon too.
+  overdue_.start_at(
+      std::min(now + 4 * ninth, writers_arrival(file_->content.get(), now) + 8 * ninth));
   writer_appeared_.soon();
 }
 

@@ -70,6 +70,19 @@ TEST_P(Membership, TheFewNodesThatAreOnFindEachOtherAmongManyThatAreOff) {
   EXPECT_LE(cluster.epochs_until_united(), 5);
 }
 
+TEST_P(Membership, ANodeWhoseNetworkComesUpLateFindsTheFewThatAreOn) {
+  EpochOptions options;
+  for (const NodeIndex node : node_range(0, 2000)) options.seeds.push_back(address_of(node));
+  EpochCluster cluster(0, GetParam());
+  for (const NodeIndex node : {300U, 900U, 1500U}) cluster.start(node, options);
+  ASSERT_LE(cluster.epochs_until_united(), 5);
+  cluster.world.network.isolate(node_range(600, 601));
+  cluster.start(600, options);
+  cluster.world.run_for((4 + GetParam()) * kEpoch);
+  cluster.world.network.heal();
+  EXPECT_LE(cluster.epochs_until_united(), 10);
+}
+
 TEST_P(Membership, ANodeComesBackFromALongPause) {
   EpochCluster cluster(50, GetParam());
   cluster.world.run_for(3 * kEpoch);
