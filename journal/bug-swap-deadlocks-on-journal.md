@@ -49,3 +49,5 @@ holes of another file on ext4 and XFS, and checks that file and the file system 
 
 The first run under the old load did not deadlock, but swap had gone off. We took the cause to be a full disk, without seeing the message:
 a device of 4 GiB stood on a disk of 400 MiB. The default size now fits the free space, and the same load ran for its 240 s.
+
+The test that freezes the file system waited for 2,000 writes of a job that made one pass, and failed by chance. In six runs one pass wrote 1,533 to 2,535 pages. The job now makes three.

@@ -54,9 +54,10 @@ def test_jobs_swap_while_the_journal_stands_still(disk, work):
         with hold(cluster, work, "holder_static", "heap", 2 * NODE_MB) as job:
             shell(f"fsfreeze --freeze {cluster.dir.parent}")
             before = status(cluster)["written"]
-            print(file=job.process.stdin, flush=True)
+            # Each pass rewrites a third of its pages, and half of them fit.
+            print("\n\n", file=job.process.stdin, flush=True)
             wait_for(lambda: status(cluster)["written"] > before + 2000, "pages to be written", 100)
-            assert job.process.stdout.readline() == "right\n"
+            assert [job.process.stdout.readline() for _ in range(3)] == ["right\n"] * 3
             shell(f"fsfreeze --unfreeze {cluster.dir.parent}")
 
 
