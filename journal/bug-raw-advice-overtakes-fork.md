@@ -11,6 +11,10 @@ changes its mappings, the parent's advice decides as before.
 
 **Tests.** `test_raw_advice_does_not_overtake_a_fork`, which failed before, and the scenario `child_uses_wiped_memory_before_its_agent`.
 
+**That fix gave wrong bytes at first,** as a tester found: in 12 of 5,622 forks, the child read its parent's bytes in wiped memory. While the tables still had that
+memory, the node loaded pages by itself, to complete one whose eviction the fork had met, or to read ahead. Until the advice is decided it now loads only what a fault asks for.
+`forks_while_wiped_memory_is_evicted` failed 16 times of 16 without that. A walk towards wiped memory did not show the second way in.
+
 **Cost.** Each fork of a paged process reads `smaps` twice, and the child waits for the second.
 
 **Still open.** Advice from another thread can overtake a *raw* fork. That child has no agent, and can give advice of its own before anybody knows its pid.

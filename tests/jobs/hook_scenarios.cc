@@ -188,6 +188,22 @@ SCENARIO(child_uses_wiped_memory_before_its_agent) {
   EXPECT(child > 0 && status_of(static_cast<pid_t>(child)) == 0 && holds(heap, kMiB, 1));
 }
 
+// Every other half has no access, so eviction leaves each page incomplete, to be loaded again.
+SCENARIO(forks_while_wiped_memory_is_evicted) {
+  constexpr size_t kBytes = 128 * kHalf;
+  churn();
+  for (int round = 0; round < 60; ++round) {
+    char* memory = filled(kBytes, 1);
+    EXPECT(madvise(memory, kBytes, MADV_WIPEONFORK) == 0);
+    for (size_t at = 0; at < kBytes; at += 2 * kHalf)
+      EXPECT(mprotect(memory + at, kHalf, PROT_NONE) == 0);
+    madvise(memory, kBytes, MADV_PAGEOUT);
+    usleep(round * 37 % 2000);
+    in_child([&] { EXPECT(mprotect(memory, kBytes, PROT_READ) == 0 && holds(memory, kBytes, 0)); });
+    EXPECT(munmap(memory, kBytes) == 0);
+  }
+}
+
 // A child that finds `is_wiped` set was copied before the memory was replaced.
 SCENARIO(replaces_wiped_memory_during_forks) {
   constexpr size_t kBytes = 16 * kHalf;

@@ -4,6 +4,11 @@
 
 namespace pagelend::pager {
 
+void ForkAdvice::await_agent() {
+  undecided_ = {process_, {}};
+  paging_.loader().set_only_faults(true);
+}
+
 void ForkAdvice::follow(const std::vector<KernelMapping>& parents,
                         std::span<const Range> replaced) {
   std::vector<Area> unchanged;
@@ -64,6 +69,9 @@ void ForkAdvice::apply() {
     if (area.wiped_on_fork) paging_.changes().add(Changes::Discarded{area.range});
   }
   undecided_ = {};
+  // It resumes once those changes have been applied.
+  if (!paging_.changes().empty()) paging_.loader().pause();
+  paging_.loader().set_only_faults(false);
 }
 
 }  // namespace pagelend::pager

@@ -17,7 +17,7 @@ class ForkAdvice {
       : blocking_(blocking), space_(space), paging_(paging), process_(process) {}
 
   /// The child's first act will be to start its agent.
-  void await_agent() { undecided_ = {process_, {}}; }
+  void await_agent();
   /// Notes the parent's advice, but for where the parent has had other mappings since the fork.
   void follow(const std::vector<KernelMapping>& parents, std::span<const Range> replaced);
   /// The child is about to be served, so it gets what its parent's advice says.

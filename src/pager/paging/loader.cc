@@ -42,7 +42,7 @@ void Loader::load(PageRef page, Charge charge, Urgency urgency, bool writable,
 // Only whole pages are charged and evicted, so a half would be beyond the limit until its page is
 // next missed, which may be never. The page comes back around that half, in its turn among faults.
 void Loader::complete_marked() {
-  if (space_.residency().parked()) return;
+  if (only_faults_ || space_.residency().parked()) return;
   for (const uint64_t key : space_.take_incomplete()) {
     const auto charged = [this, key](Charge charge) {
       const PageRef page = space_.table().at_key(key);
@@ -158,6 +158,7 @@ void Loader::guess(std::vector<uintptr_t> addresses, Urgency urgency, bool writa
 }
 
 bool Loader::is_worth_prefetching(uintptr_t address) {
+  if (only_faults_) return false;
   if (const PageRef page = space_.table().find(address)) {
     return page->state == State::absent && page->source != Page::Source::zeros;
   }

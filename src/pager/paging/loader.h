@@ -65,6 +65,8 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   /// It also starts on the pages that are incomplete.
   void resume();
   bool paused() const { return paused_; }
+  /// While the tables may have pages that the process should not, only faults get any.
+  void set_only_faults(bool only_faults) { only_faults_ = only_faults; }
   /// Gives up the loads of pages that are gone. Call it after a change to the address space.
   void forget_stale();
 
@@ -124,6 +126,7 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   std::vector<std::weak_ptr<Load>> delayed_;
   size_t awaiting_memory_ = 0;
   bool paused_ = false;
+  bool only_faults_ = false;
   Range unmapped_;
   Timer retry_;
   EarlyWake early_;
