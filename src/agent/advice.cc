@@ -61,6 +61,7 @@ long advise_between_forks(Range range, int advice) {
 // has agreed to free is emptied at once, since the node would not hear when the kernel took it.
 long discard(const Session& session, Range range, int advice) {
   if (advice == MADV_FREE || advice == kInstallGuard) unshare_heap(session, range);
+  reserve_for_discard(session, range);
   job::Grant& grant = own_grant();
   grant.discard_start = range.start;
   grant.discard_end = range.end;

@@ -63,9 +63,11 @@ struct Call {
     hide,  ///< The range is about to lose all access. Gives how many pages must leave first.
     room,  ///< Gives how many more bytes can become resident before anything is evicted.
     grant_mapping,  ///< Like `grant`, for a large mapping that has been made and is still unknown.
-    reserve,        ///< Reserve the untouched memory here, which is about to be moved.
-    wake_agent,     ///< Send Kind::idle to the agent's thread.
-    touch,          ///< Act as on a fault here, a write if `value` is 1. Gives 0 if none is needed.
+    /// Reserve the memory here that is untouched or shared by fork, which is about to be moved.
+    /// With a `value` of 1 it is about to be emptied, and what is untouched stays so.
+    reserve,
+    wake_agent,  ///< Send Kind::idle to the agent's thread.
+    touch,       ///< Act as on a fault here, a write if `value` is 1. Gives 0 if none is needed.
     /// With this range, `value` bytes of the process are without access. Gives how many more may
     /// follow before the next count, negated if they must be evicted first.
     count_hidden,

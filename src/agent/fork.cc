@@ -1,6 +1,7 @@
 #include <linux/sched.h>
 
 #include "agent/futexes.h"
+#include "agent/grant.h"
 #include "agent/held_pages.h"
 #include "agent/hooks.h"
 #include "agent/lines.h"
@@ -21,6 +22,7 @@ void before_fork() {
   if (process == nullptr) return;
   const Session session;
   if (process->control == nullptr) return;
+  note_fork();
   session.call(job::Call::Kind::fork, {}, has_held_pages() ? 0 : job::Call::kMayProtect);
   // An eviction that is under way may have made read-only memory writable. Later ones do not.
   between_evictions([] {

@@ -26,6 +26,10 @@ uint64_t protected_bytes = 0;
 
 /// The node then does all the counting.
 bool may_not_open = false;
+/// While it was attached. Its children inherit this.
+bool has_forked = false;
+
+bool may_share_much(Range range) { return has_forked && range.bytes() >= size_t{2} << 20U; }
 
 // The fields are pages: all, resident, of files, code, nothing, and writable.
 uint64_t count_needed() {
@@ -80,10 +84,17 @@ void ask_for_mapping(const Session& session, Range mapping) {
   if (own_grant().untouched_bytes != 0) note_split();
 }
 
-void reserve_untouched(const Session& session, Range range) {
-  if (session.is_granted() && own_grant().untouched_bytes != 0)
+void reserve_for_move(const Session& session, Range range) {
+  if (session.is_granted() && (own_grant().untouched_bytes != 0 || may_share_much(range)))
     session.call(job::Call::Kind::reserve, range);
 }
+
+void reserve_for_discard(const Session& session, Range range) {
+  if (session.is_granted() && may_share_much(range))
+    session.call(job::Call::Kind::reserve, range, 1);
+}
+
+void note_fork() { has_forked = true; }
 
 void count_protected(const Session& /*session*/, size_t bytes) {
   protected_bytes =

@@ -14,8 +14,11 @@ void ask_for(const Session& session, size_t bytes);
 /// In place of `ask_for`, call the second after a large mapping if the first gave true before it.
 bool may_ask_later(const Session& session, size_t bytes);
 void ask_for_mapping(const Session& session, Range mapping);
-/// Call it before moving the range.
-void reserve_untouched(const Session& session, Range range);
+/// Call these before moving the range, and before emptying it. Each ends the sharing that a fork
+/// has begun, after which nothing would hold up the writes to the range.
+void reserve_for_move(const Session& session, Range range);
+void reserve_for_discard(const Session& session, Range range);
+void note_fork();
 /// Call it before taking write access from memory, whose pages stay.
 void count_protected(const Session& session, size_t bytes);
 /// Call it before mapping a file or shared memory, which the node watches from outside.

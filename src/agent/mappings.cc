@@ -233,7 +233,7 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   const Range from = pages_at(address, bytes);
   if ((flags & (MREMAP_FIXED | MREMAP_DONTUNMAP)) == 0) target = 0;
   const size_t kept = (flags & MREMAP_DONTUNMAP) != 0 ? 0 : bytes;
-  reserve_untouched(session, from);
+  reserve_for_move(session, from);
   if (new_bytes > kept) ask_for(session, new_bytes - kept);
   if (flags != 0 || new_bytes > bytes)
     unpage_files(session, bytes == 0 ? pages_at(address, new_bytes) : from);

@@ -186,9 +186,10 @@ bool Adopter::take_found() {
 }
 
 // The node may be full of nothing but reservations that wait as this one does. A few pages are then
-// adopted all the same, so that there is something to evict. They are in memory already.
+// adopted all the same, so that there is something to evict. They are in memory already. That is an
+// excess, so the wait must outlast evictions that are merely slow.
 bool Adopter::has_room() {
-  constexpr Duration kPatience = 20ms;
+  constexpr Duration kPatience = 1s;
   constexpr size_t kFewPages = 256;
   if (room_.pages() > 0) return true;
   if (!asked_at_) {
@@ -202,7 +203,7 @@ bool Adopter::has_room() {
     quota_.charge_unbidden(kFewPages);
     room_ = Charge(quota_, kFewPages);
   }
-  if (room_.pages() == 0) go_on_.no_later_than(timers_.now() + kPatience / 4);
+  if (room_.pages() == 0) go_on_.no_later_than(timers_.now() + kPatience / 16);
   return room_.pages() > 0;
 }
 

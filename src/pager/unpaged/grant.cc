@@ -172,7 +172,9 @@ bool Grant::intercept(const Call& call) {
   } else if (call.kind == Kind::grant_mapping) {
     cover_mapping(call.range.within(job::kEverywhere));
   } else if (call.kind == Kind::reserve) {
-    finish(untouched_.open(call.range.within(job::kEverywhere), reservation_));
+    const Range range = call.range.within(job::kEverywhere);
+    finish(shared_blocks_.make_own(range, reservation_) &&
+           (call.value == 1 || untouched_.open(range, reservation_)));
   } else if (call.kind == Kind::fork) {
     prepare_fork(call.value == job::Call::kMayProtect);
   } else if (call.kind == Kind::lock) {

@@ -94,18 +94,23 @@ bool SharedBlocks::unshare(uintptr_t address, Reservation& own) {
   if (protecting_) return true;
   const Range range{round_down(address, kBlockBytes),
                     round_down(address, kBlockBytes) + kBlockBytes};
-  if (const auto found = blocks_.find(range.start); found != blocks_.end()) {
-    Block& block = *found->second;
+  if (!make_own(range, own)) return false;
+  if (userfault_.make_writable(range) != Userfault::Status::done) userfault_.wake(range);
+  return true;
+}
+
+bool SharedBlocks::make_own(Range range, Reservation& own) {
+  for (auto at = blocks_.lower_bound(round_down(range.start, kBlockBytes));
+       at != blocks_.end() && at->first < range.end; at = blocks_.erase(at)) {
+    Block& block = *at->second;
     const size_t pages = block.pages;
-    if (found->second.use_count() == 1) {
+    if (at->second.use_count() == 1) {
       own.take_from(family_->reservation, std::exchange(block.pages, 0));
     } else if (!own.try_grow(pages)) {
       return false;
     }
     pages_ -= pages;
-    blocks_.erase(found);
   }
-  if (userfault_.make_writable(range) != Userfault::Status::done) userfault_.wake(range);
   return true;
 }
 

@@ -31,6 +31,8 @@ class SharedBlocks {
                std::function<void()> done);
   /// A thread waits to write here. False if `own` cannot grow by the block, and it still waits.
   bool unshare(uintptr_t address, Reservation& own);
+  /// Passes the blocks in the range to `own`. False if that cannot grow by all of them.
+  bool make_own(Range range, Reservation& own);
   bool holds(uintptr_t address) const;
   /// The pager has charged all below this address to the process, so the blocks there are given
   /// up. So is the one at the address if nobody else has it, whose pages pass to `own`.
