@@ -6,12 +6,14 @@ that followed a branch which the program never took. The job was ended for memor
 **Cause.** The kernel installs a page whatever its mapping's protection, the node knows nothing of protections, and no page without access can be evicted.
 
 **Fix.** A guess is fetched only if it lies in one of the kernel's mappings with one of the process's last 512 faults. A fault proves access, and a mapping has
-one protection. The hook for `mprotect` already tells the node of each large range that it hides, which now forgets the faults there, as it does for an unmap or a move.
+one protection. The hook for `mprotect` tells the node of each range that it hides, which forgets the faults there, as it does for an unmap or a move.
 
-**Test.** The scenario `walks_between_memory_without_access`. Scouts take the same path, and the tester's program for them was run again.
+At first it told only of large ranges. A tester of scouts then opened and closed one page, whose fault vouched for all of the table that it merged back into.
 
-**Cost.** One or two `ioctl`s for each guessed page of a heap, and a set of addresses that each fault updates. Read-ahead stops at a mapping's end until the next has had a fault.
+**Tests.** The scenarios `walks_between_memory_without_access` and `walks_beside_memory_that_had_access_for_a_moment`. Scouts take the same path, and the tester's program for them was run again.
 
-**What is left.** A whole mapping that a raw call hides, or one under 128 KB, can get guesses until 512 more faults have come. `MADV_WILLNEED` is obeyed anywhere.
+**Cost.** A round trip for each `mprotect` that takes all access in a paged process. One or two `ioctl`s for each guessed page of a heap, and a set of addresses that each fault updates. Read-ahead stops at a mapping's end until the next has had a fault.
+
+**What is left.** A whole mapping that a raw call hides can get guesses until 512 more faults have come. `MADV_WILLNEED` is obeyed anywhere.
 
 **Rejected.** Having the hook report each change of protection. That costs a round trip for every `mprotect`, misses raw calls, and needs a record for the next daemon.

@@ -13,7 +13,7 @@ namespace {
 
 using Kind = job::Call::Kind;
 
-/// The node is asked about each range of this size.
+/// A range of this size is worth a look at what is resident.
 constexpr size_t kLargeBytes = size_t{128} << 10U;
 
 /// How much more may lose its access before the process counts again. Only a count can tell a
@@ -95,9 +95,8 @@ void evict_if_crowded(Range range) {
   if (!await_departure([&] { return count_present(range); })) stayer = range.start;
 }
 
-void evict_if_large(Range range) {
-  if (range.bytes() >= kLargeBytes && Session().call(Kind::hide, range) > 0)
-    await_departure(count_leaving);
+void tell_of_hiding(Range range) {
+  if (!range.empty() && Session().call(Kind::hide, range) > 0) await_departure(count_leaving);
 }
 
 }  // namespace pagelend::agent

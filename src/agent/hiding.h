@@ -9,7 +9,8 @@ namespace pagelend::agent {
 
 /// For a range that could do so together with what has lost its access before. It starts paging.
 void evict_if_crowded(Range range);
-/// For one that could do so alone, in a process that is paged.
-void evict_if_large(Range range);
+/// For any range of a process that is paged. The node evicts one that could do so alone, and
+/// guesses no more pages there.
+void tell_of_hiding(Range range);
 
 }  // namespace pagelend::agent

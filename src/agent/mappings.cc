@@ -277,7 +277,7 @@ long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) 
     writable ? ask_for(session, bytes) : count_protected(session, bytes);
     if (session.is_granted()) return protect();
   }
-  if (hides) evict_if_large(range);
+  if (hides) tell_of_hiding(range);
   const SignalsBlocked signals;
   return protect();
 }

@@ -227,6 +227,37 @@ void hide_scraps_and_read_them(size_t bytes, const std::function<void()>& meanwh
   }
 }
 
+// Read-ahead overshoots the end of each walk.
+void walk_between_hidden_pieces(bool peeks) {
+  constexpr size_t kBytes = 2 * kOverflow;
+  constexpr size_t kStep = kMiB / 2;
+  char* table = map(kBytes);
+  for (size_t at = 0; at < kBytes; at += kStep) fill(table + at, kStep, 1 + at);
+  EXPECT(mprotect(table, kBytes, PROT_NONE) == 0);
+  churn();
+  const auto count_hidden = [&] {
+    size_t present = 0;
+    for (size_t at = 0; at < kBytes; at += kHalf)
+      present += at / kStep % 2 == 1 && is_present(table + at) ? 1 : 0;
+    return present;
+  };
+  const size_t before = count_hidden();
+  for (size_t at = 0; at < kBytes; at += 2 * kStep)
+    EXPECT(mprotect(table + at, kStep, kReadWrite) == 0);
+  for (size_t at = 0; at < kBytes; at += 2 * kStep) {
+    char* window = table + at + kStep + kStep / 2;
+    if (peeks) {
+      EXPECT(mprotect(window, kHalf, PROT_READ) == 0);
+      EXPECT(*reinterpret_cast<uint64_t*>(window + 800) ==
+             word_of(1 + at + kStep, kStep / 16 + 100));
+      EXPECT(mprotect(window, kHalf, PROT_NONE) == 0);
+    }
+    EXPECT(holds(table + at, kStep, 1 + at));
+  }
+  // Each peek brings in both halves of its page.
+  EXPECT(count_hidden() <= before + (peeks ? kBytes / kStep : 0));
+}
+
 void protect_a_table(int protection) {
   char* table = filled(2 * kOverflow, 3);
   EXPECT(mprotect(table, 2 * kOverflow, protection) == 0);
@@ -418,26 +449,9 @@ SCENARIO(read_only_pages_take_no_write_as_they_leave) {
   }
 }
 
-// Read-ahead overshoots the end of each walk.
-SCENARIO(walks_between_memory_without_access) {
-  constexpr size_t kBytes = 2 * kOverflow;
-  constexpr size_t kStep = kMiB / 2;
-  char* table = map(kBytes);
-  for (size_t at = 0; at < kBytes; at += kStep) fill(table + at, kStep, 1 + at);
-  EXPECT(mprotect(table, kBytes, PROT_NONE) == 0);
-  churn();
-  const auto count_hidden = [&] {
-    size_t present = 0;
-    for (size_t at = 0; at < kBytes; at += kHalf)
-      present += at / kStep % 2 == 1 && is_present(table + at) ? 1 : 0;
-    return present;
-  };
-  const size_t before = count_hidden();
-  for (size_t at = 0; at < kBytes; at += 2 * kStep)
-    EXPECT(mprotect(table + at, kStep, kReadWrite) == 0);
-  for (size_t at = 0; at < kBytes; at += 2 * kStep) EXPECT(holds(table + at, kStep, 1 + at));
-  EXPECT(count_hidden() <= before);
-}
+SCENARIO(walks_between_memory_without_access) { walk_between_hidden_pieces(false); }
+
+SCENARIO(walks_beside_memory_that_had_access_for_a_moment) { walk_between_hidden_pieces(true); }
 
 // Each is too small to be worth evicting beforehand.
 SCENARIO(scraps_without_access) { hide_scraps_and_read_them(2 * kOverflow, churn); }

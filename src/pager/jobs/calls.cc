@@ -37,7 +37,6 @@ std::optional<int64_t> Calls::carry_out(const Call& call) {
       advice_.will_need(range);
       return 0;
     case Kind::page_out:
-      paging_.loader().known_access().forget(range);
       advice_.page_out(range);
       return 0;
     case Kind::hide:
