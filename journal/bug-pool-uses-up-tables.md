@@ -6,11 +6,11 @@
 
 **Fix.** A child's chunk whose pages are all absent is *folded*: it keeps only slots and flags, 6.6 bytes a page, until somebody asks the table for one
 of them. What goes is the replacement policy's part, which a child starts without. The records already gave the size of an entry, so their format is the same.
-A take-over leaves such chunks folded.
+A take-over leaves such chunks folded. So do the child's own forks and a scout's guesses, which a tester of scouts found to unfold them at first.
 
-**Test.** `test_a_large_pool_does_not_use_up_the_tables`, also with a restart.
+**Test.** `test_a_large_pool_does_not_use_up_the_tables`, also with a restart, and `AChildsTablesStayFoldedWhenItForks`.
 
-**Cost.** A fork copies each such chunk twice, and the child once more when it uses it.
+**Cost.** A fork copies each such chunk twice, and the child once more when it uses it. Scouts fetch nothing from a chunk before its first fault.
 
 **What is left.** The limit has moved, and is still there. Workers times the job's memory may be about 230 times the node's if each uses its own part, and
 100 times as before if each reads everything.

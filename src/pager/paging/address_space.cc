@@ -171,16 +171,18 @@ void AddressSpace::copy_from(AddressSpace& parent, Range slice) {
     if (!has_room()) return;
     const Area& whole = *parent.areas_.find(area.range.start);
     if (whole.range.start == area.range.start) put(whole);
-    for (Chunk* model : parent.table_.overlapping(area.range)) {
+    for (Chunk* model : parent.table_.overlapping_as_they_are(area.range)) {
       if (!has_room()) return;
+      const bool was_folded = model->is_folded();
       model->is_forked = true;
-      Chunk& chunk = table_.copy(*model, model->range.within(area.range));
+      Chunk& chunk = table_.copy(parent.table_.unfold(*model), model->range.within(area.range));
       for (PageRef page{&chunk}; page; page = page.next()) {
         take_over(page);
         if (page->state == State::dirty) count_forked(page);
       }
       model->forked_pages = chunk.forked_pages;
       table_.fold(chunk);
+      if (was_folded) parent.table_.fold(*model);
     }
   }
   if (among_twins_ && !parent.among_twins_) parent.among_twins_ = slots_.twins().join();

@@ -161,6 +161,13 @@ void PageTable::fold(Chunk& chunk) {
   bytes_ += bytes_of(chunk);
 }
 
+bool PageTable::is_folded_at(uintptr_t address) const {
+  const auto after = chunks_.upper_bound(address);
+  if (after == chunks_.begin()) return false;
+  const Chunk& chunk = std::prev(after)->second;
+  return chunk.is_folded() && chunk.range.contains(address);
+}
+
 Chunk& PageTable::unfold(Chunk& chunk) {
   if (!chunk.is_folded()) return chunk;
   std::vector<Page> pages = pages_of(chunk.record.tail(), kKeptBytesOfEntry);

@@ -139,14 +139,16 @@ class PageTable {
   void cut(Chunk& chunk, uintptr_t address);
   void move(Chunk& chunk, uintptr_t start);
   void erase(Chunk& chunk);
-  /// For a new chunk. It does nothing unless all of the pages are wholly absent.
+  /// For a chunk that is new, or has only been read since it was unfolded. It does nothing unless
+  /// all of the pages are wholly absent.
   void fold(Chunk& chunk);
+  Chunk& unfold(Chunk& chunk);
+  bool is_folded_at(uintptr_t address) const;
 
  private:
   kept::Record<kept::Chunk> record_of(const Chunk& chunk, bool is_backup, Bytes entries) const;
   /// Copies its pages into a new record.
   void store(Chunk& chunk) const;
-  Chunk& unfold(Chunk& chunk);
   Chunk& insert(Chunk chunk);
   Chunk*& shortcut_at(uintptr_t address) {
     return shortcuts_[address / Chunk::kMaxBytes & (shortcuts_.size() - 1)];

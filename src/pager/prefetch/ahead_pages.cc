@@ -2,7 +2,9 @@
 
 namespace pagelend::pager {
 
+// Wrong guesses must not unfold the tables of what a forked child never uses.
 std::optional<uint64_t> AheadPages::evicted(uint64_t address) {
+  if (space_.table().is_folded_at(address)) return std::nullopt;
   if (loader_.paused() || !loader_.is_worth_prefetching(address)) return std::nullopt;
   const PageRef page = space_.page_at(address);
   return page ? std::optional(page.range().start) : std::nullopt;
@@ -15,6 +17,7 @@ void AheadPages::prefetch(uint64_t address, Urgency urgency, bool writable, Arri
 }
 
 bool AheadPages::expect_use(uint64_t address, bool write) {
+  if (space_.table().is_folded_at(address)) return true;
   const PageRef page = space_.table().find(address);
   if (!page) return true;
   if (write && page->state == Page::State::loading) loader_.expect_write(page);

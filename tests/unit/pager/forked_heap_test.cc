@@ -37,6 +37,17 @@ struct ForkedHeapTest : testing::Test, LiveJob {
   std::shared_ptr<Image> image{std::make_shared<int>(), reinterpret_cast<Image*>(this)};
 };
 
+TEST_F(ForkedHeapTest, AChildsTablesStayFoldedWhenItForks) {
+  const std::unique_ptr<AddressSpace> grandchild = job.make_space(node);
+  grandchild->copy_from(*child, job::kEverywhere);
+  EXPECT_TRUE(child->table().is_folded_at(kFirst));
+  EXPECT_TRUE(grandchild->table().is_folded_at(kFirst));
+  const Scratch::Slot slot = parent->page_at(kSecond)->slot;
+  EXPECT_EQ(Scratch::Slot{grandchild->page_at(kSecond)->slot}, slot);
+  EXPECT_EQ(Scratch::Slot{child->page_at(kSecond)->slot}, slot);
+  EXPECT_FALSE(child->table().is_folded_at(kFirst));
+}
+
 TEST_F(ForkedHeapTest, APageWithAnotherSlotIsNotMapped) {
   store(*child, kSecond);
   region()->bind(image, *parent);
