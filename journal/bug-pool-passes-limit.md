@@ -10,7 +10,7 @@
 
 **Fix.** In a process that has forked, those two hooks first have the node reserve the shared blocks in a range of 2 MiB or more. Without room the call waits for the takeover. That waits a second before it forces anything.
 
-**Test.** The same one, which is a race.
+**Test.** The same one, which is a race. Its workers now wait for each other. In one of 32 runs on crowded cores the pool was never seen with the half of the node that the test demands, perhaps because they ran in turn.
 
 **Cost.** One round trip for each such call, while the process fits. A takeover on a node that really has nothing to evict pauses for a second.
 

@@ -297,8 +297,10 @@ SCENARIO(raw_child_writes_all) {
   EXPECT(status_of(child) == 0 && holds(heap, kBytes, 1));
 }
 
+// No worker leaves until all have written, or they might never need the memory at the same time.
 SCENARIO(pool_writes_all) {
-  pool([](char* heap, size_t bytes, uint64_t child) {
+  auto& written = *new (map(kHalf, kReadWrite, MAP_SHARED | MAP_ANONYMOUS)) std::atomic<int>(0);
+  pool([&written](char* heap, size_t bytes, uint64_t child) {
     if (child % 4 == 0) EXPECT(madvise(heap, bytes, MADV_DONTNEED) == 0);
     if (child % 4 == 1) {
       heap = static_cast<char*>(
@@ -306,6 +308,7 @@ SCENARIO(pool_writes_all) {
     }
     EXPECT(holds(heap, bytes, child % 4 == 0 ? 0 : 1));
     fill(heap, bytes, child);
+    for (++written; written < 8;) usleep(1000);
     usleep(500000);
     EXPECT(holds(heap, bytes, child));
   });
