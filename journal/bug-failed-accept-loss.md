@@ -7,3 +7,5 @@ A refused volume has no clients, so it is now closed when that commit fails, and
 acceptance takes effect with the commit, and the error says so. Committing once more under the old generation was rejected, since that could outcount the newest disk.
 
 The two tests are named `test_a_loss_that_could_not_be_accepted_*`. There is no cost.
+
+If a sync fails, the new root may be in the file, and nothing can take it back. The error and the manual now say so.

@@ -16,3 +16,6 @@ close, which can come first, and `a; true` would then pass for a success. Only t
 **Tests.** In `test_restarts.py`: `test_a_command_that_finishes_while_the_daemon_is_away_keeps_its_status` and `test_a_command_that_has_finished_need_not_be_taken_over`.
 
 **Cost.** Such a job's report has no counts, and its status comes only after `restart_wait`.
+
+**Still open.** A daemon may crash after it has read `finish` and before it has sent the report. If no other comes, the status is 125. A tester of operations hit that in 3 of 140 aimed kills, and
+`test_a_finished_command_whose_report_was_about_to_be_sent` is expected to fail. The holder could ask the keepers again, but `pagelend run` takes that question for leave to start.

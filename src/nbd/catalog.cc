@@ -312,7 +312,9 @@ void Catalog::renew(const std::string& name, std::function<void(std::string)> do
 std::string Catalog::abandon_generation(const std::string& name, std::error_code failure) {
   Entry& entry = entries_.at(name);
   std::string message = fmt::format("cannot write {}: {}", name, failure.message());
-  if (!entry.awaits_generation || entry.volume->log().sync_failed()) return message;
+  if (!entry.awaits_generation) return message;
+  if (entry.volume->log().sync_failed())
+    return message + ". The loss may have been accepted, which a restart of the node will show";
   if (!is_refused(name) || entry.volume.use_count() > 1)
     return message + ". The loss will be accepted once the disk works, unless the node stops first";
   entry.awaits_generation = false;

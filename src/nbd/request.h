@@ -33,6 +33,8 @@ struct Request {
   std::deque<Chunk> chunks;
   /// Some of a read's data has been sent.
   bool replying = false;
+  /// An erasure that gives back far more space than its first and last page can take.
+  bool frees_space = false;
 
   uint64_t next() const { return offset + begun; }
   uint64_t end() const { return offset + length; }

@@ -158,6 +158,8 @@ bool Session::write_part(Place request) {
 bool Session::erase_part(Place request) {
   const volume::Log& log = terms_.volume->log();
   const uint64_t from = request->next();
+  if (request->begun == 0)
+    request->frees_space = log.has_much_data(page_after(from), page_at(request->end()));
   uint32_t bytes = bytes_to_boundary(*request, kEraseBytes);
   if (from + bytes < log.size_bytes()) bytes -= bytes % kPageBytes;
   const bool no_hole = (request->flags & kNoHole) != 0;
@@ -201,7 +203,8 @@ void Session::write_page(Place request, uint32_t bytes, Bytes data) {
     advance(request, bytes);
   });
   const bool erasing = data.empty() && (request->flags & kNoHole) == 0;
-  erasing ? terms_.volume->begin_erasing_part(fill) : terms_.volume->begin_write(page, fill);
+  erasing ? terms_.volume->begin_erasing_part(request->frees_space, fill)
+          : terms_.volume->begin_write(page, fill);
 }
 
 void Session::advance(Place request, uint32_t bytes) {

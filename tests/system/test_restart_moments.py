@@ -6,14 +6,15 @@ import time
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, copy_job_program, start_job
+from pager_kit import MIB, TIMEOUT, copy_job_program, parent_of, start_job
+from test_restarts import has_said_finish
 from tracer import Tracer
 
 from pagelend.cluster import wait_for
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="it traces other processes")
 
-READ, MREMAP, CLONE = 0, 25, 56
+READ, MREMAP, SENDMSG, CLONE = 0, 25, 46, 56
 WAITS = {7, 232, 271, 281, 441}
 FORKS = """
 import os
@@ -112,3 +113,15 @@ def test_the_replacement_of_a_mapping_beside_threads_in_hooks(start_cluster, res
         tracer.let_go()
         cluster.restart(0)
         passes(job)
+
+
+@pytest.mark.xfail(strict=False, reason="the keeper's word dies with the daemon that has read it")
+def test_a_finished_command_whose_report_was_about_to_be_sent(start_cluster):
+    cluster = start_cluster(1, memory="32M", disk="none", restart_wait="1s")
+    job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read line; echo passed"])
+    keeper, daemon = parent_of(parent_of(pid)), Tracer(cluster.daemon(0))
+    print(file=job.stdin, flush=True)
+    wait_for(lambda: has_said_finish(job, keeper), "the command's end to be told", TIMEOUT)
+    daemon.run_to(lambda number, _: number == SENDMSG)
+    daemon.kill()
+    passes(job)

@@ -68,6 +68,22 @@ def test_a_trim_that_covers_pages_in_part_works_on_a_full_disk(small_disk, start
         assert client.pread(16 * MIB, 0) == edge + bytes(16 * MIB - PAGE) + edge
 
 
+def test_trims_of_half_pages_leave_room_to_flush_and_to_trim_all(small_disk, start_cluster):
+    """Each writes a page anew, and frees nothing."""
+    cluster = start_cluster(1, folder=small_disk / "cluster", memory="16M", disk="none")
+    size = 80 * MIB
+    with connect(cluster.create_volume(0, "v", "80M")) as client:
+        for at in range(0, size, 16 * MIB):
+            client.pwrite(b"x" * 16 * MIB, at, nbd.CMD_FLAG_FUA)
+        (small_disk / "other").write_bytes(bytes(shutil.disk_usage(small_disk).free - 24 * MIB))
+        with pytest.raises(nbd.Error, match="ENOSPC"):
+            for page in random.Random(1).sample(range(size // PAGE), size // PAGE):
+                client.trim(PAGE // 2, page * PAGE)
+        client.flush()
+        assert shutil.disk_usage(small_disk).free > 4 * MIB
+        client.trim(size, 0, nbd.CMD_FLAG_FUA)
+
+
 def test_writing_and_trimming_all_over_a_volume_leaves_no_tables(start_cluster):
     cluster = start_cluster(1, memory="16M", disk="none")
     with connect(cluster.create_volume(0, "ring", "4T")) as client:

@@ -81,6 +81,14 @@ PageIndex Log::end_of_extent(PageIndex page, PageIndex end) const {
   return std::min(page, end);
 }
 
+bool Log::has_much_data(PageIndex first, PageIndex end) const {
+  constexpr Slot kMuch = Segments::kSlots;
+  Slot data = 0;
+  for (PageIndex page = first; page < std::min(end, first + kFanout) && data < kMuch; ++page)
+    data += is_hole(page) ? 0 : 1;
+  return data == kMuch;
+}
+
 bool Log::has_room_for(PageIndex page) const {
   if (resources_.free_disk_bytes() < Resources::kReserveBytes / (is_hole(page) ? 1 : 2))
     return false;

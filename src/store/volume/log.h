@@ -68,6 +68,9 @@ class Log : Backing {
   /// Where the run of holes, or of other pages, that starts at `page` ends; `end` at the latest.
   PageIndex end_of_extent(PageIndex page, PageIndex end) const;
 
+  /// Whether a segment's worth of data lies near the start of the range.
+  bool has_much_data(PageIndex first, PageIndex end) const;
+
   /// Waits until the log can take a change. An error means that it cannot.
   void admit(DiskDone done);
   /// The same for erasing, which need not wait for space in the file.

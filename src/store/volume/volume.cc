@@ -147,9 +147,16 @@ void Volume::begin_write(PageIndex page, ReadDone done) {
   });
 }
 
-void Volume::begin_erasing_part(ReadDone done) {
-  log_.admit([this, done = std::move(done)](std::error_code error) {
-    error ? done(error, {}) : give_frame(done);
+void Volume::begin_erasing_part(bool frees_space, ReadDone done) {
+  log_.admit([this, frees_space, done = std::move(done)](std::error_code error) {
+    if (error) return done(error, {});
+    const auto has_room = [this, frees_space] {
+      return frees_space || resources_.free_disk_bytes() >= Resources::kReserveBytes / 4;
+    };
+    const auto proceed = [this, has_room, done] {
+      has_room() ? give_frame(done) : done(make_error_code(std::errc::no_space_on_device), {});
+    };
+    has_room() ? proceed() : resources_.measure_disk(lifetime_.guard(proceed));
   });
 }
 

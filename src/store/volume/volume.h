@@ -27,8 +27,9 @@ class Volume : Residence {
 
   /// Waits until a page may be written, and gives the frame to fill for `write`.
   void begin_write(PageIndex page, ReadDone done);
-  /// The same for zeroing a part of a page that is no hole, which may use the disk's reserve.
-  void begin_erasing_part(ReadDone done);
+  /// The same for zeroing a part of a page that is no hole, which may use most of the disk's
+  /// reserve, and all of it beside an erasure that frees space.
+  void begin_erasing_part(bool frees_space, ReadDone done);
   /// Takes bytes [from, to) of the page from the frame. Reads see them from when `done` is called.
   void write(PageIndex page, Frame frame, size_t from, size_t to, DiskDone done);
   /// Makes holes of [first, end). It takes time for each page, so keep the range short.
