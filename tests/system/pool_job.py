@@ -61,6 +61,20 @@ def read(_):
         assert int(status.read().partition("RssAnon:")[2].split()[0]) < private_mib * 1024
 
 
+def read_after_counting(worker):
+    read(worker)
+
+
+def count_references():
+    """It writes to each page just after it has missed it on a read, which the node learns."""
+    counts = mmap.mmap(-1, 8 * MIB, mmap.MAP_PRIVATE)
+    counts.write(os.urandom(8 * MIB))
+    counts.madvise(MADV_PAGEOUT)
+    time.sleep(0.3)
+    for at in random.sample(range(100, 8 * MIB, 8192), 1024):
+        counts[at] ^= 1
+
+
 def write(worker):
     before = shared_mib()
     for mib in (5, 40 + worker, 90):
@@ -119,6 +133,8 @@ def work(worker, then):
     if worker == 0:  # The others must not get a page that it has changed, nor it theirs.
         put(20, os.urandom(MIB))
         heap.madvise(MADV_PAGEOUT)
+    if then is read_after_counting:
+        count_references()
     try:
         read_until_shared()
         together.wait()

@@ -6,7 +6,16 @@ from pathlib import Path
 import pytest
 from pager_kit import TIMEOUT, run_job, start_job, was_paged
 
-ACTIONS = ["read", "write", "write_all", "discard", "grow", "system_call", "fork_with_threads"]
+ACTIONS = [
+    "read",
+    "read_after_counting",
+    "write",
+    "write_all",
+    "discard",
+    "grow",
+    "system_call",
+    "fork_with_threads",
+]
 
 
 @pytest.mark.parametrize("action", ACTIONS)

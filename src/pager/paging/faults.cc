@@ -149,8 +149,10 @@ void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
   Miss miss = miss_of(fault, page);
   miss.cold = page.chunk->file && !page.chunk->file->is_sealed() && !page->touched;
   predictors_.missed(miss, [&] {
+    // One page that is wrongly taken for written would keep its whole chunk from being shared.
     const bool writable =
-        !page.is_read_only() && (fault.write || write_habit_.expects_write(miss.origin));
+        !page.is_read_only() &&
+        (fault.write || (!page.chunk->is_forked && write_habit_.expects_write(miss.origin)));
     loader_.load(page, is_in_image ? Charge() : charge.split_off_one(), Urgency::fault, writable,
                  fault.seen);
   });
