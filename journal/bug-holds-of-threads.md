@@ -46,6 +46,7 @@ These fixes brought bugs of their own, which testers found.
 |---|---|---|---|
 | A reset stream passed for one that had ended, and a begun `write` stayed blocked after a signal | The rest was a new call, which had moved nothing yet | It is made only once `ppoll` says that it can move bytes | `begun_transfers_end_as_usual` |
 | A jump out of a signal's handler left the only thread open to cancellation at any moment | The agent's timed wait allowed that even with one thread | It does as the C library does | `timed_waits_are_the_librarys` |
+| A child of `posix_spawn` died of SIGSEGV | It had started its program just before it was seized, and was sent to its parent's agent | The tracer checks that it still has that memory | `spawns_during_holds`, which is a race and passed without the fix. By hand, 1% of children died before, and none of 5,866 after. |
 | A second hold during one `vfork` never succeeded | The tracer kept the parent, and forgot its child | It looks for the child each time | `spawned_child_opens_paged_files` |
 
 **Finishing a call.** The tracer only changes registers, in one step, and the agent does the rest (`agent/stopped_call.h`). A tracer

@@ -12,7 +12,8 @@ Testers of shared images and of imports found these. The agent replaces a mappin
 
 Each test fails without its fix.
 
-**Cost.** If a program has locked the range, or has ever given `MADV_DONTDUMP` or `MADV_DONTFORK`, each replacement reads `smaps`, which is slow in a large process.
+**Cost.** If a program has locked the range, or has ever given `MADV_DONTDUMP` or `MADV_DONTFORK`, each hold reads `smaps`, which is slow in a large process.
+At first each replacement did, and a tester's job with 2,000 mappings of one file was ended because its writer had to wait too long (`test_one_look_at_the_marks_serves_a_whole_hold`).
 Files that go back early are outside the job's limit from then on.
 
 **Still open.** Another process can lower a limit unseen: that of addresses ends a sharer at its next write, and that of descriptors a job whose file must go back.

@@ -14,6 +14,7 @@ changes its mappings, the parent's advice decides as before.
 **That fix gave wrong bytes at first,** as a tester found: in 12 of 5,622 forks, the child read its parent's bytes in wiped memory. While the tables still had that
 memory, the node loaded pages by itself, to complete one whose eviction the fork had met, or to read ahead. Until the advice is decided it now loads only what a fault asks for.
 `forks_while_wiped_memory_is_evicted` failed 16 times of 16 without that. A walk towards wiped memory did not show the second way in.
+By reading, a fault beside a wiped half could load that half too, so it now has the advice decided first. Three tries at a test did not bring that about.
 
 **Cost.** Each fork of a paged process reads `smaps` twice, and the child waits for the second.
 

@@ -14,6 +14,7 @@ bool may_be_sealed(Range range);
 bool is_any_locked(Range range);
 
 /// The locks and the advice that the program has put on mappings which are about to be replaced.
+/// It is for the agent's thread, and one exists at a time.
 class Marks {
  public:
   explicit Marks(Range range);
@@ -22,18 +23,7 @@ class Marks {
   void restore() const;
 
  private:
-  struct Marked {
-    Range range;
-    bool is_locked = false;
-    bool is_not_dumped = false;
-    bool is_not_forked = false;
-  };
-
-  void add(const Marked& marked);
-
-  /// The last grows to cover all that find no place.
-  Marked marked_[64];
-  size_t count_ = 0;
+  Range range_;
 };
 
 }  // namespace pagelend::agent

@@ -4,7 +4,9 @@
 #include <linux/limits.h>
 
 #include <charconv>
+#include <utility>
 
+#include "agent/opened_files.h"
 #include "seal/suffix.h"
 
 namespace pagelend::agent {
@@ -30,6 +32,15 @@ long open_seal(const char* file_in_proc) {
   return sys(SYS_open, path, kForReading | O_NOFOLLOW);
 }
 
+bool may_offer(int fd) {
+  static bool has_noted = false;
+  if (is_still_named(fd)) return true;
+  if (!std::exchange(has_noted, true)) {
+    note("a file could not be paged: its server may have replaced it since it was opened");
+  }
+  return false;
+}
+
 }  // namespace
 
 std::array<char, 40> name_in_proc(int fd) {
@@ -52,10 +63,10 @@ void before_record_lock() {
 }
 
 Link::Received offer(const Session& session, job::Message message, int fd, bool takes_nodes_fd) {
-  if (!session.attach()) return {};
+  if (!session.attach() || !may_offer(fd)) return {};
   const std::array in_proc = name_in_proc(fd);
   message.process = process->number;
-  return ask_node([&](const Link& link) {
+  const Link::Received answer = ask_node([&](const Link& link) {
     long own = -1;
     if (const long seal = open_seal(in_proc.data()); !failed(seal)) {
       link.send({.kind = job::Kind::offer_seal, .process = message.process},
@@ -72,6 +83,10 @@ Link::Received offer(const Session& session, job::Message message, int fd, bool 
     process_that_opens_anew = 0;
     return link.receive(takes_nodes_fd);
   });
+  // The file may have been replaced while the node looked.
+  if (answer.message.kind != job::Kind::accepted || may_offer(fd)) return answer;
+  if (answer.fd >= 0) sys(SYS_close, answer.fd);
+  return {};
 }
 
 }  // namespace pagelend::agent

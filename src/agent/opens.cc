@@ -14,6 +14,7 @@
 #include "agent/libc.h"
 #include "agent/memory_file.h"
 #include "agent/offer.h"
+#include "agent/opened_files.h"
 
 namespace pagelend::agent {
 namespace {
@@ -53,8 +54,9 @@ bool keep_soft_dirty_bits(int fd, std::string_view path) {
 }
 
 FILE* on_open_stream(const char* path, FILE* stream) {
-  if (process == nullptr || stream == nullptr || keep_soft_dirty_bits(fileno(stream), path))
-    return stream;
+  if (process == nullptr || stream == nullptr) return stream;
+  note_opened(fileno(stream));
+  if (keep_soft_dirty_bits(fileno(stream), path)) return stream;
   (void)fclose(stream);
   errno = EACCES;
   return nullptr;
@@ -78,6 +80,7 @@ int on_open(int folder, const char* path, int flags, Open open) {
     sys(SYS_nanosleep, &kPause, nullptr);
     fd = open();
   }
+  if (fd >= 0 && only_reads) note_opened(fd);
   if (fd >= 0 && only_reads && (flags & O_TRUNC) != 0) await_emptied(fd);
   return fd;
 }

@@ -32,6 +32,9 @@ struct Process {
   /// daemon dies and so lets the threads go.
   std::atomic<uint32_t> is_replacing;
 
+  /// Counts those of hooks, once the process is attached.
+  std::atomic<uint64_t> changes_made;
+
   /// Null until the process is attached.
   job::Control* control;
   uint64_t number;
@@ -97,6 +100,7 @@ long past_gate(const Change& change) {
     await_open_gate();
   }
   const long result = change();
+  ++process->changes_made;
   --gate.changes;
   return result;
 }

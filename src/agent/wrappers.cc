@@ -10,6 +10,7 @@
 #include "agent/lines.h"
 #include "agent/namespaces.h"
 #include "agent/offer.h"
+#include "agent/opened_files.h"
 #include "agent/passage.h"
 #include "agent/stopped_call.h"
 
@@ -104,7 +105,10 @@ WRAPPER(unshare, (int flags)) { return static_cast<int>(syscall(SYS_unshare, fla
 
 WRAPPER(setns, (int fd, int kinds)) { return static_cast<int>(syscall(SYS_setns, fd, kinds)); }
 
-WRAPPER(close, (int fd)) { return is_in_passage(fd) ? 0 : NEXT(close, fd); }
+WRAPPER(close, (int fd)) {
+  forget_opened(fd);
+  return is_in_passage(fd) ? 0 : NEXT(close, fd);
+}
 
 WRAPPER(close_range, (unsigned first, unsigned last, int flags)) {
   return has_passage() ? static_cast<int>(syscall(SYS_close_range, first, last, flags))

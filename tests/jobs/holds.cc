@@ -416,6 +416,21 @@ SCENARIO(spawned_child_opens_paged_files) {
   EXPECT(status_of(child) == 0);
 }
 
+// A child may start its program just as it is seized, and the agent's code is then no longer there.
+SCENARIO(spawns_during_holds) {
+  const auto spawn = [](const std::stop_token& stop) {
+    std::string name = "./job_static";
+    std::string what = "write";
+    const std::array<char*, 3> words{name.data(), what.data()};
+    for (pid_t child = 0; !stop.stop_requested();) {
+      EXPECT(posix_spawn(&child, words[0], nullptr, nullptr, words.data(), environ) == 0);
+      EXPECT(status_of(child) == 0);
+    }
+  };
+  const std::array threads{std::jthread(spawn), std::jthread(spawn), std::jthread(spawn)};
+  for (const auto end = Clock::now() + 5s; Clock::now() < end;) cause_hold();
+}
+
 SCENARIO(file_goes_back_with_its_marks) {
   char* mapping = map(kOverflow, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
   EXPECT(madvise(mapping, kMiB, MADV_DONTDUMP) == 0);

@@ -98,6 +98,18 @@ def test_a_worker_that_is_forked_as_another_user_is_still_the_jobs(cluster, work
     assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
 
 
+def test_a_child_that_starts_its_program_during_a_hold(cluster, built_program, work, holds):
+    copy_job_program(built_program, work, "static")
+    # The race is wider if the daemon must share its core with the job.
+    core = min(os.sched_getaffinity(0))
+    for thread in os.listdir(f"/proc/{cluster.daemon(0)}/task"):
+        with suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread), [core])
+    command = ["taskset", "-c", core, *RAW_CODE, holds, "spawns_during_holds"]
+    done, _ = run_job(cluster, work, command, cwd=work)
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+
+
 def is_traced(pid):
     return "TracerPid:\t0\n" not in Path(f"/proc/{pid}/status").read_text()
 
@@ -119,6 +131,26 @@ def test_a_daemon_that_goes_during_a_stop_cuts_no_write_short(cluster, work, hol
         wait_for(partial(is_gone, daemon), "the daemon to go", TIMEOUT)
         cluster.restart(0)
     assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
+
+
+MANY_WINDOWS = """
+import mmap, os
+secret = mmap.mmap(-1, 4096)
+secret.madvise(mmap.MADV_DONTDUMP)
+file = os.open("index", os.O_RDONLY)
+windows = [mmap.mmap(file, 0, prot=mmap.PROT_READ) for _ in range(100)]
+open("index", "r+b")
+assert open("/proc/self/maps").read().count("/index") >= len(windows)
+agent = next(each for each in os.listdir("/proc/self/task") if int(each) != os.getpid())
+read = int(open(f"/proc/self/task/{agent}/io").read().split()[1])
+readings = read / len(open("/proc/self/smaps").read())
+assert 0.1 < readings < 5, readings
+"""
+
+
+def test_one_look_at_the_marks_serves_a_whole_hold(cluster, work, holds):
+    done, _ = run_job(cluster, work, ["/usr/bin/python3", "-c", MANY_WINDOWS], cwd=work)
+    assert (done.returncode, done.stderr) == (0, "")
 
 
 WAITS_TO_UNMAP = """

@@ -28,12 +28,16 @@ void FileAccess::prepare(Offer offer, std::function<void(OfferedFile&)> steps, P
 }
 
 // A node that shares nothing needs a seal only in place of a lease.
-void FileAccess::prepare_for_paging(Offer offer, bool is_mapped, Prepared done) {
+void FileAccess::prepare_for_paging(Offer offer, std::optional<OfferedFile::Id> mapped,
+                                    Prepared done) {
   const auto steps = [&disk = disk_, trust = seals_.trust_of(blocking_.user()),
-                      shares = seals_.shares(), is_mapped](OfferedFile& offered) {
+                      shares = seals_.shares(), mapped](OfferedFile& offered) {
+    // A server that works by name shows whichever file has that name by now.
+    if (mapped && offered.id() != *mapped && FileSystem(offered.shown.get()).is_unknown())
+      throw std::runtime_error("it has changed, or been replaced, since it was mapped");
     if (shares || !FileSystem(offered.shown.get()).shows_every_writer()) offered.find_seal(trust);
     offered.secure(disk);
-    if (is_mapped) offered.find_name_in_proc();
+    if (mapped) offered.find_name_in_proc();
   };
   prepare(std::move(offer), steps, std::move(done));
 }
@@ -43,15 +47,15 @@ void FileAccess::prepare_for_leaving(Offer& offer, Prepared done) {
 }
 
 void FileAccess::prepare_for_mapping(Offer& offer, Prepared done) {
-  prepare_for_paging(std::move(offer), false, std::move(done));
+  prepare_for_paging(std::move(offer), {}, std::move(done));
 }
 
 void FileAccess::prepare_again(OfferedFile& left, Prepared done) {
-  prepare_for_paging({std::move(left.shown), std::move(left.shown_seal)}, false, std::move(done));
+  prepare_for_paging({std::move(left.shown), std::move(left.shown_seal)}, {}, std::move(done));
 }
 
 void FileAccess::prepare_for_taking_over(const OfferedFile& left, Prepared done) {
-  prepare_for_paging({copy(left.shown), copy(left.shown_seal)}, true, std::move(done));
+  prepare_for_paging({copy(left.shown), copy(left.shown_seal)}, left.id(), std::move(done));
 }
 
 std::shared_ptr<OfferedFile> FileAccess::keep_for_later(const OfferedFile& leased) {

@@ -68,7 +68,8 @@ class FileAccess {
 
  private:
   void prepare(Offer offer, std::function<void(OfferedFile&)> steps, Prepared done);
-  void prepare_for_paging(Offer offer, bool is_mapped, Prepared done);
+  /// `mapped` is the file as it was, if processes have it mapped already.
+  void prepare_for_paging(Offer offer, std::optional<OfferedFile::Id> mapped, Prepared done);
 
   BlockingCalls blocking_;
   DescriptorBudget& descriptors_;

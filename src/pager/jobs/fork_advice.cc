@@ -29,8 +29,9 @@ void ForkAdvice::before_event() {
 // Another library's fork handler can run before the agent's.
 void ForkAdvice::before_fault(uintptr_t address) {
   if (!undecided_ || has_asked_) return;
-  const Area* area = space_.areas().find(address);
-  if (area == nullptr || !area->wiped_on_fork) return;
+  // The other half of its page is loaded too.
+  const Range near{address - std::min(address, kOsPageBytes), address + kOsPageBytes + 1};
+  if (std::ranges::none_of(space_.areas().within(near), &Area::wiped_on_fork)) return;
   apply();
   paging_.changes().apply();
 }

@@ -130,11 +130,18 @@ void Tracer::reap() {
   }
 }
 
+// Without kcmp the process's own threads still count.
+bool Tracer::has_our_memory(pid_t thread) const {
+  return access(fmt::format("/proc/{}/task/{}", process_.pid(), thread).c_str(), F_OK) == 0 ||
+         process_.look(std::bind_front(share_memory, thread));
+}
+
 void Tracer::notice_stops() {
   for (auto& [id, thread] : seized_) {
     user_regs_struct registers{};
     if (thread.has_stopped || ptrace(PTRACE_GETREGS, id, nullptr, &registers) != 0) continue;
-    mend_call(id, registers, finisher_);
+    // A child of vfork may have started another program since it was found.
+    mend_call(id, registers, has_our_memory(id) ? finisher_ : 0);
     thread.has_stopped = true;
   }
 }
@@ -154,6 +161,8 @@ bool Tracer::seize_all(pid_t process) {
 // Its id stays its own while it is traced, and only the interruption does anything to it.
 bool Tracer::seize(pid_t thread) {
   const bool is_seized = ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) == 0;
+  // Such a child is left in peace, and is let go when the tracing thread ends.
+  if (is_seized && !has_exited(thread) && !has_our_memory(thread)) return true;
   const bool may_stop = is_seized && process_.may_enter(thread);
   const ProcessStat stat = stat_of_thread(thread);
   if (may_stop) ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr);

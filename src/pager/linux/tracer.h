@@ -42,6 +42,7 @@ class Tracer {
     bool has_stopped = false;
   };
 
+  bool has_our_memory(pid_t thread) const;
   void notice_stops();
   bool is_still(pid_t id, const Thread& thread) const;
   /// False if one must be tried again.

@@ -1,0 +1,16 @@
+#pragma once
+
+// Most FUSE servers work by name. Once a file has been replaced there, only reading a descriptor
+// still reaches the old one. Its status, its seal and any new descriptor of it are the new file's.
+// So the agent notes each file's status as the program opens it.
+
+namespace pagelend::agent {
+
+void note_opened(int fd);
+void forget_opened(int fd);
+
+/// Whether the node would find the file that the descriptor reads. It asks the server, and needs a
+/// Session.
+bool is_still_named(int fd);
+
+}  // namespace pagelend::agent

@@ -1,0 +1,40 @@
+"""A server that works by name gives a job's file's name to another file."""
+
+import json
+import subprocess
+import sys
+import time
+
+import pytest
+import test_file_servers as servers
+from pager_kit import TIMEOUT
+from test_file_servers import CONTENT, OPEN, SUM
+
+pytestmark, cluster, mirror = servers.pytestmark, servers.cluster, servers.mirror
+
+READY = "import os; print('ready', os.getpid(), flush=True); input(); "
+MAP = "data = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ); "
+# The mapping fits at first, and is paged if it can be once the heap has overflowed.
+OVERFLOW = "heap = b'x' * (64 << 20); import time; time.sleep(0.5); "
+AFTER_A_WAIT = {
+    "read": OPEN + READY + "heap = b'x' * (64 << 20); print(zlib.crc32(file.read()))",
+    "map": OPEN + READY + MAP + OVERFLOW + "print(zlib.crc32(data))",
+    "mapped": OPEN + MAP + READY + OVERFLOW + "print(zlib.crc32(data))",
+}
+
+
+@pytest.mark.parametrize("way", AFTER_A_WAIT)
+def test_a_job_keeps_its_file_when_the_server_gives_the_name_to_another(cluster, mirror, work, way):
+    server, _ = mirror()
+    enter, index = ["nsenter", "--mount", f"--target={server.pid}"], work / "mount" / "index"
+    command = cluster.job(
+        0, [*enter, sys.executable, "-c", AFTER_A_WAIT[way], index], work / "report"
+    )
+    job = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    assert job.stdout.readline().startswith("ready")
+    (work / "index").rename(work / "old")
+    (work / "index").write_bytes(CONTENT[::-1])
+    cluster.call("seal", work / "index")
+    time.sleep(1.1)  # The kernel forgets what it has heard of the seal.
+    assert job.communicate("\n", TIMEOUT)[0] == SUM
+    assert any("replaced" in note for note in json.loads((work / "report").read_text())["notes"])
