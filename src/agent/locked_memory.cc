@@ -58,6 +58,12 @@ void review_lock(const Session& session, Range mapping) {
 long on_mlock2(uintptr_t address, size_t bytes, unsigned flags) {
   const Range range{round_down(address, kOsPageBytes), round_up(address + bytes, kOsPageBytes)};
   if (!range.empty() && !may_lock(Session(), range)) return 0;
+  // The kernel would fill a paged file's stand-in by writing to it.
+  if (may_hold_paged_file(range)) {
+    const long result = sys(SYS_mlock2, address, bytes, flags | MLOCK_ONFAULT);
+    if (!failed(result) && (flags & MLOCK_ONFAULT) == 0) advise(range, MADV_POPULATE_READ);
+    return result;
+  }
   const long result = sys(SYS_mlock2, address, bytes, flags);
   return failed(result) ? result : sys(SYS_mlock2, address, bytes, MLOCK_ONFAULT);
 }

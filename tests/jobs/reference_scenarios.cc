@@ -453,6 +453,15 @@ SCENARIO(walks_between_memory_without_access) { walk_between_hidden_pieces(false
 
 SCENARIO(walks_beside_memory_that_had_access_for_a_moment) { walk_between_hidden_pieces(true); }
 
+SCENARIO(locks_a_page_of_a_mapped_file) {
+  char* file = map(kOverflow, PROT_READ, MAP_PRIVATE, make_file("file", kOverflow, 1));
+  churn();
+  char* page = file + kOverflow / 2;
+  EXPECT(mlock(page, kHalf) == 0 && is_present(page));
+  EXPECT(holds(file, kOverflow, 1) && is_present(page));
+  EXPECT(!is_job() || resident_bytes() < 24 * kMiB);
+}
+
 // Each is too small to be worth evicting beforehand.
 SCENARIO(scraps_without_access) { hide_scraps_and_read_them(2 * kOverflow, churn); }
 
