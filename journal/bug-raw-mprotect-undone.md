@@ -11,7 +11,8 @@ have freed nothing. The node then insists for good, since the job would otherwis
 
 **Cost.** Such a program has less room for its other pages, and pauses for about two seconds before the node insists.
 
-**Failed.** Insisting after two fruitless rounds of any kind. A small program's own `MADV_PAGEOUT` brings those about.
+**Failed.** Insisting after two fruitless rounds of any kind. A small program's own `MADV_PAGEOUT` brings those about. And at first they stayed even as the hook was about to take
+their access, which a tester found to end jobs. They now leave then: see `raw_program_hides_a_read_only_table`.
 
 **Still open.** The race is as before once the node insists, and for a raw call in a library, which `test_a_librarys_raw_mprotect_is_not_undone` shows.
 [No way to close it](pins.md) has been found.

@@ -209,7 +209,8 @@ void Eviction::take_protected(Victims victims, int protection) {
   const bool read_only = (protection & PROT_WRITE) == 0;
   // A child would inherit them writable, and a raw mprotect that came meanwhile would be undone.
   const bool is_risky =
-      process->forks > 0 || (makes_raw_protections && process->control->insists == 0);
+      process->forks > 0 ||
+      (makes_raw_protections && process->control->insists == 0 && process->hidings == 0);
   if ((read_only && is_risky) || !staging_.protect(protection | PROT_WRITE, -1)) return;
   for_each_run(victims, is_wanted, [&](Victims run) {
     if (!read_only || make_writable(run)) return;

@@ -60,6 +60,14 @@ int64_t count_present(Range small) {
 
 int64_t count_leaving() { return Session().call(Kind::hide, {}); }
 
+/// Meanwhile read-only pages leave even in a program that makes raw calls, as they never can later.
+struct LastChance {
+  LastChance() { ++process->hidings; }
+  LastChance(const LastChance&) = delete;
+  LastChance& operator=(const LastChance&) = delete;
+  ~LastChance() { --process->hidings; }
+};
+
 // It gives up when the pages stop leaving, as pinned ones do.
 template <class Count>
 bool await_departure(Count count_left) {
@@ -88,6 +96,7 @@ void evict_if_crowded(Range range) {
     bytes_until_count = answer < 0 ? -answer : answer;
   }
   if (!is_crowded) return;
+  const LastChance chance;
   Session().call(Kind::page_out, range);
   if (range.bytes() >= kLargeBytes) return void(await_departure(count_leaving));
   std::atomic<uintptr_t>& stayer = staying[range.start / kOsPageBytes % std::size(staying)];
@@ -96,7 +105,11 @@ void evict_if_crowded(Range range) {
 }
 
 void tell_of_hiding(Range range) {
-  if (!range.empty() && Session().call(Kind::hide, range) > 0) await_departure(count_leaving);
+  if (range.empty()) return;
+  // The node evicts nothing for a small one.
+  if (range.bytes() < kLargeBytes) return void(Session().call(Kind::hide, range));
+  const LastChance chance;
+  if (Session().call(Kind::hide, range) > 0) await_departure(count_leaving);
 }
 
 }  // namespace pagelend::agent

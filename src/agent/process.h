@@ -42,6 +42,8 @@ struct Process {
   long pid;
   /// The first thread has ended while others were running.
   std::atomic<bool> outlived_first_thread;
+  /// Threads that wait for pages to leave, from which they will then take all access.
+  std::atomic<uint32_t> hidings;
   /// Threads that are inside fork.
   std::atomic<uint32_t> forks;
   /// The agent's thread sets it once it has attached, or has said why not in `failure`.

@@ -83,6 +83,20 @@ SCENARIO(raw_mprotect_races_eviction) {
   });
 }
 
+SCENARIO(raw_program_hides_a_read_only_table) {
+  constexpr size_t kBytes = 2 * kMiB;
+  madvise(map(kHalf), kHalf, MADV_PAGEOUT);
+  const char* others = filled(kOverflow, 1);
+  char* table = filled(kBytes, 2);
+  EXPECT(mprotect(table, kBytes, PROT_READ) == 0 && mprotect(table, kBytes, PROT_NONE) == 0);
+  // On a crowded machine the hook may have stopped waiting, so one page that has left is enough.
+  size_t present = 0;
+  for (size_t at = 0; at < kBytes; at += kHalf) present += is_present(table + at) ? kHalf : 0;
+  EXPECT(!is_job() || present < kBytes);
+  EXPECT(mprotect(table, kBytes, PROT_READ) == 0 && holds(table, kBytes, 2));
+  EXPECT(holds(others, kOverflow, 1));
+}
+
 SCENARIO(raw_program_outgrows_its_node_with_a_read_only_table) {
   char* table = map(kOverflow);
   madvise(table, kHalf, MADV_PAGEOUT);
