@@ -3,11 +3,13 @@
 #include <sys/mman.h>
 #include <sys/stat.h>
 
+#include <optional>
 #include <span>
 
 #include "agent/anchors.h"
 #include "agent/grant.h"
 #include "agent/offer.h"
+#include "agent/split_remap.h"
 #include "agent/stand_in.h"
 
 namespace pagelend::agent {
@@ -51,9 +53,13 @@ bool any_stretch(Range range, Visit visit) {
 bool try_to_page(const Session& session, Range mapping, Range range, int fd, off_t offset,
                  bool shared) {
   const bool has_tail = range != mapping;
+  std::optional<LocksKeptOut> no_locks;
+  if (has_tail) no_locks.emplace();
+  const bool maps_tail = has_tail && LocksKeptOut::may_close_twin_of(fd);
+  if (has_tail && !maps_tail) note_split();
   const Link::Received answer =
       offer(session, {.kind = job::Kind::offer_file, .number = has_tail ? 0 : range.bytes()}, fd,
-            has_tail);
+            maps_tail);
   if (answer.message.kind != job::Kind::accepted) {
     release_anchors(mapping);
     return true;
@@ -61,11 +67,12 @@ bool try_to_page(const Session& session, Range mapping, Range range, int fd, off
   expect_paged_file(range);
   if (answer.message.number != 0)
     return session.call(job::Call::Kind::leave_file, range) != -EAGAIN;
-  if (has_tail) {
+  if (maps_tail) {
     sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ,
         (shared ? MAP_SHARED : MAP_PRIVATE) | MAP_FIXED, answer.fd, offset + range.bytes());
     sys(SYS_close, answer.fd);
   }
+  no_locks.reset();
 
   // It is set up elsewhere and moved into place, so that no thread can see it empty.
   const long spare = sys(SYS_mmap, 0, range.bytes(), stand_in_protection(),

@@ -4,6 +4,7 @@
 #include <linux/limits.h>
 
 #include <charconv>
+#include <optional>
 #include <utility>
 
 #include "agent/opened_files.h"
@@ -62,25 +63,30 @@ void before_record_lock() {
   }
 }
 
+LocksKeptOut::LocksKeptOut() : before_(process_that_opens_anew.exchange(sys(SYS_getpid))) {}
+LocksKeptOut::~LocksKeptOut() { process_that_opens_anew = before_; }
+bool LocksKeptOut::may_close_twin_of(int fd) { return !takes_record_locks && !is_locked(fd); }
+
 Link::Received offer(const Session& session, job::Message message, int fd, bool takes_nodes_fd) {
   if (!session.attach() || !may_offer(fd)) return {};
   const std::array in_proc = name_in_proc(fd);
   message.process = process->number;
   const Link::Received answer = ask_node([&](const Link& link) {
     long own = -1;
+    std::optional<LocksKeptOut> no_locks;
     if (const long seal = open_seal(in_proc.data()); !failed(seal)) {
       link.send({.kind = job::Kind::offer_seal, .process = message.process},
                 static_cast<int>(seal));
       sys(SYS_close, seal);
       // The node may keep what it gets, and the program's own descriptor would keep its flock.
       const bool only_reads = (sys(SYS_fcntl, fd, F_GETFL) & O_ACCMODE) == O_RDONLY;
-      process_that_opens_anew = sys(SYS_getpid);
-      if (only_reads && !takes_record_locks && !is_locked(fd))
+      no_locks.emplace();
+      if (only_reads && LocksKeptOut::may_close_twin_of(fd))
         own = sys(SYS_open, in_proc.data(), kForReading);
     }
     link.send(message, failed(own) ? fd : static_cast<int>(own));
     if (!failed(own)) sys(SYS_close, own);
-    process_that_opens_anew = 0;
+    no_locks.reset();
     return link.receive(takes_nodes_fd);
   });
   // The file may have been replaced while the node looked.

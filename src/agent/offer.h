@@ -17,4 +17,19 @@ bool is_locked(int fd);
 /// Call it before the program takes one.
 void before_record_lock();
 
+/// While it lasts, the program's first record lock waits. It needs a Session.
+class LocksKeptOut {
+ public:
+  LocksKeptOut();
+  LocksKeptOut(const LocksKeptOut&) = delete;
+  LocksKeptOut& operator=(const LocksKeptOut&) = delete;
+  ~LocksKeptOut();
+
+  /// Whether closing another descriptor of this file would end no lock.
+  static bool may_close_twin_of(int fd);
+
+ private:
+  long before_;
+};
+
 }  // namespace pagelend::agent

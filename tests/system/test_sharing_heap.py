@@ -181,6 +181,30 @@ while reader.is_alive():
     assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
 
 
+def test_mapping_past_the_end_drops_no_record_lock_of_another_thread(run):
+    report = run(
+        """
+import fcntl, threading, time
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+def map_often():
+    for _ in range(200):
+        start = libc.mmap(None, size + 8192, mmap.PROT_READ, mmap.MAP_SHARED, fd, ctypes.c_long(0))
+        ctypes.string_at(start, 1)
+        assert libc.munmap(ctypes.c_void_p(start), size + 8192) == 0
+mapper = threading.Thread(target=map_often)
+mapper.start()
+while mapper.is_alive():
+    fcntl.lockf(fd, fcntl.LOCK_SH)
+    time.sleep(0.001)
+    assert "POSIX" in open(f"/proc/self/fdinfo/{fd}").read()
+    fcntl.lockf(fd, fcntl.LOCK_UN)
+    time.sleep(0.001)
+"""
+    )
+    assert sum(report["faults"].values()) > 0
+
+
 def test_threads_that_share_a_position_leave_it_at_the_end(run):
     run(
         """

@@ -107,6 +107,12 @@ TEST_F(ForkRoomTest, AForkIsNotHeldForRoomThatOnlyItsChildCanMake) {
   EXPECT_TRUE(child->residency().has_uncharged());
 }
 
+// ThreadSanitizer takes every `clone` for a fork, so it must see neither the call nor the thread.
+extern "C" int bare_clone(int (*)(void*), void*, int, void*) __asm__("__clone");
+__attribute__((no_sanitize("thread"))) int wait_for_ever(void* /*unused*/) {
+  return static_cast<int>(syscall(SYS_pause));
+}
+
 // A process that counts as stopped has its pages given to others, and comes back as an excess.
 TEST(StoppedProcessTest, IsNotOneThatTheNodeItselfHoldsStill) {
   LiveJob live_job;
@@ -117,9 +123,8 @@ TEST(StoppedProcessTest, IsNotOneThatTheNodeItselfHoldsStill) {
   const pid_t child = fork();
   if (child == 0) {
     static std::array<std::byte, 65536> stack;
-    const auto wait = [](void*) { return static_cast<int>(syscall(SYS_pause)); };
-    const pid_t thread =
-        clone(wait, stack.data() + stack.size(), CLONE_VM | CLONE_SIGHAND | CLONE_THREAD, nullptr);
+    const pid_t thread = bare_clone(wait_for_ever, stack.data() + stack.size(),
+                                    CLONE_VM | CLONE_SIGHAND | CLONE_THREAD, nullptr);
     std::ignore = write(writer.get(), &thread, sizeof thread);
     _exit(pause());
   }
