@@ -25,6 +25,10 @@ The shared liburing is not searched, since it maps only its own rings. Of nine o
 **What failed.** Processes then shared an index only in part. One that goes on loading while its image is placed asked again at once, got an empty plan, and
 backed off for too long. And a hook that waited at the gate inside its session had the image refused. Hooks now wait before their session, and a refusal is tried again.
 
+A tester then lost a write through `/proc/self/mem` to a file that was being paged: it passed no gate. Its hook now has the range left to the kernel first.
+By hand, 59 of 60 such writes were lost before, and none of 180 after. It has no test: two tries, with the agent held at its `mremap`, passed without the fix.
+A debugger's write, or one by a raw call, can still be lost that way.
+
 ## Where threads are stopped
 
 | How it showed | Cause | Fix | Test |

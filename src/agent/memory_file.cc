@@ -14,14 +14,24 @@ namespace {
 using Write = ssize_t(int, const void*, size_t);
 using Pwrite = ssize_t(int, const void*, size_t, off_t);
 
+// Such a write gives a file's mapping a page of its own, so the node must not be replacing it.
+void before_write(int fd, size_t bytes, off_t offset) {
+  if (!has_opened_memory_file || bytes == 0 || !may_be_memory_file(fd)) return;
+  const uintptr_t start = offset < 0 ? position_of(fd) : offset;
+  const Range range{round_down(start, kOsPageBytes), round_up(start + bytes, kOsPageBytes)};
+  if (may_hold_paged_file(range)) unpage_files(Session(), range);
+}
+
 ssize_t on_write(int fd, const void* data, size_t bytes) {
   static constinit Found<Write> next("write");
+  before_write(fd, bytes, -1);
   return transfer_whole(fd, bytes, -1, true, [&](size_t done) {
     return next.get()(fd, static_cast<const char*>(data) + done, bytes - done);
   });
 }
 
 ssize_t on_pwrite(Pwrite* next, int fd, const void* data, size_t bytes, off_t offset) {
+  before_write(fd, bytes, offset);
   return transfer_whole(fd, bytes, offset, true, [&](size_t done) {
     return next(fd, static_cast<const char*>(data) + done, bytes - done,
                 offset + static_cast<off_t>(done));

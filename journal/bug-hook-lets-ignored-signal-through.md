@@ -1,0 +1,6 @@
+# An ignored signal can interrupt another thread's wait (open)
+
+A tester found that `epoll_wait` gives EINTR in a program without any handler, if a child exits while another thread makes memory calls. 0.2.0 does the same.
+
+By reading, each hook blocks all signals. The kernel drops an ignored signal only if the thread that it is aimed at has not blocked it. So SIGCHLD is queued, and wakes
+another thread. No fix has been tried, and it has no test yet.
