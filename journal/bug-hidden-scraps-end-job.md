@@ -15,4 +15,7 @@ and a crowded process counts again sooner. `test_hiding.py` shows both.
 
 **Cost.** That reading of `smaps`. A job that fits, but keeps over a quarter of its memory without access, is now paged.
 
-**What is left.** No hook sees a raw `mprotect`, and under a program's own seccomp filter the hook opens no file. Such jobs are still ended.
+**What is left.** A page of which one half has lost its access and the other is then used cannot leave, so a job that hides much in pieces of 4 or 12 KB is still ended. The hook
+at first waited 0.25 s for each such page, which a tester of scouts saw as a hang. It now awaits whole pages only, for which there is no test.
+
+No hook sees a raw `mprotect`, and under a program's own seccomp filter the hook opens no file. Such jobs are still ended.

@@ -99,6 +99,9 @@ void evict_if_crowded(Range range) {
   const LastChance chance;
   Session().call(Kind::page_out, range);
   if (range.bytes() >= kLargeBytes) return void(await_departure(count_leaving));
+  // A page that reaches beyond the range may have a half that stays, so it is not awaited.
+  range = {round_up(range.start, 2 * kOsPageBytes), round_down(range.end, 2 * kOsPageBytes)};
+  if (range.start >= range.end) return;
   std::atomic<uintptr_t>& stayer = staying[range.start / kOsPageBytes % std::size(staying)];
   if (stayer == range.start || is_any_locked(range)) return;
   if (!await_departure([&] { return count_present(range); })) stayer = range.start;
