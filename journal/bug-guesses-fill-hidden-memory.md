@@ -10,9 +10,11 @@ one protection. The hook for `mprotect` tells the node of each range that it hid
 
 At first it told only of large ranges. A tester of scouts then opened and closed one page, whose fault vouched for all of the table that it merged back into.
 
+The kernel's refusal to answer during an event also passed for a yes, which the second scenario showed in 2 of 32 runs.
+
 **Tests.** The scenarios `walks_between_memory_without_access` and `walks_beside_memory_that_had_access_for_a_moment`. Scouts take the same path, and the tester's program for them was run again.
 
-**Cost.** A round trip for each `mprotect` that takes all access in a paged process. One or two `ioctl`s for each guessed page of a heap, and a set of addresses that each fault updates. Read-ahead stops at a mapping's end until the next has had a fault.
+**Cost.** A round trip for each `mprotect` that takes all access in a paged process. Three or four `ioctl`s for each guessed page of a heap, and a set of addresses that each fault updates. Read-ahead stops at a mapping's end until the next has had a fault.
 
 **What is left.** A whole mapping that a raw call hides can get guesses until 512 more faults have come. `MADV_WILLNEED` is obeyed anywhere.
 

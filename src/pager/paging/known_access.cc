@@ -16,10 +16,14 @@ void KnownAccess::forget(Range range) {
   halves_.erase(halves_.lower_bound(range.start), halves_.lower_bound(range.end));
 }
 
+// The kernel answers no question while an event is on its way. Only our reading ends that, so
+// it is enough to look before and afterwards.
 bool KnownAccess::covers(Range range) const {
+  if (memory_.has_event()) return false;
   const auto is_joined_to = [&](uintptr_t half) {
     return memory_.watches_as_one(
-        {std::min(range.start, half), std::max(range.end, half + kOsPageBytes)});
+               {std::min(range.start, half), std::max(range.end, half + kOsPageBytes)}) &&
+           !memory_.has_event();
   };
   const auto above = halves_.lower_bound(range.start);
   return (above != halves_.begin() && is_joined_to(*std::prev(above))) ||
