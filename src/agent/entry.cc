@@ -193,6 +193,9 @@ void patch(std::initializer_list<Redirect> redirects) {
 __attribute__((constructor)) void start(int count, char** arguments, char** environment) {
   if (has_gnu_libc()) return start_agent(count, arguments, environment);
   adopt_passage();
+  for (char** setting = environment; *setting != nullptr; ++setting) {
+    imports_files |= std::string_view(*setting) == "PAGELEND_IMPORTS=on";
+  }
   if (membership.read(environ)) warn_unpaged(program_invocation_name, kLacksGnuLibc);
 }
 

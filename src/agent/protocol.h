@@ -39,7 +39,7 @@ struct Token {
 enum class LineUse : uint8_t { while_quicker, always, never };
 
 /// What else a job has only if it asks. Each is one bit.
-enum Shortcut : uint8_t { kImages = 1, kScouts = 2 };
+enum Shortcut : uint8_t { kImages = 1, kScouts = 2, kImports = 4 };
 
 enum class Kind : uint32_t {
   // Between `pagelend run`, or its keeper, and the node. The job ends with the connection.

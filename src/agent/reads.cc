@@ -161,7 +161,9 @@ bool fill_shared(int fd, void* data, LongRead read, off_t offset) {
   return filled != start && read_fully(fd, {filled, buffer.end}, position_of(filled));
 }
 
-bool is_worth_sharing(size_t bytes) { return bytes >= Result::kMinBytes && process != nullptr; }
+bool is_worth_sharing(size_t bytes) {
+  return bytes >= Result::kMinBytes && process != nullptr && imports_files;
+}
 
 // Others may share the position. So this read takes its bytes before it touches the buffer, and
 // gives back those that the file does not have.
@@ -211,6 +213,8 @@ ssize_t on_pread(Pread* next, int fd, void* data, size_t bytes, off_t offset) {
 }
 
 }  // namespace
+
+constinit bool imports_files = false;
 
 // No other library sees stdio's reads without the agent, so none does here.
 ssize_t on_stdio_read(FILE* stream, void* buffer, ssize_t bytes) {

@@ -10,4 +10,7 @@ namespace pagelend::agent {
 /// symbols instead, so that libc's own stay cancellation points.
 ssize_t on_stdio_read(FILE* stream, void* buffer, ssize_t bytes);
 
+/// The program's environment had PAGELEND_IMPORTS=on when it started.
+extern constinit bool imports_files;
+
 }  // namespace pagelend::agent

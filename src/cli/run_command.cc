@@ -47,6 +47,13 @@ struct RunOptions {
   /// jobs or forked workers on one node that only compute and use ordinary files. See
   /// journal/images-off-by-default.md.
   std::string images;
+  /// With imports, a long read of a sealed file shares the cluster's one copy of it. Forty bwa
+  /// jobs then held 1.4 times their index in shared pages, and not a copy each. The gain in time
+  /// was not measured since each import has a copy on disk. They are off because such a read is
+  /// many system calls, between which an unusual program gets wrong bytes. Turn them on for many
+  /// jobs that simply load one index from a local disk or NFS. See
+  /// journal/imports-off-by-default.md.
+  std::string imports;
   /// Scouts run ahead of a waiting thread, and find the pages that it will need next. A prototype
   /// took one thread of kraken2 from 86 s to 6.5, and bwa from 70 s to 13. They are off because
   /// their wrong guesses can get a correct job ended. Turn them on for a program that probes a
@@ -78,6 +85,7 @@ uint64_t shortcuts_of(const RunOptions& options) {
   uint64_t bits = 0;
   if (is_on(options.images, "PAGELEND_IMAGES")) bits |= job::kImages;
   if (is_on(options.scouts, "PAGELEND_SCOUTS")) bits |= job::kScouts;
+  if (is_on(options.imports, "PAGELEND_IMPORTS")) bits |= job::kImports;
   return bits;
 }
 
@@ -158,6 +166,8 @@ int run_unpaged(const std::vector<std::string>& command, const char* reason) {
 int run(const RunOptions& options, bool& has_started) {
   const job::LineUse line_use = line_use_of(options);
   const uint64_t shortcuts = shortcuts_of(options);
+  // The agent must leave reads alone before it has met the node.
+  if (!options.imports.empty()) setenv("PAGELEND_IMPORTS", options.imports.c_str(), 1);
   const std::filesystem::path run_dir = options.target.run_dir();
   // A daemon that hangs would otherwise keep the job waiting.
   if (options.or_unpaged) admin_call(run_dir, "status", Json::object(), kAnswerTimeout);
@@ -218,6 +228,11 @@ void add_run_command(CLI::App& app) {
       ->add_option("--scouts", options->scouts,
                    "Runs ahead of its waiting threads, to fetch their next pages "
                    "(default: off). PAGELEND_SCOUTS sets the same")
+      ->check(CLI::IsMember({"on", "off"}));
+  command
+      ->add_option("--imports", options->imports,
+                   "Shares a sealed file that it reads into its heap with the cluster "
+                   "(default: off). PAGELEND_IMPORTS sets the same")
       ->check(CLI::IsMember({"on", "off"}));
   const auto words =
       add_words_option(*command, "COMMAND", "The command and its arguments, after --");

@@ -17,6 +17,8 @@ from swap_kit import CGROUPS, NODE_MB, areas, settings, swap  # noqa: E402
 
 # Every job here mostly waits, and would say so on standard error.
 os.environ["PAGELEND_ADVICE"] = "off"
+# Only test_nfs.py has sealed files, and it is about their imports too.
+os.environ["PAGELEND_IMPORTS"] = "on"
 
 if not os.environ.get("THROW_AWAY_MACHINE"):
     collect_ignore_glob = ["*"]

@@ -110,6 +110,7 @@ class Jobs:
                 paged[2:2] = ["--lines", lines] if lines else []
                 paged[2:2] = ["--images", "on"] if self.images else []
                 paged[2:2] = ["--scouts", "on"] if next(self.scouts) else []
+                paged[2:2] = ["--imports", "on"] if "--load" in command else []
                 paged[:0] = self.prefix
                 job = subprocess.Popen(paged, cwd=folder, stdout=log, stderr=log, **self.as_user)
             ended = threading.Event()

@@ -31,10 +31,20 @@ WITH_SCOUTS = {
     f"test_{name}"
     for name in "ahead containers file_servers line_waits line_writes lines one_copy walks".split()
 }
+# And for imports.
+WITH_IMPORTS = {
+    f"test_{name}"
+    for name in (
+        "earlier_releases emptied_files file_servers files_that_fit lines one_copy pager_overlay "
+        "pager_tools replaced_files restarts sealed_tables sharing sharing_heap unleased_files"
+    ).split()
+}
 
 
 @pytest.fixture(autouse=True)
 def shortcuts(request, monkeypatch):
+    if request.module.__name__ in WITH_IMPORTS:
+        monkeypatch.setenv("PAGELEND_IMPORTS", "on")
     if request.module.__name__ in WITH_SCOUTS or "without_access" in request.node.name:
         monkeypatch.setenv("PAGELEND_SCOUTS", "on")
     if request.module.__name__ in WITH_IMAGES or "workers_share_a_heap" in request.node.name:

@@ -158,6 +158,12 @@ def test_a_read_gives_no_byte_that_differs_from_a_good_seal(run, work, damaged):
     assert run.cluster.nodes()[0]["directory"]["from_disk"] * 8192 > SIZE / 2
 
 
+def test_a_job_that_does_not_ask_imports_nothing(run, monkeypatch):
+    monkeypatch.delenv("PAGELEND_IMPORTS")
+    report = run(READ_ALL + "check(16, 0, size)")
+    assert report["evictions"]["dirty"] * 8192 > SIZE / 4 and not run.cluster.nodes()[0]["shared"]
+
+
 def test_long_reads_drop_no_record_lock_of_another_thread(run):
     run(
         """

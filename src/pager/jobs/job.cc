@@ -155,7 +155,7 @@ Offer Job::with_seal(uint64_t process, Fd file) {
 
 void Job::tell_keeper(const job::Message& message, int fd) {
   if (!runner_) return;
-  if (untold_) return untold_->push_back({message, fd});
+  if (untold_) return void(untold_->emplace_back(message, fd));
   if (message.kind == Kind::forget_lease && runner_->withdraw(Kind::watch_lease, message.process))
     return;
   runner_->send(message, {}, fd);
@@ -180,6 +180,11 @@ void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file
 
 void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift) {
   channel->set_handler([](const Parcel*) {});
+  if (!parts_.status.has_asked_for(job::kImports)) {
+    // Closing a job's file can wait for its server.
+    parts_.blocking.keep(with_seal(process, std::move(file)));
+    return channel->refuse("the job has not asked for imports");
+  }
   auto answer = [this, channel = std::move(channel), process, shift](const auto& prepared) {
     const auto found = processes_.find(process);
     const size_t pages = prepared->bytes() / kPageBytes;
