@@ -193,9 +193,6 @@ void patch(std::initializer_list<Redirect> redirects) {
 __attribute__((constructor)) void start(int count, char** arguments, char** environment) {
   if (has_gnu_libc()) return start_agent(count, arguments, environment);
   adopt_passage();
-  for (char** setting = environment; *setting != nullptr; ++setting) {
-    imports_files |= std::string_view(*setting) == "PAGELEND_IMPORTS=on";
-  }
   if (membership.read(environ)) warn_unpaged(program_invocation_name, kLacksGnuLibc);
 }
 
@@ -215,6 +212,9 @@ void start_agent(int count, char** arguments, char** environment) {
   sys(SYS_close, device);
   step_aside_for_apptainer(arguments, environment);
   note_self_sizing(arguments, environment);
+  for (char** setting = environment; *setting != nullptr; ++setting) {
+    imports_files |= std::string_view(*setting) == "PAGELEND_IMPORTS=on";
+  }
   patch({redirect<on_execve>("execve"), redirect<on_fexecve>("fexecve"),
          redirect<on_execveat>("execveat")});
   if (has_sanitizer()) return warn_unpaged(program, "its sanitizer maps memory by itself");

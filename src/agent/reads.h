@@ -11,6 +11,6 @@ namespace pagelend::agent {
 ssize_t on_stdio_read(FILE* stream, void* buffer, ssize_t bytes);
 
 /// The program's environment had PAGELEND_IMPORTS=on when it started.
-extern constinit bool imports_files;
+extern constinit bool imports_files;  // NOLINT(*-dynamic-static-initializers)
 
 }  // namespace pagelend::agent

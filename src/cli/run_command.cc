@@ -49,7 +49,7 @@ struct RunOptions {
   std::string images;
   /// With imports, a long read of a sealed file shares the cluster's one copy of it. Forty bwa
   /// jobs then held 1.4 times their index in shared pages, and not a copy each. The gain in time
-  /// was not measured since each import has a copy on disk. They are off because such a read is
+  /// was not measured with the copy that each now has on disk. They are off because such a read is
   /// many system calls, between which an unusual program gets wrong bytes. Turn them on for many
   /// jobs that simply load one index from a local disk or NFS. See
   /// journal/imports-off-by-default.md.
