@@ -441,10 +441,19 @@ def suspended(job, pid):
                 os.kill(each, signal.SIGCONT)
 
 
-def start_writer(path):
-    writer = subprocess.Popen(["sh", "-c", 'printf new 1<> "$0"', path])
+def start_writer(path, pid):
+    """It prints the status of `pid` as soon as it has got in."""
+    script = f'printf new 1<> "$0" && {{ cat /proc/{pid}/status || true; }}'
+    writer = subprocess.Popen(["sh", "-c", script, path], stdout=PIPE, text=True)
     await_writer(path)
     return writer
+
+
+def came_after_the_kill(writer):
+    status = writer.communicate(timeout=TIMEOUT)[0]
+    assert writer.returncode == 0
+    pending = status.partition("ShdPnd:")[2].split()
+    return not pending or int(pending[0], 16) >> (signal.SIGKILL - 1) & 1
 
 
 def test_a_suspended_job_is_dead_before_its_file_can_be_written(cluster, index):
@@ -456,13 +465,13 @@ def test_a_suspended_job_is_dead_before_its_file_can_be_written(cluster, index):
         os.kill(cluster.daemon(0), signal.SIGSTOP)
         os.kill(other, signal.SIGUSR1)
         wait_for(lambda: has_said_finish(finished, keeper), "the command's end to be told", TIMEOUT)
-        writer = start_writer(index)
+        writer = start_writer(index, pid)
         cluster.kill_daemon(0)
         wait_for(lambda: is_gone(pid) or writer.poll() is not None, "the job's end", TIMEOUT)
         assert is_gone(pid)
     assert job.wait(TIMEOUT) == 125 and "about to be written" in job.stderr.read()
     assert finished.communicate(timeout=TIMEOUT) == ("", "")
-    assert writer.wait(TIMEOUT) == 0
+    assert came_after_the_kill(writer)
 
 
 def test_a_restart_does_not_count_a_writers_wait_anew(cluster, index):
@@ -474,14 +483,14 @@ def test_a_restart_does_not_count_a_writers_wait_anew(cluster, index):
     with suspended(job, pid):
         cluster.kill_daemon(0)
         wait_for(lambda: cluster.daemon(0) == 0, "the holder to have looked at the leases")
-        writer = start_writer(index)
+        writer = start_writer(index, pid)
         time.sleep(26)  # The kernel waits for 45 s, and a daemon for 20.
         cluster.restart(0)
         wait_for(lambda: is_gone(pid) or writer.poll() is not None, "the job's end", TIMEOUT)
         assert is_gone(pid)
         os.waitpid(agent, ANY_CHILD)
     assert job.wait(TIMEOUT) == 125 and "about to be written" in job.stderr.read()
-    assert writer.wait(TIMEOUT) == 0
+    assert came_after_the_kill(writer)
 
 
 def test_a_suspended_job_with_a_paged_file_is_killed_when_no_daemon_comes(start_cluster, index):

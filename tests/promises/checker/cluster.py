@@ -18,6 +18,7 @@ LINKS = "/memfd:pagelend (deleted)"  # What agents share with it.
 def last_status_of_each_boot(record, verdict):
     boots = {}
     for event in record.events("status"):
+        verdict.counts["statuses with a shared index"] += bool(event["status"].get("shared"))
         for node in (node for node in event["status"]["nodes"] if node["up"]):
             used = node["own_bytes"] + node["hosted_bytes"]
             what = f"node {node['id']} held {used} bytes at {event['t']}"
