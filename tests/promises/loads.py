@@ -110,7 +110,8 @@ class Jobs:
                 paged[2:2] = ["--lines", lines] if lines else []
                 paged[2:2] = ["--images", "on"] if self.images else []
                 paged[2:2] = ["--scouts", "on"] if next(self.scouts) else []
-                paged[2:2] = ["--imports", "on"] if "--load" in command else []
+                may_load = "--load" in command or facts.get("meddles")
+                paged[2:2] = ["--imports", "on"] if may_load else []
                 paged[:0] = self.prefix
                 job = subprocess.Popen(paged, cwd=folder, stdout=log, stderr=log, **self.as_user)
             ended = threading.Event()

@@ -174,6 +174,7 @@ ROUNDS = {
         watch_s=0.01,  # A copy takes a fraction of a second, and all spare memory.
         always_borrow=False,
         spare_owners=True,
+        reaches=("statuses with a shared index",),  # Its jobs map no file.
     ),
     "tight": Round(
         2,
