@@ -17,3 +17,7 @@ pages read anew. Without a new seal it is paged as an unsealed file.
 
 **What is left.** The node is over its limit from the writer's open until the next try, and it may host others' pages meanwhile. A file that had a
 writer when it was mapped, or whose mapping the program made writable or moved, stays the kernel's.
+
+**The report can understate that excess (open).** One short play of `lines` had 2.3 MB too much in `/proc`, where the report said 1.4. The node looks at such a file only
+now and then, and the program fills it in between. No fix was built. The check now puts an excess of up to the file's size down to `no-excess`, which is broken either way,
+and anything larger to `memory`.

@@ -43,8 +43,8 @@ struct RunOptions {
   std::string lines;
   /// With images, processes that page the same index or forked heap have one resident copy of it.
   /// Four kraken2 jobs then took 11 s against 15, and four bwa jobs 35 s against over 120. They are
-  /// off because each change-over stops the threads, which a system call can show. Turn them on for
-  /// jobs or forked workers on one node that only compute and use ordinary files. See
+  /// off because shared memory is not quite a heap: an outside limit or a raw call can then end a
+  /// job. Turn them on for jobs or forked workers on one node that only compute and use files. See
   /// journal/images-off-by-default.md.
   std::string images;
   /// With imports, a long read of a sealed file shares the cluster's one copy of it. Forty bwa
