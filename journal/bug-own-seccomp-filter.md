@@ -12,6 +12,9 @@ Hooks run on the program's threads, and so under its filter. While a process fit
 Once a program installs a filter, the agent opens no file to count, and asks the node at each growth. That costs such a process a round trip
 for each mapping, for as long as it fits. `test_own_filters.py` shows it, and failed before.
 
+The agent's note of each opened file later brought `statx`, which a tester of that fix found. Under a program's own filter it now uses `fstat`, and pages no file
+on FUSE. A filter that came through `exec` is not known as one, and still meets `statx`. `test_a_program_whose_filter_forbids_statx` has both, and its second case is expected to fail.
+
 ## Still open
 
 Every hook calls `rt_sigprocmask`, most call `madvise`, mapping a file needs a socket, and a forked child attaches itself. A filter that lists

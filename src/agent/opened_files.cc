@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
@@ -64,6 +65,11 @@ void forget_opened(int fd) {
 }
 
 bool is_still_named(int fd) {
+  if (!may_open_files()) {
+    struct stat file{};
+    return !failed(sys(SYS_fstat, fd, &file)) &&
+           (major(file.st_dev) != 0 || !may_work_by_name(fd, minor(file.st_dev)));
+  }
   struct statx status{};
   if (!may_have_server(fd, AT_STATX_DONT_SYNC, status) ||
       !may_work_by_name(fd, status.stx_dev_minor))

@@ -1,5 +1,7 @@
 """A program's own seccomp filter binds the agent's hooks too."""
 
+import sys
+
 import pytest
 from pager_kit import run, run_job, was_paged
 
@@ -17,3 +19,32 @@ def test_a_program_overflows_its_node_under_a_filter_against(start_cluster, work
     done, report = run_job(cluster, work, command)
     assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
     assert was_paged(report)
+
+
+FORBIDS_STATX = """
+import ctypes, mmap, os, struct, sys, zlib
+index = open("index", "rb")
+rules = [(0x20, 0, 0, 0), (0x15, 0, 1, 332), (6, 0, 0, 0x80000000), (6, 0, 0, 0x7FFF0000)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
+prctl = ctypes.CDLL(None).prctl
+assert prctl(38, 1, 0, 0, 0) == 0
+assert prctl(22, 2, struct.pack("HP", len(rules), ctypes.addressof(code)), 0, 0) == 0
+"""
+
+
+@pytest.mark.parametrize(
+    "then",
+    [
+        "assert mmap.mmap(index.fileno(), 0, prot=mmap.PROT_READ).find(b'b') == -1",
+        pytest.param(
+            "os.execvp('cmp', ['cmp', 'index', 'index'])",
+            marks=pytest.mark.xfail(strict=False, reason="the next program's agent calls statx"),
+        ),
+    ],
+    ids=["maps", "execs"],
+)
+def test_a_program_whose_filter_forbids_statx(cluster, work, then):
+    (work / "index").write_bytes(b"a" * (32 << 20))
+    done, report = run_job(cluster, work, [sys.executable, "-c", FORBIDS_STATX + then])
+    assert (done.returncode, done.stderr) == (0, "")
+    assert "execvp" in then or report["evictions"]["clean"] > 0
