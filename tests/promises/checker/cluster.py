@@ -11,6 +11,7 @@ RECOVERY_S = 5  # Ten epochs of a local cluster.
 DAEMONS_OWN_BYTES = 10_000_000
 OWN_BYTES = 2_000_000
 TABLES_SHARE = 0.005
+SMALLEST_FILE_BYTES = 8 << 20  # Of those that jobs map.
 RECORDS = "/memfd:pagelend-records (deleted)"  # The daemon's tables.
 LINKS = "/memfd:pagelend (deleted)"  # What agents share with it.
 
@@ -42,10 +43,16 @@ def check_deaths(statuses, excuses, verdict):
             verdict.require(killed, ONLY_SPEED, f"node {node['id']} died before {event['t']}")
 
 
+def excess_of(report, limit):
+    """A job that died with its node has no report, and may have had up to the node's size. The node
+    looks only now and then at a file that has gone back, and can miss its peak."""
+    gone_back = any("went back to the kernel" in note for note in report.get("notes", ()))
+    return max(report.get("peak_excess_bytes", limit), SMALLEST_FILE_BYTES if gone_back else 0)
+
+
 def reported_excess(reading, jobs):
-    """A job that died with its node has no report, and may have had up to the node's size."""
     return sum(
-        job["report"].get("peak_excess_bytes", reading["limit"])
+        excess_of(job["report"], reading["limit"])
         for job in jobs
         if job["node"] == reading["node"] and job["began"] <= reading["t"]
         if reading["began"] <= job["t"]
