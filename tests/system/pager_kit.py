@@ -32,6 +32,13 @@ def run(command, **options):
     return subprocess.run(words, capture_output=True, text=True, timeout=TIMEOUT, **options)
 
 
+def run_briefly(command, seconds=10, **options):
+    """For an open bug, whose job may hang. Gives the status and all output."""
+    both = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    done = subprocess.run(command, timeout=seconds, **both, **options)
+    return done.returncode, done.stdout
+
+
 def run_job(cluster, folder, command, node=0, prefix=(), **options):
     """Gives the finished process and its report."""
     path = folder / "report.json"

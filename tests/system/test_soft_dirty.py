@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 import pytest
-from pager_kit import run_job
+from pager_kit import run_briefly, run_job
 
 OPEN = """
 import ctypes, mmap, os, sys
@@ -42,3 +42,13 @@ def test_nothing_that_a_job_writes_can_clear_those_bits(cluster, work, way):
     script = OPEN + 'print(os.write(fd, b"4"), os.readlink(f"/proc/self/fd/{fd}"))'
     done, _ = run_job(cluster, work, [sys.executable, "-c", script, way])
     assert (done.stdout, done.stderr) == ("1 /dev/null\n", "")
+
+
+@pytest.mark.xfail(strict=True, reason="no hook sees a raw open")
+def test_nor_can_it_through_a_raw_open(cluster):
+    script = """
+import ctypes, os
+fd = ctypes.CDLL(None).syscall(257, -100, b"/proc/self/clear_refs", os.O_WRONLY)  # openat
+print(os.readlink(f"/proc/self/fd/{fd}"))
+"""
+    assert run_briefly(cluster.job(0, [sys.executable, "-c", script])) == (0, "/dev/null\n")

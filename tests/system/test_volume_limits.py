@@ -84,6 +84,17 @@ def test_trims_of_half_pages_leave_room_to_flush_and_to_trim_all(small_disk, sta
         client.trim(size, 0, nbd.CMD_FLAG_FUA)
 
 
+@pytest.mark.xfail(strict=False, reason="it writes a page anew, which the last 16 MiB are not for")
+def test_a_small_trim_works_on_a_full_disk(small_disk, start_cluster):
+    cluster = start_cluster(1, folder=small_disk / "cluster", memory="16M", disk="none")
+    with connect(cluster.create_volume(0, "v", "16M")) as client:
+        client.pwrite(b"x" * 16 * MIB, 0, nbd.CMD_FLAG_FUA)
+        (small_disk / "other").write_bytes(bytes(shutil.disk_usage(small_disk).free - 8 * MIB))
+        for page in range(200):
+            client.trim(PAGE // 2, page * PAGE, nbd.CMD_FLAG_FUA)
+        assert client.pread(200 * PAGE, 0) == (bytes(PAGE // 2) + b"x" * (PAGE // 2)) * 200
+
+
 def test_writing_and_trimming_all_over_a_volume_leaves_no_tables(start_cluster):
     cluster = start_cluster(1, memory="16M", disk="none")
     with connect(cluster.create_volume(0, "ring", "4T")) as client:

@@ -1,0 +1,179 @@
+"""An imported read should be like the one system call that it stands for. These bugs are open."""
+
+import os
+import select
+import signal
+import subprocess
+import sys
+import time
+from contextlib import contextmanager
+
+import pytest
+import test_file_servers as servers
+from pager_kit import MIB, copy_job_program, run_briefly
+from test_file_servers import OPEN, SUM, WAYS
+
+mirror, needs_fuse = servers.mirror, servers.pytestmark
+
+READY = "print('ready', flush=True); input()\n"
+
+
+@pytest.fixture(autouse=True)
+def imports(monkeypatch):
+    monkeypatch.setenv("PAGELEND_IMPORTS", "on")
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(2, memory="32M", disk="none")
+
+
+def make_sealed(cluster, path, content):
+    path.write_bytes(content)
+    cluster.call("seal", path)
+
+
+def beside(server, *command):
+    return ["nsenter", "--mount", f"--target={server.pid}", *command]
+
+
+def next_line(process):
+    assert select.select([process.stdout], [], [], 6)[0], "it says nothing"
+    return process.stdout.readline()
+
+
+@contextmanager
+def started(command, server):
+    """The server ends first, since a job that waits for it may not be able to."""
+    job = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    try:
+        yield job
+    finally:
+        server.kill()
+        job.kill()
+        job.wait(5)
+
+
+def failing(name, reason):
+    return pytest.param(name, marks=pytest.mark.xfail(strict=False, reason=reason))
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        "undisturbed",
+        failing("closed_meanwhile", "each slice uses the descriptor's number anew"),
+        failing("handler_jumps_out", "signals are blocked only within each slice"),
+        failing("beside_dup2", "the agent's descriptors take numbers in the program's table"),
+        failing("under_a_write_lease", "the agent opens the file anew"),
+        failing("without_sockets", "the agent asks the node about the file"),
+    ],
+)
+def test_a_long_read_is_one_call(cluster, built_program, work, scenario):
+    make_sealed(cluster, work / "index", b"i" * 64 * MIB)
+    (work / "other").write_bytes(b"o" * 64 * MIB)
+    command = [copy_job_program(built_program, work, "long_reads"), scenario]
+    assert run_briefly(command, cwd=work) == (0, "0 wrong\n")
+    seconds = 120 if scenario == "undisturbed" else 10
+    assert run_briefly(cluster.job(0, command), seconds, cwd=work) == (0, "0 wrong\n")
+    assert cluster.nodes()[0]["directory"]["from_disk"] > 0
+
+
+@pytest.mark.xfail(strict=False, reason="an import's copies are written like evicted pages")
+def test_a_reader_that_fits_needs_no_backing_store(cluster, work):
+    make_sealed(cluster, work / "index", b"i" * 18 * MIB)
+    (work / "unsealed").write_bytes(b"i" * 18 * MIB)
+    cluster.fault(0, disk_full=True)
+    for name in ("unsealed", "index"):
+        command = ["dd", f"if={work / name}", "of=/dev/null", "bs=18M", "status=none"]
+        assert run_briefly(cluster.job(0, command), 7) == (0, ""), name
+
+
+@needs_fuse
+@pytest.mark.xfail(strict=False, reason="the node keeps an unused import for a second")
+def test_a_file_system_can_be_unmounted_once_its_reader_has_exited(cluster, mirror, work):
+    make_sealed(cluster, work / "index", b"i" * 40 * MIB)
+    server, _ = mirror()
+    reader = [sys.executable, "-c", OPEN + "file.read()", work / "mount/index"]
+    command = beside(server, "sh", "-c", '"$@" && umount "$0"', work / "mount", *reader)
+    assert run_briefly(cluster.job(0, command)) == (0, "")
+
+
+@needs_fuse
+@pytest.mark.xfail(strict=False, reason="the node reads the old file into the cache of both")
+def test_a_file_that_replaces_an_imported_one_gets_none_of_its_bytes(start_cluster, mirror, work):
+    cluster = start_cluster(1, memory="32M", disk="hdd")
+    make_sealed(cluster, work / "index", b"o" * 40 * MIB)
+    (work / "new").write_bytes(b"n" * 40 * MIB)
+    server, index = mirror()
+    script = OPEN + "data = file.read(); file.close();" + READY + "while b'n' not in data: pass"
+    command = beside(server, sys.executable, "-c", script, work / "mount/index")
+    with started(cluster.job(0, command), server) as job:
+        assert next_line(job) == "ready\n"
+        (work / "index").rename(work / "old")
+        (work / "new").rename(work / "index")
+        time.sleep(1.5)  # The kernel forgets the old file's attributes.
+        with open(index, "rb", 0) as new:
+            print(file=job.stdin, flush=True)
+            time.sleep(1)
+            old_bytes = os.pread(new.fileno(), 40 * MIB, 0).count(b"o")
+        assert old_bytes == 0 and job.poll() is None
+
+
+@needs_fuse
+@pytest.mark.xfail(strict=False, reason="the read waits inside a session")
+def test_a_read_from_a_silent_server_holds_up_no_other_threads_mmap(cluster, mirror, work):
+    make_sealed(cluster, work / "big", b"i" * 40 * MIB)
+    server, _ = mirror("read-big")
+    script = OPEN + (
+        "import threading; threading.Thread(target=file.read).start();"
+        "input(); mmap.mmap(-1, 2**20, flags=mmap.MAP_PRIVATE); print('mapped', flush=True)"
+    )
+    command = beside(server, sys.executable, "-c", script, work / "mount/big")
+    with started(cluster.job(0, command), server) as job:
+        assert next_line(server).startswith("hung")
+        print(file=job.stdin, flush=True)
+        assert next_line(job) == "mapped\n"
+
+
+@needs_fuse
+@pytest.mark.xfail(strict=False, reason="nothing bounds the memory that waiting imports take")
+def test_readers_of_a_silent_server_leave_memory_to_others(cluster, mirror, work, ordinary_user):
+    with open(work / "big", "wb") as file:
+        file.truncate(512 * MIB)
+    cluster.call("seal", work / "big")
+    server, _ = mirror("read-big")
+    script = """
+import os, sys
+for part in range(24):
+    if os.fork() == 0:
+        os.pread(os.open(sys.argv[1], os.O_RDONLY), 40 << 20, part << 24)
+        os._exit(0)
+os.wait()
+"""
+    command = beside(server, sys.executable, "-c", script, work / "mount/big")
+    with started(cluster.job(0, command), server):
+        assert next_line(server).startswith("hung")
+        time.sleep(3)  # The others begin to wait too.
+        other = cluster.job(0, [sys.executable, "-c", "print(len(b'x' * (24 << 20)) >> 20)"])
+        assert run_briefly(other, 6, **ordinary_user) == (0, "24\n")
+
+
+@needs_fuse
+@pytest.mark.xfail(strict=False, reason="each close waits on one of the threads for that user")
+def test_files_of_a_silent_server_that_were_read_hold_up_no_later_job(cluster, mirror, work):
+    make_sealed(cluster, work / "local", servers.CONTENT)
+    names = [f"part{number}" for number in range(30)]
+    for name in names:
+        make_sealed(cluster, work / name, os.urandom(2 * MIB))
+    server, _ = mirror()
+    script = "import pathlib, sys; heap = b'x' * (32 << 20);"
+    script += "parts = [pathlib.Path(path).read_bytes() for path in sys.argv[1:]];" + READY
+    command = beside(server, sys.executable, "-c", script, *(work / "mount" / n for n in names))
+    with started(cluster.job(0, command), server) as job:
+        assert next_line(job) == "ready\n"
+        server.send_signal(signal.SIGSTOP)
+        job.communicate("\n", 3)
+        time.sleep(3)  # The node closes the files.
+        later = cluster.job(0, [sys.executable, "-c", WAYS["read"], work / "local"])
+        assert run_briefly(later, 5) == (0, SUM)

@@ -1,0 +1,63 @@
+"""A job reads and writes its own memory through /proc/self/mem."""
+
+import sys
+
+import pytest
+from pager_kit import MIB, run_briefly, run_job
+
+VECTORS = """
+import ctypes, mmap, os, sys
+heap = mmap.mmap(-1, 32 << 20, flags=mmap.MAP_PRIVATE)
+for _ in range(32):
+    heap.write(b"x" * 2**20)
+start = ctypes.addressof(ctypes.c_char.from_buffer(heap))
+memory = os.open("/proc/self/mem", os.O_RDWR)
+for at in range(0, len(heap), 2**20):
+    os.lseek(memory, start + at, os.SEEK_SET)
+    word = bytearray(b"word")
+    assert getattr(os, sys.argv[1])(memory, [word]) == 4 and heap[at : at + 4] == word
+"""
+
+# After `touch` the file goes back to the kernel. Some seconds later it is paged again, by parts.
+PATCHER = """
+import ctypes, mmap, os, subprocess, time
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+fd, memory, size = os.open("file", os.O_RDONLY), os.open("/proc/self/mem", os.O_RDWR), 2**21
+parts = [
+    libc.mmap(None, size, mmap.PROT_READ, mmap.MAP_PRIVATE, fd, ctypes.c_long(at))
+    for at in range(0, os.path.getsize("file"), size)
+]
+ends = [f"/proc/self/map_files/{part:x}-{part + size:x}" for part in (parts[0], parts[-1])]
+
+def wait_until_the_kernel_has_it(wanted):
+    while all(map(os.path.lexists, ends)) != wanted:
+        time.sleep(0.0001)
+
+for part in parts:
+    ctypes.string_at(part, size)
+wait_until_the_kernel_has_it(False)
+subprocess.run(["touch", "file"], check=True)
+wait_until_the_kernel_has_it(True)
+wait_until_the_kernel_has_it(False)
+for pair in zip(parts[1::2], parts[-2::-2]):
+    for part in pair:
+        assert os.pwrite(memory, b"word", part) == 4
+time.sleep(1)
+print(sum(ctypes.string_at(part, 4) != b"word" for part in parts), "lost")
+"""
+
+
+@pytest.mark.xfail(strict=False, reason="no hook brings the page in for these calls")
+@pytest.mark.parametrize("call", ["readv", "writev"])
+def test_a_call_with_vectors_reaches_an_evicted_page(cluster, call):
+    command = [sys.executable, "-c", VECTORS, call]
+    assert run_briefly(command) == (0, "")
+    assert run_briefly(cluster.job(0, command)) == (0, "")
+
+
+def test_a_write_stays_in_a_file_that_is_just_being_paged_again(start_cluster, work):
+    cluster = start_cluster(5, memory="64M", disk="none")
+    (work / "file").write_bytes(b"x" * 120 * MIB)
+    done, _ = run_job(cluster, work, [sys.executable, "-c", PATCHER])
+    assert (done.returncode, done.stdout) == (0, "0 lost\n"), done.stderr
