@@ -26,7 +26,8 @@ The shared liburing is not searched, since it maps only its own rings. Of nine o
 backed off for too long. And a hook that waited at the gate inside its session had the image refused. Hooks now wait before their session, and a refusal is tried again.
 
 A tester then lost a write through `/proc/self/mem` to a file that was being paged: it passed no gate. Its hook now has the range left to the kernel first.
-By hand, 59 of 60 such writes were lost before, and none of 180 after. It has no test: two tries, with the agent held at its `mremap`, passed without the fix.
+By hand, 59 of 60 such writes were lost before, and none of 180 after. Two tests that held the agent at its `mremap` passed without the fix.
+`test_a_write_stays_in_a_file_that_is_just_being_paged_again` races as the tester did, and failed 8 times of 8 without it.
 A debugger's write, or one by a raw call, can still be lost that way.
 
 ## Where threads are stopped

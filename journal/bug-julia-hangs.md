@@ -23,3 +23,4 @@ a short count. They do in a program that has opened a file named `mem`, so that 
 **Rejected.** Making the page writable for a moment. Other threads could have written to it meanwhile, and the hook would have to know its protection.
 
 **What is left.** `readv`, `writev`, stdio's writes, and other processes, such as debuggers, still get EIO there.
+`test_a_call_with_vectors_reaches_an_evicted_page` shows the first two, and is expected to fail.

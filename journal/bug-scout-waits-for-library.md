@@ -7,4 +7,4 @@ the server was back. A newer kernel let the job go on. Scouts are off by default
 
 **Not tried.** Reading only present pages there. A forked child starts with none of its libraries' pages mapped, so its scouts would not find its allocator.
 
-**Test.** None yet. It needs the guest of `tests/kernel`.
+**Test.** `test_a_library_on_a_hung_server_holds_up_no_scout` is expected to fail. On a newer kernel it shows that the job gets no run-ahead. With a server that answers, it passes.

@@ -19,4 +19,5 @@ pages as written, which is a safe answer.
 
 **Cost.** Such a collector scans its whole heap each time. A job cannot reset its `VmHWM` or the kernel's referenced bits either.
 
-**What is left.** A raw `open`, or a tool outside the job such as CRIU, still clears the bits.
+**What is left.** A raw `open`, or a tool outside the job such as CRIU, still clears the bits. `test_nor_can_it_through_a_raw_open` shows that such an `open`
+reaches the file, and is expected to fail.

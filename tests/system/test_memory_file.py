@@ -18,9 +18,9 @@ for at in range(0, len(heap), 2**20):
     assert getattr(os, sys.argv[1])(memory, [word]) == 4 and heap[at : at + 4] == word
 """
 
-# After `touch` the file goes back to the kernel. Some seconds later it is paged again, by parts.
+# A writer sends the file back to the kernel. Some seconds after it has gone, it is paged again.
 PATCHER = """
-import ctypes, mmap, os, subprocess, time
+import ctypes, mmap, os, time
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
 fd, memory, size = os.open("file", os.O_RDONLY), os.open("/proc/self/mem", os.O_RDWR), 2**21
@@ -37,8 +37,8 @@ def wait_until_the_kernel_has_it(wanted):
 for part in parts:
     ctypes.string_at(part, size)
 wait_until_the_kernel_has_it(False)
-subprocess.run(["touch", "file"], check=True)
-wait_until_the_kernel_has_it(True)
+with open("file", "r+b"):
+    wait_until_the_kernel_has_it(True)
 wait_until_the_kernel_has_it(False)
 for pair in zip(parts[1::2], parts[-2::-2]):
     for part in pair:
