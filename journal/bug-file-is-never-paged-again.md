@@ -19,5 +19,5 @@ pages read anew. Without a new seal it is paged as an unsealed file.
 writer when it was mapped, or whose mapping the program made writable or moved, stays the kernel's.
 
 **The report can understate that excess (open).** One short play of `lines` had 2.3 MB too much in `/proc`, where the report said 1.4. The node looks at such a file only
-now and then, and the program fills it in between. No fix was built. The check now puts an excess of up to the file's size down to `no-excess`, which is broken either way,
-and anything larger to `memory`.
+now and then, and the program fills it in between. No fix was built. The check still finds `memory` broken, and says when such a file can explain it, up to 8 MiB a job.
+The short form expects that case alone to fail.

@@ -12,6 +12,7 @@ DAEMONS_OWN_BYTES = 10_000_000
 OWN_BYTES = 2_000_000
 TABLES_SHARE = 0.005
 SMALLEST_FILE_BYTES = 8 << 20  # Of those that jobs map.
+UNREPORTED_FILE = "a file that went back to the kernel can explain more than was reported"
 RECORDS = "/memfd:pagelend-records (deleted)"  # The daemon's tables.
 LINKS = "/memfd:pagelend (deleted)"  # What agents share with it.
 
@@ -43,16 +44,15 @@ def check_deaths(statuses, excuses, verdict):
             verdict.require(killed, ONLY_SPEED, f"node {node['id']} died before {event['t']}")
 
 
-def excess_of(report, limit):
-    """A job that died with its node has no report, and may have had up to the node's size. The node
-    looks only now and then at a file that has gone back, and can miss its peak."""
-    gone_back = any("went back to the kernel" in note for note in report.get("notes", ()))
-    return max(report.get("peak_excess_bytes", limit), SMALLEST_FILE_BYTES if gone_back else 0)
+def lost_a_file(job):
+    return any("went back to the kernel" in note for note in job["report"].get("notes", ()))
 
 
-def reported_excess(reading, jobs):
+def reported_excess(reading, jobs, for_a_file=0):
+    """A job that died with its node has no report, and may have had up to the node's size. One
+    whose file has gone back counts as `for_a_file` at least."""
     return sum(
-        excess_of(job["report"], reading["limit"])
+        max(job["report"].get("peak_excess_bytes", reading["limit"]), for_a_file * lost_a_file(job))
         for job in jobs
         if job["node"] == reading["node"] and job["began"] <= reading["t"]
         if reading["began"] <= job["t"]
@@ -72,7 +72,10 @@ def check_memory(readings, jobs, verdict):
         verdict.at_most("percent of a node's memory in /proc", 100 * pages // reading["limit"])
         if (over := pages - reading["limit"] * (1 + TABLES_SHARE)) > 0:
             promise = NO_EXCESS if over <= reported_excess(reading, jobs) else MEMORY
-            verdict.violation(promise, f"/proc showed {pages} bytes of pages: {reading}")
+            what = f"/proc showed {pages} bytes of pages: {reading}"
+            if promise == MEMORY and over <= reported_excess(reading, jobs, SMALLEST_FILE_BYTES):
+                what = f"{UNREPORTED_FILE}: {what}"
+            verdict.violation(promise, what)
 
 
 def count_unwritten(jobs, boots, verdict):
