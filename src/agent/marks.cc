@@ -75,11 +75,10 @@ bool is_any_locked(Range range) {
 }
 
 // No hook counts a lock as a change.
-Marks::Marks(Range range) {
-  const bool is_locked = is_any_locked(range);
-  if (!has_marks && !is_locked) return;
+Marks::Marks(Range range) : is_locked_(is_any_locked(range)) {
+  if (!has_marks && !is_locked_) return;
   range_ = range;
-  if (is_locked || !survey.covers(range)) survey.take_from(0);
+  if (is_locked_ || !survey.covers(range)) survey.take_from(0);
   if (!survey.covers(range) && survey.is_full()) survey.take_from(range.start);
 }
 
@@ -87,7 +86,7 @@ void Marks::restore() const {
   for (const Marked& each : std::span(survey.marked, survey.count)) {
     const Range part = each.range.within(range_);
     if (part.empty()) continue;
-    if (each.is_locked) sys(SYS_mlock2, part.start, part.bytes(), MLOCK_ONFAULT);
+    if (each.is_locked && is_locked_) sys(SYS_mlock2, part.start, part.bytes(), MLOCK_ONFAULT);
     if (each.is_not_dumped) advise(part, MADV_DONTDUMP);
     if (each.is_not_forked) advise(part, MADV_DONTFORK);
   }

@@ -24,6 +24,7 @@ class Marks {
 
  private:
   Range range_;
+  bool is_locked_;
 };
 
 }  // namespace pagelend::agent

@@ -22,6 +22,14 @@ void before_write(int fd, size_t bytes, off_t offset) {
   if (may_hold_paged_file(range)) unpage_files(Session(), range);
 }
 
+// The kernel has yet to check the vectors, so their size is not known.
+void before_vectors(int fd, off_t offset) {
+  if (!has_opened_memory_file || !may_be_memory_file(fd)) return;
+  const uintptr_t start = offset < 0 ? position_of(fd) : offset;
+  const Range rest = job::kEverywhere.within({round_down(start, kOsPageBytes), UINTPTR_MAX});
+  if (may_hold_paged_file(rest)) unpage_files(Session(), rest);
+}
+
 ssize_t on_write(int fd, const void* data, size_t bytes) {
   static constinit Found<Write> next("write");
   before_write(fd, bytes, -1);
@@ -63,6 +71,25 @@ bool bring_in(uintptr_t address, bool writes) {
 }
 
 uintptr_t position_of(int fd) { return sys(SYS_lseek, fd, 0, SEEK_CUR); }
+
+// Each passes on an offset and flags, whether its caller has given them or not.
+// NOLINTBEGIN(*-macro-parentheses)
+#define WRITE_VECTORS(name, position)                                                              \
+  __attribute__((visibility("default"))) ssize_t wrap_##name(int, const void*, int, off_t,         \
+                                                             int) __asm__(#name);                  \
+  ssize_t wrap_##name(int fd, const void* vectors, int count, off_t offset, int flags) {           \
+    static constinit Found<decltype(wrap_##name)> next(#name);                                     \
+    if (next.get() == nullptr) return syscall(SYS_pwritev2, fd, vectors, count, offset, 0, flags); \
+    before_vectors(fd, position);                                                                  \
+    return next.get()(fd, vectors, count, offset, flags);                                          \
+  }
+
+WRITE_VECTORS(writev, -1)
+WRITE_VECTORS(pwritev, offset)
+WRITE_VECTORS(pwritev2, offset)
+WRITE_VECTORS(pwritev64, offset)
+WRITE_VECTORS(pwritev64v2, offset)
+// NOLINTEND(*-macro-parentheses)
 
 }  // namespace pagelend::agent
 

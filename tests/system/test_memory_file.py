@@ -20,7 +20,8 @@ for at in range(0, len(heap), 2**20):
 
 # A writer sends the file back to the kernel. Some seconds after it has gone, it is paged again.
 PATCHER = """
-import ctypes, mmap, os, time
+import ctypes, mmap, os, sys, time
+word = [b"word"] if sys.argv[1] == "pwritev" else b"word"
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
 fd, memory, size = os.open("file", os.O_RDONLY), os.open("/proc/self/mem", os.O_RDWR), 2**21
@@ -42,7 +43,7 @@ with open("file", "r+b"):
 wait_until_the_kernel_has_it(False)
 for pair in zip(parts[1::2], parts[-2::-2]):
     for part in pair:
-        assert os.pwrite(memory, b"word", part) == 4
+        assert getattr(os, sys.argv[1])(memory, word, part) == 4
 time.sleep(1)
 print(sum(ctypes.string_at(part, 4) != b"word" for part in parts), "lost")
 """
@@ -56,8 +57,9 @@ def test_a_call_with_vectors_reaches_an_evicted_page(cluster, call):
     assert run_briefly(cluster.job(0, command)) == (0, "")
 
 
-def test_a_write_stays_in_a_file_that_is_just_being_paged_again(start_cluster, work):
+@pytest.mark.parametrize("call", ["pwrite", "pwritev"])
+def test_a_write_stays_in_a_file_that_is_just_being_paged_again(start_cluster, work, call):
     cluster = start_cluster(5, memory="64M", disk="none")
     (work / "file").write_bytes(b"x" * 120 * MIB)
-    done, _ = run_job(cluster, work, [sys.executable, "-c", PATCHER])
+    done, _ = run_job(cluster, work, [sys.executable, "-c", PATCHER, call])
     assert (done.returncode, done.stdout) == (0, "0 lost\n"), done.stderr
