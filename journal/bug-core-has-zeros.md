@@ -15,3 +15,5 @@ any other process the node sees `CoreDumping` in `/proc`, where it looks every 1
 | Allow no core file | The stacks, which are mostly resident, are what most people want of one. |
 
 **Tests.** `test_a_core_file_is_said_to_be_incomplete`, and `test_a_core_file_has_the_evicted_pages`, which is expected to fail.
+
+At first the message also came, now and then, where `ulimit -c 0` allowed no file: the kernel shows `CoreDumping` before it looks at the limit. A test of lines failed by that. The node now looks at the limit too.

@@ -16,3 +16,6 @@ their access, which a tester found to end jobs. They now leave then: see `raw_pr
 
 **Still open.** The race is as before once the node insists, and for a raw call in a library, which `test_a_librarys_raw_mprotect_is_not_undone` shows.
 [No way to close it](pins.md) has been found.
+
+**Also open.** A tester found that the guard is lifted for all read-only pages while another thread takes the access from a large range, and that the search misses a call whose number
+the compiler has put in another register.

@@ -38,14 +38,16 @@ void await_emptied(int fd) {
   if (!failed(writer)) sys(SYS_close, writer);
 }
 
+bool is_in_proc(int fd) {
+  struct statfs system{};
+  return !failed(sys(SYS_fstatfs, fd, &system)) && system.f_type == PROC_SUPER_MAGIC;
+}
+
 // An evicted page loses its soft-dirty bit, and a collector would take it for unwritten. Until
 // those bits are first cleared, the kernel shows every page as written. So what would clear them
 // goes nowhere. False if that cannot be arranged.
 bool keep_soft_dirty_bits(int fd, std::string_view path) {
-  struct statfs system{};
-  if (!path.ends_with("clear_refs") || failed(sys(SYS_fstatfs, fd, &system)) ||
-      system.f_type != PROC_SUPER_MAGIC)
-    return true;
+  if (!path.ends_with("clear_refs") || !is_in_proc(fd)) return true;
   const long nowhere = sys(SYS_open, "/dev/null", O_WRONLY | O_CLOEXEC);
   if (failed(nowhere)) return false;
   const long result = sys(SYS_dup3, nowhere, fd, sys(SYS_fcntl, fd, F_GETFD) != 0 ? O_CLOEXEC : 0);
@@ -53,8 +55,15 @@ bool keep_soft_dirty_bits(int fd, std::string_view path) {
   return !failed(result);
 }
 
-FILE* on_open_stream(const char* path, FILE* stream) {
+bool is_memory_file(std::string_view path) { return path == "mem" || path.ends_with("/mem"); }
+
+FILE* on_open_stream(const char* path, std::string_view mode, FILE* stream) {
   if (process == nullptr || stream == nullptr) return stream;
+  // No hook sees the stream's writes, which would be lost in a file that is just being paged.
+  if (is_memory_file(path) && mode != "r" && mode != "rb" && is_in_proc(fileno(stream))) {
+    has_memory_stream = true;
+    unpage_files(Session(), job::kEverywhere);
+  }
   note_opened(fileno(stream));
   if (keep_soft_dirty_bits(fileno(stream), path)) return stream;
   (void)fclose(stream);
@@ -66,8 +75,7 @@ template <class Open>
 int on_open(int folder, const char* path, int flags, Open open) {
   int fd = open();
   if (process == nullptr || (flags & O_PATH) != 0) return fd;
-  if (fd >= 0 && (std::string_view(path) == "mem" || std::string_view(path).ends_with("/mem")))
-    has_opened_memory_file = true;
+  if (fd >= 0 && is_memory_file(path)) has_opened_memory_file = true;
   if (fd >= 0 && !keep_soft_dirty_bits(fd, path)) {
     sys(SYS_close, fd);
     errno = EACCES;
@@ -119,7 +127,7 @@ void* find_open(const char* name) {
   __attribute__((visibility("default"))) FILE* name(const char*, const char*) __asm__(symbol); \
   FILE* name(const char* path, const char* mode) {                                             \
     static constinit Found<OpenStream, find_open> next(symbol);                                \
-    return on_open_stream(path, next.get()(path, mode));                                       \
+    return on_open_stream(path, mode, next.get()(path, mode));                                 \
   }
 
 OPEN(wrap_open, "open")

@@ -25,8 +25,9 @@ STAYING_PAGES = """
 large, start, size = make(48 << 20)
 large.write(b"x" * len(large))
 hide_and_show(start, size)
-locked, shared = make(4096), make(4096, mmap.MAP_SHARED)
-locked[0][0] = shared[0][0] = 1
+# Only whole pages of 8 KiB are awaited.
+locked, shared = make(16384), make(16384, mmap.MAP_SHARED)
+locked[0][:] = shared[0][:] = b"x" * 16384
 assert libc.mlock(*locked[1:]) == 0
 for _ in range(5):
     hide_and_show(*locked[1:]), hide_and_show(*shared[1:])

@@ -63,3 +63,15 @@ def test_a_write_stays_in_a_file_that_is_just_being_paged_again(start_cluster, w
     (work / "file").write_bytes(b"x" * 120 * MIB)
     done, _ = run_job(cluster, work, [sys.executable, "-c", PATCHER, call])
     assert (done.returncode, done.stdout) == (0, "0 lost\n"), done.stderr
+
+
+def test_no_file_is_paged_beside_a_stream_that_writes_memory(cluster, work):
+    (work / "file").write_bytes(b"x" * 32 * MIB)
+    script = """
+import ctypes, mmap, os
+assert ctypes.CDLL(None).fopen(b"/proc/self/mem", b"r+")
+data = mmap.mmap(os.open("file", os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+assert data.find(b"y") == -1 and os.path.abspath("file") in open("/proc/self/maps").read()
+"""
+    done, report = run_job(cluster, work, [sys.executable, "-c", script])
+    assert done.returncode == 0 and any("by stdio" in note for note in report["notes"])

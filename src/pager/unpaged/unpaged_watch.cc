@@ -1,6 +1,7 @@
 #include "pager/unpaged/unpaged_watch.h"
 
 #include "lines/window.h"
+#include "pager/linux/proc_maps.h"
 #include "pager/unpaged/core_files.h"
 
 namespace pagelend::pager {
@@ -70,7 +71,10 @@ size_t UnpagedWatch::bytes_outside(const ProcessSize& size) const {
 
 void UnpagedWatch::check() {
   const ProcessSize size = size_of(process_);
-  if (size.is_dumping_core && !grant_.is_kernels()) status_.note(kIncompleteCore);
+  // The kernel shows a dump for a moment even where it may write none.
+  if (size.is_dumping_core && !grant_.is_kernels() &&
+      limits_of(process_.pid(), "Max core file size").soft != 0)
+    status_.note(kIncompleteCore);
   grant_.review(size);
   const size_t outside = bytes_outside(size);
   const size_t before = part_.charged;

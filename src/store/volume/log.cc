@@ -190,11 +190,14 @@ ptrdiff_t Log::room_in_file() const {
          static_cast<ptrdiff_t>(image_->segments.retired() + freed_by_commit_.size());
 }
 
+bool Log::is_freeing() const {
+  return image_->segments.retired() > 0 || !freed_by_commit_.empty() || cleaner_.has_work();
+}
+
 bool Log::admits(bool tight) const {
   const size_t retired = image_->segments.retired();
-  const bool freeing = retired > 0 || !freed_by_commit_.empty() || cleaner_.has_work();
   return has_buffer_room() && !writer_.behind() && !cleaner_.is_behind() &&
-         (retired < kCommitFromRetired || room_in_file() > 0) && !(freeing && tight);
+         (retired < kCommitFromRetired || room_in_file() > 0) && !(is_freeing() && tight);
 }
 
 void Log::admit(DiskDone done) {

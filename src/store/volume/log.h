@@ -77,6 +77,8 @@ class Log : Backing {
   void admit_erasure(DiskDone done);
   /// Whether the node's disk and tables have room for data at this page.
   bool has_room_for(PageIndex page) const;
+  /// The disk is tight, and `admit` waits for space that is on its way back.
+  bool awaits_room() const { return is_freeing() && disk_is_tight(); }
   /// The caller keeps the page until it calls `evicted`.
   void put(PageIndex page, Frame frame) { store(Name::of(0, page), std::move(frame)); }
   void erase(PageIndex page) { store(Name::of(0, page), {}); }
@@ -108,6 +110,7 @@ class Log : Backing {
   void account();
   bool is_writable() const { return read_only().empty() && !image_->stale_root; }
   bool has_buffer_room() const;
+  bool is_freeing() const;
   bool disk_is_tight() const { return resources_.free_disk_bytes() < Resources::kReserveBytes; }
   ptrdiff_t room_in_file() const;
   bool admits(bool tight) const;

@@ -140,8 +140,10 @@ void Volume::begin_write(PageIndex page, ReadDone done) {
   log_.admit([this, page, done = std::move(done)](std::error_code error) {
     if (error) return done(error, {});
     const auto proceed = [this, page, done] {
-      if (!log_.has_room_for(page)) return done(make_error_code(std::errc::no_space_on_device), {});
-      give_frame(done);
+      if (log_.has_room_for(page)) return give_frame(done);
+      // The disk may have become tight just after the write was admitted.
+      if (log_.awaits_room()) return begin_write(page, done);
+      done(make_error_code(std::errc::no_space_on_device), {});
     };
     log_.has_room_for(page) ? proceed() : resources_.measure_disk(lifetime_.guard(proceed));
   });

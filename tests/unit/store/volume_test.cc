@@ -325,6 +325,22 @@ TEST_F(VolumeTest, AWriteIsNotLeftWaitingWhenTheDiskBecomesTightAtAnyMoment) {
   }
 }
 
+TEST_F(VolumeTest, AWriteIsNotRefusedWhileSpaceIsOnItsWayBack) {
+  restart_on(VolumeRig::create(1024));
+  for (PageIndex page = 0; page < 512; ++page) ASSERT_FALSE(rig->write(page, 1));
+  ASSERT_FALSE(rig->erase(1, 512));
+  ASSERT_FALSE(rig->flush());
+  rig->run_for(10s);
+  size_t looks = 0;
+  rig->resources.free_disk_bytes = [&] {
+    ++looks;
+    return looks >= 2 && looks <= 4 ? Resources::kReserveBytes - 1 : UINT64_MAX;
+  };
+  EXPECT_FALSE(rig->write(600, 2));
+  EXPECT_GT(looks, 4);
+  rig->resources.free_disk_bytes = [] { return UINT64_MAX; };
+}
+
 TEST_F(VolumeTest, TheTablesOfALargeVolumeTakeTheirMemoryOverSeveralTurns) {
   constexpr PageIndex kLeaves = 1000;
   restart_on(VolumeRig::create(uint64_t{kLeaves} * kFanout), 16384);
