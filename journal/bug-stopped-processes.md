@@ -23,3 +23,8 @@ a second more.
 
 **Rejected.** Starting the agent's thread with `CLONE_UNTRACED`, which should hide it from gdb. It would hide it from `strace -f` too, by which
 tests inject faults. It was not tried.
+
+## Still open
+
+The last check of the promises stopped a job three times, and once it kept its pages: the node had 355 MiB of 256 for 2.7 s, and neither job's report had an excess. A stopped thread may have held
+the lock that eviction needs. That has not been traced, no fix has been tried, and no test shows it yet.
