@@ -15,7 +15,7 @@ TEST(Content, GoesWithItsOwnerAlthoughAReadKeepsTheFileOpen) {
   file->status.st_size = 4 * kPageBytes;
   std::optional<FileContent> owned(std::in_place, file, 0);
   owned->first_slot = 100;
-  const Content copy = *owned;
+  const Content copy = static_cast<const Content&>(*owned);
   Page page{.slot = 102, .source = Page::Source::scratch};
   Chunk chunk{.pages = {&page, 1}};
   EXPECT_FALSE(copy.is_lost());

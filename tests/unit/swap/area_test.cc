@@ -27,7 +27,7 @@ Content counting(size_t sectors) {
 /// every other extent of the device is somebody else's.
 class SwapArea : public testing::Test {
  protected:
-  ~SwapArea() override { journal.release(100); }
+  void TearDown() override { journal.release(100); }
 
   Reservation reserve() {
     journal.acquire();
