@@ -103,6 +103,7 @@ void Patcher::write_jump(size_t site, std::function<void()> done) {
   ask({.kind = Kind::set_patch, .number = site}, -1,
       [this, site, done = std::move(done)](const job::Message& answer) {
         sites_[site].is_patched = answer.number != 0;
+        if (sites_[site].is_patched && on_jump) on_jump();
         done();
       });
 }

@@ -38,6 +38,9 @@ class Patcher {
   /// The agent has answered a request.
   void answered(const job::Message& answer);
 
+  /// Called for each jump that has been written. The process may not live to see the next.
+  std::function<void()> on_jump;
+
  private:
   struct Site {
     HotLoad hot;

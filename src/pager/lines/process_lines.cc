@@ -226,6 +226,9 @@ void ProcessLines::patch(const std::vector<HotLoad>& loads) {
   if (!server_->window().takes_edits() && std::ranges::any_of(loads, is_store)) {
     return take_edits(loads);
   }
+  patcher_.on_jump = [this] {
+    status_.count([](PagingCounters& counters) { ++counters.patched_loads; });
+  };
   patcher_.patch(loads, [this] {
     const std::vector<ahead::PatchedLoad> before = std::exchange(loads_, patcher_.loads());
     for (ahead::PatchedLoad& load : loads_) {
@@ -235,8 +238,6 @@ void ProcessLines::patch(const std::vector<HotLoad>& loads) {
     if (loads_.empty()) return end();
     loads_.size() > before.size() ? trial_.patched(loop_.timers().now())
                                   : trial_.rest(loop_.timers().now());
-    status_.count(
-        [&](PagingCounters& counters) { counters.patched_loads += loads_.size() - before.size(); });
     tell_scouts();
     is_busy_ = false;
   });
