@@ -8,7 +8,7 @@
 of them. What goes is the replacement policy's part, which a child starts without. The records already gave the size of an entry, so their format is the same.
 A take-over leaves such chunks folded. So do the child's own forks and a scout's guesses, which a tester of scouts found to unfold them at first.
 
-**Test.** `test_a_large_pool_does_not_use_up_the_tables`, also with a restart, and `AChildsTablesStayFoldedWhenItForks`.
+**Test.** `test_a_large_pool_does_not_use_up_the_tables`, also with a restart, `AChildsTablesStayFoldedWhenItForks`, and `GuessTest` for the scouts' part.
 
 **Cost.** A fork copies each such chunk twice, and the child once more when it uses it. Scouts fetch nothing from a chunk before its first fault.
 

@@ -1,10 +1,14 @@
-# A scout waits for a library on a hung server, and the job with it (open)
+# A scout waited for a library on a hung server, and the job with it
 
-**How it shows.** A tester of scouts loaded an unused library from FUSE, dropped its pages and hung the server. On Linux 6.12 the job stood still once it had a scout, until
-the server was back. A newer kernel let the job go on. Scouts are off by default.
+**How it showed.** A tester of scouts loaded an unused library from FUSE, dropped its pages and hung the server. On Linux 6.12 the job stood still once it had a scout, until
+the server was back. A newer kernel let the job go on, without run-ahead.
 
-**Cause.** The search for `malloc` reads each library's symbol tables whether they are present or not. That kernel holds the job's mapping lock while it waits for the file.
+**Cause.** The search for `malloc` read each library's symbol tables whether they were present or not. That kernel holds the job's mapping lock while it waits for the file.
 
-**Not tried.** Reading only present pages there. A forked child starts with none of its libraries' pages mapped, so its scouts would not find its allocator.
+**Fix.** A scout has one way to read its job, which asks `pagemap` first.
 
-**Test.** `test_a_library_on_a_hung_server_holds_up_no_scout` is expected to fail. On a newer kernel it shows that the job gets no run-ahead. With a server that answers, it passes.
+**Test.** `test_a_library_on_a_hung_server_holds_up_no_scout` fails without the fix.
+
+**Cost.** A forked child starts with none of its libraries' pages mapped, so its scouts do not find its allocator, and their runs may end in `malloc`. That was not measured.
+
+**What is left.** By reading, a page that the job has mapped can leave in the microsecond between the question and the read. The scout then waits for its server, as the job would at its next use of that page.

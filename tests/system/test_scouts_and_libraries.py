@@ -4,14 +4,12 @@ import json
 import shutil
 from pathlib import Path
 
-import pytest
 import test_file_servers as servers
 from test_long_reads import beside, next_line, started
 
 pytestmark, cluster, mirror = servers.pytestmark, servers.cluster, servers.mirror
 
 
-@pytest.mark.xfail(strict=False, reason="the search for malloc reads pages that are not present")
 def test_a_library_on_a_hung_server_holds_up_no_scout(
     cluster, mirror, built_program, work, monkeypatch
 ):

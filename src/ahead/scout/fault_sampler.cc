@@ -56,7 +56,7 @@ uint64_t find_thread_pointer(pid_t thread, const JobMemory& job) {
   if (syscall(SYS_get_robust_list, thread, &head, &size) != 0) return 0;
   for (uint64_t address = head; head - address < kMaxDistance; address -= sizeof address) {
     uint64_t word = 0;
-    job.read(address, std::as_writable_bytes(std::span(&word, 1)));
+    job.read_present(address, std::as_writable_bytes(std::span(&word, 1)));
     if (word == address && address != head) return address;
   }
   return 0;

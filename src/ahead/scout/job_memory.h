@@ -22,21 +22,18 @@ class JobMemory {
   explicit JobMemory(Fd memory, Fd pagemap = {})
       : memory_(std::move(memory)), pagemap_(std::move(pagemap)) {}
 
-  /// Returns how many bytes could be read, from the start.
-  size_t read(uint64_t address, MutableBytes into) const {
-    if (!can_be_mapped(address)) return 0;
-    const ssize_t got = pread(memory_.get(), into.data(), into.size(), static_cast<off_t>(address));
-    return got < 0 ? 0 : static_cast<size_t>(got);
-  }
-
-  /// The same for an address that the program might never read. Reading an absent page has effects:
-  /// it fills a hole in shared memory, waits for a file's server, or makes page tables.
+  /// Returns how many bytes could be read, from the start. Reading an absent page would have
+  /// effects: it fills a hole in shared memory, waits for a file's server, or makes page tables.
   size_t read_present(uint64_t address, MutableBytes into) const {
+    if (!can_be_mapped(address)) return 0;
     size_t bytes = 0;
     while (bytes < into.size() && is_present(address + bytes)) {
       bytes += kKernelPageBytes - (address + bytes) % kKernelPageBytes;
     }
-    return bytes == 0 ? 0 : read(address, into.first(std::min(bytes, into.size())));
+    if (bytes == 0) return 0;
+    const ssize_t got = pread(memory_.get(), into.data(), std::min(bytes, into.size()),
+                              static_cast<off_t>(address));
+    return got < 0 ? 0 : static_cast<size_t>(got);
   }
 
   /// A page of shared memory can become a hole just after it was seen present. So of all pages that

@@ -15,7 +15,7 @@ constexpr uint64_t kMaxEntries = 128;
 template <class Value>
 Value element(const JobMemory& job, uint64_t array, uint64_t index = 0) {
   Value value{};
-  job.read(array + index * sizeof value, std::as_writable_bytes(std::span(&value, 1)));
+  job.read_present(array + index * sizeof value, std::as_writable_bytes(std::span(&value, 1)));
   return value;
 }
 
