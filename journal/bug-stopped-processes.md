@@ -11,7 +11,7 @@ memory. Nothing did so for a cap.
 **Fix.** A thread that is traced can be resumed while its process is stopped. So when a stopped process has work for its agent, the
 node seizes that thread and lets it run alone (`LoneThread`). The kernel stops it again when its tracer ends.
 
-That is impossible if a debugger has the thread, in a frozen cgroup, or if a stopped thread holds the lock that eviction needs.
+That is impossible if a debugger has the thread, or in a frozen cgroup.
 The node then chooses progress. The job's other processes may have an eighth of its cap beyond that cap, and the node counts
 at most half of its memory for such processes. Both show as an excess.
 
@@ -24,7 +24,19 @@ a second more.
 **Rejected.** Starting the agent's thread with `CLONE_UNTRACED`, which should hide it from gdb. It would hide it from `strace -f` too, by which
 tests inject faults. It was not tried.
 
-## Still open
+## Stopped inside a hook
 
-The last check of the promises stopped a job three times, and once it kept its pages: the node had 355 MiB of 256 for 2.7 s, and neither job's report had an excess. A stopped thread may have held
-the lock that eviction needs. That has not been traced, no fix has been tried, and no test shows it yet.
+Found by the check of the promises, which stopped a job three times. Once it kept its pages, and the node had 355 MiB of 256 for 2.7 s. `status` showed that excess. The
+reports did not, since neither job was over its own limit.
+
+**Cause.** A thread had stopped as its `munmap` returned, with the lock that the agent takes for evictions. Stopping the check's program 2,839 times gave that once, with the same
+excess of 115 MiB and the agent asleep on the lock.
+
+**Fix.** A hook has that lock only while it runs on a stack of the agent's, with signals blocked. If the agent is still silent when it runs alone, the node looks for a thread on
+that stack, and runs it from one system call to the next until it has left. At the latest it stops where it would unblock signals, so none of the program's code runs.
+
+**Test.** `test_a_job_that_is_stopped_inside_munmap_is_evicted_too`, which fails without the fix.
+
+**Cost.** Such a process's first eviction waits about 40 ms. A job that was started under 0.2.0 does not tell where that stack is, and is treated as frozen.
+
+**Rejected.** Letting the agent go on without the lock, since the thread may be continued at any moment. Single steps, whose SIGTRAP would reset the program's handler while signals are blocked.

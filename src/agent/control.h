@@ -240,6 +240,9 @@ struct Control {
   Gate gate;
   /// Set by the node: what the agent would rather keep must leave, since nothing else does.
   std::atomic<uint8_t> insists;
+  /// Set by the agent. A thread whose stack is here may have the lock that evictions take. It runs
+  /// the agent's code with signals blocked, until a system call that it makes on its own stack.
+  Range hook_stack;
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
 };
 

@@ -92,7 +92,10 @@ bool has_unread_event(int userfaultfd) {
 }
 
 Eviction::Eviction(int userfaultfd, int guard, const Link& link)
-    : userfaultfd_(userfaultfd), link_(link), staging_(userfaultfd, guard) {}
+    : userfaultfd_(userfaultfd), link_(link), staging_(userfaultfd, guard) {
+  process->control->hook_stack =
+      pages_at(reinterpret_cast<uintptr_t>(process->hook_stack), sizeof process->hook_stack);
+}
 
 void Eviction::carry_out(std::span<Order> orders) {
   keep_held_pages(orders);

@@ -8,8 +8,11 @@ from pathlib import Path
 
 import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, start_job
+from tracer import Tracer
 
 from pagelend.cluster import wait_for
+
+MUNMAP = 11
 
 
 def status_line(pid, name):
@@ -18,6 +21,18 @@ def status_line(pid, name):
 
 def all_threads_are_stopped(pid):
     return {status_line(thread, "State") for thread in os.listdir(f"/proc/{pid}/task")} == {"T"}
+
+
+def see_it_give_way(cluster, scenarios, pid):
+    def has_given_way():
+        others = [start_job(cluster, [scenarios, "wait_for_input"])[0] for _ in range(3)]
+        anonymous_bytes = int(status_line(pid, "RssAnon")) * 1024
+        for other in others:
+            assert other.communicate(timeout=TIMEOUT) == ("passed\n", "")
+        return anonymous_bytes < 6 * MIB
+
+    wait_for(has_given_way, "its pages to leave", TIMEOUT / 4)
+    wait_for(lambda: all_threads_are_stopped(pid), "its agent to stop again", TIMEOUT)
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -29,20 +44,40 @@ def test_a_stopped_job_is_evicted_for_another(start_cluster, work, scenarios, re
     if restarts:
         cluster.kill_daemon(0)
         cluster.restart(0)
-
-    def has_given_way():
-        others = [start_job(cluster, [scenarios, "wait_for_input"])[0] for _ in range(3)]
-        anonymous_bytes = int(status_line(pid, "RssAnon")) * 1024
-        for other in others:
-            assert other.communicate(timeout=TIMEOUT) == ("passed\n", "")
-        return anonymous_bytes < 6 * MIB
-
     try:
-        wait_for(has_given_way, "its pages to leave", TIMEOUT / 4)
-        wait_for(lambda: all_threads_are_stopped(pid), "its agent to stop again", TIMEOUT)
+        see_it_give_way(cluster, scenarios, pid)
     finally:
         os.kill(pid, signal.SIGCONT)
     assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
+
+
+UNMAPS = """
+import mmap, os
+data = os.urandom(24 << 20)
+spare = mmap.mmap(-1, 1 << 16, mmap.MAP_PRIVATE)
+print("ready", os.getpid(), flush=True)
+input()
+spare.close()
+os.mkdir("went on")
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
+def test_a_job_that_is_stopped_inside_munmap_is_evicted_too(start_cluster, work, scenarios):
+    """Its thread has the lock that evictions take, and must not get back to the program."""
+    cluster = start_cluster(1, memory="16M", disk="none")
+    job, pid = start_job(cluster, [sys.executable, "-c", UNMAPS], cwd=work)
+    tracer = Tracer(pid)
+    print(file=job.stdin, flush=True)
+    assert tracer.run_to(lambda number, _: number == MUNMAP)
+    os.kill(pid, signal.SIGSTOP)
+    tracer.let_go()
+    try:
+        see_it_give_way(cluster, scenarios, pid)
+        assert not (work / "went on").exists()
+    finally:
+        os.kill(pid, signal.SIGCONT)
+    assert job.communicate(timeout=TIMEOUT) == ("", "") and job.returncode == 0
 
 
 @pytest.mark.parametrize("name", ["stopped_worker", "debugged_worker"])

@@ -55,6 +55,7 @@ AgentLink::AgentLink(EventLoop& loop, BlockingPool& blocking, JobStatus& status,
       rest_(loop.timers(), [this] {
         control_.free_buffer();
         lone_agent_.reset();
+        lone_hook_.reset();
       }) {
   channel_->set_handler([this](Parcel* parcel) { on_message(parcel); });
   space_.residency().charge_inherited(0, hold_program());
@@ -207,12 +208,18 @@ bool AgentLink::is_stopped() const {
 // A stopped process would otherwise keep its pages, and its files, from everybody else.
 void AgentLink::look_for_stop() try {
   look_for_stop_.start_in(next_look_ = std::min(2 * next_look_, kMaxLookInterval));
-  if (lone_agent_ && lone_agent_->state() == LoneThread::State::running) return;
+  const BlockingCalls blocking(blocking_, process_.user());
+  const auto runs = [](const std::optional<LoneThread>& lone) {
+    return lone && lone->state() == LoneThread::State::running;
+  };
+  if (runs(lone_agent_)) {
+    if (!runs(lone_hook_)) lone_hook_.emplace(blocking, process_, control_.get().hook_stack);
+    return;
+  }
   const auto needs_help = [](pid_t agent) {
     return pagelend::is_stopped(agent) && tracer_of(agent) == 0;
   };
-  if (process_.look(needs_help))
-    lone_agent_.emplace(BlockingCalls(blocking_, process_.user()), process_);
+  if (process_.look(needs_help)) lone_agent_.emplace(blocking, process_);
 } catch (const std::system_error&) {
   // No thread can be started at present, and the next look tries again.
   lone_agent_.reset();

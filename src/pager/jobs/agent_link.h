@@ -124,6 +124,8 @@ class AgentLink final : AgentDriver::Thread {
   bool is_lent_ = false;
   /// It exists while a stopped process has work for its agent, and a little longer.
   std::optional<LoneThread> lone_agent_;
+  /// For a thread that has stopped inside a hook, with a lock for which the agent waits.
+  std::optional<LoneThread> lone_hook_;
   Duration next_look_{};
   Timer look_for_stop_;
   Timer rest_;

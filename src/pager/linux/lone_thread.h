@@ -2,20 +2,23 @@
 
 #include <thread>
 
+#include "agent/control.h"
 #include "os/process_handle.h"
 #include "pager/linux/blocking_calls.h"
 
 namespace pagelend::pager {
 
-/// Lets the witness of a process that a signal has stopped run on alone, by ptrace. The rest of the
+/// Lets one thread of a process that a signal has stopped run on alone, by ptrace. The rest of the
 /// process stays stopped, and the thread joins it again when this is destroyed or the daemon dies.
 /// The loop's thread makes and destroys it.
 class LoneThread {
  public:
   enum class State : uint8_t { running, refused, not_needed };
 
-  /// Throws std::system_error.
+  /// Runs the witness. Throws std::system_error, as does the next.
   LoneThread(BlockingCalls blocking, const ProcessHandle& process);
+  /// Runs a thread that has stopped on this stack, up to its first system call on another.
+  LoneThread(BlockingCalls blocking, const ProcessHandle& process, job::Range stack);
   LoneThread(const LoneThread&) = delete;
   LoneThread& operator=(const LoneThread&) = delete;
   ~LoneThread() { tracer_->request_stop(); }

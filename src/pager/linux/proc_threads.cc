@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <iterator>
 
 namespace pagelend::pager {
 
@@ -39,6 +40,13 @@ std::optional<long> sleeping_call(pid_t thread) {
   long call = 0;
   if (std::ifstream(fmt::format("/proc/{}/syscall", thread)) >> call) return call;
   return std::nullopt;
+}
+
+// The last two words are the stack pointer and the program counter.
+uintptr_t stack_pointer_of(pid_t thread) {
+  std::ifstream text(fmt::format("/proc/{}/syscall", thread));
+  const std::vector<std::string> words(std::istream_iterator<std::string>(text), {});
+  return words.size() < 3 ? 0 : std::strtoull(words.end()[-2].c_str(), nullptr, 16);
 }
 
 }  // namespace pagelend::pager

@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include <cstdint>
 #include <optional>
 #include <vector>
 
@@ -21,5 +22,7 @@ bool has_foreign_tracer(pid_t thread);
 bool has_exited(pid_t thread);
 /// The system call in which the thread sleeps, -1 if it sleeps elsewhere, or nothing if it runs.
 std::optional<long> sleeping_call(pid_t thread);
+/// It is zero for a thread that runs.
+uintptr_t stack_pointer_of(pid_t thread);
 
 }  // namespace pagelend::pager
