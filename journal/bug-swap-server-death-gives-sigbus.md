@@ -1,4 +1,13 @@
-# A job can die of SIGBUS before it is told that its swap server has died (open)
+# A job died of SIGBUS, and was not told that its swap server had died
 
-`test_the_death_of_the_server_ends_jobs_and_swap` in `tests/kernel/test_swap.py` found it in one guest of Debian's 6.12, and passed in another. The job was ended, and read no wrong byte. But its
-status was signal 7, where the manual promises 125 and a message. Presumably it needed a page before the swap service had seen the death. That has not been traced, and no fix has been tried. The test stands as it is.
+**How it showed.** `test_the_death_of_the_server_ends_jobs_and_swap` in `tests/kernel/test_swap.py` failed in one guest of Debian's 6.12. The job's status was signal 7, where the manual promises 125 and a message.
+A script whose child had died so could have exited with 0.
+
+**Cause.** The service looks at its jobs every 50 ms, and at the device every 200 ms. A job that was seen to be over in between was no longer among those that the device's failure ended.
+
+**Fix.** Whenever a job is seen to be over, the device is looked at too.
+
+**Test.** `test_a_job_that_dies_of_the_servers_death_before_the_service_sees_it` stops the service until the job has died. Without the fix it fails whenever the look at the jobs is due first, so it runs twice.
+Its first two forms passed without the fix. They let the service go on while the job was still exiting, so that the job was not yet over.
+
+**Cost.** A job that finishes within 50 ms before the server's death gets 125 too.

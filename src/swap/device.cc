@@ -108,6 +108,11 @@ std::string Device::failure() const {
   return stat_of(server_).is_exiting() ? "its server was killed" : "";
 }
 
+std::string Device::failure_for_jobs() const {
+  const std::string cause = failure();
+  return cause.empty() ? cause : "its node's swap device has failed: " + cause;
+}
+
 bool Device::is_on() const { return std::ranges::count(areas_in_use(), name_) > 0; }
 
 void Device::turn_on() {

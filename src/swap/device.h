@@ -24,6 +24,8 @@ class Device {
   const ServerCounters& counters() const { return *counters_; }
   /// Why the device takes no more pages, or empty.
   std::string failure() const;
+  /// The same, as the reason for a job's end.
+  std::string failure_for_jobs() const;
 
   bool is_on() const;
   /// Both throw std::system_error. A device that stays on keeps its server, even if we exit.

@@ -53,12 +53,16 @@ Job::Job(Terms terms, std::unique_ptr<JobCgroup> cgroup, const ServerCounters& d
   facts_.describe(terms_.description);
 }
 
-void Job::look(Time now) {
+void Job::look(Time now, const Device& device) {
   if (!cgroup_) return;
   if (failure_.empty() && cgroup_->killed_for_memory() > 0) {
     failure_ = "the kernel killed one of its processes for lack of memory";
   }
-  if (cgroup_->is_over()) return cgroup_.reset();
+  if (cgroup_->is_over()) {
+    // It may have ended because a page could not be read, and with any status.
+    if (failure_.empty()) failure_ = device.failure_for_jobs();
+    return cgroup_.reset();
+  }
   // Whoever has killed all in the starter's cgroup has missed the job's own.
   if (!failure_.empty() || has_exited(keeper_)) cgroup_->kill();
   charged_ = cgroup_->charged();

@@ -4,8 +4,8 @@
 
 #include "admin/job_facts.h"
 #include "os/cpu_meter.h"
+#include "swap/device.h"
 #include "swap/job_cgroup.h"
-#include "swap/server.h"
 
 namespace pagelend::swap {
 
@@ -31,7 +31,7 @@ class Job {
   uint64_t share() const { return share_; }
 
   /// Measures the job, and notices if it is over or stuck.
-  void look(Time now);
+  void look(Time now, const Device& device);
   void hold_to(uint64_t share);
   /// The limits that it shares with other jobs, by a name for each.
   const std::map<std::string, uint64_t>& allocations() const { return allocations_; }

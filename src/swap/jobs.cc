@@ -31,7 +31,7 @@ std::vector<pid_t> ancestors_of(const Caller& caller) {
 
 }  // namespace
 
-Jobs::Jobs(Timers& timers, NodeFacts node, const ServerCounters& device, Fence& fence)
+Jobs::Jobs(Timers& timers, NodeFacts node, const Device& device, Fence& fence)
     : timers_(timers),
       node_(std::move(node)),
       device_(device),
@@ -58,7 +58,8 @@ void Jobs::enter(const Json& request, const Caller& caller) {
   }
   // A job that another job starts is a part of that.
   if (job_of(caller.pid) != nullptr) return;
-  jobs_.emplace(name, Entry{Job(terms, placement_.place(caller, terms.companions), device_)});
+  jobs_.emplace(name,
+                Entry{Job(terms, placement_.place(caller, terms.companions), device_.counters())});
   patrol();
   balance();
 }
@@ -78,13 +79,13 @@ Json Jobs::report(const Json& request, const Caller& caller) {
   const auto found = jobs_.find({caller.uid, request.at("name")});
   if (found == jobs_.end()) {
     const Job* outer = job_of(caller.pid);
-    return outer != nullptr ? outer->report(device_) : Json::object();
+    return outer != nullptr ? outer->report(device_.counters()) : Json::object();
   }
   Job& job = found->second.job;
   job.look_for_escapes();
-  job.look(timers_.now());
+  job.look(timers_.now(), device_);
   found->second.reported = true;
-  return job.report(device_);
+  return job.report(device_.counters());
 }
 
 size_t Jobs::running() const {
@@ -103,9 +104,9 @@ void Jobs::balance() {
   uint64_t used = 0;
   for (auto& [name, entry] : jobs_) {
     Job& job = entry.job;
-    job.look(now);
+    job.look(now, device_);
     if (job.cgroup() == nullptr && !std::exchange(entry.logged, true)) {
-      job.facts(device_).log_as_finished(job.failure());
+      job.facts(device_.counters()).log_as_finished(job.failure());
       patrol_.soon();
     }
     if (job.cgroup() == nullptr) continue;
@@ -162,7 +163,7 @@ void Jobs::list_jobs() {
   Json jobs = Json::array();
   for (auto& [name, entry] : jobs_) {
     if (entry.job.cgroup() != nullptr && jobs.size() < kMostListed) {
-      jobs.push_back(entry.job.facts(device_));
+      jobs.push_back(entry.job.facts(device_.counters()));
     }
   }
   admin_call_all({{node_.run_dir, kJobsVerb, {{"jobs", jobs}}}}, kBalanceInterval);

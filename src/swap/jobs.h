@@ -15,7 +15,7 @@ class Jobs {
   static constexpr size_t kMaxJobsOfUser = 256;
 
   /// Puts up the fence.
-  Jobs(Timers& timers, NodeFacts node, const ServerCounters& device, Fence& fence);
+  Jobs(Timers& timers, NodeFacts node, const Device& device, Fence& fence);
 
   /// These two serve kEnterVerb and kReportVerb, and throw what the caller is to be told.
   void enter(const Json& request, const Caller& caller);
@@ -45,7 +45,7 @@ class Jobs {
 
   Timers& timers_;
   NodeFacts node_;
-  const ServerCounters& device_;
+  const Device& device_;
   Fence& fence_;
   std::map<Name, Entry> jobs_;
   Placement placement_;

@@ -72,7 +72,7 @@ class Service {
   Service(const NodeFacts& node, const Device& device, Fence& fence, int signals)
       : run_dir_(node.run_dir),
         device_(device),
-        jobs_(loop_.timers(), node, device.counters(), fence),
+        jobs_(loop_.timers(), node, device, fence),
         admin_(loop_, service_dir(run_dir_)),
         on_signal_(loop_, signals, EPOLLIN,
                    [this](uint32_t) {
@@ -110,9 +110,7 @@ class Service {
   }
 
   void check() {
-    if (const std::string failure = device_.failure(); !failure.empty()) {
-      stop("its node's swap device has failed: " + failure);
-    }
+    if (const std::string failure = device_.failure_for_jobs(); !failure.empty()) stop(failure);
     if (!device_.is_on()) stop(kTurnedOff);
     // Nobody could reach us any more, as when a local cluster's folder has been deleted.
     if (access(service_dir(run_dir_).c_str(), F_OK) != 0) stop("its node's run_dir was deleted");

@@ -280,6 +280,38 @@ def test_the_death_of_the_server_ends_jobs_and_swap(swapping, work):
     wait_for(lambda: areas() == [], "swap to go off")
 
 
+def stop_between_turns(service):
+    """Its look at the jobs is then mostly due before its look at the device."""
+    process = Path(f"/proc/{service}")
+    while True:
+        os.kill(service, signal.SIGSTOP)
+        wait_for(lambda: "(stopped)" in (process / "status").read_text(), "the service to stop")
+        loops = [file for file in (process / "fd").iterdir() if "eventpoll" in os.readlink(file)]
+        if len(loops) == 1 and (process / "syscall").read_text().startswith("441 "):  # epoll_pwait2
+            return
+        os.kill(service, signal.SIGCONT)
+        time.sleep(0.02)
+
+
+@pytest.mark.parametrize("_", range(2))
+def test_a_job_that_dies_of_the_servers_death_before_the_service_sees_it(swapping, work, _):
+    service, victim = status(swapping)["pid"], server(swapping)
+    with hold(swapping, work, "holder_static", "heap", 2 * NODE_MB) as job:
+        job.process.send_signal(signal.SIGSTOP)
+        stop_between_turns(service)
+        try:
+            os.kill(victim, signal.SIGKILL)
+            print(file=job.process.stdin, flush=True)
+            wait_for(lambda: not Path(f"/proc/{job.pid}").exists(), "the job to die by itself")
+        finally:
+            os.kill(service, signal.SIGCONT)
+        wait_for(lambda: status(swapping)["jobs"] == 0, "the service to see the job's end")
+        job.process.send_signal(signal.SIGCONT)
+        output, errors = job.process.communicate(timeout=100)
+    assert (job.process.returncode, output) == (125, "") and "swap device has failed" in errors
+    wait_for(lambda: areas() == [], "swap to go off")
+
+
 def test_a_full_device_ends_the_job_with_a_message(swapping, work):
     swap(swapping, "off")
     swap(swapping, "on", "--size=16M")
