@@ -29,7 +29,7 @@ A tester then lost a write through `/proc/self/mem` to a file that was being pag
 By hand, 59 of 60 such writes were lost before, and none of 180 after. Two tests that held the agent at its `mremap` passed without the fix.
 `test_a_write_stays_in_a_file_that_is_just_being_paged_again` races as the tester did, and failed 8 times of 8 without it.
 The next tester lost writes by `pwritev` and by stdio. The calls with vectors now do the same, and `fopen` of that file for writing leaves all mapped files to the kernel from then on.
-It also found that an unlocked range could be locked again when its file was paged again, which is mended. That was checked by the tester's program alone.
+It also found that an unlocked range could be locked again when its file was paged again, which is mended. `test_marks.py` fails without that.
 A debugger's write, or one by a raw call, can still be lost that way.
 
 ## Where threads are stopped

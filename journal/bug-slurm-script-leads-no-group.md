@@ -22,4 +22,4 @@ A second tester found two more.
 | How it showed | Fix |
 |---|---|
 | With `proctrack/pgid`, children outlived the job, since Slurm killed only the old group. | While the command's group has members, a stand-in stays in the old one, and a watcher kills them when that dies. |
-| Ctrl-Z still hung `srun --pty` if only a child of the command stopped. | A task with a terminal gets no group of its own, as in 0.2.0. So `kill -- -$$` still fails there. |
+| Ctrl-Z still hung `srun --pty` if only a child of the command stopped. | A task with a terminal gets no group of its own, as in 0.2.0. So `kill -- -$$` still fails there, and `test_slurms_task_leads_its_group_on_a_terminal_too` is expected to fail. |

@@ -159,6 +159,17 @@ def test_what_slurms_task_leaves_behind_dies_with_the_group_that_slurm_knows(clu
     wait_for(lambda: is_gone(child), "the child's end")
 
 
+@pytest.mark.xfail(strict=True, reason="the kernel would let Ctrl-Z stop a group of its own")
+def test_slurms_task_leads_its_group_on_a_terminal_too(cluster):
+    words = as_slurms_task(cluster, "kill -0 -$$")
+    pid, terminal = pty.fork()
+    if pid == 0:
+        os.execvp("sh", ["sh", "-c", words])
+    status = os.waitpid(pid, 0)[1]
+    os.close(terminal)
+    assert status == 0
+
+
 def test_slurms_terminal_cannot_stop_a_child_of_the_command(cluster, shell):
     shell(as_slurms_task(cluster, "trap : TSTP; sed -u s/in/out/; true") + "\n", "\n")
     shell("in 1\n", "out 1")
