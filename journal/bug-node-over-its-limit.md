@@ -18,7 +18,6 @@ Sketches, the tier and unused patches leave that half as well. The first waiting
 `AnUnusedPatchStaysWhileTheNodeHasNoRoomForItsPage` and
 `WhatIsAdmittedBeyondTheLimitIsExcess`. The round `dumps` no longer expects the bug.
 
-**Cost.** More write requests on a small node that is out of room, which a hard disk feels. It was not measured. It may be why paging seed 2005289, at 5f36abc,
-breaks "leaves nothing": on a hard disk, 159 pages of a job that had gone took 0.5 s to drain, where 0.3 s are allowed. None was left for good.
+**Cost.** More write requests on a small node that is out of room, which a hard disk feels. It was not measured.
 
 **Wrong guesses.** The reader from outside, and `force_charge` for a page that is cut in two. The round `dumps` only has a disk without delay and a job that rewrites at random.

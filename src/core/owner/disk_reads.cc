@@ -18,6 +18,12 @@ DiskReads::DiskReads(Timers& timers, Memory& memory, Backing& backing, SourceCho
       done_(std::move(done)),
       start_(timers, [this] { start_requests(); }) {}
 
+DiskReads::~DiskReads() {
+  for (const auto& [index, wanted] : wanted_) {
+    if (wanted.request) wanted.request->withdrawn = true;
+  }
+}
+
 void DiskReads::read(PageIndex index, bool urgent) {
   const auto [place, is_new] = wanted_.try_emplace(index);
   Wanted& wanted = place->second;

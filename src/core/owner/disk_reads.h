@@ -15,6 +15,8 @@ class DiskReads {
   using Done = std::function<void(PageIndex, const Frame&)>;
 
   DiskReads(Timers& timers, Memory& memory, Backing& backing, SourceChoice& choice, Done done);
+  /// Reads that have not begun are given up, so that their memory and the disk are free at once.
+  ~DiskReads();
 
   /// Starts reading at the end of this batch of events. Asking again only raises the urgency.
   /// The caller has charged memory for the page.

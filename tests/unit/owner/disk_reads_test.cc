@@ -68,6 +68,8 @@ class ScatteredReads : public SmallCluster {
     });
   }
 
+  void close_set() { pages_.reset(); }
+
   MemoryDisk disk_{host.context().timers, *DiskModel::named("hdd")};
   std::vector<Duration> waits_;
 
@@ -94,6 +96,21 @@ TEST_F(ScatteredReads, AFaultIsNotOvertakenByLaterOnesWhosePagesWereAskedForAhea
   // Eight threads take two turns of the disk's four slots, after the turn that is under way.
   EXPECT_LT(std::ranges::max(waits_) / 1.0ms, 25);
   EXPECT_LT(disk_.counters().max_urgent_queue_wait / 1.0ms, 17);
+}
+
+TEST_F(ScatteredReads, AClosedSetsQueuedReadsKeepNeitherTheDiskNorMemory) {
+  placement.lenders.clear();
+  host.turn([&] {
+    for (PageIndex number = 0; number < kCount; ++number)
+      ask(number, Urgency::ahead, [](const Fetched&) {});
+  });
+  world.run_for(1ms);
+  ASSERT_GT(disk_.queued(), kCount - 4);
+  const uint64_t begun = disk_.counters().reads;
+  host.turn([&] { close_set(); });
+  world.run_for(10ms);
+  EXPECT_EQ(disk_.queued(), 0);
+  EXPECT_EQ(disk_.counters().reads, begun);
 }
 
 }  // namespace
