@@ -16,3 +16,7 @@ The first write of each commit waits for one small write on a worker. Writes wit
 error is not told.
 
 `test_a_flush_fails_once_if_answered_writes_died_with_the_daemon` fails without the fix.
+
+**A second way.** A tester of the operator's tools restarted a daemon whose disk was full. The first FLUSH then failed with ENOSPC, which tells a client to wait and try again, and that
+counted as telling it of the loss. The next FLUSH succeeded. Now only a FLUSH that would succeed tells of it.
+`test_a_flush_that_fails_anyway_does_not_stand_for_word_of_lost_writes` fails without that.

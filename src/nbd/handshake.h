@@ -27,7 +27,7 @@ struct Terms {
   std::shared_ptr<volume::Volume> volume;
   bool structured_replies = false;
   bool block_status = false;
-  /// As in Exports. The connection's first FLUSH fails if it is set.
+  /// As in Exports. The connection's first FLUSH that would succeed fails if it is set.
   std::function<void()> untold_loss;
 };
 

@@ -227,7 +227,8 @@ void Session::finish_part(Place request) {
   DiskDone answer = lifetime_.guard([this, request](std::error_code error) {
     request->fail(error);
     wake_();
-    if (request->command == Command::flush && terms_.untold_loss) {
+    // After any other error, the client takes it that its writes are still to be saved.
+    if (!error && request->command == Command::flush && terms_.untold_loss) {
       request->fail(make_error_code(std::errc::io_error));
       std::exchange(terms_.untold_loss, {})();
     }

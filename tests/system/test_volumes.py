@@ -272,6 +272,22 @@ def test_a_flush_fails_once_if_answered_writes_died_with_the_daemon(cluster):
         assert client.pread(4, 0) == b"kept"
 
 
+def test_a_flush_that_fails_anyway_does_not_stand_for_word_of_lost_writes(cluster):
+    uri = cluster.create_volume(0, "v", "1M")
+    client = nbd.NBD()
+    client.connect_uri(uri)
+    cluster.fault(0, disk_full=True)
+    client.pwrite(b"lost", 0)
+    restart_daemon(cluster)
+    with connect(uri) as client:
+        client.pwrite(b"later", PAGE)
+        assert error_of(client.flush) == errno.ENOSPC
+        cluster.fault(0)
+        assert client.pread(4, 0) == bytes(4)
+        assert error_of(client.flush) == errno.EIO
+        client.flush()
+
+
 def test_a_sync_that_fails_as_a_volume_is_opened_fails_its_flushes(cluster):
     """The last daemon may have died before it had synced its root."""
     uri = cluster.create_volume(0, "v", "1M")
