@@ -38,6 +38,13 @@ function(pagelend_library name)
   target_link_libraries(${name} PUBLIC ${ARGN})
 endfunction()
 
+# For a program that starts in a user's environment, whose LD_LIBRARY_PATH is meant for the job.
+# Unlike RUNPATH, RPATH comes before that, and holds for the libraries' own needs too.
+function(use_system_libraries program)
+  cmake_path(GET OPENSSL_CRYPTO_LIBRARY PARENT_PATH folder)
+  target_link_options(${program} PRIVATE LINKER:--disable-new-dtags,-rpath,${folder})
+endfunction()
+
 # One GoogleTest program of every source file in the current folder.
 add_custom_target(unit-tests)
 function(pagelend_test name)

@@ -25,6 +25,7 @@ list(TRANSFORM sources REPLACE ".*/([a-z_]+)_command[.]cc$" "\\1" OUTPUT_VARIABL
 add_program(pagelend ${commands})
 target_link_libraries(pagelend PRIVATE pagelend_cli)
 target_link_options(pagelend PRIVATE LINKER:--as-needed)
+use_system_libraries(pagelend)
 install(TARGETS pagelend)
 
 # The client for containers, which runs whatever libraries they have. It takes our archives by their

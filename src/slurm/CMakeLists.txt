@@ -5,6 +5,7 @@ target_compile_options(slurm_plugin PRIVATE -fno-sanitize=all)
 target_link_options(slurm_plugin PRIVATE -fno-sanitize=all)
 
 add_executable(slurm-task task.cc)
+use_system_libraries(slurm-task)
 file(RELATIVE_PATH program /${CMAKE_INSTALL_LIBDIR}/pagelend /${CMAKE_INSTALL_BINDIR}/pagelend)
 target_compile_definitions(slurm-task PRIVATE PAGELEND_PROGRAM="${program}")
 
