@@ -44,6 +44,17 @@ uint64_t hexadecimal(const char* digits) {
   return value;
 }
 
+// Empty unless Slurm has started this very process.
+std::string_view slurm_job_of_task(char** environment) {
+  constexpr size_t kMaxBytes = 20;
+  const std::string_view task = value_of(find_entry(environment, "SLURM_TASK_PID"));
+  long process = 0;
+  std::from_chars(task.begin(), task.end(), process);
+  if (process != sys(SYS_getpid)) return {};
+  const char* job = value_of(find_entry(environment, "SLURM_JOB_ID"));
+  return {job, strnlen(job, kMaxBytes)};
+}
+
 }  // namespace
 
 constinit Membership membership{};
@@ -64,8 +75,8 @@ bool names_job(const char* entry) { return *value_of(entry) != '\0'; }
 
 // The entry stays in its place, since some runtimes find the kernel's vector by counting entries.
 bool confirm_job(char** environment, int& device) {
-  const Link::Received received = ask_node([](const Link& link) {
-    link.send({.kind = job::Kind::want_device});
+  const Link::Received received = ask_node([environment](const Link& link) {
+    link.send({.kind = job::Kind::want_device}, -1, slurm_job_of_task(environment));
     return link.receive();
   });
   const job::Message& answer = received.message;

@@ -56,11 +56,13 @@ enum class Kind : uint32_t {
   set_lines,
 
   // From an agent, each with the job's token.
-  want_device,  ///< Answered by `accepted`, with /dev/userfaultfd if there is one.
-  join,         ///< A new program: its userfaultfd, and its doorbell in `number`.
-  join_raw,     ///< The same, for a program that makes memory system calls of its own.
-  claim,        ///< A forked child, by the `process` that its doorbell showed.
-  offer_seal,   ///< The seal of the file that follows on this connection. It has no answer.
+  /// Answered by `accepted`, with /dev/userfaultfd if there is one. A task of Slurm's gives the id
+  /// of its Slurm job as text, and is refused if it has the token from another's environment.
+  want_device,
+  join,        ///< A new program: its userfaultfd, and its doorbell in `number`.
+  join_raw,    ///< The same, for a program that makes memory system calls of its own.
+  claim,       ///< A forked child, by the `process` that its doorbell showed.
+  offer_seal,  ///< The seal of the file that follows on this connection. It has no answer.
   /// A descriptor for the process's next Call::Kind::map_file. If a mapping of `number` bytes can
   /// stay the kernel's, the answer's `number` is 1, and Call::Kind::leave_file follows instead.
   offer_file,

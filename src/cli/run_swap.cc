@@ -23,6 +23,12 @@ namespace {
 /// Names the cgroup of a job that swaps, which may have no name of ours.
 constexpr const char* kCgroupVariable = "PAGELEND_SWAP_CGROUP";
 
+// The agent empties the variable in a program that has only inherited it.
+bool has_job_with_agent() {
+  const char* token = std::getenv(job::kTokenVariable);
+  return token != nullptr && *token != '\0';
+}
+
 bool is_inside_job() {
   const std::string cgroup = swap::cgroup_of(getpid()).path;
   const char* named = std::getenv(kCgroupVariable);
@@ -58,7 +64,7 @@ SwapFloor::SwapFloor(const std::filesystem::path& run_dir, uint64_t cap_bytes,
       cap_bytes_(cap_bytes),
       description_(std::move(description)),
       or_unpaged_(or_unpaged),
-      on_(std::getenv(job::kTokenVariable) == nullptr && swap::is_on(run_dir)) {
+      on_(!has_job_with_agent() && swap::is_on(run_dir)) {
   if (on_) name_ = fmt::format("{}-{}", getpid(), std::random_device()());
 }
 

@@ -121,6 +121,8 @@ void Pager::Lobby::on_message(std::unique_ptr<Channel>& channel, Parcel& parcel)
   Job& job = *found->second;
   switch (message.kind) {
     case Kind::want_device:
+      if (!parcel.text.empty() && !(job.facts().slurm_id + '.').starts_with(parcel.text + '.'))
+        return channel->refuse("its job is another Slurm job's");
       return channel->send({.kind = Kind::accepted}, {}, device_.get());
     case Kind::join:
     case Kind::join_raw:

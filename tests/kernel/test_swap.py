@@ -312,6 +312,14 @@ def test_a_job_that_dies_of_the_servers_death_before_the_service_sees_it(swappin
     wait_for(lambda: areas() == [], "swap to go off")
 
 
+def test_a_script_that_has_inherited_a_stale_token_can_swap(swapping, work):
+    """The agent has emptied the variable by then."""
+    prefix = ["env", "PAGELEND_JOB="]
+    with hold(swapping, work, "holder_static", "heap", 2 * NODE_MB, prefix=prefix) as job:
+        job.check()
+        assert finish(job, work)[0]["way"] == "swap"
+
+
 def test_a_full_device_ends_the_job_with_a_message(swapping, work):
     swap(swapping, "off")
     swap(swapping, "on", "--size=16M")

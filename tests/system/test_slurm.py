@@ -161,6 +161,29 @@ def test_one_setting_pages_the_scripts_and_steps_of_a_partition(as_user, site, w
 
 
 @needs_slurm
+def test_a_job_that_a_paged_job_submits_is_no_part_of_it(as_user, program, work):
+    (work / "slurm/plugstack.conf").write_text("")  # The plugin would take the token away.
+    (work / "script").write_text('#!/bin/sh\necho "[$PAGELEND_JOB]" >token\n')
+    submit = ["sbatch", "--wait", "--mem=100M", "-o", "out", "script"]
+    done = slurm(as_user, "srun", "--mem=100M", program, "run", "--", *submit)
+    assert done.returncode == 0 and (work / "token").read_text() == "[]\n"
+    assert "is not paged" in (work / "out").read_text()
+
+    step = ["srun", "--mem=100M", "printenv", "PAGELEND_JOB"]
+    done = slurm(as_user, "salloc", "--mem=100M", program, "run", "--", *step)
+    assert done.returncode == 0 and done.stdout.strip()
+
+
+@needs_slurm
+def test_a_users_own_libraries_do_not_keep_a_task_from_starting(as_user, work):
+    for name in ("libstdc++.so.6", "libcrypto.so.3"):
+        shutil.copy("/usr/lib/x86_64-linux-gnu/libdl.so.2", work / name)
+    task = ["/usr/bin/printenv", "LD_LIBRARY_PATH", "PAGELEND_JOB"]
+    done = slurm(as_user, "srun", "-p", "paged", f"--export=ALL,LD_LIBRARY_PATH={work}", *task)
+    assert (done.returncode, done.stderr) == (0, "") and done.stdout.startswith(f"{work}\n")
+
+
+@needs_slurm
 def test_a_paged_script_leads_its_process_group(as_user, work):
     (work / "script").write_text(
         """#!/bin/bash -e
