@@ -17,5 +17,12 @@ close, which can come first, and `a; true` would then pass for a success. Only t
 
 **Cost.** Such a job's report has no counts, and its status comes only after `restart_wait`.
 
-**Still open.** A daemon may crash after it has read `finish` and before it has sent the report. If no other comes, the status is 125. A tester of operations hit that in 3 of 140 aimed kills, and
-`test_a_finished_command_whose_report_was_about_to_be_sent` is expected to fail. The holder could ask the keepers again, but `pagelend run` takes that question for leave to start.
+## A crash just before the report
+
+Found by a tester of operations, in 3 of 140 aimed kills. The daemon had read `finish` and not yet answered, so the holder found nothing, and the status was 125.
+
+**Fix.** The keeper says `finish` twice. A daemon answers the first before it reads the second, so either the report is on its way or the holder finds a `finish`.
+
+**What lost.** The holder could ask the keepers again, but `pagelend run` takes that question for leave to start. A record of the `finish` would leave the moment before it is written.
+
+**Test.** `test_a_finished_command_whose_report_was_about_to_be_sent`, which fails without the fix.

@@ -49,7 +49,7 @@ void Keeper::follow_command() {
     continue_command_if_due();
   }
   finish_ = {.kind = Kind::finish, .number = has_children_ ? 1U : 0U};
-  send_parcel(links_.node, *finish_);
+  tell_finish();
   while (awaits_report_) wait(kForEver);
   links_.run_process = links_.questions = -1;
   // If we stay, nobody's `wait` learns of the command's use of resources.
@@ -57,6 +57,12 @@ void Keeper::follow_command() {
   while (failure_.empty() && has_processes() && std::chrono::steady_clock::now() < end) wait(1);
   if (!failure_.empty()) kill_descendants();
   reap();
+}
+
+// A daemon answers the first before it reads the second. If it dies in between, the holder finds
+// the second, and knows that the command has exited by itself.
+void Keeper::tell_finish() const {
+  for (int copy = 0; copy < 2; ++copy) send_parcel(links_.node, *finish_);
 }
 
 // Whoever reads the job's output, or wants to unmount its folder, must not wait for us.
@@ -110,7 +116,7 @@ void Keeper::on_node() {
   if (message.kind == Kind::let_go) userfaults_.erase(message.process);
   leases_.hear(*parcel);
   if (message.kind == Kind::refused) fail(parcel->text);
-  if (message.kind == Kind::resume && finish_) send_parcel(links_.node, *finish_);
+  if (message.kind == Kind::resume && finish_) tell_finish();
   if (message.kind == Kind::report && awaits_report_) {
     awaits_report_ = false;
     send_parcel(links_.run, message, parcel->text);

@@ -38,6 +38,7 @@ class Keeper {
 
  private:
   void follow_command();
+  void tell_finish() const;
   void stay();
   void let_go_of_run();
   void wait(int milliseconds);

@@ -10,16 +10,16 @@ namespace pagelend::holder {
 /// the command has exited, that was none of our doing. It gets an empty report, and the command's
 /// own status stands.
 inline void release_if_finished(int keeper) {
+  /// A keeper sends only a few, but its user could send any number.
+  constexpr int kMaxMessages = 1024;
+  bool has_finished = false;
   job::Message message;
-  const auto next_is = [&](job::Kind kind) {
-    return recv(keeper, &message, sizeof message, MSG_DONTWAIT) == sizeof message &&
-           message.kind == kind;
-  };
-  // A small program may have run without the daemon having read the message before.
-  if (!next_is(job::Kind::finish) &&
-      (message.kind != job::Kind::set_lines || !next_is(job::Kind::finish))) {
-    return;
+  // One that is left unread would reset the connection, and hide the report.
+  for (int left = kMaxMessages;
+       left > 0 && recv(keeper, &message, sizeof message, MSG_DONTWAIT) == sizeof message; --left) {
+    has_finished |= message.kind == job::Kind::finish;
   }
+  if (!has_finished) return;
   const job::Message report{.kind = job::Kind::report};
   send(keeper, &report, sizeof report, MSG_DONTWAIT | MSG_NOSIGNAL);
 }

@@ -115,7 +115,6 @@ def test_the_replacement_of_a_mapping_beside_threads_in_hooks(start_cluster, res
         passes(job)
 
 
-@pytest.mark.xfail(strict=False, reason="the keeper's word dies with the daemon that has read it")
 def test_a_finished_command_whose_report_was_about_to_be_sent(start_cluster):
     cluster = start_cluster(1, memory="32M", disk="none", restart_wait="1s")
     job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read line; echo passed"])
