@@ -11,7 +11,7 @@ before and after the node has looked. And the node pages a mapping later only if
 **Test.** `test_a_job_keeps_its_file_when_the_server_gives_the_name_to_another`. Without the fix two of its three cases read wrong bytes. The live mapping did so only on bindfs, by hand.
 CIFS and 9p have not been tried.
 
-**Cost.** One `statx` for each open for reading, without a round trip, and up to four round trips for each offer on those file systems. A descriptor that was inherited through `exec`,
+**Cost.** One `newfstatat` through `/proc` for each open for reading, without a round trip, and up to four round trips for each offer on those file systems. A descriptor that was inherited through `exec`,
 duplicated, or opened by a raw call or under the program's own seccomp filter is not paged there. Nor is a file that has changed within the time for which the kernel caches attributes.
 
-**What is left.** The note could be the new file's if another program refreshes the kernel's cache between the open and the `statx`, just as the file is replaced.
+**What is left.** The note could be the new file's if another program refreshes the kernel's cache between the open and that call, just as the file is replaced.

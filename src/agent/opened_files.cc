@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "agent/grant.h"
+#include "agent/offer.h"
 
 namespace pagelend::agent {
 namespace {
@@ -20,18 +21,23 @@ std::atomic<uint64_t>& digest_place(int fd) {
   return digests[static_cast<unsigned>(fd) % std::size(digests)];
 }
 
-/// False for a file on a block device, or no regular file.
-bool may_have_server(int fd, int freshness, struct statx& status) {
-  return !failed(sys(SYS_statx, fd, "", AT_EMPTY_PATH | freshness, STATX_BASIC_STATS, &status)) &&
-         S_ISREG(status.stx_mode) && status.stx_dev_major == 0;
+// Seccomp filters often forbid statx, and nothing tells of an inherited one. The older call takes
+// its flags too, but only together with a path.
+bool look_at(int fd, int freshness, struct stat& status) {
+  return may_open_files() &&
+         !failed(sys(SYS_newfstatat, AT_FDCWD, name_in_proc(fd).data(), &status, freshness));
 }
 
-uint64_t digest_of(int fd, const struct statx& status) {
+/// False for a file on a block device, or no regular file.
+bool may_have_server(const struct stat& status) {
+  return S_ISREG(status.st_mode) && major(status.st_dev) == 0;
+}
+
+uint64_t digest_of(int fd, const struct stat& status) {
   uint64_t digest = fd;
-  for (const uint64_t field :
-       {uint64_t{status.stx_dev_minor}, uint64_t{status.stx_ino}, uint64_t{status.stx_size},
-        static_cast<uint64_t>(status.stx_ctime.tv_sec), uint64_t{status.stx_ctime.tv_nsec},
-        static_cast<uint64_t>(status.stx_mtime.tv_sec), uint64_t{status.stx_mtime.tv_nsec}}) {
+  for (const uint64_t field : {static_cast<long>(status.st_dev), static_cast<long>(status.st_ino),
+                               status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec,
+                               status.st_mtim.tv_sec, status.st_mtim.tv_nsec}) {
     digest = (digest ^ field) * 0x9e3779b97f4a7c15U;
     digest ^= digest >> 32U;
   }
@@ -52,11 +58,10 @@ bool may_work_by_name(int fd, uint32_t device) {
 
 }  // namespace
 
-// The program's own seccomp filter may not allow statx.
 // What the kernel has cached is from before the open, or else costs only the paging of the file.
 void note_opened(int fd) {
-  struct statx status{};
-  if (may_open_files() && may_have_server(fd, AT_STATX_DONT_SYNC, status))
+  struct stat status{};
+  if (look_at(fd, AT_STATX_DONT_SYNC, status) && may_have_server(status))
     digest_place(fd) = digest_of(fd, status);
 }
 
@@ -65,17 +70,10 @@ void forget_opened(int fd) {
 }
 
 bool is_still_named(int fd) {
-  if (!may_open_files()) {
-    struct stat file{};
-    return !failed(sys(SYS_fstat, fd, &file)) &&
-           (major(file.st_dev) != 0 || !may_work_by_name(fd, minor(file.st_dev)));
-  }
-  struct statx status{};
-  if (!may_have_server(fd, AT_STATX_DONT_SYNC, status) ||
-      !may_work_by_name(fd, status.stx_dev_minor))
-    return true;
-  return may_have_server(fd, AT_STATX_FORCE_SYNC, status) &&
-         digest_place(fd) == digest_of(fd, status);
+  struct stat status{};
+  if (!look_at(fd, AT_STATX_DONT_SYNC, status) && failed(sys(SYS_fstat, fd, &status))) return false;
+  if (!may_have_server(status) || !may_work_by_name(fd, minor(status.st_dev))) return true;
+  return look_at(fd, AT_STATX_FORCE_SYNC, status) && digest_place(fd) == digest_of(fd, status);
 }
 
 }  // namespace pagelend::agent

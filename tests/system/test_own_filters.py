@@ -36,10 +36,7 @@ assert prctl(22, 2, struct.pack("HP", len(rules), ctypes.addressof(code)), 0, 0)
     "then",
     [
         "assert mmap.mmap(index.fileno(), 0, prot=mmap.PROT_READ).find(b'b') == -1",
-        pytest.param(
-            "os.execvp('cmp', ['cmp', 'index', 'index'])",
-            marks=pytest.mark.xfail(strict=False, reason="the next program's agent calls statx"),
-        ),
+        "os.execvp('cmp', ['cmp', 'index', 'index'])",
     ],
     ids=["maps", "execs"],
 )
