@@ -1,6 +1,20 @@
-# An ignored signal can interrupt another thread's wait (open)
+# An ignored signal interrupted another thread's wait
 
-A tester found that `epoll_wait` gives EINTR in a program without any handler, if a child exits while another thread makes memory calls. 0.2.0 does the same.
+**How it showed.** A tester found that `epoll_wait` gave EINTR in a program without any handler, if a child exited while another thread made memory calls. 0.2.0 does the same.
 
-By reading, each hook blocks all signals. The kernel drops an ignored signal only if the thread that it is aimed at has not blocked it. So SIGCHLD is queued, and wakes
-another thread. No fix has been tried. `test_a_child_that_exits_during_a_memory_call_ends_no_other_threads_wait` shows it, and is expected to fail.
+**Cause.** Each hook blocked all signals. The kernel drops an ignored signal only if the thread that it is aimed at has not blocked it. So SIGCHLD was queued, and woke another thread.
+
+**Fix.** In a program with threads, a hook asks the kernel which signals are ignored, and leaves those open. `sigaction` for such a signal waits for the hooks that are under way,
+so that the new handler runs inside none of them.
+
+**Tests.** Both cases of `test_ignored_signals.py` failed before. The scenario `ignored_signal_gets_a_handler_beside_hooks` hangs without the wait.
+
+**Cost.** With threads, each hook makes one `rt_sigaction` for each ignored signal, usually four to six.
+
+| Option that lost | Why |
+|---|---|
+| Remember the actions, and ask nothing | A handler that a raw call has set would run inside hooks. |
+| Repeat the wait after EINTR | A wrapper cannot tell whether a handler has run, and most waits have no wrapper. |
+
+**What is left.** Hooks still block everything before glibc 2.34, under a program's own seccomp filter, and while another thread is inside `sigaction`.
+A raw `rt_sigaction` waits for no hook, so its handler could run in one that began earlier.

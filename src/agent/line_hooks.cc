@@ -19,6 +19,7 @@ int on_sigaction(int number, const struct sigaction* action, struct sigaction* b
     return -1;
   }
   if (action != nullptr) prepare_lines_for_signal(number, action->sa_handler);
+  const NewAction change(action != nullptr ? number : 0);
   return inner_sigaction.get()(number, action, before);
 }
 
@@ -56,6 +57,7 @@ long on_arch_prctl(int option, uintptr_t address) {
 
 long on_rt_sigaction(int number, const void* action, void* before, size_t mask_bytes) {
   if (action != nullptr) end_lines();
+  const NewAction change(action != nullptr ? number : 0);
   return sys(SYS_rt_sigaction, number, action, before, mask_bytes);
 }
 
@@ -73,6 +75,7 @@ long on_prlimit(int pid, int resource, const rlimit* limit, rlimit* before) {
 }
 
 Redirect sigaction_redirect() {
+  if (inner_sigaction.get() != nullptr) expect_every_new_action();
   return {inner_sigaction.get() != nullptr ? "sigaction" : "",
           reinterpret_cast<void*>(on_sigaction)};
 }

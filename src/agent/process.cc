@@ -36,8 +36,7 @@ constexpr size_t kUsualStackBytes = size_t{8} << 20U;
 /// This process is attached, or the one that it was forked from was.
 bool is_known_to_node = false;
 
-// The thread is unknown to libc, so a program with one thread keeps its fast paths. It inherits the
-// caller's signal mask, in which everything is blocked.
+// The thread is unknown to libc, so a program with one thread keeps its fast paths.
 void start_thread() {
   constexpr int kFlags =
       CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM;

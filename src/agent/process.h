@@ -5,6 +5,7 @@
 #include <type_traits>
 
 #include "agent/line_calls.h"
+#include "agent/signals.h"
 #include "agent/system.h"
 
 namespace pagelend::agent {
@@ -34,6 +35,9 @@ struct Process {
 
   /// Counts those of hooks, once the process is attached.
   std::atomic<uint64_t> changes_made;
+
+  /// See SignalsBlocked.
+  std::atomic<OpenSignals> open_signals;
 
   /// Null until the process is attached.
   job::Control* control;

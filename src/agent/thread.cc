@@ -321,6 +321,7 @@ bool can_page(int device) {
 }
 
 int run_agent_thread(void* /*unused*/) {
+  block_signals(kEverySignal);
   process->pid = sys(SYS_getpid);
   sys(SYS_prctl, PR_SET_NAME, "pagelend");
   leave_programs_descriptors() ? attach_and_serve() : void(fail("close_range is not allowed"));

@@ -224,6 +224,23 @@ SCENARIO(replaces_wiped_memory_during_forks) {
       [&] { EXPECT(!is_wiped || holds(memory, kBytes, 0)); });
 }
 
+// Inside a hook, the handler's own call would wait for ever.
+SCENARIO(ignored_signal_gets_a_handler_beside_hooks) {
+  static std::atomic<int> handled = 0;
+  const auto use_hooks = [] { EXPECT(munmap(map(kHalf), kHalf) == 0); };
+  churn();
+  std::jthread caller([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) use_hooks();
+  });
+  for (int round = 1; round <= 300; ++round) {
+    EXPECT(signal(SIGURG, [](int) { handled += munmap(map(kHalf), kHalf) + 1; }) != SIG_ERR);
+    EXPECT(pthread_kill(caller.native_handle(), SIGURG) == 0);
+    while (handled != round) usleep(100);
+    EXPECT(signal(SIGURG, SIG_DFL) != SIG_ERR);
+    usleep(300);
+  }
+}
+
 SCENARIO(maps_locked_memory) {
   expect_to_stay(map(16 * kHalf, kReadWrite, kAnonymous | MAP_LOCKED), 16 * kHalf);
 }

@@ -7,7 +7,7 @@ from pager_kit import run_briefly
 
 # Python's own epoll would try again.
 WAITER = """
-import ctypes, errno, mmap, os, select, threading
+import ctypes, errno, mmap, os, select, signal, sys, threading
 libc, poll, errors = ctypes.CDLL(None, use_errno=True), select.epoll(), []
 
 def wait():
@@ -15,17 +15,21 @@ def wait():
         errors.append(errno.errorcode[ctypes.get_errno()])
 
 threading.Thread(target=wait, daemon=True).start()
+signal.signal(signal.SIGHUP, print)
+mmap.mmap(-1, 2**20, flags=mmap.MAP_PRIVATE).close()
+signal.signal(signal.SIGHUP, signal.SIG_IGN)
 for _ in range(40):
-    child = os.spawnlp(os.P_NOWAIT, "sleep", "sleep", "0.03")
+    child = os.spawnlp(os.P_NOWAIT, "sh", "sh", "-c", sys.argv[1])
     while os.waitpid(child, os.WNOHANG)[0] == 0:
         mmap.mmap(-1, 2**20, flags=mmap.MAP_PRIVATE).close()
 print(errors)
 """
+SENDERS = {"child": "sleep 0.03", "hangup": "sleep 0.02; kill -HUP $PPID; sleep 0.01"}
 
 
-@pytest.mark.xfail(strict=False, reason="a hook blocks SIGCHLD, so it is queued for another thread")
-def test_a_child_that_exits_during_a_memory_call_ends_no_other_threads_wait(start_cluster):
+@pytest.mark.parametrize("send", SENDERS)
+def test_one_that_comes_during_a_memory_call_ends_no_other_threads_wait(start_cluster, send):
     cluster = start_cluster(1, memory="256M", disk="none")
-    command = [sys.executable, "-W", "ignore", "-c", WAITER]
-    assert run_briefly(command, 8) == (0, "[]\n")
-    assert run_briefly(cluster.job(0, command)) == (0, "[]\n")
+    command = [sys.executable, "-W", "ignore", "-c", WAITER, SENDERS[send]]
+    assert run_briefly(command, 30) == (0, "[]\n")
+    assert run_briefly(cluster.job(0, command), 30) == (0, "[]\n")
