@@ -1,5 +1,4 @@
-"""Jobs through deaths of their daemon: `kills` counts what is lost, `large` times a return, and
-`cost` times jobs with and without a holder."""
+"""Jobs through deaths of their daemon: `kills` counts what is lost, and `large` times a return."""
 
 import argparse
 import contextlib
@@ -18,7 +17,6 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import proc
 from harness.cache import BUILD
 from harness.cluster import local_cluster
 from pagelend.cluster import Cluster, Word, wait_for
@@ -43,7 +41,7 @@ print(digest.hexdigest())
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("what", choices=["kills", "large", "cost"])
+    parser.add_argument("what", choices=["kills", "large"])
     parser.add_argument("--kills", type=int, default=1000, help="of `kills`")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--disk", default="hdd")
@@ -54,7 +52,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
 
 def main(options: argparse.Namespace) -> None:
     with tempfile.TemporaryDirectory(prefix="pagelend-restarts-", dir="/var/tmp") as work:
-        {"kills": kills, "large": large, "cost": cost}[options.what](options, Path(work))
+        {"kills": kills, "large": large}[options.what](options, Path(work))
 
 
 def table(*words: Word) -> list[Word]:
@@ -149,24 +147,6 @@ def kills(options: argparse.Namespace, work: Path) -> None:
         print(f"{name:16} {outcome:12} {count}")
     if any(outcome != "right" for _, outcome in outcomes):
         raise RuntimeError("not every job gave the right answer")
-
-
-def cost(options: argparse.Namespace, work: Path) -> None:
-    """Without a holder the records and frames are ordinary memory."""
-    loads: list[tuple[str, str, list[Word]]] = [
-        ("updates", "64M", table("update", 200, 4, 300_000, 1)),
-        ("dependent reads", "64M", table("chase", 200, 1, 40_000, 1)),
-        ("one pass of writes", "256M", table("look-up", 1000, 4, 256, 1)),
-        ("memory calls", "32M", [BUILD / "job_memory_model", 1, 2, 3000]),
-    ]
-    for (name, memory, command), _, wait in itertools.product(loads, range(3), ("0", "10s")):
-        settings = {"memory": memory, "restart-wait": wait}
-        with local_cluster(options.pagelend, 8, disk=options.disk, **settings) as cluster:
-            began = time.monotonic()
-            if run_in_new_folder(cluster.job(0, command), work)[0] != 0:
-                raise RuntimeError(f"{name} failed")
-            wall_s, cpu_s = time.monotonic() - began, proc.own_cpu_s([cluster.daemon(0)])
-            print(f"{name:20} restart_wait {wait:4} {wall_s:6.2f} s, daemon {cpu_s:6.2f} s")
 
 
 def steps_done(folder: Path) -> int:

@@ -3,8 +3,8 @@
 Found by a tester of operations. All of a job's processes were stopped, its daemon was away, and a writer waited out the lease. Only the keeper ended such
 a job in time, and it had been stopped too. Once continued, the job printed an old byte before it was ended.
 
-The holder now looks at each lease once a second, in `/proc/self/fdinfo`, which asks no file server. It kills the job's processes when a writer has waited for 30 s, or
-for 20 s if that was already there when the daemon went. `test_a_suspended_job_is_dead_before_its_file_can_be_written` shows it, and takes those 20 s.
+The holder now looks at each lease once a second, in `/proc/self/fdinfo`, which asks no file server. It kills the job's processes when a writer has waited for 30 s.
+`test_a_suspended_job_is_dead_before_its_file_can_be_written` shows it, and takes that long.
 
 A second tester found three faults of that fix, and each has a test beside the first.
 
@@ -14,4 +14,17 @@ A second tester found three faults of that fix, and each has a test beside the f
 | `restart_wait` passed, and the holder left without killing a suspended job. | It kills those with leases as it leaves. |
 | A command that had finished got status 125. | Its status stands, as for any other job that is given up. |
 
-**Still open, by reading.** Nobody acts for a suspended job while its daemon is alive but stalled for 45 s, or has crashed without a holder. The holder cannot kill a child that has no agent.
+Its fixer found two more cases by reading.
+
+| Nobody acted while | Fix | Test |
+|---|---|---|
+| The daemon was alive, but stalled for 45 s | Its loop gives the holder a pulse each second. After three missed ones the holder reads the records, and looks at the leases. `cluster pause` spares the holder, as it spares the writer. | `test_a_paused_nodes_job_is_dead_before_its_file_can_be_written` |
+| The daemon had gone with `restart_wait = "0"`, and so without a holder. An orderly stop even gave the leases up at once. | Every daemon has one, and leaves its jobs to it. | `test_a_suspended_job_with_a_paged_file_is_killed_when_no_daemon_comes` |
+
+**Cost.** An idle daemon and its holder each wake once a second. With `"0"`, the records are shared memory too, which made no difference
+when it was measured. The benchmark that compared the two has gone.
+
+**Rejected.** Having the kernel kill a process whenever its lifeline closes would need no holder. But the node also closes that at an `exec`, and the
+signal could reach the new program. A lease can send SIGCONT to the keeper, but that does not thaw a cgroup.
+
+**Still open, by reading.** Nobody acts for a suspended job if the holder has been killed or stopped along with the daemon. The holder cannot kill a child that has no agent.

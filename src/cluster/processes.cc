@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "os/processes.h"
+#include "os/thread_names.h"
 
 namespace pagelend {
 namespace {
@@ -62,12 +63,16 @@ std::set<pid_t> await(std::set<pid_t> pids, Duration timeout, Reached reached) {
   }
 }
 
+// The machine does not pause with a node, and nor do the programs that want its jobs' files.
+bool guards_files(pid_t pid) { return status_line(pid, "Name:\t") == kHolderName; }
+
 /// Looks again until no new process turns up, since a job may be forking.
-std::set<pid_t> freeze(const ClusterLayout& layout, const std::vector<size_t>& nodes) {
+std::set<pid_t> freeze(const ClusterLayout& layout, const std::vector<size_t>& nodes,
+                       bool (*is_spared)(pid_t)) {
   std::set<pid_t> frozen;
   while (true) {
     std::set<pid_t> fresh = find_processes(layout, nodes);
-    std::erase_if(fresh, [&](pid_t pid) { return !frozen.insert(pid).second; });
+    std::erase_if(fresh, [&](pid_t pid) { return is_spared(pid) || !frozen.insert(pid).second; });
     if (fresh.empty()) return frozen;
     for (const pid_t pid : fresh) send_signal(pid, SIGSTOP);
     await(fresh, kStopTimeout,
@@ -78,7 +83,7 @@ std::set<pid_t> freeze(const ClusterLayout& layout, const std::vector<size_t>& n
 }  // namespace
 
 void stop_processes(const ClusterLayout& layout, const std::vector<size_t>& nodes) {
-  freeze(layout, nodes);
+  freeze(layout, nodes, guards_files);
 }
 
 void continue_processes(const ClusterLayout& layout, const std::vector<size_t>& nodes) {
@@ -86,7 +91,7 @@ void continue_processes(const ClusterLayout& layout, const std::vector<size_t>& 
 }
 
 void kill_processes(const ClusterLayout& layout, const std::vector<size_t>& nodes) {
-  const std::set<pid_t> victims = freeze(layout, nodes);
+  const std::set<pid_t> victims = freeze(layout, nodes, [](pid_t) { return false; });
   for (const pid_t pid : victims) send_signal(pid, SIGKILL);
   const auto left = await(victims, kExitTimeout, std::mem_fn(&ProcessStat::has_ended));
   if (!left.empty())

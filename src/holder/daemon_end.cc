@@ -31,18 +31,23 @@ bool has_exited(int handle, Duration patience) {
 }
 
 // The kernel sends the signal when the parent thread exits, whatever the others do.
-void await_main_threads_end(pid_t daemon, int handle) {
+void await_main_threads_end(pid_t daemon, int handle, const Look& look) {
   prctl(PR_SET_PDEATHSIG, SIGUSR1);
   if (getppid() != daemon || has_exited(handle)) return;
   sigset_t death;
   sigemptyset(&death);
   sigaddset(&death, SIGUSR1);
-  for (siginfo_t signal{}; signal.si_pid != daemon;) sigwaitinfo(&death, &signal);
+  for (siginfo_t signal{}; signal.si_pid != daemon;) {
+    const Duration pause = look();
+    const timespec most{pause / 1s, pause % 1s / 1ns};
+    sigtimedwait(&death, &signal, &most);
+  }
 }
 
-bool await_last_write(pid_t daemon, int handle, Time deadline) {
+bool await_last_write(pid_t daemon, int handle, Time deadline, const Look& look) {
   while (!has_exited(handle, kPatience) && !has_only_file_threads(daemon)) {
     if (Time::clock::now() >= deadline) return false;
+    look();
   }
   return true;
 }

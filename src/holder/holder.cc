@@ -26,6 +26,7 @@
 #include "holder/mapped_memory.h"
 #include "holder/waiting_writers.h"
 #include "os/processes.h"
+#include "os/thread_names.h"
 
 namespace pagelend::holder {
 namespace {
@@ -33,15 +34,17 @@ namespace {
 /// A daemon reads the descriptors as fast as they come.
 constexpr long kSendSeconds = 10;
 constexpr unsigned kStartSeconds = 5;
+/// A daemon that has missed so many pulses is taken to have stalled.
+constexpr int kPulsesMissed = 3;
 
 Fd make_file(const char* name) { return Fd(must(memfd_create(name, MFD_CLOEXEC), "memfd_create")); }
+
+Fd make_event() { return Fd(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")); }
 
 ino_t inode_of(const std::filesystem::path& path) {
   struct stat status{};
   return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
 }
-
-using Look = std::function<Duration()>;
 
 /// Calls `look` first, and waits for no longer than that says.
 int poll_after(const Look& look, std::span<pollfd> ready, Duration most = 1h) {
@@ -144,7 +147,9 @@ Holder::Holder(const std::filesystem::path& run_dir, int run_lock, Duration wait
       run_lock_(run_lock),
       wait_(wait),
       daemon_(open_process(getpid())),
-      ready_(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
+      ready_(make_event()),
+      pulse_(make_event()),
+      pulse_interval_(WaitingWriters::interval()) {
   must(daemon_.get(), "pidfd_open");
   start();
 }
@@ -188,12 +193,17 @@ bool Holder::is_stuck() const {
 
 void Holder::take_office() const { rename(first_path_, path_); }
 
+Duration Holder::pulse() const {
+  eventfd_write(pulse_.get(), 1);
+  return pulse_interval_;
+}
+
 bool Holder::is_in_office() const { return inode_of(path_) == inode_; }
 
 // Whoever ends the daemon by its name or its process group must miss this process.
 void Holder::live(pid_t daemon) const try {
   setsid();
-  prctl(PR_SET_NAME, "page-holder");
+  prctl(PR_SET_NAME, kHolderName);
   leave_daemon_behind();
   eventfd_write(ready_.get(), 1);
   hold(daemon);
@@ -202,10 +212,27 @@ void Holder::live(pid_t daemon) const try {
   _exit(1);
 }
 
+// The records of a stalled daemon are as good as those of a dead one, but only until it goes on.
+void Holder::look_at_leases(Time& last_look) const try {
+  if (!is_in_office()) return;
+  const MappedMemory records(records_.get());
+  WaitingWriters(kept::Estate(records.bytes(), {}, {})).look(last_look);
+} catch (const std::exception&) {
+  return;  // It is tried again, and the jobs still need their holder.
+}
+
 void Holder::hold(pid_t daemon) const {
-  await_main_threads_end(daemon, daemon_.get());
+  Time last_look = Time::clock::now();
+  Time last_pulse = last_look;
+  const Look stand_in = [&] {
+    const Time now = Time::clock::now();
+    if (eventfd_t count = 0; eventfd_read(pulse_.get(), &count) == 0) last_look = last_pulse = now;
+    if (now - last_pulse > kPulsesMissed * pulse_interval_) look_at_leases(last_look);
+    return pulse_interval_;
+  };
+  await_main_threads_end(daemon, daemon_.get(), stand_in);
   const Time deadline = Time::clock::now() + wait_;
-  const bool has_stopped = await_last_write(daemon, daemon_.get(), deadline);
+  const bool has_stopped = await_last_write(daemon, daemon_.get(), deadline, stand_in);
   // The table may be full.
   close(daemon_.get());
 
@@ -213,7 +240,7 @@ void Holder::hold(pid_t daemon) const {
   auto& [held, keepers, writers] = jobs;
   // The locks stay with the daemon's threads, so no other daemon can have the jobs.
   if (!has_stopped) return give_up(jobs);
-  writers.look();
+  writers.look(last_look);
   const std::vector<int> descriptors(held.begin(), held.end());
   // The lock goes last, so that the next daemon finds the node's port free.
   held.insert({records_.get(), frames_.get(), listener_.get(), run_lock_});
@@ -221,7 +248,7 @@ void Holder::hold(pid_t daemon) const {
   close(run_lock_);
 
   // Once a daemon has taken over, the leases are its business.
-  const Look look = [&] { return is_in_office() ? jobs.writers.look() : Duration(1h); };
+  const Look look = [&] { return is_in_office() ? jobs.writers.look(last_look) : Duration(1h); };
   while (is_in_office() && await_daemon(listener_.get(), keepers, deadline, look)) {
     const Fd next(accept(listener_.get(), nullptr, nullptr));
     if (!next || peer_of(next.get()).uid != geteuid() || !hand_over(next.get(), descriptors))

@@ -16,9 +16,6 @@ namespace {
 constexpr int kLooks = 45;
 /// A keeper that runs acts after 25.
 constexpr int kLooksUntilDue = 30;
-/// A writer that is there at the first look, unknown to the daemon, is taken to have waited so
-/// long.
-constexpr int kLooksMissed = 10;
 
 bool has_waiting_writer(int file) {
   std::ifstream facts(fmt::format("/proc/self/fdinfo/{}", file));
@@ -36,8 +33,9 @@ void kill_peer(int socket) try {
 
 }  // namespace
 
-WaitingWriters::WaitingWriters(const kept::Estate& estate)
-    : interval_(lease_break_time() / kLooks) {
+Duration WaitingWriters::interval() { return lease_break_time() / kLooks; }
+
+WaitingWriters::WaitingWriters(const kept::Estate& estate) {
   for (const auto& found : estate.root().all<kept::Job>()) {
     Job job{found->descriptors[0]};
     for (const auto& process : found.all<kept::Process>()) {
@@ -52,9 +50,9 @@ WaitingWriters::WaitingWriters(const kept::Estate& estate)
   }
 }
 
-Duration WaitingWriters::look() {
+Duration WaitingWriters::look(Time& last_look) {
   const Time now = Time::clock::now();
-  const Time guess = std::exchange(has_looked_, true) ? now : now - kLooksMissed * interval_;
+  const Time guess = std::exchange(last_look, now);
   for (auto job = jobs_.begin(); job != jobs_.end();) {
     bool is_due = false;
     for (const int file : job->leased_files) {

@@ -14,8 +14,10 @@ class WaitingWriters {
   /// The descriptors that the records name are this process's own, and stay open.
   explicit WaitingWriters(const kept::Estate& estate);
 
+  static Duration interval();
+  /// A writer that nobody has noted is taken to have waited since `last_look`, which is updated.
   /// Gives the time until it is to be called again.
-  Duration look();
+  Duration look(Time& last_look);
   /// For when nobody will look any more. Their keepers must have been given up first.
   void kill_all() const;
 
@@ -29,8 +31,7 @@ class WaitingWriters {
 
   static void end(const Job& job);
 
-  Duration interval_{};
-  bool has_looked_ = false;
+  Duration interval_ = interval();
   std::vector<Job> jobs_;
 };
 

@@ -48,11 +48,6 @@ Fd prepare_process() {
   return Fd(must(signalfd(-1, &ending, SFD_CLOEXEC), "signalfd"));
 }
 
-std::unique_ptr<holder::Holder> start_holder(const Config& config, const Fd& run_claim) {
-  if (config.restart_wait == 0s) return nullptr;
-  return std::make_unique<holder::Holder>(config.run_dir, run_claim.get(), config.restart_wait);
-}
-
 // The log may be on a disk that is frozen, so a thread of its own writes it.
 bool start_log() {
   spdlog::init_thread_pool(kMostUnwrittenLogLines, 1);
@@ -82,7 +77,7 @@ struct Daemon {
   explicit Daemon(const Config& config)
       : run_claim(claim_folder(config.run_dir, 0755)),
         store_claim(claim_folder(config.store_dir, 0700)),
-        holder(start_holder(config, run_claim)),
+        holder(config.run_dir, run_claim.get(), config.restart_wait),
         inheritance(std::make_unique<holder::Inheritance>(config.run_dir)),
         node(loop, config, inheritance->estate()),
         controls(node, swap_share),
@@ -107,13 +102,13 @@ struct Daemon {
   Fd signals = prepare_process();
   Fd run_claim;
   Fd store_claim;
-  std::unique_ptr<holder::Holder> holder;
+  holder::Holder holder;
   bool has_log = start_log();
   bool has_launcher = start_launcher();
   std::unique_ptr<holder::Inheritance> inheritance;
   EventLoop loop;
   Node node;
-  Handover handover{node, holder.get()};
+  Handover handover{node, holder};
   swap::NodeShare swap_share{loop, node.cache, node.disk, node.admin, node.config.run_dir};
   Controls controls;
   LateNames late_names{loop, node.config.hosts, [this] {

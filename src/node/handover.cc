@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "config/units.h"
-#include "holder/handover.h"
 #include "os/progress_watch.h"
 #include "pager/linux/thread_hold.h"
 
@@ -28,17 +27,19 @@ void close_later(std::unique_ptr<holder::Inheritance> inheritance) try {
 
 }  // namespace
 
-Handover::Handover(Node& node, holder::Holder* holder)
+Handover::Handover(Node& node, holder::Holder& holder)
     : node_(node),
       holder_(holder),
       replace_holder_(node.loop.timers(), [this] { replace_holder(); }),
       await_holder_(node.loop.timers(), [this] { await_holder(); }),
+      pulse_(node.loop.timers(), [this] { pulse_.start_in(holder_.pulse()); }),
       leave_(node.loop.timers(), [this] { leave(); }) {
-  if (holder_ != nullptr) watch_holder();
+  watch_holder();
+  pulse_.soon();
 }
 
 void Handover::watch_holder() {
-  holder_gone_.emplace(node_.loop, holder_->process(), EPOLLIN, [this](uint32_t) {
+  holder_gone_.emplace(node_.loop, holder_.process(), EPOLLIN, [this](uint32_t) {
     spdlog::warn("the holder has been killed, and jobs depend on this daemon until it has another");
     holder_gone_->set_events(0);
     await_holder_.cancel();
@@ -48,7 +49,7 @@ void Handover::watch_holder() {
 
 void Handover::replace_holder() try {
   holder_gone_.reset();
-  holder_->start();
+  holder_.start();
   watch_holder();
   await_holder_.start_in(kHolderLookInterval);
 } catch (const std::system_error&) {
@@ -56,8 +57,8 @@ void Handover::replace_holder() try {
 }
 
 void Handover::await_holder() {
-  if (holder_->is_ready()) return spdlog::info("started another holder");
-  holder_->is_stuck() ? replace_holder() : await_holder_.start_in(kHolderLookInterval);
+  if (holder_.is_ready()) return spdlog::info("started another holder");
+  holder_.is_stuck() ? replace_holder() : await_holder_.start_in(kHolderLookInterval);
 }
 
 void Handover::take_over(std::unique_ptr<holder::Inheritance> inheritance,
@@ -76,20 +77,19 @@ void Handover::take_over(std::unique_ptr<holder::Inheritance> inheritance,
                  earlier->root().all<kept::Job>().size(),
                  format_duration(Time::clock::now() - start));
   }
-  holder_ != nullptr ? holder_->take_office()
-                     : void(unlink((node_.config.run_dir / holder::kSocketName).c_str()));
+  holder_.take_office();
   close_later(std::move(inheritance));
 }
 
 // Destroying the node would give up the jobs' leases and lent pages.
 void Handover::leave() {
   const uint64_t jobs = node_.pager.counters().jobs_running;
-  if (holder_ == nullptr || jobs == 0) return node_.loop.stop();
+  if (jobs == 0) return node_.loop.stop();
   const Time now = node_.loop.timers().now();
   give_up_ = std::min(give_up_, now + kMaxWaitForDoubts);
   const kept::Heap& heap = *kept::Heap::current();
   const bool is_in_doubt = heap.count(kept::Kind::doubt) + heap.count(kept::Kind::replacement) > 0;
-  if ((is_in_doubt || pager::ThreadHold::any_under_way() || !holder_->is_ready()) && now < give_up_)
+  if ((is_in_doubt || pager::ThreadHold::any_under_way() || !holder_.is_ready()) && now < give_up_)
     return leave_.start_in(1ms);
   node_.pager.save_histories();
   spdlog::info("stopping; {} jobs wait up to {} for the next daemon", jobs,

@@ -11,13 +11,12 @@ namespace pagelend {
 /// Passes a node's jobs from the last daemon to this one, and from this one to the next.
 class Handover {
  public:
-  /// `holder` is null if jobs end with the daemon.
-  Handover(Node& node, holder::Holder* holder);
+  Handover(Node& node, holder::Holder& holder);
 
   /// Call it last before the loop runs. `progressed`, if set, is as in ProgressWatch.
   void take_over(std::unique_ptr<holder::Inheritance> inheritance,
                  const std::function<void()>& progressed);
-  /// Stops the loop, or ends the process at once if jobs are to wait for the next daemon.
+  /// Stops the loop, or ends the process at once if there are jobs, which are then the holder's.
   void leave();
 
  private:
@@ -26,10 +25,11 @@ class Handover {
   void await_holder();
 
   Node& node_;
-  holder::Holder* holder_;
+  holder::Holder& holder_;
   std::optional<Watch> holder_gone_;
   Timer replace_holder_;
   Timer await_holder_;
+  Timer pulse_;
   Time give_up_ = kNever;
   Timer leave_;
 };

@@ -6,4 +6,7 @@ namespace pagelend {
 /// stores. A file server can keep one alive after the daemon's death, so nobody waits for them.
 inline constexpr const char* kUsersFilesThread = "pagelend-files";
 
+/// The process of holder::Holder.
+inline constexpr const char* kHolderName = "page-holder";
+
 }  // namespace pagelend

@@ -493,11 +493,29 @@ def test_a_restart_does_not_count_a_writers_wait_anew(cluster, index):
     assert came_after_the_kill(writer)
 
 
-def test_a_suspended_job_with_a_paged_file_is_killed_when_no_daemon_comes(start_cluster, index):
-    cluster = start_cluster(2, memory="32M", disk="none", restart_wait="1s")
+def test_a_paused_nodes_job_is_dead_before_its_file_can_be_written(cluster, index):
+    """The daemon stands still with the job. A job with another file goes on."""
+    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
+    other = start_checker(cluster, "map", shutil.copy(index, index.with_name("other")))
+    with suspended(job, pid):
+        cluster.pause(0)
+        assert came_after_the_kill(start_writer(index, pid))
+    cluster.resume(0)
+    assert job.wait(TIMEOUT) == 125 and "about to be written" in job.stderr.read()
+    assert check(other) == "same\n"
+    finish(other)
+
+
+@pytest.mark.parametrize(
+    ("wait", "number"), [("1s", signal.SIGKILL), ("0", signal.SIGKILL), ("0", signal.SIGTERM)]
+)
+def test_a_suspended_job_with_a_paged_file_is_killed_when_no_daemon_comes(
+    start_cluster, index, wait, number
+):
+    cluster = start_cluster(2, memory="32M", disk="none", restart_wait=wait)
     job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
     with suspended(job, pid):
-        cluster.kill_daemon(0)
+        cluster.kill_daemon(0, number)
         wait_for(lambda: is_gone(pid), "the job's end")
     assert job.wait(TIMEOUT) == 125 and "daemon has stopped" in job.stderr.read()
 
