@@ -41,6 +41,12 @@ Fd make_file(const char* name) { return Fd(must(memfd_create(name, MFD_CLOEXEC),
 
 Fd make_event() { return Fd(must(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")); }
 
+std::array<Fd, 2> make_pipe() {
+  std::array<int, 2> ends{};
+  must(pipe2(ends.data(), O_CLOEXEC), "pipe");
+  return {Fd(ends[0]), Fd(ends[1])};
+}
+
 ino_t inode_of(const std::filesystem::path& path) {
   struct stat status{};
   return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
@@ -149,7 +155,8 @@ Holder::Holder(const std::filesystem::path& run_dir, int run_lock, Duration wait
       daemon_(open_process(getpid())),
       ready_(make_event()),
       pulse_(make_event()),
-      pulse_interval_(WaitingWriters::interval()) {
+      pulse_interval_(WaitingWriters::interval()),
+      presence_(make_pipe()) {
   must(daemon_.get(), "pidfd_open");
   start();
 }
@@ -243,7 +250,7 @@ void Holder::hold(pid_t daemon) const {
   writers.look(last_look);
   const std::vector<int> descriptors(held.begin(), held.end());
   // The lock goes last, so that the next daemon finds the node's port free.
-  held.insert({records_.get(), frames_.get(), listener_.get(), run_lock_});
+  held.insert({records_.get(), frames_.get(), listener_.get(), presence_[1].get(), run_lock_});
   close_all_but(held);
   close(run_lock_);
 
