@@ -1,10 +1,12 @@
-// A process whose last thread ends only itself.
+// A process whose last thread ends only itself, or that ends at a bad moment.
 
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "kit.h"
@@ -67,4 +69,25 @@ SCENARIO(keep_unmapping_after_a_fork) {
     }).detach();
   }
   for (;; sched_yield()) EXPECT(holds(memory, kOverflow, 1));
+}
+
+// The node reads a parent's mappings while that is in fork. With many, the signal comes meanwhile.
+SCENARIO(workers_are_killed_inside_fork) {
+  char* memory = filled(kOverflow, 1);
+  EXPECT(prctl(PR_SET_CHILD_SUBREAPER, 1) == 0);
+  for (int made = 0; made < 2000; ++made) map(kHalf, PROT_READ, MAP_SHARED | MAP_ANONYMOUS);
+  for (int round = 0; round < 60; ++round) {
+    const pid_t worker = start_child([] {
+      alarm(60);
+      for (;;) in_child([] {});
+    });
+    // A plain fork does not wait, so it is never seen.
+    for (int call = 0; is_job() && call != SYS_clone;) {
+      std::ifstream("/proc/" + std::to_string(worker) + "/syscall") >> call;
+    }
+    usleep(round * 100);
+    EXPECT(kill(worker, SIGTERM) == 0 && status_of(worker) == SIGTERM);
+    for (int status = 0; wait(&status) > 0;) EXPECT(status == 0);
+  }
+  EXPECT(holds(memory, kOverflow, 1));
 }

@@ -22,6 +22,12 @@ void ForkAdvice::follow(const std::vector<KernelMapping>& parents,
   if (!undecided_) apply();
 }
 
+void ForkAdvice::give_up() {
+  is_unknown_ = true;
+  paging_.loader().set_only_faults(true);
+  paging_.changes().apply();
+}
+
 void ForkAdvice::before_event() {
   if (undecided_ && !has_asked_) apply();
 }

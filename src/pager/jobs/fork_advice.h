@@ -20,6 +20,9 @@ class ForkAdvice {
   void await_agent();
   /// Notes the parent's advice, but for where the parent has had other mappings since the fork.
   void follow(const std::vector<KernelMapping>& parents, std::span<const Range> replaced);
+  /// The parent's mappings cannot be seen, so the child must never be served.
+  void give_up();
+  bool is_unknown() const { return is_unknown_; }
   /// The child is about to be served, so it gets what its parent's advice says.
   void before_event();
   void before_fault(uintptr_t address);
@@ -37,6 +40,7 @@ class ForkAdvice {
   kept::Id process_;
   kept::Record<kept::UndecidedAdvice> undecided_;
   bool has_asked_ = false;
+  bool is_unknown_ = false;
   std::optional<std::vector<KernelMapping>> answer_;
   Lifetime lifetime_;
 };

@@ -9,6 +9,9 @@ namespace pagelend::pager {
 
 using Stage = ProcessLife::Stage;
 
+constexpr const char* kUnseenFork =
+    "it forked with pages evicted, and the node could not see the parent's mappings";
+
 Process::~Process() {
   record_.set_owner(kept::kNobody);
   loader().pause();
@@ -63,10 +66,8 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents, const ForkD
   doubts.settle(paging_, space_.areas());
   if (parents.empty()) {
     if (userfault_.is_dead()) return;
-    if (space_.has_scratch_pages()) {
-      status_.fail(
-          "it forked with pages evicted, and the node could not see the parent's mappings");
-    }
+    // The parent has mostly been killed inside the fork, and then the child never runs.
+    if (space_.has_scratch_pages()) return fork_advice_.give_up();
     changes().add(Changes::Discarded{job::kEverywhere});
     record_->forking_parent = 0;
     return changes().apply();
@@ -77,6 +78,7 @@ void Process::follow_fork(const std::vector<KernelMapping>& parents, const ForkD
 }
 
 void Process::ask_for_fork_advice() {
+  if (fork_advice_.is_unknown()) return status_.fail(kUnseenFork);
   fork_advice_.ask_child(agent_->process(), agent_->control_inode(), agent_->hold_program());
 }
 
@@ -127,7 +129,7 @@ void Process::set_current(bool current) {
 
 bool Process::admit_event(const KernelMessage& event) {
   using Kind = KernelMessage::Kind;
-  fork_advice_.before_event();
+  fork_advice_.is_unknown() ? status_.fail(kUnseenFork) : fork_advice_.before_event();
   if (event.kind == Kind::discard) grant_.discarding(event.range);
   if (event.kind != Kind::fork && grant_.is_kernels()) {
     if (event.kind != Kind::discard) grant_.unmapped(event.range);
@@ -149,6 +151,10 @@ void Process::events_read() {
 
 bool Process::admit_fault(Fault& fault) {
   loop_.polling().faulted(loop_.timers().now());
+  if (fork_advice_.is_unknown()) {
+    status_.fail(kUnseenFork);
+    return false;
+  }
   fork_advice_.before_fault(fault.address);
   if (fault.protection && grant_.intercept_write(fault.address)) return false;
   if (!fault.protection && grant_.is_open() && space_.areas().find(fault.address) == nullptr &&
