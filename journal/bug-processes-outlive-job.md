@@ -9,6 +9,14 @@ Found by the review of 0.2.0.
 
 Both tests fail on 0.2.0. Mending only the empty environment, which was the first guess, did not make the first one pass.
 
-**Still open.** If `pagelend run`, the keeper and the daemon are all killed, a child without an agent waits at its next evicted page until it is
-killed. No process is left that could end it, and closing its userfaultfd would give it zeros. `test_a_child_without_an_agent_ends_when_nobody_is_left`
-is expected to fail.
+## When the daemon is killed too
+
+If `pagelend run`, the keeper and the daemon were all killed, a child without an agent waited at its next evicted page for ever. We had taken it that no process was left to end it,
+but the holder is.
+
+**Fix.** A holder that gives its jobs up keeps their userfaultfds. If any memory still lives after a second, it does what the daemon would: it kills by the token, and then poisons the
+pages that are waited for (`Orphans`).
+
+**Tests.** `test_a_child_without_an_agent_ends_when_nobody_is_left`, and `test_an_orphan_that_nobody_can_find_does_not_wait_for_ever` with the daemon. Both fail without the fix.
+
+**Cost.** A holder stays for as long as such an orphan does, with no other descriptor. If it is killed as well, the orphan waits until it is killed, since closing its userfaultfd would give it zeros.

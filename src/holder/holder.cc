@@ -24,6 +24,7 @@
 #include "holder/finished_job.h"
 #include "holder/handover.h"
 #include "holder/mapped_memory.h"
+#include "holder/orphans.h"
 #include "holder/waiting_writers.h"
 #include "os/processes.h"
 #include "os/thread_names.h"
@@ -104,6 +105,7 @@ struct Held {
   std::set<int> descriptors;
   std::vector<pollfd> keepers;
   WaitingWriters writers;
+  Orphans orphans;
 };
 
 Held find_jobs(int records_file) {
@@ -114,6 +116,7 @@ Held find_jobs(int records_file) {
     held.keepers.push_back({job->descriptors[0], POLLRDHUP});
   if (held.keepers.empty()) return {};
   held.writers = WaitingWriters(estate);
+  held.orphans = Orphans(estate);
   for (const auto& [descriptor, owners] : estate.named_descriptors())
     held.descriptors.insert(descriptor);
   held.descriptors.merge(all_userfaultfds());
@@ -244,7 +247,7 @@ void Holder::hold(pid_t daemon) const {
   close(daemon_.get());
 
   Held jobs = is_in_office() ? find_jobs(records_.get()) : Held();
-  auto& [held, keepers, writers] = jobs;
+  auto& [held, keepers, writers, orphans] = jobs;
   // The locks stay with the daemon's threads, so no other daemon can have the jobs.
   if (!has_stopped) return give_up(jobs);
   writers.look(last_look);
@@ -264,9 +267,12 @@ void Holder::hold(pid_t daemon) const {
     for (std::array closed{pollfd{next.get(), POLLIN}}; poll_after(look, closed) != 1;) {
     }
   }
-  if (is_in_office()) give_up(jobs);
+  const bool is_last = is_in_office();
+  if (is_last) give_up(jobs);
+  const std::set<int> userfaultfds = is_last ? all_userfaultfds() : std::set<int>();
   // A thread that hangs would keep the table open.
-  close_all_but({});
+  close_all_but(userfaultfds);
+  orphans.end(userfaultfds);
 }
 
 bool Holder::hand_over(int socket, std::span<const int> descriptors) const {

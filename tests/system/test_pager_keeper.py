@@ -153,11 +153,16 @@ def kill_at_once(pids):
             os.kill(pid, number)
 
 
-def test_an_orphan_that_nobody_can_find_does_not_wait_for_ever(cluster, built_program, work):
+@pytest.mark.parametrize("with_daemon", [False, True])
+def test_an_orphan_that_nobody_can_find_does_not_wait_for_ever(
+    cluster, built_program, work, with_daemon
+):
     holds = copy_job_program(built_program, work, "holds")
     job, child = start_job(cluster, [holds, "orphan_without_environment"])
     relay = parent_of(parent_of(child))
-    kill_at_once([job.pid, parent_of(relay), relay])
+    daemon = cluster.daemon(0)
+    holder = holder_of(daemon)
+    kill_at_once([job.pid, parent_of(relay), relay] + [daemon] * with_daemon)
     job.stdin.close()
     try:
         wait_for(lambda: is_gone(child), "the orphan to end", TIMEOUT / 4)
@@ -165,7 +170,10 @@ def test_an_orphan_that_nobody_can_find_does_not_wait_for_ever(cluster, built_pr
         with suppress(ProcessLookupError):
             os.kill(child, signal.SIGKILL)
     assert "does not hold" not in job.stderr.read()
-    wait_for(lambda: cluster.nodes()[0]["jobs"] == 0, "the job to be over", TIMEOUT)
+    if with_daemon:
+        wait_for(lambda: is_gone(holder), "the holder to leave", TIMEOUT)
+    else:
+        wait_for(lambda: cluster.nodes()[0]["jobs"] == 0, "the job to be over", TIMEOUT)
 
 
 def test_a_program_that_is_just_starting_ends_with_its_job(cluster):
@@ -184,13 +192,12 @@ def test_a_program_that_is_just_starting_ends_with_its_job(cluster):
         job.communicate()
 
 
-@pytest.mark.xfail(strict=False, reason="no process is left that could end it")
 def test_a_child_without_an_agent_ends_when_nobody_is_left(cluster, leave_child):
     job, child = leave_child("exec sleep 1000")
     kill_at_once([job.pid, parent_of(child), cluster.nodes()[0]["pid"]])
     job.stdin.close()
     try:
-        wait_for(lambda: is_gone(child), "the child to end", 3)
+        wait_for(lambda: is_gone(child), "the child to end", TIMEOUT / 4)
     finally:
         with suppress(ProcessLookupError):
             os.kill(child, signal.SIGKILL)

@@ -1,8 +1,6 @@
 #include "pager/jobs/held_userfaults.h"
 
-#include <thread>
-
-#include "pager/linux/proc_maps.h"
+#include "pager/linux/marked_processes.h"
 
 namespace pagelend::pager {
 namespace {
@@ -11,31 +9,6 @@ constexpr Duration kMaxPause = 10s;
 /// Being killed is the better end, so that gets this long.
 constexpr Duration kTimeToDie = 1s;
 constexpr Duration kRefusalInterval = 100ms;
-constexpr Duration kLongestExec = 2s;
-constexpr int kMaxRounds = 16;
-
-// An environment reads as empty if its program is replaced meanwhile, or has yet to be loaded.
-bool is_marked(const ProcessHandle& process, const std::string& mark) {
-  const Time give_up = Time::clock::now() + kLongestExec;
-  for (int empty = 0; empty < kMaxRounds && process.is_alive() && Time::clock::now() < give_up;) {
-    const std::vector<std::string> entries = process.look_inside(environment_of);
-    if (!entries.empty()) return std::ranges::count(entries, mark) > 0;
-    process.look(stat_of).has_program ? void(++empty) : std::this_thread::sleep_for(1ms);
-  }
-  return false;
-}
-
-/// False if it has found none.
-bool kill_all_with(const std::string& mark, uid_t user) {
-  bool has_found = false;
-  for (const pid_t pid : all_processes()) {
-    const ProcessHandle process(open_process(pid), pid, user);
-    if (!process.is_users(pid) || !is_marked(process, mark)) continue;
-    process.kill();
-    has_found = true;
-  }
-  return has_found;
-}
 
 }  // namespace
 
@@ -46,7 +19,7 @@ HeldUserfaults::HeldUserfaults(Timers& timers, BlockingCalls blocking,
     : blocking_(blocking),
       descriptors_(descriptors),
       status_(status),
-      mark_(fmt::format("{}={}", job::kTokenVariable, to_text(token))),
+      token_(token),
       gone_(std::move(gone)),
       parked_(blocking, place),
       sockets_(descriptors.overdraw(blocking.user(), 2)),
@@ -100,18 +73,13 @@ bool HeldUserfaults::any_left() {
 
 void HeldUserfaults::kill_marked() {
   if (!any_left()) return;
-  blocking_.run(std::bind_front(kill_all_with, mark_, blocking_.user()),
+  blocking_.run(std::bind_front(kill_marked_once, token_, blocking_.user()),
                 lifetime_.guard([this] { hunt(); }));
 }
 
-// Each round finds what was forked during the one before.
 void HeldUserfaults::kill_unattached() {
   is_killing_ = true;
-  const auto kill = [mark = mark_, user = blocking_.user()] {
-    kill_all_with(mark, user);
-    for (int round = 1; round < kMaxRounds && kill_all_with(mark, user);) ++round;
-  };
-  blocking_.run(kill, lifetime_.guard([this] {
+  blocking_.run(std::bind_front(kill_all_marked, token_, blocking_.user()), lifetime_.guard([this] {
     is_killing_ = false;
     gone_();
   }));

@@ -53,7 +53,7 @@ class HeldUserfaults {
   BlockingCalls blocking_;
   DescriptorBudget& descriptors_;
   JobStatus& status_;
-  std::string mark_;
+  job::Token token_;
   std::function<void()> gone_;
   ParkedFiles parked_;
   DescriptorBudget::Ticket sockets_;

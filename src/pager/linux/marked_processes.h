@@ -1,0 +1,17 @@
+#pragma once
+
+// A process without an agent is known only by its job's token, in its environment. These wait for
+// one that is in the middle of an exec.
+
+#include <sys/types.h>
+
+#include "agent/protocol.h"
+
+namespace pagelend::pager {
+
+/// Kills the user's processes that have the token. False if it has found none.
+bool kill_marked_once(const job::Token& token, uid_t user);
+/// The same, and then what they have forked meanwhile.
+void kill_all_marked(const job::Token& token, uid_t user);
+
+}  // namespace pagelend::pager
