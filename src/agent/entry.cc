@@ -21,6 +21,7 @@
 #include "agent/locked_memory.h"
 #include "agent/marks.h"
 #include "agent/namespaces.h"
+#include "agent/opens.h"
 #include "agent/passage.h"
 #include "agent/reads.h"
 #include "agent/rings.h"
@@ -136,6 +137,9 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_exit: return to(on_thread_exit);
     case SYS_execve: return to(on_execve);
     case SYS_execveat: return to(on_execveat);
+    case SYS_open: return after_open(system_call(number, a, b, c), reinterpret_cast<char*>(a));
+    case SYS_openat: case SYS_openat2:
+      return after_open(system_call(number, a, b, c, d), reinterpret_cast<char*>(b));
     case SYS_close: return to(on_close);
     case SYS_close_range: return to(on_close_range);
     case SYS_unshare: return to(on_unshare);

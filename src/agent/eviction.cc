@@ -121,6 +121,11 @@ void Eviction::carry_out(std::span<Order> orders) {
   }
 }
 
+bool Eviction::hides_writes(std::span<const Order> orders) const {
+  return std::ranges::count(orders, Task::take_dirty, &Order::task) > 0 &&
+         staging_.page_map().has_cleared_soft_dirty_bits();
+}
+
 void Eviction::take(Victims victims) {
   const auto is_untried = [](const Victim& victim) { return victim.fate == Fate::untried; };
   staging_.begin();

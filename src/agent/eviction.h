@@ -16,6 +16,8 @@ class Eviction {
 
   /// The orders are sorted by address.
   void carry_out(std::span<job::Order> orders);
+  /// An evicted page has no soft-dirty bit, and whoever has cleared those takes it for unwritten.
+  bool hides_writes(std::span<const job::Order> orders) const;
 
  private:
   using Victims = std::span<Victim>;

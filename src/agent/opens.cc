@@ -2,6 +2,8 @@
 // which libc makes by itself, and notices the files of /proc that paging would break. libc's
 // headers may define these functions inline, so they have other names here.
 
+#include "agent/opens.h"
+
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
@@ -75,9 +77,7 @@ template <class Open>
 int on_open(int folder, const char* path, int flags, Open open) {
   int fd = open();
   if (process == nullptr || (flags & O_PATH) != 0) return fd;
-  if (fd >= 0 && is_memory_file(path)) has_opened_memory_file = true;
-  if (fd >= 0 && !keep_soft_dirty_bits(fd, path)) {
-    sys(SYS_close, fd);
+  if (fd >= 0 && failed(after_open(fd, path))) {
     errno = EACCES;
     return -1;
   }
@@ -107,6 +107,14 @@ void* find_open(const char* name) {
 }
 
 }  // namespace
+
+long after_open(long fd, const char* path) {
+  if (failed(fd)) return fd;
+  if (is_memory_file(path)) has_opened_memory_file = true;
+  if (keep_soft_dirty_bits(static_cast<int>(fd), path)) return fd;
+  sys(SYS_close, fd);
+  return -EACCES;
+}
 
 // NOLINTBEGIN(*-macro-parentheses)
 

@@ -49,6 +49,18 @@ class PageMap {
     for (const Run& run : runs) bytes += run.range.bytes();
     return bytes;
   }
+  /// Whether anybody has cleared them, on a kernel that has them. Until then every page shows one.
+  bool has_cleared_soft_dirty_bits() const {
+    const auto shows = [this](const volatile void* byte, uint64_t bit) {
+      const uintptr_t half = round_down(reinterpret_cast<uintptr_t>(byte), kOsPageBytes);
+      uint64_t entry = 0;
+      return read(pages_at(half, kOsPageBytes), &entry) && (entry >> 55U & 1U) == bit;
+    };
+    static constexpr char kNeverWritten = 1;
+    if (!shows(&kNeverWritten, 0)) return false;
+    const volatile char written = 1;
+    return shows(&written, 1);
+  }
   /// The top two bits mean present and swapped.
   static bool has_content(uint64_t entry) { return entry >> 62U != 0; }
   static bool is_swapped(uint64_t entry) { return entry >> 62U == 1; }

@@ -61,6 +61,7 @@ class Staging {
   void turn_readers_away() const;
   /// Drops whatever is left.
   void clear();
+  const PageMap& page_map() const { return page_map_; }
 
   /// The kernel moves pages only between mappings of the same protection and key. A `key` of -1
   /// leaves the key as it is.

@@ -211,8 +211,14 @@ bool carry_out_batch(const Link::Received& request, Eviction& eviction) {
   }
   follow_takeover();
   const std::scoped_lock lock(process->layout);
-  eviction.carry_out(orders);
-  return true;
+  if (!eviction.hides_writes(orders)) {
+    eviction.carry_out(orders);
+    if (!eviction.hides_writes(orders)) return true;
+  }
+  say_why_killed(
+      "it must be paged out, which loses the soft-dirty bits that somebody has begun to use; see "
+      "pagelend run --swap");
+  return false;
 }
 
 // The node sends only these before it has recorded the agent for the next daemon.
