@@ -118,19 +118,4 @@ bool has_patch_in(Range range) {
   });
 }
 
-// The function exists for debuggers to break at. It only returns, and the next one is 16 bytes on.
-bool hook_loader(void (*hook)()) {
-  constexpr uint8_t kBranchTarget[] = {0xf3, 0x0f, 0x1e, 0xfa};
-  // Each is `ret`, which old compilers gave a prefix, and the start of a long `nop`.
-  constexpr uint8_t kReturn[] = {0xc3, 0x66};
-  constexpr uint8_t kOldReturn[] = {0xf3, 0xc3, 0x66};
-  constexpr uint8_t kOldestReturn[] = {0xf3, 0xc3, 0x0f, 0x1f};
-  const uintptr_t function = _r_debug.r_brk;
-  const uintptr_t end = function + (is_at(function, kBranchTarget) ? sizeof kBranchTarget : 0);
-  const bool has_room = function % 16 == 0 && (is_at(end, kReturn) || is_at(end, kOldReturn) ||
-                                               is_at(end, kOldestReturn));
-  return has_room && is_as_in_its_file(round_down(end, kOsPageBytes)) &&
-         replace(end, jump_to(reinterpret_cast<void*>(hook)));
-}
-
 }  // namespace pagelend::agent

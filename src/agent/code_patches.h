@@ -15,8 +15,4 @@ bool remove_patches();
 /// Any thread may call it.
 bool has_patch_in(Range range);
 
-/// From now on the dynamic loader calls `hook` before and after it maps or unmaps libraries. False
-/// if that cannot be arranged. Call it until it has succeeded once.
-bool hook_loader(void (*hook)());
-
 }  // namespace pagelend::agent

@@ -14,6 +14,7 @@
 #include "agent/identity.h"
 #include "agent/last_thread.h"
 #include "agent/libc.h"
+#include "agent/libraries.h"
 #include "agent/line_hooks.h"
 #include "agent/lines.h"
 #include "agent/link.h"
@@ -41,9 +42,6 @@ extern "C" __attribute__((weak, visibility("default"))) int __register_atfork(vo
 
 namespace pagelend::agent {
 namespace {
-
-/// Smaller static data counts as the program's code.
-constexpr size_t kMinPagedStaticBytes = size_t{1} << 20U;
 
 /// Of Linux 6.10.
 constexpr long kSysMseal = 462;
@@ -167,19 +165,6 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
   return call.is_timed() ? make_timed_call(call) : system_call(number, a, b, c, d, e, f);
 }
 
-int page_static_data(dl_phdr_info* object, size_t /*size*/, void* /*unused*/) {
-  for (const Elf64_Phdr& part : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
-    if (part.p_type != PT_LOAD || part.p_memsz < part.p_filesz + kMinPagedStaticBytes) continue;
-    const uintptr_t start = object->dlpi_addr + part.p_vaddr;
-    const Range data{round_up(start + part.p_filesz, kOsPageBytes),
-                     round_up(start + part.p_memsz, kOsPageBytes)};
-    // The loader has copied into it those of the libraries' variables that the program names.
-    if (!data.overlaps(own_data()))
-      Session().call(job::Call::Kind::map, data, job::Call::kHasContent);
-  }
-  return 0;
-}
-
 void note_self_sizing(char** arguments, char** environment) {
   const auto until_null = [](char** words) {
     return std::span(words, std::ranges::find(words, std::unreachable_sentinel, nullptr));
@@ -247,7 +232,7 @@ void start_agent(int count, char** arguments, char** environment) {
          redirect<on_prlimit>("prlimit"),
          sigaction_redirect(),
          Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)}});
-  dl_iterate_phdr(page_static_data, nullptr);
+  follow_loader();
 }
 
 }  // namespace pagelend::agent

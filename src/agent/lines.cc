@@ -6,6 +6,7 @@
 
 #include "agent/code_patches.h"
 #include "agent/libc.h"
+#include "agent/libraries.h"
 #include "agent/line_reader.h"
 #include "agent/process.h"
 
@@ -31,7 +32,6 @@ constinit std::atomic<bool> has_window = false;
 constinit std::atomic<uint64_t> removals = 0;
 constinit std::atomic<uint64_t> left_after = 0;
 
-constinit bool is_loader_hooked = false;
 constinit uintptr_t stack_top = 0;
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local lines::Scratch scratch{};
@@ -103,13 +103,6 @@ class Pause {
   const std::scoped_lock<Lock> lock_;
 };
 
-/// The node searches the process's code before it patches again.
-void pause_lines() {
-  if (process != nullptr && (process->lines.is_serving || has_window || may_be_in_stubs())) {
-    const Pause pause;
-  }
-}
-
 void remove_lines() {
   has_ended = true;
   const Pause pause;
@@ -124,9 +117,7 @@ bool is_allowed() {
 }
 
 bool reserve() {
-  if (has_address_limit()) return false;
-  is_loader_hooked = is_loader_hooked || hook_loader(pause_lines);
-  if (!is_loader_hooked) return false;
+  if (has_address_limit() || !hears_loader()) return false;
   if (line_reader.base != 0) return true;
   const Range own = pages_at(kBase, Layout::kOwnBytes);
   if (!map_for_lines(pages_at(kBase, Layout::kBytes), PROT_READ) ||
@@ -208,6 +199,12 @@ void prepare_lines_for(Range range, int protection, int key) {
   if ((protection & PROT_READ) == 0 || key != -1) line_reader.unreadable.add(range);
   if ((protection & PROT_WRITE) == 0) line_reader.unwritable.add(range);
   if ((protection & PROT_EXEC) != 0) end_lines();
+}
+
+void pause_lines() {
+  if (process != nullptr && (process->lines.is_serving || has_window || may_be_in_stubs())) {
+    const Pause pause;
+  }
 }
 
 void end_lines() {

@@ -18,6 +18,8 @@ void move_barred_lines(Range from, Range to);
 /// Waits until the patches are gone for good, and the stubs are left. Call it with no lock held,
 /// before the program does what a stub cannot bear, or what would change its memory unseen.
 void end_lines();
+/// The same for a while. The node searches the process's code before it patches again.
+void pause_lines();
 /// Call it before the program protects memory so. What may become unreadable gets no lines from
 /// then on. It may call `end_lines`.
 void prepare_lines_for(Range range, int protection, int key);

@@ -338,11 +338,18 @@ SCENARIO(overflow_with_stacks_of_coroutines) {
   EXPECT(resident_bytes() < 76 * kMiB);
 }
 
+// The process fits as the library first comes, and is paged the second time.
 SCENARIO(overflow_with_a_librarys_array) {
   constexpr size_t kBytes = 96 * kMiB;
-  void* array = dlsym(dlopen("./job_array_library", RTLD_NOW), "array");
-  fill(array, kBytes, 1);
-  EXPECT(holds(array, kBytes, 1) && resident_bytes() < 32 * kMiB);
+  for (const uint64_t tag : {1, 2}) {
+    void* library = dlopen("./job_array_library", RTLD_NOW);
+    auto* array = static_cast<char*>(dlsym(library, "array"));
+    EXPECT(array[kBytes / 2] == 1 && holds(array, kMiB, 0));
+    fill(array, kBytes, tag);
+    EXPECT(dlclose(dlopen("libanl.so.1", RTLD_NOW)) == 0 && dlopen("absent", RTLD_NOW) == nullptr);
+    in_child([&] { EXPECT(holds(array, kMiB, tag)); });
+    EXPECT(holds(array, kBytes, tag) && resident_bytes() < 32 * kMiB && dlclose(library) == 0);
+  }
 }
 
 SCENARIO(overflow_and_fork_in_an_empty_root) {

@@ -146,10 +146,10 @@ def test_advice_does_not_overtake_a_raw_fork(cluster, built_program, work, scena
     assert passes(done), done
 
 
-@pytest.mark.xfail(strict=True, reason="the static arrays of a library from dlopen are not paged")
 def test_the_arrays_of_a_library_that_comes_later_are_paged(
     cluster, built_program, work, scenarios
 ):
     copy_job_program(built_program, work, "array_library")
-    done, _ = run_job(cluster, work, [scenarios, "overflow_with_a_librarys_array"])
+    done, report = run_job(cluster, work, [scenarios, "overflow_with_a_librarys_array"])
     assert passes(done), done
+    assert was_paged(report)
