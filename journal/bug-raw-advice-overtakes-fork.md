@@ -1,4 +1,4 @@
-# Fork advice by a raw call overtook a fork (open for raw forks)
+# Fork advice by a raw call overtook a fork (open if the fork is raw too)
 
 **How it showed.** Its fixer found by reading that one thread can fork while another gives `MADV_DONTFORK` or `MADV_WIPEONFORK` by its own `syscall`
 instruction. The child then read zeros in evicted pages that it had inherited, or its parent's bytes in memory that was wiped, with no message.
@@ -18,11 +18,27 @@ By reading, a fault beside a wiped half could load that half too, so it now has 
 
 **Cost.** Each fork of a paged process reads `smaps` twice, and the child waits for the second.
 
-**Still open.** Advice from another thread can overtake a *raw* fork. That child has no agent, and can give advice of its own before anybody knows its pid.
-`test_advice_does_not_overtake_a_raw_fork` shows it, and is expected to fail.
+## A raw fork
+
+That child has no agent, and runs before anybody knows its pid. So the C library's advice could overtake such a fork too.
+
+**Fix.** The hook calls the node before and after it gives the advice, and the node answers only when it has read the mappings for every fork that is under way. A fork that
+copies in between may have either advice, as long as its resident and evicted pages agree. For that the node asks the child's userfaultfd, before the child runs:
+whether a mapping is there, and, where the advice to wipe differs from the tables', whether a resident page has come along.
+
+**Test.** `test_advice_does_not_overtake_a_raw_fork`, which fails without the first call, and without the questions.
+
+**Cost.** Such a `madvise` of a paged process takes a second round trip.
+
+**Still open.** A *raw* `MADV_WIPEONFORK` or `MADV_KEEPONFORK` can overtake another thread's *raw* fork, if the range is wholly evicted or the advice is undone at once.
+`test_raw_advice_does_not_overtake_a_raw_fork` shows it, and is expected to fail.
+
+The node cannot tell. An evicted page and a wiped one are the same empty entry, so only the flag of the child's mapping differs. Only `smaps` shows that, and the child gets its pid
+after the last point at which the node can hold it. By then it can have changed the flag by a raw call of its own.
 
 | Not built | What speaks against it |
 |---|---|
-| Read the parent's `smaps` before the fork too, and end the job where the two differ | Advice that is given and undone in between is missed. |
-| Ask the child's userfaultfd | It shows whether a mapping is there, but not whether it was wiped. |
+| Read the child's `smaps` at its first fault | Where that differs from the parent's, either may have changed. Correct jobs that have no race would have to be ended. |
+| Leave a marker in the entry of each evicted page | The kernel moves no page back onto one, and the page tables could never be freed. |
+| Stop all threads for the hook's advice | That [cuts calls short](bug-holds-of-threads.md), in programs that never fork. |
 | Refuse raw advice by the seccomp filter | That fails correct programs, and the filter exists only from Linux 6.13. |

@@ -46,11 +46,13 @@ long advise_and_tell(const Session& session, Range range, int advice, Kind kind)
 }
 
 // The node reads the advice some time after a fork has copied the memory, and before it returns.
+// No hook sees a raw fork, so the node answers each of the two calls only when it has done that.
 long advise_between_forks(Range range, int advice) {
   for (;; sys(SYS_nanosleep, &kPause, nullptr)) {
     const Session session;
     if (!forks_end_soon(session)) continue;
     if (advice == MADV_WIPEONFORK) unshare_heap(session, range);
+    if (!session.is_granted()) session.call(Kind::on_fork, {});
     return advise_and_tell(session, range, advice, Kind::on_fork);
   }
 }

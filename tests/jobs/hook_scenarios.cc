@@ -65,6 +65,21 @@ void expect_to_stay(char* memory, size_t bytes) {
 
 using InChild = std::function<void(const std::function<void()>&)>;
 
+void in_raw_child(const std::function<void()>& body) {
+  static const auto raw = from_library();
+  const long child = raw(SYS_fork, nullptr, 0, 0, 0, 0);
+  if (child == 0) {
+    body();
+    _exit(0);
+  }
+  EXPECT(status_of(static_cast<pid_t>(child)) == 0);
+}
+
+long advise_by_raw_call(void* memory, size_t bytes, int advice) {
+  static const auto raw = from_library();
+  return raw(SYS_madvise, memory, bytes, advice, 0, 0);
+}
+
 /// Forks again and again while a thread repeats `change`.
 void fork_beside(const std::function<void()>& change, const std::function<void()>& child,
                  const InChild& start = in_child) {
@@ -79,16 +94,23 @@ void fork_beside(const std::function<void()>& change, const std::function<void()
 
 // A child that finds `is_ordinary` set was copied while the memory had no advice.
 // One that finds `is_wiped` set was copied while it had MADV_WIPEONFORK.
+// In between it has both the resident pages and the evicted ones, or neither.
 void advise_during_forks(const std::function<long(void*, size_t, int)>& advise,
                          const InChild& start = in_child) {
   static std::atomic<bool> is_ordinary = true;
   static std::atomic<bool> is_wiped = false;
   char* memory = filled(kMiB, 1);
   churn();
-  for (const auto& advice :
-       {std::pair{MADV_DONTFORK, MADV_DOFORK}, std::pair{MADV_WIPEONFORK, MADV_KEEPONFORK}}) {
+  struct Advice {
+    int first, second;
+    size_t resident_bytes;
+  };
+  for (const Advice advice :
+       {Advice{MADV_DONTFORK, MADV_DOFORK, 0}, Advice{MADV_WIPEONFORK, MADV_KEEPONFORK, 0},
+        Advice{MADV_WIPEONFORK, MADV_KEEPONFORK, kHalf}}) {
     fork_beside(
         [&] {
+          EXPECT(holds(memory, advice.resident_bytes, 1));
           is_ordinary = false;
           EXPECT(advise(memory, kMiB, advice.first) == 0);
           is_wiped = advice.first == MADV_WIPEONFORK;
@@ -100,6 +122,9 @@ void advise_during_forks(const std::function<long(void*, size_t, int)>& advise,
         [&] {
           EXPECT(!is_ordinary || holds(memory, 4 * kHalf, 1));
           EXPECT(!is_wiped || holds(memory + kMiB / 2, 4 * kHalf, 0));
+          unsigned char unused = 0;
+          if (mincore(memory, kHalf, &unused) != 0) return;
+          EXPECT(holds(memory, 4 * kHalf, holds(memory, kHalf, 0) ? 0 : 1));
         },
         start);
   }
@@ -161,21 +186,12 @@ SCENARIO(forks_onto_a_stack_by_syscall) {
 
 SCENARIO(advises_during_forks) { advise_during_forks(madvise); }
 
-SCENARIO(overflow_and_advise_by_raw_calls_during_forks) {
-  advise_during_forks([raw = from_library()](void* memory, size_t bytes, int advice) {
-    return raw(SYS_madvise, memory, bytes, advice, 0, 0);
-  });
-}
+SCENARIO(overflow_and_advise_by_raw_calls_during_forks) { advise_during_forks(advise_by_raw_call); }
 
-SCENARIO(overflow_and_advise_during_raw_forks) {
-  advise_during_forks(madvise, [raw = from_library()](const std::function<void()>& body) {
-    const long child = raw(SYS_fork, nullptr, 0, 0, 0, 0);
-    if (child == 0) {
-      body();
-      _exit(0);
-    }
-    EXPECT(status_of(static_cast<pid_t>(child)) == 0);
-  });
+SCENARIO(overflow_and_advise_during_raw_forks) { advise_during_forks(madvise, in_raw_child); }
+
+SCENARIO(overflow_and_advise_by_raw_calls_during_raw_forks) {
+  advise_during_forks(advise_by_raw_call, in_raw_child);
 }
 
 // The child runs before it has an agent, as it does in another library's fork handler.

@@ -137,12 +137,18 @@ def test_raw_advice_does_not_overtake_a_fork(cluster, built_program, work, scena
     assert passes(done), done
 
 
-@pytest.mark.xfail(
-    strict=False, reason="nobody can read the mappings of a raw fork's child in time"
-)
 def test_advice_does_not_overtake_a_raw_fork(cluster, built_program, work, scenarios):
     copy_job_program(built_program, work, "raw_library")
-    done, _ = run_job(cluster, work, [scenarios, "overflow_and_advise_during_raw_forks"])
+    done, report = run_job(cluster, work, [scenarios, "overflow_and_advise_during_raw_forks"])
+    assert passes(done), done
+    assert was_paged(report)
+
+
+@pytest.mark.xfail(strict=False, reason="nothing shows whether evicted memory has been wiped")
+def test_raw_advice_does_not_overtake_a_raw_fork(cluster, built_program, work, scenarios):
+    copy_job_program(built_program, work, "raw_library")
+    command = [scenarios, "overflow_and_advise_by_raw_calls_during_raw_forks"]
+    done, _ = run_job(cluster, work, command)
     assert passes(done), done
 
 

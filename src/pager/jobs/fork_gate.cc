@@ -110,6 +110,11 @@ std::shared_ptr<void> ForkGate::keep_closed() {
 void ForkGate::end_hold() {
   if (--held_ == 0) watch_.set_events(EPOLLIN);
   follow_doubts();
+  if (held_ == 0 && opened_) std::exchange(opened_, {})();
+}
+
+void ForkGate::when_open(std::function<void()> done) {
+  held_ == 0 ? done() : void(opened_ = std::move(done));
 }
 
 void ForkGate::let_pass() {

@@ -41,6 +41,8 @@ class ForkGate {
   void inspect(bool reads_mappings, Inspected done);
   /// No fork returns until the last copy of the result has gone.
   std::shared_ptr<void> keep_closed();
+  /// Calls `done` once no fork is held, which may be at once. It replaces an earlier one.
+  void when_open(std::function<void()> done);
 
  private:
   void finish_inspections();
@@ -59,6 +61,7 @@ class ForkGate {
   std::vector<std::function<void()>> inspected_;
   Timer finish_inspections_;
   size_t held_ = 0;
+  std::function<void()> opened_;
   /// What the records say, for the next daemon.
   ForkDoubts kept_doubts_;
   std::vector<kept::Record<kept::ForkDoubt>> records_;

@@ -225,6 +225,10 @@ void Process::carry_out(const Call& call) {
     record_->announced = {call.range.start, call.range.end};
     return answer(0);
   }
+  if (call.kind == job::Call::Kind::on_fork && fork_gate_) {
+    calls_.carry_out(call);
+    return fork_gate_->when_open([this] { answer(0); });
+  }
   if (call.kind == job::Call::Kind::give_back) {
     return images_.unshare(call.range,
                            [this, call] { agent_->give_back(call.range, [this] { answer(0); }); });

@@ -160,7 +160,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   UserfaultMemory memory_;
   Paging paging_;
   PageCheck page_check_;
-  ForkAdvice fork_advice_{blocking_, space_, paging_, record_.id()};
+  ForkAdvice fork_advice_{blocking_, space_, memory_, paging_, record_.id()};
   Calls calls_;
   ForkFlush fork_flush_;
   ForkRoom fork_room_;
