@@ -106,12 +106,14 @@ class Jobs:
             report = folder / "report.json"
             began = time.monotonic()
             with open(folder / "log", "w") as log:
-                paged = self.cluster.job(node, command, report)
-                paged[2:2] = ["--lines", lines] if lines else []
-                paged[2:2] = ["--images", "on"] if self.images else []
-                paged[2:2] = ["--scouts", "on"] if next(self.scouts) else []
+                options = ["--lines", lines] if lines else []
+                options += ["--images", "on"] if self.images else []
+                options += ["--scouts", "on"] if next(self.scouts) else []
                 may_load = "--load" in command or facts.get("meddles")
-                paged[2:2] = ["--imports", "on"] if may_load else []
+                options += ["--imports", "on"] if may_load else []
+                paged = self.cluster.job(node, command, report)
+                at = paged.index("run") + 1  # A real node's job starts with its namespace.
+                paged[at:at] = options
                 paged[:0] = self.prefix
                 job = subprocess.Popen(paged, cwd=folder, stdout=log, stderr=log, **self.as_user)
             ended = threading.Event()
