@@ -30,6 +30,7 @@
 #include "agent/stopped_call.h"
 #include "agent/thread.h"
 #include "agent/tools.h"
+#include "agent/tracing.h"
 
 // libc's record of the break, on which sbrk relies.
 // NOLINTBEGIN(*-reserved-identifier)
@@ -189,9 +190,15 @@ __attribute__((constructor)) void start(int count, char** arguments, char** envi
 
 void start_agent(int count, char** arguments, char** environment) {
   static bool has_started = false;
-  if (std::exchange(has_started, true) || !membership.read(environment) || is_emulated()) return;
+  if (std::exchange(has_started, true) || !membership.read(environment)) return;
   adopt_passage();
   const char* program = count > 0 ? arguments[0] : "a program";
+  look_at_tracer();
+  if (sees_tracers_thread()) {
+    warn_unpaged(program, "nothing is paged under PRoot, except by pagelend run --swap");
+    return leave_job(environment);
+  }
+  if (is_emulated()) return;
   int device = -1;
   if (!confirm_job(environment, device)) {
     return say(

@@ -74,6 +74,11 @@ bool can_reach_node() {
 bool names_job(const char* entry) { return *value_of(entry) != '\0'; }
 
 // The entry stays in its place, since some runtimes find the kernel's vector by counting entries.
+void leave_job(char** environment) {
+  membership.token = {};
+  *const_cast<char*>(value_of(find_entry(environment, job::kTokenVariable))) = '\0';
+}
+
 bool confirm_job(char** environment, int& device) {
   const Link::Received received = ask_node([environment](const Link& link) {
     link.send({.kind = job::Kind::want_device}, -1, slurm_job_of_task(environment));
@@ -82,8 +87,7 @@ bool confirm_job(char** environment, int& device) {
   const job::Message& answer = received.message;
   device = received.fd;
   if (answer.kind == job::Kind::accepted || answer.number == job::kNodeIsFull) return true;
-  membership.token = {};
-  *const_cast<char*>(value_of(find_entry(environment, job::kTokenVariable))) = '\0';
+  leave_job(environment);
   return false;
 }
 

@@ -32,6 +32,8 @@ bool names_job(const char* entry);
 /// one that sbatch has saved does, and it is changed so that it names none.
 /// `device` is set to /dev/userfaultfd, for the caller to close, or to a negative number.
 bool confirm_job(char** environment, int& device);
+/// Makes that change, so that the programs which this one starts do nothing about the job either.
+void leave_job(char** environment);
 
 /// A blocking connection to the node's job socket. Any thread may use one, the agent's included.
 class Link {

@@ -78,6 +78,23 @@ int place(long agent, long socket) {
   return -1;
 }
 
+// posix_spawn closes descriptors past every hook. It changes no memory, which that child shares.
+void take_from_parent(int fd, int flags) {
+  char path[48] = "/proc/";
+  char* number = stpcpy(std::to_chars(&path[6], &path[20], sys(SYS_getppid)).ptr, "/fd/");
+  std::to_chars(number, std::end(path) - 1, fd);
+  struct stat file{};
+  if (!failed(sys(SYS_fcntl, fd, F_GETFD)) ||
+      failed(sys(SYS_newfstatat, AT_FDCWD, path, &file, 0)) ||
+      file.st_ino != passage.inodes[fd - passage.agent]) {
+    return;
+  }
+  const long found = sys(SYS_open, path, flags | O_CLOEXEC);
+  if (failed(found) || found == fd) return;
+  if (const long copy = sys(SYS_fcntl, found, F_DUPFD, fd); copy != fd) sys(SYS_close, copy);
+  sys(SYS_close, found);
+}
+
 }  // namespace
 
 void adopt_passage() {
@@ -106,6 +123,10 @@ int passage_to_node() { return is_in_passage(passage.agent + 1) ? passage.agent 
 const char* preloadable_agent() {
   if (!has_passage()) return agent_path();
   const auto is_readable = [](const char* path) { return sys(SYS_access, path, R_OK) == 0; };
+  if (!is_whole()) {
+    take_from_parent(passage.agent, O_RDONLY);
+    take_from_parent(passage.agent + 1, O_PATH);
+  }
   if (is_whole() && is_readable(passage.path)) {
     for (const int fd : {passage.agent, passage.agent + 1}) sys(SYS_fcntl, fd, F_SETFD, 0);
     return passage.path;

@@ -100,7 +100,6 @@ void attach_program() {
          job::kNeverPagedAdvice);
   sys(SYS_prctl, kSetMemoryMerge, 0);
   process->owner = sys(SYS_getpid);
-  look_at_tracer();
   try_to_refuse_raw_guards();
   rlimit stack{};
   sys(SYS_getrlimit, RLIMIT_STACK, &stack);

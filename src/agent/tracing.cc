@@ -11,6 +11,9 @@
 namespace pagelend::agent {
 namespace {
 
+constexpr const char* kOurs = "/proc/self/status";
+
+bool is_traced = false;
 int flags = 0;
 
 /// It is -1 if the file has no such line.
@@ -28,13 +31,18 @@ int number_in(const char* path, std::string_view name) {
 // A filter that the tracer lacks may be the one by which it chooses calls, as under strace's
 // --seccomp-bpf. A thread without a tracer would get ENOSYS for those.
 void look_at_tracer() {
-  constexpr const char* kOurs = "/proc/self/status";
   constexpr std::string_view kFilters = "\nSeccomp_filters:\t";
   const int tracer = number_in(kOurs, "\nTracerPid:\t");
-  if (tracer <= 0) return;
+  is_traced = tracer > 0;
+  if (!is_traced) return;
   char path[32] = "/proc/";
   std::ranges::copy("/status", std::to_chars(&path[6], &path[20], tracer).ptr);
   if (number_in(kOurs, kFilters) == number_in(path, kFilters)) flags = CLONE_UNTRACED;
+}
+
+bool sees_tracers_thread() {
+  constexpr std::string_view kProcess = "\nTgid:\t";
+  return is_traced && number_in("/proc/thread-self/status", kProcess) != number_in(kOurs, kProcess);
 }
 
 int flags_against_tracer() { return flags; }

@@ -197,6 +197,34 @@ def test_a_containers_first_process_ends_itself_with_its_daemon(cluster, inside,
         assert (job.wait(TIMEOUT), job.stdout.read()) == (125, "")
 
 
+SPAWN = """
+import ctypes, os, sys
+libc, actions = ctypes.CDLL(None), ctypes.create_string_buffer(256)
+libc.posix_spawn_file_actions_init(actions)
+libc.posix_spawn_file_actions_addclosefrom_np(actions, 3)
+words = (ctypes.c_char_p * 4)(*map(os.fsencode, [sys.executable, "-c", sys.argv[1]]))
+assert libc.posix_spawn(None, words[0], actions, None, words, None) == 0
+assert os.wait()[1] == 0
+"""
+
+
+@pytest.mark.parametrize("launcher", ["bwrap", "bwrap --unshare-all"])
+def test_a_child_is_paged_whose_descriptors_libc_has_closed(cluster, work, inside, user, launcher):
+    """Python's `subprocess` starts it so from version 3.13."""
+    command = [*inside(launcher), "/usr/bin/python3", "-c", SPAWN, HOLD]
+    done, report = run_job(cluster, work, command, input="\n", **user)
+    assert (done.stdout, done.stderr) == (f"ready\n{48 * MIB}\n", "")
+    assert was_paged(report)
+
+
+def test_a_job_under_proot_runs_and_says_once_that_it_is_not_paged(cluster, work, user):
+    command = ["proot", "/bin/sh", "-c", '/usr/bin/python3 -c "$0" && /bin/true', HOLD]
+    done, report = run_job(cluster, work, command, input="\n", **user)
+    assert (done.returncode, done.stdout) == (0, f"ready\n{48 * MIB}\n")
+    (note,) = report["notes"]
+    assert "PRoot" in note and done.stderr == f"pagelend: {note}\n"
+
+
 def test_a_container_without_proc_runs_and_says_that_it_is_not_paged(cluster, work, inside, user):
     prefix = inside("bwrap")
     del prefix[prefix.index("--proc") : prefix.index("--proc") + 2]
