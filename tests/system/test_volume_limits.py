@@ -4,6 +4,7 @@ import errno
 import random
 import shutil
 import subprocess
+import time
 
 import nbd
 import pytest
@@ -93,6 +94,28 @@ def test_a_small_trim_works_on_a_full_disk(small_disk, start_cluster):
         for page in range(200):
             client.trim(PAGE // 2, page * PAGE, nbd.CMD_FLAG_FUA)
         assert client.pread(200 * PAGE, 0) == (bytes(PAGE // 2) + b"x" * (PAGE // 2)) * 200
+
+
+def test_space_comes_back_after_reads_have_failed_for_a_while(start_cluster):
+    def stored():
+        return (cluster.store_dir(0) / "v.volume").stat().st_blocks * 512
+
+    cluster = start_cluster(1, memory="16M", disk="none")
+    size, kept = 200 * MIB, 4 * PAGE
+    with connect(cluster.create_volume(0, "v", "200M")) as client:
+        for at in range(0, size, MIB):
+            client.pwrite(b"x" * MIB, at)
+        client.flush()
+        cluster.fault(0, fail_reads=True)
+        assert error_of(client.pread, PAGE, 0) == errno.EIO
+        for at in range(0, size, MIB):
+            client.trim(MIB - kept, at + kept)
+        client.flush()
+        time.sleep(1)
+        assert stored() > 128 * MIB
+        cluster.fault(0)
+        wait_for(lambda: stored() <= 2 * 200 * kept + 64 * MIB, "the space to come back", 90)
+        assert all(client.pread(kept, at) == b"x" * kept for at in range(0, size, MIB))
 
 
 def test_writing_and_trimming_all_over_a_volume_leaves_no_tables(start_cluster):

@@ -11,17 +11,20 @@ namespace {
 constexpr ptrdiff_t kCleanFrom = 16;
 constexpr ptrdiff_t kHoldWritesFrom = 24;
 constexpr size_t kMaxSegmentsAtOnce = 2;
+constexpr Duration kFirstPause = 2s;
+constexpr Duration kLongestPause = 600s;
 
 }  // namespace
 
-Cleaner::Cleaner(Memory& memory, LogFile& file, Segments& segments, PageSet& slots, Move move,
-                 std::function<void()> progressed)
+Cleaner::Cleaner(Timers& timers, Memory& memory, LogFile& file, Segments& segments, PageSet& slots,
+                 Move move, std::function<void()> progressed)
     : memory_(memory),
       file_(file),
       segments_(segments),
       slots_(slots),
       move_(std::move(move)),
-      progressed_(std::move(progressed)) {}
+      progressed_(std::move(progressed)),
+      retry_(timers, [this] { retry(); }) {}
 
 bool Cleaner::is_behind() const { return cleaning_ > 0 && segments_.excess() >= kHoldWritesFrom; }
 
@@ -59,10 +62,19 @@ void Cleaner::move_page(Slot slot, Name name, const std::shared_ptr<size_t>& lef
       if (!fetched.bytes.empty()) {
         std::copy(fetched.bytes.begin(), fetched.bytes.end(), frame.bytes().begin());
         move_(name, frame);
+      } else if (segments_.name_of(slot) == name) {
+        unread_.insert(slot / Segments::kSlots);
+        if (!retry_.running()) retry_.start_in(std::max(pause_, kFirstPause));
       }
       count_off();
     });
   }));
+}
+
+void Cleaner::retry() {
+  pause_ = std::clamp<Duration>(2 * pause_, 2 * kFirstPause, kLongestPause);
+  for (const Segments::Segment segment : std::exchange(unread_, {})) segments_.give_back(segment);
+  progressed_();
 }
 
 void Cleaner::discard_next(bool thoroughly) {

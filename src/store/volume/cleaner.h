@@ -19,8 +19,8 @@ class Cleaner {
   using Move = std::function<bool(Name, Frame)>;
 
   /// Calls `progressed` when it has finished with a segment.
-  Cleaner(Memory& memory, LogFile& file, Segments& segments, PageSet& slots, Move move,
-          std::function<void()> progressed);
+  Cleaner(Timers& timers, Memory& memory, LogFile& file, Segments& segments, PageSet& slots,
+          Move move, std::function<void()> progressed);
 
   /// `thoroughly` gives back all the space that it can, for a disk that is nearly full.
   void run(bool thoroughly);
@@ -32,6 +32,7 @@ class Cleaner {
  private:
   void clean(Segments::Segment segment);
   void move_page(Slot slot, Name name, const std::shared_ptr<size_t>& left);
+  void retry();
   void discard_next(bool thoroughly);
 
   Memory& memory_;
@@ -42,6 +43,10 @@ class Cleaner {
   std::function<void()> progressed_;
   size_t cleaning_ = 0;
   bool discarding_ = false;
+  /// Those with a page that could not be read. They are tried again, ever more rarely.
+  std::set<Segments::Segment> unread_;
+  Duration pause_{};
+  Timer retry_;
   Lifetime lifetime_;
 };
 

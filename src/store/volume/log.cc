@@ -42,7 +42,7 @@ Log::Log(Resources& resources, std::string name, std::unique_ptr<Image> image, U
                .committed = [this] { committed(); },
                .failed = [this](std::error_code error) { failed(error); }}),
       cleaner_(
-          resources.memory, file_, image_->segments, slots_,
+          resources.timers, resources.memory, file_, image_->segments, slots_,
           [this](Name moved, Frame frame) { return move(moved, std::move(frame)); },
           [this] { advance_.soon(); }),
       unannounced_(image_->segments.end()),

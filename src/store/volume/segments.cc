@@ -91,6 +91,11 @@ std::optional<Segments::Segment> Segments::take_for_cleaning() {
   return segment;
 }
 
+// It may have been emptied and filled again since.
+void Segments::give_back(Segment segment) {
+  if (std::exchange(usage_[segment].cleaned, false)) list_if_sparse(segment);
+}
+
 ptrdiff_t Segments::excess_on_disk() const {
   return excess() + static_cast<ptrdiff_t>(usage_.size() - holes_.size() - in_use_);
 }

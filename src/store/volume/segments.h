@@ -36,8 +36,10 @@ class Segments {
 
   /// The segments that are in use beyond twice what the live slots need.
   ptrdiff_t excess() const;
-  /// The emptiest segment that is at most half full. Each is named once in its life.
+  /// The emptiest segment that is at most half full. Each is named once in its life,
+  /// unless it is given back.
   std::optional<Segment> take_for_cleaning();
+  void give_back(Segment segment);
 
   /// The same with those that are retired or free, and still take space on disk.
   ptrdiff_t excess_on_disk() const;
