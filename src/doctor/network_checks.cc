@@ -64,6 +64,11 @@ Finding check_peers(const Config& config) {
     return problem(fmt::format(
         "another epoch length on {}: give all nodes one file, and restart them", out_of_step));
   }
+  if (!up(config.self) && !others_that(config, up).empty()) {
+    return problem(
+        "other nodes answer to the key file's key, and this one does not: if it runs, run "
+        "'pagelend reload'");
+  }
   const std::string silent = others_that(config, std::not_fn(up));
   if (silent.empty()) return fine("every other node answers");
   const std::string text = fmt::format(

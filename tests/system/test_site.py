@@ -171,6 +171,17 @@ def test_the_doctor_misses_the_scout(program, work):
 
 
 @as_root
+def test_the_doctor_finds_a_node_that_has_missed_a_change_of_key(make_site):
+    site = make_site(3)
+    for step in ("add", "use", "drop"):
+        subprocess.run([site.program, "keygen", "--step", step, site.key], check=True)
+        for node in (1, 2):
+            site.call(node, "reload")
+    lines, passed = findings(site, 0)
+    assert not passed and "pagelend reload" in lines["peers"]
+
+
+@as_root
 def test_the_doctor_finds_each_fault_and_names_its_fix(make_site):
     site = make_site(3)
     lines, passed = findings(site, 0)
