@@ -64,7 +64,8 @@ class Call {
 
 std::vector<AdminAnswer> admin_call_all(const std::vector<AdminRequest>& requests,
                                         Duration timeout) {
-  raise_descriptor_limit();
+  // `pagelend run` asks one node, and its command inherits the limit.
+  if (requests.size() > 1) raise_descriptor_limit();
   EventLoop loop;
   Timer deadline(loop.timers(), [&] { loop.stop(); });
   deadline.start_at(loop.refresh_time() + timeout);

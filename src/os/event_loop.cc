@@ -17,10 +17,12 @@ Time EventLoop::refresh_time() {
 }
 
 void EventLoop::run() {
+  const int slack = prctl(PR_GET_TIMERSLACK);
   prctl(PR_SET_TIMERSLACK, 1UL);  // The default of 50 µs is a third of a round trip.
   const Watch posted(*this, wake_.get(), EPOLLIN, [this](uint32_t) { run_posted(); });
   stopped_ = false;
   while (!stopped_) turn();
+  prctl(PR_SET_TIMERSLACK, static_cast<unsigned long>(slack));
 }
 
 void EventLoop::turn() {

@@ -132,3 +132,11 @@ def test_an_agent_keeps_nothing_of_its_users_pipe_quota(cluster, scenarios):
     time.sleep(0.5)
     assert not any(name.startswith("pipe:") for _, name, _ in open_files(agent))
     job.communicate(timeout=TIMEOUT)
+
+
+def test_asking_the_node_first_leaves_the_commands_limits_alone(cluster):
+    script = ["sh", "-c", "ulimit -Sn; cat /proc/self/timerslack_ns"]
+    command = cluster.job(0, script)
+    command.insert(2, "--or-unpaged")
+    lowered = ["prlimit", "--nofile=512:"]
+    assert run([*lowered, *command]).stdout == run([*lowered, *script]).stdout != ""
