@@ -114,7 +114,7 @@ struct Order {
     evicted,
     evicted_without_bytes,
     put_back,  ///< The kernel is using it. It is in its place again, and writable.
-    damaged,   ///< A raw system call has met the eviction, and the job must be ended.
+    damaged,   ///< A raw system call or a store has met the eviction: the job must be ended.
   };
   enum class Task : uint8_t { drop, copy_and_drop, take_dirty, map_private, map_shared };
 
@@ -204,6 +204,16 @@ struct Gate {
   std::atomic<uint32_t> changes;
 };
 
+/// The kernel also reports an unmap that it has given up, so a hook tells how its call has ended.
+struct LayoutCall {
+  /// It stays `failed` until the node has answered a Call, and so has seen all of its events.
+  enum class State : uint8_t { none, under_way, failed };
+
+  Range from;
+  Range to;
+  std::atomic<State> state;
+};
+
 struct Control {
   /// A small node uses only a part of each.
   static constexpr size_t kMaxOrders = 256;
@@ -243,6 +253,7 @@ struct Control {
   /// Set by the agent. A thread whose stack is here may have the lock that evictions take. It runs
   /// the agent's code with signals blocked, until a system call that it makes on its own stack.
   Range hook_stack;
+  LayoutCall layout_call;
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
 };
 

@@ -2,6 +2,7 @@
 
 #include <sys/uio.h>
 
+#include <bit>
 #include <cstring>
 
 #include "agent/held_pages.h"
@@ -37,6 +38,32 @@ void unshare_page(const Victim& victim) {
   const iovec to{&byte, 1};
   const iovec from{reinterpret_cast<void*>(victim.address), 1};
   sys(SYS_process_vm_readv, sys(SYS_gettid), &to, 1, &from, 1, 0);
+}
+
+uint64_t digest_of(const void* half) {
+  constexpr uint64_t kOdd = 0x9e3779b97f4a7c15;
+  uint64_t digest = 0;
+  for (const uint64_t word : std::span(static_cast<const uint64_t*>(half), kOsPageBytes / 8))
+    digest = std::rotl((digest ^ word) * kOdd, 29);
+  return digest;
+}
+
+bool has_been_written(const Victim& victim) {
+  uint64_t words[kOsPageBytes / 8];
+  const iovec to{words, kOsPageBytes};
+  const iovec from{reinterpret_cast<void*>(victim.address), kOsPageBytes};
+  return sys(SYS_process_vm_readv, sys(SYS_gettid), &to, 1, &from, 1, 0) == kOsPageBytes &&
+         digest_of(words) != victim.digest;
+}
+
+bool is_read_only(const Victim& victim) {
+  return victim.protection != 0 && (victim.protection & PROT_WRITE) == 0;
+}
+
+long write_protect(int userfaultfd, Range range) {
+  uffdio_writeprotect request{.range = {range.start, range.bytes()},
+                              .mode = UFFDIO_WRITEPROTECT_MODE_WP};
+  return sys(SYS_ioctl, userfaultfd, UFFDIO_WRITEPROTECT, &request);
 }
 
 Range range_of(std::span<Victim> run) { return {run.front().address, run.back().range().end}; }
@@ -174,6 +201,7 @@ void Eviction::take_one(Victim& victim) {
 
 // Another program that reads the staging area pins the victim, for as long as its call lasts.
 void Eviction::put_back(Victim& victim) {
+  if (is_read_only(victim)) victim.digest = digest_of(victim.staged);
   long result = try_to_put_back(victim);
   for (int left = kMaxWaitsForReaders; result == -EBUSY && left > 0; --left) {
     staging_.turn_readers_away();
@@ -192,6 +220,9 @@ long Eviction::try_to_put_back(Victim& victim) {
     long result = (events & Order::kMoved) != 0 ? -EFAULT : 0;
     if (result == 0 && !emptied) result = staging_.put_back(victim);
     if (result == -EAGAIN || (failed(result) && has_unread_event(userfaultfd_))) continue;
+    // A move leaves a page writable. A store that comes first is found by the digest.
+    if (result == 0 && !emptied && is_read_only(victim))
+      write_protect(userfaultfd_, victim.range());
     victim.fate = emptied ? Fate::gone : Fate::put_back;
     return result;
   }
@@ -243,13 +274,9 @@ void Eviction::take_protected(Victims victims, int protection) {
 bool Eviction::make_writable(Victims run) const {
   const Range range = range_of(run);
   const int protection = run.front().protection;
-  uffdio_writeprotect request{.range = {range.start, range.bytes()},
-                              .mode = UFFDIO_WRITEPROTECT_MODE_WP};
   const MoveTurn turn(link_);
-  if (!turn.is_held() || any_has_events(run) ||
-      failed(sys(SYS_ioctl, userfaultfd_, UFFDIO_WRITEPROTECT, &request))) {
+  if (!turn.is_held() || any_has_events(run) || failed(write_protect(userfaultfd_, range)))
     return false;
-  }
   if (!failed(sys(SYS_mprotect, range.start, range.bytes(), protection | PROT_WRITE))) return true;
   sys(SYS_mprotect, range.start, range.bytes(), protection);
   return false;
@@ -268,6 +295,10 @@ void Eviction::restore_protection(Victims victims, int protection) {
     for_each_run(victims, is_in_place, [&](Victims run) {
       damaged_ |= failed(sys(SYS_mprotect, run.front().address, range_of(run).bytes(), protection));
     });
+    for (const Victim& victim : victims) {
+      const bool has_returned = was_changed(victim) && victim.fate == Fate::put_back;
+      damaged_ |= has_returned && victim.order->events == 0 && has_been_written(victim);
+    }
     break;
   }
   await_events();

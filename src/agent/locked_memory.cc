@@ -14,6 +14,13 @@ namespace {
 constinit std::atomic<long> future_locker = 0;
 constinit std::atomic<bool> has_locked = false;
 
+// The kernel moves no page back into a mapping that has been locked during its eviction.
+long lock_between_evictions(uintptr_t address, size_t bytes, unsigned flags = 0) {
+  const SignalsBlocked signals;
+  return between_evictions([=] { return sys(SYS_mlock2, address, bytes, flags | MLOCK_ONFAULT); },
+                           {round_down(address, kOsPageBytes), address + bytes});
+}
+
 bool may_lock(const Session& session, Range range) {
   has_locked = true;
   if (!session.attach() || session.call(job::Call::Kind::lock, range) != 0) return true;
@@ -45,7 +52,7 @@ long lock_current() {
 bool locks_future() { return future_locker != 0 && future_locker == sys(SYS_getpid); }
 
 long lock_on_fault(const Session& session, Range range) {
-  return may_lock(session, range) ? sys(SYS_mlock2, range.start, range.bytes(), MLOCK_ONFAULT) : 0;
+  return may_lock(session, range) ? lock_between_evictions(range.start, range.bytes()) : 0;
 }
 
 void review_lock(const Session& session, Range mapping) {
@@ -58,13 +65,14 @@ void review_lock(const Session& session, Range mapping) {
 long on_mlock2(uintptr_t address, size_t bytes, unsigned flags) {
   const Range range{round_down(address, kOsPageBytes), round_up(address + bytes, kOsPageBytes)};
   if (!range.empty() && !may_lock(Session(), range)) return 0;
+  long result = lock_between_evictions(address, bytes, flags);
+  if (failed(result) || (flags & MLOCK_ONFAULT) != 0) return result;
   // The kernel would fill a paged file's stand-in by writing to it.
   if (may_hold_paged_file(range)) {
-    const long result = sys(SYS_mlock2, address, bytes, flags | MLOCK_ONFAULT);
-    if (!failed(result) && (flags & MLOCK_ONFAULT) == 0) advise(range, MADV_POPULATE_READ);
+    advise(range, MADV_POPULATE_READ);
     return result;
   }
-  const long result = sys(SYS_mlock2, address, bytes, flags);
+  result = sys(SYS_mlock2, address, bytes, flags);
   return failed(result) ? result : sys(SYS_mlock2, address, bytes, MLOCK_ONFAULT);
 }
 

@@ -122,10 +122,12 @@ bool move_kernel_break(const Session& session, uintptr_t to) {
   if (between.empty()) return true;
   if (to > kernel_break && !is_absurd(between.bytes())) ask_for(session, between.bytes());
   const auto move = [&](uintptr_t address) {
-    return session.change_layout(between, {}, [=] {
-      return address > kernel_break ? raise_kernel_break(between)
-                                    : static_cast<uintptr_t>(sys(SYS_brk, address)) == address;
-    }) != 0;
+    return !failed(session.change_layout(between, {}, [=] {
+      const bool has_moved = address > kernel_break
+                                 ? raise_kernel_break(between)
+                                 : static_cast<uintptr_t>(sys(SYS_brk, address)) == address;
+      return has_moved ? 0 : -ENOMEM;
+    }));
   };
   if (!move(to)) return false;
   if (to > kernel_break && !session.is_granted() && session.call(Kind::map, between) != 0) {

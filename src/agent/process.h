@@ -155,14 +155,20 @@ class Session {
   int64_t call(job::Call::Kind kind, Range range, uint64_t value = 0) const;
 
   /// Runs a system call that unmaps, replaces or moves `from` and `to`, with no eviction in
-  /// between, and cancels the orders that it has made stale. `change` must capture by value.
+  /// between, and cancels the orders that it has made stale. `change` must capture by value, and
+  /// gives a negative errno if it fails.
   template <class Change>
   long change_layout(Range from, Range to, Change change) const {
     if (is_granted()) return past_gate(change);
     // A child may have its copy already, and the node must hear of it before this change.
     const Announcement announcement(*this, from);
     const auto change_and_cancel = [=] {
+      job::LayoutCall& told = process->control->layout_call;
+      told.from = from;
+      told.to = to;
+      told.state = job::LayoutCall::State::under_way;
       const long result = change();
+      told.state = failed(result) ? job::LayoutCall::State::failed : job::LayoutCall::State::none;
       for (job::Order& order : process->control->orders) {
         if (order.range.overlaps(from) || order.range.overlaps(to)) {
           order.leave_posted(job::Order::State::cancelled);
@@ -170,7 +176,10 @@ class Session {
       }
       return result;
     };
-    return between_evictions(change_and_cancel, from, to);
+    const long result = between_evictions(change_and_cancel, from, to);
+    if (failed(result)) call(job::Call::Kind::announce, {});
+    process->control->layout_call.state = job::LayoutCall::State::none;
+    return result;
   }
 
  private:

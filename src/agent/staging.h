@@ -30,6 +30,8 @@ struct Victim {
   Fate fate = Fate::untried;
   /// Its mapping's, once it has been found `unmatched`.
   uint8_t protection = 0;
+  /// Of a read-only one, as it was put back.
+  uint64_t digest = 0;
 };
 
 /// The memory that pages are moved to on their way out. The agent's thread only.

@@ -15,6 +15,8 @@ constexpr size_t kEventsUntilCalmIsNeeded = kMaxApplied / 8;
 constexpr const char* kOutOfOrder = "the kernel had told of its raw system calls out of order";
 constexpr const char* kTooLate =
     "a raw system call moved memory, and the kernel told of that too late to follow it";
+constexpr const char* kFailed =
+    "the kernel told of an unmap by a raw system call that seems to have failed";
 
 }  // namespace
 
@@ -156,6 +158,13 @@ bool Changes::has_moves() const {
       queue_, [](const Change& change) { return std::holds_alternative<Moved>(change); });
 }
 
+bool Changes::has_moves_to(Range range) const {
+  return std::ranges::any_of(queue_, [range](const Change& change) {
+    const auto* move = std::get_if<Moved>(&change);
+    return move != nullptr && range.overlaps({move->to, move->to + move->from.bytes()});
+  });
+}
+
 bool Changes::vacates(Range range) const {
   return std::ranges::any_of(queue_, [range](const Change& change) {
     const auto* unmapped = std::get_if<Unmapped>(&change);
@@ -187,30 +196,54 @@ std::optional<bool> Changes::is_late(Range unmapped) const {
   using Status = ProcessMemory::Status;
   for (const Area& part : late_events_.filled_unseen(unmapped)) {
     const Range half{part.range.start, part.range.start + kOsPageBytes};
-    const auto refills = [half](const Change& change) {
-      const auto* move = std::get_if<Moved>(&change);
-      return move != nullptr && half.overlaps({move->to, move->to + move->from.bytes()});
-    };
     const Status alone = memory_.status_at(half);
     const Status joined = memory_.status_at({half.start - kOsPageBytes, half.end});
     if (alone == Status::busy || joined == Status::busy) return std::nullopt;
-    if (alone == Status::unmapped || alone == Status::dead || std::ranges::any_of(queue_, refills))
-      continue;
+    if (alone == Status::unmapped || alone == Status::dead || has_moves_to(half)) continue;
     if (joined == Status::unmapped || !listener_.has_one_thread()) return true;
   }
   return false;
 }
 
+// A call that fails leaves the memory watched, and cut off from what lies below. One that succeeds
+// leaves it watched only if something has since moved in, or the mapping below has grown.
+std::optional<bool> Changes::has_failed(Range unmapped) {
+  using State = job::LayoutCall::State;
+  using Status = ProcessMemory::Status;
+  const State hook = listener_.layout_call_at(unmapped);
+  const std::vector<Area> areas = space_.areas().within(space_.areas().first_part(unmapped, 1));
+  if (areas.empty() || has_moves_to(unmapped)) return false;
+  const Range half{areas.front().range.start, areas.front().range.start + kOsPageBytes};
+  const Status alone = memory_.status_at(half);
+  if (alone == Status::unmapped || alone == Status::dead) return false;
+  if (hook == State::failed && alone != Status::busy) return true;
+  if (hook != State::none) return std::nullopt;
+  // Of a raw call nothing is certain: growth may have been cut off again by mprotect. And more
+  // events could keep the kernel busy for ever.
+  if (queue_.size() > 1 || !late_events_.is_calm()) return false;
+  const Status joined = memory_.status_at({half.start - kOsPageBytes, half.end});
+  if (alone == Status::busy || joined == Status::busy) return std::nullopt;
+  if (joined != Status::unmapped) return false;
+  give_up(kFailed);
+  return std::nullopt;
+}
+
 bool Changes::apply(Unmapped& change) {
+  if (change.may_have_failed) {
+    const std::optional<bool> failed = has_failed(change.range);
+    if (!failed) ask_again_.start_in(kRetryDelay);
+    if (failed != false) return failed.has_value();
+    change.may_have_failed = false;
+  }
   const std::optional<bool> late = change.admitted ? false : is_late(change.range);
   if (!late) {
     ask_again_.start_in(kRetryDelay);
     return false;
   }
-  if (*late) return give_up();
+  if (*late) return give_up(kTooLate);
   if (!std::exchange(change.admitted, true)) {
     const auto admitted = late_events_.admit_unmap(change.range);
-    if (!admitted) return give_up();
+    if (!admitted) return give_up(kTooLate);
     const std::vector<Range>& parts = *admitted;
     if (parts.empty()) return finish(change.record);
     change.range = parts.front();
@@ -243,7 +276,7 @@ bool Changes::apply(Moved& change) {
   const Range to{change.to, change.to + change.from.bytes()};
   if (to.overlaps(change.from)) return true;
   if (!std::exchange(change.admitted, true)) {
-    if (!late_events_.admit_move(space_.areas(), change.from, to)) return give_up();
+    if (!late_events_.admit_move(space_.areas(), change.from, to)) return give_up(kTooLate);
     for (const Area& area : space_.areas().within(to)) keep_overtaken(change.record, area.range);
   }
   kept::Event& record = *change.record;
@@ -283,9 +316,9 @@ bool Changes::apply(const Call& call) {
 }
 
 // The change stays for ever, so that no fault is served from tables which have missed it.
-bool Changes::give_up() {
+bool Changes::give_up(const char* reason) {
   given_up_ = true;
-  status_.fail(kTooLate);
+  status_.fail(reason);
   return false;
 }
 

@@ -29,6 +29,8 @@ class Changes {
     virtual void carry_out(const Call& call) = 0;
     /// It may be slow.
     virtual bool has_one_thread() = 0;
+    /// Of a hook's call that changes some of the range.
+    virtual job::LayoutCall::State layout_call_at(Range /*range*/) { return {}; }
     /// Called at the end of each `apply`.
     virtual void applied() = 0;
   };
@@ -40,6 +42,8 @@ class Changes {
     /// By LateEvents.
     bool admitted = false;
     Record record;
+    /// The kernel has told of it, which it does even if the call then fails.
+    bool may_have_failed = false;
   };
   struct Discarded {
     Range range;
@@ -101,8 +105,11 @@ class Changes {
   void forget_late_events();
   /// Nothing while the kernel is busy with an event.
   std::optional<bool> is_late(Range unmapped) const;
+  /// Nothing while a hook has yet to say.
+  std::optional<bool> has_failed(Range unmapped);
+  bool has_moves_to(Range range) const;
   void await_calm();
-  bool give_up();
+  bool give_up(const char* reason);
   bool advance(Range& left, Range slice);
   bool recall_near(Range range) const;
 

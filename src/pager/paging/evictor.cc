@@ -185,7 +185,8 @@ void Evictor::settle(const Orders::Entry& order, Orders::State state, const std:
   page->use.ordered = false;
   if (state == Orders::State::damaged) {
     status_.fail(
-        "a raw system call moved, protected or forked memory in the middle of its eviction");
+        "a raw system call moved, protected or forked memory in the middle of its eviction, "
+        "or a store reached a read-only page then");
   }
   if (state == Orders::State::put_back && !order.of_file) space_.make_dirty(page);
   const bool dirty = order.task == Task::take_dirty;

@@ -19,6 +19,10 @@ class LateEvents {
   /// The parts of the range that moves have filled where there was no area. What a raw mremap had
   /// added to a mapping may have been there, in which case an unmap of it may be late.
   std::vector<Area> filled_unseen(Range range) const { return filled_unseen_.within(range); }
+  /// No move can have put anything where a late unmap is to come.
+  bool is_calm() const {
+    return vacated_.size() == 0 && filled_unseen_.size() == 0 && overtaken_.empty();
+  }
   /// Every event so far has been applied, and none is on its way.
   void clear() { *this = {}; }
 

@@ -111,8 +111,9 @@ void Paging::on_event(const KernelMessage& event) {
     return changes_.add(Changes::Discarded{event.range});
   }
   mark(event.range, event.kind == Kind::move ? job::Order::kMoved : job::Order::kUnmapped);
-  event.kind == Kind::move ? changes_.add(Changes::Moved{event.range, event.to})
-                           : changes_.add(Changes::Unmapped{event.range});
+  event.kind == Kind::move
+      ? changes_.add(Changes::Moved{event.range, event.to})
+      : changes_.add(Changes::Unmapped{.range = event.range, .may_have_failed = true});
 }
 
 void Paging::on_fault(Fault fault) {
@@ -136,6 +137,13 @@ void Paging::on_doorbell() {
   if (std::exchange(last_call_, number) == number) return;
   const Call copy{call.kind, call.range, call.value};
   if (listener_.admit_call(copy)) changes_.add(copy);
+}
+
+job::LayoutCall::State Paging::layout_call_at(Range range) {
+  if (!agent_) return {};
+  const job::LayoutCall& call = agent_->orders().layout_call();
+  const job::LayoutCall::State state = call.state;
+  return call.from.overlaps(range) || call.to.overlaps(range) ? state : job::LayoutCall::State{};
 }
 
 void Paging::vacating(Range range) {

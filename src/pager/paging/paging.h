@@ -90,6 +90,7 @@ class Paging : Changes::Listener {
   void vacating(Range range) override;
   void carry_out(const Call& call) override { listener_.carry_out(call); }
   bool has_one_thread() override { return listener_.has_one_thread(); }
+  job::LayoutCall::State layout_call_at(Range range) override;
   void applied() override;
   void on_event(const KernelMessage& event);
   void on_fault(Fault fault);

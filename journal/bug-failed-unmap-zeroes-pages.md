@@ -1,0 +1,24 @@
+# A call that failed turned evicted pages to zeros (a raw one is still open)
+
+**How it showed.** A tester of the core had `mmap` with `MAP_FIXED` fail under `ulimit -v`, and `munmap` fail on a range whose last page was sealed. A plain run keeps its memory. The job read 16 MB of zeros, with status 0.
+0.2.0 does the same.
+
+**Cause.** From Linux 6.12 the kernel queues the event of an unmap while it gathers the mappings, and sends it even if it then puts them back. The node believed it, and let the stored pages go.
+
+**Fix.** Before it applies such an event, the node asks the kernel whether the range is still watched. It can be after a success too, if something has moved in or the mapping below has grown. So a hook notes its call and how
+it ended in the memory that it shares with the node, and after a failure waits for an answer. The node drops that call's events. The next daemon finds the same note.
+
+Of a raw call the node knows only that the range is watched, and cut off from what lies below. Growth that `mprotect` has cut off looks the same, so it ends the job.
+
+| Option that lost | Why |
+|---|---|
+| Foresee the failure in the hook | It would copy the kernel's accounting, and race with other threads. |
+| Unmap the range after a failure, as POSIX allows | A program that works on Linux would crash. |
+| Keep the pages whenever the range is watched and cut off | A raw shrink, growth and `mprotect` would read old bytes for zeros. |
+
+**Tests.** The scenarios `mapping_that_a_limit_refuses_leaves_what_was_there` and `calls_that_a_seal_stops_leave_what_was_before_it`, and `test_no_byte_changes_in_silence` for a raw call. Each failed without the fix.
+The check of raw calls first did nothing: just after an event has been read, the kernel still says that it is busy.
+
+**Cost.** One or two more system calls in the node for each unmap of paged memory, and its event is applied some 50 µs later. A hook's failure takes one call to the node.
+
+**Still open.** A raw call that fails so ends the job, and `test_the_job_goes_on` is expected to fail. If another event comes before the node has looked, it does not wait for calm, which might never come. The pages are then zeros, as before.

@@ -1,0 +1,11 @@
+# `mlock` of a buffer in a pipe ended the job
+
+**How it showed.** A tester of the core locked and unlocked a buffer that `vmsplice` had given to a pipe. The job was ended in 4 runs of 4, and the message blamed a raw call.
+
+**Cause.** The hook locked the mapping while one of its pages was in the staging area. The kernel moves no page between a locked mapping and one that is not, so it could not be put back.
+
+**Fix.** The hook first locks on fault, between evictions, and only then fills the range.
+
+**Test.** The scenario `pages_in_a_pipe_are_locked_during_their_eviction` failed 6 times of 6 without the fix.
+
+**Cost.** `mlock` waits for an eviction that is under way, and makes one more system call.
