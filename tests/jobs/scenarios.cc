@@ -230,6 +230,18 @@ SCENARIO(wait_with_dirty_pages) {
   EXPECT(read(STDIN_FILENO, &byte, 1) == 0 && holds(memory, 7 * kMiB, 1));
 }
 
+// It reads the file once it has been told to, and then waits again.
+SCENARIO(wait_with_a_mapped_file) {
+  const char* file = map(kOverflow, PROT_READ, MAP_SHARED, open("index", O_RDONLY));
+  // The node looks at a process ten times a second.
+  usleep(300'000);
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  char byte = 0;
+  EXPECT(read(STDIN_FILENO, &byte, 1) == 1);
+  for (size_t at = 0; at < kOverflow; at += kHalf) EXPECT(file[at] == 'a');
+  EXPECT(read(STDIN_FILENO, &byte, 1) == 0);
+}
+
 SCENARIO(keep_failing_to_fork) {
   const char* memory = filled(kMiB / 4, 1);
   const rlimit none{};

@@ -60,7 +60,9 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   unpaged_watch_.emplace(
       node.loop.timers(), node.slicer, job.blocking, job.unpaged, job.status, space_, loader(),
       adopter_, grant_, process, program_.makes_raw_calls, [this] {
-        return take_over_.left_bytes() + agent_->searched_bytes() + (lines_ ? lines_->bytes() : 0);
+        return UnpagedWatch::Files{
+            take_over_.left_bytes() + agent_->searched_bytes() + (lines_ ? lines_->bytes() : 0),
+            take_over_.has_unpaid_files()};
       });
   run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead,
                      job.status.has_asked_for(job::kScouts));

@@ -19,6 +19,9 @@ class Installer final : WorkerPool::Queue {
   using Client = ProcessMemory::Client;
   using Install = ProcessMemory::Install;
 
+  /// No more installs than this are ever unreported.
+  static constexpr size_t kMostWaiting = 32;
+
   /// The node has `memory_pages`, in proportion to which pages may wait for a worker.
   Installer(WorkerPool& workers, size_t memory_pages);
   Installer(const Installer&) = delete;
@@ -42,7 +45,6 @@ class Installer final : WorkerPool::Queue {
     std::vector<std::byte> page;
     Userfault::Filled filled;
   };
-  static constexpr size_t kMostWaiting = 32;
   /// The gate's other bits count the threads that are past it.
   static constexpr uint32_t kClosed = 1U << 31U;
 

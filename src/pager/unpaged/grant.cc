@@ -138,10 +138,7 @@ bool Grant::intercept_touch(uintptr_t address) {
 
 // A hook's discard ends before a takeover starts, and a raw call's may not.
 void Grant::discarding(Range range) {
-  if (!is_open()) return;
-  const bool by_hook = shared_ != nullptr &&
-                       Range{shared_->discard_start, shared_->discard_end}.within(range) == range;
-  if (!by_hook) adopter_.avoid(range);
+  if (is_open() && discarded().within(range) != range) adopter_.avoid(range);
 }
 
 void Grant::forget(Range range) {

@@ -61,6 +61,10 @@ class Grant {
   void unmapped(Range range);
   /// The kernel has reported that it is about to empty the range.
   void discarding(Range range);
+  /// What a hook is emptying at present. The pager forgets those pages before the kernel does.
+  Range discarded() const {
+    return shared_ != nullptr ? Range{shared_->discard_start, shared_->discard_end} : Range{};
+  }
   /// Call it now and then. It follows growth that no hook has seen, and gives back what is unused.
   void review(const ProcessSize& size);
 

@@ -148,4 +148,9 @@ size_t KernelMappings::bytes() const {
   return bytes;
 }
 
+bool KernelMappings::any_has_writer() const {
+  return std::ranges::any_of(parts_,
+                             [](const Part& part) { return part.mapping->file->awaits_writer(); });
+}
+
 }  // namespace pagelend::pager

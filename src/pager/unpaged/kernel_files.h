@@ -109,6 +109,7 @@ class KernelMappings {
   std::vector<std::shared_ptr<KeptPart>> take_due();
   /// It leaves out the files that have a writer, for which no memory is set aside.
   size_t bytes() const;
+  bool any_has_writer() const;
 
  private:
   KeptPart keep(Part part) const;

@@ -31,6 +31,7 @@ class TakeOver {
   void follow_wanted_files();
   void page_due_files();
   size_t left_bytes() const { return mappings_.bytes(); }
+  bool has_unpaid_files() const { return mappings_.any_has_writer(); }
 
  private:
   std::vector<Remapper::Replacement> plan(const std::vector<KernelMapping>& actual);

@@ -1,6 +1,7 @@
 #include "pager/unpaged/unpaged_watch.h"
 
 #include "lines/window.h"
+#include "pager/linux/installer.h"
 #include "pager/linux/proc_maps.h"
 #include "pager/unpaged/core_files.h"
 
@@ -36,7 +37,7 @@ UnpagedWatch::UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blockin
                            UnpagedCharges& charges, JobStatus& status, AddressSpace& space,
                            const Loader& loader, Adopter& adopter, Grant& grant,
                            ProcessHandle process, bool makes_raw_calls,
-                           std::function<size_t()> paid_files)
+                           std::function<Files()> files)
     : blocking_(blocking),
       charges_(charges),
       status_(status),
@@ -46,7 +47,7 @@ UnpagedWatch::UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blockin
       grant_(grant),
       process_(std::move(process)),
       makes_raw_calls_(makes_raw_calls),
-      paid_files_(std::move(paid_files)),
+      files_(std::move(files)),
       explained_(kUsualBytes),
       check_(slicer, [this] { check(); }),
       next_check_(timers, [this] { check_.ask(); }) {
@@ -62,26 +63,41 @@ void UnpagedWatch::look(Look look, Use use) {
   }));
 }
 
-size_t UnpagedWatch::bytes_outside(const ProcessSize& size) const {
+// The kernel may show these while the tables do not: pages that a worker has only just installed,
+// which are charged already, and those that are being discarded.
+size_t UnpagedWatch::bytes_in_transit() const {
+  const Range discarded = grant_.discarded().within(job::kEverywhere);
+  return std::min(loader_.under_way(), Installer::kMostWaiting) * kPageBytes +
+         (discarded.empty() ? 0 : discarded.bytes());
+}
+
+size_t UnpagedWatch::bytes_outside(const ProcessSize& size, size_t paid_bytes) const {
   const size_t charged = (space_.residency().size() + space_.residency().shared()) * kPageBytes +
                          std::min(size.anonymous, grant_.covered_pages() * kPageBytes) +
-                         std::min(size.resident - size.anonymous, paid_files_());
+                         std::min(size.resident - size.anonymous, paid_bytes);
   return size.page_tables + size.resident - std::min(size.resident, charged);
 }
 
 void UnpagedWatch::check() {
+  // A discard may end while the size is read.
+  const size_t in_transit = bytes_in_transit();
   const ProcessSize size = size_of(process_);
   // The kernel shows a dump for a moment even where it may write none.
   if (size.is_dumping_core && !grant_.is_kernels() &&
       limits_of(process_.pid(), "Max core file size").soft != 0)
     status_.note(kIncompleteCore);
   grant_.review(size);
-  const size_t outside = bytes_outside(size);
+  const Files files = files_();
+  const size_t seen = bytes_outside(size, files.paid_bytes);
+  const size_t outside = outside_ = std::clamp(outside_, seen - std::min(seen, in_transit), seen);
+  // What a small program leaves of the usual bytes is no room for a file's pages.
+  if (!files.has_unpaid || !outside_without_files_) outside_without_files_ = outside;
+  const size_t usual = std::min(kUsualBytes, *outside_without_files_);
   const size_t before = part_.charged;
-  charges_.set(part_, (outside - std::min(outside, kUsualBytes)) / kPageBytes);
+  charges_.set(part_, (outside - std::min(outside, usual)) / kPageBytes);
   next_check_.start_in(makes_raw_calls_ || part_.charged > before + kRunPages ? kCloseInterval
                                                                               : kInterval);
-  charges_.saw(outside - size.page_tables);
+  charges_.saw(outside - std::min(outside, size.page_tables));
   if (looking_ > 0 || loader_.paused() || adopter_.is_busy()) return;
   if (const auto unexplained = std::exchange(unexplained_, {})) {
     const size_t left = std::min(outside, *unexplained);

@@ -13,19 +13,27 @@ namespace pagelend::pager {
 /// process.
 class UnpagedWatch {
  public:
+  /// Of the process's mappings that the kernel has.
+  struct Files {
+    /// Those that are charged for already.
+    size_t paid_bytes = 0;
+    /// Some others would be paged but for a writer.
+    bool has_unpaid = false;
+  };
+
   /// If the program makes raw calls, anonymous memory that is found outside the pager is adopted.
-  /// `paid_files` gives the bytes of the process's mapped files that are charged for already.
   UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blocking, UnpagedCharges& charges,
                JobStatus& status, AddressSpace& space, const Loader& loader, Adopter& adopter,
                Grant& grant, ProcessHandle process, bool makes_raw_calls,
-               std::function<size_t()> paid_files);
+               std::function<Files()> files);
 
   UnpagedWatch(const UnpagedWatch&) = delete;
   UnpagedWatch& operator=(const UnpagedWatch&) = delete;
   ~UnpagedWatch() { charges_.set(part_, 0); }
 
  private:
-  size_t bytes_outside(const ProcessSize& size) const;
+  size_t bytes_in_transit() const;
+  size_t bytes_outside(const ProcessSize& size, size_t paid_bytes) const;
   bool adopts() const { return makes_raw_calls_ && !grant_.is_open(); }
   void check();
   template <class Look, class Use>
@@ -41,7 +49,11 @@ class UnpagedWatch {
   Grant& grant_;
   ProcessHandle process_;
   bool makes_raw_calls_;
-  std::function<size_t()> paid_files_;
+  std::function<Files()> files_;
+  /// What the last look found outside the pager.
+  size_t outside_ = 0;
+  /// The same for the last one that found no unpaid file, or else for the first.
+  std::optional<size_t> outside_without_files_;
   /// Bytes outside the pager that call for no closer look.
   size_t explained_;
   UnpagedCharges::Part part_;
