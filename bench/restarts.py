@@ -38,6 +38,26 @@ for _ in range(5_000):
     digest.update(data[at : at + 512])
 print(digest.hexdigest())
 """
+# Each file goes back to the kernel when it is written, and is paged again before its next turn.
+WRITER = """
+import ctypes, hashlib, mmap, random, sys, time
+libraries = [ctypes.CDLL(path) for path in sys.argv[1:]]
+draw, digest, size, files = random.Random(1), hashlib.md5(), 2 << 20, []
+heap = draw.randbytes(8 << 20)
+for name in "abcdefgh":
+    with open(name, "wb") as file:
+        file.write(draw.randbytes(size))
+    with open(name, "rb") as file:
+        files.append((name, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)))
+for name, data in files * 4:
+    digest.update(data)
+    with open(name, "r+b") as file:
+        file.seek(draw.randrange(size // 2))
+        file.write(draw.randbytes(size // 2))
+    digest.update(data)
+    time.sleep(0.8)
+print(digest.hexdigest(), hashlib.md5(heap).hexdigest())
+"""
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
@@ -74,6 +94,10 @@ def lanes(work: Path) -> dict[str, list[list[Word]]]:
         ],
         "mapped": [reader("map", "sealed", 1), reader("map", "unsealed", 2)],
         "read": [reader("read", "sealed", 3), reader("map", "sealed", 4)],
+        "rewritten": [["/usr/bin/python3", "-c", WRITER]],
+        # A library with raw memory calls has the job's threads stopped for each change.
+        "rewritten, raw": [["/usr/bin/python3", "-c", WRITER, BUILD / "job_raw_library"]],
+        "shared heap": [table("look-up-forked", 24, 3, 60_000, 4)],
         "short processes": [
             ["sh", "-c", "for n in $(seq 20); do seq 200000 | sort -r | md5sum; done | md5sum"]
         ],
@@ -120,7 +144,7 @@ def kills(options: argparse.Namespace, work: Path) -> None:
                 return
 
     settings = {"disk": options.disk, "restart-wait": "1m"}
-    with local_cluster(options.pagelend, 10, **settings) as cluster, ThreadPoolExecutor(8) as pool:
+    with local_cluster(options.pagelend, 10, **settings) as cluster, ThreadPoolExecutor(9) as pool:
         cluster.call("seal", work / "sealed")
         running = [pool.submit(run_lane, cluster, *lane) for lane in lanes(work).items()]
         try:
