@@ -143,6 +143,54 @@ def test_a_slurm_step_has_room_for_all_that_slurm_counts(roomy):
     finish(tasks)
 
 
+# Arguments: a file to share, and how many processes read it. Each then needs memory of its own.
+SHARES = """
+import mmap, os, sys, time, zlib
+table = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)
+for _ in range(int(sys.argv[2]) - 1):
+    if os.fork() == 0: break
+zlib.crc32(table)
+time.sleep(1.5)
+assert os.urandom(4 << 20).count(0) > 0
+while True:
+    try: assert os.wait()[1] == 0
+    except ChildProcessError: break
+"""
+
+
+def share(work, mib, processes):
+    (work / "table").write_bytes(b"x" * mib * MIB)
+    return [sys.executable, "-c", SHARES, str(work / "table"), str(processes)]
+
+
+def in_step(mib):
+    return {
+        "env": {**os.environ, "SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0"},
+        "preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_RSS, (mib * MIB, mib * MIB)),
+    }
+
+
+def test_jobs_that_share_memory_leave_each_other_room_in_their_cgroup(in_cgroup, roomy, work):
+    """Each has the same pages outside the pager, and is charged for them."""
+    command = share(work, 60, 1)
+    reports = [work / f"report{number}" for number in range(4)]
+    jobs = [start([*in_cgroup, *roomy.job(0, command, report)]) for report in reports]
+    for job, report in zip(jobs, reports):
+        job.communicate(timeout=TIMEOUT / 2)
+        assert job.returncode == 0
+        assert json.loads(report.read_text())["peak_unpaged_bytes"] > 60 * MIB
+
+
+def test_a_step_goes_on_though_the_sum_of_its_processes_is_beyond_its_limit(roomy, work):
+    done, report = run_job(roomy, work, share(work, 60, 6), **in_step(200))
+    assert done.returncode == 0 and was_paged(report), done.stderr
+
+
+def test_a_step_in_a_cgroup_is_not_judged_by_that_sum(in_cgroup, roomy, work):
+    done, report = run_job(roomy, work, share(work, 40, 5), prefix=in_cgroup, **in_step(160))
+    assert done.returncode == 0 and sum(report["evictions"].values()) == 0, done.stderr
+
+
 def test_a_job_within_its_share_loses_no_page_to_a_hog(start_cluster, work):
     cluster = start_cluster(3, memory="64M", disk="none", net_delay=0)
     small = start(cluster.job(0, heap(16), work / "small.json"))

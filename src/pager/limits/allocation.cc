@@ -7,6 +7,9 @@ namespace {
 
 /// At one time. It asks again while it is past the cap.
 constexpr size_t kMaxLeaving = 4096;
+constexpr size_t kEnoughToRun = 128;
+/// Evictions, forks and take-overs that are merely slow must not take the jobs over the cap.
+constexpr Duration kLongestBlock = 5s;
 
 size_t batch_for(size_t cap) { return std::max<size_t>(Tuning{cap}.eviction_batch, kRunPages); }
 
@@ -42,15 +45,27 @@ size_t Allocation::occupied() const {
 }
 
 // Other members may hold it all in ways that cannot be evicted, and each must still get on.
-size_t Allocation::floor() const {
-  constexpr size_t kEnoughToRun = 128;
-  return members_.size() > 1 ? kEnoughToRun : 0;
+size_t Allocation::floor() const { return members_.size() > 1 ? kEnoughToRun : 0; }
+
+size_t Allocation::least_for(const Quota& member) const {
+  return std::max(member.own_floor(), is_blocked_ ? kEnoughToRun : 0);
+}
+
+// A cap can fall below what is locked, or held in some other way that was allowed when it began.
+void Allocation::look_for_block() {
+  const auto has_waited_long = [this](const Quota* member) {
+    return !member->waiters_.empty() &&
+           timers_.now() - member->waiters_.front().since >= kLongestBlock;
+  };
+  size_t fixed = held_;
+  for (const Quota* member : members_) fixed -= std::min(fixed, member->evictable());
+  is_blocked_ = std::ranges::any_of(members_, has_waited_long) ||
+                (is_blocked_ && fixed + kEnoughToRun > cap_);
 }
 
 bool Allocation::admits(const Quota& member, size_t pages) const {
-  const size_t evictable = member.tenant_.staying() + member.tenant_.leaving() + member.asked_;
   return held_ + pages <= cap_ || member.held_ + pages <= floor() ||
-         evictable + pages <= member.own_floor();
+         member.evictable() + pages <= least_for(member);
 }
 
 void Allocation::grew(size_t pages) {
@@ -70,6 +85,7 @@ void Allocation::await() {
 void Allocation::sort_members() { std::ranges::sort(members_, {}, &Quota::held_); }
 
 void Allocation::balance() {
+  look_for_block();
   sort_members();
   crowded_ = true;
   crowded_ = std::ranges::any_of(members_, [this](Quota* member) {
@@ -85,7 +101,7 @@ void Allocation::trim(size_t pages) {
   for (const Quota* member : members_) pages -= std::min(pages, member->tenant_.leaving());
   for (auto member = members_.rbegin(); member != members_.rend() && pages > 0; ++member) {
     Tenant& tenant = (*member)->tenant_;
-    const size_t kept = (*member)->own_floor() / 4 * 3;
+    const size_t kept = least_for(**member) / 4 * 3;
     size_t spare = (*member)->held_ - std::min((*member)->held_, floor() - floor() / 4);
     if (kept > 0) spare = std::min(spare, tenant.staying() - std::min(tenant.staying(), kept));
     pages -= std::min(pages, tenant.evict(std::min(std::max(pages, batch_for(cap_)), spare)));

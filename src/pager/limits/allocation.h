@@ -32,6 +32,9 @@ class Allocation {
   /// A member has begun to wait for room here.
   void await();
   size_t floor() const;
+  /// The evictable pages that a member may have whatever the cap says.
+  size_t least_for(const Quota& member) const;
+  void look_for_block();
   void sort_members();
   void balance();
   void trim(size_t pages);
@@ -40,9 +43,13 @@ class Allocation {
   size_t cap_;
   bool entitles_;
   size_t held_ = 0;
+  /// The part of it that is charged for memory outside the pager.
+  size_t unpaged_ = 0;
   std::vector<Quota*> members_;
   /// A member waits for room in it, so that nobody may pass.
   bool crowded_ = false;
+  /// What cannot be evicted has left no room under the cap for a long time.
+  bool is_blocked_ = false;
   Timer balance_;
 };
 

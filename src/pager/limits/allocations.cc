@@ -28,15 +28,18 @@ bool is_administrators(const MemoryCgroup& cgroup) {
   return stat(cgroup.limit_file().c_str(), &limit) == 0 && limit.st_uid == 0;
 }
 
-// As Slurm counts it, with a shared page in each process that maps it.
-uint64_t resident_bytes_from(pid_t process) {
-  std::vector<pid_t> all = descendants_of(process);
-  all.push_back(process);
+// As Slurm counts it, with a shared page in each process that maps it. One runner may have started
+// another. Those that have gone are forgotten.
+uint64_t resident_bytes_from(std::set<pid_t>& runners) {
+  std::set<pid_t> all = runners;
+  for (const pid_t runner : runners)
+    std::ranges::copy(descendants_of(runner), std::inserter(all, all.end()));
   uint64_t pages = 0;
   for (const pid_t each : all) {
     uint64_t size = 0;
     uint64_t resident = 0;
     std::ifstream(fmt::format("/proc/{}/statm", each)) >> size >> resident;
+    if (resident == 0) runners.erase(each);
     pages += resident;
   }
   return pages * getpagesize();
@@ -89,7 +92,10 @@ std::vector<std::shared_ptr<Allocation>> Allocations::around(const Origin& origi
     found.push_back(std::move(allocation));
     update_.soon();
   }
-  if (step_bytes == 0 || step_bytes >= installed_) return found;
+  // Slurm does not add up the processes of a step that it keeps in a cgroup.
+  const auto enforces = [&](const MemoryCgroup& cgroup) { return cgroup.limit() <= step_bytes; };
+  if (step_bytes == 0 || step_bytes >= installed_ || std::ranges::any_of(origin.cgroups, enforces))
+    return found;
   Step& known = steps_[{origin.user, step}];
   found.push_back(known.allocation.lock());
   if (!found.back()) {
@@ -137,14 +143,8 @@ void Allocations::update_steps() {
   const Time began = Time::clock::now();
   std::erase_if(steps_, [](const auto& known) { return known.second.allocation.expired(); });
   for (auto& [name, step] : steps_) {
-    uint64_t used = 0;
-    std::erase_if(step.runners, [&used](pid_t runner) {
-      const uint64_t bytes = resident_bytes_from(runner);
-      used += bytes;
-      return bytes == 0;
-    });
     const auto allocation = step.allocation.lock();
-    follow(step.others_bytes, used, *allocation);
+    follow(step.others_bytes, resident_bytes_from(step.runners), *allocation);
     allocation->set_cap(cap_pages(step.bytes, step.others_bytes));
   }
   // Looking takes at most a twentieth of the time.

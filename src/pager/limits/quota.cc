@@ -107,7 +107,7 @@ void Quota::charge(size_t pages, Charged charged, bool urgent) {
     return;
   }
   waiters_.insert(urgent ? std::ranges::find(waiters_, false, &Waiter::urgent) : waiters_.end(),
-                  {pages, std::move(charged), urgent});
+                  {pages, std::move(charged), urgent, caps_.front()->timers_.now()});
   call_for_room();
 }
 
@@ -129,10 +129,25 @@ void Quota::release(size_t pages) {
   for (const auto& cap : caps_) cap->shrank(pages);
 }
 
+size_t Quota::most_unpaged(size_t pages) const {
+  size_t most = SIZE_MAX;
+  for (const auto& cap : caps_) {
+    const size_t all = cap->cap() / 8 * 3;
+    most = std::min(most, all - std::min(all, cap->unpaged_ - pages));
+  }
+  return most;
+}
+
+void Quota::change_unpaged(size_t pages, size_t next) {
+  for (const auto& cap : caps_) cap->unpaged_ += next - pages;
+  if (next > pages) charge_unbidden(next - pages);
+  if (next < pages) release(pages - next);
+}
+
 void Quota::count(size_t pages) {
   held_ += pages;
   const size_t has = held_ - asked_;
-  if (frozen_ > 0) unbidden_ = has;
+  if (frozen_ > 0 || std::ranges::any_of(caps_, &Allocation::is_blocked_)) unbidden_ = has;
   highest_limit_ = std::max(highest_limit_, lowest(caps_, memory_.limit()));
   const size_t excess = std::min(unbidden_, has - std::min(has, highest_limit_));
   peak_ = std::max(peak_, has - excess);

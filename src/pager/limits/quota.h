@@ -77,6 +77,10 @@ class Quota {
   void force_charge(size_t pages);
   void charge_unbidden(size_t pages);
   void release(size_t pages);
+  /// For memory outside the pager. All of that may take three eighths of each cap as it is now. So
+  /// this gives the most for a charge that is now `pages`, which the next changes to `next`.
+  size_t most_unpaged(size_t pages) const;
+  void change_unpaged(size_t pages, size_t next);
 
   /// A frozen process holds pages and cannot evict them, as under a debugger. While the job has
   /// one, its other processes get a little room beyond its caps, since the frozen one may wait for
@@ -94,10 +98,12 @@ class Quota {
     size_t pages;
     Charged charged;
     bool urgent;
+    Time since;
   };
 
   size_t room() const;
   size_t margin() const { return tuning_.unreserved; }
+  size_t evictable() const { return tenant_.staying() + tenant_.leaving() + asked_; }
   /// The evictable pages that it may have whatever its caps say.
   size_t own_floor() const { return frozen_ > 0 ? std::max(limit_ / 8, 4 * longest_run()) : 0; }
   void reserve(size_t pages);

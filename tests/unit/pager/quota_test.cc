@@ -121,6 +121,38 @@ TEST_F(QuotaTest, JobsInOneAllocationShareItsCapAndTheLargestGivesWay) {
   EXPECT_GE(large.size(), 300);
 }
 
+TEST_F(QuotaTest, UnpagedMemoryOfAllMembersTakesThreeEighthsOfACapAsItIsNow) {
+  const auto cap = allocation(800);
+  Quota one(memory, resident, {cap});
+  Quota other(memory, resident, {cap});
+  one.change_unpaged(0, 200);
+  EXPECT_EQ(other.most_unpaged(0), 100);
+  other.change_unpaged(0, 100);
+  cap->set_cap(400);
+  EXPECT_EQ(other.most_unpaged(100), 0);
+  other.change_unpaged(100, 0);
+  EXPECT_EQ(one.most_unpaged(200), 150);
+  one.change_unpaged(200, 0);
+  EXPECT_EQ(cap->held(), 0);
+}
+
+TEST_F(QuotaTest, AJobGetsOnWhenItsCapHasFallenBelowWhatItCannotEvict) {
+  const auto cap = allocation(800);
+  Job job(*this, {cap});
+  const Charge fixed = job.quota.try_charge(400);
+  host.turn([&] { cap->set_cap(256); });
+  bool is_served = false;
+  host.turn([&] { job.quota.charge(1, [&](Charge /*charge*/) { is_served = true; }, true); });
+  world.run_for(4s);
+  EXPECT_FALSE(is_served);
+  world.run_for(2s);
+  ASSERT_TRUE(is_served);
+  const auto began = world.now();
+  job.use_first(1000);
+  EXPECT_LT(world.now() - began, 1s);
+  EXPECT_LE(job.quota.peak(), 400 + 128);
+}
+
 TEST_F(QuotaTest, AJobGetsOnWhileAnotherHoldsAllOfTheirAllocation) {
   const auto shared = allocation(600);
   Job stuck(*this, {shared});
