@@ -6,6 +6,7 @@
 #include "agent/hooks.h"
 #include "agent/lines.h"
 #include "agent/namespaces.h"
+#include "agent/reads.h"
 
 namespace pagelend::agent {
 namespace {
@@ -55,6 +56,8 @@ bool before_clone(uint64_t flags, uintptr_t child_id) {
   const bool forks = (flags & CLONE_VM) == 0;
   // A stub needs the thread's own storage. Such a child may share its parent's, or have none.
   if (!forks) end_lines();
+  if ((flags & (CLONE_FILES | CLONE_VM)) != 0 && (flags & (CLONE_THREAD | CLONE_VFORK)) == 0)
+    imports_files = false;
   forks ? before_fork() : attach_now();
   return forks;
 }

@@ -1,9 +1,11 @@
-// For a long read of a sealed file, the node puts the file's shared pages into the buffer.
+// For a long read of a sealed file, the node puts the file's shared pages into the buffer. That
+// takes many system calls, so it is done only where nothing can come between them.
 
 #include "agent/reads.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <bit>
@@ -26,8 +28,7 @@ using Result = job::ImportResult;
 using Read = ssize_t(int, void*, size_t);
 using Pread = ssize_t(int, void*, size_t, off_t);
 
-/// The node writes this much to its disk for each call, while other threads' calls and this
-/// thread's signals wait.
+/// The node writes this much to its disk for each call, while even fatal signals wait.
 constexpr size_t kSliceBytes = size_t{16} << 20U;
 
 /// The last file that the node declined, so that streaming it costs one question. The answer may
@@ -67,16 +68,8 @@ bool read_fully(int fd, Range range, off_t offset) {
   return true;
 }
 
-/// `position` is that in the file of some page of the buffer.
-bool is_accepted(const Session& session, int fd, uint64_t position) {
-  const job::Message message{.kind = job::Kind::offer_import, .number = position % kOsPageBytes};
-  return offer(session, message, fd, false).message.kind == job::Kind::accepted;
-}
-
-/// Nothing if the node declines the file.
-std::optional<Imported> import(int fd, Range slice, uint64_t position) {
+Imported import(Range slice, uint64_t position) {
   const Session session;
-  if (!is_accepted(session, fd, position)) return std::nullopt;
   const Imported none{{slice.start, slice.start}};
   if (!refuse_raw_guards()) return none;
   expect_paged_file(slice);
@@ -111,31 +104,67 @@ void touch_what_fits(const Imported& imported) {
   }
 }
 
+/// While it lasts, no handler runs, as none does inside a read of a file. Other signals still end
+/// or stop the process.
+class HandlersWait {
+ public:
+  HandlersWait() : before_(block_signals(kEverySignal)) {
+    uint64_t blocked = before_;
+    for (unsigned bit = 0; bit < 64; ++bit) {
+      struct {
+        sighandler_t handler;
+        uint64_t flags, restorer, mask;
+      } action{};
+      sys(SYS_rt_sigaction, bit + 1, 0, &action, sizeof blocked);
+      if (action.handler != SIG_DFL && action.handler != SIG_IGN) blocked |= uint64_t{1} << bit;
+    }
+    sys(SYS_rt_sigprocmask, SIG_SETMASK, &blocked, 0, sizeof blocked);
+  }
+  HandlersWait(const HandlersWait&) = delete;
+  HandlersWait& operator=(const HandlersWait&) = delete;
+  ~HandlersWait() { sys(SYS_rt_sigprocmask, SIG_SETMASK, &before_, 0, sizeof before_); }
+
+ private:
+  uint64_t before_;
+};
+
+// Another thread could close the descriptor, or want the numbers that the agent's take. The folder
+// has two links, and one for each thread.
+[[gnu::noinline]] bool is_only_thread() {
+  struct stat threads{};
+  return !failed(sys(SYS_newfstatat, AT_FDCWD, "/proc/self/task", &threads, 0)) &&
+         threads.st_nlink == (process->control == nullptr ? 3 : 4);
+}
+
 /// A read that is worth offering to the node.
 struct LongRead {
   size_t bytes;
   uint64_t identity;
 };
 
-std::optional<LongRead> long_read(int fd, void* data, size_t bytes, off_t offset) {
-  struct stat file = {};
-  if (failed(sys(SYS_fstat, fd, &file)) || !S_ISREG(file.st_mode) || offset < 0 ||
+// It asks no server, whose files have no block device. Opening the file anew would break a lease,
+// and the kernel has rules of its own for a direct read.
+[[gnu::noinline]] std::optional<LongRead> long_read(int fd, size_t bytes, off_t offset) {
+  struct stat file{};
+  if (failed(sys(SYS_newfstatat, AT_FDCWD, name_in_proc(fd).data(), &file, AT_STATX_DONT_SYNC)) ||
+      !S_ISREG(file.st_mode) || major(file.st_dev) == 0 || offset < 0 ||
       file.st_size - offset < static_cast<off_t>(Result::kMinBytes)) {
     return std::nullopt;
   }
-  // It reads nothing, and is the cancellation point.
-  if (libc_pread.get()(fd, data, 0, offset) != 0) return std::nullopt;
   const uint64_t identity = file.st_ino ^ (file.st_dev << 40U) ^ (file.st_ctim.tv_nsec << 20U) ^
                             (may_be_granted() ? 1U << 31U : 0);
-  if (declined == identity) return std::nullopt;
+  if (declined == identity || sys(SYS_fcntl, fd, F_GETLEASE) != F_UNLCK ||
+      (sys(SYS_fcntl, fd, F_GETFL) & O_DIRECT) != 0) {
+    return std::nullopt;
+  }
   return LongRead{std::min({bytes, static_cast<size_t>(file.st_size - offset), Result::kMaxBytes}),
                   identity};
 }
 
 /// False if the whole read is the kernel's to do.
-bool fill_shared(int fd, void* data, LongRead read, off_t offset) {
+bool fill_shared(int fd, void* data, size_t bytes, off_t offset) {
   const auto start = reinterpret_cast<uintptr_t>(data);
-  const Range buffer{start, start + read.bytes};
+  const Range buffer{start, start + bytes};
   const auto position_of = [&](uintptr_t at) { return static_cast<off_t>(offset + (at - start)); };
   if (!is_writable_throughout(buffer, fd, offset)) return false;
 
@@ -144,52 +173,67 @@ bool fill_shared(int fd, void* data, LongRead read, off_t offset) {
        !rest.empty();) {
     const Range slice = first_slice(rest, position_of(rest.start));
     rest.start = slice.end;
-    const std::optional<Imported> imported = import(fd, slice, position_of(slice.start));
-    if (!imported) {
-      declined = read.identity;
-      break;
-    }
-    const Range shared = imported->range;
+    const Imported imported = import(slice, position_of(slice.start));
+    const Range shared = imported.range;
     if (shared.empty()) continue;
     if (!read_into_present(fd, shared, position_of(shared.start)) ||
         !read_fully(fd, {filled, shared.start}, position_of(filled))) {
       return false;
     }
     filled = shared.end;
-    touch_what_fits(*imported);
+    touch_what_fits(imported);
   }
   return filled != start && read_fully(fd, {filled, buffer.end}, position_of(filled));
 }
 
-bool is_worth_sharing(size_t bytes) {
-  return bytes >= Result::kMinBytes && process != nullptr && imports_files;
-}
-
-// Others may share the position. So this read takes its bytes before it touches the buffer, and
-// gives back those that the file does not have.
-std::optional<ssize_t> read_shared(int fd, void* data, size_t bytes) {
-  if (!is_worth_sharing(bytes)) return std::nullopt;
-  const off_t offset = sys(SYS_lseek, fd, 0, SEEK_CUR);
-  const std::optional<LongRead> read = long_read(fd, data, bytes, offset);
-  if (!read) return std::nullopt;
-  // The kernel would refuse a direct read whose length has been cut at the file's end.
-  if (read->bytes != bytes && (sys(SYS_fcntl, fd, F_GETFL) & O_DIRECT) != 0) return std::nullopt;
-  if (!is_accepted(Session(), fd, offset - reinterpret_cast<uintptr_t>(data))) {
-    declined = read->identity;
-    return std::nullopt;
-  }
-  const auto wanted = static_cast<long>(read->bytes);
+// Other processes may share the position. So this read takes its bytes before it touches the
+// buffer, and gives back those that the file does not have.
+std::optional<ssize_t> fill_from_position(int fd, void* data, size_t bytes, off_t offset) {
+  const auto wanted = static_cast<long>(bytes);
   const off_t end = sys(SYS_lseek, fd, wanted, SEEK_CUR);
   if (failed(end)) return std::nullopt;
-  if (end == offset + wanted && fill_shared(fd, data, *read, offset)) return wanted;
+  if (end == offset + wanted && fill_shared(fd, data, bytes, offset)) return wanted;
   const long count = sys(SYS_pread64, fd, data, wanted, end - wanted);
   if (count != wanted) sys(SYS_lseek, fd, std::max(count, 0L) - wanted, SEEK_CUR);
   if (failed(count)) errno = static_cast<int>(-count);
   return failed(count) ? -1 : count;
 }
 
+void be_cancellation_point() {
+  const int before = errno;
+  libc_read.get()(-1, nullptr, 0);
+  errno = before;
+}
+
+/// Nothing if the read is the kernel's to do. Without `offset` it is from the file's position.
+std::optional<ssize_t> read_shared(int fd, void* data, size_t bytes, std::optional<off_t> offset) {
+  if (bytes < Result::kMinBytes || process == nullptr || !imports_files || !may_open_files() ||
+      !is_only_thread()) {
+    return std::nullopt;
+  }
+  be_cancellation_point();
+  const HandlersWait handlers;
+  const off_t start = offset ? *offset : sys(SYS_lseek, fd, 0, SEEK_CUR);
+  const std::optional<LongRead> read = long_read(fd, bytes, start);
+  if (!read) return std::nullopt;
+  const job::Message message{.kind = job::Kind::offer_import,
+                             .number = (start - reinterpret_cast<uintptr_t>(data)) % kOsPageBytes};
+  if (offer(Session(), message, fd, false).message.kind != job::Kind::accepted) {
+    declined = read->identity;
+    return std::nullopt;
+  }
+  std::optional<ssize_t> count;
+  if (!offset) {
+    count = fill_from_position(fd, data, read->bytes, start);
+  } else if (fill_shared(fd, data, read->bytes, start)) {
+    count = read->bytes;
+  }
+  Session().call(job::Call::Kind::import, {});
+  return count;
+}
+
 ssize_t read_from_kernel(int fd, void* data, size_t bytes) {
-  if (const auto count = read_shared(fd, data, bytes)) return *count;
+  if (const auto count = read_shared(fd, data, bytes, {})) return *count;
   return transfer_whole(fd, bytes, -1, false, [=](size_t done) {
     return libc_read.get()(fd, static_cast<char*>(data) + done, bytes - done);
   });
@@ -202,9 +246,8 @@ ssize_t on_read(int fd, void* data, size_t bytes) {
 }
 
 ssize_t on_pread(Pread* next, int fd, void* data, size_t bytes, off_t offset) {
-  if (next == libc_pread.get() && is_worth_sharing(bytes)) {
-    const std::optional<LongRead> read = long_read(fd, data, bytes, offset);
-    if (read && fill_shared(fd, data, *read, offset)) return static_cast<ssize_t>(read->bytes);
+  if (next == libc_pread.get()) {
+    if (const auto count = read_shared(fd, data, bytes, offset)) return *count;
   }
   return transfer_whole(fd, bytes, offset, false, [=](size_t done) {
     return next(fd, static_cast<char*>(data) + done, bytes - done,

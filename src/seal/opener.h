@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/owner/page_set.h"
+#include "core/directory/shared_set.h"
 #include "seal/seal.h"
 #include "store/unsealed_file.h"
 
@@ -26,7 +26,10 @@ class SealOpener {
 
   /// Page i starts at byte `shift` + i × the page size, and is zeros past the end of the file. A
   /// page is the sealed one, or damaged. `shift` is less than a page, and than the file's size.
-  virtual std::unique_ptr<PageSet> open(const File& file, size_t shift) = 0;
+  virtual std::unique_ptr<SharedContent> read(const File& file, size_t shift) = 0;
+  /// Shares those pages. `content` gives them where no other node has them.
+  virtual std::unique_ptr<PageSet> open(const Seal& seal, size_t shift,
+                                        std::unique_ptr<SharedContent> content) = 0;
 };
 
 }  // namespace pagelend

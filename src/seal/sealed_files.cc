@@ -106,21 +106,25 @@ Seal::Trust SealedFiles::trust_of(uid_t user) const {
   return {user, sealer_, kMaxMemories * memory_.limit() * kPageBytes};
 }
 
-std::unique_ptr<PageSet> SealedFiles::open(const File& file, size_t shift) {
-  const Seal* seal = file.seal.get();
-  const auto pages = static_cast<PageIndex>(SealLayout{seal->file_bytes() - shift}.pages());
-  std::unique_ptr<SharedContent> content = std::make_unique<SealedContent>(disk_, file, checker_);
-  if (shift != 0) content = std::make_unique<ShiftedContent>(memory_, std::move(content), shift);
+std::unique_ptr<SharedContent> SealedFiles::read(const File& file, size_t shift) {
+  auto content = std::make_unique<SealedContent>(disk_, file, checker_);
+  if (shift == 0) return content;
+  return std::make_unique<ShiftedContent>(memory_, std::move(content), shift);
+}
+
+std::unique_ptr<PageSet> SealedFiles::open(const Seal& seal, size_t shift,
+                                           std::unique_ptr<SharedContent> content) {
+  const auto pages = static_cast<PageIndex>(SealLayout{seal.file_bytes() - shift}.pages());
   if (!lend_) return std::make_unique<UnsharedPages>(private_sets_, std::move(content), pages);
 
   std::vector<std::byte> subject;
-  encode(seal->fingerprint(), subject);
-  encode(seal->maker(), subject);
+  encode(seal.fingerprint(), subject);
+  encode(seal.maker(), subject);
   encode(static_cast<uint32_t>(shift), subject);
   const Key key = derive_key(cluster_key_(), "shared pages", subject);
   const SetId name = std::bit_cast<std::array<SetId, 2>>(derive_key(key, "set id")).front();
   return directory_.open(Layout::id_of(name, pages), std::make_unique<AesPageCipher>(key),
-                         std::move(content), seal->file_path().filename());
+                         std::move(content), seal.file_path().filename());
 }
 
 }  // namespace pagelend

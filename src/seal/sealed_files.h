@@ -18,7 +18,9 @@ class SealedFiles final : public SealOpener {
 
   Seal::Trust trust_of(uid_t user) const override;
   bool shares() const override { return lend_; }
-  std::unique_ptr<PageSet> open(const File& file, size_t shift) override;
+  std::unique_ptr<SharedContent> read(const File& file, size_t shift) override;
+  std::unique_ptr<PageSet> open(const Seal& seal, size_t shift,
+                                std::unique_ptr<SharedContent> content) override;
 
  private:
   FileDisk& disk_;

@@ -93,6 +93,25 @@ class Scratch::Store {
 
   bool is_staged(Slot slot) const { return staging_.holds(slot); }
   void on_full(std::function<bool()> make_room) { make_room_ = std::move(make_room); }
+  void on_refusal(std::function<bool()> release) { release_spares_ = std::move(release); }
+  void flush() {
+    if (open_ != nullptr) close_batch();
+  }
+
+  // No slot gets another content meanwhile.
+  void read(std::vector<PageRead> slots, std::shared_ptr<const Precedence> precedence,
+            Backing::ReadDone done) {
+    for (const PageRead& page : slots) retain(page.index);
+    auto let_go = lifetime_.guard([this](const std::vector<PageRead>& read) {
+      for (const PageRead& page : read) release(page.index);
+    });
+    file_.read(std::move(slots), std::move(precedence),
+               [let_go, done = std::move(done)](std::vector<PageRead> read) mutable {
+                 let_go(read);
+                 done(std::move(read));
+               });
+  }
+
   PageSet& pages() { return staging_; }
   const ScratchCounters& counters() const { return counters_; }
 
@@ -243,7 +262,9 @@ class Scratch::Store {
 
   void write_failed(Batch& batch, std::error_code error) {
     const bool is_full = error == std::errc::no_space_on_device || error.value() == EDQUOT;
-    if (!is_full || !make_room_ || !make_room_()) return fail(error.message());
+    const bool has_shrunk = release_spares_();
+    if (const auto [first, end] = span_of(batch); first == end) return finish(batch);
+    if (!has_shrunk && (!is_full || !make_room_ || !make_room_())) return fail(error.message());
     --under_way_;
     closed_.push_front(&batch);
     start_later_.no_later_than(timers_.now() + kPauseWhenFull);
@@ -298,12 +319,14 @@ class Scratch::Store {
   size_t discarding_ = 0;
   std::string failure_;
   std::function<bool()> make_room_;
+  std::function<bool()> release_spares_ = [] { return false; };
   ScratchCounters counters_;
   Timer check_open_;
   Timer check_under_way_;
   Timer trim_;
   Timer report_;
   Timer start_later_;
+  Lifetime lifetime_;
 };
 
 Scratch::Scratch(Timers& timers, Memory& memory, Disk& disk, SetOpener& opener, Failed failed,
@@ -316,6 +339,14 @@ Scratch::Slot Scratch::store(Frame frame, Age age) { return store_->store(std::m
 Scratch::Slot Scratch::store_spare(Frame frame) { return store_->store(std::move(frame), {}); }
 bool Scratch::is_staged(Slot slot) const { return store_->is_staged(slot); }
 void Scratch::on_full(std::function<bool()> make_room) { store_->on_full(std::move(make_room)); }
+void Scratch::on_refusal(std::function<bool()> release_spares) {
+  store_->on_refusal(std::move(release_spares));
+}
+void Scratch::flush() { store_->flush(); }
+void Scratch::read(std::vector<PageRead> slots, std::shared_ptr<const Precedence> precedence,
+                   Backing::ReadDone done) {
+  store_->read(std::move(slots), std::move(precedence), std::move(done));
+}
 void Scratch::retain(Slot slot) { store_->retain(slot); }
 void Scratch::release(Slot slot) { store_->release(slot); }
 bool Scratch::has(Slot slot) const { return store_->has(slot); }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "core/kept/estate.h"
+#include "core/owner/backing.h"
 #include "core/owner/page_set.h"
 #include "store/disk.h"
 
@@ -40,6 +41,9 @@ class Scratch {
   /// `make_room` is asked from the loop whenever the disk is full. If it gives true, the write is
   /// tried again a little later, and otherwise it has failed.
   void on_full(std::function<bool()> make_room);
+  /// Before that, and whenever else a write fails, `release_spares` is asked to release the staged
+  /// slots that are not needed. If it gives true, the write is tried again without them.
+  void on_refusal(std::function<bool()> release_spares);
 
   /// Takes an evicted dirty page, and gives a slot with one reference. Never waits: the frame stays
   /// charged until it is written, which is what slows a job down to the disk's speed.
@@ -48,6 +52,11 @@ class Scratch {
   Slot store_spare(Frame frame);
   /// Whether the slot's frame still waits to be written.
   bool is_staged(Slot slot) const;
+  /// Begins to write those without waiting for more.
+  void flush();
+  /// As in Backing, for live slots that are not staged. No other node is asked.
+  void read(std::vector<PageRead> slots, std::shared_ptr<const Precedence> precedence,
+            Backing::ReadDone done);
 
   /// For fork.
   void retain(Slot slot);

@@ -115,6 +115,16 @@ SCENARIO(long_read_is_cancelled) {
   EXPECT(pthread_join(thread, &result) == 0 && result == PTHREAD_CANCELED);
 }
 
+SCENARIO(long_read_cancels_the_only_thread) {
+  LongRead::prepare();
+  const auto pass = [](void* /*none*/) { _exit(write(STDOUT_FILENO, "passed\n", 7) == 7 ? 0 : 1); };
+  pthread_cleanup_push(pass, nullptr);
+  pthread_cancel(pthread_self());
+  LongRead::run();
+  _exit(1);
+  pthread_cleanup_pop(0);
+}
+
 SCENARIO(long_read_on_a_small_stack) {
   constexpr size_t kGuard = 16 * kHalf;
   LongRead::prepare();

@@ -4,10 +4,12 @@
 #include <fcntl.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -29,13 +31,24 @@ long wrong_among(long bytes) { return bytes - std::count(buffer, buffer + bytes,
 
 long undisturbed() { return read(file, buffer, kBytes) == kBytes ? wrong_among(kBytes) : -1; }
 
+int close_once_begun(void* /*unused*/) {
+  while (*static_cast<volatile char*>(buffer) == 0) usleep(100);
+  close(file);
+  (void)!open("other", O_RDONLY);
+  return 0;
+}
+
 long closed_meanwhile() {
-  const std::jthread closer([] {
-    while (*static_cast<volatile char*>(buffer) == 0) usleep(100);
-    close(file);
-    (void)!open("other", O_RDONLY);
-  });
+  const std::jthread closer(close_once_begun, nullptr);
   return undisturbed();
+}
+
+long closed_by_a_process() {
+  alignas(16) static char stack[1U << 16U];
+  const int closer =
+      clone(close_once_begun, std::end(stack), CLONE_VM | CLONE_FILES | SIGCHLD, nullptr);
+  const long wrong = undisturbed();
+  return waitpid(closer, nullptr, 0) == closer ? wrong : -1;
 }
 
 // NOLINTBEGIN(cert-err52-cpp)
@@ -74,6 +87,12 @@ long beside_dup2() {
 
 long under_a_write_lease() { return fcntl(file, F_SETLEASE, F_WRLCK) == 0 ? undisturbed() : -1; }
 
+// The kernel gives it only if nobody else has the file open.
+long before_a_write_lease() {
+  if (read(file, buffer, kBytes) != kBytes || fcntl(file, F_SETLEASE, F_WRLCK) != 0) return -1;
+  return wrong_among(kBytes);
+}
+
 long without_sockets() {
   sock_filter rules[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_socket, 0, 1),
@@ -88,6 +107,8 @@ long without_sockets() {
 int main(int /*argc*/, char** argv) {
   const std::map<std::string, long (*)()> scenarios{{"undisturbed", undisturbed},
                                                     {"closed_meanwhile", closed_meanwhile},
+                                                    {"closed_by_a_process", closed_by_a_process},
+                                                    {"before_a_write_lease", before_a_write_lease},
                                                     {"handler_jumps_out", handler_jumps_out},
                                                     {"beside_dup2", beside_dup2},
                                                     {"under_a_write_lease", under_a_write_lease},

@@ -118,17 +118,15 @@ def check_that_it_is_paged_and_shared(reader, nodes, right):
     report = reader.finish()
     assert report["exit_status"] == 0, reader.errors
     assert report["peak_unpaged_bytes"] < INDEX_MB * MB / 2, report["notes"]
-    # An index that was merely copied into the heap would have been written out.
     assert report["evictions"]["clean"] > 1000 > report["evictions"]["dirty"] / 2, report
     assert shared, report["notes"]
 
 
-@pytest.mark.parametrize("how", ["map", "read"])
-def test_a_sealed_index_that_root_cannot_read_is_paged(nfs, start_cluster, work, how):
+def test_a_sealed_index_that_root_cannot_read_is_paged(nfs, start_cluster, work):
     right = make_sealed_index(nfs, 600)
     assert attempt(f"head -c 1 {nfs}/index").returncode != 0
     cluster = start_cluster(3, "32M")
-    reader = Reader(cluster, work, how, nfs / "index", OWNER)
+    reader = Reader(cluster, work, "map", nfs / "index", OWNER)
     check_that_it_is_paged_and_shared(reader, cluster, right)
 
 

@@ -1,5 +1,6 @@
 """Files whose server may say anything, or nothing."""
 
+import itertools
 import os
 import random
 import signal
@@ -78,16 +79,16 @@ def test_an_unsealed_file_on_fuse_is_left_to_the_kernel(cluster, mirror, work):
     assert cluster.nodes()[0]["shared"] == []
 
 
-@pytest.mark.parametrize("way, operation", [("map", "statfs"), ("map", "flush"), ("read", "flush")])
-def test_a_hung_server_holds_up_no_other_job(cluster, mirror, work, ordinary_user, way, operation):
+@pytest.mark.parametrize("operation", ["statfs", "flush"])
+def test_a_hung_server_holds_up_no_other_job(cluster, mirror, work, ordinary_user, operation):
     (work / "big").write_bytes(4 * CONTENT)  # The node looks less closely at a file that fits.
     server, index = mirror(operation)
     big = Path(index).with_name("big")
-    victim = subprocess.Popen(cluster.job(0, [sys.executable, "-c", WAYS[way], big]))
+    victim = subprocess.Popen(cluster.job(0, [sys.executable, "-c", WAYS["map"], big]))
     try:
         assert server.stdout.readline() == "hung\n"
         assert cluster.nodes()[0]["up"]
-        for user in ({}, ordinary_user):
+        for user, way in itertools.product(({}, ordinary_user), WAYS):
             job = cluster.job(0, [sys.executable, "-c", WAYS[way], work / "index"])
             assert run(job, **user).stdout == SUM
     finally:
@@ -169,7 +170,7 @@ def test_a_job_that_has_read_a_file_does_not_wait_for_its_server(cluster, mirror
     )
     enter = ["nsenter", "--mount", f"--target={server.pid}"]
     job, _ = start_job(cluster, [*enter, sys.executable, "-c", script, work / "mount" / "big"])
-    assert cluster.nodes()[0]["shared"]
+    assert cluster.nodes()[0]["shared"] == []
     server.send_signal(signal.SIGSTOP)
     cluster.kill(1)
     assert job.communicate("\n", TIMEOUT) == (f"{zlib.crc32(4 * CONTENT)}\n", "")
@@ -180,7 +181,7 @@ def test_a_read_sees_what_a_mapping_has_written_to_a_sealed_file(cluster, mirror
     server, _ = mirror()
     enter, big = ["nsenter", "--mount", f"--target={server.pid}"], work / "mount" / "big"
     assert run([*enter, cluster.program, "seal", big]).returncode == 0
-    whole = run(cluster.job(0, [*enter, sys.executable, "-c", WAYS["read"], big]))
+    whole = run(cluster.job(0, [*enter, sys.executable, "-c", WAYS["map"], big]))
     assert whole.stdout == f"{zlib.crc32(4 * CONTENT)}\n" and cluster.nodes()[0]["shared"]
     # With a record lock, the agent opens and closes nothing, so nothing else flushes the page.
     script = OPEN + (

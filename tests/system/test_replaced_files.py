@@ -37,4 +37,5 @@ def test_a_job_keeps_its_file_when_the_server_gives_the_name_to_another(cluster,
     cluster.call("seal", work / "index")
     time.sleep(1.1)  # The kernel forgets what it has heard of the seal.
     assert job.communicate("\n", TIMEOUT)[0] == SUM
-    assert any("replaced" in note for note in json.loads((work / "report").read_text())["notes"])
+    notes = json.loads((work / "report").read_text())["notes"]
+    assert any("replaced" in note for note in notes) == (way != "read")

@@ -8,6 +8,8 @@ import sys
 import pytest
 from pager_kit import kernel_has_guards, run_job, start_job
 
+from pagelend.cluster import wait_for
+
 SIZE = 40 * 2**20 + 1234
 
 # `heap` is fresh memory, and `expected(start, end)` is what the file holds.
@@ -125,21 +127,24 @@ def test_the_heap_keeps_what_it_read_when_the_file_changes(run, change):
     assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
 
 
-@pytest.mark.parametrize("at, passes, copied", [(16, 8, True), (16, 2, False), (0, 8, False)])
-def test_a_shifted_file_that_is_read_often_from_a_quick_disk_gives_way_to_its_copy(
-    start_cluster, work, at, passes, copied
-):
-    cluster = start_cluster(3, memory="16M", disk="nvme", net_delay="2ms")
-    script = f"""
-assert os.fdopen(fd, "rb", 0, closefd=False).readinto(view[{at}:]) == size
-for _ in range({passes}):
-    for step in range(size // 8192):
-        offset = step * 1009 % (size // 8192) * 8192
-        check({at} + offset, offset, 8192)
-"""
-    runner(cluster, work)(script)
-    passes_of_file = cluster.nodes()[0]["directory"]["from_disk"] * 8192 / SIZE - 1
-    assert (passes_of_file < passes * 0.55) == copied
+def test_what_lenders_lose_is_loaded_again_without_the_file(run, work):
+    script = READ_ALL + 'os.truncate(path, 0); print("ready", 0, flush=True)\n'
+    script += "for _ in sys.stdin: check(16, 0, size); print(flush=True)"
+    command = [sys.executable, "-c", PRELUDE + script, work / "index", work / "copy"]
+    cluster = run.cluster
+    job, _ = start_job(cluster, command)
+    before = cluster.nodes()[0]["directory"]["loaded"]
+    for lender in range(1, 5):
+        cluster.kill(lender)
+        cluster.restart(lender)
+
+    def is_loaded_again():
+        print(file=job.stdin, flush=True)
+        assert job.stdout.readline() == "\n"
+        return (cluster.nodes()[0]["directory"]["loaded"] - before) * 8192 > SIZE / 4
+
+    wait_for(is_loaded_again, "the index to be loaded again", 120)
+    assert job.communicate("\n", 120) == ("\n", "")
 
 
 @pytest.mark.parametrize("damaged", ["file", "seal"])
@@ -176,6 +181,7 @@ def read():
 pread = ctypes.CDLL(None).pread
 start = ctypes.c_void_p(ctypes.addressof(ctypes.c_char.from_buffer(heap)))
 heap.madvise(21, 0, 4096)  # MADV_PAGEOUT has the process paged although it fits.
+assert pread(fd, start, 2**21, 0) == 2**21  # This one is imported.
 reader = threading.Thread(target=read)
 reader.start()
 while reader.is_alive():
@@ -211,21 +217,30 @@ while mapper.is_alive():
     assert sum(report["faults"].values()) > 0
 
 
-def test_threads_that_share_a_position_leave_it_at_the_end(run):
+def test_the_node_keeps_no_lock_of_the_jobs(run):
+    relock = "os.close(fd); fcntl.flock(os.open(path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)"
+    run("import fcntl; fcntl.flock(fd, fcntl.LOCK_SH)\n" + READ_ALL + relock)
+    assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
+
+
+def test_processes_that_share_a_position_leave_it_at_the_end(run):
     run(
         """
-from concurrent.futures import ThreadPoolExecutor
-def read(start):
-    heap.madvise(mmap.MADV_DONTNEED, start, 2**23)
-    count = os.fdopen(fd, "rb", 0, closefd=False).readinto(view[start : start + 2**23])
-    assert not any(view[start + count : start + 2**23 : 512])
-    return count
+def read():
+    count = os.fdopen(fd, "rb", 0, closefd=False).readinto(view[: 2**23])
+    assert count % 2**20 == 0 and not any(view[count : 2**23 : 512])
+    return count >> 20
 heap.madvise(21, 0, 4096)  # MADV_PAGEOUT has the process paged although it fits.
-with ThreadPoolExecutor(4) as pool:
-    for _ in range(10):
-        os.lseek(fd, -3 * 2**22, os.SEEK_END)
-        assert sum(pool.map(read, range(0, 2**25, 2**23))) == 3 * 2**22
-        assert os.lseek(fd, 0, os.SEEK_CUR) == size
+for _ in range(10):
+    os.lseek(fd, -3 * 2**22, os.SEEK_END)
+    gate, opener = os.pipe()
+    for _ in range(4):
+        if os.fork() == 0:
+            os.read(gate, 1)
+            os._exit(2 * read())
+    os.write(opener, bytes(4))
+    assert sorted(os.wait()[1] >> 8 for _ in range(4)) == [0, 0, 8, 16]
+    assert os.lseek(fd, 0, os.SEEK_CUR) == size
 """
     )
     assert run.cluster.nodes()[0]["directory"]["from_disk"] > 0
@@ -265,7 +280,10 @@ check(16, 0, size)
     assert is_shared(run(READ_ALL + script))
 
 
-@pytest.mark.parametrize("scenario", ["long_read_is_cancelled", "long_read_on_a_small_stack"])
+@pytest.mark.parametrize(
+    "scenario",
+    ["long_read_is_cancelled", "long_read_cancels_the_only_thread", "long_read_on_a_small_stack"],
+)
 def test_a_long_read_is_like_the_c_librarys(run, scenarios, work, scenario):
     done, _ = run_job(run.cluster, work, [scenarios, scenario])
     assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr

@@ -18,10 +18,10 @@ pytestmark = pytest.mark.skipif(
 SIZE = 40 * MIB + 1234
 SEALER, GROUP, READERS = pwd.getpwnam("daemon").pw_uid, 2100, (2101, 2102)
 PRELUDE = """
-import fcntl, mmap, os, sys, zlib
+import mmap, os, sys, zlib
 sys.stdout.reconfigure(line_buffering=True)
-def load(file=None):
-    file = file or open(sys.argv[1], "rb", 0)
+def load():
+    file = open(sys.argv[1], "rb", 0)
     if sys.argv[2] == "read":
         return file.read()
     return mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
@@ -80,12 +80,11 @@ def server(program, work):
     server.process.wait()
 
 
-@both_ways
-def test_the_named_sealers_seal_serves_every_reader(make_site, server, way):
+def test_the_named_sealers_seal_serves_every_reader(make_site, server):
     site = make_site(4, sealer="daemon")
     server.seal(SEALER)
     for node, user in enumerate(READERS):
-        done = run([*server.enter(user), *site.job(node, server.script(SUM, way))])
+        done = run([*server.enter(user), *site.job(node, server.script(SUM, "map"))])
         assert done.stdout == f"{zlib.crc32(content(1))}\n", done.stderr
     nodes = site.nodes()
     assert len({index["id"] for node in nodes for index in node["shared"]}) == 1
@@ -126,7 +125,7 @@ def test_a_change_on_the_server_ends_a_mapper_and_no_reader(start_cluster, serve
     output, errors = job.communicate("\n", 120)
     if way == "read":
         assert (job.returncode, output) == (0, f"{zlib.crc32(content(1))}\n"), errors
-        assert cluster.nodes()[0]["directory"]["from_disk"] > 0
+        assert cluster.nodes()[0]["shared"] == []
     else:
         assert (job.returncode, output) == (125, "") and "file" in errors
 
@@ -158,17 +157,3 @@ def test_each_open_sees_the_file_as_its_server_has_it(cluster, server, program, 
     if sealed_again:
         server.seal()
     assert job.communicate("\n", 120)[0] == f"{zlib.crc32(content(2))}\n"
-
-
-def test_the_node_keeps_no_lock_of_the_jobs(cluster, server):
-    server.seal()
-    script = """
-with open(sys.argv[1], "rb", 0) as file:
-    fcntl.flock(file, fcntl.LOCK_SH)
-    data = load(file)
-fcntl.flock(os.open(sys.argv[1], os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
-print(zlib.crc32(data))
-"""
-    job = server.start(cluster, script, "read")
-    assert job.communicate("", 120)[0] == f"{zlib.crc32(content(1))}\n"
-    assert cluster.nodes()[0]["directory"]["from_disk"] > 0

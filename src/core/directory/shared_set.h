@@ -31,7 +31,6 @@ class SharedSet : public PageSet, Fetches::Locator, LineClient::Source {
                   const std::shared_ptr<LineReceiver>& receiver) override;
   bool wants_bytes(PageIndex /*index*/) override { return false; }
   void evicted(PageIndex /*index*/, Frame /*frame*/, Age /*age*/) override {}
-  bool prefers_disk() const override { return fetches_.choice().disk_is_quick(); }
 
   void receive(const Peer& from, Entries& entries);
 

@@ -92,8 +92,6 @@ class PageSet {
   virtual void evicted(PageIndex index, Frame frame, Age age) = 0;
   /// Its private pages that lenders hold.
   virtual size_t lent_pages() const { return 0; }
-  /// Whether it is known to read its disk by choice, although lenders could serve.
-  virtual bool prefers_disk() const { return false; }
 };
 
 /// Pages that only this node reads. An index holds one content after another.

@@ -63,18 +63,23 @@ std::shared_ptr<OfferedFile> FileAccess::keep_for_later(const OfferedFile& lease
       OfferedFile{.shown = copy(leased.for_job), .name = leased.name, .status = leased.status});
 }
 
-void FileAccess::prepare_for_import(Offer offer, std::set<OfferedFile::Id> known, Prepared done) {
+// The node would otherwise wait for a server in the job's place, with its own memory and threads.
+void FileAccess::prepare_for_import(Offer offer, Prepared done) {
   const auto steps = [&disk = disk_, trust = seals_.trust_of(blocking_.user()),
-                      shares = seals_.shares(), known = std::move(known)](OfferedFile& offered) {
-    if (known.contains(offered.id())) {
-      offered.rule_out_unseen_writer();
-    } else if (shares) {
-      offered.find_seal(trust);
-      if (offered.seal) offered.open_for_import(disk);
-    }
+                      shares = seals_.shares()](OfferedFile& offered) {
+    if (shares && FileSystem(offered.shown.get()).shows_every_writer()) offered.find_seal(trust);
+    if (offered.seal) offered.open_for_import(disk);
     offered.shown = {};
   };
   prepare(std::move(offer), steps, std::move(done));
+}
+
+std::shared_ptr<OfferedFile> FileAccess::close_after_use(const std::shared_ptr<OfferedFile>& file,
+                                                         std::function<void()> closed) {
+  return {file.get(), lifetime_.guard([this, file, closed = std::move(closed)](OfferedFile* same) {
+            blocking_.run([open = std::make_shared<OfferedFile>(std::move(*same))] { *open = {}; },
+                          closed);
+          })};
 }
 
 void FileAccess::look_for_change(const std::shared_ptr<OfferedFile>& file,
@@ -89,9 +94,21 @@ std::shared_ptr<OfferedFile> FileAccess::inherit(const kept::Found<kept::File>& 
   return file;
 }
 
+std::shared_ptr<OfferedFile> FileAccess::inherit_import(const kept::Found<kept::File>& earlier) {
+  if (earlier->descriptors[0] >= 0) return inherit(earlier);
+  auto file = std::make_shared<OfferedFile>();
+  inherit_description(earlier, *file);
+  return file;
+}
+
 std::unique_ptr<PageSet> FileAccess::open_shared(const std::shared_ptr<OfferedFile>& file,
                                                  size_t shift) {
-  return seals_.open({.seal = {file, &file->seal.value()},
+  return share(*file, shift, read_sealed(file, shift));
+}
+
+std::unique_ptr<SharedContent> FileAccess::read_sealed(const std::shared_ptr<OfferedFile>& file,
+                                                       size_t shift) {
+  return seals_.read({.seal = {file, &file->seal.value()},
                       .content = open_content(file),
                       .is_unchanged =
                           [file] {

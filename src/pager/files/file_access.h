@@ -1,7 +1,6 @@
 #pragma once
 
-#include <set>
-
+#include "core/base/lifetime.h"
 #include "pager/files/file_leases.h"
 #include "pager/files/kept_file.h"
 #include "pager/files/offered_file.h"
@@ -47,17 +46,30 @@ class FileAccess {
   void prepare_for_taking_over(const OfferedFile& left, Prepared done);
   /// A leased file, as if it had been prepared for leaving. It waits for no server.
   std::shared_ptr<OfferedFile> keep_for_later(const OfferedFile& leased);
-  /// It is opened only if it has a seal, and is none of the `known` files.
-  void prepare_for_import(Offer offer, std::set<OfferedFile::Id> known, Prepared done);
+  /// It is opened only if it has a seal, and its file system is local.
+  void prepare_for_import(Offer offer, Prepared done);
+  /// When the last copy of the pointer that this gives has gone, the file is closed and emptied.
+  /// Then `closed` is called.
+  std::shared_ptr<OfferedFile> close_after_use(const std::shared_ptr<OfferedFile>& file,
+                                               std::function<void()> closed);
 
   /// As OfferedFile::has_changed. `done` is called later.
   void look_for_change(const std::shared_ptr<OfferedFile>& file, std::function<void(bool)> done);
 
   /// As `inherit_file`, or `inherit_left_file`.
   std::shared_ptr<OfferedFile> inherit(const kept::Found<kept::File>& earlier);
+  /// As `inherit_description`, or `inherit_file` if an earlier release has kept it open.
+  std::shared_ptr<OfferedFile> inherit_import(const kept::Found<kept::File>& earlier);
 
   /// The pages of a prepared file that has a seal, from byte `shift` on.
   std::unique_ptr<PageSet> open_shared(const std::shared_ptr<OfferedFile>& file, size_t shift);
+  /// The two steps of that, as in SealOpener.
+  std::unique_ptr<SharedContent> read_sealed(const std::shared_ptr<OfferedFile>& file,
+                                             size_t shift);
+  std::unique_ptr<PageSet> share(const OfferedFile& file, size_t shift,
+                                 std::unique_ptr<SharedContent> content) {
+    return seals_.open(file.seal.value(), shift, std::move(content));
+  }
   std::shared_ptr<DiskFile> open_content(const std::shared_ptr<OfferedFile>& file);
   /// Null if the user may not keep the file's descriptors.
   DescriptorBudget::Ticket ticket_for(const OfferedFile& file) {
@@ -76,6 +88,7 @@ class FileAccess {
   FileLeases& leases_;
   FileDisk& disk_;
   SealOpener& seals_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

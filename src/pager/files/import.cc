@@ -1,15 +1,8 @@
 #include "pager/files/import.h"
 
-#include <sys/sysmacros.h>
+#include "pager/files/import_content.h"
 
 namespace pagelend::pager {
-namespace {
-
-constexpr size_t kReadsOfEachBeforeCopies = 3;
-/// Changing over is for good, so a server that is merely busy must not bring it about.
-constexpr Duration kSilence = 2s;
-
-}  // namespace
 
 Import::Import(Timers& timers, Memory& memory, FileAccess& access, Scratch& scratch,
                TableBudget::Account& tables, JobStatus& status, std::shared_ptr<OfferedFile> file,
@@ -20,22 +13,24 @@ Import::Import(Timers& timers, Memory& memory, FileAccess& access, Scratch& scra
       scratch_(scratch),
       tables_(tables),
       status_(status),
-      ticket_(access.ticket_for(*file)),
       shift_(shift),
       file_(std::move(file)),
       pages_(static_cast<PageIndex>(SealLayout{file_bytes() - shift}.pages())),
       record_(kept::kNobody,
               {first_slot, static_cast<uint32_t>(shift), kept::Import::Rescue::begun}),
       file_record_(keep_file(record_.id(), *file_)),
-      look_for_silence_(timers, [this] { look_for_silence(); }),
       finish_inheriting_(timers, [this] { finish_inheriting(); }) {
   // A heap that refers to it already cannot be refused.
   if (earlier != nullptr) {
     inherit_copies(*earlier);
-  } else if (!ticket_ || !tables.has_plenty_for(table_bytes())) {
-    throw std::runtime_error("the user has too many files open on this node");
+  } else if (!tables.has_plenty_for(table_bytes())) {
+    throw std::runtime_error("the user's tables have no room for it");
   }
-  shared_ = access.open_shared(file_, shift);
+  if (file_->content) {
+    ticket_ = access.ticket_for(*file_);
+    kept_source_.emplace(*this, file_);
+  }
+  shared_ = access.share(*file_, shift, std::make_unique<ImportContent>(*this));
   tables.add(table_bytes());
   record_.set_owner(status.record());
 }
@@ -65,6 +60,7 @@ void Import::finish_inheriting() {
   for (PageIndex index = 0; index < copies_.end(); ++index) {
     if (!is_used(index)) drop_copy(index);
   }
+  if (!kept_source_) return;
   late_copy_.emplace(*this, 0, pages_, [this] {
     file_record_->is_leased = false;
     file_->drop_leases();
@@ -82,8 +78,8 @@ void Import::release(PageIndex index) {
 
 void Import::keep_copy(PageIndex index, Bytes page) {
   if (!is_used(index) || has_copy(index)) return;
-  unwritten_.push_back(scratch_.store_spare(memory_.copy_to_frame(page)));
-  copies_.set(index, unwritten_.back() + 1);
+  copies_.set(index, scratch_.store_spare(memory_.copy_to_frame(page)) + 1);
+  unwritten_.push_back(index);
 }
 
 void Import::drop_copy(PageIndex index) {
@@ -94,67 +90,28 @@ void Import::drop_copy(PageIndex index) {
 }
 
 size_t Import::unwritten() {
-  while (!unwritten_.empty() && !scratch_.is_staged(unwritten_.front())) unwritten_.pop_front();
+  while (!unwritten_.empty() && !has_unwritten_copy(unwritten_.front())) unwritten_.pop_front();
   return unwritten_.size();
 }
 
-void Import::fetch(PageIndex index, Urgency urgency, FetchDone done) {
-  if (reads_copy(index)) return scratch_.pages().fetch(copy_of(index), urgency, std::move(done));
-  const bool is_on_a_disk = major(file_->status.st_dev) != 0;
-  if (is_on_a_disk || !has_copy(index)) return fetch_shared(index, urgency, std::move(done));
-  const uint64_t number = ++asks_;
-  asked_.emplace(number, Asked{index, timers_.now(), std::move(done)});
-  look_for_silence_.no_later_than(timers_.now() + kSilence);
-  fetch_shared(index, urgency, [this, number](const Fetched& fetched) {
-    if (const auto asked = asked_.extract(number)) asked.mapped().done(fetched);
-  });
-}
-
-void Import::look_for_silence() {
-  if (asked_.empty()) return;
-  const Time due = asked_.begin()->second.at + kSilence;
-  if (timers_.now() < due) return look_for_silence_.no_later_than(due);
-  uses_copies_ = true;
-  for (auto& [number, asked] : std::exchange(asked_, {})) {
-    has_copy(asked.index) ? fetch(asked.index, Urgency::fault, std::move(asked.done))
-                          : asked.done({.outcome = Outcome::superseded});
+// The heap of an earlier release's job refers to its pages already.
+bool Import::drop_unwritten_copies() {
+  if (kept_source_ || unwritten() == 0) return false;
+  for (const PageIndex index : std::exchange(unwritten_, {})) {
+    if (has_unwritten_copy(index)) drop_copy(index);
   }
+  ++refusals_;
+  return true;
 }
 
-void Import::fetch_shared(PageIndex index, Urgency urgency, FetchDone done) {
+// It may have joined a read from before the page had its copy.
+void Import::fetch(PageIndex index, Urgency urgency, FetchDone done) {
   shared_->fetch(index, urgency, [this, index, done = std::move(done)](const Fetched& fetched) {
-    if (fetched.outcome == Outcome::disk && shared_->prefers_disk()) count_quick_read();
     if (fetched.outcome != Outcome::damaged) return done(fetched);
-    uses_copies_ = true;
-    if (has_copy(index)) return fetch(index, Urgency::fault, done);
-    if (is_used(index)) status_.fail(file_->damage());
+    if (has_copy(index)) return scratch_.pages().fetch(copy_of(index), Urgency::fault, done);
+    if (kept_source_ && is_used(index)) status_.fail(file_->damage());
     done({.outcome = Outcome::superseded});
   });
-}
-
-// A shifted page takes reading and checking two of the file's, and one in the scratch only itself.
-void Import::count_quick_read() {
-  uses_copies_ |= shift_ != 0 && ++quick_reads_ == kReadsOfEachBeforeCopies * pages_;
-}
-
-void Import::hurry(PageIndex index) {
-  shared_->hurry(index);
-  if (reads_copy(index)) scratch_.pages().hurry(copy_of(index));
-}
-
-bool Import::fetch_line(const LineRequest& request, const std::shared_ptr<LineReceiver>& receiver) {
-  if (!reads_copy(request.page)) return shared_->fetch_line(request, receiver);
-  LineRequest of_copy = request;
-  of_copy.page = copy_of(request.page);
-  return scratch_.pages().fetch_line(of_copy, receiver);
-}
-
-bool Import::wants_bytes(PageIndex index) {
-  return reads_copy(index) && scratch_.pages().wants_bytes(copy_of(index));
-}
-
-void Import::evicted(PageIndex index, Frame frame, Age age) {
-  if (reads_copy(index)) scratch_.pages().evicted(copy_of(index), std::move(frame), age);
 }
 
 }  // namespace pagelend::pager

@@ -18,6 +18,7 @@ ImportCopy::ImportCopy(Import& import, PageIndex first, PageIndex end, std::func
       next_(first),
       end_(end),
       done_(std::move(done)),
+      refusals_before_(import.refusals_),
       go_on_(import.timers_, [this] { go_on(); }),
       hurry_(import.timers_, [this] {
         for (const PageIndex index : std::set(fetching_)) import_.hurry(index);
@@ -32,6 +33,7 @@ bool ImportCopy::is_wanted(PageIndex index) const {
 }
 
 void ImportCopy::go_on() {
+  if (import_.refusals_ != refusals_before_) end_ = 0;
   Memory& memory = import_.memory_;
   const size_t most = std::clamp<size_t>(memory.limit() / 16, kRunPages, kMaxUnderWay);
   const size_t most_unwritten = std::max<size_t>(4 * size_t{memory.tuning().write_batch}, most);
@@ -45,6 +47,10 @@ void ImportCopy::go_on() {
                                              [&memory] { memory.release(kRunPages); }));
   }
   if (under_way_ > 0) return;
+  if (import_.unwritten() > 0) {
+    if (!std::exchange(has_flushed_, true)) import_.scratch_.flush();
+    return go_on_.start_in(kLookForWritten);
+  }
   go_on_.cancel();
   std::exchange(done_, {})();
 }
@@ -74,11 +80,13 @@ void ImportCopy::arrived(PageIndex index, Bytes page) {
 // The kernel is left to read a file that has changed. One that has not, and yet differs from a
 // good seal, would give the job wrong bytes that way.
 void ImportCopy::give_up() {
-  import_.uses_copies_ = true;
   end_ = 0;
-  import_.access_.look_for_change(import_.file_, lifetime_.guard([this](bool has_changed) {
-    const OfferedFile& file = *import_.file_;
-    if (!has_changed && !file.has_damaged_seal) return import_.status_.fail(file.damage());
+  const auto source = std::ranges::find_if(
+      import_.sources_, [](const ImportSource* each) { return !each->content().vouched(); });
+  if (source == import_.sources_.end()) return finish_page();
+  const std::shared_ptr<OfferedFile> file = (*source)->file();
+  import_.access_.look_for_change(file, lifetime_.guard([this, file](bool has_changed) {
+    if (!has_changed && !file->has_damaged_seal) return import_.status_.fail(file->damage());
     finish_page();
   }));
 }

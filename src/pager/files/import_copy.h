@@ -14,8 +14,9 @@ class Import;
 /// disk takes them.
 class ImportCopy {
  public:
-  /// `import` outlives it. `done` is called from the loop, and may destroy this. Some pages
-  /// then lack a copy if the file has changed, or its seal is damaged.
+  /// `import` outlives it. `done` is called from the loop once the copies are on the disk, and may
+  /// destroy this. Some pages then lack one if the file could not be read as it was sealed, or the
+  /// disk has refused them.
   ImportCopy(Import& import, PageIndex first, PageIndex end, std::function<void()> done);
   ImportCopy(const ImportCopy&) = delete;
   ImportCopy& operator=(const ImportCopy&) = delete;
@@ -34,6 +35,8 @@ class ImportCopy {
   PageIndex next_;
   PageIndex end_;
   std::function<void()> done_;
+  uint64_t refusals_before_;
+  bool has_flushed_ = false;
   /// The pages that wait for memory or have it, and those that have it.
   size_t under_way_ = 0;
   size_t charged_ = 0;

@@ -35,9 +35,9 @@ Importing::Importing(AddressSpace& space, std::shared_ptr<Imports::Imported> fil
                      uint64_t offset)
     : space_(space), file_(std::move(file)), buffer_(buffer) {
   Import& import = file_->import;
-  if (!import.is_open() || buffer.bytes() > job::ImportResult::kMaxBytes ||
-      offset > import.file_bytes() || buffer.bytes() > import.file_bytes() - offset ||
-      offset % kOsPageBytes != import.shift() || !is_anonymous(space.areas(), buffer)) {
+  if (buffer.bytes() > job::ImportResult::kMaxBytes || offset > import.file_bytes() ||
+      buffer.bytes() > import.file_bytes() - offset || offset % kOsPageBytes != import.shift() ||
+      !is_anonymous(space.areas(), buffer)) {
     return;
   }
   const Range part = longest_absent(space.table(), buffer);
@@ -56,7 +56,7 @@ Importing::~Importing() {
 
 bool Importing::lacks_copies() const {
   PageIndex index = first_;
-  while (index < end_ && file_->import.has_copy(index)) ++index;
+  while (index < end_ && file_->import.has_written_copy(index)) ++index;
   return index < end_;
 }
 
@@ -71,7 +71,7 @@ job::ImportResult Importing::carry_out(size_t room_pages) {
   };
   Range part{part_.start, part_.start};
   for (PageIndex start = first_, index = first_; index < end_; ++index) {
-    if (!file_->import.has_copy(index)) start = index + 1;
+    if (!file_->import.has_written_copy(index)) start = index + 1;
     const Range run = part_.within({address_of(start), address_of(index + 1)});
     if (!run.empty() && run.bytes() > part.bytes()) part = run;
   }

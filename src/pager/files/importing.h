@@ -16,7 +16,6 @@ class Importing {
   Importing& operator=(const Importing&) = delete;
   ~Importing();
 
-  const std::shared_ptr<Imports::Imported>& file() const { return file_; }
   bool lacks_copies() const;
   /// As ImportCopy. The copies last as long as this, or a page that refers to them.
   void make_copies(std::function<void()> done);

@@ -20,7 +20,9 @@ Imports::Imports(Timers& timers, Memory& memory, FileAccess& access, Scratch& sc
       scratch_(scratch),
       tables_(tables),
       status_(status),
-      sweep_(timers, [this] { sweep(); }) {}
+      sweep_(timers, [this] { sweep(); }) {
+  scratch.on_refusal([this] { return drop_unwritten_copies(); });
+}
 
 Stored Imports::stored(Slot slot) {
   Imported& imported = imported_at(slot);
@@ -40,7 +42,7 @@ void Imports::retain(Slot slot) {
 
 void Imports::inherit(const kept::Estate::Node& job) {
   for (const auto& earlier : job.all<kept::Import>()) {
-    const auto file = access_.inherit(earlier.the<kept::File>());
+    const auto file = access_.inherit_import(earlier.the<kept::File>());
     imports_[earlier->first_slot] =
         std::make_shared<Imported>(*this, file, earlier->shift, earlier->first_slot, &earlier);
     sweep_.start_in(kLinger);
@@ -53,33 +55,43 @@ void Imports::release(Slot slot) {
   if (--imported.references == 0) sweep_.no_later_than(timers_.now() + kLinger);
 }
 
-std::set<OfferedFile::Id> Imports::imported_files(size_t shift) const {
-  std::set<OfferedFile::Id> files;
-  for (const auto& [first, imported] : imports_) {
-    const Import& import = imported->import;
-    if (import.is_open() && import.shift() == shift) files.insert(import.file_id());
-  }
-  return files;
+bool Imports::drop_unwritten_copies() {
+  bool had_any = false;
+  for (const auto& [first, imported] : imports_)
+    had_any |= imported->import.drop_unwritten_copies();
+  return had_any;
 }
 
-std::shared_ptr<Imports::Imported> Imports::import(const std::shared_ptr<OfferedFile>& file,
-                                                   size_t shift) {
+std::unique_ptr<Imports::Reading> Imports::begin_reading(const std::shared_ptr<OfferedFile>& file,
+                                                         size_t shift) {
   if (!file->why_not.empty() || shift >= std::min(kPageBytes, file->bytes())) return nullptr;
-  for (const auto& [first, imported] : imports_) {
-    const Import& import = imported->import;
-    if (import.is_open() && import.shift() == shift && import.file_id() == file->id())
-      return imported;
-  }
   if (!file->why_unsealed.empty() && file->bytes() >= kWorthSealingBytes &&
       unsealed_.size() < kMaxUnsealed) {
     unsealed_.insert(sealing_advice(*file));
   }
-  if (!file->seal || imports_.size() == kMaxImports) return nullptr;
+  DescriptorBudget::Ticket ticket = access_.ticket_for(*file);
+  std::shared_ptr<Imported> imported = ticket && file->seal ? import(*file, shift) : nullptr;
+  if (!imported) return nullptr;
+  const auto closed = std::make_shared<std::function<void()>>([] {});
+  auto reading = std::make_unique<Reading>(std::move(imported),
+                                           access_.close_after_use(file, [closed] { (*closed)(); }),
+                                           std::move(ticket));
+  reading->closed = closed;
+  return reading;
+}
+
+std::shared_ptr<Imports::Imported> Imports::import(const OfferedFile& file, size_t shift) {
+  const auto closed = std::make_shared<OfferedFile>(file.description());
+  const std::string content = FileContent(closed, shift).name;
+  for (const auto& [first, imported] : imports_) {
+    if (imported->import.is_vouched() && imported->content.name == content) return imported;
+  }
+  if (imports_.size() == kMaxImports) return nullptr;
   const Imported* last = imports_.empty() ? nullptr : imports_.rbegin()->second.get();
   const Slot first = last != nullptr ? last->first + last->import.pages() : Slots::kFirstImported;
   sweep_.no_later_than(timers_.now() + kLinger);
   try {
-    auto imported = std::make_shared<Imported>(*this, file, shift, first);
+    auto imported = std::make_shared<Imported>(*this, closed, shift, first);
     if (imported->import.pages() > std::numeric_limits<Slot>::max() - first) return nullptr;
     return imports_[first] = std::move(imported);
   } catch (const std::runtime_error&) {

@@ -32,13 +32,25 @@ class Imports final : public Slots::OfFiles {
     size_t references = 0;
   };
 
+  /// One `read` of a sealed file.
+  struct Reading {
+    Reading(std::shared_ptr<Imported> imported, const std::shared_ptr<OfferedFile>& file,
+            DescriptorBudget::Ticket ticket)
+        : imported(std::move(imported)),
+          ticket(std::move(ticket)),
+          source(this->imported->import, file) {}
+    std::shared_ptr<Imported> imported;
+    DescriptorBudget::Ticket ticket;
+    ImportSource source;
+    /// Set what it points to, in order to hear when the file has been closed after this has gone.
+    std::shared_ptr<std::function<void()>> closed;
+  };
+
   Imports(Timers& timers, Memory& memory, FileAccess& access, Scratch& scratch,
           TableBudget::Account& tables, JobStatus& status);
 
   /// `file` has been prepared. Null if it cannot be imported.
-  std::shared_ptr<Imported> import(const std::shared_ptr<OfferedFile>& file, size_t shift);
-  /// Those for which `import` needs no seal at present.
-  std::set<OfferedFile::Id> imported_files(size_t shift) const;
+  std::unique_ptr<Reading> begin_reading(const std::shared_ptr<OfferedFile>& file, size_t shift);
   /// Says in the job's report which of the files that it read would have been worth sealing.
   void note_unsealed();
   /// Takes over the imports of an earlier daemon's job. Throws std::runtime_error.
@@ -50,6 +62,8 @@ class Imports final : public Slots::OfFiles {
   bool has(Slot slot) override;
   void retain(Slot slot) override;
   void release(Slot slot) override;
+  std::shared_ptr<Imported> import(const OfferedFile& file, size_t shift);
+  bool drop_unwritten_copies();
   Imported& imported_at(Slot slot) { return *std::prev(imports_.upper_bound(slot))->second; }
   void sweep();
 

@@ -62,4 +62,9 @@ void inherit_left_file(const kept::Found<kept::File>& earlier, OfferedFile& file
   file.shown_seal = inherit_descriptor(earlier, earlier->descriptors[2]);
 }
 
+void inherit_description(const kept::Found<kept::File>& earlier, OfferedFile& file) {
+  inherit_status(earlier, file);
+  file.seal.emplace(Fd(), file.name, file.status, earlier->sealer, earlier->fingerprint);
+}
+
 }  // namespace pagelend::pager

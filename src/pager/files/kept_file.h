@@ -13,5 +13,7 @@ kept::Record<kept::File> keep_file(kept::Id owner, const OfferedFile& file);
 void inherit_file(const kept::Found<kept::File>& earlier, OfferedFile& file);
 /// The same for a file that had only been examined.
 void inherit_left_file(const kept::Found<kept::File>& earlier, OfferedFile& file);
+/// For what OfferedFile::description gave.
+void inherit_description(const kept::Found<kept::File>& earlier, OfferedFile& file);
 
 }  // namespace pagelend::pager

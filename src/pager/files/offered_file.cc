@@ -81,17 +81,17 @@ void OfferedFile::secure(const FileDisk& disk) {
   shown = {};
 }
 
-// A write through a mapping may change the ctime only later.
-void OfferedFile::rule_out_unseen_writer() const {
-  const FileSystem system(shown.get());
-  if (system.shows_every_writer() && !system.has_true_ctime()) with_lease(open_anew(shown), 0);
-}
-
 void OfferedFile::open_for_import(const FileDisk& disk) {
   require(seal && seal->file() == FileIdentity::of(status), kJustChanged);
-  rule_out_unseen_writer();
-  const bool is_local = FileSystem(shown.get()).shows_every_writer();
-  content = disk.reopen(is_local ? open_anew(shown).get() : shown.get());
+  // A write through a mapping may change the ctime only later.
+  if (!FileSystem(shown.get()).has_true_ctime()) with_lease(open_anew(shown), 0);
+  content = disk.reopen(open_anew(shown).get());
+}
+
+OfferedFile OfferedFile::description() const {
+  return {.name = name,
+          .status = status,
+          .seal = Seal({}, name, status, seal.value().maker(), seal.value().fingerprint())};
 }
 
 void OfferedFile::drop_leases() {

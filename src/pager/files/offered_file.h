@@ -26,9 +26,10 @@ struct OfferedFile {
   void find_seal(Seal::Trust trust);
   /// Leases it where a lease can be trusted. Elsewhere it needs a seal.
   void secure(const FileDisk& disk);
-  /// These two are for an import, which goes by the seal alone and keeps no lease.
-  void rule_out_unseen_writer() const;
+  /// For a sealed file on a local file system. An import goes by the seal, and keeps no lease.
   void open_for_import(const FileDisk& disk);
+  /// A sealed file's name, status and fingerprint, without descriptors. It waits for no server.
+  OfferedFile description() const;
 
   /// It waits for no server.
   void drop_leases();

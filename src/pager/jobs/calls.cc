@@ -9,6 +9,7 @@ using Kind = job::Call::Kind;
 
 std::optional<int64_t> Calls::carry_out(const Call& call) {
   const Range range = call.range;
+  if (call.kind == Kind::import && range.empty()) return end_reading(call);
   if (!call.has_valid_range() && !(call.kind == Kind::hide && range.empty())) return -EINVAL;
   switch (call.kind) {
     case Kind::map:
@@ -63,17 +64,26 @@ int64_t Calls::map_file(const Call& call) {
 // The buffer may change while the copies are made, so it is looked at again afterwards.
 std::optional<int64_t> Calls::import(const Call& call) {
   const std::unique_ptr<Importing> first_try = std::move(waiting_);
-  auto file = first_try ? first_try->file() : std::exchange(offered_import, {});
-  if (!file || !userfault_.watches(call.range)) return 0;
-  auto importing = std::make_unique<Importing>(space_, std::move(file), call.range, call.value);
+  if (!reading || !userfault_.watches(call.range)) return 0;
+  auto importing = std::make_unique<Importing>(space_, reading->imported, call.range, call.value);
   if (first_try || !importing->lacks_copies())
     return std::bit_cast<int64_t>(importing->carry_out(room_beside(status_.touched_pages())));
   waiting_ = std::move(importing);
-  waiting_->make_copies([this, call] {
-    paging_.changes().add(call);
-    paging_.changes().apply();
-  });
+  waiting_->make_copies([this, call] { repeat(call); });
   return std::nullopt;
+}
+
+// The program may go on to unmount the file system, or to take a lease.
+std::optional<int64_t> Calls::end_reading(const Call& call) {
+  if (!reading) return 0;
+  *reading->closed = lifetime_.guard([this, call] { repeat(call); });
+  reading.reset();
+  return std::nullopt;
+}
+
+void Calls::repeat(const Call& call) {
+  paging_.changes().add(call);
+  paging_.changes().apply();
 }
 
 bool Calls::touch(uintptr_t address, bool writes) {

@@ -29,13 +29,15 @@ class Calls {
 
   /// The file for the next `map_file`.
   std::shared_ptr<MappedFile> offered;
-  /// The file for the next `import`.
-  std::shared_ptr<Imports::Imported> offered_import;
+  /// The file for each `import`, until one with an empty range has closed it.
+  std::unique_ptr<Imports::Reading> reading;
   pid_t pid = 0;
 
  private:
   int64_t map_file(const Call& call);
   std::optional<int64_t> import(const Call& call);
+  std::optional<int64_t> end_reading(const Call& call);
+  void repeat(const Call& call);
   int64_t count_hidden(size_t bytes);
   size_t room_beside(size_t pages) const;
   int64_t lock(Range range);
@@ -52,6 +54,7 @@ class Calls {
   size_t hidden_bytes_ = 0;
   /// The `import` that waits for its copies.
   std::unique_ptr<Importing> waiting_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager

@@ -193,14 +193,18 @@ void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd fi
     const bool fits =
         found != processes_.end() && !found->second->is_paged() &&
         pages + std::min(pages, found->second->untouched_pages()) <= parts_.quota.spare();
-    if (fits) return channel->refuse("it fits");
-    auto imported = found != processes_.end() ? parts_.imports.import(prepared, shift) : nullptr;
-    if (!imported) return channel->refuse("the file cannot be shared");
+    auto reading = found != processes_.end() && !fits
+                       ? parts_.imports.begin_reading(prepared, shift)
+                       : nullptr;
+    if (!reading) {
+      parts_.files.close_after_use(
+          prepared, lifetime_.guard([channel] { channel->refuse("the file is not imported"); }));
+      return;
+    }
     channel->send({.kind = Kind::accepted});
-    found->second->offer(std::move(imported));
+    found->second->offer(std::move(reading));
   };
   parts_.files.prepare_for_import(with_seal(process, std::move(file)),
-                                  parts_.imports.imported_files(shift),
                                   lifetime_.guard(std::move(answer)));
 }
 

@@ -74,7 +74,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   void attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel,
               const kept::Found<kept::Agent>* earlier = nullptr);
   void offer(std::shared_ptr<MappedFile> file);
-  void offer(std::shared_ptr<Imports::Imported> file) { calls_.offered_import = std::move(file); }
+  void offer(std::unique_ptr<Imports::Reading> file) { calls_.reading = std::move(file); }
   /// A writer waits for one of the job's files.
   void give_back_wanted_files();
   /// `pagelend run` has exited, and the process goes on.

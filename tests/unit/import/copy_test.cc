@@ -21,9 +21,10 @@ struct CopyTest : testing::Test, LiveJob {
     std::filesystem::permissions(path, std::filesystem::perms::owner_all);
     seal_file(path, 1, [](uint64_t) {});
     job.files.prepare_for_import(
-        {Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))}, {},
-        [this](const auto& file) { imported = job.imports.import(file, 0); });
-    ASSERT_TRUE(turn_until(live.loop, [this] { return imported != nullptr; }));
+        {Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC))},
+        [this](const auto& file) { reading = job.imports.begin_reading(file, 0); });
+    ASSERT_TRUE(turn_until(live.loop, [this] { return reading != nullptr; }));
+    imported = reading->imported;
     space->map({.range = kBuffer});
   }
 
@@ -43,6 +44,7 @@ struct CopyTest : testing::Test, LiveJob {
 
   fuzz::Folder folder{std::filesystem::current_path()};
   std::filesystem::path path = folder.path() / "index";
+  std::unique_ptr<Imports::Reading> reading;
   std::shared_ptr<Imports::Imported> imported;
   std::unique_ptr<AddressSpace> space = job.make_space(node);
 };
