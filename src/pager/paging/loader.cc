@@ -295,9 +295,9 @@ void Loader::installed(const ProcessMemory::Install& install, ProcessMemory::Fil
 
 void Loader::count(const Load& load, PageRef page) {
   const Time now = load.faults.empty() ? Time() : memory_.clock();
-  if (load.outcome == Outcome::disk && page->source == Page::Source::file) {
-    ++page.chunk->file->disk_reads;
-  }
+  // A page that the node has read ahead may be on a lender before the job first wants it.
+  const bool was_read = load.outcome == Outcome::disk || !page->touched;
+  if (was_read && page->source == Page::Source::file) ++page.chunk->file->disk_reads;
   status_.count([&](PagingCounters& counters) {
     if (load.urgency != Urgency::fault) ++counters.prefetched;
     if (load.outcome == Outcome::local) {
