@@ -17,6 +17,33 @@ thread gets the kernel's answer.
 
 **Tests.** `test_a_read_that_finds_the_file_emptied_ends_in_a_bus_error`, `test_a_file_that_the_job_empties_has_gone_back_when_the_open_returns` and `test_an_open_for_writing_that_does_not_block_succeeds[job]`.
 
-**Still open,** for programs outside a job and for raw system calls. [changing-files.md](changing-files.md) has what else was considered. It comes
-with paging a file that somebody may write, and has nothing to do with images or imports. `test_a_file_that_another_program_empties_gives_no_old_byte`
-and `test_an_open_for_writing_that_does_not_block_succeeds[outside]` are expected to fail.
+## Other programs, and raw calls
+
+The check of the promises found old bytes in every run that emptied a file from outside.
+
+**Cause.** In the kernel's `do_dentry_open`, `break_lease` goes by the access mode alone. `handle_truncate` comes later, and asks only `get_write_access` and the
+security modules. The one earlier place where a process can make an open wait is fanotify's permission event, just before `break_lease`.
+
+**Fix.** Each leased file gets such a mark. A process of its own, the gate, answers. The event lacks the open's flags, but the opener sleeps in its call, so
+`/proc/TID/syscall` has them. For the two kinds, the gate opens the file for writing, which is an ordinary break of the lease, and then lets the opener go on.
+So restarts, stalls and suspended jobs need nothing new.
+
+| Danger | What meets it |
+|---|---|
+| Every reader of an index hangs with the daemon | The gate needs no daemon, and `cluster pause` spares it. |
+| They hang with the gate | Only the gate keeps the group: the daemon borrows it for each mark. A timer of the kernel's kills a gate that stands still, and that lets all opens go. A cgroup v1 freezer would put that off. |
+| The kernel refuses an open if the gate has no descriptor for it | Beyond 512 waiting opens, the gate lets each go unseen. |
+| A reader fakes the flags, and so gets a suspended job ended | The gate opens the file with the opener's ids. |
+| A login depends on the gate | The system's folders get no mark. |
+| An open that waits gets past a restart | The first gate stays until its opens have gone, and the next daemon marks its files before the holder leaves. |
+
+**Tests.** `test_open_gate.py`, and `test_an_open_for_writing_that_does_not_block_succeeds[outside]`. The earlier tests of an emptied file now run on a node without a gate.
+By hand, eight readers opened a file 15,000 times while gates were killed and stopped, and daemons killed and paused. None failed, and the longest took 3.04 s.
+
+**Cost.** One process of 1 MB a node, which wakes once a second. An open of a paged file waits for three threads to be scheduled. With a load of 120 on 32 cores
+that took 3.7 ms, against 5 µs.
+
+**Rejected.** Taking every open by a worker of io_uring for one that truncates: a plain reader could then break the lease. [changing-files.md](changing-files.md) has the other options.
+
+**Still open,** wherever [there is no gate, or it misses the open](../docs/sharing.md#the-gate). An open that has passed the kernel's hook when the mark is made cannot be seen, since it
+has no write access yet. It must then be kept from running until the job has a page of the file. `test_a_file_that_is_emptied_where_there_is_no_gate_gives_no_old_byte` is expected to fail.

@@ -27,13 +27,24 @@ def wait_for(condition: Callable[[], Result], what: str, timeout: float = 30) ->
     return result
 
 
+def child_named(daemon: int, name: str) -> int | None:
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for thread in os.listdir(f"/proc/{daemon}/task"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                for child in Path(f"/proc/{daemon}/task/{thread}/children").read_text().split():
+                    if Path(f"/proc/{child}/comm").read_text() == f"{name}\n":
+                        return int(child)
+    return None
+
+
 def holder_of(daemon: int) -> int | None:
     """The process that keeps the daemon's jobs when it has gone."""
-    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        for child in Path(f"/proc/{daemon}/task/{daemon}/children").read_text().split():
-            if Path(f"/proc/{child}/comm").read_text() == "page-holder\n":
-                return int(child)
-    return None
+    return child_named(daemon, "page-holder")
+
+
+def gate_of(daemon: int) -> int | None:
+    """The process that sees each open of a leased file."""
+    return child_named(daemon, "page-gate")
 
 
 def as_options(options: dict[str, Word | bool]) -> list[str]:

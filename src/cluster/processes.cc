@@ -64,7 +64,10 @@ std::set<pid_t> await(std::set<pid_t> pids, Duration timeout, Reached reached) {
 }
 
 // The machine does not pause with a node, and nor do the programs that want its jobs' files.
-bool guards_files(pid_t pid) { return status_line(pid, "Name:\t") == kHolderName; }
+bool guards_files(pid_t pid) {
+  const std::string name = status_line(pid, "Name:\t");
+  return name == kHolderName || name == kOpenGateName;
+}
 
 /// Looks again until no new process turns up, since a job may be forking.
 std::set<pid_t> freeze(const ClusterLayout& layout, const std::vector<size_t>& nodes,

@@ -8,5 +8,7 @@ inline constexpr const char* kUsersFilesThread = "pagelend-files";
 
 /// The process of holder::Holder.
 inline constexpr const char* kHolderName = "page-holder";
+/// That of pager::OpenGate.
+inline constexpr const char* kOpenGateName = "page-gate";
 
 }  // namespace pagelend

@@ -63,6 +63,7 @@ class Pager::Lobby {
         reap_(loop.timers(), [this] { reap(); }) {}
 
   const PagerCounters& counters() const { return node_.counters; }
+  pager::OpenGate& open_gate() { return node_.leases.gate(); }
   const auto& jobs() const { return jobs_; }
   void inherit(const kept::Estate& earlier, const TakenOver& taken_over);
 
@@ -242,6 +243,8 @@ Pager::Pager(EventLoop& loop, Cache& cache, FileDisk& disk, SealOpener& seals,
 void Pager::inherit(const kept::Estate& earlier, const TakenOver& taken_over) {
   lobby_->inherit(earlier, taken_over);
 }
+
+void Pager::start_open_gate(int presence) { lobby_->open_gate().start(presence); }
 
 Pager::~Pager() = default;
 

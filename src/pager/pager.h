@@ -24,6 +24,9 @@ class Pager {
         const std::filesystem::path& run_dir, const kept::Estate* earlier = nullptr);
   ~Pager();
 
+  /// As pager::OpenGate::start. Call it before `inherit`.
+  void start_open_gate(int presence);
+
   /// The job needs none of the estate's descriptors any more.
   using TakenOver = std::function<void(kept::Id job)>;
   /// Takes over the jobs of the daemon that has left `earlier`, which the constructor was given

@@ -9,6 +9,10 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
+from pagelend.cluster import gate_of
+
 TIMEOUT = int(os.environ.get("PAGER_TIMEOUT", "240"))
 MIB = 1 << 20
 PROTOCOL_VERSION = 4  # Of the job socket.
@@ -30,6 +34,18 @@ def copy_job_program(built_program, folder, name):
 def run(command, **options):
     words = [str(word) for word in command]
     return subprocess.run(words, capture_output=True, text=True, timeout=TIMEOUT, **options)
+
+
+def require_gate(cluster):
+    """Gives the process of node 0 that sees each open of a leased file."""
+    return gate_of(cluster.daemon(0)) or pytest.skip("it takes fanotify and CAP_SYS_ADMIN")
+
+
+def remove_gate(cluster):
+    """Starts node 0 anew without CAP_SYS_ADMIN, so that it hears of no open in advance."""
+    cluster.kill(0)
+    restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, 0]
+    assert run(["setpriv", "--bounding-set=-sys_admin", *restart]).returncode == 0
 
 
 def run_briefly(command, seconds=10, **options):

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from pager_kit import open_files, run_job
 
-from pagelend.cluster import holder_of, wait_for
+from pagelend.cluster import gate_of, holder_of, wait_for
 
 MB = 1 << 20
 MEMORY = 32 * MB
@@ -37,6 +37,10 @@ def job_program(program):
 def children(pid):
     tasks = Path(f"/proc/{pid}/task").glob("*/children")
     return [int(child) for task in tasks for child in read(task).split()]
+
+
+def other_children(daemon):
+    return set(children(daemon)) - {holder_of(daemon), gate_of(daemon)}
 
 
 def read(path):
@@ -130,7 +134,7 @@ def test_overlaps_misses_with_no_other_effect(start, threads):
     run = start(probes=150_000 // threads, threads=threads)
     report = run.finish()
     assert report["run_ahead"]["prefetched"] > misses(report) / 4
-    wait_for(lambda: children(run.node) == [holder_of(run.node)], "the scouts to be gone")
+    wait_for(lambda: not other_children(run.node), "the scouts to be gone")
 
 
 def test_gets_past_a_program_that_checks_what_it_reads(start):
@@ -233,7 +237,7 @@ def test_the_job_does_not_depend_on_its_scout(start, blow):
     run = start(probes=60_000)
     os.kill(wait_for(run.scouts, "a scout")[0], blow)
     run.finish()
-    wait_for(lambda: children(run.node) == [holder_of(run.node)], "the scouts to be gone")
+    wait_for(lambda: not other_children(run.node), "the scouts to be gone")
 
 
 def test_a_lost_scout_is_replaced(start):
@@ -247,7 +251,7 @@ def test_a_killed_job_leaves_no_scout(start):
     run = start(probes=10**9)
     wait_for(run.scouts, "a scout")
     os.kill(run.job(), signal.SIGKILL)
-    wait_for(lambda: children(run.node) == [holder_of(run.node)], "the scouts to be gone")
+    wait_for(lambda: not other_children(run.node), "the scouts to be gone")
 
 
 def test_a_killed_node_leaves_no_scout(start):

@@ -1,4 +1,4 @@
-"""What `O_RDONLY | O_TRUNC`, which breaks no lease, can do to a job. It gives no new byte."""
+"""What `O_RDONLY | O_TRUNC`, which breaks no lease, can do where no gate stops it: no new byte."""
 
 import os
 import signal
@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from pager_kit import MIB, TIMEOUT, start_job
+from pager_kit import MIB, TIMEOUT, remove_gate, start_job
 
 SIZE = 48 * MIB
 # It reads a part of the file, and then one byte of each page when it is told to.
@@ -53,6 +53,7 @@ def test_a_heap_that_was_read_from_it_stays(cluster, index, regrown):
 
 
 def test_it_cannot_be_grown_by_name_before_it_has_gone_back(cluster, index):
+    remove_gate(cluster)
     job, _ = start_job(cluster, [sys.executable, "-c", READER, "map", index])
     daemon = cluster.daemon(0)
     os.kill(daemon, signal.SIGSTOP)
@@ -71,6 +72,7 @@ def test_it_cannot_be_grown_by_name_before_it_has_gone_back(cluster, index):
 
 
 def test_a_job_without_a_daemon_is_ended_before_the_kernel_lets_a_writer_in(cluster, index):
+    remove_gate(cluster)
     job, _ = start_job(cluster, [sys.executable, "-c", READER, "map", index])
     cluster.kill_daemon(0)
     empty(index)

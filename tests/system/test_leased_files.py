@@ -10,7 +10,7 @@ from pathlib import Path
 from select import select
 
 import pytest
-from pager_kit import MIB, is_gone, run, run_job, start_job
+from pager_kit import MIB, is_gone, remove_gate, require_gate, run, run_job, start_job
 
 from pagelend.cluster import wait_for
 
@@ -68,6 +68,7 @@ def is_the_kernels(pid, path):
 
 @pytest.mark.parametrize("offset", [4 * MIB - 1, SIZE - 1])
 def test_a_file_that_is_emptied_without_a_writer_goes_back(cluster, index, offset):
+    remove_gate(cluster)
     job, pid = start_job(cluster, [sys.executable, "-c", READER, index])
     assert not is_the_kernels(pid, index)
     os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
@@ -78,6 +79,7 @@ def test_a_file_that_is_emptied_without_a_writer_goes_back(cluster, index, offse
 
 @pytest.mark.parametrize("refill", [b"b", b"\0"])
 def test_an_emptied_file_gets_no_new_bytes_before_it_has_gone_back(cluster, index, refill):
+    remove_gate(cluster)
     job, pid = start_job(cluster, [sys.executable, "-c", READER, index])
     daemon = cluster.nodes()[0]["pid"]
     os.kill(daemon, signal.SIGSTOP)
@@ -97,6 +99,7 @@ def test_a_job_that_reads_on_while_its_file_is_emptied_gets_no_other_byte(cluste
         "    for at in range(0, len(data), 1 << 16):\n"
         "        assert data[at] == 97\n"
     )
+    remove_gate(cluster)
     job, _ = start_job(cluster, [sys.executable, "-c", reader, index])
     wait_for(lambda: cluster.nodes()[0]["faults"]["remote"] > 100, "its pages to come and go")
     os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
@@ -106,6 +109,7 @@ def test_a_job_that_reads_on_while_its_file_is_emptied_gets_no_other_byte(cluste
 
 def test_a_read_that_finds_the_file_emptied_ends_in_a_bus_error(start_cluster, index):
     cluster = start_cluster(1, memory="16M", disk="hdd")
+    remove_gate(cluster)
     job, _ = start_job(cluster, [sys.executable, "-c", PROBER, index])
     await_disk_reads(cluster)
     with paused(cluster):
@@ -116,6 +120,7 @@ def test_a_read_that_finds_the_file_emptied_ends_in_a_bus_error(start_cluster, i
 
 def test_touching_a_file_whose_pages_are_being_read_ends_no_job(start_cluster, index):
     cluster = start_cluster(1, memory="16M", disk="hdd")
+    remove_gate(cluster)
     job, pid = start_job(cluster, [sys.executable, "-c", PROBER, index])
     assert not is_the_kernels(pid, index)
     await_disk_reads(cluster)
@@ -198,6 +203,7 @@ while json.loads(subprocess.check_output(sys.argv[2:]))["nodes"][0]["excess_byte
 
 @pytest.mark.parametrize("first", ["None", "fcntl.lockf(fd, fcntl.LOCK_SH)"])
 def test_a_file_that_the_job_empties_has_gone_back_when_the_open_returns(cluster, index, first):
+    remove_gate(cluster)
     job, pid = start_job(cluster, [sys.executable, "-c", PEEKER, index])
     assert peek(job, first) == "97\n" and not is_the_kernels(pid, index)
     assert peek(job, "os.open(sys.argv[1], os.O_RDONLY | os.O_TRUNC)") == ""
@@ -206,7 +212,8 @@ def test_a_file_that_the_job_empties_has_gone_back_when_the_open_returns(cluster
 
 
 @pytest.mark.xfail(strict=False, reason="nothing makes such an open wait for the node")
-def test_a_file_that_another_program_empties_gives_no_old_byte(cluster, index):
+def test_a_file_that_is_emptied_where_there_is_no_gate_gives_no_old_byte(cluster, index):
+    remove_gate(cluster)
     job, _ = start_job(cluster, [sys.executable, "-c", PEEKER, index])
     assert [peek(job, "None") for _ in range(20)] == ["97\n"] * 20
     with paused(cluster):
@@ -216,11 +223,9 @@ def test_a_file_that_another_program_empties_gives_no_old_byte(cluster, index):
     assert job.communicate("", 60)[0] == ""
 
 
-@pytest.mark.parametrize(
-    "where",
-    ["job", pytest.param("outside", marks=pytest.mark.xfail(strict=True, reason="the lease"))],
-)
+@pytest.mark.parametrize("where", ["job", "outside"])
 def test_an_open_for_writing_that_does_not_block_succeeds(cluster, index, where):
+    remove_gate(cluster) if where == "job" else require_gate(cluster)
     job, pid = start_job(cluster, [sys.executable, "-c", READER, index])
     assert not is_the_kernels(pid, index)
     truncate = ["truncate", "-s", MIB, index]
@@ -295,6 +300,7 @@ def test_a_job_may_map_more_files_than_it_may_have_open(cluster, work):
 
 
 def test_no_lease_outlasts_the_job(cluster, index):
+    remove_gate(cluster)
     reader = READER.replace("print(data[int(input())])", "os._exit(0)")
     for _ in range(10):
         subprocess.run(

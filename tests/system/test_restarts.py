@@ -15,7 +15,16 @@ from select import select
 from subprocess import PIPE
 
 import pytest
-from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, parent_of, run, start_job
+from pager_kit import (
+    MIB,
+    TIMEOUT,
+    copy_job_program,
+    is_gone,
+    parent_of,
+    remove_gate,
+    run,
+    start_job,
+)
 from tracer import ANY_CHILD, Tracer
 
 from pagelend.cluster import holder_of, wait_for
@@ -99,12 +108,13 @@ def check(job):
     return job.stdout.readline()
 
 
-def await_writer(path):
-    def is_breaking(lock):
-        return "BREAKING" in lock and f":{path.stat().st_ino} " in lock
+def has_writer(path):
+    locks = Path("/proc/locks").read_text().splitlines()
+    return any("BREAKING" in lock and f":{path.stat().st_ino} " in lock for lock in locks)
 
-    locks = Path("/proc/locks")
-    wait_for(lambda: any(map(is_breaking, locks.read_text().splitlines())), "a writer", TIMEOUT)
+
+def await_writer(path):
+    wait_for(lambda: has_writer(path), "a writer", TIMEOUT)
 
 
 def has_said_finish(job, keeper):
@@ -524,6 +534,7 @@ def test_a_suspended_job_with_a_paged_file_is_killed_when_no_daemon_comes(
 def test_a_job_that_is_refused_is_dead_before_its_files_can_be_written(cluster, index, emptied):
     """A daemon takes the files over one by one, and may or may not have come to the writer's."""
     before, after = (shutil.copy(index, index.with_name(name)) for name in ("before", "after"))
+    remove_gate(cluster)
     job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, before, index, after])
     process = os.pidfd_open(pid)
 
@@ -543,6 +554,7 @@ def test_a_job_that_is_refused_is_dead_before_its_files_can_be_written(cluster, 
 
 
 def test_only_the_job_whose_file_has_been_emptied_is_ended(cluster, index, work):
+    remove_gate(cluster)
     job = start_checker(cluster, "map", index)
     (work / "other").write_bytes(index.read_bytes())
     other = start_checker(cluster, "map", work / "other")

@@ -101,8 +101,10 @@ FileLease::FileLease(FileLeases& leases, const OfferedFile& file, std::function<
       file_(file),
       wanted_(std::move(wanted)),
       noticed_(leases.notice_changes_to(file.content.get())) {
+  leases_.gate_.add(file);
   if (!is_lease_intact(file.content.get(), file.bytes())) {
     if (!keeps_writers_out(file.content.get(), file.bytes())) {
+      leases_.gate_.remove(file);
       leases_.stop_noticing(noticed_);
       throw std::system_error(EAGAIN, std::generic_category());
     }
@@ -114,6 +116,7 @@ FileLease::FileLease(FileLeases& leases, const OfferedFile& file, std::function<
 // The descriptors are closed only later, and a writer may be waiting.
 FileLease::~FileLease() {
   for (const Fd* each : {&file_.content, &file_.for_job}) fcntl(each->get(), F_SETLEASE, F_UNLCK);
+  leases_.gate_.remove(file_);
   leases_.stop_noticing(noticed_);
   leases_.leases_.erase(this);
 }

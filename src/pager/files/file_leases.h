@@ -5,19 +5,22 @@
 #include "os/event_loop.h"
 #include "os/lease_break_time.h"
 #include "pager/files/offered_file.h"
+#include "pager/files/open_gate.h"
 
 namespace pagelend::pager {
 
 class FileLease;
 
 /// Hears from the kernel that somebody wants to write a leased file, by SIGIO, or has emptied one
-/// with `O_RDONLY | O_TRUNC`, which breaks no lease, by inotify. One a process.
+/// with an `O_RDONLY | O_TRUNC` that the gate has missed, by inotify. One a process.
 class FileLeases {
  public:
   explicit FileLeases(EventLoop& loop);
   FileLeases(const FileLeases&) = delete;
   FileLeases& operator=(const FileLeases&) = delete;
   ~FileLeases();
+
+  OpenGate& gate() { return gate_; }
 
  private:
   friend class FileLease;
@@ -28,6 +31,7 @@ class FileLeases {
   void check_all();
 
   EventLoop& loop_;
+  OpenGate gate_{loop_};
   Fd signalled_;
   Watch watch_;
   /// It is made when it is first needed: a user gets 128, and a local cluster has more nodes.

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "os/event_loop.h"
+#include "pager/files/offered_file.h"
+
+namespace pagelend::pager {
+
+/// Has every open of a leased file pass the process of `run_open_gate`. Only that process keeps the
+/// fanotify group, so the kernel lets all opens go if it dies. Without CAP_SYS_ADMIN this does
+/// nothing.
+class OpenGate {
+ public:
+  explicit OpenGate(EventLoop& loop);
+  OpenGate(const OpenGate&) = delete;
+  OpenGate& operator=(const OpenGate&) = delete;
+  ~OpenGate();
+
+  /// Waits until the process is ready. It stays until `presence`, a pipe, has no writer.
+  void start(int presence);
+
+  /// The file is leased, and lasts until it is removed.
+  void add(const OfferedFile& file);
+  void remove(const OfferedFile& file);
+
+ private:
+  void launch();
+  void look();
+  Fd borrow_group() const;
+  void mark(const OfferedFile& file, unsigned how) const;
+
+  EventLoop& loop_;
+  int presence_ = -1;
+  pid_t pid_ = 0;
+  Fd process_;
+  std::optional<Watch> gone_;
+  bool has_worked_ = false;
+  /// Runs while a process is to be started, or is not ready yet.
+  Timer look_;
+  std::multimap<std::pair<dev_t, ino_t>, const OfferedFile*> files_;
+};
+
+}  // namespace pagelend::pager
