@@ -25,7 +25,7 @@ The check of the promises found old bytes in every run that emptied a file from 
 security modules. The one earlier place where a process can make an open wait is fanotify's permission event, just before `break_lease`.
 
 **Fix.** Each leased file gets such a mark. A process of its own, the gate, answers. The event lacks the open's flags, but the opener sleeps in its call, so
-`/proc/TID/syscall` has them. For the two kinds, the gate opens the file for writing, which is an ordinary break of the lease, and then lets the opener go on.
+`/proc/TID/syscall` has them. For a writer of any kind, the gate opens the file for writing, which is an ordinary break of the lease, and then lets the opener go on.
 So restarts, stalls and suspended jobs need nothing new.
 
 | Danger | What meets it |
@@ -36,6 +36,10 @@ So restarts, stalls and suspended jobs need nothing new.
 | A reader fakes the flags, and so gets a suspended job ended | The gate opens the file with the opener's ids. |
 | A login depends on the gate | The system's folders get no mark. |
 | An open that waits gets past a restart | The first gate stays until its opens have gone, and the next daemon marks its files before the holder leaves. |
+
+**A writer got EINTR.** A tester of the core saw `fopen` fail so under a timer, in a job and outside, since a signal ends the wait for a lease. None ends the wait
+at the gate. In a job, the hooks of `open`, `fopen` and `truncate` also try again. `test_no_signal_ends_a_writers_wait` shows both.
+Outside a job the call `truncate`, which opens nothing, can still fail so.
 
 **Tests.** `test_open_gate.py`, and `test_an_open_for_writing_that_does_not_block_succeeds[outside]`. The earlier tests of an emptied file now run on a node without a gate.
 By hand, eight readers opened a file 15,000 times while gates were killed and stopped, and daemons killed and paused. None failed, and the longest took 3.04 s.

@@ -1,6 +1,6 @@
-// Hides the node's leases from the two kinds of open that do not simply wait for them, neither of
-// which libc makes by itself, and notices the files of /proc that paging would break. libc's
-// headers may define these functions inline, so they have other names here.
+// Hides the node's leases from the calls that do not simply wait for them, and notices the files of
+// /proc that paging would break. libc's headers may define these functions inline, so they have
+// other names here.
 
 #include "agent/opens.h"
 
@@ -28,6 +28,17 @@ constexpr timespec kPause{.tv_nsec = 10'000'000};
 bool is_regular(int folder, const char* path, int flags) {
   struct stat file{};
   return !failed(sys(SYS_newfstatat, folder, path, &file, flags)) && S_ISREG(file.st_mode);
+}
+
+// A signal ends a writer's wait for a lease.
+template <class Call>
+auto outlast_signals(int folder, const char* path, bool writes, Call call,
+                     decltype(call()) failure) {
+  auto result = call();
+  while (result == failure && writes && errno == EINTR && process != nullptr &&
+         is_regular(folder, path, 0))
+    result = call();
+  return result;
 }
 
 // A writer waits until every mapping of the file has gone back to the kernel. But closing its
@@ -75,13 +86,13 @@ FILE* on_open_stream(const char* path, std::string_view mode, FILE* stream) {
 
 template <class Open>
 int on_open(int folder, const char* path, int flags, Open open) {
-  int fd = open();
+  const bool only_reads = (flags & O_ACCMODE) == O_RDONLY;
+  int fd = outlast_signals(folder, path, !only_reads, open, -1);
   if (process == nullptr || (flags & O_PATH) != 0) return fd;
   if (fd >= 0 && failed(after_open(fd, path))) {
     errno = EACCES;
     return -1;
   }
-  const bool only_reads = (flags & O_ACCMODE) == O_RDONLY;
   for (int left = kMaxPauses;
        fd < 0 && errno == EWOULDBLOCK && !only_reads && left > 0 && is_regular(folder, path, 0);
        --left) {
@@ -97,6 +108,7 @@ using Open = int(const char*, int, ...);
 using OpenAt = int(int, const char*, int, ...);
 
 using OpenStream = FILE*(const char*, const char*);
+using Truncate = int(const char*, off_t);
 
 // musl has only the plainest of these names.
 void* find_open(const char* name) {
@@ -135,7 +147,16 @@ long after_open(long fd, const char* path) {
   __attribute__((visibility("default"))) FILE* name(const char*, const char*) __asm__(symbol); \
   FILE* name(const char* path, const char* mode) {                                             \
     static constinit Found<OpenStream, find_open> next(symbol);                                \
-    return on_open_stream(path, mode, next.get()(path, mode));                                 \
+    const auto open = [&] { return next.get()(path, mode); };                                  \
+    return on_open_stream(                                                                     \
+        path, mode,                                                                            \
+        outlast_signals(AT_FDCWD, path, std::strpbrk(mode, "wa+") != nullptr, open, nullptr)); \
+  }
+#define TRUNCATE(name, symbol)                                                                 \
+  __attribute__((visibility("default"))) int name(const char*, off_t) __asm__(symbol);         \
+  int name(const char* path, off_t bytes) {                                                    \
+    static constinit Found<Truncate> next("truncate");                                         \
+    return outlast_signals(AT_FDCWD, path, true, [&] { return next.get()(path, bytes); }, -1); \
   }
 
 OPEN(wrap_open, "open")
@@ -148,6 +169,8 @@ OPEN_AT(wrap_checked_openat, "__openat_2")
 OPEN_AT(wrap_checked_openat64, "__openat64_2")
 OPEN_STREAM(wrap_fopen, "fopen")
 OPEN_STREAM(wrap_fopen64, "fopen64")
+TRUNCATE(wrap_truncate, "truncate")
+TRUNCATE(wrap_truncate64, "truncate64")
 
 // NOLINTEND(*-macro-parentheses)
 

@@ -11,6 +11,7 @@ from select import select
 
 import pytest
 from pager_kit import MIB, is_gone, remove_gate, require_gate, run, run_job, start_job
+from test_restarts import await_writer
 
 from pagelend.cluster import wait_for
 
@@ -232,6 +233,47 @@ def test_an_open_for_writing_that_does_not_block_succeeds(cluster, index, where)
     done = run(cluster.job(0, truncate) if where == "job" else truncate)
     job.communicate(f"{2 * MIB}\n", 60)
     assert (done.returncode, done.stderr, job.returncode) == (0, "", -signal.SIGBUS)
+
+
+# Its handler does not restart calls, and ctypes does not try again.
+INTERRUPTED = """
+import ctypes, signal, sys
+libc, path = ctypes.CDLL(None), sys.argv[1].encode()
+signal.signal(signal.SIGALRM, lambda *_: None)
+print("ready", 0, flush=True)
+call = input()
+signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+result = eval("libc." + call)
+signal.setitimer(signal.ITIMER_REAL, 0)
+print(result)
+"""
+
+
+@pytest.mark.parametrize(
+    ("where", "call", "failure"),
+    [
+        ("job", "open(path, 1)", -1),
+        ("job", "fopen(path, b'r+')", 0),
+        ("job", "truncate(path, ctypes.c_long(1))", -1),
+        ("outside", "open(path, 1)", -1),
+        ("outside", "creat(path, 0)", -1),
+    ],
+)
+def test_no_signal_ends_a_writers_wait(cluster, index, where, call, failure):
+    remove_gate(cluster) if where == "job" else require_gate(cluster)
+    job, _ = start_job(cluster, [sys.executable, "-c", PEEKER, index])
+    command = [sys.executable, "-c", INTERRUPTED, index]
+    pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
+    writer = subprocess.Popen(
+        cluster.job(1, command) if where == "job" else command, text=True, **pipes
+    )
+    writer.stdout.readline()
+    with paused(cluster):
+        print(call, file=writer.stdin, flush=True)
+        await_writer(index)
+        assert not select([writer.stdout], [], [], 0.3)[0]
+    assert int(writer.communicate(timeout=60)[0]) != failure
+    job.communicate("", 60)
 
 
 def test_the_keeper_ends_the_job_before_a_writer_gets_past_a_stalled_daemon(cluster, index):

@@ -344,6 +344,7 @@ def test_a_command_that_finishes_while_the_daemon_is_away_keeps_its_status(start
 
 
 def test_a_command_that_has_finished_need_not_be_taken_over(cluster, index):
+    remove_gate(cluster)
     job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
     keeper = parent_of(parent_of(pid))
     cluster.kill_daemon(0)

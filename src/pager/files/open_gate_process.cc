@@ -24,8 +24,8 @@ namespace pagelend::pager {
 namespace {
 
 constexpr Duration kMaxWait = 5s;
-/// An open that empties the file waits as long as the kernel lets any writer wait for a lease.
-constexpr Duration kMaxWaitToEmpty = 45s;
+/// As long as the kernel lets one wait for a lease.
+constexpr Duration kMaxWaitOfWriter = 45s;
 /// The kernel kills the process if its loop has stood still for so long.
 constexpr itimerspec kMaxStall{.it_value = {.tv_sec = 3}};
 constexpr int kPulseMilliseconds = 1000;
@@ -43,7 +43,7 @@ struct Open {
   pid_t thread;
   /// Its uses count the opens.
   std::shared_ptr<void> counted;
-  std::atomic<bool> empties = false;
+  std::atomic<bool> is_patient = false;
 };
 
 /// The event lacks them, but the thread sleeps in its system call. 0 if they cannot be told.
@@ -60,6 +60,8 @@ uint64_t flags_of_open(pid_t thread) {
     case SYS_open:
     case kOpen32:
       return arguments[1];
+    case SYS_creat:
+      return O_WRONLY;
     case SYS_openat:
     case kOpenAt32:
     case SYS_open_by_handle_at:
@@ -98,9 +100,10 @@ bool take_rights_of(pid_t thread) {
 Fd await_leases(Open& theirs) {
   const uint64_t flags = flags_of_open(theirs.thread);
   const bool only_reads = (flags & O_ACCMODE) == O_RDONLY;
-  if ((flags & (only_reads ? O_TRUNC : O_NONBLOCK)) == 0 || !take_rights_of(theirs.thread))
+  if (only_reads && (flags & O_TRUNC) == 0) return {};
+  if (status_line(theirs.thread, "Name:\t") == kOpenGateName || !take_rights_of(theirs.thread))
     return {};
-  theirs.empties = only_reads;
+  theirs.is_patient = only_reads || (flags & O_NONBLOCK) == 0;
   Fd writer(open(fmt::format("/proc/self/fd/{}", theirs.file.get()).c_str(), O_WRONLY));
   return only_reads ? std::move(writer) : Fd();
 }
@@ -123,7 +126,7 @@ void serve(const std::shared_ptr<Open>& open) try {
   std::future<Fd> result = task.get_future();
   std::thread(std::move(task)).detach();
   result.wait_for(kMaxWait);
-  const auto status = result.wait_for(open->empties ? kMaxWaitToEmpty - kMaxWait : 0s);
+  const auto status = result.wait_for(open->is_patient ? kMaxWaitOfWriter - kMaxWait : 0s);
   const Fd writer = status == std::future_status::ready ? result.get() : Fd();
   if (!writer) return allow(file);
   // No job can lease the file anew until the open has done its work.
