@@ -17,10 +17,10 @@ a gate in the shared memory, and waits until no hook is past it (`MappingHold`).
 | `test_a_hook_waits_while_its_mapping_is_replaced` | The gate holds. `hooks_change_a_file_that_goes_back` races for the same, but passed with the gate left open. |
 | `test_a_file_goes_back_under_a_debugger` | That used to end the job. |
 
-Threads are still stopped if the search finds such a call, if the code is over 16 MiB, if the agent is of 0.2.0, or if a hook stays past the gate for 3 s.
+Threads are still stopped if the search finds such a call, if the code is over 256 MiB, if the agent is of 0.2.0, or if a hook stays past the gate for 3 s.
 The shared liburing is not searched, since it maps only its own rings. Of nine other common libraries, libgomp, OpenSSL and jemalloc among them, none had such a call.
 
-**Cost.** The search takes about a millisecond a MiB, at a process's first hold and after it has loaded a library. It makes that code resident, uncharged. Each hook has two more atomic operations.
+**Cost.** The search takes about a millisecond a MiB, at a process's first hold and after it has loaded a library. It makes up to 16 MiB of code resident, uncharged. Each hook has two more atomic operations.
 
 **What failed.** Processes then shared an index only in part. One that goes on loading while its image is placed asked again at once, got an empty plan, and
 backed off for too long. And a hook that waited at the gate inside its session had the image refused. Hooks now wait before their session, and a refusal is tried again.
@@ -30,7 +30,27 @@ By hand, 59 of 60 such writes were lost before, and none of 180 after. Two tests
 `test_a_write_stays_in_a_file_that_is_just_being_paged_again` races as the tester did, and failed 8 times of 8 without it.
 The next tester lost writes by `pwritev` and by stdio. The calls with vectors now do the same, and `fopen` of that file for writing leaves all mapped files to the kernel from then on.
 It also found that an unlocked range could be locked again when its file was paged again, which is mended. `test_marks.py` fails without that.
-A debugger's write, or one by a raw call, can still be lost that way.
+
+## Large code, and a debugger's write
+
+Their fixer found both causes by reading.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Java's threads were stopped, and a debugger got its job ended | Code over 16 MiB was not searched, since that made it resident | It is read from its files, through `/proc/PID/map_files`. That takes `CAP_SYS_ADMIN`. | `test_large_code_gets_no_thread_stopped`, `test_large_code_is_searched_to_its_end` |
+| A debugger's write to a private mapping was lost | The node had looked for written pages before it gave its order, and the debugger could keep the agent stopped for any time after that | The agent looks again just before its `mremap`, and leaves such a mapping to the kernel | `test_a_debuggers_write_stays_although_the_agent_was_about_to_page_the_file` |
+
+By hand, Java 25 and Python with NumPy and Z3 now pass the search. Python with LLVM 15 does not, and why was not looked into. The second look walks the mapping's page tables once.
+
+**No one change removes the rest.** These were judged from the kernel's source, and not built.
+
+| Idea | Why not |
+|---|---|
+| Replace a mapping only if it is unchanged | No call does that. Moving the old one aside first keeps every write, but leaves a gap in which other threads would crash unless they are stopped. |
+| Make a write to the kernel's mapping wait | A write through `/proc` ignores protections and keys, and userfaultfd cannot hold one to a disk's file. |
+| Map the file as shared, so that such a write fails | It would always fail, and so would a raw `mprotect` that makes the mapping writable. |
+| Never leave a private mapping with the kernel | Each process would have its own copy of an index that fits, and a file that has had a writer would stay outside the limit. |
+| Stop no thread, and trust that raw calls leave the C library's mappings alone | If one did not, the replacement would overwrite other memory, and nothing would show it. |
 
 ## Where threads are stopped
 
@@ -65,7 +85,7 @@ restarted whatever the handler's flags. Asking the scheduler how long a thread h
 
 ## What is left
 
-All but the last concern only a process whose threads are stopped. `test_a_stop_disturbs_no_call` is expected to fail, as is a crash in `writes_during_holds`.
+All but the last two concern only a process whose threads are stopped. `test_a_stop_disturbs_no_call` is expected to fail, as is a crash in `writes_during_holds`.
 
 - A socket's own timeout, or that of a raw call, can take twice its length.
 - `splice`, `pwritev2`, `sendmmsg`, `recvmmsg`, `recvmsg` with control data, `io_uring_enter`, `io_getevents` and a `read` with a low-water mark can give less than was
@@ -73,3 +93,5 @@ All but the last concern only a process whose threads are stopped. `test_a_stop_
 - Under another tracer, a thread that unmaps the very range that is being replaced ends the job, and an `mprotect` of that range at that
   moment could be undone. A mapped file that must go back still ends the job then, since nothing would show a race.
 - The search misses code that a program generates, or loads during a hold. A raw call of that code on the very mapping that is being replaced would not be held.
+  In large code it also misses what the program has changed.
+- A debugger's write, or one by a raw call, is still lost if it comes between the agent's last look at that page and its `mremap`.

@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include <iterator>
+#include <optional>
 
 #include "agent/system.h"
 
@@ -26,29 +27,10 @@ class PageMap {
   }
   /// At least the range's resident bytes. It is quick in a range that is mostly untouched.
   size_t most_resident_bytes(Range range) const {
-    /// The request and the results of PAGEMAP_SCAN, of Linux 6.7.
-    struct Run {
-      Range range;
-      uint64_t kinds;
-    } runs[16] = {};
-    constexpr uint64_t kPresent = 8;
-    struct {
-      uint64_t bytes, flags;
-      Range range;
-      uint64_t reached;
-      Run* runs;
-      uint64_t most_runs, most_pages, inverted, all_of, any_of, returned;
-    } scan{.bytes = sizeof scan,
-           .range = range,
-           .runs = runs,
-           .most_runs = std::size(runs),
-           .all_of = kPresent};
-    const long found = sys(SYS_ioctl, file_, _IOWR('f', 16, scan), &scan);
-    if (failed(found)) return range.bytes();
-    size_t bytes = range.end - scan.reached;
-    for (const Run& run : runs) bytes += run.range.bytes();
-    return bytes;
+    return most_bytes(range, 0).value_or(range.bytes());
   }
+  /// Whether a page is resident that is no file's. False if the process may not look.
+  bool has_own_page(Range range) const { return most_bytes(range, kOfFile).value_or(0) > 0; }
   /// Whether anybody has cleared them, on a kernel that has them. Until then every page shows one.
   bool has_cleared_soft_dirty_bits() const {
     const auto shows = [this](const volatile void* byte, uint64_t bit) {
@@ -66,6 +48,35 @@ class PageMap {
   static bool is_swapped(uint64_t entry) { return entry >> 62U == 1; }
 
  private:
+  /// Kinds of page in PAGEMAP_SCAN, of Linux 6.7.
+  static constexpr uint64_t kOfFile = 4;
+  static constexpr uint64_t kPresent = 8;
+
+  /// At least the resident bytes that are of none of these kinds.
+  std::optional<size_t> most_bytes(Range range, uint64_t left_out) const {
+    struct Run {
+      Range range;
+      uint64_t kinds;
+    } runs[16] = {};
+    struct {
+      uint64_t bytes, flags;
+      Range range;
+      uint64_t reached;
+      Run* runs;
+      uint64_t most_runs, most_pages, inverted, all_of, any_of, returned;
+    } scan{.bytes = sizeof scan,
+           .range = range,
+           .runs = runs,
+           .most_runs = std::size(runs),
+           .inverted = left_out,
+           .all_of = kPresent | left_out};
+    const long found = sys(SYS_ioctl, file_, _IOWR('f', 16, scan), &scan);
+    if (failed(found)) return std::nullopt;
+    size_t bytes = range.end - scan.reached;
+    for (const Run& run : runs) bytes += run.range.bytes();
+    return bytes;
+  }
+
   long file_;
 };
 

@@ -5,6 +5,7 @@
 #include "agent/files.h"
 #include "agent/link.h"
 #include "agent/marks.h"
+#include "agent/page_map.h"
 #include "agent/process.h"
 #include "agent/split_remap.h"
 #include "agent/userfaultfd.h"
@@ -28,6 +29,12 @@ bool has_begun_to_change(Range range) {
   const auto overlaps = [range](Range other) { return other.overlaps(range); };
   return (process->layout.is_held() && std::ranges::any_of(process->changing, overlaps)) ||
          process->forks > 0;
+}
+
+// A debugger may have written to the file's mapping since the node looked, with this thread
+// stopped.
+bool would_lose_write(const job::StandIn& request) {
+  return request.protection == job::StandIn::kForFile && PageMap().has_own_page(request.range);
 }
 
 }  // namespace
@@ -67,13 +74,13 @@ void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
       request.protection == job::StandIn::kForFile ? stand_in_protection() : request.protection;
   // A debugger or a scout that looked before it was watched has left zeros there. That discard
   // waits for the node, and a new daemon does not hold the threads.
-  const bool placed = !failed(sys(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &watch)) &&
-                      !failed(advise(request.spare, MADV_DONTNEED)) &&
-                      process->control->resuming == 0 &&
-                      (!request.omitted_on_fork || !failed(advise(request.spare, MADV_DONTFORK))) &&
-                      !failed(sys(SYS_mprotect, spare, bytes, protection)) &&
-                      !failed(sys(SYS_mremap, spare, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED,
-                                  request.range.start));
+  const bool placed =
+      !failed(sys(SYS_ioctl, userfaultfd, UFFDIO_REGISTER, &watch)) &&
+      !failed(advise(request.spare, MADV_DONTNEED)) && process->control->resuming == 0 &&
+      (!request.omitted_on_fork || !failed(advise(request.spare, MADV_DONTFORK))) &&
+      !failed(sys(SYS_mprotect, spare, bytes, protection)) && !would_lose_write(request) &&
+      !failed(
+          sys(SYS_mremap, spare, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, request.range.start));
   placed ? marks.restore() : void(sys(SYS_munmap, spare, bytes));
   if (placed && image >= 0) note_split();
   request.is_placed = placed ? 1 : 0;

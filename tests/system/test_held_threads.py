@@ -14,6 +14,7 @@ from threading import Thread
 import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, run, run_job, start_job
 from test_neighbours import JOIN
+from test_pager_raw_races import write_under_a_debugger
 from tracer import Tracer
 
 from pagelend.cluster import wait_for
@@ -79,6 +80,33 @@ def test_a_process_whose_hooks_are_held(passes_as_plainly, holds, name):
 def test_the_raw_calls_of_liburing_get_no_thread_stopped(passes_as_plainly, holds):
     preload = 'LD_PRELOAD="$LD_PRELOAD liburing.so.2" exec "$@"'
     passes_as_plainly("sh", "-c", preload, "sh", holds, "sleepers_are_left_alone")
+
+
+def build_large_library(work, last_instruction):
+    """It has more code than the node searches in memory. 11 is the number of munmap."""
+    if not os.access(next(Path("/proc/self/map_files").iterdir()), os.R_OK):
+        pytest.skip("the node cannot open a process's files")
+    code = f".fill 20 << 20, 1, 0xcc; mov $11, %eax; {last_instruction}; .section .note.GNU-stack\n"
+    assert (
+        run(["cc", "-shared", "-xassembler", "-", "-o", work / "large.so"], input=code).returncode
+        == 0
+    )
+
+
+def test_large_code_gets_no_thread_stopped(passes_as_plainly, holds, work):
+    build_large_library(work, "ret")
+    preload = 'LD_PRELOAD="$LD_PRELOAD ./large.so" exec "$@"'
+    passes_as_plainly("sh", "-c", preload, "sh", holds, "sleepers_are_left_alone")
+
+
+@pytest.mark.parametrize(("last_instruction", "status"), [("ret", 0), ("syscall", 125)])
+def test_large_code_is_searched_to_its_end(cluster, work, last_instruction, status):
+    """A debugger shows whether the node needs to stop the threads."""
+    build_large_library(work, last_instruction)
+    job, pid = write_under_a_debugger(cluster, work, "./large.so")
+    os.waitpid(pid, 0)
+    job.communicate(timeout=TIMEOUT)
+    assert job.returncode == status
 
 
 @pytest.mark.parametrize("name", ANY_HOLD + BY_PTRACE)

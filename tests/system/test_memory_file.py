@@ -1,9 +1,12 @@
 """A job reads and writes its own memory through /proc/self/mem."""
 
+import os
 import sys
+from pathlib import Path
 
 import pytest
-from pager_kit import MIB, run_briefly, run_job
+from pager_kit import MIB, TIMEOUT, run_briefly, run_job, start_job
+from tracer import Tracer
 
 VECTORS = """
 import ctypes, mmap, os, sys
@@ -63,6 +66,33 @@ def test_a_write_stays_in_a_file_that_is_just_being_paged_again(start_cluster, w
     (work / "file").write_bytes(b"x" * 120 * MIB)
     done, _ = run_job(cluster, work, [sys.executable, "-c", PATCHER, call])
     assert (done.returncode, done.stdout) == (0, "0 lost\n"), done.stderr
+
+
+def test_a_debuggers_write_stays_although_the_agent_was_about_to_page_the_file(cluster, work):
+    (work / "file").write_bytes(b"x" * 32 * MIB)
+    script = """
+import mmap, os
+data = mmap.mmap(os.open("file", os.O_RDONLY), 0, mmap.MAP_PRIVATE, mmap.PROT_READ)
+open("file", "r+b").close()
+print("ready", os.getpid(), flush=True)
+input()
+print(data[:4].decode())
+"""
+    job, pid = start_job(cluster, [sys.executable, "-c", script], cwd=work)
+    maps = Path(f"/proc/{pid}/maps")
+    with open(work / "file", "r+b"):
+        lines = (line for line in maps.read_text().splitlines() if str(work / "file") in line)
+        start = int(next(line for line in lines if " r--p " in line).partition("-")[0], 16)
+        tasks = Path(f"/proc/{pid}/task").iterdir()
+        agent = next(task for task in tasks if (task / "comm").read_text() == "pagelend\n")
+        tracer = Tracer(int(agent.name))
+    mprotect, sendmsg = 10, 46
+    assert tracer.run_to(lambda call, _: call == mprotect)
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        assert os.pwrite(memory.fileno(), b"word", start) == 4
+    assert tracer.run_to(lambda call, _: call == sendmsg)
+    tracer.let_go()
+    assert job.communicate("\n", TIMEOUT)[0] == "word\n"
 
 
 def test_no_file_is_paged_beside_a_stream_that_writes_memory(cluster, work):

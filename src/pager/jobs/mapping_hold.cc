@@ -10,7 +10,7 @@
 namespace pagelend::pager {
 namespace {
 
-/// The search makes code resident, outside the node's limit.
+/// The search makes code resident, outside the node's limit. More is searched in its files.
 constexpr size_t kMaxSearchedBytes = size_t{16} << 20U;
 /// A hook that takes this long belongs to a stopped thread, or waits for a file server.
 constexpr Duration kMaxWaitForHooks = 3s;
@@ -42,9 +42,10 @@ void MappingHold::hold(std::function<void(Grip)> done) {
 void MappingHold::search_code() {
   const auto search = [process = process_, known = searched_] {
     const std::vector<job::Range> code = foreign_code(process, lines::Calls::remapping);
-    return std::pair(code,
-                     (code == known && !code.empty()) ||
-                         lacks_calls(process, code, lines::Calls::remapping, kMaxSearchedBytes));
+    if (code == known && !code.empty()) return std::pair(code, true);
+    return std::pair(code, bytes_of(code) > kMaxSearchedBytes
+                               ? files_lack_calls(process, code, lines::Calls::remapping)
+                               : lacks_calls(process, code, lines::Calls::remapping));
   };
   blocking_.fetch(search, lifetime_.guard([this](const auto& found) {
     is_searching_ = false;
@@ -55,8 +56,7 @@ void MappingHold::search_code() {
 }
 
 size_t MappingHold::searched_bytes() const {
-  size_t bytes = 0;
-  for (const job::Range code : searched_) bytes += code.bytes();
+  const size_t bytes = bytes_of(searched_);
   return bytes <= kMaxSearchedBytes ? bytes : 0;
 }
 

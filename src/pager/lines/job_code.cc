@@ -1,6 +1,7 @@
 #include "pager/lines/job_code.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <filesystem>
@@ -159,7 +160,25 @@ bool may_make(lines::Calls calls, const Fd& memory, Range code) {
   return false;
 }
 
+// Opening a device could do something.
+bool file_may_make(lines::Calls calls, const ProcessHandle& process, const KernelMapping& code) {
+  const Fd found = process.open(
+      fmt::format("map_files/{:x}-{:x}", code.range.start, code.range.end).c_str(), O_PATH);
+  struct stat status{};
+  if (fstat(found.get(), &status) != 0 || !S_ISREG(status.st_mode)) return true;
+  const Fd file(open(fmt::format("/proc/self/fd/{}", found.get()).c_str(),
+                     O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  const Range part{code.offset, code.offset + code.range.bytes()};
+  return may_make(calls, file, part.within({0, static_cast<uint64_t>(status.st_size)}));
+}
+
 }  // namespace
+
+size_t bytes_of(std::span<const Range> codes) {
+  size_t bytes = 0;
+  for (const Range code : codes) bytes += code.bytes();
+  return bytes;
+}
 
 std::vector<Range> foreign_code(const ProcessHandle& process, lines::Calls calls) {
   const std::vector<KernelMapping> mappings = read_mappings(process, "maps");
@@ -177,17 +196,24 @@ std::vector<Range> foreign_code(const ProcessHandle& process, lines::Calls calls
   return codes;
 }
 
-bool lacks_calls(const ProcessHandle& process, std::span<const Range> codes, lines::Calls calls,
-                 size_t most_bytes) {
+bool lacks_calls(const ProcessHandle& process, std::span<const Range> codes, lines::Calls calls) {
   const Fd memory = open_memory(process);
-  size_t bytes = 0;
-  for (const Range code : codes) bytes += code.bytes();
-  return !codes.empty() && bytes <= most_bytes &&
+  return !codes.empty() && bytes_of(codes) <= kMaxSearchedBytes &&
          std::ranges::none_of(codes, [&](Range code) { return may_make(calls, memory, code); });
 }
 
+bool files_lack_calls(const ProcessHandle& process, std::span<const Range> codes,
+                      lines::Calls calls) {
+  if (codes.empty() || bytes_of(codes) > kMaxSearchedBytes) return false;
+  const std::vector<KernelMapping> mappings = read_mappings(process, "maps");
+  return !mappings.empty() && std::ranges::none_of(mappings, [&](const KernelMapping& mapping) {
+    return std::ranges::any_of(codes, [&](Range code) { return code.overlaps(mapping.range); }) &&
+           file_may_make(calls, process, mapping);
+  });
+}
+
 bool calls_only_through_agent(const ProcessHandle& process, lines::Calls calls) {
-  return lacks_calls(process, foreign_code(process, calls), calls, kMaxSearchedBytes);
+  return lacks_calls(process, foreign_code(process, calls), calls);
 }
 
 Hazard hazard_of(const ProcessHandle& process) {

@@ -41,9 +41,14 @@ Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& kn
 
 /// Where the process has code from files, but for that whose `calls` are known to do no harm.
 std::vector<job::Range> foreign_code(const ProcessHandle& process, lines::Calls calls);
+size_t bytes_of(std::span<const job::Range> codes);
 /// False if that code may make such system calls, or is too large to search.
 bool lacks_calls(const ProcessHandle& process, std::span<const job::Range> codes,
-                 lines::Calls calls, size_t most_bytes);
+                 lines::Calls calls);
+/// The same, but the code is read from its files and so does not become resident.
+/// It misses what the process has changed in it.
+bool files_lack_calls(const ProcessHandle& process, std::span<const job::Range> codes,
+                      lines::Calls calls);
 /// False if some code that the process has loaded may make such system calls by itself.
 bool calls_only_through_agent(const ProcessHandle& process, lines::Calls calls);
 
