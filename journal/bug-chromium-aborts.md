@@ -1,12 +1,18 @@
-# Headless Chromium aborts (open)
+# Headless Chromium aborted (open with its sandbox)
 
 Found by the review of 0.2.0.
 
-**How it shows.** It dies of SIGABRT in any job. With `--no-zygote` it is right.
+**How it showed.** It died of SIGABRT in any job. With `--no-zygote` it was right.
 
-**Cause.** Its zygote counts the entries of `/proc/self/task` before it forks, and finds the agent's thread.
+**Cause.** Its zygote counts the links of `/proc/self/task` before it forks, and found the agent's thread.
 
-**Why it is open.** No fix was tried. Hiding the thread from `stat` would only move the failure to the zygote's new user namespace, which
-the kernel refuses to a process with two threads. The agent would have to be a process that shares the memory, and not a thread.
+**Fix.** `fstatat` leaves that thread out of the count. What the program wants to know holds: no other thread of its own is running, and a child gets a new agent's thread.
 
-**Test.** `test_chromium_prints_a_page` in `test_hooks.py`, expected to fail.
+**Test.** `test_chromium_prints_a_page` in `test_hooks.py`, which failed before.
+
+**Cost.** `fstatat` passes through the agent.
+
+**Wrong guess.** That this would only move the failure to the zygote's user namespace. With `--no-sandbox`, which root needs anyway, it makes none.
+
+**Still open.** With its sandbox it stops, since the kernel gives no user namespace to a process with two threads. The agent would have to be a process that shares the memory,
+and the sandbox would then still enter a root [without `/proc`](bug-child-in-chroot.md) and put every thread under [a filter of its own](bug-own-seccomp-filter.md).

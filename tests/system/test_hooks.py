@@ -120,7 +120,6 @@ def test_a_job_has_as_many_processes_as_its_limit_allows(cluster, work, scenario
     assert passes(done), done
 
 
-@pytest.mark.xfail(strict=True, reason="Chromium's zygote aborts on seeing the agent's thread")
 def test_chromium_prints_a_page(start_cluster, work):
     page = work / "page.html"
     page.write_text("<body><script>document.body.textContent = 6 * 7</script>")
