@@ -22,5 +22,7 @@ a short count. They do in a program that has opened a file named `mem`, so that 
 
 **Rejected.** Making the page writable for a moment. Other threads could have written to it meanwhile, and the hook would have to know its protection.
 
-**What is left.** `readv`, `writev`, stdio's writes, and other processes, such as debuggers, still get EIO there.
-`test_a_call_with_vectors_reaches_an_evicted_page` shows the first two, and is expected to fail.
+**Later.** The calls with vectors and stdio's writes still got EIO. The first now go on vector by vector, and the agent takes the place of the function through which stdio writes.
+All five cases of `test_a_call_with_vectors_or_a_stream_reaches_an_evicted_page` failed before. Every buffer that stdio writes now passes through the agent.
+
+**What is left.** Raw calls and other processes, such as debuggers, still get EIO there.

@@ -21,6 +21,7 @@
 #include "agent/loadable.h"
 #include "agent/locked_memory.h"
 #include "agent/marks.h"
+#include "agent/memory_file.h"
 #include "agent/namespaces.h"
 #include "agent/opens.h"
 #include "agent/passage.h"
@@ -238,7 +239,8 @@ void start_agent(int count, char** arguments, char** environment) {
          redirect<on_setrlimit>("setrlimit"),
          redirect<on_prlimit>("prlimit"),
          sigaction_redirect(),
-         Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)}});
+         Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)},
+         Redirect{"_IO_file_write", reinterpret_cast<void*>(on_stdio_write)}});
   follow_loader();
 }
 

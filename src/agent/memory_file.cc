@@ -3,7 +3,10 @@
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
+#include <sys/uio.h>
 #include <unistd.h>
+
+#include <span>
 
 #include "agent/files.h"
 #include "agent/libc.h"
@@ -30,11 +33,39 @@ void before_vectors(int fd, off_t offset) {
   if (may_hold_paged_file(rest)) unpage_files(Session(), rest);
 }
 
-ssize_t on_write(int fd, const void* data, size_t bytes) {
-  static constinit Found<Write> next("write");
+ssize_t write_by_number(int fd, const void* data, size_t bytes) {
+  return syscall(SYS_write, fd, data, bytes);
+}
+
+// The kernel takes the vectors one by one there too, and has checked them by now.
+ssize_t finish_vectors(int fd, const iovec* vectors, int count, off_t offset, bool writes,
+                       ssize_t result) {
+  if (!(result < 0 ? errno == EIO : has_opened_memory_file.load()) || !may_be_memory_file(fd))
+    return result;
+  const long at_position = writes ? SYS_write : SYS_read;
+  const long at_offset = writes ? SYS_pwrite64 : SYS_pread64;
+  size_t done = std::max(result, 0L);
+  size_t end = 0;
+  for (const iovec& part : std::span(vectors, count)) {
+    if (done < end) break;
+    end += part.iov_len;
+    if (done >= end) continue;
+    const size_t bytes = end - done;
+    char* data = static_cast<char*>(part.iov_base) + part.iov_len - bytes;
+    const off_t start = offset < 0 ? offset : offset + static_cast<off_t>(done);
+    const auto transfer = [=](size_t skipped) {
+      return syscall(start < 0 ? at_position : at_offset, fd, data + skipped, bytes - skipped,
+                     start + skipped);
+    };
+    done += std::max(0L, transfer_whole(fd, bytes, start, writes, transfer));
+  }
+  return done > 0 ? static_cast<ssize_t>(done) : result;
+}
+
+ssize_t on_write(Write* next, int fd, const void* data, size_t bytes) {
   before_write(fd, bytes, -1);
   return transfer_whole(fd, bytes, -1, true, [&](size_t done) {
-    return next.get()(fd, static_cast<const char*>(data) + done, bytes - done);
+    return next(fd, static_cast<const char*>(data) + done, bytes - done);
   });
 }
 
@@ -72,23 +103,47 @@ bool bring_in(uintptr_t address, bool writes) {
 
 uintptr_t position_of(int fd) { return sys(SYS_lseek, fd, 0, SEEK_CUR); }
 
+ssize_t on_stdio_write(FILE* stream, const char* data, ssize_t bytes) {
+  static constinit Found<Write, find_in_libc> libc_write("write");
+  Write* next =
+      (stream->_flags2 & kStreamIsNotCancellable) == 0 ? libc_write.get() : write_by_number;
+  ssize_t done = 0;
+  while (done < bytes) {
+    const ssize_t count = on_write(next, stream->_fileno, data + done, bytes - done);
+    if (count < 0) {
+      stream->_flags |= _IO_ERR_SEEN;
+      break;
+    }
+    done += count;
+  }
+  if (stream->_offset >= 0) stream->_offset += done;
+  return done;
+}
+
 // Each passes on an offset and flags, whether its caller has given them or not.
 // NOLINTBEGIN(*-macro-parentheses)
-#define WRITE_VECTORS(name, position)                                                              \
-  __attribute__((visibility("default"))) ssize_t wrap_##name(int, const void*, int, off_t,         \
-                                                             int) __asm__(#name);                  \
-  ssize_t wrap_##name(int fd, const void* vectors, int count, off_t offset, int flags) {           \
-    static constinit Found<decltype(wrap_##name)> next(#name);                                     \
-    if (next.get() == nullptr) return syscall(SYS_pwritev2, fd, vectors, count, offset, 0, flags); \
-    before_vectors(fd, position);                                                                  \
-    return next.get()(fd, vectors, count, offset, flags);                                          \
+#define VECTORS(name, position, writes)                                                          \
+  __attribute__((visibility("default"))) ssize_t wrap_##name(int, const iovec*, int, off_t,      \
+                                                             int) __asm__(#name);                \
+  ssize_t wrap_##name(int fd, const iovec* vectors, int count, off_t offset, int flags) {        \
+    static constinit Found<decltype(wrap_##name)> next(#name);                                   \
+    if (next.get() == nullptr)                                                                   \
+      return syscall(writes ? SYS_pwritev2 : SYS_preadv2, fd, vectors, count, offset, 0, flags); \
+    if (writes) before_vectors(fd, position);                                                    \
+    const ssize_t result = next.get()(fd, vectors, count, offset, flags);                        \
+    return finish_vectors(fd, vectors, count, position, writes, result);                         \
   }
 
-WRITE_VECTORS(writev, -1)
-WRITE_VECTORS(pwritev, offset)
-WRITE_VECTORS(pwritev2, offset)
-WRITE_VECTORS(pwritev64, offset)
-WRITE_VECTORS(pwritev64v2, offset)
+VECTORS(readv, -1, false)
+VECTORS(preadv, offset, false)
+VECTORS(preadv2, offset, false)
+VECTORS(preadv64, offset, false)
+VECTORS(preadv64v2, offset, false)
+VECTORS(writev, -1, true)
+VECTORS(pwritev, offset, true)
+VECTORS(pwritev2, offset, true)
+VECTORS(pwritev64, offset, true)
+VECTORS(pwritev64v2, offset, true)
 // NOLINTEND(*-macro-parentheses)
 
 }  // namespace pagelend::agent
@@ -97,12 +152,14 @@ using pagelend::agent::Found;
 using pagelend::agent::on_pwrite;
 using pagelend::agent::on_write;
 using pagelend::agent::Pwrite;
+using pagelend::agent::Write;
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 #pragma GCC visibility push(default)
 
 extern "C" ssize_t write(int fd, const void* data, size_t bytes) {
-  return on_write(fd, data, bytes);
+  static constinit Found<Write> next("write");
+  return on_write(next.get(), fd, data, bytes);
 }
 
 extern "C" ssize_t pwrite(int fd, const void* data, size_t bytes, off_t offset) {

@@ -8,6 +8,7 @@
 #include <atomic>
 #include <cerrno>
 #include <cstdint>
+#include <cstdio>
 
 namespace pagelend::agent {
 
@@ -21,6 +22,11 @@ bool may_be_memory_file(int fd);
 /// Asks for the page. True if that was not enough yet, and it is worth asking again.
 bool bring_in(uintptr_t address, bool writes);
 uintptr_t position_of(int fd);
+
+/// Of a FILE's `_flags2`.
+inline constexpr int kStreamIsNotCancellable = 2;
+/// Replaces libc's _IO_file_write, through which stdio writes.
+ssize_t on_stdio_write(FILE* stream, const char* data, ssize_t bytes);
 
 /// Gives the result of `transfer(0)`, which reads or writes all but that many of `bytes`, as if
 /// every page were resident. A negative `offset` stands for the descriptor's position.
