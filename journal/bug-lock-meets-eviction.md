@@ -9,3 +9,6 @@
 **Test.** The scenario `pages_in_a_pipe_are_locked_during_their_eviction` failed 6 times of 6 without the fix.
 
 **Cost.** `mlock` waits for an eviction that is under way, and makes one more system call.
+
+**`mseal` had the same fault,** which that tester suspected by reading. It sealed a read-only page while eviction had made it writable. It now waits too.
+`read_only_pages_are_sealed_during_their_eviction` failed 6 times of 6 without that.

@@ -91,7 +91,9 @@ long on_mlock(uintptr_t address, size_t bytes) { return on_mlock2(address, bytes
 long on_mseal(uintptr_t address, size_t bytes, unsigned long flags) {
   const Session session;
   unpage_files(session, pages_at(address, bytes));
-  const long result = past_gate([=] { return sys(kSysMseal, address, bytes, flags); });
+  // Eviction makes read-only memory writable for a moment, and a seal would keep it so.
+  const long result = between_evictions([=] { return sys(kSysMseal, address, bytes, flags); },
+                                        pages_at(address, bytes));
   if (!failed(result)) note_seal(pages_at(address, bytes));
   return result;
 }

@@ -111,3 +111,17 @@ SCENARIO(overflow_and_store_to_read_only_pages_in_a_pipe) {
   }
   EXPECT(holds(table, kHeld, 1));
 }
+
+// Eviction makes read-only memory writable for a moment, and a seal would keep it so.
+SCENARIO(read_only_pages_are_sealed_during_their_eviction) {
+  constexpr long kSeal = 462;
+  churn();
+  for (int round = 0; round < 400; ++round) {
+    char* table = filled(2 * kHalf, 1);
+    EXPECT(mprotect(table, 2 * kHalf, PROT_READ) == 0);
+    EXPECT(madvise(table, 2 * kHalf, MADV_PAGEOUT) == 0);
+    usleep(round % 100 * 4);
+    EXPECT(syscall(kSeal, table, 2 * kHalf, 0) == 0 || errno == ENOSYS);
+    EXPECT(holds(table, 2 * kHalf, 1));
+  }
+}
