@@ -15,8 +15,18 @@ The first two cost nothing that we could name, and the third a memory fence in e
 unmaps or moves without a pause for about 1 ms in every 512 events. If the node cannot trace it, more than 4,096 are still too many.
 A daemon of 0.2.0 does not know the new record of a move, so do not go back to it after a crash while jobs wait.
 
-**Still open, by reading.** A death ends the job if it falls between the agent's last question to the node and the node's note of the result, and
-a thread is inside `fork`, or has begun to change that very range, or the program makes raw calls. Only a tracer that outlives the daemon would close that.
+**Still open.** A death ends the job if it falls between the agent's last question to the node and the node's reading of the agent's `mremap`, and
+a thread is inside `fork`, or has begun to change that very range, or the program makes raw calls. That time is two system calls of the agent's and two wake-ups. It used to last until the agent had said
+that it was done. `test_the_replacement_of_a_mapping_in_a_program_with_raw_calls` has both halves, and expects the first to fail.
+
+The death lets the threads go, and nothing makes an `mremap` depend on their still being held. These were weighed, and none was built:
+
+| Idea | Why not |
+|---|---|
+| The agent looks for the daemon just before its call | The death can follow the look. |
+| Watch the old mapping, to learn afterwards whether it was changed | No event tells of `mprotect`. |
+| A tracer in a process of its own, which outlives the daemon | It would close the gap, but every hold would need that process and a protocol with it. |
+| Replace nothing in such programs | Their files would stay outside the limit after a writer. |
 
 **Not reproduced.** By reading, a parent that is killed inside `fork` and in the middle of an eviction can end its job. 270 kills of
 workers that forked in a loop, 120 of them while evicting, ended none.

@@ -207,6 +207,7 @@ void Pager::Lobby::inherit(const kept::Estate& earlier, const TakenOver& taken_o
   for (const auto& job : earlier.root().all<kept::Job>()) {
     if (inherit_job(job, heir)) taken_over(job.id());
   }
+  for (const auto& [token, job] : jobs_) job->reserve_inherited();
 }
 
 bool Pager::Lobby::inherit_job(const kept::Found<kept::Job>& earlier, const Job::Heir& heir) {

@@ -30,6 +30,15 @@ SCENARIO(raw_program_maps_a_file) {
   EXPECT(holds(mapped, kOverflow, 4) && (!is_paged() || resident_bytes() < 24 * kMiB));
 }
 
+// The file is left with the kernel until a line of input has come.
+SCENARIO(wait_and_outgrow_the_node) {
+  const char* file = map(24 * kMiB, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  char line = 0;
+  EXPECT(read(STDIN_FILENO, &line, 1) == 1);
+  EXPECT(holds(filled(80 * kMiB, 1), 80 * kMiB, 1) && file[kMiB] == 'x');
+}
+
 SCENARIO(raw_madvise) {
   std::deque<std::jthread> threads;
   for (uint64_t seed = 1; seed <= 2; ++seed) {

@@ -115,6 +115,69 @@ def test_the_replacement_of_a_mapping_beside_threads_in_hooks(start_cluster, res
         passes(job)
 
 
+@pytest.mark.parametrize(
+    "has_moved",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="the daemon's death lets threads go")
+        ),
+    ],
+)
+def test_the_replacement_of_a_mapping_in_a_program_with_raw_calls(
+    start_cluster, built_program, work, has_moved
+):
+    cluster = start_cluster(3, memory="64M", disk="none", net_delay=0, restart_wait="5m")
+    (work / "index").write_bytes(b"x" * 24 * MIB)
+    raw = copy_job_program(built_program, work, "raw_scenarios")
+    job, pid = start_job(cluster, [raw, "wait_and_outgrow_the_node"], cwd=work)
+    agent = next(task for task in threads(pid) if (task / "comm").read_text() == "pagelend\n")
+    tracer = Tracer(int(agent.name))
+    print(file=job.stdin, flush=True)
+    for _ in range(1 + has_moved):
+        assert tracer.run_to(lambda number, _: number == MREMAP)
+    # The daemon has finished the turn in which it read of the move.
+    cluster.nodes()
+    cluster.kill_daemon(0)
+    tracer.let_go()
+    cluster.restart(0)
+    passes(job)
+
+
+MAPS_AND_FILLS = """
+import mmap, os, sys
+kept = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ) if sys.argv[1:] else (
+    mmap.mmap(-1, 250 << 20, mmap.MAP_PRIVATE))
+print("ready", os.getpid(), flush=True)
+while line := sys.stdin.readline():
+    heap = os.urandom(int(line) << 20)
+    print("filled", flush=True)
+print("passed")
+"""
+
+
+@pytest.mark.parametrize("what", ["file", "untouched"])
+def test_a_take_over_reserves_nothing_that_a_later_job_has(start_cluster, work, what):
+    """The first job has a file that has gone back, or memory that is reserved as it is touched."""
+    memory = {"file": 64, "untouched": 400}[what]
+    cluster = start_cluster(1, memory=f"{memory}M", disk="none", restart_wait="5m")
+    (work / "index").write_bytes(b"x" * 40 * MIB)
+    command = [sys.executable, "-c", MAPS_AND_FILLS]
+    first, _ = start_job(cluster, command + [work / "index"] * (what == "file"))
+    second, _ = start_job(cluster, command)
+    print(memory + 16, file=second.stdin, flush=True)
+    assert second.stdout.readline() == "filled\n"
+    for _ in range(3):
+        with open(work / "index", "r+b"):
+            cluster.nodes()
+        cluster.kill_daemon(0)
+        cluster.restart(0)
+        node = cluster.nodes()[0]
+        assert node["own_bytes"] <= node["memory_bytes"]
+    passes(first)
+    passes(second)
+
+
 def test_a_finished_command_whose_report_was_about_to_be_sent(start_cluster):
     cluster = start_cluster(1, memory="32M", disk="none", restart_wait="1s")
     job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read line; echo passed"])

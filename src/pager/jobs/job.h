@@ -36,6 +36,8 @@ class Job final : Process::Family {
   /// Takes over the files and processes of an earlier daemon's job. Throws std::runtime_error,
   /// after which the job must be ended. It is in job_inheritance.cc.
   void inherit(const kept::Estate::Node& earlier, const Heir& heir);
+  /// Follows once all jobs have their pages again, since only then is it known what else fits.
+  void reserve_inherited();
 
   /// These answer an agent's message. The first two take the channel if they accept, and offers are
   /// answered later.

@@ -14,7 +14,7 @@ void inherit_left_mappings(const Process::Earlier& process,
     const auto file = files.find(mapping->file);
     if (file == files.end()) continue;
     const Range range{mapping->start, mapping->end};
-    file->second->inherit_mapping(range.bytes());
+    file->second->take_over_mapping(range.bytes());
     take_over.inherit(range,
                       std::make_shared<KernelMappings::Mapping>(file->second, range.bytes()));
   }
@@ -61,6 +61,10 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
   if (killed_) return;
   resume_keeper();
   parts_.status.note("the node's daemon was replaced while it ran");
+}
+
+void Job::reserve_inherited() {
+  for (const auto& [number, process] : processes_) process->reserve_inherited();
 }
 
 void Job::resume_keeper() {

@@ -90,6 +90,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   void resume_replacement(const kept::Replacement& earlier,
                           const AddressSpace::FindContent& find_content);
   /// Its fork had not been followed to the end. `parent` is null if that has gone.
+  void reserve_inherited() { grant_.reserve_inherited(); }
   void resume_fork(Process* parent);
   /// `child` is as in Paging::inherit_events.
   void resume_events(const Earlier& earlier, const std::function<int(int32_t)>& child);

@@ -89,6 +89,7 @@ class Changes {
   bool needs_calm() const;
   bool has_forks() const;
   bool has_moves() const;
+  bool has_moves_to(Range range) const;
   /// Whether one that waits unmaps or moves some of the range.
   bool vacates(Range range) const;
 
@@ -107,7 +108,6 @@ class Changes {
   std::optional<bool> is_late(Range unmapped) const;
   /// Nothing while a hook has yet to say.
   std::optional<bool> has_failed(Range unmapped);
-  bool has_moves_to(Range range) const;
   void await_calm();
   bool give_up(const char* reason);
   bool advance(Range& left, Range slice);

@@ -57,9 +57,21 @@ void Grant::add_array(Range range) {
 
 void Grant::inherit(const kept::Found<kept::Grant>& earlier) {
   for (const auto& array : earlier.all<kept::Array>()) add_array({array->start, array->end});
-  is_inherited_ = true;
+  is_inherited_ = awaits_other_jobs_ = true;
   const auto holder = static_cast<Holder>(earlier->holder);
   holder == Holder::changing ? take_over() : set_holder(holder);
+}
+
+void Grant::reserve_inherited() {
+  awaits_other_jobs_ = false;
+  if (shared_ != nullptr) reserve_first();
+}
+
+// Until it is charged, its cgroup's figures would show what it has as other programs' memory.
+void Grant::reserve_first() {
+  if (is_kernels() && is_inherited_) reservation_.try_grow(pages_for(size_of(process_), 0));
+  if (is_kernels()) reservation_.try_grow(slack_for(pages()));
+  publish();
 }
 
 size_t Grant::inherit(Grant& parent) {
@@ -82,12 +94,9 @@ size_t Grant::inherit(Grant& parent) {
 void Grant::attach(job::Grant& shared, const ProcessHandle& process) {
   shared_ = &shared;
   process_ = process;
-  // Until it is charged, its cgroup's figures would show what it has as other programs' memory.
-  if (is_kernels() && is_inherited_) reservation_.try_grow(pages_for(size_of(process_), 0));
   // A strict kernel drops the flag by which a takeover finds the memory, so that must come first.
   if (is_kernels() && agent::overcommit_policy() == agent::Overcommit::strict) take_over();
-  if (is_kernels()) reservation_.try_grow(slack_for(pages()));
-  publish();
+  if (!awaits_other_jobs_) reserve_first();
   if (holder_ == Holder::changing) await_hooks_.soon();
 }
 

@@ -38,8 +38,9 @@ class Grant {
 
   /// For the next daemon. It counts once it has been given an owner.
   kept::Record<kept::Grant>& record() { return record_; }
-  /// Goes on from an earlier daemon's. What that had reserved is reserved again at the next review.
+  /// Goes on from an earlier daemon's. Nothing is reserved until `reserve_inherited`.
   void inherit(const kept::Found<kept::Grant>& earlier);
+  void reserve_inherited();
   /// Call it for a forked child. Gives the pages that were reserved for it in vain, and are free.
   size_t inherit(Grant& parent);
   /// `shared` lasts until `detach`.
@@ -73,6 +74,7 @@ class Grant {
 
   void set_holder(Holder holder);
   void add_array(Range range);
+  void reserve_first();
   size_t pages() const { return reservation_.pages(); }
   void spend(size_t pages) { reservation_.shrink(pages); }
   size_t pages_for(const ProcessSize& size, size_t more_bytes) const;
@@ -105,6 +107,7 @@ class Grant {
   kept::Record<kept::Grant> record_{kept::kNobody, {static_cast<uint64_t>(holder_)}};
   /// From an earlier daemon, whose reservation has gone with it.
   bool is_inherited_ = false;
+  bool awaits_other_jobs_ = false;
   job::Grant* shared_ = nullptr;
   ProcessHandle process_;
   /// The program's large static arrays, which the kernel has mapped and nothing marks.

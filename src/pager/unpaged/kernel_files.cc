@@ -22,7 +22,8 @@ KernelFile::KernelFile(Timers& timers, KernelFileUsers& users, Quota& quota,
       descriptors_(std::move(descriptors)),
       quota_(quota),
       take_over_(timers, [this] { take_over(); }),
-      stop_paying_(timers, [this] { stop_paying(); }) {
+      stop_paying_(timers, [this] { stop_paying(); }),
+      start_paying_(timers, [this] { inherit_mapping(0); }) {
   reservation_.emplace(timers, quota, Reservation::Hooks{.revoke = [this] { revoke(); }});
   all_users_[key_].push_back(this);
 }
@@ -44,6 +45,11 @@ void KernelFile::inherit_mapping(size_t bytes) {
   if (add_mapping(bytes)) return;
   mapped_bytes_ += bytes;
   revoke();
+}
+
+void KernelFile::take_over_mapping(size_t bytes) {
+  mapped_bytes_ += bytes;
+  start_paying_.soon();
 }
 
 void KernelFile::remove_mapping(size_t bytes) {

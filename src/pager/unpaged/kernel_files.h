@@ -40,6 +40,8 @@ class KernelFile {
   bool add_mapping(size_t bytes);
   /// The same for one that a process has already. If it does not fit, the file is paged.
   void inherit_mapping(size_t bytes);
+  /// The same during a take-over. What fits is known only once all jobs have their pages again.
+  void take_over_mapping(size_t bytes);
   void remove_mapping(size_t bytes);
 
   bool is_revoked() const { return is_revoked_; }
@@ -74,6 +76,7 @@ class KernelFile {
   std::shared_ptr<MappedFile> paged_;
   Timer take_over_;
   Timer stop_paying_;
+  Timer start_paying_;
 };
 
 /// Where one process has such files mapped, as far as the agent's hooks have said.

@@ -75,6 +75,8 @@ void Remapper::resume(Replacement replacement, bool was_held) {
 
 // What a thread that was not held has done to the range shows as an event, or is about to.
 bool Remapper::take_result(const Replacement& next) {
+  // The agent may take long to say that it has finished, and the event shows its move at once.
+  if (is_held_ && changes_.has_moves_to(next.area.range)) record_->was_held = true;
   if (agent_.orders().busy()) return false;
   const job::StandIn& request = agent_.orders().stand_in();
   placed_ = request.is_placed != 0;

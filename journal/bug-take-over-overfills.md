@@ -1,0 +1,14 @@
+# A take-over reserved memory that a later job had
+
+Found by the check of the promises.
+
+**How it showed.** Just after a restart, `status` had up to 30% more than the node's memory, and no excess. It did so in 19 of 20 restarts when a job's file had just gone back to the kernel.
+
+**Cause.** Jobs are taken over one by one. For the first the node looks empty, so it got a reservation for all of its file. The next job's resident pages were then charged on top. Its fixer found the
+same for a mapping that the last daemon had reserved only where it was touched.
+
+**Fix.** Nothing is reserved until all jobs have their pages again. What then does not fit is paged.
+
+**Test.** `test_a_take_over_reserves_nothing_that_a_later_job_has`, of which both cases fail without the fix.
+
+**Cost.** None.
