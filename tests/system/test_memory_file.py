@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, run_briefly, run_job, start_job
+from pager_kit import MIB, TIMEOUT, run_briefly, run_job, was_paged, start_job
 from tracer import Tracer
 
 VECTORS = """
@@ -15,10 +15,21 @@ for _ in range(32):
     heap.write(b"x" * 2**20)
 start = ctypes.addressof(ctypes.c_char.from_buffer(heap))
 memory = os.open("/proc/self/mem", os.O_RDWR)
+libc = ctypes.CDLL(None)
+libc.fdopen.restype = ctypes.c_void_p
+stream, call = ctypes.c_void_p(libc.fdopen(memory, b"r+")), sys.argv[1]
 for at in range(0, len(heap), 2**20):
+    parts = [bytearray(os.urandom(size)) for size in (3, 0, 20000, 9000)]
+    if at % 2**21:
+        heap[at] = 1
     os.lseek(memory, start + at, os.SEEK_SET)
-    word = bytearray(b"word")
-    assert getattr(os, sys.argv[1])(memory, [word]) == 4 and heap[at : at + 4] == word
+    if call == "fwrite":
+        done = libc.fwrite(b"".join(parts), 1, 29003, stream)
+        assert libc.fflush(stream) == 0
+    else:
+        done = getattr(os, call)(memory, parts, *[start + at] * call.startswith("p"))
+    assert done == 29003 and heap[at : at + done + 1] == b"".join(parts) + b"x"
+    assert os.lseek(memory, 0, os.SEEK_CUR) == start + at + (0 if call.startswith("p") else done)
 """
 
 # A writer sends the file back to the kernel. Some seconds after it has gone, it is paged again.
@@ -52,12 +63,12 @@ print(sum(ctypes.string_at(part, 4) != b"word" for part in parts), "lost")
 """
 
 
-@pytest.mark.xfail(strict=False, reason="no hook brings the page in for these calls")
-@pytest.mark.parametrize("call", ["readv", "writev"])
-def test_a_call_with_vectors_reaches_an_evicted_page(cluster, call):
+@pytest.mark.parametrize("call", ["readv", "preadv", "writev", "pwritev", "fwrite"])
+def test_a_call_with_vectors_or_a_stream_reaches_an_evicted_page(cluster, work, call):
     command = [sys.executable, "-c", VECTORS, call]
     assert run_briefly(command) == (0, "")
-    assert run_briefly(cluster.job(0, command)) == (0, "")
+    done, report = run_job(cluster, work, command)
+    assert (done.returncode, done.stderr) == (0, "") and was_paged(report)
 
 
 @pytest.mark.parametrize("call", ["pwrite", "pwritev"])
