@@ -175,7 +175,9 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
   flags = flags_for_kernel(session, bytes, protection, flags);
   const auto map = [=] { return sys(SYS_mmap, address, bytes, protection, flags, fd, offset); };
   // The node may be taking over the mappings of this file, by a list that lacks the new one.
-  const auto add = [=] { return is_read_only_file(protection, flags) ? past_gate(map) : map(); };
+  // And a stand-in may lie for a moment at the address that is asked for.
+  const bool waits = is_read_only_file(protection, flags) || address != 0;
+  const auto add = [=] { return waits ? past_gate(map) : map(); };
   const long start =
       (flags & MAP_FIXED) != 0 ? session.change_layout(pages_at(address, bytes), {}, map) : add();
   if (failed(start)) return explain_refusal(start);

@@ -1,7 +1,6 @@
 #include "agent/memory_anchor.h"
 
-#include <sys/mman.h>
-
+#include "agent/places.h"
 #include "agent/rings.h"
 #include "agent/system.h"
 
@@ -15,7 +14,7 @@ bool anchor_to_memory(int file) {
   if (failed(ring)) return false;
   remember_as_restricted(static_cast<int>(ring));
   const bool anchored = sys(SYS_io_uring_register, ring, IORING_REGISTER_FILES, &file, 1) == 0 &&
-                        !failed(sys(SYS_mmap, 0, kOsPageBytes, PROT_NONE, MAP_SHARED, ring, 0));
+                        !failed(map_ring_page(ring));
   sys(SYS_close, ring);
   return anchored;
 }

@@ -13,6 +13,7 @@
 #include "agent/libc.h"
 #include "agent/link.h"
 #include "agent/passage.h"
+#include "agent/places.h"
 #include "agent/protocol.h"
 #include "agent/raw_calls.h"
 #include "agent/ring_sites.h"
@@ -87,6 +88,7 @@ void attach_program() {
   advise(pages_at(memory, sizeof(Process)), MADV_NOHUGEPAGE);
   process = reinterpret_cast<Process*>(memory);
   reserve_anchors();
+  reserve_places();
   const RawCalls raw_calls = raw_calls_of_program();
   makes_raw_calls = raw_calls.changes_memory;
   makes_raw_protections = raw_calls.calls_mprotect;

@@ -22,6 +22,7 @@
 #include "agent/marks.h"
 #include "agent/memory_anchor.h"
 #include "agent/passage.h"
+#include "agent/places.h"
 #include "agent/process.h"
 #include "agent/stand_in.h"
 #include "agent/stopped_call.h"
@@ -135,11 +136,9 @@ bool attach(const Link& link, Userfaultfds& fds) {
         "on (pagelend swap on)");
   }
 
-  const long control =
-      sys(SYS_mmap, 0, sizeof(job::Control), PROT_READ | PROT_WRITE, MAP_SHARED, answer.fd, 0);
+  const long control = map_control(answer.fd);
   sys(SYS_close, answer.fd);
   if (failed(control)) return fail("it has no address space or descriptor left");
-  advise(pages_at(control, sizeof(job::Control)), MADV_DONTFORK);
   process->control = reinterpret_cast<job::Control*>(control);
   process->control->finisher = reinterpret_cast<uintptr_t>(pagelend_finish_stopped_call);
   process->control->gate.is_heeded = 1;

@@ -104,6 +104,45 @@ def test_the_stacks_of_coroutines_are_paged_whole(start_cluster, work, scenarios
     assert was_paged(report)
 
 
+# It is too small to be attached at its start. The pages fill each hole that the start has left.
+MAPS_FREED_ADDRESSES = """
+#include <assert.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+enum { kPages = 2000, kBytes = 32 << 20, kFlags = MAP_PRIVATE | MAP_ANONYMOUS };
+int main(int count, char** arguments) {
+  char* pages[kPages];
+  int status = 1;
+  char* place = mmap(0, kBytes, PROT_NONE, kFlags, -1, 0);
+  for (int i = 0; i < kPages; ++i) pages[i] = mmap(0, 4096, PROT_NONE, kFlags, -1, 0);
+  if (count > 1) memset(malloc(kBytes), 1, kBytes);
+  for (int i = 0; i < kPages; ++i) munmap(pages[i], 4096);
+  munmap(place, kBytes);
+  if (count > 1 && fork() != 0) return wait(&status), status != 0;
+  assert(mmap(place, kBytes, PROT_READ | PROT_WRITE, kFlags | MAP_FIXED_NOREPLACE, -1, 0) == place);
+  for (int i = 0; i < kPages; ++i)
+    assert(mmap(pages[i], 4096, PROT_NONE, kFlags | MAP_FIXED_NOREPLACE, -1, 0) == pages[i]);
+  memset(place, 1, kBytes);
+  assert(memchr(place, 0, kBytes) == 0);
+  puts("passed");
+}
+"""
+
+
+@pytest.mark.parametrize("where", ["", "in_a_child"])
+def test_attaching_takes_none_of_the_programs_addresses(cluster, work, where):
+    assert run(["gcc", "-xc", "-", "-o", work / "maps"], input=MAPS_FREED_ADDRESSES).returncode == 0
+    command = ["sh", "-c", f"ulimit -s 8192 && exec {work}/maps {where}"]
+    assert passes(run(command))
+    done, report = run_job(cluster, work, command)
+    assert passes(done), done
+    assert was_paged(report)
+
+
 @pytest.mark.xfail(strict=True, reason="a child needs /proc to reach its node from a new root")
 def test_a_child_runs_in_a_root_without_proc(cluster, work, scenarios):
     done, _ = run_job(cluster, work, [scenarios, "overflow_and_fork_in_an_empty_root"])
