@@ -87,8 +87,8 @@ void attach_program() {
   advise(pages_at(memory, sizeof(Process)), MADV_WIPEONFORK);
   advise(pages_at(memory, sizeof(Process)), MADV_NOHUGEPAGE);
   process = reinterpret_cast<Process*>(memory);
-  reserve_anchors();
   reserve_places();
+  reserve_anchors();
   const RawCalls raw_calls = raw_calls_of_program();
   makes_raw_calls = raw_calls.changes_memory;
   makes_raw_protections = raw_calls.calls_mprotect;

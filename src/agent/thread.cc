@@ -106,8 +106,9 @@ bool introduce(const Link& link, Userfaultfds& fds) {
               fds.pages);
   } else {
     // The page still belongs to the gate that the child has inherited.
-    sys(SYS_mmap, process->fork_gate, kOsPageBytes, PROT_READ | PROT_WRITE,
-        MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+    const long gate = sys(SYS_mmap, process->fork_gate, kOsPageBytes, PROT_READ | PROT_WRITE,
+                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
+    if (failed(gate)) return fail("it has no address space left; see ulimit -v");
   }
   map_zeros_at(process->fork_gate);
   link.send({.kind = Kind::fork_gate,

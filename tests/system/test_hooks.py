@@ -3,12 +3,13 @@
 import json
 import os
 import signal
+import sys
 import time
 from pathlib import Path
 from select import select
 
 import pytest
-from pager_kit import TIMEOUT, copy_job_program, run, run_job, start_job, was_paged
+from pager_kit import TIMEOUT, copy_job_program, run, run_briefly, run_job, start_job, was_paged
 
 
 def passes(done):
@@ -141,6 +142,17 @@ def test_attaching_takes_none_of_the_programs_addresses(cluster, work, where):
     done, report = run_job(cluster, work, command)
     assert passes(done), done
     assert was_paged(report)
+
+
+def test_a_child_beyond_its_limit_of_addresses_is_ended_with_a_message(cluster):
+    script = """
+import os, resource
+heap = b"x" * (32 << 20)
+resource.setrlimit(resource.RLIMIT_AS, (32 << 20,) * 2)
+print(os.waitstatus_to_exitcode(os.wait()[1])) if os.fork() else os._exit(0)
+"""
+    status, output = run_briefly(cluster.job(0, [sys.executable, "-c", script]), 30)
+    assert status == 0 and output.endswith("see ulimit -v\n125\n")
 
 
 @pytest.mark.xfail(strict=True, reason="a child needs /proc to reach its node from a new root")
