@@ -6,7 +6,8 @@ Found by the review of 0.2.0.
 
 **Cause.** Each attached process has one more thread, and the kernel counts threads.
 
-**Why it is open.** No fix was tried. Raising the soft limit around each fork and each new thread would help only where the hard limit is
-higher, and `ulimit -u` sets both. The daemon could raise the hard one, but that would override what the administrator has set.
+**Why it is open.** The kernel counts every task of a real user, so an agent that was a process would count too, and an ordinary user's cannot have another user.
+Only a higher limit helps. Raising the soft one around each fork and each new thread needs a higher hard one, and `ulimit -u` sets both.
+The daemon could raise that, but it would override what the administrator has set. Neither was built.
 
 **Test.** `test_a_job_has_as_many_processes_as_its_limit_allows` in `test_hooks.py`, expected to fail.
