@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "seal/file_system.h"
+#include "seal/nfs4_list.h"
 #include "seal/seal.h"
 
 namespace pagelend {
@@ -99,6 +100,7 @@ mode_t give_same_readers(const Source& source, int seal) {
   constexpr mode_t kAll = S_IRGRP | S_IROTH;
   const mode_t readers = source.status().st_mode & kAll;
   const bool has_group = fchown(seal, static_cast<uid_t>(-1), source.status().st_gid) == 0;
+  if (!nfs4_lists_admit_no_other(source.fd(), seal, readers == kAll)) return 0;
   std::vector<char> list(XATTR_SIZE_MAX);
   const ssize_t bytes = fgetxattr(source.fd(), kList, list.data(), list.size());
   if (bytes < 0) {

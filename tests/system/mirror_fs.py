@@ -4,6 +4,7 @@ It says "ready" once mounted. When pagelend asks for OPERATION, which may end in
 "hung" and never answers.
 If SQUASH_ROOT is set, root can open nothing, and attributes are cached for an hour, much as on NFS.
 If NO_CTIME is set, the mtime stands for the ctime, as on sshfs.
+If NFS4_LISTS is set, NAME.acl is the NFSv4 access list of NAME, and inherited.acl that of others.
 """
 
 import errno
@@ -44,6 +45,12 @@ class Mirror(fusepy.Operations):
             "st_ctime": status.st_mtime_ns if "NO_CTIME" in os.environ else status.st_ctime_ns,
             "st_mtime": status.st_mtime_ns,
         }
+
+    def getxattr(self, path, name):
+        if name != "system.nfs4_acl" or "NFS4_LISTS" not in os.environ:
+            raise fusepy.FuseOSError(errno.ENOTSUP)
+        own = Path(f"{path}.acl")
+        return (own if own.exists() else own.with_name("inherited.acl")).read_bytes()
 
     def open(self, path, flags):
         return os.open(path, flags)
