@@ -16,9 +16,15 @@ struct VolumeOptions {
   bool json = false;
 };
 
+// The node carries a change out however long the disk takes, so giving up would report a failure
+// that is none.
+Json change(const VolumeOptions& options, const std::string& verb, Json request = {}) {
+  request["name"] = options.name;
+  return admin_call(options.target.run_dir(), verb, request, std::chrono::years(1));
+}
+
 void create(const VolumeOptions& options) {
-  const Json request{{"name", options.name}, {"size_bytes", parse_size(options.size)}};
-  const Json volume = admin_call(options.target.run_dir(), "volume_create", request);
+  const Json volume = change(options, "volume_create", {{"size_bytes", parse_size(options.size)}});
   fmt::print("{}\n", volume.at("uri").get<std::string>());
 }
 
@@ -43,12 +49,14 @@ void list(const VolumeOptions& options) {
   }
 }
 
-void remove(const VolumeOptions& options) {
-  admin_call(options.target.run_dir(), "volume_delete", {{"name", options.name}});
-}
+void remove(const VolumeOptions& options) { change(options, "volume_delete"); }
 
 void accept_loss(const VolumeOptions& options) {
-  admin_call(options.target.run_dir(), "volume_accept_loss", {{"name", options.name}});
+  if (change(options, "volume_accept_loss").value("recorded", true)) return;
+  fmt::print(stderr,
+             "pagelend: volume {} has a damaged map, so this holds only until the node restarts. "
+             "Copy what can be read to a new volume\n",
+             options.name);
 }
 
 }  // namespace
