@@ -36,3 +36,11 @@ witness that returns. One disk that holds both the store and the notes, put back
 A copied file waits for witnesses or for `accept-loss`. A volume that nobody can vouch for stays `unverified`, where it was called `ok` after a
 restart. Each commit writes 128 bytes on a worker, and a witness syncs twice a second while it hears news. The new fields lie in bytes of the root that were
 zeros, so the format's version stays 1.
+
+## The disk that a written snapshot had replaced
+
+A tester of the operator's tools saw, by reading, that this disk was `ok` or `outdated` by chance. The snapshot's node passed on its own last commit as evidence, and the two disks' random skips
+decided which was higher. Each lacks saved writes of the other. So a run that has made commits and is then found out now passes on a number beyond all of its generation.
+`test_a_disk_that_lacks_the_writes_to_a_snapshot_is_refused` fails without that, 99 times in 100.
+
+A run that has made none cannot tell its file from a true ancestor of the other disk, which must stay good. So chance still decides if the node restarts between its last write and the first answer.

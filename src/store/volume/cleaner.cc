@@ -77,6 +77,16 @@ void Cleaner::retry() {
   progressed_();
 }
 
+void Cleaner::discard_slots(const std::vector<Slot>& slots) {
+  for (const Slot slot : slots) {
+    if (!segments_.is_in_used_segment(slot)) continue;
+    ++discarded_slots_;
+    file_.discard(slot, 1, [this](std::error_code) {
+      if (--discarded_slots_ == 0) progressed_();
+    });
+  }
+}
+
 void Cleaner::discard_next(bool thoroughly) {
   if (discarding_ || (!thoroughly && segments_.excess_on_disk() <= kAllowanceSegments)) return;
   const auto segment = segments_.take_for_discarding();

@@ -28,6 +28,11 @@ class Cleaner {
   bool has_work() const { return cleaning_ > 0 || discarding_ || segments_.has_waste(); }
   /// Whether new writes should wait for it.
   bool is_behind() const;
+  bool is_at_rest() const { return cleaning_ == 0 && !discarding_ && !discards_slots(); }
+
+  /// Gives back the space of slots that no root leads to, unless their whole segments have retired.
+  void discard_slots(const std::vector<Slot>& slots);
+  bool discards_slots() const { return discarded_slots_ > 0; }
 
  private:
   void clean(Segments::Segment segment);
@@ -43,6 +48,7 @@ class Cleaner {
   std::function<void()> progressed_;
   size_t cleaning_ = 0;
   bool discarding_ = false;
+  size_t discarded_slots_ = 0;
   /// Those with a page that could not be read. They are tried again, ever more rarely.
   std::set<Segments::Segment> unread_;
   Duration pause_{};

@@ -14,6 +14,9 @@ constexpr ptrdiff_t kCommitFromRoom = 16;
 /// The part of a commit's time for which the next waits for those who have just been answered.
 constexpr int kGatheringPart = 16;
 constexpr Slot kAnnouncedInTurn = 16384;
+/// Dead slots that are worth a commit on a full disk, and the most that one commit gives back.
+constexpr size_t kCommitFromDead = 64;
+constexpr size_t kMostDead = 1024;
 
 /// Changed nodes that start a commit. The more wait, the more writes share each.
 size_t most_changed_nodes(const Memory& memory) {
@@ -92,8 +95,14 @@ bool Log::has_much_data(PageIndex first, PageIndex end) const {
 bool Log::has_room_for(PageIndex page) const {
   if (resources_.free_disk_bytes() < Resources::kReserveBytes / (is_hole(page) ? 1 : 2))
     return false;
-  return image_->map.has_leaf_for(page) ||
-         resources_.leaves * kFanout < Resources::kMaxDataPerMemory * resources_.memory.limit();
+  return image_->map.has_leaf_for(page) || resources_.leaves < resources_.most_leaves();
+}
+
+bool Log::holds_dead_slots() const { return dead_slots_.size() >= kCommitFromDead; }
+
+bool Log::is_at_rest() const {
+  return commit_due_ == kNever && !writer_.committing() && !sync_failed() &&
+         awaiting_admission_.empty() && cleaner_.is_at_rest();
 }
 
 void Log::fetch(PageIndex page, Urgency urgency, FetchDone done) {
@@ -140,6 +149,7 @@ void Log::store(Name name, Frame frame) {
   changed();
   if (old == 0 || old == pointer.slot) return;
   image_->segments.release(old);
+  if (disk_is_full_ && dead_slots_.size() < kMostDead) dead_slots_.push_back(old);
   // Last, since its fetches ask again at once.
   if (name.level == 0) slots_.forget(old);
 }
@@ -265,8 +275,11 @@ void Log::advance() {
   account();
   if (!is_writable()) return;
   // Workers measure the disk at any time. A write must not wait for work that was not started.
-  const bool tight = disk_is_tight();
-  if (!writer_.committing() && commit_due_ != kNever) {
+  const uint64_t free_bytes = resources_.free_disk_bytes();
+  const bool tight = free_bytes < Resources::kReserveBytes;
+  disk_is_full_ = free_bytes < Resources::kReserveBytes / 2;
+  // A commit could free a segment for new data while one of its slots is still to be discarded.
+  if (!writer_.committing() && commit_due_ != kNever && !cleaner_.discards_slots()) {
     const bool nodes_crowd_out_pages =
         charged_ >= most_changed_nodes(resources_.memory) ||
         (!has_buffer_room() && charged_ >= std::max<size_t>(kRunPages, writer_.buffered()));
@@ -304,6 +317,7 @@ void Log::commit() {
   commit_due_ = kNever;
   commit_began_ = resources_.timers.now();
   freed_by_commit_ = image_->segments.take_retired();
+  dead_by_commit_ = std::exchange(dead_slots_, {});
   awaiting_this_commit_ = std::exchange(awaiting_next_commit_, {});
   writer_.commit(std::move(root));
   account();
@@ -317,6 +331,7 @@ void Log::committed() {
   flushers_ = std::max<size_t>(awaiting_this_commit_.size() + awaiting_next_commit_.size(), 1);
   gather_until_ = now + (now - commit_began_) / kGatheringPart;
   if (std::exchange(failing_, false)) spdlog::info("volume {} is being saved again", name_);
+  cleaner_.discard_slots(std::exchange(dead_by_commit_, {}));
   image_->segments.free(std::exchange(freed_by_commit_, {}));
   file_.set_urgent(!awaiting_next_commit_.empty());
   advance_.soon();

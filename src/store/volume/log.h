@@ -37,6 +37,8 @@ struct Resources {
   size_t leaves = 0;
   /// The memory that is charged for those leaves.
   size_t table_pages = 0;
+
+  size_t most_leaves() const { return kMaxDataPerMemory * memory.limit() / kFanout; }
 };
 
 /// A volume's backing store: nothing saved is written over, and a commit switches from one complete
@@ -62,6 +64,10 @@ class Log : Backing {
   bool sync_failed() const { return image_->sync_failed; }
   /// It is read-only for a damaged map, so the file has all that it knows.
   bool loaded_read_only() const { return !read_only().empty() && !sync_failed(); }
+  /// The file has all that it knows and nothing is under way, so it may be closed and opened again.
+  bool is_at_rest() const;
+  /// It will not come to rest as long as the disk stays as it is.
+  bool is_failing() const { return failing_ || sync_failed(); }
   size_t leaves() const { return image_->map.leaves(); }
   /// Whether it is sure to hold zeros and takes no space.
   bool is_hole(PageIndex page) const;
@@ -79,6 +85,8 @@ class Log : Backing {
   bool has_room_for(PageIndex page) const;
   /// The disk is tight, and `admit` waits for space that is on its way back.
   bool awaits_room() const { return is_freeing() && disk_is_tight(); }
+  /// The disk is full, and a commit would give much of it back.
+  bool holds_dead_slots() const;
   /// The caller keeps the page until it calls `evicted`.
   void put(PageIndex page, Frame frame) { store(Name::of(0, page), std::move(frame)); }
   void erase(PageIndex page) { store(Name::of(0, page), {}); }
@@ -132,6 +140,10 @@ class Log : Backing {
   std::vector<DiskDone> awaiting_this_commit_;
   std::vector<DiskDone> awaiting_next_commit_;
   std::vector<Segments::Segment> freed_by_commit_;
+  /// While the disk is too full for any write, each slot that is left goes back to the file system.
+  bool disk_is_full_ = false;
+  std::vector<Slot> dead_slots_;
+  std::vector<Slot> dead_by_commit_;
   /// When the oldest change that no commit covers must get one.
   Time commit_due_ = kNever;
   Time commit_began_{};

@@ -26,6 +26,8 @@ class Segments {
   void release(Slot slot);
   /// Nothing if the slot is not in use.
   std::optional<Name> name_of(Slot slot) const;
+  /// If so, the slot is not given out again before its segment has retired and been freed.
+  bool is_in_used_segment(Slot slot) const { return usage_.at(slot / kSlots).names != nullptr; }
   /// No slot from here on is in use.
   Slot end() const { return static_cast<Slot>(usage_.size()) * kSlots; }
 

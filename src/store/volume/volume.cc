@@ -58,10 +58,12 @@ void Volume::drop_tables(uint32_t leaf) {
   uses_.drop_chunk(leaf);
 }
 
-// Only volumes that were written on a larger node can have tables of over half its memory.
+// Tables beyond half of the node's memory are an excess, so that the rest stays of use.
 void Volume::charge_tables(size_t leaves) {
   const size_t others = resources_.table_pages - table_pages_;
   const size_t due = std::min(leaves * kTablePagesOfLeaf, memory_.limit() / 2 - others);
+  const size_t beyond = leaves * kTablePagesOfLeaf - due;
+  memory_.overlook(static_cast<ptrdiff_t>(beyond - std::exchange(overlooked_pages_, beyond)));
   const size_t pages = std::min(due, table_pages_ + kMostChargedAtOnce);
   if (pages < due) charge_more_.next_turn();
   const size_t before = std::exchange(table_pages_, pages);
@@ -152,8 +154,13 @@ void Volume::begin_write(PageIndex page, ReadDone done) {
 void Volume::begin_erasing_part(bool frees_space, ReadDone done) {
   log_.admit([this, frees_space, done = std::move(done)](std::error_code error) {
     if (error) return done(error, {});
+    if (log_.holds_dead_slots()) {
+      return log_.flush([this, frees_space, done](std::error_code failure) {
+        failure ? done(failure, {}) : begin_erasing_part(frees_space, done);
+      });
+    }
     const auto has_room = [this, frees_space] {
-      return frees_space || resources_.free_disk_bytes() >= Resources::kReserveBytes / 4;
+      return frees_space || resources_.free_disk_bytes() >= Resources::kReserveBytes / 16;
     };
     const auto proceed = [this, has_room, done] {
       has_room() ? give_frame(done) : done(make_error_code(std::errc::no_space_on_device), {});

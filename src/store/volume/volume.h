@@ -76,6 +76,7 @@ class Volume : Residence {
   SparseArray<PageUse> uses_;
   std::unordered_map<PageIndex, Load> loads_;
   size_t table_pages_ = 0;
+  size_t overlooked_pages_ = 0;
   uint32_t dismantled_leaves_ = 0;
   Timer charge_more_;
   Lifetime lifetime_;

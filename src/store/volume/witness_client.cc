@@ -41,9 +41,13 @@ CommitId WitnessClient::Run::base() const {
 }
 
 // The owner of an outdated volume passes the evidence on, so that it outlives the witnesses that
-// gave it. If the volume was served while unverified, the evidence stays ahead of its new commits.
+// gave it. If this run has made commits, every other copy of the generation lacks them, however far
+// it has counted.
 std::optional<CommitId> WitnessClient::Run::to_remember() const {
-  if (standing == Standing::outdated) return std::max(newest_known, saved.value_or(found).next());
+  if (standing == Standing::outdated) {
+    const CommitId beyond_all{found.generation, CommitId::kDeleted - 1};
+    return std::max(newest_known, saved > found ? beyond_all : found.next());
+  }
   return standing < Standing::unverified ? std::nullopt : saved;
 }
 

@@ -19,6 +19,7 @@ struct Workload {
   PageIndex stride;
   uint64_t flush_one_in;
   Duration longest_life;
+  bool disk_is_full = false;
 };
 
 class Life {
@@ -29,6 +30,8 @@ class Life {
         allowed_(std::move(from.allowed)),
         content_(seed << 24U) {
     rig_.random.seed(seed);
+    rig_.writes_as_a_trim = workload.disk_is_full;
+    if (workload.disk_is_full) rig_.resources.free_disk_bytes = [] { return uint64_t{8} << 20U; };
   }
 
   // A killed daemon leaves unsynced writes in the kernel, for a later power loss to forget.
@@ -112,6 +115,12 @@ TEST(VolumeCrash, SoDoesAMapOfManyNodes) {
 
 TEST(VolumeCrash, SoDoPagesThatTheCleanerMoves) {
   crash_repeatedly({.pages = 3000, .stride = 1, .flush_one_in = 3000, .longest_life = 6s}, 40);
+}
+
+TEST(VolumeCrash, SoDoPagesBesideSlotsThatAFullDiskTakesBack) {
+  crash_repeatedly(
+      {.pages = 100, .stride = 1, .flush_one_in = 20, .longest_life = 6s, .disk_is_full = true},
+      100);
 }
 
 }  // namespace

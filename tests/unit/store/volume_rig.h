@@ -21,8 +21,12 @@ class ShuffledFile : public DiskFile {
       bad_byte_.reset();
     }
     delays_.remove_if([](const Timer& timer) { return !timer.running(); });
+    // The discard of one slot may outlast several commits.
+    const bool lags = transfer.kind == Transfer::Kind::discard && transfer.bytes() == kPageBytes &&
+                      random_() % 200 == 0;
     delays_.emplace_back(timers_, [this, &transfer, done] { file_->start(transfer, done); })
-        .start_in(static_cast<int64_t>(random_() % 16 == 0 ? random_() % 50 : random_() % 8) * 1ms);
+        .start_in((lags ? 2s : 0s) +
+                  static_cast<int64_t>(random_() % 16 == 0 ? random_() % 50 : random_() % 8) * 1ms);
   }
 
  private:
@@ -75,11 +79,13 @@ class VolumeRig : public Rig, Transport {
   /// A page starts with its content's number, so that `read` can name it.
   std::error_code write(PageIndex page, uint64_t content) {
     return await([&](const DiskDone& done) {
-      volume->begin_write(page, [&, done](std::error_code error, const Frame& frame) {
+      const auto begun = [&, done](std::error_code error, const Frame& frame) {
         if (error) return done(error);
         stamp(frame.bytes(), content);
         volume->write(page, frame, 0, kPageBytes, done);
-      });
+      };
+      writes_as_a_trim ? volume->begin_erasing_part(false, begun)
+                       : volume->begin_write(page, begun);
     });
   }
   std::error_code erase(PageIndex first, PageIndex end) {
@@ -112,6 +118,7 @@ class VolumeRig : public Rig, Transport {
   Resources resources{timers, memory, disk, owner};
   std::shared_ptr<MemoryFile> file;
   std::optional<uint64_t> bad_byte;
+  bool writes_as_a_trim = false;
   std::optional<Volume> volume;
   std::string open_error;
 
