@@ -9,3 +9,7 @@ acceptance takes effect with the commit, and the error says so. Committing once 
 The two tests are named `test_a_loss_that_could_not_be_accepted_*`. There is no cost.
 
 If a sync fails, the new root may be in the file, and nothing can take it back. The error and the manual now say so.
+
+**A damaged map.** A tester of the operator's tools saw, by reading, that `accept-loss` succeeds on such a volume, which is refused again after a restart. That is so still, but the command and the manual now say it
+(`test_accepting_the_loss_of_a_damaged_volume_says_that_it_does_not_last`). Recording it would mean writing roots on a failing disk that may hold the only copy. An acceptance in the notes alone would
+be part of a snapshot of the machine, which would then pass for the newest.

@@ -20,3 +20,6 @@ error is not told.
 **A second way.** A tester of the operator's tools restarted a daemon whose disk was full. The first FLUSH then failed with ENOSPC, which tells a client to wait and try again, and that
 counted as telling it of the loss. The next FLUSH succeeded. Now only a FLUSH that would succeed tells of it.
 `test_a_flush_that_fails_anyway_does_not_stand_for_word_of_lost_writes` fails without that.
+
+**A third way.** The same tester moved a full store to a larger disk, and ran `accept-loss` on the copy as the manual says. That cleared the note too, as if it were the operator who
+had to write again. Now only a FLUSH clears it, so a client may get one EIO after `accept-loss`. `test_accepting_a_loss_does_not_stand_for_word_of_lost_writes` fails without that.

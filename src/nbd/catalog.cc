@@ -13,6 +13,8 @@ using volume::Standing;
 /// Jobs' heaps take up to twice their size on disk, so this is room for twice the node's memory.
 constexpr uint64_t kJobsSharePerMemory = 4;
 
+constexpr Duration kLongestInspectionPause = 30s;
+
 constexpr const char* kLastCommitsFile = "last-commits";
 
 bool is_valid_name(std::string_view name) {
@@ -26,6 +28,14 @@ bool is_valid_name(std::string_view name) {
 
 bool may_use(const Catalog::Entry& entry, uid_t user) {
   return !entry.hidden && (entry.owner == user || Caller{.uid = user}.is_admin());
+}
+
+bool is_unused(const Catalog::Entry& entry) {
+  return entry.volume.use_count() == 1 && !entry.hidden && !entry.renewing;
+}
+
+std::string cannot_open(const std::string& name, const Catalog::Entry& entry) {
+  return fmt::format("volume {} cannot be opened: {}", name, entry.error);
 }
 
 // The clock only spares a new volume the second commit with which it would pass an older one.
@@ -62,24 +72,41 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
       witnesses_(cache.context, cache.epochs.members(), {config.addresses(), config.epoch},
                  std::bind_front(&Catalog::standing_changed, this)),
       dismantle_(cache.context.timers, [this] { dismantle(); }),
-      destroy_abandoned_(cache.context.timers, [this] { abandoned_.clear(); }) {
-  // A volume that no client opens is witnessed too, or its witnesses would forget it on a restart.
-  for (const auto& [name, stored_bytes, file_id, root, error, sync_error, roots_differ] :
-       folder_.survey()) {
-    if (!is_valid_name(name)) continue;
-    Entry& entry =
-        entries_[name] = {.error = error, .found_bytes = stored_bytes, .file_id = file_id};
-    if (!root) {
-      spdlog::error("volume {} cannot be used: {}", name, error);
-      continue;
-    }
-    entry.owner = root->owner_uid;
-    entry.size_bytes = root->size_bytes;
-    entry.sync_error = sync_error;
-    found(name, *root, !sync_error);
-    if (stands(name, Standing::outdated)) standing_changed(name);
-    if (roots_differ) open(name, entry.owner, [](const auto&, const auto&) {});
+      destroy_abandoned_(cache.context.timers, [this] { abandoned_.clear(); }),
+      inspect_again_(cache.context.timers, [this] { inspect_again(); }),
+      offer_again_(cache.context.timers, [this] { offer_again(); }) {
+  for (const VolumeFolder::Found& file : folder_.survey()) {
+    if (!is_valid_name(file.name)) continue;
+    if (!file.root) spdlog::error("volume {} cannot be used: {}", file.name, file.error);
+    adopt(file);
   }
+}
+
+// A volume that no client opens is witnessed too, or its witnesses would forget it on a restart.
+void Catalog::adopt(const VolumeFolder::Found& file) {
+  const auto& [name, stored_bytes, file_id, root, error, sync_error, roots_differ] = file;
+  Entry& entry = entries_[name] = {.error = error, .found_bytes = stored_bytes, .file_id = file_id};
+  if (!root) return inspect_again_.start_in(inspection_pause_);
+  entry.owner = root->owner_uid;
+  entry.size_bytes = root->size_bytes;
+  entry.sync_error = sync_error;
+  found(name, *root, !sync_error);
+  if (stands(name, Standing::outdated)) standing_changed(name);
+  if (roots_differ) open(name, entry.owner, [](const auto&, const auto&) {});
+}
+
+// Until its root is read, nobody knows whose a volume is, so its user cannot ask for it.
+void Catalog::inspect_again() {
+  inspection_pause_ = std::min(2 * inspection_pause_, kLongestInspectionPause);
+  std::vector<std::string> names;
+  for (const auto& [name, entry] : entries_) {
+    if (!entry.witnessed) names.push_back(name);
+  }
+  folder_.inspect(std::move(names), [this](const VolumeFolder::Found& file) {
+    const auto entry = entries_.find(file.name);
+    if (entry == entries_.end() || entry->second.witnessed) return;
+    entry->second.hidden ? inspect_again_.start_in(inspection_pause_) : adopt(file);
+  });
 }
 
 void Catalog::found(const std::string& name, const volume::Root& root, bool synced) {
@@ -155,10 +182,15 @@ std::string Catalog::state_of(const std::string& name) const {
   const Entry& entry = entries_.at(name);
   if (!entry.error.empty()) return "unusable: " + entry.error;
   if (stands(name, Standing::outdated)) {
+    const volume::CommitId newest = witnesses_.newest_known(name);
     return fmt::format(
-        "outdated: it was {} after this copy of the disk was made. Put the newest disk back, or "
+        "outdated: it was {} after this copy of the disk was made{}. Put the newest disk back, or "
         "run 'pagelend volume accept-loss {}'",
-        witnesses_.newest_known(name).deleted() ? "deleted" : "changed", name);
+        newest.deleted() ? "deleted" : "changed",
+        newest.generation == entry.found.generation
+            ? ""
+            : ", unless another machine has had a volume of this name at the same address",
+        name);
   }
   if (stands(name, Standing::unconfirmed)) {
     return fmt::format(
@@ -225,6 +257,7 @@ void Catalog::load(const std::string& name, Opened done) {
   // What made it read-only as it was loaded may have passed.
   if (entry.volume.use_count() == 1 && entry.volume->log().loaded_read_only()) entry.volume.reset();
   if (entry.volume) return done(entry.volume, "");
+  if (!entry.witnessed) return done(nullptr, cannot_open(name, entry));
   entry.loading.push_back(std::move(done));
   if (entry.loading.size() > 1) return;
   promises_.check(name, entry.found, [this, name](std::error_code) {
@@ -237,8 +270,18 @@ void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> ima
   Entry& entry = entries_.at(name);
   entry.error = error;
   // The file may have been written over, or a store mounted, since its identity was checked.
-  if (image && entry.size_bytes != 0 && image->root.owner_uid != entry.owner) {
+  if (image && image->root.owner_uid != entry.owner) {
     entry.error = VolumeFolder::explain(make_error_code(std::errc::file_exists));
+  } else if (image && !make_room_for(image->map.leaves())) {
+    if (std::ranges::any_of(entries_, [](const auto& each) {
+          return is_unused(each.second) && !each.second.volume->log().is_failing();
+        })) {
+      entry.image = std::move(image);
+      return offer_again_.no_later_than(resources_.timers.now() + 100ms);
+    }
+    entry.error =
+        "the node's memory is too small for it beside the volumes in use: disconnect "
+        "their clients first";
   } else if (image) {
     if (entry.sync_error) image->note_failed_sync(entry.sync_error);
     if (!image->read_only.empty()) {
@@ -249,7 +292,34 @@ void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> ima
     entry.volume = std::make_shared<volume::Volume>(resources_, resident_, name, std::move(image));
   }
   for (const Opened& done : std::exchange(entry.loading, {})) {
-    done(entry.volume, fmt::format("volume {} cannot be opened: {}", name, entry.error));
+    done(entry.volume, cannot_open(name, entry));
+  }
+}
+
+// Volumes that were written in different runs can pass the limit together. Those that were open
+// together must fit again, and each connection may have passed the limit by a leaf. One that was
+// written on a larger node must open too, if only alone.
+bool Catalog::make_room_for(size_t leaves) {
+  if (leaves == 0) return true;
+  const size_t most = resources_.most_leaves();
+  size_t others = 0;
+  for (const auto& [name, entry] : entries_) {
+    if (entry.volume) others += entry.volume->log().leaves();
+  }
+  for (auto& [name, entry] : entries_) {
+    if (others + leaves <= most) break;
+    if (!is_unused(entry) || !entry.volume->log().is_at_rest()) continue;
+    others -= entry.volume->log().leaves();
+    entry.found = entry.volume->log().last_commit();
+    entry.found_bytes = entry.stored_bytes();
+    entry.volume.reset();
+  }
+  return others == 0 || others + leaves <= most + most / 8;
+}
+
+void Catalog::offer_again() {
+  for (auto& [name, entry] : entries_) {
+    if (entry.image) loaded(name, std::move(entry.image), "");
   }
 }
 
@@ -275,10 +345,7 @@ void Catalog::accept_loss(const std::string& name, uid_t user,
   at(name, user);
   when_settled(name, [this, name, done = std::move(done)] {
     if (entries_.at(name).renewing) return done("the loss is being accepted already");
-    renew(name, [this, name, done](const std::string& error) {
-      if (error.empty()) promises_.told(name);
-      done(error);
-    });
+    renew(name, done);
   });
 }
 

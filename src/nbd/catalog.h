@@ -31,13 +31,15 @@ class Catalog : public Exports {
     /// The space that its file took when the node started, and the file while it is loaded.
     uint64_t found_bytes = 0;
     std::weak_ptr<DiskFile> file;
+    /// It has been read, and waits for another volume to come to rest and make room.
+    std::unique_ptr<volume::Image> image;
     /// Those who wait for it to be loaded, and then those who wait for its witnesses.
     std::vector<Opened> loading;
     std::vector<std::function<void()>> asking;
     /// Its file, as in volume::Root, and the commit that was found there.
     uint64_t file_id = 0;
     volume::CommitId found;
-    /// Whether its witnesses know of it. They do not if its roots are damaged.
+    /// Whether its witnesses know of it. They do not until one of its roots has been read.
     bool witnessed = false;
     /// It is being created or deleted.
     bool hidden = false;
@@ -77,6 +79,8 @@ class Catalog : public Exports {
   std::string state_of(const std::string& name) const;
 
  private:
+  void adopt(const VolumeFolder::Found& file);
+  void inspect_again();
   void found(const std::string& name, const volume::Root& root, bool synced);
   void number_commit(const std::string& name, volume::Root& root);
   void saved(const std::string& name, volume::CommitId id);
@@ -86,6 +90,8 @@ class Catalog : public Exports {
   void load(const std::string& name, Opened done);
   void loaded(const std::string& name, std::unique_ptr<volume::Image> image,
               const std::string& error);
+  bool make_room_for(size_t leaves);
+  void offer_again();
   void when_settled(const std::string& name, std::function<void()> action);
   bool stands(const std::string& name, volume::Standing standing) const;
   bool is_refused(const std::string& name) const;
@@ -109,6 +115,9 @@ class Catalog : public Exports {
   /// These must not commit again, and cannot be destroyed from their own callbacks.
   std::vector<std::shared_ptr<volume::Volume>> abandoned_;
   Timer destroy_abandoned_;
+  Timer inspect_again_;
+  Duration inspection_pause_ = 1s;
+  Timer offer_again_;
   /// What volumes leave of the disk to jobs, and when that is worked out again.
   uint64_t jobs_share_bytes_ = 0;
   Time share_known_until_{};

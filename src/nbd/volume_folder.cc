@@ -37,7 +37,7 @@ void refuse_other_file(int folder, const fs::path& path, uint64_t file_id) {
   if (id_of(file) != file_id) throw std::system_error(make_error_code(std::errc::file_exists));
 }
 
-VolumeFolder::Found inspect(const fs::path& path) {
+VolumeFolder::Found inspect_file(const fs::path& path) {
   VolumeFolder::Found found{.name = path.stem()};
   try {
     const Fd file = must_open(path, O_RDONLY | O_NOFOLLOW);
@@ -78,12 +78,24 @@ std::vector<VolumeFolder::Found> VolumeFolder::survey() const {
   std::vector<Found> found;
   for (const fs::path& path : fs::directory_iterator(disk_.folder())) {
     if (path.extension() == kUnfinished) fs::remove(path);
-    if (path.extension() == kExtension) found.push_back(inspect(path));
+    if (path.extension() == kExtension) found.push_back(inspect_file(path));
   }
   return found;
 }
 
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
+
+void VolumeFolder::inspect(std::vector<std::string> names,
+                           std::function<void(const Found&)> found) {
+  const auto files = std::make_shared<std::vector<Found>>();
+  const auto look = [files, names = std::move(names), folder = disk_.folder()] {
+    for (const std::string& name : names)
+      files->push_back(inspect_file(folder / (name + kExtension)));
+  };
+  disk_.offload(look, lifetime_.guard([files, found = std::move(found)](std::error_code) {
+    for (const Found& file : *files) found(file);
+  }));
+}
 
 void VolumeFolder::create(const std::string& name, const volume::Root& empty, const Created& done) {
   const auto root = std::make_shared<volume::Root>(empty);

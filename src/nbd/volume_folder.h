@@ -32,6 +32,8 @@ class VolumeFolder {
 
   /// Finds the volumes that earlier daemons left, and removes those that they did not finish.
   std::vector<Found> survey() const;
+  /// Looks at these volumes again, and then calls `found` for each.
+  void inspect(std::vector<std::string> names, std::function<void(const Found&)> found);
 
   /// Leaves either a whole, synced volume or nothing. It fails if the file exists.
   void create(const std::string& name, const volume::Root& empty, const Created& done);

@@ -9,9 +9,11 @@ import time
 import nbd
 import pytest
 from test_neighbours import peak_bytes
-from test_volumes import MIB, PAGE, connect, error_of, restart
+from test_volumes import MIB, PAGE, connect, error_of, listing, restart
 
 from pagelend.cluster import wait_for
+
+HALF_TRIMMED = bytes(PAGE // 2) + b"x" * (PAGE // 2)
 
 
 @pytest.fixture
@@ -70,22 +72,25 @@ def test_a_trim_that_covers_pages_in_part_works_on_a_full_disk(small_disk, start
 
 
 def test_trims_of_half_pages_leave_room_to_flush_and_to_trim_all(small_disk, start_cluster):
-    """Each writes a page anew, and frees nothing."""
+    """Each writes a page anew, and empties no segment."""
     cluster = start_cluster(1, folder=small_disk / "cluster", memory="16M", disk="none")
     size = 80 * MIB
-    with connect(cluster.create_volume(0, "v", "80M")) as client:
+    uri = cluster.create_volume(0, "v", "80M")
+    with connect(uri) as client:
         for at in range(0, size, 16 * MIB):
             client.pwrite(b"x" * 16 * MIB, at, nbd.CMD_FLAG_FUA)
         (small_disk / "other").write_bytes(bytes(shutil.disk_usage(small_disk).free - 24 * MIB))
-        with pytest.raises(nbd.Error, match="ENOSPC"):
-            for page in random.Random(1).sample(range(size // PAGE), size // PAGE):
-                client.trim(PAGE // 2, page * PAGE)
+        for page in random.Random(1).sample(range(size // PAGE), size // PAGE):
+            client.trim(PAGE // 2, page * PAGE)
         client.flush()
-        assert shutil.disk_usage(small_disk).free > 4 * MIB
+        assert shutil.disk_usage(small_disk).free > 16 * MIB
+    restart(cluster)
+    with connect(uri) as client:
+        for at in range(0, size, MIB):
+            assert client.pread(MIB, at) == HALF_TRIMMED * (MIB // PAGE)
         client.trim(size, 0, nbd.CMD_FLAG_FUA)
 
 
-@pytest.mark.xfail(strict=False, reason="it writes a page anew, which the last 16 MiB are not for")
 def test_a_small_trim_works_on_a_full_disk(small_disk, start_cluster):
     cluster = start_cluster(1, folder=small_disk / "cluster", memory="16M", disk="none")
     with connect(cluster.create_volume(0, "v", "16M")) as client:
@@ -93,7 +98,18 @@ def test_a_small_trim_works_on_a_full_disk(small_disk, start_cluster):
         (small_disk / "other").write_bytes(bytes(shutil.disk_usage(small_disk).free - 8 * MIB))
         for page in range(200):
             client.trim(PAGE // 2, page * PAGE, nbd.CMD_FLAG_FUA)
-        assert client.pread(200 * PAGE, 0) == (bytes(PAGE // 2) + b"x" * (PAGE // 2)) * 200
+        assert client.pread(200 * PAGE, 0) == HALF_TRIMMED * 200
+
+
+def test_small_trims_leave_the_last_of_the_disk_to_large_ones(small_disk, start_cluster):
+    cluster = start_cluster(1, folder=small_disk / "cluster", memory="16M", disk="none")
+    with connect(cluster.create_volume(0, "v", "16M")) as client:
+        client.pwrite(b"x" * 16 * MIB, 0, nbd.CMD_FLAG_FUA)
+        (small_disk / "other").write_bytes(bytes(shutil.disk_usage(small_disk).free - 2 * MIB))
+        with pytest.raises(nbd.Error, match="ENOSPC"):
+            for page in range(2000):
+                client.trim(PAGE // 2, page * PAGE, nbd.CMD_FLAG_FUA)
+        client.trim(16 * MIB - PAGE // 2, PAGE // 2, nbd.CMD_FLAG_FUA)
 
 
 def test_space_comes_back_after_reads_have_failed_for_a_while(start_cluster):
@@ -135,6 +151,51 @@ def test_tables_count_as_the_nodes_memory_until_the_volume_is_deleted(start_clus
     assert peak_bytes(cluster.nodes()[0]["pid"]) < (64 + 16) * MIB
     cluster.call("volume", "delete", *cluster.target(0), "wide")
     wait_for(lambda: cluster.nodes()[0]["own_bytes"] == 0, "the volume's memory")
+
+
+def test_volumes_of_different_runs_take_turns_in_the_nodes_memory(start_cluster):
+    """Each has nearly all the regions that the node has tables for."""
+    cluster = start_cluster(1, memory="16M", disk="none")
+    places = range(0, 250 * 8 * MIB, 8 * MIB)
+    uris = []
+    for number in range(6):
+        uris.append(cluster.create_volume(0, f"v{number}", "2G"))
+        with connect(uris[-1]) as client:
+            for at in places:
+                client.pwrite(b"old%d" % number, at)
+        restart(cluster)
+    for old, new in [(b"old%d", b"new%d"), (b"new%d", b"end%d")]:
+        for number, uri in enumerate(uris):
+            with connect(uri) as client:
+                assert all(client.pread(4, at) == old % number for at in places)
+                for at in places:
+                    client.pwrite(new % number, at)
+                client.flush()
+    assert peak_bytes(cluster.nodes()[0]["pid"]) < (16 + 20) * MIB
+    with connect(uris[0]) as client:
+        with pytest.raises(nbd.Error):
+            nbd.NBD().connect_uri(uris[1])
+        assert "disconnect" in listing(cluster)["v1"]["state"]
+        assert client.pread(4, 0) == b"end0"
+    with connect(uris[1]) as client:
+        assert client.pread(4, 0) == b"end1"
+
+
+def test_a_volume_of_a_larger_node_opens_and_its_tables_show_as_an_excess(start_cluster):
+    large, small = (start_cluster(1, memory=size, disk="none") for size in ("64M", "8M"))
+    places = range(0, 1000 * 8 * MIB, 8 * MIB)
+    with connect(large.create_volume(0, "v", "8G")) as client:
+        for at in places:
+            client.pwrite(b"x", at)
+    small.kill(0)
+    shutil.copy(large.store_dir(0) / "v.volume", small.store_dir(0))
+    small.restart(0)
+    small.call("volume", "accept-loss", *small.target(0), "v")
+    with connect(listing(small)["v"]["uri"]) as client:
+        assert all(client.pread(1, at) == b"x" for at in places)
+    assert small.nodes()[0]["excess_bytes"] > 16 * MIB
+    small.call("volume", "delete", *small.target(0), "v")
+    wait_for(lambda: small.nodes()[0]["excess_bytes"] == 0, "the end of the excess")
 
 
 def test_short_writes_in_order_do_not_wait_for_the_disk_page_by_page(start_cluster):

@@ -3,6 +3,7 @@
 import gzip
 import shutil
 import signal
+import subprocess
 import time
 
 import nbd
@@ -221,6 +222,64 @@ def test_a_snapshot_of_the_machine_is_found_out_however_far_it_has_counted(clust
     cluster.kill(0)
     cluster.restart(1, 2, 3, 0)
     wait_for_state(cluster, "outdated")
+
+
+def test_a_disk_that_lacks_the_writes_to_a_snapshot_is_refused(cluster, history):
+    uri, old = history
+    for _ in range(6):  # Each run skips some numbers, so this disk counts further.
+        restart(cluster)
+        save(uri, b"new")
+    new = copy_disk(cluster, "new")
+    settle_witnesses(cluster)
+    cluster.pause(1, 2, 3)
+    return_on(cluster, old, noted=b"")
+    save(uri, b"own")
+    cluster.resume(1, 2, 3)
+    wait_for_state(cluster, "outdated")
+    cluster.kill_daemon(0, signal.SIGTERM)
+    return_on(cluster, new)
+    assert_refused(cluster, uri)
+
+
+def test_accepting_the_loss_of_a_damaged_volume_says_that_it_does_not_last(cluster, history):
+    uri, old = history
+    with open(old / "v.volume", "r+b") as file:
+        file.truncate(128 * PAGE)
+    return_on(cluster, old)
+    assert_refused(cluster, uri)
+    command = [cluster.program, "volume", "accept-loss", *cluster.target(0), "v"]
+    said = subprocess.run(command, check=True, capture_output=True, text=True, timeout=60).stderr
+    assert "until the node restarts" in said
+    with connect(uri) as client:
+        assert client.is_read_only()
+
+
+@pytest.fixture
+def newcomer(cluster, start_cluster):
+    """A machine with a volume of its own takes the address of node 0, which had a namesake."""
+    elsewhere = start_cluster(1, memory="16M", disk="none")
+    save(elsewhere.create_volume(0, "v", "1M"), b"own")
+    elsewhere.kill_daemon(0, signal.SIGTERM)
+    uri = cluster.create_volume(0, "v", "1M")
+    settle_witnesses(cluster)
+    cluster.kill(0)
+    for moved in (cluster.store_dir(0) / "v.volume", notes(cluster)):
+        (elsewhere.dir / moved.relative_to(cluster.dir)).rename(moved)
+    cluster.restart(0)
+    return uri
+
+
+@pytest.mark.xfail(strict=False, reason="witnesses know a volume by its address and name alone")
+def test_a_volume_is_not_taken_for_a_namesake_that_had_its_address(cluster, newcomer):
+    assert read(newcomer) == b"own"
+
+
+def test_a_refusal_says_that_a_namesake_may_be_its_cause(cluster, newcomer):
+    wait_for_state(cluster, "outdated")
+    assert "another machine" in listing(cluster)["v"]["state"]
+    volume(cluster, "accept-loss")
+    restart(cluster)
+    assert read(newcomer) == b"own"
 
 
 def test_an_accepted_loss_is_not_told_as_a_commit_that_was_never_made(cluster, history):

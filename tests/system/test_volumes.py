@@ -288,6 +288,22 @@ def test_a_flush_that_fails_anyway_does_not_stand_for_word_of_lost_writes(cluste
         client.flush()
 
 
+def test_accepting_a_loss_does_not_stand_for_word_of_lost_writes(cluster):
+    uri = cluster.create_volume(0, "v", "1M")
+    client = nbd.NBD()
+    client.connect_uri(uri)
+    cluster.fault(0, disk_full=True)
+    client.pwrite(b"lost", 0)
+    cluster.kill_daemon(0)
+    cluster.fault(0)
+    cluster.restart(0)
+    cluster.call("volume", "accept-loss", *cluster.target(0), "v")
+    with connect(uri) as client:
+        assert client.pread(4, 0) == bytes(4)
+        assert error_of(client.flush) == errno.EIO
+        client.flush()
+
+
 def test_a_sync_that_fails_as_a_volume_is_opened_fails_its_flushes(cluster):
     """The last daemon may have died before it had synced its root."""
     uri = cluster.create_volume(0, "v", "1M")
@@ -356,6 +372,38 @@ def test_roots_that_a_crash_left_unequal_are_mended_before_any_client_comes(clus
     cluster.restart(0)
     with connect(uri) as client:
         assert client.pread(5, 0) == b"saved"
+
+
+def test_a_volume_whose_roots_could_not_be_read_returns_to_its_user(cluster, ordinary_user):
+    command = [cluster.program, "volume", "create", *cluster.target(0), "v", "1M"]
+    uri = run(*command, **ordinary_user).decode().strip()
+    owner, file = listing(cluster)["v"]["owner_uid"], cluster.store_dir(0) / "v.volume"
+    cluster.kill(0)
+    content = file.read_bytes()
+    file.write_bytes(b"")
+    cluster.restart(0)
+    assert listing(cluster)["v"]["state"].startswith("unusable")
+    file.write_bytes(content)
+    wait_for(lambda: listing(cluster)["v"]["size_bytes"] == MIB, "another look at the file")
+    assert listing(cluster)["v"]["owner_uid"] == owner
+    assert run("nbdcopy", uri, "-", **ordinary_user) == bytes(MIB)
+
+
+def test_a_change_that_takes_long_is_not_reported_as_failed(cluster):
+    """Other requests to a node are given up after 30 s."""
+    for name in ("deleted", "accepted"):
+        cluster.create_volume(0, name, "1M")
+    cluster.pause(0)
+    changes = ["create", "new", "1M"], ["delete", "deleted"], ["accept-loss", "accepted"]
+    commands = [
+        subprocess.Popen([cluster.program, "volume", *words, *cluster.target(0)])
+        for words in changes
+    ]
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        commands[-1].wait(32)
+    cluster.resume(0)
+    assert [command.wait(60) for command in commands] == [0, 0, 0]
+    assert list(listing(cluster)) == ["accepted", "new"]
 
 
 def test_create_leaves_a_volume_that_came_into_the_store_late(cluster):

@@ -1,0 +1,13 @@
+# Volumes of different runs took a node far over its memory
+
+Found by a tester of the operator's tools. Eight volumes were each filled to the limit of regions, with a restart in between, and then all were read. A node of 32 MiB had 143 MiB, and `status` showed no excess.
+
+Only writes checked the limit, and only against the volumes that were open. Opening checked nothing, no volume was ever closed, and tables beyond half of the memory were not counted.
+
+To open a volume that does not fit, the node now closes volumes that have no client and nothing under way. It waits for those that are still saving or cleaning. If those in use leave no room, the client is refused, and
+`volume list` says why. Letting it in as an excess was rejected: now that volumes are closed, one user could fill 64 of them without any restart, and then open all. The refusal begins an eighth over the limit, which is as far as
+concurrent writes can pass it, so volumes that were open together fit again. A volume that passes the limit alone still opens, and the rest of its tables show as an excess.
+
+`test_volumes_of_different_runs_take_turns_in_the_nodes_memory` and `test_a_volume_of_a_larger_node_opens_and_its_tables_show_as_an_excess` fail without the fix.
+
+A closed volume's map is read again for its next client. Closing frees all tables in one turn of the loop. A map is read before it is known to fit, which takes about a quarter of its tables for that time, uncounted.
