@@ -19,6 +19,9 @@ Of a raw call the node knows only that the range is watched, and cut off from wh
 **Tests.** The scenarios `mapping_that_a_limit_refuses_leaves_what_was_there` and `calls_that_a_seal_stops_leave_what_was_before_it`, and `test_no_byte_changes_in_silence` for a raw call. Each failed without the fix.
 The check of raw calls first did nothing: just after an event has been read, the kernel still says that it is busy.
 
+**The fix ended a correct job at first,** as its tester found: after the C library's `munmap`, a raw `mremap` and `mprotect`. A hook's success looked like a raw call. It now notes that too
+(`unmapped_tail_grows_back_and_is_protected`). With a raw `munmap` in that row, the job is still ended. We keep that, since the old bug gave wrong bytes.
+
 **Cost.** One or two more system calls in the node for each unmap of paged memory, and its event is applied some 50 µs later. A hook's failure takes one call to the node.
 
-**Still open.** A raw call that fails so ends the job, and `test_the_job_goes_on` is expected to fail. If another event comes before the node has looked, it does not wait for calm, which might never come. The pages are then zeros, as before.
+**Still open.** A raw call that fails so ends the job, and `test_the_job_goes_on` is expected to fail. So does any such failure beside another thread's `fork`, if the child reads that memory: the event has made it doubtful before it is dropped. If another event comes before the node has looked, it does not wait for calm, which might never come. The pages are then zeros, as before.

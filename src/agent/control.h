@@ -206,8 +206,8 @@ struct Gate {
 
 /// The kernel also reports an unmap that it has given up, so a hook tells how its call has ended.
 struct LayoutCall {
-  /// It stays `failed` until the node has answered a Call, and so has seen all of its events.
-  enum class State : uint8_t { none, under_way, failed };
+  /// It is `none` again once the node has answered a Call, and so has seen all of its events.
+  enum class State : uint8_t { none, under_way, failed, succeeded };
 
   Range from;
   Range to;

@@ -143,6 +143,7 @@ int64_t Session::call(job::Call::Kind kind, Range range, uint64_t value) const {
   call.value = value;
   ++call.number;
   [[maybe_unused]] const uint64_t answered = process->doorbell[0];
+  process->control->layout_call.state = job::LayoutCall::State::none;
   follow_takeover();
   return call.result;
 }

@@ -168,7 +168,8 @@ class Session {
       told.to = to;
       told.state = job::LayoutCall::State::under_way;
       const long result = change();
-      told.state = failed(result) ? job::LayoutCall::State::failed : job::LayoutCall::State::none;
+      told.state =
+          failed(result) ? job::LayoutCall::State::failed : job::LayoutCall::State::succeeded;
       for (job::Order& order : process->control->orders) {
         if (order.range.overlaps(from) || order.range.overlaps(to)) {
           order.leave_posted(job::Order::State::cancelled);
@@ -178,7 +179,6 @@ class Session {
     };
     const long result = between_evictions(change_and_cancel, from, to);
     if (failed(result)) call(job::Call::Kind::announce, {});
-    process->control->layout_call.state = job::LayoutCall::State::none;
     return result;
   }
 

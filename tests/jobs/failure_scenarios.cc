@@ -125,3 +125,28 @@ SCENARIO(read_only_pages_are_sealed_during_their_eviction) {
     EXPECT(holds(table, 2 * kHalf, 1));
   }
 }
+
+// To the node, the mapping then looks as it does after an unmap that has failed.
+SCENARIO(unmapped_tail_grows_back_and_is_protected) {
+  const SystemCall call = from_library();
+  char* table = evicted_table();
+  for (int round = 0; round < 200; ++round) {
+    EXPECT(munmap(table + kMiB, kHeld) == 0);
+    EXPECT(call(SYS_mremap, table, kMiB, kMiB + kHeld, 0, 0) == reinterpret_cast<long>(table));
+    EXPECT(mprotect(table + kMiB, kHeld, PROT_READ) == 0 && holds(table + kMiB, kHeld, 0));
+    EXPECT(mprotect(table + kMiB, kHeld, kReadWrite) == 0);
+    fill(table + kMiB, kHeld, 2);
+    EXPECT(madvise(table + kMiB, kHeld, MADV_WILLNEED) == 0);
+  }
+  EXPECT(holds(table, kMiB, 1));
+}
+
+SCENARIO(overflow_and_fork_while_calls_fail) {
+  fail_to_replace([](char* at, size_t bytes, int flags) {
+    const std::jthread failer([=](const std::stop_token& stop) {
+      while (!stop.stop_requested()) EXPECT(mmap(at, bytes, kReadWrite, flags, -1, 0) != at);
+    });
+    for (int round = 0; round < 100; ++round) in_child([=] { EXPECT(holds(at, kHeld, 1)); });
+    return false;
+  });
+}

@@ -4,6 +4,7 @@ import pytest
 from pager_kit import copy_job_program, run, run_job
 
 RAW_CALL = "overflow_and_fail_to_replace_by_a_raw_call"
+FORKS = "overflow_and_fork_while_calls_fail"
 STORES = "overflow_and_store_to_read_only_pages_in_a_pipe"
 
 
@@ -19,7 +20,9 @@ def outcome(cluster, built_program, work, scenarios):
     return of
 
 
-@pytest.mark.parametrize("name, reason", [(RAW_CALL, "have failed"), (STORES, "read-only")])
+@pytest.mark.parametrize(
+    "name, reason", [(RAW_CALL, "have failed"), (STORES, "read-only"), (FORKS, "inside fork")]
+)
 def test_no_byte_changes_in_silence(outcome, name, reason):
     done = outcome(name)
     is_ended = done.returncode == 125 and reason in done.stderr
@@ -27,7 +30,7 @@ def test_no_byte_changes_in_silence(outcome, name, reason):
 
 
 @pytest.mark.xfail(strict=False, reason="the node can only end the job")
-@pytest.mark.parametrize("name", [RAW_CALL, STORES])
+@pytest.mark.parametrize("name", [RAW_CALL, STORES, FORKS])
 def test_the_job_goes_on(outcome, name):
     done = outcome(name)
     assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
