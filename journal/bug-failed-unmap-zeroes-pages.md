@@ -19,9 +19,15 @@ Of a raw call the node knows only that the range is watched, and cut off from wh
 **Tests.** The scenarios `mapping_that_a_limit_refuses_leaves_what_was_there` and `calls_that_a_seal_stops_leave_what_was_before_it`, and `test_no_byte_changes_in_silence` for a raw call. Each failed without the fix.
 The check of raw calls first did nothing: just after an event has been read, the kernel still says that it is busy.
 
-**The fix ended a correct job at first,** as its tester found: after the C library's `munmap`, a raw `mremap` and `mprotect`. A hook's success looked like a raw call. It now notes that too
-(`unmapped_tail_grows_back_and_is_protected`). With a raw `munmap` in that row, the job is still ended. We keep that, since the old bug gave wrong bytes.
+**The fix had two bugs at first,** which its tester found.
 
-**Cost.** One or two more system calls in the node for each unmap of paged memory, and its event is applied some 50 µs later. A hook's failure takes one call to the node.
+| How it showed | Cause | Now |
+|---|---|---|
+| **Old bytes in place of zeros,** after `munmap`, a raw `mremap` and any call that failed | The note was matched by its range, so a later failure was laid on an earlier event. | Only `MAP_FIXED` and calls near a seal can fail so. They first wait for the node to apply all earlier events (`unmapped_tail_grows_back_before_a_call_fails`). |
+| A correct job was ended, after `munmap`, growth and `mprotect` | A hook's success looked like a raw call. | No event is suspected while a hook may have caused it (`unmapped_tail_grows_back_and_is_protected`). |
 
-**Still open.** A raw call that fails so ends the job, and `test_the_job_goes_on` is expected to fail. So does any such failure beside another thread's `fork`, if the child reads that memory: the event has made it doubtful before it is dropped. If another event comes before the node has looked, it does not wait for calm, which might never come. The pages are then zeros, as before.
+If the `munmap` and the `mremap` in the second row are both raw, the job is still ended. We keep that, since the old bug gave wrong bytes.
+
+**Cost.** One more call to the node for each `MAP_FIXED` of a paged process. The event of a raw unmap is applied some 50 µs later.
+
+**Still open.** A raw call that fails so ends the job, and `test_the_job_goes_on` is expected to fail. So does any such failure beside another thread's `fork`, if the child reads that memory: the event has made it doubtful before it is dropped. The node misses a raw call's failure if another event comes before it has looked, or a hook has unmapped something since the last call to the node. The pages are then zeros, as before, and `test_a_raw_call_that_fails_after_a_hooks_unmap_leaves_no_zeros` is expected to fail. Left to try: a page that is still present in the range would prove the failure.

@@ -206,8 +206,9 @@ struct Gate {
 
 /// The kernel also reports an unmap that it has given up, so a hook tells how its call has ended.
 struct LayoutCall {
-  /// It is `none` again once the node has answered a Call, and so has seen all of its events.
-  enum class State : uint8_t { none, under_way, failed, succeeded };
+  /// Each Call brings it back to `none`, since the node has then seen all earlier events. A call
+  /// that the kernel may give up follows one, so that no earlier event can pass for its own.
+  enum class State : uint8_t { none, under_way, failed, trusted };
 
   Range from;
   Range to;

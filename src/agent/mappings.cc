@@ -122,12 +122,13 @@ bool move_kernel_break(const Session& session, uintptr_t to) {
   if (between.empty()) return true;
   if (to > kernel_break && !is_absurd(between.bytes())) ask_for(session, between.bytes());
   const auto move = [&](uintptr_t address) {
-    return !failed(session.change_layout(between, {}, [=] {
+    const auto change = [=] {
       const bool has_moved = address > kernel_break
                                  ? raise_kernel_break(between)
                                  : static_cast<uintptr_t>(sys(SYS_brk, address)) == address;
       return has_moved ? 0 : -ENOMEM;
-    }));
+    };
+    return !failed(session.change_layout(between, {}, change, may_be_sealed(between)));
   };
   if (!move(to)) return false;
   if (to > kernel_break && !session.is_granted() && session.call(Kind::map, between) != 0) {
@@ -178,8 +179,9 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
   // And a stand-in may lie for a moment at the address that is asked for.
   const bool waits = is_read_only_file(protection, flags) || address != 0;
   const auto add = [=] { return waits ? past_gate(map) : map(); };
-  const long start =
-      (flags & MAP_FIXED) != 0 ? session.change_layout(pages_at(address, bytes), {}, map) : add();
+  const long start = (flags & MAP_FIXED) != 0
+                         ? session.change_layout(pages_at(address, bytes), {}, map, true)
+                         : add();
   if (failed(start)) return explain_refusal(start);
   forget_files(session, pages_at(start, bytes));
   if (asks_later) ask_for_mapping(session, pages_at(start, bytes));
@@ -198,8 +200,8 @@ long unmap_memory(uintptr_t address, size_t bytes) {
   const WithoutLines cleared(pages_at(address, bytes));
   const Session session;
   const Range range = pages_at(address, bytes);
-  const long result =
-      session.change_layout(range, {}, [=] { return sys(SYS_munmap, address, bytes); });
+  const long result = session.change_layout(
+      range, {}, [=] { return sys(SYS_munmap, address, bytes); }, may_be_sealed(range));
   if (!failed(result)) forget_files(session, range);
   return result;
 }
@@ -241,9 +243,10 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   if (new_bytes > kept) ask_for(session, new_bytes - kept);
   if (flags != 0 || new_bytes > bytes)
     unpage_files(session, bytes == 0 ? pages_at(address, new_bytes) : from);
-  const long start = session.change_layout(from, pages_at(target, new_bytes), [=] {
-    return remap(address, bytes, new_bytes, flags, target);
-  });
+  const Range to = pages_at(target, new_bytes);
+  const auto move = [=] { return remap(address, bytes, new_bytes, flags, target); };
+  const long start =
+      session.change_layout(from, to, move, may_be_sealed(from) || may_be_sealed(to));
   if (failed(start)) return (flags & MREMAP_MAYMOVE) != 0 ? explain_refusal(start) : start;
   move_barred_lines(from, pages_at(start, new_bytes));
   move_anchor(from, pages_at(start, new_bytes), (flags & MREMAP_DONTUNMAP) != 0);

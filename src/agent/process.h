@@ -156,20 +156,22 @@ class Session {
 
   /// Runs a system call that unmaps, replaces or moves `from` and `to`, with no eviction in
   /// between, and cancels the orders that it has made stale. `change` must capture by value, and
-  /// gives a negative errno if it fails.
+  /// gives a negative errno if it fails. The kernel `may_give_up` after it has reported the unmap
+  /// if it meets a seal, or if a limit refuses what was to come in its place.
   template <class Change>
-  long change_layout(Range from, Range to, Change change) const {
+  long change_layout(Range from, Range to, Change change, bool may_give_up = false) const {
     if (is_granted()) return past_gate(change);
+    if (may_give_up) call(job::Call::Kind::announce, {});
     // A child may have its copy already, and the node must hear of it before this change.
     const Announcement announcement(*this, from);
     const auto change_and_cancel = [=] {
+      using State = job::LayoutCall::State;
       job::LayoutCall& told = process->control->layout_call;
       told.from = from;
       told.to = to;
-      told.state = job::LayoutCall::State::under_way;
+      if (!from.empty()) told.state = may_give_up ? State::under_way : State::trusted;
       const long result = change();
-      told.state =
-          failed(result) ? job::LayoutCall::State::failed : job::LayoutCall::State::succeeded;
+      if (may_give_up) told.state = failed(result) ? State::failed : State::trusted;
       for (job::Order& order : process->control->orders) {
         if (order.range.overlaps(from) || order.range.overlaps(to)) {
           order.leave_posted(job::Order::State::cancelled);
@@ -178,7 +180,7 @@ class Session {
       return result;
     };
     const long result = between_evictions(change_and_cancel, from, to);
-    if (failed(result)) call(job::Call::Kind::announce, {});
+    if (may_give_up && failed(result)) call(job::Call::Kind::announce, {});
     return result;
   }
 

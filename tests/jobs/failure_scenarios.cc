@@ -64,6 +64,13 @@ SCENARIO(overflow_and_fail_to_replace_by_a_raw_call) {
   });
 }
 
+SCENARIO(overflow_unmap_and_fail_to_replace_by_a_raw_call) {
+  fail_to_replace([call = from_library()](char* at, size_t bytes, int flags) {
+    EXPECT(munmap(map(kHalf), kHalf) == 0);
+    return call(SYS_mmap, at, bytes, kReadWrite, flags, -1) > 0;
+  });
+}
+
 SCENARIO(calls_that_a_seal_stops_leave_what_was_before_it) {
   constexpr long kSeal = 462;
   char* table = evicted_table();
@@ -149,4 +156,22 @@ SCENARIO(overflow_and_fork_while_calls_fail) {
     for (int round = 0; round < 100; ++round) in_child([=] { EXPECT(holds(at, kHeld, 1)); });
     return false;
   });
+}
+
+// The unmap's event may still be waiting when a later call fails.
+SCENARIO(unmapped_tail_grows_back_before_a_call_fails) {
+  const SystemCall call = from_library();
+  char* table = evicted_table();
+  char* tail = table + kMiB;
+  for (int round = 0; round < 200; ++round) {
+    fill(tail, kHeld, 2);
+    EXPECT(madvise(tail, kHeld, MADV_PAGEOUT) == 0);
+    usleep(2000);
+    EXPECT(munmap(tail, kHeld) == 0);
+    EXPECT(call(SYS_mremap, table, kMiB, kMiB + kHeld, 0, 0) == reinterpret_cast<long>(table));
+    if (round % 2 == 0) EXPECT(mremap(table, kMiB + kHeld, 2 * kMiB, 0) == MAP_FAILED);
+    EXPECT(mmap(tail, kHeld, kReadWrite, MAP_SHARED | MAP_FIXED, -1, 0) == MAP_FAILED);
+    EXPECT(holds(tail, kHeld, 0));
+    EXPECT(madvise(tail, kHeld, MADV_WILLNEED) == 0);
+  }
 }

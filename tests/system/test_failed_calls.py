@@ -29,6 +29,12 @@ def test_no_byte_changes_in_silence(outcome, name, reason):
     assert is_ended or (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
 
 
+@pytest.mark.xfail(strict=False, reason="the node takes its event for that of the hook before it")
+def test_a_raw_call_that_fails_after_a_hooks_unmap_leaves_no_zeros(outcome):
+    done = outcome("overflow_unmap_and_fail_to_replace_by_a_raw_call")
+    assert done.returncode in (0, 125), done.stderr
+
+
 @pytest.mark.xfail(strict=False, reason="the node can only end the job")
 @pytest.mark.parametrize("name", [RAW_CALL, STORES, FORKS])
 def test_the_job_goes_on(outcome, name):

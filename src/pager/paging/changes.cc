@@ -211,7 +211,7 @@ std::optional<bool> Changes::has_failed(Range unmapped) {
   using State = job::LayoutCall::State;
   using Status = ProcessMemory::Status;
   const State hook = listener_.layout_call_at(unmapped);
-  if (hook == State::succeeded) return false;
+  if (hook == State::trusted) return false;
   const std::vector<Area> areas = space_.areas().within(space_.areas().first_part(unmapped, 1));
   if (areas.empty() || has_moves_to(unmapped)) return false;
   const Range half{areas.front().range.start, areas.front().range.start + kOsPageBytes};

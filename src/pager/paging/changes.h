@@ -29,7 +29,7 @@ class Changes {
     virtual void carry_out(const Call& call) = 0;
     /// It may be slow.
     virtual bool has_one_thread() = 0;
-    /// Of a hook's call that changes some of the range.
+    /// What the hooks say of an unmap of the range. With `none`, a raw call has made it.
     virtual job::LayoutCall::State layout_call_at(Range /*range*/) { return {}; }
     /// Called at the end of each `apply`.
     virtual void applied() = 0;

@@ -143,9 +143,9 @@ job::LayoutCall::State Paging::layout_call_at(Range range) {
   if (!agent_) return {};
   const job::LayoutCall& call = agent_->orders().layout_call();
   const job::LayoutCall::State state = call.state;
-  // A fork leaves all addresses in `to`, and a move that has succeeded has an event of its own.
-  const bool is_target = state != job::LayoutCall::State::succeeded && call.to.overlaps(range);
-  return call.from.overlaps(range) || is_target ? state : job::LayoutCall::State{};
+  const bool is_its_own = call.from.overlaps(range) || call.to.overlaps(range);
+  return is_its_own || state == job::LayoutCall::State::none ? state
+                                                             : job::LayoutCall::State::trusted;
 }
 
 void Paging::vacating(Range range) {
