@@ -18,6 +18,23 @@ pages read anew. Without a new seal it is paged as an unsealed file.
 **What is left.** The node is over its limit from the writer's open until the next try, and it may host others' pages meanwhile. A file that had a
 writer when it was mapped, or whose mapping the program made writable or moved, stays the kernel's.
 
-**The report can understate that excess (open).** One short play of `lines` had 2.3 MB too much in `/proc`, where the report said 1.4. The node looks at such a file only
-now and then, and the program fills it in between. No fix was built. The check still finds `memory` broken, and says when such a file can explain it, up to 8 MiB a job.
-The short form expects that case alone to fail.
+## The report understated that excess
+
+One short play of `lines` had 2.3 MB too much in `/proc`, where the report said 1.4. The first guess was that the node looked too seldom. Its fixers found two larger causes in the records.
+
+| Cause | Fix |
+|---|---|
+| Each process may have 8 MiB outside the pager uncharged. What its code left of that hid the file's pages. | While a file has a writer, the process gets only what it had before. |
+| The report compared the job with its own limit. One with 18 MB outside the pager, beside a neighbour on a node of 16, said 1.5. | While a file has a writer, it also counts the node's excess, up to what the job has outside the pager. `test_the_report_has_the_excess_of_a_file_that_would_fit_but_for_a_neighbour` got 0 without that. |
+| The node looked every 100 ms. | It looks every 10 ms while a file has a writer. No test shows that alone. |
+
+The check no longer excuses an excess that no report has. In 24 plays of four rounds that rewrite files, it found none.
+
+**The check's other bound was wrong.** It took a reported excess of over three eighths of the limit, or one beside less than 8 MiB outside the pager, for a fault of the
+pager's. A job can read all of a file that has gone back, and once the reports were true, 4 plays of 8 failed so. For such a job the bound is now what it was seen to have outside the pager.
+That is looser, and the excess still breaks `no-excess`.
+
+**Rejected.** Counting such a file in full. It would never understate, but an index that is barely read would show a huge excess, and that would excuse anything in the check.
+
+**What is left.** A peak between two looks is missed. Of several processes with different files, only the largest counts beyond the three eighths. `status` counts a file
+once for each job that maps it.

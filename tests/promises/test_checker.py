@@ -3,7 +3,7 @@
 import pytest
 
 from .checker import jobs
-from .checker.cluster import UNREPORTED_FILE, check_deaths, check_memory
+from .checker.cluster import check_deaths, check_memory
 from .checker.jobs import DISCARD, DONE, FORK, READ, REWRITE, WRITE, check_failure, replay
 from .checker.listings import check_listings
 from .checker.verdict import (
@@ -137,20 +137,25 @@ def test_pages_stay_within_a_nodes_memory(daemon_mb, others_mb, shared_mb, broke
     assert list(verdict.broken) == broken
 
 
-@pytest.mark.parametrize(
-    ("notes", "shared_mb", "is_named"),
-    [
-        (["a file went back to the kernel"], 19, True),
-        (["a file went back to the kernel"], 25, False),
-        ([], 19, False),
-    ],
-)
-def test_an_unreported_excess_breaks_the_limit_whatever_explains_it(notes, shared_mb, is_named):
-    reading = {"node": 0, "began": 1, "t": 2, "limit": 16 * MB, "files": {"frames": shared_mb * MB}}
-    job = {"node": 0, "began": 0, "t": 3, "report": {"peak_excess_bytes": MB, "notes": notes}}
+LOST_FILE = {"notes": ["a file went back to the kernel"]}
+
+
+def test_an_unreported_excess_breaks_the_limit_although_a_file_went_back():
+    reading = {"node": 0, "began": 1, "t": 2, "limit": 16 * MB, "files": {"frames": 19 * MB}}
+    job = {"node": 0, "began": 0, "t": 3, "report": {"peak_excess_bytes": MB} | LOST_FILE}
     verdict = Verdict()
     check_memory([reading | {"daemon": 0, "others": []}], [job], verdict)
-    assert [case.startswith(UNREPORTED_FILE) for case in verdict.broken[MEMORY]] == [is_named]
+    assert list(verdict.broken) == [MEMORY]
+
+
+@pytest.mark.parametrize(("excess_mb", "broken"), [(12, NO_EXCESS), (13, MEMORY)])
+def test_a_file_that_went_back_explains_no_more_than_was_seen_of_it(excess_mb, broken):
+    sizes = {"limit": 16 * MB, "peak_unpaged": 12 * MB, "peak_excess": excess_mb * MB}
+    report = {f"{name}_bytes": size for name, size in sizes.items()} | LOST_FILE
+    job = {"node": 0, "began": 1, "t": 3, "command": ["x"], "report": report}
+    verdict = Verdict()
+    jobs.check_excess(job, Excuses([]), verdict)
+    assert list(verdict.broken) == [broken]
 
 
 @pytest.mark.parametrize(

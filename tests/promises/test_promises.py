@@ -6,8 +6,7 @@ import pytest
 
 from . import rounds, timing
 from .checker import Verdict, check
-from .checker.cluster import UNREPORTED_FILE
-from .checker.verdict import MEMORY, NO_EXCESS
+from .checker.verdict import NO_EXCESS
 from .record import Record
 from .schedule import KINDS
 
@@ -44,8 +43,6 @@ def test_promises_hold_under_faults(name, tmp_path):
     rounds.play(replace(plan, genomics=plan.genomics[:2]), record, seed=1, faults=FAULTS[name])
     verdict = check(record)
     bugs = OPEN.get(name, {})
-    if bugs and all(case.startswith(UNREPORTED_FILE) for case in verdict.broken.get(MEMORY, ())):
-        bugs = bugs | {MEMORY: "the node can miss the peak of a file that has gone back"}
     assert verdict.broken.keys() <= bugs.keys(), str(verdict)
     if verdict.broken:
         pytest.xfail(

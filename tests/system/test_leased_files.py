@@ -202,6 +202,28 @@ while json.loads(subprocess.check_output(sys.argv[2:]))["nodes"][0]["excess_byte
     assert report["exit_status"] == 0 and report["peak_excess_bytes"] >= SIZE
 
 
+def test_the_report_has_the_excess_of_a_file_that_would_fit_but_for_a_neighbour(
+    start_cluster, work, index
+):
+    cluster = start_cluster(4, memory="64M", disk="none", net_delay=0)
+    os.truncate(index, 3 * SIZE)
+    heap = "import os; heap = os.urandom(80 << 20); print('ready', 0, flush=True); input()"
+    neighbour, _ = start_job(cluster, [sys.executable, "-c", heap])
+    script = """
+import json, mmap, os, subprocess, sys, zlib
+data = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+writer = open(sys.argv[1], "r+b")
+zlib.crc32(memoryview(data)[: 48 << 20])
+while json.loads(subprocess.check_output(sys.argv[2:]))["nodes"][0]["excess_bytes"] < 16 << 20:
+    pass
+"""
+    status = [cluster.program, "status", "--dir", cluster.dir, "--json"]
+    _, report = run_job(cluster, work, [sys.executable, "-c", script, index, *status])
+    neighbour.communicate("\n", 60)
+    assert report["exit_status"] == 0
+    assert 16 * MIB <= report["peak_excess_bytes"] <= report["peak_unpaged_bytes"]
+
+
 @pytest.mark.parametrize("first", ["None", "fcntl.lockf(fd, fcntl.LOCK_SH)"])
 def test_a_file_that_the_job_empties_has_gone_back_when_the_open_returns(cluster, index, first):
     remove_gate(cluster)

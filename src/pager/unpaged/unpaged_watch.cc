@@ -95,8 +95,9 @@ void UnpagedWatch::check() {
   const size_t usual = std::min(kUsualBytes, *outside_without_files_);
   const size_t before = part_.charged;
   charges_.set(part_, (outside - std::min(outside, usual)) / kPageBytes);
-  next_check_.start_in(makes_raw_calls_ || part_.charged > before + kRunPages ? kCloseInterval
-                                                                              : kInterval);
+  if (files.has_unpaid) charges_.share_nodes_excess();
+  const bool may_grow = makes_raw_calls_ || files.has_unpaid || part_.charged > before + kRunPages;
+  next_check_.start_in(may_grow ? kCloseInterval : kInterval);
   charges_.saw(outside - std::min(outside, size.page_tables));
   if (looking_ > 0 || loader_.paused() || adopter_.is_busy()) return;
   if (const auto unexplained = std::exchange(unexplained_, {})) {

@@ -11,8 +11,6 @@ RECOVERY_S = 5  # Ten epochs of a local cluster.
 DAEMONS_OWN_BYTES = 10_000_000
 OWN_BYTES = 2_000_000
 TABLES_SHARE = 0.005
-SMALLEST_FILE_BYTES = 8 << 20  # Of those that jobs map.
-UNREPORTED_FILE = "a file that went back to the kernel can explain more than was reported"
 RECORDS = "/memfd:pagelend-records (deleted)"  # The daemon's tables.
 LINKS = "/memfd:pagelend (deleted)"  # What agents share with it.
 
@@ -44,15 +42,10 @@ def check_deaths(statuses, excuses, verdict):
             verdict.require(killed, ONLY_SPEED, f"node {node['id']} died before {event['t']}")
 
 
-def lost_a_file(job):
-    return any("went back to the kernel" in note for note in job["report"].get("notes", ()))
-
-
-def reported_excess(reading, jobs, for_a_file=0):
-    """A job that died with its node has no report, and may have had up to the node's size. One
-    whose file has gone back counts as `for_a_file` at least."""
+def reported_excess(reading, jobs):
+    """A job that died with its node has no report, and may have had up to the node's size."""
     return sum(
-        max(job["report"].get("peak_excess_bytes", reading["limit"]), for_a_file * lost_a_file(job))
+        job["report"].get("peak_excess_bytes", reading["limit"])
         for job in jobs
         if job["node"] == reading["node"] and job["began"] <= reading["t"]
         if reading["began"] <= job["t"]
@@ -73,8 +66,6 @@ def check_memory(readings, jobs, verdict):
         if (over := pages - reading["limit"] * (1 + TABLES_SHARE)) > 0:
             promise = NO_EXCESS if over <= reported_excess(reading, jobs) else MEMORY
             what = f"/proc showed {pages} bytes of pages: {reading}"
-            if promise == MEMORY and over <= reported_excess(reading, jobs, SMALLEST_FILE_BYTES):
-                what = f"{UNREPORTED_FILE}: {what}"
             verdict.violation(promise, what)
 
 

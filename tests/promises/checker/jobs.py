@@ -126,6 +126,9 @@ def check_excess(job, excuses, verdict):
     excess, limit = report["peak_excess_bytes"], report["limit_bytes"]
     stopped = excuses.kinds(job["node"], job["began"], job["t"]) & STOPS
     unpaged = report["peak_unpaged_bytes"] > UNCHARGED_BYTES and excess <= limit * 3 / 8
+    # Nothing limits how much of such a file the program reads, and all of it counts.
+    if any("went back to the kernel" in note for note in report.get("notes", ())):
+        unpaged |= excess <= report["peak_unpaged_bytes"]
     what = f"{name_of(job)} was {excess} bytes over its {limit} for a while"
     verdict.require(not excess, NO_EXCESS if stopped or unpaged else MEMORY, what)
 
