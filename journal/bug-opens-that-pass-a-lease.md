@@ -41,6 +41,10 @@ So restarts, stalls and suspended jobs need nothing new.
 at the gate. In a job, the hooks of `open`, `fopen` and `truncate` also try again. `test_no_signal_ends_a_writers_wait` shows both.
 Outside a job the call `truncate`, which opens nothing, can still fail so.
 
+**That fix gave a wrong answer of its own.** A tester of the node saw inotify report `IN_CLOSE_WRITE` before the writer had begun, so a job that waited for it loaded the old
+file. It was the gate's own close. For a true writer the gate now opens with access mode 3, which breaks a lease and gives no access.
+`test_a_watcher_hears_of_no_writers_close_before_it` shows it. `O_RDONLY | O_TRUNC` still causes that event, but only once the file is empty.
+
 **Tests.** `test_open_gate.py`, and `test_an_open_for_writing_that_does_not_block_succeeds[outside]`. The earlier tests of an emptied file now run on a node without a gate.
 By hand, eight readers opened a file 15,000 times while gates were killed and stopped, and daemons killed and paused. None failed, and the longest took 3.04 s.
 

@@ -125,6 +125,19 @@ def test_an_ordinary_user_who_may_write_is_held_too(cluster, index, ordinary_use
     assert (done.returncode, done.stderr) == (0, "") and ends_in_a_bus_error(job)
 
 
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR | os.O_NONBLOCK])
+def test_a_watcher_hears_of_no_writers_close_before_it(cluster, index, flags):
+    job, pid = start_peeker(cluster, index)
+    libc, close_write = ctypes.CDLL(None), 8
+    with open(libc.inotify_init1(os.O_NONBLOCK), "rb", buffering=0) as events:
+        assert libc.inotify_add_watch(events.fileno(), bytes(index), close_write) >= 0
+        writer = os.open(index, flags)
+        assert is_the_kernels(pid, index) and events.read() is None
+        os.close(writer)
+        assert events.read()
+    job.communicate("", TIMEOUT)
+
+
 def test_a_writer_that_does_not_block_is_refused_in_the_end(cluster, index):
     job, _ = start_peeker(cluster, index)
     with paused(cluster), pytest.raises(BlockingIOError):

@@ -104,7 +104,10 @@ Fd await_leases(Open& theirs) {
   if (status_line(theirs.thread, "Name:\t") == kOpenGateName || !take_rights_of(theirs.thread))
     return {};
   theirs.is_patient = only_reads || (flags & O_NONBLOCK) == 0;
-  Fd writer(open(fmt::format("/proc/self/fd/{}", theirs.file.get()).c_str(), O_WRONLY));
+  // O_ACCMODE breaks a lease but gives no access, so no watcher takes its close for a writer's.
+  // Unlike a true writer, an open that only empties does not keep new leases out by itself.
+  Fd writer(open(fmt::format("/proc/self/fd/{}", theirs.file.get()).c_str(),
+                 only_reads ? O_WRONLY : O_ACCMODE));
   return only_reads ? std::move(writer) : Fd();
 }
 
