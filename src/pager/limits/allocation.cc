@@ -38,8 +38,26 @@ void Allocation::set_cap(size_t pages) {
   }
 }
 
+void Allocation::discount_unpaged(size_t imaginary, size_t least) {
+  const auto beyond = [this](size_t pages) { return unpaged_ - std::min(unpaged_, pages); };
+  set_discount(
+      std::max(std::min(imaginary, beyond(cap_ / 8 * 3)), beyond(cap_ - std::min(cap_, least))));
+}
+
+void Allocation::set_discount(size_t pages) {
+  const size_t before = std::exchange(discount_, pages);
+  if (pages < before) grew(before - pages);
+  if (pages > before) shrank(pages - before);
+}
+
+// A charge that goes may have been an imaginary one, and then frees nothing.
+void Allocation::change_unpaged(size_t pages, size_t next) {
+  unpaged_ += next - pages;
+  if (next < pages) set_discount(discount_ - std::min(discount_, pages - next));
+}
+
 size_t Allocation::occupied() const {
-  size_t pages = held_;
+  size_t pages = held_ + discount_;
   for (const Quota* member : members_) pages -= member->unused_reserved();
   return pages;
 }

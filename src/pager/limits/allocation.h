@@ -22,11 +22,17 @@ class Allocation {
   size_t occupied() const;
   /// Also divides it anew among the members.
   void set_cap(size_t pages);
+  /// Each process is charged for what it has outside the pager, even if others share that. So this
+  /// many pages of those charges may be `imaginary`. They stop counting here as far as all take
+  /// over three eighths of the cap, and so do any that leave less than `least` to page in.
+  void discount_unpaged(size_t imaginary, size_t least);
 
  private:
   friend class Quota;
 
   bool admits(const Quota& member, size_t pages) const;
+  void set_discount(size_t pages);
+  void change_unpaged(size_t pages, size_t next);
   void grew(size_t pages);
   void shrank(size_t pages);
   /// A member has begun to wait for room here.
@@ -42,9 +48,11 @@ class Allocation {
   Timers& timers_;
   size_t cap_;
   bool entitles_;
+  /// Without `discount_`.
   size_t held_ = 0;
-  /// The part of it that is charged for memory outside the pager.
+  /// What the members are charged for memory outside the pager, and the part that does not count.
   size_t unpaged_ = 0;
+  size_t discount_ = 0;
   std::vector<Quota*> members_;
   /// A member waits for room in it, so that nobody may pass.
   bool crowded_ = false;

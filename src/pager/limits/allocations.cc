@@ -17,6 +17,8 @@ constexpr Duration kIdleInterval = 250ms;
 /// Slurm looks once a second at most.
 constexpr Duration kStepInterval = 100ms;
 constexpr size_t kMinCapPages = 256;
+/// The kernel's figures lag by some megabytes, and others may grow between two looks.
+constexpr uint64_t kMarginBytes = uint64_t{16} << 20U;
 
 size_t cap_pages(uint64_t limit_bytes, uint64_t others_bytes = 0) {
   return std::max(usable_bytes(limit_bytes, others_bytes) / kPageBytes, kMinCapPages);
@@ -45,17 +47,18 @@ uint64_t resident_bytes_from(std::set<pid_t>& runners) {
   return pages * getpagesize();
 }
 
-void follow(uint64_t& others_bytes, uint64_t used, const Allocation& allocation) {
-  const uint64_t others = used - std::min(used, allocation.occupied() * kPageBytes);
-  others_bytes = std::max(others, others_bytes / 16 * 15);
+void follow(Allocation& allocation, uint64_t limit, uint64_t used, uint64_t& others_bytes) {
+  const uint64_t occupied = allocation.occupied() * kPageBytes;
+  others_bytes = std::max(used - std::min(used, occupied), others_bytes / 16 * 15);
+  allocation.set_cap(cap_pages(limit, others_bytes));
+  allocation.discount_unpaged((occupied - std::min(occupied, used + kMarginBytes)) / kPageBytes,
+                              cap_pages(limit, limit));
 }
 
 }  // namespace
 
-// The kernel's figures lag by some megabytes, and others may grow between two looks.
 uint64_t usable_bytes(uint64_t limit_bytes, uint64_t others_bytes) {
   constexpr uint64_t kUsualOthersBytes = uint64_t{8} << 20U;
-  constexpr uint64_t kMarginBytes = uint64_t{16} << 20U;
   const uint64_t usual =
       std::min(kUsualOthersBytes + kMarginBytes + limit_bytes / 32, limit_bytes / 2);
   const uint64_t unusual = others_bytes - std::min(others_bytes, kUsualOthersBytes);
@@ -125,8 +128,7 @@ void Allocations::update(Watched& watched) {
   if (!had_limit && can_brake(cgroup)) watched.brake.emplace(cgroup, writer_);
   const uint64_t used = cgroup.unreclaimable() + (cgroup.v1 ? watched.tables.bytes(cgroup) : 0);
   if (watched.brake) limit = watched.brake->update(timers_.now(), limit, used, allocation->held());
-  follow(watched.others_bytes, used, *allocation);
-  allocation->set_cap(cap_pages(limit, watched.others_bytes));
+  follow(*allocation, limit, used, watched.others_bytes);
 }
 
 // An inner cgroup's path comes later, so its division among the members is the one that stays.
@@ -143,9 +145,8 @@ void Allocations::update_steps() {
   const Time began = Time::clock::now();
   std::erase_if(steps_, [](const auto& known) { return known.second.allocation.expired(); });
   for (auto& [name, step] : steps_) {
-    const auto allocation = step.allocation.lock();
-    follow(step.others_bytes, resident_bytes_from(step.runners), *allocation);
-    allocation->set_cap(cap_pages(step.bytes, step.others_bytes));
+    follow(*step.allocation.lock(), step.bytes, resident_bytes_from(step.runners),
+           step.others_bytes);
   }
   // Looking takes at most a twentieth of the time.
   const Duration took = Time::clock::now() - began;

@@ -129,17 +129,8 @@ void Quota::release(size_t pages) {
   for (const auto& cap : caps_) cap->shrank(pages);
 }
 
-size_t Quota::most_unpaged(size_t pages) const {
-  size_t most = SIZE_MAX;
-  for (const auto& cap : caps_) {
-    const size_t all = cap->cap() / 8 * 3;
-    most = std::min(most, all - std::min(all, cap->unpaged_ - pages));
-  }
-  return most;
-}
-
 void Quota::change_unpaged(size_t pages, size_t next) {
-  for (const auto& cap : caps_) cap->unpaged_ += next - pages;
+  for (const auto& cap : caps_) cap->change_unpaged(pages, next);
   if (next > pages) charge_unbidden(next - pages);
   if (next < pages) release(pages - next);
 }

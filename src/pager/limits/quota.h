@@ -77,9 +77,7 @@ class Quota {
   void force_charge(size_t pages);
   void charge_unbidden(size_t pages);
   void release(size_t pages);
-  /// For memory outside the pager. All of that may take three eighths of each cap as it is now. So
-  /// this gives the most for a charge that is now `pages`, which the next changes to `next`.
-  size_t most_unpaged(size_t pages) const;
+  /// Changes a charge for memory outside the pager from `pages` to `next`.
   void change_unpaged(size_t pages, size_t next);
 
   /// A frozen process holds pages and cannot evict them, as under a debugger. While the job has

@@ -8,8 +8,7 @@
 namespace pagelend::pager {
 
 /// Charges one job for the memory that its processes have outside the pager. That takes at most
-/// three eighths of the job's memory, of its allocations and of the node's memory, so that
-/// something is left to page in.
+/// three eighths of the job's memory, and of the node's, so that something is left to page in.
 /// What is beyond that, and does not fit, is reported as an excess.
 class UnpagedCharges {
  public:
@@ -28,8 +27,8 @@ class UnpagedCharges {
     const auto room = [&](size_t limit, size_t charged) {
       return 3 * limit / 8 - (charged - mine);
     };
-    const size_t pages = std::min({wanted, room(quota_.limit(), pages_),
-                                   room(node_limit_, on_node_.total()), quota_.most_unpaged(mine)});
+    const size_t pages =
+        std::min({wanted, room(quota_.limit(), pages_), room(node_limit_, on_node_.total())});
     quota_.change_unpaged(mine, pages);
     pages_ += pages - mine;
     on_node_.set(mine, pages);

@@ -121,18 +121,23 @@ TEST_F(QuotaTest, JobsInOneAllocationShareItsCapAndTheLargestGivesWay) {
   EXPECT_GE(large.size(), 300);
 }
 
-TEST_F(QuotaTest, UnpagedMemoryOfAllMembersTakesThreeEighthsOfACapAsItIsNow) {
+TEST_F(QuotaTest, UnpagedMemoryCountsInFullUnlessItIsImaginaryOrLeavesNothingToPageIn) {
   const auto cap = allocation(800);
   Quota one(memory, resident, {cap});
   Quota other(memory, resident, {cap});
-  one.change_unpaged(0, 200);
-  EXPECT_EQ(other.most_unpaged(0), 100);
-  other.change_unpaged(0, 100);
-  cap->set_cap(400);
-  EXPECT_EQ(other.most_unpaged(100), 0);
-  other.change_unpaged(100, 0);
-  EXPECT_EQ(one.most_unpaged(200), 150);
-  one.change_unpaged(200, 0);
+  one.change_unpaged(0, 300);
+  other.change_unpaged(0, 300);
+  cap->discount_unpaged(0, 50);
+  EXPECT_EQ(cap->held(), 600);
+  cap->discount_unpaged(500, 50);
+  EXPECT_EQ(cap->held(), 300);
+  EXPECT_EQ(cap->occupied(), 600);
+  other.change_unpaged(300, 0);
+  EXPECT_EQ(cap->held(), 300);
+  cap->set_cap(256);
+  cap->discount_unpaged(0, 50);
+  EXPECT_EQ(cap->held(), 206);
+  one.change_unpaged(300, 0);
   EXPECT_EQ(cap->held(), 0);
 }
 
