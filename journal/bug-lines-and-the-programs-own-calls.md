@@ -9,6 +9,8 @@ Found by the review of 0.2.0.
 | `malloc` failed under `ulimit -v` | The window took 110 MB for good | No lines under a limit on addresses or data. Setting one gives the addresses back | `has_an_address_limit`, `limits_its_addresses_later` |
 | A program's filter killed it in a stub | Stubs call `gettid` and `futex` | Installing a filter ends lines | `forbids_the_calls_of_stubs` |
 | A crash in code that jumps past its `lock` prefix | The jump covered the branch's target | An instruction is refused if a branch within 4 KB leads inside it | `skips_a_prefix` |
+| The same through a pointer, or from afar | No search finds such a branch | The jump comes after a `lock` or segment prefix, so both ways lead to the stub | `skips_a_prefix_through_a_pointer` |
+| A crash after a raw `madvise` | It emptied a stub, whose addresses a plain run has free | No lines if the code may make that call | `discards_a_stub_behind_the_library` |
 | Per-CPU counters lost updates | The kernel does not restart a sequence from a stub | No lines if the code has glibc's signature for abort handlers, or registers sequences itself | `SystemCalls.ARestartableSequenceIsARisk` |
 | A raw `munmap` went unseen | The search took `ud2` to fall through into a wrapper, and so knew its number | Traps end a way. A number is unknown if it passes through one of the first four arguments, or a place where a function may start | `SystemCalls.AWrapperMayMakeAnyWhateverComesBeforeIt` |
 | By reading: a line of a dead daemon could be used | The reader checked the tag before `resuming` | The tag is checked last | `LineReader.UsesNoLineOfADaemonThatIsReplacedMeanwhile` |
@@ -21,5 +23,8 @@ Checking `resuming` first of all was wrong: a child of a raw fork has no control
 
 ## What is left
 
-A branch from afar, or through a register, into the middle of an instruction is not seen. Nor is a raw `madvise` that discards a stub.
-Both crash a job that has asked for lines. `test_a_jump_and_its_stub_outlast_a_program_that` shows them, and is expected to fail.
+A program that runs the later bytes of a redirected instruction as another one, from afar, runs the jump's distance as code. No compiler makes such code.
+`test_a_program_may_run_the_end_of_a_load_as_another` shows it, and is expected to fail.
+
+A jump that changed only the first byte, and took the next four as its distance, would mend that. It was not built: its one target is often inside the program itself,
+as it is for every load with a small four-byte offset, and [a program that reads its code](lines-off-by-default.md) would still see the change.

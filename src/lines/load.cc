@@ -29,6 +29,8 @@ constexpr ZydisMnemonic kStores[] = {
 
 /// The prefix for the cs segment, which changes nothing about a jump.
 constexpr uint8_t kIdlePrefix = 0x2e;
+/// `lock` and the idle segments. With one, an instruction does all that it would without.
+constexpr uint8_t kSkippablePrefixes[] = {0xf0, 0x26, 0x2e, 0x36, 0x3e};
 constexpr uint8_t kJumpOpcode = 0xe9;
 
 bool is_stack_pointer(ZydisRegister name) {
@@ -85,7 +87,7 @@ bool Load::is_movable() const {
       return false;
     }
   }
-  return !from_stack().empty();
+  return unpatched().span() <= Patch::kMaxBytes && !from_stack().empty();
 }
 
 std::vector<uint8_t> Load::from_stack() const {
@@ -106,13 +108,20 @@ std::vector<uint8_t> Load::from_stack() const {
   return bytes;
 }
 
+Patch Load::unpatched() const {
+  uint8_t skippable = 0;
+  while (std::ranges::count(kSkippablePrefixes, code_.at(skippable)) > 0) ++skippable;
+  return {address_, info_.length, skippable, code_, code_};
+}
+
 std::vector<Load::Jump> Load::jumps() const {
   // The stub must reach the load again from wherever it ends.
   constexpr int64_t kFarthest = (int64_t{1} << 31U) - 2 * Layout::kStubMappingBytes;
   std::vector<Jump> jumps;
-  const size_t changed_bytes = Patch{.length = info_.length}.changed_bytes();
-  if (address_ % job::kOsPageBytes + changed_bytes > job::kOsPageBytes) return jumps;
-  for (size_t prefixes = 0; prefixes < (info_.length < kJumpBytes ? info_.length : 1); ++prefixes) {
+  const Patch patch = unpatched();
+  if (address_ % job::kOsPageBytes + patch.changed_bytes() > job::kOsPageBytes) return jumps;
+  const size_t end = patch.span() > patch.length ? patch.length : patch.skippable + 1;
+  for (size_t prefixes = patch.skippable; prefixes < end; ++prefixes) {
     const size_t free_bits = 8 * std::min<size_t>(info_.length - prefixes - 1, sizeof(int32_t));
     int32_t distance = 0;
     std::memcpy(&distance, &code_[prefixes + 1], sizeof distance);
@@ -129,7 +138,7 @@ std::vector<Load::Jump> Load::jumps() const {
 }
 
 Patch Load::patch(const Jump& jump, uint64_t target) const {
-  Patch patch{.address = address_, .length = info_.length, .original = code_, .patched = code_};
+  Patch patch = unpatched();
   const auto distance = static_cast<uint32_t>(target - (address_ + jump.prefixes + kJumpBytes));
   std::fill_n(patch.patched.begin(), jump.prefixes, kIdlePrefix);
   patch.patched[jump.prefixes] = kJumpOpcode;

@@ -47,7 +47,7 @@ class Load {
   }
   const Code& code() const { return code_; }
   /// The bytes on which a patch depends, whichever jump it is.
-  job::Range span() const { return {address_, address_ + Patch{.length = info_.length}.span()}; }
+  job::Range span() const { return {address_, address_ + unpatched().span()}; }
 
   /// None if the jump would straddle two of the kernel's pages.
   std::vector<Jump> jumps() const;
@@ -61,6 +61,7 @@ class Load {
 
   Load() = default;
   bool is_movable() const;
+  Patch unpatched() const;
   /// The same instruction with its operand in a StubFrame at the top of the stack. Empty if there
   /// is none.
   std::vector<uint8_t> from_stack() const;

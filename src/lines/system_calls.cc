@@ -13,12 +13,14 @@
 namespace pagelend::lines {
 namespace {
 
-/// The first can make memory unreadable, make code that nobody has searched, or replace a stub. The
-/// others are those before which the agent ends lines.
+/// The first can make memory unreadable, make code that nobody has searched, or replace or empty a
+/// stub. The others are those before which the agent ends lines.
 constexpr uint32_t kProtecting[] = {
-    SYS_mprotect, SYS_pkey_mprotect, SYS_mmap,      SYS_mremap,   SYS_munmap,     SYS_brk,
-    SYS_shmat,    SYS_rt_sigaction,  SYS_clone,     SYS_clone3,   SYS_arch_prctl, SYS_rseq,
-    SYS_seccomp,  SYS_prctl,         SYS_setrlimit, SYS_prlimit64};
+    SYS_mprotect,   SYS_pkey_mprotect, SYS_mmap,    SYS_mremap,
+    SYS_munmap,     SYS_brk,           SYS_madvise, SYS_process_madvise,
+    SYS_shmat,      SYS_rt_sigaction,  SYS_clone,   SYS_clone3,
+    SYS_arch_prctl, SYS_rseq,          SYS_seccomp, SYS_prctl,
+    SYS_setrlimit,  SYS_prlimit64};
 constexpr uint32_t kForking[] = {SYS_fork};
 constexpr uint32_t kRemapping[] = {SYS_mprotect, SYS_pkey_mprotect, SYS_mmap,  SYS_mremap,
                                    SYS_munmap,   SYS_brk,           SYS_shmat, SYS_madvise,

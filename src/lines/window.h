@@ -78,12 +78,15 @@ struct Patch {
   static constexpr size_t kJumpBytes = 5;
 
   /// They lie within one of the kernel's pages.
-  size_t changed_bytes() const { return std::min<size_t>(length, kJumpBytes); }
+  size_t changed_bytes() const { return std::min<size_t>(length, kJumpBytes + skippable); }
   /// The bytes that it may depend on. A short load's jump ends in the code that follows.
-  size_t span() const { return length < kJumpBytes ? length + kJumpBytes - 1 : length; }
+  size_t span() const { return length < kJumpBytes + skippable ? length + kJumpBytes - 1 : length; }
 
   uint64_t address = 0;
   uint8_t length = 0;
+  /// Its first bytes that a branch may skip, as one does a `lock` prefix. The jump comes after
+  /// them.
+  uint8_t skippable = 0;
   std::array<uint8_t, kMaxBytes> original{};
   std::array<uint8_t, kMaxBytes> patched{};
 };
@@ -199,7 +202,7 @@ struct Seats {
 /// Where these lie in a process, from the address that its agent has reserved for them.
 struct Layout {
   /// It covers all of this file. An agent of another version than its daemon gets no lines.
-  static constexpr uint64_t kVersion = 2;
+  static constexpr uint64_t kVersion = 3;
 
   /// The agent's own memory comes first. Fork leaves the child zeros there. Most of it is stacks,
   /// which have room for the C library's own signals.

@@ -1,12 +1,8 @@
-// A shared library that makes two system calls by instructions of its own, with constant numbers.
+// A shared library that forks by an instruction of its own, with a constant number.
 
 asm(R"(
   .text
-  .globl raw_madvise, raw_fork
-raw_madvise:
-  mov $28, %eax
-  syscall
-  ret
+  .globl raw_fork
 raw_fork:
   mov $57, %eax
   syscall

@@ -224,15 +224,6 @@ SCENARIO(discards) {
   });
 }
 
-// The call returns as soon as the node has read its event, and the next load follows at once.
-SCENARIO(discards_behind_the_library) {
-  replace_under_lines(
-      [raw = plain_call<long(char*, size_t, int)>("raw_madvise")](char* victim, uint64_t /*tag*/) {
-        EXPECT(raw(victim, kVictimBytes, MADV_DONTNEED) == 0);
-        return 0;
-      });
-}
-
 SCENARIO(maps_over) {
   replace_under_lines([](char* victim, uint64_t tag) {
     const int sharing = tag % 2 == 0 ? MAP_SHARED : MAP_PRIVATE;
@@ -598,12 +589,20 @@ SCENARIO(skips_a_prefix) {
   probers.run_for(1000);
 }
 
-SCENARIO(skips_a_prefix_through_a_pointer) {
+/// Gives the word that the prefixed load reads if it is entered after so many of its bytes.
+uint64_t probe_from_within(size_t skipped) {
   const Probers probers(filled(kTableBytes, kTableTag),
                         reinterpret_cast<Probers::Probe>(+prefixed_probe));
-  probers.run_for(100'000);
-  EXPECT(reinterpret_cast<Probers::Probe>(prefixed_probe + 1)(probers.table) ==
-         word_of(kTableTag, 0));
+  if (is_job()) wait_until([] { return *static_cast<volatile uint8_t*>(prefixed_probe) != 0x3e; });
+  return reinterpret_cast<Probers::Probe>(prefixed_probe + skipped)(probers.table);
+}
+
+SCENARIO(skips_a_prefix_through_a_pointer) {
+  EXPECT(probe_from_within(1) == word_of(kTableTag, 0));
+}
+
+SCENARIO(runs_the_end_of_a_load_as_another) {
+  EXPECT(probe_from_within(2) == static_cast<uint32_t>(word_of(kTableTag, 0)));
 }
 
 /// Has `use` do something to the page of the load's stub, which a plain run has free.
@@ -644,8 +643,12 @@ SCENARIO(discards_a_stub) {
   use_the_stubs_place([](char* place) { madvise(place, kHalf, MADV_DONTNEED); });
 }
 
+// Lines would have come back long before it has probed so often.
 SCENARIO(discards_a_stub_behind_the_library) {
-  use_the_stubs_place([raw = plain_call<long(char*, size_t, int)>("raw_madvise")](char* place) {
+  use_the_stubs_place([](char* place) {
+    void* library = dlopen("./job_discarding_library", RTLD_NOW);
+    const auto raw = reinterpret_cast<long (*)(char*, size_t, int)>(dlsym(library, "raw_madvise"));
+    Probers().run_for(100'000);
     raw(place, kHalf, MADV_DONTNEED);
   });
 }

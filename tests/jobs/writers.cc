@@ -53,7 +53,11 @@ constexpr size_t kPage = 2 * kHalf;
 constexpr uint64_t kTag = 0xd1342543de82ef95;
 constexpr size_t kThreads = 12;
 
-bool is_patched(auto* function) { return *reinterpret_cast<volatile uint8_t*>(function) == 0xe9; }
+// A jump has an idle prefix in the place of `lock`.
+bool is_patched(auto* function) {
+  const uint8_t first = *reinterpret_cast<volatile uint8_t*>(function);
+  return first == 0xe9 || first == 0x2e;
+}
 
 void wait_until(const std::function<bool()>& condition) {
   for (const auto end = Clock::now() + 60s; !condition(); std::this_thread::sleep_for(1ms)) {

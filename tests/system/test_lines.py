@@ -9,8 +9,8 @@ from pager_kit import TIMEOUT, copy_job_program, run, run_job, start_job
 
 @pytest.fixture
 def job(built_program, work):
-    copy_job_program(built_program, work, "raw_library")
-    copy_job_program(built_program, work, "plain_calls_library")
+    for name in ("raw", "plain_calls", "discarding"):
+        copy_job_program(built_program, work, f"{name}_library")
     return copy_job_program(built_program, work, "probers")
 
 
@@ -41,7 +41,6 @@ def as_plain_run(cluster, job, scenario, **options):
         "writes_to_halves_that_stayed",
         "has_the_kernel_write",
         "discards",
-        "discards_behind_the_library",
         "maps_over",
         "moves_over",
         "reads_what_it_has_protected",
@@ -65,6 +64,8 @@ def as_plain_run(cluster, job, scenario, **options):
         "maps_over_a_stub",
         "unmaps_a_stub",
         "discards_a_stub",
+        "discards_a_stub_behind_the_library",
+        "skips_a_prefix_through_a_pointer",
         "moves_over_a_stub",
         "attaches_a_segment_over_lines",
         "limits_its_addresses_later",
@@ -99,12 +100,9 @@ def test_a_program_that_reads_its_own_code_finds_it_unchanged(lending, job):
     as_plain_run(lending, job, "reads_its_own_code")
 
 
-@pytest.mark.xfail(strict=False, reason="neither the node nor the agent sees it coming")
-@pytest.mark.parametrize(
-    "scenario", ["skips_a_prefix_through_a_pointer", "discards_a_stub_behind_the_library"]
-)
-def test_a_jump_and_its_stub_outlast_a_program_that(lending, job, scenario):
-    as_plain_run(lending, job, scenario)
+@pytest.mark.xfail(strict=False, reason="the jump's distance is run as code")
+def test_a_program_may_run_the_end_of_a_load_as_another(lending, job):
+    as_plain_run(lending, job, "runs_the_end_of_a_load_as_another")
 
 
 def test_an_ordinary_users_heap_is_read_by_lines_which_count_as_misses(lending, job, ordinary_user):

@@ -197,7 +197,10 @@ TEST_F(StubTest, LeavesEveryRegisterAsTheLoadOrStoreWould) {
     make_usable(reinterpret_cast<uint8_t*>(target), Layout::kStubMappingBytes);
     std::ranges::copy(stub.code, reinterpret_cast<uint8_t*>(target));
     std::copy_n(load.patch(jump, target).patched.begin(), info.length, harness.site);
-    shapes.emplace(std::min<int>(info.length, 5), jump.prefixes);
+    // A branch past the first byte must find the same jump.
+    const bool is_skippable = code[0] == 0xf0 || (code[0] & 0xe7U) == 0x26;
+    ASSERT_TRUE(!is_skippable || jump.prefixes > 0);
+    if (!is_skippable) shapes.emplace(std::min<int>(info.length, 5), jump.prefixes);
     SCOPED_TRACE(testing::PrintToString(code));
 
     reader = {.line = line.data()};

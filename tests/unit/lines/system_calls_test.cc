@@ -30,10 +30,10 @@ bool is_risky_call(int number) {
 }
 
 TEST(SystemCalls, AreJudgedByTheirNumbers) {
-  for (const int number : {SYS_mprotect, SYS_pkey_mprotect, SYS_mmap, SYS_mremap}) {
+  for (const int number : {SYS_mprotect, SYS_pkey_mprotect, SYS_mmap, SYS_mremap, SYS_madvise}) {
     EXPECT_TRUE(is_risky_call(number)) << number;
   }
-  for (const int number : {SYS_futex, SYS_madvise, SYS_read}) {
+  for (const int number : {SYS_futex, SYS_read}) {
     EXPECT_FALSE(is_risky_call(number)) << number;
   }
 }
