@@ -7,11 +7,10 @@ has examined, and testers' lists of what then goes wrong had not run dry.
 
 At first each change stopped the threads, which changed the results of system calls. [Most processes are no longer stopped](bug-holds-of-threads.md), but one
 with raw memory calls or much code still is. And a heap that has become a file's mapping is not quite the same memory. It
-[lost its locks, and could not be left after `mseal`](bug-marks-and-limits-at-a-replacement.md). Those are mended, and these are not:
+[lost its locks, and could not be left after `mseal`](bug-marks-and-limits-at-a-replacement.md). Those are mended, as is what raw calls did to it. These are not:
 
-- A tight `prlimit` from outside ends the job at its next write.
-- So does a write under a debugger beside a raw unmap, and one by the child of a raw `fork`.
-- A raw `MADV_FREE` is refused.
+- A `prlimit` from outside that leaves a sharer no addresses at all ends the job at its next write.
+- So does a write while a device reads that heap.
 
 | Option | Verdict |
 |---|---|

@@ -9,6 +9,7 @@
 #include "agent/lines.h"
 #include "agent/page_map.h"
 #include "agent/process.h"
+#include "agent/stand_in.h"
 
 namespace pagelend::agent {
 namespace {
@@ -77,7 +78,9 @@ void page_new_objects(void (*page)(const Session&, Range, int)) {
 // New libraries have not been started yet.
 void on_loader() {
   pause_lines();
-  if (_r_debug.r_state == r_debug::RT_CONSISTENT) page_new_objects(page_later_array);
+  if (_r_debug.r_state != r_debug::RT_CONSISTENT) return;
+  before_new_code();
+  page_new_objects(page_later_array);
 }
 
 bool starts_with(const uint8_t* code, std::span<const uint8_t> expected) {

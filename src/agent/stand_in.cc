@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "agent/files.h"
+#include "agent/libraries.h"
 #include "agent/link.h"
 #include "agent/marks.h"
 #include "agent/page_map.h"
@@ -12,6 +13,8 @@
 
 namespace pagelend::agent {
 namespace {
+
+constinit std::atomic<bool> has_had_image = false;
 
 /// Keeps hooks from beginning to change mappings.
 class Replacing {
@@ -47,6 +50,12 @@ int stand_in_protection() {
   return data.rlim_cur == RLIM_INFINITY ? PROT_READ | PROT_WRITE : PROT_READ;
 }
 
+// An image for which the node has not seen this code is placed before the gate opens.
+void before_new_code() {
+  await_open_gate();
+  if (has_had_image) unshare_heap(Session(), job::kEverywhere);
+}
+
 // It is set up elsewhere and moved into place, so that no system call can see it unwatched.
 void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
   const Replacing replacing;
@@ -55,10 +64,14 @@ void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
   // A hook may have been told that its range holds no image, and be about to make its system call.
   // A thread that is about to fork has been told the same.
   const std::unique_lock no_hooks(process->calls, std::try_to_lock);
-  if (image >= 0 && (!no_hooks || process->layout.is_held() || process->forks > 0)) {
+  if (image >= 0 &&
+      (!no_hooks || process->layout.is_held() || process->forks > 0 || !hears_loader())) {
     return void(sys(SYS_close, image));
   }
-  if (image >= 0) expect_paged_file(request.range);
+  if (image >= 0) {
+    has_had_image = true;
+    expect_paged_file(request.range);
+  }
   const size_t bytes = request.range.bytes();
   const long spare = sys(SYS_mmap, 0, bytes, PROT_NONE,
                          MAP_PRIVATE | MAP_NORESERVE | (image < 0 ? MAP_ANONYMOUS : 0), image,

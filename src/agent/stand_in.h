@@ -8,6 +8,10 @@ namespace pagelend::agent {
 /// the memory to map, or negative for anonymous memory. It is closed.
 void place_stand_in(job::StandIn& request, int image, int userfaultfd);
 
+/// The heap leaves its images, and gets none until the node has searched the code that is there
+/// now.
+void before_new_code();
+
 /// The protection of anonymous memory that stands in for a read-only file.
 int stand_in_protection();
 

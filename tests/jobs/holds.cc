@@ -200,8 +200,9 @@ char* evicted_table() {
   return table;
 }
 
-/// Each of these writes takes a part of the table out of its image.
+/// Each of these writes takes a part of the table out of its image. Loading raw code takes all.
 void write_here_and_there(char* table) {
+  if (has_raw_code()) from_library();
   for (size_t at = 0; at < kOverflow; at += kMiB) {
     *static_cast<volatile char*>(&table[at]) = +table[at];
   }
@@ -717,6 +718,7 @@ SCENARIO(small_lock) {
 }
 
 int main(int count, char** arguments) {
-  if (has_raw_code()) from_library();
+  // A process that has such code shares no heap, so sharers load it later.
+  if (has_raw_code() && count > 1 && std::strstr(arguments[1], "sharer") == nullptr) from_library();
   return run_scenario(count, arguments);
 }

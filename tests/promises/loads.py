@@ -147,7 +147,11 @@ class Jobs:
 
     def run_stamped(self, node, *options, load=None, maps=(), fits=False, lines=None, container=""):
         number = next(self.numbers)
-        client = self.client.with_name("promise_poker") if "--probe" in options else self.client
+        # A program with a raw fork gets no lines, and shares no heap.
+        has_pool = any(str(option).startswith("--pool") for option in options)
+        shares_heap = self.images and (load or has_pool) and "--orphan" not in options
+        is_plain = "--probe" in options or shares_heap
+        client = self.client.with_name("promise_poker") if is_plain else self.client
         command = [*container.split(), client, "run", "--record", self.record.jobs / str(number)]
         command += options
         command += ["--load", load["path"]] if load else []

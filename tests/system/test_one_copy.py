@@ -278,20 +278,59 @@ def test_a_process_without_room_for_a_descriptor_keeps_private_pages(start, inde
     late.finish()
 
 
-@pytest.mark.xfail(strict=True, reason="a private copy is made beside the image")
-def test_a_sharer_can_write_under_a_limit_from_outside(start):
+NO_ROOM = pytest.mark.xfail(strict=True, reason="the kernel makes no mapping for a private copy")
+
+
+@pytest.mark.parametrize(
+    "limit, size, room",
+    [
+        (resource.RLIMIT_AS, "VmSize:", MIB // 2),
+        (resource.RLIMIT_DATA, "VmData:", MIB // 16),
+        pytest.param(resource.RLIMIT_AS, "VmSize:", -MIB, marks=NO_ROOM),
+    ],
+)
+def test_a_sharer_can_write_under_a_limit_from_outside(start, limit, size, room):
     _, (changer, _) = start("read", count=2)
     status = Path(f"/proc/{changer.pid}/status").read_text()
-    most = int(status.partition("VmSize:")[2].split()[0]) * 1024 + MIB // 2
-    resource.prlimit(changer.pid, resource.RLIMIT_AS, (most, most))
-    assert changer.ask(WRITE) == "7"
+    most = int(status.partition(size)[2].split()[0]) * 1024 + room
+    resource.prlimit(changer.pid, limit, (most, most))
+    assert changer.ask(WRITE) == "7" and changer.shared_bytes() < SIZE - 4 * MIB
+    written = zlib.crc32(CONTENT[:AT] + bytes([7]) + CONTENT[AT + 1 :])
+    assert changer.ask("zlib.crc32(data)") == str(written)
 
 
-@pytest.mark.xfail(strict=True, reason="the kernel refuses MADV_FREE on a mapping of a file")
-def test_a_sharer_can_free_by_a_raw_call(start, built_program, work):
-    _, (changer, _) = start("read", count=2)
+@pytest.mark.parametrize(
+    "call",
+    [
+        f"raw(28, {MARKED}, 8) == 0",
+        f"os.waitpid(child, 0)[1] == 0 if (child := raw(57)) else os._exit(({WRITE}) != 7)",
+    ],
+    ids=["frees", "forks"],
+)
+def test_a_sharer_can_load_a_library_that_makes_raw_calls(start, built_program, work, call):
+    _, readers = start("read", count=3)
+    changer = readers[0]
     library = copy_job_program(built_program, work, "raw_library")
-    assert changer.ask(f"ctypes.CDLL('{library}').raw_call(28, {MARKED}, 8)") == "0"
+    assert changer.ask(f"bool(raw := ctypes.PyDLL('{library}').raw_call)") == "True"
+    for _ in range(3):
+        assert ask_all(readers, "zlib.crc32(data)") == {SUM}
+    assert changer.ask(call) == "True" and changer.shared_bytes() == 0
+
+
+def test_a_sharer_shares_again_after_it_has_loaded_a_harmless_library(start):
+    _, readers = start("read", count=2)
+    assert (
+        readers[0].ask("__import__('_bz2') and 'libbz2' in open('/proc/self/maps').read()")
+        == "True"
+    )
+
+    assert readers[0].shared_bytes() == 0
+
+    def shares_again():
+        assert ask_all(readers, "zlib.crc32(data)") == {SUM}
+        return readers[0].shared_bytes() > SIZE / 2  # Short stretches stay private.
+
+    wait_for(shares_again, "it to share again")
 
 
 def test_a_job_takes_over_no_more_than_its_cap_allows(start_cluster, index, work):

@@ -121,20 +121,29 @@ std::vector<Remapper::Replacement> plan_sharing(AddressSpace& space, const Conte
 // A device that reads the memory has been given pages of the process's own, which would be lost.
 std::vector<Remapper::Replacement> plan_unsharing(AddressSpace& space, const Area& area,
                                                   const std::vector<KernelMapping>& actual,
+                                                  size_t room,
                                                   const std::function<void()>& refused) {
+  // The stack may grow meanwhile.
+  const size_t piece = round_up(
+      std::clamp(room / 2, area.range.bytes() / kMaxMappings + 1, area.range.bytes() + kPageBytes),
+      kPageBytes);
   std::vector<Remapper::Replacement> replacements;
   size_t bytes = 0;
   for (const KernelMapping& mapping : overlapping(actual, area.range)) {
     if (!mapping.has_flag("ui") || mapping.copied_bytes > 0 || mapping.protection_key != 0)
       return {};
-    Area part = area.within(mapping.range);
-    part.image = nullptr;
-    bytes += part.range.bytes();
-    replacements.push_back(
-        {.area = part,
-         .protection = part.file ? job::StandIn::kForFile : protection_of(mapping),
-         .omitted_on_fork = mapping.has_flag("dc"),
-         .finish = enter_image(space, part, refused)});
+    Area rest = area.within(mapping.range);
+    rest.image = nullptr;
+    bytes += rest.range.bytes();
+    while (!rest.range.empty()) {
+      const Area part = rest.within({0, rest.range.start + piece - rest.offset % kPageBytes});
+      rest = rest.within({part.range.end, rest.range.end});
+      replacements.push_back(
+          {.area = part,
+           .protection = part.file ? job::StandIn::kForFile : protection_of(mapping),
+           .omitted_on_fork = mapping.has_flag("dc"),
+           .finish = enter_image(space, part, refused)});
+    }
   }
   if (bytes != area.range.bytes()) replacements.clear();
   return replacements;

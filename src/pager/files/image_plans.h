@@ -21,8 +21,10 @@ std::vector<Remapper::Replacement> plan_sharing(AddressSpace& space, const Conte
 
 /// Puts private memory in the place of `area`, which maps an image. `refused` is called if the
 /// kernel does not. Empty if the mappings there are not all that, and nothing else.
+/// Each piece is first made elsewhere, for which the process's limits leave `room` bytes.
 std::vector<Remapper::Replacement> plan_unsharing(AddressSpace& space, const Area& area,
                                                   const std::vector<KernelMapping>& actual,
+                                                  size_t room,
                                                   const std::function<void()>& refused);
 
 /// Gives the `finish` that enters `area.image`, or its absence, in the tables.

@@ -35,11 +35,12 @@ ProcessImages::ProcessImages(ImageCatalog& catalog, Slicer& slicer, AddressSpace
 // The loader reports its last pages when it is destroyed.
 ProcessImages::~ProcessImages() { loader_.pause(); }
 
-void ProcessImages::use(Remapper* remapper, std::function<bool(const Content&)> may_share,
-                        CheckPages check) {
+void ProcessImages::use(Remapper* remapper, MayShare may_share, CheckPages check,
+                        std::function<size_t()> room) {
   remapper_ = remapper;
   may_share_ = std::move(may_share);
   check_ = std::move(check);
+  room_ = std::move(room);
   if (remapper_ != nullptr && !to_unshare_.empty()) start_unsharing();
 }
 
@@ -81,7 +82,7 @@ std::vector<Remapper::Replacement> ProcessImages::Reader::plan(
     const std::shared_ptr<Image>& image, const std::vector<KernelMapping>& actual) {
   is_planned_ = false;
   std::vector<Remapper::Replacement> replacements;
-  if (is_reading() && process_.may_share_(content_)) {
+  if (is_reading() && process_.may_share_(content_, actual)) {
     const auto placing = std::make_shared<bool>();
     placing_ = placing;
     // The agent refuses while a hook is under way, and no further load may come to ask again.
@@ -159,12 +160,14 @@ void ProcessImages::start_unsharing() {
   const auto refused = [this] {
     status_.fail(
         "it changes memory that it shares with other processes, and the node cannot give it its "
-        "own copy; is a debugger attached, or has a device been reading that memory?");
+        "own copy; is a debugger attached, is it at its limit of addresses, or has a device been "
+        "reading that memory?");
   };
   const auto plan = [this, refused](const std::vector<KernelMapping>& actual) {
+    const size_t room = room_();
     std::vector<Remapper::Replacement> all;
     for (const Area& area : areas_to_unshare(to_unshare_.front())) {
-      const auto replacements = plan_unsharing(space_, area, actual, refused);
+      const auto replacements = plan_unsharing(space_, area, actual, room, refused);
       if (replacements.empty()) refused();
       std::ranges::copy(replacements, std::back_inserter(all));
     }

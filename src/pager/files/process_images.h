@@ -17,9 +17,11 @@ class ProcessImages {
   ProcessImages& operator=(const ProcessImages&) = delete;
   ~ProcessImages();
 
-  /// Null while the process has no agent. The others are called with its threads held.
-  void use(Remapper* remapper, std::function<bool(const Content&)> may_share = {},
-           CheckPages check = {});
+  using MayShare = std::function<bool(const Content&, const std::vector<KernelMapping>&)>;
+  /// Null while the process has no agent. The others are called with its threads held. `room` is
+  /// as `room_for_mappings`.
+  void use(Remapper* remapper, MayShare may_share = {}, CheckPages check = {},
+           std::function<size_t()> room = {});
   /// Call it after the process's areas have changed.
   void follow_areas();
 
@@ -81,8 +83,9 @@ class ProcessImages {
   Slots& slots_;
   ForkedHeap& forked_heap_;
   Remapper* remapper_ = nullptr;
-  std::function<bool(const Content&)> may_share_;
+  MayShare may_share_;
   CheckPages check_;
+  std::function<size_t()> room_;
   size_t loads_ = 0;
   /// How often it has had to unshare, which makes it slower to share again.
   size_t setbacks_ = 0;

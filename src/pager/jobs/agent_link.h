@@ -63,6 +63,9 @@ class AgentLink final : AgentDriver::Thread {
   /// A program that has just got its agent does not go on until the result has gone.
   std::shared_ptr<void> hold_program();
   size_t searched_bytes() const { return hold_.searched_bytes(); }
+  bool lacks_raw_calls(const std::vector<KernelMapping>& mappings) const {
+    return hold_.lacks_raw_calls(mappings);
+  }
   void tell_unsupervised() { channel_->send({.kind = job::Kind::unsupervised}); }
   /// Anything can fail in a process that is dying, and then does not matter.
   void fail_unless_dying(const std::string& reason);

@@ -60,6 +60,10 @@ size_t MappingHold::searched_bytes() const {
   return bytes <= kMaxSearchedBytes ? bytes : 0;
 }
 
+bool MappingHold::lacks_raw_calls(const std::vector<KernelMapping>& mappings) const {
+  return !has_raw_calls_ && foreign_code(mappings, lines::Calls::remapping) == searched_;
+}
+
 void MappingHold::go_on() {
   if (has_raw_calls_) return hold(std::exchange(done_, {}));
   set_gate(true);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/control.h"
+#include "pager/linux/proc_maps.h"
 #include "pager/linux/thread_hold.h"
 
 namespace pagelend::pager {
@@ -24,6 +25,8 @@ class MappingHold {
   void forget_earlier();
   /// The code that the search has made resident, for which the job must not be charged.
   size_t searched_bytes() const;
+  /// Whether the search has seen all the code among these, and found no raw memory call.
+  bool lacks_raw_calls(const std::vector<KernelMapping>& mappings) const;
 
  private:
   void search_code();

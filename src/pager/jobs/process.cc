@@ -187,14 +187,14 @@ void Process::wrote_to_file(uintptr_t address) {
 }
 
 // A debugger's write to an image would cause no fault.
-// A raw mremap cannot span two kinds of memory, and a device would go on reading the old pages.
+// A raw call would find a file's mapping for its heap, and a device would go on reading old pages.
 // A private copy is made beside the image, for which a limit may leave no room.
-bool Process::may_share(const Content& content) {
+bool Process::may_share(const Content& content, const std::vector<KernelMapping>& mappings) {
   if (has_foreign_tracer(agent_->process().pid())) return false;
   faults().suspect_files();
   return content.mapped != nullptr ||
-         (!program_.makes_raw_calls && !agent_->orders().distrusts_clean_pages() &&
-          agent_->process().look([](pid_t thread) {
+         (!program_.makes_raw_calls && agent_->lacks_raw_calls(mappings) &&
+          !agent_->orders().distrusts_clean_pages() && agent_->process().look([](pid_t thread) {
             return std::strtoull(status_line(thread, "VmPin:").c_str(), nullptr, 10) == 0 &&
                    limits_of(thread, "Max address space").soft == Limits::kNone &&
                    limits_of(thread, "Max data size").soft == Limits::kNone;

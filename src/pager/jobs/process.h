@@ -134,7 +134,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Faults& faults() { return paging_.faults(); }
   void answer(int64_t result) { paging_.answer(result); }
   void prepare_fork();
-  bool may_share(const Content& content);
+  bool may_share(const Content& content, const std::vector<KernelMapping>& mappings);
   ProcessLife::Facts facts() {
     return {userfault_.is_dead(), changes().has_forks(), remapper_ && remapper_->is_midway()};
   }

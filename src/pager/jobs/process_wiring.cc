@@ -74,7 +74,8 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   take_over_.use(&remapper_.emplace(node.loop, node.blocking, *agent_, userfault_, changes(),
                                     space_.record().id()));
   images_.use(&*remapper_, std::bind_front(&Process::may_share, this),
-              std::bind_front(&PageCheck::check_now, &page_check_));
+              std::bind_front(&PageCheck::check_now, &page_check_),
+              [&process] { return room_for_mappings(process); });
   life_.attach();
   review_.cancel();
   give_back_wanted_files();

@@ -181,7 +181,10 @@ size_t bytes_of(std::span<const Range> codes) {
 }
 
 std::vector<Range> foreign_code(const ProcessHandle& process, lines::Calls calls) {
-  const std::vector<KernelMapping> mappings = read_mappings(process, "maps");
+  return foreign_code(read_mappings(process, "maps"), calls);
+}
+
+std::vector<Range> foreign_code(const std::vector<KernelMapping>& mappings, lines::Calls calls) {
   // A page that has been patched is a mapping of its own, so neighbours are joined.
   std::vector<Range> codes;
   for (const KernelMapping& mapping : mappings) {

@@ -9,6 +9,7 @@
 #include "lines/load.h"
 #include "lines/system_calls.h"
 #include "os/process_handle.h"
+#include "pager/linux/proc_maps.h"
 
 namespace pagelend::pager {
 
@@ -41,6 +42,8 @@ Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& kn
 
 /// Where the process has code from files, but for that whose `calls` are known to do no harm.
 std::vector<job::Range> foreign_code(const ProcessHandle& process, lines::Calls calls);
+std::vector<job::Range> foreign_code(const std::vector<KernelMapping>& mappings,
+                                     lines::Calls calls);
 size_t bytes_of(std::span<const job::Range> codes);
 /// False if that code may make such system calls, or is too large to search.
 bool lacks_calls(const ProcessHandle& process, std::span<const job::Range> codes,

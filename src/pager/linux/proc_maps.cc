@@ -90,6 +90,17 @@ Limits limits_of(pid_t pid, std::string_view name) {
   return {};
 }
 
+size_t room_for_mappings(const ProcessHandle& process) {
+  return process.look([](pid_t thread) {
+    const auto room = [thread](std::string_view limit, const char* size) -> size_t {
+      const uint64_t most = limits_of(thread, limit).soft;
+      const uint64_t used = std::strtoull(status_line(thread, size).c_str(), nullptr, 10) * 1024;
+      return most - std::min(most, used);
+    };
+    return std::min(room("Max address space", "VmSize:"), room("Max data size", "VmData:"));
+  });
+}
+
 Fd open_pagemap(const ProcessHandle& process) { return process.open("pagemap", O_RDONLY); }
 
 std::vector<uintptr_t> populated_halves(const Fd& pagemap, Range range, size_t most) {

@@ -71,6 +71,8 @@ struct Limits {
 };
 /// `name` is that of a line in /proc/PID/limits, which anybody may read. Zero if it has gone.
 Limits limits_of(pid_t pid, std::string_view name);
+/// How much more private writable memory its limits let it map.
+size_t room_for_mappings(const ProcessHandle& process);
 
 Fd open_pagemap(const ProcessHandle& process);
 /// The addresses of the first half pages in the range that are in memory or swapped out.
