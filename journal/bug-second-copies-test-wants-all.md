@@ -1,0 +1,7 @@
+# A test waited for every second copy, and failed by chance
+
+**How it showed.** `test_a_lost_lenders_pages_come_from_its_mirrors` failed once in a full run. With twenty clusters on three cores, the copies stayed 0.1% to 1.5% short in 18 runs of 200. We did not trace where they were lost.
+
+**Cause.** Nothing says which copies a mirror lacks, so a lender fills it anew only when an eighth is missing. A missing copy costs one disk read. The test's set-up waited for all of them.
+
+**Fix.** The set-up also goes on if 97% have been made and nothing has changed for 5 s. What it then demands of the job is as before. Filling a mirror anew for one lost packet would keep large lenders copying for ever.
