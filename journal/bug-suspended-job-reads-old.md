@@ -27,4 +27,8 @@ when it was measured. The benchmark that compared the two has gone.
 **Rejected.** Having the kernel kill a process whenever its lifeline closes would need no holder. But the node also closes that at an `exec`, and the
 signal could reach the new program. A lease can send SIGCONT to the keeper, but that does not thaw a cgroup.
 
+**A thawed job was ended too soon.** A tester of the node froze a job for 28 s, and a writer came in the last of them. The keeper counted from its own last look, and
+ended the job. The daemon now notes the writer's arrival on the keeper's descriptor too. Without that note, as under a stalled daemon, the keeper counts as before.
+`test_a_keeper_that_was_suspended_counts_from_the_writers_arrival` shows it.
+
 **Still open, by reading.** Nobody acts for a suspended job if the holder has been killed or stopped along with the daemon. The holder cannot kill a child that has no agent.

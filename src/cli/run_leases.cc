@@ -57,6 +57,8 @@ bool LeaseWatch::is_overdue() {
   bool overdue = false;
   const auto look = [&](File& file) {
     if (pager::is_lease_intact(file.fd.get(), file.bytes)) file.intact = now;
+    if (const auto arrival = noted_arrival(file.fd.get()); arrival && *arrival <= now)
+      file.intact = std::max(file.intact, *arrival);
     overdue |= now - file.intact > break_time_ / kLooks * kLooksUntilOverdue;
   };
   for (auto& [number, file] : files_) look(file);

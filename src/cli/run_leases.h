@@ -23,7 +23,7 @@ class LeaseWatch {
   struct File {
     Fd fd;
     uint64_t bytes;
-    /// When its lease was last seen intact, since the keeper too may have been stopped.
+    /// When it or the daemon last knew the lease to be intact. The keeper may have been stopped.
     Time intact;
   };
 

@@ -504,6 +504,25 @@ def test_a_restart_does_not_count_a_writers_wait_anew(cluster, index):
     assert came_after_the_kill(writer)
 
 
+def test_a_keeper_that_was_suspended_counts_from_the_writers_arrival(cluster, index):
+    """The agent stands still, as in a frozen cgroup, until the keeper has looked at the lease."""
+    job, pid = start_job(cluster, [PYTHON, "-c", CHECKER, "map", index])
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    agent = next(task for task in tasks if (task / "comm").read_text() == "pagelend\n")
+    tracer = Tracer(int(agent.name))
+    with suspended(job, pid):
+        time.sleep(26)  # A keeper gives a writer 25 s.
+        writer = start_writer(index, pid)
+        cluster.nodes()  # The daemon has heard of the writer when it answers.
+    time.sleep(2)
+    try:
+        tracer.let_go()
+    except ProcessLookupError:
+        os.waitpid(int(agent.name), ANY_CHILD)
+    assert not came_after_the_kill(writer) and check(job) == "DIFFERENT\n"
+    assert job.communicate(timeout=TIMEOUT)[0] == "" and job.returncode == 0
+
+
 def test_a_paused_nodes_job_is_dead_before_its_file_can_be_written(cluster, index):
     """The daemon stands still with the job. A job with another file goes on."""
     job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])

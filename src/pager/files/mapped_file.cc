@@ -73,8 +73,10 @@ void MappedFile::on_writer() {
   const Time now = Time::clock::now();
   const Duration ninth = lease_break_time() / 9;
   // A writer may have waited for an earlier daemon too.
-  overdue_.start_at(
-      std::min(now + 4 * ninth, writers_arrival(file_->content.get(), now) + 8 * ninth));
+  const Time arrival = writers_arrival(file_->content.get(), now);
+  overdue_.start_at(std::min(now + 4 * ninth, arrival + 8 * ninth));
+  // The keeper may have been suspended since long before.
+  writers_arrival(fd(), arrival);
   writer_appeared_.soon();
 }
 
