@@ -148,10 +148,13 @@ def test_an_unreported_excess_breaks_the_limit_although_a_file_went_back():
     assert list(verdict.broken) == [MEMORY]
 
 
-@pytest.mark.parametrize(("excess_mb", "broken"), [(12, NO_EXCESS), (13, MEMORY)])
-def test_a_file_that_went_back_explains_no_more_than_was_seen_of_it(excess_mb, broken):
+@pytest.mark.parametrize(
+    ("excess_mb", "notes", "broken"),
+    [(12, LOST_FILE, NO_EXCESS), (13, LOST_FILE, MEMORY), (6, {}, NO_EXCESS), (7, {}, MEMORY)],
+)
+def test_a_file_that_went_back_explains_no_more_than_was_seen_of_it(excess_mb, notes, broken):
     sizes = {"limit": 16 * MB, "peak_unpaged": 12 * MB, "peak_excess": excess_mb * MB}
-    report = {f"{name}_bytes": size for name, size in sizes.items()} | LOST_FILE
+    report = {f"{name}_bytes": size for name, size in sizes.items()} | notes
     job = {"node": 0, "began": 1, "t": 3, "command": ["x"], "report": report}
     verdict = Verdict()
     jobs.check_excess(job, Excuses([]), verdict)

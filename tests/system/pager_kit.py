@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from pagelend.cluster import gate_of
+from pagelend.cluster import gate_of, wait_for
 
 TIMEOUT = int(os.environ.get("PAGER_TIMEOUT", "240"))
 MIB = 1 << 20
@@ -46,6 +46,14 @@ def remove_gate(cluster):
     cluster.kill(0)
     restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, 0]
     assert run(["setpriv", "--bounding-set=-sys_admin", *restart]).returncode == 0
+    wait_for(lambda: not gate_of(cluster.daemon(0)), "the node to be without a gate")
+
+
+def set_gate(cluster, is_wanted):
+    require_gate(cluster) if is_wanted else remove_gate(cluster)
+
+
+with_and_without_gate = pytest.mark.parametrize("gate", [True, False], ids=["gate", "no_gate"])
 
 
 def run_briefly(command, seconds=10, **options):

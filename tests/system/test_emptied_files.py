@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from pager_kit import MIB, TIMEOUT, remove_gate, start_job
+from pager_kit import MIB, TIMEOUT, remove_gate, set_gate, start_job, with_and_without_gate
 
 SIZE = 48 * MIB
 # It reads a part of the file, and then one byte of each page when it is told to.
@@ -71,8 +71,9 @@ def test_it_cannot_be_grown_by_name_before_it_has_gone_back(cluster, index):
     assert job.communicate(f"{MIB}\n", TIMEOUT)[0] == "0\n"
 
 
-def test_a_job_without_a_daemon_is_ended_before_the_kernel_lets_a_writer_in(cluster, index):
-    remove_gate(cluster)
+@with_and_without_gate
+def test_a_job_without_a_daemon_is_ended_before_the_kernel_lets_a_writer_in(cluster, index, gate):
+    set_gate(cluster, gate)
     job, _ = start_job(cluster, [sys.executable, "-c", READER, "map", index])
     cluster.kill_daemon(0)
     empty(index)

@@ -10,7 +10,16 @@ from pathlib import Path
 from select import select
 
 import pytest
-from pager_kit import MIB, is_gone, remove_gate, require_gate, run, run_job, start_job
+from pager_kit import (
+    MIB,
+    is_gone,
+    remove_gate,
+    run,
+    run_job,
+    set_gate,
+    start_job,
+    with_and_without_gate,
+)
 from test_restarts import await_writer
 
 from pagelend.cluster import wait_for
@@ -68,8 +77,9 @@ def is_the_kernels(pid, path):
 
 
 @pytest.mark.parametrize("offset", [4 * MIB - 1, SIZE - 1])
-def test_a_file_that_is_emptied_without_a_writer_goes_back(cluster, index, offset):
-    remove_gate(cluster)
+@with_and_without_gate
+def test_a_file_that_is_emptied_without_a_writer_goes_back(cluster, index, offset, gate):
+    set_gate(cluster, gate)
     job, pid = start_job(cluster, [sys.executable, "-c", READER, index])
     assert not is_the_kernels(pid, index)
     os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
@@ -94,13 +104,14 @@ def test_an_emptied_file_gets_no_new_bytes_before_it_has_gone_back(cluster, inde
     assert job.communicate(f"{4 * MIB - 1}\n", 60)[0] == f"{refill[0]}\n"
 
 
-def test_a_job_that_reads_on_while_its_file_is_emptied_gets_no_other_byte(cluster, index):
+@with_and_without_gate
+def test_a_job_that_reads_on_while_its_file_is_emptied_gets_no_other_byte(cluster, index, gate):
     reader = READER.replace("print(data[int(input())])", "") + (
         "while True:\n"
         "    for at in range(0, len(data), 1 << 16):\n"
         "        assert data[at] == 97\n"
     )
-    remove_gate(cluster)
+    set_gate(cluster, gate)
     job, _ = start_job(cluster, [sys.executable, "-c", reader, index])
     wait_for(lambda: cluster.nodes()[0]["faults"]["remote"] > 100, "its pages to come and go")
     os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
@@ -119,9 +130,10 @@ def test_a_read_that_finds_the_file_emptied_ends_in_a_bus_error(start_cluster, i
     job.communicate()
 
 
-def test_touching_a_file_whose_pages_are_being_read_ends_no_job(start_cluster, index):
+@with_and_without_gate
+def test_touching_a_file_whose_pages_are_being_read_ends_no_job(start_cluster, index, gate):
     cluster = start_cluster(1, memory="16M", disk="hdd")
-    remove_gate(cluster)
+    set_gate(cluster, gate)
     job, pid = start_job(cluster, [sys.executable, "-c", PROBER, index])
     assert not is_the_kernels(pid, index)
     await_disk_reads(cluster)
@@ -225,8 +237,11 @@ while json.loads(subprocess.check_output(sys.argv[2:]))["nodes"][0]["excess_byte
 
 
 @pytest.mark.parametrize("first", ["None", "fcntl.lockf(fd, fcntl.LOCK_SH)"])
-def test_a_file_that_the_job_empties_has_gone_back_when_the_open_returns(cluster, index, first):
-    remove_gate(cluster)
+@with_and_without_gate
+def test_a_file_that_the_job_empties_has_gone_back_when_the_open_returns(
+    cluster, index, first, gate
+):
+    set_gate(cluster, gate)
     job, pid = start_job(cluster, [sys.executable, "-c", PEEKER, index])
     assert peek(job, first) == "97\n" and not is_the_kernels(pid, index)
     assert peek(job, "os.open(sys.argv[1], os.O_RDONLY | os.O_TRUNC)") == ""
@@ -246,9 +261,9 @@ def test_a_file_that_is_emptied_where_there_is_no_gate_gives_no_old_byte(cluster
     assert job.communicate("", 60)[0] == ""
 
 
-@pytest.mark.parametrize("where", ["job", "outside"])
-def test_an_open_for_writing_that_does_not_block_succeeds(cluster, index, where):
-    remove_gate(cluster) if where == "job" else require_gate(cluster)
+@pytest.mark.parametrize(("where", "gate"), [("job", False), ("job", True), ("outside", True)])
+def test_an_open_for_writing_that_does_not_block_succeeds(cluster, index, where, gate):
+    set_gate(cluster, gate)
     job, pid = start_job(cluster, [sys.executable, "-c", READER, index])
     assert not is_the_kernels(pid, index)
     truncate = ["truncate", "-s", MIB, index]
@@ -282,7 +297,7 @@ print(result)
     ],
 )
 def test_no_signal_ends_a_writers_wait(cluster, index, where, call, failure):
-    remove_gate(cluster) if where == "job" else require_gate(cluster)
+    set_gate(cluster, where == "outside")
     job, _ = start_job(cluster, [sys.executable, "-c", PEEKER, index])
     command = [sys.executable, "-c", INTERRUPTED, index]
     pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)

@@ -138,15 +138,16 @@ def test_a_read_from_a_silent_server_holds_up_no_other_threads_mmap(cluster, mir
     script = OPEN + (
         "import os, threading, time; heap = b'x' * (32 << 20);"
         + READY
-        + "threading.Thread(target=os.pread, args=(file.fileno(), 40 << 20, 0)).start();"
-        "time.sleep(0.5); mmap.mmap(-1, 2**20, flags=mmap.MAP_PRIVATE); print('mapped', flush=True)"
+        + "reader = threading.Thread(target=os.pread, args=(file.fileno(), 40 << 20, 0));"
+        "reader.start(); time.sleep(0.5); mmap.mmap(-1, 2**20, flags=mmap.MAP_PRIVATE);"
+        "print('still waits:', reader.is_alive(), flush=True)"
     )
     command = beside(server, sys.executable, "-c", script, work / "mount/big")
     with started(cluster.job(0, command), server) as job:
         assert next_line(job) == "ready\n"
         server.send_signal(signal.SIGSTOP)
         print(file=job.stdin, flush=True)
-        assert next_line(job) == "mapped\n"
+        assert next_line(job) == "still waits: True\n"
 
 
 @needs_fuse

@@ -101,14 +101,17 @@ def test_a_small_trim_works_on_a_full_disk(small_disk, start_cluster):
         assert client.pread(200 * PAGE, 0) == HALF_TRIMMED * 200
 
 
-def test_small_trims_leave_the_last_of_the_disk_to_large_ones(small_disk, start_cluster):
+@pytest.mark.parametrize("flags", [0, nbd.CMD_FLAG_FUA])
+def test_small_trims_leave_the_last_of_the_disk_to_large_ones(small_disk, start_cluster, flags):
     cluster = start_cluster(1, folder=small_disk / "cluster", memory="16M", disk="none")
     with connect(cluster.create_volume(0, "v", "16M")) as client:
         client.pwrite(b"x" * 16 * MIB, 0, nbd.CMD_FLAG_FUA)
         (small_disk / "other").write_bytes(bytes(shutil.disk_usage(small_disk).free - 2 * MIB))
         with pytest.raises(nbd.Error, match="ENOSPC"):
             for page in range(2000):
-                client.trim(PAGE // 2, page * PAGE, nbd.CMD_FLAG_FUA)
+                client.trim(PAGE // 2, page * PAGE, flags)
+        client.flush()
+        assert shutil.disk_usage(small_disk).free > 1.5 * MIB
         client.trim(16 * MIB - PAGE // 2, PAGE // 2, nbd.CMD_FLAG_FUA)
 
 
