@@ -159,6 +159,12 @@ Function* plain_call(const char* name) {
   return reinterpret_cast<Function*>(dlsym(library, name));
 }
 
+auto load_raw_madvise() {
+  void* library = dlopen("./job_discarding_library", RTLD_NOW);
+  EXPECT(library != nullptr);
+  return reinterpret_cast<long (*)(char*, size_t, int)>(dlsym(library, "raw_madvise"));
+}
+
 constexpr size_t kVictimBytes = 64 * kPage;
 constexpr uint64_t kRounds = 12;
 
@@ -222,6 +228,19 @@ SCENARIO(discards) {
     EXPECT(madvise(victim, kVictimBytes, MADV_DONTNEED) == 0);
     return 0;
   });
+}
+
+// Lines end once such a library has come, so there is only one round.
+SCENARIO(discards_behind_the_library) {
+  char* victim = filled(kVictimBytes, 1);
+  const Probers probers;
+  probers.patched();
+  const size_t offset = read_from_line(victim, kVictimBytes, 1);
+  EXPECT(load_raw_madvise()(victim, kVictimBytes, MADV_DONTNEED) == 0);
+  EXPECT(probes_right(victim, offset, 0));
+  madvise(victim, kVictimBytes, MADV_PAGEOUT);
+  probers.run_for(200);
+  EXPECT(probes_right(victim, offset, 0));
 }
 
 SCENARIO(maps_over) {
@@ -646,8 +665,7 @@ SCENARIO(discards_a_stub) {
 // Lines would have come back long before it has probed so often.
 SCENARIO(discards_a_stub_behind_the_library) {
   use_the_stubs_place([](char* place) {
-    void* library = dlopen("./job_discarding_library", RTLD_NOW);
-    const auto raw = reinterpret_cast<long (*)(char*, size_t, int)>(dlsym(library, "raw_madvise"));
+    const auto raw = load_raw_madvise();
     Probers().run_for(100'000);
     raw(place, kHalf, MADV_DONTNEED);
   });

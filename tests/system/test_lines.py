@@ -41,6 +41,7 @@ def as_plain_run(cluster, job, scenario, **options):
         "writes_to_halves_that_stayed",
         "has_the_kernel_write",
         "discards",
+        "discards_behind_the_library",
         "maps_over",
         "moves_over",
         "reads_what_it_has_protected",
