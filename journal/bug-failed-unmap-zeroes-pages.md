@@ -23,7 +23,7 @@ The check of raw calls first did nothing: just after an event has been read, the
 
 | How it showed | Cause | Now |
 |---|---|---|
-| **Old bytes in place of zeros,** after `munmap`, a raw `mremap` and any call that failed | The note was matched by its range, so a later failure was laid on an earlier event. | Only `MAP_FIXED` and calls near a seal can fail so. They first wait for the node to apply all earlier events (`unmapped_tail_grows_back_before_a_call_fails`). |
+| **Old bytes in place of zeros,** after `munmap`, a raw `mremap` and any call that failed | The note was matched by its range, so a later failure was laid on an earlier event. | A call that can fail so first waits for the node to apply all earlier events (`unmapped_tail_grows_back_before_a_call_fails`). |
 | A correct job was ended, after `munmap`, growth and `mprotect` | A hook's success looked like a raw call. | No event is suspected while a hook may have caused it (`unmapped_tail_grows_back_and_is_protected`). |
 
 If the `munmap` and the `mremap` in the second row are both raw, the job is still ended. We keep that, since the old bug gave wrong bytes.
@@ -31,3 +31,6 @@ If the `munmap` and the `mremap` in the second row are both raw, the job is stil
 **Cost.** One more call to the node for each `MAP_FIXED` of a paged process. The event of a raw unmap is applied some 50 µs later.
 
 **Still open.** A raw call that fails so ends the job, and `test_the_job_goes_on` is expected to fail. So does any such failure beside another thread's `fork`, if the child reads that memory: the event has made it doubtful before it is dropped. The node misses a raw call's failure if another event comes before it has looked, or a hook has unmapped something since the last call to the node. The pages are then zeros, as before, and `test_a_raw_call_that_fails_after_a_hooks_unmap_leaves_no_zeros` is expected to fail. Left to try: a page that is still present in the range would prove the failure.
+
+**A second tester** had `munmap` fail at the end of a range, inside a huge page, and read zeros again. We had thought that only a seal or a limit could stop the kernel so late. Now every `munmap`, and every `mremap`
+that shrinks or has a target, first waits for the node. That costs each of them one call to it. `unmap_that_ends_inside_a_huge_page_leaves_what_was_before_it` failed without that.

@@ -200,8 +200,8 @@ long unmap_memory(uintptr_t address, size_t bytes) {
   const WithoutLines cleared(pages_at(address, bytes));
   const Session session;
   const Range range = pages_at(address, bytes);
-  const long result = session.change_layout(
-      range, {}, [=] { return sys(SYS_munmap, address, bytes); }, may_be_sealed(range));
+  const long result =
+      session.change_layout(range, {}, [=] { return sys(SYS_munmap, address, bytes); }, true);
   if (!failed(result)) forget_files(session, range);
   return result;
 }
@@ -246,7 +246,7 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   const Range to = pages_at(target, new_bytes);
   const auto move = [=] { return remap(address, bytes, new_bytes, flags, target); };
   const long start =
-      session.change_layout(from, to, move, may_be_sealed(from) || may_be_sealed(to));
+      session.change_layout(from, to, move, (flags & MREMAP_FIXED) != 0 || new_bytes < bytes);
   if (failed(start)) return (flags & MREMAP_MAYMOVE) != 0 ? explain_refusal(start) : start;
   move_barred_lines(from, pages_at(start, new_bytes));
   move_anchor(from, pages_at(start, new_bytes), (flags & MREMAP_DONTUNMAP) != 0);

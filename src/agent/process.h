@@ -157,7 +157,7 @@ class Session {
   /// Runs a system call that unmaps, replaces or moves `from` and `to`, with no eviction in
   /// between, and cancels the orders that it has made stale. `change` must capture by value, and
   /// gives a negative errno if it fails. The kernel `may_give_up` after it has reported the unmap
-  /// if it meets a seal, or if a limit refuses what was to come in its place.
+  /// if it meets a seal or a mapping that it cannot split, or if a limit refuses the new one.
   template <class Change>
   long change_layout(Range from, Range to, Change change, bool may_give_up = false) const {
     if (is_granted()) return past_gate(change);

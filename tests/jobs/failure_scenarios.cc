@@ -175,3 +175,16 @@ SCENARIO(unmapped_tail_grows_back_before_a_call_fails) {
     EXPECT(madvise(tail, kHeld, MADV_WILLNEED) == 0);
   }
 }
+
+// The kernel cannot split a huge page, and finds that out last.
+SCENARIO(unmap_that_ends_inside_a_huge_page_leaves_what_was_before_it) {
+  constexpr size_t kHuge = 2 * kMiB;
+  char* room = map(kBytes + 2 * kHuge);
+  char* table = room + (kHuge - reinterpret_cast<uintptr_t>(room) % kHuge);
+  fill(table, kBytes, 1);
+  churn();
+  churn();
+  const int flags = kAnonymous | MAP_HUGETLB | MAP_NORESERVE | MAP_FIXED;
+  if (mmap(table + kBytes, kHuge, kReadWrite, flags, -1, 0) == MAP_FAILED) return;
+  EXPECT(munmap(table, kBytes + kHalf) != 0 && holds(table, kBytes, 1));
+}
