@@ -260,6 +260,14 @@ void Catalog::load(const std::string& name, Opened done) {
   if (!entry.witnessed) return done(nullptr, cannot_open(name, entry));
   entry.loading.push_back(std::move(done));
   if (entry.loading.size() > 1) return;
+  to_load_.push_back(name);
+  if (to_load_.size() == 1) load_next();
+}
+
+// A map is not charged until its volume is known to fit, so only one is read at a time.
+void Catalog::load_next() {
+  const std::string name = to_load_.front();
+  const Entry& entry = entries_.at(name);
   promises_.check(name, entry.found, [this, name](std::error_code) {
     folder_.load(name, entries_.at(name).file_id, std::bind_front(&Catalog::loaded, this, name));
   });
@@ -279,9 +287,11 @@ void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> ima
       entry.image = std::move(image);
       return offer_again_.no_later_than(resources_.timers.now() + 100ms);
     }
+    if (image->sync_failed && !entry.sync_error)
+      entry.sync_error = make_error_code(std::errc::io_error);
     entry.error =
-        "the node's memory is too small for it beside the volumes in use: disconnect "
-        "their clients first";
+        "the node's memory was too small for it beside the volumes in use: disconnect "
+        "their clients first, and let the disk save their writes";
   } else if (image) {
     if (entry.sync_error) image->note_failed_sync(entry.sync_error);
     if (!image->read_only.empty()) {
@@ -291,6 +301,8 @@ void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> ima
     entry.file = image->file;
     entry.volume = std::make_shared<volume::Volume>(resources_, resident_, name, std::move(image));
   }
+  to_load_.pop_front();
+  if (!to_load_.empty()) load_next();
   for (const Opened& done : std::exchange(entry.loading, {})) {
     done(entry.volume, cannot_open(name, entry));
   }

@@ -88,6 +88,7 @@ class Catalog : public Exports {
   void note_commit(const std::string& name);
   void unless_refused(const std::string& name, const Opened& done, std::function<void()> action);
   void load(const std::string& name, Opened done);
+  void load_next();
   void loaded(const std::string& name, std::unique_ptr<volume::Image> image,
               const std::string& error);
   bool make_room_for(size_t leaves);
@@ -114,6 +115,8 @@ class Catalog : public Exports {
   Timer dismantle_;
   /// These must not commit again, and cannot be destroyed from their own callbacks.
   std::vector<std::shared_ptr<volume::Volume>> abandoned_;
+  /// The first is being loaded.
+  std::deque<std::string> to_load_;
   Timer destroy_abandoned_;
   Timer inspect_again_;
   Duration inspection_pause_ = 1s;

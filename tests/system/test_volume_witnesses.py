@@ -241,6 +241,32 @@ def test_a_disk_that_lacks_the_writes_to_a_snapshot_is_refused(cluster, history)
     assert_refused(cluster, uri)
 
 
+def test_a_volume_that_is_only_read_makes_no_commit(start_cluster):
+    """On a snapshot, that would get the newest disk refused."""
+    cluster = start_cluster(1, memory="16M", disk="none")
+    uri = cluster.create_volume(0, "v", "64M")
+    with connect(uri) as client:
+        for at in range(0, 64 << 20, 1 << 20):
+            client.pwrite(b"o" * (1 << 20), at)
+        client.flush()
+    restart(cluster)
+    with connect(uri) as client:
+        cluster.fault(0, fail_reads=True)  # So that the cleaner is left with work.
+        for at in range(0, 64 << 20, 1 << 20):
+            client.trim((1 << 20) - PAGE, at + PAGE)
+        client.flush()
+    cluster.kill_daemon(0)
+    cluster.fault(0)
+    cluster.restart(0)
+    file = cluster.store_dir(0) / "v.volume"
+    before = file.read_bytes()
+    with connect(uri) as client:
+        assert client.pread(3, 0) == b"ooo"
+        time.sleep(2)
+        is_unchanged = file.read_bytes() == before
+        assert is_unchanged
+
+
 def test_accepting_the_loss_of_a_damaged_volume_says_that_it_does_not_last(cluster, history):
     uri, old = history
     with open(old / "v.volume", "r+b") as file:

@@ -211,6 +211,7 @@ bool Log::admits(bool tight) const {
 }
 
 void Log::admit(DiskDone done) {
+  is_for_writing_ = true;
   if (!read_only().empty()) {
     done(make_error_code(sync_failed() ? std::errc::io_error : std::errc::operation_not_permitted));
   } else if (image_->stale_root) {
@@ -228,6 +229,7 @@ void Log::admit(DiskDone done) {
 }
 
 void Log::admit_erasure(DiskDone done) {
+  is_for_writing_ = true;
   is_writable() && has_buffer_room() && !writer_.behind() ? done({}) : admit(std::move(done));
 }
 
@@ -295,7 +297,8 @@ void Log::advance() {
       advance_.no_later_than(due);
     }
   }
-  if (!writer_.behind() && has_buffer_room() && unannounced_ == 0) cleaner_.run(tight);
+  if (is_for_writing_ && !writer_.behind() && has_buffer_room() && unannounced_ == 0)
+    cleaner_.run(tight);
   while (!awaiting_admission_.empty() && admits(tight)) {
     const DiskDone done = std::move(awaiting_admission_.front());
     awaiting_admission_.pop_front();

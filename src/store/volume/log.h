@@ -153,6 +153,9 @@ class Log : Backing {
   CommitId last_commit_ = image_->root.id;
   CommitId this_commit_;
   CommitId promised_;
+  /// Until a client asks for a change, nothing is cleaned. A commit on an old copy of the disk
+  /// would get the newest one refused.
+  bool is_for_writing_ = false;
   bool failing_ = false;
   /// The owner has yet to be told of the pages that were found in the slots before this.
   Slot unannounced_;
