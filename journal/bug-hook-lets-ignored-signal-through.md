@@ -9,6 +9,9 @@ so that the new handler runs inside none of them.
 
 **Tests.** Both cases of `test_ignored_signals.py` failed before. The scenario `ignored_signal_gets_a_handler_beside_hooks` hangs without the wait.
 
+**A child of `vfork` hung.** A tester found that the first fix made one wait for ever in `signal`, in about one run of seven, if its parent exited meanwhile. It shared the count of hooks
+with threads that had died inside them. Such a child has actions of its own, so it now waits for nothing. `test_a_child_of_vfork_resets_one_after_its_parent_has_exited` shows it.
+
 **Cost.** With threads, each hook makes one `rt_sigaction` for each ignored signal, usually four to six.
 
 | Option that lost | Why |
@@ -17,4 +20,4 @@ so that the new handler runs inside none of them.
 | Repeat the wait after EINTR | A wrapper cannot tell whether a handler has run, and most waits have no wrapper. |
 
 **What is left.** Hooks still block everything before glibc 2.34, under a program's own seccomp filter, and while another thread is inside `sigaction`.
-A raw `rt_sigaction` waits for no hook, so its handler could run in one that began earlier.
+A raw `rt_sigaction` waits for no hook, nor does a child that `CLONE_SIGHAND` has made without `CLONE_THREAD`, so its handler could run in one that began earlier.

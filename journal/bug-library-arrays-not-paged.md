@@ -12,6 +12,9 @@ The node then needs no list, which `dlclose` would have made stale.
 
 **Test.** `test_the_arrays_of_a_library_that_comes_later_are_paged` in `test_hooks.py` failed before. It loads and closes the library in both states.
 
+**`dlopen` hung.** A tester saw that in a program whose own `dl_iterate_phdr` takes a lock that it also holds around `dlopen`. The first fix called that function by its symbol.
+The agent now calls libc's. `test_the_agent_passes_by_a_programs_own_dl_iterate_phdr` shows it.
+
 **Cost.** One more page of code is patched at each program's start.
 
 | Option that lost | Why |

@@ -41,6 +41,9 @@ So restarts, stalls and suspended jobs need nothing new.
 at the gate. In a job, the hooks of `open`, `fopen` and `truncate` also try again. `test_no_signal_ends_a_writers_wait` shows both.
 Outside a job the call `truncate`, which opens nothing, can still fail so.
 
+**A library's own `truncate` got wrong arguments.** A tester saw wrong output from a string helper of that name. The first fix exported `truncate`, came before that library,
+and passed on only two arguments. The agent now redirects libc's code instead. `test_a_librarys_own_truncate_gets_its_arguments` shows it.
+
 **That fix gave a wrong answer of its own.** A tester of the node saw inotify report `IN_CLOSE_WRITE` before the writer had begun, so a job that waited for it loaded the old
 file. It was the gate's own close. For a true writer the gate now opens with access mode 3, which breaks a lease and gives no access.
 `test_a_watcher_hears_of_no_writers_close_before_it` shows it. `O_RDONLY | O_TRUNC` still causes that event, but only once the file is empty.

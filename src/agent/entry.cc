@@ -240,6 +240,7 @@ void start_agent(int count, char** arguments, char** environment) {
          redirect<on_arch_prctl>("arch_prctl"),
          redirect<on_setrlimit>("setrlimit"),
          redirect<on_prlimit>("prlimit"),
+         redirect<on_truncate>("truncate"),
          sigaction_redirect(),
          Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)},
          Redirect{"_IO_file_write", reinterpret_cast<void*>(on_stdio_write)}});

@@ -54,7 +54,9 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
     return execute(folder, path, arguments, environment, flags);
   }
   if (agent == nullptr && !failed(sys(SYS_faccessat, folder, path, X_OK))) {
-    warn_unpaged(path, "the agent reaches a container only if that has /proc mounted");
+    warn_unpaged(path,
+                 "the agent reaches a container only if that has /proc mounted, and if ulimit -f "
+                 "allows a copy of it");
   }
 
   const size_t bytes = JobEnvironment::bytes_for(environment);

@@ -105,6 +105,11 @@ bool write_code(void* to, const void* code, size_t bytes) {
   return while_writable({address, address + bytes}, [&] { std::memcpy(to, code, bytes); });
 }
 
+void visit_objects(int (*visit)(dl_phdr_info*, size_t, void*), void* data) {
+  static constinit Found<decltype(dl_iterate_phdr), find_in_libc> iterate("dl_iterate_phdr");
+  (iterate.get() != nullptr ? iterate.get() : dl_iterate_phdr)(visit, data);
+}
+
 // dlsym does not look into what was loaded with RTLD_LOCAL. dl_iterate_phdr locks the list.
 void* find_after_agent(const char* name) {
   struct Search {
@@ -123,7 +128,7 @@ void* find_after_agent(const char* name) {
     }
     return 1;
   };
-  dl_iterate_phdr(walk, &search);
+  visit_objects(walk, &search);
   return search.found;
 }
 

@@ -64,6 +64,9 @@ class Found {
   std::atomic<void*> address_ = nullptr;
 };
 
+/// libc's own dl_iterate_phdr. A program's might take a lock that the caller holds.
+void visit_objects(int (*visit)(dl_phdr_info*, size_t, void*), void* data);
+
 /// The next definition of a symbol that the agent defines, in any library, or null. It may
 /// allocate.
 void* find_after_agent(const char* name);

@@ -55,7 +55,7 @@ std::optional<dl_phdr_info> next_new_object() {
     state.found = {object->dlpi_addr, nullptr, object->dlpi_phdr, object->dlpi_phnum};
     return 1;
   };
-  dl_iterate_phdr(visit, &walk);
+  visit_objects(visit, &walk);
   known_objects = walk.objects;
   return walk.found;
 }

@@ -108,7 +108,6 @@ using Open = int(const char*, int, ...);
 using OpenAt = int(int, const char*, int, ...);
 
 using OpenStream = FILE*(const char*, const char*);
-using Truncate = int(const char*, off_t);
 
 // musl has only the plainest of these names.
 void* find_open(const char* name) {
@@ -126,6 +125,12 @@ long after_open(long fd, const char* path) {
   if (keep_soft_dirty_bits(static_cast<int>(fd), path)) return fd;
   sys(SYS_close, fd);
   return -EACCES;
+}
+
+long on_truncate(const char* path, off_t bytes) {
+  long result = sys(SYS_truncate, path, bytes);
+  while (result == -EINTR && is_regular(AT_FDCWD, path, 0)) result = sys(SYS_truncate, path, bytes);
+  return result;
 }
 
 // NOLINTBEGIN(*-macro-parentheses)
@@ -152,12 +157,6 @@ long after_open(long fd, const char* path) {
         path, mode,                                                                            \
         outlast_signals(AT_FDCWD, path, std::strpbrk(mode, "wa+") != nullptr, open, nullptr)); \
   }
-#define TRUNCATE(name, symbol)                                                                 \
-  __attribute__((visibility("default"))) int name(const char*, off_t) __asm__(symbol);         \
-  int name(const char* path, off_t bytes) {                                                    \
-    static constinit Found<Truncate> next("truncate");                                         \
-    return outlast_signals(AT_FDCWD, path, true, [&] { return next.get()(path, bytes); }, -1); \
-  }
 
 OPEN(wrap_open, "open")
 OPEN(wrap_open64, "open64")
@@ -169,8 +168,6 @@ OPEN_AT(wrap_checked_openat, "__openat_2")
 OPEN_AT(wrap_checked_openat64, "__openat64_2")
 OPEN_STREAM(wrap_fopen, "fopen")
 OPEN_STREAM(wrap_fopen64, "fopen64")
-TRUNCATE(wrap_truncate, "truncate")
-TRUNCATE(wrap_truncate64, "truncate64")
 
 // NOLINTEND(*-macro-parentheses)
 

@@ -29,11 +29,13 @@ struct Passage {
 };
 constinit Passage passage;
 
-ino_t inode_of(int fd) {
+struct stat status_of(long fd) {
   struct stat file{};
   sys(SYS_fstat, fd, &file);
-  return file.st_ino;
+  return file;
 }
+
+ino_t inode_of(int fd) { return status_of(fd).st_ino; }
 
 void remember(int agent) {
   passage = {.agent = agent, .inodes = {inode_of(agent), inode_of(agent + 1)}};
@@ -46,16 +48,21 @@ bool is_whole() { return is_in_passage(passage.agent) && is_in_passage(passage.a
 bool came_through_passage() { return std::string_view(agent_path()).starts_with(kPassagePrefix); }
 
 // A container could open a descriptor of the installed file again for writing, past a read-only
-// mount, and so change the agent of every job on the machine.
+// mount, and so change the agent of every job on the machine. The copy stays empty if the
+// limit of file sizes has no room for it, since that would end the process.
 long sealed_copy_of_agent() {
   const long file = sys(SYS_open, agent_path(), O_RDONLY | O_CLOEXEC);
   // The node knows the agent's code by the end of this name.
   const long copy =
       sys(SYS_memfd_create, "copy/" PAGELEND_AGENT_FILE, MFD_CLOEXEC | MFD_ALLOW_SEALING);
+  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
+  sys(SYS_getrlimit, RLIMIT_FSIZE, &limit);
   long sent = 0;
-  do {
-    sent = sys(SYS_sendfile, copy, file, 0, INT32_MAX);
-  } while (sent > 0 || sent == -EINTR);
+  if (static_cast<rlim_t>(status_of(file).st_size) < limit.rlim_cur) {
+    do {
+      sent = sys(SYS_sendfile, copy, file, 0, INT32_MAX);
+    } while (sent > 0 || sent == -EINTR);
+  }
   sys(SYS_close, file);
   constexpr int kSeals = F_SEAL_WRITE | F_SEAL_GROW | F_SEAL_SHRINK | F_SEAL_SEAL;
   if (sent == 0 && sys(SYS_fcntl, copy, F_ADD_SEALS, kSeals) == 0) return copy;
@@ -127,7 +134,7 @@ const char* preloadable_agent() {
     take_from_parent(passage.agent, O_RDONLY);
     take_from_parent(passage.agent + 1, O_PATH);
   }
-  if (is_whole() && is_readable(passage.path)) {
+  if (is_whole() && status_of(passage.agent).st_size > 0 && is_readable(passage.path)) {
     for (const int fd : {passage.agent, passage.agent + 1}) sys(SYS_fcntl, fd, F_SETFD, 0);
     return passage.path;
   }

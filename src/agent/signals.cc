@@ -55,6 +55,13 @@ uint64_t ignored_signals() {
   return ignored;
 }
 
+// A child of vfork shares the count of hooks, but has actions of its own. And its parent's threads
+// may have died inside theirs.
+bool borrows_memory() {
+  const long owner = process->pid != 0 ? process->pid : process->owner;
+  return owner != 0 && owner != sys(SYS_getpid);
+}
+
 /// Does nothing if `change` gives false, and says the same.
 template <class Change>
 bool update(Change change) {
@@ -98,7 +105,7 @@ NewAction::NewAction(int number) : signal_(bit_of(number)) {
     ++open.changes_begun;
     return ++open.changes > 0;
   });
-  while (process->open_signals.load().hooks > 0 && is_ignored(number))
+  while (process->open_signals.load().hooks > 0 && is_ignored(number) && !borrows_memory())
     sys(SYS_nanosleep, &kPause, nullptr);
 }
 

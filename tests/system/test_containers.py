@@ -234,6 +234,30 @@ def test_a_container_without_proc_runs_and_says_that_it_is_not_paged(cluster, wo
     assert "/usr/bin/echo runs outside" in done.stderr and "/proc" in done.stderr
 
 
+SMALL_FILES = ["bash", "-c", 'ulimit -f 16 && exec "$@"', "bash"]
+
+
+def test_a_mount_namespace_is_paged_under_a_small_limit_of_file_size(cluster, work, user):
+    command = [*SMALL_FILES, "unshare", "-rm", "/usr/bin/python3", "-c", HOLD]
+    done, report = run_job(cluster, work, command, input="\n", **user)
+    assert (done.returncode, done.stdout, done.stderr) == (0, f"ready\n{48 * MIB}\n", "")
+    assert was_paged(report)
+
+
+def test_a_container_runs_under_a_small_limit_of_file_size(cluster, work, inside, user):
+    command = [*SMALL_FILES, *inside("bwrap"), "/usr/bin/echo", "right"]
+    done, _ = run_job(cluster, work, command, **user)
+    assert (done.returncode, done.stdout) == (0, "right\n")
+    assert done.stderr.count("\n") == 1 and "ulimit -f" in done.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="the limit allows no copy of the agent")
+def test_a_container_is_paged_under_a_small_limit_of_file_size(cluster, work, inside, user):
+    command = [*SMALL_FILES, *inside("bwrap"), "/usr/bin/python3", "-c", HOLD]
+    _, report = run_job(cluster, work, command, input="\n", **user)
+    assert was_paged(report)
+
+
 @pytest.mark.parametrize("launcher", ["apptainer --cleanenv", "bwrap"])
 def test_a_program_with_musl_runs_and_is_named(cluster, work, data, inside, user, launcher):
     source = "#include <unistd.h>\nint main() { char t[6]; write(1, t, read(0, t, 6)); close(0); }"

@@ -209,3 +209,31 @@ def test_the_arrays_of_a_library_that_comes_later_are_paged(
     done, report = run_job(cluster, work, [scenarios, "overflow_with_a_librarys_array"])
     assert passes(done), done
     assert was_paged(report)
+
+
+def test_the_agent_passes_by_a_programs_own_dl_iterate_phdr(cluster, work):
+    """It may take a lock that the program holds around dlopen."""
+    source = """
+#include <dlfcn.h>
+#include <stdio.h>
+static int calls;
+int dl_iterate_phdr(void* visit, void* data) { return ++calls, 0; }
+int main() { puts(dlopen("libm.so.6", RTLD_NOW) != 0 && calls == 0 ? "passed" : "called"); }
+"""
+    assert run(["gcc", "-rdynamic", "-xc", "-", "-o", work / "own"], input=source).returncode == 0
+    assert passes(run([work / "own"]))
+    done, _ = run_job(cluster, work, [work / "own"])
+    assert passes(done), done
+
+
+def test_a_librarys_own_truncate_gets_its_arguments(cluster, work):
+    """ISO C leaves that name to programs."""
+    declared = "int printf(const char*, ...); void truncate(long a, long b, long c, long d)"
+    library = declared + '{ printf("%ld %ld %ld %ld", a, b, c, d); }'
+    program = declared + "; int main() { truncate(1, 2, 3, 4); }"
+    own = work / "own.so"
+    assert run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", own], input=library).returncode == 0
+    build = ["gcc", "-xc", "-", "-xnone", own, "-o", work / "own"]
+    assert run(build, input=program).returncode == 0
+    done, _ = run_job(cluster, work, [work / "own"])
+    assert (done.returncode, done.stdout, done.stderr) == (0, "1 2 3 4", "")

@@ -3,7 +3,7 @@
 import sys
 
 import pytest
-from pager_kit import run_briefly
+from pager_kit import run, run_briefly
 
 # Python's own epoll would try again.
 WAITER = """
@@ -33,3 +33,41 @@ def test_one_that_comes_during_a_memory_call_ends_no_other_threads_wait(start_cl
     command = [sys.executable, "-W", "ignore", "-c", WAITER, SENDERS[send]]
     assert run_briefly(command, 30) == (0, "[]\n")
     assert run_briefly(cluster.job(0, command), 30) == (0, "[]\n")
+
+
+# The child resets a signal, as Python's `subprocess` does. The first thread is mostly in a hook.
+ORPHAN = """
+#include <pthread.h>
+#include <signal.h>
+#include <sys/mman.h>
+#include <unistd.h>
+static volatile int has_child;
+static void* spawn(void* unused) {
+  const pid_t parent = getpid();
+  if (vfork() != 0) return unused;
+  for (has_child = 1; getppid() == parent;) usleep(1000);
+  alarm(10);
+  signal(SIGPIPE, SIG_DFL);
+  _exit(write(1, "reset\\n", 6) != 6);
+}
+static void* leave(void* unused) {
+  while (!has_child) usleep(1000);
+  usleep(50000);
+  _exit(0);
+}
+int main() {
+  pthread_t thread;
+  signal(SIGPIPE, SIG_IGN);
+  pthread_create(&thread, 0, leave, 0);
+  pthread_create(&thread, 0, spawn, 0);
+  for (;;) munmap(mmap(0, 1 << 20, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 1 << 20);
+}
+"""
+
+
+def test_a_child_of_vfork_resets_one_after_its_parent_has_exited(start_cluster, work):
+    assert run(["gcc", "-pthread", "-xc", "-", "-o", work / "orphan"], input=ORPHAN).returncode == 0
+    cluster = start_cluster(1, memory="256M", disk="none")
+    command = ["sh", "-c", f"for _ in 1 2 3; do {work}/orphan | cat; done"]
+    assert run_briefly(command, 60) == (0, "reset\n" * 3)
+    assert run_briefly(cluster.job(0, command), 60) == (0, "reset\n" * 3)
