@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, is_gone, require_gate, run, start_job
+from pager_kit import MIB, TIMEOUT, is_gone, require_gate, run, run_job, start_job
 from test_leased_files import PEEKER, is_the_kernels, paused, peek
 from test_restarts import await_writer, has_writer
 
@@ -97,7 +97,7 @@ def test_the_next_daemon_marks_what_it_takes_over(cluster, index):
     cluster.kill_daemon(0)
     cluster.restart(0)
     wait_for(lambda: is_gone(gate), "the first gate to leave")
-    assert is_marked(gate_of(cluster.daemon(0)), index)
+    wait_for(lambda: is_marked(gate_of(cluster.daemon(0)), index), "the mark")
     open_and_close(index, EMPTYING)
     assert is_the_kernels(pid, index) and ends_in_a_bus_error(job)
 
@@ -166,6 +166,50 @@ def test_the_mark_lasts_as_long_as_a_job_has_the_file(cluster, index):
     assert is_marked(gate, index)
     second.communicate("", TIMEOUT)
     wait_for(lambda: not is_marked(gate, index), "the mark to go")
+
+
+def has_group(daemon):
+    return Path(f"/proc/{gate_of(daemon)}/fd/16").is_symlink()
+
+
+def test_only_a_node_that_has_leased_a_file_takes_a_fanotify_group(cluster, index):
+    job, _ = start_peeker(cluster, index)
+    wait_for(lambda: has_group(cluster.daemon(0)), "the group")
+    assert not has_group(cluster.daemon(1))
+    job.communicate("", TIMEOUT)
+
+
+NO_GROUPS = """
+#include <errno.h>
+#include <unistd.h>
+#include <sys/syscall.h>
+int fanotify_init(unsigned flags, unsigned file_flags) {
+  int group = syscall(SYS_fanotify_init, flags, file_flags);
+  if (group < 0 || access(SWITCH, F_OK) != 0) return group;
+  close(group);
+  errno = EMFILE;
+  return -1;
+}
+"""
+
+
+def test_a_node_that_gets_no_group_says_so_and_tries_again(cluster, index, work):
+    switch, library = work / "no-groups", work / "no-groups.so"
+    build = ["cc", "-shared", "-fPIC", f'-DSWITCH="{switch}"', "-xc", "-", "-o", library]
+    assert run(build, input=NO_GROUPS).returncode == 0
+    switch.touch()
+    cluster.kill(0)
+    restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, 0]
+    assert run(["env", f"LD_PRELOAD={library}", *restart]).returncode == 0
+    job, pid = start_peeker(cluster, index)
+    _, report = run_job(cluster, work, [sys.executable, "-c", PEEKER, index], input="")
+    assert any("max_user_groups" in note for note in report["notes"])
+    wait_for(lambda: "max_user_groups" in cluster.log(0), "the warning")
+    switch.unlink()
+    wait_for(lambda: is_marked(gate_of(cluster.daemon(0)), index), "the mark")
+    open_and_close(index, EMPTYING)
+    assert is_the_kernels(pid, index) and ends_in_a_bus_error(job)
+    assert cluster.log(0).count("max_user_groups") == 1
 
 
 def test_the_systems_own_files_get_no_mark(cluster, index, work):

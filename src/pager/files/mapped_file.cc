@@ -33,6 +33,7 @@ MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account&
   content_.mapped = this;
   if (file_->is_leased) {
     lease_.emplace(access.leases(), *file_, [this] { on_writer(); });
+    if (const std::string& why = access.leases().gate().failure(); !why.empty()) status_.note(why);
     hooks_.tell_keeper(
         {.kind = job::Kind::watch_lease, .process = static_cast<uint64_t>(fd()), .number = bytes()},
         fd());

@@ -19,6 +19,7 @@
 #include "os/processes.h"
 #include "os/thread_names.h"
 #include "os/time_slice.h"
+#include "pager/linux/datagrams.h"
 
 namespace pagelend::pager {
 namespace {
@@ -153,12 +154,19 @@ void hear_open(const std::shared_ptr<void>& count, size_t most) {
   }
 }
 
+/// Negative if the daemon has gone without sending one.
+int receive_group() {
+  const std::optional<Parcel> parcel = receive_parcel(kOpenGateLink);
+  if (parcel && dup2(parcel->fd.get(), kOpenGateGroup) < 0) _exit(1);
+  return parcel ? kOpenGateGroup : -1;
+}
+
 }  // namespace
 
 void run_open_gate() {
   setsid();
   prctl(PR_SET_NAME, kOpenGateName);
-  close_range(STDOUT_FILENO, ~0U, 0);
+  close_range(STDERR_FILENO, ~0U, 0);
   ask_for_short_time_slices();
   const size_t most = std::min(kMaxOpens, raise_descriptor_limit() / 8);
 
@@ -168,19 +176,17 @@ void run_open_gate() {
   timer_t stall{};
   if (timer_create(CLOCK_MONOTONIC, &death, &stall) != 0) _exit(1);
   timer_settime(stall, 0, &kMaxStall, nullptr);
-  const int group = fanotify_init(
-      FAN_CLASS_CONTENT | FAN_REPORT_TID | FAN_NONBLOCK | FAN_UNLIMITED_QUEUE | FAN_UNLIMITED_MARKS,
-      O_RDONLY | O_NONBLOCK);
-  if (dup2(group, kOpenGateGroup) < 0) _exit(1);
+  if (dup2(STDOUT_FILENO, kOpenGateLink) < 0) _exit(1);
 
   const auto count = std::make_shared<bool>();
-  std::array<pollfd, 2> ready{{{STDIN_FILENO, POLLIN}, {kOpenGateGroup, POLLIN}}};
+  std::array<pollfd, 2> ready{{{STDIN_FILENO, POLLIN}, {kOpenGateLink, POLLIN}}};
   // An open that waits would get past the next daemon's gate too.
   while (ready[0].fd >= 0 || count.use_count() > 1) {
     timer_settime(stall, 0, &kMaxStall, nullptr);
     poll(ready.data(), ready.size(), kPulseMilliseconds);
     if (ready[0].revents != 0) ready[0].fd = -1;
-    if (ready[1].revents != 0) hear_open(count, most);
+    if (ready[1].revents == 0) continue;
+    ready[1].fd == kOpenGateGroup ? hear_open(count, most) : void(ready[1].fd = receive_group());
   }
   _exit(0);
 }

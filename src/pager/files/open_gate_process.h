@@ -7,7 +7,10 @@
 namespace pagelend::pager {
 
 inline constexpr const char* kOpenGateCommand = "open-gate";
-/// The process is ready once it has this descriptor, its fanotify group.
+/// The process is ready once it has copied its standard output here. That is a socket, on which it
+/// may get one fanotify group.
+inline constexpr int kOpenGateLink = 15;
+/// Where it puts that group.
 inline constexpr int kOpenGateGroup = 16;
 
 /// It lasts until its standard input closes. No open is refused. Only a writer's
