@@ -26,6 +26,14 @@ A tester of imports found these. Their tests are in `test_long_reads.py`, and ea
 An import no longer changes over to its copies, so that code went, with its three reasons: a failed check, a silent server and a quick disk.
 `test_what_lenders_lose_is_loaded_again_without_the_file` shows that the copies are shared.
 
+## What the next tester found
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| An index that the job had changed in places was never lent again once its lenders had died. The fix above had caused that. | Runs are shared only whole, and a changed page has no copy. | The rest of such a run is lent like any heap. | `test_an_index_that_the_job_has_changed_in_places_is_lent_anew` |
+| A read took minutes beside a job that faulted from the disk, and SIGTERM waited with it. | The copies were written only when no fault waited. | What a read waits for takes its turn with faults. | `test_a_read_gets_its_turn_on_a_disk_that_faults_keep_busy` |
+| Just after an upgrade from 0.2.0, failing reads let a later writer end the job, and a full store ended it at once. | The late copying gave up, and still dropped the lease. | It keeps the lease, and tries again every 2 s. | None, since it takes a daemon of 0.2.0. It was checked by hand. |
+
 ## Rejected
 
 | Option | Why not |
@@ -38,7 +46,7 @@ An import no longer changes over to its copies, so that code went, with its thre
 
 - An index on a file server, on Btrfs or on ZFS is no longer shared when it is read into the heap, and nor is one that a program reads after it has started threads.
 - Each long read opens the seal anew, which is 32 bytes for each megabyte of the file, and each 16 MiB wait until they are written. That was not measured.
-- Copies that release 0.2.0 made may have passed no seal. So a job that it started neither lends them nor loads from them, and its file stays open.
+- Copies that release 0.2.0 made may have passed no seal. So a job that it started shares none of them, and its file stays open.
 
 ## What is left
 

@@ -94,6 +94,7 @@ class Scratch::Store {
   bool is_staged(Slot slot) const { return staging_.holds(slot); }
   void on_full(std::function<bool()> make_room) { make_room_ = std::move(make_room); }
   void on_refusal(std::function<bool()> release) { release_spares_ = std::move(release); }
+  void hurry() { hurried_until_ = timers_.now() + kLongStall; }
   void flush() {
     if (open_ != nullptr) close_batch();
   }
@@ -182,7 +183,8 @@ class Scratch::Store {
   void check_batches_under_way() {
     Precedence& precedence = *file_.precedence();
     if (!precedence.urgent) precedence.promoted = timers_.now();
-    precedence.urgent = under_way_ > 0 && memory_.awaited_since() <= timers_.now() - kLongStall;
+    precedence.urgent = under_way_ > 0 && (memory_.awaited_since() <= timers_.now() - kLongStall ||
+                                           timers_.now() < hurried_until_);
     if (under_way_ > 0) check_under_way_.start_in(kStallCheck);
   }
 
@@ -317,6 +319,7 @@ class Scratch::Store {
   std::deque<Batch*> closed_;
   size_t under_way_ = 0;
   size_t discarding_ = 0;
+  Time hurried_until_{};
   std::string failure_;
   std::function<bool()> make_room_;
   std::function<bool()> release_spares_ = [] { return false; };
@@ -342,6 +345,7 @@ void Scratch::on_full(std::function<bool()> make_room) { store_->on_full(std::mo
 void Scratch::on_refusal(std::function<bool()> release_spares) {
   store_->on_refusal(std::move(release_spares));
 }
+void Scratch::hurry() { store_->hurry(); }
 void Scratch::flush() { store_->flush(); }
 void Scratch::read(std::vector<PageRead> slots, std::shared_ptr<const Precedence> precedence,
                    Backing::ReadDone done) {

@@ -54,6 +54,8 @@ class Scratch {
   bool is_staged(Slot slot) const;
   /// Begins to write those without waiting for more.
   void flush();
+  /// For a moment, its writes take their turn with faults. Otherwise they wait for a quiet disk.
+  void hurry();
   /// As in Backing, for live slots that are not staged. No other node is asked.
   void read(std::vector<PageRead> slots, std::shared_ptr<const Precedence> precedence,
             Backing::ReadDone done);

@@ -147,6 +147,63 @@ def test_what_lenders_lose_is_loaded_again_without_the_file(run, work):
     assert job.communicate("\n", 120) == ("\n", "")
 
 
+def test_an_index_that_the_job_has_changed_in_places_is_lent_anew(run, work):
+    script = READ_ALL + "import random\n"
+    script += (
+        "for at in random.Random(1).sample(range(16, size, 2**17), size >> 17): heap[at] ^= 0\n"
+    )
+    script += 'print("ready", 0, flush=True)\n'
+    script += "for _ in sys.stdin: check(16, 0, size); print(flush=True)"
+    command = [sys.executable, "-c", PRELUDE + script, work / "index", work / "copy"]
+    cluster = run.cluster
+    job, _ = start_job(cluster, command)
+    for lender in range(1, 5):
+        cluster.kill(lender)
+        cluster.restart(lender)
+
+    def is_lent():
+        print(file=job.stdin, flush=True)
+        assert job.stdout.readline() == "\n"
+        return sum(node["hosted_bytes"] for node in cluster.nodes()[1:]) > SIZE / 3
+
+    wait_for(is_lent, "the index to be lent", 60)
+    assert job.communicate("\n", 120) == ("\n", "")
+
+
+PROBER = """
+import ctypes, mmap, random, sys, threading
+file = open(sys.argv[1], "rb")
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+start = libc.mmap(None, 2**30, mmap.PROT_READ, mmap.MAP_PRIVATE, file.fileno(), ctypes.c_long(0))
+def probe():
+    while True:
+        libc.strlen(ctypes.c_void_p(start + random.randrange(2**30 - 64)))
+for _ in range(48):
+    threading.Thread(target=probe, daemon=True).start()
+print("ready", 0, flush=True)
+input()
+"""
+
+
+def test_a_read_gets_its_turn_on_a_disk_that_faults_keep_busy(start_cluster, work):
+    cluster = start_cluster(2, memory="64M", disk="hdd")
+    (work / "index").write_bytes(b"i" * 36 * 2**20)
+    cluster.call("seal", work / "index")
+    with open(work / "big", "wb") as file:
+        file.truncate(2**30)
+    prober = cluster.job(0, [sys.executable, "-c", PROBER, work / "big"])
+    prober[2:2] = ["--memory", "16M"]
+    with subprocess.Popen(prober, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as neighbour:
+        assert neighbour.stdout.readline().startswith(b"ready")
+        wait_for(lambda: cluster.nodes()[0]["disk"]["reads"] > 200, "a busy disk", 60)
+        command = ["dd", "if=index", "of=out", "bs=36M", "status=none"]
+        subprocess.run(cluster.job(0, command), check=True, timeout=150, cwd=work)
+        assert neighbour.poll() is None and cluster.nodes()[0]["directory"]["from_disk"] > 0
+        neighbour.terminate()
+    assert (work / "out").read_bytes() == (work / "index").read_bytes()
+
+
 @pytest.mark.parametrize("damaged", ["file", "seal"])
 def test_a_read_gives_no_byte_that_differs_from_a_good_seal(run, work, damaged):
     """One file's header on another's digests is what silent damage looks like."""

@@ -3,6 +3,11 @@
 #include "pager/files/import_content.h"
 
 namespace pagelend::pager {
+namespace {
+
+constexpr Duration kBetweenLateCopies = 2s;
+
+}  // namespace
 
 Import::Import(Timers& timers, Memory& memory, FileAccess& access, Scratch& scratch,
                TableBudget::Account& tables, JobStatus& status, std::shared_ptr<OfferedFile> file,
@@ -61,10 +66,15 @@ void Import::finish_inheriting() {
     if (!is_used(index)) drop_copy(index);
   }
   if (!kept_source_) return;
-  late_copy_.emplace(*this, 0, pages_, [this] {
-    file_record_->is_leased = false;
-    file_->drop_leases();
-  });
+  late_copy_.emplace(*this, 0, pages_, [this] { finish_late_copy(); });
+}
+
+void Import::finish_late_copy() {
+  for (PageIndex index = 0; index < pages_; ++index) {
+    if (is_used(index) && !has_copy(index)) return finish_inheriting_.start_in(kBetweenLateCopies);
+  }
+  file_record_->is_leased = false;
+  file_->drop_leases();
 }
 
 bool Import::is_used(PageIndex index) const {
@@ -94,9 +104,8 @@ size_t Import::unwritten() {
   return unwritten_.size();
 }
 
-// The heap of an earlier release's job refers to its pages already.
 bool Import::drop_unwritten_copies() {
-  if (kept_source_ || unwritten() == 0) return false;
+  if (unwritten() == 0) return false;
   for (const PageIndex index : std::exchange(unwritten_, {})) {
     if (has_unwritten_copy(index)) drop_copy(index);
   }
@@ -104,14 +113,51 @@ bool Import::drop_unwritten_copies() {
   return true;
 }
 
-// It may have joined a read from before the page had its copy.
+bool Import::is_private(PageIndex index) const {
+  const uint8_t* mark = private_runs_.find(index / kRunPages);
+  return mark != nullptr && *mark != 0 && has_written_copy(index);
+}
+
+// Runs are shared only whole, and a page that the job has changed has no copy.
+bool Import::can_load_run_of(PageIndex index) const {
+  const PageIndex first = index - index % kRunPages;
+  const PageIndex end = std::min<PageIndex>(first + kRunPages, pages_);
+  PageIndex copied = first;
+  while (copied < end && has_copy(copied)) ++copied;
+  return is_vouched() && (copied == end || !sources_.empty());
+}
+
 void Import::fetch(PageIndex index, Urgency urgency, FetchDone done) {
+  if (is_private(index)) return scratch_.pages().fetch(copy_of(index), urgency, std::move(done));
   shared_->fetch(index, urgency, [this, index, done = std::move(done)](const Fetched& fetched) {
+    if (fetched.outcome == Outcome::disk && !can_load_run_of(index))
+      private_runs_[index / kRunPages] = 1;
     if (fetched.outcome != Outcome::damaged) return done(fetched);
+    // It may have joined a read from before the page had its copy.
     if (has_copy(index)) return scratch_.pages().fetch(copy_of(index), Urgency::fault, done);
     if (kept_source_ && is_used(index)) status_.fail(file_->damage());
     done({.outcome = Outcome::superseded});
   });
+}
+
+void Import::hurry(PageIndex index) {
+  shared_->hurry(index);
+  if (is_private(index)) scratch_.pages().hurry(copy_of(index));
+}
+
+bool Import::fetch_line(const LineRequest& request, const std::shared_ptr<LineReceiver>& receiver) {
+  if (!is_private(request.page)) return shared_->fetch_line(request, receiver);
+  LineRequest of_copy = request;
+  of_copy.page = copy_of(request.page);
+  return scratch_.pages().fetch_line(of_copy, receiver);
+}
+
+bool Import::wants_bytes(PageIndex index) {
+  return is_private(index) && scratch_.pages().wants_bytes(copy_of(index));
+}
+
+void Import::evicted(PageIndex index, Frame frame, Age age) {
+  if (is_private(index)) scratch_.pages().evicted(copy_of(index), std::move(frame), age);
 }
 
 }  // namespace pagelend::pager

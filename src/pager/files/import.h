@@ -15,7 +15,7 @@ namespace pagelend::pager {
 /// A sealed file that a job has read into its heap, where the file's shared pages stand in for
 /// private ones. Nothing can keep a file from changing, so each page that the heap refers to has a
 /// copy in the scratch. Those are what this node reads for the shared set, and the file is open
-/// only while the job reads it.
+/// only while the job reads it. What the shared set cannot get that way is lent like any heap.
 class Import : public PageSet {
  public:
   /// `file` is sealed, and has no descriptors unless an earlier release has kept them. Page i
@@ -43,13 +43,11 @@ class Import : public PageSet {
   bool drop_unwritten_copies();
 
   void fetch(PageIndex index, Urgency urgency, FetchDone done) override;
-  void hurry(PageIndex index) override { shared_->hurry(index); }
+  void hurry(PageIndex index) override;
   bool fetch_line(const LineRequest& request,
-                  const std::shared_ptr<LineReceiver>& receiver) override {
-    return shared_->fetch_line(request, receiver);
-  }
-  bool wants_bytes(PageIndex /*index*/) override { return false; }
-  void evicted(PageIndex /*index*/, Frame /*frame*/, Age /*age*/) override {}
+                  const std::shared_ptr<LineReceiver>& receiver) override;
+  bool wants_bytes(PageIndex index) override;
+  void evicted(PageIndex index, Frame frame, Age age) override;
 
  private:
   friend class ImportContent;
@@ -63,12 +61,15 @@ class Import : public PageSet {
   bool has_unwritten_copy(PageIndex index) const {
     return has_copy(index) && !has_written_copy(index);
   }
+  bool is_private(PageIndex index) const;
+  bool can_load_run_of(PageIndex index) const;
   void keep_copy(PageIndex index, Bytes page);
   void drop_copy(PageIndex index);
   /// How many of the latest copies still wait for the disk.
   size_t unwritten();
   void inherit_copies(const kept::Found<kept::Import>& earlier);
   void finish_inheriting();
+  void finish_late_copy();
 
   Timers& timers_;
   Memory& memory_;
@@ -80,6 +81,8 @@ class Import : public PageSet {
   std::shared_ptr<OfferedFile> file_;
   PageIndex pages_;
   SparseArray<uint32_t> references_;
+  /// The runs that no other node had, and that this one could not load.
+  SparseArray<uint8_t> private_runs_;
   kept::Record<kept::Import> record_;
   kept::Record<kept::File> file_record_;
   /// For each page that has a copy, one more than its slot.

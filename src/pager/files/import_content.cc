@@ -46,8 +46,8 @@ void ImportContent::read(std::vector<PageRead> pages, std::shared_ptr<const Prec
   }
   read_copies(read, precedence);
   if (!uncopied.empty()) {
-    import_.sources_.front()->content().read(std::move(uncopied), std::move(precedence),
-                                             Read::part_of(read, &Read::in_file));
+    import_.sources_.front()->read(std::move(uncopied), precedence,
+                                   Read::part_of(read, &Read::in_file));
   }
   if (read->parts > 0) return;
   hopeless_.push_back(read);

@@ -40,7 +40,7 @@ void ImportCopy::go_on() {
   while (under_way_ + kRunPages <= most) {
     while (next_ < end_ && !is_wanted(next_)) ++next_;
     if (next_ >= end_) break;
-    if (import_.unwritten() >= most_unwritten) return go_on_.start_in(kLookForWritten);
+    if (import_.unwritten() >= most_unwritten) return await_writes();
     under_way_ += kRunPages;
     const PageIndex first = std::exchange(next_, next_ + kRunPages);
     memory.charge(kRunPages, lifetime_.guard([this, first] { fetch_run(first); },
@@ -49,10 +49,15 @@ void ImportCopy::go_on() {
   if (under_way_ > 0) return;
   if (import_.unwritten() > 0) {
     if (!std::exchange(has_flushed_, true)) import_.scratch_.flush();
-    return go_on_.start_in(kLookForWritten);
+    return await_writes();
   }
   go_on_.cancel();
   std::exchange(done_, {})();
+}
+
+void ImportCopy::await_writes() {
+  import_.scratch_.hurry();
+  go_on_.start_in(kLookForWritten);
 }
 
 void ImportCopy::fetch_run(PageIndex first) {
@@ -82,7 +87,7 @@ void ImportCopy::arrived(PageIndex index, Bytes page) {
 void ImportCopy::give_up() {
   end_ = 0;
   const auto source = std::ranges::find_if(
-      import_.sources_, [](const ImportSource* each) { return !each->content().vouched(); });
+      import_.sources_, [](const ImportSource* each) { return !each->vouched(); });
   if (source == import_.sources_.end()) return finish_page();
   const std::shared_ptr<OfferedFile> file = (*source)->file();
   import_.access_.look_for_change(file, lifetime_.guard([this, file](bool has_changed) {

@@ -25,6 +25,7 @@ class ImportCopy {
  private:
   bool is_wanted(PageIndex index) const;
   void go_on();
+  void await_writes();
   void fetch_run(PageIndex first);
   void arrived(PageIndex index, Bytes page);
   void give_up();

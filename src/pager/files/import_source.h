@@ -13,15 +13,20 @@ class ImportSource {
   ImportSource(Import& import, const std::shared_ptr<OfferedFile>& file);
   ImportSource(const ImportSource&) = delete;
   ImportSource& operator=(const ImportSource&) = delete;
+  /// The reads that are under way keep the file open, so they become urgent.
   ~ImportSource();
 
   const std::shared_ptr<OfferedFile>& file() const { return file_; }
-  SharedContent& content() const { return *content_; }
+  /// As in SharedContent.
+  bool vouched() const { return content_->vouched(); }
+  void read(std::vector<PageRead> pages, const std::shared_ptr<const Precedence>& precedence,
+            Backing::ReadDone done);
 
  private:
   Import& import_;
   std::shared_ptr<OfferedFile> file_;
   std::unique_ptr<SharedContent> content_;
+  std::vector<std::weak_ptr<const Precedence>> reads_;
 };
 
 }  // namespace pagelend::pager
