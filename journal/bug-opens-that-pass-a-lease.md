@@ -42,7 +42,8 @@ at the gate. In a job, the hooks of `open`, `fopen` and `truncate` also try agai
 Outside a job the call `truncate`, which opens nothing, can still fail so.
 
 **A library's own `truncate` got wrong arguments.** A tester saw wrong output from a string helper of that name. The first fix exported `truncate`, came before that library,
-and passed on only two arguments. The agent now redirects libc's code instead. `test_a_librarys_own_truncate_gets_its_arguments` shows it.
+and passed on only two arguments. The agent now redirects libc's code instead. The wrappers of `readv` and `writev` cut such a function's pointers to 32 bits,
+and now pass on whole words. `test_a_librarys_own_function_gets_its_arguments` shows all three. By reading, older wrappers such as `open` and `write` still assume libc's arguments.
 
 **That fix gave a wrong answer of its own.** A tester of the node saw inotify report `IN_CLOSE_WRITE` before the writer had begun, so a job that waited for it loaded the old
 file. It was the gate's own close. For a true writer the gate now opens with access mode 3, which breaks a lease and gives no access.

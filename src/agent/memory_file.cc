@@ -120,18 +120,22 @@ ssize_t on_stdio_write(FILE* stream, const char* data, ssize_t bytes) {
   return done;
 }
 
-// Each passes on an offset and flags, whether its caller has given them or not.
+// Each passes on six whole words, whether its caller has given them or not. A library may have a
+// function of its own by that name.
 // NOLINTBEGIN(*-macro-parentheses)
-#define VECTORS(name, position, writes)                                                          \
-  __attribute__((visibility("default"))) ssize_t wrap_##name(int, const iovec*, int, off_t,      \
-                                                             int) __asm__(#name);                \
-  ssize_t wrap_##name(int fd, const iovec* vectors, int count, off_t offset, int flags) {        \
-    static constinit Found<decltype(wrap_##name)> next(#name);                                   \
-    if (next.get() == nullptr)                                                                   \
-      return syscall(writes ? SYS_pwritev2 : SYS_preadv2, fd, vectors, count, offset, 0, flags); \
-    if (writes) before_vectors(fd, position);                                                    \
-    const ssize_t result = next.get()(fd, vectors, count, offset, flags);                        \
-    return finish_vectors(fd, vectors, count, position, writes, result);                         \
+#define VECTORS(name, position, writes)                                                       \
+  __attribute__((visibility("default"))) ssize_t wrap_##name(long, const iovec*, long, off_t, \
+                                                             long, long) __asm__(#name);      \
+  ssize_t wrap_##name(long fd, const iovec* vectors, long count, off_t offset, long flags,    \
+                      long last) {                                                            \
+    static constinit Found<decltype(wrap_##name)> next(#name);                                \
+    if (next.get() == nullptr)                                                                \
+      return syscall(writes ? SYS_pwritev2 : SYS_preadv2, static_cast<int>(fd), vectors,      \
+                     static_cast<int>(count), offset, 0, flags);                              \
+    if (writes) before_vectors(static_cast<int>(fd), position);                               \
+    const ssize_t result = next.get()(fd, vectors, count, offset, flags, last);               \
+    return finish_vectors(static_cast<int>(fd), vectors, static_cast<int>(count), position,   \
+                          writes, result);                                                    \
   }
 
 VECTORS(readv, -1, false)

@@ -226,11 +226,12 @@ int main() { puts(dlopen("libm.so.6", RTLD_NOW) != 0 && calls == 0 ? "passed" : 
     assert passes(done), done
 
 
-def test_a_librarys_own_truncate_gets_its_arguments(cluster, work):
-    """ISO C leaves that name to programs."""
-    declared = "int printf(const char*, ...); void truncate(long a, long b, long c, long d)"
-    library = declared + '{ printf("%ld %ld %ld %ld", a, b, c, d); }'
-    program = declared + "; int main() { truncate(1, 2, 3, 4); }"
+@pytest.mark.parametrize("name", ["truncate", "readv", "writev"])
+def test_a_librarys_own_function_gets_its_arguments(cluster, work, name):
+    """ISO C leaves these names to programs."""
+    declared = f"int printf(const char*, ...); void {name}(char* a, char* b, char* c, char* d)"
+    library = declared + '{ printf("%s %s %s %s", a, b, c, d); }'
+    program = declared + f'; int main() {{ {name}("1", "2", "3", "4"); }}'
     own = work / "own.so"
     assert run(["gcc", "-shared", "-fPIC", "-xc", "-", "-o", own], input=library).returncode == 0
     build = ["gcc", "-xc", "-", "-xnone", own, "-o", work / "own"]
