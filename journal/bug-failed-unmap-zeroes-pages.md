@@ -34,3 +34,6 @@ If the `munmap` and the `mremap` in the second row are both raw, the job is stil
 
 **A second tester** had `munmap` fail at the end of a range, inside a huge page, and read zeros again. We had thought that only a seal or a limit could stop the kernel so late. Now every `munmap`, and every `mremap`
 that shrinks or has a target, first waits for the node. That costs each of them one call to it. `unmap_that_ends_inside_a_huge_page_leaves_what_was_before_it` failed without that.
+
+**A third** saw `munmap` then wait for ever beside threads that made raw discards without a pause, as `mmap` always had. The node hears no call while an event is on its way. Discards now count towards holding the threads, but only while a call waits:
+a burst of the C library's own must get nobody stopped. `hooks_get_on_beside_endless_raw_discards` hung without that.

@@ -2,6 +2,7 @@
 
 #include <sys/syscall.h>
 
+#include <atomic>
 #include <deque>
 #include <random>
 #include <thread>
@@ -122,3 +123,23 @@ SCENARIO(raw_fork) {
 }
 
 int main(int count, char** arguments) { return run_scenario(count, arguments); }
+
+// The node hears no call while an event is on its way.
+SCENARIO(hooks_get_on_beside_endless_raw_discards) {
+  char* memory = filled(kOverflow, 1);
+  std::deque<std::jthread> threads;
+  for (int made = 0; made < 12; ++made) {
+    threads.emplace_back([page = map(2 * kHalf)](const std::stop_token& stop) {
+      const timespec pause{.tv_nsec = 1'000'000};
+      static std::atomic<int> started;
+      for (++started; started < 12;) sys(SYS_nanosleep, &pause, nullptr);
+      while (!stop.stop_requested()) sys(SYS_madvise, page, 2 * kHalf, MADV_DONTNEED);
+    });
+  }
+  alarm(100);
+  usleep(50'000);
+  for (int round = 0; round < 50; ++round) EXPECT(munmap(map(kHalf), kHalf) == 0);
+  for (std::jthread& thread : threads) thread.request_stop();
+  threads.clear();
+  EXPECT(holds(memory, kOverflow, 1));
+}

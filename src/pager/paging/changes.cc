@@ -36,12 +36,15 @@ Changes::Changes(Slicer& slicer, JobStatus& status, AddressSpace& space, Process
 void Changes::add(Change change) {
   const Call* call = std::get_if<Call>(&change);
   if (call != nullptr && call->empties_range()) queue_.emplace_back(Discarded{call->range});
-  if (std::holds_alternative<Unmapped>(change) || std::holds_alternative<Moved>(change)) {
-    ++events_since_calm_;
-    await_calm_.no_later_than(timers_.now() + kRetryDelay);
-  }
+  if (std::holds_alternative<Unmapped>(change) || std::holds_alternative<Moved>(change))
+    count_unrest();
   keep(change);
   queue_.push_back(std::move(change));
+}
+
+void Changes::count_unrest() {
+  ++events_since_calm_;
+  await_calm_.no_later_than(timers_.now() + kRetryDelay);
 }
 
 // A call needs no record, since its thread makes it again.

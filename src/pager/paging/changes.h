@@ -87,6 +87,8 @@ class Changes {
   /// Many events have come without a moment in which none was on its way. Late ones cannot be told
   /// apart for much longer, and the kernel installs no page meanwhile.
   bool needs_calm() const;
+  /// Counts an event towards that.
+  void count_unrest();
   bool has_forks() const;
   bool has_moves() const;
   bool has_moves_to(Range range) const;

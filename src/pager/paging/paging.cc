@@ -108,6 +108,8 @@ void Paging::on_event(const KernelMessage& event) {
   }
   if (event.kind == Kind::discard) {
     mark(event.range, 0);
+    // A call waits until no event is on its way, and only raw ones can come meanwhile.
+    if (hear_call_.running() || ring_back_.running()) changes_.count_unrest();
     return changes_.add(Changes::Discarded{event.range});
   }
   mark(event.range, event.kind == Kind::move ? job::Order::kMoved : job::Order::kUnmapped);
