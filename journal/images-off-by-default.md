@@ -11,6 +11,8 @@ with raw memory calls or much code still is. And a heap that has become a file's
 
 - A `prlimit` from outside that leaves a sharer no addresses at all ends the job at its next write.
 - So does a write while a device reads that heap.
+- A tester of the options found that the search for raw calls misses generated code, and a library that takes another's addresses. A raw `MADV_FREE` then fails, and a raw fork's child ends the job at its first write.
+  No fix has been tried. `test_a_sharer_can_generate_code_that_makes_a_raw_call` is expected to fail. By reading, such a library also spares a process the stop when a mapped file goes back.
 
 | Option | Verdict |
 |---|---|

@@ -317,6 +317,20 @@ def test_a_sharer_can_load_a_library_that_makes_raw_calls(start, built_program, 
     assert changer.ask(call) == "True" and changer.shared_bytes() == 0
 
 
+@pytest.mark.xfail(strict=False, reason="the node searches no generated code")
+def test_a_sharer_can_generate_code_that_makes_a_raw_call(start):
+    _, readers = start("read", count=3)
+    changer = readers[0]
+    madvise = bytes.fromhex("b81c000000 0f05 c3")
+    assert (
+        changer.ask(f"(code := mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, 7)).write({madvise})") == "8"
+    )
+    for _ in range(3):
+        assert ask_all(readers, "zlib.crc32(data)") == {SUM}
+    raw = "ctypes.CFUNCTYPE(c_long)(ctypes.addressof(ctypes.c_char.from_buffer(code)))"
+    assert changer.ask(f"{raw}({MARKED}, 8)") == "0"
+
+
 def test_a_sharer_shares_again_after_it_has_loaded_a_harmless_library(start):
     _, readers = start("read", count=2)
     assert (
