@@ -97,7 +97,8 @@ def test_the_next_daemon_marks_what_it_takes_over(cluster, index):
     cluster.kill_daemon(0)
     cluster.restart(0)
     wait_for(lambda: is_gone(gate), "the first gate to leave")
-    wait_for(lambda: is_marked(gate_of(cluster.daemon(0)), index), "the mark")
+    open_and_close(index, os.O_RDONLY)  # With a mark, this waits until the gate has its group.
+    assert is_marked(gate_of(cluster.daemon(0)), index)
     open_and_close(index, EMPTYING)
     assert is_the_kernels(pid, index) and ends_in_a_bus_error(job)
 
