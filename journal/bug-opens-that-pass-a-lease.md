@@ -49,6 +49,11 @@ and now pass on whole words. `test_a_librarys_own_function_gets_its_arguments` s
 file. It was the gate's own close. For a true writer the gate now opens with access mode 3, which breaks a lease and gives no access.
 `test_a_watcher_hears_of_no_writers_close_before_it` shows it. `O_RDONLY | O_TRUNC` still causes that event, but only once the file is empty.
 
+**Gates used up root's fanotify groups.** A review found fresh nodes without a gate beside 130 others, and nothing said so. Each gate took one of root's 128 groups at its start.
+The daemon now makes the group at its first lease, and sends it to the gate. If the kernel refuses, it says so in its log and the job's report, and tries again each second.
+`test_only_a_node_that_has_leased_a_file_takes_a_fanotify_group` and `test_a_node_that_gets_no_group_says_so_and_tries_again` show that. The second fakes the refusal.
+A file that is leased while the group is on its way gets its mark some milliseconds late.
+
 **Tests.** `test_open_gate.py`, and `test_an_open_for_writing_that_does_not_block_succeeds[outside]`. The earlier tests of an emptied file now run on a node without a gate.
 By hand, eight readers opened a file 15,000 times while gates were killed and stopped, and daemons killed and paused. None failed, and the longest took 3.04 s.
 
