@@ -102,7 +102,8 @@ SCENARIO(overflow_and_store_to_read_only_pages_in_a_pipe) {
   hand_to_pipe(table);
   EXPECT(signal(SIGSEGV, [](int) { siglongjmp(after_store, 1); }) != SIG_ERR);
   const auto store = [table](const std::stop_token& stop) {
-    for (volatile size_t at = 0; !stop.stop_requested(); at = (at + kHalf) % kHeld) {
+    for (volatile size_t at = 0; !stop.stop_requested();) {
+      at = (at + kHalf) % kHeld;
       // NOLINTNEXTLINE(*-err52-cpp, *-avoid-setjmp-longjmp)
       if (sigsetjmp(after_store, 1) == 0) *static_cast<volatile char*>(table + at) = 0;
       usleep(50);
