@@ -37,3 +37,5 @@ that shrinks or has a target, first waits for the node. That costs each of them 
 
 **A third** saw `munmap` then wait for ever beside threads that made raw discards without a pause, as `mmap` always had. The node hears no call while an event is on its way. Discards now count towards holding the threads, but only while a call waits:
 a burst of the C library's own must get nobody stopped. `hooks_get_on_beside_endless_raw_discards` hung without that.
+
+In a paged process, `munmap` became 35% slower by all this, and `MAP_FIXED` 53% ([figures](../docs/figures/speed.md)).

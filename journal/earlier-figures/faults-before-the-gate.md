@@ -12,3 +12,15 @@
 | With lines and images | 2e4ce1c | 931 | **Failed** on `O_TRUNC`. |
 | With the defaults of 0.3.0, seed 1231064080 | 47d2fb4 | 977 | **Failed** on `O_TRUNC`, and once on [a stopped job's memory](../bug-stopped-processes.md). It also missed one resident copy of an index, which now needs `--images on`. 67 promises held. |
 | Five of its scenarios, with all four options | 47d2fb4 | | **Failed** on `O_TRUNC`. |
+
+The speed of that time, alternated with 0.2.0:
+
+| `bench/run night --short`, and `micro faults latency --seconds 4` | 0.2.0 | cf17063, with imports off too |
+|---|---|---|
+| Jobs an hour in the short night | 21,700, 21,000, 20,600 | **14,200, 13,800, 13,500** |
+| Its worst job's slowdown against RAM | 19x, 21x, 19x | **79x, 82x, 85x** |
+| Thousands of faults a second, 1 thread | 6.8, 6.9, 7.4 | 7.1, 6.8, **5.6** |
+| 4 threads | 17.1, 22.3, 19.0 | 18.1, **16.7**, 17.6 |
+| 16 threads | 90.7, 89.1, 88.5 | **42.7, 38.7, 31.6** |
+| One remote fault, median, µs | 190, 192, 188 | 188, 185, 188 |
+| p99.9 | 792, 834, 770 | 654, 710, **1,078** |
