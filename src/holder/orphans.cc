@@ -1,5 +1,8 @@
 #include "holder/orphans.h"
 
+#include <fcntl.h>
+#include <poll.h>
+
 #include <algorithm>
 #include <list>
 #include <thread>
@@ -16,6 +19,14 @@ using pager::Userfault;
 constexpr Duration kTimeToDie = 1s;
 constexpr Duration kLookInterval = 10ms;
 constexpr Duration kRefusalInterval = 100ms;
+
+// The daemon may have died between getting one and enabling it. That watches nothing, and never
+// counts as dead.
+bool was_never_enabled(const Userfault& userfault) {
+  pollfd state{.fd = userfault.fd(), .events = POLLIN};
+  return (fcntl(state.fd, F_GETFL) & O_NONBLOCK) != 0 && poll(&state, 1, 0) == 1 &&
+         (state.revents & POLLERR) != 0;
+}
 
 bool any_lives(std::list<Userfault>& userfaults) {
   std::erase_if(userfaults, std::mem_fn(&Userfault::is_dead));
@@ -47,6 +58,7 @@ Orphans::Orphans(const kept::Estate& estate) {
 void Orphans::end(const std::set<int>& userfaultfds) const {
   std::list<Userfault> living;
   for (const int each : userfaultfds) living.emplace_back(Fd(each));
+  std::erase_if(living, was_never_enabled);
   await_deaths(living);
   for (const Job& job : jobs_) {
     const auto is_its = [&](const Userfault& each) { return job.userfaultfds.contains(each.fd()); };
