@@ -1,8 +1,17 @@
-# `fork` ends a small job that has a thread and thousands of streams (open)
+# `fork` ended a small job that had a thread and thousands of streams
 
-**How it shows.** A tester of the core forked once with 2,500 open `FILE`s, on a node of 64 MB. The job was ended, and the message blamed a fork behind the C library's back. It takes about one stream for each 32 KB of the job's memory.
+**How it showed.** A tester of the core forked once with 2,500 open `FILE`s, on a node of 64 MB. The job was ended, and the message blamed a fork behind the C library's back. It took about one stream for each 32 KB of the job's memory.
 
-**Cause.** In the child of a program with threads, the C library resets every stream's lock before it runs any handler, and so before the child has its agent. Until then the child cannot evict, and may add only an eighth of the job's memory.
+**Cause.** In the child of a program with threads, the C library resets every stream's lock before it runs any handler, and so before the child had its agent. Until then a child cannot evict, and may add only an eighth of the job's memory.
 
-No fix has been tried. A higher bound would only move the limit. The agent would have to start inside the C library's `fork`.
-`test_a_child_may_touch_many_streams_before_its_agent_starts` is expected to fail.
+**Fix.** That loop first calls `_IO_iter_end`, which only gives null. The agent redirects it, and attaches the child there. The C libraries 2.17, 2.28 and 2.36 were seen to make that call.
+A library in which the function has no room for the jump is left alone.
+
+**Test.** `test_a_child_has_its_agent_before_it_touches_many_streams` failed before.
+
+**Cost.** One more patch at each program's start.
+
+| Option that lost | Why |
+|---|---|
+| A higher bound | It would only move the limit. |
+| Redirect `_Fork` | It exists only from glibc 2.34, and the agent would have to know the C library's record of a thread. |

@@ -34,7 +34,7 @@ long guard(Range range) {
 // a session, so this must not wait for long.
 bool forks_end_soon(const Session& /*session*/) {
   for (int left = 10; left > 0 && process->forks > 0; --left) sys(SYS_nanosleep, &kPause, nullptr);
-  return process->forks == 0;
+  return process->forks == 0 || is_orphan();
 }
 
 long advise_and_tell(const Session& session, Range range, int advice, Kind kind) {

@@ -242,6 +242,7 @@ void start_agent(int count, char** arguments, char** environment) {
          redirect<on_prlimit>("prlimit"),
          redirect<on_truncate>("truncate"),
          sigaction_redirect(),
+         streams_redirect(),
          Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)},
          Redirect{"_IO_file_write", reinterpret_cast<void*>(on_stdio_write)}});
   follow_loader();

@@ -84,8 +84,9 @@ bool try_to_page(const Session& session, Range mapping, Range range, int fd, off
   session.change_layout(from, range, [=] {
     // A debugger that looked before the node had the range has left zeros there.
     advise(from, MADV_DONTNEED);
-    const bool moved = paged == 0 && !failed(sys(SYS_mremap, spare, from.bytes(), from.bytes(),
-                                                 MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
+    const bool moved = paged == 0 && !is_orphan() &&
+                       !failed(sys(SYS_mremap, spare, from.bytes(), from.bytes(),
+                                   MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
     return moved ? 0 : sys(SYS_munmap, spare, from.bytes());
   });
   return paged != -EAGAIN;

@@ -17,7 +17,20 @@ __attribute__((naked)) long call_and_return(long /*a*/, long /*b*/, long /*c*/, 
   asm("mov %r9, %rax; mov %rcx, %r10; syscall; ret");
 }
 
+// libc's fork asks for the end of the list of streams before it writes to each of them.
+void* end_of_streams() {
+  if (process->control == nullptr && process->owner == 0) after_fork(0);
+  return nullptr;
+}
+
 }  // namespace
+
+// The function is shorter than a jump, so that needs the padding behind it.
+Redirect streams_redirect() {
+  const auto end = reinterpret_cast<uintptr_t>(find_in_libc("_IO_iter_end"));
+  const auto next = reinterpret_cast<uintptr_t>(find_in_libc("_IO_iter_next"));
+  return {next - end == 16 ? "_IO_iter_end" : "", reinterpret_cast<void*>(end_of_streams)};
+}
 
 void before_fork() {
   if (process == nullptr) return;

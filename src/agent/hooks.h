@@ -5,6 +5,7 @@
 
 #include <sys/types.h>
 
+#include "agent/libc.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -33,7 +34,9 @@ long on_prctl(int option, long a, long b, long c, long d);
 void before_fork();
 /// Call it on both sides of a fork, with its result, which it returns.
 long after_fork(long child);
-/// The same for any kind of clone, in place of `before_fork`. It says whether the call is a fork.
+/// Has a child of libc's fork attached before that resets its streams, and so before any handler.
+Redirect streams_redirect();
+/// It takes the place of `before_fork` for any kind of clone, and says whether the call is a fork.
 bool before_clone(uint64_t flags, uintptr_t child_id);
 long on_clone(uint64_t flags, uintptr_t stack, uintptr_t parent_id, uintptr_t child_id, long tls);
 long on_clone3(const uint64_t* request, size_t bytes);

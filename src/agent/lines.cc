@@ -91,6 +91,7 @@ class Pause {
     constexpr timespec kRest{.tv_nsec = 1'000'000};
     forget_parents_window();
     while (process->lines.is_serving || has_window) {
+      if (is_orphan()) give_up_lines();
       if (has_window) line_reader.seats().wants_end = 1;
       sys(SYS_nanosleep, &kRest, nullptr);
     }

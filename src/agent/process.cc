@@ -39,11 +39,13 @@ bool is_known_to_node = false;
 
 // The thread is unknown to libc, so a program with one thread keeps its fast paths.
 void start_thread() {
-  constexpr int kFlags =
-      CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM;
+  constexpr int kFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
+                         CLONE_SYSVSEM | CLONE_CHILD_CLEARTID;
+  process->has_thread = 1;
   const auto libc_clone = reinterpret_cast<decltype(&clone)>(find_in_libc("clone"));
-  if (libc_clone == nullptr || libc_clone(run_agent_thread, std::end(process->stack),
-                                          kFlags | flags_against_tracer(), nullptr) < 0) {
+  if (libc_clone == nullptr ||
+      libc_clone(run_agent_thread, std::end(process->stack), kFlags | flags_against_tracer(),
+                 nullptr, nullptr, nullptr, &process->has_thread) < 0) {
     give_up("no thread can be started for it");
   }
   while (process->started.load() == 0) {
@@ -126,7 +128,7 @@ Session::Session() {
 Session::~Session() { leave_grant(); }
 
 bool Session::attach() const {
-  if (process->control != nullptr) return true;
+  if (process->control != nullptr) return !is_orphan();
   if (process->owner != 0 && process->owner != sys(SYS_getpid)) return false;
   if (is_cut_off()) return false;
   start_thread();
@@ -145,7 +147,8 @@ int64_t Session::call(job::Call::Kind kind, Range range, uint64_t value) const {
   [[maybe_unused]] const uint64_t answered = process->doorbell[0];
   process->control->layout_call.state = job::LayoutCall::State::none;
   follow_takeover();
-  return call.result;
+  // The node may have given the call up.
+  return is_orphan() ? 0 : call.result;
 }
 
 }  // namespace pagelend::agent

@@ -44,6 +44,8 @@ struct Process {
   uint64_t number;
   /// A child that shares this memory has another.
   long pid;
+  /// The kernel clears it when the agent's thread ends.
+  std::atomic<uint32_t> has_thread;
   /// The first thread has ended while others were running.
   std::atomic<bool> outlived_first_thread;
   /// Threads that wait for pages to leave, from which they will then take all access.
@@ -93,7 +95,7 @@ long call_on_stack(void* top, long (*function)(void*));
 inline void await_open_gate() {
   if (process->control == nullptr) return;
   std::atomic<uint32_t>& is_closed = process->control->gate.is_closed;
-  while (is_closed != 0) sys(SYS_futex, &is_closed, FUTEX_WAIT, 1, 0);
+  while (is_closed != 0 && !is_orphan()) await_change(is_closed, 1, FUTEX_WAIT);
 }
 
 /// Runs `change` once the node's gate is open. Block signals first.
@@ -101,7 +103,7 @@ template <class Change>
 long past_gate(const Change& change) {
   if (process == nullptr || process->control == nullptr) return change();
   job::Gate& gate = process->control->gate;
-  for (++gate.changes; gate.is_closed != 0; ++gate.changes) {
+  for (++gate.changes; gate.is_closed != 0 && !is_orphan(); ++gate.changes) {
     --gate.changes;
     await_open_gate();
   }
@@ -121,13 +123,14 @@ long between_evictions(Change change, Range from = job::kEverywhere, Range to = 
     process->changing[0] = from;
     process->changing[1] = to;
     std::atomic_thread_fence(std::memory_order_seq_cst);
-    while (process->is_replacing != 0)
-      sys(SYS_futex, &process->is_replacing, FUTEX_WAIT_PRIVATE, 1, 0);
+    while (process->is_replacing != 0 && !is_orphan()) await_change(process->is_replacing, 1);
     return change();
   };
   using Locked = decltype(locked);
   static_assert(std::is_trivially_destructible_v<Locked> && sizeof locked < kOsPageBytes);
   const std::scoped_lock stack(process->hook_stack_user);
+  // It may have taken that lock from another orphan, which is merely slow.
+  if (is_orphan()) return change();
   void* top = std::end(process->hook_stack) - kOsPageBytes;
   new (top) Locked(locked);
   return call_on_stack(top,
@@ -149,7 +152,7 @@ class Session {
            process->control->grant.holder != job::Grant::Holder::node;
   }
   /// Attaches the process if need be, as `call` does. False in a child of vfork, which cannot,
-  /// and in a root that has no way to the node.
+  /// in an orphan, and in a root that has no way to the node.
   bool attach() const;
 
   int64_t call(job::Call::Kind kind, Range range, uint64_t value = 0) const;

@@ -55,13 +55,6 @@ uint64_t ignored_signals() {
   return ignored;
 }
 
-// A child of vfork shares the count of hooks, but has actions of its own. And its parent's threads
-// may have died inside theirs.
-bool borrows_memory() {
-  const long owner = process->pid != 0 ? process->pid : process->owner;
-  return owner != 0 && owner != sys(SYS_getpid);
-}
-
 /// Does nothing if `change` gives false, and says the same.
 template <class Change>
 bool update(Change change) {
@@ -98,6 +91,8 @@ SignalsBlocked::~SignalsBlocked() {
   sys(SYS_rt_sigprocmask, SIG_SETMASK, &before_, 0, sizeof before_);
 }
 
+// A child of vfork shares the count of hooks, but has actions of its own. And its parent's threads
+// may have died inside theirs.
 NewAction::NewAction(int number) : signal_(bit_of(number)) {
   constexpr timespec kPause{.tv_nsec = 100'000};
   if (signal_ == 0) return;

@@ -13,6 +13,7 @@
 #include <initializer_list>
 
 #include "agent/control.h"
+#include "agent/orphans.h"
 
 #ifndef __x86_64__
 #error "The agent supports x86-64 only."
@@ -68,13 +69,14 @@ inline Range pages_at(uintptr_t start, size_t bytes) {
 /// Prints one line, made of `parts`, by default on standard error.
 void say(std::initializer_list<const char*> parts, long fd = 2);
 
-/// All zeros is unlocked.
+/// All zeros is unlocked. An orphan takes one that a dead thread has left locked.
 class Lock {
  public:
   void lock() {
     uint32_t unlocked = 0;
     if (word_.compare_exchange_strong(unlocked, kLocked)) return;
-    while (word_.exchange(kAwaited) != 0) sys(SYS_futex, &word_, FUTEX_WAIT_PRIVATE, kAwaited, 0);
+    while (word_.exchange(kAwaited) != 0 && await_change(word_, kAwaited)) {
+    }
   }
   bool try_lock() {
     uint32_t unlocked = 0;

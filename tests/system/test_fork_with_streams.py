@@ -1,9 +1,8 @@
-"""What the C library does in a forked child before the agent can start there."""
+"""What the C library does in a forked child before any handler runs."""
 
 import sys
 
-import pytest
-from pager_kit import run_job
+from pager_kit import run_job, was_paged
 
 FORKER = """
 import ctypes, os, threading
@@ -19,7 +18,7 @@ print(os.wait()[1])
 """
 
 
-@pytest.mark.xfail(strict=False, reason="it cannot evict yet, and may add only so much")
-def test_a_child_may_touch_many_streams_before_its_agent_starts(cluster, work):
-    done, _ = run_job(cluster, work, [sys.executable, "-c", FORKER])
+def test_a_child_has_its_agent_before_it_touches_many_streams(cluster, work):
+    done, report = run_job(cluster, work, [sys.executable, "-c", FORKER])
     assert (done.returncode, done.stdout) == (0, "0\n"), done.stderr
+    assert was_paged(report)

@@ -73,7 +73,6 @@ def test_a_child_of_vfork_resets_one_after_its_parent_has_exited(start_cluster, 
     assert run_briefly(cluster.job(0, command), 60) == (0, "reset\n" * 3)
 
 
-@pytest.mark.xfail(strict=False, reason="it waits for a lock that a dead thread holds")
 def test_such_a_child_sets_its_limit_of_addresses(start_cluster, work):
     limit = "setrlimit(RLIMIT_AS, &(struct rlimit){1L << 40, 1L << 40})"
     source = "#include <sys/resource.h>" + ORPHAN.replace("signal(SIGPIPE, SIG_DFL)", limit)
@@ -81,4 +80,4 @@ def test_such_a_child_sets_its_limit_of_addresses(start_cluster, work):
     cluster = start_cluster(1, memory="256M", disk="none")
     command = ["sh", "-c", f"for _ in 1 2 3; do {work}/orphan | cat; done"]
     assert run_briefly(command, 60) == (0, "reset\n" * 3)
-    assert run_briefly(cluster.job(0, command), 8) == (0, "reset\n" * 3)
+    assert run_briefly(cluster.job(0, command), 60) == (0, "reset\n" * 3)

@@ -309,6 +309,8 @@ void Process::go_on_without_agent() {
   space_.residency().park();
   start();
   changes().apply();
+  // A child that shares the memory may be waiting in one of those calls.
+  answer(0);
 }
 
 }  // namespace pagelend::pager
