@@ -177,7 +177,7 @@ void note_self_sizing(char** arguments, char** environment) {
   if (!advice.empty()) note(advice);
 }
 
-void patch(std::initializer_list<Redirect> redirects) {
+void patch(std::span<const Redirect> redirects) {
   if (!redirect_libc(redirects)) give_up("its C library cannot be patched");
 }
 
@@ -214,37 +214,45 @@ void start_agent(int count, char** arguments, char** environment) {
   for (char** setting = environment; *setting != nullptr; ++setting) {
     imports_files |= std::string_view(*setting) == "PAGELEND_IMPORTS=on";
   }
-  patch({redirect<on_execve>("execve"), redirect<on_fexecve>("fexecve"),
-         redirect<on_execveat>("execveat")});
+  const Redirect execs[] = {redirect<on_execve>("execve"), redirect<on_fexecve>("fexecve"),
+                            redirect<on_execveat>("execveat")};
+  const Redirect others[] = {
+      Redirect{"mmap", reinterpret_cast<void*>(mmap_of_libc)},
+      redirect<on_munmap>("munmap"),
+      redirect<on_mremap>("mremap"),
+      redirect<on_mprotect>("mprotect"),
+      redirect<on_pkey_mprotect>("pkey_mprotect"),
+      redirect<set_break>("brk"),
+      redirect<on_madvise>("madvise"),
+      redirect<on_mlock>("mlock"),
+      redirect<on_mlock2>("mlock2"),
+      redirect<on_mseal>("mseal"),
+      redirect<on_mlockall>("mlockall"),
+      redirect<on_munlockall>("munlockall"),
+      redirect<on_prctl>("prctl"),
+      redirect<on_syscall>("syscall"),
+      redirect<on_shmat>("shmat"),
+      redirect<on_arch_prctl>("arch_prctl"),
+      redirect<on_setrlimit>("setrlimit"),
+      redirect<on_prlimit>("prlimit"),
+      redirect<on_truncate>("truncate"),
+      sigaction_redirect(),
+      streams_redirect(),
+      Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)},
+      Redirect{"_IO_file_write", reinterpret_cast<void*>(on_stdio_write)},
+  };
+  constexpr const char* kBreakpoint =
+      "its debugger has a breakpoint in mmap or a like function; set that once it has started";
+  if (has_tracer() && meets_breakpoint(execs)) return warn_unpaged(program, kBreakpoint);
+  patch(execs);
   if (has_sanitizer()) return warn_unpaged(program, "its sanitizer maps memory by itself");
+  if (has_tracer() && meets_breakpoint(others)) return warn_unpaged(program, kBreakpoint);
   attach_program();
   // Attaching says what is wrong, and the program must not have done anything by then.
   if (!is_pageable) attach_now();
   const auto forked = [] { after_fork(0); };
   __register_atfork(before_fork, forked, forked, nullptr);
-  patch({Redirect{"mmap", reinterpret_cast<void*>(mmap_of_libc)},
-         redirect<on_munmap>("munmap"),
-         redirect<on_mremap>("mremap"),
-         redirect<on_mprotect>("mprotect"),
-         redirect<on_pkey_mprotect>("pkey_mprotect"),
-         redirect<set_break>("brk"),
-         redirect<on_madvise>("madvise"),
-         redirect<on_mlock>("mlock"),
-         redirect<on_mlock2>("mlock2"),
-         redirect<on_mseal>("mseal"),
-         redirect<on_mlockall>("mlockall"),
-         redirect<on_munlockall>("munlockall"),
-         redirect<on_prctl>("prctl"),
-         redirect<on_syscall>("syscall"),
-         redirect<on_shmat>("shmat"),
-         redirect<on_arch_prctl>("arch_prctl"),
-         redirect<on_setrlimit>("setrlimit"),
-         redirect<on_prlimit>("prlimit"),
-         redirect<on_truncate>("truncate"),
-         sigaction_redirect(),
-         streams_redirect(),
-         Redirect{"_IO_file_read", reinterpret_cast<void*>(on_stdio_read)},
-         Redirect{"_IO_file_write", reinterpret_cast<void*>(on_stdio_write)}});
+  patch(others);
   follow_loader();
 }
 

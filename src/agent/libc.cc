@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "agent/proc_file.h"
 #include "agent/system.h"
 
 // musl has this in place of _r_debug.
@@ -194,6 +195,20 @@ bool redirect_libc(std::span<const Redirect> redirects) {
         std::memcpy(function, jump_to(redirect.replacement).data(), sizeof(Jump));
       }
     }
+  });
+}
+
+// That byte can also be part of another instruction, and then the file has it too.
+bool meets_breakpoint(std::span<const Redirect> redirects) {
+  constexpr uint8_t kBreakpoint = 0xcc;
+  return std::ranges::any_of(redirects, [=](const Redirect& redirect) {
+    const auto* code = static_cast<const Jump*>(find_in_libc(redirect.name));
+    if (code == nullptr || std::ranges::count(*code, kBreakpoint) == 0) return false;
+    const link_map& libc = *find_libc();
+    Jump in_file{};
+    ProcFile(libc.l_name)
+        .read(std::span<uint8_t>(in_file), reinterpret_cast<uintptr_t>(code) - libc.l_addr);
+    return *code != in_file;
   });
 }
 

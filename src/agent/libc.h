@@ -25,6 +25,10 @@ struct Redirect {
 /// lacks. False if libc's code cannot be changed.
 bool redirect_libc(std::span<const Redirect> redirects);
 
+/// Whether a debugger has a breakpoint where one of the jumps would go. It would later write the
+/// old byte back, into the jump.
+bool meets_breakpoint(std::span<const Redirect> redirects);
+
 /// The address of one of libc's own symbols, whoever else defines it, or null.
 void* find_in_libc(const char* name);
 

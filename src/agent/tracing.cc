@@ -40,6 +40,8 @@ void look_at_tracer() {
   if (number_in(kOurs, kFilters) == number_in(path, kFilters)) flags = CLONE_UNTRACED;
 }
 
+bool has_tracer() { return is_traced; }
+
 bool sees_tracers_thread() {
   constexpr std::string_view kProcess = "\nTgid:\t";
   return is_traced && number_in("/proc/thread-self/status", kProcess) != number_in(kOurs, kProcess);

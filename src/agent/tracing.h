@@ -5,6 +5,8 @@ namespace pagelend::agent {
 /// Call it when the program starts, before the agent adds a filter of its own.
 void look_at_tracer();
 
+bool has_tracer();
+
 /// Whether the tracer rewrites paths so that /proc/thread-self is its own, as PRoot does.
 bool sees_tracers_thread();
 

@@ -1,11 +1,11 @@
-"""strace reads the buffers of a job's calls, and lets no thread go on while it waits for them."""
+"""Tracers stop a job's threads, read its memory and change its code."""
 
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from pager_kit import TIMEOUT, run_job, start_job, was_paged
+from pager_kit import TIMEOUT, run, run_job, start_job, was_paged
 
 from pagelend.cluster import wait_for
 
@@ -48,3 +48,31 @@ def test_a_job_goes_on_when_strace_attaches_to_all_its_threads(cluster, work, pl
         tracer.wait()
         job.kill()
         job.wait()
+
+
+ALLOCATOR = """
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+int main() {
+  char* memory = memset(malloc(40 << 20), 7, 40 << 20);
+  printf("has %d\\n", memory[999]);
+  free(memory);
+  fflush(stdout);
+  execl("/none", "none", NULL);
+}
+"""
+
+
+@pytest.mark.parametrize("function", ["mmap", "munmap", "execve", "fflush"])
+def test_a_breakpoint_in_libc_stops_the_program_and_lets_it_go_on(cluster, work, function):
+    assert run(["gcc", "-xc", "-", "-o", work / "maps"], input=ALLOCATOR).returncode == 0
+    steps = ["break main", f"break {function}", "ignore 2 99", "run", "continue", "info break"]
+    gdb = ["gdb", "-nx", "-batch", "-ex=set breakpoint pending on", *(f"-ex={s}" for s in steps)]
+    done, report = run_job(cluster, work, [*gdb, "./maps"], stdin=subprocess.DEVNULL)
+    assert "has 7\n" in done.stdout and "exited normally" in done.stdout, done
+    assert done.stdout.count("breakpoint already hit") == 2
+    # The agent redirects the other three.
+    assert ("its debugger has a breakpoint" in done.stderr) == (function != "fflush")
+    assert function != "fflush" or report["evictions"]["dirty"] > 0
