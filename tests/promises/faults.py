@@ -1,6 +1,7 @@
 """Carries out a schedule of faults on a cluster."""
 
 import contextlib
+import itertools
 import os
 import shutil
 import signal
@@ -10,12 +11,15 @@ import threading
 import time
 from pathlib import Path
 
-from pagelend.cluster import holder_of, wait_for
+from harness import proc
+from pagelend.cluster import gate_of, holder_of, wait_for
 
+from . import memory
 from .loads import HANG_S, SCRIPTS, in_thread
 from .schedule import DEATHS, KILLS, PARTITIONS, RACK, REPLACEMENTS, RETRY_S
 
 DUMP_HANG_S = 40
+IGNORED = (signal.SIGWINCH, signal.SIGURG, signal.SIGCHLD, signal.SIGCONT)
 
 
 class Injector:
@@ -130,6 +134,13 @@ class Injector:
         wait_for(lambda: holder_of(daemon) not in (None, holder), "another holder")
         time.sleep(fault.for_s)
 
+    def kill_gate(self, fault):
+        """A node has one only from its first lease on."""
+        if gate := gate_of(self.cluster.daemon(fault.nodes[0])):
+            os.kill(gate, signal.SIGKILL)
+            self.record.note("gate")
+        time.sleep(fault.for_s)
+
     def pause(self, fault, for_s=None):
         self.cluster.pause(*fault.nodes)
         time.sleep(for_s or fault.for_s)
@@ -190,6 +201,30 @@ class Injector:
 
     def stop_process(self, fault):
         self.stop(self.oldest_job(fault)[-1:], fault.for_s)
+
+    def all_of_oldest_job(self, fault):
+        """With `pagelend run`, the relay and the keeper."""
+        return [each for pid in self.jobs.pids_on(fault.nodes[0])[:1] for each in proc.family(pid)]
+
+    def suspend_job(self, fault):
+        self.stop(self.all_of_oldest_job(fault), fault.for_s)
+
+    def freeze_job(self, fault):
+        name = f"{self.record.folder.name}-frozen{fault.nodes[0]}"
+        with memory.frozen(name, self.all_of_oldest_job(fault)) as processes:
+            time.sleep(fault.for_s)
+        self.record.note("freeze", processes=processes)
+
+    def signal_job(self, fault):
+        """A plain run would not notice these."""
+        end, sent, numbers = time.monotonic() + fault.for_s, 0, itertools.cycle(IGNORED)
+        while time.monotonic() < end:
+            for pid in self.oldest_job(fault):
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, next(numbers))
+                    sent += 1
+            time.sleep(0.001)
+        self.record.note("signals", sent=sent)
 
     def trace(self, fault):
         """strace attaches to a running job, follows its threads and children, and leaves."""

@@ -1,5 +1,6 @@
 """Keeps clients at work on a cluster's nodes, and records how each one ends."""
 
+import contextlib
 import copy
 import fcntl
 import itertools
@@ -9,6 +10,7 @@ import pwd
 import random
 import re
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -44,6 +46,8 @@ class Style:
     always: tuple[str, ...] = ()  # Options that every job gets.
     lines: tuple[str, ...] = ()  # Each job draws one for `pagelend run --lines`.
     containers: tuple[str, ...] = ()  # Each job draws a command that starts it in one.
+    plain: bool = False  # Their program makes no raw call, so the node never stops its threads.
+    outsider: bool = False  # Another program empties their own file, when they ask.
 
 
 def is_unlocked(path):
@@ -145,12 +149,14 @@ class Jobs:
             )
             return status
 
-    def run_stamped(self, node, *options, load=None, maps=(), fits=False, lines=None, container=""):
+    def run_stamped(
+        self, node, *options, load=None, maps=(), fits=False, lines=None, container="", plain=False
+    ):
         number = next(self.numbers)
         # A program with a raw fork gets no lines, and shares no heap.
         has_pool = any(str(option).startswith("--pool") for option in options)
         shares_heap = self.images and (load or has_pool) and "--orphan" not in options
-        is_plain = "--probe" in options or shares_heap
+        is_plain = plain or "--probe" in options or shares_heap
         client = self.client.with_name("promise_poker") if is_plain else self.client
         command = [*container.split(), client, "run", "--record", self.record.jobs / str(number)]
         command += options
@@ -223,9 +229,30 @@ class StampedJobs:
         options += style.always
         lines = draw.choice(style.lines) if style.lines else None
         container = draw.choice(style.containers) if style.containers else ""
-        return self.jobs.run_stamped(
-            self.node, *options, load=load, maps=maps, lines=lines, container=container
-        )
+        ways = {"lines": lines, "container": container, "plain": style.plain}
+        with self.outsider() if style.outsider else contextlib.nullcontext(()) as asks:
+            return self.jobs.run_stamped(self.node, *options, *asks, load=load, maps=maps, **ways)
+
+    @contextlib.contextmanager
+    def outsider(self):
+        """Gives the options by which a job has this process empty its file."""
+        path = self.path.with_suffix(".sock")
+        with socket.create_server(str(path), family=socket.AF_UNIX) as server:
+            thread = in_thread(self.jobs.record, self.empty_on_request, server)
+            yield "--outsider", path
+            server.shutdown(socket.SHUT_RD)
+            thread.join()
+        path.unlink()
+
+    def empty_on_request(self, server):
+        while True:
+            try:
+                job, _ = server.accept()
+            except OSError:  # It has been shut down.
+                return
+            with job:
+                os.close(os.open(self.path, os.O_RDONLY | os.O_TRUNC))
+            self.jobs.record.note("emptied")
 
 
 def repeat(job, stop):

@@ -1,4 +1,4 @@
-"""Limits a round's jobs by a cgroup, and measures a node's memory from outside."""
+"""Limits or freezes a round's jobs by a cgroup, and measures a node's memory from outside."""
 
 import contextlib
 import re
@@ -13,10 +13,14 @@ from pagelend.cluster import wait_for
 MAPPING = re.compile(r"^(\w+)-\w+ (\S+) \S+ \S+ \d+ *([^\n]*)\n.*?^Pss: *(\d+)", re.M | re.S)
 
 
+def own_cgroups():
+    return dict(line.split(":")[1:] for line in Path("/proc/self/cgroup").read_text().split())
+
+
 @contextlib.contextmanager
 def cgroup(name, mib):
     """Gives a prefix that runs a command in a new cgroup, below this process's own."""
-    own = dict(line.split(":")[1:] for line in Path("/proc/self/cgroup").read_text().split())
+    own = own_cgroups()
     v1 = "memory" in own
     folder = Path("/sys/fs/cgroup" + ("/memory" + own["memory"] if v1 else own[""])) / name
     members = folder / "cgroup.procs"
@@ -26,6 +30,35 @@ def cgroup(name, mib):
         yield ["sh", "-c", f'echo $$ > {members} && exec "$@"', "sh"]
     finally:
         wait_for(lambda: not members.read_text(), "the cgroup's last process")
+        folder.rmdir()
+
+
+@contextlib.contextmanager
+def frozen(name, pids):
+    """The processes are in a frozen cgroup meanwhile. Gives how many it has."""
+    own = own_cgroups()
+    v1 = "freezer" in own
+    home = Path("/sys/fs/cgroup" + ("/freezer" + own["freezer"] if v1 else own[""]))
+    folder = home / name
+    members, state = folder / "cgroup.procs", folder / ("freezer.state" if v1 else "cgroup.freeze")
+
+    def move(some, to):
+        for pid in some:
+            with contextlib.suppress(ProcessLookupError):
+                (to / members.name).write_text(str(pid))
+
+    def all_have_left():
+        move(members.read_text().split(), home)
+        return not members.read_text()
+
+    folder.mkdir()
+    try:
+        move(pids, folder)
+        state.write_text("FROZEN" if v1 else "1")
+        yield len(members.read_text().split())
+    finally:
+        state.write_text("THAWED" if v1 else "0")
+        wait_for(all_have_left, "the freezer's last process")
         folder.rmdir()
 
 

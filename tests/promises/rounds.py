@@ -16,6 +16,7 @@ from harness.jobs import Bwa, Kraken2, Kraken2Mapped, Minimap2
 from pagelend.cluster import Cluster, wait_for
 
 from . import memory, schedule
+from .checker.jobs import CALLS
 from .ethernet import Ethernet
 from .faults import Injector
 from .loads import FILE_MIB, Jobs, StampedJobs, Style, Volume, in_thread, repeat
@@ -85,6 +86,14 @@ LIGHT = Style(
     threads=(1, 4, 16), options=("--light", "--sparse", "--hurry", "--thorough"), loading=0
 )
 CUTTERS = Style(threads=(1, 4), always=("--remap", "--truncate"), file_mib=FILE_MIB)
+CALLERS = Style(
+    threads=(1, 4, 8),
+    options=("--hurry", "--truncate", "--hide", "--kill-children"),
+    always=("--odd-calls", "--remap", "--long-write"),
+    loading=0,
+    plain=True,
+)
+ODD_CALLS = tuple(name for name, _ in CALLS)
 KILL_OR_STOP = ("replace-killed", "replace-stopped")
 POOL = Style(
     threads=(1, 4, 8),
@@ -263,6 +272,24 @@ ROUNDS = {
         style=CUTTERS,
         spare_owners=True,
         reaches=("files cut under their mapping",),
+    ),
+    "emptied-outside": Round(
+        4,
+        job_nodes=(0, 1, 1),
+        style=replace(CUTTERS, always=(*CUTTERS.always, "--empty"), plain=True, outsider=True),
+        scouts=(False,),
+        spare_owners=True,
+        reaches=("files emptied from outside",),
+    ),
+    "calls": Round(
+        4, job_nodes=(0, 1, 1), style=CALLERS, scouts=(False,), spare_owners=True, reaches=ODD_CALLS
+    ),
+    "held-calls": Round(
+        4,
+        job_nodes=(0, 1, 1),
+        style=replace(CALLERS, plain=False),
+        spare_owners=True,
+        reaches=ODD_CALLS,
     ),
     "robust": Round(
         4,
@@ -511,7 +538,7 @@ def with_restarts(plan):
 RESTARTED = (
     "compressed users large pinned orphans imports truncated robust cgroup late patches one-copy "
     "untouched lines written-lines one-copy-lines pool pool-lines containers meddlers genomics "
-    "ordinary reshaped"
+    "ordinary reshaped calls emptied-outside"
 )
 ROUNDS |= {f"restarts-{name}": with_restarts(ROUNDS[name]) for name in RESTARTED.split()}
 ROUNDS |= {
@@ -531,6 +558,14 @@ ROUNDS |= {
     for name in ("reshaped", "pool", "written-lines", "pinned", "cgroup")
     for style in [ROUNDS[name].style]
 }
+ROUNDS["storm-calls"] = replace(ROUNDS["storm-users"], style=CALLERS, scouts=(False,))
+ROUNDS["scheduled"] = replace(
+    ROUNDS["restarts-calls"],
+    style=replace(CALLERS, always=CALLERS.always[:-1]),  # A stop cuts a plain run's write short.
+    kinds=(*schedule.BY_SCHEDULER, *schedule.REPLACEMENTS, schedule.GATE, schedule.HOLDER),
+    gap_s=0.3,
+    reaches=("processes stopped", "processes frozen", "ignored signals sent", "gates killed"),
+)
 ROUNDS["changing-index"] = replace(
     ROUNDS["restarts-one-copy"],
     kinds=(*schedule.ON_INDEX, "replace-index", *schedule.REPLACEMENTS),

@@ -21,8 +21,10 @@ SLOW = "slow"  # Lenders answer late, but in time. Only rounds that name it have
 # What other programs on a job's own node do to it. Only rounds that name these have them.
 ON_JOBS = ("dump", "dump-by-call", "stop-job", "stop-process", "trace")
 ON_INDEX = ("touch", "rewrite-index", "replace-index")
-NEIGHBOURS = ON_JOBS + ON_INDEX
+BY_SCHEDULER = ("suspend-job", "freeze-job", "signal-job")
+NEIGHBOURS = ON_JOBS + ON_INDEX + BY_SCHEDULER
 HOLDER = "kill-holder"  # The daemon must start another. Only rounds that name it have it.
+GATE = "kill-gate"  # Likewise.
 LENGTHS_S = {
     "stop-job": (1, 3),
     "replace-at-once": (0, 0.02),
@@ -74,7 +76,7 @@ def nodes_of(kind, draw, owners, lenders, spare_owners):
     everyone = owners + lenders
     if kind == RACK:
         return draw.sample(lenders, len(lenders) // 2)
-    if kind in ("replace-at-once", HOLDER, *NEIGHBOURS):
+    if kind in ("replace-at-once", HOLDER, GATE, *NEIGHBOURS):
         return [draw.choice(owners)]
     if kind in PARTITIONS + PACKETS:
         return draw.sample(everyone, draw.randint(1, len(everyone) // 2))

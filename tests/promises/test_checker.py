@@ -1,5 +1,7 @@
 """The checker accepts what the promises allow, and nothing else."""
 
+import errno
+
 import pytest
 
 from .checker import jobs
@@ -101,6 +103,22 @@ def test_a_cut_file_has_lost_its_end(stamp, broken):
     accesses = [(0, stamp, cell, 0, 0, 1, act) for act, cell, stamp in acts]
     verdict = Verdict()
     replay({"number": 0, "stamps": [0, 5]}, accesses, verdict)
+    assert list(verdict.broken) == broken
+
+
+@pytest.mark.parametrize(
+    ("call", "result", "broken"),
+    [
+        ("long writes", 0, []),
+        ("long writes", 32, [NEWEST]),
+        ("stores to read-only pages", errno.EFAULT, []),
+        ("stores to read-only pages", 0, [NEWEST]),
+    ],
+)
+def test_a_call_gives_the_result_of_a_plain_run(call, result, broken):
+    number = list(dict(jobs.CALLS)).index(call)
+    verdict = Verdict()
+    replay({"number": 0, "stamps": [0]}, [(0, result, number, 0, 0, 0, jobs.CALL)], verdict)
     assert list(verdict.broken) == broken
 
 

@@ -101,6 +101,10 @@ def check_cluster(record, excuses, verdict):
     verdict.counts["bytes read from outside"] = sum(e["bytes"] for e in record.events("dump"))
     verdict.counts["processes stopped"] = sum(e["processes"] for e in record.events("stop"))
     verdict.counts["processes traced"] = sum(e["processes"] for e in record.events("trace"))
+    verdict.counts["processes frozen"] = sum(e["processes"] for e in record.events("freeze"))
+    verdict.counts["ignored signals sent"] = sum(e["sent"] for e in record.events("signals"))
+    verdict.counts["gates killed"] = len(record.events("gate"))
+    verdict.counts["files emptied from outside"] = len(record.events("emptied"))
     for node in boots:
         verdict.counts["pages from lenders"] += node["owner"]["fetched_remote"]
         verdict.counts["pages from their own node"] += node["faults"]["local"]

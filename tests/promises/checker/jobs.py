@@ -10,14 +10,23 @@ from .verdict import CLEAR_END, GOES_ON, MEMORY, NEWEST, NO_EXCESS, ONLY_SPEED, 
 
 ENTRY = struct.Struct("<QQIIIHBx")
 READ, WRITE, DISCARD, FORK, DONE, REWRITE, TRUNCATE, INHERIT, GROW, SHARE = range(10)
-START, MOVE, KILL = range(10, 13)
+START, MOVE, KILL, CALL = range(10, 14)
+# What each call of clients/odd_calls.h gives in a plain run. A long write gives what it left out.
+CALLS = (
+    ("locks", 0),
+    ("unlocks", 0),
+    ("stores to read-only pages", errno.EFAULT),
+    ("mappings over a limit", errno.ENOMEM),
+    ("programs spawned", 0),
+    ("long writes", 0),
+)
 GARBLED = 2**64 - 1
 MISSING = 2**64 - 2
 NAMES = {0: "zeros", GARBLED: "garbled bytes", MISSING: "beyond the end of the file"}
 ORPHAN = 2**32 - 1  # The process that outlives its command.
 ENDED = 125
 UNCHARGED_BYTES = 8 << 20  # Of what a process has outside the pager.
-STOPS = {*STALLS, "stop-job", "stop-process", "trace"}
+STOPS = {*STALLS, "stop-job", "stop-process", "trace", "suspend-job", "freeze-job"}
 KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
 # What a job that is ended must be told, by the fault of its own node.
 NO_DAEMON = "daemon has stopped(?!.*cannot take it over)|node is not running|was killed"
@@ -84,6 +93,11 @@ def replay(job, accesses, verdict):
             verdict.counts["heaps grown by mremap"] += 1
         elif act == KILL:
             verdict.counts["children killed"] += heaps.pop(stamp, None) is not None
+        elif act == CALL:
+            name, wanted = CALLS[cell]
+            what = f"job {job['number']}, process {process}: one of its {name} gave {stamp}"
+            verdict.require(stamp == wanted, NEWEST, what)
+            verdict.counts[name] += 1
         elif act == DONE:
             del heaps[process]
     verdict.counts["job reads"] += reads

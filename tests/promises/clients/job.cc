@@ -18,6 +18,7 @@
 #include "held_mutexes.h"
 #include "job_record.h"
 #include "looks.h"
+#include "odd_calls.h"
 #include "pinned_writes.h"
 
 namespace promises {
@@ -63,10 +64,13 @@ struct Options {
   bool move = false;
   bool kill_children = false;
   bool robust = false;
+  bool odd_calls = false;
+  bool long_write = false;
   uint32_t grow_mib = 0;
   uint32_t pool = 0;
   uint32_t spare_mib = 0;
   std::string rewrite;
+  std::string outsider;
   std::string load;
   std::vector<std::string> map;
 };
@@ -120,7 +124,8 @@ class Job {
     for (uint32_t round = 0; round < options_.rounds && now_us() < end; ++round) {
       options_.page_out ? page_out() : scatter();
       if (options_.grow_mib > 0 && !has_grown_ && random_() % 8 == 0) beside_readers(&Job::grow);
-      if (options_.remap) remap();
+      if (options_.remap) options_.long_write ? remap_beside_long_write() : remap();
+      if (options_.odd_calls) beside_readers(&Job::make_odd_calls);
       if (round < 8 && !options_.load.empty() && options_.load == options_.rewrite &&
           random_() % 4 == 0) {
         stamp_file(options_.load, options_.heap_mib, random_());  // The heap must not change.
@@ -137,8 +142,10 @@ class Job {
 
  private:
   std::span<Cell> heap() const { return regions_[0]; }
-  // A signal handler reads the heap's last eighth, so nothing changes that.
-  uint32_t changing_cells() const { return heap().size() / 8 * (options_.signals ? 7 : 8); }
+  // A signal handler or a long write reads the heap's last eighth, so nothing changes that.
+  uint32_t changing_cells() const {
+    return heap().size() / 8 * (options_.signals || options_.long_write ? 7 : 8);
+  }
   uint32_t shift() const { return options_.shifted ? 1 : 0; }
   Length length() const { return options_.short_code ? Length::three_bytes : Length::seven_bytes; }
 
@@ -165,6 +172,10 @@ class Job {
     Entry entry = act;
     entry.process = process_;
     record_.append({&entry, 1});
+  }
+
+  void note(Call call, uint64_t result) const {
+    note({.stamp = result, .cell = static_cast<uint32_t>(call), .act = Act::call});
   }
 
   uint64_t clock() const { return options_.hurry && !options_.timed ? 0 : now_us(); }
@@ -209,6 +220,8 @@ class Job {
     const uint64_t began = clock();
     if (pins_) {
       pins_->write(heap()[cell], content);
+    } else if (options_.odd_calls && draw % 16 == 0) {
+      write_as_debugger(heap()[cell], content);
     } else {
       heap()[cell] = content;
     }
@@ -358,12 +371,71 @@ class Job {
     }
   }
 
+  void remap_beside_long_write() {
+    constexpr uint32_t kCells = 64;
+    const uint32_t first = heap().size() - kCells;
+    LongWrite call(heap().subspan(first));
+    remap();
+    uint32_t cell = first;
+    for (Cell seen{}; call.take(seen); ++cell) note({.stamp = stamp_of(seen, cell), .cell = cell});
+    note(Call::long_write, heap().size() - cell);
+  }
+
+  // Each is on a range of its own, of which some pages have just been written and some evicted.
+  void make_odd_calls() {
+    const uint32_t half = heap().size() / 2;
+    for (int step = 0; step < 4; ++step) {
+      const uint32_t size = 2 * (1 + random_() % 32);
+      const uint32_t first = half + 2 * (random_() % ((changing_cells() - half - size) / 2));
+      for (int touch = 0; touch < 3; ++touch) note(write(first + random_() % size, random_()));
+      evict(heap()[first + random_() % size]);
+      make_odd_call(first, heap().subspan(first, size));
+      for (uint32_t cell = first; cell < first + size; ++cell) note(read(0, cell));
+    }
+  }
+
+  void make_odd_call(uint32_t first, std::span<Cell> cells) {
+    const uint64_t which = random_() % 16;
+    const uint32_t some = first + random_() % cells.size();
+    if (which < 4) {
+      note(Call::lock, error_of(mlock(cells.data(), cells.size_bytes())));
+      note(write(some, random_()));
+      note(Call::unlock, error_of(munlock(cells.data(), cells.size_bytes())));
+    } else if (which < 10) {
+      require(mprotect(cells.data(), cells.size_bytes(), PROT_READ) == 0, "mprotect");
+      evict(heap()[some]);
+      if (which < 7) note(read(0, some));
+      note(Call::store_to_read_only, store_by_kernel(heap()[some]));
+      require(mprotect(cells.data(), cells.size_bytes(), PROT_READ | PROT_WRITE) == 0, "mprotect");
+    } else if (which < 14) {
+      note(Call::map_over_limit, map_over_limit(cells));
+    } else if (which < 15) {
+      note(Call::spawn, status_of_true());
+    } else {
+      fork_wiped(first, cells);
+    }
+  }
+
+  void fork_wiped(uint32_t first, std::span<Cell> cells) {
+    wait_for_child();
+    require(madvise(cells.data(), cells.size_bytes(), MADV_WIPEONFORK) == 0, "madvise");
+    if (start_child()) {
+      note({.stamp = cells.size(), .cell = first, .act = Act::discard});
+      for (uint32_t cell = first - 2; cell < first + cells.size() + 2; ++cell) note(read(0, cell));
+      note({.act = Act::done});
+      _exit(0);
+    }
+    require(madvise(cells.data(), cells.size_bytes(), MADV_KEEPONFORK) == 0, "madvise");
+  }
+
   // The file is cut under its mapping, and then written in full.
   void truncate(uint16_t region) {
     wait_for_child();
     const uint32_t cells = regions_[region].size();
     const uint32_t left = options_.empty ? 0 : 2 * (random_() % (cells / 2));
-    if (options_.empty) {
+    if (!options_.outsider.empty()) {
+      ask_outsider(options_.outsider);
+    } else if (options_.empty) {
       require(close(open(options_.rewrite.c_str(), O_RDONLY | O_TRUNC)) == 0, "open");
     } else {
       std::filesystem::resize_file(options_.rewrite, left * sizeof(Cell));
@@ -587,6 +659,9 @@ int main(int argc, char** argv) try {
   run->add_flag("--truncate", options.truncate,
                 "At times cut the rewritten file under its mapping");
   run->add_flag("--empty", options.empty, "With --truncate, do so by O_RDONLY | O_TRUNC");
+  run->add_option("--outsider", options.outsider, "With --empty, the socket of whoever does so");
+  run->add_flag("--odd-calls", options.odd_calls, "Lock, protect, spawn, and have calls fail");
+  run->add_flag("--long-write", options.long_write, "With --remap, sleep in a write meanwhile");
   run->add_flag("--hide", options.hide, "Before forks, evict pages that half lack access");
   run->add_flag("--move", options.move, "With --reshape, grow and shrink the heap by mremap");
   run->add_flag("--kill-children", options.kill_children, "With --reshape, kill half of them");

@@ -91,7 +91,8 @@ enum class Act : uint8_t {
   share,
   start,
   move,
-  kill
+  kill,
+  call
 };
 
 // checker/jobs.py reads this layout.
@@ -99,7 +100,7 @@ struct alignas(32) Entry {
   uint64_t began_us = 0;
   // For discard, the number of cells. For fork and kill, the child's number. For inherit, the
   // lock's result. For grow, whether the heap was paged only afterwards. For share, whether it lay
-  // in an image.
+  // in an image. For call, the result of the call that `cell` names.
   uint64_t stamp = 0;
   uint32_t cell = 0;
   uint32_t wait_us = 0;
