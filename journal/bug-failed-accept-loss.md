@@ -10,6 +10,8 @@ The two tests are named `test_a_loss_that_could_not_be_accepted_*`. There is no 
 
 If a sync fails, the new root may be in the file, and nothing can take it back. The error and the manual now say so.
 
-**A damaged map.** A tester of the operator's tools saw, by reading, that `accept-loss` succeeds on such a volume, which is refused again after a restart. That is so still, but the command and the manual now say it
-(`test_accepting_the_loss_of_a_damaged_volume_says_that_it_does_not_last`). Recording it would mean writing roots on a failing disk that may hold the only copy. An acceptance in the notes alone would
-be part of a snapshot of the machine, which would then pass for the newest.
+**A damaged map.** A tester of the operator's tools saw, by reading, that `accept-loss` succeeds on such a volume, which was refused again after a restart: a damaged map allowed no commit.
+It now allows this one, which gives the root a new id and keeps its pointers, so what is lost stays an error. `test_the_loss_of_a_damaged_volume_is_accepted_for_good` fails without that.
+
+It was first left so, for fear of writing roots on a failing disk. But a commit keeps one sound root at every step. An acceptance in the notes alone would be part of a snapshot of the machine, which
+would then pass for the newest. The cost is that the loss can no longer be accepted while the disk refuses writes, as for any other volume. Copy the file to a sound disk first.

@@ -43,4 +43,6 @@ A tester of the operator's tools saw, by reading, that this disk was `ok` or `ou
 decided which was higher. Each lacks saved writes of the other. So a run that has made commits and is then found out now passes on a number beyond all of its generation.
 `test_a_disk_that_lacks_the_writes_to_a_snapshot_is_refused` fails without that, 99 times in 100.
 
-A run that has made none cannot tell its file from a true ancestor of the other disk, which must stay good. So chance still decides if the node restarts between its last write and the first answer.
+A run that has made none cannot tell its file from a true ancestor of the other disk, which must stay good. So chance still decided if the node restarted between its last write and the first answer.
+The other disk could tell, but a witness keeps only the highest number. A skip now ends at a number that grows with the date, so the snapshot's writes, which came later, are the highest.
+The same test has that restart as a second case. A clock that is behind falls back on a random skip, and then on chance.

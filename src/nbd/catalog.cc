@@ -38,10 +38,13 @@ std::string cannot_open(const std::string& name, const Catalog::Entry& entry) {
   return fmt::format("volume {} cannot be opened: {}", name, entry.error);
 }
 
+Duration date() {
+  return std::max<Duration>(std::chrono::system_clock::now().time_since_epoch(), 0s);
+}
+
 // The clock only spares a new volume the second commit with which it would pass an older one.
 uint64_t generation_after(uint64_t known) {
-  const auto now = std::chrono::system_clock::now().time_since_epoch() / 1us;
-  return std::max(known + 1, static_cast<uint64_t>(std::max<int64_t>(now, 0)));
+  return std::max(known + 1, static_cast<uint64_t>(date() / 1us));
 }
 
 }  // namespace
@@ -52,7 +55,8 @@ uint64_t Catalog::Entry::stored_bytes() const {
 }
 
 Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated outdated)
-    : resident_(cache.resident),
+    : address_(cache.context.self.address),
+      resident_(cache.resident),
       disk_(disk),
       folder_(cache.memory, disk),
       last_commits_(
@@ -69,7 +73,7 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
                  std::bind_front(&Catalog::number_commit, this),
                  std::bind_front(&Promises::make, &promises_)},
       outdated_(std::move(outdated)),
-      witnesses_(cache.context, cache.epochs.members(), {config.addresses(), config.epoch},
+      witnesses_(cache.context, cache.epochs.members(), {config.addresses(), config.epoch, date},
                  std::bind_front(&Catalog::standing_changed, this)),
       dismantle_(cache.context.timers, [this] { dismantle(); }),
       destroy_abandoned_(cache.context.timers, [this] { abandoned_.clear(); }),
@@ -113,6 +117,7 @@ void Catalog::found(const std::string& name, const volume::Root& root, bool sync
   Entry& entry = entries_.at(name);
   entry.witnessed = true;
   entry.found = root.id;
+  witnesses_.set_birthplace(name, root.birthplace);
   witnesses_.found(name, root.id, last_commits_.clues(name, root, entry.file_id));
   if (synced) saved(name, root.id);
 }
@@ -255,7 +260,9 @@ std::function<void()> Catalog::untold_loss(const std::string& name) {
 void Catalog::load(const std::string& name, Opened done) {
   Entry& entry = entries_.at(name);
   // What made it read-only as it was loaded may have passed.
-  if (entry.volume.use_count() == 1 && entry.volume->log().loaded_read_only()) entry.volume.reset();
+  if (entry.volume.use_count() == 1 && entry.volume->log().loaded_read_only() && !entry.renewing &&
+      !entry.awaits_generation)
+    entry.volume.reset();
   if (entry.volume) return done(entry.volume, "");
   if (!entry.witnessed) return done(nullptr, cannot_open(name, entry));
   entry.loading.push_back(std::move(done));
@@ -361,8 +368,6 @@ void Catalog::accept_loss(const std::string& name, uid_t user,
   });
 }
 
-// A volume whose map is damaged cannot record a generation. Its user can still copy it, until the
-// node restarts.
 void Catalog::renew(const std::string& name, std::function<void(std::string)> done) {
   entries_.at(name).renewing = true;
   const auto finish = [this, name, done = std::move(done)](const std::string& error) {
@@ -372,12 +377,8 @@ void Catalog::renew(const std::string& name, std::function<void(std::string)> do
   load(name, [this, name, finish](const std::shared_ptr<volume::Volume>& volume,
                                   const std::string& error) {
     if (!volume) return finish(error);
-    const volume::Log& log = volume->log();
-    if (log.loaded_read_only()) {
-      if (is_refused(name)) witnesses_.began(name, log.last_commit());
-      return finish("");
-    }
-    const volume::CommitId newest = std::max(witnesses_.newest_known(name), log.last_commit());
+    const volume::CommitId newest =
+        std::max(witnesses_.newest_known(name), volume->log().last_commit());
     const uint64_t generation = generation_after(newest.generation);
     volume->begin_generation(
         generation, [this, name] { entries_.at(name).awaits_generation = true; },
@@ -425,13 +426,15 @@ void Catalog::create(const std::string& name, uint64_t size_bytes, uid_t owner, 
   const volume::CommitId id{generation_after(last_commits_.commit_of(name).generation), 0};
   promises_.forget(name);
   entries_[name] = {.owner = owner, .size_bytes = size_bytes, .witnessed = true, .hidden = true};
-  folder_.create(name, {.owner_uid = owner, .size_bytes = size_bytes, .id = id},
+  folder_.create(name,
+                 {.owner_uid = owner, .size_bytes = size_bytes, .id = id, .birthplace = address_},
                  [this, name, id, done = std::move(done)](std::error_code error, uint64_t file_id) {
                    if (error) {
                      entries_.erase(name);
                    } else {
                      entries_.at(name).hidden = false;
                      entries_.at(name).file_id = file_id;
+                     witnesses_.set_birthplace(name, address_);
                      witnesses_.began(name, id);
                      saved(name, id);
                    }

@@ -3,7 +3,6 @@
 import gzip
 import shutil
 import signal
-import subprocess
 import time
 
 import nbd
@@ -224,7 +223,8 @@ def test_a_snapshot_of_the_machine_is_found_out_however_far_it_has_counted(clust
     wait_for_state(cluster, "outdated")
 
 
-def test_a_disk_that_lacks_the_writes_to_a_snapshot_is_refused(cluster, history):
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_a_disk_that_lacks_the_writes_to_a_snapshot_is_refused(cluster, history, restarts):
     uri, old = history
     for _ in range(6):  # Each run skips some numbers, so this disk counts further.
         restart(cluster)
@@ -234,6 +234,8 @@ def test_a_disk_that_lacks_the_writes_to_a_snapshot_is_refused(cluster, history)
     cluster.pause(1, 2, 3)
     return_on(cluster, old, noted=b"")
     save(uri, b"own")
+    if restarts:
+        restart(cluster)
     cluster.resume(1, 2, 3)
     wait_for_state(cluster, "outdated")
     cluster.kill_daemon(0, signal.SIGTERM)
@@ -267,45 +269,99 @@ def test_a_volume_that_is_only_read_makes_no_commit(start_cluster):
         assert is_unchanged
 
 
-def test_accepting_the_loss_of_a_damaged_volume_says_that_it_does_not_last(cluster, history):
+@pytest.mark.parametrize("main_root", ["sound", "damaged"])
+def test_the_loss_of_a_damaged_volume_is_accepted_for_good(cluster, history, main_root):
     uri, old = history
+    new = copy_disk(cluster, "new")
     with open(old / "v.volume", "r+b") as file:
         file.truncate(128 * PAGE)
+        if main_root == "damaged":
+            file.seek(64 * PAGE)
+            file.write(b"damage")
     return_on(cluster, old)
     assert_refused(cluster, uri)
-    command = [cluster.program, "volume", "accept-loss", *cluster.target(0), "v"]
-    said = subprocess.run(command, check=True, capture_output=True, text=True, timeout=60).stderr
-    assert "until the node restarts" in said
+    fail_to_accept_loss(cluster)
+    assert_refused(cluster, uri)
+    volume(cluster, "accept-loss")
+    settle_witnesses(cluster)
+    restart(cluster)
     with connect(uri) as client:
         assert client.is_read_only()
+        with pytest.raises(nbd.Error, match="Input/output error"):
+            client.pread(3, 0)
+    return_on(cluster, new)
+    assert_refused(cluster, uri)
+
+
+def machine(cluster):
+    """The files of node 0 that go with it to another address."""
+    return cluster.store_dir(0) / "v.volume", notes(cluster)
+
+
+def exchange_addresses(cluster, other):
+    for each in (cluster, other):
+        each.kill_daemon(0, signal.SIGTERM)
+    for ours, theirs in zip(machine(cluster), machine(other), strict=True):
+        aside = ours.rename(cluster.dir / "aside")
+        theirs.rename(ours)
+        aside.rename(theirs)
+    cluster.restart(0)
+    other.restart(0)
 
 
 @pytest.fixture
-def newcomer(cluster, start_cluster):
-    """A machine with a volume of its own takes the address of node 0, which had a namesake."""
-    elsewhere = start_cluster(1, memory="16M", disk="none")
-    save(elsewhere.create_volume(0, "v", "1M"), b"own")
-    elsewhere.kill_daemon(0, signal.SIGTERM)
+def elsewhere(start_cluster):
+    """A machine at another address, whose volume holds b"own"."""
+    other = start_cluster(1, memory="16M", disk="none")
+    save(other.create_volume(0, "v", "1M"), b"own")
+    return other
+
+
+@pytest.mark.parametrize("later", ["namesake", "newcomer"])
+def test_a_volume_is_not_taken_for_a_namesake_that_had_its_address(cluster, elsewhere, later):
+    uri = cluster.create_volume(0, "v", "1M")
+    save(uri, b"1st")
+    if later == "newcomer":
+        volume(elsewhere, "accept-loss")
+    settle_witnesses(cluster)
+    exchange_addresses(cluster, elsewhere)
+    assert (read(uri), state(cluster)) == (b"own", "unverified")
+    save(uri, b"2nd")
+    settle_witnesses(cluster)
+    exchange_addresses(cluster, elsewhere)
+    assert read(uri) == b"1st"
+    wait_for_state(cluster, "ok")
+
+
+@pytest.mark.parametrize("since", ["write", "accept-loss", "delete"])
+def test_a_snapshot_from_before_a_change_of_address_is_refused(cluster, elsewhere, since):
     uri = cluster.create_volume(0, "v", "1M")
     settle_witnesses(cluster)
+    exchange_addresses(cluster, elsewhere)
+    assert read(uri) == b"own"
+    old, noted = copy_disk(cluster, "old"), notes(cluster).read_bytes()
+    save(uri, b"new") if since == "write" else volume(cluster, since)
+    if since == "delete":
+        cluster.create_volume(0, "v", "1M")
+    settle_witnesses(cluster)
+    return_on(cluster, old, noted=noted)
+    wait_for_state(cluster, "outdated")
+
+
+def test_a_refusal_says_that_a_namesake_may_be_its_cause(cluster):
+    """A volume of 0.2.0 does not know at which address it was created."""
+    cluster.create_volume(0, "v", "1M")
+    settle_witnesses(cluster)
     cluster.kill(0)
-    for moved in (cluster.store_dir(0) / "v.volume", notes(cluster)):
-        (elsewhere.dir / moved.relative_to(cluster.dir)).rename(moved)
+    notes(cluster).unlink()
+    stored = gzip.decompress((FIXTURES / "0.2.0.volume.gz").read_bytes())
+    (cluster.store_dir(0) / "v.volume").write_bytes(stored)
     cluster.restart(0)
-    return uri
-
-
-@pytest.mark.xfail(strict=False, reason="witnesses know a volume by its address and name alone")
-def test_a_volume_is_not_taken_for_a_namesake_that_had_its_address(cluster, newcomer):
-    assert read(newcomer) == b"own"
-
-
-def test_a_refusal_says_that_a_namesake_may_be_its_cause(cluster, newcomer):
     wait_for_state(cluster, "outdated")
     assert "another machine" in listing(cluster)["v"]["state"]
     volume(cluster, "accept-loss")
     restart(cluster)
-    assert read(newcomer) == b"own"
+    wait_for_state(cluster, "ok")
 
 
 def test_an_accepted_loss_is_not_told_as_a_commit_that_was_never_made(cluster, history):

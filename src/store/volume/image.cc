@@ -72,12 +72,8 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
     if (reading_ > 0) return;
     if (!unreadable_.empty()) return read_again();
     image_->segments.finish_loading();
-    if (image_->map.complete()) {
-      settle_roots();
-    } else {
-      image_->read_only = "part of its map is damaged or cannot be read";
-      finish();
-    }
+    if (!image_->map.complete()) image_->read_only = "part of its map is damaged or cannot be read";
+    settle_roots();
   }
 
   // A node is lost to a read error only if the rest of the disk works.

@@ -260,22 +260,24 @@ void Log::flush(DiskDone done) {
 }
 
 void Log::begin_generation(uint64_t generation, std::function<void()> begun, DiskDone done) {
-  admit_erasure(
-      [this, generation, begun = std::move(begun), done = std::move(done)](std::error_code error) {
-        if (error) return done(error);
-        if (generation > image_->root.id.generation) {
-          image_->root.id = {generation, 0};
-          image_->root.past = {};
-        }
-        begun();
-        changed();
-        flush(done);
-      });
+  DiskDone begin = [this, generation, begun = std::move(begun),
+                    done = std::move(done)](std::error_code error) {
+    if (error) return done(error);
+    if (generation > image_->root.id.generation) {
+      image_->root.id = {generation, 0};
+      image_->root.past = {};
+    }
+    begun();
+    changed();
+    flush(done);
+  };
+  if (!loaded_read_only()) return admit_erasure(std::move(begin));
+  image_->stale_root ? mend_root(resources_.memory, file_, *image_, std::move(begin)) : begin({});
 }
 
 void Log::advance() {
   account();
-  if (!is_writable()) return;
+  if (sync_failed() || image_->stale_root) return;
   // Workers measure the disk at any time. A write must not wait for work that was not started.
   const uint64_t free_bytes = resources_.free_disk_bytes();
   const bool tight = free_bytes < Resources::kReserveBytes;
@@ -297,6 +299,7 @@ void Log::advance() {
       advance_.no_later_than(due);
     }
   }
+  if (!is_writable()) return;
   if (is_for_writing_ && !writer_.behind() && has_buffer_room() && unannounced_ == 0)
     cleaner_.run(tight);
   while (!awaiting_admission_.empty() && admits(tight)) {
@@ -306,13 +309,15 @@ void Log::advance() {
   }
 }
 
+// A damaged map would save what it has lost as zeros, so its root keeps the pointers that it has.
 void Log::commit() {
-  image_->map.save(
-      [this](Name node, Bytes content) {
-        store(node, content.empty() ? Frame() : resources_.memory.copy_to_frame(content));
-        if (content.empty() && node.level == 1) user_.emptied(node.index);
-      },
-      image_->root);
+  if (is_writable())
+    image_->map.save(
+        [this](Name node, Bytes content) {
+          store(node, content.empty() ? Frame() : resources_.memory.copy_to_frame(content));
+          if (content.empty() && node.level == 1) user_.emptied(node.index);
+        },
+        image_->root);
   resources_.number_commit(name_, image_->root);
   this_commit_ = image_->root.id;
   Frame root = resources_.memory.take_frame();
@@ -342,7 +347,7 @@ void Log::committed() {
 }
 
 void Log::failed(std::error_code error) {
-  if (writer_.sync_failed() && read_only().empty()) {
+  if (writer_.sync_failed() && !sync_failed()) {
     image_->note_failed_sync(error);
     spdlog::error("volume {} is read-only until the node restarts: {}", name_, read_only());
   } else if (!std::exchange(failing_, true)) {

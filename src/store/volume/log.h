@@ -95,7 +95,8 @@ class Log : Backing {
   /// Saves every change made so far.
   void flush(DiskDone done);
   /// Commits under this generation from now on, and saves the first such commit. Once `begun`
-  /// has been called, that commit is tried until it succeeds, even if `done` gets an error.
+  /// has been called, that commit is tried until it succeeds, even if `done` gets an error. It is
+  /// the only commit that a damaged map allows, and changes nothing but the root's id.
   void begin_generation(uint64_t generation, std::function<void()> begun, DiskDone done);
   /// The last commit that was saved, or the one that was loaded.
   CommitId last_commit() const { return last_commit_; }

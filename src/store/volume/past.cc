@@ -5,8 +5,10 @@
 namespace pagelend::volume {
 namespace {
 
-/// A generation has room for 16 million runs. Two runs of a million commits share a number once in
-/// a million times.
+/// The latest date that a Duration can hold leaves almost half of the numbers free.
+constexpr uint64_t kNumbersInMillisecond = uint64_t{1} << 20U;
+/// For a clock that is behind. A generation has room for 8 million such runs. Two of a million
+/// commits share a number once in a million times.
 constexpr uint64_t kLongestSkip = uint64_t{1} << 41U;
 
 }  // namespace
@@ -25,11 +27,14 @@ CommitId Past::before(CommitId id) const {
 }
 
 // The skip at which an unverified stretch began is kept, since a witness may yet speak of it.
-uint64_t Past::skip_after(uint64_t commit, Random& random) {
+uint64_t Past::skip_after(uint64_t commit, Duration date, Random& random) {
   if (skips.size() >= kMaxSkips) {
     skips.erase(skips.begin() + (unverified && skips.front().after == unverified_after ? 1 : 0));
   }
-  return skips.emplace_back(Skip{commit, commit + 1 + random() % kLongestSkip}).last;
+  const uint64_t by_date = static_cast<uint64_t>(date / 1ms) * kNumbersInMillisecond;
+  const uint64_t last = by_date > commit ? by_date + random() % kNumbersInMillisecond
+                                         : commit + 1 + random() % kLongestSkip;
+  return skips.emplace_back(Skip{commit, last}).last;
 }
 
 }  // namespace pagelend::volume

@@ -8,7 +8,8 @@ namespace pagelend::volume {
 
 /// How a volume's file came to its commit, within the generation. Each run of a node skips a random
 /// stretch of numbers before its first commit. So two copies that go separate ways use different
-/// numbers, and neither can pass for the other's successor by counting further.
+/// numbers, and neither can pass for the other's successor by counting further. A skip ends at a
+/// number that grows with the date, so the copy that was written last has counted furthest.
 struct Past {
   /// The numbers above `after`, up to and including `last`.
   struct Skip {
@@ -29,8 +30,8 @@ struct Past {
   bool leads_through(CommitId other, CommitId last) const;
   /// The commit before this one in its generation, or else this one.
   CommitId before(CommitId id) const;
-  /// Gives the last number that is skipped.
-  uint64_t skip_after(uint64_t commit, Random& random);
+  /// Gives the last number that is skipped. `date` counts from 1970.
+  uint64_t skip_after(uint64_t commit, Duration date, Random& random);
 
   static auto fields(auto& self) {
     return std::tie(self.unverified, self.unverified_after, self.skips);

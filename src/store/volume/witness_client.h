@@ -23,6 +23,8 @@ class WitnessClient {
     /// The configured nodes, which can be asked before this one has joined them.
     std::vector<Address> seeds;
     Duration epoch{};
+    /// The time since 1970.
+    std::function<Duration()> date = [] { return Duration{}; };
   };
   /// What the node can tell of a file without asking.
   struct Clues {
@@ -43,6 +45,8 @@ class WitnessClient {
 
   void set_seeds(const std::vector<Address>& addresses);
 
+  /// Comes before `found` or a first `began`, unless the volume's birthplace is not known.
+  void set_birthplace(const std::string& name, Address birthplace);
   /// The volume's file has this id, which may not be synced yet. Unless that is what was last
   /// known of it, the witnesses are asked.
   void found(const std::string& name, CommitId id, const Clues& clues);
@@ -56,12 +60,12 @@ class WitnessClient {
   void deleted(const std::string& name);
 
   /// The functions below need a name that was found or begun.
-  Standing standing(const std::string& name) const { return volumes_.at(name).standing; }
+  Standing standing(const std::string& name) const { return run_of(name).standing; }
   /// The newest id that a witness or a clue has given, or the zero id.
-  CommitId newest_known(const std::string& name) const { return volumes_.at(name).newest_known; }
+  CommitId newest_known(const std::string& name) const { return run_of(name).newest_known; }
   /// The id that any later file of this name must have reached, once that is settled.
   std::optional<CommitId> to_remember(const std::string& name) const {
-    return volumes_.at(name).to_remember();
+    return run_of(name).to_remember();
   }
   /// Whether a volume that `began` has a generation that some witness takes for an old one.
   bool needs_generation(const std::string& name) const;
@@ -69,6 +73,7 @@ class WitnessClient {
  private:
   /// One run of one volume.
   struct Run {
+    std::string name;
     uint64_t number = 0;
     CommitId found;
     Clues clues;
@@ -101,13 +106,15 @@ class WitnessClient {
     bool weigh(CommitId testified);
   };
 
+  const std::string& alias_of(const std::string& name) const;
+  const Run& run_of(const std::string& name) const { return volumes_.at(alias_of(name)); }
   Run& start_run(const std::string& name, CommitId id);
   std::vector<Peer> witnesses(size_t of_each_ring) const;
-  void send(const Peer& to, const std::string& name, const Run& run, bool wants_answer);
-  void tell_nearest(const std::string& name, const Run& run);
+  void send(const Peer& to, const std::string& alias, const Run& run, bool wants_answer);
+  void tell_nearest(const Run& run);
   void hear(const Peer& from, const VolumeTestimony& testimony);
-  void judge(const std::string& name, Run& run);
-  void settle(const std::string& name, Run& run, Standing standing);
+  void judge(Run& run);
+  void settle(Run& run, Standing standing);
   void review();
 
   Context& context_;
@@ -115,7 +122,11 @@ class WitnessClient {
   std::vector<Peer> next_seeds_;
   bool asks_all_seeds_ = true;
   Duration epoch_;
+  std::function<Duration()> date_;
   Changed changed_;
+  /// What witnesses call the volumes that were created at another address.
+  std::map<std::string, std::string> aliases_;
+  /// By what witnesses call them.
   std::map<std::string, Run> volumes_;
   Timer review_;
 };
