@@ -1,11 +1,14 @@
 #include "nbd/server.h"
 
+#include <poll.h>
+
 namespace pagelend::nbd {
 namespace {
 
 /// After this many pages or requests of one client, the loop serves the others.
 constexpr size_t kMaxStepsInTurn = 96;
 constexpr size_t kLongStep = 32;
+constexpr uint64_t kStillThere = UINT64_MAX;
 
 }  // namespace
 
@@ -37,9 +40,40 @@ class Server::Connection {
 
   bool step() {
     if (!session_ && handshake_.agreed() != nullptr) {
-      session_.emplace(stream_, *handshake_.agreed(), server_.window_, waker());
+      session_.emplace(stream_, *handshake_.agreed(), server_.window_, waker(),
+                       [this] { return is_turn(); });
     }
     return session_ ? session_->step() : handshake_.step();
+  }
+
+  // What a client has sent before it closed its socket must not land on what others send later.
+  // Those may know of its death before the loop does.
+  bool is_turn() {
+    if (std::exchange(looked_at_, stream_.receipts()) != stream_.receipts()) {
+      notice_departures();
+    } else if (!is_behind_) {
+      return true;
+    }
+    is_behind_ = std::ranges::any_of(server_.connections_, [this](const Connection& each) {
+      return each.departure_ < departure_ && each.uses(session_->volume()) &&
+             each.session_->may_write();
+    });
+    return !is_behind_;
+  }
+
+  void notice_departures() {
+    std::vector<Connection*> present;
+    std::vector<pollfd> sockets;
+    for (Connection& each : server_.connections_) {
+      if (each.departure_ != kStillThere || !each.session_ || !each.uses(session_->volume()))
+        continue;
+      present.push_back(&each);
+      sockets.push_back({.fd = each.stream_.fd()});
+    }
+    if (present.size() < 2 || poll(sockets.data(), sockets.size(), 0) <= 0) return;
+    for (size_t i = 0; i < present.size(); ++i) {
+      if (sockets[i].revents != 0) present[i]->departure_ = ++server_.departures_;
+    }
   }
 
   // Sending frees the window, so it may allow further steps.
@@ -53,6 +87,11 @@ class Server::Connection {
       sent = stream_.queued_pieces() < queued;
     }
     steps >= kMaxStepsInTurn ? work_.next_turn() : work_.cancel();
+    if (departure_ != kStillThere && !session_->may_write()) {
+      for (Connection& each : server_.connections_) {
+        if (each.is_behind_) each.work_.soon();
+      }
+    }
     const bool ended = session_ ? session_->ended() : handshake_.ended() || stream_.exhausted();
     if (ended && stream_.queued_pieces() == 0) {
       server_.connections_.remove_if([this](const Connection& each) { return &each == this; });
@@ -65,6 +104,11 @@ class Server::Connection {
   Stream stream_;
   Handshake handshake_;
   std::optional<Session> session_;
+  /// Its place among those whose clients were seen to have gone.
+  uint64_t departure_ = kStillThere;
+  uint64_t looked_at_ = 0;
+  /// It waits for one of those.
+  bool is_behind_ = false;
 };
 
 // A connection can always hold one chunk, so their number is bounded by memory too.

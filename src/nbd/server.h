@@ -35,6 +35,7 @@ class Server {
   Exports& exports_;
   size_t max_connections_;
   Window window_;
+  uint64_t departures_ = 0;
   Listener listener_;
   std::list<Connection> connections_;
 };

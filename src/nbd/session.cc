@@ -23,8 +23,19 @@ uint32_t bytes_to_boundary(const Request& request, uint64_t unit) {
 
 }  // namespace
 
-Session::Session(Stream& stream, Terms terms, Window& window, std::function<void()> wake)
-    : stream_(stream), terms_(std::move(terms)), window_(window), wake_(std::move(wake)) {}
+Session::Session(Stream& stream, Terms terms, Window& window, std::function<void()> wake,
+                 std::function<bool()> is_turn)
+    : stream_(stream),
+      terms_(std::move(terms)),
+      window_(window),
+      wake_(std::move(wake)),
+      is_turn_(std::move(is_turn)) {}
+
+bool Session::may_write() const {
+  return state_ == State::serving || std::ranges::any_of(requests_, [](const Request& request) {
+           return request.command != Command::read && request.unfinished > 0;
+         });
+}
 
 bool Session::step() {
   took_long_ = false;
@@ -56,6 +67,7 @@ bool Session::take_request() {
     if (stream_.exhausted()) state_ = State::draining;
     return stream_.exhausted();
   }
+  if (!is_turn_()) return false;
   std::optional<Request> parsed = parse_request(*header, terms_);
   stream_.consume(Request::kHeaderBytes);
   if (!parsed || parsed->command == Command::disconnect) {

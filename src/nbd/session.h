@@ -20,8 +20,10 @@ class Session {
   static constexpr size_t kChunkPages = 16;
   static constexpr size_t kMaxHeldPages = 128;
 
-  /// Calls `wake` when `step` may get further for another reason than the socket.
-  Session(Stream& stream, Terms terms, Window& window, std::function<void()> wake);
+  /// Calls `wake` when `step` may get further for another reason than the socket. A request that
+  /// has come begins only once `is_turn` is true.
+  Session(Stream& stream, Terms terms, Window& window, std::function<void()> wake,
+          std::function<bool()> is_turn);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session() { window_.held -= counted_; }
@@ -32,6 +34,8 @@ class Session {
   bool took_long() const { return took_long_; }
   /// The connection must be closed, once its output is sent.
   bool ended() const { return state_ == State::ended; }
+  /// It may yet change the volume.
+  bool may_write() const;
   const volume::Volume& volume() const { return *terms_.volume; }
 
  private:
@@ -61,6 +65,7 @@ class Session {
   Terms terms_;
   Window& window_;
   std::function<void()> wake_;
+  std::function<bool()> is_turn_;
   State state_ = State::serving;
   std::list<Request> requests_;
   /// The request whose parts are being begun.

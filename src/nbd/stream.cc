@@ -31,6 +31,7 @@ std::optional<Bytes> Stream::peek(size_t bytes) {
 
 void Stream::receive() {
   readable_ = false;
+  ++receipts_;
   std::memmove(input_->data(), input_->data() + first_, end_ - first_);
   end_ -= std::exchange(first_, 0);
   const ssize_t got = socket_.receive(MutableBytes(*input_).subspan(end_));

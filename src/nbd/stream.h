@@ -26,6 +26,9 @@ class Stream {
   bool exhausted() const { return exhausted_; }
   /// The client has closed its end, though some of its input may be unread.
   bool abandoned() const;
+  int fd() const { return socket_.get(); }
+  /// How often it has read from the socket.
+  uint64_t receipts() const { return receipts_; }
 
   void send(Message message);
   /// An empty frame is a page of zeros.
@@ -49,6 +52,7 @@ class Stream {
   std::unique_ptr<std::array<std::byte, kInputBytes>> input_;
   size_t first_ = 0;
   size_t end_ = 0;
+  uint64_t receipts_ = 0;
   bool readable_ = false;
   bool ended_ = false;
   bool exhausted_ = false;

@@ -193,6 +193,26 @@ def test_a_client_that_reads_no_replies_holds_up_nobody(cluster):
         assert client.pread(32 * MIB, 0) == data
 
 
+@pytest.mark.parametrize("last_act", ["write", "trim"])
+def test_what_a_dead_client_had_sent_comes_before_later_writes(cluster, last_act):
+    uri = cluster.create_volume(0, "v", "64M")
+    dead = nbd.NBD()
+    dead.connect_uri(uri)
+    with connect(uri) as client:
+        cluster.pause(0)
+        for _ in range(100):
+            dead.aio_trim(32 * MIB, 32 * MIB)
+        dead.aio_pwrite(b"old", 0) if last_act == "write" else dead.aio_trim(PAGE, 0)
+        dead.aio_pwrite(b"end", PAGE)
+        del dead
+        written = client.aio_pwrite(b"new", 0, flags=nbd.CMD_FLAG_FUA)
+        cluster.resume(0)
+        while not client.aio_command_completed(written):
+            client.poll(-1)
+        wait_for(lambda: client.pread(3, PAGE) == b"end", "the dead client's last write")
+        assert client.pread(3, 0) == b"new"
+
+
 def test_what_was_flushed_survives_power_loss(start_cluster):
     cluster = start_cluster(2, memory="8M", disk="nvme", always_borrow=True)
     uri = cluster.create_volume(0, "log", "16M")
