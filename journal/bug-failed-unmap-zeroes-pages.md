@@ -1,41 +1,68 @@
-# A call that failed turned evicted pages to zeros (a raw one is still open)
+# A call that failed turned evicted pages to zeros (open in one corner for a raw call)
 
 **How it showed.** A tester of the core had `mmap` with `MAP_FIXED` fail under `ulimit -v`, and `munmap` fail on a range whose last page was sealed. A plain run keeps its memory. The job read 16 MB of zeros, with status 0.
 0.2.0 does the same.
 
 **Cause.** From Linux 6.12 the kernel queues the event of an unmap while it gathers the mappings, and sends it even if it then puts them back. The node believed it, and let the stored pages go.
 
-**Fix.** Before it applies such an event, the node asks the kernel whether the range is still watched. It can be after a success too, if something has moved in or the mapping below has grown. So a hook notes its call and how
-it ended in the memory that it shares with the node, and after a failure waits for an answer. The node drops that call's events. The next daemon finds the same note.
+## The C library's calls
 
-Of a raw call the node knows only that the range is watched, and cut off from what lies below. Growth that `mprotect` has cut off looks the same, so it ends the job.
+**Fix.** A hook notes its call and how it ended in the memory that it shares with the node, and after a failure waits for an answer. The node drops that call's events, unless the kernel shows that the range has gone all the same.
+The next daemon finds the same note.
 
 | Option that lost | Why |
 |---|---|
 | Foresee the failure in the hook | It would copy the kernel's accounting, and race with other threads. |
 | Unmap the range after a failure, as POSIX allows | A program that works on Linux would crash. |
-| Keep the pages whenever the range is watched and cut off | A raw shrink, growth and `mprotect` would read old bytes for zeros. |
 
-**Tests.** The scenarios `mapping_that_a_limit_refuses_leaves_what_was_there` and `calls_that_a_seal_stops_leave_what_was_before_it`, and `test_no_byte_changes_in_silence` for a raw call. Each failed without the fix.
-The check of raw calls first did nothing: just after an event has been read, the kernel still says that it is busy.
+**Tests.** The scenarios `mapping_that_a_limit_refuses_leaves_what_was_there` and `calls_that_a_seal_stops_leave_what_was_before_it`. Each failed without the fix.
+Testers then found these, and each test failed or hung without its fix.
 
-**The fix had two bugs at first,** which its tester found.
+| How it showed | Cause | Now | Scenario |
+|---|---|---|---|
+| **Old bytes in place of zeros,** after `munmap`, a raw `mremap` and any call that failed | The note was matched by its range, so a later failure was laid on an earlier event. | A call that can fail so first waits for the node to apply all earlier events. | `unmapped_tail_grows_back_before_a_call_fails` |
+| A correct job was ended, after `munmap`, growth and `mprotect` | A hook's success looked like a raw call. | A success leaves a note too. | `unmapped_tail_grows_back_and_is_protected` |
+| **Zeros,** after a raw call that failed | That note then vouched for any later event. | It counts only for its own range, and only if it was unfinished when the node began to read. | `overflow_unmap_and_fail_to_replace_by_a_raw_call` |
+| **Zeros,** after `munmap` had failed inside a huge page | We had thought that only a seal or a limit could stop the kernel so late. | Every `munmap`, and every `mremap` that shrinks or has a target, first waits for the node. | `unmap_that_ends_inside_a_huge_page_leaves_what_was_before_it` |
+| `munmap` waited for ever beside threads that made raw discards without a pause | The node hears no call while an event is on its way. | Discards count towards holding the threads, but only while something waits: a burst of the C library's own must get nobody stopped. | `hooks_get_on_beside_endless_raw_discards` |
+| A failure beside another thread's `fork` ended the job | The event had made the range doubtful in the child before it was dropped. | Each doubt knows its event's outcome, and the fork waits for that. | `overflow_and_fork_while_calls_fail`, which failed in 2 runs of 10 |
 
-| How it showed | Cause | Now |
-|---|---|---|
-| **Old bytes in place of zeros,** after `munmap`, a raw `mremap` and any call that failed | The note was matched by its range, so a later failure was laid on an earlier event. | A call that can fail so first waits for the node to apply all earlier events (`unmapped_tail_grows_back_before_a_call_fails`). |
-| A correct job was ended, after `munmap`, growth and `mprotect` | A hook's success looked like a raw call. | No event is suspected while a hook may have caused it (`unmapped_tail_grows_back_and_is_protected`). |
+## Raw calls
 
-If the `munmap` and the `mremap` in the second row are both raw, the job is still ended. We keep that, since the old bug gave wrong bytes.
+Nothing tells how a raw call has ended, and its thread runs on as soon as the event has been read. A failure leaves the range watched. So does a success that a raw `mremap` follows, if that grows the mapping below
+over the same addresses. The pages must stay in the first case, and be zeros in the second.
 
-**Cost.** One more call to the node for each `MAP_FIXED` of a paged process. The event of a raw unmap is applied some 50 µs later.
+The first fix looked only whether the range was watched and cut off from below, and then ended the job. It did not look while other events waited, so it still gave zeros. And it ended correct jobs that
+made a raw `munmap`, `mremap` and `mprotect` in a row. Before that it had done nothing at all: just after an event has been read, the kernel still says that it is busy.
 
-**Still open.** A raw call that fails so ends the job, and `test_the_job_goes_on` is expected to fail. So does any such failure beside another thread's `fork`, if the child reads that memory: the event has made it doubtful before it is dropped. The node misses a raw call's failure if another event comes before it has looked, or a hook has unmapped something since the last call to the node. The pages are then zeros, as before, and `test_a_raw_call_that_fails_after_a_hooks_unmap_leaves_no_zeros` is expected to fail. Left to try: a page that is still present in the range would prove the failure.
+**Fix.** The node now judges each such event, at a moment when no other is on its way, and serves no fault until then (`FailedUnmaps`). It leaves out what moves have filled and what later events have emptied, and takes the first sign that applies.
 
-**A second tester** had `munmap` fail at the end of a range, inside a huge page, and read zeros again. We had thought that only a seal or a limit could stop the kernel so late. Now every `munmap`, and every `mremap`
-that shrinks or has a target, first waits for the node. That costs each of them one call to it. `unmap_that_ends_inside_a_huge_page_leaves_what_was_before_it` failed without that.
+| Sign | The call has |
+|---|---|
+| A part of the range is no longer watched. | succeeded |
+| Nothing is watched just below a part, so nothing can have grown. | failed |
+| A page is present. | failed |
+| No page is present, although the tables have a resident one. | succeeded |
+| `smaps` shows a cut between two mappings that are alike, and also a reason: a seal, a mapping that cannot be split, or a limit without room. | failed |
+| It shows no reason, and either no cut or one that a change of the mapping explains. | succeeded |
+| None of these | The job is ended, unless the range has nothing stored. |
 
-**A third** saw `munmap` then wait for ever beside threads that made raw discards without a pause, as `mmap` always had. The node hears no call while an event is on its way. Discards now count towards holding the threads, but only while a call waits:
-a burst of the C library's own must get nobody stopped. `hooks_get_on_beside_endless_raw_discards` hung without that.
+| Option that lost | Why |
+|---|---|
+| Keep the stored pages until the range is watched anew, and take a fault there for proof of a failure | Growth is watched without anybody's asking, so it would read old bytes for zeros. |
+| Look before the event is read, while its thread waits | Only the read tells the range, and an event can come between any look and the read. |
+| Leave a marker in the entry of each evicted page, which a success would take away | That is exact, but see [what it takes](bug-raw-advice-overtakes-fork.md). |
 
-In a paged process, `munmap` became 35% slower by all this, and `MAP_FIXED` 53% ([figures](../docs/figures/speed.md)).
+**Tests.** Those of `test_failed_calls.py`. Of the nine scenarios with raw calls that must pass, each gave zeros or was ended without the fix.
+
+**Cost.** One more call to the node for each `munmap` and `MAP_FIXED` of a paged process, which made them 35% and 53% slower ([figures](../docs/figures/speed.md)). The event of a raw unmap is applied some 50 µs later,
+and takes one more question to the kernel. If the range is watched again by then, the node reads `pagemap`, and for a range without a resident page `smaps` too.
+
+## Still open
+
+All of this needs a range that is wholly evicted and lies just above other paged memory, and a program that has changed more before the node looks.
+
+- If the last two signs disagree, the job is ended. A failure does that if `mprotect` has joined the mappings again, or if they differed before. `test_the_job_goes_on` has that case, and expects it to fail.
+- A failure passes for a success, and gives zeros, if the program has also removed the reason, as by raising its limit. The kernel then shows exactly what a success and growth would leave.
+  `test_a_failure_whose_signs_are_all_undone_leaves_no_zeros` is expected to fail.
+- A child without an agent shows the node no `/proc`, so there a cut alone ends the job, and joined mappings count as a success.

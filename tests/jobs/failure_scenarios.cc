@@ -42,6 +42,56 @@ void fail_to_replace(const std::function<bool(char*, size_t, int)>& replace) {
   EXPECT(holds(low, kBytes, 1));
 }
 
+void await_eviction(char* memory, size_t bytes) {
+  for (size_t at = 0; is_job() && at < bytes; at += kHalf) {
+    while (is_present(memory + at)) {
+      EXPECT(madvise(memory, bytes, MADV_PAGEOUT) == 0);
+      usleep(1000);
+    }
+  }
+}
+
+/// Has `fail` make a call on the upper half of a mapping, which has `resident_bytes` and lies below
+/// nothing. The call's length is more than the limit of addresses.
+void fail_on_upper_half(size_t resident_bytes, const std::function<void(char*, size_t)>& fail) {
+  const rlimit limit{size_t{1} << 30U, RLIM_INFINITY};
+  churn();
+  char* low = reinterpret_cast<char*>(size_t{1} << 44U);
+  char* half = low + kHeld;
+  for (uint64_t round = 1; round <= 20; ++round) {
+    EXPECT(mmap(low, 2 * kHeld, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == low);
+    fill(half, kHeld, round);
+    await_eviction(half, kHeld);
+    EXPECT(holds(half, resident_bytes, round));
+    EXPECT(setrlimit(RLIMIT_AS, &limit) == 0);
+    fail(half, 2 * limit.rlim_cur);
+    EXPECT(holds(half, kHeld, round));
+  }
+}
+
+void fail_by_raw_call(char* at, size_t bytes) {
+  static const SystemCall call = from_library();
+  EXPECT(call(SYS_mmap, at, bytes, kReadWrite, kAnonymous | MAP_FIXED, -1) == -ENOMEM);
+}
+
+// The kernel then has one mapping again, as it would after a success and growth.
+void fail_and_join(char* at, size_t bytes) {
+  static const SystemCall call = from_library();
+  fail_by_raw_call(at, bytes);
+  for (const int protection : {PROT_READ, kReadWrite})
+    EXPECT(call(SYS_mprotect, at - kHeld, 2 * kHeld, protection, 0, 0) == 0);
+}
+
+void fork_while_calls_fail(const std::function<long(char*, size_t, int)>& replace) {
+  fail_to_replace([&](char* at, size_t bytes, int flags) {
+    const std::jthread failer([&](const std::stop_token& stop) {
+      while (!stop.stop_requested()) EXPECT(replace(at, bytes, flags) < 0);
+    });
+    for (int round = 0; round < 100; ++round) in_child([=] { EXPECT(holds(at, kHeld, 1)); });
+    return false;
+  });
+}
+
 void hand_to_pipe(void* table) {
   std::array<int, 2> ends{};
   const iovec held{table, kHeld};
@@ -69,6 +119,67 @@ SCENARIO(overflow_unmap_and_fail_to_replace_by_a_raw_call) {
     EXPECT(munmap(map(kHalf), kHalf) == 0);
     return call(SYS_mmap, at, bytes, kReadWrite, flags, -1) > 0;
   });
+}
+
+SCENARIO(overflow_and_fail_on_an_evicted_half) { fail_on_upper_half(0, fail_by_raw_call); }
+
+SCENARIO(overflow_and_fail_again_and_again) {
+  fail_on_upper_half(0, [](char* at, size_t bytes) {
+    for (int tries = 0; tries < 5; ++tries) fail_by_raw_call(at, bytes);
+  });
+}
+
+SCENARIO(overflow_and_fail_beside_raw_discards) {
+  const SystemCall call = from_library();
+  char* other = map(kHalf);
+  fail_on_upper_half(0, [=](char* at, size_t bytes) {
+    const std::jthread discarder([=](const std::stop_token& stop) {
+      while (!stop.stop_requested()) call(SYS_madvise, other, kHalf, MADV_DONTNEED, 0, 0);
+    });
+    usleep(1000);
+    fail_by_raw_call(at, bytes);
+  });
+}
+
+SCENARIO(overflow_fail_and_join_a_half_with_a_resident_page) {
+  fail_on_upper_half(kHalf, fail_and_join);
+}
+
+SCENARIO(overflow_fail_and_join_an_evicted_half) { fail_on_upper_half(0, fail_and_join); }
+
+SCENARIO(overflow_fail_join_and_lift_the_limit) {
+  fail_on_upper_half(0, [call = from_library()](char* at, size_t bytes) {
+    fail_and_join(at, bytes);
+    const rlimit none{RLIM_INFINITY, RLIM_INFINITY};
+    EXPECT(call(SYS_prlimit64, nullptr, RLIMIT_AS, reinterpret_cast<long>(&none), 0, 0) == 0);
+  });
+}
+
+SCENARIO(overflow_and_meet_a_seal_by_a_raw_call) {
+  constexpr long kSeal = 462;
+  char* table = evicted_table();
+  await_eviction(table, kBytes);
+  if (syscall(kSeal, table + kBytes, kHalf, 0) != 0) return;
+  EXPECT(from_library()(SYS_munmap, table + kMiB, kBytes - kMiB + kHalf, 0, 0, 0) == -EPERM);
+  EXPECT(holds(table, kBytes, 1));
+}
+
+// No call fails. In every other round no resident page shows that.
+SCENARIO(overflow_and_shrink_grow_and_protect_by_raw_calls) {
+  const SystemCall call = from_library();
+  char* table = evicted_table();
+  char* tail = table + kMiB;
+  for (int round = 0; round < 200; ++round) {
+    fill(tail, kHeld, 2);
+    if (round % 2 == 0) await_eviction(tail, kHeld);
+    EXPECT(call(SYS_munmap, tail, kHeld, 0, 0, 0) == 0);
+    EXPECT(call(SYS_mremap, table, kMiB, kMiB + kHeld, 0, 0) == reinterpret_cast<long>(table));
+    EXPECT(call(SYS_mprotect, tail, kHeld, PROT_READ, 0, 0) == 0 && holds(tail, kHeld, 0));
+    EXPECT(mprotect(tail, kHeld, kReadWrite) == 0);
+    // The node would take some milliseconds to page what has been added.
+    EXPECT(mmap(tail, kHeld, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == tail);
+  }
+  EXPECT(holds(table, kMiB, 1));
 }
 
 SCENARIO(calls_that_a_seal_stops_leave_what_was_before_it) {
@@ -150,12 +261,15 @@ SCENARIO(unmapped_tail_grows_back_and_is_protected) {
 }
 
 SCENARIO(overflow_and_fork_while_calls_fail) {
-  fail_to_replace([](char* at, size_t bytes, int flags) {
-    const std::jthread failer([=](const std::stop_token& stop) {
-      while (!stop.stop_requested()) EXPECT(mmap(at, bytes, kReadWrite, flags, -1, 0) != at);
-    });
-    for (int round = 0; round < 100; ++round) in_child([=] { EXPECT(holds(at, kHeld, 1)); });
-    return false;
+  fork_while_calls_fail([](char* at, size_t bytes, int flags) {
+    return reinterpret_cast<long>(mmap(at, bytes, kReadWrite, flags, -1, 0));
+  });
+}
+
+SCENARIO(overflow_and_fork_while_raw_calls_fail) {
+  fork_while_calls_fail([call = from_library()](char* at, size_t bytes, int flags) {
+    usleep(200);
+    return call(SYS_mmap, at, bytes, kReadWrite, flags, -1);
   });
 }
 

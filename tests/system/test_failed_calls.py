@@ -3,8 +3,7 @@
 import pytest
 from pager_kit import copy_job_program, run, run_job
 
-RAW_CALL = "overflow_and_fail_to_replace_by_a_raw_call"
-FORKS = "overflow_and_fork_while_calls_fail"
+JOINS = "overflow_fail_and_join_an_evicted_half"
 STORES = "overflow_and_store_to_read_only_pages_in_a_pipe"
 
 
@@ -20,23 +19,39 @@ def outcome(cluster, built_program, work, scenarios):
     return of
 
 
-@pytest.mark.parametrize(
-    "name, reason", [(RAW_CALL, "have failed"), (STORES, "read-only"), (FORKS, "inside fork")]
-)
+@pytest.mark.parametrize("name, reason", [(JOINS, "have failed"), (STORES, "read-only")])
 def test_no_byte_changes_in_silence(outcome, name, reason):
     done = outcome(name)
     is_ended = done.returncode == 125 and reason in done.stderr
     assert is_ended or (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
 
 
-@pytest.mark.xfail(strict=False, reason="the node takes its event for that of the hook before it")
-def test_a_raw_call_that_fails_after_a_hooks_unmap_leaves_no_zeros(outcome):
-    done = outcome("overflow_unmap_and_fail_to_replace_by_a_raw_call")
+@pytest.mark.xfail(strict=False, reason="the kernel shows what a success and growth would leave")
+def test_a_failure_whose_signs_are_all_undone_leaves_no_zeros(outcome):
+    done = outcome("overflow_fail_join_and_lift_the_limit")
     assert done.returncode in (0, 125), done.stderr
 
 
-@pytest.mark.xfail(strict=False, reason="the node can only end the job")
-@pytest.mark.parametrize("name", [RAW_CALL, STORES, FORKS])
+ENDED = pytest.mark.xfail(strict=False, reason="the node can only end the job")
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "overflow_and_fail_to_replace_by_a_raw_call",
+        "overflow_unmap_and_fail_to_replace_by_a_raw_call",
+        "overflow_and_fail_on_an_evicted_half",
+        "overflow_and_fail_again_and_again",
+        "overflow_and_fail_beside_raw_discards",
+        "overflow_fail_and_join_a_half_with_a_resident_page",
+        "overflow_and_meet_a_seal_by_a_raw_call",
+        "overflow_and_shrink_grow_and_protect_by_raw_calls",
+        "overflow_and_fork_while_calls_fail",
+        "overflow_and_fork_while_raw_calls_fail",
+        pytest.param(JOINS, marks=ENDED),
+        pytest.param(STORES, marks=ENDED),
+    ],
+)
 def test_the_job_goes_on(outcome, name):
     done = outcome(name)
     assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr

@@ -47,7 +47,7 @@ void ForkGate::inherit_doubts(const kept::Estate::Node& job, int32_t gate) {
   for (const auto& doubt : job.all<kept::ForkDoubt>()) {
     if (doubt->gate != gate) continue;
     (doubt->is_unknown ? doubts.unknown : doubts.perhaps_unmapped)
-        .push_back({doubt->start, doubt->end});
+        .push_back({{doubt->start, doubt->end}});
   }
   order_.inherit(std::move(doubts));
   follow_doubts();
@@ -58,9 +58,9 @@ void ForkGate::follow_doubts() {
   if (doubts == kept_doubts_) return;
   std::vector<kept::Record<kept::ForkDoubt>> records;
   for (const bool is_unknown : {true, false}) {
-    for (const Range range : is_unknown ? doubts.unknown : doubts.perhaps_unmapped) {
+    for (const DoubtedRange& doubt : is_unknown ? doubts.unknown : doubts.perhaps_unmapped) {
       records.emplace_back(status_.record(),
-                           kept::ForkDoubt{fd(), is_unknown, range.start, range.end});
+                           kept::ForkDoubt{fd(), is_unknown, doubt.range.start, doubt.range.end});
     }
   }
   records_ = std::move(records);
@@ -85,7 +85,7 @@ bool ForkGate::has_one_thread() const {
 void ForkGate::inspect(bool reads_mappings, Inspected done) {
   auto finish = [this, doubts = order_.take_doubts(),
                  done = std::move(done)](const std::vector<KernelMapping>& mappings) {
-    inspected_.emplace_back([=] { done(mappings, *doubts); });
+    inspected_.emplace_back(doubts, [=] { done(mappings, *doubts); });
     finish_inspections();
   };
   if (!reads_mappings) return finish({});
@@ -96,7 +96,9 @@ void ForkGate::inspect(bool reads_mappings, Inspected done) {
 void ForkGate::finish_inspections() {
   if (pages_.has_event()) return finish_inspections_.start_in(kRetryDelay);
   order_.calm();
-  for (const auto& finish : std::exchange(inspected_, {})) {
+  if (std::ranges::any_of(inspected_, [](const auto& each) { return each.first->is_undecided(); }))
+    return finish_inspections_.start_in(kRetryDelay);
+  for (const auto& [doubts, finish] : std::exchange(inspected_, {})) {
     finish();
     end_hold();
   }

@@ -57,8 +57,8 @@ class ForkGate {
   Userfault& pages_;
   InheritedGates& children_;
   ForkOrder order_;
-  /// They wait until no event is on its way.
-  std::vector<std::function<void()>> inspected_;
+  /// They wait until no event is on its way, and their doubts are decided.
+  std::vector<std::pair<std::shared_ptr<ForkDoubts>, std::function<void()>>> inspected_;
   Timer finish_inspections_;
   size_t held_ = 0;
   std::function<void()> opened_;

@@ -4,6 +4,7 @@
 #include "pager/jobs/job_parts.h"
 #include "pager/jobs/node_parts.h"
 #include "pager/jobs/process.h"
+#include "pager/jobs/unmap_inquiry.h"
 
 namespace pagelend::pager {
 
@@ -55,6 +56,7 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   agent_.emplace(node.loop, node.blocking, job.status, space_, paging_, userfault_,
                  std::move(channel), number_, static_cast<AgentLink::Listener&>(*this), earlier);
   const ProcessHandle& process = agent_->process();
+  changes().failed_unmaps().use(inquiry_of(process, job.blocking));
   adopter_.attach(process);
   grant_.attach(agent_->orders().grant(), process);
   unpaged_watch_.emplace(

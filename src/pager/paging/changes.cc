@@ -1,5 +1,7 @@
 #include "pager/paging/changes.h"
 
+#include <ranges>
+
 namespace pagelend::pager {
 namespace {
 
@@ -16,7 +18,7 @@ constexpr const char* kOutOfOrder = "the kernel had told of its raw system calls
 constexpr const char* kTooLate =
     "a raw system call moved memory, and the kernel told of that too late to follow it";
 constexpr const char* kFailed =
-    "the kernel told of an unmap by a raw system call that seems to have failed";
+    "the kernel told of an unmap by a raw system call that may have failed";
 
 }  // namespace
 
@@ -146,6 +148,7 @@ void Changes::forget_replacement(Range range, Range spare) {
     if ((unmapped != nullptr &&
          ((move_follows && unmapped->range == range) || unmapped->range == spare)) ||
         (discarded != nullptr && discarded->range == spare) || is_agents_move(change)) {
+      if (unmapped != nullptr && unmapped->outcome) *unmapped->outcome = UnmapOutcome::done;
       change = Step{[] { return true; }};
     }
   }
@@ -208,36 +211,49 @@ std::optional<bool> Changes::is_late(Range unmapped) const {
   return false;
 }
 
-// A call that fails leaves the memory watched, and cut off from what lies below. One that succeeds
-// leaves it watched only if something has since moved in, or the mapping below has grown.
-std::optional<bool> Changes::has_failed(Range unmapped) {
+// The unmap itself is the first in the queue.
+FailedUnmaps::Others Changes::others_near(Range unmapped) const {
+  FailedUnmaps::Others others;
+  const Range near{unmapped.start - std::min(unmapped.start, kOsPageBytes), unmapped.end};
+  const auto note = [near](std::vector<Range>& ranges, Range range) {
+    if (range.overlaps(near)) ranges.push_back(range);
+  };
+  for (const Record& event : applied_) {
+    note(others.left_before, {event->start, event->end});
+    if (event->type == Type::moved)
+      note(others.filled, {event->to, event->to + (event->end - event->start)});
+  }
+  for (const Change& change : queue_ | std::views::drop(1)) {
+    if (const auto* later = std::get_if<Unmapped>(&change)) {
+      note(others.left_after, later->range);
+    } else if (const auto* discarded = std::get_if<Discarded>(&change)) {
+      note(others.discarded_after, discarded->range);
+    } else if (const auto* moved = std::get_if<Moved>(&change)) {
+      note(others.left_after, moved->from);
+      note(others.filled, {moved->to, moved->to + moved->from.bytes()});
+    }
+  }
+  return others;
+}
+
+// A hook that has failed waits for an answer, so no other's note can have replaced its own. With
+// `doubt_`, some moves are missing from `applied_`.
+UnmapOutcome Changes::outcome_of(const Unmapped& change) {
   using State = job::LayoutCall::State;
-  using Status = ProcessMemory::Status;
-  const State hook = listener_.layout_call_at(unmapped);
-  if (hook == State::trusted) return false;
-  const std::vector<Area> areas = space_.areas().within(space_.areas().first_part(unmapped, 1));
-  if (areas.empty() || has_moves_to(unmapped)) return false;
-  const Range half{areas.front().range.start, areas.front().range.start + kOsPageBytes};
-  const Status alone = memory_.status_at(half);
-  if (alone == Status::unmapped || alone == Status::dead) return false;
-  if (hook == State::failed && alone != Status::busy) return true;
-  if (hook != State::none) return std::nullopt;
-  // Of a raw call nothing is certain: growth may have been cut off again by mprotect. And more
-  // events could keep the kernel busy for ever.
-  if (queue_.size() > 1 || !late_events_.is_calm()) return false;
-  const Status joined = memory_.status_at({half.start - kOsPageBytes, half.end});
-  if (alone == Status::busy || joined == Status::busy) return std::nullopt;
-  if (joined != Status::unmapped) return false;
-  give_up(kFailed);
-  return std::nullopt;
+  const State hook = change.is_of_hook ? listener_.layout_call() : State::none;
+  if (change.is_of_hook ? hook == State::trusted || hook == State::none : bool(doubt_))
+    return UnmapOutcome::done;
+  return failed_unmaps_.judge(change.range, others_near(change.range), hook);
 }
 
 bool Changes::apply(Unmapped& change) {
-  if (change.may_have_failed) {
-    const std::optional<bool> failed = has_failed(change.range);
-    if (!failed) ask_again_.start_in(kRetryDelay);
-    if (failed != false) return failed.has_value();
-    change.may_have_failed = false;
+  if (change.outcome) {
+    const UnmapOutcome outcome = *change.outcome = outcome_of(change);
+    if (outcome == UnmapOutcome::unknown) return give_up(kFailed);
+    if (outcome == UnmapOutcome::undecided && !failed_unmaps_.is_asking())
+      ask_again_.start_in(kRetryDelay);
+    if (outcome != UnmapOutcome::done) return outcome == UnmapOutcome::failed;
+    change.outcome.reset();
   }
   const std::optional<bool> late = change.admitted ? false : is_late(change.range);
   if (!late) {

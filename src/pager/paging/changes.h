@@ -4,6 +4,7 @@
 
 #include "pager/paging/call.h"
 #include "pager/paging/evictor.h"
+#include "pager/paging/failed_unmaps.h"
 #include "pager/paging/late_events.h"
 #include "pager/paging/loader.h"
 
@@ -29,8 +30,8 @@ class Changes {
     virtual void carry_out(const Call& call) = 0;
     /// It may be slow.
     virtual bool has_one_thread() = 0;
-    /// What the hooks say of an unmap of the range. With `none`, a raw call has made it.
-    virtual job::LayoutCall::State layout_call_at(Range /*range*/) { return {}; }
+    /// How the last hook's call has ended.
+    virtual job::LayoutCall::State layout_call() { return {}; }
     /// Called at the end of each `apply`.
     virtual void applied() = 0;
   };
@@ -42,8 +43,9 @@ class Changes {
     /// By LateEvents.
     bool admitted = false;
     Record record;
-    /// The kernel has told of it, which it does even if the call then fails.
-    bool may_have_failed = false;
+    /// Set if the kernel has told of it, which it does even if the call then fails.
+    std::shared_ptr<UnmapOutcome> outcome;
+    bool is_of_hook = false;
   };
   struct Discarded {
     Range range;
@@ -72,6 +74,8 @@ class Changes {
   Changes(Slicer& slicer, JobStatus& status, AddressSpace& space, ProcessMemory& memory,
           Loader& loader, Evictor& evictor, Listener& listener);
 
+  FailedUnmaps& failed_unmaps() { return failed_unmaps_; }
+
   void add(Change change);
   /// Goes on with an unmap or a move that an earlier daemon had begun or finished.
   void inherit(const kept::Found<kept::Event>& earlier);
@@ -89,6 +93,8 @@ class Changes {
   bool needs_calm() const;
   /// Counts an event towards that.
   void count_unrest();
+  /// The first change waits for a moment in which no event is on its way.
+  bool awaits_kernel() const { return ask_again_.running(); }
   bool has_forks() const;
   bool has_moves() const;
   bool has_moves_to(Range range) const;
@@ -108,8 +114,8 @@ class Changes {
   void forget_late_events();
   /// Nothing while the kernel is busy with an event.
   std::optional<bool> is_late(Range unmapped) const;
-  /// Nothing while a hook has yet to say.
-  std::optional<bool> has_failed(Range unmapped);
+  FailedUnmaps::Others others_near(Range unmapped) const;
+  UnmapOutcome outcome_of(const Unmapped& change);
   void await_calm();
   bool give_up(const char* reason);
   bool advance(Range& left, Range slice);
@@ -123,6 +129,7 @@ class Changes {
   Evictor& evictor_;
   Listener& listener_;
   std::deque<Change> queue_;
+  FailedUnmaps failed_unmaps_{space_, memory_, [this] { apply(); }};
   LateEvents late_events_;
   /// The events that `late_events_` has heard of, for the next daemon's.
   std::vector<Record> applied_;

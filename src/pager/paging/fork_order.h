@@ -43,13 +43,13 @@ class ForkOrder {
   std::shared_ptr<ForkDoubts> take_doubts();
 
  private:
-  void emptied(Range range);
+  void emptied(const DoubtedRange& doubt);
   void moved(Range from, Range to);
 
   Range announced_;
   /// So many of `unsettled_` had been reported by then, and so have copied the range unchanged.
   size_t forks_before_announcement_ = 0;
-  std::vector<Range> recent_;
+  std::vector<DoubtedRange> recent_;
   ForkDoubts inherited_;
   /// Of all forks, for as long as anybody has them.
   std::vector<std::weak_ptr<ForkDoubts>> given_;

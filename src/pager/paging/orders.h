@@ -43,7 +43,7 @@ class Orders {
 
   job::Grant& grant() { return control_->grant; }
   job::Call& call() { return control_->call; }
-  const job::LayoutCall& layout_call() const { return control_->layout_call; }
+  job::LayoutCall& layout_call() { return control_->layout_call; }
   job::StandIn& stand_in() { return control_->stand_in; }
   const std::byte* buffer() const { return control_->buffer.data(); }
 

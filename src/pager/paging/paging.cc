@@ -59,12 +59,13 @@ void Paging::queue_step(std::function<bool()> advance) {
 void Paging::read_messages() {
   if (agent_ && !agent_->orders().begin_reading()) return listener_.set_reading(false);
   listener_.set_current(false);
+  const HookNote before = hook_note();
   const std::span<const KernelMessage> messages = loader_.read();
   bool doorbell = false;
   for (const KernelMessage& message : messages) {
     if (message.kind != Kind::fault) {
       memory_.hearing(&message);
-      on_event(message);
+      on_event(message, before);
     }
     doorbell |= message.kind == Kind::fault && doorbell_.page().contains(message.fault.address);
   }
@@ -85,7 +86,7 @@ void Paging::inherit_events(const std::vector<kept::Found<kept::Event>>& recorde
                             const std::function<int(int32_t)>& child) {
   const auto hear = [&](KernelMessage event) {
     if (event.kind == Kind::fork) event.child = child(event.child);
-    if (event.kind != Kind::fork || event.child >= 0) on_event(event);
+    if (event.kind != Kind::fork || event.child >= 0) on_event(event, hook_note());
   };
   for (const auto& event : recorded) {
     event->stage == kept::Event::Stage::heard ? hear(message_of(*event)) : changes_.inherit(event);
@@ -96,8 +97,9 @@ void Paging::inherit_events(const std::vector<kept::Found<kept::Event>>& recorde
   changes_.apply_later();
 }
 
-void Paging::on_event(const KernelMessage& event) {
+void Paging::on_event(KernelMessage event, const HookNote& before) {
   if (event.kind == Kind::discard && event.range.start == doorbell_.address) return;
+  if (event.kind == Kind::unmap) event.outcome = std::make_shared<UnmapOutcome>();
   if (!listener_.admit_event(event)) return;
   const auto mark = [this](Range range, uint8_t what) {
     if (agent_) agent_->orders().mark(range, what);
@@ -108,14 +110,17 @@ void Paging::on_event(const KernelMessage& event) {
   }
   if (event.kind == Kind::discard) {
     mark(event.range, 0);
-    // A call waits until no event is on its way, and only raw ones can come meanwhile.
-    if (hear_call_.running() || ring_back_.running()) changes_.count_unrest();
+    // A call or an unmap waits until no event is on its way, and raw ones can go on for ever.
+    if (hear_call_.running() || ring_back_.running() || changes_.awaits_kernel())
+      changes_.count_unrest();
     return changes_.add(Changes::Discarded{event.range});
   }
   mark(event.range, event.kind == Kind::move ? job::Order::kMoved : job::Order::kUnmapped);
   event.kind == Kind::move
       ? changes_.add(Changes::Moved{event.range, event.to})
-      : changes_.add(Changes::Unmapped{.range = event.range, .may_have_failed = true});
+      : changes_.add(Changes::Unmapped{.range = event.range,
+                                       .outcome = event.outcome,
+                                       .is_of_hook = is_of_hook(event.range, before)});
 }
 
 void Paging::on_fault(Fault fault) {
@@ -141,13 +146,21 @@ void Paging::on_doorbell() {
   if (listener_.admit_call(copy)) changes_.add(copy);
 }
 
-job::LayoutCall::State Paging::layout_call_at(Range range) {
+job::LayoutCall::State Paging::layout_call() { return hook_note().state; }
+
+Paging::HookNote Paging::hook_note() {
   if (!agent_) return {};
   const job::LayoutCall& call = agent_->orders().layout_call();
-  const job::LayoutCall::State state = call.state;
-  const bool is_its_own = call.from.overlaps(range) || call.to.overlaps(range);
-  return is_its_own || state == job::LayoutCall::State::none ? state
-                                                             : job::LayoutCall::State::trusted;
+  return {call.state, call.from, call.to};
+}
+
+// A hook stays in its call until the event has been read, so a note of success that is older than
+// that is about another.
+bool Paging::is_of_hook(Range unmapped, const HookNote& before) {
+  using State = job::LayoutCall::State;
+  const HookNote note = before.state == State::none ? hook_note() : before;
+  return before.state != State::trusted && note.state != State::none &&
+         (unmapped.within(note.from) == unmapped || unmapped.within(note.to) == unmapped);
 }
 
 void Paging::vacating(Range range) {
@@ -165,7 +178,10 @@ void Paging::applied() {
 }
 
 void Paging::answer(int64_t result) {
-  if (agent_) agent_->orders().call().result = result;
+  if (agent_) {
+    agent_->orders().call().result = result;
+    agent_->orders().layout_call().state = job::LayoutCall::State::none;
+  }
   ring_back();
 }
 

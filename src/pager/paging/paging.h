@@ -87,12 +87,22 @@ class Paging : Changes::Listener {
   int64_t grow(Range range);
 
  private:
+  /// A copy of the agent's job::LayoutCall.
+  struct HookNote {
+    job::LayoutCall::State state{};
+    Range from;
+    Range to;
+  };
+
+  bool is_of_hook(Range unmapped, const HookNote& before);
   void vacating(Range range) override;
   void carry_out(const Call& call) override { listener_.carry_out(call); }
   bool has_one_thread() override { return listener_.has_one_thread(); }
-  job::LayoutCall::State layout_call_at(Range range) override;
+  job::LayoutCall::State layout_call() override;
   void applied() override;
-  void on_event(const KernelMessage& event);
+  HookNote hook_note();
+  /// `before` is from before the event was read.
+  void on_event(KernelMessage event, const HookNote& before);
   void on_fault(Fault fault);
   void on_doorbell();
   void ring_back();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -36,6 +37,9 @@ struct Fault {
   }
 };
 
+/// Of an unmap that the kernel has told of. See FailedUnmaps.
+enum class UnmapOutcome : uint8_t { undecided, done, failed, unknown };
+
 /// A fault, or an event that tells of a change to the mappings. Its thread waits until an event has
 /// been read. A discard takes effect after that, and the other changes have done so before.
 struct KernelMessage {
@@ -48,6 +52,8 @@ struct KernelMessage {
   uintptr_t to = 0;
   /// The userfaultfd of a fork's child, which the reader must take over.
   int child = -1;
+  /// Paging gives an unmap one, and Changes decides it.
+  std::shared_ptr<UnmapOutcome> outcome;
 };
 
 inline KernelMessage message_of(const kept::Event& event) {

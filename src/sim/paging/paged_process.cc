@@ -23,6 +23,10 @@ PagedProcess::PagedProcess(Host& host, Slicer& slicer, Pace pace, Job job,
       advice_(slicer, job_.quota, *space_, paging_.loader(), paging_.evictor()),
       fork_room_(slicer.timers(), job_.quota, job_.fork_pages, space_->residency()) {
   process_.readable = lifetime_.guard([this] { poll(); });
+  // No call fails here, which the daemon would learn from /proc.
+  paging_.changes().failed_unmaps().use([this](const auto& /*question*/, const auto& answer) {
+    later([answer] { answer(pager::UnmapOutcome::done); });
+  });  // NOLINT(clang-analyzer-cplusplus.NewDeleteLeaks): the scheduler owns the action.
 }
 
 PagedProcess::~PagedProcess() {
@@ -142,8 +146,8 @@ void PagedProcess::finish_fork(PagedProcess& child,
     fork_order_.calm();
     doubts->settle(child.paging_, child.space_->areas());
     for (const auto& ranges : {doubts->unknown, doubts->perhaps_unmapped}) {
-      for (const Range range : ranges) {
-        for (OsPage& page : child.process_.pages(range)) page.is_unpaged = true;
+      for (const pager::DoubtedRange& doubt : ranges) {
+        for (OsPage& page : child.process_.pages(doubt.range)) page.is_unpaged = true;
       }
     }
     child.paging_.changes().apply();

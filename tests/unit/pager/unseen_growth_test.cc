@@ -86,8 +86,9 @@ TEST(ForkOrder, AnUnmapThatWasAnnouncedAfterAForkCameAfterIt) {
   order.forked();
   order.changed({.kind = KernelMessage::Kind::unmap, .range = block(1)});
   order.changed({.kind = KernelMessage::Kind::unmap, .range = block(2)});
-  EXPECT_EQ(order.take_doubts()->perhaps_unmapped, std::vector{block(2)});
-  EXPECT_EQ(order.take_doubts()->perhaps_unmapped, (std::vector{block(1), block(2)}));
+  EXPECT_EQ(order.take_doubts()->perhaps_unmapped, std::vector{DoubtedRange{block(2)}});
+  EXPECT_EQ(order.take_doubts()->perhaps_unmapped,
+            (std::vector<DoubtedRange>{{block(1)}, {block(2)}}));
 }
 
 TEST(ForkOrder, AnUnmapThatFollowsAForkMayHaveComeFirst) {
@@ -97,7 +98,7 @@ TEST(ForkOrder, AnUnmapThatFollowsAForkMayHaveComeFirst) {
   order.changed({.kind = KernelMessage::Kind::unmap, .range = block(1)});
   order.calm();
   order.changed({.kind = KernelMessage::Kind::unmap, .range = block(2)});
-  EXPECT_EQ(order.take_doubts()->perhaps_unmapped, std::vector{block(1)});
+  EXPECT_EQ(order.take_doubts()->perhaps_unmapped, std::vector{DoubtedRange{block(1)}});
 }
 
 }  // namespace
