@@ -51,7 +51,7 @@ made a raw `munmap`, `mremap` and `mprotect` in a row. Before that it had done n
 |---|---|
 | Keep the stored pages until the range is watched anew, and take a fault there for proof of a failure | Growth is watched without anybody's asking, so it would read old bytes for zeros. |
 | Look before the event is read, while its thread waits | Only the read tells the range, and an event can come between any look and the read. |
-| Leave a marker in the entry of each evicted page, which a success would take away | That is exact, but see [what it takes](bug-raw-advice-overtakes-fork.md). |
+| Leave a marker in the entry of each evicted page, which a success would take away | That is exact, but see [what it takes](bug-raw-advice-overtakes-fork.md#a-raw-fork). |
 
 **Tests.** Those of `test_failed_calls.py`. Of the nine scenarios with raw calls that must pass, each gave zeros or was ended without the fix.
 

@@ -36,9 +36,19 @@ whether a mapping is there, and, where the advice to wipe differs from the table
 The node cannot tell. An evicted page and a wiped one are the same empty entry, so only the flag of the child's mapping differs. Only `smaps` shows that, and the child gets its pid
 after the last point at which the node can hold it. By then it can have changed the flag by a raw call of its own.
 
+**Why nothing short of markers can be exact.** Take one run in which the range is wiped at the copy, and the parent and the child then both undo the advice, and another in which neither ever gives it. No event, mapping or entry
+differs between them by the time that the node can look, yet one child must read zeros and the other its parent's bytes. So the difference has to be put into the entries of evicted pages before the fork.
+
+**Markers were tried,** in a program of their own on Linux 7.3. With `UFFD_FEATURE_WP_UNPOPULATED`, protecting an empty entry leaves a marker. A fork copies it, wiping does not, and `UFFDIO_ZEROPAGE` on the
+child's userfaultfd tells which by EEXIST. So that would work, and would settle [a failed unmap](bug-failed-unmap-zeroes-pages.md) too. It was not built into the pager, since it changes every eviction of every job:
+
+- Marking took up to as long again as the move, on a crowded machine.
+- Moving a page back onto a marker gave EEXIST, and moving a marked half gave EFAULT where the agent expects ENOENT.
+- `pagemap` shows a marker as a swapped page, which the agent, the adopter and the check after a restart all take for content.
+- A fork can still come between the move and the marking, and a running job's userfaultfd cannot get the feature.
+
 | Not built | What speaks against it |
 |---|---|
 | Read the child's `smaps` at its first fault | Where that differs from the parent's, either may have changed. Correct jobs that have no race would have to be ended. |
-| Leave a marker in the entry of each evicted page | The kernel moves no page back onto one, and the page tables could never be freed. |
 | Stop all threads for the hook's advice | That [cuts calls short](bug-holds-of-threads.md), in programs that never fork. |
 | Refuse raw advice by the seccomp filter | That fails correct programs, and the filter exists only from Linux 6.13. |
