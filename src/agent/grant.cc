@@ -108,7 +108,9 @@ void count_shared(const Session& session, size_t bytes) {
   if (shared_bytes > kUnattachedBytes) session.attach();
 }
 
-void leave_counting_to_node(const Session& session) { may_not_open = session.attach(); }
+void leave_counting_to_node(const Session& session) {
+  may_not_open = session.attach() || process->obstacle != nullptr;
+}
 
 bool may_open_files() { return !may_not_open; }
 

@@ -11,9 +11,9 @@ namespace {
 
 struct Place {
   void reserve(size_t bytes) {
-    const long start = sys(SYS_mmap, 0, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    const long start = sys(SYS_mmap, address, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     is_reserved = !failed(start);
-    address = is_reserved ? start : 0;
+    if (is_reserved) address = start;
   }
 
   uintptr_t address = 0;
@@ -30,6 +30,11 @@ void reserve_places() {
 }
 
 // A forked child has a hole where its parent's is. The kernel takes that as a hint.
+bool reserve_control_again() {
+  if (!control.is_reserved) control.reserve(sizeof(job::Control));
+  return control.is_reserved;
+}
+
 long map_control(int fd) {
   const int fixed = std::exchange(control.is_reserved, false) ? MAP_FIXED : 0;
   const long start = sys(SYS_mmap, control.address, sizeof(job::Control), PROT_READ | PROT_WRITE,

@@ -8,6 +8,9 @@ namespace pagelend::agent {
 /// Call it when the program starts.
 void reserve_places();
 
+/// Call it in a forked child. False if its limit of addresses leaves no room.
+bool reserve_control_again();
+
 /// These give what mmap gives.
 long map_control(int fd);
 long map_ring_page(long ring);

@@ -37,8 +37,11 @@ constexpr size_t kUsualStackBytes = size_t{8} << 20U;
 /// This process is attached, or the one that it was forked from was.
 bool is_known_to_node = false;
 
+constexpr const char* kNoThread = "no thread can be started for it; see ulimit -u";
+constexpr const char* kNoWay = "its new root has no /proc";
+
 // The thread is unknown to libc, so a program with one thread keeps its fast paths.
-void start_thread() {
+bool start_thread() {
   constexpr int kFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
                          CLONE_SYSVSEM | CLONE_CHILD_CLEARTID;
   process->has_thread = 1;
@@ -46,20 +49,42 @@ void start_thread() {
   if (libc_clone == nullptr ||
       libc_clone(run_agent_thread, std::end(process->stack), kFlags | flags_against_tracer(),
                  nullptr, nullptr, nullptr, &process->has_thread) < 0) {
-    give_up("no thread can be started for it");
+    return false;
   }
   while (process->started.load() == 0) {
     sys(SYS_futex, &process->started, FUTEX_WAIT_PRIVATE, 0, 0);
   }
   if (process->control == nullptr) give_up(process->failure);
   is_known_to_node = true;
+  return true;
 }
 
-bool is_cut_off() {
+bool is_cut_off() { return has_passage() && !can_reach_node(); }
+
+// Once a child has claimed its place at the node, it cannot go back.
+const char* obstacle_to_attaching() {
+  rlimit descriptors{RLIM_INFINITY, RLIM_INFINITY};
+  sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &descriptors);
+  if (descriptors.rlim_cur < kDescriptorsOfAgent)
+    return "it has too few descriptors; see ulimit -n";
+  if (is_cut_off()) return kNoWay;
+  return reserve_control_again() ? nullptr : "it has no address space left; see ulimit -v";
+}
+
+// Without the anchor and without a thread, it could read zeros once the daemon has died.
+void attach_child() {
+  process->number = process->doorbell[0];
+  if (process->number == 0) give_up("its node's daemon has died");
+  if (has_anchor()) process->obstacle = obstacle_to_attaching();
+  if (process->obstacle != nullptr || start_thread()) return;
+  if (!has_anchor()) give_up(kNoThread);
+  process->obstacle = kNoThread;
+}
+
+bool stay_unattached(const char* reason) {
   static bool has_warned = false;
-  if (!has_passage() || can_reach_node()) return false;
-  if (!std::exchange(has_warned, true)) warn_unpaged("a process", "its new root has no /proc");
-  return true;
+  if (!std::exchange(has_warned, true)) warn_unpaged("a process", reason);
+  return false;
 }
 
 }  // namespace
@@ -117,11 +142,8 @@ void attach_now() {
 }
 
 Session::Session() {
-  if (process->control == nullptr && is_known_to_node) {
-    process->number = process->doorbell[0];
-    if (process->number == 0) give_up("its node's daemon has died");
-    start_thread();
-  }
+  if (process->control == nullptr && is_known_to_node && process->obstacle == nullptr)
+    attach_child();
   enter_grant(*this);
 }
 
@@ -130,8 +152,9 @@ Session::~Session() { leave_grant(); }
 bool Session::attach() const {
   if (process->control != nullptr) return !is_orphan();
   if (process->owner != 0 && process->owner != sys(SYS_getpid)) return false;
-  if (is_cut_off()) return false;
-  start_thread();
+  if (process->obstacle != nullptr) return stay_unattached(process->obstacle);
+  if (is_cut_off()) return stay_unattached(kNoWay);
+  if (!start_thread()) give_up(kNoThread);
   enter_grant(*this);
   return true;
 }

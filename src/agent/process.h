@@ -46,6 +46,9 @@ struct Process {
   long pid;
   /// The kernel clears it when the agent's thread ends.
   std::atomic<uint32_t> has_thread;
+  /// Why this forked child can have no such thread, or null. Like the child of a raw fork it evicts
+  /// nothing, and its hooks do what raw system calls would.
+  const char* obstacle;
   /// The first thread has ended while others were running.
   std::atomic<bool> outlived_first_thread;
   /// Threads that wait for pages to leave, from which they will then take all access.
@@ -152,7 +155,7 @@ class Session {
            process->control->grant.holder != job::Grant::Holder::node;
   }
   /// Attaches the process if need be, as `call` does. False in a child of vfork, which cannot,
-  /// in an orphan, and in a root that has no way to the node.
+  /// in an orphan, in a root that has no way to the node, and behind Process::obstacle.
   bool attach() const;
 
   int64_t call(job::Call::Kind kind, Range range, uint64_t value = 0) const;

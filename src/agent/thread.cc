@@ -39,6 +39,8 @@ constexpr long kIdleSeconds = 1;
 
 /// The last attempt to attach has failed because its link broke.
 constinit bool has_lost_node = false;
+/// A forked child inherits both the anchor and this.
+constinit bool is_anchored = false;
 
 bool fail(const char* reason) {
   std::ranges::fill(process->failure, '\0');
@@ -105,8 +107,9 @@ bool introduce(const Link& link, Userfaultfds& fds) {
                .number = reinterpret_cast<uintptr_t>(process->doorbell)},
               fds.pages);
   } else {
-    // The page still belongs to the gate that the child has inherited.
-    const long gate = sys(SYS_mmap, process->fork_gate, kOsPageBytes, PROT_READ | PROT_WRITE,
+    // The page still belongs to the gate that the child has inherited. A writable one would count
+    // against its limit of data.
+    const long gate = sys(SYS_mmap, process->fork_gate, kOsPageBytes, PROT_READ,
                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
     if (failed(gate)) return fail("it has no address space left; see ulimit -v");
   }
@@ -160,8 +163,6 @@ void let_program_start() {
 }
 
 void anchor_userfaultfds(int parked_files) {
-  // A forked child inherits both the anchor and this.
-  static bool is_anchored = false;
   is_anchored = is_anchored || (parked_files >= 0 && anchor_to_memory(parked_files));
   sys(SYS_close, parked_files);
   process->control->is_anchored = is_anchored ? 1 : 0;
@@ -325,6 +326,8 @@ bool can_page(int device) {
   sys(SYS_close, userfaultfd);
   return works;
 }
+
+bool has_anchor() { return is_anchored; }
 
 int run_agent_thread(void* /*unused*/) {
   block_signals(kEverySignal);

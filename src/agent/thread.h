@@ -10,4 +10,10 @@ int run_agent_thread(void* unused);
 /// Whether the kernel gives this process a userfaultfd that can move pages.
 bool can_page(int device);
 
+/// Whether the process's memory keeps its userfaultfds open, as memory_anchor.h describes.
+bool has_anchor();
+
+/// The thread needs this many at once to attach: its link, the device and three userfaultfds.
+inline constexpr unsigned kDescriptorsOfAgent = 5;
+
 }  // namespace pagelend::agent

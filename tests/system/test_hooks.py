@@ -144,7 +144,7 @@ def test_attaching_takes_none_of_the_programs_addresses(cluster, work, where):
     assert was_paged(report)
 
 
-def test_a_child_beyond_its_limit_of_addresses_is_ended_with_a_message(cluster):
+def test_a_child_beyond_its_limit_of_addresses_runs(cluster):
     script = """
 import os, resource
 heap = b"x" * (32 << 20)
@@ -152,11 +152,11 @@ resource.setrlimit(resource.RLIMIT_AS, (32 << 20,) * 2)
 print(os.waitstatus_to_exitcode(os.wait()[1])) if os.fork() else os._exit(0)
 """
     status, output = run_briefly(cluster.job(0, [sys.executable, "-c", script]), 30)
-    assert status == 0 and output.endswith("see ulimit -v\n125\n")
+    assert (status, output.splitlines()[-1]) == (0, "0"), output
 
 
-@pytest.mark.xfail(strict=True, reason="a child needs /proc to reach its node from a new root")
-def test_a_child_runs_in_a_root_without_proc(cluster, work, scenarios):
+@pytest.mark.xfail(strict=True, reason="a child needs /proc to reach its node, and so to evict")
+def test_a_child_evicts_in_a_root_without_proc(cluster, work, scenarios):
     done, _ = run_job(cluster, work, [scenarios, "overflow_and_fork_in_an_empty_root"])
     assert passes(done), done
 

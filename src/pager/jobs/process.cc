@@ -261,9 +261,10 @@ void Process::review() {
   if (images_.is_stuck()) {
     fail_if_in_use("a child that it forked behind the C library's back wrote to shared pages");
   }
-  if (!space_.residency().may_grow()) {
+  if (!space_.residency().may_grow() || space_.residency().starves_node()) {
     fail_if_in_use(
-        "a child that it forked behind the C library's back needs memory, and cannot evict");
+        "a child needs memory, and cannot evict: it was forked behind the C library's back, in a "
+        "root without /proc or at a ulimit");
   }
 }
 

@@ -87,6 +87,8 @@ class Quota {
 
   /// What the job's processes have last counted of their pages without access.
   size_t hidden_bytes = 0;
+  /// What is charged for those that cannot evict at present.
+  size_t parked_pages = 0;
 
  private:
   friend class Allocation;

@@ -7,6 +7,7 @@ namespace {
 
 /// Evictions that are under way make room far sooner.
 constexpr Duration kMaxPauseWithoutRoom = 1s;
+constexpr size_t kMaxStarvedLooks = 16;
 
 }  // namespace
 
@@ -144,6 +145,17 @@ void Residency::park() {
   settle();
 }
 
+// Looks are counted, since the clock also runs while the daemon is stopped.
+bool Residency::starves_node() {
+  const Memory& memory = quota_.memory();
+  const Time since = memory.awaited_since();
+  const bool crowds =
+      node_parked_.total() > memory.limit() / 2 && quota_.parked_pages > memory.limit() / 4;
+  const bool is_same_wait = std::exchange(awaited_since_, since) == since && since != kNever;
+  starved_looks_ = crowds && is_same_wait ? starved_looks_ + 1 : 0;
+  return starved_looks_ >= kMaxStarvedLooks;
+}
+
 void Residency::charge_inherited(size_t at_once, std::shared_ptr<void> pause) {
   at_once = std::min(at_once, uncharged_);
   uncharged_ -= at_once;
@@ -234,7 +246,9 @@ void Residency::settle() {
 }
 
 void Residency::count_parked() {
-  node_parked_.set(counted_parked_, parked_ ? size_ - uncharged_ : 0);
+  const size_t pages = parked_ ? size_ - uncharged_ : 0;
+  quota_.parked_pages += pages - counted_parked_;
+  node_parked_.set(counted_parked_, pages);
 }
 
 }  // namespace pagelend::pager

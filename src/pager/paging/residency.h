@@ -34,6 +34,9 @@ class Residency : private Residence {
   size_t uncharged() const { return uncharged_; }
   /// False once a parked process has taken all that it may.
   bool may_grow() const { return !parked_ || size_ < parked_limit_; }
+  /// Call it at intervals while it is parked. True once the node has found no room between many
+  /// calls, with most of its memory parked, and much of that in this job.
+  bool starves_node();
 
   /// Makes an absent page resident, spending one page of `charge`.
   void arrive(PageRef page, Page::State state, Arrival arrival, Charge& charge);
@@ -101,6 +104,9 @@ class Residency : private Residence {
   size_t owed_ = 0;
   /// Our part of `node_parked_`.
   size_t counted_parked_ = 0;
+  /// Since when the node had waited at the last such call, and how many have seen the same.
+  Time awaited_since_ = kNever;
+  size_t starved_looks_ = 0;
   /// The share of recent returns that were waited for just after their eviction.
   double regrets_ = 0;
   std::vector<std::shared_ptr<void>> pauses_;

@@ -1,0 +1,110 @@
+"""A forked child that cannot have the agent's thread goes on without it."""
+
+import pytest
+from pager_kit import MIB, run, run_briefly, run_job, was_paged
+
+# Each child checks and changes a part of the heap, and then makes memory calls or starts `true`.
+FORKER = """
+#define _GNU_SOURCE
+#include <assert.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+enum { kMiB = 1 << 20, kFlags = MAP_PRIVATE | MAP_ANONYMOUS };
+static char* heap;
+static long bytes;
+static void check(long from, long to) {
+  for (long at = from; at < to; at += 512) assert(heap[at] == (char)(at / 4096 % 251 + 1));
+}
+static void limit(int resource, long most) {
+  assert(setrlimit(resource, &(struct rlimit){most, most}) == 0);
+}
+int main(int count, char** arguments) {
+  const char* obstacle = arguments[1];
+  const long share = atol(arguments[3]) << 10;
+  const int children = atoi(arguments[4]);
+  int gate[2], status;
+  heap = mmap(0, bytes = atol(arguments[2]) * kMiB, PROT_READ | PROT_WRITE, kFlags, -1, 0);
+  for (long at = 0; at < bytes; at += 512) heap[at] = at / 4096 % 251 + 1;
+  assert(pipe(gate) == 0);
+  if (strcmp(obstacle, "root") == 0) assert(chroot(".") == 0);
+  if (strcmp(obstacle, "addresses") == 0) limit(RLIMIT_AS, bytes);
+  if (strcmp(obstacle, "data") == 0) limit(RLIMIT_DATA, kMiB);
+  if (strcmp(obstacle, "descriptors") == 0) limit(RLIMIT_NOFILE, 4);
+  if (strcmp(obstacle, "threads") == 0) {
+    assert(setuid(61874) == 0);
+    limit(RLIMIT_NPROC, 3);
+  }
+  for (int child = 0; child < children; ++child) {
+    const pid_t pid = fork();
+    assert(pid >= 0);
+    if (pid != 0) continue;
+    const long from = child * share % bytes;
+    check(from, from + share);
+    heap[from] = 0;
+    char* last = heap + bytes - 4096;
+    assert(madvise(last, 4096, MADV_DONTNEED) == 0 && *last == 0 && munmap(last, 4096) == 0);
+    char* fresh = calloc(4, kMiB);
+    assert(fresh == 0 || (fresh[kMiB]++ == 0 && realloc(fresh, 8 * kMiB) != 0));
+    _exit(close(gate[1]) + read(gate[0], heap, 1));
+  }
+  check(0, bytes);
+  for (close(gate[1]); wait(&status) > 0;) assert(status == 0);
+  check(0, bytes);
+  return write(1, "passed\\n", 7) != 7;
+}
+"""
+
+
+@pytest.fixture
+def forker(work):
+    """It takes the obstacle, the heap's MiB, each child's KiB and the number of children."""
+    assert run(["gcc", "-xc", "-", "-o", work / "forker"], input=FORKER).returncode == 0
+    return work / "forker"
+
+
+@pytest.mark.parametrize(
+    "obstacle, reason",
+    [
+        ("root", "has no /proc"),
+        ("addresses", "ulimit -v"),
+        ("descriptors", "ulimit -n"),
+        ("threads", "ulimit -u"),
+    ],
+)
+def test_it_reads_evicted_pages_and_changes_its_mappings(cluster, work, forker, obstacle, reason):
+    done, report = run_job(cluster, work, [forker, obstacle, "32", "512", "1"])
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+    assert done.stderr.count("\n") == 1 and reason in done.stderr
+    assert was_paged(report)
+
+
+def test_one_beyond_its_limit_of_data_has_the_thread(cluster, work, forker):
+    done, report = run_job(cluster, work, [forker, "data", "32", "24576", "1"])
+    assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
+    assert was_paged(report)
+
+
+@pytest.mark.parametrize("memory", ["16M", "512M"], ids=["paged", "fitting"])
+def test_many_of_them_leave_their_parent_room(start_cluster, work, forker, memory):
+    cluster = start_cluster(4, memory=memory, disk="none", net_delay=0)
+    done, report = run_job(cluster, work, [forker, "root", "32", "256", "12"])
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+    assert was_paged(report) == (memory == "16M")
+
+
+def test_a_shell_beyond_its_limit_of_addresses_starts_a_pipeline(cluster):
+    script = f"heap=$(head -c {8 * MIB} /dev/zero | tr '\\0' a); ulimit -v 40000; /bin/echo a | cat"
+    status, output = run_briefly(cluster.job(0, ["bash", "-c", script]), 120)
+    assert (status, output.splitlines()[-1]) == (0, "a"), output
+
+
+def test_those_that_take_the_whole_node_end_their_job_and_no_other(cluster, work, forker):
+    status, output = run_briefly(cluster.job(0, [forker, "root", 32, 1024, 20]), 120, cwd=work)
+    assert status == 125 and "a child needs memory, and cannot evict" in output
+    done, _ = run_job(cluster, work, [forker, "none", 32, 1024, 2])
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
