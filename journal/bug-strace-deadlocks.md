@@ -10,11 +10,19 @@ tracer lacks: under `strace --seccomp-bpf`, a thread without a tracer would get 
 
 **Test.** `test_a_job_goes_on_under_strace` hangs without the fix. It costs one read of `/proc/self/status` at each program's start.
 
-**Still open.** `strace -f -p` attaches to every thread. From Linux 6.13 the agent's own filter also hides the tracer's, if `strace -f` is outside the job and the program
-is not the job's first. `test_a_job_goes_on_when_strace_attaches_to_all_its_threads` is expected to fail.
+**From outside the job.** From Linux 6.13 a program inherits the filter of an earlier one's agent, which a tracer outside the job lacks. So `strace -f pagelend run -- SCRIPT` still hung.
+That filter no longer counts if the tracer's environment names no job. `test_a_script_goes_on_under_strace_from_outside_its_job` shows it.
+
+**`strace -f -p`** attaches to every thread. In five hangs of five it had stopped the agent's inside its turn to move pages, in which the node reads no faults.
+Before each batch that thread now makes two `getrusage` calls, whose count of waits shows whether it is stopped at each call. If so, a new thread with `CLONE_UNTRACED` carries the batch out.
+A debugger makes no such stops, and must keep the thread, since a breakpoint kills one that nobody traces. `test_a_job_goes_on_when_strace_attaches_to_all_its_threads` hung before. The two calls are the cost.
+
+**Still open.** A batch that is under way when `strace` attaches stays traced. With a program that did nothing but fault and write, that hung in 0 attachments of 50 with one thread, and in 10 of 50 with four.
+The job goes on once `strace` is killed. `test_strace_attaches_in_the_middle_of_an_eviction` is expected to fail. A program with a seccomp filter of its own does not make the two calls.
 
 | Not built | Why |
 |---|---|
 | Serve the tracer's fault beyond the limit | Its page can be in the staging area, halfway through a batch. |
 | Fail that fault, by poisoning the page | The program's own threads would get SIGBUS. |
 | Be the thread's tracer ourselves | A debugger could then not attach. |
+| Evict from a process, which `strace` would not find | It would outlive a kill of the job's process, with its pages in hand. |

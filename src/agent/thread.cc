@@ -26,6 +26,7 @@
 #include "agent/process.h"
 #include "agent/stand_in.h"
 #include "agent/stopped_call.h"
+#include "agent/tracing.h"
 #include "agent/userfaultfd.h"
 
 namespace pagelend::agent {
@@ -222,6 +223,19 @@ bool carry_out_batch(const Link::Received& request, Eviction& eviction) {
   return false;
 }
 
+// The node holds every fault on a victim until it has heard that the batch is done.
+bool finish_batch(const Link::Received& request, Eviction& eviction, const Link& link,
+                  const std::optional<Lifeline>& lifeline) {
+  bool goes_on = false;
+  run_untraced([&] {
+    goes_on = carry_out_batch(request, eviction);
+    if (!goes_on) return;
+    if (lifeline) lifeline->disarm();
+    link.send({.kind = Kind::done});
+  });
+  return goes_on;
+}
+
 // The node sends only these before it has recorded the agent for the next daemon.
 bool is_preliminary(Kind kind) {
   return kind == Kind::lifeline || kind == Kind::unsupervised || kind == Kind::idle;
@@ -273,9 +287,7 @@ bool serve(const Link& link, const Userfaultfds& fds) {
       if (!supervised) say_why_killed("its node's daemon has stopped, or has ended its job");
       return true;
     }
-    if (!carry_out_batch(request, eviction)) return true;
-    if (lifeline) lifeline->disarm();
-    link.send({.kind = Kind::done});
+    if (!finish_batch(request, eviction, link, lifeline)) return true;
   }
 }
 

@@ -1,12 +1,17 @@
 #include "agent/tracing.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <charconv>
 #include <string_view>
 
+#include "agent/grant.h"
+#include "agent/guards.h"
+#include "agent/libc.h"
 #include "agent/proc_file.h"
+#include "agent/protocol.h"
 
 namespace pagelend::agent {
 namespace {
@@ -26,6 +31,29 @@ int number_in(const char* path, std::string_view name) {
   return number;
 }
 
+// The agent's filter is inherited from an earlier program of the job, which the tracer may not be.
+bool has_filter_beyond(const char* tracers_environment) {
+  if (advise({}, kInstallGuard) == 0 || install_guard({}) != 0) return false;
+  constexpr std::string_view kName = job::kTokenVariable;
+  const ProcFile file(tracers_environment);
+  char room[4096];
+  for (size_t at = 0;; at += sizeof room - kName.size()) {
+    const std::span<char> text = file.read(std::span<char>(room), at);
+    if (!std::ranges::search(text, kName).empty()) return false;
+    if (text.size() < sizeof room) return !text.empty();
+  }
+}
+
+// Each such stop counts as a wait. A debugger makes none, and its breakpoints would kill a thread
+// that it does not trace.
+bool stops_at_each_call() {
+  rusage before{};
+  rusage after{};
+  sys(SYS_getrusage, RUSAGE_THREAD, &before);
+  sys(SYS_getrusage, RUSAGE_THREAD, &after);
+  return after.ru_nvcsw >= before.ru_nvcsw + 2;
+}
+
 }  // namespace
 
 // A filter that the tracer lacks may be the one by which it chooses calls, as under strace's
@@ -36,8 +64,11 @@ void look_at_tracer() {
   is_traced = tracer > 0;
   if (!is_traced) return;
   char path[32] = "/proc/";
-  std::ranges::copy("/status", std::to_chars(&path[6], &path[20], tracer).ptr);
-  if (number_in(kOurs, kFilters) == number_in(path, kFilters)) flags = CLONE_UNTRACED;
+  char* name = std::to_chars(&path[6], &path[20], tracer).ptr;
+  std::ranges::copy("/status", name);
+  const int more = number_in(kOurs, kFilters) - number_in(path, kFilters);
+  std::ranges::copy("/environ", name);
+  if (more == 0 || (more == 1 && has_filter_beyond(path))) flags = CLONE_UNTRACED;
 }
 
 bool has_tracer() { return is_traced; }
@@ -48,5 +79,17 @@ bool sees_tracers_thread() {
 }
 
 int flags_against_tracer() { return flags; }
+
+// The other thread has the rest of this one's stack.
+void run_untraced(int (*work)(void*), void* argument) {
+  constexpr int kFlags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD |
+                         CLONE_SYSVSEM | CLONE_VFORK | CLONE_UNTRACED;
+  static constinit Found<decltype(clone), find_in_libc> libc_clone("clone");
+  char* stack = static_cast<char*>(__builtin_frame_address(0)) - kOsPageBytes;
+  if (is_traced || !may_open_files() || !stops_at_each_call() ||
+      libc_clone.get()(work, stack, kFlags, argument) < 0) {
+    work(argument);
+  }
+}
 
 }  // namespace pagelend::agent

@@ -14,4 +14,16 @@ bool sees_tracers_thread();
 /// tracees go on. So the agent's thread is started with these flags, which hide it if they can.
 int flags_against_tracer();
 
+/// Runs `work` for the agent's thread. If such a tracer has attached to that since, it waits for
+/// another thread to do it, of which the tracer knows nothing.
+void run_untraced(int (*work)(void*), void* argument);
+template <class Work>
+void run_untraced(Work work) {
+  const auto call = [](void* same) {
+    (*static_cast<Work*>(same))();
+    return 0;
+  };
+  run_untraced(call, &work);
+}
+
 }  // namespace pagelend::agent

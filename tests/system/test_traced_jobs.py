@@ -1,7 +1,9 @@
 """Tracers stop a job's threads, read its memory and change its code."""
 
+import contextlib
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -35,19 +37,74 @@ def test_a_job_goes_on_under_strace(cluster, work, plain):
     assert was_paged(report) and (work / "calls").read_text().count('", 32) = 32') > 3000
 
 
-@pytest.mark.xfail(strict=False, reason="strace takes the agent's thread too")
-def test_a_job_goes_on_when_strace_attaches_to_all_its_threads(cluster, work, plain):
-    job, pid = start_job(cluster, [sys.executable, "-c", WRITER])
+@pytest.mark.parametrize("options", [[], ["--seccomp-bpf", "-eioctl"]], ids=["all", "filter"])
+def test_a_script_goes_on_under_strace_from_outside_its_job(cluster, work, plain, options):
+    """Python inherits the filter of the shell's agent. Under its own, strace stops at few calls."""
+    command = ["sh", "-c", '"$@"; exit', "sh", sys.executable, "-c", WRITER]
+    prefix = ["strace", "-f", "-o", "calls", *options]
+    done, report = run_job(cluster, work, command, prefix=prefix, input="\n")
+    assert (done.returncode, done.stdout.split()[-1]) == (0, plain), done.stderr
+    assert was_paged(report)
+    assert ("UFFDIO_CONTINUE" in (work / "calls").read_text()) == bool(options)
+
+
+@contextlib.contextmanager
+def traced(pid, work):
     tracer = subprocess.Popen(["strace", "-qf", "-o", work / "calls", "-p", str(pid)])
     try:
-        status = Path(f"/proc/{pid}/status")
-        wait_for(lambda: "TracerPid:\t0" not in status.read_text(), "strace", TIMEOUT)
-        assert job.communicate("\n", 15)[0].strip() == plain
+        yield tracer
     finally:
         tracer.kill()
         tracer.wait()
+
+
+def test_a_job_goes_on_when_strace_attaches_to_all_its_threads(cluster, work, plain):
+    job, pid = start_job(cluster, [sys.executable, "-c", WRITER])
+    tasks = list(Path(f"/proc/{pid}/task").iterdir())
+    with job, traced(pid, work):
+        wait_for(
+            lambda: all("TracerPid:\t0" not in (task / "status").read_text() for task in tasks),
+            "strace",
+            TIMEOUT,
+        )
+        assert job.communicate("\n", TIMEOUT)[0].strip() == plain
+    assert "CLONE_UNTRACED" in (work / "calls").read_text()
+
+
+BUSY_WRITER = """
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+static char heap[40 << 20];
+static void* work(void* unused) {
+  for (const int null = open("/dev/null", O_WRONLY);;)
+    heap[rand() % sizeof heap] = write(null, heap + rand() % sizeof heap, 1);
+}
+int main() {
+  for (pthread_t thread, count = 0; count < 4; ++count) pthread_create(&thread, 0, work, 0);
+  dprintf(1, "ready %d\\n", getpid());
+  getchar();
+}
+"""
+
+
+@pytest.mark.xfail(strict=False, reason="the batch that is under way is still traced")
+def test_strace_attaches_in_the_middle_of_an_eviction(cluster, work):
+    build = ["gcc", "-pthread", "-xc", "-", "-o", work / "busy"]
+    assert run(build, input=BUSY_WRITER).returncode == 0
+    job, pid = start_job(cluster, [work / "busy"])
+    try:
+        for _ in range(20):
+            time.sleep(0.05)
+            with traced(pid, work) as tracer:
+                time.sleep(0.2)
+                tracer.terminate()
+                tracer.wait(5)
+    finally:
         job.kill()
-        job.wait()
+        job.communicate()
 
 
 ALLOCATOR = """
