@@ -90,17 +90,37 @@ def test_a_job_that_fits_its_cgroup_loses_no_page_to_a_restart(in_cgroup, roomy,
     assert report["takeovers"] == 1 and sum(report["evictions"].values()) == 0
 
 
-@pytest.mark.xfail(
+no_brake = pytest.mark.xfail(
     ":memory:" in Path("/proc/self/cgroup").read_text(),
     strict=False,
     reason="under cgroup v1 nothing holds a program back until the job has made room",
 )
+
+
+@no_brake
 def test_a_job_gives_way_to_a_program_that_comes_later(in_cgroup, roomy):
     with start([*in_cgroup, *roomy.job(0, heap(200))]) as job:
         assert job.stdout.readline() == "ready\n"
         other = subprocess.run([*in_cgroup, sys.executable, "-c", "bytes([1]) * (70 << 20)"])
         job.communicate(timeout=TIMEOUT)
     assert (job.returncode, other.returncode) == (0, 0)
+
+
+@no_brake
+def test_a_job_gives_way_to_its_own_shared_memory(in_cgroup, roomy, work):
+    """In a plain run the kernel drops the index's pages to make room."""
+    script = """
+import mmap, zlib
+file = open("index", "rb")
+index = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+zlib.crc32(index)
+mmap.mmap(-1, 96 << 20, flags=mmap.MAP_SHARED | mmap.MAP_POPULATE)
+"""
+    with open(work / "index", "wb") as index:
+        index.writelines([os.urandom(MIB)] * 260)
+        os.fsync(index.fileno())
+    command = [*in_cgroup, *roomy.job(0, [sys.executable, "-c", script])]
+    assert subprocess.run(command, cwd=work, timeout=TIMEOUT).returncode == 0
 
 
 @pytest.mark.parametrize("mib", [128, 200], ids=["few", "most of the limit"])

@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -87,6 +88,26 @@ def test_verbs_reach_a_nodes_jobs_and_no_others(start_cluster, ordinary_user):
         cluster.down()
         assert [state_of(pid) for pid in (*daemons, bystander.pid)] == [None] * 3
         assert bystander.process.wait(timeout=10) != 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_verbs_do_not_wait_for_a_hung_stranger(start_cluster, program, work):
+    """A pipe stands in for its environment, since a real lock would hold up the other tests."""
+    cluster = start_cluster(1, memory="32M", disk="none")
+    os.mkfifo(work / "environ")
+    with (
+        heap_job(cluster.job(0, heap_command(1))) as job,
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE) as stranger,
+        open(work / "environ", "r+b", buffering=0) as environ,
+    ):
+        environ.write(b"A=")
+        hide = f'mount --bind {work}/environ /proc/{stranger.pid}/environ || exit 99; exec "$@"'
+        kill = [program, "cluster", "kill", "--dir", cluster.dir, "0"]
+        done = subprocess.run(["unshare", "--mount", "sh", "-c", hide, "sh", *kill], timeout=60)
+        if done.returncode == 99:
+            pytest.skip("this machine lets nobody mount")
+        assert (done.returncode, state_of(job.pid), stranger.poll()) == (0, None, None)
+        assert select.select([environ], [], [], 0)[0] == [], "the command never read the pipe"
 
 
 def test_a_partition_outlasts_restarts_and_pauses(start_cluster):
