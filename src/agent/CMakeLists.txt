@@ -7,7 +7,8 @@ target_compile_options(pagelend_agent PRIVATE -fno-exceptions -fno-rtti -fno-thr
                                               -fno-stack-protector -fno-sanitize=all -U_GLIBCXX_ASSERTIONS)
 target_compile_definitions(pagelend_agent PRIVATE PAGELEND_AGENT_FILE="$<TARGET_FILE_NAME:pagelend_agent>")
 set_source_files_properties(line_reader.cc PROPERTIES COMPILE_OPTIONS "-O2;$<$<CXX_COMPILER_ID:Clang>:-mno-implicit-float>")
-target_link_options(pagelend_agent PRIVATE -fno-sanitize=all LINKER:--as-needed,-z,now,-z,initfirst,-z,defs)
+target_link_options(pagelend_agent PRIVATE -fno-sanitize=all LINKER:--as-needed,-z,now,-z,initfirst,-z,defs
+                                           LINKER:-Bsymbolic-functions)
 # A container may have no C++ library, so any use of it must fail here.
 target_link_libraries(pagelend_agent PRIVATE -nodefaultlibs c gcc)
 install(TARGETS pagelend_agent DESTINATION ${CMAKE_INSTALL_LIBDIR}/pagelend)

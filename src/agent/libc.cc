@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <cstring>
 
@@ -109,6 +110,11 @@ bool write_code(void* to, const void* code, size_t bytes) {
 void visit_objects(int (*visit)(dl_phdr_info*, size_t, void*), void* data) {
   static constinit Found<decltype(dl_iterate_phdr), find_in_libc> iterate("dl_iterate_phdr");
   (iterate.get() != nullptr ? iterate.get() : dl_iterate_phdr)(visit, data);
+}
+
+long libc_syscall(long number, long a, long b, long c, long d, long e, long f) {
+  static constinit Found<decltype(syscall), find_in_libc> call("syscall");
+  return (call.get() != nullptr ? call.get() : syscall)(number, a, b, c, d, e, f);
 }
 
 // dlsym does not look into what was loaded with RTLD_LOCAL. dl_iterate_phdr locks the list.

@@ -71,6 +71,9 @@ class Found {
 /// libc's own dl_iterate_phdr. A program's might take a lock that the caller holds.
 void visit_objects(int (*visit)(dl_phdr_info*, size_t, void*), void* data);
 
+/// libc's own `syscall`. An emulator may have a function of that name.
+long libc_syscall(long number, long a, long b = 0, long c = 0, long d = 0, long e = 0, long f = 0);
+
 /// The next definition of a symbol that the agent defines, in any library, or null. It may
 /// allocate.
 void* find_after_agent(const char* name);

@@ -34,7 +34,7 @@ void before_vectors(int fd, off_t offset) {
 }
 
 ssize_t write_by_number(int fd, const void* data, size_t bytes) {
-  return syscall(SYS_write, fd, data, bytes);
+  return libc_syscall(SYS_write, fd, reinterpret_cast<long>(data), static_cast<long>(bytes));
 }
 
 // The kernel takes the vectors one by one there too, and has checked them by now.
@@ -54,8 +54,9 @@ ssize_t finish_vectors(int fd, const iovec* vectors, int count, off_t offset, bo
     char* data = static_cast<char*>(part.iov_base) + part.iov_len - bytes;
     const off_t start = offset < 0 ? offset : offset + static_cast<off_t>(done);
     const auto transfer = [=](size_t skipped) {
-      return syscall(start < 0 ? at_position : at_offset, fd, data + skipped, bytes - skipped,
-                     start + skipped);
+      return libc_syscall(start < 0 ? at_position : at_offset, fd,
+                          reinterpret_cast<long>(data + skipped),
+                          static_cast<long>(bytes - skipped), start + static_cast<off_t>(skipped));
     };
     done += std::max(0L, transfer_whole(fd, bytes, start, writes, transfer));
   }
@@ -123,19 +124,20 @@ ssize_t on_stdio_write(FILE* stream, const char* data, ssize_t bytes) {
 // Each passes on six whole words, whether its caller has given them or not. A library may have a
 // function of its own by that name.
 // NOLINTBEGIN(*-macro-parentheses)
-#define VECTORS(name, position, writes)                                                       \
-  __attribute__((visibility("default"))) ssize_t wrap_##name(long, const iovec*, long, off_t, \
-                                                             long, long) __asm__(#name);      \
-  ssize_t wrap_##name(long fd, const iovec* vectors, long count, off_t offset, long flags,    \
-                      long last) {                                                            \
-    static constinit Found<decltype(wrap_##name)> next(#name);                                \
-    if (next.get() == nullptr)                                                                \
-      return syscall(writes ? SYS_pwritev2 : SYS_preadv2, static_cast<int>(fd), vectors,      \
-                     static_cast<int>(count), offset, 0, flags);                              \
-    if (writes) before_vectors(static_cast<int>(fd), position);                               \
-    const ssize_t result = next.get()(fd, vectors, count, offset, flags, last);               \
-    return finish_vectors(static_cast<int>(fd), vectors, static_cast<int>(count), position,   \
-                          writes, result);                                                    \
+#define VECTORS(name, position, writes)                                                        \
+  __attribute__((visibility("default"))) ssize_t wrap_##name(long, const iovec*, long, off_t,  \
+                                                             long, long) __asm__(#name);       \
+  ssize_t wrap_##name(long fd, const iovec* vectors, long count, off_t offset, long flags,     \
+                      long last) {                                                             \
+    static constinit Found<decltype(wrap_##name)> next(#name);                                 \
+    if (next.get() == nullptr)                                                                 \
+      return libc_syscall(writes ? SYS_pwritev2 : SYS_preadv2, static_cast<int>(fd),           \
+                          reinterpret_cast<long>(vectors), static_cast<int>(count), offset, 0, \
+                          flags);                                                              \
+    if (writes) before_vectors(static_cast<int>(fd), position);                                \
+    const ssize_t result = next.get()(fd, vectors, count, offset, flags, last);                \
+    return finish_vectors(static_cast<int>(fd), vectors, static_cast<int>(count), position,    \
+                          writes, result);                                                     \
   }
 
 VECTORS(readv, -1, false)

@@ -51,6 +51,20 @@ HIDDEN(const void*, memmem,
   return nullptr;
 }
 
+HIDDEN(const char*, memchr, (const char* text, int letter, size_t bytes)) {
+  for (size_t at = 0; at < bytes; ++at) {
+    if (text[at] == static_cast<char>(letter)) return text + at;
+  }
+  return nullptr;
+}
+
+HIDDEN(const char*, memrchr, (const char* text, int letter, size_t bytes)) {
+  while (bytes-- > 0) {
+    if (text[bytes] == static_cast<char>(letter)) return text + bytes;
+  }
+  return nullptr;
+}
+
 HIDDEN(size_t, strnlen, (const char* text, size_t most)) {
   size_t length = 0;
   while (length < most && text[length] != '\0') ++length;
@@ -97,6 +111,11 @@ HIDDEN(size_t, strcspn, (const char* text, const char* letters)) {
   size_t length = 0;
   while (own_strchr(letters, text[length]) == nullptr) ++length;
   return length;
+}
+
+HIDDEN(const char*, strpbrk, (const char* text, const char* letters)) {
+  text += own_strcspn(text, letters);
+  return *text != '\0' ? text : nullptr;
 }
 
 // NOLINTEND(*-use-internal-linkage, *-non-const-parameter)

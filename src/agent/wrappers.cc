@@ -78,7 +78,7 @@ using namespace pagelend::agent;  // NOLINT(google-build-using-namespace)
 #define NEXT(symbol, ...) static_cast<int>(call(next_##symbol.get(), __VA_ARGS__))
 
 WRAPPER(pidfd_getfd, (int pidfd, int fd, unsigned flags)) {
-  return static_cast<int>(syscall(SYS_pidfd_getfd, pidfd, fd, flags));
+  return static_cast<int>(libc_syscall(SYS_pidfd_getfd, pidfd, fd, flags));
 }
 
 WRAPPER(_Fork, ()) {
@@ -101,9 +101,9 @@ WRAPPER(chroot, (long path)) {
   return NEXT(chroot, path);
 }
 
-WRAPPER(unshare, (int flags)) { return static_cast<int>(syscall(SYS_unshare, flags)); }
+WRAPPER(unshare, (int flags)) { return static_cast<int>(libc_syscall(SYS_unshare, flags)); }
 
-WRAPPER(setns, (int fd, int kinds)) { return static_cast<int>(syscall(SYS_setns, fd, kinds)); }
+WRAPPER(setns, (int fd, int kinds)) { return static_cast<int>(libc_syscall(SYS_setns, fd, kinds)); }
 
 WRAPPER(close, (int fd)) {
   forget_opened(fd);
@@ -111,7 +111,7 @@ WRAPPER(close, (int fd)) {
 }
 
 WRAPPER(close_range, (unsigned first, unsigned last, int flags)) {
-  return has_passage() ? static_cast<int>(syscall(SYS_close_range, first, last, flags))
+  return has_passage() ? static_cast<int>(libc_syscall(SYS_close_range, first, last, flags))
                        : NEXT(close_range, first, last, flags);
 }
 
