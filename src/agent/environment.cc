@@ -13,10 +13,23 @@
 namespace pagelend::agent {
 namespace {
 
-/// The job's four, and the table's end.
-constexpr size_t kAddedEntries = 5;
-/// It covers names, prefixes, a passage's path, the run directory and the token.
-constexpr size_t kAddedBytes = 512;
+/// The job's five, and the table's end.
+constexpr size_t kAddedEntries = 6;
+/// It covers names, prefixes, a passage's path, the run directory and the job's other values.
+constexpr size_t kAddedBytes = 640;
+
+/// It follows the agent in LD_PRELOAD, where the loader takes it for mere separators.
+constexpr const char* kUnseen = ": :";
+/// A program may overwrite its environment, so this is a digest. Zero stands for none.
+constinit uint64_t other_libraries = 0;
+
+uint64_t digest_of(std::string_view libraries) {
+  uint64_t digest = 0;
+  for (const char letter : libraries) {
+    if (letter != ' ' && letter != ':') digest = (digest + letter) * 0x9e3779b97f4a7c15U;
+  }
+  return digest;
+}
 
 size_t count_of(char* const* environment) {
   size_t count = 0;
@@ -56,9 +69,27 @@ const char* value_of(const char* entry) {
   return entry != nullptr ? std::strchr(entry, '=') + 1 : "";
 }
 
+void look_at_preload(char** environment, bool may_hide) {
+  char* value = const_cast<char*>(value_of(find_entry(environment, kPreload)));
+  std::string_view others = value;
+  if (!others.starts_with(agent_path())) return;
+  char* end = value + others.size();
+  others.remove_prefix(std::strlen(agent_path()));
+  other_libraries = digest_of(others);
+  if (!may_hide || !others.starts_with(kUnseen)) return;
+  others.remove_prefix(std::strlen(kUnseen));
+  std::fill(std::ranges::copy(others, value).out, end, '\0');
+}
+
+bool preloads_the_same_again(char* const* environment) {
+  return other_libraries != 0 &&
+         digest_of(value_of(find_entry(environment, kPreload))) == other_libraries;
+}
+
 size_t JobEnvironment::bytes_for(char* const* environment) {
   const size_t count = count_of(environment);
-  size_t bytes = (count + kAddedEntries) * sizeof(char*) + std::strlen(agent_path()) + kAddedBytes;
+  size_t bytes =
+      (count + kAddedEntries) * sizeof(char*) + 2 * std::strlen(agent_path()) + kAddedBytes;
   for (const char* entry : std::span(environment, count)) {
     if (std::strstr(entry, kPreload) != nullptr) bytes += 2 * std::strlen(entry);
   }
@@ -82,6 +113,12 @@ void JobEnvironment::join(const char* agent, const char* others, const char* pre
   set(prefix, kPreload, {agent, *others != '\0' ? ":" : "", others});
   set(prefix, kRunDirVariable, {value_of(membership.run_dir_entry)});
   set(prefix, job::kTokenVariable, {value_of(membership.token_entry)});
+  set(prefix, kErrorsVariable, {membership.errors.data()});
+}
+
+void JobEnvironment::join_unseen(const char* agent, const char* others) {
+  join(agent, "");
+  set("", kPreload, {agent, kUnseen, others});
 }
 
 void JobEnvironment::mark_as_named() {

@@ -14,6 +14,14 @@ inline constexpr const char* kPreload = "LD_PRELOAD";
 /// It holds the id of a process that has been named as unpaged, so that nobody names it again.
 inline constexpr const char* kNamedVariable = "PAGELEND_UNPAGED";
 
+// Some programs set LD_PRELOAD and start themselves anew, until it has exactly that value. So one
+// that sets it to the libraries that it already has beside the agent gets it as it has asked.
+
+/// Call it when the program starts. `may_hide` is false if a raw call might start the next.
+void look_at_preload(char** environment, bool may_hide);
+/// Whether the variable names just those libraries, and at least one.
+bool preloads_the_same_again(char* const* environment);
+
 /// A copy of an environment, in which the job's variables are set anew. It allocates nothing.
 class JobEnvironment {
  public:
@@ -26,6 +34,8 @@ class JobEnvironment {
   /// Sets the variables that make a program load `agent` and then `others`, and join the job.
   /// Their names start with `prefix`, of at most 16 letters. Call it once at most.
   void join(const char* agent, const char* others, const char* prefix = "");
+  /// The same for a program that is to see only `others` in its variable.
+  void join_unseen(const char* agent, const char* others);
   void mark_as_named();
   char* const* entries() const { return table_; }
 

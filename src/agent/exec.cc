@@ -44,7 +44,7 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
   // A program with musl loads the agent, which then says so itself.
   bool is_named = reason != nullptr;
   if (reason == kGainsPrivileges && has_paid_for_filter()) {
-    say({path, " gains no privileges: start it from the job's shell script"});
+    warn(path, " gains no privileges: start it from the job's shell script");
     is_named = false;
   } else if (reason != nullptr && reason != kLacksGnuLibc) {
     warn_unpaged(path, reason);
@@ -67,7 +67,11 @@ long on_execveat(int folder, const char* path, char* const* arguments, char* con
   if (failed(memory)) return memory;
 
   JobEnvironment changed(environment, reinterpret_cast<void*>(memory));
-  if (agent != nullptr) changed.join(agent, value_of(find_entry(changed.entries(), kPreload)));
+  if (agent != nullptr && preloads_the_same_again(environment)) {
+    changed.join_unseen(agent, value_of(find_entry(environment, kPreload)));
+  } else if (agent != nullptr) {
+    changed.join(agent, value_of(find_entry(changed.entries(), kPreload)));
+  }
   if (is_named) changed.mark_as_named();
   const long result = execute(folder, path, arguments, changed.entries(), flags);
   if (!on_stack) sys(SYS_munmap, memory, bytes);

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <charconv>
+#include <ranges>
 
 #include "agent/environment.h"
 #include "agent/passage.h"
@@ -97,6 +98,8 @@ bool Membership::read(char** environment) {
       !copy_entry(token_entry, find_entry(environment, job::kTokenVariable))) {
     return false;
   }
+  const std::string_view given = value_of(find_entry(environment, kErrorsVariable));
+  if (given.size() < errors.size()) std::ranges::copy(given, errors.data());
   token = {hexadecimal(value_of(token_entry)), hexadecimal(value_of(token_entry) + 16)};
   return true;
 }
@@ -145,12 +148,27 @@ bool Link::is_broken() const {
   return sys(SYS_poll, &hung_up, 1, 0) > 0;
 }
 
+void warn(const char* subject, std::string_view text, const char* more) {
+  // The node keeps 400 bytes of a note.
+  char line[400] = {};
+  char* end = line;
+  const auto add = [&](std::string_view part) {
+    const size_t room = std::end(line) - 1 - kUnsaidEnd.size() - end;
+    end = std::ranges::copy(part | std::views::take(room), end).out;
+  };
+  add({subject, strnlen(subject, 200)});
+  add(text);
+  add(more);
+  if (membership.errors[0] != '\0' && identity_of(STDERR_FILENO) == membership.errors) {
+    say({line});
+  } else {
+    std::ranges::copy(kUnsaidEnd, end);
+  }
+  note(line);
+}
+
 void warn_unpaged(const char* path, const char* reason) {
-  constexpr const char* kOutside = " runs outside the node's memory limit: ";
-  say({path, kOutside, reason});
-  char text[512];
-  stpcpy(stpcpy(static_cast<char*>(mempcpy(text, path, strnlen(path, 256))), kOutside), reason);
-  note(text);
+  warn(path, " runs outside the node's memory limit: ", reason);
 }
 
 void note(std::string_view text) {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "agent/protocol.h"
+#include "agent/say.h"
 
 namespace pagelend::agent {
 
@@ -18,6 +19,8 @@ struct Membership {
   /// Whole entries of the environment, as "NAME=value".
   char run_dir_entry[96];
   char token_entry[48];
+  /// Of the job's standard error. It is empty if that is not known.
+  FileIdentity errors;
 };
 extern constinit Membership membership;  // NOLINT(*-dynamic-static-initializers)
 
@@ -79,7 +82,9 @@ Link::Received ask_node(Ask ask) {
 
 /// Puts a line into the job's report.
 void note(std::string_view text);
-/// Says on standard error, and in the report, that the program is not paged.
+/// The same for `subject` and then `text`, which the job's standard error shows too.
+void warn(const char* subject, std::string_view text, const char* more = "");
+/// Warns that the program is not paged.
 void warn_unpaged(const char* path, const char* reason);
 
 }  // namespace pagelend::agent

@@ -13,10 +13,7 @@ long explain_refusal(long result) {
   constexpr const char* kReason =
       "a process could not enter a namespace, since it has the agent's thread: do that in a new "
       "program such as unshare(1), or use pagelend run --swap";
-  if (result == -EINVAL && process != nullptr && process->pid == sys(SYS_getpid)) {
-    say({kReason});
-    note(kReason);
-  }
+  if (result == -EINVAL && process != nullptr && process->pid == sys(SYS_getpid)) warn("", kReason);
   return result;
 }
 

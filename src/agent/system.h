@@ -66,9 +66,6 @@ inline Range pages_at(uintptr_t start, size_t bytes) {
   for (;;) sys(SYS_exit_group, 128 + SIGKILL);
 }
 
-/// Prints one line, made of `parts`, by default on standard error.
-void say(std::initializer_list<const char*> parts, long fd = 2);
-
 /// All zeros is unlocked. An orphan takes one that a dead thread has left locked.
 class Lock {
  public:

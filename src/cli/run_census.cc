@@ -7,6 +7,7 @@
 
 #include "admin/job_facts.h"
 #include "agent/environment.h"
+#include "agent/say.h"
 #include "agent/self_sizing.h"
 #include "pager/linux/proc_maps.h"
 #include "pager/linux/proc_threads.h"
@@ -122,7 +123,7 @@ void Census::name_if_escaped(pid_t process) {
       "{} (process {}) has no agent, and its memory is outside the node's memory limit: kernel "
       "swap would page it (pagelend run --swap)",
       printable(name), process);
-  dprintf(STDERR_FILENO, "pagelend: %s\n", note.c_str());
+  agent::say({note.c_str()});
   notes_.insert(note);
 }
 

@@ -7,6 +7,7 @@
 
 #include "admin/client.h"
 #include "admin/job_facts.h"
+#include "agent/say.h"
 #include "agent/self_sizing.h"
 #include "cli/options.h"
 #include "cli/run_last_signals.h"
@@ -117,7 +118,13 @@ int exit_status_of(const Supervisor::Ending& ending) {
 void give_sizing_advice(const nlohmann::json& report) {
   for (const std::string note : report.value("notes", nlohmann::json::array())) {
     if (!note.ends_with(agent::kSizingAdviceEnd)) continue;
-    fmt::print(stderr, "pagelend: the job failed. If it lacked memory: {}\n", printable(note));
+    agent::say({"the job failed. If it lacked memory: ", printable(note).c_str()});
+  }
+}
+
+void say_what_agents_could_not(const nlohmann::json& report) {
+  for (const std::string note : report.value("notes", nlohmann::json::array())) {
+    if (note.ends_with(agent::kUnsaidEnd)) agent::say({printable(note).c_str()});
   }
 }
 
@@ -140,12 +147,14 @@ void write_report(nlohmann::json report, const Supervisor::Ending& ending, const
   note_commands_core(report, ending.wait_status);
   if (!ending.failure.empty()) {
     report["error"] = ending.failure;
-    fmt::print(stderr, "pagelend: the job was ended: {}\n", printable(ending.failure));
+    say_what_agents_could_not(report);
+    agent::say({"the job was ended: ", printable(ending.failure).c_str()});
   } else if (isatty(STDERR_FILENO) != 0 && report.contains("faults")) {
-    fmt::print(stderr, "{}", summary_of_job(report));
+    (void)std::fputs(summary_of_job(report).c_str(), stderr);
   } else {
+    say_what_agents_could_not(report);
     if (ending.wait_status != 0) give_sizing_advice(report);
-    if (has_incomplete_core(report)) fmt::print(stderr, "pagelend: {}\n", pager::kIncompleteCore);
+    if (has_incomplete_core(report)) agent::say({pager::kIncompleteCore});
   }
   if (!file) return;
   const std::string text = report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
@@ -153,7 +162,7 @@ void write_report(nlohmann::json report, const Supervisor::Ending& ending, const
 }
 
 int run_unpaged(const std::vector<std::string>& command, const char* reason) {
-  fmt::print(stderr, "pagelend: this job runs unpaged: {}\n", reason);
+  agent::say({"this job runs unpaged: ", reason});
   std::vector<char*> words(command.size() + 1);
   std::ranges::transform(command, words.begin(),
                          [](const std::string& word) { return const_cast<char*>(word.c_str()); });
@@ -176,7 +185,7 @@ int run(const RunOptions& options, bool& has_started) {
       fmt::format("{}\n{:.{}}", slurm_step().name, fmt::to_string(fmt::join(options.command, " ")),
                   JobFacts::kMaxCommandBytes);
   const SwapFloor swap(run_dir, asked_bytes(options), description, options.or_unpaged);
-  const Launch launch(options.command, swap, options.swap);
+  Launch launch(options.command, swap, options.swap);
   Supervisor supervisor(run_dir, cap_bytes, launch.has_agent(), description);
   if (launch.has_agent()) supervisor.ask_for(line_use, shortcuts);
   Fd file;
@@ -185,6 +194,7 @@ int run(const RunOptions& options, bool& has_started) {
                    "cannot write {}", options.report));
   }
   has_started = true;
+  launch.take_timers();
   Supervisor::Ending ending = supervisor.run(launch);
   nlohmann::json report = nlohmann::json::parse(ending.report.empty() ? "{}" : ending.report);
   const std::string swap_failure = swap.account(report, launch.has_agent(), ending.wait_status);
@@ -246,7 +256,7 @@ void add_run_command(CLI::App& app) {
     } catch (const std::exception& error) {
       if (options->or_unpaged && !has_started)
         throw CLI::RuntimeError(run_unpaged(options->command, error.what()));
-      fmt::print(stderr, "pagelend: {}\n", error.what());
+      agent::say({error.what()});
       const auto* failure = dynamic_cast<const RunFailure*>(&error);
       status = failure != nullptr ? failure->status : job::kFailureStatus;
     }

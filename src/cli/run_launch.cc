@@ -7,6 +7,7 @@
 
 #include "agent/loadable.h"
 #include "agent/passage.h"
+#include "agent/say.h"
 #include "config/config.h"
 #include "config/machine_memory.h"
 #include "pager/limits/allocations.h"
@@ -19,6 +20,7 @@ namespace fs = std::filesystem;
 
 constexpr int kCannotRun = 126;
 constexpr int kNotFound = 127;
+constexpr std::array kTimers{ITIMER_REAL, ITIMER_VIRTUAL, ITIMER_PROF};
 
 std::string variable(const char* name, const char* otherwise = "") {
   const char* value = std::getenv(name);
@@ -76,6 +78,11 @@ Launch::Launch(std::vector<std::string> command, const SwapFloor& swap, bool pre
   getrlimit(RLIMIT_NOFILE, &descriptors_);
 }
 
+void Launch::take_timers() {
+  constexpr itimerval kStopped{};
+  for (const int kind : kTimers) setitimer(kind, &kStopped, &timers_.at(kind));
+}
+
 pid_t Launch::start(const fs::path& run_dir, const job::Token& token) const {
   const pid_t parent = getpid();
   const pid_t child = must(fork(), "cannot start {}", program_);
@@ -103,6 +110,7 @@ pid_t Launch::start(const fs::path& run_dir, const job::Token& token) const {
       preload = agent_ + (preload.empty() ? "" : ":") + preload;
     }
     setenv("LD_PRELOAD", preload.c_str(), 1);
+    setenv(agent::kErrorsVariable, agent::identity_of(STDERR_FILENO).data(), 1);
     setenv(job::kTokenVariable, pager::to_text(token).c_str(), 1);
   }
   std::vector<char*> arguments;
@@ -112,10 +120,11 @@ pid_t Launch::start(const fs::path& run_dir, const job::Token& token) const {
 
   setrlimit(RLIMIT_NOFILE, &descriptors_);
   sigaction(SIGCHLD, &on_child_, nullptr);
+  for (const int kind : kTimers) setitimer(kind, &timers_.at(kind), nullptr);
   sigprocmask(SIG_SETMASK, &blocked_, nullptr);
   execvp(program_.c_str(), arguments.data());
   const int error = errno;
-  fmt::print(stderr, "pagelend: cannot run {}: {}\n", program_, std::strerror(error));
+  agent::say({"cannot run ", program_.c_str(), ": ", std::strerror(error)});
   _exit(error == ENOENT ? kNotFound : kCannotRun);
 }
 

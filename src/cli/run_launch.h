@@ -1,8 +1,10 @@
 #pragma once
 
 #include <sys/resource.h>
+#include <sys/time.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <filesystem>
 #include <string>
@@ -29,6 +31,9 @@ class Launch {
 
   bool has_agent() const { return !agent_.empty(); }
 
+  /// Stops the timers that this process has inherited, such as an `alarm`. The command gets them.
+  void take_timers();
+
   /// Forks and runs the command with the signal mask and limits that the constructor saw.
   pid_t start(const std::filesystem::path& run_dir, const job::Token& token) const;
 
@@ -41,6 +46,8 @@ class Launch {
   sigset_t blocked_{};
   struct sigaction on_child_{};
   rlimit descriptors_{};
+  /// By their numbers, from ITIMER_REAL on.
+  std::array<itimerval, 3> timers_{};
 };
 
 /// What the job may keep resident under Slurm's allocation and its cgroup's limit. Zero if neither

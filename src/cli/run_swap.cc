@@ -11,6 +11,7 @@
 #include "admin/client.h"
 #include "admin/job_facts.h"
 #include "agent/protocol.h"
+#include "agent/say.h"
 #include "cli/run_summary.h"
 #include "config/units.h"
 #include "swap/cgroup_files.h"
@@ -39,7 +40,7 @@ bool is_inside_job() {
 void warn(Json& report, const std::string& text) {
   report["notes"].push_back(text);
   // On a terminal, the job's summary shows every note.
-  if (isatty(STDERR_FILENO) == 0) fmt::print(stderr, "pagelend: {}\n", printable(text));
+  if (isatty(STDERR_FILENO) == 0) agent::say({printable(text).c_str()});
 }
 
 // The node makes room for unpaged memory, but only up to a part of the job's.
@@ -83,8 +84,8 @@ void SwapFloor::enter() const {
                 {"step_bytes", step.rlim_cur}});
     setenv(kCgroupVariable, swap::cgroup_of(getpid()).path.c_str(), 1);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "pagelend: {} cannot use kernel swap: {}\n",
-               or_unpaged_ ? "this job runs unpaged: it" : "the job", error.what());
+    agent::say({or_unpaged_ ? "this job runs unpaged: it" : "the job",
+                " cannot use kernel swap: ", error.what()});
     if (!or_unpaged_) _exit(job::kFailureStatus);
   }
 }

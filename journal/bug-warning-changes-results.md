@@ -1,0 +1,20 @@
+# A warning changed a job's results
+
+**How it showed.** A tester of real programs ran `v=$(tool --version 2>&1)` with a static tool, and the value began with pagelend's warning. A program that had closed standard error and opened a file found the line in that file.
+Where standard error had no reader, the tool died of SIGPIPE before its start. `pagelend run`'s own last warning turned status 0 into SIGPIPE, or into 1 on a full disk.
+
+**Cause.** The agent wrote to whatever descriptor 2 was. Neither it nor `pagelend run` expected a write to fail.
+
+**Fix.** `PAGELEND_STDERR` holds the device and inode of the job's standard error, and the agent warns only there. Otherwise it marks its note, and `pagelend run` prints that at the job's end.
+Both write with SIGPIPE and SIGXFSZ blocked, take back a signal that they have caused, and ignore the failure.
+
+**Tests.** All of `test_warnings.py` failed before.
+
+**Cost.** One more variable in the job's environment.
+
+| Option that lost | Why |
+|---|---|
+| Pass each warning through the node and the keeper | A process in a root without `/proc` cannot reach the node, and must still warn. |
+| Keep a descriptor of the job's standard error in each process | A background process would keep its reader waiting. |
+
+**What is left.** Two messages still go to descriptor 2: why a process is ended, and that the job which a first program's environment names is over.

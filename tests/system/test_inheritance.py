@@ -1,0 +1,47 @@
+"""A program gets what was set for it before its start."""
+
+import signal
+import sys
+
+import pytest
+from pager_kit import run, run_briefly, run_job, was_paged
+
+AGAIN = """
+import os, subprocess, sys
+wanted, words = "libm.so.6 libdl.so.2", [sys.executable, *sys.argv]
+os.environ["STARTS"] = os.environ.get("STARTS", "") + "."
+assert len(os.environ["STARTS"]) < 10
+if os.environ.get("LD_PRELOAD") != wanted:
+    os.environ["LD_PRELOAD"] = wanted
+    sys.exit(subprocess.call(words)) if sys.argv[1] == "child" else os.execv(words[0], words)
+subprocess.check_call([sys.executable, "-c", "print((b'a' * (32 << 20)).count(b'a'))"])
+"""
+
+
+@pytest.mark.parametrize("how", ["exec", "child"])
+def test_a_program_starts_anew_until_it_has_its_own_preload(cluster, work, how):
+    (work / "again.py").write_text(AGAIN)
+    done, report = run_job(cluster, work, [sys.executable, "again.py", how])
+    assert (done.returncode, done.stdout, done.stderr) == (0, f"{32 << 20}\n", "")
+    assert was_paged(report) and report["peak_touched_bytes"] > 32 << 20
+
+
+@pytest.mark.xfail(strict=True, reason="the agent puts the variable back")
+def test_a_program_starts_anew_until_it_has_no_preload(cluster, work):
+    script = '[ -z "$LD_PRELOAD" ] || { [ $1 -lt 9 ] && LD_PRELOAD= exec sh again $(($1 + 1)); }'
+    (work / "again").write_text(script)
+    assert run_job(cluster, work, ["sh", "again", 0])[0].returncode == 0
+
+
+def with_alarm(seconds, command):
+    return ["perl", "-e", f"alarm {seconds}; exec @ARGV", *command]
+
+
+def test_an_alarm_from_before_the_job_ends_the_command(cluster):
+    job = with_alarm(2, cluster.job(0, ["sleep", "30"]))
+    assert run_briefly(job, 60) == (-signal.SIGALRM, "")
+
+
+def test_the_command_can_cancel_such_an_alarm(cluster):
+    done = run(with_alarm(1000, cluster.job(0, ["perl", "-e", "print alarm 0"])))
+    assert done.returncode == 0 and 0 < int(done.stdout) <= 1000
