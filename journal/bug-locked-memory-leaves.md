@@ -16,3 +16,7 @@ Every lock is left as one that takes effect on a fault, since `mremap` otherwise
 `test_mlockall_keeps_what_is_mapped`. All fail on 0.2.0.
 
 **Cost.** These calls can now fail at the user's limit of locked memory, as they do without pagelend.
+
+**That fix failed a later `mmap`.** A tester of the core had an ordinary user's program try `mlockall` and go on if refused. The kernel counts all mappings and refuses. The hook counted only anonymous ones and agreed,
+so a later `mmap` failed at `ulimit -l`. Such memory now stays unlocked, as it did for `brk`, and the report says so. Refusing as the kernel would was not chosen: the agent's own addresses are in that count.
+`test_a_program_that_only_tries_mlockall_maps_beyond_its_limit` failed before.

@@ -2,7 +2,11 @@
 
 #include <sys/mman.h>
 
+#include <utility>
+
 #include "agent/files.h"
+#include "agent/grant.h"
+#include "agent/link.h"
 #include "agent/marks.h"
 #include "agent/proc_file.h"
 #include "agent/split_remap.h"
@@ -53,6 +57,12 @@ bool locks_future() { return future_locker != 0 && future_locker == sys(SYS_getp
 
 long lock_on_fault(const Session& session, Range range) {
   return may_lock(session, range) ? lock_between_evictions(range.start, range.bytes()) : 0;
+}
+
+void lock_new_memory(const Session& session, Range range) {
+  static bool has_noted = false;
+  if (failed(lock_on_fault(session, range)) && may_open_files() && !std::exchange(has_noted, true))
+    note("after mlockall, some new memory could not be locked; see ulimit -l");
 }
 
 void review_lock(const Session& session, Range mapping) {

@@ -15,6 +15,9 @@ long on_munlockall();
 bool locks_future();
 /// Locks what is resident in the range, and the rest as it arrives. Gives 0 or a negative errno.
 long lock_on_fault(const Session& session, Range range);
+/// The same under MCL_FUTURE, where it cannot fail: the kernel would have counted files too, and
+/// might have refused the mlockall of a program that goes on without.
+void lock_new_memory(const Session& session, Range range);
 /// Call it after mremap has made a mapping longer, since its lock has grown too.
 void review_lock(const Session& session, Range mapping);
 

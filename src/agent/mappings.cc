@@ -45,8 +45,7 @@ long explain_refusal(long result) {
   static std::atomic<bool> said;
   if (result == -ENOMEM && !said && overcommit_policy() == Overcommit::strict &&
       !said.exchange(true)) {
-    say({kReason});
-    note(kReason);
+    warn("", kReason);
   }
   return result;
 }
@@ -135,7 +134,7 @@ bool move_kernel_break(const Session& session, uintptr_t to) {
     move(kernel_break);
     return false;
   }
-  if (to > kernel_break && locks_future()) lock_on_fault(session, between);
+  if (to > kernel_break && locks_future()) lock_new_memory(session, between);
   kernel_break = to;
   return true;
 }
@@ -172,7 +171,7 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
                           (flags & (MAP_FIXED | MAP_POPULATE | MAP_STACK)) == 0 &&
                           may_ask_later(session, bytes);
   if (adds_memory && !asks_later) ask_for(session, bytes);
-  const bool locks = anonymous && ((flags & MAP_LOCKED) != 0 || (adds_memory && locks_future()));
+  const bool locks = anonymous && (flags & MAP_LOCKED) != 0;
   flags = flags_for_kernel(session, bytes, protection, flags);
   const auto map = [=] { return sys(SYS_mmap, address, bytes, protection, flags, fd, offset); };
   // The node may be taking over the mappings of this file, by a list that lacks the new one.
@@ -190,6 +189,8 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
     return refuse(session, pages_at(start, bytes), -ENOMEM);
   if (locks && failed(lock_on_fault(session, pages_at(start, bytes))))
     return refuse(session, pages_at(start, bytes), -EAGAIN);
+  if (!locks && anonymous && adds_memory && locks_future())
+    lock_new_memory(session, pages_at(start, bytes));
   if (is_read_only_file(protection, flags)) {
     page_file(session, pages_at(start, bytes), fd, offset, (flags & MAP_TYPE) != MAP_PRIVATE);
   }
@@ -265,7 +266,7 @@ long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) 
     unpage_files(Session(), range);
   }
   const bool writable = (protection & PROT_WRITE) != 0;
-  if (writable && locks_future()) lock_on_fault(Session(), range);
+  if (writable && locks_future()) lock_new_memory(Session(), range);
   const auto protect = [&] {
     // Eviction changes the protection of read-only pages, and then changes it back.
     const long result = in_slices(address, bytes, [&](uintptr_t at, size_t part) {

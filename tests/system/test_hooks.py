@@ -27,6 +27,30 @@ def test_mlockall_keeps_what_is_mapped(start_cluster, work, scenarios):
     assert was_paged(report)
 
 
+def test_a_program_that_only_tries_mlockall_maps_beyond_its_limit(
+    start_cluster, work, ordinary_user
+):
+    source = """
+#include <stdio.h>
+#include <sys/mman.h>
+int main() {
+  mmap(0, 16 << 20, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  mlockall(MCL_CURRENT | MCL_FUTURE);
+  void* more = mmap(0, 9 << 20, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  puts(more != MAP_FAILED ? "passed" : "refused");
+}
+"""
+    assert run(["gcc", "-xc", "-", "-o", work / "locks"], input=source).returncode == 0
+    command = ["sh", "-c", "ulimit -l 8192 && exec ./locks"]
+    if run(["sh", "-c", "ulimit -l 8192"], **ordinary_user).returncode != 0:
+        pytest.skip("it takes a limit of locked memory of 8 MiB")
+    assert passes(run(command, **ordinary_user))
+    cluster = start_cluster(1, memory="256M", disk="none")
+    done, report = run_job(cluster, work, command, **ordinary_user)
+    assert passes(done), done
+    assert "see ulimit -l" in str(report["notes"])
+
+
 @pytest.mark.parametrize("limit", ["unlimited", "8192"], ids=["attached_at_once", "small_stack"])
 def test_a_table_that_the_loader_has_copied_keeps_its_values(cluster, built_program, work, limit):
     copy_job_program(built_program, work, "table_library")
