@@ -1,19 +1,45 @@
-# A core file has zeros for evicted pages (open)
+# A core file had zeros for evicted pages
 
-**How it shows.** The review of 0.2.0 found that a debugger shows zeros as a crashed program's values, and that nothing says so.
+**How it showed.** The review of 0.2.0 found that a debugger shows zeros as a crashed program's values, and that nothing says so.
 
-**Cause.** The kernel waits for no userfaultfd while it dumps core, and leaves a hole for each missing page.
+**Cause.** The kernel waits for no userfaultfd while it dumps core (`handle_userfault` returns for `PF_DUMPCORE`), and leaves a hole for each missing page.
 
-**What was done.** `pagelend run` now says that the file is incomplete, and so does a note of the report. It knows that from the command's status. For
-any other process the node sees `CoreDumping` in `/proc`, where it looks every 100 ms, so it can miss a small child's dump.
+**Fix.** The node keeps the tables of a process that has dumped, and sends its stored pages down a socket to a child of the job's keeper. That finds the file by
+`core_pattern` and the process's last folder, and writes each page where the file has zeros. The report waits for it. The tests are in `test_core_files.py`.
 
-| Way to get it right | What speaks against it |
+| Question | Answer | Test that fails without it |
+|---|---|---|
+| How does the node learn of a dump? | `CoreDumping` in `/proc` misses a quick one. But the kernel reads shared memory for the file, so the Control block has a page that nobody uses. It exists after a dump. | Six of them, in the one run that was made |
+| What if something else has read that page? | The node frees it again when it finds the process alive. | `test_a_process_whose_memory_was_only_read_is_not_said_to_have_dumped` |
+| Whose file is it? | The Control block in it has the process's secret number. | `test_another_processes_core_in_its_place_is_left_alone` |
+| Where is a page that the agent was evicting? | In the staging area or the buffer, which are both in the file. The agent notes which. | `dump_core_during_an_eviction`, in 3 runs of 6 |
+| And a page that arrives after the dump has passed its place? | If it came as dirty, it was nowhere. So while a core file is possible, every page arrives clean, and keeps its stored copy. | `test_a_core_file_has_the_pages_that_arrive_during_the_dump`, in 3 runs of 4 |
+
+By hand, a program of four threads that rewrote 80 MB on a node of 32 MB was aborted at 46 random moments, 4 of them with lines, images and scouts. No page of any core was wrong.
+
+**Cost.** Each attached process's limits are read up to 20 times a second. If they allow a core, so is its folder, and with plain core files a write to an evicted page takes two faults.
+The file holds paged files whole, where a plain run's only names them. Pages are sent one run at a time, which is at most 256 KB for each round trip or seek.
+
+**Rejected.**
+
+| Way | What speaks against it |
 |---|---|
 | Bring the pages in first | They do not fit, and no thread of a dumping process runs. |
 | Leave paged ranges out by `MADV_DONTDUMP` | gdb shows zeros for those too, and the resident pages are lost as well. |
-| Write the pages into the file afterwards | The node would have to outlast the process with its tables, and write as its user. Most sites pipe cores to a program, so there is no file. |
 | Allow no core file | The stacks, which are mostly resident, are what most people want of one. |
+| Tell a hole from a page of zeros by `SEEK_HOLE` | NFSv3 shows no holes, and a file system that compresses makes its own. |
+| Spoil the file's header until it is whole | A script that asks gdb for a backtrace at once would get none. |
 
-**Tests.** `test_a_core_file_is_said_to_be_incomplete`, and `test_a_core_file_has_the_evicted_pages`, which is expected to fail.
+**Wrong guess.** The message at first came where `ulimit -c 0` allowed no file: the kernel shows `CoreDumping` before it looks at the limit.
 
-At first the message also came, now and then, where `ulimit -c 0` allowed no file: the kernel shows `CoreDumping` before it looks at the limit. A test of lines failed by that. The node now looks at the limit too.
+## What is left
+
+In the first three cases `pagelend run` says that the core is incomplete.
+
+| Case | Why it stays |
+|---|---|
+| The core goes to a program | The kernel writes zeros into a pipe whose other end root has chosen, and what that program keeps is not the user's to change. Only taking over the machine's `core_pattern` would help. |
+| The file is cut short, out of the user's reach, or another user's | There is no place for the pages, or the user may not have them. |
+| The daemon dies meanwhile | A dead process has no records. The same is said if the node cannot vouch for a page: one with a pinned half, or one whose mapping was changing. |
+| The job reads the file at once | The kernel tells the parent as soon as the process has ended, and only a tracer that was attached before can put that off. Nothing announces a dump, so every process would have to be traced always, which shuts debuggers out. `test_a_core_file_is_whole_when_the_parent_hears_of_the_crash` is expected to fail. |
+| A child of a raw `fork` or of `vfork` dumps, or a child raises its limit and dumps within 0.1 s | The first has no Control block of its own, and the node does not know its pid. Of the second it has not yet seen the limit. |

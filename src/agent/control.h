@@ -255,8 +255,24 @@ struct Control {
   /// the agent's code with signals blocked, until a system call that it makes on its own stack.
   Range hook_stack;
   LayoutCall layout_call;
+  /// Set by the node, so that a core file shows whose it is.
+  uint64_t process;
+  /// Set by the agent, for a core file: where each half of a claimed order's dirty page is.
+  std::array<std::array<uint16_t, 2>, kMaxOrders> places;
+  static constexpr uint16_t kAtHome = 0;
+  static constexpr uint16_t kInBuffer = 1;
+  /// This and those above it number the halves of the staging area.
+  static constexpr uint16_t kFirstStaged = 2;
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
+  /// Nobody uses it, so it has a page only once the kernel has read it for a core. A daemon of
+  /// 0.2.0 makes no room for it.
+  std::array<std::byte, kOsPageBytes> canary;
+
+  volatile uint16_t& place_of(const Order& order, uintptr_t half) {
+    return places[&order - orders.data()][half / kOsPageBytes % 2];
+  }
 };
+static_assert(offsetof(Control, buffer) == 3 * kOsPageBytes, "a running agent has it there");
 
 /// The agent's staging area follows its doorbell. Each of three kinds of victims has room for a
 /// whole batch.

@@ -15,7 +15,7 @@
 #include "cli/run_supervisor.h"
 #include "cli/target.h"
 #include "config/units.h"
-#include "pager/unpaged/core_files.h"
+#include "pager/cores/core_files.h"
 
 namespace pagelend {
 namespace {
@@ -133,18 +133,19 @@ bool has_incomplete_core(const nlohmann::json& report) {
   return std::ranges::count(notes, pager::kIncompleteCore) > 0;
 }
 
-// The node looks only now and then, and may miss a quick dump.
-void note_commands_core(nlohmann::json& report, int wait_status) {
+// The node misses a quick dump if the program has only just allowed it.
+void note_cores(nlohmann::json& report, const Supervisor::Ending& ending) {
   const bool was_paged = report.value("/faults/local"_json_pointer, uint64_t{0}) > 0;
-  if (was_paged && WIFSIGNALED(wait_status) && WCOREDUMP(wait_status) &&
-      !has_incomplete_core(report))
+  const bool was_missed = was_paged && WIFSIGNALED(ending.wait_status) &&
+                          WCOREDUMP(ending.wait_status) && !ending.has_tried_core;
+  if ((was_missed || ending.has_incomplete_core) && !has_incomplete_core(report))
     report["notes"].push_back(pager::kIncompleteCore);
 }
 
 void write_report(nlohmann::json report, const Supervisor::Ending& ending, const Fd& file) {
   report["wall_s"] = std::chrono::duration<double>(ending.wall).count();
   report["exit_status"] = exit_status_of(ending);
-  note_commands_core(report, ending.wait_status);
+  note_cores(report, ending);
   if (!ending.failure.empty()) {
     report["error"] = ending.failure;
     say_what_agents_could_not(report);

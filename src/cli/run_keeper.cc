@@ -5,6 +5,7 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
+#include "cli/run_core_file.h"
 #include "cli/run_descendants.h"
 #include "cli/run_inheritance.h"
 #include "os/descriptor_limit.h"
@@ -29,6 +30,7 @@ void Keeper::live(const std::function<Relay::Started()>& start) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   try {
     started_ = start();
+    command_ = started_.command;
   } catch (const std::system_error& error) {
     fail(error.what());
   }
@@ -48,15 +50,21 @@ void Keeper::follow_command() {
     wait(continue_at_ == kNever ? kForEver : kLookMilliseconds);
     continue_command_if_due();
   }
+  await_cores();
   finish_ = {.kind = Kind::finish, .number = has_children_ ? 1U : 0U};
   tell_finish();
   while (awaits_report_) wait(kForEver);
+  await_cores();
   links_.run_process = links_.questions = -1;
   // If we stay, nobody's `wait` learns of the command's use of resources.
   const auto end = std::chrono::steady_clock::now() + kGrace;
   while (failure_.empty() && has_processes() && std::chrono::steady_clock::now() < end) wait(1);
   if (!failure_.empty()) kill_descendants();
   reap();
+}
+
+void Keeper::await_cores() {
+  while (!core_writers_.empty() && failure_.empty() && links_.run_process >= 0) wait(kForEver);
 }
 
 // A daemon answers the first before it reads the second. If it dies in between, the holder finds
@@ -114,6 +122,7 @@ void Keeper::on_node() {
   const job::Message& message = parcel->message;
   if (message.kind == Kind::hold) hold(message.process, std::move(parcel->fd));
   if (message.kind == Kind::let_go) userfaults_.erase(message.process);
+  if (message.kind == Kind::core) complete_core(*parcel);
   leases_.hear(*parcel);
   if (message.kind == Kind::refused) fail(parcel->text);
   if (message.kind == Kind::resume && finish_) tell_finish();
@@ -131,6 +140,18 @@ void Keeper::hold(uint64_t process, Fd userfault) {
     userfaults_.emplace(process, std::move(userfault));
 }
 
+// The file may be large, and its server may hang.
+void Keeper::complete_core(const pager::Parcel& parcel) {
+  const pid_t writer = fork();
+  if (writer == 0) {
+    prctl(PR_SET_NAME, "page-core");
+    close_all_but({parcel.fd.get()});
+    _exit(complete_core_file(parcel.fd.get(), parcel.text) ? 0 : 1);
+  }
+  if (writer < 0) return void(send_parcel(links_.run, {.kind = Kind::core}));
+  core_writers_[writer] = std::cmp_equal(parcel.message.process, command_);
+}
+
 void Keeper::on_run() { exit_seen_ = !pager::receive_parcel(links_.run) && errno != EAGAIN; }
 
 void Keeper::on_signal() {
@@ -142,6 +163,7 @@ void Keeper::on_signal() {
 // The node then kills all that it knows at once, so that none sees another's pipe end.
 void Keeper::on_run_killed() {
   awaits_report_ = false;
+  links_.run_process = -1;
   if (exit_seen_) return;
   shutdown(links_.node, SHUT_WR);
   fail("pagelend run was killed");
@@ -164,6 +186,11 @@ void Keeper::reap() {
     if (child == started_.relay) {
       started_.relay = 0;
       if (WIFSIGNALED(status)) fail("its relay was killed");
+    }
+    if (const auto writer = core_writers_.extract(child)) {
+      send_parcel(links_.run, {.kind = Kind::core,
+                               .process = writer.mapped() ? 1U : 0U,
+                               .number = status == 0 ? 1U : 0U});
     }
     if (child != started_.command) continue;
     started_.command = 0;

@@ -44,6 +44,8 @@ class Keeper {
   void wait(int milliseconds);
   void on_node();
   void hold(uint64_t process, Fd userfault);
+  void complete_core(const pager::Parcel& parcel);
+  void await_cores();
   void on_run();
   void on_signal();
   void on_run_killed();
@@ -57,6 +59,9 @@ class Keeper {
   Links links_;
   std::map<uint64_t, pager::Userfault> userfaults_;
   LeaseWatch leases_;
+  /// Our children that complete core files, and whether each has the command's.
+  std::map<pid_t, bool> core_writers_;
+  pid_t command_ = 0;
   /// Each is zero once it has exited.
   Relay::Started started_;
   /// `pagelend run` has outlived the command, so it was not killed together with that.

@@ -24,6 +24,10 @@ class Supervisor {
     std::string failure;
     /// What the Census has found.
     std::set<std::string> notes;
+    /// The keeper has seen to the command's core file.
+    bool has_tried_core = false;
+    /// It could not complete that, or another.
+    bool has_incomplete_core = false;
 
     /// How `pagelend run` is to end, as from waitpid.
     int final_status() const {

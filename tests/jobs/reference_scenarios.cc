@@ -500,14 +500,6 @@ SCENARIO(overflow_together_without_access) {
   pause();
 }
 
-// The kernel takes its time over so large a mapping, even if it finds nothing to write.
-SCENARIO(overflow_and_dump_core) {
-  map(std::getenv("SLOW_DUMP") != nullptr ? 16384 * kMiB : kHalf, kReadWrite,
-      kAnonymous | MAP_NORESERVE)[0] = 1;
-  EXPECT(holds(filled(kOverflow, 6), kOverflow, 6));
-  std::abort();
-}
-
 SCENARIO(overflow_with_clean_pages) {
   char* table = filled(kOverflow, 6);
   for (int pass = 0; pass < 400; ++pass) EXPECT(holds(table, kOverflow, 6));

@@ -2,8 +2,6 @@
 
 import json
 import os
-import resource
-import struct
 import subprocess
 from pathlib import Path
 
@@ -11,11 +9,6 @@ import pytest
 from pager_kit import TIMEOUT, copy_job_program, run, run_job
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-needs_core_files = pytest.mark.skipif(
-    Path("/proc/sys/kernel/core_pattern").read_text() != "core\n"
-    or resource.getrlimit(resource.RLIMIT_CORE)[1] != resource.RLIM_INFINITY,
-    reason="needs plain core files",
-)
 KSM_SCANS = Path("/sys/kernel/mm/ksm/pages_scanned")
 
 
@@ -117,30 +110,3 @@ def test_nor_is_a_clean_one(cluster, work, scenarios):
     assert done.returncode == 125 and "cannot leave" in done.stderr
     before, _, after = (work / "calls").read_text().partition("(INJECTED)")
     assert report["evictions"]["clean"] > 0 and "MADV_FREE" in before and "MADV_FREE" not in after
-
-
-def dump_core(cluster, work, scenarios, script):
-    script = "ulimit -c unlimited && " + script.format(f"{scenarios} overflow_and_dump_core")
-    done, report = run_job(cluster, work, ["sh", "-c", script])
-    assert list(work.glob("core*")) and report["evictions"]["dirty"] > 0
-    return done
-
-
-@needs_core_files
-@pytest.mark.parametrize(
-    "script", ["exec {}", "for _ in 1 2 3; do SLOW_DUMP=1 {}; done; true"], ids=["command", "child"]
-)
-def test_a_core_file_is_said_to_be_incomplete(cluster, work, scenarios, script):
-    done = dump_core(cluster, work, scenarios, script)
-    assert "pagelend: a core file of this job is incomplete" in done.stderr
-
-
-@needs_core_files
-@pytest.mark.xfail(strict=True, reason="the kernel waits for no page while it dumps core")
-def test_a_core_file_has_the_evicted_pages(cluster, work, scenarios):
-    dump_core(cluster, work, scenarios, "exec {}")
-    core = next(work.glob("core*")).read_bytes()
-    for index in range(0, 4 << 20, 1 << 16):
-        value = 6 * (2 * index + 0x9E3779B97F4A7C15) % 2**64
-        is_there = struct.pack("Q", value ^ value >> 29) in core
-        assert is_there, index

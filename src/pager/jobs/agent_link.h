@@ -43,6 +43,7 @@ class AgentLink final : AgentDriver::Thread {
   Channel& channel() { return *channel_; }
   /// Its witness is the agent's thread.
   const ProcessHandle& process() const { return process_; }
+  ControlMemory& control() { return control_; }
   /// Only the process itself maps this memfd, and any that shares its memory.
   uint64_t control_inode() const { return control_.inode(); }
 

@@ -46,6 +46,7 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
                       process->take_over().follow_wanted_files();
                       process->give_back_wanted_files();
                     }
+                    for (const auto& core : cores_) core->yield_to_writers();
                   },
               .take_over =
                   [this] {
@@ -260,12 +261,21 @@ void Job::on_runner(const Parcel* parcel) {
     for (const auto& [number, process] : processes_) {
       if (left_others_) process->tell_unsupervised();
     }
-    if (std::ranges::all_of(processes_, [](const auto& each) { return each.second->is_dead(); }) &&
-        !left_others_) {
-      files_.drop_leases();
-    }
-    send_report();
+    is_finishing_ = true;
+    finish_if_due();
   }
+}
+
+// The keeper may hear of a process's end before we do.
+void Job::finish_if_due() {
+  if (!is_finishing_ || reported_ || killed_ || !cores_.empty()) return;
+  if (std::ranges::any_of(processes_, [](auto& each) { return each.second->has_dumped_core(); }))
+    return reap_.no_later_than(node_.loop.timers().now() + 10ms);
+  if (std::ranges::all_of(processes_, [](const auto& each) { return each.second->is_dead(); }) &&
+      !left_others_) {
+    files_.drop_leases();
+  }
+  send_report();
 }
 
 void Job::send_report() {
@@ -310,12 +320,19 @@ void Job::kill_all() {
 void Job::reap() {
   for (const uint64_t number : std::exchange(ended_, {})) {
     if (const auto ended = processes_.extract(number)) {
+      if (!killed_) {
+        auto core =
+            ended.mapped()->send_core(node_, parts_.quota, *runner_, [this] { reap_.soon(); });
+        if (core) cores_.push_back(std::move(core));
+      }
       held_userfaults_.let_go(ended.mapped()->userfault_fd());
     }
     seals_.erase(number);
     if (!runner_ || killed_ || runner_->withdraw(Kind::hold, number)) continue;
     runner_->send({.kind = Kind::let_go, .process = number});
   }
+  std::erase_if(cores_, [this](const auto& core) { return killed_ || core->is_over(); });
+  finish_if_due();
   if (killed_) processes_.clear();
   if (!runner_ && reaper_.empty() && held_userfaults_.empty()) over_();
 }

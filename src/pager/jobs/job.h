@@ -71,6 +71,7 @@ class Job final : Process::Family {
   Offer with_seal(uint64_t process, Fd file);
   void tell_keeper(const job::Message& message, int fd);
   void on_runner(const Parcel* parcel);
+  void finish_if_due();
   void send_report();
   void keep_leases();
   void kill_all();
@@ -95,6 +96,7 @@ class Job final : Process::Family {
   HeldUserfaults held_userfaults_;
   InheritedGates gates_;
   std::map<uint64_t, std::unique_ptr<Process>> processes_;
+  std::vector<std::unique_ptr<CoreSender>> cores_;
   /// By process, until the offer of its file.
   std::map<uint64_t, std::shared_ptr<Fd>> seals_;
   std::vector<uint64_t> ended_;
@@ -102,6 +104,8 @@ class Job final : Process::Family {
   CpuMeter cpu_;
   Time next_cpu_look_{};
   std::string failure_;
+  /// The keeper waits for the report.
+  bool is_finishing_ = false;
   bool reported_ = false;
   /// The command has exited, and what it has left running goes on.
   bool left_others_ = false;

@@ -61,11 +61,15 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   grant_.attach(agent_->orders().grant(), process);
   unpaged_watch_.emplace(
       node.loop.timers(), node.slicer, job.blocking, job.unpaged, job.status, space_, loader(),
-      adopter_, grant_, process, program_.makes_raw_calls, [this] {
+      adopter_, grant_, process, program_.makes_raw_calls,
+      [this] {
         return UnpagedWatch::Files{
             take_over_.left_bytes() + agent_->searched_bytes() + (lines_ ? lines_->bytes() : 0),
             take_over_.has_unpaid_files()};
-      });
+      },
+      [this](const ProcessSize& size) { watch_for_core(size.is_dumping_core); });
+  agent_->control().get().process = number_;
+  watch_for_core(false);
   run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead,
                      job.status.has_asked_for(job::kScouts));
   lines_.emplace(node.loop, node.slicer, node.blocking, node.cache.resident, job.quota, job.status,

@@ -3,7 +3,6 @@
 #include "lines/window.h"
 #include "pager/linux/installer.h"
 #include "pager/linux/proc_maps.h"
-#include "pager/unpaged/core_files.h"
 
 namespace pagelend::pager {
 namespace {
@@ -37,7 +36,8 @@ UnpagedWatch::UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blockin
                            UnpagedCharges& charges, JobStatus& status, AddressSpace& space,
                            const Loader& loader, Adopter& adopter, Grant& grant,
                            ProcessHandle process, bool makes_raw_calls,
-                           std::function<Files()> files)
+                           std::function<Files()> files,
+                           std::function<void(const ProcessSize&)> saw)
     : blocking_(blocking),
       charges_(charges),
       status_(status),
@@ -48,6 +48,7 @@ UnpagedWatch::UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blockin
       process_(std::move(process)),
       makes_raw_calls_(makes_raw_calls),
       files_(std::move(files)),
+      saw_(std::move(saw)),
       explained_(kUsualBytes),
       check_(slicer, [this] { check(); }),
       next_check_(timers, [this] { check_.ask(); }) {
@@ -82,10 +83,7 @@ void UnpagedWatch::check() {
   // A discard may end while the size is read.
   const size_t in_transit = bytes_in_transit();
   const ProcessSize size = size_of(process_);
-  // The kernel shows a dump for a moment even where it may write none.
-  if (size.is_dumping_core && !grant_.is_kernels() &&
-      limits_of(process_.pid(), "Max core file size").soft != 0)
-    status_.note(kIncompleteCore);
+  saw_(size);
   grant_.review(size);
   const Files files = files_();
   const size_t seen = bytes_outside(size, files.paid_bytes);

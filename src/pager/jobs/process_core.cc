@@ -1,0 +1,43 @@
+// What a process does for its core file.
+
+#include "pager/jobs/node_parts.h"
+#include "pager/jobs/process.h"
+
+namespace pagelend::pager {
+
+void Process::watch_for_core(bool is_dumping) {
+  core_watch_->look(agent_->process(), agent_->control(), is_dumping);
+}
+
+bool Process::has_dumped_core() {
+  return agent_ && space_.areas().size() > 0 && core_watch_->has_dumped(agent_->control()) &&
+         !agent_->process().is_alive();
+}
+
+std::unique_ptr<CoreSender> Process::send_core(NodeParts& node, Quota& quota, Channel& keeper,
+                                               std::function<void()> over) try {
+  if (!has_dumped_core()) return nullptr;
+  const CoreWatch::Seen& seen = core_watch_->seen();
+  if (seen.folder.value_or("").empty()) {
+    status_.note(kIncompleteCore);
+    return nullptr;
+  }
+  const bool was_midway = facts().is_midway;
+  lines_->flush();
+  changes().drop_calls();
+  changes().apply();
+  loader().pause();
+  evictor().keep_all();
+  auto sender = std::make_unique<CoreSender>(
+      loop_, node.slicer, quota, status_, own_space_,
+      CoreHead{number_, program_.doorbell + kOsPageBytes, seen.limit},
+      seen.has_all_copies && !was_midway && changes().empty(), std::move(over));
+  keeper.send({.kind = job::Kind::core, .process = static_cast<uint64_t>(pid())}, *seen.folder,
+              sender->take_reader().get());
+  return sender;
+} catch (const std::system_error&) {
+  status_.note(kIncompleteCore);
+  return nullptr;
+}
+
+}  // namespace pagelend::pager

@@ -1,0 +1,169 @@
+"""A paged process's core file has its evicted pages, or else is said to be incomplete."""
+
+import array
+import contextlib
+import os
+import resource
+import shutil
+import signal
+import struct
+from pathlib import Path
+
+import pytest
+from pager_kit import MIB, TIMEOUT, is_gone, parent_of, run, run_job, start_job
+from tracer import Tracer
+
+from pagelend.cluster import wait_for
+
+pytestmark = pytest.mark.skipif(
+    Path("/proc/sys/kernel/core_pattern").read_text() != "core\n"
+    or resource.getrlimit(resource.RLIMIT_CORE)[1] != resource.RLIM_INFINITY,
+    reason="needs plain core files",
+)
+INCOMPLETE = "pagelend: a core file of this job is incomplete"
+WORDS = 32 * MIB // 8
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(4, memory="16M", disk="none", net_delay=0, restart_wait="5m")
+
+
+def dump_core(cluster, work, scenarios, name, script="exec {}", limit="unlimited", **options):
+    script = f"ulimit -c {limit} && " + script.format(f"{scenarios} {name}")
+    done, report = run_job(cluster, work, ["sh", "-c", script], **options)
+    assert report["evictions"]["dirty"] > 0
+    return done
+
+
+def table_in_core(work, done):
+    """The words that a debugger finds in the file at the address that the job has printed."""
+    start, table = int(done.stdout.split()[0], 16), bytearray(8 * WORDS)
+    (path,) = work.glob("core*")
+    with path.open("rb") as core:
+        headers, count = struct.unpack("32xQ16xH", core.read(58))
+        core.seek(headers)
+        for kind, offset, address, size in struct.iter_unpack("I4xQQ8xQ16x", core.read(56 * count)):
+            first, end = max(start, address), min(start + len(table), address + size)
+            if kind == 1 and first < end:
+                core.seek(offset + first - address)
+                table[first - start : end - start] = core.read(end - first)
+    return array.array("Q", table)
+
+
+def page_at(word):
+    return array.array("Q", range(word + (2 << 32), word + (2 << 32) + 512))
+
+
+def count_wrong_pages(work, done):
+    table = table_in_core(work, done)
+    return sum(table[word : word + 512] != page_at(word) for word in range(0, WORDS, 512))
+
+
+def assert_is_whole(work, done):
+    assert count_wrong_pages(work, done) == 0
+    assert "pagelend" not in done.stderr
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "dump_core",
+        "dump_core_slowly",
+        "dump_core_in_a_forked_child",
+        "dump_core_during_an_eviction",
+        "dump_core_with_a_mapped_file",
+    ],
+)
+def test_a_core_file_has_the_evicted_pages(cluster, work, scenarios, name):
+    assert_is_whole(work, dump_core(cluster, work, scenarios, name))
+
+
+def test_an_ordinary_users_child_in_another_folder_gets_a_whole_core(
+    cluster, work, scenarios, ordinary_user
+):
+    script = "mkdir '[a]' && cd '[a]' && {}; true"
+    done = dump_core(cluster, work, scenarios, "dump_core", script, **ordinary_user)
+    assert done.returncode == 0
+    assert_is_whole(work / "[a]", done)
+
+
+def test_a_core_file_has_the_pages_that_arrive_during_the_dump(start_cluster, work, scenarios):
+    cluster = start_cluster(4, memory="16M", disk="none", net_delay="4ms")
+    assert_is_whole(work, dump_core(cluster, work, scenarios, "dump_core_while_pages_arrive"))
+
+
+def test_what_the_program_keeps_out_of_its_core_stays_out(cluster, work, scenarios):
+    done = dump_core(cluster, work, scenarios, "dump_core_without_the_table")
+    assert not any(table_in_core(work, done)) and "pagelend" not in done.stderr
+    assert page_at(512).tobytes() not in next(work.glob("core*")).read_bytes()
+
+
+@pytest.mark.parametrize("script", ["exec {}", "{}; true"], ids=["command", "child"])
+def test_a_core_file_stays_within_its_limit_and_is_said_to_be_incomplete(
+    cluster, work, scenarios, script
+):
+    done = dump_core(cluster, work, scenarios, "dump_core", script, limit=28 * MIB // 512)
+    assert INCOMPLETE in done.stderr
+    assert 27 * MIB < 512 * next(work.glob("core*")).stat().st_blocks < 29 * MIB
+
+
+@contextlib.contextmanager
+def dump_with_keeper_stopped(cluster, work, scenarios):
+    """The file is as the kernel has left it. Afterwards the job has its outputs."""
+    script = f"echo ready $PPID; read _; {scenarios} dump_core; echo >&2 gone; read _"
+    job, relay = start_job(cluster, ["sh", "-c", f"ulimit -c unlimited; {script}"], cwd=work)
+    keeper = Tracer(parent_of(relay))
+    try:
+        print(file=job.stdin, flush=True)
+        assert "gone\n" in job.stderr
+        yield job
+    finally:
+        keeper.let_go()
+        job.stdout, job.stderr = job.communicate("\n", TIMEOUT)
+
+
+def test_another_processes_core_in_its_place_is_left_alone(cluster, work, scenarios):
+    dump_core(cluster, work, scenarios, "dump_core", limit=28 * MIB // 512)
+    other = next(work.glob("core*")).rename(work / "other")
+    before = other.read_bytes()
+    with dump_with_keeper_stopped(cluster, work, scenarios) as job:
+        path = other.rename(next(work.glob("core*")))
+    assert INCOMPLETE in job.stderr and path.read_bytes() == before
+
+
+def test_other_jobs_have_the_memory_while_a_core_waits(cluster, work, scenarios):
+    with dump_with_keeper_stopped(cluster, work, scenarios) as job:
+        assert run(cluster.job(0, [scenarios, "make_a_table"])).stdout == "passed\n"
+    assert_is_whole(work, job)
+
+
+def test_a_core_whose_pages_went_with_the_daemon_is_said_to_be_incomplete(cluster, work, scenarios):
+    with dump_with_keeper_stopped(cluster, work, scenarios) as job:
+        cluster.kill_daemon(0)
+        cluster.restart(0)
+    is_whole = count_wrong_pages(work, job) == 0
+    assert is_whole != (INCOMPLETE in job.stderr)
+
+
+def test_so_is_one_that_was_dumped_while_no_daemon_was_there(cluster, work, scenarios):
+    script = f"ulimit -c unlimited; {scenarios} wait_to_dump_core; read _"
+    job, pid = start_job(cluster, ["sh", "-c", script], cwd=work)
+    cluster.kill_daemon(0)
+    os.kill(pid, signal.SIGABRT)
+    wait_for(lambda: is_gone(pid), "the dump", TIMEOUT)
+    cluster.restart(0)
+    assert INCOMPLETE in job.communicate("\n", TIMEOUT)[1] and job.returncode == 0
+
+
+def test_a_process_whose_memory_was_only_read_is_not_said_to_have_dumped(cluster, work, scenarios):
+    done = dump_core(cluster, work, scenarios, "read_all_shared_memory")
+    assert (done.returncode, done.stderr) == (0, "")
+
+
+@pytest.mark.xfail(strict=True, reason="nothing holds the parent until the file is complete")
+def test_a_core_file_is_whole_when_the_parent_hears_of_the_crash(cluster, work, scenarios):
+    with dump_with_keeper_stopped(cluster, work, scenarios) as job:
+        (work / "copy").mkdir()
+        shutil.copy(next(work.glob("core*")), work / "copy")
+    assert_is_whole(work / "copy", job)
