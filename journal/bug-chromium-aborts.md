@@ -16,3 +16,6 @@ Found by the review of 0.2.0.
 
 **Still open.** With its sandbox it stops, since the kernel gives no user namespace to a process with two threads. The agent would have to be a process that shares the memory,
 and the sandbox would then still enter a root [without `/proc`](bug-child-in-chroot.md) and put every thread under [a filter of its own](bug-own-seccomp-filter.md).
+
+Chromium was run again as an ordinary user: it says "No usable sandbox" after its first try of `unshare`. `test_the_child_of_a_paged_process_enters_a_user_namespace` does the same, and is expected to fail.
+Ending the agent's thread for that one call was not built. Its descriptors are its own, and the node knows the process by that thread.

@@ -14,4 +14,6 @@ and one `fstat` for each program that starts in it.
 |---|---|
 | Raise the limit for a moment | `ulimit -f` lowers the hard limit too. |
 | A descriptor of the installed file | Root's container could open it again for writing. |
-| The node makes the copy | It needs a new request, which an older daemon lacks. It has not been tried. |
+| The node makes the copy | It needs a new request. Each copy would be the daemon's memory for as long as a user kept it, and root's container could change the mode of one that all share. It was not built. |
+| Copy only what the loader maps | That is about 220 KiB, so it would only move the limit. |
+| Fill the copy through a mapping | `ftruncate` and `fallocate` obey the same limit. |

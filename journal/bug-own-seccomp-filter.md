@@ -23,3 +23,5 @@ what it allows meets these. The second case of `test_a_program_overflows_its_nod
 
 The agent could add a rule that allows its own `syscall` instruction. That was not done, since any code in the process could jump there, and the
 filter would then protect nothing.
+
+A later filter cannot allow what an earlier one forbids, so the agent has no other way than to change the program's. Nor can hooks do without those calls: a signal handler would run under their locks, and each call to the node begins with `madvise`.

@@ -10,3 +10,6 @@
 
 **Why it is not paged.** Eviction would trust PRoot's `pagemap` for its own. With other paths, PRoot would still have to answer the calls of the agent's thread, while it may itself be waiting
 for an evicted page, [as `strace` does](bug-strace-deadlocks.md).
+
+**What was tried.** With both checks taken out, a Python program of 40 MiB was paged and right in four runs of four, with and without `PROOT_NO_SECCOMP`. That was not kept.
+The agent also asks `pagemap` whether a library's array is untouched and whether a victim has gone, so PRoot's answers could cost bytes. `test_a_job_under_proot_is_paged` is expected to fail.

@@ -23,3 +23,6 @@ A second tester found two more.
 |---|---|
 | With `proctrack/pgid`, children outlived the job, since Slurm killed only the old group. | While the command's group has members, a stand-in stays in the old one, and a watcher kills them when that dies. |
 | Ctrl-Z still hung `srun --pty` if only a child of the command stopped. | A task with a terminal gets no group of its own, as in 0.2.0. So `kill -- -$$` still fails there, and `test_slurms_task_leads_its_group_on_a_terminal_too` is expected to fail. |
+
+The kernel would ignore Ctrl-Z for the new group too if the relay were in it, since the keeper has another session. That was not built: the relay must stay in the old group, to pass on what Slurm sends there.
+A shell with job control makes a group of its own, so `srun --pty bash` is not affected.

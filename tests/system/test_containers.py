@@ -225,6 +225,27 @@ def test_a_job_under_proot_runs_and_says_once_that_it_is_not_paged(cluster, work
     assert "PRoot" in note and done.stderr == f"pagelend: {note}\n"
 
 
+@pytest.mark.xfail(strict=True, reason="the agent would read PRoot's pagemap for its own")
+def test_a_job_under_proot_is_paged(cluster, work, user):
+    command = ["proot", "/usr/bin/python3", "-c", HOLD]
+    done, report = run_job(cluster, work, command, input="\n", **user)
+    assert (done.returncode, done.stdout) == (0, f"ready\n{48 * MIB}\n")
+    assert was_paged(report)
+
+
+@pytest.mark.xfail(strict=True, reason="the kernel gives none to a process with two threads")
+def test_the_child_of_a_paged_process_enters_a_user_namespace(cluster, work, user):
+    """Chromium tries that before it uses its sandbox."""
+    script = """
+import ctypes, os
+heap = b"x" * (48 << 20)
+print(os.wait()[1]) if os.fork() else os._exit(ctypes.CDLL(None).unshare(0x10000000) != 0)
+"""
+    command = ["/usr/bin/python3", "-c", script]
+    assert run(command, **user).stdout == "0\n"
+    assert run_job(cluster, work, command, **user)[0].stdout == "0\n"
+
+
 def test_a_container_without_proc_runs_and_says_that_it_is_not_paged(cluster, work, inside, user):
     prefix = inside("bwrap")
     del prefix[prefix.index("--proc") : prefix.index("--proc") + 2]
