@@ -4,9 +4,11 @@ import copy
 import ctypes
 import os
 import random
+import resource
 import signal
 import subprocess
 import sys
+import tempfile
 import zlib
 from pathlib import Path
 
@@ -206,4 +208,40 @@ def test_many_mappings_of_one_open_file_take_few_more_of_the_kernels(cluster, in
     assert mapper.ask(f"len({{{more} for _ in range(200)}})") == "200"
     lines = Path(f"/proc/{mapper.pid}/maps").read_text().splitlines()
     assert sum(str(index) in line and " ---p " in line for line in lines) == 1
+    mapper.finish()
+
+
+@pytest.fixture
+def in_memory():
+    with tempfile.TemporaryDirectory(dir="/dev/shm", prefix="pagelend-") as folder:
+        Path(folder, "index").write_bytes(CONTENT)
+        yield Path(folder, "index")
+
+
+@pytest.mark.parametrize("memory", ["16M", "64M"])
+def test_a_file_on_tmpfs_gets_no_second_copy(start_cluster, in_memory, memory):
+    cluster = start_cluster(1, memory=memory, disk="none", restart_wait="5m")
+    mapper = Mapper(cluster, in_memory)
+    assert mapper.is_the_kernels()
+    cluster.kill_daemon(0)
+    cluster.restart(0)
+    assert mapper.ask(OVERFLOW) == str(80 * MIB)
+    assert mapper.ask("zlib.crc32(data)") == SUM and mapper.is_the_kernels()
+    mapper.finish()
+
+
+def test_holes_on_tmpfs_are_paged_and_not_filled(cluster, in_memory):
+    os.truncate(in_memory, 3 * SIZE)
+    mapper = Mapper(cluster, in_memory)
+    assert in_memory.stat().st_blocks * 512 < 2 * SIZE
+    mapper.finish()
+
+
+def test_a_file_on_tmpfs_is_paged_where_slurm_adds_up_mappings(cluster, in_memory):
+    in_step = {
+        "env": {**os.environ, "SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0"},
+        "preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_RSS, (44 * MIB, 44 * MIB)),
+    }
+    mapper = Mapper(cluster, in_memory, **in_step)
+    assert not mapper.is_the_kernels()
     mapper.finish()

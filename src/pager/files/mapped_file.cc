@@ -97,7 +97,8 @@ MappedFiles::MappedFiles(Timers& timers, FileAccess& access, Quota& quota,
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.
 void MappedFiles::offer(Offer offer, size_t bytes, std::function<void(Answer)> done) {
   const Prepared paged = opening([done](auto file) { done({.paged = std::move(file)}); });
-  if (bytes == 0 || bytes / kPageBytes > quota_.limit()) {
+  if (bytes == 0 ||
+      (bytes / kPageBytes > quota_.limit() && !is_free_to_map(offer.file.get(), quota_))) {
     return access_.prepare_for_mapping(offer, paged);
   }
   auto examined = [this, bytes, paged, done = std::move(done)](const auto& file) {

@@ -27,6 +27,9 @@ class Allocation {
   /// over three eighths of the cap, and so do any that leave less than `least` to page in.
   void discount_unpaged(size_t imaginary, size_t least);
 
+  /// Whoever enforces it adds up what each process has mapped, as Slurm does without a cgroup.
+  bool counts_mappings = false;
+
  private:
   friend class Quota;
 

@@ -103,6 +103,7 @@ std::vector<std::shared_ptr<Allocation>> Allocations::around(const Origin& origi
   found.push_back(known.allocation.lock());
   if (!found.back()) {
     found.back() = std::make_shared<Allocation>(timers_, cap_pages(step_bytes));
+    found.back()->counts_mappings = true;
     known = {.allocation = found.back(), .bytes = step_bytes};
   }
   known.runners.insert(origin.process);

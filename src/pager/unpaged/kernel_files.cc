@@ -1,5 +1,7 @@
 #include "pager/unpaged/kernel_files.h"
 
+#include <fcntl.h>
+
 namespace pagelend::pager {
 namespace {
 
@@ -13,12 +15,19 @@ bool is_due(const KernelMappings::Part& part) { return part.mapping->file->paged
 
 }  // namespace
 
+// Only files in memory have seals of this kind. Reading a hole through a mapping would fill it.
+bool is_free_to_map(int file, const Quota& quota) {
+  struct stat status{};
+  return !quota.counts_mappings() && fcntl(file, F_GET_SEALS) >= 0 && fstat(file, &status) == 0 &&
+         status.st_blocks * S_BLKSIZE >= status.st_size;
+}
+
 KernelFile::KernelFile(Timers& timers, KernelFileUsers& users, Quota& quota,
                        std::shared_ptr<OfferedFile> file, std::shared_ptr<void> descriptors)
     : all_users_(users),
       key_(file->status.st_dev, file->status.st_ino),
       file_(std::move(file)),
-      file_bytes_(file_->bytes()),
+      file_bytes_(is_free_to_map(file_->shown.get(), quota) ? 0 : file_->bytes()),
       descriptors_(std::move(descriptors)),
       quota_(quota),
       take_over_(timers, [this] { take_over(); }),

@@ -19,6 +19,10 @@ class MappedFile;
 /// Which of a node's jobs have left each file with the kernel. The first pays for all.
 using KernelFileUsers = std::map<std::pair<dev_t, ino_t>, std::list<KernelFile*>>;
 
+/// All of the file is on tmpfs, where it stays in memory whether it is mapped or not. So the job's
+/// mapping takes none, and paging it would only add a copy. This waits for no server.
+bool is_free_to_map(int file, const Quota& quota);
+
 /// A file that one job has left with the kernel.
 class KernelFile {
  public:
@@ -65,6 +69,7 @@ class KernelFile {
   KernelFileUsers::key_type key_;
   std::shared_ptr<OfferedFile> file_;
   kept::Record<kept::File> record_;
+  /// The most memory that its mappings can take.
   uint64_t file_bytes_;
   std::shared_ptr<void> descriptors_;
   Quota& quota_;
