@@ -8,6 +8,7 @@ namespace {
 /// After this many pages or requests of one client, the loop serves the others.
 constexpr size_t kMaxStepsInTurn = 96;
 constexpr size_t kLongStep = 32;
+constexpr Duration kDeliveryPoll = 10ms;
 constexpr uint64_t kStillThere = UINT64_MAX;
 
 }  // namespace
@@ -87,6 +88,8 @@ class Server::Connection {
       sent = stream_.queued_pieces() < queued;
     }
     steps >= kMaxStepsInTurn ? work_.next_turn() : work_.cancel();
+    if (session_ && session_->awaits_delivery())
+      work_.no_later_than(server_.loop_.timers().now() + kDeliveryPoll);
     if (departure_ != kStillThere && !session_->may_write()) {
       for (Connection& each : server_.connections_) {
         if (each.is_behind_) each.work_.soon();

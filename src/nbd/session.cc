@@ -37,6 +37,11 @@ bool Session::may_write() const {
          });
 }
 
+bool Session::awaits_delivery() {
+  if (told_ && stream_.has_delivered()) std::exchange(told_, {})();
+  return static_cast<bool>(told_);
+}
+
 bool Session::step() {
   took_long_ = false;
   const bool window = has_window();
@@ -242,7 +247,7 @@ void Session::finish_part(Place request) {
     // After any other error, the client takes it that its writes are still to be saved.
     if (!error && request->command == Command::flush && terms_.untold_loss) {
       request->fail(make_error_code(std::errc::io_error));
-      std::exchange(terms_.untold_loss, {})();
+      told_ = std::exchange(terms_.untold_loss, {});
     }
     reply(request);
   });

@@ -1,6 +1,8 @@
 #include "nbd/stream.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 namespace pagelend::nbd {
@@ -37,6 +39,7 @@ void Stream::receive() {
   const ssize_t got = socket_.receive(MutableBytes(*input_).subspan(end_));
   if (got > 0) end_ += static_cast<size_t>(got);
   ended_ = got == 0 || (got < 0 && errno != EAGAIN);
+  lost_output_ |= ended_ && got < 0;
 }
 
 bool Stream::abandoned() const {
@@ -68,10 +71,21 @@ void Stream::transmit() {
     if (sent < 0 && errno == EAGAIN && watch_) break;
     // With bytes missing, the client must never see the rest.
     if (sent < 0) shutdown(socket_.get(), SHUT_RDWR);
+    lost_output_ |= sent < 0;
     drop_output(sent < 0 ? SIZE_MAX : static_cast<size_t>(sent));
   }
   const uint32_t reading = !ended_ && !readable_ ? uint32_t{EPOLLIN} : 0;
   if (watch_) watch_->set_events(reading | (output_.empty() ? 0 : uint32_t{EPOLLOUT}));
+}
+
+// A client that closes its end with bytes unread leaves an error here, before the kernel drops
+// them.
+bool Stream::has_delivered() const {
+  int unread = 0;
+  if (lost_output_ || !output_.empty() || ioctl(fd(), SIOCOUTQ, &unread) != 0 || unread != 0)
+    return false;
+  pollfd state{.fd = fd()};
+  return poll(&state, 1, 0) >= 0 && (state.revents & POLLERR) == 0;
 }
 
 void Stream::drop_output(size_t bytes) {

@@ -35,6 +35,8 @@ class Stream {
   void send(Frame page, size_t from, size_t to);
   /// Writes what the socket takes. Output for a client that has gone is dropped.
   void transmit();
+  /// The client has read all that was sent.
+  bool has_delivered() const;
   size_t queued_pieces() const { return output_.size(); }
   size_t queued_pages() const { return queued_pages_; }
 
@@ -56,6 +58,7 @@ class Stream {
   bool readable_ = false;
   bool ended_ = false;
   bool exhausted_ = false;
+  bool lost_output_ = false;
   std::deque<Piece> output_;
   size_t queued_pages_ = 0;
   /// Empty once the client has hung up, which the loop would report for ever.

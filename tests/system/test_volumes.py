@@ -6,6 +6,7 @@ import gzip
 import json
 import os
 import random
+import select
 import subprocess
 import threading
 from pathlib import Path
@@ -305,6 +306,31 @@ def test_a_flush_that_fails_anyway_does_not_stand_for_word_of_lost_writes(cluste
         cluster.fault(0)
         assert client.pread(4, 0) == bytes(4)
         assert error_of(client.flush) == errno.EIO
+        client.flush()
+
+
+@pytest.mark.parametrize("closes", ["before its flush", "with the error unread"])
+def test_a_client_that_has_gone_does_not_take_word_of_lost_writes_with_it(cluster, closes):
+    uri = cluster.create_volume(0, "v", "1M")
+    client = nbd.NBD()
+    client.connect_uri(uri)
+    cluster.fault(0, disk_full=True)
+    client.pwrite(b"lost", 0)
+    cluster.kill_daemon(0)
+    cluster.fault(0)
+    cluster.restart(0)
+    client = nbd.NBD()
+    client.connect_uri(uri)
+    cluster.pause(0)
+    client.aio_flush()
+    if closes == "with the error unread":
+        cluster.resume(0)
+        assert select.select([client.aio_get_fd()], [], [], 60)[0]
+    del client
+    cluster.resume(0)
+    with connect(uri) as client:
+        assert error_of(client.flush) == errno.EIO
+    with connect(uri) as client:
         client.flush()
 
 
