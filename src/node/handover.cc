@@ -13,6 +13,8 @@ namespace {
 
 /// A job is in doubt for milliseconds, unless it has been stopped just then.
 constexpr Duration kMaxWaitForDoubts = 10s;
+/// One that takes longer is taken to wait for a file server.
+constexpr Duration kMaxWaitForReads = 3s;
 /// A daemon whose holders cannot start must not spin.
 constexpr Duration kPauseBeforeNewHolder = 100ms;
 constexpr Duration kHolderLookInterval = 2ms;
@@ -89,8 +91,12 @@ void Handover::leave() {
   give_up_ = std::min(give_up_, now + kMaxWaitForDoubts);
   const kept::Heap& heap = *kept::Heap::current();
   const bool is_in_doubt = heap.count(kept::Kind::doubt) + heap.count(kept::Kind::replacement) > 0;
-  if ((is_in_doubt || pager::ThreadHold::any_under_way() || !holder_.is_ready()) && now < give_up_)
-    return leave_.start_in(1ms);
+  const bool must_wait =
+      (is_in_doubt || pager::ThreadHold::any_under_way() || !holder_.is_ready()) && now < give_up_;
+  // A read that waits for a lock of a job, which waits for a page, would keep us from exiting.
+  const bool is_reading = node_.disk.hold_users_reads(!must_wait);
+  if (!must_wait) give_up_on_reads_ = std::min(give_up_on_reads_, now + kMaxWaitForReads);
+  if (must_wait || (is_reading && now < give_up_on_reads_)) return leave_.start_in(1ms);
   node_.pager.save_histories();
   spdlog::info("stopping; {} jobs wait up to {} for the next daemon", jobs,
                format_duration(node_.config.restart_wait));

@@ -31,6 +31,7 @@ class Handover {
   Timer await_holder_;
   Timer pulse_;
   Time give_up_ = kNever;
+  Time give_up_on_reads_ = kNever;
   Timer leave_;
 };
 

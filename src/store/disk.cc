@@ -14,6 +14,8 @@ using Kind = Transfer::Kind;
 constexpr size_t kMaxBulkBytes = size_t{3} << 20U;
 // A promotion sends no signal, so it is polled for while a slot is free and a read waits.
 constexpr Duration kPromotionPoll = 1ms;
+// A hard disk with all its slots taken is quicker.
+constexpr Duration kOverdue = 1s;
 
 void corrupt(const Transfer& transfer) {
   for (const Transfer::Piece& piece : transfer.pieces) {
@@ -50,7 +52,8 @@ Disk::Disk(Timers& timers, const DiskModel& model)
     : timers_(timers),
       model_(model),
       finish_(timers, [this] { finish_due(); }),
-      look_for_promoted_(timers, [this] { start_waiting(); }) {}
+      look_for_promoted_(timers, [this] { start_waiting(); }),
+      look_for_overdue_(timers, [this] { look_for_overdue(); }) {}
 
 void Disk::submit(std::shared_ptr<DiskFile> file, Transfer transfer,
                   std::shared_ptr<const Precedence> precedence, DiskDone done) {
@@ -63,7 +66,7 @@ void Disk::submit(std::shared_ptr<DiskFile> file, Transfer transfer,
 }
 
 void Disk::start_waiting() {
-  while (running_.size() < model_.at_once) {
+  while (taken_slots_ < model_.at_once) {
     if (start_next()) continue;
     if (std::ranges::any_of(waiting_, [](const Request& request) {
           return request.precedence && request.transfer.kind == Kind::read;
@@ -100,6 +103,7 @@ bool Disk::has_room_for_bulk() const {
 // Requests wait out their latency side by side, and then move their bytes one after another.
 void Disk::start(Queue& from, Queue::iterator request) {
   running_.splice(running_.end(), from, request);
+  ++taken_slots_;
   if (request->precedence && request->precedence->withdrawn) {
     request->transferred = true;
     request->error = std::make_error_code(std::errc::operation_canceled);
@@ -119,6 +123,10 @@ void Disk::start(Queue& from, Queue::iterator request) {
       head_free_ += Duration(request->payload() * 1'000'000'000 / model_.bytes_per_second);
     }
     request->due = head_free_;
+  }
+  if (request->file->may_wait_for_job) {
+    if (overdue_ > 0) free_slot(*request);
+    look_for_overdue_.no_later_than(request->due + kOverdue);
   }
   const auto transferred = [this, request](std::error_code error) {
     request->transferred = true;
@@ -164,6 +172,28 @@ std::error_code Disk::injected_error(Kind kind) const {
   return {};
 }
 
+void Disk::free_slot(Request& request) {
+  if (!std::exchange(request.has_slot, false)) return;
+  --taken_slots_;
+  if (!request.bulk) return;
+  --bulk_requests_;
+  bulk_bytes_ -= request.payload();
+}
+
+void Disk::look_for_overdue() {
+  for (Request& request : running_) {
+    if (!request.file->may_wait_for_job || request.transferred || request.overdue) continue;
+    if (timers_.now() < request.due + kOverdue) {
+      look_for_overdue_.no_later_than(request.due + kOverdue);
+      continue;
+    }
+    request.overdue = true;
+    ++overdue_;
+    free_slot(request);
+  }
+  start_waiting();
+}
+
 void Disk::finish_due() {
   Queue finished;
   for (auto next = running_.begin(); next != running_.end();) {
@@ -173,10 +203,8 @@ void Disk::finish_due() {
       finish_.no_later_than(request->due);
       continue;
     }
-    if (request->bulk) {
-      --bulk_requests_;
-      bulk_bytes_ -= request->payload();
-    }
+    free_slot(*request);
+    if (request->overdue) --overdue_;
     if (request->error && request->error != std::errc::operation_canceled) ++counters_.errors;
     finished.splice(finished.end(), running_, request);
   }

@@ -60,6 +60,8 @@ class DiskFile {
 
   /// The queue for its requests, if it is not on the disk that they are submitted to.
   class Disk* elsewhere = nullptr;
+  /// A job can hold a lock on it while it waits for one of the disk's other requests.
+  bool may_wait_for_job = false;
 };
 
 /// What a request costs on top of what the machine takes. The default is a real disk.
@@ -106,6 +108,7 @@ struct DiskCounters {
 /// Urgent requests start before all others, in the order in which they became urgent. A request
 /// that has started cannot be overtaken, so all but urgent reads also leave a quarter of the disk's
 /// slots free and keep few bytes in flight.
+/// Requests that may wait for a job hold no slot while one of them is overdue.
 /// The queue is bounded by the node's memory, which every read and write holds some of.
 class Disk {
  public:
@@ -139,6 +142,8 @@ class Disk {
     Time submitted;
     Time due{};
     bool bulk = false;
+    bool has_slot = true;
+    bool overdue = false;
     bool transferred = false;
     std::error_code error;
 
@@ -157,6 +162,8 @@ class Disk {
   void start(Queue& from, Queue::iterator request);
   void count(const Request& request);
   std::error_code injected_error(Transfer::Kind kind) const;
+  void free_slot(Request& request);
+  void look_for_overdue();
   void finish_due();
 
   Timers& timers_;
@@ -167,11 +174,14 @@ class Disk {
   Queue faults_waiting_;
   Queue waiting_;
   Queue running_;
+  size_t taken_slots_ = 0;
+  size_t overdue_ = 0;
   size_t bulk_requests_ = 0;
   size_t bulk_bytes_ = 0;
   Time head_free_{};
   Timer finish_;
   Timer look_for_promoted_;
+  Timer look_for_overdue_;
 };
 
 }  // namespace pagelend

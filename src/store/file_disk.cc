@@ -17,6 +17,10 @@ constexpr size_t kMaxThreads = 32;
 // The kernel's cache answers at once, so more threads would only cost memory.
 constexpr size_t kMaxSimulatedThreads = 4;
 
+size_t threads_for(const DiskModel& model) {
+  return model.simulated ? kMaxSimulatedThreads : kMaxThreads;
+}
+
 /// Other programs change the free space too.
 constexpr Duration kSpaceKnownFor = 100ms;
 
@@ -101,11 +105,9 @@ std::error_code perform(int fd, const Transfer& transfer) {
 
 class FileDisk::File : public DiskFile {
  public:
-  File(FileDisk& disk, std::shared_ptr<const Fd> fd, bool drop_from_cache)
-      : loop_(disk.loop_),
-        workers_(disk.workers_),
-        fd_(std::move(fd)),
-        drop_from_cache_(drop_from_cache) {}
+  File(EventLoop& loop, const std::shared_ptr<Workers>& workers, std::shared_ptr<const Fd> fd,
+       bool drop_from_cache)
+      : loop_(loop), workers_(workers), fd_(std::move(fd)), drop_from_cache_(drop_from_cache) {}
 
   void start(const Transfer& transfer, DiskDone done) override {
     if (tracks_unsynced_) done = track(transfer, std::move(done));
@@ -216,8 +218,9 @@ FileDisk::FileDisk(EventLoop& loop, std::filesystem::path folder, const DiskMode
     : Disk(loop.timers(), model),
       loop_(loop),
       folder_(std::move(folder)),
-      workers_(std::make_shared<Workers>(loop.timers(),
-                                         model.simulated ? kMaxSimulatedThreads : kMaxThreads)) {
+      workers_(std::make_shared<Workers>(loop.timers(), threads_for(model))),
+      users_workers_(
+          std::make_shared<Workers>(loop.timers(), threads_for(model), kUsersFilesThread)) {
   if (std::filesystem::create_directories(folder_)) {
     std::filesystem::permissions(folder_, std::filesystem::perms::owner_all);
   }
@@ -239,7 +242,7 @@ FileDisk::FileDisk(EventLoop& loop, std::filesystem::path folder, const DiskMode
 FileDisk::FileDisk(EventLoop& loop)
     : Disk(loop.timers(), {}),
       loop_(loop),
-      workers_(std::make_shared<Workers>(loop.timers(), kMaxThreads, kUsersFilesThread)) {}
+      users_workers_(std::make_shared<Workers>(loop.timers(), kMaxThreads, kUsersFilesThread)) {}
 
 FileDisk& FileDisk::disk_of(dev_t device) {
   if (serves(device)) return *this;
@@ -248,7 +251,10 @@ FileDisk& FileDisk::disk_of(dev_t device) {
   return *other;
 }
 
-FileDisk::~FileDisk() { workers_->stop(); }
+FileDisk::~FileDisk() {
+  if (workers_) workers_->stop();
+  users_workers_->stop();
+}
 
 uint64_t FileDisk::free_bytes() const {
   if (loop_.timers().now() >= measure_after_) {
@@ -294,8 +300,8 @@ std::shared_ptr<FileDisk::File> FileDisk::use_own(
   const auto close_later = [workers = std::weak_ptr(workers_), own](const Fd* /*fd*/) {
     if (const auto alive = workers.lock()) alive->run([own] { own->reset(); });
   };
-  auto file =
-      std::make_shared<File>(*this, std::shared_ptr<const Fd>(&(*own)->fd(), close_later), false);
+  auto file = std::make_shared<File>(loop_, workers_,
+                                     std::shared_ptr<const Fd>(&(*own)->fd(), close_later), false);
   file->use(short_reads_);
   file->count_space(**own);
   return file;
@@ -329,10 +335,18 @@ std::shared_ptr<DiskFile> FileDisk::open_for_reading(std::shared_ptr<const Fd> f
                                                      std::optional<dev_t> device) {
   const bool cached = (fcntl(file->get(), F_GETFL) & direct_flag()) != direct_flag();
   FileDisk& disk = disk_of(device.value_or(device_));
-  auto opened = std::make_shared<File>(disk, std::move(file), cached);
+  auto opened = std::make_shared<File>(loop_, device ? disk.users_workers_ : workers_,
+                                       std::move(file), cached);
   opened->elsewhere = &disk;
+  opened->may_wait_for_job = device && &disk == this;
   if (device == device_ && !cached) opened->use(short_reads_);
   return opened;
+}
+
+bool FileDisk::hold_users_reads(bool held) {
+  bool any_runs = users_workers_->hold(held);
+  for (const auto& [device, other] : others_) any_runs |= other->users_workers_->hold(held);
+  return any_runs;
 }
 
 void FileDisk::open_durable(const std::filesystem::path& path, Opened done) {

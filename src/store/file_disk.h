@@ -46,9 +46,13 @@ class FileDisk : public Disk {
   Fd reopen(int file) const;
   /// Leaves the descriptor's flags and position alone. The pointer is dropped on the loop's thread.
   /// On a real disk, each other `device` has its own queue and threads, so that a file server that
-  /// hangs holds up its readers alone.
+  /// hangs holds up its readers alone. No file with a `device` takes the threads of the store's
+  /// own.
   std::shared_ptr<DiskFile> open_for_reading(std::shared_ptr<const Fd> file,
                                              std::optional<dev_t> device = {});
+
+  /// As Workers::hold, for the reads of files with a `device`.
+  bool hold_users_reads(bool held);
 
   /// Opens an existing file in `folder()` for reads, writes and syncs, and gives it with its
   /// length.
@@ -84,6 +88,7 @@ class FileDisk : public Disk {
   std::vector<std::weak_ptr<File>> durable_files_;
   /// Expires with the disk. Files and posted results may outlive it.
   std::shared_ptr<Workers> workers_;
+  std::shared_ptr<Workers> users_workers_;
   ShortReads short_reads_{loop_};
 };
 

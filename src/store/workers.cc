@@ -1,6 +1,7 @@
 #include "store/workers.h"
 
 #include <csignal>
+#include <utility>
 
 namespace pagelend {
 namespace {
@@ -41,6 +42,15 @@ void Workers::try_again() {
   hire();
 }
 
+bool Workers::hold(bool held) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(held_, held) && !held) {
+    wake_.notify_all();
+    try_again_.soon();
+  }
+  return idle_ < threads_.size();
+}
+
 void Workers::stop() {
   {
     const std::scoped_lock lock(mutex_);
@@ -57,7 +67,7 @@ void Workers::work() {
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_;
-    wake_.wait(lock, [this] { return stopped_ || !tasks_.empty(); });
+    wake_.wait(lock, [this] { return stopped_ || (!held_ && !tasks_.empty()); });
     --idle_;
     if (stopped_) return;
     std::function<void()> task = std::move(tasks_.front());

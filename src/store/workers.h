@@ -29,11 +29,16 @@ class Workers {
   /// The task runs, and is destroyed, on a worker. After `stop` it is dropped.
   void run(std::function<void()> task);
 
+  /// While they are held, no further task starts. Gives whether some are still running.
+  bool hold(bool held);
+
   /// Waits for the tasks that have started, and drops the others.
   void stop();
 
  private:
-  bool is_short_handed() const { return tasks_.size() > idle_ && threads_.size() < max_threads_; }
+  bool is_short_handed() const {
+    return !held_ && tasks_.size() > idle_ && threads_.size() < max_threads_;
+  }
   void hire();
   void try_again();
   void work();
@@ -46,6 +51,7 @@ class Workers {
   std::condition_variable wake_;
   std::deque<std::function<void()>> tasks_;
   size_t idle_ = 0;
+  bool held_ = false;
   bool stopped_ = false;
   Timer try_again_;
 };

@@ -69,6 +69,55 @@ def test_a_frozen_disk_holds_up_only_those_who_need_it(
     assert waiting.wait(TIMEOUT) == 0
 
 
+def real_node_on(disk, make_site):
+    site = make_site(1, started=False)
+    site.configure(0, store_dir=str(disk / "store"))
+    site.start(0)
+    site.wait_until_joined()
+    return site
+
+
+READS_ITS_INDEX = """
+import mmap, os, random, threading, time
+index = mmap.mmap(os.open("index", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+direct = os.open("index", os.O_RDONLY | os.O_DIRECT)
+heap = memoryview(mmap.mmap(-1, 48 << 20, mmap.MAP_PRIVATE))
+for at in range(48):
+    heap[at << 20 : at + 1 << 20] = os.urandom(1 << 20)
+def look_up():
+    sink = os.memfd_create("sink")
+    while time.monotonic() < end:
+        os.pwrite(sink, memoryview(index)[random.randrange(len(index)) :][:1], 0)
+end = time.monotonic() + 3
+for _ in range(48):
+    threading.Thread(target=look_up).start()
+print("ready", os.getpid(), flush=True)
+while time.monotonic() < end:
+    os.preadv(direct, [heap[random.randrange(12) << 22 :][: 4 << 20]], 0)
+"""
+
+
+@pytest.mark.parametrize("restarts", [0, 3])
+def test_a_job_that_holds_its_files_lock_gets_its_pages(own_disk, make_site, restarts):
+    """A read holds it while it faults. `chmod` waits for that, and the node's reads for `chmod`."""
+    site = real_node_on(own_disk, make_site)
+    (own_disk / "index").write_bytes(random.Random(1).randbytes(64 * MIB))
+    job, _ = start_job(site, [sys.executable, "-c", READS_ITS_INDEX], cwd=own_disk)
+    changes = subprocess.Popen(["sh", "-c", "while chmod 644 index; do :; done"], cwd=own_disk)
+    try:
+        for _ in range(restarts):
+            time.sleep(0.3)
+            site.daemons[0].terminate()
+            site.daemons[0].wait(TIMEOUT / 4)
+            site.start(0)
+            site.wait_until_joined()
+        assert job.wait(TIMEOUT / 4) == 0
+    finally:
+        changes.kill()
+        job.kill()
+        changes.wait()
+
+
 def test_a_volume_leaves_a_job_its_share_of_the_disk(own_disk, start_cluster):
     cluster = start_cluster(1, folder=own_disk / "cluster", memory="64M", disk="none")
     block = random.Random(1).randbytes(MIB)

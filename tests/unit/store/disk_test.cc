@@ -55,6 +55,27 @@ TEST_F(DiskTest, WithdrawnReadsThatHaveNotStartedCostNothing) {
   EXPECT_EQ(disk.counters().errors, 0);
 }
 
+TEST_F(DiskTest, ReadsThatWaitForAJobLeaveTheirSlotsToOthers) {
+  struct LockedFile : DiskFile {
+    void start(const Transfer& /*transfer*/, DiskDone done) override {
+      held.push_back(std::move(done));
+    }
+    std::vector<DiskDone> held;
+  };
+  const auto locked = std::make_shared<LockedFile>();
+  locked->may_wait_for_job = true;
+  for (int i = 0; i < 100; ++i) disk.submit(locked, {Kind::read}, urgent, [](std::error_code) {});
+  submit(Kind::read, kPageBytes, urgent);
+  submit(Kind::write, kPageBytes, nullptr);
+  EXPECT_LT(drain(), 1100ms);
+
+  for (const DiskDone& done : std::exchange(locked->held, {})) done({});
+  submit(Kind::sync, 0, nullptr);
+  drain();
+  for (int i = 0; i < 100; ++i) disk.submit(locked, {Kind::read}, urgent, [](std::error_code) {});
+  EXPECT_EQ(locked->held.size(), disk.model().at_once);
+}
+
 TEST_F(DiskTest, ASyncIsARequest) {
   submit(Kind::sync, 0, nullptr);
   EXPECT_EQ(drain(), 8ms);
