@@ -13,6 +13,10 @@ That is enough for one that starts a program, does little, or whose parent fits.
 **That fix hung a node.** Its fixer let 20 such children each touch a sixteenth of the node. Each was within its bound, and together they left nothing to evict. Children of a raw `fork` have the same bound.
 Their job is now ended once the node has found no room for 8 s. A bound on their sum alone was not built: it would end jobs that run today.
 
+**It also gave wrong bytes.** A tester of that fix had such a child grow a mapping in place, into a range that its parent had kept by `MADV_DONTFORK`, and it read the parent's bytes there.
+The node leaves that advice undecided until the child's agent comes, and growth in place has no event. A fault in or beside such a range now decides it.
+The same tester saw a child die under its own seccomp filter as it asked for its limit of descriptors. It no longer asks there.
+
 **Tests.** All of `test_lone_children.py` failed before.
 
 **Cost.** Two more system calls in each child, and a few more in a container. A child that has to evict now takes its whole job with it, with a message.

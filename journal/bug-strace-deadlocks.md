@@ -14,11 +14,16 @@ tracer lacks: under `strace --seccomp-bpf`, a thread without a tracer would get 
 That filter no longer counts if the tracer's environment names no job. `test_a_script_goes_on_under_strace_from_outside_its_job` shows it.
 
 **`strace -f -p`** attaches to every thread. In five hangs of five it had stopped the agent's inside its turn to move pages, in which the node reads no faults.
-Before each batch that thread now makes two `getrusage` calls, whose count of waits shows whether it is stopped at each call. If so, a new thread with `CLONE_UNTRACED` carries the batch out.
-A debugger makes no such stops, and must keep the thread, since a breakpoint kills one that nobody traces. `test_a_job_goes_on_when_strace_attaches_to_all_its_threads` hung before. The two calls are the cost.
+Before each batch that thread now reads its status in `/proc`, which is the cost. If it has a tracer, its count of waits shows whether it is stopped at each call, and if so a new thread with `CLONE_UNTRACED` carries the batch out.
+`test_a_job_goes_on_when_strace_attaches_to_all_its_threads` hung before. A tester of these fixes found two faults in them.
+
+| How it showed | Fix |
+|---|---|
+| `break strlen` in gdb killed the program with SIGTRAP, since the thread that nobody traced met the breakpoint. The wrong guess was that a debugger never stops at each call: `catch syscall` does. | The agent is linked without symbols, so no name leads there. Hiding nothing from gdb was tried first, and then gdb in a job on a small node did not finish in 80 s. |
+| The first check used `getrusage`, which an inherited seccomp filter forbade. | It uses only calls that the agent makes anyway. |
 
 **Still open.** A batch that is under way when `strace` attaches stays traced. With a program that did nothing but fault and write, that hung in 0 attachments of 50 with one thread, and in 10 of 50 with four.
-The job goes on once `strace` is killed. `test_strace_attaches_in_the_middle_of_an_eviction` is expected to fail. A program with a seccomp filter of its own does not make the two calls.
+The job goes on once `strace` is killed. `test_strace_attaches_in_the_middle_of_an_eviction` is expected to fail. Nor is a tracer noticed under a program's own seccomp filter, or from outside its namespace of processes.
 
 | Not built | Why |
 |---|---|

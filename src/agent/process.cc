@@ -64,7 +64,7 @@ bool is_cut_off() { return has_passage() && !can_reach_node(); }
 // Once a child has claimed its place at the node, it cannot go back.
 const char* obstacle_to_attaching() {
   rlimit descriptors{RLIM_INFINITY, RLIM_INFINITY};
-  sys(SYS_prlimit64, 0, RLIMIT_NOFILE, nullptr, &descriptors);
+  if (may_open_files()) sys(SYS_getrlimit, RLIMIT_NOFILE, &descriptors);
   if (descriptors.rlim_cur < kDescriptorsOfAgent)
     return "it has too few descriptors; see ulimit -n";
   if (is_cut_off()) return kNoWay;

@@ -1,9 +1,9 @@
 #include "agent/tracing.h"
 
 #include <sched.h>
-#include <sys/resource.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <string_view>
 
@@ -17,6 +17,7 @@ namespace pagelend::agent {
 namespace {
 
 constexpr const char* kOurs = "/proc/self/status";
+constexpr std::string_view kTracer = "\nTracerPid:\t";
 
 bool is_traced = false;
 int flags = 0;
@@ -44,14 +45,20 @@ bool has_filter_beyond(const char* tracers_environment) {
   }
 }
 
-// Each such stop counts as a wait. A debugger makes none, and its breakpoints would kill a thread
-// that it does not trace.
-bool stops_at_each_call() {
-  rusage before{};
-  rusage after{};
-  sys(SYS_getrusage, RUSAGE_THREAD, &before);
-  sys(SYS_getrusage, RUSAGE_THREAD, &after);
-  return after.ru_nvcsw >= before.ru_nvcsw + 2;
+std::array<char, 32> file_of(int tracer, std::string_view name) {
+  std::array<char, 32> path{"/proc/"};
+  std::ranges::copy(name, std::to_chars(&path[6], &path[20], tracer).ptr);
+  return path;
+}
+
+// Each stop counts as a wait. The node traces this thread too, in a stopped process, and makes
+// none.
+bool is_stopped_at_each_call() {
+  constexpr const char* kThreads = "/proc/thread-self/status";
+  constexpr std::string_view kWaits = "\nvoluntary_ctxt_switches:\t";
+  if (number_in(kThreads, kTracer) <= 0) return false;
+  const int before = number_in(kThreads, kWaits);
+  return number_in(kThreads, kWaits) - before >= 4;
 }
 
 }  // namespace
@@ -60,15 +67,13 @@ bool stops_at_each_call() {
 // --seccomp-bpf. A thread without a tracer would get ENOSYS for those.
 void look_at_tracer() {
   constexpr std::string_view kFilters = "\nSeccomp_filters:\t";
-  const int tracer = number_in(kOurs, "\nTracerPid:\t");
+  const int tracer = number_in(kOurs, kTracer);
   is_traced = tracer > 0;
   if (!is_traced) return;
-  char path[32] = "/proc/";
-  char* name = std::to_chars(&path[6], &path[20], tracer).ptr;
-  std::ranges::copy("/status", name);
-  const int more = number_in(kOurs, kFilters) - number_in(path, kFilters);
-  std::ranges::copy("/environ", name);
-  if (more == 0 || (more == 1 && has_filter_beyond(path))) flags = CLONE_UNTRACED;
+  const int more =
+      number_in(kOurs, kFilters) - number_in(file_of(tracer, "/status").data(), kFilters);
+  if (more == 0 || (more == 1 && has_filter_beyond(file_of(tracer, "/environ").data())))
+    flags = CLONE_UNTRACED;
 }
 
 bool has_tracer() { return is_traced; }
@@ -86,7 +91,7 @@ void run_untraced(int (*work)(void*), void* argument) {
                          CLONE_SYSVSEM | CLONE_VFORK | CLONE_UNTRACED;
   static constinit Found<decltype(clone), find_in_libc> libc_clone("clone");
   char* stack = static_cast<char*>(__builtin_frame_address(0)) - kOsPageBytes;
-  if (is_traced || !may_open_files() || !stops_at_each_call() ||
+  if (is_traced || !may_open_files() || !is_stopped_at_each_call() ||
       libc_clone.get()(work, stack, kFlags, argument) < 0) {
     work(argument);
   }

@@ -83,6 +83,37 @@ def test_it_reads_evicted_pages_and_changes_its_mappings(cluster, work, forker, 
     assert was_paged(report)
 
 
+GROWER = """
+#define _GNU_SOURCE
+#include <assert.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+enum { kBytes = 1 << 20, kLarge = 32 << 20, kFlags = MAP_PRIVATE | MAP_ANONYMOUS };
+int main(int count, char** arguments) {
+  const int kept = atoi(arguments[1]) * 4096;
+  int status;
+  char* memory = memset(mmap(0, kBytes, PROT_READ | PROT_WRITE, kFlags, -1, 0), 1, kBytes);
+  assert(madvise(memory + kept, kBytes - kept, MADV_DONTFORK) == 0);
+  memset(mmap(0, kLarge, PROT_READ | PROT_WRITE, kFlags, -1, 0), 1, kLarge);
+  assert(chroot(".") == 0);
+  if (fork() != 0) return wait(&status), status != 0;
+  assert(mremap(memory, kept, kBytes, 0) == memory);
+  for (int at = 0; at < kBytes; ++at) assert(memory[at] == (at < kept));
+}
+"""
+
+
+@pytest.mark.parametrize("halves", [64, 65])
+def test_it_finds_zeros_where_it_grows_into_what_its_parent_has_kept(cluster, work, halves):
+    assert run(["gcc", "-xc", "-", "-o", work / "grower"], input=GROWER).returncode == 0
+    done, report = run_job(cluster, work, [work / "grower", halves])
+    assert done.returncode == 0, done.stderr
+    assert was_paged(report)
+
+
 def test_one_beyond_its_limit_of_data_has_the_thread(cluster, work, forker):
     done, report = run_job(cluster, work, [forker, "data", "32", "24576", "1"])
     assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")

@@ -45,3 +45,19 @@ def test_a_program_whose_filter_forbids_statx(cluster, work, then):
     done, report = run_job(cluster, work, [sys.executable, "-c", FORBIDS_STATX + then])
     assert (done.returncode, done.stderr) == (0, "")
     assert "execvp" in then or report["evictions"]["clean"] > 0
+
+
+@pytest.mark.parametrize(
+    "number, then",
+    [
+        (98, f"os.execl('{sys.executable}', 'python3', '-c', 'heap = b\"a\" * (32 << 20)')"),
+        (302, "os._exit(os.wait()[1] if os.fork() else 0)"),
+    ],
+    ids=["getrusage_and_evicts", "prlimit_and_forks"],
+)
+def test_a_program_whose_filter_forbids_a_call_that_it_never_makes(cluster, work, number, then):
+    (work / "index").touch()
+    script = FORBIDS_STATX.replace("332", str(number)) + then
+    done, report = run_job(cluster, work, [sys.executable, "-c", script])
+    assert (done.returncode, done.stderr) == (0, "")
+    assert report["processes"] == 2 and (number != 98 or report["evictions"]["dirty"] > 0)

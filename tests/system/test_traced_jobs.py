@@ -133,3 +133,24 @@ def test_a_breakpoint_in_libc_stops_the_program_and_lets_it_go_on(cluster, work,
     # The agent redirects the other three.
     assert ("its debugger has a breakpoint" in done.stderr) == (function != "fflush")
     assert function != "fflush" or report["evictions"]["dirty"] > 0
+
+
+FILLER = """
+#include <stdlib.h>
+int main() {
+  volatile char* heap = malloc(140 << 20);
+  for (int at = 0; at < 140 << 20; at += 4096) heap[at] = 1;
+}
+"""
+
+
+def test_a_breakpoint_by_name_misses_the_agents_untraced_thread(start_cluster, work):
+    """That thread has a `memchr` and a `strlen` of its own."""
+    assert run(["gcc", "-xc", "-", "-o", work / "filler"], input=FILLER).returncode == 0
+    steps = ["start"]
+    for function in ("strlen", "memchr", "read"):
+        steps += [f"break {function}", "ignore $bpnum 9999999"]
+    gdb = ["gdb", "-nx", "-batch", *(f"-ex={step}" for step in [*steps, "continue"]), "./filler"]
+    cluster = start_cluster(2, memory="128M", disk="none", net_delay=0)
+    done, report = run_job(cluster, work, gdb, stdin=subprocess.DEVNULL)
+    assert "exited normally" in done.stdout and report["evictions"]["dirty"] > 0, done

@@ -66,12 +66,15 @@ void ForkAdvice::before_event() {
   if (undecided_ && !has_asked_) apply();
 }
 
-// Another library's fork handler can run before the agent's.
+// A child may never get an agent. It can grow a mapping into what was omitted, without an event.
 void ForkAdvice::before_fault(uintptr_t address) {
   if (!undecided_ || has_asked_) return;
   // The other half of its page is loaded too.
   const Range near{address - std::min(address, kOsPageBytes), address + kOsPageBytes + 1};
-  if (std::ranges::none_of(space_.areas().within(near), &Area::wiped_on_fork)) return;
+  const auto has_advice = [](const Area& area) {
+    return area.wiped_on_fork || area.omitted_on_fork;
+  };
+  if (std::ranges::none_of(space_.areas().within(near), has_advice)) return;
   apply();
   paging_.changes().apply();
 }
