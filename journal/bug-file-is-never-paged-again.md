@@ -38,3 +38,7 @@ That is looser, and the excess still breaks `no-excess`.
 
 **What is left.** A peak between two looks is missed. Of several processes with different files, only the largest counts beyond the three eighths. `status` counts a file
 once for each job that maps it.
+
+**It missed a file that the program itself had sent back.** The check of the promises had a meddler make one page of its index writable. The node was 17 MiB over its 64 for seconds, and every report said 0,
+since those three fixes held only while a file had a writer. They now also hold after `mprotect` or `mremap` has sent a paged file back, and the report names that file. Any other memory counts the node's excess once it is beyond
+the three eighths. The cases `mprotect` and `shared_memory` of that test failed before. Such a process is looked at every 10 ms until it unmaps the file. A new daemon knows only the second rule.

@@ -214,17 +214,30 @@ while json.loads(subprocess.check_output(sys.argv[2:]))["nodes"][0]["excess_byte
     assert report["exit_status"] == 0 and report["peak_excess_bytes"] >= SIZE
 
 
+LOSSES = {
+    "writer": 'writer = open(sys.argv[1], "r+b")',
+    "mprotect": """
+start = ctypes.c_void_p()
+ctypes.pythonapi.PyObject_AsReadBuffer(
+    ctypes.py_object(data), ctypes.byref(start), ctypes.byref(ctypes.c_size_t())
+)
+assert ctypes.CDLL(None).mprotect(start, 4096, mmap.PROT_READ | mmap.PROT_EXEC) == 0""",
+    "shared_memory": "data = mmap.mmap(-1, 48 << 20)",
+}
+
+
+@pytest.mark.parametrize("loss", LOSSES)
 def test_the_report_has_the_excess_of_a_file_that_would_fit_but_for_a_neighbour(
-    start_cluster, work, index
+    start_cluster, work, index, loss
 ):
     cluster = start_cluster(4, memory="64M", disk="none", net_delay=0)
     os.truncate(index, 3 * SIZE)
     heap = "import os; heap = os.urandom(80 << 20); print('ready', 0, flush=True); input()"
     neighbour, _ = start_job(cluster, [sys.executable, "-c", heap])
-    script = """
-import json, mmap, os, subprocess, sys, zlib
+    script = f"""
+import ctypes, json, mmap, os, subprocess, sys, zlib
 data = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
-writer = open(sys.argv[1], "r+b")
+{LOSSES[loss]}
 zlib.crc32(memoryview(data)[: 48 << 20])
 while json.loads(subprocess.check_output(sys.argv[2:]))["nodes"][0]["excess_bytes"] < 16 << 20:
     pass

@@ -49,6 +49,8 @@ void TakeOver::use(Remapper* remapper) {
 bool TakeOver::follow(const Call& call) {
   using Kind = job::Call::Kind;
   if (call.kind == Kind::give_back || call.kind == Kind::forget_files) mappings_.erase(call.range);
+  if (call.kind == Kind::give_back) note_giving_back(call.range);
+  if (call.kind == Kind::forget_files) given_back_.erase(call.range);
   if (call.kind != Kind::leave_file) return true;
   auto mapping = std::exchange(offered_, {});
   if (!mapping || mapping->bytes != call.range.bytes()) return false;
@@ -56,6 +58,17 @@ bool TakeOver::follow(const Call& call) {
   mappings_.add(call.range, std::move(mapping));
   if (is_due) page_due_files();
   return true;
+}
+
+// Each area goes back whole.
+void TakeOver::note_giving_back(Range range) {
+  for (const Area& part : space_.areas().within(range)) {
+    if (!part.file) continue;
+    given_back_.put({.range = space_.areas().find(part.range.start)->range});
+    status_.note(
+        fmt::format("{} went back to the kernel: the program changed its mapping or its limits",
+                    part.file->name()));
+  }
 }
 
 void TakeOver::follow_wanted_files() {

@@ -31,11 +31,14 @@ class TakeOver {
   void follow_wanted_files();
   void page_due_files();
   size_t left_bytes() const { return mappings_.bytes(); }
-  bool has_unpaid_files() const { return mappings_.any_has_writer(); }
+  bool has_unpaid_files() const { return mappings_.any_has_writer() || given_back_.size() > 0; }
 
  private:
   std::vector<Remapper::Replacement> plan(const std::vector<KernelMapping>& actual);
+  void note_giving_back(Range range);
 
+  /// Paged files that have gone back to the kernel at the program's own wish.
+  AreaMap given_back_;
   AddressSpace& space_;
   Grant& grant_;
   JobStatus& status_;

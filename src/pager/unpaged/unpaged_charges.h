@@ -38,7 +38,9 @@ class UnpagedCharges {
     count_uncharged();
   }
 
-  /// A file that would fit the job's limit can still take the node over, beside other jobs' pages.
+  bool has_uncharged() const { return uncharged_ > 0; }
+
+  /// Memory that would fit the job's limit can still take the node over, beside other jobs' pages.
   void share_nodes_excess() {
     const size_t excess = quota_.memory().excess() + quota_.memory().overlooked_excess();
     peak_excess_ = std::max(peak_excess_, std::min(pages_ + uncharged_, excess));

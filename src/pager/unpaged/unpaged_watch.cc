@@ -93,7 +93,7 @@ void UnpagedWatch::check() {
   const size_t usual = std::min(kUsualBytes, *outside_without_files_);
   const size_t before = part_.charged;
   charges_.set(part_, (outside - std::min(outside, usual)) / kPageBytes);
-  if (files.has_unpaid) charges_.share_nodes_excess();
+  if (files.has_unpaid || charges_.has_uncharged()) charges_.share_nodes_excess();
   const bool may_grow = makes_raw_calls_ || files.has_unpaid || part_.charged > before + kRunPages;
   next_check_.start_in(may_grow ? kCloseInterval : kInterval);
   charges_.saw(outside - std::min(outside, size.page_tables));
