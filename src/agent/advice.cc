@@ -60,7 +60,8 @@ long advise_between_forks(Range range, int advice) {
 }  // namespace
 
 // Nothing is evicted between the node's forgetting the content and the kernel's. What the kernel
-// has agreed to free is emptied at once, since the node would not hear when the kernel took it.
+// has agreed to free is reclaimed at once, since the node would not hear when the kernel took it.
+// That leaves a page that is pinned or shared, which the node must find again.
 long discard(const Session& session, Range range, int advice) {
   if (advice == MADV_FREE || advice == kInstallGuard) unshare_heap(session, range);
   reserve_for_discard(session, range);
@@ -70,10 +71,11 @@ long discard(const Session& session, Range range, int advice) {
   const long discarded = session.change_layout(range, {}, [=] {
     if (advice == kInstallGuard) return guard(range);
     const long result = advise(range, advice);
-    if (advice == MADV_FREE && result == 0) advise(range, MADV_DONTNEED);
+    if (advice == MADV_FREE && result == 0) advise(range, MADV_PAGEOUT);
     return result;
   });
   grant.discard_end = 0;
+  if (advice == MADV_FREE && !session.is_granted()) session.call(Kind::search, range);
   return discarded;
 }
 

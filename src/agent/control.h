@@ -71,6 +71,7 @@ struct Call {
     /// With this range, `value` bytes of the process are without access. Gives how many more may
     /// follow before the next count, negated if they must be evicted first.
     count_hidden,
+    search,  ///< The range has been discarded, but the kernel may have kept some of its pages.
   };
   /// The value of `map` for static data, which may have been written already.
   static constexpr uint64_t kHasContent = 1;
@@ -263,6 +264,9 @@ struct Control {
   static constexpr uint16_t kInBuffer = 1;
   /// This and those above it number the halves of the staging area.
   static constexpr uint16_t kFirstStaged = 2;
+  /// Set by the agent: how often code from a file has been loaded. The thread that counts then
+  /// waits at the gate, so the code cannot run during a hold that has not seen the count.
+  std::atomic<uint32_t> loads_of_code;
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
   /// Nobody uses it, so it has a page only once the kernel has read it for a core. A daemon of
   /// 0.2.0 makes no room for it.

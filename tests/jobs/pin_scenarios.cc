@@ -48,6 +48,22 @@ void write_through_pins(char* memory) {
   }
 }
 
+// A pool frees its idle buffers, which stay registered. Its next write cancels the advice.
+void read_into_freed_buffer() {
+  constexpr size_t kBufferBytes = 16 * kHalf;
+  const int file = make_file("index", kBufferBytes, 4);
+  Ring ring;
+  char* buffer = map(kBufferBytes);
+  const iovec pinned{buffer, kBufferBytes};
+  if (!ring.exists()) return;
+  EXPECT(syscall(SYS_io_uring_register, ring.fd(), IORING_REGISTER_BUFFERS, &pinned, 1) == 0);
+  EXPECT(madvise(buffer, kBufferBytes, MADV_FREE) == 0);
+  fill(buffer, kBufferBytes, 1);
+  io_uring_sqe request{.opcode = IORING_OP_READ_FIXED, .fd = file, .len = kBufferBytes};
+  request.addr = reinterpret_cast<uintptr_t>(buffer);
+  EXPECT(ring.run(request) == kBufferBytes && holds(buffer, kBufferBytes, 4));
+}
+
 }  // namespace
 
 SCENARIO(pinned_writes) { write_through_pins(map(kBytes)); }
@@ -103,6 +119,29 @@ SCENARIO(ring_takes_a_provided_buffer) {
   const io_uring_sqe request{
       .opcode = IORING_OP_READ, .flags = IOSQE_BUFFER_SELECT, .fd = file, .len = kHalf};
   EXPECT(ring.run(request) == kHalf && holds(buffer, kHalf, 4));
+}
+
+SCENARIO(ring_reads_into_a_buffer_that_has_been_freed) {
+  read_into_freed_buffer();
+  churn();
+}
+
+// The pipe has the pages as they are freed, so the kernel keeps them.
+SCENARIO(pages_that_outlast_being_freed_can_leave_later) {
+  constexpr size_t kHeld = 16 * kHalf;
+  churn();
+  char* memory = filled(kHeld, 1);
+  const iovec held{memory, kHeld};
+  int ends[2] = {};
+  EXPECT(pipe(ends) == 0 && vmsplice(ends[1], &held, 1, 0) == kHeld);
+  EXPECT(madvise(memory, kHeld, MADV_FREE) == 0 && is_present(memory));
+  fill(memory, kHeld, 2);
+  EXPECT(close(ends[0]) == 0 && close(ends[1]) == 0);
+  for (int tries = 0; is_job() && is_present(memory); ++tries) {
+    EXPECT(tries < 10'000 && madvise(memory, kHeld, MADV_PAGEOUT) == 0);
+    usleep(1000);
+  }
+  EXPECT(holds(memory, kHeld, 2));
 }
 
 SCENARIO(library_frees_during_eviction) {

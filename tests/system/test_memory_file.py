@@ -106,6 +106,27 @@ print(data[:4].decode())
     assert job.communicate("\n", TIMEOUT)[0] == "word\n"
 
 
+UNTOUCHED_HALVES = """
+import ctypes, mmap, os, sys
+heap = mmap.mmap(-1, 2**20, flags=mmap.MAP_PRIVATE)
+heap[::8192] = b"x" * 128
+start = ctypes.addressof(ctypes.c_char.from_buffer(heap))
+other = mmap.mmap(-1, 32 << 20, flags=mmap.MAP_PRIVATE)
+other[0] = 1
+assert ctypes.CDLL(None).mprotect(ctypes.c_void_p(start), len(heap), int(sys.argv[1])) == 0
+memory = os.open("/proc/self/mem", os.O_RDWR)
+for at in range(start + 4096, start + len(heap), 16384):
+    assert os.pwrite(memory, b"y", at) == 1 and os.pread(memory, 2, at) == b"y\\0"
+    assert os.pread(memory, 1, at + 8192) == b"\\0"
+"""
+
+
+@pytest.mark.parametrize("protection", ["1", "0"], ids=["read_only", "no_access"])
+def test_a_half_that_was_untouched_when_paging_began(cluster, work, protection):
+    done, _ = run_job(cluster, work, [sys.executable, "-c", UNTOUCHED_HALVES, protection])
+    assert (done.returncode, done.stderr) == (0, "")
+
+
 def test_no_file_is_paged_beside_a_stream_that_writes_memory(cluster, work):
     (work / "file").write_bytes(b"x" * 32 * MIB)
     script = """

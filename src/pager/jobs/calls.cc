@@ -42,6 +42,9 @@ std::optional<int64_t> Calls::carry_out(const Call& call) {
       return 0;
     case Kind::hide:
       return static_cast<int64_t>(advice_.hide(range));
+    case Kind::search:
+      search_(range);
+      return 0;
     case Kind::count_hidden:
       return count_hidden(std::min(call.value, job::kEverywhere.end));
     default:
@@ -90,6 +93,9 @@ bool Calls::touch(uintptr_t address, bool writes) {
   const PageRef page = space_.page_at(address);
   if (!page || (writes && page.chunk->file)) return false;
   const bool is_in_place = page->resident() && !page->use.ordered;
+  // Half of a resident page may never have been touched.
+  if (is_in_place && !page.is_read_only())
+    paging_.faults().serve({.address = address, .seen = timers_.now()});
   if (is_in_place && !writes) return false;
   // A dirty page can be write-protected too, by a fork or by an eviction that came to nothing.
   const bool is_ready = is_in_place && page->state == Page::State::dirty;

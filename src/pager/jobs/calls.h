@@ -10,8 +10,9 @@ namespace pagelend::pager {
 /// Carries out the calls that one process's threads make, but for `give_back` and `fork`.
 class Calls {
  public:
+  /// `search` is Adopter::queue_search.
   Calls(Slicer& slicer, const Memory& memory, Quota& quota, JobStatus& status, AddressSpace& space,
-        Userfault& userfault, Paging& paging)
+        Userfault& userfault, Paging& paging, std::function<void(Range)> search)
       : timers_(slicer.timers()),
         memory_(memory),
         quota_(quota),
@@ -19,6 +20,7 @@ class Calls {
         space_(space),
         userfault_(userfault),
         paging_(paging),
+        search_(std::move(search)),
         advice_(slicer, quota, space, paging.loader(), paging.evictor()) {}
   Calls(const Calls&) = delete;
   Calls& operator=(const Calls&) = delete;
@@ -50,6 +52,7 @@ class Calls {
   AddressSpace& space_;
   Userfault& userfault_;
   Paging& paging_;
+  std::function<void(Range)> search_;
   Advice advice_;
   size_t hidden_bytes_ = 0;
   /// The `import` that waits for its copies.

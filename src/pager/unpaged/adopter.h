@@ -38,6 +38,8 @@ class Adopter {
   void adopt_all(Everything everything, std::function<void()> done);
   /// A fault has shown that a mapping now reaches this far.
   void adopt_growth_at(uintptr_t address);
+  /// Takes on the pages that are present in untouched parts of its areas.
+  void queue_search(Range range);
   /// What was in the range when we last looked is gone, or about to go.
   void forget(Range range) { unsearched_.erase(range); }
   /// A discard is under way there, and nothing will tell when it has ended. Pages that it is about
@@ -47,7 +49,6 @@ class Adopter {
  private:
   void read_all();
   void watch_gaps(Range range);
-  void queue_search(Range range);
   void go_on();
   /// False if some must wait for room.
   bool take_found();
