@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "agent/held_pages.h"
+#include "agent/marks.h"
 #include "agent/move_turn.h"
 #include "agent/process.h"
 #include "agent/protections.h"
@@ -126,6 +127,10 @@ Eviction::Eviction(int userfaultfd, int guard, const Link& link)
 
 void Eviction::carry_out(std::span<Order> orders) {
   keep_held_pages(orders);
+  // No page could be moved there, or freed. A raw mlockall does that.
+  const Range staging =
+      pages_at(reinterpret_cast<uintptr_t>(process->staging), sizeof process->staging);
+  if (is_any_locked(staging)) sys(SYS_munlock, staging.start, staging.bytes());
   node_is_stopped_ = false;
   Victim room[2 * Control::kMaxOrders];
   size_t count = 0;

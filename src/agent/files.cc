@@ -75,16 +75,20 @@ bool try_to_page(const Session& session, Range mapping, Range range, int fd, off
   no_locks.reset();
 
   // It is set up elsewhere and moved into place, so that no thread can see it empty.
-  const long spare = sys(SYS_mmap, 0, range.bytes(), stand_in_protection(),
+  const long spare = sys(SYS_mmap, 0, range.bytes(), PROT_NONE,
                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (failed(spare)) return true;
   const Range from = pages_at(spare, range.bytes());
-  const int64_t paged = session.call(job::Call::Kind::map_file, from,
-                                     offset + (shared ? job::Call::kSharedMapping : 0));
+  // After a raw mlockall it is locked, and the kernel would fill it with zeros once it has access.
+  if (failed(advise(from, MADV_DONTNEED))) sys(SYS_munlock, spare, from.bytes());
+  const long opened = sys(SYS_mprotect, spare, from.bytes(), stand_in_protection());
+  const int64_t paged = failed(opened)
+                            ? opened
+                            : session.call(job::Call::Kind::map_file, from,
+                                           offset + (shared ? job::Call::kSharedMapping : 0));
   session.change_layout(from, range, [=] {
     // A debugger that looked before the node had the range has left zeros there.
-    advise(from, MADV_DONTNEED);
-    const bool moved = paged == 0 && !is_orphan() &&
+    const bool moved = paged == 0 && !failed(advise(from, MADV_DONTNEED)) && !is_orphan() &&
                        !failed(sys(SYS_mremap, spare, from.bytes(), from.bytes(),
                                    MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
     return moved ? 0 : sys(SYS_munmap, spare, from.bytes());

@@ -34,6 +34,9 @@ constexpr size_t kThreadBlockBytes = 1024;
 /// The node does not watch the main stack of a process that is not attached.
 constexpr size_t kUsualStackBytes = size_t{8} << 20U;
 
+/// No call has this result.
+constexpr int64_t kUnanswered = INT64_MIN;
+
 /// This process is attached, or the one that it was forked from was.
 bool is_known_to_node = false;
 
@@ -161,17 +164,22 @@ bool Session::attach() const {
 
 int64_t Session::call(job::Call::Kind kind, Range range, uint64_t value) const {
   if (!attach()) return 0;
-  advise(pages_at(reinterpret_cast<uintptr_t>(process->doorbell), kOsPageBytes), MADV_DONTNEED);
+  // The program may have locked it, with all its other memory.
+  const Range doorbell = pages_at(reinterpret_cast<uintptr_t>(process->doorbell), kOsPageBytes);
+  if (failed(advise(doorbell, MADV_DONTNEED))) advise(doorbell, MADV_DONTNEED_LOCKED);
   job::Call& call = process->control->call;
   call.kind = kind;
   call.range = range;
   call.value = value;
+  call.result = kUnanswered;
   ++call.number;
   [[maybe_unused]] const uint64_t answered = process->doorbell[0];
   process->control->layout_call.state = job::LayoutCall::State::none;
   follow_takeover();
   // The node may have given the call up.
-  return is_orphan() ? 0 : call.result;
+  if (is_orphan()) return 0;
+  if (call.result == kUnanswered) give_up("its calls no longer reach its node");
+  return call.result;
 }
 
 }  // namespace pagelend::agent
