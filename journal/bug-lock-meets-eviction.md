@@ -12,3 +12,6 @@
 
 **`mseal` had the same fault,** which that tester suspected by reading. It sealed a read-only page while eviction had made it writable. It now waits too.
 `read_only_pages_are_sealed_during_their_eviction` failed 6 times of 6 without that.
+
+**A raw `mlock` still ended the job,** as another tester found. No hook can wait there, so when a page cannot be put back the agent now locks its place in the staging area too, and tries again.
+`library_locks_pages_in_a_pipe_during_their_eviction` failed without that. If the limit of locked memory has no room for that page, or a raw call unlocks the range between the two tries, the job is ended as before.

@@ -20,9 +20,15 @@ batch with dirty pages. If that has lost its bit, it ends the process with a mes
 | Keep dirty pages resident once the bits are cleared | The job would be ended all the same, later and with a message that names no cause. |
 | Put the bits into what is read from `pagemap` | The same, and the node would have to know when they were cleared. |
 
-**Tests.** `test_soft_dirty.py`. Its first and last tests need a kernel with those bits, such as the guest of `tests/kernel/run.sh 6.12`.
+**Tests.** `test_soft_dirty.py`. All but its second test need a kernel with those bits, such as the guest of `tests/kernel/run.sh 6.12`.
 
 **Cost.** Such a collector scans its whole heap each time. A job cannot reset its `VmHWM` or the kernel's referenced bits either. A batch costs two to four more reads of `pagemap`.
 
-**What is left.** Such a process is ended even if only the outside tool cared for the bits. And if the first clearing, a write and a look at its bit all fall within one batch,
-that look is wrong just before the process ends.
+**The window of one batch.** At first the first clearing, a write and a look at its bit could all fall between the agent's two looks, and that look was wrong just before the process ended. A look before each move would
+only have narrowed that. The agent now write-protects a batch's dirty pages, and looks once more before it moves any. A write that came first has its clearing seen, and a later one waits. Pages that stay lose that protection again.
+`test_no_write_is_hidden_if_the_bits_are_first_cleared_during_an_eviction` holds the agent at its move, and failed on Debian's 6.12 without that.
+
+That costs one more call for each run of dirty victims, on every kernel that has those bits, as Debian's do. In a program of its own, on a crowded machine with Linux 7.3, protecting and moving a single page took 18 to 46 µs, and moving alone 8 to 18 µs.
+No job has been timed with it, since the kernel on which the figures are measured has no such bits.
+
+**What is left.** Such a process is ended even if only the outside tool cared for the bits.

@@ -61,9 +61,8 @@ bool is_read_only(const Victim& victim) {
   return victim.protection != 0 && (victim.protection & PROT_WRITE) == 0;
 }
 
-long write_protect(int userfaultfd, Range range) {
-  uffdio_writeprotect request{.range = {range.start, range.bytes()},
-                              .mode = UFFDIO_WRITEPROTECT_MODE_WP};
+long write_protect(int userfaultfd, Range range, uint64_t mode = UFFDIO_WRITEPROTECT_MODE_WP) {
+  uffdio_writeprotect request{.range = {range.start, range.bytes()}, .mode = mode};
   return sys(SYS_ioctl, userfaultfd, UFFDIO_WRITEPROTECT, &request);
 }
 
@@ -86,6 +85,8 @@ void for_each_run(std::span<Victim> victims, Wanted wanted, Visit visit) {
 bool any_is(std::span<Victim> victims, Fate fate) {
   return std::ranges::find(victims, fate, &Victim::fate) != victims.end();
 }
+
+bool is_dirty(const Victim& victim) { return victim.order->task == Task::take_dirty; }
 
 bool has_left(const Victim& half) { return half.fate == Fate::gone || half.fate == Fate::missing; }
 
@@ -143,8 +144,10 @@ void Eviction::carry_out(std::span<Order> orders) {
     }
   }
   Victims victims(room, count);
+  const bool is_guarded = guard_soft_dirty_bits(victims);
   take(victims);
   if (any_is(victims, Fate::unmatched)) take_unmatched(victims);
+  if (is_guarded) unprotect_what_stays(victims);
   while (!victims.empty()) {
     Order& order = *victims.front().order;
     const Victims halves = victims.first(order.range.bytes() / kOsPageBytes);
@@ -157,6 +160,41 @@ void Eviction::carry_out(std::span<Order> orders) {
 bool Eviction::hides_writes(std::span<const Order> orders) const {
   return std::ranges::count(orders, Task::take_dirty, &Order::task) > 0 &&
          staging_.page_map().has_cleared_soft_dirty_bits();
+}
+
+// No write can follow the protection. So if the bits are all there after that, none of these pages
+// is written after their clearing, and their empty entries will tell the truth.
+bool Eviction::guard_soft_dirty_bits(Victims victims) const {
+  const auto leave = [](Victims run) {
+    for (Victim& victim : run) victim.fate = Fate::busy;
+  };
+  if (std::ranges::none_of(victims, is_dirty)) return false;
+  const bool has_bits = staging_.page_map().has_all_soft_dirty_bits();
+  if (has_bits) {
+    for_each_run(victims, is_dirty, [&](Victims run) {
+      long result = write_protect(userfaultfd_, range_of(run));
+      // The kernel stops at memory that is no longer watched, which is not moved either.
+      for (const Victim& victim : result == -ENOENT ? run : Victims()) {
+        if (write_protect(userfaultfd_, victim.range()) == -EAGAIN) result = -EAGAIN;
+      }
+      if (result == -EAGAIN) leave(run);
+    });
+  }
+  if (staging_.page_map().has_cleared_soft_dirty_bits()) leave(victims);
+  return has_bits;
+}
+
+// Some of the kernel's own writes cannot wait. After an event a clean page may be in that place,
+// so the node is then left to lift the protection at a fault.
+void Eviction::unprotect_what_stays(Victims victims) const {
+  const auto has_stayed = [](const Victim& victim) {
+    return is_dirty(victim) && !has_left(victim) && victim.fate != Fate::put_back;
+  };
+  if (node_is_stopped_) return;
+  for_each_run(victims, has_stayed, [&](Victims run) {
+    const MoveTurn turn(link_);
+    if (turn.is_held() && !any_has_events(run)) write_protect(userfaultfd_, range_of(run), 0);
+  });
 }
 
 void Eviction::take(Victims victims) {
@@ -225,6 +263,7 @@ long Eviction::try_to_put_back(Victim& victim) {
     const bool emptied = (events & Order::emptied_at(victim.address)) != 0;
     long result = (events & Order::kMoved) != 0 ? -EFAULT : 0;
     if (result == 0 && !emptied) result = staging_.put_back(victim);
+    if (result == -EINVAL) result = staging_.put_back_to_locked(victim);
     if (result == -EAGAIN || (failed(result) && has_unread_event(userfaultfd_))) continue;
     // A move leaves a page writable. A store that comes first is found by the digest.
     if (result == 0 && !emptied && is_read_only(victim))

@@ -22,6 +22,9 @@ class Eviction {
  private:
   using Victims = std::span<Victim>;
 
+  /// True if it has write-protected the dirty ones.
+  bool guard_soft_dirty_bits(Victims victims) const;
+  void unprotect_what_stays(Victims victims) const;
   void take(Victims victims);
   /// Gives how many of the neighbours are now `staged`, or a negative errno if none is.
   long stage(Victims run);

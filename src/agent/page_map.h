@@ -31,17 +31,12 @@ class PageMap {
   }
   /// Whether a page is resident that is no file's. False if the process may not look.
   bool has_own_page(Range range) const { return most_bytes(range, kOfFile).value_or(0) > 0; }
-  /// Whether anybody has cleared them, on a kernel that has them. Until then every page shows one.
+  /// Until somebody clears them every page shows one, on a kernel that has them.
+  bool has_all_soft_dirty_bits() const { return shows_soft_dirty_bit(&kNeverWritten, 1); }
   bool has_cleared_soft_dirty_bits() const {
-    const auto shows = [this](const volatile void* byte, uint64_t bit) {
-      const uintptr_t half = round_down(reinterpret_cast<uintptr_t>(byte), kOsPageBytes);
-      uint64_t entry = 0;
-      return read(pages_at(half, kOsPageBytes), &entry) && (entry >> 55U & 1U) == bit;
-    };
-    static constexpr char kNeverWritten = 1;
-    if (!shows(&kNeverWritten, 0)) return false;
+    if (!shows_soft_dirty_bit(&kNeverWritten, 0)) return false;
     const volatile char written = 1;
-    return shows(&written, 1);
+    return shows_soft_dirty_bit(&written, 1);
   }
   /// The top two bits mean present and swapped.
   static bool has_content(uint64_t entry) { return entry >> 62U != 0; }
@@ -51,6 +46,14 @@ class PageMap {
   /// Kinds of page in PAGEMAP_SCAN, of Linux 6.7.
   static constexpr uint64_t kOfFile = 4;
   static constexpr uint64_t kPresent = 8;
+
+  static constexpr char kNeverWritten = 1;
+
+  bool shows_soft_dirty_bit(const volatile void* byte, uint64_t bit) const {
+    const uintptr_t half = round_down(reinterpret_cast<uintptr_t>(byte), kOsPageBytes);
+    uint64_t entry = 0;
+    return read(pages_at(half, kOsPageBytes), &entry) && (entry >> 55U & 1U) == bit;
+  }
 
   /// At least the resident bytes that are of none of these kinds.
   std::optional<size_t> most_bytes(Range range, uint64_t left_out) const {

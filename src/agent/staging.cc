@@ -303,6 +303,14 @@ void Staging::release_by_migration(std::span<Victim> victims, Zone zone, int& ca
   }
 }
 
+// The kernel moves no page between memory that is locked and memory that is not.
+long Staging::put_back_to_locked(const Victim& victim) const {
+  sys(SYS_mlock2, victim.staged, kOsPageBytes, MLOCK_ONFAULT);
+  const long result = put_back(victim);
+  sys(SYS_munlock, victim.staged, kOsPageBytes);
+  return result;
+}
+
 // A page that was read while it was on its way to swap counts as shared, until it is written.
 long Staging::put_back(const Victim& victim) const {
   constexpr int kMaxTries = 100;

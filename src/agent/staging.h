@@ -61,6 +61,8 @@ class Staging {
   void release(std::span<Victim> victims);
   /// Moves a `staged` victim to where it came from, writable. Gives 0 or a negative errno.
   long put_back(const Victim& victim) const;
+  /// The same, if a raw call has locked that memory since.
+  long put_back_to_locked(const Victim& victim) const;
   /// Ends the calls of other programs that wait for an empty place, and gives them a moment.
   void turn_readers_away() const;
   /// Drops whatever is left.

@@ -98,6 +98,18 @@ void hand_to_pipe(void* table) {
   EXPECT(pipe(ends.data()) == 0 && vmsplice(ends[1], &held, 1, 0) == kHeld);
 }
 
+void lock_during_eviction(const std::function<long(char*)>& lock) {
+  char* table = filled(kHeld, 1);
+  hand_to_pipe(table);
+  churn();
+  for (int round = 0; round < 1000; ++round) {
+    EXPECT(madvise(table, kHeld, MADV_PAGEOUT) == 0);
+    usleep(round % 100 * 4);
+    EXPECT(lock(table) == 0 && munlock(table, kHeld) == 0);
+  }
+  EXPECT(holds(table, kHeld, 1));
+}
+
 thread_local sigjmp_buf after_store;
 
 }  // namespace
@@ -195,15 +207,12 @@ SCENARIO(calls_that_a_seal_stops_leave_what_was_before_it) {
 
 // The kernel would refuse to move a page back into a mapping that has been locked meanwhile.
 SCENARIO(pages_in_a_pipe_are_locked_during_their_eviction) {
-  char* table = filled(kHeld, 1);
-  hand_to_pipe(table);
-  churn();
-  for (int round = 0; round < 1000; ++round) {
-    EXPECT(madvise(table, kHeld, MADV_PAGEOUT) == 0);
-    usleep(round % 100 * 4);
-    EXPECT(mlock(table, kHeld) == 0 && munlock(table, kHeld) == 0);
-  }
-  EXPECT(holds(table, kHeld, 1));
+  lock_during_eviction([](char* table) { return mlock(table, kHeld); });
+}
+
+SCENARIO(library_locks_pages_in_a_pipe_during_their_eviction) {
+  lock_during_eviction(
+      [call = from_library()](char* table) { return call(SYS_mlock, table, kHeld, 0, 0, 0); });
 }
 
 // Eviction takes such pages, finds that the pipe has them, and puts them back.

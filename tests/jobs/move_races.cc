@@ -131,3 +131,38 @@ SCENARIO(library_replaces_a_victim_while_a_signal_withdraws_a_fault) {
     for (;; trap.let_go()) trap.catch_one();
   }).detach();
 }
+
+// The batch has two runs, so the agent is held once before the first page leaves, and once after.
+SCENARIO(library_clears_soft_dirty_bits_before_a_move) {
+  const SystemCall call = from_library();
+  const auto open_raw = [call](const char* path, int flags) {
+    return call(SYS_open, const_cast<char*>(path), flags, 0, 0, 0);  // NOLINT(*-const-cast)
+  };
+  const long clear = open_raw("/proc/self/clear_refs", O_WRONLY);
+  const long memory = open_raw("/proc/self/mem", O_WRONLY);
+  const int page_map = open("/proc/self/pagemap", O_RDONLY);
+  char* pages = map(16 * kHalf);
+  EXPECT(madvise(pages, kHalf, MADV_PAGEOUT) == 0);
+  pages[0] = pages[8 * kHalf] = 1;
+  MoveTrap trap;
+  EXPECT(madvise(pages, 16 * kHalf, MADV_PAGEOUT) == 0);
+  while (trap.catch_one() != pages) trap.let_go();
+
+  const auto put = [call](long number, long file, char byte, const char* at) {
+    return call(number, reinterpret_cast<void*>(file), reinterpret_cast<size_t>(&byte), 1,
+                reinterpret_cast<long>(at), 0) == 1;
+  };
+  EXPECT(put(SYS_write, clear, '4', nullptr));
+  // This fails where a store would wait.
+  const bool is_written = put(SYS_pwrite64, memory, 2, pages);
+  trap.let_go();
+  while (trap.catch_one() == nullptr) continue;
+
+  uint64_t entry = 0;
+  EXPECT(pread(page_map, &entry, sizeof entry, reinterpret_cast<off_t>(pages) / 512) == 8);
+  const bool is_present = entry >> 63U != 0;
+  const bool is_soft_dirty = (entry >> 55U & 1U) != 0;
+  EXPECT(!is_present && (is_soft_dirty || !is_written));
+  EXPECT(write(STDOUT_FILENO, "passed\n", 7) == 7);
+  _exit(0);
+}

@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 import pytest
-from pager_kit import run_job
+from pager_kit import copy_job_program, run_job
 
 OPEN = """
 import ctypes, mmap, os, sys
@@ -32,11 +32,14 @@ print(sum(entry >> 55 & 1 for entry in memoryview(entries).cast("Q")))
 hooked_ways = pytest.mark.parametrize("way", ["open", "fopen", "syscall"])
 
 
-def count_written(cluster, work, way):
-    command = [sys.executable, "-c", OPEN + COUNT_WRITTEN, way]
-    if subprocess.check_output(command, text=True) == "0\n":
+def require_bits():
+    if subprocess.check_output([sys.executable, "-c", OPEN + COUNT_WRITTEN, "open"]) == b"0\n":
         pytest.skip("this kernel has no soft-dirty bits")
-    return run_job(cluster, work, command)
+
+
+def count_written(cluster, work, way):
+    require_bits()
+    return run_job(cluster, work, [sys.executable, "-c", OPEN + COUNT_WRITTEN, way])
 
 
 @hooked_ways
@@ -55,3 +58,12 @@ def test_nothing_that_a_job_writes_can_clear_those_bits(cluster, work, way):
 def test_a_process_whose_bits_are_cleared_unseen_is_ended_before_it_misses_a_page(cluster, work):
     done, _ = count_written(cluster, work, "unseen")
     assert done.stdout == "" and done.returncode != 0 and "soft-dirty bits" in done.stderr
+
+
+def test_no_write_is_hidden_if_the_bits_are_first_cleared_during_an_eviction(
+    cluster, built_program, work, scenarios
+):
+    require_bits()
+    copy_job_program(built_program, work, "raw_library")
+    done, _ = run_job(cluster, work, [scenarios, "library_clears_soft_dirty_bits_before_a_move"])
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
