@@ -10,6 +10,8 @@ Found by the review of 0.2.0.
 what `mmap`, `brk` and `mprotect` add. Beyond an eighth of the job's memory a mapping stays paged, and the report says so.
 
 A lock grows with `mremap`, which no rule saw: a locked buffer that was grown could not be evicted any more. The node is now asked again.
+It was first asked for the whole mapping, so a key that had been locked lost its lock when its buffer grew too large, and a mapping that was locked in part got one lock or none. Its fixer found that by reading.
+It is now asked only for what has been added: `what_was_locked_stays_so_when_its_mapping_grows` failed before.
 Every lock is left as one that takes effect on a fault, since `mremap` otherwise faults in what it adds, while it keeps evictions out.
 
 **Tests.** The scenarios `maps_locked_memory`, `locks_future_memory` and `locked_memory_outgrows_the_node`, and

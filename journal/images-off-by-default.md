@@ -7,12 +7,10 @@ has examined, and testers' lists of what then goes wrong had not run dry.
 
 At first each change stopped the threads, which changed the results of system calls. [Most processes are no longer stopped](bug-holds-of-threads.md), but one
 with raw memory calls or much code still is. And a heap that has become a file's mapping is not quite the same memory. It
-[lost its locks, and could not be left after `mseal`](bug-marks-and-limits-at-a-replacement.md). Those are mended, as is what raw calls did to it. These are not:
+[lost its locks, and could not be left after `mseal`](bug-marks-and-limits-at-a-replacement.md). Those are mended, as is what raw calls did to it, [even from generated code or a swapped plugin](bug-search-goes-stale.md). These are not:
 
 - A `prlimit` from outside that leaves a sharer no addresses at all ends the job at its next write.
 - So does a write while a device reads that heap.
-- A tester of the options found that the search for raw calls misses generated code, and a library that takes another's addresses. A raw `MADV_FREE` then fails, and a raw fork's child ends the job at its first write.
-  No fix has been tried. `test_a_sharer_can_generate_code_that_makes_a_raw_call` is expected to fail. By reading, such a library also spares a process the stop when a mapped file goes back.
 
 | Option | Verdict |
 |---|---|

@@ -30,6 +30,14 @@ long guard(Range range) {
   return low == 0 || low == -ENOMEM ? guard({middle, range.end}) : low;
 }
 
+// A thread may discard its stack right up to its last frame, below which the hook has its own.
+size_t bytes_below_frames(Range range, const void* frame) {
+  constexpr size_t kHookBytes = 512;
+  const auto top = reinterpret_cast<uintptr_t>(frame);
+  if (range.end > top + kHookBytes || range.end <= top - kHookBytes) return range.bytes();
+  return std::max(round_down(top - kHookBytes, kOsPageBytes), range.start) - range.start;
+}
+
 // No fork starts during a session. One that has started may wait for a lock whose holder waits for
 // a session, so this must not wait for long.
 bool forks_end_soon(const Session& /*session*/) {
@@ -101,7 +109,8 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
     case MADV_DONTNEED:
     case MADV_DONTNEED_LOCKED:
     case MADV_FREE:
-      return in_slices(address, bytes, discard_part, may_be_granted);
+      return in_slices(address, bytes_below_frames(range, __builtin_frame_address(0)), discard_part,
+                       may_be_granted);
     case kInstallGuard:
       return discard_part(address, bytes);
     case MADV_POPULATE_READ:

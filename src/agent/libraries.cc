@@ -79,7 +79,7 @@ void page_new_objects(void (*page)(const Session&, Range, int)) {
 void on_loader() {
   pause_lines();
   if (_r_debug.r_state != r_debug::RT_CONSISTENT) return;
-  before_new_code();
+  before_new_code(true);
   page_new_objects(page_later_array);
 }
 

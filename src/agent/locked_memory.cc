@@ -65,10 +65,10 @@ void lock_new_memory(const Session& session, Range range) {
     note("after mlockall, some new memory could not be locked; see ulimit -l");
 }
 
-void review_lock(const Session& session, Range mapping) {
-  if (!has_locked || !is_any_locked(mapping)) return;
-  sys(SYS_munlock, mapping.start, mapping.bytes());
-  lock_on_fault(session, mapping);
+void review_lock(const Session& session, Range added) {
+  if (!has_locked || !is_any_locked(added)) return;
+  sys(SYS_munlock, added.start, added.bytes());
+  lock_on_fault(session, added);
 }
 
 // With any other kind of lock, mremap would fault in what it adds while it keeps evictions out.

@@ -18,7 +18,7 @@ long lock_on_fault(const Session& session, Range range);
 /// The same under MCL_FUTURE, where it cannot fail: the kernel would have counted files too, and
 /// might have refused the mlockall of a program that goes on without.
 void lock_new_memory(const Session& session, Range range);
-/// Call it after mremap has made a mapping longer, since its lock has grown too.
-void review_lock(const Session& session, Range mapping);
+/// Call it for what mremap has added to a mapping, since the lock of its last page has grown too.
+void review_lock(const Session& session, Range added);
 
 }  // namespace pagelend::agent

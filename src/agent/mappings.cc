@@ -12,6 +12,7 @@
 #include "agent/overcommit.h"
 #include "agent/slices.h"
 #include "agent/split_remap.h"
+#include "agent/stand_in.h"
 
 namespace pagelend::agent {
 namespace {
@@ -207,6 +208,38 @@ long unmap_memory(uintptr_t address, size_t bytes) {
   return result;
 }
 
+long protect_memory(uintptr_t address, size_t bytes, int protection, int key) {
+  const Range range = pages_at(address, bytes);
+  const WithoutLines cleared(range);
+  prepare_lines_for(range, protection, key);
+  if ((protection != PROT_READ || key != -1) && may_hold_paged_file(range)) {
+    unpage_files(Session(), range);
+  }
+  const bool writable = (protection & PROT_WRITE) != 0;
+  if (writable && locks_future()) lock_new_memory(Session(), range);
+  const auto protect = [&] {
+    // Eviction changes the protection of read-only pages, and then changes it back.
+    const long result = in_slices(address, bytes, [&](uintptr_t at, size_t part) {
+      return between_evictions(
+          [=] {
+            return sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, at, part, protection, key);
+          },
+          pages_at(at, part));
+    });
+    return writable ? explain_refusal(result) : result;
+  };
+  const bool hides = (protection & (PROT_READ | PROT_WRITE)) == 0;
+  if (hides) evict_if_crowded(range);
+  if (may_be_granted()) {
+    const Session session;
+    writable ? ask_for(session, bytes) : count_protected(session, bytes);
+    if (session.is_granted()) return protect();
+  }
+  if (hides) tell_of_hiding(range);
+  const SignalsBlocked signals;
+  return protect();
+}
+
 }  // namespace
 
 long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
@@ -214,6 +247,8 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
   const long start = map_memory(address, bytes, protection, flags, fd, offset, is_thread_stack);
   if (!failed(start) && populates_in_slices(bytes, protection, flags))
     populate(pages_at(start, bytes), protection, flags);
+  if (!failed(start) && (protection & PROT_EXEC) != 0)
+    before_new_code((flags & MAP_ANONYMOUS) == 0);
   return start;
 }
 
@@ -254,40 +289,14 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   const Range added{start + from.bytes(), pages_at(start, new_bytes).end};
   // Even for nothing: a call shows the node that no event is late.
   if (!session.is_granted()) session.call(Kind::grow, added);
-  if (!added.empty()) review_lock(session, pages_at(start, new_bytes));
+  if (!added.empty()) review_lock(session, added);
   return start;
 }
 
 long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) {
-  const Range range = pages_at(address, bytes);
-  const WithoutLines cleared(range);
-  prepare_lines_for(range, protection, key);
-  if ((protection != PROT_READ || key != -1) && may_hold_paged_file(range)) {
-    unpage_files(Session(), range);
-  }
-  const bool writable = (protection & PROT_WRITE) != 0;
-  if (writable && locks_future()) lock_new_memory(Session(), range);
-  const auto protect = [&] {
-    // Eviction changes the protection of read-only pages, and then changes it back.
-    const long result = in_slices(address, bytes, [&](uintptr_t at, size_t part) {
-      return between_evictions(
-          [=] {
-            return sys(key == -1 ? SYS_mprotect : SYS_pkey_mprotect, at, part, protection, key);
-          },
-          pages_at(at, part));
-    });
-    return writable ? explain_refusal(result) : result;
-  };
-  const bool hides = (protection & (PROT_READ | PROT_WRITE)) == 0;
-  if (hides) evict_if_crowded(range);
-  if (may_be_granted()) {
-    const Session session;
-    writable ? ask_for(session, bytes) : count_protected(session, bytes);
-    if (session.is_granted()) return protect();
-  }
-  if (hides) tell_of_hiding(range);
-  const SignalsBlocked signals;
-  return protect();
+  const long result = protect_memory(address, bytes, protection, key);
+  if ((protection & PROT_EXEC) != 0) before_new_code(false);
+  return result;
 }
 
 long on_mprotect(uintptr_t address, size_t bytes, int protection) {

@@ -51,7 +51,8 @@ int stand_in_protection() {
 }
 
 // An image for which the node has not seen this code is placed before the gate opens.
-void before_new_code() {
+void before_new_code(bool is_from_file) {
+  if (is_from_file && process->control != nullptr) ++process->control->loads_of_code;
   await_open_gate();
   if (has_had_image) unshare_heap(Session(), job::kEverywhere);
 }

@@ -9,8 +9,8 @@ namespace pagelend::agent {
 void place_stand_in(job::StandIn& request, int image, int userfaultfd);
 
 /// The heap leaves its images, and gets none until the node has searched the code that is there
-/// now.
-void before_new_code();
+/// now. Call it outside a session, once that code is mapped and before it can run.
+void before_new_code(bool is_from_file);
 
 /// The protection of anonymous memory that stands in for a read-only file.
 int stand_in_protection();

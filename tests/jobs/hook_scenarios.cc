@@ -63,6 +63,15 @@ void expect_to_stay(char* memory, size_t bytes) {
   EXPECT(is_resident(memory, bytes) && holds(memory, bytes, 1));
 }
 
+__attribute__((noinline)) void discard_below(size_t offset) {
+  static_cast<volatile char*>(alloca(offset + 1))[0] = 1;
+  uintptr_t top = 0;
+  asm volatile("mov %%rsp, %0" : "=r"(top));
+  // The call needs room for its return address.
+  char* end = reinterpret_cast<char*>((top - 16) / kHalf * kHalf);
+  EXPECT(madvise(end - 8 * kHalf, 8 * kHalf, MADV_DONTNEED) == 0);
+}
+
 using InChild = std::function<void(const std::function<void()>&)>;
 
 void in_raw_child(const std::function<void()>& body) {
@@ -270,6 +279,26 @@ SCENARIO(locks_future_memory) {
   if (!is_job()) EXPECT(munlockall() == 0);
   expect_to_stay(mapped, 16 * kHalf);
   expect_to_stay(opened, 16 * kHalf);
+}
+
+SCENARIO(what_was_locked_stays_so_when_its_mapping_grows) {
+  char* memory = filled(4 * kHalf, 1);
+  EXPECT(mlock(memory, 4 * kHalf) == 0);
+  for (const auto [before, after] : {std::pair(4 * kHalf, 5 * kMiB), {5 * kMiB, 6 * kMiB}}) {
+    memory = static_cast<char*>(mremap(memory, before, after, MREMAP_MAYMOVE));
+    EXPECT(memory != MAP_FAILED);
+    expect_to_stay(memory, 4 * kHalf);
+  }
+}
+
+// An idle thread gives back the stack below it. The call comes at each distance from a page's
+// start.
+SCENARIO(discards_its_stack_up_to_its_last_frame) {
+  for (int round = 0; round < 2; ++round, churn()) {
+    std::jthread([] {
+      for (size_t offset = 0; offset < kHalf; offset += 16) discard_below(offset);
+    }).join();
+  }
 }
 
 SCENARIO(locked_memory_outgrows_the_node) {

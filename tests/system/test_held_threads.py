@@ -1,5 +1,6 @@
 """A program does not notice that the node holds its threads, and a process may die at any time."""
 
+import ctypes
 import os
 import select
 import signal
@@ -107,6 +108,44 @@ def test_large_code_is_searched_to_its_end(cluster, work, last_instruction, stat
     os.waitpid(pid, 0)
     job.communicate(timeout=TIMEOUT)
     assert job.returncode == status
+
+
+SWAPS_A_PLUGIN = """
+import _ctypes, ctypes, mmap, os, sys
+def map_file(name):
+    return mmap.mmap(os.open(name, os.O_RDONLY), 0, prot=mmap.PROT_READ)
+def code():
+    return [line.split()[0] for line in open("/proc/self/maps") if " r-xp " in line]
+first, second = map_file("first"), map_file("second")
+plugin = ctypes.CDLL("./ret.so")
+open("first", "r+b")
+before = code()
+_ctypes.dlclose(plugin._handle)
+plugin = ctypes.CDLL(sys.argv[1])
+assert code() == before
+print("ready", os.getpid(), flush=True)
+input()
+open("second", "r+b")
+"""
+
+
+@pytest.mark.parametrize(("instruction", "status"), [("nop", 0), ("syscall", 125)])
+def test_a_plugin_in_anothers_place_is_searched(cluster, work, instruction, status):
+    """A debugger shows whether the node needs to stop the threads."""
+    ptrace_seize = 0x4206
+    for last in ["ret", instruction]:
+        code = f"mov $11, %eax; {last}; .balign 16; .section .note.GNU-stack\n"
+        build = ["cc", "-shared", "-xassembler", "-", "-o", work / f"{last}.so"]
+        assert run(build, input=code).returncode == 0
+    for name in ["first", "second"]:
+        (work / name).write_bytes(b"x" * 32 * MIB)
+    command = ["/usr/bin/python3", "-c", SWAPS_A_PLUGIN, f"./{instruction}.so"]
+    job, pid = start_job(cluster, command, cwd=work)
+    assert ctypes.CDLL(None).ptrace(ptrace_seize, pid, None, None) == 0
+    print(file=job.stdin, flush=True)
+    os.waitpid(pid, 0)
+    errors = job.communicate(timeout=TIMEOUT)[1]
+    assert job.returncode == status and ("debugger" in errors) == bool(status)
 
 
 @pytest.mark.parametrize("name", ANY_HOLD + BY_PTRACE)

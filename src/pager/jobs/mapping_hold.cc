@@ -16,6 +16,12 @@ constexpr size_t kMaxSearchedBytes = size_t{16} << 20U;
 constexpr Duration kMaxWaitForHooks = 3s;
 constexpr Duration kFirstLook = 50us;
 
+// The agent's own stubs lack the mark of the hooks' mappings, or are marked as never paged.
+bool may_be_generated(const KernelMapping& code) {
+  return code.executable &&
+         (code.writable || code.shared || (code.is_agents() && !code.has_flag("rr")));
+}
+
 }  // namespace
 
 MappingHold::MappingHold(EventLoop& loop, BlockingCalls blocking, const ProcessHandle& process,
@@ -36,20 +42,23 @@ void MappingHold::hold(std::function<void(Grip)> done) {
   }
   done_ = std::move(done);
   since_ = timers_.now();
-  if (!std::exchange(is_searching_, true)) search_code();
+  search_code();
 }
 
 void MappingHold::search_code() {
-  const auto search = [process = process_, known = searched_] {
+  if (std::exchange(is_searching_, true)) return;
+  const uint32_t loads = control_.loads_of_code;
+  const auto search = [process = process_, known = searched_, is_new = loads != searched_loads_] {
     const std::vector<job::Range> code = foreign_code(process, lines::Calls::remapping);
-    if (code == known && !code.empty()) return std::pair(code, true);
+    if (!is_new && code == known && !code.empty()) return std::pair(code, true);
     return std::pair(code, bytes_of(code) > kMaxSearchedBytes
                                ? files_lack_calls(process, code, lines::Calls::remapping)
                                : lacks_calls(process, code, lines::Calls::remapping));
   };
-  blocking_.fetch(search, lifetime_.guard([this](const auto& found) {
+  blocking_.fetch(search, lifetime_.guard([this, loads](const auto& found) {
     is_searching_ = false;
     searched_ = found.first;
+    searched_loads_ = loads;
     has_raw_calls_ = !found.second;
     if (done_) go_on();
   }));
@@ -61,13 +70,15 @@ size_t MappingHold::searched_bytes() const {
 }
 
 bool MappingHold::lacks_raw_calls(const std::vector<KernelMapping>& mappings) const {
-  return !has_raw_calls_ && foreign_code(mappings, lines::Calls::remapping) == searched_;
+  return !has_raw_calls_ && control_.loads_of_code == searched_loads_ &&
+         std::ranges::none_of(mappings, may_be_generated) &&
+         foreign_code(mappings, lines::Calls::remapping) == searched_;
 }
 
 void MappingHold::go_on() {
   if (has_raw_calls_) return hold(std::exchange(done_, {}));
   set_gate(true);
-  await_hooks();
+  control_.loads_of_code == searched_loads_ ? await_hooks() : search_code();
 }
 
 void MappingHold::await_hooks() {

@@ -25,7 +25,8 @@ class MappingHold {
   void forget_earlier();
   /// The code that the search has made resident, for which the job must not be charged.
   size_t searched_bytes() const;
-  /// Whether the search has seen all the code among these, and found no raw memory call.
+  /// Whether the search has seen all the code among these, and found no raw memory call. It sees
+  /// none that the program generates.
   bool lacks_raw_calls(const std::vector<KernelMapping>& mappings) const;
 
  private:
@@ -46,6 +47,8 @@ class MappingHold {
   Duration in_vain_{};
   /// The code of the last search.
   std::vector<job::Range> searched_;
+  /// Control::loads_of_code as that began. Other code may since have come to the same addresses.
+  uint32_t searched_loads_ = 0;
   bool is_searching_ = false;
   bool has_raw_calls_ = false;
   bool has_closed_gate_ = false;

@@ -1,0 +1,17 @@
+# The search for raw calls missed a swapped plugin, and generated code
+
+**How it showed.** A tester of the options swapped a plugin for one of the same size that made raw calls. The process went on sharing its heap, so a raw `MADV_FREE` failed and a raw fork's child ended the job.
+Nor were its [threads stopped](bug-holds-of-threads.md) when a mapped file went back, which needs no option.
+
+**Cause.** The node knew searched code by its addresses alone, and looked only at code from files.
+
+**Fix.** The agent counts each load of code from a file, by the loader or by `mmap`, and then waits at the gate. The node searches again if that count has changed, and looks at it once more after it has closed the gate.
+So code that is loaded during a hold cannot run before that ends.
+
+Generated code can change at any time, so no search of it would last. A process that has executable memory of its own therefore shares no heap.
+
+**Tests.** `test_a_plugin_in_anothers_place_is_searched` and `test_a_sharer_can_generate_code_that_makes_a_raw_call`. Each failed without the fix.
+
+**Cost.** One more search after such a load, even if the mappings look the same. With `--images on`, a program with a just-in-time compiler keeps a private heap.
+
+**Still open.** Generated code gets no thread stopped. That would cut calls short in every Java and JavaScript job, for the sake of a race that takes a generated raw call on the very mapping that is being replaced.
