@@ -44,7 +44,7 @@ made a raw `munmap`, `mremap` and `mprotect` in a row. Before that it had done n
 | A page is present. | failed |
 | No page is present, although the tables have a resident one. | succeeded |
 | `smaps` shows a cut between two mappings that are alike, and also a reason: a seal, a mapping that cannot be split, or a limit without room. | failed |
-| It shows no reason, and either no cut or one that a change of the mapping explains. | succeeded |
+| It shows no reason, and either no cut, or one that a change of the mapping explains in a range without a hole. | succeeded |
 | None of these | The job is ended, unless the range has nothing stored. |
 
 | Option that lost | Why |
@@ -62,7 +62,9 @@ and takes one more question to the kernel. If the range is watched again by then
 
 All of this needs a range that is wholly evicted and lies just above other paged memory, and a program that has changed more before the node looks.
 
-- If the last two signs disagree, the job is ended. A failure does that if `mprotect` has joined the mappings again, or if they differed before. `test_the_job_goes_on` has that case, and expects it to fail.
+- If the last two signs disagree, the job is ended. A failure does that if `mprotect` has joined the mappings again, or if they differed before.
+  So does a success, if growth has covered every evicted page but not the whole range, and `mprotect` has cut it off: a limit that was just lifted would leave the same. A program that shrank, grew and protected at random met
+  that within seconds. `test_the_job_goes_on` has both cases, and expects them to fail.
 - A failure passes for a success, and gives zeros, if the program has also removed the reason, as by raising its limit. The kernel then shows exactly what a success and growth would leave.
   `test_a_failure_whose_signs_are_all_undone_leaves_no_zeros` is expected to fail.
 - A child without an agent shows the node no `/proc`, so there a cut alone ends the job, and joined mappings count as a success.

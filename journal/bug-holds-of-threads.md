@@ -92,6 +92,6 @@ All but the last two concern only a process whose threads are stopped. `test_a_s
   asked for. So can any call under the agent of 0.2.0, or if the daemon crashes between a stop and its mending.
 - Under another tracer, a thread that unmaps the very range that is being replaced ends the job, and an `mprotect` of that range at that
   moment could be undone. A mapped file that must go back still ends the job then, since nothing would show a race.
-- The search misses code that a program generates, or loads during a hold. A raw call of that code on the very mapping that is being replaced would not be held.
+- The search misses [code that a program generates](bug-search-goes-stale.md). A raw call of that code on the very mapping that is being replaced would not be held.
   In large code it also misses what the program has changed.
 - A debugger's write, or one by a raw call, is still lost if it comes between the agent's last look at that page and its `mremap`.

@@ -194,6 +194,22 @@ SCENARIO(overflow_and_shrink_grow_and_protect_by_raw_calls) {
   EXPECT(holds(table, kMiB, 1));
 }
 
+// A limit that has since been lifted could have refused a mapping of the part that stays free.
+SCENARIO(overflow_and_grow_back_in_part_by_raw_calls) {
+  const SystemCall call = from_library();
+  churn();
+  char* low = reinterpret_cast<char*>(size_t{1} << 44U);
+  char* tail = low + kHeld;
+  for (int round = 0; round < 20; ++round) {
+    EXPECT(mmap(low, 2 * kHeld, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == low);
+    fill(tail, kHeld, 2);
+    await_eviction(tail, kHeld);
+    EXPECT(call(SYS_munmap, tail, 2 * kHeld, 0, 0, 0) == 0);
+    EXPECT(call(SYS_mremap, low, kHeld, 2 * kHeld, 0, 0) == reinterpret_cast<long>(low));
+    EXPECT(call(SYS_mprotect, tail, kHeld, PROT_READ, 0, 0) == 0 && holds(tail, kHeld, 0));
+  }
+}
+
 SCENARIO(calls_that_a_seal_stops_leave_what_was_before_it) {
   constexpr long kSeal = 462;
   char* table = evicted_table();

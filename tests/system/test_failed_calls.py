@@ -49,6 +49,7 @@ ENDED = pytest.mark.xfail(strict=False, reason="the node can only end the job")
         "overflow_and_fork_while_calls_fail",
         "overflow_and_fork_while_raw_calls_fail",
         pytest.param(JOINS, marks=ENDED),
+        pytest.param("overflow_and_grow_back_in_part_by_raw_calls", marks=ENDED),
         pytest.param(STORES, marks=ENDED),
     ],
 )
