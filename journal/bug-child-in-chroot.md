@@ -17,6 +17,13 @@ Their job is now ended once the node has found no room for 8 s. A bound on their
 The node leaves that advice undecided until the child's agent comes, and growth in place has no event. A fault in or beside such a range now decides it.
 The same tester saw a child die under its own seccomp filter as it asked for its limit of descriptors. It no longer asks there.
 
+It also found two smaller things.
+
+| How it showed | Fix |
+|---|---|
+| A child whose standard error was redirected took 300 MB in silence, since it could not reach the node either. | `pagelend run` names any large process without the agent's thread whose root has no `/proc`. |
+| With a `ulimit -n` of 5 or 6, a daemon's crash killed a child that was attaching, as it had before. | The first attempt left descriptors open, and each now starts with none. Keeping a place for the lifeline also hid it, but only because fewer files were opened. |
+
 **Tests.** All of `test_lone_children.py` failed before.
 
 **Cost.** Two more system calls in each child, and a few more in a container. A child that has to evict now takes its whole job with it, with a message.

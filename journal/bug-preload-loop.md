@@ -4,7 +4,9 @@
 
 **Cause.** The hook of `execve` puts the agent in front again, and the new program saw that.
 
-**Fix.** If a program sets the variable to the libraries that it already has beside the agent, the next one loads the agent and takes it out of the value. Its own children get it back from the hook.
+**Fix.** If a program sets the variable to the libraries that it already has beside the agent, it is named in `PAGELEND_UNSEEN_BY`. When it starts again, it loads the agent and takes it out of the value. Its own children get it back from the hook.
+
+The first fix did that for whichever program came next. A tester then saw QEMU's children run without the agent, since it starts them by a raw call. `test_another_program_keeps_the_agent_for_a_raw_exec` shows it.
 
 **Test.** `test_a_program_starts_anew_until_it_has_its_own_preload` failed before. Such a script may start once more than it does without pagelend.
 

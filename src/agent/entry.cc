@@ -249,7 +249,7 @@ void start_agent(int count, char** arguments, char** environment) {
   if (has_sanitizer()) return warn_unpaged(program, "its sanitizer maps memory by itself");
   if (has_tracer() && meets_breakpoint(others)) return warn_unpaged(program, kBreakpoint);
   attach_program();
-  look_at_preload(environment, !makes_raw_calls);
+  look_at_preload(environment);
   // Attaching says what is wrong, and the program must not have done anything by then.
   if (!is_pageable) attach_now();
   const auto forked = [] { after_fork(0); };

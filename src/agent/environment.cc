@@ -1,5 +1,7 @@
 #include "agent/environment.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <charconv>
 #include <cstring>
@@ -13,13 +15,13 @@
 namespace pagelend::agent {
 namespace {
 
-/// The job's five, and the table's end.
-constexpr size_t kAddedEntries = 6;
+/// The job's six, and the table's end.
+constexpr size_t kAddedEntries = 7;
 /// It covers names, prefixes, a passage's path, the run directory and the job's other values.
-constexpr size_t kAddedBytes = 640;
+constexpr size_t kAddedBytes = 704;
 
-/// It follows the agent in LD_PRELOAD, where the loader takes it for mere separators.
-constexpr const char* kUnseen = ": :";
+/// It holds the identity of the program that is not to see the agent in LD_PRELOAD.
+constexpr const char* kUnseenVariable = "PAGELEND_UNSEEN_BY";
 /// A program may overwrite its environment, so this is a digest. Zero stands for none.
 constinit uint64_t other_libraries = 0;
 
@@ -29,6 +31,13 @@ uint64_t digest_of(std::string_view libraries) {
     if (letter != ' ' && letter != ':') digest = (digest + letter) * 0x9e3779b97f4a7c15U;
   }
   return digest;
+}
+
+FileIdentity own_program() {
+  const long file = sys(SYS_open, "/proc/self/exe", O_PATH | O_CLOEXEC);
+  const FileIdentity identity = identity_of(static_cast<int>(file));
+  sys(SYS_close, file);
+  return identity;
 }
 
 size_t count_of(char* const* environment) {
@@ -69,15 +78,16 @@ const char* value_of(const char* entry) {
   return entry != nullptr ? std::strchr(entry, '=') + 1 : "";
 }
 
-void look_at_preload(char** environment, bool may_hide) {
+void look_at_preload(char** environment) {
   char* value = const_cast<char*>(value_of(find_entry(environment, kPreload)));
   std::string_view others = value;
   if (!others.starts_with(agent_path())) return;
   char* end = value + others.size();
   others.remove_prefix(std::strlen(agent_path()));
   other_libraries = digest_of(others);
-  if (!may_hide || !others.starts_with(kUnseen)) return;
-  others.remove_prefix(std::strlen(kUnseen));
+  const std::string_view program = value_of(find_entry(environment, kUnseenVariable));
+  if (other_libraries == 0 || program.empty() || program != own_program().data()) return;
+  others.remove_prefix(1);
   std::fill(std::ranges::copy(others, value).out, end, '\0');
 }
 
@@ -88,8 +98,7 @@ bool preloads_the_same_again(char* const* environment) {
 
 size_t JobEnvironment::bytes_for(char* const* environment) {
   const size_t count = count_of(environment);
-  size_t bytes =
-      (count + kAddedEntries) * sizeof(char*) + 2 * std::strlen(agent_path()) + kAddedBytes;
+  size_t bytes = (count + kAddedEntries) * sizeof(char*) + std::strlen(agent_path()) + kAddedBytes;
   for (const char* entry : std::span(environment, count)) {
     if (std::strstr(entry, kPreload) != nullptr) bytes += 2 * std::strlen(entry);
   }
@@ -117,8 +126,8 @@ void JobEnvironment::join(const char* agent, const char* others, const char* pre
 }
 
 void JobEnvironment::join_unseen(const char* agent, const char* others) {
-  join(agent, "");
-  set("", kPreload, {agent, kUnseen, others});
+  join(agent, others);
+  set("", kUnseenVariable, {own_program().data()});
 }
 
 void JobEnvironment::mark_as_named() {

@@ -16,9 +16,10 @@ inline constexpr const char* kNamedVariable = "PAGELEND_UNPAGED";
 
 // Some programs set LD_PRELOAD and start themselves anew, until it has exactly that value. So one
 // that sets it to the libraries that it already has beside the agent gets it as it has asked.
+// Any other program still sees the agent there, since it may start the next by a raw call.
 
-/// Call it when the program starts. `may_hide` is false if a raw call might start the next.
-void look_at_preload(char** environment, bool may_hide);
+/// Call it when the program starts.
+void look_at_preload(char** environment);
 /// Whether the variable names just those libraries, and at least one.
 bool preloads_the_same_again(char* const* environment);
 
@@ -34,7 +35,7 @@ class JobEnvironment {
   /// Sets the variables that make a program load `agent` and then `others`, and join the job.
   /// Their names start with `prefix`, of at most 16 letters. Call it once at most.
   void join(const char* agent, const char* others, const char* prefix = "");
-  /// The same for a program that is to see only `others` in its variable.
+  /// The same, but whenever this very program starts again, it sees only `others` there.
   void join_unseen(const char* agent, const char* others);
   void mark_as_named();
   char* const* entries() const { return table_; }

@@ -315,6 +315,8 @@ void undo_attachment(const Userfaultfds& fds, uint64_t inherited_number) {
 void attach_and_serve() {
   const uint64_t inherited_number = process->number;
   for (int attempt = 1;; ++attempt) {
+    // It also closes what an earlier attempt has left, for which a low limit has no room.
+    if (!leave_programs_descriptors()) return void(fail("close_range is not allowed"));
     const Link link;
     Userfaultfds fds;
     has_lost_node = false;
@@ -345,7 +347,7 @@ int run_agent_thread(void* /*unused*/) {
   block_signals(kEverySignal);
   process->pid = sys(SYS_getpid);
   sys(SYS_prctl, PR_SET_NAME, "pagelend");
-  leave_programs_descriptors() ? attach_and_serve() : void(fail("close_range is not allowed"));
+  attach_and_serve();
   let_program_start();
   return 0;
 }

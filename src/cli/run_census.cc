@@ -41,12 +41,22 @@ bool is_large(pid_t process) {
          kAllowedKib;
 }
 
+// The list has only what lies below the process's root.
+bool lacks_proc(pid_t process) {
+  std::ifstream mounts(fmt::format("/proc/{}/mounts", process));
+  for (std::string line; std::getline(mounts, line);) {
+    if (line.find(" /proc ") != std::string::npos) return false;
+  }
+  return mounts.is_open();
+}
+
 // A new child has no thread of the agent's yet. If its parent has hidden its mappings, so has it.
 bool has_agent(pid_t process, const std::string& name) {
   const auto name_of = [](pid_t thread) { return status_line(thread, "Name:\t"); };
   for (const pid_t thread : threads_of(process)) {
     if (name_of(thread) == "pagelend") return true;
   }
+  if (lacks_proc(process)) return false;
   const std::vector<pager::KernelMapping> mappings = pager::read_mappings(process, "maps");
   if (mappings.empty())
     return name_of(static_cast<pid_t>(number_in_status(process, "PPid:"))) == name;

@@ -26,6 +26,20 @@ def test_a_program_starts_anew_until_it_has_its_own_preload(cluster, work, how):
     assert was_paged(report) and report["peak_touched_bytes"] > 32 << 20
 
 
+def test_another_program_keeps_the_agent_for_a_raw_exec(cluster, work):
+    """As QEMU's emulator makes one."""
+    source = """
+int main(int count, char** words, char** environment) {
+  long number = 59;
+  asm volatile("syscall" : "+a"(number) : "D"(words[1]), "S"(words + 1), "d"(environment));
+}
+"""
+    assert run(["cc", "-xc", "-", "-o", work / "raw"], input=source).returncode == 0
+    twice = ["env", "LD_PRELOAD=libm.so.6"] * 2
+    done, _ = run_job(cluster, work, [*twice, "./raw", "/bin/cat", "/proc/self/maps"])
+    assert "pagelend-agent" in done.stdout and "libm.so" in done.stdout
+
+
 @pytest.mark.xfail(strict=True, reason="the agent puts the variable back")
 def test_a_program_starts_anew_until_it_has_no_preload(cluster, work):
     script = '[ -z "$LD_PRELOAD" ] || { [ $1 -lt 9 ] && LD_PRELOAD= exec sh again $(($1 + 1)); }'

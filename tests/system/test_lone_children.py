@@ -1,7 +1,12 @@
 """A forked child that cannot have the agent's thread goes on without it."""
 
+import select
+import sys
+import time
+
 import pytest
-from pager_kit import MIB, run, run_briefly, run_job, was_paged
+from pager_kit import MIB, TIMEOUT, run, run_briefly, run_job, start_job, was_paged
+from tracer import Tracer
 
 # Each child checks and changes a part of the heap, and then makes memory calls or starts `true`.
 FORKER = """
@@ -139,3 +144,44 @@ def test_those_that_take_the_whole_node_end_their_job_and_no_other(cluster, work
     assert status == 125 and "a child needs memory, and cannot evict" in output
     done, _ = run_job(cluster, work, [forker, "none", 32, 1024, 2])
     assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
+
+
+def test_one_that_grows_where_it_cannot_warn_is_named(cluster, work):
+    script = """
+import os
+os.close(2)
+os.chroot(".")
+if os.fork() == 0:
+    heap = b"x" * (40 << 20)
+    input()
+    os._exit(0)
+print("ready", 0, flush=True)
+os.wait()
+"""
+    job, _ = start_job(cluster, [sys.executable, "-c", script], cwd=work)
+    is_named = select.select([job.stderr], [], [], TIMEOUT)[0]
+    errors = job.communicate("\n", TIMEOUT)[1]
+    assert is_named and "its memory is outside the node's memory limit" in errors
+    assert job.returncode == 0
+
+
+@pytest.mark.parametrize("limit", [5, 6])
+def test_one_with_just_enough_descriptors_attaches_to_the_next_daemon(start_cluster, limit):
+    """The first dies in socketpair, when it has just given the child its Control block."""
+    script = f"""
+import os, resource
+heap = b"x" * (8 << 20)
+resource.setrlimit(resource.RLIMIT_NOFILE, ({limit}, {limit}))
+print("ready", 0, flush=True)
+input()
+print(os.wait()[1]) if os.fork() else os._exit(0)
+"""
+    cluster = start_cluster(1, memory="64M", disk="none", restart_wait="5m")
+    job, _ = start_job(cluster, [sys.executable, "-c", script])
+    daemon = Tracer(cluster.daemon(0))
+    print(file=job.stdin, flush=True)
+    assert daemon.run_to(lambda number, _: number == 53)
+    time.sleep(0.2)  # The agent goes as far as it can.
+    daemon.kill()
+    cluster.restart(0)
+    assert job.communicate(timeout=TIMEOUT) == ("0\n", "")
