@@ -15,3 +15,7 @@ It now allows this one, which gives the root a new id and keeps its pointers, so
 
 It was first left so, for fear of writing roots on a failing disk. But a commit keeps one sound root at every step. An acceptance in the notes alone would be part of a snapshot of the machine, which
 would then pass for the newest. The cost is that the loss can no longer be accepted while the disk refuses writes, as for any other volume. Copy the file to a sound disk first.
+
+**That fix first lost data.** It mended the roots of such a volume as it was opened. A tester of volumes left a commit unfinished, and made the main root unreadable for a moment. The spare, whose map was never written, replaced it.
+Now a spare root with a damaged map allows no write at all, and there the acceptance still lasts only until a restart, as the command says. Nor is a root told as saved before both copies agree, which
+had got the good disk refused afterwards. `test_an_unfinished_commit_never_replaces_a_main_root_that_was_misread` fails without these.

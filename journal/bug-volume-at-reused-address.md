@@ -17,4 +17,7 @@ each is still witnessed. No message has changed, so nodes of 0.2.0 serve as witn
 
 **Tests.** `test_a_volume_is_not_taken_for_a_namesake_that_had_its_address` fails without the fix. `test_a_snapshot_from_before_a_change_of_address_is_refused` guards what the first two ideas lost.
 
-**Cost.** If a renumbered machine is installed anew and makes a volume of the same name, its old image is refused only if it lacks writes of its own. Nothing tells that from two machines that exchange addresses.
+**A side effect.** A tester of volumes got a moved volume's snapshot served as `ok`: its successor, or its commits under 0.2.0, were told under the plain name. The node now notes a moved volume's birthplace, and both take it from there.
+The second test's case `new disk` fails without that.
+
+**Cost.** Witnesses of a moved volume miss what 0.2.0 writes to it, until a later release has started on it. If a renumbered machine is installed anew, notes and all, and makes a volume of the same name, its old image is refused only if it lacks writes of its own. Nothing tells that from two machines that exchange addresses.

@@ -51,7 +51,14 @@ void list(const VolumeOptions& options) {
 
 void remove(const VolumeOptions& options) { change(options, "volume_delete"); }
 
-void accept_loss(const VolumeOptions& options) { change(options, "volume_accept_loss"); }
+void accept_loss(const VolumeOptions& options) {
+  if (change(options, "volume_accept_loss").value("recorded", true)) return;
+  fmt::print(
+      stderr,
+      "pagelend: volume {} has a damaged map and root, so this holds only until the node restarts. "
+      "Copy what can be read to a new volume\n",
+      options.name);
+}
 
 }  // namespace
 

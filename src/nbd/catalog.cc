@@ -94,7 +94,8 @@ void Catalog::adopt(const VolumeFolder::Found& file) {
   entry.owner = root->owner_uid;
   entry.size_bytes = root->size_bytes;
   entry.sync_error = sync_error;
-  found(name, *root, !sync_error);
+  // A spare root may be of a commit that was never finished.
+  found(name, *root, !sync_error && !roots_differ);
   if (stands(name, Standing::outdated)) standing_changed(name);
   if (roots_differ) open(name, entry.owner, [](const auto&, const auto&) {});
 }
@@ -117,7 +118,11 @@ void Catalog::found(const std::string& name, const volume::Root& root, bool sync
   Entry& entry = entries_.at(name);
   entry.witnessed = true;
   entry.found = root.id;
-  witnesses_.set_birthplace(name, root.birthplace);
+  // An earlier release leaves it out of its commits.
+  const Address birthplace =
+      root.birthplace != Address{} ? root.birthplace : last_commits_.birthplace_of(name);
+  last_commits_.note_birthplace(name, birthplace != address_ ? birthplace : Address{});
+  witnesses_.set_birthplace(name, birthplace);
   witnesses_.found(name, root.id, last_commits_.clues(name, root, entry.file_id));
   if (synced) saved(name, root.id);
 }
@@ -368,6 +373,7 @@ void Catalog::accept_loss(const std::string& name, uid_t user,
   });
 }
 
+// A volume that cannot record a generation can still be copied, until the node restarts.
 void Catalog::renew(const std::string& name, std::function<void(std::string)> done) {
   entries_.at(name).renewing = true;
   const auto finish = [this, name, done = std::move(done)](const std::string& error) {
@@ -377,6 +383,10 @@ void Catalog::renew(const std::string& name, std::function<void(std::string)> do
   load(name, [this, name, finish](const std::shared_ptr<volume::Volume>& volume,
                                   const std::string& error) {
     if (!volume) return finish(error);
+    if (volume->log().doubts_its_root()) {
+      if (is_refused(name)) witnesses_.began(name, volume->log().last_commit());
+      return finish("");
+    }
     const volume::CommitId newest =
         std::max(witnesses_.newest_known(name), volume->log().last_commit());
     const uint64_t generation = generation_after(newest.generation);
@@ -424,17 +434,21 @@ void Catalog::create(const std::string& name, uint64_t size_bytes, uid_t owner, 
         fmt::format("a user may have {} volumes on a node: delete one first", kMaxVolumesOfUser));
   }
   const volume::CommitId id{generation_after(last_commits_.commit_of(name).generation), 0};
+  // It must be known to the witnesses as the one that it succeeds was.
+  const Address earlier = last_commits_.birthplace_of(name);
+  const Address birthplace = earlier != Address{} ? earlier : address_;
   promises_.forget(name);
   entries_[name] = {.owner = owner, .size_bytes = size_bytes, .witnessed = true, .hidden = true};
   folder_.create(name,
-                 {.owner_uid = owner, .size_bytes = size_bytes, .id = id, .birthplace = address_},
-                 [this, name, id, done = std::move(done)](std::error_code error, uint64_t file_id) {
+                 {.owner_uid = owner, .size_bytes = size_bytes, .id = id, .birthplace = birthplace},
+                 [this, name, id, birthplace, done = std::move(done)](std::error_code error,
+                                                                      uint64_t file_id) {
                    if (error) {
                      entries_.erase(name);
                    } else {
                      entries_.at(name).hidden = false;
                      entries_.at(name).file_id = file_id;
-                     witnesses_.set_birthplace(name, address_);
+                     witnesses_.set_birthplace(name, birthplace);
                      witnesses_.began(name, id);
                      saved(name, id);
                    }

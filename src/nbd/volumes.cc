@@ -93,8 +93,9 @@ void Volumes::remove(const Json& request, const Caller& caller, const AdminServe
 void Volumes::accept_loss(const Json& request, const Caller& caller,
                           const AdminServer::Reply& reply) {
   const std::string name = request.at("name");
-  catalog_.accept_loss(name, caller.uid, [=](const std::string& error) {
-    error.empty() ? reply.ok() : reply.fail(error);
+  catalog_.accept_loss(name, caller.uid, [=, this](const std::string& error) {
+    if (!error.empty()) return reply.fail(error);
+    reply.ok({{"recorded", !catalog_.at(name, caller.uid).volume->log().doubts_its_root()}});
   });
 }
 

@@ -3,6 +3,7 @@
 import gzip
 import shutil
 import signal
+import subprocess
 import time
 
 import nbd
@@ -269,15 +270,11 @@ def test_a_volume_that_is_only_read_makes_no_commit(start_cluster):
         assert is_unchanged
 
 
-@pytest.mark.parametrize("main_root", ["sound", "damaged"])
-def test_the_loss_of_a_damaged_volume_is_accepted_for_good(cluster, history, main_root):
+def test_the_loss_of_a_damaged_volume_is_accepted_for_good(cluster, history):
     uri, old = history
     new = copy_disk(cluster, "new")
     with open(old / "v.volume", "r+b") as file:
         file.truncate(128 * PAGE)
-        if main_root == "damaged":
-            file.seek(64 * PAGE)
-            file.write(b"damage")
     return_on(cluster, old)
     assert_refused(cluster, uri)
     fail_to_accept_loss(cluster)
@@ -291,6 +288,39 @@ def test_the_loss_of_a_damaged_volume_is_accepted_for_good(cluster, history, mai
             client.pread(3, 0)
     return_on(cluster, new)
     assert_refused(cluster, uri)
+
+
+def overwrite(file, slot, content):
+    with open(file, "r+b") as opened:
+        opened.seek(slot * PAGE)
+        opened.write(content)
+
+
+def test_an_unfinished_commit_never_replaces_a_main_root_that_was_misread(cluster):
+    uri = cluster.create_volume(0, "v", "1M")
+    file = cluster.store_dir(0) / "v.volume"
+    save(uri, b"old")
+    settle_witnesses(cluster)
+    cluster.kill(1, 2, 3)
+    saved, noted = file.read_bytes(), notes(cluster).read_bytes()
+    save(uri, b"new")
+    cluster.kill(0)
+    file.write_bytes(file.read_bytes()[:PAGE] + saved[PAGE:])
+    notes(cluster).write_bytes(noted)
+    overwrite(file, 64, b"misread")
+    misread = file.read_bytes()
+    cluster.restart(0, 1, 2, 3)
+    with connect(uri) as client:
+        assert client.is_read_only()
+    command = [cluster.program, "volume", "accept-loss", *cluster.target(0), "v"]
+    said = subprocess.run(command, check=True, capture_output=True, text=True, timeout=60).stderr
+    assert "until the node restarts" in said
+    cluster.kill_daemon(0, signal.SIGTERM)
+    is_unchanged = file.read_bytes() == misread
+    assert is_unchanged
+    overwrite(file, 64, saved[64 * PAGE : 65 * PAGE])
+    cluster.restart(0)
+    assert read(uri) == b"old"
 
 
 def machine(cluster):
@@ -333,15 +363,22 @@ def test_a_volume_is_not_taken_for_a_namesake_that_had_its_address(cluster, else
     wait_for_state(cluster, "ok")
 
 
-@pytest.mark.parametrize("since", ["write", "accept-loss", "delete"])
+@pytest.mark.parametrize("since", ["write", "accept-loss", "delete", "new disk"])
 def test_a_snapshot_from_before_a_change_of_address_is_refused(cluster, elsewhere, since):
     uri = cluster.create_volume(0, "v", "1M")
     settle_witnesses(cluster)
     exchange_addresses(cluster, elsewhere)
     assert read(uri) == b"own"
     old, noted = copy_disk(cluster, "old"), notes(cluster).read_bytes()
-    save(uri, b"new") if since == "write" else volume(cluster, since)
-    if since == "delete":
+    if since == "write":
+        save(uri, b"new")
+    elif since == "new disk":
+        cluster.kill_daemon(0, signal.SIGTERM)
+        (cluster.store_dir(0) / "v.volume").unlink()
+        cluster.restart(0)
+    else:
+        volume(cluster, since)
+    if since in ("delete", "new disk"):
         cluster.create_volume(0, "v", "1M")
     settle_witnesses(cluster)
     return_on(cluster, old, noted=noted)

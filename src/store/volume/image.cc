@@ -72,8 +72,10 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
     if (reading_ > 0) return;
     if (!unreadable_.empty()) return read_again();
     image_->segments.finish_loading();
-    if (!image_->map.complete()) image_->read_only = "part of its map is damaged or cannot be read";
-    settle_roots();
+    if (image_->map.complete()) return settle_roots();
+    image_->read_only = "part of its map is damaged or cannot be read";
+    if (differs(roots_[1])) image_->stale_root = kMainRootSlot;
+    finish();
   }
 
   // A node is lost to a read error only if the rest of the disk works.
@@ -104,14 +106,16 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
     read_nodes();
   }
 
+  bool differs(const PageRead& copy) const {
+    const Frame root = memory_.take_frame();
+    encode_root(image_->root, root.bytes());
+    return !std::ranges::equal(copy.frame.bytes(), root.bytes());
+  }
+
   // The root that counts may itself be unsynced, if the last daemon was killed. It must be safe
   // before the other one, or any slot that only an older root points to, is written over.
   void settle_roots() {
-    const Frame root = memory_.take_frame();
-    encode_root(image_->root, root.bytes());
-    const auto stale = std::ranges::find_if(roots_, [&](const PageRead& copy) {
-      return !std::ranges::equal(copy.frame.bytes(), root.bytes());
-    });
+    const auto stale = std::ranges::find_if(roots_, std::bind_front(&LogReader::differs, this));
     if (stale != roots_.end()) image_->stale_root = stale->index;
     file_.sync([self = shared_from_this()](std::error_code error) {
       Image& image = *self->image_;

@@ -271,8 +271,12 @@ void Log::begin_generation(uint64_t generation, std::function<void()> begun, Dis
     changed();
     flush(done);
   };
-  if (!loaded_read_only()) return admit_erasure(std::move(begin));
-  image_->stale_root ? mend_root(resources_.memory, file_, *image_, std::move(begin)) : begin({});
+  if (!loaded_read_only() || doubts_its_root()) return admit_erasure(std::move(begin));
+  // The main root must be safe before the spare is written over.
+  file_.sync([this, begin = std::move(begin)](std::error_code error) {
+    if (error) image_->note_failed_sync(error);
+    begin(error);
+  });
 }
 
 void Log::advance() {
