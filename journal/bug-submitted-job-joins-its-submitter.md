@@ -18,4 +18,7 @@ Kernel swap took that empty variable for a job with the agent, and so refused a 
 
 **Cost.** None. The first message of an agent may now have a text, which an older daemon ignores.
 
-**What is left.** If the submitted job's first program is static, the programs that it starts still join.
+**Another queue.** A tester of real programs had a small server start a task with a job's environment. The job finished while the task was too small to be attached, and the task then exited with 125 as it grew.
+Nothing of it had been paged, so it now goes on unpaged. `test_a_small_task_with_a_jobs_environment_grows_after_that_job` failed before.
+
+**What is left.** Such a task that grows earlier is part of the job. If the submitted job's first program is static, the programs that it starts still join.

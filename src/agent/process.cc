@@ -42,6 +42,8 @@ bool is_known_to_node = false;
 
 constexpr const char* kNoThread = "no thread can be started for it; see ulimit -u";
 constexpr const char* kNoWay = "its new root has no /proc";
+/// As the node says it.
+constexpr const char* kJobIsOver = "its job is over";
 
 // The thread is unknown to libc, so a program with one thread keeps its fast paths.
 bool start_thread() {
@@ -57,9 +59,13 @@ bool start_thread() {
   while (process->started.load() == 0) {
     sys(SYS_futex, &process->started, FUTEX_WAIT_PRIVATE, 0, 0);
   }
-  if (process->control == nullptr) give_up(process->failure);
-  is_known_to_node = true;
-  return true;
+  if (process->control != nullptr) return is_known_to_node = true;
+  // A queue may have started it with the environment of a job that has since finished.
+  if (is_known_to_node || std::string_view(process->failure) != kJobIsOver)
+    give_up(process->failure);
+  process->pid = 0;
+  process->obstacle = kJobIsOver;
+  return false;
 }
 
 bool is_cut_off() { return has_passage() && !can_reach_node(); }
@@ -157,7 +163,10 @@ bool Session::attach() const {
   if (process->owner != 0 && process->owner != sys(SYS_getpid)) return false;
   if (process->obstacle != nullptr) return stay_unattached(process->obstacle);
   if (is_cut_off()) return stay_unattached(kNoWay);
-  if (!start_thread()) give_up(kNoThread);
+  if (!start_thread()) {
+    if (process->obstacle == nullptr) give_up(kNoThread);
+    return stay_unattached(process->obstacle);
+  }
   enter_grant(*this);
   return true;
 }

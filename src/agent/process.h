@@ -46,7 +46,7 @@ struct Process {
   long pid;
   /// The kernel clears it when the agent's thread ends.
   std::atomic<uint32_t> has_thread;
-  /// Why this forked child can have no such thread, or null. Like the child of a raw fork it evicts
+  /// Why this process can have no such thread, or null. Like the child of a raw fork it evicts
   /// nothing, and its hooks do what raw system calls would.
   const char* obstacle;
   /// The first thread has ended while others were running.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -58,6 +59,21 @@ def left_environment(cluster, work):
     entries = run_job(cluster, work, ["env", "-0"])[0].stdout.split("\0")[:-1]
     wait_for(lambda: cluster.nodes()[0]["jobs"] == 0, "the job to be over")
     return dict(entry.split("=", 1) for entry in entries)
+
+
+def test_a_small_task_with_a_jobs_environment_grows_after_that_job(cluster):
+    """A queue other than Slurm has started it."""
+    job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read line"])
+    entries = Path(f"/proc/{pid}/environ").read_text().split("\0")[:-1]
+    script = '$| = 1; print "small\\n"; <STDIN>; $n = 20e6; $> = $>; print length("a" x $n)'
+    command = ["sh", "-c", f"ulimit -s 8192 && exec perl -e '{script}'"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    task = subprocess.Popen(command, env=dict(entry.split("=", 1) for entry in entries), **pipes)
+    assert task.stdout.readline() == "small\n"
+    assert "pagelend-agent" in Path(f"/proc/{task.pid}/maps").read_text()
+    job.communicate("\n", TIMEOUT)
+    wait_for(lambda: cluster.nodes()[0]["jobs"] == 0, "the job to be over")
+    assert (task.communicate("\n", TIMEOUT)[0], task.returncode) == ("20000000", 0)
 
 
 @pytest.mark.parametrize("node", ["running", "dead", "absent"])
