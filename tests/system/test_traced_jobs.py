@@ -48,6 +48,17 @@ def test_a_script_goes_on_under_strace_from_outside_its_job(cluster, work, plain
     assert ("UFFDIO_CONTINUE" in (work / "calls").read_text()) == bool(options)
 
 
+@pytest.mark.xfail(strict=False, reason="an untraced thread would get ENOSYS for the chosen calls")
+def test_a_job_goes_on_under_a_strace_that_chooses_calls_by_a_filter(cluster, work, plain):
+    strace = ["strace", "-f", "--seccomp-bpf", "-ewrite", "-o", work / "calls"]
+    job, _ = start_job(cluster, [*strace, sys.executable, "-c", WRITER])
+    try:
+        assert job.communicate("\n", 10)[0].strip() == plain
+    finally:
+        job.kill()
+        job.wait()
+
+
 @contextlib.contextmanager
 def traced(pid, work):
     tracer = subprocess.Popen(["strace", "-qf", "-o", work / "calls", "-p", str(pid)])
