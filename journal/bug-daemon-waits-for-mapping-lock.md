@@ -32,3 +32,20 @@ A raw system call is not sliced, and neither is a `fork`, which the loop can mee
 
 Moving the calls off the loop would cure all of it. But some twenty places act on the kernel's answer at once, and rely on no event being read in between. Each would
 have to wait as an install does, and every fault would pay for waking another thread.
+
+## Still open: a file system that hangs under the lock
+
+A tester of operations mounted ext4 on a volume, and ran a paged job of the same node that mapped its output there while another thread synced a log. In 4 runs of 4
+the daemon stopped for good within 12 s. `mmap` held the lock and waited for the journal, to set the file's atime. The journal waited for the volume, and the loop that
+serves the volume waited for the lock, in `UFFDIO_WRITEPROTECT`. SIGKILL ends none of these waits. Killing the NBD client does, and fails the file system's writes.
+Any other file system that hangs there stops the node for as long. `test_a_disk_that_hangs_under_mmap_stops_no_daemon` is expected to fail.
+
+A handshake was built. The hook of `mmap` set a flag in the control page, waited until the node had no call under way, and mapped the file on the hook's own stack. While
+the flag was set, the node took its calls on the userfaultfd for refused with EAGAIN, and tried again as it does during an event. It was not kept:
+
+- It ended the tester's deadlock in 3 runs of 3. With a further thread that allocates, the daemon still hung in 2 of 3, in a probe. That ended once the probes on the process's second userfaultfd were put off too.
+- It made a new deadlock, in 2 runs of 2, for a job without any volume: `strace -f` of a program with two threads. By reading, the tracer stops one thread at its `mmap`, with the flag set,
+  and then faults on the other's buffer, which the node puts off until the first goes on. Ignoring a flag that stays long would bring back the first deadlock, where it stays long too.
+- By reading it also leaves routes open. `UFFDIO_REGISTER` has no answer that means "later". And a page fault on a file can wait for the journal with a lock that a `fork` or `munmap` then queues for. Three runs did not show that.
+
+Setting the atime first, by a read at the file's end, was not built: it is set again under the lock if the file was written in the same tick of the clock.

@@ -1,11 +1,19 @@
 """A job's long system calls hold its mapping lock, which must not hold up the daemon."""
 
+import contextlib
+import os
 import re
+import signal
+import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
 from pager_kit import MIB, TIMEOUT, copy_job_program, run_job, start_job
+from test_backing_disk import frozen, own_disk  # noqa: F401
+
+WAITS_FOR_LOCK = re.compile("rwsem|lock_vma|mmap_lock|mfill|mwriteprotect")
 
 LARGE_CALLS = """
 import ctypes, mmap
@@ -46,4 +54,54 @@ def test_the_daemon_never_sleeps_on_a_jobs_mapping_lock(start_cluster, built_pro
     place = Path(f"/proc/{cluster.nodes()[0]['pid']}/wchan")
     places = {place.read_text() for _ in range(30_000)}
     assert job.communicate(timeout=TIMEOUT) == ("passed\n", "")
-    assert not [each for each in places if re.search("rwsem|lock_vma|mmap_lock|mfill", each)]
+    assert not [each for each in places if WAITS_FOR_LOCK.search(each)]
+
+
+# While the journal writes the file's inode, mmap waits under the mapping lock to set its atime.
+# The first write to a page that has been fetched has the daemon lift its protection.
+MAPS_BESIDE_FAULTS = """
+import ctypes, mmap, os, sys, threading, time, zlib
+heap = mmap.mmap(-1, 16 << 20, flags=mmap.MAP_PRIVATE)
+heap.write(os.urandom(len(heap)))
+heap.madvise(21)  # MADV_PAGEOUT
+time.sleep(0.5)
+zlib.crc32(heap)
+file = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+os.fsync(file)
+def map_during_commit():
+    os.fchmod(file, 0o600)
+    threading.Thread(target=os.fsync, args=[file]).start()
+    while True:
+        time.sleep(0.02)
+        ctypes.CDLL(None).mmap(None, 4096, mmap.PROT_WRITE, mmap.MAP_SHARED, file, None)
+print("ready", os.getpid(), flush=True)
+input()
+threading.Thread(target=map_during_commit).start()
+for at in range(0, len(heap), 1 << 16):
+    time.sleep(0.05)
+    heap[at] = 1
+"""
+
+
+@pytest.mark.xfail(strict=False, reason="the daemon's loop waits for the job's mapping lock")
+def test_a_disk_that_hangs_under_mmap_stops_no_daemon(own_disk, start_cluster, work):  # noqa: F811
+    """Were that disk a volume of the same node, neither would ever go on."""
+    cluster = start_cluster(1, memory="64M", disk="none")
+    place = Path(f"/proc/{cluster.daemon(0)}/wchan")
+    image, inner = own_disk / "image", work / "inner"
+    inner.mkdir()
+    subprocess.run(["mkfs.ext4", "-q", image, "16M"], check=True)
+    subprocess.run(["mount", "-o", "loop,strictatime", image, inner], check=True)
+    with contextlib.ExitStack() as stack:
+        stack.callback(subprocess.run, ["umount", "--lazy", inner], check=True)
+        job, pid = start_job(cluster, [sys.executable, "-c", MAPS_BESIDE_FAULTS, inner / "file"])
+        stack.callback(job.communicate, timeout=TIMEOUT)
+        stack.callback(os.kill, pid, signal.SIGKILL)
+        # Whoever reads the job's files in /proc waits too, so this is short.
+        with frozen(own_disk):
+            print(file=job.stdin, flush=True)
+            in_a_row = 0
+            for _ in range(100):
+                in_a_row = in_a_row + 1 if WAITS_FOR_LOCK.search(place.read_text()) else 0
+                assert in_a_row < 10
+                time.sleep(0.01)
