@@ -58,15 +58,18 @@ bool try_to_page(const Session& session, Range mapping, Range range, int fd, off
   const bool maps_tail = has_tail && LocksKeptOut::may_close_twin_of(fd);
   if (has_tail && !maps_tail) note_split();
   const Link::Received answer =
-      offer(session, {.kind = job::Kind::offer_file, .number = has_tail ? 0 : range.bytes()}, fd,
-            maps_tail);
+      offer(session, {.kind = job::Kind::offer_file, .number = range.bytes()}, fd, maps_tail);
   if (answer.message.kind != job::Kind::accepted) {
     release_anchors(mapping);
     return true;
   }
   expect_paged_file(range);
-  if (answer.message.number != 0)
+  if (answer.message.number != 0) {
+    no_locks.reset();
+    // A take-over would part the range from its tail for good.
+    if (has_tail) note_split();
     return session.call(job::Call::Kind::leave_file, range) != -EAGAIN;
+  }
   if (maps_tail) {
     sys(SYS_mmap, range.end, mapping.end - range.end, PROT_READ,
         (shared ? MAP_SHARED : MAP_PRIVATE) | MAP_FIXED, answer.fd, offset + range.bytes());

@@ -48,9 +48,9 @@ def index(work):
 
 
 class Mapper:
-    def __init__(self, cluster, index, **options):
+    def __init__(self, cluster, index, script=MAPPER, **options):
         self.index = index
-        self.job, self.pid = start_job(cluster, [sys.executable, "-c", MAPPER, index], **options)
+        self.job, self.pid = start_job(cluster, [sys.executable, "-c", script, index], **options)
 
     def ask(self, expression):
         print(expression, file=self.job.stdin, flush=True)
@@ -208,6 +208,28 @@ def test_many_mappings_of_one_open_file_take_few_more_of_the_kernels(cluster, in
     assert mapper.ask(f"len({{{more} for _ in range(200)}})") == "200"
     lines = Path(f"/proc/{mapper.pid}/maps").read_text().splitlines()
     assert sum(str(index) in line and " ---p " in line for line in lines) == 1
+    mapper.finish()
+
+
+@pytest.mark.parametrize("is_taken_over", [False, True])
+def test_a_mapping_past_its_end_fits_too_and_shows_its_growth(cluster, index, is_taken_over):
+    script = MAPPER.replace("mmap(None, size,", "mmap(None, 1 << 30,")
+    mappers = [Mapper(cluster, index, script) for _ in range(4)]
+    assert cluster.nodes()[0]["disk"]["read_bytes"] == 0
+    mapper = mappers.pop()
+    for other in mappers:
+        other.finish()
+    if is_taken_over:
+        mapper.ask(OVERFLOW)
+        assert mapper.ask("zlib.crc32(data)") == SUM
+        assert cluster.nodes()[0]["disk"]["read_bytes"] >= SIZE
+    with open(index, "ab") as file:
+        file.write(b"more")
+    assert mapper.ask("ctypes.string_at(start + size, 4)") == "b'more'"
+    mapper.ask("setattr(libc.mremap, 'restype', ctypes.c_void_p)")
+    assert mapper.ask("(to := libc.mremap(at, 1 << 30, 3 << 29, 1)) < 2**47") == "True"
+    assert mapper.ask("zlib.crc32(ctypes.string_at(to, size))") == SUM
+    assert mapper.ask("ctypes.string_at(to + size, 4)") == "b'more'"
     mapper.finish()
 
 

@@ -12,7 +12,7 @@ import zlib
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, copy_job_program, open_files, run
+from pager_kit import BALLAST, MIB, copy_job_program, open_files, run
 
 from pagelend.cluster import wait_for
 
@@ -20,14 +20,16 @@ SIZE = 48 * MIB
 CONTENT = random.Random(1).randbytes(SIZE)
 SUM = str(zlib.crc32(CONTENT))
 # It maps the file or reads it into its heap, and then evaluates each line of its input.
+# "page" maps it so that it is paged even if it fits.
 READER = """
 import ctypes, mmap, os, random, sys, threading, zlib
 from ctypes import c_long, c_void_p
 libc = ctypes.CDLL(None, use_errno=True)
 libc.mmap.restype = libc.mremap.restype = c_void_p
 fd, size = os.open(sys.argv[1], os.O_RDONLY), os.path.getsize(sys.argv[1])
-if sys.argv[2] == "map":
-    base = start = libc.mmap(None, size + 4096, mmap.PROT_READ, mmap.MAP_SHARED, fd, c_long(0))
+if sys.argv[2] != "read":
+    with no_room() if sys.argv[2] == "page" else contextlib.nullcontext():
+        base = start = libc.mmap(None, size + 4096, mmap.PROT_READ, mmap.MAP_SHARED, fd, c_long(0))
 else:
     heap = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS
     base = libc.mmap(None, size + 4096, mmap.PROT_READ | mmap.PROT_WRITE, heap, -1, c_long(0))
@@ -62,7 +64,7 @@ both_ways = pytest.mark.parametrize("way", ["map", "read"])
 
 class Reader:
     def __init__(self, cluster, index, way, options=(), **user):
-        job = cluster.job(0, [sys.executable, "-c", READER, index, way])
+        job = cluster.job(0, [sys.executable, "-c", BALLAST + READER, index, way])
         job[2:2] = options
         pipes = dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE)
         self.job = subprocess.Popen(job, text=True, **pipes, **user)
@@ -155,7 +157,7 @@ def test_a_job_that_does_not_ask_shares_no_image(start, way, index, monkeypatch)
         reader.finish()
 
 
-@both_ways
+@pytest.mark.parametrize("way", ["page", "read"])
 def test_copies_that_would_not_fit_are_one_that_does(start, way):
     cluster, readers = start(way, memory="96M", count=4, options=["--lines=off"])
     assert ask_all(readers, "zlib.crc32(data)") == {SUM}
@@ -351,7 +353,7 @@ def test_a_job_takes_over_no_more_than_its_cap_allows(start_cluster, index, work
     cluster = start_cluster(3, memory="128M", disk="none", net_delay=0)
     cluster.call("seal", index)
     capped = Reader(cluster, index, "map", ["--memory", "24M", "--report", work / "report"])
-    other = Reader(cluster, index, "map")
+    other = Reader(cluster, index, "page")
     assert capped.ask("zlib.crc32(data)") == SUM
     wait_for(lambda: other.ask("zlib.crc32(data)") and capped.shared_bytes() == SIZE, "sharing")
     assert ask_all([other, capped], "zlib.crc32(data)") == {SUM}

@@ -6,7 +6,7 @@ import subprocess
 import sys
 
 import pytest
-from pager_kit import MIB, run_job
+from pager_kit import BALLAST, MIB, run_job
 
 PAGES = 4 * MIB // 8192
 
@@ -16,10 +16,9 @@ import ctypes, hashlib, mmap, os, sys, time
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
 
-# A mapping that reaches past the file's end is paged although it fits.
 def digest():
     size = os.path.getsize("file")
-    with open("file", "rb") as file:
+    with open("file", "rb") as file, no_room():
         start = libc.mmap(None, size + 4096, 1, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
     try:
         return hashlib.sha256((ctypes.c_char * size).from_address(start)).hexdigest()
@@ -61,7 +60,7 @@ def remap(start_cluster, work):
     def run(change):
         cluster = start_cluster(3, memory="32M", disk="hdd")
         (work / "file").write_bytes(random.Random(1).randbytes(4 * MIB))
-        done, report = run_job(cluster, work, [sys.executable, "-c", JOB, change])
+        done, report = run_job(cluster, work, [sys.executable, "-c", BALLAST + JOB, change])
         assert (done.stdout, done.stderr) == ("True\n" * 8, "")
         return report["faults"]
 

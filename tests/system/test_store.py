@@ -6,18 +6,21 @@ import sys
 import zlib
 
 import pytest
+from pager_kit import BALLAST
 
 MIB = 1 << 20
 
-# A mapping that reaches past its file's end is paged although it fits.
 SUM_FILES = """
 import ctypes, mmap, os, sys, zlib
 libc = ctypes.CDLL(None)
 libc.mmap.restype = ctypes.c_void_p
-for path in sys.argv[1:]:
+def map_file(path):
     size = os.path.getsize(path)
     with open(path, "rb") as file:
-        start = libc.mmap(None, size + 4096, 1, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
+        return libc.mmap(None, size + 4096, 1, mmap.MAP_SHARED, file.fileno(), None), size
+with no_room():
+    mapped = [map_file(path) for path in sys.argv[1:]]
+for start, size in mapped:
     print(zlib.crc32((ctypes.c_char * size).from_address(start)))
     libc.munmap(ctypes.c_void_p(start), size + 4096)
 """
@@ -32,7 +35,7 @@ def test_a_small_mapped_file_is_read_in_a_request_or_two(start_cluster, work):
 
     def reads_for(files):
         before = cluster.nodes()[0]["disk"]["reads"]
-        command = cluster.job(0, [sys.executable, "-c", SUM_FILES, *files])
+        command = cluster.job(0, [sys.executable, "-c", BALLAST + SUM_FILES, *files])
         output = subprocess.run(command, check=True, stdout=subprocess.PIPE, timeout=60).stdout
         assert list(map(int, output.split())) == list(map(zlib.crc32, contents[: len(files)]))
         return cluster.nodes()[0]["disk"]["reads"] - before
