@@ -319,7 +319,6 @@ def test_a_sharer_can_load_a_library_that_makes_raw_calls(start, built_program, 
     assert changer.ask(call) == "True" and changer.shared_bytes() == 0
 
 
-@pytest.mark.xfail(strict=False, reason="the node searches no generated code")
 def test_a_sharer_can_generate_code_that_makes_a_raw_call(start):
     _, readers = start("read", count=3)
     changer = readers[0]
