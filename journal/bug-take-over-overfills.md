@@ -12,3 +12,6 @@ same for a mapping that the last daemon had reserved only where it was touched.
 **Test.** `test_a_take_over_reserves_nothing_that_a_later_job_has`, of which both cases fail without the fix.
 
 **Cost.** None.
+
+**Charged twice.** The long check then reported excesses of 30 to 110 MB on nodes of 512 MB, and once a peak 7% over the limit, in `storm-untouched`. A process whose whole mapping did not fit got no reservation at all.
+So its memory was charged as unpaged, and again as it was adopted. It now gets one for what it has. `test_a_process_that_is_paged_by_the_next_daemon_is_charged_once` fails without that.

@@ -172,6 +172,13 @@ std::error_code Disk::injected_error(Kind kind) const {
   return {};
 }
 
+Duration Disk::without_write_for() const {
+  const auto oldest = std::ranges::find_if(running_, [](const Request& request) {
+    return request.transfer.kind == Kind::write || request.transfer.kind == Kind::discard;
+  });
+  return oldest == running_.end() ? 0s : timers_.now() - std::max(oldest->due, wrote_at_);
+}
+
 void Disk::free_slot(Request& request) {
   if (!std::exchange(request.has_slot, false)) return;
   --taken_slots_;
@@ -205,6 +212,7 @@ void Disk::finish_due() {
     }
     free_slot(*request);
     if (request->overdue) --overdue_;
+    if (request->transfer.kind == Kind::write) wrote_at_ = timers_.now();
     if (request->error && request->error != std::errc::operation_canceled) ++counters_.errors;
     finished.splice(finished.end(), running_, request);
   }

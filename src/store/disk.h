@@ -131,6 +131,8 @@ class Disk {
   const DiskModel& model() const { return model_; }
   const DiskCounters& counters() const { return counters_; }
   size_t queued() const { return faults_waiting_.size() + waiting_.size(); }
+  /// How long writes have been under way without any of them ending.
+  Duration without_write_for() const;
   void inject(const DiskFaults& faults) { faults_ = faults; }
 
  private:
@@ -179,6 +181,7 @@ class Disk {
   size_t bulk_requests_ = 0;
   size_t bulk_bytes_ = 0;
   Time head_free_{};
+  Time wrote_at_{};
   Timer finish_;
   Timer look_for_promoted_;
   Timer look_for_overdue_;

@@ -25,6 +25,7 @@ class FileDisk : public Disk {
 
   std::shared_ptr<DiskFile> create_temporary() override;
   std::shared_ptr<DiskFile> inherit_temporary(int descriptor) override;
+  dev_t device() const { return device_; }
   /// Whether files on that device share this disk's queue and speed.
   bool serves(dev_t device) const { return model().simulated || device == device_; }
   /// What the file system of `folder()` had free when it was last measured. Each write and discard

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import signal
 import subprocess
 import sys
 import time
@@ -116,6 +117,38 @@ def test_a_job_that_holds_its_files_lock_gets_its_pages(own_disk, make_site, res
         changes.kill()
         job.kill()
         changes.wait()
+
+
+WRITES_ITS_HEAP = """
+import mmap, os, threading
+heap, result = os.urandom(48 << 20), os.open("result", os.O_WRONLY | os.O_CREAT)
+more = memoryview(mmap.mmap(-1, 64 << 20, mmap.MAP_PRIVATE))
+threading.Thread(target=os.readv, args=(os.open("/dev/urandom", os.O_RDONLY), [more])).start()
+print("ready", os.getpid(), flush=True)
+os.write(result, heap)
+assert open("result", "rb").read(1 << 20) == heap[: 1 << 20]
+"""
+
+
+def test_a_freeze_of_the_store_ends_though_a_job_is_writing_there(own_disk, make_site):
+    """The freeze waits for the job's write, that for memory, and the node for the freeze."""
+    site = real_node_on(own_disk, make_site)
+    job, _ = start_job(site, [sys.executable, "-c", WRITES_ITS_HEAP], cwd=own_disk)
+    while not (own_disk / "result").stat().st_size and job.poll() is None:
+        pass
+    site.daemons[0].send_signal(signal.SIGSTOP)
+    freeze = subprocess.Popen(["fsfreeze", "--freeze", own_disk])
+    try:
+        time.sleep(0.5)
+        site.daemons[0].send_signal(signal.SIGCONT)
+        assert freeze.wait(TIMEOUT / 2) == 0
+    except subprocess.TimeoutExpired:
+        job.kill()
+        raise
+    finally:
+        freeze.wait()
+        subprocess.run(["fsfreeze", "--unfreeze", own_disk], check=True)
+    assert job.wait(TIMEOUT) == 0
 
 
 def test_a_volume_leaves_a_job_its_share_of_the_disk(own_disk, start_cluster):

@@ -1,6 +1,8 @@
 """A daemon dies at a moment that chance would seldom hit."""
 
+import json
 import os
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -176,6 +178,32 @@ def test_a_take_over_reserves_nothing_that_a_later_job_has(start_cluster, work, 
         assert node["own_bytes"] <= node["memory_bytes"]
     passes(first)
     passes(second)
+
+
+TOUCHES_A_PART = """
+import mmap, os, sys
+memory = mmap.mmap(-1, 2000 << 20, mmap.MAP_PRIVATE)
+memory[: 340 << 20 : 4096] = b"x" * (340 << 8)
+print("ready", os.getpid(), flush=True)
+sys.stdin.readline()
+print("passed")
+"""
+
+
+def test_a_process_that_is_paged_by_the_next_daemon_is_charged_once(start_cluster, work):
+    """What it has touched fits, but the next daemon does not know which blocks those are."""
+    cluster = start_cluster(1, memory="400M", disk="none", restart_wait="5m")
+    command = cluster.job(0, [sys.executable, "-c", TOUCHES_A_PART], work / "report")
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    job = subprocess.Popen(command, text=True, **pipes)
+    assert job.stdout.readline().startswith("ready")
+    cluster.kill_daemon(0)
+    cluster.restart(0)
+    wait_for(lambda: cluster.nodes()[0]["own_bytes"] > 340 * MIB, "its pages to be charged")
+    time.sleep(1)
+    passes(job)
+    report = json.loads((work / "report").read_text())
+    assert report["peak_resident_bytes"] < 380 * MIB and report["peak_unpaged_bytes"] < 32 * MIB
 
 
 def test_a_finished_command_whose_report_was_about_to_be_sent(start_cluster):

@@ -109,7 +109,7 @@ void Process::inherit_tables(const Earlier& earlier,
   record_->announced = earlier->announced;
   if (!earlier.newest<kept::Agent>()) space_.residency().park();
   space_.inherit(earlier.the<kept::Space>(), find_content);
-  grant_.inherit(earlier.the<kept::Grant>());
+  grant_.inherit(earlier.the<kept::Grant>(), space_.residency().size());
   fork_room_.inherit(earlier);
   if (earlier.newest<kept::UndecidedAdvice>()) fork_advice_.await_agent();
   images_.follow_areas();

@@ -301,6 +301,7 @@ void Process::go_on_without_agent() {
   lines_.reset();
   run_ahead_.reset();
   unpaged_watch_.reset();
+  freeze_watch_.reset();
   grant_.detach();
   adopter_.attach({});
   if (fork_gate_) gates_.add(Fd(fcntl(fork_gate_->fd(), F_DUPFD_CLOEXEC, 0)));

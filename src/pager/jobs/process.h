@@ -12,6 +12,7 @@
 #include "pager/jobs/space_reaper.h"
 #include "pager/limits/fork_flush.h"
 #include "pager/limits/fork_room.h"
+#include "pager/limits/freeze_watch.h"
 #include "pager/lines/process_lines.h"
 #include "pager/linux/userfault_memory.h"
 #include "pager/paging/paging.h"
@@ -181,6 +182,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   std::optional<CoreWatch> core_watch_{std::in_place, loop_.timers(), blocking_, loader()};
   std::optional<ForkGate> fork_gate_;
   std::optional<UnpagedWatch> unpaged_watch_;
+  std::optional<FreezeWatch> freeze_watch_;
   AheadPages ahead_pages_;
   std::optional<Scouts> run_ahead_;
   std::optional<ProcessLines> lines_;

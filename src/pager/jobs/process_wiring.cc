@@ -71,6 +71,7 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
       [this](const ProcessSize& size) { watch_for_core(size.is_dumping_core); });
   agent_->control().get().process = number_;
   watch_for_core(false);
+  freeze_watch_.emplace(node.loop.timers(), job.blocking, node.disk, faults(), process);
   run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead,
                      job.status.has_asked_for(job::kScouts));
   lines_.emplace(node.loop, node.slicer, node.blocking, node.cache.resident, job.quota, job.status,

@@ -209,23 +209,32 @@ void AddressSpace::split_at(uintptr_t address) {
   const auto backup = table_.back_up(*first.chunk);
   Chunk& rest = table_.copy(*first.chunk, {address, first.chunk->range.end});
   const PageRef replaced = first.origin() == address ? first : first.next();
+  size_t halves =
+      residency_.unpaid_halves() + (first.origin() != address && first->resident() ? 1 : 0);
   for (PageRef page = replaced; page; page = page.next()) {
     if (page->resident()) residency_.leave(page);
   }
-  for (PageRef page{&rest}; page; page = page.next()) take_over(page);
+  halves -= residency_.unpaid_halves();
+  for (PageRef page{&rest}; page; page = page.next()) {
+    const bool is_half = halves > 0 && page->resident();
+    halves -= is_half ? 1 : 0;
+    take_over(page, is_half);
+  }
+  residency_.charge_halves();
   for (PageRef page = replaced; page; page = page.next()) clear(page);
   table_.cut(*first.chunk, address);
   has_room();
 }
 
 // Makes a copied entry a page in its own right.
-void AddressSpace::take_over(PageRef page) {
+void AddressSpace::take_over(PageRef page, bool is_half) {
   const Page model = *page;
   *page = Page{
       .slot = model.slot, .source = model.source, .touched = model.touched, .pinned = model.pinned};
   if (model.touched) status_.add_touched(1);
   if (model.source == Source::scratch) slots_.retain(model.slot);
-  if (model.resident()) return residency_.adopt(page, model.state);
+  if (model.resident())
+    return is_half ? residency_.adopt_half(page, model.state) : residency_.adopt(page, model.state);
   if (model.incomplete) mark_incomplete(page);
 }
 

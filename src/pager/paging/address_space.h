@@ -76,7 +76,7 @@ class AddressSpace {
   void put(Area area);
   void inherit_chunk(const kept::Found<kept::Chunk>& earlier, uintptr_t origin);
   void split_at(uintptr_t address);
-  void take_over(PageRef page);
+  void take_over(PageRef page, bool is_half = false);
   /// `all` is what is being cleared with it.
   void clear(PageRef page, Range all = {});
   void clear_and_erase(Range range, Range all = {});

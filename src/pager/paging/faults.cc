@@ -51,7 +51,7 @@ Faults::Faults(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& sp
 }
 
 void Faults::serve(const Fault& fault, Charge charge) {
-  if (waiting_.contains(fault)) return;
+  if (waiting_.contains(fault) && !is_exempt(fault)) return;
   if (loader_.paused()) return hold(fault);
   if (staging_.contains(fault.address)) return serve_staging(fault);
   const PageRef page = space_.page_at(fault.address);
@@ -88,6 +88,15 @@ void Faults::serve_held() {
     waiting_.erase(fault);
     serve(fault);
   }
+}
+
+void Faults::exempt(std::vector<pid_t> threads) {
+  exempt_ = std::move(threads);
+  if (!exempt_.empty()) memory_.wake_all();
+}
+
+bool Faults::is_exempt(const Fault& fault) const {
+  return !fault.write && std::ranges::count(exempt_, fault.thread) > 0;
 }
 
 void Faults::hold(const Fault& fault) {
@@ -159,8 +168,13 @@ void Faults::serve_absent(const Fault& fault, PageRef page, Charge charge) {
 }
 
 void Faults::wait_for_memory(const Fault& fault, size_t pages) {
+  if (is_exempt(fault)) {
+    quota_.charge_unbidden(pages);
+    return serve(fault, Charge(quota_, pages));
+  }
   if (awaiting_memory_ == kMaxWaiting) return hold_briefly(fault);
   ++awaiting_memory_;
+  awaits_memory();
   waiting_.insert(fault);
   const auto charged = [this, fault](Charge charge) {
     --awaiting_memory_;

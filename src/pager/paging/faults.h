@@ -39,6 +39,12 @@ class Faults {
   /// unparked.
   void serve_held();
 
+  /// Called when a fault begins to wait for memory.
+  std::function<void()> awaits_memory = [] {};
+  bool any_awaits_memory() const { return awaiting_memory_ > 0; }
+  /// From now on, the reads of just these threads get their pages even as an excess.
+  void exempt(std::vector<pid_t> threads);
+
   /// Memory that is watched and has no area is taken for fresh zeros, which a raw mremap has added
   /// to a mapping. From now on it may be something else, so a fault on it ends the job.
   void suspect_files() { suspicion() = std::max(suspicion(), Suspicion::file); }
@@ -63,6 +69,7 @@ class Faults {
     }
   };
 
+  bool is_exempt(const Fault& fault) const;
   void hold(const Fault& fault);
   void hold_briefly(const Fault& fault);
   void serve_staging(const Fault& fault);
@@ -90,6 +97,7 @@ class Faults {
   Streaks first_touches_;
   Streaks first_writes_;
   std::vector<Fault> held_;
+  std::vector<pid_t> exempt_;
   size_t awaiting_memory_ = 0;
   /// The faults of both kinds. A system call that has a signal waiting cannot sleep, and repeats
   /// its fault a million times a second.

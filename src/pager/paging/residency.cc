@@ -71,6 +71,19 @@ void Residency::adopt(PageRef page, Page::State state) {
   arrive(page, state, Arrival::prefetched, charge);
 }
 
+void Residency::adopt_half(PageRef page, Page::State state) {
+  if (page.chunk->image || parked_) return adopt(page, state);
+  ++unpaid_halves_;
+  Charge none(quota_, 1);
+  arrive(page, state, Arrival::prefetched, none);
+}
+
+void Residency::charge_halves() {
+  if (unpaid_halves_ == 0) return;
+  for (Charge charge = quota_.try_charge(unpaid_halves_); charge.pages() > 0; --unpaid_halves_)
+    charge.spend_one();
+}
+
 void Residency::share(PageRef page) {
   page->state = Page::State::clean;
   page->use.is_shared = 1;
@@ -108,6 +121,10 @@ Age Residency::leave(PageRef page) {
   leaving_ -= page->leaving ? 1 : 0;
   page->leaving = false;
   --size_;
+  if (unpaid_halves_ > 0) {
+    --unpaid_halves_;
+    return age;
+  }
   // A victim moves into a frame, which must take the place of a charge.
   uncharged_ > (parked_ ? 0 : size_) ? void(--uncharged_) : quota_.release(1);
   owed_ = std::min(owed_, uncharged_);
@@ -132,6 +149,7 @@ void Residency::keep(PageRef page) {
 void Residency::park() {
   if (parked_) return;
   parked_ = true;
+  uncharged_ += std::exchange(unpaid_halves_, 0);
   const size_t limit = quota_.memory().limit();
   parked_limit_ = size_ + quota_.limit() / 8;
   const size_t taken = node_parked_.total() + tables_.charged_pages();

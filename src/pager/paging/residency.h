@@ -42,7 +42,12 @@ class Residency : private Residence {
   void arrive(PageRef page, Page::State state, Arrival arrival, Charge& charge);
   /// The same for a page that is in memory already. While parked, it costs nothing.
   void adopt(PageRef page, Page::State state);
-  /// The same for a page of an image, which the process does not become the holder of.
+  /// The same for the second half of a page that has been cut in two, which takes no more memory
+  /// than before. It gets its charge from `charge_halves`, or else from the next page to leave.
+  void adopt_half(PageRef page, Page::State state);
+  void charge_halves();
+  size_t unpaid_halves() const { return unpaid_halves_; }
+  /// As `adopt`, for a page of an image, which the process does not become the holder of.
   void share(PageRef page);
   /// It becomes the holder of such a page after all, if it can evict and its job has room.
   bool take_charge(PageRef page, Arrival arrival);
@@ -102,6 +107,8 @@ class Residency : private Residence {
   size_t uncharged_ = 0;
   /// Those of them that it has inherited, and for which room is being made.
   size_t owed_ = 0;
+  /// They are not among the uncharged, and a parked process has none.
+  size_t unpaid_halves_ = 0;
   /// Our part of `node_parked_`.
   size_t counted_parked_ = 0;
   /// Since when the node had waited at the last such call, and how many have seen the same.

@@ -55,7 +55,8 @@ void Grant::add_array(Range range) {
   kept_arrays_.emplace_back(record_.id(), kept::Array{range.start, range.end});
 }
 
-void Grant::inherit(const kept::Found<kept::Grant>& earlier) {
+void Grant::inherit(const kept::Found<kept::Grant>& earlier, size_t adopted_pages) {
+  adopted_pages_ = adopted_pages;
   for (const auto& array : earlier.all<kept::Array>()) add_array({array->start, array->end});
   is_inherited_ = awaits_other_jobs_ = true;
   const auto holder = static_cast<Holder>(earlier->holder);
@@ -68,8 +69,14 @@ void Grant::reserve_inherited() {
 }
 
 // Until it is charged, its cgroup's figures would show what it has as other programs' memory.
+// One that must be paged still needs what it has, or that would be charged again as it is adopted.
 void Grant::reserve_first() {
-  if (is_kernels() && is_inherited_) reservation_.try_grow(pages_for(size_of(process_), 0));
+  if (is_open() && is_inherited_) {
+    const ProcessSize size = size_of(process_);
+    const size_t has = own_pages_in(size) - std::min(own_pages_in(size), adopted_pages_);
+    if (!is_kernels() || !reservation_.try_grow(pages_for(size, 0)))
+      reservation_.try_grow(std::min(has, quota_.spare()));
+  }
   if (is_kernels()) reservation_.try_grow(slack_for(pages()));
   publish();
 }

@@ -39,7 +39,7 @@ class Grant {
   /// For the next daemon. It counts once it has been given an owner.
   kept::Record<kept::Grant>& record() { return record_; }
   /// Goes on from an earlier daemon's. Nothing is reserved until `reserve_inherited`.
-  void inherit(const kept::Found<kept::Grant>& earlier);
+  void inherit(const kept::Found<kept::Grant>& earlier, size_t adopted_pages);
   void reserve_inherited();
   /// Call it for a forked child. Gives the pages that were reserved for it in vain, and are free.
   size_t inherit(Grant& parent);
@@ -107,6 +107,8 @@ class Grant {
   kept::Record<kept::Grant> record_{kept::kNobody, {static_cast<uint64_t>(holder_)}};
   /// From an earlier daemon, whose reservation has gone with it.
   bool is_inherited_ = false;
+  /// The pages that the earlier one had taken over.
+  size_t adopted_pages_ = 0;
   bool awaits_other_jobs_ = false;
   job::Grant* shared_ = nullptr;
   ProcessHandle process_;

@@ -140,7 +140,7 @@ class PagingTrial {
       const size_t most = charged * kOsPagesInPage;
       const size_t frames = each.job.has_uncounted_pages() ? 0 : each.job.count_frames_beyond(most);
       const size_t peak = quota.peak() + (may_have_excess ? 0 : quota.peak_excess());
-      if (peak <= quota.limit() + kPagesOver && frames <= most) continue;
+      if (peak <= quota.limit() && frames <= most) continue;
       node_->broken(
           Promise::within_limit,
           fmt::format(

@@ -87,6 +87,24 @@ TEST_F(ForkRoomTest, AChildThatIsLargerThanItsRoomWaitsForTheRestEvenWithAnAgent
   EXPECT_LE(job.quota.peak(), job.quota.limit());
 }
 
+TEST_F(ForkRoomTest, APageThatIsCutInTwoTakesNoJobOverItsCap) {
+  space->residency().on_victim = [](PageRef) {};
+  space->map({.range = {kStart, kStart + 100 * kPageBytes}});
+  for (size_t page = 0; page < 100; ++page) {
+    space->residency().adopt(space->page_at(kStart + page * kPageBytes), Page::State::dirty);
+  }
+  Charge others = job.quota.try_charge(job.quota.limit() - 100);
+  const uintptr_t middle = kStart + 50 * kPageBytes + kOsPageBytes;
+  space->move({middle, middle + 10 * kPageBytes}, 4 * kStart, [] {});
+  ASSERT_EQ(space->residency().size(), 102);
+  EXPECT_EQ(job.quota.peak(), job.quota.limit());
+  EXPECT_EQ(job.quota.peak_excess(), 0);
+
+  others = {};
+  space->discard({kStart, kStart + 10 * kPageBytes});
+  EXPECT_EQ(job.quota.held(), space->residency().size());
+}
+
 // It cannot evict before it has an agent, and gets none while its fork is held.
 TEST_F(ForkRoomTest, AForkIsNotHeldForRoomThatOnlyItsChildCanMake) {
   ask_with(100);
