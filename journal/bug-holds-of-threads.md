@@ -42,11 +42,13 @@ Their fixer found both causes by reading.
 
 By hand, Java 25 and Python with NumPy and Z3 now pass the search. Python with LLVM 15 does not, and why was not looked into. The second look walks the mapping's page tables once.
 
-**No one change removes the rest.** These were judged from the kernel's source, and not built.
+**No one change removes the rest.** The first two were tried in a small program, where one thread wrote through `/proc` and another read while a mapping was replaced 3,000 times.
+The others were judged from the kernel's source.
 
 | Idea | Why not |
 |---|---|
-| Replace a mapping only if it is unchanged | No call does that. Moving the old one aside first keeps every write, but leaves a gap in which other threads would crash unless they are stopped. |
+| Replace a mapping only if it is unchanged | No call does that. Moving the old one aside first lost no write, but 468 were refused, and the reader got 23,569 SIGSEGVs in the gap. Under a debugger the node cannot stop it. |
+| Move its pages aside with `MREMAP_DONTUNMAP` | That leaves no gap, but the emptied mapping takes writes again: 517 were lost. |
 | Make a write to the kernel's mapping wait | A write through `/proc` ignores protections and keys, and userfaultfd cannot hold one to a disk's file. |
 | Map the file as shared, so that such a write fails | It would always fail, and so would a raw `mprotect` that makes the mapping writable. |
 | Never leave a private mapping with the kernel | Each process would have its own copy of an index that fits, and a file that has had a writer would stay outside the limit. |
@@ -94,4 +96,5 @@ All but the last two concern only a process whose threads are stopped. `test_a_s
   moment could be undone. A mapped file that must go back still ends the job then, since nothing would show a race.
 - The search misses [code that a program generates](bug-search-goes-stale.md). A raw call of that code on the very mapping that is being replaced would not be held.
   In large code it also misses what the program has changed.
-- A debugger's write, or one by a raw call, is still lost if it comes between the agent's last look at that page and its `mremap`.
+- A debugger's write, or one by a raw call, is still lost if it comes between the agent's last look at that page and its `mremap`. The case `mremap` of
+  `test_a_debuggers_write_stays_although_the_agent_was_about_to_page_the_file` is expected to fail.

@@ -64,3 +64,13 @@ that took 3.7 ms, against 5 µs.
 
 **Still open,** wherever [there is no gate, or it misses the open](../docs/sharing.md#the-gate). An open that has passed the kernel's hook when the mark is made cannot be seen, since it
 has no write access yet. It must then be kept from running until the job has a page of the file. `test_a_file_that_is_emptied_where_there_is_no_gate_gives_no_old_byte` is expected to fail.
+
+**Why nothing else closes that.** The job must stop reading before the open returns, so either the open waits, or the kernel itself stops the job.
+
+| Way | Result |
+|---|---|
+| The open waits | Between its permission check and the truncation, only a lease and fanotify's permission events can hold it for a process. The lease goes by the access mode, and fanotify is the gate. |
+| The truncation takes the job's pages | It unmaps only mappings of the file, and userfaultfd serves no missing page of a disk's file. |
+| inotify sends the job SIGKILL | It was tried in a small program, and the signal is sent within the open. But `touch -cm` sends it too, and it ends a job that would never have read the file again. |
+| A delegation | Linux 7.3, as built for the trial, refused `F_SETDELEG` with EINVAL. By its source the open would fail, and not wait. |
+| No file is paged without a gate | That would close it only for such nodes, which could then page no mapped index. The opens that a gate misses would remain. |

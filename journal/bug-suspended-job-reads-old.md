@@ -24,11 +24,33 @@ Its fixer found two more cases by reading.
 **Cost.** An idle daemon and its holder each wake once a second. With `"0"`, the records are shared memory too, which made no difference
 when it was measured. The benchmark that compared the two has gone.
 
-**Rejected.** Having the kernel kill a process whenever its lifeline closes would need no holder. But the node also closes that at an `exec`, and the
-signal could reach the new program. A lease can send SIGCONT to the keeper, but that does not thaw a cgroup.
-
 **A thawed job was ended too soon.** A tester of the node froze a job for 28 s, and a writer came in the last of them. The keeper counted from its own last look, and
 ended the job. The daemon now notes the writer's arrival on the keeper's descriptor too. Without that note, as under a stalled daemon, the keeper counts as before.
 `test_a_keeper_that_was_suspended_counts_from_the_writers_arrival` shows it.
 
-**Still open, by reading.** Nobody acts for a suspended job if the holder has been killed or stopped along with the daemon. The holder cannot kill a child that has no agent.
+## Without the holder, and without an agent
+
+Their fixer found both by reading.
+
+| Nobody acted for | Fix | Test |
+|---|---|---|
+| A job whose daemon and holder had both been killed | Once a process has paged a file, the kernel sends it SIGKILL when its lifeline closes, which also reaches a frozen one. | `test_a_suspended_job_with_a_paged_file_dies_with_the_daemon_and_the_holder` |
+| A child of a raw `fork` | The holder also kills whatever has the job's token, on a thread of its own. | `test_a_paused_nodes_job_is_dead_before_its_file_can_be_written` |
+
+The first had been rejected, since the node also closes a lifeline at an `exec`, and the signal could reach the new program. It is now aimed at the agent's thread, which
+has gone by then. It costs one call to the node for a process's first paged file.
+
+## Still open
+
+| Case | Why | Test, which is expected to fail |
+|---|---|---|
+| The holder is stopped along with the daemon and the job | No process runs, so only the kernel could kill the job. It would have to do so if a writer has come and 45 s have passed, and each of its signals has only one cause. | `test_a_suspended_job_is_dead_in_time_although_the_holder_is_stopped_too` |
+| Both are killed, and the process is a child of a raw `fork` | It has no lifeline, and has run none of our code that could make one. | `test_a_suspended_child_without_an_agent_dies_with_them_too` |
+| Both are killed after `pagelend run` has exited, or the job has the agent of 0.2.0 | The kernel's signal would keep a running process's agent from saying why it ends, and nobody else would. | None |
+
+| One cause alone | What is wrong with it |
+|---|---|
+| The lease sends SIGKILL | Any writer would end the job, where today the mapping goes back. |
+| A timer sends it | Any long pause would, although nobody writes. |
+| inotify sends it | It was tried in a small program: `touch -cm` kills too, and a write through a mapping does not. |
+| The lease sends SIGCONT to the keeper | That thaws no cgroup. And a keeper that wakes cannot tell how long the writer has waited, so it would end jobs that a restarted daemon saves today. |

@@ -96,10 +96,13 @@ bool try_to_page(const Session& session, Range mapping, Range range, int fd, off
                                    MREMAP_MAYMOVE | MREMAP_FIXED, range.start));
     return moved ? 0 : sys(SYS_munmap, spare, from.bytes());
   });
+  if (paged == 0 && !has_paged_a_file.exchange(true)) session.call(job::Call::Kind::wake_agent, {});
   return paged != -EAGAIN;
 }
 
 }  // namespace
+
+constinit std::atomic<bool> has_paged_a_file = false;
 
 void page_file(const Session& session, Range mapping, int fd, off_t offset, bool shared) {
   struct stat file{};

@@ -6,6 +6,9 @@
 
 namespace pagelend::agent {
 
+/// This process, or the one that it was forked from.
+extern constinit std::atomic<bool> has_paged_a_file;  // NOLINT(*-dynamic-static-initializers)
+
 /// Replaces the kernel's fresh read-only mapping of a file by paged memory with the same content.
 /// If it fits the node, that may happen later. If the node declines, the kernel's mapping stays.
 void page_file(const Session& session, Range mapping, int fd, off_t offset, bool shared);

@@ -97,6 +97,7 @@ void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
           sys(SYS_mremap, spare, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, request.range.start));
   placed ? marks.restore() : void(sys(SYS_munmap, spare, bytes));
   if (placed && image >= 0) note_split();
+  if (placed && request.protection == job::StandIn::kForFile) has_paged_a_file = true;
   request.is_placed = placed ? 1 : 0;
 }
 

@@ -2,12 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <thread>
 #include <utility>
 
-#include "agent/protocol.h"
+#include "admin/unix_socket.h"
 #include "holder/finished_job.h"
 #include "os/lease_break_time.h"
 #include "os/process_handle.h"
+#include "pager/linux/marked_processes.h"
 
 namespace pagelend::holder {
 namespace {
@@ -31,16 +33,26 @@ void kill_peer(int socket) try {
   return;  // It has gone.
 }
 
+// Reading environments can wait for ever. The thread has no part in the daemon's descriptors.
+void start_hunt(int keeper, const job::Token& token) try {
+  std::thread([token, user = peer_of(keeper).uid] {
+    if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) == 0) pager::kill_all_marked(token, user);
+  }).detach();
+} catch (const std::system_error&) {
+  return;  // Its keeper ends it on waking.
+}
+
 }  // namespace
 
 Duration WaitingWriters::interval() { return lease_break_time() / kLooks; }
 
 WaitingWriters::WaitingWriters(const kept::Estate& estate) {
   for (const auto& found : estate.root().all<kept::Job>()) {
-    Job job{found->descriptors[0]};
+    Job job{found->descriptors[0], {found->token[0], found->token[1]}};
     for (const auto& process : found.all<kept::Process>()) {
-      if (const auto agent = process.newest<kept::Agent>())
-        job.agents.push_back((*agent)->descriptors[0]);
+      const auto agent = process.newest<kept::Agent>();
+      if (agent) job.agents.push_back((*agent)->descriptors[0]);
+      job.has_process_without_agent |= !agent;
     }
     for (const auto& file : found.all<kept::File>()) {
       if (file->is_leased && file->descriptors[0] >= 0)
@@ -77,6 +89,7 @@ void WaitingWriters::end(const Job& job) {
   job::Datagram datagram(refusal, reason.data(), reason.size());
   sendmsg(job.keeper, datagram.to_send(-1), MSG_DONTWAIT | MSG_NOSIGNAL);
   for (const int agent : job.agents) kill_peer(agent);
+  if (job.has_process_without_agent) start_hunt(job.keeper, job.token);
   shutdown(job.keeper, SHUT_RDWR);
 }
 

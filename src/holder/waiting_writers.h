@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "agent/protocol.h"
 #include "core/kept/estate.h"
 
 namespace pagelend::holder {
@@ -24,6 +25,8 @@ class WaitingWriters {
  private:
   struct Job {
     int keeper;
+    job::Token token;
+    bool has_process_without_agent = false;
     /// Their connections.
     std::vector<int> agents;
     std::vector<int> leased_files;

@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from guest import AS_NOBODY, BUILD, KERNEL, attempt, needs_the_agent
+from test_core_files import INCOMPLETE, count_wrong_pages, dump_core
 
 SCENARIOS = """
     writes_race_evictions one_read_larger_than_the_node direct_io growing_by_realloc the_break
@@ -33,6 +34,32 @@ def test_scenario(start_cluster, work, program, arguments):
     done = run_as_job(start_cluster(3, "16M"), work, program, arguments)
     assert (done.returncode, done.stderr) == (0, "")
     assert sum(json.loads((work / "report").read_text())["evictions"].values()) > 0
+
+
+@pytest.fixture
+def set_core_pattern():
+    path = Path("/proc/sys/kernel/core_pattern")
+    before = path.read_text()
+    yield path.write_text
+    path.write_text(before)
+
+
+@needs_the_agent
+@pytest.mark.parametrize("pattern", ["core.%e.%p", "{}/%u/100%%-%t", "|/bin/dd of=/dev/null"])
+def test_a_core_file_is_found_by_any_pattern_and_a_piped_core_is_said_to_be_incomplete(
+    set_core_pattern, start_cluster, work, pattern
+):
+    (work / "0").mkdir()
+    set_core_pattern(pattern.format(work))
+    cluster = start_cluster(3, "16M")
+    scenarios = shutil.copy(BUILD / "job_scenarios", work)
+    done = dump_core(cluster, work, scenarios, "dump_core", "{}; true")
+    assert (INCOMPLETE in done.stderr) == pattern.startswith("|")
+    if not pattern.startswith("|"):
+        next(work.glob("core.*") if pattern.startswith("core") else work.glob("0/*")).rename(
+            work / "core"
+        )
+        assert count_wrong_pages(work, done) == 0
 
 
 @pytest.fixture

@@ -79,7 +79,18 @@ def test_a_write_stays_in_a_file_that_is_just_being_paged_again(start_cluster, w
     assert (done.returncode, done.stdout) == (0, "0 lost\n"), done.stderr
 
 
-def test_a_debuggers_write_stays_although_the_agent_was_about_to_page_the_file(cluster, work):
+MPROTECT, MREMAP, SENDMSG = 10, 25, 46
+TOO_LATE = pytest.mark.xfail(
+    strict=True, reason="no call replaces a mapping only if it is unchanged"
+)
+
+
+@pytest.mark.parametrize(
+    "moment", [MPROTECT, pytest.param(MREMAP, marks=TOO_LATE)], ids=["mprotect", "mremap"]
+)
+def test_a_debuggers_write_stays_although_the_agent_was_about_to_page_the_file(
+    cluster, work, moment
+):
     (work / "file").write_bytes(b"x" * 32 * MIB)
     script = """
 import mmap, os
@@ -97,11 +108,10 @@ print(data[:4].decode())
         tasks = Path(f"/proc/{pid}/task").iterdir()
         agent = next(task for task in tasks if (task / "comm").read_text() == "pagelend\n")
         tracer = Tracer(int(agent.name))
-    mprotect, sendmsg = 10, 46
-    assert tracer.run_to(lambda call, _: call == mprotect)
+    assert tracer.run_to(lambda call, _: call == moment)
     with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
         assert os.pwrite(memory.fileno(), b"word", start) == 4
-    assert tracer.run_to(lambda call, _: call == sendmsg)
+    assert tracer.run_to(lambda call, _: call == SENDMSG)
     tracer.let_go()
     assert job.communicate("\n", TIMEOUT)[0] == "word\n"
 

@@ -56,6 +56,15 @@ maps = [mmap.mmap(os.open(path, os.O_RDONLY), 0, prot=mmap.PROT_READ) for path i
 print("ready", os.getpid(), flush=True)
 input()
 """
+FORKS = "if os.fork(): os.wait()\n"
+RAW_FORK = """
+import ctypes
+code = mmap.mmap(-1, 4096, prot=7)
+code.write(bytes.fromhex("b839000000 0f05 85c0 7507 b822000000 0f05 c3"))  # fork() or pause()
+fork = ctypes.CFUNCTYPE(ctypes.c_int)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+print(fork(), flush=True)
+input()
+"""
 # Its pages are mostly zeros, so that they leave as patches.
 PATCHED = """
 import mmap, os
@@ -524,12 +533,13 @@ def test_a_keeper_that_was_suspended_counts_from_the_writers_arrival(cluster, in
 
 
 def test_a_paused_nodes_job_is_dead_before_its_file_can_be_written(cluster, index):
-    """The daemon stands still with the job. A job with another file goes on."""
-    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
+    """The daemon stands still with the job, whose child has no agent. Another job goes on."""
+    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER.replace("input()", RAW_FORK), index])
+    child = int(job.stdout.readline())
     other = start_checker(cluster, "map", shutil.copy(index, index.with_name("other")))
     with suspended(job, pid):
         cluster.pause(0)
-        assert came_after_the_kill(start_writer(index, pid))
+        assert came_after_the_kill(start_writer(index, pid)) and is_gone(child)
     cluster.resume(0)
     assert job.wait(TIMEOUT) == 125 and "about to be written" in job.stderr.read()
     assert check(other) == "same\n"
@@ -548,6 +558,56 @@ def test_a_suspended_job_with_a_paged_file_is_killed_when_no_daemon_comes(
         cluster.kill_daemon(0, number)
         wait_for(lambda: is_gone(pid), "the job's end")
     assert job.wait(TIMEOUT) == 125 and "daemon has stopped" in job.stderr.read()
+
+
+def kill_daemon_and_holder(cluster):
+    daemon = cluster.daemon(0)
+    holder = holder_of(daemon)
+    os.kill(daemon, signal.SIGSTOP)
+    os.kill(holder, signal.SIGKILL)
+    os.kill(daemon, signal.SIGKILL)
+    wait_for(lambda: is_gone(holder) and is_gone(daemon), "both to die")
+
+
+@pytest.mark.parametrize("prelude", ["", FORKS], ids=["mapper", "forked_child"])
+def test_a_suspended_job_with_a_paged_file_dies_with_the_daemon_and_the_holder(
+    cluster, index, prelude
+):
+    script = MAPPER.replace("print(", f"{prelude}time.sleep(0.5)\nprint(")
+    job, pid = start_job(cluster, [PYTHON, "-c", f"import time\n{script}", index])
+    command = parent_of(pid) if prelude else pid
+    os.kill(pid, signal.SIGSTOP)
+    with suspended(job, command):
+        kill_daemon_and_holder(cluster)
+        wait_for(lambda: is_gone(pid), "the job's end", 10)
+    assert job.wait(TIMEOUT) == 125 and "daemon has stopped" in job.stderr.read()
+
+
+@pytest.mark.xfail(strict=True, reason="no process is left that could kill it")
+def test_a_suspended_child_without_an_agent_dies_with_them_too(cluster, index):
+    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER.replace("input()", RAW_FORK), index])
+    child = int(job.stdout.readline())
+    with suspended(job, pid):
+        kill_daemon_and_holder(cluster)
+        time.sleep(2)
+        has_died = is_gone(child)
+    assert job.wait(TIMEOUT) == 125 and has_died
+
+
+@pytest.mark.xfail(strict=True, reason="nothing runs that could kill it")
+def test_a_suspended_job_is_dead_in_time_although_the_holder_is_stopped_too(cluster, index):
+    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
+    holder = holder_of(cluster.daemon(0))
+    with suspended(job, pid):
+        cluster.pause(0)
+        os.kill(holder, signal.SIGSTOP)
+        try:
+            was_dead = came_after_the_kill(start_writer(index, pid))
+        finally:
+            os.kill(holder, signal.SIGCONT)
+            cluster.resume(0)
+    job.communicate("\n", TIMEOUT)
+    assert was_dead
 
 
 @pytest.mark.parametrize("emptied", ["before", "after"])
