@@ -17,6 +17,13 @@
 
 By hand, a program of four threads that rewrote 80 MB on a node of 32 MB was aborted at 46 random moments, 4 of them with lines, images and scouts. No page of any core was wrong.
 
+A tester of this fix found two more cases.
+
+| How it showed | Fix | Test |
+|---|---|---|
+| A last process that had outlived its command kept its zeros: the keeper had left before the node saw it die | The node names each process that may leave a file, and the keeper stays until it has been let go. | `test_the_last_process_that_a_command_has_left_gets_a_whole_core` |
+| Ctrl-C ended the wait of `pagelend run` in silence | It says so, and the keeper goes on. | `test_a_signal_that_ends_the_wait_for_a_core_does_not_hide_that` |
+
 **Cost.** Each attached process's limits are read up to 20 times a second. If they allow a core, so is its folder, and with plain core files a write to an evicted page takes two faults.
 The file holds paged files whole, where a plain run's only names them. Pages are sent one run at a time, which is at most 256 KB for each round trip or seek.
 
@@ -34,7 +41,7 @@ The file holds paged files whole, where a plain run's only names them. Pages are
 
 ## What is left
 
-In the first three cases `pagelend run` says that the core is incomplete.
+In the first three cases `pagelend run` says that the core is incomplete, unless it has exited before.
 
 | Case | Why it stays |
 |---|---|

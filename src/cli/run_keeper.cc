@@ -38,7 +38,7 @@ void Keeper::live(const std::function<Relay::Started()>& start) {
   setsid();
   prctl(PR_SET_NAME, "page-keeper");
   follow_command();
-  const bool stays = has_processes();
+  const bool stays = has_work();
   if (stays) let_go_of_run();
   send_parcel(links_.run, {.kind = Kind::done, .number = stays ? 1U : 0U});
   if (stays) stay();
@@ -58,7 +58,7 @@ void Keeper::follow_command() {
   links_.run_process = links_.questions = -1;
   // If we stay, nobody's `wait` learns of the command's use of resources.
   const auto end = std::chrono::steady_clock::now() + kGrace;
-  while (failure_.empty() && has_processes() && std::chrono::steady_clock::now() < end) wait(1);
+  while (failure_.empty() && has_work() && std::chrono::steady_clock::now() < end) wait(1);
   if (!failure_.empty()) kill_descendants();
   reap();
 }
@@ -85,7 +85,7 @@ void Keeper::let_go_of_run() {
 
 void Keeper::stay() {
   close(std::exchange(links_.run, -1));
-  while (has_processes()) {
+  while (has_work()) {
     wait(has_children_ && failure_.empty() ? kForEver : kLookMilliseconds);
     if (!failure_.empty()) kill_descendants(failure_);
     reap();
@@ -122,6 +122,12 @@ void Keeper::on_node() {
   const job::Message& message = parcel->message;
   if (message.kind == Kind::hold) hold(message.process, std::move(parcel->fd));
   if (message.kind == Kind::let_go) userfaults_.erase(message.process);
+  if (message.kind == Kind::expect_core) expected_cores_.insert(message.process);
+  if (message.kind == Kind::let_go) expected_cores_.erase(message.process);
+  // If the command has left nobody, the report comes after all pages.
+  if (message.kind == Kind::resume ||
+      (message.kind == Kind::report && finish_ && finish_->number == 0))
+    expected_cores_.clear();
   if (message.kind == Kind::core) complete_core(*parcel);
   leases_.hear(*parcel);
   if (message.kind == Kind::refused) fail(parcel->text);
@@ -148,7 +154,9 @@ void Keeper::complete_core(const pager::Parcel& parcel) {
     close_all_but({parcel.fd.get()});
     _exit(complete_core_file(parcel.fd.get(), parcel.text) ? 0 : 1);
   }
+  send_parcel(links_.run, {.kind = Kind::expect_core});
   if (writer < 0) return void(send_parcel(links_.run, {.kind = Kind::core}));
+  has_children_ = true;
   core_writers_[writer] = std::cmp_equal(parcel.message.process, command_);
 }
 

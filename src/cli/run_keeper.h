@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "cli/run_launch.h"
 #include "cli/run_leases.h"
@@ -55,12 +56,17 @@ class Keeper {
   void continue_command_if_due();
   void refuse_faults();
   bool has_processes() const;
+  bool has_work() const {
+    return has_processes() || (!expected_cores_.empty() && failure_.empty());
+  }
 
   Links links_;
   std::map<uint64_t, pager::Userfault> userfaults_;
   LeaseWatch leases_;
   /// Our children that complete core files, and whether each has the command's.
   std::map<pid_t, bool> core_writers_;
+  /// The node may yet send pages for the core files of these processes.
+  std::set<uint64_t> expected_cores_;
   pid_t command_ = 0;
   /// Each is zero once it has exited.
   Relay::Started started_;

@@ -5,6 +5,8 @@
 
 #include <atomic>
 #include <csignal>
+#include <string_view>
+#include <tuple>
 
 #include "cli/run_inheritance.h"
 
@@ -15,9 +17,14 @@ namespace {
 constexpr unsigned kGraceSeconds = 2;
 
 std::atomic<int> known_status;
+std::atomic<int> unfinished_cores;
 
 void end(int /*signal*/) {
+  constexpr std::string_view kWarning =
+      "pagelend: a core file of this job may still lack pages, until its page-keeper has gone\n";
   const int status = known_status;
+  if (unfinished_cores > 0 || (WIFSIGNALED(status) && WCOREDUMP(status)))
+    std::ignore = write(STDERR_FILENO, kWarning.data(), kWarning.size());
   if (WIFSIGNALED(status)) die_of(WTERMSIG(status));
   _exit(WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status));
 }
@@ -35,6 +42,8 @@ void handle(int signal, void (*handler)(int)) {
 }
 
 }  // namespace
+
+void count_unfinished_cores(int change) { unfinished_cores += change; }
 
 void die_of(int signal) {
   const rlimit no_core{};

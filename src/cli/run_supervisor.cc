@@ -133,6 +133,8 @@ void Supervisor::on_keeper(const pager::Parcel& parcel) {
   }
   if (kind == Kind::refused && ending_.failure.empty()) ending_.failure = parcel.text;
   if (kind == Kind::report) ending_.report = parcel.text;
+  if (kind == Kind::expect_core) count_unfinished_cores(1);
+  if (kind == Kind::core) count_unfinished_cores(-1);
   if (kind == Kind::core && parcel.message.number == 0) ending_.has_incomplete_core = true;
   if (kind == Kind::core && parcel.message.process != 0) ending_.has_tried_core = true;
   done_ = kind == Kind::done;

@@ -84,8 +84,9 @@ SCENARIO(dump_core_slowly) {
 }
 
 SCENARIO(wait_to_dump_core) {
-  make_table();
+  char* table = make_table();
   dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  shown(table);
   pause();
 }
 

@@ -7,6 +7,7 @@ import resource
 import shutil
 import signal
 import struct
+import time
 from pathlib import Path
 
 import pytest
@@ -154,6 +155,39 @@ def test_so_is_one_that_was_dumped_while_no_daemon_was_there(cluster, work, scen
     wait_for(lambda: is_gone(pid), "the dump", TIMEOUT)
     cluster.restart(0)
     assert INCOMPLETE in job.communicate("\n", TIMEOUT)[1] and job.returncode == 0
+
+
+def test_the_last_process_that_a_command_has_left_gets_a_whole_core(cluster, work, scenarios):
+    script = f"ulimit -c unlimited; {scenarios} wait_to_dump_core & read _"
+    job, pid = start_job(cluster, ["sh", "-c", script], cwd=work)
+    address = job.stdout.readline()
+    print(file=job.stdin, flush=True)
+    assert job.wait(TIMEOUT) == 0
+    keeper = parent_of(pid)
+    os.kill(cluster.daemon(0), signal.SIGSTOP)
+    os.kill(pid, signal.SIGABRT)
+    wait_for(lambda: is_gone(pid), "the dump", TIMEOUT)
+    time.sleep(0.3)
+    os.kill(cluster.daemon(0), signal.SIGCONT)
+    wait_for(lambda: is_gone(keeper), "the keeper to go", TIMEOUT)
+    job.stdout, job.stderr = address, job.communicate(timeout=TIMEOUT)[1]
+    assert_is_whole(work, job)
+
+
+def test_a_signal_that_ends_the_wait_for_a_core_does_not_hide_that(cluster, work, scenarios):
+    script = f"ulimit -c unlimited; exec {scenarios} wait_to_dump_core"
+    job, pid = start_job(cluster, ["sh", "-c", script], cwd=work)
+    keeper, address = parent_of(parent_of(pid)), job.stdout.readline()
+    os.kill(cluster.daemon(0), signal.SIGSTOP)
+    os.kill(pid, signal.SIGABRT)
+    status = Path(f"/proc/{job.pid}/status")
+    wait_for(lambda: "SigBlk:\t0000000000000000" in status.read_text(), "the status", TIMEOUT)
+    job.terminate()
+    assert job.wait(TIMEOUT) == -signal.SIGABRT
+    os.kill(cluster.daemon(0), signal.SIGCONT)
+    wait_for(lambda: is_gone(keeper), "the keeper to go", TIMEOUT)
+    job.stdout, errors = address, job.communicate(timeout=TIMEOUT)[1]
+    assert "may still lack pages" in errors and count_wrong_pages(work, job) == 0
 
 
 def test_a_process_whose_memory_was_only_read_is_not_said_to_have_dumped(cluster, work, scenarios):

@@ -29,14 +29,13 @@ class CoreWatch {
   void look(const ProcessHandle& process, ControlMemory& control, bool is_dumping);
 
   const Seen& seen() const { return seen_; }
+  bool expects_file() const { return seen_.limit != 0 && seen_.folder != ""; }
   /// It holds only once the process has died.
   bool has_dumped(const ControlMemory& control) const {
     return seen_.limit != 0 && (was_seen_dumping_ || control.is_canary_touched());
   }
 
  private:
-  bool expects_file() const { return seen_.limit != 0 && seen_.folder != ""; }
-
   Timers& timers_;
   BlockingCalls blocking_;
   Loader& loader_;

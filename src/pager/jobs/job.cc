@@ -66,6 +66,10 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
   ++node.counters.jobs_started;
   ++node.counters.jobs_running;
   runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
+  parts_.status.may_leave_core = [this](uint64_t process) {
+    if (may_leave_cores_.insert(process).second)
+      tell_keeper({.kind = Kind::expect_core, .process = process}, -1);
+  };
   facts_.describe(description);
   files_.set_keeper_limit(limits_of(runner_->peer().pid, "Max open files").hard);
   parts_.line_use = static_cast<job::LineUse>(start.line_use);
@@ -328,7 +332,8 @@ void Job::reap() {
       held_userfaults_.let_go(ended.mapped()->userfault_fd());
     }
     seals_.erase(number);
-    if (!runner_ || killed_ || runner_->withdraw(Kind::hold, number)) continue;
+    const bool is_awaited = may_leave_cores_.erase(number) > 0;
+    if (!runner_ || killed_ || (!is_awaited && runner_->withdraw(Kind::hold, number))) continue;
     runner_->send({.kind = Kind::let_go, .process = number});
   }
   std::erase_if(cores_, [this](const auto& core) { return killed_ || core->is_over(); });

@@ -7,6 +7,7 @@ namespace pagelend::pager {
 
 void Process::watch_for_core(bool is_dumping) {
   core_watch_->look(agent_->process(), agent_->control(), is_dumping);
+  if (core_watch_->expects_file()) status_.may_leave_core(number_);
 }
 
 bool Process::has_dumped_core() {
