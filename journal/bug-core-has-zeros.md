@@ -5,7 +5,7 @@
 **Cause.** The kernel waits for no userfaultfd while it dumps core (`handle_userfault` returns for `PF_DUMPCORE`), and leaves a hole for each missing page.
 
 **Fix.** The node keeps the tables of a process that has dumped, and sends its stored pages down a socket to a child of the job's keeper. That finds the file by
-`core_pattern` and the process's last folder, and writes each page where the file has zeros. The report waits for it. The tests are in `test_core_files.py`.
+`core_pattern` and the process's last folder, and writes each page where the file has zeros. `pagelend run` waits for it. The tests are in `test_core_files.py`.
 
 | Question | Answer | Test that fails without it |
 |---|---|---|
@@ -17,14 +17,16 @@
 
 By hand, a program of four threads that rewrote 80 MB on a node of 32 MB was aborted at 46 random moments, 4 of them with lines, images and scouts. No page of any core was wrong.
 
-A tester of this fix found two more cases.
+A tester of this fix found three more cases.
 
 | How it showed | Fix | Test |
 |---|---|---|
 | A last process that had outlived its command kept its zeros: the keeper had left before the node saw it die | The node names each process that may leave a file, and the keeper stays until it has been let go. | `test_the_last_process_that_a_command_has_left_gets_a_whole_core` |
-| Ctrl-C ended the wait of `pagelend run` in silence | It says so, and the keeper goes on. | `test_a_signal_that_ends_the_wait_for_a_core_does_not_hide_that` |
+| A script's tasks crashed one after another, their pages filled the backing store, and the job was ended | Waiting cores are given up before any job is ended for the disk, and also when their job has grown to twice its size and 1 GiB more. | `test_cores_that_wait_give_way_when_the_store_is_full`. The second rule has none. |
+| Ctrl-C ended the wait of `pagelend run` in silence, without a report | It writes the report and calls the core incomplete. The keeper goes on. | `test_a_signal_that_ends_the_wait_for_a_core_does_not_hide_that` |
 
 **Cost.** Each attached process's limits are read up to 20 times a second. If they allow a core, so is its folder, and with plain core files a write to an evicted page takes two faults.
+That took a tester's job that only rewrites its heap from 3.0 s to 4.6 s. Completing 400 MB from a disk of 8 ms took 18 s on a node of 32 MB.
 The file holds paged files whole, where a plain run's only names them. Pages are sent one run at a time, which is at most 256 KB for each round trip or seek.
 
 **Rejected.**
@@ -49,4 +51,5 @@ In the first three cases `pagelend run` says that the core is incomplete, unless
 | The file is cut short, out of the user's reach, or another user's | There is no place for the pages, or the user may not have them. |
 | The daemon dies meanwhile | A dead process has no records. The same is said if the node cannot vouch for a page: one with a pinned half, or one whose mapping was changing. |
 | The job reads the file at once | The kernel tells the parent as soon as the process has ended, and only a tracer that was attached before can put that off. Nothing announces a dump, so every process would have to be traced always, which shuts debuggers out. `test_a_core_file_is_whole_when_the_parent_hears_of_the_crash` is expected to fail. |
-| A child of a raw `fork` or of `vfork` dumps, or a child raises its limit and dumps within 0.1 s | The first has no Control block of its own, and the node does not know its pid. Of the second it has not yet seen the limit. |
+| A child of a raw `fork` or of `vfork` dumps | It has no Control block of its own, and the node does not know its pid. |
+| A child dumps within 0.1 s, and has just raised its limit, or the kernel never reads its Control block | That is so under a filter without shared memory, or a limit that cuts the file earlier. Only the child's parent is told of the dump. |

@@ -135,7 +135,8 @@ bool has_incomplete_core(const nlohmann::json& report) {
 
 // The node misses a quick dump if the program has only just allowed it.
 void note_cores(nlohmann::json& report, const Supervisor::Ending& ending) {
-  const bool was_paged = report.value("/faults/local"_json_pointer, uint64_t{0}) > 0;
+  const bool was_paged = report.value("/faults/local"_json_pointer, uint64_t{0}) > 0 ||
+                         report.value("/evictions/dirty"_json_pointer, uint64_t{0}) > 0;
   const bool was_missed = was_paged && WIFSIGNALED(ending.wait_status) &&
                           WCOREDUMP(ending.wait_status) && !ending.has_tried_core;
   if ((was_missed || ending.has_incomplete_core) && !has_incomplete_core(report))
@@ -150,6 +151,7 @@ void write_report(nlohmann::json report, const Supervisor::Ending& ending, const
     report["error"] = ending.failure;
     say_what_agents_could_not(report);
     agent::say({"the job was ended: ", printable(ending.failure).c_str()});
+    if (has_incomplete_core(report)) agent::say({pager::kIncompleteCore});
   } else if (isatty(STDERR_FILENO) != 0 && report.contains("faults")) {
     (void)std::fputs(summary_of_job(report).c_str(), stderr);
   } else {

@@ -50,7 +50,6 @@ void Keeper::follow_command() {
     wait(continue_at_ == kNever ? kForEver : kLookMilliseconds);
     continue_command_if_due();
   }
-  await_cores();
   finish_ = {.kind = Kind::finish, .number = has_children_ ? 1U : 0U};
   tell_finish();
   while (awaits_report_) wait(kForEver);
@@ -124,7 +123,7 @@ void Keeper::on_node() {
   if (message.kind == Kind::let_go) userfaults_.erase(message.process);
   if (message.kind == Kind::expect_core) expected_cores_.insert(message.process);
   if (message.kind == Kind::let_go) expected_cores_.erase(message.process);
-  // If the command has left nobody, the report comes after all pages.
+  // If the command has left nobody, the report comes after each Kind::core.
   if (message.kind == Kind::resume ||
       (message.kind == Kind::report && finish_ && finish_->number == 0))
     expected_cores_.clear();

@@ -5,8 +5,6 @@
 
 #include <atomic>
 #include <csignal>
-#include <string_view>
-#include <tuple>
 
 #include "cli/run_inheritance.h"
 
@@ -17,14 +15,11 @@ namespace {
 constexpr unsigned kGraceSeconds = 2;
 
 std::atomic<int> known_status;
-std::atomic<int> unfinished_cores;
+std::atomic<bool> is_cut_short;
 
 void end(int /*signal*/) {
-  constexpr std::string_view kWarning =
-      "pagelend: a core file of this job may still lack pages, until its page-keeper has gone\n";
+  if (!is_cut_short.exchange(true)) return void(alarm(kGraceSeconds));
   const int status = known_status;
-  if (unfinished_cores > 0 || (WIFSIGNALED(status) && WCOREDUMP(status)))
-    std::ignore = write(STDERR_FILENO, kWarning.data(), kWarning.size());
   if (WIFSIGNALED(status)) die_of(WTERMSIG(status));
   _exit(WIFSIGNALED(status) ? 128 + WTERMSIG(status) : WEXITSTATUS(status));
 }
@@ -43,7 +38,7 @@ void handle(int signal, void (*handler)(int)) {
 
 }  // namespace
 
-void count_unfinished_cores(int change) { unfinished_cores += change; }
+bool is_wait_cut_short() { return is_cut_short; }
 
 void die_of(int signal) {
   const rlimit no_core{};

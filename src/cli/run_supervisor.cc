@@ -91,7 +91,10 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
   }
   Census census(launch.has_agent());
   follow_keeper(signals.get(), census);
+  // The keeper goes on, and must not lose what we close.
+  if (is_wait_cut_short()) close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE);
   ending_.notes = census.notes();
+  ending_.has_incomplete_core |= unfinished_cores_ > 0;
   keep_status_through_signals(ending_.final_status());
   return ending_;
 }
@@ -99,7 +102,7 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
 void Supervisor::follow_keeper(int signals, Census& census) {
   const Fd keeper = open_process(keeper_);
   WaitAdvice advice(run_dir_);
-  while (!done_) {
+  while (!done_ && !is_wait_cut_short()) {
     std::array<pollfd, 4> ready{{{keeper.get(), POLLIN},
                                  {to_keeper_.get(), POLLIN},
                                  {relay_.is_ready() ? signals : -1, POLLIN},
@@ -133,8 +136,8 @@ void Supervisor::on_keeper(const pager::Parcel& parcel) {
   }
   if (kind == Kind::refused && ending_.failure.empty()) ending_.failure = parcel.text;
   if (kind == Kind::report) ending_.report = parcel.text;
-  if (kind == Kind::expect_core) count_unfinished_cores(1);
-  if (kind == Kind::core) count_unfinished_cores(-1);
+  if (kind == Kind::expect_core) ++unfinished_cores_;
+  if (kind == Kind::core) --unfinished_cores_;
   if (kind == Kind::core && parcel.message.number == 0) ending_.has_incomplete_core = true;
   if (kind == Kind::core && parcel.message.process != 0) ending_.has_tried_core = true;
   done_ = kind == Kind::done;

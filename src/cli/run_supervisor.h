@@ -60,6 +60,7 @@ class Supervisor {
   pid_t keeper_ = 0;
   Time started_;
   bool done_ = false;
+  int unfinished_cores_ = 0;
   Ending ending_;
 };
 

@@ -76,6 +76,16 @@ def work():
 
 
 @pytest.fixture
+def small_disk(work):
+    folder = work / "small"
+    folder.mkdir()
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160M", "none", folder]).returncode != 0:
+        pytest.skip("this machine lets nobody mount")
+    yield folder
+    subprocess.run(["umount", "--lazy", folder], check=True)
+
+
+@pytest.fixture
 def start_cluster(program, work):
     """start_cluster(nodes, memory="16M", disk="none", ...) gives a Cluster for this test."""
     clusters = []

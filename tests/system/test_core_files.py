@@ -2,11 +2,14 @@
 
 import array
 import contextlib
+import fcntl
+import json
 import os
 import resource
 import shutil
 import signal
 import struct
+import subprocess
 import time
 from pathlib import Path
 
@@ -110,14 +113,15 @@ def test_a_core_file_stays_within_its_limit_and_is_said_to_be_incomplete(
 
 
 @contextlib.contextmanager
-def dump_with_keeper_stopped(cluster, work, scenarios):
+def dump_with_keeper_stopped(cluster, work, scenarios, times=1):
     """The file is as the kernel has left it. Afterwards the job has its outputs."""
-    script = f"echo ready $PPID; read _; {scenarios} dump_core; echo >&2 gone; read _"
-    job, relay = start_job(cluster, ["sh", "-c", f"ulimit -c unlimited; {script}"], cwd=work)
-    keeper = Tracer(parent_of(relay))
+    dumps = f"{scenarios} dump_core; " * times
+    script = f"echo ready $$; read _; {dumps} : >gone; read _"
+    job, shell = start_job(cluster, ["sh", "-c", f"ulimit -c unlimited; {script}"], cwd=work)
+    keeper = Tracer(parent_of(parent_of(shell)))
     try:
         print(file=job.stdin, flush=True)
-        assert "gone\n" in job.stderr
+        wait_for(lambda: (work / "gone").exists() or is_gone(shell), "the dump", TIMEOUT)
         yield job
     finally:
         keeper.let_go()
@@ -137,6 +141,15 @@ def test_other_jobs_have_the_memory_while_a_core_waits(cluster, work, scenarios)
     with dump_with_keeper_stopped(cluster, work, scenarios) as job:
         assert run(cluster.job(0, [scenarios, "make_a_table"])).stdout == "passed\n"
     assert_is_whole(work, job)
+
+
+def test_cores_that_wait_give_way_when_the_store_is_full(
+    small_disk, start_cluster, work, scenarios
+):
+    cluster = start_cluster(2, folder=small_disk / "cluster", memory="16M", disk="none")
+    with dump_with_keeper_stopped(cluster, work, scenarios, times=8) as job:
+        pass
+    assert job.returncode == 0 and INCOMPLETE in job.stderr
 
 
 def test_a_core_whose_pages_went_with_the_daemon_is_said_to_be_incomplete(cluster, work, scenarios):
@@ -175,19 +188,27 @@ def test_the_last_process_that_a_command_has_left_gets_a_whole_core(cluster, wor
 
 
 def test_a_signal_that_ends_the_wait_for_a_core_does_not_hide_that(cluster, work, scenarios):
-    script = f"ulimit -c unlimited; exec {scenarios} wait_to_dump_core"
-    job, pid = start_job(cluster, ["sh", "-c", script], cwd=work)
-    keeper, address = parent_of(parent_of(pid)), job.stdout.readline()
-    os.kill(cluster.daemon(0), signal.SIGSTOP)
+    """A lease on the file keeps the keeper's child waiting."""
+    command = ["sh", "-c", f"ulimit -c unlimited; exec {scenarios} wait_to_dump_core"]
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True, "cwd": work}
+    job = subprocess.Popen(cluster.job(0, command, work / "report"), **pipes)
+    pid, address = int(job.stdout.readline().split()[1]), job.stdout.readline()
+    keeper = parent_of(parent_of(pid))
+    tracer = Tracer(keeper)
     os.kill(pid, signal.SIGABRT)
-    status = Path(f"/proc/{job.pid}/status")
-    wait_for(lambda: "SigBlk:\t0000000000000000" in status.read_text(), "the status", TIMEOUT)
-    job.terminate()
-    assert job.wait(TIMEOUT) == -signal.SIGABRT
-    os.kill(cluster.daemon(0), signal.SIGCONT)
+    wait_for(lambda: is_gone(pid), "the dump", TIMEOUT)
+    with next(work.glob("core*")).open() as core:
+        fcntl.fcntl(core, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        fcntl.fcntl(core, fcntl.F_SETOWN, 0)
+        tracer.let_go()
+        status = Path(f"/proc/{job.pid}/status")
+        wait_for(lambda: "SigBlk:\t0000000000000000" in status.read_text(), "the status", TIMEOUT)
+        job.terminate()
+        assert job.wait(TIMEOUT) == -signal.SIGABRT
     wait_for(lambda: is_gone(keeper), "the keeper to go", TIMEOUT)
     job.stdout, errors = address, job.communicate(timeout=TIMEOUT)[1]
-    assert "may still lack pages" in errors and count_wrong_pages(work, job) == 0
+    assert INCOMPLETE in errors and count_wrong_pages(work, job) == 0
+    assert json.loads((work / "report").read_text())["evictions"]["dirty"] > 0
 
 
 def test_a_process_whose_memory_was_only_read_is_not_said_to_have_dumped(cluster, work, scenarios):

@@ -3,7 +3,6 @@
 import errno
 import random
 import shutil
-import subprocess
 import time
 
 import nbd
@@ -14,16 +13,6 @@ from test_volumes import MIB, PAGE, connect, error_of, listing, restart
 from pagelend.cluster import wait_for
 
 HALF_TRIMMED = bytes(PAGE // 2) + b"x" * (PAGE // 2)
-
-
-@pytest.fixture
-def small_disk(work):
-    folder = work / "small"
-    folder.mkdir()
-    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=160M", "none", folder]).returncode != 0:
-        pytest.skip("this machine lets nobody mount")
-    yield folder
-    subprocess.run(["umount", "--lazy", folder], check=True)
 
 
 @pytest.mark.parametrize("piece", [PAGE, 4 * MIB])

@@ -3,6 +3,12 @@
 #include "pager/files/mapped_file.h"
 
 namespace pagelend::pager {
+namespace {
+
+constexpr size_t kAllowedGrowthPages = (size_t{1} << 30U) / kPageBytes;
+constexpr Duration kLookInterval = 100ms;
+
+}  // namespace
 
 CoreSender::CoreSender(EventLoop& loop, Slicer& slicer, Quota& quota, JobStatus& status,
                        std::shared_ptr<AddressSpace> space, const CoreHead& head, bool is_whole,
@@ -12,7 +18,15 @@ CoreSender::CoreSender(EventLoop& loop, Slicer& slicer, Quota& quota, JobStatus&
       space_(std::move(space)),
       is_whole_(is_whole),
       over_(std::move(over)),
+      most_touched_(2 * status.touched_pages() + kAllowedGrowthPages),
+      watch_growth_(loop.timers(),
+                    [this] {
+                      status_.touched_pages() > most_touched_
+                          ? give_up()
+                          : watch_growth_.start_in(kLookInterval);
+                    }),
       advance_(slicer, [this] { advance(); }) {
+  watch_growth_.start_in(kLookInterval);
   std::array<int, 2> ends{};
   must(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "socketpair");
   reader_ = Fd(ends[0]);

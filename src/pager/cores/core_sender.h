@@ -21,6 +21,7 @@ class CoreSender {
   bool is_over() const { return !watch_; }
   /// It gives up if a writer waits for one of its files.
   void yield_to_writers();
+  void give_up() { end(false); }
 
  private:
   void advance();
@@ -45,6 +46,9 @@ class CoreSender {
   uintptr_t asked_ = 0;
   size_t awaited_ = 0;
   bool has_queued_all_ = false;
+  /// It gives up once its job has touched more pages, so that dead processes cannot pile up.
+  size_t most_touched_;
+  Timer watch_growth_;
   SlicedTask advance_;
   std::optional<Watch> watch_;
   Lifetime lifetime_;

@@ -66,6 +66,10 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
   ++node.counters.jobs_started;
   ++node.counters.jobs_running;
   runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
+  parts_.status.give_up_cores = [this] {
+    for (const auto& core : cores_) core->give_up();
+    return !cores_.empty();
+  };
   parts_.status.may_leave_core = [this](uint64_t process) {
     if (may_leave_cores_.insert(process).second)
       tell_keeper({.kind = Kind::expect_core, .process = process}, -1);
@@ -272,11 +276,11 @@ void Job::on_runner(const Parcel* parcel) {
 
 // The keeper may hear of a process's end before we do.
 void Job::finish_if_due() {
-  if (!is_finishing_ || reported_ || killed_ || !cores_.empty()) return;
+  if (!is_finishing_ || reported_ || killed_) return;
   if (std::ranges::any_of(processes_, [](auto& each) { return each.second->has_dumped_core(); }))
     return reap_.no_later_than(node_.loop.timers().now() + 10ms);
   if (std::ranges::all_of(processes_, [](const auto& each) { return each.second->is_dead(); }) &&
-      !left_others_) {
+      !left_others_ && cores_.empty()) {
     files_.drop_leases();
   }
   send_report();
@@ -299,6 +303,7 @@ void Job::fail(const std::string& reason) {
   spdlog::warn("ended a job of user {}: {:?}", parts_.blocking.user(), reason);
   ++node_.counters.jobs_failed;
   failure_ = reason;
+  parts_.status.give_up_cores();
   if (runner_) {
     runner_->refuse(reason);
     send_report();
