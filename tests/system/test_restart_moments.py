@@ -206,6 +206,31 @@ def test_a_process_that_is_paged_by_the_next_daemon_is_charged_once(start_cluste
     assert report["peak_resident_bytes"] < 380 * MIB and report["peak_unpaged_bytes"] < 32 * MIB
 
 
+@pytest.mark.xfail(strict=False, reason="no record tells which blocks the workers share")
+def test_a_forked_heap_that_fits_is_charged_once_after_a_restart(start_cluster, work):
+    script = """
+import os, sys
+heap = b"x" * (100 << 20)
+for _ in range(3):
+    if os.fork() == 0:
+        os._exit(len(sys.stdin.read()))
+print("ready", 0, flush=True)
+print("passed" if [os.wait()[1] for _ in range(3)] == [0] * 3 else "failed")
+"""
+    cluster = start_cluster(1, memory="256M", disk="none", restart_wait="5m")
+    job = subprocess.Popen(
+        cluster.job(0, [sys.executable, "-c", script], work / "report"),
+        **dict.fromkeys(["stdin", "stdout", "stderr"], subprocess.PIPE),
+        text=True,
+    )
+    assert job.stdout.readline() == "ready 0\n"
+    cluster.kill_daemon(0)
+    cluster.restart(0)
+    time.sleep(1)  # The node reviews each process ten times a second.
+    passes(job, "")
+    assert json.loads((work / "report").read_text())["peak_resident_bytes"] < 200 * MIB
+
+
 def test_a_finished_command_whose_report_was_about_to_be_sent(start_cluster):
     cluster = start_cluster(1, memory="32M", disk="none", restart_wait="1s")
     job, pid = start_job(cluster, ["sh", "-c", "echo ready $$; read line; echo passed"])
