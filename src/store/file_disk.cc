@@ -1,7 +1,9 @@
 #include "store/file_disk.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -324,10 +326,13 @@ std::shared_ptr<DiskFile> FileDisk::create_temporary() {
   return std::make_shared<Temporary>(*this);
 }
 
-// Users keep files where root cannot open them again, and on file systems without direct I/O.
+// Users keep files where root cannot open them again, and on file systems without direct I/O. A
+// FUSE server may accept that at the open, and then fail some or all reads.
 Fd FileDisk::reopen(int file) const {
+  struct statfs system{};
+  const bool is_fuse = fstatfs(file, &system) == 0 && system.f_type == FUSE_SUPER_MAGIC;
   Fd own(open(fmt::format("/proc/self/fd/{}", file).c_str(),
-              O_RDONLY | O_CLOEXEC | O_NONBLOCK | direct_flag()));
+              O_RDONLY | O_CLOEXEC | O_NONBLOCK | (is_fuse ? 0 : direct_flag())));
   return own ? std::move(own) : Fd(must(fcntl(file, F_DUPFD_CLOEXEC, 0), "cannot keep it open"));
 }
 

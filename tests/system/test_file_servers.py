@@ -1,6 +1,7 @@
 """Files whose server may say anything, or nothing."""
 
 import itertools
+import json
 import os
 import random
 import signal
@@ -65,6 +66,17 @@ def stop_daemon(cluster):
     daemon = cluster.daemon(0)
     os.kill(daemon, signal.SIGTERM)
     wait_for(lambda: is_gone(daemon), "the daemon to stop", TIMEOUT)
+
+
+def test_a_real_node_pages_a_sealed_file_whose_server_fails_direct_reads(make_site, mirror, work):
+    """The server passes O_DIRECT on, and then reads into a buffer that is not aligned."""
+    site = make_site(1)
+    server, _ = mirror()
+    index, report = work / "mount/index", work / "report.json"
+    job = ["--memory", "4M", "--report", report, "--", sys.executable, "-c", WAYS["map"], index]
+    done = run(["nsenter", "--mount", f"--target={server.pid}", *site.command(0, "run", *job)])
+    assert (done.returncode, done.stdout, done.stderr) == (0, SUM, "")
+    assert json.loads(report.read_text())["evictions"]["clean"] > len(CONTENT) // 2 // 8192
 
 
 def test_an_unsealed_file_on_fuse_is_left_to_the_kernel(cluster, mirror, work):
