@@ -12,6 +12,9 @@
 
 What such a call has locked of the program's own memory stays resident, as that call asks. A file that is mapped later is paged, as it is after the C library's `mlockall`.
 
-**Tests.** Those of `test_locked_agent.py`. All six failed without the fix.
+**Tests.** Those of `test_locked_agent.py`. The six that must pass failed without the fix.
 
-**Cost.** Two more system calls for each paged mapping of a file, and one for each batch. A process whose own seccomp filter fails `madvise` now ends at its next call to the node. It used to go on with stale answers.
+**Cost.** Two more system calls for each paged mapping of a file, and one for each batch.
+
+**Still open.** A program's own seccomp filter that fails `madvise` gave the same zeros. Such a process now ends at its next call to the node, even where stale answers used to do no harm.
+No other call empties the doorbell and leaves it watched. `test_a_program_whose_filter_fails_madvise_goes_on` is expected to fail.

@@ -38,10 +38,10 @@ def test_a_file_is_paged_after_raw_locks(start_cluster, built_program, work, how
     assert was_paged(report)
 
 
-def test_a_call_that_cannot_reach_the_node_ends_the_process(cluster, work):
-    """The filter refuses madvise, by which the agent empties its doorbell."""
-    script = """
+# The filter refuses madvise, by which the agent empties its doorbell.
+FILTERS = """
 import ctypes, mmap, struct
+index = open("index", "rb")
 heap = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE)
 heap.madvise(21)  # MADV_PAGEOUT
 steps = [(0x20, 0, 0, 0), (0x15, 0, 1, 28), (6, 0, 0, 0x50001), (6, 0, 0, 0x7FFF0000)]
@@ -49,7 +49,22 @@ code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step 
 libc = ctypes.CDLL(None)
 assert libc.prctl(38, 1, 0, 0, 0) == 0  # no new privileges
 assert libc.prctl(22, 2, struct.pack("HP", len(steps), ctypes.addressof(code))) == 0
-print(len(mmap.mmap(-1, 2**20, mmap.MAP_PRIVATE)))
+print(mmap.mmap(index.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ).find(b"\\0"))
 """
-    done, _ = run_job(cluster, work, ["/usr/bin/python3", "-c", script])
-    assert (done.returncode, done.stdout) == (125, "") and "no longer reach" in done.stderr
+
+
+@pytest.fixture
+def filtered(cluster, work):
+    (work / "index").write_bytes(b"x" * 32 * MIB)
+    return run_job(cluster, work, ["/usr/bin/python3", "-c", FILTERS])[0]
+
+
+def test_a_call_that_cannot_reach_the_node_gives_no_zeros(filtered):
+    outcome = (filtered.returncode, filtered.stdout)
+    is_ended = outcome == (125, "") and "no longer reach" in filtered.stderr
+    assert is_ended or outcome == (0, "-1\n"), filtered
+
+
+@pytest.mark.xfail(strict=True, reason="the agent has no other way to call its node")
+def test_a_program_whose_filter_fails_madvise_goes_on(filtered):
+    assert (filtered.returncode, filtered.stdout) == (0, "-1\n")

@@ -123,6 +123,10 @@ heap[::8192] = b"x" * 128
 start = ctypes.addressof(ctypes.c_char.from_buffer(heap))
 other = mmap.mmap(-1, 32 << 20, flags=mmap.MAP_PRIVATE)
 other[0] = 1
+for line in open("/proc/self/smaps"):
+    if line[0] in "0123456789abcdef":
+        low, high = (int(part, 16) for part in line.split()[0].split("-"))
+    assert not (line.startswith("VmFlags") and low <= start < high) or " um " in line, "not paged"
 assert ctypes.CDLL(None).mprotect(ctypes.c_void_p(start), len(heap), int(sys.argv[1])) == 0
 memory = os.open("/proc/self/mem", os.O_RDWR)
 for at in range(start + 4096, start + len(heap), 16384):
