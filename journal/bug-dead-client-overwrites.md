@@ -9,4 +9,5 @@ client may learn of a death before the loop does. Dropping the dead client's req
 
 **Test.** `test_what_a_dead_client_had_sent_comes_before_later_writes`.
 
-**Cost.** One `poll` for each read from a socket, if the volume has several connections. After a client's death, the others wait for its backlog, also on a disk that hangs.
+**Cost.** One `poll` for each read from a socket, if the volume has several connections. After a client's death, the others wait for its writes, also on a disk that hangs.
+At first they waited for its reads too, for seconds, as a tester of volumes found. Those are now skipped (`test_nothing_more_is_read_for_a_dead_client_that_others_wait_for`).

@@ -25,5 +25,5 @@ counted as telling it of the loss. The next FLUSH succeeded. Now only a FLUSH th
 had to write again. Now only a FLUSH clears it, so a client may get one EIO after `accept-loss`. `test_accepting_a_loss_does_not_stand_for_word_of_lost_writes` fails without that.
 
 **A fourth way.** A tester's client gave up its connection while the node stalled, and repeated its FLUSH on a new one. The closed connection had used up the error. Now it counts only once the
-kernel shows that a client has read all that it was sent. One that closes with later replies unread costs the next a needless EIO.
+kernel shows that a client has read all that it was sent. The kernel does not say how far one got that closes with replies unread, so the error comes again until some client has caught up.
 `test_a_client_that_has_gone_does_not_take_word_of_lost_writes_with_it` fails without that.

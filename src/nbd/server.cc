@@ -73,7 +73,9 @@ class Server::Connection {
     }
     if (present.size() < 2 || poll(sockets.data(), sockets.size(), 0) <= 0) return;
     for (size_t i = 0; i < present.size(); ++i) {
-      if (sockets[i].revents != 0) present[i]->departure_ = ++server_.departures_;
+      if (sockets[i].revents == 0) continue;
+      present[i]->departure_ = ++server_.departures_;
+      present[i]->session_->skip_reads();
     }
   }
 

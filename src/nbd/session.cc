@@ -50,7 +50,7 @@ bool Session::step() {
   if (!current_) return take_request();
   const Place request = *current_;
   if (request->command == Command::write) return write_part(request);
-  if (request->error != Error::none) {
+  if (request->error != Error::none || (skips_reads_ && request->command == Command::read)) {
     advance(request, request->length - request->begun);
     return true;
   }
@@ -82,7 +82,7 @@ bool Session::take_request() {
   const auto request = requests_.insert(requests_.end(), std::move(*parsed));
   current_ = request;
   const bool valid = request->error == Error::none;
-  if (valid && request->command == Command::read) read_ahead(*request, reads_);
+  if (valid && request->command == Command::read && !skips_reads_) read_ahead(*request, reads_);
   const bool partial = (request->offset | request->length) % kPageBytes != 0;
   if (valid && request->command == Command::write && partial &&
       request->length < kShortWriteBytes) {

@@ -37,6 +37,8 @@ class Session {
   /// Whether the client has yet to read the error that tells of lost writes. Only this call finds
   /// out that it has.
   bool awaits_delivery();
+  /// The client has gone, so nothing more is read for it.
+  void skip_reads() { skips_reads_ = true; }
   /// It may yet change the volume.
   bool may_write() const;
   const volume::Volume& volume() const { return *terms_.volume; }
@@ -80,6 +82,7 @@ class Session {
   /// A simple reply is being sent piece by piece, so no other may come between.
   bool exclusive_ = false;
   bool took_long_ = false;
+  bool skips_reads_ = false;
   size_t held_ = 0;
   /// Its part of the window, which includes the stream's pages.
   size_t counted_ = 0;

@@ -97,8 +97,15 @@ std::error_code discard(int fd, uint64_t offset, size_t bytes) {
                             static_cast<off_t>(offset), static_cast<off_t>(bytes)));
 }
 
+// Nothing is saved in a file that has been removed or replaced.
+std::error_code save(int fd) {
+  struct stat status{};
+  if (fdatasync(fd) != 0 || fstat(fd, &status) != 0) return error_of(-1);
+  return {status.st_nlink == 0 ? ESTALE : 0, std::generic_category()};
+}
+
 std::error_code perform(int fd, const Transfer& transfer) {
-  if (transfer.kind == Kind::sync) return error_of(fdatasync(fd));
+  if (transfer.kind == Kind::sync) return save(fd);
   if (transfer.kind == Kind::discard) return discard(fd, transfer.offset, transfer.bytes());
   return move_bytes(fd, transfer);
 }

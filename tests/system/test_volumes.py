@@ -7,6 +7,7 @@ import json
 import os
 import random
 import select
+import shutil
 import subprocess
 import threading
 from pathlib import Path
@@ -212,6 +213,24 @@ def test_what_a_dead_client_had_sent_comes_before_later_writes(cluster, last_act
             client.poll(-1)
         wait_for(lambda: client.pread(3, PAGE) == b"end", "the dead client's last write")
         assert client.pread(3, 0) == b"new"
+
+
+def test_nothing_more_is_read_for_a_dead_client_that_others_wait_for(start_cluster):
+    cluster = start_cluster(1, memory="16M", disk="none")
+    uri = cluster.create_volume(0, "v", "32M")
+    dead = nbd.NBD()
+    dead.connect_uri(uri)
+    dead.pwrite(b"x" * 32 * MIB, 0, nbd.CMD_FLAG_FUA)
+    before = cluster.nodes()[0]["disk"]["read_bytes"]
+    with connect(uri) as client:
+        cluster.pause(0)
+        buffer = nbd.Buffer(32 * MIB)
+        for _ in range(20):
+            dead.aio_pread(buffer, 0)
+        del dead
+        cluster.resume(0)
+        assert client.pread(1, 0) == b"x"
+    assert cluster.nodes()[0]["disk"]["read_bytes"] - before < 32 * MIB
 
 
 def test_what_was_flushed_survives_power_loss(start_cluster):
@@ -458,6 +477,18 @@ def test_create_leaves_a_volume_that_came_into_the_store_late(cluster):
     with pytest.raises(RuntimeError, match="restart the node"):
         cluster.create_volume(0, "late", "1M")
     assert [path.read_bytes() for path in cluster.store_dir(0).glob("*volume")] == [image]
+
+
+def test_a_flush_fails_if_the_volumes_file_was_replaced_under_the_node(cluster, work):
+    uri = cluster.create_volume(0, "v", "1M")
+    file = cluster.store_dir(0) / "v.volume"
+    with connect(uri) as client:
+        client.pwrite(b"old", 0, nbd.CMD_FLAG_FUA)
+    os.rename(shutil.copy(file, work / "backup"), file)
+    with connect(uri) as client:
+        client.pwrite(b"new", 0)
+        assert error_of(client.flush) == errno.EIO
+    assert listing(cluster)["v"]["state"].startswith("read-only")
 
 
 def test_a_volume_that_came_into_the_store_late_is_not_taken_for_its_namesake(cluster):
