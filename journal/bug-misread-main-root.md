@@ -1,13 +1,14 @@
-# A read error on the main root after an unfinished commit loses that commit's pages (open)
+# A read error on the main root after an unfinished commit lost flushed pages
 
 Found by a tester of volumes. 0.2.0 has the same code.
 
-**How it shows.** A commit is left unfinished, with its spare root and map on the disk and a page not. At the next start the main root cannot be read for a moment. The node takes the spare and writes it over the main root.
-That page then fails with EIO, though its flushed content was still there. No wrong byte is read.
+**How it showed.** A commit was left unfinished, with its spare root and map on the disk and a page not. At the next start the main root could not be read for a moment. The node took the spare and wrote it over the main root.
+That page then failed with EIO, though its flushed content had still been there.
 
-**Cause.** The spare is complete whenever the main root is torn, but not whenever it is unreadable. If the spare's map is damaged, [nothing is written](bug-failed-accept-loss.md). A missing page shows only when it is read.
+**Cause.** The spare was written together with the commit's pages. It was complete whenever the main root was torn, but not whenever that was unreadable.
 
-**Not built.** Reading every page before the mend takes hours for a large volume. Never mending a root that cannot be read would leave a volume with one bad sector read-only for good. Writing the spare
-only after the commit's first sync would cure it, at the cost of a third sync for each FLUSH.
+**Fix.** The spare is written only after the pages have been synced. Reading every page before the mend would take hours, and never mending would leave a volume with one bad sector read-only for good.
 
-**Test.** The case `page` of `test_an_unfinished_commit_never_replaces_a_main_root_that_was_misread` is expected to fail.
+**Test.** `AnUnreadableMainRootLosesNothingAfterACrashInACommit`.
+
+**Cost.** A lone FLUSH takes six requests in place of four, which is 48 ms in place of 32 on a hard disk. A commit that an earlier release left unfinished is protected only if [its map is damaged](bug-failed-accept-loss.md).

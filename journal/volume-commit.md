@@ -22,6 +22,8 @@ works because the spare is read only when the main root is bad. If the main root
 before it made the spare complete. If it rotted, the spare is at least as new. The price is 32 ms for a
 lone flush on a hard disk, or 30 a second, against 16 ms for a log.
 
+That missed a main root that rots after a crash in a commit, so [the design of six requests has replaced it](bug-misread-main-root.md).
+
 The map is a copy-on-write tree of checksummed pointers, and not a journal with checkpoints. There is
 then one code path, no replay, and every read is checked against its parent. Opening reads only the
 tree: 1.4 s for 4 GiB on a hard disk. The price is one more page for each 8 MiB region that a commit

@@ -64,21 +64,24 @@ void LogWriter::commit(Frame root) {
   close_batch();
   covered_ = batches_;
   root_ = std::move(root);
-  take(Step::spare_root);
+  take(Step::log);
 }
 
-// The main root is the one that counts. The spare is complete, with all that it points to, whenever
-// the main one is being written, and equals it afterwards. So neither a torn write nor damage to
-// one of them can bring back a state older than the last commit.
+// The main root is the one that counts. Neither is written before all that it points to is safe,
+// and the spare is whole whenever the main one is being written. So neither a torn write nor damage
+// to one of them can lose anything of the last commit.
 void LogWriter::take(Step step) {
   step_ = step;
   switch (step) {
-    case Step::spare_root:
-      write_root(kSpareRootSlot, Step::log);
-      break;
     case Step::log:
       if (!closed_.empty() && closed_.begin()->first <= covered_) break;
-      step_ = Step::first_sync;
+      step_ = Step::log_sync;
+      sync(Step::spare_root);
+      break;
+    case Step::spare_root:
+      write_root(kSpareRootSlot, Step::spare_sync);
+      break;
+    case Step::spare_sync:
       sync(Step::main_root);
       break;
     case Step::main_root:
@@ -91,7 +94,7 @@ void LogWriter::take(Step step) {
       root_ = {};
       events_.committed();
       break;
-    case Step::first_sync:
+    case Step::log_sync:
     case Step::given_up:
       break;
   }

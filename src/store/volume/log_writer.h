@@ -37,7 +37,16 @@ class LogWriter {
   void retry();
 
  private:
-  enum class Step : uint8_t { idle, spare_root, log, first_sync, main_root, last_sync, given_up };
+  enum class Step : uint8_t {
+    idle,
+    log,
+    log_sync,
+    spare_root,
+    spare_sync,
+    main_root,
+    last_sync,
+    given_up
+  };
   struct Batch {
     Slot first = 0;
     std::vector<Frame> frames;

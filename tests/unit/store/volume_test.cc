@@ -87,6 +87,19 @@ TEST_F(VolumeTest, AnUnreadableSectorInOrBetweenTheRootsLosesNothing) {
   }
 }
 
+TEST_F(VolumeTest, AnUnreadableMainRootLosesNothingAfterACrashInACommit) {
+  for (uint64_t content = 1; content < 1000; content += 2) {
+    save(0, content);
+    ASSERT_FALSE(rig->write(0, content + 1));
+    rig->volume->flush([](std::error_code) {});
+    rig->run_for(static_cast<int64_t>(content % 40) * 1ms);
+    const auto file = rig->file->after_power_loss(rig->random);
+    rig.emplace(file).bad_byte = kMainRootSlot * kPageBytes;
+    ASSERT_TRUE(rig->open()) << rig->open_error;
+    ASSERT_THAT(rig->read(0), AnyOf(content, content + 1));
+  }
+}
+
 TEST_F(VolumeTest, AnUnreadableSectorFailsOnlyItsOwnPageOfARequest) {
   for (PageIndex page = 0; page < 8; ++page) ASSERT_FALSE(rig->write(page, page + 1));
   ASSERT_FALSE(rig->flush());
@@ -247,7 +260,7 @@ TEST_F(VolumeTest, ClientsThatFlushAfterEachWriteShareEveryCommit) {
         .start_in(page * 100us);
   }
   rig->run_for(5s);
-  EXPECT_GT(saved, 7 * rig->disk.counters().syncs / 2);
+  EXPECT_GT(saved, 7 * rig->disk.counters().syncs / 3);
   rig->volume.reset();
 }
 
