@@ -27,3 +27,4 @@ had to write again. Now only a FLUSH clears it, so a client may get one EIO afte
 **A fourth way.** A tester's client gave up its connection while the node stalled, and repeated its FLUSH on a new one. The closed connection had used up the error. Now it counts only once the
 kernel shows that a client has read all that it was sent. The kernel does not say how far one got that closes with replies unread, so the error comes again until some client has caught up.
 `test_a_client_that_has_gone_does_not_take_word_of_lost_writes_with_it` fails without that.
+At first the node looked for that only every 10 ms, and the round `flushes` failed on connections that were made within that time. It now also looks as each client connects.

@@ -55,8 +55,7 @@ uint64_t Catalog::Entry::stored_bytes() const {
 }
 
 Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated outdated)
-    : address_(cache.context.self.address),
-      resident_(cache.resident),
+    : resident_(cache.resident),
       disk_(disk),
       folder_(cache.memory, disk),
       last_commits_(
@@ -118,11 +117,6 @@ void Catalog::found(const std::string& name, const volume::Root& root, bool sync
   Entry& entry = entries_.at(name);
   entry.witnessed = true;
   entry.found = root.id;
-  // An earlier release leaves it out of its commits.
-  const Address birthplace =
-      root.birthplace != Address{} ? root.birthplace : last_commits_.birthplace_of(name);
-  last_commits_.note_birthplace(name, birthplace != address_ ? birthplace : Address{});
-  witnesses_.set_birthplace(name, birthplace);
   witnesses_.found(name, root.id, last_commits_.clues(name, root, entry.file_id));
   if (synced) saved(name, root.id);
 }
@@ -434,21 +428,15 @@ void Catalog::create(const std::string& name, uint64_t size_bytes, uid_t owner, 
         fmt::format("a user may have {} volumes on a node: delete one first", kMaxVolumesOfUser));
   }
   const volume::CommitId id{generation_after(last_commits_.commit_of(name).generation), 0};
-  // It must be known to the witnesses as the one that it succeeds was.
-  const Address earlier = last_commits_.birthplace_of(name);
-  const Address birthplace = earlier != Address{} ? earlier : address_;
   promises_.forget(name);
   entries_[name] = {.owner = owner, .size_bytes = size_bytes, .witnessed = true, .hidden = true};
-  folder_.create(name,
-                 {.owner_uid = owner, .size_bytes = size_bytes, .id = id, .birthplace = birthplace},
-                 [this, name, id, birthplace, done = std::move(done)](std::error_code error,
-                                                                      uint64_t file_id) {
+  folder_.create(name, {.owner_uid = owner, .size_bytes = size_bytes, .id = id},
+                 [this, name, id, done = std::move(done)](std::error_code error, uint64_t file_id) {
                    if (error) {
                      entries_.erase(name);
                    } else {
                      entries_.at(name).hidden = false;
                      entries_.at(name).file_id = file_id;
-                     witnesses_.set_birthplace(name, birthplace);
                      witnesses_.began(name, id);
                      saved(name, id);
                    }

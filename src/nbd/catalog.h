@@ -102,7 +102,6 @@ class Catalog : public Exports {
   uint64_t free_disk_bytes();
   void dismantle();
 
-  Address address_;
   ResidentSet& resident_;
   FileDisk& disk_;
   VolumeFolder folder_;

@@ -5,8 +5,6 @@ namespace {
 
 constexpr size_t kMaxDeletions = 1024;
 
-std::string birthplace_key(const std::string& name) { return '@' + name; }
-
 }  // namespace
 
 using volume::Standing;
@@ -38,20 +36,8 @@ void LastCommits::note(const std::string& name, volume::CommitId id, uint64_t fi
                        standing == Standing::current});
   if (id.deleted() && !last.id.deleted()) deleted_.push_back(name);
   if (deleted_.size() <= kMaxDeletions) return;
-  if (commit_of(deleted_.front()).deleted()) {
-    file_.erase(deleted_.front());
-    file_.erase(birthplace_key(deleted_.front()));
-  }
+  if (commit_of(deleted_.front()).deleted()) file_.erase(deleted_.front());
   deleted_.pop_front();
-}
-
-Address LastCommits::birthplace_of(const std::string& name) const {
-  return file_.get<Address>(birthplace_key(name)).value_or(Address{});
-}
-
-void LastCommits::note_birthplace(const std::string& name, Address birthplace) {
-  birthplace == Address{} ? file_.erase(birthplace_key(name))
-                          : file_.put(birthplace_key(name), birthplace);
 }
 
 }  // namespace pagelend::nbd

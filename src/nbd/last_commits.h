@@ -19,9 +19,6 @@ class LastCommits {
   volume::CommitId commit_of(const std::string& name) const { return of(name).id; }
   void note(const std::string& name, volume::CommitId id, uint64_t file_id,
             volume::Standing standing);
-  /// That of the last volume of this name, if it had moved. Otherwise zeros.
-  Address birthplace_of(const std::string& name) const;
-  void note_birthplace(const std::string& name, Address birthplace);
   void when_written(DiskDone done) { file_.when_written(std::move(done)); }
 
  private:

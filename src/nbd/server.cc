@@ -32,6 +32,7 @@ class Server::Connection {
   bool uses(const volume::Volume& volume) const {
     return handshake_.agreed() != nullptr && handshake_.agreed()->volume.get() == &volume;
   }
+  bool awaits_delivery() { return session_ && session_->awaits_delivery(); }
   bool abandoned() const { return stream_.abandoned(); }
 
  private:
@@ -90,8 +91,7 @@ class Server::Connection {
       sent = stream_.queued_pieces() < queued;
     }
     steps >= kMaxStepsInTurn ? work_.next_turn() : work_.cancel();
-    if (session_ && session_->awaits_delivery())
-      work_.no_later_than(server_.loop_.timers().now() + kDeliveryPoll);
+    if (awaits_delivery()) work_.no_later_than(server_.loop_.timers().now() + kDeliveryPoll);
     if (departure_ != kStillThere && !session_->may_write()) {
       for (Connection& each : server_.connections_) {
         if (each.is_behind_) each.work_.soon();
@@ -132,6 +132,8 @@ Server::Server(EventLoop& loop, const Memory& memory, Exports& exports,
 Server::~Server() = default;
 
 void Server::accept_client(ClientSocket socket, uid_t user) {
+  // The client may have come because it has just read of lost writes, and must not do so again.
+  for (Connection& each : connections_) each.awaits_delivery();
   const auto of_user =
       static_cast<size_t>(std::ranges::count(connections_, user, &Connection::user));
   if (of_user < kMaxConnectionsOfUser && connections_.size() < max_connections_) {

@@ -126,7 +126,8 @@ more = memoryview(mmap.mmap(-1, 64 << 20, mmap.MAP_PRIVATE))
 threading.Thread(target=os.readv, args=(os.open("/dev/urandom", os.O_RDONLY), [more])).start()
 print("ready", os.getpid(), flush=True)
 os.write(result, heap)
-assert open("result", "rb").read(1 << 20) == heap[: 1 << 20]
+with open("result", "rb") as written:
+    assert all(written.read(1 << 20) == heap[at << 20 : at + 1 << 20] for at in range(48))
 """
 
 
@@ -140,6 +141,7 @@ def test_a_freeze_of_the_store_ends_though_a_job_is_writing_there(own_disk, make
     freeze = subprocess.Popen(["fsfreeze", "--freeze", own_disk])
     try:
         time.sleep(0.5)
+        has_met_the_write = freeze.poll() is None
         site.daemons[0].send_signal(signal.SIGCONT)
         assert freeze.wait(TIMEOUT / 2) == 0
     except subprocess.TimeoutExpired:
@@ -149,6 +151,8 @@ def test_a_freeze_of_the_store_ends_though_a_job_is_writing_there(own_disk, make
         freeze.wait()
         subprocess.run(["fsfreeze", "--unfreeze", own_disk], check=True)
     assert job.wait(TIMEOUT) == 0
+    if not has_met_the_write:
+        pytest.skip("this machine was too busy to stop the node before the write had ended")
 
 
 def test_a_volume_leaves_a_job_its_share_of_the_disk(own_disk, start_cluster):

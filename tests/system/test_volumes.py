@@ -349,8 +349,8 @@ def test_a_client_that_has_gone_does_not_take_word_of_lost_writes_with_it(cluste
     cluster.resume(0)
     with connect(uri) as client:
         assert error_of(client.flush) == errno.EIO
-    with connect(uri) as client:
-        client.flush()
+        with connect(uri) as later:
+            later.flush()
 
 
 def test_accepting_a_loss_does_not_stand_for_word_of_lost_writes(cluster):

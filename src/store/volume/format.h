@@ -56,15 +56,12 @@ struct Root {
   /// Stands for the file that this root was written to, as against its copies. 0 if not known.
   uint64_t file_id = 0;
   Past past;
-  /// The address that its node had when it was created. Zeros if not known.
-  Address birthplace;
 
   PageIndex pages() const {
     return static_cast<PageIndex>((size_bytes + kPageBytes - 1) / kPageBytes);
   }
   static auto fields(auto& self) {
-    return std::tie(self.owner_uid, self.size_bytes, self.top, self.id, self.file_id, self.past,
-                    self.birthplace);
+    return std::tie(self.owner_uid, self.size_bytes, self.top, self.id, self.file_id, self.past);
   }
 };
 

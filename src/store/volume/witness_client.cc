@@ -1,11 +1,7 @@
 #include "store/volume/witness_client.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <utility>
-
-#include "store/checksum.h"
 
 namespace pagelend::volume {
 namespace {
@@ -112,33 +108,13 @@ void WitnessClient::set_seeds(const std::vector<Address>& addresses) {
   asks_all_seeds_ = seeds.size() <= kWitnesses + 1;
 }
 
-// Witnesses know a volume by its node's address and a name. Under its own name, one that has moved
-// would be taken for those that were created at its new address. No volume's name has an '@'.
-void WitnessClient::set_birthplace(const std::string& name, Address birthplace) {
-  const std::string before = alias_of(name);
-  aliases_.erase(name);
-  if (birthplace != Address{} && birthplace != context_.self.address) {
-    aliases_[name] = fmt::format("{:x}@{:x}:{}", checksum(std::as_bytes(std::span(name))),
-                                 birthplace.host, birthplace.port);
-  }
-  const auto last = volumes_.find(before);
-  if (before != alias_of(name) && last != volumes_.end() && !last->second.found.deleted()) {
-    volumes_.erase(last);
-  }
-}
-
-const std::string& WitnessClient::alias_of(const std::string& name) const {
-  const auto alias = aliases_.find(name);
-  return alias == aliases_.end() ? name : alias->second;
-}
-
 WitnessClient::Run& WitnessClient::start_run(const std::string& name, CommitId id) {
   review_.soon();
-  return volumes_[alias_of(name)] = {.name = name, .number = context_.random(), .found = id};
+  return volumes_[name] = {.number = context_.random(), .found = id};
 }
 
 void WitnessClient::found(const std::string& name, CommitId id, const Clues& clues) {
-  const auto last = volumes_.find(alias_of(name));
+  const auto last = volumes_.find(name);
   if (last != volumes_.end() && last->second.saved.value_or(last->second.found) == id) return;
   Run& run = start_run(name, id);
   run.clues = clues;
@@ -157,7 +133,7 @@ void WitnessClient::began(const std::string& name, CommitId id) {
 
 // A generation's first run has no twin, since any other copy of it has been found on a disk.
 void WitnessClient::number_commit(const std::string& name, Root& root) {
-  Run& run = volumes_.at(alias_of(name));
+  Run& run = volumes_.at(name);
   if (!run.chosen_by_user && root.id.generation == run.found.generation) {
     root.past.unverified = run.standing != Standing::current;
     root.past.unverified_after = root.past.unverified ? run.base().commit : 0;
@@ -169,25 +145,25 @@ void WitnessClient::number_commit(const std::string& name, Root& root) {
 }
 
 void WitnessClient::saved(const std::string& name, CommitId id) {
-  Run& run = volumes_.at(alias_of(name));
-  if (std::exchange(run.saved, id) != id) tell_nearest(run);
+  Run& run = volumes_.at(name);
+  if (std::exchange(run.saved, id) != id) tell_nearest(name, run);
 }
 
 // A deletion claims to have found the generation's last state, so it follows any of its commits.
 void WitnessClient::deleted(const std::string& name) {
-  const auto last = volumes_.find(alias_of(name));
+  const auto last = volumes_.find(name);
   if (last == volumes_.end()) return;
   const Run& old = last->second;
   const CommitId end{
       std::max({old.found, old.newest_known, old.saved.value_or(CommitId{})}).generation,
       CommitId::kDeleted};
   began(name, end);
-  volumes_.at(alias_of(name)).until = context_.now() + kEpochsToJoin * epoch_;
+  volumes_.at(name).until = context_.now() + kEpochsToJoin * epoch_;
   saved(name, end);
 }
 
 bool WitnessClient::needs_generation(const std::string& name) const {
-  const Run& run = run_of(name);
+  const Run& run = volumes_.at(name);
   return run.chosen_by_user && run.newest_known > run.found;
 }
 
@@ -200,16 +176,16 @@ std::vector<Peer> WitnessClient::witnesses(size_t of_each_ring) const {
   return chosen;
 }
 
-void WitnessClient::send(const Peer& to, const std::string& alias, const Run& run,
+void WitnessClient::send(const Peer& to, const std::string& name, const Run& run,
                          bool wants_answer) {
   const std::optional<CommitId> told = run.to_tell(to);
-  context_.router.send(to, VolumeNews{alias, run.number, run.found, told.has_value(),
+  context_.router.send(to, VolumeNews{name, run.number, run.found, told.has_value(),
                                       told.value_or(CommitId{}), wants_answer});
 }
 
-void WitnessClient::tell_nearest(const Run& run) {
+void WitnessClient::tell_nearest(const std::string& name, const Run& run) {
   for (const Peer& witness : witnesses(kNearestWitnesses)) {
-    if (run.to_tell(witness)) send(witness, alias_of(run.name), run, false);
+    if (run.to_tell(witness)) send(witness, name, run, false);
   }
 }
 
@@ -223,15 +199,15 @@ void WitnessClient::hear(const Peer& from, const VolumeTestimony& testimony) {
   if (run.found.deleted()) return;
   const bool agrees = !testimony.knows || run.weigh(testimony.known);
   if (run.chosen_by_user) {
-    if (needs_generation(run.name)) changed_(run.name);
+    if (needs_generation(news.name)) changed_(news.name);
     return;
   }
-  agrees ? judge(run) : settle(run, Standing::outdated);
+  agrees ? judge(news.name, run) : settle(news.name, run, Standing::outdated);
   if (!news.tells && run.to_tell(from)) send(from, news.name, run, true);
 }
 
 // A witness cannot tell that it lags, so none counts alone where there are more.
-void WitnessClient::judge(Run& run) {
+void WitnessClient::judge(const std::string& name, Run& run) {
   if (run.standing >= Standing::current) return;
   const std::vector<Peer> all = witnesses(kWitnesses);
   const auto heard = static_cast<size_t>(
@@ -243,16 +219,16 @@ void WitnessClient::judge(Run& run) {
   }
   if (run.patience > 0s) return;
   if (run.clues.is_copy && run.standing < Standing::unverified && !(run.recognised && enough)) {
-    return settle(run, Standing::unconfirmed);
+    return settle(name, run, Standing::unconfirmed);
   }
   const bool current = vouched_for || (run.known && heard == all.size());
-  settle(run, current ? Standing::current : Standing::unverified);
+  settle(name, run, current ? Standing::current : Standing::unverified);
 }
 
-void WitnessClient::settle(Run& run, Standing standing) {
+void WitnessClient::settle(const std::string& name, Run& run, Standing standing) {
   if (std::exchange(run.standing, standing) == standing) return;
   review_.soon();
-  changed_(run.name);
+  changed_(name);
 }
 
 void WitnessClient::review() {
@@ -260,17 +236,17 @@ void WitnessClient::review() {
     return each.second.found.deleted() && context_.now() >= each.second.until;
   });
   const std::vector<Peer> all = witnesses(kWitnesses);
-  for (auto& [alias, run] : volumes_) {
+  for (auto& [name, run] : volumes_) {
     // Time in which the node was starting or stalled, and could neither ask nor hear, does not
     // count.
     const Time last = std::exchange(run.reviewed, context_.now()).value_or(context_.now());
     run.patience -= std::min({context_.now() - last, 2 * kAskAgainAfter, run.patience});
-    judge(run);
+    judge(name, run);
     std::erase_if(run.answers, [&](const auto& each) {
       return std::ranges::count(all, each.first.address, &Peer::address) == 0;
     });
     for (const Peer& witness : all) {
-      if (!run.has_answer_of(witness)) send(witness, alias, run, true);
+      if (!run.has_answer_of(witness)) send(witness, name, run, true);
     }
     review_.no_later_than(context_.now() +
                           (run.standing == Standing::asking ? kAskAgainAfter : kReviewEvery));

@@ -45,8 +45,6 @@ class WitnessClient {
 
   void set_seeds(const std::vector<Address>& addresses);
 
-  /// Comes before `found` or a first `began`, unless the volume's birthplace is not known.
-  void set_birthplace(const std::string& name, Address birthplace);
   /// The volume's file has this id, which may not be synced yet. Unless that is what was last
   /// known of it, the witnesses are asked.
   void found(const std::string& name, CommitId id, const Clues& clues);
@@ -60,12 +58,12 @@ class WitnessClient {
   void deleted(const std::string& name);
 
   /// The functions below need a name that was found or begun.
-  Standing standing(const std::string& name) const { return run_of(name).standing; }
+  Standing standing(const std::string& name) const { return volumes_.at(name).standing; }
   /// The newest id that a witness or a clue has given, or the zero id.
-  CommitId newest_known(const std::string& name) const { return run_of(name).newest_known; }
+  CommitId newest_known(const std::string& name) const { return volumes_.at(name).newest_known; }
   /// The id that any later file of this name must have reached, once that is settled.
   std::optional<CommitId> to_remember(const std::string& name) const {
-    return run_of(name).to_remember();
+    return volumes_.at(name).to_remember();
   }
   /// Whether a volume that `began` has a generation that some witness takes for an old one.
   bool needs_generation(const std::string& name) const;
@@ -73,7 +71,6 @@ class WitnessClient {
  private:
   /// One run of one volume.
   struct Run {
-    std::string name;
     uint64_t number = 0;
     CommitId found;
     Clues clues;
@@ -106,15 +103,13 @@ class WitnessClient {
     bool weigh(CommitId testified);
   };
 
-  const std::string& alias_of(const std::string& name) const;
-  const Run& run_of(const std::string& name) const { return volumes_.at(alias_of(name)); }
   Run& start_run(const std::string& name, CommitId id);
   std::vector<Peer> witnesses(size_t of_each_ring) const;
-  void send(const Peer& to, const std::string& alias, const Run& run, bool wants_answer);
-  void tell_nearest(const Run& run);
+  void send(const Peer& to, const std::string& name, const Run& run, bool wants_answer);
+  void tell_nearest(const std::string& name, const Run& run);
   void hear(const Peer& from, const VolumeTestimony& testimony);
-  void judge(Run& run);
-  void settle(Run& run, Standing standing);
+  void judge(const std::string& name, Run& run);
+  void settle(const std::string& name, Run& run, Standing standing);
   void review();
 
   Context& context_;
@@ -124,9 +119,6 @@ class WitnessClient {
   Duration epoch_;
   std::function<Duration()> date_;
   Changed changed_;
-  /// What witnesses call the volumes that were created at another address.
-  std::map<std::string, std::string> aliases_;
-  /// By what witnesses call them.
   std::map<std::string, Run> volumes_;
   Timer review_;
 };
