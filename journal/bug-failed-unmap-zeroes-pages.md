@@ -42,7 +42,7 @@ made a raw `munmap`, `mremap` and `mprotect` in a row. Before that it had done n
 | A part of the range is no longer watched. | succeeded |
 | Nothing is watched just below a part, so nothing can have grown. | failed |
 | A page is present. | failed |
-| No page is present, although the tables have a resident one. | succeeded |
+| No page is present although the tables have a resident one, and there is no cut, or no reason as below. | succeeded |
 | `smaps` shows a cut between two mappings that are alike, and also a reason: a seal, a mapping that cannot be split, or a limit without room. | failed |
 | It shows no reason, and either no cut, or one that a change of the mapping explains in a range without a hole. | succeeded |
 | None of these | The job is ended, unless the range has nothing stored. |
@@ -53,7 +53,10 @@ made a raw `munmap`, `mremap` and `mprotect` in a row. Before that it had done n
 | Look before the event is read, while its thread waits | Only the read tells the range, and an event can come between any look and the read. |
 | Leave a marker in the entry of each evicted page, which a success would take away | That is exact, but see [what it takes](bug-raw-advice-overtakes-fork.md#a-raw-fork). |
 
-**Tests.** Those of `test_failed_calls.py`. Of the nine scenarios with raw calls that must pass, each gave zeros or was ended without the fix.
+**That fix gave zeros at first,** as its tester found. A missing resident page was enough to show a success, even if only its untouched half lay in the range. It must now lie there whole, and since the kernel may also have taken
+it after `MADV_FREE`, a second sign must agree. `overflow_and_fail_from_an_untouched_half` failed before.
+
+**Tests.** Those of `test_failed_calls.py`. Each scenario with raw calls that must pass gave zeros or was ended without the fix.
 
 **Cost.** One more call to the node for each `munmap` and `MAP_FIXED` of a paged process, which made them 35% and 53% slower ([figures](../docs/figures/speed.md)). The event of a raw unmap is applied some 50 µs later,
 and takes one more question to the kernel. If the range is watched again by then, the node reads `pagemap`, and for a range without a resident page `smaps` too.

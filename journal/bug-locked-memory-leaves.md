@@ -22,3 +22,7 @@ Every lock is left as one that takes effect on a fault, since `mremap` otherwise
 **That fix failed a later `mmap`.** A tester of the core had an ordinary user's program try `mlockall` and go on if refused. The kernel counts all mappings and refuses. The hook counted only anonymous ones and agreed,
 so a later `mmap` failed at `ulimit -l`. Such memory now stays unlocked, as it did for `brk`, and the report says so. Refusing as the kernel would was not chosen: the agent's own addresses are in that count.
 `test_a_program_that_only_tries_mlockall_maps_beyond_its_limit` failed before.
+
+**Locks that no hook has made.** Asking only for what was added split a mapping whose lock was not on fault, such as a file's with `MAP_LOCKED`, so a tester got EFAULT from its next `mremap`. The same tester saw `realloc` hang for ever
+after a raw `mlock`, as it did in 0.2.0: the kernel faulted in what it added while the hook kept evictions out. The hook now turns any lock into one on fault before the mapping grows. That costs a paged process one `msync` for each growth.
+`grows_a_locked_file_again_and_again` failed without it, and `grows_what_a_library_has_locked` hung. Under a program's own seccomp filter the hook does not ask unless it has itself locked something, so a raw lock can still hang it there.

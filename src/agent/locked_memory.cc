@@ -65,10 +65,19 @@ void lock_new_memory(const Session& session, Range range) {
     note("after mlockall, some new memory could not be locked; see ulimit -l");
 }
 
+// A raw call may have locked it. A program's own filter might forbid the question.
+void before_growth(const Session& session, Range mapping) {
+  if (mapping.empty() || (!has_locked && (session.is_granted() || !may_open_files()))) return;
+  const Range last{mapping.end - kOsPageBytes, mapping.end};
+  if (!is_any_locked(last)) return;
+  const Range locked = is_any_locked(pages_at(mapping.start, kOsPageBytes)) ? mapping : last;
+  lock_between_evictions(locked.start, locked.bytes());
+}
+
 void review_lock(const Session& session, Range added) {
   if (!has_locked || !is_any_locked(added)) return;
   sys(SYS_munlock, added.start, added.bytes());
-  lock_on_fault(session, added);
+  if (failed(lock_on_fault(session, added))) note_split();
 }
 
 // With any other kind of lock, mremap would fault in what it adds while it keeps evictions out.

@@ -18,6 +18,9 @@ long lock_on_fault(const Session& session, Range range);
 /// The same under MCL_FUTURE, where it cannot fail: the kernel would have counted files too, and
 /// might have refused the mlockall of a program that goes on without.
 void lock_new_memory(const Session& session, Range range);
+/// Call it before mremap makes a mapping longer. Under a lock that is not only on fault, that would
+/// fault in what it adds while it keeps evictions out.
+void before_growth(const Session& session, Range mapping);
 /// Call it for what mremap has added to a mapping, since the lock of its last page has grown too.
 void review_lock(const Session& session, Range added);
 

@@ -279,6 +279,7 @@ long on_mremap(uintptr_t address, size_t bytes, size_t new_bytes, int flags, uin
   if (new_bytes > kept) ask_for(session, new_bytes - kept);
   if (flags != 0 || new_bytes > bytes)
     unpage_files(session, bytes == 0 ? pages_at(address, new_bytes) : from);
+  if (new_bytes > bytes) before_growth(session, from);
   const Range to = pages_at(target, new_bytes);
   const auto move = [=] { return remap(address, bytes, new_bytes, flags, target); };
   const long start =

@@ -167,6 +167,30 @@ SCENARIO(overflow_fail_join_and_lift_the_limit) {
   });
 }
 
+// The range's first half is missing, and its page is resident all the same: a pipe has kept the
+// other half from being freed.
+SCENARIO(overflow_and_fail_from_an_untouched_half) {
+  const rlimit limit{size_t{1} << 30U, RLIM_INFINITY};
+  char* low = reinterpret_cast<char*>(size_t{1} << 44U);
+  char* rest = low + 2 * kHalf;
+  EXPECT(mmap(low, 2 * kHalf + kHeld, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == low);
+  fill(rest, kHeld, 2);
+  await_eviction(rest, kHeld);
+  fill(low, kHalf, 1);
+  std::array<int, 2> ends{};
+  const iovec held{low, kHalf};
+  EXPECT(pipe(ends.data()) == 0 && vmsplice(ends[1], &held, 1, 0) == kHalf);
+  // The kernel frees no page that it has only just filled.
+  do {
+    churn();
+    EXPECT(madvise(low, 2 * kHalf, MADV_FREE) == 0);
+  } while (is_present(low + kHalf));
+  usleep(200'000);
+  EXPECT(is_present(low) && !is_present(low + kHalf) && setrlimit(RLIMIT_AS, &limit) == 0);
+  fail_by_raw_call(low + kHalf, 2 * limit.rlim_cur);
+  EXPECT(holds(rest, kHeld, 2));
+}
+
 SCENARIO(overflow_and_meet_a_seal_by_a_raw_call) {
   constexpr long kSeal = 462;
   char* table = evicted_table();

@@ -291,6 +291,31 @@ SCENARIO(what_was_locked_stays_so_when_its_mapping_grows) {
   }
 }
 
+SCENARIO(grows_a_locked_file_again_and_again) {
+  constexpr size_t kStep = 4 * kHalf;
+  EXPECT(mlock(map(kHalf), kHalf) == 0);
+  const int file = memfd_create("file", 0);
+  EXPECT(ftruncate(file, 4 * kStep) == 0);
+  void* memory = map(kStep, kReadWrite, MAP_SHARED | MAP_LOCKED, file);
+  for (size_t bytes = kStep; bytes < 4 * kStep; bytes += kStep) {
+    memory = mremap(memory, bytes, bytes + kStep, MREMAP_MAYMOVE);
+    EXPECT(memory != MAP_FAILED);
+  }
+  churn();
+}
+
+// The node is full, so what is added must wait for evictions.
+SCENARIO(grows_what_a_library_has_locked) {
+  constexpr size_t kStep = 64 * kHalf;
+  filled(kOverflow, 1);
+  void* memory = filled(kStep, 2);
+  EXPECT(from_library()(SYS_mlock, memory, kStep, 0, 0, 0) == 0);
+  memory = mremap(memory, kStep, 4 * kMiB, MREMAP_MAYMOVE);
+  EXPECT(memory != MAP_FAILED && holds(memory, kStep, 2));
+  fill(memory, 4 * kMiB, 3);
+  EXPECT(holds(memory, 4 * kMiB, 3));
+}
+
 // An idle thread gives back the stack below it. The call comes at each distance from a page's
 // start.
 SCENARIO(discards_its_stack_up_to_its_last_frame) {

@@ -44,6 +44,7 @@ ENDED = pytest.mark.xfail(strict=False, reason="the node can only end the job")
         "overflow_and_fail_again_and_again",
         "overflow_and_fail_beside_raw_discards",
         "overflow_fail_and_join_a_half_with_a_resident_page",
+        "overflow_and_fail_from_an_untouched_half",
         "overflow_and_meet_a_seal_by_a_raw_call",
         "overflow_and_shrink_grow_and_protect_by_raw_calls",
         "overflow_and_fork_while_calls_fail",

@@ -56,8 +56,11 @@ FailedUnmaps::Answer judge_by_mappings(const ProcessHandle& process, const Quest
   if (mappings.empty()) return std::nullopt;
   const Contents contents(question.unmapped, mappings);
   const Seam seam = seam_of(question, mappings);
-  if (contents.stops_unmap || contents.free_bytes > room || room == 0)
-    return seam == Seam::cut_between_equals ? UnmapOutcome::failed : UnmapOutcome::unknown;
+  if (contents.stops_unmap || contents.free_bytes > room || room == 0) {
+    return seam == Seam::cut_between_equals && !question.has_resident ? UnmapOutcome::failed
+                                                                      : UnmapOutcome::unknown;
+  }
+  if (question.has_resident) return UnmapOutcome::done;
   const bool adds_nothing =
       contents.free_bytes == 0 && contents.is_all_watched && question.unmapped.bytes() <= machine;
   return seam == Seam::joined || (seam == Seam::other && adds_nothing) ? UnmapOutcome::done
@@ -71,7 +74,8 @@ FailedUnmaps::Answer inquire(const ProcessHandle& process, const Question& quest
   for (const Range part : question.parts) {
     if (!populated_halves(pagemap, part, 1).empty()) return UnmapOutcome::failed;
   }
-  return question.has_resident ? UnmapOutcome::done : judge_by_mappings(process, question);
+  return question.has_resident && question.is_joined ? UnmapOutcome::done
+                                                     : judge_by_mappings(process, question);
 }
 
 }  // namespace

@@ -51,12 +51,12 @@ bool FailedUnmaps::cannot_have_grown(Range part, const Others& others) {
          !any_overlaps(others.left_after, below) && !is_watched(below);
 }
 
-// An image's pages come and go by other processes' doing.
+// An image's pages come and go by other processes' doing. Either half of a page may be untouched.
 bool FailedUnmaps::has_resident(Range part, const Others& others) const {
   for (Chunk* chunk : space_.table().overlapping_as_they_are(part)) {
     if (chunk->is_folded() || chunk->image) continue;
     for (PageRef page{chunk}; page; page = page.next()) {
-      if (page->resident() && !page->use.ordered && page.range().overlaps(part) &&
+      if (page->resident() && !page->use.ordered && page.range().within(part) == page.range() &&
           !any_overlaps(others.discarded_after, page.range())) {
         return true;
       }

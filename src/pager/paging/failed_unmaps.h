@@ -30,7 +30,7 @@ class FailedUnmaps {
     uintptr_t seam = 0;
     /// One mapping reaches from below that to the first part.
     bool is_joined = false;
-    /// One of their pages is present, if the call has failed.
+    /// The tables have a resident page there. After MADV_FREE the kernel may have taken it.
     bool has_resident = false;
   };
   /// Nothing if the process does not show its memory.
