@@ -25,6 +25,8 @@ Before each batch that thread now reads its status in `/proc`, which is the cost
 **Still open.** A batch that is under way when `strace` attaches stays traced. With a program that did nothing but fault and write, that hung in 0 attachments of 50 with one thread, and in 10 of 50 with four.
 The job goes on once `strace` is killed. `test_strace_attaches_in_the_middle_of_an_eviction` is expected to fail. Nor is a tracer noticed under a program's own seccomp filter, or from outside its namespace of processes.
 
+The test of an idle job once timed out in 40 runs on crowded cores, and its state was not seen. 593 more attachments did not repeat it. It may have met the job's last batch, so it now waits for that to end.
+
 `strace -f --seccomp-bpf` hangs in the same way, as a tester of these fixes saw. The thread cannot hide from it, since nothing shows which calls the filter has chosen.
 `test_a_job_goes_on_under_a_strace_that_chooses_calls_by_a_filter` is expected to fail.
 

@@ -11,6 +11,8 @@ from pager_kit import TIMEOUT, run, run_job, start_job, was_paged
 
 from pagelend.cluster import wait_for
 
+READ, RECVMSG = "0", "47"
+
 WRITER = """
 import os, random, zlib
 heap = bytearray(random.Random(1).randbytes(1 << 20)) * 40
@@ -72,6 +74,15 @@ def traced(pid, work):
 def test_a_job_goes_on_when_strace_attaches_to_all_its_threads(cluster, work, plain):
     job, pid = start_job(cluster, [sys.executable, "-c", WRITER])
     tasks = list(Path(f"/proc/{pid}/task").iterdir())
+
+    # A batch that is under way is the next test's case.
+    def is_at_rest():
+        before = [(task / "schedstat").read_text() for task in tasks]
+        time.sleep(0.3)
+        calls = {(task / "syscall").read_text().split()[0] for task in tasks}
+        return calls == {READ, RECVMSG} and before == [(t / "schedstat").read_text() for t in tasks]
+
+    wait_for(is_at_rest, "the last eviction", TIMEOUT)
     with job, traced(pid, work):
         wait_for(
             lambda: all("TracerPid:\t0" not in (task / "status").read_text() for task in tasks),
