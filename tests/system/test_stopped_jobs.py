@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -12,7 +13,7 @@ from tracer import Tracer
 
 from pagelend.cluster import wait_for
 
-MUNMAP = 11
+MUNMAP, CLONE = 11, 56
 
 
 def status_line(pid, name):
@@ -125,3 +126,31 @@ def test_a_debugged_job_gets_no_other_ended_for_a_small_lock(frozen_job, built_p
         frozen_job, work, [copy_job_program(built_program, work, "holds"), "small_lock"]
     )
     assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
+
+
+@pytest.mark.xfail(strict=False, reason="the child is born with the stop, and without its end")
+def test_a_job_is_stopped_and_continued_while_its_fork_waits_for_a_daemon(start_cluster):
+    script = """
+import os
+heap = b"x" * (8 << 20)
+print("ready", os.getpid(), flush=True)
+input()
+print(os.wait()[1]) if os.fork() else os._exit(0)
+"""
+    cluster = start_cluster(1, memory="64M", disk="none", restart_wait="5m")
+    job, pid = start_job(cluster, [sys.executable, "-c", script], process_group=0)
+    try:
+        tracer = Tracer(pid)
+        print(file=job.stdin, flush=True)
+        assert tracer.run_to(lambda number, _: number == CLONE)
+        cluster.kill_daemon(0)
+        tracer.let_go()
+        wait_for(lambda: status_line(pid, "State") == "D", "the fork to wait", 10)
+        for number in (signal.SIGSTOP, signal.SIGCONT):
+            os.killpg(job.pid, number)
+            time.sleep(0.3)
+        cluster.restart(0)
+        assert job.communicate(timeout=5)[0] == "0\n"
+    finally:
+        job.kill()
+        job.wait()
