@@ -17,12 +17,13 @@
 
 By hand, a program of four threads that rewrote 80 MB on a node of 32 MB was aborted at 46 random moments, 4 of them with lines, images and scouts. No page of any core was wrong.
 
-A tester of this fix found three more cases.
+Two testers of this fix found four more cases.
 
 | How it showed | Fix | Test |
 |---|---|---|
 | A last process that had outlived its command kept its zeros: the keeper had left before the node saw it die | The node names each process that may leave a file, and the keeper stays until it has been let go. | `test_the_last_process_that_a_command_has_left_gets_a_whole_core` |
 | A script's tasks crashed one after another, their pages filled the backing store, and the job was ended | Waiting cores are given up before any job is ended for the disk, and also when their job has grown to twice its size and 1 GiB more. | `test_cores_that_wait_give_way_when_the_store_is_full`. The second rule has none. |
+| With the keeper stopped, those names piled up, and a job was ended after 5,500 forks | An unsent name is withdrawn if its process has left no core | `test_children_that_left_no_core_do_not_pile_up_for_a_stopped_keeper` |
 | Ctrl-C ended the wait of `pagelend run` in silence, without a report | It writes the report and calls the core incomplete. The keeper goes on. | `test_a_signal_that_ends_the_wait_for_a_core_does_not_hide_that` |
 
 **Cost.** Each attached process's limits are read up to 20 times a second. If they allow a core, so is its folder, and with plain core files a write to an evicted page takes two faults.

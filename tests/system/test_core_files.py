@@ -10,6 +10,7 @@ import shutil
 import signal
 import struct
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -214,6 +215,35 @@ def test_a_signal_that_ends_the_wait_for_a_core_does_not_hide_that(cluster, work
 def test_a_process_whose_memory_was_only_read_is_not_said_to_have_dumped(cluster, work, scenarios):
     done = dump_core(cluster, work, scenarios, "read_all_shared_memory")
     assert (done.returncode, done.stderr) == (0, "")
+
+
+def test_children_that_left_no_core_do_not_pile_up_for_a_stopped_keeper(cluster):
+    script = """
+import os
+heap = bytearray(b"x") * (24 << 20)
+del heap
+print("ready", os.getpid(), flush=True)
+input()
+for _ in range(600):
+    if not os.fork(): os._exit(0)
+    os.wait()
+print("forked", flush=True)
+input()
+"""
+    command = ["sh", "-c", 'ulimit -c unlimited && exec "$@"', "sh", sys.executable, "-c", script]
+    job, pid = start_job(cluster, command)
+    keeper, held = parent_of(parent_of(pid)), f"/proc/{cluster.nodes()[0]['pid']}/fd"
+    most = len(os.listdir(held)) + 100
+    job.send_signal(signal.SIGSTOP)
+    os.kill(keeper, signal.SIGSTOP)
+    try:
+        print(file=job.stdin, flush=True)
+        assert job.stdout.readline() == "forked\n"
+        wait_for(lambda: len(os.listdir(held)) < most, "the children's descriptors to go")
+    finally:
+        os.kill(keeper, signal.SIGCONT)
+        job.send_signal(signal.SIGCONT)
+    assert (job.communicate("\n", timeout=TIMEOUT)[1], job.returncode) == ("", 0)
 
 
 @pytest.mark.xfail(strict=True, reason="nothing holds the parent until the file is complete")

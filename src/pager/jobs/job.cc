@@ -328,6 +328,7 @@ void Job::kill_all() {
 
 void Job::reap() {
   for (const uint64_t number : std::exchange(ended_, {})) {
+    const size_t cores_before = cores_.size();
     if (const auto ended = processes_.extract(number)) {
       if (!killed_) {
         auto core =
@@ -338,7 +339,10 @@ void Job::reap() {
     }
     seals_.erase(number);
     const bool is_awaited = may_leave_cores_.erase(number) > 0;
-    if (!runner_ || killed_ || (!is_awaited && runner_->withdraw(Kind::hold, number))) continue;
+    if (!runner_ || killed_) continue;
+    const bool must_hear = is_awaited && (cores_.size() > cores_before ||
+                                          !runner_->withdraw(Kind::expect_core, number));
+    if (!must_hear && runner_->withdraw(Kind::hold, number)) continue;
     runner_->send({.kind = Kind::let_go, .process = number});
   }
   std::erase_if(cores_, [this](const auto& core) { return killed_ || core->is_over(); });
