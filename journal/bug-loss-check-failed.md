@@ -14,3 +14,15 @@ the others. Single pairs differed by -24% to +16%, and the medians by +4%. The l
 **Not ruled out.** Had no lost page been refilled, 550 reads of 8 ms would have cost as much as the miss. No run with counts has shown that, and it would not explain an undisturbed run of 22 s.
 
 **Change.** The check prints each run's waits, their median, and how many went to the disk, so that the next failure tells the two apart. Its rule is the same, and it needs a quiet machine.
+
+## On a quiet machine
+
+Its random reads then ran six times, with the same rule, on a virtual machine of 32 cores that had nothing else to do and was given the highest weight on its host.
+
+| Lender killed | Runs | Time, s | Waits | Median wait, µs | Waits for the disk |
+|---|---|---|---|---|---|
+| No | 18 | 11.3 to 12.4 | 48,833 to 49,238 | 168 to 176 | 0 |
+| Yes | 18 | 11.1 to 12.5 | 48,816 to 49,316 | 168 to 180 | 0 or 1 |
+
+The cost by medians was +3.1%, +1.7%, +1.5%, -0.4%, +1.1% and +0.9%, so each passed. On a machine with three times as many busy threads as cores, the counts were the same, and undisturbed runs took
+20 to 35 s. So neither the product nor the rule was changed: the failures are best explained by the machines.

@@ -6,6 +6,6 @@ Found by a tester of the operator's tools, who restored a backup under a running
 
 **Test.** `test_a_flush_fails_if_the_volumes_file_was_replaced_under_the_node`.
 
-**What is left.** A file that is written over in place is not noticed, and its pages then fail their checksums. One that is only renamed keeps the writes under its new name.
+**What is left.** A file that is written over in place is not noticed, and its pages then fail their checksums. One that keeps another name gets the writes there, and FLUSH succeeds. That is open, no fix was tried, and the test's second case is expected to fail.
 
 The tester also met two costs of earlier fixes, which the manual now names. The first FLUSH after a restore fails once, since the node had promised a later commit. And maps are read one at a time, so an empty volume waits for a large one.

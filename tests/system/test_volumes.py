@@ -479,11 +479,17 @@ def test_create_leaves_a_volume_that_came_into_the_store_late(cluster):
     assert [path.read_bytes() for path in cluster.store_dir(0).glob("*volume")] == [image]
 
 
-def test_a_flush_fails_if_the_volumes_file_was_replaced_under_the_node(cluster, work):
+UNNOTICED = pytest.mark.xfail(strict=True, reason="only a file without a name is noticed")
+
+
+@pytest.mark.parametrize("keeps_a_name", [False, pytest.param(True, marks=UNNOTICED)])
+def test_a_flush_fails_if_the_volumes_file_was_replaced_under_the_node(cluster, work, keeps_a_name):
     uri = cluster.create_volume(0, "v", "1M")
     file = cluster.store_dir(0) / "v.volume"
     with connect(uri) as client:
         client.pwrite(b"old", 0, nbd.CMD_FLAG_FUA)
+    if keeps_a_name:
+        os.link(file, work / "old")
     os.rename(shutil.copy(file, work / "backup"), file)
     with connect(uri) as client:
         client.pwrite(b"new", 0)
