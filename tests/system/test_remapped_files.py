@@ -78,3 +78,37 @@ def test_lenders_serve_the_next_mapping(remap, work):
 @pytest.mark.parametrize("change", ["write", "write_through_a_mapping", "replace"])
 def test_a_change_between_mappings_is_seen(remap, change):
     assert remap(change)["disk"] > PAGES
+
+
+def test_a_read_for_the_last_mapping_does_not_end_the_next_when_the_ctime_changes(
+    start_cluster, work
+):
+    """The read-ahead outlasts its mapping's lease, and the next mapping waits for its pages."""
+    script = """
+import mmap, os, random, threading, time, zlib
+from concurrent.futures import ThreadPoolExecutor
+file = open("index", "rb")
+def walk(data, pages): assert all(data[page * 8192] == page % 251 for page in pages)
+other = open("other", "rb")
+noise = memoryview(mmap.mmap(other.fileno(), 0, prot=mmap.PROT_READ))
+def keep_the_disk_busy():
+    while True: zlib.crc32(noise[random.randrange(4096) * 8192 :][:8192])
+for _ in range(8): threading.Thread(target=keep_the_disk_busy, daemon=True).start()
+for length in [4, 8, 12, 20, 28, 40, 60, 100] * 3:
+    with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
+        walk(data, range(length))
+    with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as data:
+        os.chmod("index", 0o644)
+        with ThreadPoolExecutor(16) as threads:
+            pages = range(length, length + 64, 4)
+            sums = threads.map(lambda at: zlib.crc32(memoryview(data)[at * 8192 :][:8192]), pages)
+            assert list(sums) == [zlib.crc32(bytes([page % 251]) * 8192) for page in pages]
+    time.sleep(0.05)
+os._exit(0)
+"""
+    cluster = start_cluster(1, memory="24M", disk="hdd")
+    (work / "index").write_bytes(b"".join(bytes([page % 251]) * 8192 for page in range(4096)))
+    (work / "other").write_bytes(bytes(32 * MIB))
+    done, report = run_job(cluster, work, [sys.executable, "-c", script])
+    assert (done.returncode, done.stderr) == (0, "")
+    assert report["faults"]["disk"] > 20

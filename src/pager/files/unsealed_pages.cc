@@ -42,6 +42,7 @@ bool UnsealedPages::belong_to(const OfferedFile& file) const {
 
 void UnsealedPages::attach(const std::shared_ptr<OfferedFile>& file, kept::Id owner) {
   record_.set_owner(owner);
+  ++*attachments_;
   file_.emplace(access_.disk(), access_.open_content(file),
                 [file] { return file->is_unchanged(); });
   for (Read& waiting : std::exchange(waiting_, {})) {
@@ -63,9 +64,19 @@ void UnsealedPages::fetch(PageIndex index, Urgency urgency, FetchDone done) {
 
 void UnsealedPages::read(std::vector<PageRead> pages, std::shared_ptr<const Precedence> precedence,
                          ReadDone done) {
-  if (file_) return file_->read(std::move(pages), std::move(precedence), std::move(done));
-  waiting_.push_back({std::move(pages), std::move(precedence), std::move(done)});
-  stuck_();
+  if (!file_) {
+    waiting_.push_back({std::move(pages), std::move(precedence), std::move(done)});
+    return stuck_();
+  }
+  // A read that outlasts its lease fails if the ctime changes, though the next lease covers that.
+  auto judge = [this, attachments = std::weak_ptr(attachments_), then = *attachments_, precedence,
+                done = std::move(done)](std::vector<PageRead> result) {
+    const auto now = attachments.lock();
+    if (!now || *now == then || std::ranges::all_of(result, &PageRead::intact))
+      return done(std::move(result));
+    read(std::move(result), precedence, done);
+  };
+  file_->read(std::move(pages), std::move(precedence), std::move(judge));
 }
 
 RecentFiles::RecentFiles(Timers& timers, Memory& memory, Owner& owner, FileAccess& access,

@@ -64,6 +64,7 @@ class UnsealedPages : public PageSet, private Backing {
   bool lends_at_once_;
   std::function<void()> stuck_;
   std::optional<UnsealedFile> file_;
+  std::shared_ptr<uint64_t> attachments_ = std::make_shared<uint64_t>();
   std::vector<Read> waiting_;
   kept::Record<kept::UnsealedPages> record_{kept::kNobody, {}};
   std::optional<kept::Estate::Node> earlier_;
