@@ -6,4 +6,4 @@ Found by a tester of the last fixes. Three forked workers shared 70 MiB on a nod
 
 0.2.0 does this too, but there a second restart cured it. It no longer does, probably since a process that must be paged [reserves what it has](bug-take-over-overfills.md).
 
-No fix was tried, and there is no test. A reservation whose process cannot be taken over could stop counting after a second, as that of a mapped file does.
+No fix was tried. `test_a_frozen_job_with_a_forked_heap_leaves_room_after_a_restart` is expected to fail. A reservation whose process cannot be taken over could stop counting after a second, as that of a mapped file does.

@@ -8,6 +8,10 @@ that is not aligned, which gives EINVAL. No test saw it: a local cluster uses no
 **Fix.** The node never asks FUSE for direct I/O. It drops what it has read from the kernel's cache, as on other file systems without it.
 `test_a_real_node_pages_a_sealed_file_whose_server_fails_direct_reads` shows it.
 
-**Cost.** One more copy of each page that is read through FUSE, and the kernel's own read-ahead. That was not measured.
+**Cost.** One more copy of each page that is read through FUSE, and the kernel's own read-ahead.
+
+**Open, since this fix.** The node drops only the range that it has asked for, so that read-ahead stays. A tester of the fix read 32 KiB at random places through bindfs. The server read 438 MiB where it had read 233,
+and 203 MiB stayed in the kernel's cache, beside a node of 64. That memory is clean, so the kernel can take it back. `POSIX_FADV_RANDOM` on the node's own descriptor has not been tried.
+`test_a_real_node_leaves_no_read_ahead_of_fuse_in_the_kernels_cache` is expected to fail.
 
 **Rejected.** A trial read at the open: whether the server's buffer is aligned can differ from one read to the next.

@@ -24,3 +24,23 @@ The speed of that time, alternated with 0.2.0:
 | 16 threads | 90.7, 89.1, 88.5 | **42.7, 38.7, 31.6** |
 | One remote fault, median, µs | 190, 192, 188 | 188, 185, 188 |
 | p99.9 | 792, 834, 770 | 654, 710, **1,078** |
+
+## Around the gate's arrival
+
+| Check | Commit | Faults | Result |
+|---|---|---|---|
+| `tests/promises/run faults`, seed 202099, 84 of its 89 rounds at half length | ce14874 | | No wrong byte. **Failed** `no-excess` in 31 rounds, `memory` in 11, and `clear-end` in one, where `strace` hung. Five of those 11 are unexplained: `/proc` showed 0.6% to 11% too much. |
+| The second check, seed 3594022761 | ce14874 | 875 | **Failed** on old bytes after another program's `O_TRUNC`, which the [gate](../../docs/sharing.md#the-gate) has mended since. |
+| Seed 2578279044 | 43a6292 | | No wrong byte. |
+| Seed 2030921940 | 3e5afe2 | 886 | No wrong byte, and 69 promises held. **Failed** twice on [one page over a cap](../bug-one-page-over-the-cap.md). |
+| `tests/promises/run loss`, likewise | d268ee4 | | **Failed.** kraken2 lost nothing, but random reads took 17.2, 24.4 and 20.2 s with a lender lost, against 14.7, 15.7 and 21.3. One of their waits went to the disk. The cause is not known. |
+
+| `bench/run night --short`, and `micro faults latency --seconds 4` | 0.2.0 | afbfc3f, with imports off too |
+|---|---|---|
+| Jobs an hour in the short night | 23,200, 21,000, 21,700 | **12,300, 13,200, 13,400** |
+| Its worst job's slowdown against RAM | 19x, 18x, 22x | **87x, 77x, 74x** |
+| Thousands of faults a second, 1 thread | 7.2, 6.9, 6.5 | 6.7, 8.2, 6.8 |
+| 4 threads | 17.9, 22.7, 15.7 | 17.7, 19.1, 20.3 |
+| 16 threads | 84.6, 93.3, 86.8 | **40.9, 41.9, 43.3** |
+| One remote fault, median, µs | 193, 183, 192 | 191, 180, 187 |
+| p99.9 | 798, 676, 695 | 721, 819, 654 |

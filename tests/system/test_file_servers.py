@@ -79,6 +79,27 @@ def test_a_real_node_pages_a_sealed_file_whose_server_fails_direct_reads(make_si
     assert json.loads(report.read_text())["evictions"]["clean"] > len(CONTENT) // 2 // 8192
 
 
+@pytest.mark.xfail(strict=False, reason="the node drops only the range that it has asked for")
+def test_a_real_node_leaves_no_read_ahead_of_fuse_in_the_kernels_cache(make_site, mirror, work):
+    script = (
+        OPEN
+        + """import ctypes, random
+data = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+for page in random.Random(1).choices(range(len(data) // 8192 - 4), k=60):
+    data[page * 8192 : (page + 4) * 8192]
+pages = ctypes.create_string_buffer(len(data) // 4096)
+plain = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+ctypes.CDLL(None).mincore(ctypes.byref(ctypes.c_char.from_buffer(plain)), len(data), pages)
+print(sum(page & 1 for page in pages.raw))
+"""
+    )
+    site = make_site(1)
+    server, _ = mirror()
+    job = ["--memory", "8M", "--", sys.executable, "-c", script, work / "mount/index"]
+    done = run(["nsenter", "--mount", f"--target={server.pid}", *site.command(0, "run", *job)])
+    assert (done.returncode, done.stdout) == (0, "0\n")
+
+
 def test_an_unsealed_file_on_fuse_is_left_to_the_kernel(cluster, mirror, work):
     (work / ".index.pagelend-seal").unlink()
     os.truncate(work / "index", 4 * len(CONTENT))  # It must not fit.

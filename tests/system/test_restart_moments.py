@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -16,6 +17,7 @@ from pagelend.cluster import wait_for
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="it traces other processes")
 
+FREEZER = Path("/sys/fs/cgroup/freezer")
 READ, MREMAP, SENDMSG, CLONE = 0, 25, 46, 56
 WAITS = {7, 232, 271, 281, 441}
 FORKS = """
@@ -229,6 +231,39 @@ print("passed" if [os.wait()[1] for _ in range(3)] == [0] * 3 else "failed")
     time.sleep(1)  # The node reviews each process ten times a second.
     passes(job, "")
     assert json.loads((work / "report").read_text())["peak_resident_bytes"] < 200 * MIB
+
+
+@pytest.mark.skipif(not os.access(FREEZER, os.W_OK), reason="needs root and cgroup v1")
+@pytest.mark.xfail(strict=False, reason="a frozen process never gives its reservation back")
+def test_a_frozen_job_with_a_forked_heap_leaves_room_after_a_restart(start_cluster):
+    script = """
+import os, sys
+heap = bytearray(os.urandom(1 << 20)) * 70
+workers = [os.fork() or os._exit(len(sys.stdin.read())) for _ in range(3)]
+print(os.getpid(), *workers, flush=True)
+sys.exit(any([os.wait()[1] for _ in workers]))
+"""
+    cluster = start_cluster(3, memory="128M", disk="nvme", restart_wait="5m")
+    pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
+    group = FREEZER / f"pagelend-{os.getpid()}"
+    group.mkdir()
+    try:
+        with subprocess.Popen(cluster.job(0, [sys.executable, "-c", script]), **pipes) as job:
+            for pid in job.stdout.readline().split():
+                (group / "cgroup.procs").write_bytes(pid)
+            time.sleep(0.5)  # The node reviews each process ten times a second.
+            try:
+                (group / "freezer.state").write_text("FROZEN")
+                cluster.kill_daemon(0, signal.SIGTERM)
+                cluster.restart(0)
+                other = cluster.job(0, [sys.executable, "-c", "b'x' * (30 << 20)"])
+                assert subprocess.run(other, timeout=10).returncode == 0
+            finally:
+                (group / "freezer.state").write_text("THAWED")
+    finally:
+        wait_for(lambda: not (group / "cgroup.procs").read_text(), "the job to end", TIMEOUT)
+        group.rmdir()
+    assert job.returncode == 0
 
 
 def test_a_finished_command_whose_report_was_about_to_be_sent(start_cluster):
