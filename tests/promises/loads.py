@@ -266,7 +266,7 @@ def repeat(job, stop):
 class Volume:
     """A node's volume and its client, which ends when the node does."""
 
-    def __init__(self, cluster, record, node, seed):
+    def __init__(self, cluster, record, node, seed, leaving):
         self.cluster = cluster
         self.node = node
         self.record = record
@@ -276,6 +276,7 @@ class Volume:
         self.first_ids = itertools.count((seed % 1000 + 1) << 40, 1 << 28)
         self.uri = None
         self.client = None
+        self.leaving = leaving
         self.restored = False
         self.seconds = 3600  # Of work, for the next client.
 
@@ -287,7 +288,7 @@ class Volume:
             self.restored = False
         script = SCRIPTS / "volume.py"
         words = [sys.executable, script, self.uri, self.log, next(self.first_ids), self.seconds]
-        self.client = subprocess.Popen(list(map(str, words)))
+        self.client = subprocess.Popen(list(map(str, [*words, self.leaving])))
 
     def knock(self):
         """Makes the node open the volume, and tells whether it could."""

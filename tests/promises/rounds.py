@@ -42,6 +42,7 @@ class Round:
     always_borrow: bool = True  # Or so quick a disk would leave the lenders idle.
     kinds: tuple[str, ...] = schedule.KINDS
     spare_owners: bool = False  # Faults of the process and the disk then hit only lenders.
+    leaving: int = 0  # How often volumes' clients close a connection with writes unanswered.
     style: Style = Style()
     images: bool = False  # Jobs share resident copies of indexes and forked heaps.
     scouts: tuple[bool, ...] = (True, False)  # Whether each job in turn asks for them.
@@ -219,6 +220,15 @@ ROUNDS = {
         restart_wait="2m",
         reaches=("flushes of writes that an earlier daemon answered",),
     ),
+    "departures": Round(
+        3,
+        volume_nodes=(0, 1),
+        leaving=10,
+        kinds=(*KILL_OR_STOP, "kill", "power-loss", "stutter", "partition", "bad-network"),
+        restart_wait="2m",
+        gap_s=0.5,
+        reaches=("writes of clients that left",),
+    ),
     "ordinary": Round(
         4,
         table_nodes=(0, 1, 2, 3),
@@ -290,6 +300,21 @@ ROUNDS = {
         style=replace(CALLERS, plain=False),
         spare_owners=True,
         reaches=ODD_CALLS,
+    ),
+    "freed": Round(
+        4,
+        job_nodes=(0, 1, 1),
+        style=Style(
+            threads=(1, 4, 8),
+            options=("--hurry", "--pinned", "--thorough", "--hide"),
+            always=("--free",),
+            seconds=(3, 8),
+            loading=0,
+            plain=True,
+        ),
+        scouts=(False,),
+        spare_owners=True,
+        reaches=("ranges freed",),
     ),
     "robust": Round(
         4,
@@ -538,7 +563,7 @@ def with_restarts(plan):
 RESTARTED = (
     "compressed users large pinned orphans imports truncated robust cgroup late patches one-copy "
     "untouched lines written-lines one-copy-lines pool pool-lines containers meddlers genomics "
-    "ordinary reshaped calls emptied-outside"
+    "ordinary reshaped calls emptied-outside freed"
 )
 ROUNDS |= {f"restarts-{name}": with_restarts(ROUNDS[name]) for name in RESTARTED.split()}
 ROUNDS |= {
@@ -702,7 +727,9 @@ def play(plan, record, seed, faults):
         facts = {"lenders": plan.lenders, "local": local, "reaches": plan.reaches}
         record.note("round", seed=seed, **facts, **options)
         jobs = Jobs(cluster, record, plan.images, plan.scouts)
-        volumes = {node: Volume(cluster, record, node, seed) for node in plan.volume_nodes}
+        volumes = {
+            node: Volume(cluster, record, node, seed, plan.leaving) for node in plan.volume_nodes
+        }
         shared = jobs.stamp(cluster.dir / "shared", FILE_MIB, seed + 1)
         if plan.earlier:
             use_earlier_release(plan, jobs, volumes, shared)

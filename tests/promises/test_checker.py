@@ -89,6 +89,22 @@ def test_a_child_has_its_own_copy(parent, child, broken):
     assert list(verdict.broken) == broken
 
 
+@pytest.mark.parametrize(
+    ("later", "broken"),
+    [
+        ([(READ, 7), (READ, 0)], []),
+        ([(READ, 0), (READ, 7)], [NEWEST]),
+        ([(READ, 6)], [NEWEST]),
+        ([(WRITE, 8), (READ, 0)], [NEWEST]),
+    ],
+)
+def test_a_freed_cell_may_turn_to_zeros_until_it_is_written(later, broken):
+    acts = [(WRITE, 6), (WRITE, 7), (jobs.FREE, 1), *later]
+    verdict = Verdict()
+    replay({"number": 0, "stamps": [0]}, [(0, s, 0, 0, 0, 0, act) for act, s in acts], verdict)
+    assert list(verdict.broken) == broken
+
+
 @pytest.mark.parametrize(("stamp", "broken"), [(6, []), (5, [NEWEST])])
 def test_a_rewritten_file_has_its_new_content(stamp, broken):
     acts = [(READ, 5), (REWRITE, 6), (READ, stamp)]
@@ -167,16 +183,23 @@ def test_an_unreported_excess_breaks_the_limit_although_a_file_went_back():
 
 
 @pytest.mark.parametrize(
-    ("excess_mb", "notes", "broken"),
-    [(12, LOST_FILE, NO_EXCESS), (13, LOST_FILE, MEMORY), (6, {}, NO_EXCESS), (7, {}, MEMORY)],
+    ("excess_mb", "notes", "broken", "named"),
+    [
+        (6, LOST_FILE, NO_EXCESS, True),
+        (12, LOST_FILE, MEMORY, True),
+        (13, LOST_FILE, MEMORY, False),
+        (6, {}, NO_EXCESS, False),
+        (7, {}, MEMORY, False),
+    ],
 )
-def test_a_file_that_went_back_explains_no_more_than_was_seen_of_it(excess_mb, notes, broken):
+def test_a_file_that_went_back_is_named_but_excuses_nothing(excess_mb, notes, broken, named):
     sizes = {"limit": 16 * MB, "peak_unpaged": 12 * MB, "peak_excess": excess_mb * MB}
     report = {f"{name}_bytes": size for name, size in sizes.items()} | notes
     job = {"node": 0, "began": 1, "t": 3, "command": ["x"], "report": report}
     verdict = Verdict()
     jobs.check_excess(job, Excuses([]), verdict)
     assert list(verdict.broken) == [broken]
+    assert verdict.broken[broken][0].endswith(jobs.BY_FILE) == named
 
 
 @pytest.mark.parametrize(
@@ -185,6 +208,7 @@ def test_a_file_that_went_back_explains_no_more_than_was_seen_of_it(excess_mb, n
         ("loss", 12, 0, []),
         ("loss", 12, 8192, [NO_EXCESS]),
         ("pause", 1, 7 * MB, [NO_EXCESS]),
+        ("stop-job", 1, 8192, [MEMORY]),
         ("loss", 1, 8192, [MEMORY]),
         ("loss", 30, 7 * MB, [MEMORY]),
     ],

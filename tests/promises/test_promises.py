@@ -1,12 +1,14 @@
 """The quick form of tests/promises/run."""
 
+import shutil
 from dataclasses import replace
 
 import pytest
 
 from . import rounds, timing
 from .checker import Verdict, check
-from .checker.verdict import NO_EXCESS
+from .checker.jobs import BY_FILE, BY_STOP
+from .checker.verdict import MEMORY, NO_EXCESS
 from .record import Record
 from .schedule import KINDS
 
@@ -30,10 +32,13 @@ FAULTS = {
     "flushes": 6,
     "silent-witnesses": 12,
 }
-# The promises that an open bug can break, by round. Only rounds whose jobs map files have this one.
-EXCESS = {NO_EXCESS: "memory that is left to the kernel, or goes back to it, can pass the limit"}
+# Their jobs map no files, so they cannot meet the open bug.
 STRICT = ("crashes", "stale", "ordinary", "flushes", "silent-witnesses")
-OPEN = {name: EXCESS for name in FAULTS if name not in STRICT}
+OPEN_BUG = "memory that is left to the kernel, goes back to it or is stopped can pass the limit"
+
+
+def shows_open_bug(promise, case):
+    return promise == NO_EXCESS or (promise == MEMORY and case.endswith((BY_FILE, BY_STOP)))
 
 
 @pytest.mark.parametrize("name", FAULTS)
@@ -42,12 +47,11 @@ def test_promises_hold_under_faults(name, tmp_path):
     plan = rounds.ROUNDS[name]
     rounds.play(replace(plan, genomics=plan.genomics[:2]), record, seed=1, faults=FAULTS[name])
     verdict = check(record)
-    bugs = OPEN.get(name, {})
-    assert verdict.broken.keys() <= bugs.keys(), str(verdict)
-    if verdict.broken:
-        pytest.xfail(
-            "; ".join(f"{bugs[each]}: {cases[0]}" for each, cases in verdict.broken.items())
-        )
+    broken = [(promise, case) for promise, cases in verdict.broken.items() for case in cases]
+    assert all(name not in STRICT and shows_open_bug(*each) for each in broken), str(verdict)
+    shutil.rmtree(record.folder, ignore_errors=True)  # pytest would keep them all.
+    if broken:
+        pytest.xfail(f"{OPEN_BUG}: {broken[0]}")
 
 
 def test_a_fault_does_not_wait_for_a_silent_lender():

@@ -10,7 +10,7 @@ from .verdict import CLEAR_END, GOES_ON, MEMORY, NEWEST, NO_EXCESS, ONLY_SPEED, 
 
 ENTRY = struct.Struct("<QQIIIHBx")
 READ, WRITE, DISCARD, FORK, DONE, REWRITE, TRUNCATE, INHERIT, GROW, SHARE = range(10)
-START, MOVE, KILL, CALL = range(10, 14)
+START, MOVE, KILL, CALL, FREE = range(10, 15)
 # What each call of clients/odd_calls.h gives in a plain run. A long write gives what it left out.
 CALLS = (
     ("locks", 0),
@@ -26,7 +26,9 @@ NAMES = {0: "zeros", GARBLED: "garbled bytes", MISSING: "beyond the end of the f
 ORPHAN = 2**32 - 1  # The process that outlives its command.
 ENDED = 125
 UNCHARGED_BYTES = 8 << 20  # Of what a process has outside the pager.
-STOPS = {*STALLS, "stop-job", "stop-process", "trace", "suspend-job", "freeze-job"}
+STOPS = {"stop-job", "stop-process", "trace", "suspend-job", "freeze-job"}
+BY_FILE = ", with a file that went back to the kernel"
+BY_STOP = ", beside a job that was stopped"
 KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
 # What a job that is ended must be told, by the fault of its own node.
 NO_DAEMON = "daemon has stopped(?!.*cannot take it over)|node is not running|was killed"
@@ -38,6 +40,10 @@ REASONS = {
     "fail-reads": UNREADABLE,
     "corrupt-reads": UNREADABLE,
 }
+
+
+class Freed(int):
+    """A stamp that may turn to zeros, until its cell is written again."""
 
 
 def name_of(job):
@@ -63,7 +69,9 @@ def replay(job, accesses, verdict):
             expected = stamps[region] if region else heap.get(cell, stamps[0])
             if ends and cell >= ends.get(region, cell + 1):
                 expected = MISSING
-            if stamp != expected:
+            if stamp == 0 and isinstance(expected, Freed):
+                heap[cell] = 0
+            elif stamp != expected:
                 place = f"job {job['number']}, process {process}, region {region}, cell {cell}"
                 got, wanted = (NAMES.get(x, x) for x in (stamp, expected))
                 verdict.violation(NEWEST, f"{place}: read {got}, not {wanted}")
@@ -71,6 +79,11 @@ def replay(job, accesses, verdict):
             heap[cell] = stamp
         elif act == DISCARD:
             heap.update(dict.fromkeys(range(cell, cell + stamp), 0))
+        elif act == FREE:
+            heap.update(
+                {each: Freed(heap.get(each, stamps[0])) for each in range(cell, cell + stamp)}
+            )
+            verdict.counts["ranges freed"] += 1
         elif act == FORK:
             heaps[stamp] = dict(heap)
             verdict.counts["children left behind" if stamp == ORPHAN else "forks"] += 1
@@ -133,17 +146,24 @@ def check_ended_orphan(job, excuses, verdict):
     verdict.require(excused, ONLY_SPEED, f"the child that {name_of(job)} left was ended")
 
 
+def cause_of_excess(job, excuses):
+    """It is named for the reader, and changes no verdict."""
+    report = job["report"]
+    went_back = any("went back to the kernel" in note for note in report.get("notes", ()))
+    if went_back and report["peak_excess_bytes"] <= report["peak_unpaged_bytes"]:
+        return BY_FILE
+    return BY_STOP if excuses.kinds(job["node"], job["began"], job["t"]) & STOPS else ""
+
+
 def check_excess(job, excuses, verdict):
-    """Any excess breaks a promise. Unless a stop, or memory that is left to the kernel, explains
-    it, that is the promise about memory itself."""
+    """Any excess breaks a promise. Unless a pause of the node, or a charge for memory that is left
+    to the kernel, explains it, that is the promise about memory itself."""
     report = job["report"]
     excess, limit = report["peak_excess_bytes"], report["limit_bytes"]
-    stopped = excuses.kinds(job["node"], job["began"], job["t"]) & STOPS
+    stopped = excuses.kinds(job["node"], job["began"], job["t"]) & set(STALLS)
     unpaged = report["peak_unpaged_bytes"] > UNCHARGED_BYTES and excess <= limit * 3 / 8
-    # Nothing limits how much of such a file the program reads, and all of it counts.
-    if any("went back to the kernel" in note for note in report.get("notes", ())):
-        unpaged |= excess <= report["peak_unpaged_bytes"]
     what = f"{name_of(job)} was {excess} bytes over its {limit} for a while"
+    what += cause_of_excess(job, excuses)
     verdict.require(not excess, NO_EXCESS if stopped or unpaged else MEMORY, what)
 
 

@@ -150,6 +150,7 @@ class VolumeModel:
             self.unsaved = {cell for cell in self.unsaved if len(self.lasting[cell]) > 1}
         elif request["op"] != "connect":
             self.verdict.counts["volume writes"] += 1
+            self.verdict.counts["writes of clients that left"] += "left" in request
             self.verdict.counts["FUA writes"] += request["fua"]
             written = dict.fromkeys(cells(request), frozenset({value_of(request)}))
             self.now.update(written)

@@ -66,6 +66,7 @@ struct Options {
   bool robust = false;
   bool odd_calls = false;
   bool long_write = false;
+  bool free = false;
   uint32_t grow_mib = 0;
   uint32_t pool = 0;
   uint32_t spare_mib = 0;
@@ -126,6 +127,7 @@ class Job {
       if (options_.grow_mib > 0 && !has_grown_ && random_() % 8 == 0) beside_readers(&Job::grow);
       if (options_.remap) options_.long_write ? remap_beside_long_write() : remap();
       if (options_.odd_calls) beside_readers(&Job::make_odd_calls);
+      if (options_.free) beside_readers(&Job::free_and_reuse);
       if (round < 8 && !options_.load.empty() && options_.load == options_.rewrite &&
           random_() % 4 == 0) {
         stamp_file(options_.load, options_.heap_mib, random_());  // The heap must not change.
@@ -381,13 +383,19 @@ class Job {
     note(Call::long_write, heap().size() - cell);
   }
 
+  // The first cell and the size of a range in the heap's second half, with a few fresh writes.
+  std::pair<uint32_t, uint32_t> used_range() {
+    const uint32_t half = heap().size() / 2;
+    const uint32_t size = 2 * (1 + random_() % 32);
+    const uint32_t first = half + 2 * (random_() % ((changing_cells() - half - size) / 2));
+    for (int touch = 0; touch < 3; ++touch) note(write(first + random_() % size, random_()));
+    return {first, size};
+  }
+
   // Each is on a range of its own, of which some pages have just been written and some evicted.
   void make_odd_calls() {
-    const uint32_t half = heap().size() / 2;
     for (int step = 0; step < 4; ++step) {
-      const uint32_t size = 2 * (1 + random_() % 32);
-      const uint32_t first = half + 2 * (random_() % ((changing_cells() - half - size) / 2));
-      for (int touch = 0; touch < 3; ++touch) note(write(first + random_() % size, random_()));
+      const auto [first, size] = used_range();
       evict(heap()[first + random_() % size]);
       make_odd_call(first, heap().subspan(first, size));
       for (uint32_t cell = first; cell < first + size; ++cell) note(read(0, cell));
@@ -426,6 +434,23 @@ class Job {
       _exit(0);
     }
     require(madvise(cells.data(), cells.size_bytes(), MADV_KEEPONFORK) == 0, "madvise");
+  }
+
+  // As an allocator does. At times the cells are a ring's buffer meanwhile.
+  void free_and_reuse() {
+    for (int step = 0; step < 16; ++step) {
+      const auto [first, size] = used_range();
+      const auto cells = heap().subspan(first, size);
+      if (pins_ && random_() % 2 == 0) pins_->hold(cells);
+      require(madvise(cells.data(), cells.size_bytes(), MADV_FREE) == 0, "madvise");
+      note({.stamp = size, .cell = first, .act = Act::free});
+      for (int touch = 0; touch < 3; ++touch) {
+        note(write(first + random_() % size, random_()));
+        evict(cells[random_() % size]);
+      }
+      if (pins_) pins_->release();
+      for (uint32_t cell = first; cell < first + size; ++cell) note(read(0, cell));
+    }
   }
 
   // The file is cut under its mapping, and then written in full.
@@ -662,6 +687,7 @@ int main(int argc, char** argv) try {
   run->add_option("--outsider", options.outsider, "With --empty, the socket of whoever does so");
   run->add_flag("--odd-calls", options.odd_calls, "Lock, protect, spawn, and have calls fail");
   run->add_flag("--long-write", options.long_write, "With --remap, sleep in a write meanwhile");
+  run->add_flag("--free", options.free, "Give cells up by MADV_FREE, and write some again");
   run->add_flag("--hide", options.hide, "Before forks, evict pages that half lack access");
   run->add_flag("--move", options.move, "With --reshape, grow and shrink the heap by mremap");
   run->add_flag("--kill-children", options.kill_children, "With --reshape, kill half of them");

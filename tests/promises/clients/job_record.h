@@ -92,15 +92,16 @@ enum class Act : uint8_t {
   start,
   move,
   kill,
-  call
+  call,
+  free
 };
 
 // checker/jobs.py reads this layout.
 struct alignas(32) Entry {
   uint64_t began_us = 0;
-  // For discard, the number of cells. For fork and kill, the child's number. For inherit, the
-  // lock's result. For grow, whether the heap was paged only afterwards. For share, whether it lay
-  // in an image. For call, the result of the call that `cell` names.
+  // For discard and free, the number of cells. For fork and kill, the child's number. For inherit,
+  // the lock's result. For grow, whether the heap was paged only afterwards. For share, whether it
+  // lay in an image. For call, the result of the call that `cell` names.
   uint64_t stamp = 0;
   uint32_t cell = 0;
   uint32_t wait_us = 0;

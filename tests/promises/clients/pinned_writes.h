@@ -3,6 +3,7 @@
 #include <sys/uio.h>
 
 #include <mutex>
+#include <utility>
 
 #include "job_record.h"
 #include "jobs/ring.h"
@@ -17,9 +18,28 @@ class PinnedWrites {
     require(file_ >= 0 && ring_.exists(), "O_DIRECT and io_uring");
   }
 
+  // They stay pinned until `release`. No other thread may write meanwhile.
+  void hold(std::span<Cell> cells) {
+    const iovec buffer{cells.data(), cells.size_bytes()};
+    require(syscall(SYS_io_uring_register, ring_.fd(), IORING_REGISTER_BUFFERS, &buffer, 1) == 0,
+            "a ring's buffer");
+    holds_ = true;
+  }
+
+  void release() {
+    if (!std::exchange(holds_, false)) return;
+    require(syscall(SYS_io_uring_register, ring_.fd(), IORING_UNREGISTER_BUFFERS, nullptr, 0) == 0,
+            "a ring's buffer");
+  }
+
   void write(Cell& to, Cell content) {
+    if (holds_) {
+      to = {};  // A write through an old pin would not cancel MADV_FREE.
+      through_disk(to, content, IORING_OP_READ_FIXED);
+      return;
+    }
     if (content[0] % 8 == 0) {
-      through_disk(to, content);
+      through_disk(to, content, IORING_OP_READ);
       return;
     }
     if (content[0] % 32 == 1) {
@@ -32,9 +52,9 @@ class PinnedWrites {
   }
 
  private:
-  void through_disk(Cell& to, const Cell& content) {
+  void through_disk(Cell& to, const Cell& content, uint8_t opcode) {
     alignas(sizeof(Cell)) const Cell aligned = content;
-    io_uring_sqe request{.opcode = IORING_OP_READ, .fd = file_, .len = sizeof to};
+    io_uring_sqe request{.opcode = opcode, .fd = file_, .len = sizeof to};
     request.addr = reinterpret_cast<uintptr_t>(&to);
     const std::scoped_lock alone(mutex_);
     require(pwrite(file_, &aligned, sizeof aligned, 0) == sizeof aligned, "pwrite");
@@ -60,6 +80,7 @@ class PinnedWrites {
   int file_;
   kit::Ring ring_;
   std::mutex mutex_;
+  bool holds_ = false;
 };
 
 }  // namespace promises
