@@ -64,12 +64,6 @@ VolumeFolder::Found inspect_file(const fs::path& path) {
 
 }  // namespace
 
-VolumeFolder::VolumeFolder(Memory& memory, FileDisk& disk)
-    : memory_(memory),
-      disk_(disk),
-      folder_(disk.open_for_reading(
-          std::make_shared<Fd>(must_open(disk.folder(), O_RDONLY | O_DIRECTORY)))) {}
-
 fs::path VolumeFolder::path_of(const std::string& name) const {
   return disk_.folder() / (name + kExtension);
 }
@@ -165,8 +159,15 @@ std::string VolumeFolder::explain(std::error_code error) {
   return "a volume of that name has come into the store since the node started: restart the node";
 }
 
+// The folder may be another than when the node started.
 void VolumeFolder::sync(const DiskDone& done) {
-  disk_.submit(folder_, {Transfer::Kind::sync}, nullptr, lifetime_.guard(done));
+  const auto folder = std::make_shared<Fd>();
+  disk_.offload([folder, path = disk_.folder()] { *folder = must_open(path, O_DIRECTORY); },
+                lifetime_.guard([=, this](std::error_code error) {
+                  if (error) return done(error);
+                  disk_.submit(disk_.open_for_reading(folder), {Transfer::Kind::sync}, nullptr,
+                               lifetime_.guard(done));
+                }));
 }
 
 // NOLINTEND(*NewDeleteLeaks)

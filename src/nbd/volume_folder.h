@@ -6,7 +6,7 @@
 
 namespace pagelend::nbd {
 
-/// The volumes' files in the backing store. Only the constructor and `survey` wait for the disk.
+/// The volumes' files in the backing store. Only `survey` waits for the disk.
 /// Callbacks come later, and are dropped on destruction.
 class VolumeFolder {
  public:
@@ -27,8 +27,7 @@ class VolumeFolder {
   /// The file may be `gone` in spite of an error, but could then return after a power loss.
   using Removed = std::function<void(std::error_code, bool gone)>;
 
-  /// Throws std::system_error.
-  VolumeFolder(Memory& memory, FileDisk& disk);
+  VolumeFolder(Memory& memory, FileDisk& disk) : memory_(memory), disk_(disk) {}
 
   /// Finds the volumes that earlier daemons left, and removes those that they did not finish.
   std::vector<Found> survey() const;
@@ -49,7 +48,6 @@ class VolumeFolder {
 
   Memory& memory_;
   FileDisk& disk_;
-  std::shared_ptr<DiskFile> folder_;
   Lifetime lifetime_;
 };
 

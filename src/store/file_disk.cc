@@ -97,15 +97,19 @@ std::error_code discard(int fd, uint64_t offset, size_t bytes) {
                             static_cast<off_t>(offset), static_cast<off_t>(bytes)));
 }
 
-// Nothing is saved in a file that has been removed or replaced.
-std::error_code save(int fd) {
-  struct stat status{};
-  if (fdatasync(fd) != 0 || fstat(fd, &status) != 0) return error_of(-1);
-  return {status.st_nlink == 0 ? ESTALE : 0, std::generic_category()};
+// The next daemon opens `path`, so nothing is saved in a file that it no longer leads to.
+std::error_code check_place(int fd, const std::filesystem::path& path) {
+  struct stat ours{};
+  struct stat there{};
+  if (fstat(fd, &ours) != 0) return error_of(-1);
+  const bool exists = lstat(path.c_str(), &there) == 0;
+  if (!exists && errno != ENOENT) return error_of(-1);
+  const bool same = exists && there.st_dev == ours.st_dev && there.st_ino == ours.st_ino;
+  return {same ? 0 : ESTALE, std::generic_category()};
 }
 
 std::error_code perform(int fd, const Transfer& transfer) {
-  if (transfer.kind == Kind::sync) return save(fd);
+  if (transfer.kind == Kind::sync) return error_of(fdatasync(fd));
   if (transfer.kind == Kind::discard) return discard(fd, transfer.offset, transfer.bytes());
   return move_bytes(fd, transfer);
 }
@@ -136,6 +140,8 @@ class FileDisk::File : public DiskFile {
   void count_space(DiskSpace::File& own) { own_ = &own; }
   uint64_t stored_bytes() const override { return own_ != nullptr ? own_->stored_bytes() : 0; }
 
+  void expect_at(std::filesystem::path path) { path_ = std::move(path); }
+
   void track_unsynced() { tracks_unsynced_ = true; }
 
   void lose_unsynced(Random& random, bool all) {
@@ -159,7 +165,9 @@ class FileDisk::File : public DiskFile {
 
   void start_on_worker(const Transfer& transfer, DiskDone done) {
     workers_.lock()->run([this, &transfer, done = std::move(done)] {
-      const std::error_code error = perform(fd_->get(), transfer);
+      std::error_code error = perform(fd_->get(), transfer);
+      if (!error && transfer.kind == Kind::sync && !path_.empty())
+        error = check_place(fd_->get(), path_);
       if (own_ != nullptr && transfer.kind != Kind::read) own_->measure();
       if (drop_from_cache_) {
         posix_fadvise(fd_->get(), static_cast<off_t>(transfer.offset),
@@ -189,6 +197,8 @@ class FileDisk::File : public DiskFile {
   EventLoop& loop_;
   std::weak_ptr<Workers> workers_;
   std::shared_ptr<const Fd> fd_;
+  /// Only a durable file has one.
+  std::filesystem::path path_;
   /// `fd_` keeps this alive.
   DiskSpace::File* own_ = nullptr;
   ShortReads* short_reads_ = nullptr;
@@ -368,16 +378,16 @@ void FileDisk::open_durable(const std::filesystem::path& path, Opened done) {
     *bytes = static_cast<uint64_t>(must(lseek(file.get(), 0, SEEK_END), "lseek"));
     return file;
   };
-  open_own(
-      open_file, false,
-      [this, bytes, done = std::move(done)](std::error_code error, std::shared_ptr<File> file) {
-        if (file && model().simulated) {
-          file->track_unsynced();
-          std::erase_if(durable_files_, [](const auto& each) { return each.expired(); });
-          durable_files_.push_back(file);
-        }
-        done(error, std::move(file), *bytes);
-      });
+  open_own(open_file, false,
+           [=, this, done = std::move(done)](std::error_code error, std::shared_ptr<File> file) {
+             if (file) file->expect_at(path);
+             if (file && model().simulated) {
+               file->track_unsynced();
+               std::erase_if(durable_files_, [](const auto& each) { return each.expired(); });
+               durable_files_.push_back(file);
+             }
+             done(error, std::move(file), *bytes);
+           });
 }
 
 void FileDisk::lose_power(uint64_t seed) {

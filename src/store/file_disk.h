@@ -56,7 +56,7 @@ class FileDisk : public Disk {
   bool hold_users_reads(bool held);
 
   /// Opens an existing file in `folder()` for reads, writes and syncs, and gives it with its
-  /// length.
+  /// length. A sync fails with ESTALE if `path` then leads to another file, or to none.
   using Opened = std::function<void(std::error_code, std::shared_ptr<DiskFile>, uint64_t bytes)>;
   void open_durable(const std::filesystem::path& path, Opened done);
 

@@ -479,22 +479,75 @@ def test_create_leaves_a_volume_that_came_into_the_store_late(cluster):
     assert [path.read_bytes() for path in cluster.store_dir(0).glob("*volume")] == [image]
 
 
-UNNOTICED = pytest.mark.xfail(strict=True, reason="only a file without a name is noticed")
+@contextlib.contextmanager
+def change_store(cluster, how):
+    """Runs a shell command beside the store `disk` and its copy `copy`."""
+    store = cluster.store_dir(0)
+    shutil.copytree(store, store.with_name("copy"))
+    if subprocess.run(how, shell=True, cwd=store.parent).returncode != 0:
+        assert how.startswith("mount")
+        pytest.skip("this machine lets nobody mount")
+    try:
+        yield
+    finally:
+        if how.startswith("mount"):
+            run("umount", "--lazy", store.parent / how.split()[-1])
 
 
-@pytest.mark.parametrize("keeps_a_name", [False, pytest.param(True, marks=UNNOTICED)])
-def test_a_flush_fails_if_the_volumes_file_was_replaced_under_the_node(cluster, work, keeps_a_name):
+@pytest.mark.parametrize(
+    "how",
+    [
+        "mv copy/v.volume disk",
+        "ln disk/v.volume link && mv copy/v.volume disk",
+        "mv disk/v.volume away",
+        "mv disk away && mv copy disk",
+        "mount --bind copy disk",
+        "mount --bind copy/v.volume disk/v.volume",
+    ],
+)
+def test_a_flush_fails_if_the_volumes_file_was_replaced_under_the_node(cluster, how):
     uri = cluster.create_volume(0, "v", "1M")
-    file = cluster.store_dir(0) / "v.volume"
     with connect(uri) as client:
         client.pwrite(b"old", 0, nbd.CMD_FLAG_FUA)
-    if keeps_a_name:
-        os.link(file, work / "old")
-    os.rename(shutil.copy(file, work / "backup"), file)
-    with connect(uri) as client:
+    with change_store(cluster, how), connect(uri) as client:
         client.pwrite(b"new", 0)
         assert error_of(client.flush) == errno.EIO
-    assert listing(cluster)["v"]["state"].startswith("read-only")
+    assert listing(cluster)["v"]["state"].startswith("read-only: its file has been moved")
+
+
+@pytest.mark.parametrize(
+    "how",
+    [
+        "ln disk/v.volume link && rm disk/v.volume && mv link disk/v.volume",
+        "cp -al disk links",
+        "mv disk away && ln -s away disk",
+        "mount --bind disk disk",
+    ],
+)
+def test_a_flush_succeeds_while_the_volumes_path_leads_to_its_file(cluster, how):
+    uri = cluster.create_volume(0, "v", "1M")
+    with connect(uri) as client, change_store(cluster, how):
+        client.pwrite(b"new", 0)
+        client.flush()
+    restart(cluster)
+    with connect(uri) as client:
+        assert client.pread(3, 0) == b"new"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="traces the daemon")
+def test_a_new_volumes_name_is_synced_in_the_folder_that_has_it(cluster, work):
+    trace = ["strace", "-fy", "-efdatasync", "-o", work / "calls", f"-p{cluster.daemon(0)}"]
+    with (
+        change_store(cluster, "mv disk away && mv copy disk"),
+        subprocess.Popen(trace, stderr=subprocess.PIPE, text=True) as tracer,
+    ):
+        try:
+            assert any("attached" in line for line in tracer.stderr)
+            cluster.create_volume(0, "v", "1M")
+        finally:
+            tracer.terminate()
+            tracer.stderr.read()
+    assert "/disk>" in (work / "calls").read_text()
 
 
 def test_a_volume_that_came_into_the_store_late_is_not_taken_for_its_namesake(cluster):

@@ -144,7 +144,9 @@ class LogReader : public std::enable_shared_from_this<LogReader> {
 
 void Image::note_failed_sync(std::error_code error) {
   sync_failed = true;
-  read_only = fmt::format("a sync failed: {}", error.message());
+  read_only = error == std::error_code(ESTALE, std::generic_category())
+                  ? "its file has been moved, removed or replaced under the node"
+                  : fmt::format("a sync failed: {}", error.message());
 }
 
 void create_image(Memory& memory, Disk& disk, const std::shared_ptr<DiskFile>& file,
