@@ -9,6 +9,8 @@ target_compile_definitions(pagelend_agent PRIVATE PAGELEND_AGENT_FILE="$<TARGET_
 set_source_files_properties(line_reader.cc PROPERTIES COMPILE_OPTIONS "-O2;$<$<CXX_COMPILER_ID:Clang>:-mno-implicit-float>")
 target_link_options(pagelend_agent PRIVATE -fno-sanitize=all LINKER:--as-needed,-z,now,-z,initfirst,-z,defs
                                            LINKER:-Bsymbolic-functions)
+target_link_options(pagelend_agent PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/versions.map)
+set_target_properties(pagelend_agent PROPERTIES LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/versions.map)
 # A debugger would put `break strlen` or `break read` into its like-named functions too, and a thread
 # that is hidden from tracers dies there. Take this out to debug the agent itself.
 target_link_options(pagelend_agent PRIVATE LINKER:--strip-all)

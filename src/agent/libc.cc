@@ -6,71 +6,17 @@
 
 #include <cstring>
 
+#include "agent/namesakes.h"
+#include "agent/objects.h"
 #include "agent/proc_file.h"
 #include "agent/system.h"
-
-// musl has this in place of _r_debug.
-// NOLINTNEXTLINE(*-reserved-identifier)
-extern "C" __attribute__((weak, visibility("default"))) r_debug* _dl_debug_addr;
 
 namespace pagelend::agent {
 namespace {
 
-const link_map& program_object() { return *(has_gnu_libc() ? &_r_debug : _dl_debug_addr)->r_map; }
-
-const link_map* find_object(bool (*is_wanted)(const link_map&)) {
-  const link_map* object = &program_object();
-  while (object != nullptr && !is_wanted(*object)) object = object->l_next;
-  return object;
-}
-
-template <class T>
-const T* table_of(const link_map& object, Elf64_Sxword tag) {
-  const Elf64_Dyn* entry = object.l_ld;
-  while (entry->d_tag != DT_NULL && entry->d_tag != tag) ++entry;
-  if (entry->d_tag == DT_NULL) return nullptr;
-  // The loader relocates these only where it can write them.
-  const uintptr_t address = entry->d_un.d_ptr;
-  return reinterpret_cast<const T*>(address < object.l_addr ? object.l_addr + address : address);
-}
-
-// The layout is that of the ELF section .gnu.hash.
-template <class Matches>
-uint32_t search_gnu_table(const uint32_t* header, const char* name, Matches matches) {
-  const uint32_t* buckets = header + 4 + 2 * header[2];
-  const uint32_t* chains = buckets + header[0] - header[1];
-  uint32_t hash = 5381;
-  for (const char* letter = name; *letter != '\0'; ++letter) hash = hash * 33 + *letter;
-  for (uint32_t i = buckets[hash % header[0]]; i != 0; ++i) {
-    if (matches(i)) return i;
-    if ((chains[i] & 1U) != 0) break;
-  }
-  return 0;
-}
-
-// Few libraries have only the older section .hash, of which we need just the count of symbols.
-template <class Matches>
-uint32_t search_old_table(const uint32_t* header, Matches matches) {
-  for (uint32_t i = 1; header != nullptr && i < header[1]; ++i) {
-    if (matches(i)) return i;
-  }
-  return 0;
-}
-
 void* find_symbol(const link_map& object, const char* name) {
-  const auto* symbols = table_of<Elf64_Sym>(object, DT_SYMTAB);
-  const auto* names = table_of<char>(object, DT_STRTAB);
-  const auto matches = [&](uint32_t i) {
-    return symbols[i].st_shndx != SHN_UNDEF && std::strcmp(names + symbols[i].st_name, name) == 0;
-  };
-  const auto* table = table_of<uint32_t>(object, DT_GNU_HASH);
-  const uint32_t index = table != nullptr
-                             ? search_gnu_table(table, name, matches)
-                             : search_old_table(table_of<uint32_t>(object, DT_HASH), matches);
-  if (index == 0) return nullptr;
-  void* address = reinterpret_cast<void*>(object.l_addr + symbols[index].st_value);
-  const bool is_resolver = ELF64_ST_TYPE(symbols[index].st_info) == STT_GNU_IFUNC;
-  return is_resolver ? reinterpret_cast<void* (*)()>(address)() : address;
+  const Elf64_Sym* symbol = find_definition(object, name);
+  return symbol != nullptr ? behind_hook(address_of(object, *symbol)) : nullptr;
 }
 
 template <class Write>
@@ -85,10 +31,6 @@ bool while_writable(Range code, Write write) {
 const link_map* find_libc() {
   return find_object(
       [](const link_map& object) { return std::strstr(object.l_name, "/libc.so.6") != nullptr; });
-}
-
-const link_map* find_agent() {
-  return find_object([](const link_map& object) { return object.l_ld == _DYNAMIC; });
 }
 
 }  // namespace
@@ -141,6 +83,7 @@ void* find_after_agent(const char* name) {
 
 // The search ends at libc at the latest, and no library before that is ever unloaded.
 void* find_next(const char* name) {
+  if (void* original = behind_namesake(name)) return original;
   for (const link_map* object = find_agent()->l_next; object != nullptr; object = object->l_next) {
     if (void* found = find_symbol(*object, name)) return found;
   }

@@ -4,6 +4,7 @@
 
 #include "agent/hooks.h"
 #include "agent/libc.h"
+#include "agent/namesakes.h"
 
 using namespace pagelend::agent;  // NOLINT(google-build-using-namespace)
 
@@ -14,6 +15,7 @@ extern "C" __attribute__((visibility("default"))) long __libc_pthread_init(long 
   char** arguments = *static_cast<char***>(find_next("_dl_argv"));
   int count = 0;
   while (arguments[count] != nullptr) ++count;
+  yield_to_namesakes();
   start_agent(count, arguments, arguments + count + 1);
   return result;
 }
