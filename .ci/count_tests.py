@@ -1,4 +1,4 @@
-"""Prints one line that adds up the test cases of the given JUnit files."""
+"""Names the failed test cases of the given JUnit files, and then adds all cases up in one line."""
 
 import sys
 from collections import Counter
@@ -13,6 +13,10 @@ def outcome(case: ElementTree.Element) -> str:
 
 
 if __name__ == "__main__":
-    cases = (case for path in sys.argv[1:] for case in ElementTree.parse(path).iter("testcase"))
-    counts = Counter(map(outcome, cases))
+    counts: Counter[str] = Counter()
+    for path in sys.argv[1:]:
+        for case in ElementTree.parse(path).iter("testcase"):
+            counts[outcome(case)] += 1
+            if outcome(case) == "failed":
+                print(f"FAILED in {path}: {case.get('classname')} {case.get('name')}")
     print(", ".join(f"{counts[name]} {name}" for name in ("passed", "failed", "skipped")))
