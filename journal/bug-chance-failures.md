@@ -12,3 +12,16 @@ Found by the review of 0.2.0.
 
 `test_compressed_tier.py` was suspected too. Four copies of its job on two busy cores had 34,800 to 60,300 local faults and about 2,000
 others, against bounds of 25,000 and 12,500, so it was left as it is.
+
+## One failure in CI that had no name
+
+A commit passed all of `.ci/run`, and then one test failed in a fresh clone on the same machine. The output did not name it, so the count now does.
+Which test it was is not known. Repeated runs on a crowded machine found these causes, and any of the first two would do.
+
+| Test | Cause | Change |
+|---|---|---|
+| Any that writes | The disk had 1 to 4 GB free. pytest kept the records of the promises' rounds, 1.5 GB a run, beside 0.9 GB of installed copies. On a file system of 3 GB, nine tests failed for want of space. | A round that has passed removes its record. |
+| `test_far_lenders_are_left_alone[False]` | A disk counts as quick only if a read takes under 1 ms, and that included waits for the real disk and for a core. It failed in 9 runs of 12 with four tasks to a core. | Its store is on tmpfs, and its daemon has a real-time priority. The job and the assertions are the same, and it passed 30 of 30. tmpfs alone, or with `nice`, failed every time. |
+| `test_the_terminal_serves_the_command[same_group]` | It always failed if the tests were started with SIGINT ignored, as a script's background commands are. | Its shell starts with that signal's default. |
+
+**A wrong lead.** CI had counted two more tests as skipped. An expected failure counts as one, and the races among those vary from run to run.

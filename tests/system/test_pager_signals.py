@@ -103,6 +103,7 @@ def shell():
     """Types into an interactive shell, and waits for an answer."""
     pid, terminal = pty.fork()
     if pid == 0:
+        signal.signal(signal.SIGINT, signal.SIG_DFL)  # A script's background commands ignore it.
         os.execvpe("bash", ["bash", "--norc", "-i"], {**os.environ, "HISTFILE": "", "PS1": "ask>"})
 
     def type_in(keys, answer):

@@ -1,5 +1,7 @@
 """A node whose disk is quicker than its lenders reads the disk, unless it is told not to."""
 
+import os
+
 import pytest
 from heap_job import heap_command, heap_job
 from pager_kit import copy_job_program, run, run_job
@@ -7,10 +9,21 @@ from pager_kit import copy_job_program, run, run_job
 from pagelend.cluster import wait_for
 
 
+def give_way_to(daemon):
+    try:
+        for thread in os.listdir(f"/proc/{daemon}/task"):
+            os.sched_setscheduler(int(thread), os.SCHED_RR, os.sched_param(1))
+    except PermissionError:
+        pytest.skip("it takes a real-time priority")
+
+
 @pytest.mark.parametrize("always", [False, True])
-def test_far_lenders_are_left_alone(start_cluster, always):
-    cluster = start_cluster(4, memory="32M", disk="nvme", net_delay="2ms", always_borrow=always)
+def test_far_lenders_are_left_alone(small_disk, start_cluster, always):
+    """A quick read takes under 1 ms, so it must wait neither for a real disk nor for a core."""
+    options = {"memory": "32M", "disk": "nvme", "net_delay": "2ms", "always_borrow": always}
+    cluster = start_cluster(4, folder=small_disk / "cluster", **options)
     wait_for(lambda: all(node["weight_bytes"] for node in cluster.nodes()), "offers")
+    give_way_to(cluster.daemon(0))
     with heap_job(cluster.job(0, heap_command(48))) as job:
 
         def borrows_most():
@@ -18,7 +31,7 @@ def test_far_lenders_are_left_alone(start_cluster, always):
             owner = cluster.nodes()[0]["owner"]
             return owner["fetched_remote"] > owner["fetched_disk"]
 
-        # The real disk underneath may be slow for one sample, and the next comes 2 s later.
+        # A busy machine may make one sample slow, and the next comes 2 s later.
         wait_for(lambda: borrows_most() == always, "the right source")
         job.check()
         job.check()
