@@ -1,9 +1,14 @@
-# After a restart, a frozen job with a forked heap keeps other jobs from starting (open)
+# After a restart, a frozen job with a forked heap kept other jobs from starting
 
-Found by a tester of the last fixes. Three forked workers shared 70 MiB on a node of 128, a cgroup's freezer suspended them, and the daemon restarted. A new job then waited until they were thawed. No byte was wrong.
+**How it showed.** A tester of the last fixes had three forked workers share 70 MiB on a node of 128. A cgroup's freezer suspended them, and the daemon restarted. A new job then waited until they were thawed. No byte was wrong.
+0.2.0 does this too, but there a second restart cured it, until a process that must be paged began to [reserve what it has](bug-take-over-overfills.md).
 
-**Cause, by reading.** The next daemon does not know that the heap is shared, and reserves what it can for each worker. A frozen process never gives its reservation back.
+**Cause.** The next daemon does not know that the heap is shared, and reserves what it can for each worker. It then wants to page them. But it adopts no page before the agent has answered, and a frozen agent does not. The reservations
+filled the node, and nothing could be evicted.
 
-0.2.0 does this too, but there a second restart cured it. It no longer does, probably since a process that must be paged [reserves what it has](bug-take-over-overfills.md).
+**Fix.** A reservation lapses once the agent has been silent for a second while its process waits to be paged. That memory is then charged like any outside the pager, with at most three eighths of the node.
+After the thaw, each page is adopted only when there is room for it.
 
-No fix was tried. `test_a_frozen_job_with_a_forked_heap_leaves_room_after_a_restart` is expected to fail. A reservation whose process cannot be taken over could stop counting after a second, as that of a mapped file does.
+**Test.** `test_a_frozen_job_with_a_forked_heap_leaves_room_after_a_restart` hangs without the fix.
+
+**Cost.** None for a job that runs.

@@ -234,18 +234,20 @@ print("passed" if [os.wait()[1] for _ in range(3)] == [0] * 3 else "failed")
 
 
 @pytest.mark.skipif(not os.access(FREEZER, os.W_OK), reason="needs root and cgroup v1")
-@pytest.mark.xfail(strict=False, reason="a frozen process never gives its reservation back")
 def test_a_frozen_job_with_a_forked_heap_leaves_room_after_a_restart(start_cluster):
     script = """
-import os, sys
+import os, sys, zlib
 heap = bytearray(os.urandom(1 << 20)) * 70
-workers = [os.fork() or os._exit(len(sys.stdin.read())) for _ in range(3)]
+right = zlib.crc32(heap)
+def is_wrong(): return bool(sys.stdin.read()) or zlib.crc32(heap) != right
+workers = [os.fork() or os._exit(is_wrong()) for _ in range(3)]
 print(os.getpid(), *workers, flush=True)
-sys.exit(any([os.wait()[1] for _ in workers]))
+sys.exit(any([is_wrong()] + [os.wait()[1] for _ in workers]))
 """
     cluster = start_cluster(3, memory="128M", disk="nvme", restart_wait="5m")
     pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
     group = FREEZER / f"pagelend-{os.getpid()}"
+    state = group / "freezer.state"
     group.mkdir()
     try:
         with subprocess.Popen(cluster.job(0, [sys.executable, "-c", script]), **pipes) as job:
@@ -253,13 +255,14 @@ sys.exit(any([os.wait()[1] for _ in workers]))
                 (group / "cgroup.procs").write_bytes(pid)
             time.sleep(0.5)  # The node reviews each process ten times a second.
             try:
-                (group / "freezer.state").write_text("FROZEN")
+                state.write_text("FROZEN")
+                wait_for(lambda: state.read_text() == "FROZEN\n", "the freeze", TIMEOUT)
                 cluster.kill_daemon(0, signal.SIGTERM)
                 cluster.restart(0)
                 other = cluster.job(0, [sys.executable, "-c", "b'x' * (30 << 20)"])
-                assert subprocess.run(other, timeout=10).returncode == 0
+                assert subprocess.run(other, timeout=TIMEOUT).returncode == 0
             finally:
-                (group / "freezer.state").write_text("THAWED")
+                state.write_text("THAWED")
     finally:
         wait_for(lambda: not (group / "cgroup.procs").read_text(), "the job to end", TIMEOUT)
         group.rmdir()

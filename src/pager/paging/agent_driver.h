@@ -34,6 +34,8 @@ class AgentDriver {
   void await_batch();
   /// The agent says that it has finished its batch.
   void batch_done();
+  /// The agent's answer is overdue, as when its process is frozen.
+  bool is_silent() const { return is_silent_; }
 
  private:
   void work();

@@ -123,7 +123,7 @@ void Grant::publish(size_t pages) {
 
 bool Grant::prepay(uintptr_t address) {
   shared_blocks_.give_up_to(address, reservation_);
-  if (shared_blocks_.holds(address)) return false;
+  if (shared_blocks_.holds(address) || (has_lapsed_ && pages() == 0)) return false;
   spend(1);
   return true;
 }
@@ -272,7 +272,17 @@ void Grant::count_used(size_t pages) {
   status_.add_touched(static_cast<ptrdiff_t>(pages - std::exchange(used_pages_, pages)));
 }
 
+// A frozen process cannot be adopted under a new daemon, and other jobs must not wait for it. What
+// it has is then charged as memory outside the pager, which leaves them room.
+void Grant::lapse_if_stalled() {
+  if (holder_ != Holder::changing || !paging_.loader().paused() || !paging_.agent()->is_silent())
+    return;
+  has_lapsed_ = true;
+  spend(pages());
+}
+
 void Grant::review(const ProcessSize& size) {
+  lapse_if_stalled();
   if (!is_kernels() || call_ || size.writable == 0) return;
   const size_t needed = pages_for(size, 0);
   count_used(std::min(own_pages_in(size), needed));

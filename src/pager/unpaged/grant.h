@@ -32,8 +32,7 @@ class Grant {
   /// What it has mapped, and will have to reserve when it touches it.
   size_t untouched_pages() const { return untouched_.bytes() / kPageBytes; }
   /// Gives up the reservation for one page that is being adopted, in the order of addresses. False
-  /// if the page is one that the process shares, which takes no memory of its own until room has
-  /// been made.
+  /// if room must be made first: the process shares the page, or its reservation has lapsed.
   bool prepay(uintptr_t address);
 
   /// For the next daemon. It counts once it has been given an owner.
@@ -88,6 +87,7 @@ class Grant {
   void prepare_fork(bool may_protect);
   void reserve_for_child();
   void finish(bool fits, int64_t result = 0);
+  void lapse_if_stalled();
   bool is_wasteful() const;
   void shrink_to_need();
   void await_hooks();
@@ -110,6 +110,7 @@ class Grant {
   /// The pages that the earlier one had taken over.
   size_t adopted_pages_ = 0;
   bool awaits_other_jobs_ = false;
+  bool has_lapsed_ = false;
   job::Grant* shared_ = nullptr;
   ProcessHandle process_;
   /// The program's large static arrays, which the kernel has mapped and nothing marks.
