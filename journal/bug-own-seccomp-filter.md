@@ -16,7 +16,30 @@ The agent's note of each opened file later brought `statx`, which a tester of th
 nothing tells of a filter that came through `exec`. The agent now calls `newfstatat`, as the loader does. `test_a_program_whose_filter_forbids_statx` has both cases, and its second failed before.
 Under a program's own filter it uses only `fstat`, and pages no file on FUSE.
 
+## A filter that fails `madvise`
+
+Each call to the node begins by emptying the doorbell. Where that failed, the call never arrived. [A fix](bug-raw-mlockall-gives-zeros.md) made that an error, and so ended programs that had run rightly on stale answers.
+We had thought that no other call empties a page and leaves it watched. `mremap` with `MREMAP_DONTUNMAP` does. Its fixer found the last three rows by reading.
+
+| What counted on the advice | Now |
+|---|---|
+| The doorbell | Its page is moved over the one below, and the node ignores those events. |
+| The freed end of the break. **It came back with its old bytes,** which `calloc` takes for zeros. | It is unmapped. |
+| The memory that is shared with the node, which a child inherited | The child maps its own in that place. |
+| The agent's state, which a child must find wiped, in a program that starts under the filter | That program runs outside the limit, and standard error says so. |
+
+`test_a_program_whose_filter_fails_madvise_goes_on` and five cases of `test_own_filters.py` failed before. It costs each program one `madvise` as it starts.
+
+## `realloc` after a raw `mlock`
+
+`mremap` fills what it adds to such a mapping, while the hook keeps evictions out. So the hook first asks by `msync` whether the mapping is locked. It did not dare that under a filter, and there `realloc` hung.
+It now gives `MADV_COLD` for the last page, which locked memory refuses, and asks only then. The case `locks` of `test_a_paged_program_changes_its_memory_under_a_filter` hung before, and `grows` shows that other memory needs no `msync`.
+It costs a paged process under a filter one `madvise` for each growth.
+
 ## Still open
+
+The agent's thread evicts by advice. If it has a filter that fails `madvise`, as in a forked child, no page leaves, and the job is ended with a message about locked memory.
+`test_a_child_is_paged_under_a_filter_that_fails_madvise` is expected to fail. Migration, which serves where the machine has swap, could evict instead. That was not built. Under such a filter `realloc` can also still hang, by reading.
 
 Every hook calls `rt_sigprocmask`, most call `madvise`, mapping a file needs a socket, and a forked child attaches itself. A filter that lists
 what it allows meets these. The second case of `test_a_program_overflows_its_node_under_a_filter_against` shows it, and is expected to fail.

@@ -16,5 +16,4 @@ What such a call has locked of the program's own memory stays resident, as that 
 
 **Cost.** Two more system calls for each paged mapping of a file, and one for each batch.
 
-**Still open.** A program's own seccomp filter that fails `madvise` gave the same zeros. Such a process now ends at its next call to the node, even where stale answers used to do no harm.
-No other call empties the doorbell and leaves it watched. `test_a_program_whose_filter_fails_madvise_goes_on` is expected to fail.
+A program's own seccomp filter that fails `madvise` gave the same zeros. This fix [ended such a process](bug-own-seccomp-filter.md#a-filter-that-fails-madvise) at first.

@@ -178,10 +178,6 @@ void note_self_sizing(char** arguments, char** environment) {
   if (!advice.empty()) note(advice);
 }
 
-void patch(std::span<const Redirect> redirects) {
-  if (!redirect_libc(redirects)) give_up("its C library cannot be patched");
-}
-
 // It runs before every other library's start-up code, libc's included, so `environ` is not set yet.
 // musl runs it later, and without arguments.
 __attribute__((constructor)) void start(int count, char** arguments, char** environment) {
@@ -245,8 +241,12 @@ void start_agent(int count, char** arguments, char** environment) {
   constexpr const char* kBreakpoint =
       "its debugger has a breakpoint in mmap or a like function; set that once it has started";
   if (has_tracer() && meets_breakpoint(execs)) return warn_unpaged(program, kBreakpoint);
-  patch(execs);
+  if (!redirect_libc(execs))
+    return warn_unpaged(program, "its code may not be changed, as under MemoryDenyWriteExecute");
   if (has_sanitizer()) return warn_unpaged(program, "its sanitizer maps memory by itself");
+  // A forked child would take its parent's state for its own.
+  if (failed(advise({}, MADV_WIPEONFORK)))
+    return warn_unpaged(program, "its seccomp filter refuses madvise");
   if (has_tracer() && meets_breakpoint(others)) return warn_unpaged(program, kBreakpoint);
   attach_program();
   look_at_preload(environment);
@@ -254,7 +254,7 @@ void start_agent(int count, char** arguments, char** environment) {
   if (!is_pageable) attach_now();
   const auto forked = [] { after_fork(0); };
   __register_atfork(before_fork, forked, forked, nullptr);
-  patch(others);
+  if (!redirect_libc(others)) give_up("its C library cannot be patched");
   follow_loader();
 }
 

@@ -316,7 +316,9 @@ long on_brk(uintptr_t wanted) {
       move_kernel_break(session, round_up(wanted, kOsPageBytes))) {
     const Range freed{round_up(wanted, kOsPageBytes),
                       std::min(round_up(program_break, kOsPageBytes), kernel_break)};
-    if (!freed.empty()) discard(session, freed, MADV_DONTNEED_LOCKED);
+    // The C library counts on zeros when the break rises again, whatever a filter has refused.
+    if (!freed.empty() && failed(discard(session, freed, MADV_DONTNEED_LOCKED)))
+      move_kernel_break(session, freed.start);
     program_break = wanted;
   } else {
     explain_refusal(-ENOMEM);

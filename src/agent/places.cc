@@ -41,7 +41,8 @@ long map_control(int fd) {
                          MAP_SHARED | fixed, fd, 0);
   if (failed(start)) return start;
   control.address = start;
-  advise(pages_at(start, sizeof(job::Control)), MADV_DONTFORK);
+  // Where a filter refuses this, a child puts its own in the place of the one that it inherits.
+  control.is_reserved = failed(advise(pages_at(start, sizeof(job::Control)), MADV_DONTFORK));
   return start;
 }
 

@@ -41,6 +41,8 @@ constexpr int64_t kUnanswered = INT64_MIN;
 bool is_known_to_node = false;
 
 constexpr const char* kNoThread = "no thread can be started for it; see ulimit -u";
+constexpr const char* kNewNamespace =
+    "it can start no thread, since its children get another PID namespace";
 constexpr const char* kNoWay = "its new root has no /proc";
 /// As the node says it.
 constexpr const char* kJobIsOver = "its job is over";
@@ -54,6 +56,7 @@ bool start_thread() {
   if (libc_clone == nullptr ||
       libc_clone(run_agent_thread, std::end(process->stack), kFlags | flags_against_tracer(),
                  nullptr, nullptr, nullptr, &process->has_thread) < 0) {
+    if (libc_clone != nullptr && errno == EINVAL) process->obstacle = kNewNamespace;
     return false;
   }
   while (process->started.load() == 0) {
@@ -88,6 +91,15 @@ void attach_child() {
   if (process->obstacle != nullptr || start_thread()) return;
   if (!has_anchor()) give_up(kNoThread);
   process->obstacle = kNoThread;
+}
+
+// The program may have locked it, with all its other memory. Or its filter may refuse all advice.
+void empty_doorbell() {
+  const Range doorbell = pages_at(reinterpret_cast<uintptr_t>(process->doorbell), kOsPageBytes);
+  if (failed(advise(doorbell, MADV_DONTNEED)) && failed(advise(doorbell, MADV_DONTNEED_LOCKED))) {
+    sys(SYS_mremap, doorbell.start, kOsPageBytes, kOsPageBytes,
+        MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, process->old_doorbell);
+  }
 }
 
 bool stay_unattached(const char* reason) {
@@ -173,9 +185,7 @@ bool Session::attach() const {
 
 int64_t Session::call(job::Call::Kind kind, Range range, uint64_t value) const {
   if (!attach()) return 0;
-  // The program may have locked it, with all its other memory.
-  const Range doorbell = pages_at(reinterpret_cast<uintptr_t>(process->doorbell), kOsPageBytes);
-  if (failed(advise(doorbell, MADV_DONTNEED))) advise(doorbell, MADV_DONTNEED_LOCKED);
+  empty_doorbell();
   job::Call& call = process->control->call;
   call.kind = kind;
   call.range = range;

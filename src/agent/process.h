@@ -67,8 +67,10 @@ struct Process {
   std::atomic<bool> has_small_pages;
   LineCalls lines;
 
+  /// The doorbell's page is moved here if it cannot be discarded.
+  alignas(kOsPageBytes) std::byte old_doorbell[kOsPageBytes];
   /// Missing unless a call has just been answered. It then starts with `number`.
-  alignas(kOsPageBytes) volatile uint64_t doorbell[kOsPageBytes / sizeof(uint64_t)];
+  volatile uint64_t doorbell[kOsPageBytes / sizeof(uint64_t)];
   /// Pages are moved here on their way out.
   std::byte staging[job::kStagingBytes];
   /// Never written. The node watches it with a second userfaultfd, which so hears of every fork.

@@ -304,6 +304,16 @@ def test_a_large_process_is_told_why_it_cannot_enter_a_user_namespace(cluster, w
     assert done.stdout == "-1\n" and "unshare(1)" in done.stderr
 
 
+def test_a_process_whose_children_get_a_pid_namespace_goes_on(cluster, work, user):
+    """It can start no thread. Its child can, and is paged."""
+    script = "import os; b'x' * 9**7; os._exit(os.wait()[1] if os.fork() else 0 in b'x' * 9**8)"
+    command = ["unshare", "-rp", "/usr/bin/python3", "-c", script]
+    done, report = run_job(cluster, work, command, **user)
+    assert done.returncode == 0, done.stderr
+    assert done.stderr.count("\n") == 1 and "PID namespace" in done.stderr
+    assert was_paged(report)
+
+
 @pytest.mark.parametrize("glibc", ["2.17", "2.28"])
 def test_the_static_client_runs_a_job_from_inside_an_old_image(cluster, work, data, user, glibc):
     if not (TOOLS / "programs").exists():

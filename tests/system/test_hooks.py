@@ -262,3 +262,18 @@ def test_a_librarys_own_function_gets_its_arguments(cluster, work, name):
     assert run(build, input=program).returncode == 0
     done, _ = run_job(cluster, work, [work / "own"])
     assert (done.returncode, done.stdout, done.stderr) == (0, "1 2 3 4", "")
+
+
+@pytest.mark.xfail(strict=True, reason="the agent's thread blocks every signal")
+def test_each_listed_thread_takes_a_signal(cluster):
+    """libcap's psx_syscall waits for that."""
+    script = """
+import ctypes, os, signal, time
+heap = b"x" * (8 << 20)
+signal.signal(signal.SIGUSR1, lambda *_: None)
+for thread in os.listdir("/proc/self/task"):
+    assert ctypes.CDLL(None).tgkill(os.getpid(), int(thread), signal.SIGUSR1) == 0
+    while int(open(f"/proc/self/task/{thread}/status").read().split("SigPnd:")[1].split()[0], 16):
+        time.sleep(0.01)
+"""
+    assert run_briefly(cluster.job(0, [sys.executable, "-c", script]), 3) == (0, "")

@@ -53,18 +53,7 @@ print(mmap.mmap(index.fileno(), 0, mmap.MAP_PRIVATE, mmap.PROT_READ).find(b"\\0"
 """
 
 
-@pytest.fixture
-def filtered(cluster, work):
+def test_a_program_whose_filter_fails_madvise_goes_on(cluster, work):
     (work / "index").write_bytes(b"x" * 32 * MIB)
-    return run_job(cluster, work, ["/usr/bin/python3", "-c", FILTERS])[0]
-
-
-def test_a_call_that_cannot_reach_the_node_gives_no_zeros(filtered):
-    outcome = (filtered.returncode, filtered.stdout)
-    is_ended = outcome == (125, "") and "no longer reach" in filtered.stderr
-    assert is_ended or outcome == (0, "-1\n"), filtered
-
-
-@pytest.mark.xfail(strict=True, reason="the agent has no other way to call its node")
-def test_a_program_whose_filter_fails_madvise_goes_on(filtered):
-    assert (filtered.returncode, filtered.stdout) == (0, "-1\n")
+    done, _ = run_job(cluster, work, ["/usr/bin/python3", "-c", FILTERS])
+    assert (done.returncode, done.stdout) == (0, "-1\n"), done

@@ -98,7 +98,9 @@ void Paging::inherit_events(const std::vector<kept::Found<kept::Event>>& recorde
 }
 
 void Paging::on_event(KernelMessage event, const HookNote& before) {
-  if (event.kind == Kind::discard && event.range.start == doorbell_.address) return;
+  // The agent empties its doorbell by a discard, or else by a move over the page below.
+  const uintptr_t rung = doorbell_.address - (event.kind == Kind::unmap ? kOsPageBytes : 0);
+  if (event.kind != Kind::fork && event.range.start == rung) return;
   if (event.kind == Kind::unmap) event.outcome = std::make_shared<UnmapOutcome>();
   if (!listener_.admit_event(event)) return;
   const auto mark = [this](Range range, uint8_t what) {
