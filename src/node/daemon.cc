@@ -16,11 +16,11 @@
 #include "node/controls.h"
 #include "node/handover.h"
 #include "node/headroom.h"
-#include "node/late_names.h"
 #include "node/own_cores.h"
 #include "node/service_manager.h"
 #include "os/descriptor_limit.h"
 #include "os/time_slice.h"
+#include "status/late_names.h"
 #include "swap/node_share.h"
 
 namespace pagelend {
@@ -112,7 +112,8 @@ struct Daemon {
   Handover handover{node, holder};
   swap::NodeShare swap_share{loop, node.cache, node.disk, node.admin, node.config.run_dir};
   Controls controls;
-  LateNames late_names{loop, node.config.hosts, [this] {
+  LateNames late_names{loop, node.config.hosts, [this](size_t unknown) {
+                         spdlog::info("more names resolve now; hosts with no address: {}", unknown);
                          node.cache.epochs.set_seeds(node.config.addresses());
                          node.volumes.set_seeds(node.config.addresses());
                          controls.hosts_changed();

@@ -9,6 +9,7 @@
 #include "config/config_file.h"
 #include "config/resolve.h"
 #include "os/processes.h"
+#include "status/late_names.h"
 #include "wire/udp_transport.h"
 
 namespace pagelend {
@@ -138,9 +139,11 @@ class Surveyor {
   Surveyor(const Config& config, size_t padding)
       : key_file_(config.key_file),
         names_(config.names()),
+        hosts_(config.hosts),
         transport_(loop_, {.boot = random_boot_id()}, load_key_file(key_file_)),
         router_(transport_),
-        survey_(loop_.timers(), router_, config.hosts, padding) {
+        survey_(loop_.timers(), router_, hosts_, padding),
+        late_names_(loop_, hosts_, [this](size_t) { survey_.set_hosts(hosts_); }) {
     transport_.deliver_to(router_);
   }
 
@@ -159,10 +162,12 @@ class Surveyor {
  private:
   std::filesystem::path key_file_;
   std::vector<std::string> names_;
+  std::vector<Host> hosts_;
   EventLoop loop_;
   UdpTransport transport_;
   Router router_;
   Survey survey_;
+  LateNames late_names_;
 };
 
 Json status_through_node(const Config& config) {

@@ -3,32 +3,71 @@
 import json
 import os
 import subprocess
+import urllib.request
 
 import pytest
 
 from pagelend.cluster import wait_for
 
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="needs a mount namespace")
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs a mount namespace")
-def test_nodes_that_start_before_their_names_resolve_meet_later(make_site):
-    site = make_site(2, started=False, hosts="late[0-1]")
-    lines = [f"{address} late{node}\n" for node, address in enumerate(site.hosts)]
-    (site.dir / "nsswitch.conf").write_text("hosts: files\n")
-    script = 'mount --bind $0 /etc/hosts; mount --bind nsswitch.conf /etc/nsswitch.conf; exec "$@"'
 
-    def on(node, *words):
+class LateSite:
+    """Each machine has an /etc/hosts of its own."""
+
+    def __init__(self, site):
+        self.site = site
+        self.lines = [f"{address} late{node}\n" for node, address in enumerate(site.hosts)]
+        (site.dir / "nsswitch.conf").write_text("hosts: files\n")
+
+    def on(self, node, *words):
+        script = (
+            'mount --bind $0 /etc/hosts; mount --bind nsswitch.conf /etc/nsswitch.conf; exec "$@"'
+        )
         prefix = ["unshare", "--mount", "sh", "-ec", script, f"hosts{node}"]
-        return [*prefix, site.program, *words, "--config", site.config(node)]
+        return [*prefix, self.site.program, *words, "--config", self.site.config(node)]
 
-    def members(node):
-        done = subprocess.run(on(node, "status", "--json"), cwd=site.dir, capture_output=True)
+    def members(self, node):
+        command = self.on(node, "status", "--json")
+        done = subprocess.run(command, cwd=self.site.dir, capture_output=True)
         return [each.get("members") for each in json.loads(done.stdout or "{}").get("nodes", [])]
 
+    def start_knowing_only_itself(self, node):
+        (self.site.dir / f"hosts{node}").write_text(self.lines[node])
+        command = self.on(node, "node", "--host", f"late{node}")
+        self.site.daemons[node] = subprocess.Popen(command, cwd=self.site.dir)
+        wait_for(lambda: self.members(node)[node : node + 1] == [1], "a node on its own")
+
+    def resolve_all(self):
+        for node in range(len(self.lines)):
+            (self.site.dir / f"hosts{node}").write_text("".join(self.lines))
+
+
+@pytest.fixture
+def late(make_site):
+    late = LateSite(make_site(2, started=False, hosts="late[0-1]"))
     for node in range(2):
-        (site.dir / f"hosts{node}").write_text(lines[node])
-        command = on(node, "node", "--host", f"late{node}")
-        site.daemons[node] = subprocess.Popen(command, cwd=site.dir)
-        wait_for(lambda node=node: members(node)[node : node + 1] == [1], "a node on its own")
-    for node in range(2):
-        (site.dir / f"hosts{node}").write_text("".join(lines))
-    wait_for(lambda: members(0) == [2, 2], "the nodes to meet", timeout=120)
+        late.start_knowing_only_itself(node)
+    return late
+
+
+def test_nodes_that_start_before_their_names_resolve_meet_later(late):
+    late.resolve_all()
+    wait_for(lambda: late.members(0) == [2, 2], "the nodes to meet", timeout=120)
+
+
+def test_a_monitor_that_starts_before_a_name_resolves_finds_that_node_later(late):
+    command = late.on(0, "monitor", "--port", "0")
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with subprocess.Popen(command, cwd=late.site.dir, stdout=subprocess.PIPE, text=True) as monitor:
+        try:
+            url = monitor.stdout.readline().strip() + "metrics"
+
+            def shows(up):
+                return f'node_up{{node="late1"}} {up}\n' in direct.open(url).read().decode()
+
+            wait_for(lambda: shows(0), "the node without an address")
+            late.resolve_all()
+            wait_for(lambda: shows(1), "the monitor to find it", timeout=120)
+        finally:
+            monitor.terminate()

@@ -9,12 +9,14 @@
 
 namespace pagelend {
 
-/// Goes on looking up the hosts that had no address when the node started, as happens when machines
+/// Goes on looking up the hosts that had no address at the start, as happens when machines
 /// return before their name server does.
 class LateNames {
  public:
+  using Found = std::function<void(size_t still_unknown)>;
+
   /// Fills the addresses into `hosts`, and then calls `found`.
-  LateNames(EventLoop& loop, std::vector<Host>& hosts, std::function<void()> found);
+  LateNames(EventLoop& loop, std::vector<Host>& hosts, Found found);
   LateNames(const LateNames&) = delete;
   LateNames& operator=(const LateNames&) = delete;
   /// Waits for at most one look-up.
@@ -27,7 +29,7 @@ class LateNames {
 
   EventLoop& loop_;
   std::vector<Host>& hosts_;
-  std::function<void()> found_;
+  Found found_;
   Duration pause_ = 1s;
   Timer look_;
   std::atomic<bool> ending_ = false;

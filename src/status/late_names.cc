@@ -1,6 +1,4 @@
-#include "node/late_names.h"
-
-#include <spdlog/spdlog.h>
+#include "status/late_names.h"
 
 #include "config/resolve.h"
 
@@ -14,7 +12,7 @@ bool is_unknown(const Host& host) { return host.address.host == 0; }
 
 }  // namespace
 
-LateNames::LateNames(EventLoop& loop, std::vector<Host>& hosts, std::function<void()> found)
+LateNames::LateNames(EventLoop& loop, std::vector<Host>& hosts, Found found)
     : loop_(loop),
       hosts_(hosts),
       found_(std::move(found)),
@@ -42,9 +40,8 @@ void LateNames::look() {
 void LateNames::take(const std::vector<Host>& hosts) {
   const auto unknown = std::ranges::count_if(hosts, is_unknown);
   if (unknown < std::ranges::count_if(hosts_, is_unknown)) {
-    spdlog::info("more names resolve now; hosts with no address: {}", unknown);
     hosts_ = hosts;
-    found_();
+    found_(static_cast<size_t>(unknown));
   }
   look_later();
 }
