@@ -131,9 +131,7 @@ toml::table parse_file(const std::filesystem::path& file) {
   }
 }
 
-}  // namespace
-
-Config read_config_file(const std::filesystem::path& file, uint64_t machine_bytes) {
+Config read_settings(const std::filesystem::path& file, uint64_t machine_bytes, bool is_node) {
   Config config{.memory_bytes = machine_bytes / 100 * kDefaultMemoryPercent,
                 .keep_free_bytes = machine_bytes / 100 * kDefaultKeepFreePercent,
                 .epoch = default_epoch(kUsualMachineBytes),
@@ -147,7 +145,7 @@ Config read_config_file(const std::filesystem::path& file, uint64_t machine_byte
       {"keep_free", [&](Value value) { config.keep_free_bytes = size_of(value, machine_bytes); }},
       {"lend", [&](Value value) { config.lend = switch_of(value); }},
       {"always_borrow", [&](Value value) { config.always_borrow = switch_of(value); }},
-      {"sealer", [&](Value value) { config.sealer = sealer_of(value); }},
+      {"sealer", [&](Value value) { config.sealer = is_node ? sealer_of(value) : 0; }},
       {"epoch", [&](Value value) { config.epoch = parse_epoch(text_of(value, "5s")); }},
       {"restart_wait",
        [&](Value value) { config.restart_wait = parse_duration(text_of(value, "2m")); }},
@@ -179,8 +177,14 @@ Config read_config_file(const std::filesystem::path& file, uint64_t machine_byte
   return config;
 }
 
+}  // namespace
+
+Config read_config_file(const std::filesystem::path& file, uint64_t machine_bytes) {
+  return read_settings(file, machine_bytes, true);
+}
+
 Config read_config_as_client(const std::filesystem::path& file) {
-  return read_config_file(file, uint64_t{1} << 62U);
+  return read_settings(file, uint64_t{1} << 62U, false);
 }
 
 }  // namespace pagelend

@@ -9,7 +9,7 @@ namespace pagelend {
 Config read_config_file(const std::filesystem::path& file, uint64_t machine_bytes);
 
 /// The same, for a command that only talks to nodes. Its own machine or cgroup may be smaller than
-/// theirs, so the sizes in the result mean nothing.
+/// theirs and lack their accounts, so the sizes and the sealer in the result mean nothing.
 Config read_config_as_client(const std::filesystem::path& file);
 
 }  // namespace pagelend

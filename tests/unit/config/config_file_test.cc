@@ -53,6 +53,14 @@ TEST(ConfigFile, ReadsEverySetting) {
   EXPECT_EQ(config.key_file, "/etc/x");
 }
 
+TEST(ConfigFile, OnlyANodeNeedsTheSealersAccount) {
+  const TemporaryFolder folder;
+  const auto file = folder.write("site.toml", "hosts = 'a'\nsealer = 'no-such-account'\nport = 9");
+  EXPECT_EQ(read_config_as_client(file).hosts[0].address.port, 9);
+  EXPECT_THAT([&] { read_config_file(file, 64 * kGiB); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("an account on this machine")));
+}
+
 TEST(ConfigFile, ReadsWhatWindowsEditorsSave) {
   EXPECT_EQ(read("\xEF\xBB\xBFhosts = 'a'\r\nmemory = '2G'\r\n").memory_bytes, 2 * kGiB);
 }
