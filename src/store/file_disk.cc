@@ -108,6 +108,17 @@ std::error_code check_place(int fd, const std::filesystem::path& path) {
   return {same ? 0 : ESTALE, std::generic_category()};
 }
 
+// A read that finds all its pages in the kernel's cache starts no read-ahead, which would stay
+// there. The kernel may cut longer advice short.
+void request_exactly(int fd, const Transfer& transfer) {
+  constexpr size_t kAdviceBytes = size_t{128} << 10U;
+  const size_t bytes = transfer.bytes();
+  for (size_t at = 0; at < bytes; at += kAdviceBytes) {
+    posix_fadvise(fd, static_cast<off_t>(transfer.offset + at),
+                  static_cast<off_t>(std::min(kAdviceBytes, bytes - at)), POSIX_FADV_WILLNEED);
+  }
+}
+
 std::error_code perform(int fd, const Transfer& transfer) {
   if (transfer.kind == Kind::sync) return error_of(fdatasync(fd));
   if (transfer.kind == Kind::discard) return discard(fd, transfer.offset, transfer.bytes());
@@ -165,6 +176,7 @@ class FileDisk::File : public DiskFile {
 
   void start_on_worker(const Transfer& transfer, DiskDone done) {
     workers_.lock()->run([this, &transfer, done = std::move(done)] {
+      if (drop_from_cache_) request_exactly(fd_->get(), transfer);
       std::error_code error = perform(fd_->get(), transfer);
       if (!error && transfer.kind == Kind::sync && !path_.empty())
         error = check_place(fd_->get(), path_);
