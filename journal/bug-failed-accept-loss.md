@@ -19,3 +19,15 @@ would then pass for the newest. The cost is that the loss can no longer be accep
 **That fix first lost data.** It mended the roots of such a volume as it was opened. A tester of volumes left a commit unfinished, and made the main root unreadable for a moment. The spare, whose map was never written, replaced it.
 Now a spare root with a damaged map allows no write at all, and there the acceptance still lasts only until a restart, as the command says. Nor is a root told as saved before both copies agree, which
 had got the good disk refused afterwards. `test_an_unfinished_commit_never_replaces_a_main_root_that_was_misread` fails without these.
+
+## Still open: a damaged map and main root
+
+There the acceptance lasts only until a restart. The volume is read-only either way, and `accept-loss` opens it again.
+`test_the_loss_of_a_volume_with_a_damaged_map_and_root_is_accepted_for_good` is expected to fail. None of these was built.
+
+| Where to record it | Why not |
+|---|---|
+| In the main root | It may only have been misread, and be the one that leads to all the data. |
+| In the spare | It may be the only sound root, and a power loss can tear the write. |
+| In the node's notes | A snapshot of the machine would pass for the newest. |
+| In a third root | That is another format. |

@@ -25,6 +25,14 @@ counted as telling it of the loss. The next FLUSH succeeded. Now only a FLUSH th
 had to write again. Now only a FLUSH clears it, so a client may get one EIO after `accept-loss`. `test_accepting_a_loss_does_not_stand_for_word_of_lost_writes` fails without that.
 
 **A fourth way.** A tester's client gave up its connection while the node stalled, and repeated its FLUSH on a new one. The closed connection had used up the error. Now it counts only once the
-kernel shows that a client has read all that it was sent. The kernel does not say how far one got that closes with replies unread, so the error comes again until some client has caught up.
+kernel shows that a client has read all that it was sent.
 `test_a_client_that_has_gone_does_not_take_word_of_lost_writes_with_it` fails without that.
 At first the node looked for that only every 10 ms, and the round `flushes` failed on connections that were made within that time. It now also looks as each client connects.
+
+**That fix repeated the error.** A tester of volumes ran `qemu-img bench`, which exits at the error with later replies unread, and it failed run after run. The kernel does not say how far such a client has read.
+Now the connection sends nothing after the error until the client has read it. That delays its next replies by up to 10 ms, once. `test_a_client_that_reads_no_more_than_word_of_lost_writes_has_had_it` fails without that.
+
+**A false error after a restore.** A tester of the operator's tools stopped a node, restored a backup and accepted the loss. The first FLUSH failed, which makes a mounted file system give up.
+The note had stayed after its commit was saved, and the older file looked like a daemon's loss. The commit now clears the note, which costs one more small write on a worker. No FLUSH waits for it, but the next write may.
+Comparing with the node's last noted commit would cost nothing. That was rejected, since a refused volume notes commits that it never made.
+`test_no_flush_fails_after_a_backup_was_restored` fails without the fix. A daemon that is killed between a commit and that write still leaves the note.

@@ -9,4 +9,8 @@ A tester of the fixes of volumes found them. None lost a write.
 | A snapshot that had only been read got the newest disk refused. | The cleaner made commits, which counted as writes that the newest disk lacks. | Nothing is cleaned until a client asks for a change. | `test_a_volume_that_is_only_read_makes_no_commit` |
 | On a full disk, a volume with no clients kept another shut, and the message said to disconnect them. | It had unsaved writes, and closing it would lose them. | The refusal is right. The message and the manual now say so. | None |
 
-**Cost.** An opening waits for those before it. After a restart, a volume gives space back only once it is written or trimmed.
+**Cost.** The opening of a large volume waits for those before it. After a restart, a volume gives space back only once it is written or trimmed.
+
+**A small volume then waited for a large one.** A tester of the operator's tools saw an empty volume wait 16 s behind another's map. A volume's size, and the space that its file takes, bound its map before that is read.
+Beside one map of any size, the node now reads those that cannot take more than a sixteenth of its memory together. That memory is not counted meanwhile.
+`test_a_small_volume_does_not_wait_for_the_map_of_a_large_one` fails without that.

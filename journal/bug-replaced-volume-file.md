@@ -14,4 +14,4 @@ Its fixer saw, by reading, that `create` and `delete` synced the folder that the
 
 **What is left.** A file that is written over in place is damaged like any other, and its pages fail their checksums.
 
-The tester also met two costs of earlier fixes, which the manual now names. The first FLUSH after a restore fails once, since the node had promised a later commit. And maps are read one at a time, so an empty volume waits for a large one.
+The tester also met two costs of earlier fixes: [a false FLUSH error after a restore](bug-flush-after-daemon-death.md), and [an empty volume that waited for a large one](bug-openings-of-volumes.md).

@@ -11,3 +11,6 @@ concurrent writes can pass it, so volumes that were open together fit again. A v
 `test_volumes_of_different_runs_take_turns_in_the_nodes_memory` and `test_a_volume_of_a_larger_node_opens_and_its_tables_show_as_an_excess` fail without the fix.
 
 A closed volume's map is read again for its next client. Closing frees all tables in one turn of the loop. A map is read before it is known to fit, which takes about a quarter of its tables for that time, uncounted.
+
+**Writes closed nothing.** A volume without clients kept its tables, and another's writes to new regions got ENOSPC until a restart. This was found by reading. Such a write now waits until idle volumes are closed, or a deleted one's tables are gone.
+`test_a_volume_without_clients_gives_its_tables_up_to_one_that_is_written` fails without that. The cost is that the closed volume's next client may be refused while the other is in use, as after a restart.

@@ -34,6 +34,11 @@ bool is_unused(const Catalog::Entry& entry) {
   return entry.volume.use_count() == 1 && !entry.hidden && !entry.renewing;
 }
 
+// The most that reading its map can take, in leaves. The reads under way count as 16.
+size_t map_weight(const Catalog::Entry& entry) {
+  return 16 + std::min(entry.size_bytes / volume::kFanout, entry.stored_bytes()) / kPageBytes;
+}
+
 std::string cannot_open(const std::string& name, const Catalog::Entry& entry) {
   return fmt::format("volume {} cannot be opened: {}", name, entry.error);
 }
@@ -70,7 +75,8 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
                  std::bind_front(&FileDisk::measure, &disk),
                  std::bind_front(&Catalog::committed, this),
                  std::bind_front(&Catalog::number_commit, this),
-                 std::bind_front(&Promises::make, &promises_)},
+                 std::bind_front(&Promises::make, &promises_),
+                 std::bind_front(&Catalog::free_tables, this)},
       outdated_(std::move(outdated)),
       witnesses_(cache.context, cache.epochs.members(), {config.addresses(), config.epoch, date},
                  std::bind_front(&Catalog::standing_changed, this)),
@@ -139,6 +145,7 @@ void Catalog::committed(const std::string& name, volume::CommitId id) {
   if (found == entries_.end()) return;
   Entry& entry = found->second;
   if (!entry.volume || entry.volume->log().last_commit() != id) return;
+  promises_.keep(name, id);
   if (entry.awaits_generation) {
     if (id.generation != entry.volume->log().root().id.generation) return;
     entry.awaits_generation = false;
@@ -267,12 +274,28 @@ void Catalog::load(const std::string& name, Opened done) {
   entry.loading.push_back(std::move(done));
   if (entry.loading.size() > 1) return;
   to_load_.push_back(name);
-  if (to_load_.size() == 1) load_next();
+  load_more();
 }
 
-// A map is not charged until its volume is known to fit, so only one is read at a time.
-void Catalog::load_next() {
-  const std::string name = to_load_.front();
+// A map is not charged until its volume is known to fit. So only one of any size is read at a time,
+// and beside it those that cannot take more than a sixteenth of the node's memory together.
+void Catalog::load_more() {
+  size_t room = resources_.most_leaves() / 2;
+  for (const auto& [name, weight] : small_maps_) room -= std::min(room, weight);
+  for (const std::string& name : std::exchange(to_load_, {})) {
+    if (const size_t weight = map_weight(entries_.at(name)); weight <= room) {
+      room -= small_maps_[name] = weight;
+    } else if (large_map_.empty()) {
+      large_map_ = name;
+    } else {
+      to_load_.push_back(name);
+      continue;
+    }
+    read_map(name);
+  }
+}
+
+void Catalog::read_map(const std::string& name) {
   const Entry& entry = entries_.at(name);
   promises_.check(name, entry.found, [this, name](std::error_code) {
     folder_.load(name, entries_.at(name).file_id, std::bind_front(&Catalog::loaded, this, name));
@@ -287,9 +310,7 @@ void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> ima
   if (image && image->root.owner_uid != entry.owner) {
     entry.error = VolumeFolder::explain(make_error_code(std::errc::file_exists));
   } else if (image && !make_room_for(image->map.leaves())) {
-    if (std::ranges::any_of(entries_, [](const auto& each) {
-          return is_unused(each.second) && !each.second.volume->log().is_failing();
-        })) {
+    if (can_close_a_volume()) {
       entry.image = std::move(image);
       return offer_again_.no_later_than(resources_.timers.now() + 100ms);
     }
@@ -307,8 +328,9 @@ void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> ima
     entry.file = image->file;
     entry.volume = std::make_shared<volume::Volume>(resources_, resident_, name, std::move(image));
   }
-  to_load_.pop_front();
-  if (!to_load_.empty()) load_next();
+  small_maps_.erase(name);
+  if (large_map_ == name) large_map_.clear();
+  load_more();
   for (const Opened& done : std::exchange(entry.loading, {})) {
     done(entry.volume, cannot_open(name, entry));
   }
@@ -335,7 +357,22 @@ bool Catalog::make_room_for(size_t leaves) {
   return others == 0 || others + leaves <= most + most / 8;
 }
 
+bool Catalog::can_close_a_volume() const {
+  return std::ranges::any_of(entries_, [](const auto& each) {
+    return is_unused(each.second) && !each.second.volume->log().is_failing();
+  });
+}
+
+bool Catalog::free_tables(std::function<void()> try_again) {
+  if (deleted_.empty() && !can_close_a_volume()) return false;
+  awaiting_tables_.push_back(std::move(try_again));
+  offer_again_.no_later_than(resources_.timers.now() + 10ms);
+  return true;
+}
+
 void Catalog::offer_again() {
+  if (!awaiting_tables_.empty()) make_room_for(1);
+  for (const auto& try_again : std::exchange(awaiting_tables_, {})) try_again();
   for (auto& [name, entry] : entries_) {
     if (entry.image) loaded(name, std::move(entry.image), "");
   }
@@ -476,7 +513,10 @@ void Catalog::dismantle() {
 void Catalog::flush_all(std::function<void()> done) {
   const auto left = std::make_shared<size_t>(entries_.size() + 1);
   const auto finish = [this, left, done = std::move(done)] {
-    if (--*left == 0) last_commits_.when_written([done](std::error_code) { done(); });
+    if (--*left > 0) return;
+    last_commits_.when_written([this, done](std::error_code) {
+      promises_.when_written([done](std::error_code) { done(); });
+    });
   };
   for (const auto& [name, entry] : entries_) {
     if (!entry.volume) {

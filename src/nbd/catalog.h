@@ -88,10 +88,13 @@ class Catalog : public Exports {
   void note_commit(const std::string& name);
   void unless_refused(const std::string& name, const Opened& done, std::function<void()> action);
   void load(const std::string& name, Opened done);
-  void load_next();
+  void load_more();
+  void read_map(const std::string& name);
   void loaded(const std::string& name, std::unique_ptr<volume::Image> image,
               const std::string& error);
   bool make_room_for(size_t leaves);
+  bool can_close_a_volume() const;
+  bool free_tables(std::function<void()> try_again);
   void offer_again();
   void when_settled(const std::string& name, std::function<void()> action);
   bool stands(const std::string& name, volume::Standing standing) const;
@@ -115,8 +118,11 @@ class Catalog : public Exports {
   Timer dismantle_;
   /// These must not commit again, and cannot be destroyed from their own callbacks.
   std::vector<std::shared_ptr<volume::Volume>> abandoned_;
-  /// The first is being loaded.
-  std::deque<std::string> to_load_;
+  std::vector<std::string> to_load_;
+  /// Those that are being loaded: one of any size, and others with the leaves that they may have.
+  std::string large_map_;
+  std::map<std::string, size_t> small_maps_;
+  std::vector<std::function<void()>> awaiting_tables_;
   Timer destroy_abandoned_;
   Timer inspect_again_;
   Duration inspection_pause_ = 1s;

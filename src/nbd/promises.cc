@@ -9,6 +9,11 @@ void Promises::make(const std::string& name, volume::CommitId id, DiskDone done)
   file_.when_written(std::move(done));
 }
 
+void Promises::keep(const std::string& name, volume::CommitId saved) {
+  const Promise last = of(name);
+  if (last.id != volume::CommitId{} && last.id <= saved) file_.put(name, Promise{{}, last.broken});
+}
+
 void Promises::check(const std::string& name, volume::CommitId found, DiskDone done) {
   if (of(name).id <= found) return done({});
   spdlog::error("volume {} lost unsaved writes with the last daemon: its next FLUSH fails", name);

@@ -14,12 +14,15 @@ class Promises {
       : file_(timers, disk, std::move(path), RecordFile::Saving::at_once) {}
 
   void make(const std::string& name, volume::CommitId id, DiskDone done);
+  /// This commit has been saved. A file that lacks it later is an old copy, and no daemon's loss.
+  void keep(const std::string& name, volume::CommitId saved);
   /// The volume's file has this commit. It must get no other before `done` is called.
   void check(const std::string& name, volume::CommitId found, DiskDone done);
   /// Whether answered writes were lost, and nobody has been told.
   bool is_broken(const std::string& name) const { return of(name).broken; }
   void told(const std::string& name);
   void forget(const std::string& name) { file_.erase(name); }
+  void when_written(DiskDone done) { file_.when_written(std::move(done)); }
 
  private:
   struct Promise {

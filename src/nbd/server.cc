@@ -32,7 +32,7 @@ class Server::Connection {
   bool uses(const volume::Volume& volume) const {
     return handshake_.agreed() != nullptr && handshake_.agreed()->volume.get() == &volume;
   }
-  bool awaits_delivery() { return session_ && session_->awaits_delivery(); }
+  void notice_reading() { stream_.notice_reading(); }
   bool abandoned() const { return stream_.abandoned(); }
 
  private:
@@ -91,14 +91,14 @@ class Server::Connection {
       sent = stream_.queued_pieces() < queued;
     }
     steps >= kMaxStepsInTurn ? work_.next_turn() : work_.cancel();
-    if (awaits_delivery()) work_.no_later_than(server_.loop_.timers().now() + kDeliveryPoll);
+    if (stream_.holds_output()) work_.no_later_than(server_.loop_.timers().now() + kDeliveryPoll);
     if (departure_ != kStillThere && !session_->may_write()) {
       for (Connection& each : server_.connections_) {
         if (each.is_behind_) each.work_.soon();
       }
     }
     const bool ended = session_ ? session_->ended() : handshake_.ended() || stream_.exhausted();
-    if (ended && stream_.queued_pieces() == 0) {
+    if (ended && stream_.queued_pieces() == 0 && !stream_.holds_output()) {
       server_.connections_.remove_if([this](const Connection& each) { return &each == this; });
     }
   }
@@ -133,7 +133,7 @@ Server::~Server() = default;
 
 void Server::accept_client(ClientSocket socket, uid_t user) {
   // The client may have come because it has just read of lost writes, and must not do so again.
-  for (Connection& each : connections_) each.awaits_delivery();
+  for (Connection& each : connections_) each.notice_reading();
   const auto of_user =
       static_cast<size_t>(std::ranges::count(connections_, user, &Connection::user));
   if (of_user < kMaxConnectionsOfUser && connections_.size() < max_connections_) {

@@ -37,11 +37,6 @@ bool Session::may_write() const {
          });
 }
 
-bool Session::awaits_delivery() {
-  if (told_ && stream_.has_delivered()) std::exchange(told_, {})();
-  return static_cast<bool>(told_);
-}
-
 bool Session::step() {
   took_long_ = false;
   const bool window = has_window();
@@ -245,11 +240,10 @@ void Session::finish_part(Place request) {
     request->fail(error);
     wake_();
     // After any other error, the client takes it that its writes are still to be saved.
-    if (!error && request->command == Command::flush && terms_.untold_loss) {
-      request->fail(make_error_code(std::errc::io_error));
-      told_ = std::exchange(terms_.untold_loss, {});
-    }
+    const bool tells = !error && request->command == Command::flush && terms_.untold_loss;
+    if (tells) request->fail(make_error_code(std::errc::io_error));
     reply(request);
+    if (tells) stream_.hold_until_read(std::exchange(terms_.untold_loss, {}));
   });
   const bool saves = request->command == Command::flush || (request->flags & kFua) != 0;
   saves ? terms_.volume->flush(std::move(answer)) : terms_.volume->promise(std::move(answer));

@@ -34,9 +34,6 @@ class Session {
   bool took_long() const { return took_long_; }
   /// The connection must be closed, once its output is sent.
   bool ended() const { return state_ == State::ended; }
-  /// Whether the client has yet to read the error that tells of lost writes. Only this call finds
-  /// out that it has.
-  bool awaits_delivery();
   /// The client has gone, so nothing more is read for it.
   void skip_reads() { skips_reads_ = true; }
   /// It may yet change the volume.
@@ -71,8 +68,6 @@ class Session {
   Window& window_;
   std::function<void()> wake_;
   std::function<bool()> is_turn_;
-  /// The `untold_loss` of the terms, once its error has been sent.
-  std::function<void()> told_;
   State state_ = State::serving;
   std::list<Request> requests_;
   /// The request whose parts are being begun.

@@ -35,8 +35,12 @@ class Stream {
   void send(Frame page, size_t from, size_t to);
   /// Writes what the socket takes. Output for a client that has gone is dropped.
   void transmit();
-  /// The client has read all that was sent.
-  bool has_delivered() const;
+  /// Holds later output back until the client has read what was sent so far, or has gone. Only in
+  /// the first case it calls `read`.
+  void hold_until_read(std::function<void()> read);
+  bool holds_output() const { return static_cast<bool>(when_read_); }
+  /// No event tells that the client has read. Only this call and `transmit` find it out.
+  void notice_reading();
   size_t queued_pieces() const { return output_.size(); }
   size_t queued_pages() const { return queued_pages_; }
 
@@ -48,6 +52,8 @@ class Stream {
   };
 
   void receive();
+  size_t pieces_to_send() const { return holds_output() ? pieces_to_read_ : output_.size(); }
+  bool has_delivered() const;
   void drop_output(size_t bytes);
 
   ClientSocket socket_;
@@ -61,6 +67,9 @@ class Stream {
   bool lost_output_ = false;
   std::deque<Piece> output_;
   size_t queued_pages_ = 0;
+  /// The part of `output_` that is not held back.
+  size_t pieces_to_read_ = 0;
+  std::function<void()> when_read_;
   /// Empty once the client has hung up, which the loop would report for ever.
   std::optional<Watch> watch_;
 };

@@ -324,6 +324,19 @@ def test_an_unfinished_commit_never_replaces_a_main_root_that_was_misread(cluste
     assert read(uri) == b"old"
 
 
+@pytest.mark.xfail(strict=True, reason="neither root may be written, so nothing records it")
+def test_the_loss_of_a_volume_with_a_damaged_map_and_root_is_accepted_for_good(cluster, history):
+    uri, old = history
+    with open(old / "v.volume", "r+b") as file:
+        file.truncate(64 * PAGE)
+    settle_witnesses(cluster)
+    return_on(cluster, old)
+    volume(cluster, "accept-loss")
+    restart(cluster)
+    with connect(uri) as client:
+        assert client.is_read_only()
+
+
 def move_in(cluster, elsewhere):
     """The machine of the other cluster takes the address of node 0."""
     elsewhere.kill_daemon(0, signal.SIGTERM)

@@ -8,6 +8,8 @@ import os
 import random
 import select
 import shutil
+import signal
+import struct
 import subprocess
 import threading
 from pathlib import Path
@@ -286,8 +288,7 @@ def restart_daemon(cluster):
     cluster.restart(0)
 
 
-def test_a_flush_fails_once_if_answered_writes_died_with_the_daemon(cluster):
-    uri = cluster.create_volume(0, "v", "1M")
+def lose_a_write(cluster, uri):
     client = nbd.NBD()
     client.connect_uri(uri)
     cluster.fault(0, disk_full=True)  # So that the write is not saved, however slow this is.
@@ -295,6 +296,11 @@ def test_a_flush_fails_once_if_answered_writes_died_with_the_daemon(cluster):
     cluster.kill_daemon(0)
     cluster.fault(0)
     cluster.restart(0)
+
+
+def test_a_flush_fails_once_if_answered_writes_died_with_the_daemon(cluster):
+    uri = cluster.create_volume(0, "v", "1M")
+    lose_a_write(cluster, uri)
     with connect(uri) as client:
         assert client.pread(4, 0) == bytes(4)
         client.pwrite(b"later", PAGE, nbd.CMD_FLAG_FUA)
@@ -331,13 +337,7 @@ def test_a_flush_that_fails_anyway_does_not_stand_for_word_of_lost_writes(cluste
 @pytest.mark.parametrize("closes", ["before its flush", "with the error unread"])
 def test_a_client_that_has_gone_does_not_take_word_of_lost_writes_with_it(cluster, closes):
     uri = cluster.create_volume(0, "v", "1M")
-    client = nbd.NBD()
-    client.connect_uri(uri)
-    cluster.fault(0, disk_full=True)
-    client.pwrite(b"lost", 0)
-    cluster.kill_daemon(0)
-    cluster.fault(0)
-    cluster.restart(0)
+    lose_a_write(cluster, uri)
     client = nbd.NBD()
     client.connect_uri(uri)
     cluster.pause(0)
@@ -353,15 +353,53 @@ def test_a_client_that_has_gone_does_not_take_word_of_lost_writes_with_it(cluste
             later.flush()
 
 
-def test_accepting_a_loss_does_not_stand_for_word_of_lost_writes(cluster):
+def test_a_client_that_reads_no_more_than_word_of_lost_writes_has_had_it(cluster):
     uri = cluster.create_volume(0, "v", "1M")
+    lose_a_write(cluster, uri)
     client = nbd.NBD()
     client.connect_uri(uri)
-    cluster.fault(0, disk_full=True)
-    client.pwrite(b"lost", 0)
-    cluster.kill_daemon(0)
-    cluster.fault(0)
+    client.aio_flush()
+    assert select.select([client.aio_get_fd()], [], [], 60)[0]
+    client.aio_pwrite(b"next", 0)
+    with connect(uri) as other:
+        wait_for(lambda: other.pread(4, 0) == b"next", "the request after the flush")
+    assert struct.unpack(">4xI8x", os.read(client.aio_get_fd(), 16)) == (errno.EIO,)
+    del client
+    with connect(uri) as client:
+        client.flush()
+
+
+def test_requests_go_on_after_word_of_lost_writes(cluster):
+    uri = cluster.create_volume(0, "v", "8M")
+    lose_a_write(cluster, uri)
+    with connect(uri) as client:
+        errors = []
+        for _ in range(4):
+            client.aio_pread(nbd.Buffer(8 * MIB), 0, lambda error: errors.append(error.value))
+            client.aio_flush(lambda error: errors.append(error.value))
+        while client.aio_in_flight():
+            assert client.poll(60_000)
+    assert sorted(errors) == [0] * 7 + [errno.EIO]
+
+
+def test_no_flush_fails_after_a_backup_was_restored(cluster):
+    uri, file = cluster.create_volume(0, "v", "1M"), cluster.store_dir(0) / "v.volume"
+    backup = file.read_bytes()
+    with connect(uri) as client:
+        client.pwrite(b"new", 0)
+        client.flush()
+    cluster.kill_daemon(0, signal.SIGTERM)
+    file.write_bytes(backup)
     cluster.restart(0)
+    cluster.call("volume", "accept-loss", *cluster.target(0), "v")
+    with connect(uri) as client:
+        client.flush()
+        assert client.pread(3, 0) == bytes(3)
+
+
+def test_accepting_a_loss_does_not_stand_for_word_of_lost_writes(cluster):
+    uri = cluster.create_volume(0, "v", "1M")
+    lose_a_write(cluster, uri)
     cluster.call("volume", "accept-loss", *cluster.target(0), "v")
     with connect(uri) as client:
         assert client.pread(4, 0) == bytes(4)

@@ -93,8 +93,11 @@ bool Log::has_much_data(PageIndex first, PageIndex end) const {
 }
 
 bool Log::has_room_for(PageIndex page) const {
-  if (resources_.free_disk_bytes() < Resources::kReserveBytes / (is_hole(page) ? 1 : 2))
-    return false;
+  return resources_.free_disk_bytes() >= Resources::kReserveBytes / (is_hole(page) ? 1 : 2) &&
+         has_tables_for(page);
+}
+
+bool Log::has_tables_for(PageIndex page) const {
   return image_->map.has_leaf_for(page) || resources_.leaves < resources_.most_leaves();
 }
 

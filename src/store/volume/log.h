@@ -33,6 +33,8 @@ struct Resources {
   /// Leaves word for the next daemon that writes are lost if it finds a commit before this one.
   std::function<void(const std::string& name, CommitId, DiskDone)> promise =
       [](const auto&, CommitId, const DiskDone& done) { done({}); };
+  /// Whether tables that nobody uses can be freed. If so, it calls its argument later.
+  std::function<bool(std::function<void()>)> free_tables = [](const auto&) { return false; };
   size_t unwritten_pages = 0;
   size_t leaves = 0;
   /// The memory that is charged for those leaves.
@@ -86,6 +88,7 @@ class Log : Backing {
   void admit_erasure(DiskDone done);
   /// Whether the node's disk and tables have room for data at this page.
   bool has_room_for(PageIndex page) const;
+  bool has_tables_for(PageIndex page) const;
   /// The disk is tight, and `admit` waits for space that is on its way back.
   bool awaits_room() const { return is_freeing() && disk_is_tight(); }
   /// The disk is full, and a commit would give much of it back.
