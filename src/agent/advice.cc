@@ -1,6 +1,7 @@
 #include <sys/mman.h>
 #include <sys/prctl.h>
 
+#include "agent/anchors.h"
 #include "agent/files.h"
 #include "agent/grant.h"
 #include "agent/guards.h"
@@ -45,6 +46,13 @@ bool forks_end_soon(const Session& /*session*/) {
   return process->forks == 0 || is_orphan();
 }
 
+// The kernel takes some advice only for anonymous memory. It would take a paged file for that, and
+// a shared heap for a file.
+void show_true_kind(const Session& session, Range range) {
+  may_hold_paged_file(range) && has_anchor_in(range) ? unpage_files(session, range)
+                                                     : unshare_heap(session, range);
+}
+
 long advise_and_tell(const Session& session, Range range, int advice, Kind kind) {
   const auto give = [=] { return advise(range, advice); };
   const long result = kind == Kind::on_fork ? between_evictions(give, range) : give();
@@ -59,7 +67,7 @@ long advise_between_forks(Range range, int advice) {
   for (;; sys(SYS_nanosleep, &kPause, nullptr)) {
     const Session session;
     if (!forks_end_soon(session)) continue;
-    if (advice == MADV_WIPEONFORK) unshare_heap(session, range);
+    if (advice == MADV_WIPEONFORK) show_true_kind(session, range);
     if (!session.is_granted()) session.call(Kind::on_fork, {});
     return advise_and_tell(session, range, advice, Kind::on_fork);
   }
@@ -71,7 +79,8 @@ long advise_between_forks(Range range, int advice) {
 // has agreed to free is reclaimed at once, since the node would not hear when the kernel took it.
 // That leaves a page that is pinned or shared, which the node must find again.
 long discard(const Session& session, Range range, int advice) {
-  if (advice == MADV_FREE || advice == kInstallGuard) unshare_heap(session, range);
+  if (advice == MADV_FREE) show_true_kind(session, range);
+  if (advice == kInstallGuard) unshare_heap(session, range);
   reserve_for_discard(session, range);
   job::Grant& grant = own_grant();
   grant.discard_start = range.start;

@@ -63,6 +63,11 @@ bool anchor(Range mapping, int fd) {
   return true;
 }
 
+bool has_anchor_in(Range range) {
+  return std::ranges::any_of(all_parts(),
+                             [=](const Part& part) { return part.range.overlaps(range); });
+}
+
 bool release_anchors(Range range) {
   bool any = false;
   for (Part& part : all_parts()) {

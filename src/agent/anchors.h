@@ -14,6 +14,8 @@ void reserve_anchors();
 /// Keeps the open file as long as any of `mapping` is mapped. False if the process has too many.
 bool anchor(Range mapping, int fd);
 
+bool has_anchor_in(Range range);
+
 /// What was mapped in the range has gone. False if none of it had an anchor.
 bool release_anchors(Range range);
 

@@ -219,6 +219,18 @@ SCENARIO(file_mapping_changes) {
   EXPECT(grown != MAP_FAILED && holds(grown, 8 * kMiB, 4));
 }
 
+SCENARIO(file_refuses_advice_for_anonymous_memory) {
+  const int file = make_file("index", kOverflow, 4);
+  for (const auto [advice, kind] :
+       {std::pair(MADV_FREE, MAP_PRIVATE), {MADV_WIPEONFORK, MAP_SHARED}}) {
+    char* mapped = map(kOverflow, PROT_READ, kind, file);
+    EXPECT(holds(mapped, kOverflow, 4) && (!is_job() || resident_bytes() < 24 * kMiB));
+    EXPECT(madvise(mapped, kMiB, advice) == -1 && errno == EINVAL);
+    in_child([=] { EXPECT(holds(mapped, 2 * kMiB, 4)); });
+    EXPECT(munmap(mapped, kOverflow) == 0);
+  }
+}
+
 SCENARIO(write_to_a_read_only_page_that_is_on_its_way) {
   const int file = make_file("index", kOverflow, 4);
   for (size_t at = 0; at < kOverflow; at += 2 * kMiB) {
