@@ -26,6 +26,10 @@ Two testers of this fix found four more cases.
 | With the keeper stopped, those names piled up, and a job was ended after 5,500 forks | An unsent name is withdrawn if its process has left no core | `test_children_that_left_no_core_do_not_pile_up_for_a_stopped_keeper` |
 | Ctrl-C ended the wait of `pagelend run` in silence, without a report | It writes the report and calls the core incomplete. The keeper goes on. | `test_a_signal_that_ends_the_wait_for_a_core_does_not_hide_that` |
 
+A child's dump of under 0.1 s went unreported if the child had only just raised its limit, or if the kernel never read its Control block. The node now also asks for the exit status of each paged process: `/proc` has it until the process is reaped,
+and from Linux 6.15 its pidfd has it afterwards. `test_a_childs_quick_dump_is_reported` failed before. That status may be the next program's, so the hook of `exec` leaves a note, without which
+`test_the_core_of_the_next_program_is_not_taken_for_its_own` fails. `PIDFD_INFO_COREDUMP` looked simpler, but Linux 7.3 did not set it for a dump to a file.
+
 **Cost.** Each attached process's limits are read up to 20 times a second. If they allow a core, so is its folder, and with plain core files a write to an evicted page takes two faults.
 That took a tester's job that only rewrites its heap from 3.0 s to 4.6 s. Completing 400 MB from a disk of 8 ms took 18 s on a node of 32 MB.
 The file holds paged files whole, where a plain run's only names them. Pages are sent one run at a time, which is at most 256 KB for each round trip or seek.
@@ -53,4 +57,4 @@ In the first three cases `pagelend run` says that the core is incomplete, unless
 | The daemon dies meanwhile | A dead process has no records. The same is said if the node cannot vouch for a page: one with a pinned half, or one whose mapping was changing. |
 | The job reads the file at once | The kernel tells the parent as soon as the process has ended, and only a tracer that was attached before can put that off. Nothing announces a dump, so every process would have to be traced always, which shuts debuggers out. `test_a_core_file_is_whole_when_the_parent_hears_of_the_crash` is expected to fail. |
 | A child of a raw `fork` or of `vfork` dumps | It has no Control block of its own, and the node does not know its pid. |
-| A child dumps within 0.1 s, and has just raised its limit, or the kernel never reads its Control block | That is so under a filter without shared memory, or a limit that cuts the file earlier. Only the child's parent is told of the dump. |
+| Before Linux 6.15, a child dumps within 0.1 s and is reaped at once. It has just raised its limit, or the kernel never reads its Control block. | That is so under a filter without shared memory, or a limit that cuts the file earlier. Only the child's parent is told of the dump. `test_a_childs_quick_dump_is_reported` is expected to fail there. |

@@ -267,6 +267,9 @@ struct Control {
   /// Set by the agent: how often code from a file has been loaded. The thread that counts then
   /// waits at the gate, so the code cannot run during a hold that has not seen the count.
   std::atomic<uint32_t> loads_of_code;
+  /// Set by the agent: threads that are inside exec, so that what ends the process next may be
+  /// another program's doing.
+  std::atomic<uint32_t> execs;
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
   /// Nobody uses it, so it has a page only once the kernel has read it for a core. A daemon of
   /// 0.2.0 makes no room for it.

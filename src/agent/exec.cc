@@ -19,8 +19,14 @@ constexpr size_t kMaxStackBytes = 8192;
 
 long execute(int folder, const char* path, char* const* arguments, char* const* environment,
              int flags) {
-  if (folder == AT_FDCWD && flags == 0) return sys(SYS_execve, path, arguments, environment);
-  return sys(SYS_execveat, folder, path, arguments, environment, flags);
+  const bool is_attached =
+      process != nullptr && process->control != nullptr && process->pid == sys(SYS_getpid);
+  if (is_attached) ++process->control->execs;
+  const long result = folder == AT_FDCWD && flags == 0
+                          ? sys(SYS_execve, path, arguments, environment)
+                          : sys(SYS_execveat, folder, path, arguments, environment, flags);
+  if (is_attached) --process->control->execs;
+  return result;
 }
 
 bool is_ready(char* const* environment, const char* agent) {

@@ -10,6 +10,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <fstream>
 #include <iterator>
@@ -20,6 +21,15 @@ namespace {
 
 /// SO_PEERPIDFD, of Linux 6.5.
 constexpr int kPeerPidfd = 77;
+
+/// The first version of `struct pidfd_info`, with what PIDFD_INFO_EXIT of Linux 6.15 asks for.
+struct PidfdInfo {
+  static constexpr uint64_t kExit = 8;
+
+  uint64_t mask = kExit;
+  std::array<uint32_t, 13> ids{};
+  int32_t exit_status = 0;
+};
 
 Fd open_file(pid_t thread, const char* name, int flags = O_RDONLY) {
   return Fd(open(fmt::format("/proc/{}/{}", thread, name).c_str(), flags | O_CLOEXEC));
@@ -86,6 +96,18 @@ ProcessHandle::Life ProcessHandle::life() const {
 
 void ProcessHandle::kill() const {
   if (is_users(pid_)) syscall(SYS_pidfd_send_signal, fd(), SIGKILL, nullptr, 0);
+}
+
+// The pid is the process's own until that has been reaped, and from then on the pidfd knows.
+std::optional<int> ProcessHandle::exit_status() const {
+  std::optional<int> shown;
+  if (std::ranges::none_of(threads_of(pid_), [this](pid_t each) { return has_memory(each); }))
+    shown = stat_of(pid_).exit_status;
+  if (syscall(SYS_pidfd_send_signal, fd(), 0, nullptr, 0) == 0) return shown;
+  PidfdInfo info;
+  const bool is_known =
+      ioctl(fd(), _IOWR(0xff, 11, PidfdInfo), &info) == 0 && (info.mask & PidfdInfo::kExit) != 0;
+  return is_known ? std::optional(info.exit_status) : std::nullopt;
 }
 
 Fd ProcessHandle::open(const char* name, int flags) const {

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 
 #include "os/processes.h"
 
@@ -44,6 +45,10 @@ class ProcessHandle {
   Life life() const;
   void kill() const;
   bool is_alive() const { return life() == Life::alive; }
+
+  /// As `waitpid` gives it. Nothing if the process still has memory, or has been reaped before
+  /// Linux 6.15. It can wait for a process that is in exec.
+  std::optional<int> exit_status() const;
 
   /// Calls `read` with a thread whose files in /proc show the process's memory. Gives its result if
   /// the process was alive until the end, and otherwise an empty one.

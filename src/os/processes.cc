@@ -50,6 +50,8 @@ ProcessStat read_stat(const std::string& path) {
   fields >> stat.threads;
   skip(6);
   fields >> end_of_code;
+  skip(24);
+  fields >> stat.exit_status;
   stat.has_program = end_of_code != 0;
   stat.running_time = (user_ticks + system_ticks) * 10ms;
   return fields ? stat : ProcessStat();

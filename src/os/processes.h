@@ -24,6 +24,8 @@ struct ProcessStat {
   int threads = 0;
   /// False while exec is loading it.
   bool has_program = false;
+  /// As `waitpid` will give it, once the process is exiting.
+  int exit_status = 0;
 
   bool is_stopped() const { return state == 'T' || state == 't'; }
   /// This holds from before the process leaves its cgroup or closes its files.

@@ -1,5 +1,7 @@
 // Each that dumps core first prints the address of a table of kOverflow bytes.
 
+#include <sys/resource.h>
+
 #include <fstream>
 #include <thread>
 
@@ -81,6 +83,21 @@ SCENARIO(dump_core_slowly) {
   shown(make_table());
   map(16384 * kMiB, kReadWrite, kAnonymous | MAP_NORESERVE)[0] = 1;
   std::abort();
+}
+
+// The file is cut short, so the dump is over at once.
+SCENARIO(allow_a_core_and_dump_it) {
+  shown(make_table());
+  const rlimit limit{kMiB, kMiB};
+  EXPECT(setrlimit(RLIMIT_CORE, &limit) == 0);
+  std::abort();
+}
+
+SCENARIO(start_a_program_that_dumps_core) {
+  make_table();
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  std::getchar();
+  execl("./crash", "crash", nullptr);
 }
 
 SCENARIO(wait_to_dump_core) {

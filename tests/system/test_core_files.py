@@ -5,6 +5,7 @@ import contextlib
 import fcntl
 import json
 import os
+import re
 import resource
 import shutil
 import signal
@@ -26,6 +27,7 @@ pytestmark = pytest.mark.skipif(
     reason="needs plain core files",
 )
 INCOMPLETE = "pagelend: a core file of this job is incomplete"
+KERNEL = tuple(int(part) for part in re.findall(r"\d+", os.uname().release)[:2])
 WORDS = 32 * MIB // 8
 
 
@@ -111,6 +113,31 @@ def test_a_core_file_stays_within_its_limit_and_is_said_to_be_incomplete(
     done = dump_core(cluster, work, scenarios, "dump_core", script, limit=28 * MIB // 512)
     assert INCOMPLETE in done.stderr
     assert 27 * MIB < 512 * next(work.glob("core*")).stat().st_blocks < 29 * MIB
+
+
+@pytest.mark.xfail(KERNEL < (6, 15), strict=False, reason="a reaped process shows no status")
+def test_a_childs_quick_dump_is_reported(cluster, work, scenarios):
+    done = dump_core(cluster, work, scenarios, "allow_a_core_and_dump_it", "{}; true", "-S 0")
+    assert list(work.glob("core*")) and INCOMPLETE in done.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
+def test_the_core_of_the_next_program_is_not_taken_for_its_own(cluster, work, scenarios):
+    """That one is static, so it crashes without a word to the node."""
+    source = "int main() { __builtin_trap(); }"
+    assert run(["gcc", "-static", "-xc", "-", "-o", work / "crash"], input=source).returncode == 0
+    script = f"ulimit -c unlimited; {scenarios} start_a_program_that_dumps_core; true"
+    job, pid = start_job(cluster, ["sh", "-c", script], cwd=work)
+    execve, daemon, tracer = 59, cluster.daemon(0), Tracer(pid)
+    print(file=job.stdin, flush=True)
+    assert tracer.run_to(lambda number, _: number == execve)
+    os.kill(daemon, signal.SIGSTOP)
+    try:
+        tracer.let_go()
+        wait_for(lambda: is_gone(pid), "the crash", 30)
+    finally:
+        os.kill(daemon, signal.SIGCONT)
+    assert INCOMPLETE not in job.communicate(timeout=TIMEOUT)[1] and list(work.glob("core*"))
 
 
 @contextlib.contextmanager

@@ -1,5 +1,7 @@
 // What a process does for its core file.
 
+#include <sys/wait.h>
+
 #include "pager/jobs/node_parts.h"
 #include "pager/jobs/process.h"
 
@@ -10,9 +12,14 @@ void Process::watch_for_core(bool is_dumping) {
   if (core_watch_->expects_file()) status_.may_leave_core(number_);
 }
 
+// No exec can wait for the pages of memory that is dead.
 bool Process::has_dumped_core() {
-  return agent_ && space_.areas().size() > 0 && core_watch_->has_dumped(agent_->control()) &&
-         !agent_->process().is_alive();
+  if (!agent_ || space_.areas().size() == 0) return false;
+  const ProcessHandle& process = agent_->process();
+  if (core_watch_->has_dumped(agent_->control())) return !process.is_alive();
+  return agent_->control().get().execs == 0 &&
+         (userfault_.is_dead() || process.life() == ProcessHandle::Life::gone) &&
+         WCOREDUMP(process.exit_status().value_or(0));
 }
 
 std::unique_ptr<CoreSender> Process::send_core(NodeParts& node, Quota& quota, Channel& keeper,
