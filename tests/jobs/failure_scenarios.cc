@@ -82,6 +82,12 @@ void fail_and_join(char* at, size_t bytes) {
     EXPECT(call(SYS_mprotect, at - kHeld, 2 * kHeld, protection, 0, 0) == 0);
 }
 
+void limit_by_raw_call(rlim_t bytes) {
+  static const SystemCall call = from_library();
+  const rlimit limit{bytes, RLIM_INFINITY};
+  EXPECT(call(SYS_prlimit64, nullptr, RLIMIT_AS, reinterpret_cast<long>(&limit), 0, 0) == 0);
+}
+
 void fork_while_calls_fail(const std::function<long(char*, size_t, int)>& replace) {
   fail_to_replace([&](char* at, size_t bytes, int flags) {
     const std::jthread failer([&](const std::stop_token& stop) {
@@ -160,10 +166,34 @@ SCENARIO(overflow_fail_and_join_a_half_with_a_resident_page) {
 SCENARIO(overflow_fail_and_join_an_evicted_half) { fail_on_upper_half(0, fail_and_join); }
 
 SCENARIO(overflow_fail_join_and_lift_the_limit) {
-  fail_on_upper_half(0, [call = from_library()](char* at, size_t bytes) {
+  fail_on_upper_half(0, [](char* at, size_t bytes) {
     fail_and_join(at, bytes);
-    const rlimit none{RLIM_INFINITY, RLIM_INFINITY};
-    EXPECT(call(SYS_prlimit64, nullptr, RLIMIT_AS, reinterpret_cast<long>(&none), 0, 0) == 0);
+    limit_by_raw_call(RLIM_INFINITY);
+  });
+}
+
+// The call adds no addresses. The first one loads the library, while there is room for that.
+SCENARIO(overflow_fail_beyond_a_limit_join_and_lift_it) {
+  limit_by_raw_call(size_t{1} << 30U);
+  char* low = reinterpret_cast<char*>(size_t{1} << 44U);
+  EXPECT(mmap(low, 2 * kHeld, kReadWrite, kAnonymous | MAP_FIXED, -1, 0) == low);
+  fail_and_join(low + kHeld, size_t{2} << 30U);
+  fail_on_upper_half(0, [](char* at, size_t /*bytes*/) {
+    limit_by_raw_call(kHalf);
+    fail_and_join(at, kHeld);
+    limit_by_raw_call(RLIM_INFINITY);
+  });
+}
+
+SCENARIO(overflow_fail_and_join_in_a_raw_child) {
+  fail_on_upper_half(0, [call = from_library()](char* at, size_t bytes) {
+    const auto child = static_cast<pid_t>(call(SYS_fork, nullptr, 0, 0, 0, 0));
+    if (child == 0) {
+      fail_and_join(at, bytes);
+      _exit(holds(at, kHeld, 0) ? 1 : 0);
+    }
+    const int status = status_of(child);
+    EXPECT(!WIFEXITED(status) || WEXITSTATUS(status) == 0);
   });
 }
 
