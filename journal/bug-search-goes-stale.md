@@ -15,3 +15,4 @@ Generated code can change at any time, so no search of it would last. A process 
 **Cost.** One more search after such a load, even if the mappings look the same. With `--images on`, a program with a just-in-time compiler keeps a private heap.
 
 **Still open.** Generated code gets no thread stopped. That would cut calls short in every Java and JavaScript job, for the sake of a race that takes a generated raw call on the very mapping that is being replaced.
+`test_generated_code_waits_while_its_mapping_is_replaced` holds the agent at that instant, finds the file's bytes in place of fresh zeros, and is expected to fail.

@@ -247,6 +247,42 @@ def test_a_hook_waits_while_its_mapping_is_replaced(cluster, work, holds):
     assert job.communicate(timeout=TIMEOUT) == ("True\n", "")
 
 
+GENERATES_A_RAW_CALL = """
+import ctypes, mmap, os
+mapped = mmap.mmap(os.open("index", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+start = ctypes.c_long.from_address(id(mapped) + object.__basicsize__).value
+code = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE, 7)
+code.write(bytes.fromhex("4989ca b809000000 0f05 c3"))
+raw = ctypes.CFUNCTYPE(*[ctypes.c_long] * 7)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+print("ready", os.getpid(), flush=True)
+input()
+assert raw(start, len(mapped), 3, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | 0x10, -1, 0) == start
+open("replaced", "w")
+input()
+print(mapped[0])
+"""
+
+
+@pytest.mark.xfail(strict=False, reason="nothing holds a raw call of generated code")
+@pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
+def test_generated_code_waits_while_its_mapping_is_replaced(cluster, work):
+    """It puts fresh zeros in the file's place."""
+    mmap = 9
+    (work / "index").write_bytes(b"x" * 32 * MIB)
+    job, pid = start_job(cluster, ["/usr/bin/python3", "-c", GENERATES_A_RAW_CALL], cwd=work)
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    agent = Tracer(next(int(t.name) for t in tasks if (t / "comm").read_text() == "pagelend\n"))
+    with subprocess.Popen(["touch", work / "index"]):
+        try:
+            assert agent.run_to(lambda number, _: number == mmap)
+            print(file=job.stdin, flush=True)
+            with suppress(TimeoutError):
+                wait_for((work / "replaced").exists, "the raw call", 2)
+        finally:
+            agent.let_go()
+    assert job.communicate("\n", timeout=TIMEOUT) == ("0\n", "")
+
+
 def test_a_process_that_is_slow_to_die_ends_no_job(cluster, work, holds, built_program):
     """Without io_uring, memory that outlives its agent ends the job if anybody uses it."""
     without_io_uring = copy_job_program(built_program, work, "without_io_uring")
