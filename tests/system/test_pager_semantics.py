@@ -19,7 +19,7 @@ SCENARIOS = [
 NOT_OVERFLOWING = {"writer_came_first", "file_is_truncated", "own_thread_stack"}
 # Their raw calls can come at a moment when the node cannot follow them.
 MAY_BE_ENDED = {"library_moves_while_others_move"}
-# A write or advice sends their file back to the kernel. They say so if the node has had time to notice.
+# Their file goes back to the kernel. They say so if the node has had time to notice.
 GIVING_BACK = {
     "another_process_writes",
     "file_refuses_advice_for_anonymous_memory",
