@@ -10,4 +10,6 @@
 
 **Cost.** 5 s for each hung process, once in a command.
 
-**Not changed.** `pagelend run` reads its user's processes in the same way when a job is ended, and would wait for one of those.
+**The daemon and the holder** read all of a user's processes in the same way when a job has lost its keeper, as its fixer saw by reading. Beside a hung one, the job's small processes lived on, and the job was never over.
+Each such job also used up threads of the 16 that its user has in the daemon. They now search as the verbs do, and so does the daemon's search for processes that share a dead one's memory.
+`test_a_hung_stranger_keeps_no_job_alive` hung before. It costs a thread for each search. `pagelend run` reads only its own job's processes.

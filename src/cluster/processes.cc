@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <csignal>
 #include <functional>
-#include <future>
 #include <map>
 #include <set>
 #include <thread>
 
+#include "os/hung_processes.h"
 #include "os/processes.h"
 #include "os/thread_names.h"
 
@@ -19,32 +19,6 @@ constexpr Duration kStopTimeout = 200ms;
 constexpr Duration kExitTimeout = 60s;
 /// How long to wait for init to reap the dead. In some containers it never does.
 constexpr Duration kReapTimeout = 200ms;
-/// Reading an environment takes the process's mapping lock, which a hung one may hold for ever.
-constexpr Duration kEnvironmentTimeout = 5s;
-
-/// Leaves out a process that does not answer, with the thread that waits for it.
-std::vector<pid_t> having_any_of(const std::set<std::string>& variables, std::vector<pid_t> pids) {
-  static std::set<pid_t> hung;
-  std::erase_if(pids, [](pid_t pid) { return hung.contains(pid); });
-  std::vector<pid_t> found;
-  while (!pids.empty()) {
-    std::vector<std::promise<bool>> questions(pids.size());
-    std::vector<std::future<bool>> answers;
-    std::ranges::transform(questions, std::back_inserter(answers), &std::promise<bool>::get_future);
-    std::thread([=, questions = std::move(questions)]() mutable {
-      const auto is_wanted = [&](const std::string& entry) { return variables.contains(entry); };
-      for (size_t i = pids.size(); i-- > 0;)
-        questions[i].set_value(std::ranges::any_of(environment_of(pids[i]), is_wanted));
-    }).detach();
-    for (bool answered = true; answered && !pids.empty(); pids.pop_back()) {
-      std::future<bool>& answer = answers[pids.size() - 1];
-      answered = answer.wait_for(kEnvironmentTimeout) == std::future_status::ready;
-      if (!answered) hung.insert(pids.back());
-      if (answered && answer.get()) found.push_back(pids.back());
-    }
-  }
-  return found;
-}
 
 std::set<pid_t> find_processes(const ClusterLayout& layout, const std::vector<size_t>& nodes) {
   std::set<std::string> marks;
@@ -61,7 +35,11 @@ std::set<pid_t> find_processes(const ClusterLayout& layout, const std::vector<si
     children[process.parent].push_back(pid);
     living.push_back(pid);
   }
-  std::ranges::copy(having_any_of(marks, living), std::back_inserter(unvisited));
+  const auto is_marked = [marks](pid_t pid) {
+    return std::ranges::any_of(environment_of(pid),
+                               [&](const std::string& entry) { return marks.contains(entry); });
+  };
+  std::ranges::copy(select_unless_hung(living, is_marked), std::back_inserter(unvisited));
   std::set<pid_t> found;
   while (!unvisited.empty()) {
     const pid_t pid = unvisited.back();

@@ -1,5 +1,6 @@
 """A child without the agent's thread is ended with its job, whoever else dies."""
 
+import itertools
 import os
 import resource
 import signal
@@ -8,6 +9,7 @@ import sys
 import time
 from contextlib import suppress
 from pathlib import Path
+from select import select
 
 import pytest
 from pager_kit import TIMEOUT, copy_job_program, is_gone, parent_of, run, run_job, start_job
@@ -86,6 +88,33 @@ def test_any_survivor_ends_the_job(cluster, leave_child, victims):
     errors = errors_of_ended(job, child)
     assert job.wait(TIMEOUT) == (125 if "run" in pids else -signal.SIGKILL)
     assert ("its keeper was killed" in errors) == ("run" in pids)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_a_hung_stranger_keeps_no_job_alive(cluster, work):
+    """A pipe stands in for its environment, since a real lock would hold up the other tests."""
+    if run(["unshare", "--mount", "true"]).returncode != 0:
+        pytest.skip("this machine lets nobody mount")
+    cluster.kill(0)
+    restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, 0]
+    assert run(["unshare", "--mount", *restart]).returncode == 0
+    os.mkfifo(work / "environ")
+    with (
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE) as stranger,
+        open(work / "environ", "r+b", buffering=0) as environ,
+    ):
+        environ.write(b"A=")
+        hide = ["mount", "--bind", work / "environ", f"/proc/{stranger.pid}/environ"]
+        assert run(["nsenter", "--mount", "--target", cluster.daemon(0), *hide]).returncode == 0
+        job, pid = start_job(cluster, ["sh", "-c", "sleep 1000 & echo ready $!; wait"])
+        for number, victim in itertools.product(
+            (signal.SIGSTOP, signal.SIGKILL), (parent_of(parent_of(parent_of(pid))), job.pid)
+        ):
+            os.kill(victim, number)
+        wait_for(lambda: is_gone(pid) and cluster.nodes()[0]["jobs"] == 0, "its end", TIMEOUT)
+        job.communicate(timeout=TIMEOUT)
+        wait_for(lambda: not select([environ], [], [], 0)[0], "the node to read the pipe", TIMEOUT)
+        assert stranger.poll() is None
 
 
 def test_the_keeper_holds_nothing_and_leaves_with_the_last_process(cluster, work):

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "os/hung_processes.h"
 #include "os/process_handle.h"
 #include "pager/linux/datagrams.h"
 
@@ -27,14 +28,13 @@ bool is_marked(const ProcessHandle& process, const std::string& mark) {
 
 bool kill_marked_once(const job::Token& token, uid_t user) {
   const std::string mark = fmt::format("{}={}", job::kTokenVariable, to_text(token));
-  bool has_found = false;
-  for (const pid_t pid : all_processes()) {
+  const auto kill_if_marked = [mark, user](pid_t pid) {
     const ProcessHandle process(open_process(pid), pid, user);
-    if (!process.is_users(pid) || !is_marked(process, mark)) continue;
+    if (!process.is_users(pid) || !is_marked(process, mark)) return false;
     process.kill();
-    has_found = true;
-  }
-  return has_found;
+    return true;
+  };
+  return !select_unless_hung(all_processes(), kill_if_marked).empty();
 }
 
 void kill_all_marked(const job::Token& token, uid_t user) {

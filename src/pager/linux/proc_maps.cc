@@ -6,6 +6,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "os/hung_processes.h"
+
 namespace pagelend::pager {
 
 std::vector<KernelMapping> parse_mappings(std::istream& text) {
@@ -58,7 +60,7 @@ std::vector<KernelMapping> read_mappings(const ProcessHandle& process, std::stri
 }
 
 bool does_another_map(const ProcessHandle& process, uintptr_t address, uint64_t inode) {
-  return std::ranges::any_of(all_processes(), [&](pid_t other) {
+  const auto maps_it = [=](pid_t other) {
     if (other == getpid() ||
         (other == process.pid() && process.life() != ProcessHandle::Life::gone))
       return false;
@@ -68,7 +70,8 @@ bool does_another_map(const ProcessHandle& process, uintptr_t address, uint64_t 
       return each.file.second == inode && each.name.starts_with("/memfd:");
     };
     return std::ranges::any_of(mappings, has_address) && std::ranges::any_of(mappings, is_file);
-  });
+  };
+  return !select_unless_hung(all_processes(), maps_it).empty();
 }
 
 size_t locked_bytes(pid_t thread) {
