@@ -1,10 +1,13 @@
-# A child stays stopped if its job was stopped and continued inside `fork` (open)
+# A child stayed stopped if its job was stopped and continued inside `fork` (open for a process with threads)
 
-**How it shows.** A tester of the last repairs stopped and continued a job's process group while its daemon was away and its `fork` waited. Under the next daemon the parent went on. The child was born stopped, and the parent waited for it for ever.
+**How it showed.** A tester of the last repairs stopped and continued a job's process group while its daemon was away and its `fork` waited. Under the next daemon the parent went on. The child was born stopped, and the parent waited for it for ever.
 
-**Cause, not traced.** The kernel saves for the child the signals that its group gets during a fork. It seems to drop a SIGCONT without a handler before that can cancel the saved SIGSTOP.
+**Cause.** The kernel saves for the child the signals that its group gets during a fork. It drops a SIGCONT without a handler before that can cancel the saved SIGSTOP, unless the first thread has blocked it.
 Without pagelend a fork lasts milliseconds. Here it lasts as long as the daemon is away.
 
-No fix has been tried. Continuing such a child would first have to tell it from one that somebody means to keep stopped.
+**Fix.** An attached process with one thread blocks SIGCONT during the C library's `fork`. That costs two system calls in the parent, and one in the child.
 
-**Test.** `test_a_job_is_stopped_and_continued_while_its_fork_waits_for_a_daemon` is expected to fail.
+**Test.** `test_a_job_is_stopped_and_continued_while_its_fork_waits_for_a_daemon`, whose case with one thread hung before.
+
+**Still open.** The case with two threads is expected to fail, and `_Fork` and `clone` are not covered either. A signal that one thread has blocked wakes another, whose wait can then end with EINTR.
+Continuing the child instead would first have to tell it from one that somebody means to keep stopped.

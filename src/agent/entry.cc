@@ -252,8 +252,16 @@ void start_agent(int count, char** arguments, char** environment) {
   look_at_preload(environment);
   // Attaching says what is wrong, and the program must not have done anything by then.
   if (!is_pageable) attach_now();
-  const auto forked = [] { after_fork(0); };
-  __register_atfork(before_fork, forked, forked, nullptr);
+  // The fork of an attached process lasts for as long as its daemon is away.
+  const auto forks = [] {
+    before_fork();
+    if (process->control != nullptr) begin_queueing_continues();
+  };
+  const auto forked = [] {
+    end_queueing_continues();
+    after_fork(0);
+  };
+  __register_atfork(forks, forked, forked, nullptr);
   if (!redirect_libc(others)) give_up("its C library cannot be patched");
   follow_loader();
 }

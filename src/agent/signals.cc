@@ -34,9 +34,11 @@ bool is_ignored(int number) {
           (action.handler == SIG_DFL && (bit_of(number) & kIgnoredByDefault) != 0));
 }
 
+constinit Found<char, find_libc_variable> has_one_thread("__libc_single_threaded");
+constinit bool has_blocked_continues = false;
+
 // Asking is left out where no other thread could be woken, or a filter might forbid it.
 uint64_t ignored_signals() {
-  static constinit Found<char, find_libc_variable> has_one_thread("__libc_single_threaded");
   uint64_t ignored = 0;
   if (!sees_new_actions || !may_open_files() || has_one_thread.get() == nullptr ||
       *has_one_thread.get() != 0) {
@@ -109,6 +111,18 @@ NewAction::~NewAction() {
   if (signal_ == 0) return;
   perhaps_ignored |= signal_ & ~kOfLibc;
   update([](OpenSignals& open) { return open.changes-- > 0; });
+}
+
+void begin_queueing_continues() {
+  if (has_one_thread.get() == nullptr || *has_one_thread.get() == 0) return;
+  if ((block_signals(bit_of(SIGCONT)) & bit_of(SIGCONT)) == 0) has_blocked_continues = true;
+}
+
+void end_queueing_continues() {
+  constexpr uint64_t kContinue = bit_of(SIGCONT);
+  if (!has_blocked_continues) return;
+  has_blocked_continues = false;
+  sys(SYS_rt_sigprocmask, SIG_UNBLOCK, &kContinue, nullptr, sizeof kContinue);
 }
 
 void expect_every_new_action() { sees_new_actions = true; }

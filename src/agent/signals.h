@@ -46,6 +46,12 @@ class NewAction {
   uint64_t signal_;
 };
 
+/// A child is born with a stop that its group has got during the fork, unless a SIGCONT has been
+/// queued since. One without a handler is queued only while it is blocked. These two block it in a
+/// process with one thread, where that wakes no other.
+void begin_queueing_continues();
+void end_queueing_continues();
+
 /// Call it if each change through libc will have its NewAction. Until then no signal is left open.
 void expect_every_new_action();
 

@@ -1,5 +1,6 @@
 """A process that is stopped gives its memory up like any other, and holds up nobody."""
 
+import json
 import os
 import signal
 import subprocess
@@ -115,6 +116,33 @@ def frozen_job(start_cluster):
     assert job.communicate("\n", timeout=TIMEOUT) == ("", "") and job.returncode == 0
 
 
+def test_a_restart_keeps_a_debugged_jobs_excess_apart(start_cluster, work):
+    script = """
+import os, sys, time
+if child := os.fork():
+    input()
+heap = os.urandom(48 << 20)
+print("ready", os.getpid(), flush=True)
+sys.stdin.read() if child else time.sleep(1000)
+os.kill(child, 9)
+os.wait()
+"""
+    cluster = start_cluster(1, memory="32M", disk="none", restart_wait="5m")
+    command = cluster.job(0, [sys.executable, "-c", script], work / "report")
+    job = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+    threads = os.listdir(f"/proc/{job.stdout.readline().split()[1]}/task")
+    with subprocess.Popen([sys.executable, "-c", DEBUGGER, *threads], stdin=subprocess.PIPE):
+        wait_for(lambda: {status_line(each, "State") for each in threads} == {"t"}, "it", TIMEOUT)
+        print(file=job.stdin, flush=True)
+        assert job.stdout.readline().startswith("ready")
+        cluster.kill_daemon(0, signal.SIGTERM)
+        cluster.restart(0)
+    job.communicate(timeout=TIMEOUT)
+    report = json.loads((work / "report").read_text())
+    assert (job.returncode, report["takeovers"]) == (0, 1) and report["peak_excess_bytes"] > 0
+    assert report["peak_resident_bytes"] <= report["limit_bytes"]
+
+
 def test_status_shows_what_a_debugged_job_has_too_much(frozen_job, scenarios):
     other, _ = start_job(frozen_job, [scenarios, "wait_for_input"])
     assert frozen_job.nodes()[0]["excess_bytes"] >= 4 * MIB
@@ -128,14 +156,20 @@ def test_a_debugged_job_gets_no_other_ended_for_a_small_lock(frozen_job, built_p
     assert (done.returncode, done.stdout, done.stderr) == (0, "passed\n", "")
 
 
-@pytest.mark.xfail(strict=False, reason="the child is born with the stop, and without its end")
-def test_a_job_is_stopped_and_continued_while_its_fork_waits_for_a_daemon(start_cluster):
-    script = """
-import os
+BORN_STOPPED = pytest.mark.xfail(strict=False, reason="the child gets the stop, and not its end")
+
+
+@pytest.mark.parametrize("threads", [1, pytest.param(2, marks=BORN_STOPPED)])
+def test_a_job_is_stopped_and_continued_while_its_fork_waits_for_a_daemon(start_cluster, threads):
+    script = f"""
+import os, signal, threading, time
 heap = b"x" * (8 << 20)
+if {threads} > 1: threading.Thread(target=time.sleep, args=[1000], daemon=True).start()
 print("ready", os.getpid(), flush=True)
 input()
-print(os.wait()[1]) if os.fork() else os._exit(0)
+child = os.fork()
+blocked = signal.SIGCONT in signal.pthread_sigmask(signal.SIG_BLOCK, [])
+print(os.wait()[1] + blocked) if child else os._exit(blocked)
 """
     cluster = start_cluster(1, memory="64M", disk="none", restart_wait="5m")
     job, pid = start_job(cluster, [sys.executable, "-c", script], process_group=0)
@@ -145,12 +179,12 @@ print(os.wait()[1]) if os.fork() else os._exit(0)
         assert tracer.run_to(lambda number, _: number == CLONE)
         cluster.kill_daemon(0)
         tracer.let_go()
-        wait_for(lambda: status_line(pid, "State") == "D", "the fork to wait", 10)
+        wait_for(lambda: status_line(pid, "State") == "D", "the fork to wait", TIMEOUT)
         for number in (signal.SIGSTOP, signal.SIGCONT):
             os.killpg(job.pid, number)
             time.sleep(0.3)
         cluster.restart(0)
-        assert job.communicate(timeout=5)[0] == "0\n"
+        assert job.communicate(timeout=TIMEOUT if threads == 1 else 5)[0] == "0\n"
     finally:
         job.kill()
         job.wait()

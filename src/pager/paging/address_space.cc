@@ -218,7 +218,7 @@ void AddressSpace::split_at(uintptr_t address) {
   for (PageRef page{&rest}; page; page = page.next()) {
     const bool is_half = halves > 0 && page->resident();
     halves -= is_half ? 1 : 0;
-    take_over(page, is_half);
+    take_over(page, is_half ? &Residency::adopt_half : &Residency::adopt);
   }
   residency_.charge_halves();
   for (PageRef page = replaced; page; page = page.next()) clear(page);
@@ -227,14 +227,13 @@ void AddressSpace::split_at(uintptr_t address) {
 }
 
 // Makes a copied entry a page in its own right.
-void AddressSpace::take_over(PageRef page, bool is_half) {
+void AddressSpace::take_over(PageRef page, Adopt adopt) {
   const Page model = *page;
   *page = Page{
       .slot = model.slot, .source = model.source, .touched = model.touched, .pinned = model.pinned};
   if (model.touched) status_.add_touched(1);
   if (model.source == Source::scratch) slots_.retain(model.slot);
-  if (model.resident())
-    return is_half ? residency_.adopt_half(page, model.state) : residency_.adopt(page, model.state);
+  if (model.resident()) return (residency_.*adopt)(page, model.state);
   if (model.incomplete) mark_incomplete(page);
 }
 

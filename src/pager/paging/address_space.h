@@ -73,10 +73,12 @@ class AddressSpace {
   void count_forked(PageRef page);
 
  private:
+  using Adopt = void (Residency::*)(PageRef, Page::State);
+
   void put(Area area);
   void inherit_chunk(const kept::Found<kept::Chunk>& earlier, uintptr_t origin);
   void split_at(uintptr_t address);
-  void take_over(PageRef page, bool is_half = false);
+  void take_over(PageRef page, Adopt adopt = &Residency::adopt);
   /// `all` is what is being cleared with it.
   void clear(PageRef page, Range all = {});
   void clear_and_erase(Range range, Range all = {});

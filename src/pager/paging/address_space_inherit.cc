@@ -54,7 +54,7 @@ void AddressSpace::inherit_chunk(const kept::Found<kept::Chunk>& earlier, uintpt
                     .file_page = static_cast<PageIndex>(area->within(range).offset / kPageBytes),
                     .pages = pages};
   Chunk& chunk = table_.copy(model, range);
-  for (PageRef page{&chunk}; page; page = page.next()) take_over(page);
+  for (PageRef page{&chunk}; page; page = page.next()) take_over(page, &Residency::inherit);
   if (earlier->entry_bytes < sizeof(Page)) table_.fold(chunk);
 }
 

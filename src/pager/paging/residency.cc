@@ -71,6 +71,13 @@ void Residency::adopt(PageRef page, Page::State state) {
   arrive(page, state, Arrival::prefetched, charge);
 }
 
+void Residency::inherit(PageRef page, Page::State state) {
+  if (page.chunk->image || parked_) return adopt(page, state);
+  quota_.charge_unbidden(1);
+  Charge charge(quota_, 1);
+  arrive(page, state, Arrival::prefetched, charge);
+}
+
 void Residency::adopt_half(PageRef page, Page::State state) {
   if (page.chunk->image || parked_) return adopt(page, state);
   ++unpaid_halves_;

@@ -42,6 +42,8 @@ class Residency : private Residence {
   void arrive(PageRef page, Page::State state, Arrival arrival, Charge& charge);
   /// The same for a page that is in memory already. While parked, it costs nothing.
   void adopt(PageRef page, Page::State state);
+  /// The same for one that an earlier daemon had, perhaps as an excess.
+  void inherit(PageRef page, Page::State state);
   /// The same for the second half of a page that has been cut in two, which takes no more memory
   /// than before. It gets its charge from `charge_halves`, or else from the next page to leave.
   void adopt_half(PageRef page, Page::State state);
