@@ -46,7 +46,8 @@ int lock(Found<Function>& next, pthread_mutex_t* mutex, Args... args) {
   if (!involves_kernel(mutex)) return next.get()(mutex, args...);
   hold_pages(mutex, sizeof *mutex);
   const int error = next.get()(mutex, args...);
-  if (error != 0 && error != EOWNERDEAD) release_pages(mutex, sizeof *mutex);
+  // A dead owner has left its hold, unless it was of another process.
+  if (error != 0) release_pages(mutex, sizeof *mutex, error == EOWNERDEAD ? 1 : 0);
   return error;
 }
 

@@ -77,6 +77,21 @@ SCENARIO(robust_mutexes_fill_the_heap) {
   churn();
 }
 
+SCENARIO(robust_mutexes_of_dead_owners_fill_the_heap) {
+  for (char *part = map(kOverflow), *end = part + kOverflow; part < end; part += kMiB) {
+    std::thread([part] {
+      for (char* at = part; at < part + kMiB; at += kHalf)
+        EXPECT(pthread_mutex_lock(make_mutex(at, PTHREAD_MUTEX_ROBUST)) == 0);
+    }).join();
+    for (char* at = part; at < part + kMiB; at += kHalf) {
+      auto* mutex = reinterpret_cast<pthread_mutex_t*>(at);
+      EXPECT(pthread_mutex_lock(mutex) == EOWNERDEAD && pthread_mutex_consistent(mutex) == 0);
+      EXPECT(pthread_mutex_unlock(mutex) == 0);
+    }
+  }
+  churn();
+}
+
 SCENARIO(inheriting_mutex_is_handed_over) {
   for (const int robustness : {PTHREAD_MUTEX_STALLED, PTHREAD_MUTEX_ROBUST}) {
     pthread_mutex_t* mutex = make_mutex(map(kMiB), robustness, PTHREAD_PRIO_INHERIT);

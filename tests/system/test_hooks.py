@@ -277,3 +277,18 @@ for thread in os.listdir("/proc/self/task"):
         time.sleep(0.01)
 """
     assert run_briefly(cluster.job(0, [sys.executable, "-c", script]), 3) == (0, "")
+
+
+@pytest.mark.xfail(strict=False, reason="the top of each stays pinned until it is unmapped")
+def test_the_stacks_of_finished_threads_leave(cluster):
+    script = """
+import ctypes
+libc, stacks = ctypes.CDLL(None), ctypes.create_string_buffer(33 << 20)
+kind, thread = ctypes.create_string_buffer(64), ctypes.c_void_p()
+libc.pthread_attr_init(kind)
+for at in range(0, 32 << 20, 8192):
+    assert libc.pthread_attr_setstack(kind, ctypes.byref(stacks, at), ctypes.c_long(1 << 18)) == 0
+    assert libc.pthread_create(ctypes.byref(thread), kind, libc.getpid, None) == 0
+    assert libc.pthread_join(thread, None) == 0
+"""
+    assert run_briefly(cluster.job(0, [sys.executable, "-c", script]), 12) == (0, "")

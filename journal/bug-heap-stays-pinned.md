@@ -1,0 +1,18 @@
+# Finished threads left pages pinned, until the job was ended (open for own stacks)
+
+Found by a tester of the core. Both jobs locked nothing, and were ended since "over half of its memory is locked or pinned".
+
+## Robust mutexes
+
+**Cause.** A locked one holds its page. An owner that died kept its hold, and the next owner took a second.
+
+**Fix.** The next owner takes the first one's place. That costs nothing. A mutex that nobody locks again, or that is recovered inside `pthread_cond_wait`, still keeps its page.
+
+**Test.** The scenario `robust_mutexes_of_dead_owners_fill_the_heap` was ended before.
+
+## Own stacks (open)
+
+The kernel clears a thread's id at the top of its stack, and cannot wait for that page. So `pthread_attr_setstack` pins it, and `free` does not undo that. A thread for each task, each on a stack a little higher in the heap,
+filled a node of 64 MiB after 8,000 tasks. `test_the_stacks_of_finished_threads_leave` is expected to fail.
+
+No fix was built. An attribute can serve many threads, so the pin would have to begin in `pthread_create` and end in each kind of join. The agent stands before none of those, and a detached thread would still keep its page.
