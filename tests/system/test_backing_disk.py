@@ -119,22 +119,56 @@ def test_a_job_that_holds_its_files_lock_gets_its_pages(own_disk, make_site, res
         changes.wait()
 
 
+@pytest.mark.xfail(strict=False, reason="a thread that waits for that lock cannot be killed")
+def test_a_daemon_that_crashes_beside_such_a_job_goes_away(own_disk, make_site):
+    """A service manager starts the next one only then. Killing the job frees the lock."""
+    site = real_node_on(own_disk, make_site)
+    (own_disk / "index").write_bytes(random.Random(1).randbytes(64 * MIB))
+    script = READS_ITS_INDEX.replace("monotonic() + 3", "monotonic() + 1000")
+    job, pid = start_job(site, [sys.executable, "-c", script], cwd=own_disk)
+    changes = subprocess.Popen(["sh", "-c", "while chmod 644 index; do :; done"], cwd=own_disk)
+    try:
+        for _ in range(8):
+            time.sleep(0.3)
+            site.daemons[0].kill()
+            site.daemons[0].wait(3)
+            site.start(0)
+            site.wait_until_joined()
+    finally:
+        changes.kill()
+        job.kill()
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+        changes.wait()
+        job.communicate()
+
+
 WRITES_ITS_HEAP = """
-import mmap, os, threading
+import ctypes, mmap, os, struct, sys, threading
+def submit(fd, data):
+    call, context = ctypes.CDLL(None).syscall, ctypes.c_ulong()
+    assert call(206, 1, ctypes.byref(context)) == 0  # io_setup
+    address = ctypes.cast(data, ctypes.c_void_p).value
+    request = ctypes.c_char_p(struct.pack("16xHhIQQ24x", 1, 0, fd, address, len(data)))
+    assert call(209, context, ctypes.c_long(1), ctypes.byref(request)) == 1  # io_submit
 heap, result = os.urandom(48 << 20), os.open("result", os.O_WRONLY | os.O_CREAT)
 more = memoryview(mmap.mmap(-1, 64 << 20, mmap.MAP_PRIVATE))
 threading.Thread(target=os.readv, args=(os.open("/dev/urandom", os.O_RDONLY), [more])).start()
 print("ready", os.getpid(), flush=True)
-os.write(result, heap)
+(submit if sys.argv[1] == "io_submit" else os.write)(result, heap)
 with open("result", "rb") as written:
     assert all(written.read(1 << 20) == heap[at << 20 : at + 1 << 20] for at in range(48))
 """
 
 
-def test_a_freeze_of_the_store_ends_though_a_job_is_writing_there(own_disk, make_site):
+UNSEEN = pytest.mark.xfail(strict=False, reason="the node knows only the plain calls that write")
+
+
+@pytest.mark.parametrize("call", ["write", pytest.param("io_submit", marks=UNSEEN)])
+def test_a_freeze_of_the_store_ends_though_a_job_is_writing_there(own_disk, make_site, call):
     """The freeze waits for the job's write, that for memory, and the node for the freeze."""
     site = real_node_on(own_disk, make_site)
-    job, _ = start_job(site, [sys.executable, "-c", WRITES_ITS_HEAP], cwd=own_disk)
+    job, _ = start_job(site, [sys.executable, "-c", WRITES_ITS_HEAP, call], cwd=own_disk)
     while not (own_disk / "result").stat().st_size and job.poll() is None:
         pass
     site.daemons[0].send_signal(signal.SIGSTOP)
@@ -143,7 +177,7 @@ def test_a_freeze_of_the_store_ends_though_a_job_is_writing_there(own_disk, make
         time.sleep(0.5)
         has_met_the_write = freeze.poll() is None
         site.daemons[0].send_signal(signal.SIGCONT)
-        assert freeze.wait(TIMEOUT / 2) == 0
+        assert freeze.wait(TIMEOUT / 2 if call == "write" else 12) == 0
     except subprocess.TimeoutExpired:
         job.kill()
         raise

@@ -185,3 +185,20 @@ print(os.wait()[1]) if os.fork() else os._exit(0)
     daemon.kill()
     cluster.restart(0)
     assert job.communicate(timeout=TIMEOUT) == ("0\n", "")
+
+
+@pytest.mark.xfail(strict=False, reason="only the agent's thread can give a file back")
+def test_a_file_that_it_has_mapped_gets_a_writer(cluster, work):
+    script = """
+import mmap, os
+index = mmap.mmap(os.open("index", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+written, end = os.pipe()
+os.chroot(".")
+if os.fork() == 0:
+    os._exit(os.read(written, 1) != index[:1])
+os.write(os.open("index", os.O_WRONLY), b"b")
+os.write(end, b"b")
+os._exit(os.wait()[1] != 0)
+"""
+    (work / "index").write_bytes(b"a" * 32 * MIB)
+    assert run_briefly(cluster.job(0, [sys.executable, "-c", script]), 4, cwd=work)[0] == 0

@@ -129,6 +129,30 @@ def test_strace_attaches_in_the_middle_of_an_eviction(cluster, work):
         job.communicate()
 
 
+@pytest.mark.xfail(strict=False, reason="the thread that waits for orders is still traced")
+def test_strace_leaves_while_a_call_needs_evictions(cluster, work):
+    script = """
+import os
+heap, zeros = bytearray(b"x") * (40 << 20), os.open("zeros", os.O_RDONLY)
+print("ready", os.getpid(), flush=True)
+input()
+while True: os.preadv(zeros, [heap], 0)
+"""
+    (work / "zeros").write_bytes(bytes(40 << 20))
+    job, pid = start_job(cluster, [sys.executable, "-c", script], cwd=work)
+    try:
+        time.sleep(0.5)
+        with traced(pid, work) as tracer:
+            time.sleep(0.5)
+            print(file=job.stdin, flush=True)
+            time.sleep(0.5)
+            tracer.terminate()
+            tracer.wait(5)
+    finally:
+        job.kill()
+        job.communicate()
+
+
 ALLOCATOR = """
 #include <stdio.h>
 #include <stdlib.h>

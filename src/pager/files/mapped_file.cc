@@ -24,7 +24,8 @@ MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account&
       overdue_(timers,
                [this] {
                  status_.fail(fmt::format(
-                     "{} is about to be written, and a stopped process of the job has it mapped",
+                     "{} is about to be written, and is mapped by a process of the job that is "
+                     "stopped or has no agent",
                      file_->name));
                }),
       record_(keep_file(status.record(), *file_)),
