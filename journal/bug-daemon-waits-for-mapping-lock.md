@@ -49,3 +49,6 @@ the flag was set, the node took its calls on the userfaultfd for refused with EA
 - By reading it also leaves routes open. `UFFDIO_REGISTER` has no answer that means "later". And a page fault on a file can wait for the journal with a lock that a `fork` or `munmap` then queues for. Three runs did not show that.
 
 Setting the atime first, by a read at the file's end, was not built: it is set again under the lock if the file was written in the same tick of the clock.
+
+Having `mmap` set no atime at all was tried by mounting with `noatime`. The tester's job and three variants of it then ended rightly in 7 runs of 7. With one more thread that forks, the daemon still hung in 1 run of 2: a write
+to the mapping waited for the journal, to set the file's mtime, and `fork` queued behind it with the lock. So the hook does not set `O_NOATIME` around its call. That would leave this route and other users' files, and could undo another thread's change of the flags.
