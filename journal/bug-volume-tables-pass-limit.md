@@ -14,3 +14,6 @@ A closed volume's map is read again for its next client. Closing frees all table
 
 **Writes closed nothing.** A volume without clients kept its tables, and another's writes to new regions got ENOSPC until a restart. This was found by reading. Such a write now waits until idle volumes are closed, or a deleted one's tables are gone.
 `test_a_volume_without_clients_gives_its_tables_up_to_one_that_is_written` fails without that. The cost is that the closed volume's next client may be refused while the other is in use, as after a restart.
+
+Its fixer also got ENOSPC just after a TRIM had emptied a region, whose tables go only with the next commit. The write now starts that commit and waits for it.
+`test_a_region_that_was_just_trimmed_makes_room_for_another` fails without that. A region that another volume in use has emptied still counts until that one is saved, about a second later.

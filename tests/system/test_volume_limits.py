@@ -135,6 +135,16 @@ def test_writing_and_trimming_all_over_a_volume_leaves_no_tables(start_cluster):
     assert peak_bytes(cluster.nodes()[0]["pid"]) < (16 + 16) * MIB
 
 
+def test_a_region_that_was_just_trimmed_makes_room_for_another(start_cluster):
+    cluster = start_cluster(1, memory="16M", disk="none")
+    with connect(cluster.create_volume(0, "ring", "4G")) as client:
+        for region in range(256 + 20):
+            if region >= 256:
+                assert error_of(client.pwrite, b"x", region * 8 * MIB) == errno.ENOSPC
+                client.trim(PAGE, (region - 256) * 8 * MIB)
+            client.pwrite(b"x", region * 8 * MIB)
+
+
 def test_tables_count_as_the_nodes_memory_until_the_volume_is_deleted(start_cluster):
     cluster = start_cluster(1, memory="64M", disk="none")
     with connect(cluster.create_volume(0, "wide", "8G")) as client:

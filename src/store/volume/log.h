@@ -89,6 +89,8 @@ class Log : Backing {
   /// Whether the node's disk and tables have room for data at this page.
   bool has_room_for(PageIndex page) const;
   bool has_tables_for(PageIndex page) const;
+  /// A commit would free tables.
+  bool has_empty_leaf() const { return image_->map.has_empty_leaf(); }
   /// The disk is tight, and `admit` waits for space that is on its way back.
   bool awaits_room() const { return is_freeing() && disk_is_tight(); }
   /// The disk is full, and a commit would give much of it back.

@@ -20,13 +20,23 @@ bool PageMap::is_lost(PageIndex page) const {
   return lost_.contains(leaf) || lost_.contains(leaf.parent());
 }
 
+bool PageMap::is_empty(Name node) const {
+  const auto* pointers = levels_.at(node.level - 1U).chunk(node.index);
+  return pointers == nullptr ||
+         std::ranges::all_of(*pointers, [](Pointer each) { return each == Pointer{}; });
+}
+
+bool PageMap::has_empty_leaf() const {
+  return std::ranges::any_of(changed_,
+                             [this](Name node) { return node.level == 1 && is_empty(node); });
+}
+
 void PageMap::save(const std::function<void(Name, Bytes)>& store, Root& root) {
   while (!changed_.empty()) {
     const Name node = changed_.extract(changed_.begin()).value();
     SparseArray<Pointer>& below = levels_.at(node.level - 1U);
-    const auto* pointers = below.chunk(node.index);
-    if (pointers != nullptr && std::ranges::count(*pointers, Pointer{}) != kFanout) {
-      store(node, std::as_bytes(std::span(*pointers)));
+    if (!is_empty(node)) {
+      store(node, std::as_bytes(std::span(*below.chunk(node.index))));
     } else {
       below.drop_chunk(node.index);
       store(node, {});

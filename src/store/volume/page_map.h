@@ -24,6 +24,8 @@ class PageMap {
 
   /// Whether the node that holds this page's pointer exists.
   bool has_leaf_for(PageIndex page) const { return levels_[0].find(page) != nullptr; }
+  /// Whether `save` would drop a leaf.
+  bool has_empty_leaf() const;
   size_t leaves() const { return levels_[0].chunks(); }
 
   void mark_changed(Name node) { changed_.insert(node); }
@@ -34,6 +36,8 @@ class PageMap {
   void save(const std::function<void(Name, Bytes)>& store, Root& root);
 
  private:
+  bool is_empty(Name node) const;
+
   static_assert(SparseArray<Pointer>::kChunk == kFanout);
 
   std::array<SparseArray<Pointer>, kTopLevel + 1> levels_;

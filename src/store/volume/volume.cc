@@ -145,8 +145,13 @@ void Volume::begin_write(PageIndex page, ReadDone done) {
       if (log_.has_room_for(page)) return give_frame(done);
       // The disk may have become tight just after the write was admitted.
       if (log_.awaits_room()) return begin_write(page, done);
-      const auto again = lifetime_.guard([this, page, done] { begin_write(page, done); });
-      if (!log_.has_tables_for(page) && resources_.free_tables(again)) return;
+      const auto again = lifetime_.guard([this, page, done](std::error_code failure = {}) {
+        failure ? done(failure, {}) : begin_write(page, done);
+      });
+      if (!log_.has_tables_for(page)) {
+        if (log_.has_empty_leaf()) return log_.flush(again);
+        if (resources_.free_tables(again)) return;
+      }
       done(make_error_code(std::errc::no_space_on_device), {});
     };
     log_.has_room_for(page) ? proceed() : resources_.measure_disk(lifetime_.guard(proceed));
