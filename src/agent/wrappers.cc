@@ -170,6 +170,12 @@ WRAPPER(pthread_attr_setstack, (long attributes, long stack, long bytes)) {
   return error;
 }
 
+WRAPPER(pthread_attr_setstackaddr, (long attributes, long top)) {
+  const int error = NEXT(pthread_attr_setstackaddr, attributes, top);
+  if (error == 0 && top != 0) on_thread_stack(top);
+  return error;
+}
+
 WRAPPER(sigaction, (int number, const struct sigaction* action, long before)) {
   if (action != nullptr) prepare_lines_for_signal(number, action->sa_handler);
   return NEXT(sigaction, number, reinterpret_cast<long>(action), before);

@@ -107,7 +107,9 @@ void AddressSpace::discard(Range range) {
     }
   }
   for (Chunk* chunk : table_.overlapping(range)) {
-    if (chunk->range.within(range).bytes() == chunk->range.bytes()) {
+    // A pin lasts until its memory is unmapped: another thread may get the same stack.
+    if (chunk->range.within(range).bytes() == chunk->range.bytes() &&
+        std::ranges::none_of(chunk->pages, [](Page page) { return page.pinned; })) {
       clear_and_erase(chunk->range, range);
       continue;
     }
@@ -241,7 +243,7 @@ void AddressSpace::clear(PageRef page, Range all) {
   if (page->resident()) residency_.leave(page);
   if (page->touched) status_.add_touched(-1);
   const Page before = *page;
-  *page = Page{.source = page.chunk->file ? Source::file : Source::zeros};
+  *page = Page{.source = page.chunk->file ? Source::file : Source::zeros, .pinned = before.pinned};
   if (before.source != Source::scratch) return;
   all.bytes() < kLongRange ? slots_.release(before.slot) : slots_.release_later(before.slot);
 }
