@@ -19,7 +19,7 @@ std::string paging_lines(const nlohmann::json& report) {
   const uint64_t remote = report["faults"]["remote"];
   const uint64_t disk = report["faults"]["disk"];
   if (remote + disk == 0) return {};
-  const uint64_t parts = report["lines"]["fetched"];
+  const uint64_t parts = report.value("/lines/fetched"_json_pointer, uint64_t{0});
   std::string lines = fmt::format(
       "pagelend: {} pages{} came from other nodes and {} from disk, in a run of {:.1f} s.\n"
       "pagelend: Threads waited {} in all: median {}, p99 {}, longest {}.\n",

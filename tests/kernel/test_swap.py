@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import json
 import os
+import pty
 import random
 import re
 import resource
@@ -82,6 +83,16 @@ def test_a_swapping_job_is_listed(swapping, work):
         )
         finish(job, work)
     wait_for(lambda: listed() == [], "the list to empty")
+
+
+def test_a_terminal_gets_the_summary(swapping, work):
+    ours, theirs = pty.openpty()
+    with open(ours, "rb", 0) as terminal, open(theirs, "wb") as errors:
+        with hold(swapping, work, "holder_static", "heap", 2 * NODE_MB, 2, stderr=errors) as job:
+            job.check()
+            report, _ = finish(job, work)
+        assert (job.process.returncode, report["way"]) == (0, "swap")
+        assert b"pages came from other nodes" in terminal.read(4096)
 
 
 def unlimit_stack():
