@@ -14,14 +14,15 @@ namespace {
 
 constexpr const char* kLockFile = "node.lock";
 
-/// The node sets the folder's mode, which must never happen to one like /var/lib or /tmp.
+/// The node sets the folder's mode, which must never happen to one like /var/lib or /tmp. Volumes
+/// may have been restored to a new one.
 bool is_ours(const std::filesystem::path& folder) {
   struct stat status{};
   must(stat(folder.c_str(), &status), "cannot use {}", folder.native());
   if (status.st_uid != geteuid() || (status.st_mode & S_ISVTX) != 0) return false;
   return exists(folder / kLockFile) ||
          std::ranges::all_of(std::filesystem::directory_iterator(folder), [](const auto& entry) {
-           return entry.path().filename() == "lost+found";
+           return entry.path().filename() == "lost+found" || entry.path().extension() == ".volume";
          });
 }
 

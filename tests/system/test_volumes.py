@@ -283,6 +283,18 @@ def test_a_node_that_is_told_to_stop_saves_what_was_not_flushed(make_site):
         assert client.pread(len(data), 100) == data
 
 
+def test_a_node_starts_on_a_new_disk_to_which_a_volume_was_restored(make_site):
+    site = make_site(1, started=False)
+    (site.dir / "store0").mkdir()
+    image = gzip.decompress((FIXTURES / "format-1.volume.gz").read_bytes())
+    (site.dir / "store0/old.volume").write_bytes(image)
+    site.start(0)
+    site.wait_until_joined()
+    listed = run(site.program, "volume", "list", "--config", site.config(0), "--json")
+    with connect(json.loads(listed)[0]["uri"]) as client:
+        assert client.pread(6, 0) == b"second"
+
+
 def restart_daemon(cluster):
     cluster.kill_daemon(0)
     cluster.restart(0)
