@@ -25,6 +25,14 @@ The agent makes these calls in slices of 32 MiB (`agent/slices.h`). The node get
 A tester found two corners of that. A `munmap` that met a sealed page had already unmapped its start, so a range with a seal is not sliced
 (`sealed_page_stops_whole_calls`). And memory that may only be written cannot be populated by advice, so that is left to `mmap`.
 
+## A FUSE server inside the job
+
+A tester of the clients ran `fuse2fs` in a job, beside a program that fitted and wrote there through a mapping. When a second job came, the daemon stopped for good. `munmap` held the lock and waited for the server, and the server for a page.
+The node had begun to page the program, had given its hook half a second, and waited for the lock in `UFFDIO_REGISTER`.
+
+It now waits for as long as a thread sleeps in that `munmap`, and the process's [reservation lapses](bug-frozen-fork-fills-node.md) meanwhile. It cannot wait for every slow hook, since one may be stopped, or in a fault that the take-over holds.
+`test_an_unmap_that_waits_for_its_server_holds_up_no_other_job` hung before. It costs 50 ms when a process that is stopped inside a hook is first paged. A raw `munmap`, or an `mmap` or `mremap` that replaces such a mapping, is not waited for.
+
 ## Still open
 
 A raw system call is not sliced, and neither is a `fork`, which the loop can meet as it reads `pagemap` for lines.

@@ -259,3 +259,37 @@ def test_a_take_over_does_not_wait_for_a_server(cluster, mirror, work):
     wait_for(lambda: "took over 1 of 1 jobs" in cluster.log(0), "the take-over")
     server.send_signal(signal.SIGCONT)
     assert job.communicate("\n", TIMEOUT) == (f"{zlib.crc32(4 * CONTENT)}\n", "")
+
+
+UNMAPS = """
+import ctypes, os, sys, zlib
+heap = bytearray(os.urandom(1 << 20)) * 80
+right, libc = zlib.crc32(heap), ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+output = ctypes.c_void_p(libc.mmap(None, 4096, 3, 1, os.open(sys.argv[1], os.O_RDWR), None))
+ctypes.string_at(output, 1)
+print("ready", os.getpid(), flush=True)
+input()
+ctypes.memset(output, 7, 4096)
+print(libc.munmap(output, 4096), zlib.crc32(heap) == right)
+"""
+
+
+def test_an_unmap_that_waits_for_its_server_holds_up_no_other_job(start_cluster, mirror):
+    """The server could be a job too. The neighbour needs the memory that the first has reserved."""
+    cluster = start_cluster(1, memory="128M", disk="none")
+    server, index = mirror()
+    job, pid = start_job(cluster, [sys.executable, "-c", UNMAPS, index])
+    server.send_signal(signal.SIGSTOP)
+    try:
+        os.waitpid(server.pid, os.WUNTRACED)
+        print(file=job.stdin, flush=True)
+        call = Path(f"/proc/{pid}/syscall")
+        wait_for(lambda: call.read_text().startswith("11 "), "the unmap to wait", TIMEOUT)
+        # It outlasts the half second that the node gives to any hook.
+        fills = "import time\nfor _ in range(2): heap = b'x' * (60 << 20); time.sleep(1)"
+        assert run(cluster.job(0, [sys.executable, "-c", fills])).returncode == 0
+        assert job.poll() is None
+    finally:
+        server.send_signal(signal.SIGCONT)
+    assert job.communicate(timeout=TIMEOUT) == ("0 True\n", "")

@@ -292,3 +292,21 @@ for at in range(0, 32 << 20, 8192):
     assert libc.pthread_join(thread, None) == 0
 """
     assert run_briefly(cluster.job(0, [sys.executable, "-c", script]), 12) == (0, "")
+
+
+@pytest.mark.xfail(strict=False, reason="the agent does not see the lock, and evicts its page")
+def test_a_robust_mutex_that_is_locked_past_the_agent_reports_its_dead_owner(cluster):
+    script = """
+import ctypes, errno, os, threading, time
+libc, kind = ctypes.CDLL("libc.so.6"), ctypes.create_string_buffer(8)
+mutex = ctypes.byref(ctypes.create_string_buffer(1 << 20), 1 << 19)
+libc.pthread_mutexattr_setrobust(kind, 1)
+libc.pthread_mutex_init(mutex, kind)
+owner = threading.Thread(target=lambda: libc.pthread_mutex_lock(mutex) or b"x" * (48 << 20))
+owner.start()
+while os.path.exists(f"/proc/self/task/{owner.native_id}"): time.sleep(0.01)
+print(libc.pthread_mutex_trylock(mutex) == errno.EOWNERDEAD)
+"""
+    command = [sys.executable, "-c", script]
+    assert run(command).stdout == "True\n"
+    assert run_briefly(cluster.job(0, command)) == (0, "True\n")

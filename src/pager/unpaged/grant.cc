@@ -1,6 +1,11 @@
 #include "pager/unpaged/grant.h"
 
+#include <sys/syscall.h>
+
+#include <thread>
+
 #include "agent/overcommit.h"
+#include "pager/linux/proc_threads.h"
 
 namespace pagelend::pager {
 namespace {
@@ -16,6 +21,19 @@ constexpr Duration kKeepForChild = 2s;
 constexpr Duration kMaxHookTime = 500ms;
 /// A program that has not grown for this long will not soon use the rest of what it has mapped.
 constexpr Duration kSettled = 2s;
+constexpr Duration kUnmapInterval = 100ms;
+
+// Such a thread runs for a moment between two of its waits.
+bool sleeps_in_unmap(pid_t process) {
+  const auto sleeps = [](pid_t thread) {
+    return sleeping_call(thread) == SYS_munmap && !is_stopped(thread);
+  };
+  for (int looks = 0; looks < 8; ++looks) {
+    if (std::ranges::any_of(threads_of(process), sleeps)) return true;
+    std::this_thread::sleep_for(kUnmapInterval / 16);
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -272,17 +290,17 @@ void Grant::count_used(size_t pages) {
   status_.add_touched(static_cast<ptrdiff_t>(pages - std::exchange(used_pages_, pages)));
 }
 
-// A frozen process cannot be adopted under a new daemon, and other jobs must not wait for it. What
-// it has is then charged as memory outside the pager, which leaves them room.
-void Grant::lapse_if_stalled() {
-  if (holder_ != Holder::changing || !paging_.loader().paused() || !paging_.agent()->is_silent())
-    return;
+// Other jobs must not wait for a process that cannot be adopted. What it has is then charged as
+// memory outside the pager, which leaves them room.
+void Grant::lapse() {
   has_lapsed_ = true;
   spend(pages());
 }
 
 void Grant::review(const ProcessSize& size) {
-  lapse_if_stalled();
+  // Under a new daemon, a frozen process stays like this.
+  if (holder_ == Holder::changing && paging_.loader().paused() && paging_.agent()->is_silent())
+    lapse();
   if (!is_kernels() || call_ || size.writable == 0) return;
   const size_t needed = pages_for(size, 0);
   count_used(std::min(own_pages_in(size), needed));
@@ -335,9 +353,21 @@ void Grant::await_hooks() {
     untouched_.open_all(adopter_.adopted());
     return release_all();
   }
+  if (must_wait && !may_pass_hook_) return await_unmap();
   count_used(0);
   adopter_.adopt_all({arrays_, makes_raw_calls_, shared_blocks_.pages() > 0},
                      [this] { on_taken_over(); });
+}
+
+// The unmap of a file on FUSE waits for its server, which may be waiting for us. It holds the
+// mapping lock meanwhile, for which our loop would wait as it began to watch the process's memory.
+void Grant::await_unmap() {
+  blocking_.fetch(std::bind_front(sleeps_in_unmap, process_.pid()),
+                  lifetime_.guard([this](bool sleeps) {
+                    may_pass_hook_ = !sleeps;
+                    if (sleeps) lapse();
+                    await_hooks_.start_in(sleeps ? kUnmapInterval : Duration{});
+                  }));
 }
 
 void Grant::release_all() {

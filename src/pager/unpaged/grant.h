@@ -87,10 +87,11 @@ class Grant {
   void prepare_fork(bool may_protect);
   void reserve_for_child();
   void finish(bool fits, int64_t result = 0);
-  void lapse_if_stalled();
+  void lapse();
   bool is_wasteful() const;
   void shrink_to_need();
   void await_hooks();
+  void await_unmap();
   void release_all();
   void on_taken_over();
 
@@ -111,6 +112,8 @@ class Grant {
   size_t adopted_pages_ = 0;
   bool awaits_other_jobs_ = false;
   bool has_lapsed_ = false;
+  /// The take-over does not wait for the hook that is under way.
+  bool may_pass_hook_ = false;
   job::Grant* shared_ = nullptr;
   ProcessHandle process_;
   /// The program's large static arrays, which the kernel has mapped and nothing marks.
@@ -130,6 +133,7 @@ class Grant {
   Time revoked_at_;
   Timer await_hooks_;
   Timer expire_forks_;
+  Lifetime lifetime_;
 };
 
 }  // namespace pagelend::pager
