@@ -26,6 +26,7 @@
 #include "agent/namespaces.h"
 #include "agent/opens.h"
 #include "agent/passage.h"
+#include "agent/program_break.h"
 #include "agent/reads.h"
 #include "agent/rings.h"
 #include "agent/self_sizing.h"
@@ -34,10 +35,8 @@
 #include "agent/tools.h"
 #include "agent/tracing.h"
 
-// libc's record of the break, on which sbrk relies.
 // NOLINTBEGIN(*-reserved-identifier)
-extern "C" __attribute__((weak, visibility("default"))) void* __curbrk;
-// What pthread_atfork calls. These two are weak, so that the agent loads beside musl.
+// What pthread_atfork calls. It is weak, so that the agent loads beside musl.
 extern "C" __attribute__((weak, visibility("default"))) int __register_atfork(void (*)(),
                                                                               void (*)(),
                                                                               void (*)(), void*);
@@ -66,11 +65,6 @@ struct AsLibc<Hook> {
 template <auto Hook>
 Redirect redirect(const char* name) {
   return {name, reinterpret_cast<void*>(&AsLibc<Hook>::call)};
-}
-
-long set_break(uintptr_t wanted) {
-  __curbrk = reinterpret_cast<void*>(on_brk(wanted));
-  return reinterpret_cast<uintptr_t>(__curbrk) < wanted ? -ENOMEM : 0;
 }
 
 // It takes the place of libc's function, so it returns to that one's caller.
@@ -219,7 +213,7 @@ void start_agent(int count, char** arguments, char** environment) {
       redirect<on_mremap>("mremap"),
       redirect<on_mprotect>("mprotect"),
       redirect<on_pkey_mprotect>("pkey_mprotect"),
-      redirect<set_break>("brk"),
+      redirect<on_brk_of_libc>("brk"),
       redirect<on_madvise>("madvise"),
       redirect<on_mlock>("mlock"),
       redirect<on_mlock2>("mlock2"),

@@ -9,7 +9,7 @@
 #include "agent/link.h"
 #include "agent/locked_memory.h"
 #include "agent/marks.h"
-#include "agent/overcommit.h"
+#include "agent/refusals.h"
 #include "agent/slices.h"
 #include "agent/split_remap.h"
 #include "agent/stand_in.h"
@@ -22,34 +22,6 @@ using Kind = job::Call::Kind;
 /// The top of a thread's stack holds its id, which the kernel clears when the thread can no longer
 /// wait for a page. So it is not paged.
 constexpr size_t kStackTopBytes = size_t{64} << 10U;
-
-/// The kernel's break moves in steps of this, to spare calls to the node.
-constexpr size_t kBreakStepBytes = size_t{1} << 20U;
-uintptr_t first_break = 0;
-uintptr_t program_break = 0;
-uintptr_t kernel_break = 0;
-
-/// Every machine has this much memory, so the kernel refuses no request up to it for its size.
-constexpr size_t kModestBytes = size_t{128} << 20U;
-
-/// No node can track more than about a hundred times its memory. A larger request is a program's
-/// mistake or its probe, and is left for the kernel to refuse.
-bool is_absurd(size_t bytes) {
-  constexpr size_t kMostTimesTheMachine = 128;
-  return bytes > kModestBytes && bytes / kMostTimesTheMachine > ram_and_swap_bytes();
-}
-
-long explain_refusal(long result) {
-  constexpr const char* kReason =
-      "the kernel refused memory, and vm.overcommit_memory=2 keeps a job from having more than "
-      "the machine has; set it to 0";
-  static std::atomic<bool> said;
-  if (result == -ENOMEM && !said && overcommit_policy() == Overcommit::strict &&
-      !said.exchange(true)) {
-    warn("", kReason);
-  }
-  return result;
-}
 
 bool is_pageable(int flags) {
   return (flags & MAP_ANONYMOUS) != 0 && (flags & MAP_TYPE) == MAP_PRIVATE &&
@@ -99,45 +71,6 @@ bool page_anonymous(const Session& session, Range mapping, int protection, int f
     note_split();
   }
   return paged.empty() || session.is_granted() || session.call(Kind::map, paged) == 0;
-}
-
-// brk has no MAP_NORESERVE. So it grows by steps that the kernel grants, and each step's memory is
-// replaced before the next can merge with it.
-bool raise_kernel_break(Range added) {
-  if (is_absurd(added.bytes())) return false;
-  for (Range step{added.start, added.start}; step.end < added.end;) {
-    step = added.within({step.end, step.end + kModestBytes});
-    if (static_cast<uintptr_t>(sys(SYS_brk, step.end)) != step.end ||
-        failed(sys(SYS_mmap, step.start, step.bytes(), PROT_READ | PROT_WRITE,
-                   MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED, -1, 0))) {
-      sys(SYS_brk, added.start);
-      return false;
-    }
-  }
-  return true;
-}
-
-bool move_kernel_break(const Session& session, uintptr_t to) {
-  const Range between{std::min(to, kernel_break), std::max(to, kernel_break)};
-  if (between.empty()) return true;
-  if (to > kernel_break && !is_absurd(between.bytes())) ask_for(session, between.bytes());
-  const auto move = [&](uintptr_t address) {
-    const auto change = [=] {
-      const bool has_moved = address > kernel_break
-                                 ? raise_kernel_break(between)
-                                 : static_cast<uintptr_t>(sys(SYS_brk, address)) == address;
-      return has_moved ? 0 : -ENOMEM;
-    };
-    return !failed(session.change_layout(between, {}, change, may_be_sealed(between)));
-  };
-  if (!move(to)) return false;
-  if (to > kernel_break && !session.is_granted() && session.call(Kind::map, between) != 0) {
-    move(kernel_break);
-    return false;
-  }
-  if (to > kernel_break && locks_future()) lock_new_memory(session, between);
-  kernel_break = to;
-  return true;
 }
 
 // As for MAP_POPULATE, a failure leaves the rest to faults. So does the start of paging.
@@ -302,28 +235,6 @@ long on_pkey_mprotect(uintptr_t address, size_t bytes, int protection, int key) 
 
 long on_mprotect(uintptr_t address, size_t bytes, int protection) {
   return on_pkey_mprotect(address, bytes, protection, -1);
-}
-
-long on_brk(uintptr_t wanted) {
-  const Session session;
-  if (first_break == 0) {
-    first_break = program_break = sys(SYS_brk, 0);
-    kernel_break = round_up(first_break, kOsPageBytes);
-  }
-  if (wanted < first_break || wanted > job::kEverywhere.end)
-    return static_cast<long>(program_break);
-  if (move_kernel_break(session, round_up(wanted, kBreakStepBytes)) ||
-      move_kernel_break(session, round_up(wanted, kOsPageBytes))) {
-    const Range freed{round_up(wanted, kOsPageBytes),
-                      std::min(round_up(program_break, kOsPageBytes), kernel_break)};
-    // The C library counts on zeros when the break rises again, whatever a filter has refused.
-    if (!freed.empty() && failed(discard(session, freed, MADV_DONTNEED_LOCKED)))
-      move_kernel_break(session, freed.start);
-    program_break = wanted;
-  } else {
-    explain_refusal(-ENOMEM);
-  }
-  return static_cast<long>(program_break);
 }
 
 }  // namespace pagelend::agent

@@ -114,6 +114,34 @@ SCENARIO(the_break) {
   EXPECT(brk(start) == 0);
 }
 
+// UCX takes over sbrk in this way.
+SCENARIO(library_moves_the_break) {
+  const auto move_by_raw_call = [call = from_library()](char* to) {
+    EXPECT(call(SYS_brk, to, 0, 0, 0, 0) == reinterpret_cast<long>(to));
+    *static_cast<void**>(dlsym(RTLD_DEFAULT, "__curbrk")) = to;
+  };
+  churn();
+  char* start = static_cast<char*>(sbrk(0));
+  start += -reinterpret_cast<uintptr_t>(start) % kMiB + kHalf;
+  // The second is where the agent has left the kernel's break.
+  for (const size_t bytes : {kHalf, kMiB - kHalf, 2 * kMiB}) {
+    EXPECT(brk(start) == 0);
+    move_by_raw_call(start + bytes);
+    fill(start, bytes, 1);
+    EXPECT(syscall(SYS_brk, 0) == reinterpret_cast<long>(start + bytes));
+    EXPECT(brk(start) == 0 && brk(start + bytes) == 0 && holds(start, bytes, 0));
+    EXPECT(brk(start) == 0);
+    move_by_raw_call(start + bytes);
+    fill(start, bytes, 1);
+    EXPECT(sbrk(2 * kMiB) == start + bytes && holds(start, bytes, 1));
+    fill(start + bytes, 2 * kMiB, 2);
+    churn();
+    move_by_raw_call(start + bytes + kHalf);
+    EXPECT(sbrk(kMiB) != MAP_FAILED && holds(start + bytes, kHalf, 2));
+    EXPECT(holds(start + bytes + kHalf, kMiB, 0));
+  }
+}
+
 SCENARIO(static_data) {
   static uint64_t data[kOverflow / 8];
   fill(data, sizeof data, 6);

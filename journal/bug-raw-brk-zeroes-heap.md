@@ -1,0 +1,16 @@
+# After a raw `brk`, the C library's next one zeroed the heap
+
+**How it showed.** A tester of real programs had an MPI program lose nearly all of 8 MB that it had got from `malloc`, with nothing evicted. UCX 1.13, which Debian's MPI libraries load, replaces `sbrk` by a raw `brk`.
+The program's one call of `brk` then mapped zeros over the live heap. The same code is in 0.2.0.
+
+**Cause.** The hook asked the kernel for the break once, and trusted its own record from then on.
+
+**Fix.** It asks at each call. The C library's `brk` still keeps the kernel's break up to 1 MiB ahead, and a raw call can move it to just that place. So the program's break is then taken from the C library's own record,
+which such a library must keep, or else `sbrk` would go wrong in a plain run too. A call through `syscall` does not keep that record, and sets the kernel's break exactly.
+
+**Test.** The scenario `library_moves_the_break`, which failed before, and the tester's MPI program.
+
+**Cost.** One more system call for each `brk`.
+
+**What lost.** Always setting the break exactly was built, and passed with less code. But each growth then starts a new chunk of the node's tables. By their sizes, that doubles them for a heap of `malloc`'s,
+and takes forty times as much for one that grows by 4 KiB.
