@@ -44,7 +44,7 @@ made a raw `munmap`, `mremap` and `mprotect` in a row. Before that it had done n
 | A page is present. | failed |
 | No page is present although the tables have a resident one, and there is no cut, or no reason as below. | succeeded |
 | `smaps` shows a cut between two mappings that are alike, and also a reason: a seal, a mapping that cannot be split, or a limit without room. | failed |
-| It shows no reason, a range without a hole, and either no cut, or one that a change of the mapping explains. | succeeded |
+| It shows no reason, and either no cut, or one that a change of the mapping explains in a range without a hole. | succeeded |
 | None of these | The job is ended, unless the range has nothing stored. |
 
 | Option that lost | Why |
@@ -56,10 +56,6 @@ made a raw `munmap`, `mremap` and `mprotect` in a row. Before that it had done n
 **That fix gave zeros at first,** as its tester found. A missing resident page was enough to show a success, even if only its untouched half lay in the range. It must now lie there whole, and since the kernel may also have taken
 it after `MADV_FREE`, a second sign must agree. `overflow_and_fail_from_an_untouched_half` failed before.
 
-**It still gave zeros** if the program joined the mappings and lifted its limit at once, and after the join alone in a child without an agent. But a limit refuses only a call that adds addresses, and the hole that it would have filled stays.
-So a range with a hole is now never taken for a success, and the job is ended. `overflow_fail_join_and_lift_the_limit` and `overflow_fail_and_join_in_a_raw_child` gave zeros before.
-That also ends a correct job if its raw `munmap` covers more than paged memory, and its raw `mremap` at once grows over all of the evicted part, but not over the rest.
-
 **Tests.** Those of `test_failed_calls.py`. Each scenario with raw calls that must pass gave zeros or was ended without the fix.
 
 **Cost.** One more call to the node for each `munmap` and `MAP_FIXED` of a paged process, which made them 35% and 53% slower ([figures](../docs/figures/speed.md)). The event of a raw unmap is applied some 50 µs later,
@@ -67,13 +63,19 @@ and takes one more question to the kernel. If the range is watched again by then
 
 ## Still open
 
-All of this needs a range that is wholly evicted and lies just above other paged memory, and a program that has changed more by raw calls before the node looks.
+All of this needs a range that is wholly evicted and lies just above other paged memory, and a program that has changed more before the node looks.
 
 - If the last two signs disagree, the job is ended. A failure does that if `mprotect` has joined the mappings again, or if they differed before.
-  So does a success, if growth has covered every evicted page but not the whole range: a limit that was just lifted would leave the same. A program that shrank, grew and protected at random met
-  that within seconds. `test_the_job_goes_on` has both cases, and expects them to fail. A child without an agent shows the node no `/proc`, so there any cut ends the job.
-- A call that adds no addresses fails if the process is already beyond its `ulimit -v` or `-d`, or if it makes read-only memory writable beyond the second. If the program then joins the mappings and lifts that limit, the failure passes for a success, and gives zeros.
+  So does a success, if growth has covered every evicted page but not the whole range, and `mprotect` has cut it off: a limit that was just lifted would leave the same. A program that shrank, grew and protected at random met
+  that within seconds. `test_the_job_goes_on` has both cases, and expects them to fail.
+- A failure passes for a success, and gives zeros, if the program has also removed the reason, as by raising its limit. The kernel then shows exactly what a success and growth would leave.
   `test_a_failure_whose_signs_are_all_undone_leaves_no_zeros` is expected to fail.
+- A child without an agent shows the node no `/proc`, so there a cut alone ends the job, and joined mappings count as a success.
 
-No look can settle the second. The event, the mappings, the entries and the limits are then exactly those that a raw `munmap` and a raw `mremap` leave, after which zeros are right. Nothing records an earlier limit, and a look before the event is read
-can be overtaken, by that thread or another. What remains is to end the job in both cases, or [markers](bug-raw-advice-overtakes-fork.md#a-raw-fork). The first would end any allocator that makes its own calls and frees a cold block just before it grows the one below.
+**Ending the job there was built, and taken back.** A limit mostly refuses a call that adds addresses, and the hole that it would have filled stays. So a range with a hole was never taken for a success. That turned the zeros of
+`overflow_fail_join_and_lift_the_limit` and `overflow_fail_and_join_in_a_raw_child` into an ended job. But within minutes a tester had a plain program ended by it, in 7 runs of 7: one thread called `dlclose`, which is a raw `munmap` in the loader,
+and another's `realloc` grew over the library's evicted array. Having the hook wait for earlier events would not do, since the `munmap` can come between that and the growth.
+Nor did the rule cover a process that is already beyond its limit, where a call fails that adds nothing (`overflow_fail_beyond_a_limit_join_and_lift_it`).
+
+No look can settle it. The event, the mappings, the entries and the limits are exactly those that a success and growth leave, after which zeros are right. Nothing records an earlier limit, and a look before the event is read can be overtaken.
+Only [markers](bug-raw-advice-overtakes-fork.md#a-raw-fork) could.

@@ -48,8 +48,7 @@ Seam seam_of(const Question& question, const std::vector<KernelMapping>& mapping
 
 // A call fails only for a reason, and leaves the cut that it has made. Growth leaves none, unless
 // the added part has since been made to differ. Either sign can be undone by the program's next
-// call, so both must agree. A limit that has since been lifted could have refused any call that
-// adds addresses.
+// call, so both must agree.
 FailedUnmaps::Answer judge_by_mappings(const ProcessHandle& process, const Question& question) {
   const size_t machine = agent::ram_and_swap_bytes();
   const size_t room = std::min(room_for_mappings(process), machine);
@@ -64,8 +63,8 @@ FailedUnmaps::Answer judge_by_mappings(const ProcessHandle& process, const Quest
   if (question.has_resident) return UnmapOutcome::done;
   const bool adds_nothing =
       contents.free_bytes == 0 && contents.is_all_watched && question.unmapped.bytes() <= machine;
-  return adds_nothing && seam != Seam::cut_between_equals ? UnmapOutcome::done
-                                                          : UnmapOutcome::unknown;
+  return seam == Seam::joined || (seam == Seam::other && adds_nothing) ? UnmapOutcome::done
+                                                                       : UnmapOutcome::unknown;
 }
 
 // A success leaves no page, and none can come while the node serves no fault.

@@ -89,14 +89,12 @@ UnmapOutcome FailedUnmaps::judge(Range unmapped, const Others& others, State hoo
   const auto any_part = [&](const auto& test) { return std::ranges::any_of(question.parts, test); };
   const bool is_certain = question.parts.empty() || hook != State::none ||
                           any_part([&](Range part) { return cannot_have_grown(part, others); });
-  bool is_covered = false;
   if (!is_certain) {
     const uintptr_t first = question.parts.front().start;
     for (const Range range : others.filled) {
       if (range.end <= first) question.seam = std::max(question.seam, range.end);
     }
     question.is_joined = is_watched({question.seam - kOsPageBytes, first + kOsPageBytes});
-    is_covered = is_watched({question.seam - kOsPageBytes, unmapped.end});
   }
   if (was_busy_ || memory_.has_event() || (hook == State::under_way && !question.parts.empty()))
     return UnmapOutcome::undecided;
@@ -110,7 +108,7 @@ UnmapOutcome FailedUnmaps::judge(Range unmapped, const Others& others, State hoo
     ask(question);
     return UnmapOutcome::undecided;
   }
-  const UnmapOutcome guess = is_covered ? UnmapOutcome::done : UnmapOutcome::unknown;
+  const UnmapOutcome guess = question.is_joined ? UnmapOutcome::done : UnmapOutcome::unknown;
   const UnmapOutcome outcome = is_answered ? heard->second.value_or(guess) : guess;
   // Memory that has no area keeps its present pages, and gets zeros for the others.
   const bool matters =
