@@ -8,5 +8,12 @@
 
 **Test.** `test_the_swap_service_of_0_2_0_admits_a_job` failed before. A socket stands in for the old service.
 
-**What an upgrade cannot cure.** The same tester saw two bugs of 0.2.0 end its jobs at the upgrade's restart, as any restart of 0.2.0 would. One job grew a partly touched buffer by `realloc`, and its agent lacks the fix. Two others shared a cgroup
-after `pagelend run` had exited, and 0.2.0 keeps no record of it. No fix was tried.
+## Jobs of 0.2.0
+
+The same tester saw two bugs of 0.2.0 end its jobs at the upgrade's restart, as any restart of 0.2.0 would.
+
+**A job grew a partly touched buffer by `realloc`,** and its agent lacks the fix for that. The next daemon now pages such a process at once, as it would at its first touch of another block.
+`test_a_process_of_0_2_0_with_untouched_blocks_is_paged_at_once` failed before.
+
+**Two jobs shared a cgroup after `pagelend run` had exited (open).** 0.2.0 keeps no record of it, so each got the whole limit, and the kernel killed one. The cgroup of an agent's process could serve instead.
+That was not built, and there is no test, since only a daemon of 0.2.0 leaves such records.

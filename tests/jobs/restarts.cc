@@ -4,6 +4,8 @@
 #include <sys/syscall.h>
 
 #include <atomic>
+#include <fstream>
+#include <string>
 #include <thread>
 #include <utility>
 
@@ -101,6 +103,23 @@ SCENARIO(outgrows_its_node_beside_memory_calls) {
   EXPECT(holds(filled(80 * kMiB, 1), 80 * kMiB, 1));
   replacer.join();
   EXPECT(holds(file, kMiB, 2) && file[kMiB] == 'x');
+}
+
+// It takes away the one mark by which the node tells its agent from that of 0.2.0.
+SCENARIO(grows_a_partly_touched_buffer_as_an_old_agent) {
+  constexpr size_t kBytes = 200 * kMiB;
+  char* buffer = map(kBytes);
+  fill(buffer, 8 * kMiB, 1);
+  std::ifstream maps("/proc/self/maps");
+  std::string line;
+  while (std::getline(maps, line) && !line.ends_with("/memfd:pagelend (deleted)")) {
+  }
+  auto& control = *reinterpret_cast<pagelend::job::Control*>(std::stoul(line, nullptr, 16));
+  EXPECT(control.grant.untouched_bytes != 0 && control.gate.is_heeded.exchange(0) == 1);
+  say_ready();
+  await_line();
+  buffer = static_cast<char*>(mremap(buffer, kBytes, kBytes + kMiB, MREMAP_MAYMOVE));
+  EXPECT(control.grant.holder == pagelend::job::Grant::Holder::node && holds(buffer, 8 * kMiB, 1));
 }
 
 int main(int count, char** arguments) { return run_scenario(count, arguments); }

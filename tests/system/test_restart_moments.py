@@ -148,6 +148,15 @@ def test_the_replacement_of_a_mapping_in_a_program_with_raw_calls(
     passes(job)
 
 
+def test_a_process_of_0_2_0_with_untouched_blocks_is_paged_at_once(start_cluster, restarts):
+    """Its agent would end it for moving a mapping that is watched in part."""
+    cluster = start_cluster(1, memory="400M", disk="none", restart_wait="5m")
+    job, _ = start_job(cluster, [restarts, "grows_a_partly_touched_buffer_as_an_old_agent"])
+    cluster.kill_daemon(0, signal.SIGTERM)
+    cluster.restart(0)
+    passes(job, "\n")
+
+
 MAPS_AND_FILLS = """
 import mmap, os, sys
 kept = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ) if sys.argv[1:] else (

@@ -59,6 +59,11 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   const ProcessHandle& process = agent_->process();
   changes().failed_unmaps().use(inquiry_of(process, job.blocking));
   adopter_.attach(process);
+  // The agent of 0.2.0 cannot move a mapping of which only some blocks are watched, and no record
+  // tells which those are.
+  const job::Control& control = agent_->control().get();
+  if (earlier != nullptr && control.gate.is_heeded == 0 && control.grant.untouched_bytes != 0)
+    grant_.take_over();
   grant_.attach(agent_->orders().grant(), process);
   unpaged_watch_.emplace(
       node.loop.timers(), node.slicer, job.blocking, job.unpaged, job.status, space_, loader(),
