@@ -9,5 +9,7 @@ Without pagelend a fork lasts milliseconds. Here it lasts as long as the daemon 
 
 **Test.** `test_a_job_is_stopped_and_continued_while_its_fork_waits_for_a_daemon`, whose case with one thread hung before.
 
+That fix kept one flag at first. A tester of the core forked in a signal handler inside a fork, and SIGCONT stayed blocked for good. `test_a_handler_forks_inside_a_fork` failed then.
+
 **Still open.** The case with two threads is expected to fail, and `_Fork` and `clone` are not covered either. A signal that one thread has blocked wakes another, whose wait can then end with EINTR.
 Continuing the child instead would first have to tell it from one that somebody means to keep stopped.

@@ -249,7 +249,7 @@ void start_agent(int count, char** arguments, char** environment) {
   // The fork of an attached process lasts for as long as its daemon is away.
   const auto forks = [] {
     before_fork();
-    if (process->control != nullptr) begin_queueing_continues();
+    begin_queueing_continues();
   };
   const auto forked = [] {
     end_queueing_continues();

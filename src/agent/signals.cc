@@ -35,7 +35,9 @@ bool is_ignored(int number) {
 }
 
 constinit Found<char, find_libc_variable> has_one_thread("__libc_single_threaded");
-constinit bool has_blocked_continues = false;
+/// A bit for each fork that is under way, since a handler may fork inside one. It is set if that
+/// fork has blocked SIGCONT, so with several threads all are 0.
+constinit std::atomic<uint64_t> blockers_of_continues = 0;
 
 // Asking is left out where no other thread could be woken, or a filter might forbid it.
 uint64_t ignored_signals() {
@@ -114,14 +116,15 @@ NewAction::~NewAction() {
 }
 
 void begin_queueing_continues() {
-  if (has_one_thread.get() == nullptr || *has_one_thread.get() == 0) return;
-  if ((block_signals(bit_of(SIGCONT)) & bit_of(SIGCONT)) == 0) has_blocked_continues = true;
+  const bool blocks = process->control != nullptr && has_one_thread.get() != nullptr &&
+                      *has_one_thread.get() != 0 &&
+                      (block_signals(bit_of(SIGCONT)) & bit_of(SIGCONT)) == 0;
+  blockers_of_continues = 2 * blockers_of_continues + (blocks ? 1 : 0);
 }
 
 void end_queueing_continues() {
   constexpr uint64_t kContinue = bit_of(SIGCONT);
-  if (!has_blocked_continues) return;
-  has_blocked_continues = false;
+  if (blockers_of_continues.exchange(blockers_of_continues / 2) % 2 == 0) return;
   sys(SYS_rt_sigprocmask, SIG_UNBLOCK, &kContinue, nullptr, sizeof kContinue);
 }
 

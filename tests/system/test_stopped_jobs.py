@@ -188,3 +188,42 @@ print(os.wait()[1] + blocked) if child else os._exit(blocked)
     finally:
         job.kill()
         job.wait()
+
+
+FORKS_TWICE = """
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+static volatile int forks;
+static void fork_once(int unused) {
+  if (fork() == 0) _exit(0);
+  ++forks;
+}
+int main() {
+  sigset_t blocked;
+  signal(SIGUSR1, fork_once);
+  memset(malloc(8 << 20), 1, 8 << 20);
+  dprintf(1, "ready %d\\n", getpid());
+  getchar();
+  fork_once(0);
+  sigprocmask(SIG_BLOCK, NULL, &blocked);
+  printf("%d %d\\n", forks, sigismember(&blocked, SIGCONT));
+}
+"""
+
+
+def test_a_handler_forks_inside_a_fork(start_cluster, work):
+    """Each fork blocks SIGCONT, and the handler's return brings the outer one's mask back."""
+    cluster = start_cluster(1, memory="64M", disk="none")
+    subprocess.run(
+        ["gcc", "-xc", "-", "-o", work / "forks"], input=FORKS_TWICE.encode(), check=True
+    )
+    job, pid = start_job(cluster, [work / "forks"])
+    tracer = Tracer(pid)
+    print(file=job.stdin, flush=True)
+    assert tracer.run_to(lambda number, _: number == CLONE)
+    os.kill(pid, signal.SIGUSR1)
+    tracer.let_go()
+    assert job.communicate(timeout=TIMEOUT) == ("2 0\n", "")
