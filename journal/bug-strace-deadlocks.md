@@ -22,13 +22,14 @@ Before each batch that thread now reads its status in `/proc`, which is the cost
 | `break strlen` in gdb killed the program with SIGTRAP, since the thread that nobody traced met the breakpoint. The wrong guess was that a debugger never stops at each call: `catch syscall` does. | The agent is linked without symbols, so no name leads there. Hiding nothing from gdb was tried first, and then gdb in a job on a small node did not finish in 80 s. |
 | The first check used `getrusage`, which an inherited seccomp filter forbade. | It uses only calls that the agent makes anyway. |
 
+**The job outran its agent.** The test of an idle job once timed out in 40 runs on crowded cores. The wrong guess was that it had met the job's last batch, and 593 more attachments did not repeat it.
+A search for chance failures then saw 4 hangs in 168 runs, with two to three tasks to a core. The traced thread needs some 25 steps of `strace` to get from one batch to the next, and may wait for a core at each.
+The node had parked the process after 20 ms of that, the program had used up the eighth that a parked process may add, and `strace` waited for one page more.
+Now each step of the agent's earns such a process 16 pages, within the node's room. A debugger that leaves the thread stopped gets none.
+`test_a_tracer_that_steps_the_agent_need_not_wait_for_its_batch_to_get_a_page` fails without that. The first test then passed 240 times. With the thread at idle priority beside a busy loop, it had hung 8 times of 8, and now none of 16. It costs a timer ten times a second for each process whose agent is silent.
+
 **Still open.** A batch that is under way when `strace` attaches stays traced. With a program that did nothing but fault and write, that hung in 0 attachments of 50 with one thread, and in 10 of 50 with four.
 The job goes on once `strace` is killed. `test_strace_attaches_in_the_middle_of_an_eviction` is expected to fail. Nor is a tracer noticed under a program's own seccomp filter, or from outside its namespace of processes.
-
-The test of an idle job once timed out in 40 runs on crowded cores, and its state was not seen. 593 more attachments did not repeat it. It may have met the job's last batch, so it now waits for that to end.
-
-**Leaving hangs too,** as the check of the promises found in 10 tries of 10. After Ctrl-C, `strace -f -p` waits for one thread at a time. If that is inside a call that needs evictions, nobody lets the agent's thread fetch its orders.
-`test_strace_leaves_while_a_call_needs_evictions` is expected to fail. The untraced thread could wait for orders too. That was not built: just after the tracer has left, the node could hold it as one of the program's, and then wait for it.
 
 `strace -f --seccomp-bpf` hangs in the same way, as a tester of these fixes saw. The thread cannot hide from it, since nothing shows which calls the filter has chosen.
 `test_a_job_goes_on_under_a_strace_that_chooses_calls_by_a_filter` is expected to fail.

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from pager_kit import TIMEOUT, run, run_job, start_job, was_paged
+from tracer import Tracer
 
 from pagelend.cluster import wait_for
 
@@ -91,6 +92,41 @@ def test_a_job_goes_on_when_strace_attaches_to_all_its_threads(cluster, work, pl
         )
         assert job.communicate("\n", TIMEOUT)[0].strip() == plain
     assert "CLONE_UNTRACED" in (work / "calls").read_text()
+
+
+WALKER = """
+import os, random
+heap = bytearray(random.Random(1).randbytes(1 << 20)) * 40
+print("ready", os.getpid(), flush=True)
+input()
+print(sum(heap[at] == heap[at % (1 << 20)] for at in random.sample(range(0, 40 << 20, 8192), 5000)))
+"""
+
+
+def test_a_tracer_that_steps_the_agent_need_not_wait_for_its_batch_to_get_a_page(cluster):
+    """strace takes the next step only when it has the page, and other threads may be far ahead."""
+    job, pid = start_job(cluster, [sys.executable, "-c", WALKER])
+    tasks = Path(f"/proc/{pid}/task").iterdir()
+    agent = Tracer(next(int(t.name) for t in tasks if (t / "comm").read_text() == "pagelend\n"))
+
+    def faults():
+        return sum(cluster.nodes()[0]["faults"].values())
+
+    def has_all_that_it_may():
+        before = faults()
+        time.sleep(0.5)
+        return cluster.nodes()[0]["excess_bytes"] and faults() == before and before
+
+    try:
+        assert agent.run_to(lambda number, _: number == int(RECVMSG))
+        print(file=job.stdin, flush=True)
+        for _ in range(3):
+            served = wait_for(has_all_that_it_may, "the job to wait", TIMEOUT)
+            assert agent.run_to(lambda *_: True)
+            wait_for(lambda: faults() > served, "another page", TIMEOUT / 4)
+    finally:
+        agent.let_go()
+    assert job.communicate(timeout=TIMEOUT) == ("5000\n", "")
 
 
 BUSY_WRITER = """

@@ -205,6 +205,12 @@ bool AgentLink::is_stopped() const {
   });
 }
 
+uint64_t AgentLink::waits() const {
+  return process_.look([](pid_t agent) {
+    return std::strtoull(status_line(agent, "voluntary_ctxt_switches:").c_str(), nullptr, 10);
+  });
+}
+
 // A stopped process would otherwise keep its pages, and its files, from everybody else.
 void AgentLink::look_for_stop() try {
   look_for_stop_.start_in(next_look_ = std::min(2 * next_look_, kMaxLookInterval));

@@ -83,6 +83,7 @@ class AgentLink final : AgentDriver::Thread {
   void batch_settled() override;
   bool has_other_work() override;
   bool is_stopped() const override;
+  uint64_t waits() const override;
   void look_for_stop();
   bool post_give_back();
   void await_calm();

@@ -8,6 +8,9 @@ constexpr Duration kMaxSilence = 1s;
 /// One that is merely slow should not take its job over a cap.
 constexpr Duration kSilenceUntilFrozen = 5s;
 constexpr Duration kLookInterval = 20ms;
+constexpr Duration kStepInterval = 100ms;
+/// Each of the process's other threads may come before the agent's at the tracer, and want a page.
+constexpr size_t kPagesForStep = 16;
 constexpr Duration kRestWhenFruitless = 1s;
 /// Each with its rest. One round takes milliseconds, and may fail for a reason that passes.
 constexpr size_t kMaxFruitlessRounds = 5;
@@ -28,6 +31,7 @@ AgentDriver::AgentDriver(Timers& timers, Quota& quota, JobStatus& status, Reside
       orders_(control, thread),
       work_(timers, [this] { work(); }),
       silence_(timers, [this] { on_silence(); }),
+      follow_tracer_(timers, [this] { follow_tracer(); }),
       unpark_(timers, [this] { unpark(); }) {
   evictor_.use(&orders_);
   if (residency_.parked()) unpark_.soon();
@@ -52,6 +56,7 @@ void AgentDriver::await_batch() {
 void AgentDriver::batch_done() {
   if (!orders_.busy()) return;
   silence_.cancel();
+  follow_tracer_.cancel();
   set_frozen(false);
   count_overlooked(0);
   if (std::exchange(is_silent_, false)) residency_.unpark();
@@ -87,6 +92,19 @@ void AgentDriver::on_silence() {
   if ((!is_frozen_ && waited < kMaxSilence) || std::exchange(is_silent_, true)) return;
   park();
   count_overlooked(residency_.uncharged());
+  waits_ = thread_.waits();
+  follow_tracer_.start_in(kStepInterval);
+  changes_.apply();
+}
+
+// A tracer that lets the agent go on call by call may itself wait for a page, as strace does for
+// another thread's buffer. One that leaves the agent stopped gets no more than a parked process.
+void AgentDriver::follow_tracer() {
+  follow_tracer_.start_in(kStepInterval);
+  if (residency_.may_grow() || !thread_.is_stopped()) return;
+  const uint64_t waits = thread_.waits();
+  if (std::exchange(waits_, waits) == waits) return;
+  residency_.let_grow_by(kPagesForStep);
   changes_.apply();
 }
 

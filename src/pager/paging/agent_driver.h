@@ -15,6 +15,8 @@ class AgentDriver {
     /// Asked before each batch of evictions. True if the thread is wanted for something else.
     virtual bool has_other_work() = 0;
     virtual bool is_stopped() const = 0;
+    /// How often it has slept or stopped.
+    virtual uint64_t waits() const = 0;
   };
 
   AgentDriver(Timers& timers, Quota& quota, JobStatus& status, Residency& residency,
@@ -41,6 +43,7 @@ class AgentDriver {
   void work();
   bool is_spared() const;
   void on_silence();
+  void follow_tracer();
   void set_frozen(bool is_frozen);
   void count_overlooked(size_t pages);
   void rest();
@@ -65,9 +68,12 @@ class AgentDriver {
   size_t stuck_pages_ = 0;
   /// Its part of those that the node does not count.
   size_t overlooked_pages_ = 0;
+  /// The silent thread's, when its process was last let grow.
+  uint64_t waits_ = 0;
   Time posted_;
   Timer work_;
   Timer silence_;
+  Timer follow_tracer_;
   Timer unpark_;
 };
 

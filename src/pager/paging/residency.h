@@ -34,6 +34,7 @@ class Residency : private Residence {
   size_t uncharged() const { return uncharged_; }
   /// False once a parked process has taken all that it may.
   bool may_grow() const { return !parked_ || size_ < parked_limit_; }
+  void let_grow_by(size_t pages) { parked_limit_ = size_ + pages; }
   /// Call it at intervals while it is parked. True once the node has found no room between many
   /// calls, with most of its memory parked, and much of that in this job.
   bool starves_node();

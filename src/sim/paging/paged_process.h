@@ -64,6 +64,7 @@ class PagedProcess final : pager::Paging::Listener, pager::AgentDriver::Thread {
   void batch_settled() override {}
   bool has_other_work() override { return false; }
   bool is_stopped() const override { return process_.threads.is_stopped(); }
+  uint64_t waits() const override { return 0; }
 
   /// Runs `action` in a turn of the daemon's loop, once that gets to it.
   void later(std::function<void()> action);
