@@ -36,8 +36,15 @@ whether a mapping is there, and, where the advice to wipe differs from the table
 The node cannot tell. An evicted page and a wiped one are the same empty entry, so only the flag of the child's mapping differs. Only `smaps` shows that, and the child gets its pid
 after the last point at which the node can hold it. By then it can have changed the flag by a raw call of its own.
 
-**Why nothing short of markers can be exact.** Take one run in which the range is wiped at the copy, and the parent and the child then both undo the advice, and another in which neither ever gives it. No event, mapping or entry
-differs between them by the time that the node can look, yet one child must read zeros and the other its parent's bytes. So the difference has to be put into the entries of evicted pages before the fork.
+**Why no mere look can be exact.** Take one run in which the range is wiped at the copy, and the parent and the child then both undo the advice, and another in which neither ever gives it. No event, mapping or entry
+differs between them by the time that the node can look, yet one child must read zeros and the other its parent's bytes.
+
+**A probe was built into the pager, and not kept.** A wiped mapping reaches the child without the kernel's `anon_vma`, and a copied one with its parent's. Before the child ran, the node cut one page off each mapping by `UFFDIO_UNREGISTER`, had a
+failing `UFFDIO_COPY` give each part an `anon_vma` if it lacked one, and registered the page again. The parts join only if the mapping had been copied. On Linux 7.3 the test then passed 5 runs of 5. But the harm moved to programs that have no race:
+
+- A wiped mapping stays cut in the child. A correct program's raw `mremap` of it failed with EFAULT.
+- By reading, a daemon that dies between the two calls leaves a page unwatched, which then reads as zeros. And a mapping that has stored pages but has never had a resident one would pass for wiped.
+- A mapping of one page cannot be cut, so the bug would have stayed open for the advice's commonest use.
 
 **Markers were tried,** in a program of their own on Linux 7.3. With `UFFD_FEATURE_WP_UNPOPULATED`, protecting an empty entry leaves a marker. A fork copies it, wiping does not, and `UFFDIO_ZEROPAGE` on the
 child's userfaultfd tells which by EEXIST. So that would work, and would settle [a failed unmap](bug-failed-unmap-zeroes-pages.md) too. It was not built into the pager, since it changes every eviction of every job:

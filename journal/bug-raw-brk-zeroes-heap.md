@@ -1,4 +1,4 @@
-# After a raw `brk`, the C library's next one zeroed the heap
+# After a raw `brk`, the C library's next one zeroed the heap (open: such a heap is not paged)
 
 **How it showed.** A tester of real programs had an MPI program lose nearly all of 8 MB that it had got from `malloc`, with nothing evicted. UCX 1.13, which Debian's MPI libraries load, replaces `sbrk` by a raw `brk`.
 The program's one call of `brk` then mapped zeros over the live heap. The same code is in 0.2.0.
@@ -14,3 +14,11 @@ which such a library must keep, or else `sbrk` would go wrong in a plain run too
 
 **What lost.** Always setting the break exactly was built, and passed with less code. But each growth then starts a new chunk of the node's tables. By their sizes, that doubles them for a heap of `malloc`'s,
 and takes forty times as much for one that grows by 4 KiB.
+
+## Still open
+
+No hook sees that growth, so it waits for no room and is never paged. Under cgroup v1 the same tester had an MPICH program killed by the kernel, which read a mapped index of 320 MiB in 256 MiB and then got 80 MB from `malloc` in small blocks.
+With `UCX_MEM_EVENTS=no` it passed, and UCX 1.22, which calls the C library's `syscall`, was paged. `test_a_heap_that_a_raw_call_has_grown_is_paged` is expected to fail.
+
+Treating a process with UCX like a program whose own file makes raw calls was built. The node then looks for new mappings about every 10 ms, and the program was still killed, in 3 runs of 3.
+Setting that variable for the user was not built: it would take UCX's cache of registrations from every job, on networks that we could not try.

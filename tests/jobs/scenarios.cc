@@ -142,6 +142,15 @@ SCENARIO(library_moves_the_break) {
   }
 }
 
+SCENARIO(overflow_by_a_librarys_raw_break) {
+  const SystemCall call = from_library();
+  churn();
+  char* start = static_cast<char*>(sbrk(0));
+  EXPECT(call(SYS_brk, start + kOverflow, 0, 0, 0, 0) == reinterpret_cast<long>(start + kOverflow));
+  fill(start, kOverflow, 1);
+  expect_within_limit();
+}
+
 SCENARIO(static_data) {
   static uint64_t data[kOverflow / 8];
   fill(data, sizeof data, 6);

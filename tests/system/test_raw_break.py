@@ -1,0 +1,13 @@
+"""A library may move the break by raw calls, as UCX does."""
+
+import pytest
+from pager_kit import copy_job_program, run, run_job
+
+
+@pytest.mark.xfail(strict=True, reason="no hook sees that growth")
+def test_a_heap_that_a_raw_call_has_grown_is_paged(cluster, built_program, work, scenarios):
+    copy_job_program(built_program, work, "raw_library")
+    command = [scenarios, "overflow_by_a_librarys_raw_break"]
+    assert run(command, cwd=work).stdout == "passed\n"
+    done, _ = run_job(cluster, work, command, cwd=work)
+    assert (done.returncode, done.stdout) == (0, "passed\n"), done.stderr
