@@ -42,3 +42,7 @@ once for each job that maps it.
 **It missed a file that the program itself had sent back.** The check of the promises had a meddler make one page of its index writable. The node was 17 MiB over its 64 for seconds, and every report said 0,
 since those three fixes held only while a file had a writer. They now also hold after `mprotect` or `mremap` has sent a paged file back, and the report names that file. Any other memory counts the node's excess once it is beyond
 the three eighths. The cases `mprotect` and `shared_memory` of that test failed before. Such a process is looked at every 10 ms until it unmaps the file. A new daemon knows only the second rule.
+
+**It also missed a file that a tracer kept with the kernel.** The check of the promises traced a program with raw calls, whose files then cannot be taken over, and read up to 3.4 MB too much that no report had.
+Such a file now counts like one that the program has sent back. `test_a_small_program_hides_none_of_a_file_that_a_tracer_keeps_unpaged` was 5.5 MB over without that. The same is not done for a file whose
+replacement the kernel refuses, which keeps the 8 MiB.

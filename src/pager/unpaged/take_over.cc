@@ -97,7 +97,10 @@ std::vector<Remapper::Replacement> TakeOver::plan(const std::vector<KernelMappin
     const auto decline = [this, file](std::string_view reason) {
       status_.note(fmt::format("{} could not be paged: {}", file->name(), reason));
     };
-    if (actual.empty()) decline("the node cannot trace the process that maps it");
+    if (actual.empty()) {
+      decline("the node cannot trace the process that maps it");
+      given_back_.put({.range = part->range});
+    }
     for (const Area& area : areas_in(part->range, file, actual)) {
       // The part keeps the memory set aside until the kernel has let go of it.
       const auto finish = [this, area, part, decline](bool placed) {

@@ -37,7 +37,8 @@ class TakeOver {
   std::vector<Remapper::Replacement> plan(const std::vector<KernelMapping>& actual);
   void note_giving_back(Range range);
 
-  /// Paged files that have gone back to the kernel at the program's own wish.
+  /// Paged files that have gone back to the kernel at the program's own wish, and those that a
+  /// tracer has kept there.
   AreaMap given_back_;
   AddressSpace& space_;
   Grant& grant_;
