@@ -76,6 +76,41 @@ def test_a_long_read_is_one_call(cluster, built_program, work, scenario, is_impo
     assert (cluster.nodes()[0]["directory"]["from_disk"] > 0) == is_imported
 
 
+SMALL_STACK = """
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <ucontext.h>
+#include <unistd.h>
+static int file;
+static char* buffer;
+static long bytes = 64 << 20;
+static void work(void) { bytes = read(file, buffer, bytes); }
+int main() {
+  file = open("index", O_RDONLY);
+  buffer = mmap(0, 64 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  char* guard = mmap(0, 8192, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  mprotect(guard, 4096, PROT_NONE);
+  ucontext_t back, small;
+  getcontext(&small);
+  small.uc_stack = (stack_t){.ss_sp = guard + 4096, .ss_size = 1024};
+  small.uc_link = &back;
+  makecontext(&small, work, 0);
+  swapcontext(&back, &small);
+  return bytes != 64 << 20 || buffer[bytes - 1] != 'i';
+}
+"""
+
+
+@pytest.mark.xfail(strict=False, reason="the hook runs on the caller's stack")
+def test_a_long_read_works_on_a_tiny_stack(cluster, work):
+    make_sealed(cluster, work / "index", b"i" * 64 * MIB)
+    build = ["gcc", "-Wl,-z,now", "-xc", "-", "-o", work / "reader"]
+    subprocess.run(build, input=SMALL_STACK, text=True, check=True)
+    command = ["prlimit", "--core=0", work / "reader"]
+    assert run_briefly(command, cwd=work) == (0, "")
+    assert run_briefly(cluster.job(0, command), 60, cwd=work) == (0, "")
+
+
 @pytest.mark.parametrize("fault", ["disk_full", "fail_writes"])
 def test_a_reader_that_fits_needs_no_backing_store(cluster, work, fault):
     make_sealed(cluster, work / "index", b"i" * 18 * MIB)

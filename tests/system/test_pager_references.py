@@ -110,3 +110,31 @@ def test_nor_is_a_clean_one(cluster, work, scenarios):
     assert done.returncode == 125 and "cannot leave" in done.stderr
     before, _, after = (work / "calls").read_text().partition("(INJECTED)")
     assert report["evictions"]["clean"] > 0 and "MADV_FREE" in before and "MADV_FREE" not in after
+
+
+# The socket is never bound. With an argument, the buffer is locked and written first.
+REGISTERS = """
+#include <linux/if_xdp.h>
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+static char heap[40 << 20];
+int main(int count, char** words) {
+  memset(heap, 1, sizeof heap);
+  char* buffer = mmap(0, 1 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (count > 1 && mlock(buffer, 1 << 20) == 0) memset(buffer, 0, 1 << 20);
+  struct xdp_umem_reg area = {.addr = (long)buffer, .len = 1 << 20, .chunk_size = 4096};
+  if (setsockopt(socket(AF_XDP, SOCK_RAW, 0), SOL_XDP, XDP_UMEM_REG, &area, sizeof area)) perror(0);
+}
+"""
+CANNOT_WAIT = pytest.mark.xfail(strict=False, reason="the kernel cannot wait for a page there")
+
+
+@pytest.mark.parametrize("words", [["locked"], pytest.param([], marks=CANNOT_WAIT)], ids=str)
+def test_a_driver_pins_a_fresh_buffer(cluster, work, words):
+    assert run(["gcc", "-xc", "-", "-o", work / "pins"], input=REGISTERS).returncode == 0
+    if run([work / "pins", *words]).stderr:
+        pytest.skip("needs AF_XDP")
+    done, _ = run_job(cluster, work, [work / "pins", *words])
+    assert (done.returncode, done.stderr) == (0, "")
