@@ -40,13 +40,16 @@ Their fixer found both by reading.
 The first had been rejected, since the node also closes a lifeline at an `exec`, and the signal could reach the new program. It is now aimed at the agent's thread, which
 has gone by then. It costs one call to the node for a process's first paged file.
 
+A process that had outlived `pagelend run` was at first left out, so that its agent could say why it ends. It now gets the signal too, and may end without a message.
+`test_so_does_one_that_has_outlived_its_command` failed before.
+
 ## Still open
 
 | Case | Why | Test, which is expected to fail |
 |---|---|---|
 | The holder is stopped along with the daemon and the job | No process runs, so only the kernel could kill the job. It would have to do so if a writer has come and 45 s have passed, and each of its signals has only one cause. | `test_a_suspended_job_is_dead_in_time_although_the_holder_is_stopped_too` |
 | Both are killed, and the process is a child of a raw `fork` | It has no lifeline, and has run none of our code that could make one. | `test_a_suspended_child_without_an_agent_dies_with_them_too` |
-| Both are killed after `pagelend run` has exited, or the job has the agent of 0.2.0 | The kernel's signal would keep a running process's agent from saying why it ends, and nobody else would. | None |
+| Both are killed, and the job was started under 0.2.0 | Only the agent can ask for the signal, and a running one cannot be replaced. | None |
 
 | One cause alone | What is wrong with it |
 |---|---|

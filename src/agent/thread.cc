@@ -252,8 +252,7 @@ bool serve(const Link& link, const Userfaultfds& fds) {
   bool is_recorded = false;
   link.limit_waits(kIdleSeconds);
   for (;;) {
-    // Without `pagelend run`, only this thread can say why the process ends.
-    if (lifeline) lifeline->keep_armed(is_recorded && supervised && has_paged_a_file);
+    if (lifeline) lifeline->keep_armed(is_recorded && has_paged_a_file);
     const Link::Received request = link.receive();
     const Kind kind = request.message.kind;
     if (request.is_lost && !is_recorded) return false;

@@ -583,6 +583,27 @@ def test_a_suspended_job_with_a_paged_file_dies_with_the_daemon_and_the_holder(
     assert job.wait(TIMEOUT) == 125 and "daemon has stopped" in job.stderr.read()
 
 
+def test_so_does_one_that_has_outlived_its_command(cluster, index):
+    script = MAPPER.replace("print(", "if os.fork(): input(), os._exit(0)\nprint(")
+    script = "import signal\n" + script.removesuffix("input()\n") + "signal.pause()"
+    job, pid = start_job(cluster, [PYTHON, "-c", script, index])
+    print(file=job.stdin, flush=True)
+    assert job.wait(TIMEOUT) == 0
+    time.sleep(0.5)  # Its agent has then heard of that.
+    name = "page-keeper\n"
+    wait_for(lambda: Path(f"/proc/{parent_of(pid)}/comm").read_text() == name, "the keeper")
+    keeper = parent_of(pid)
+    try:
+        for each in [keeper, pid]:
+            os.kill(each, signal.SIGSTOP)
+        kill_daemon_and_holder(cluster)
+        wait_for(lambda: is_gone(pid), "the process's end", 30)
+    finally:
+        for each in [keeper, pid]:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(each, signal.SIGCONT)
+
+
 @pytest.mark.xfail(strict=True, reason="no process is left that could kill it")
 def test_a_suspended_child_without_an_agent_dies_with_them_too(cluster, index):
     job, pid = start_job(cluster, [PYTHON, "-c", MAPPER.replace("input()", RAW_FORK), index])
