@@ -11,9 +11,11 @@ that is not aligned, which gives EINVAL. No test saw it: a local cluster uses no
 **Cost.** One more copy of each page that is read through FUSE.
 
 **That fix left the kernel's read-ahead in its cache,** since the node drops only the range that it has asked for. A tester of the fix read 32 KiB at random places through bindfs. The server read 438 MiB where it had read 233,
-and 203 MiB stayed in the cache, beside a node of 64. Before each read through the cache, the node now asks for exactly that range with `POSIX_FADV_WILLNEED`, so the read starts no read-ahead. The same run reads 233 MiB and leaves none.
-`test_a_real_node_leaves_no_read_ahead_of_fuse_in_the_kernels_cache` fails without that. It costs a system call for each 128 KiB. A server that bypasses the cache, as with `direct_io`, may be asked twice, which was not measured.
+and 203 MiB stayed in the cache, beside a node of 64. The node now turns read-ahead off on its descriptor, with `POSIX_FADV_RANDOM`. The same run reads 233 MiB and leaves none.
+`test_a_real_node_leaves_no_read_ahead_of_fuse_in_the_kernels_cache` fails without that. Where root cannot open the file, that descriptor is one that the agent has opened. If the program uses record locks it is
+the program's own, whose short reads then get no read-ahead either.
 
-`POSIX_FADV_RANDOM` was not used. Where root cannot open the file, the node reads through the job's own descriptor, and would take the job's read-ahead too.
+**The first fix of that** asked for each range with `POSIX_FADV_WILLNEED`, in the belief that the descriptor was always the program's there. A tester of volumes saw a server with `direct_io` read everything twice, since its reads bypass the cache.
+`test_a_real_node_reads_once_from_a_server_that_bypasses_the_cache` guards against that.
 
 **Rejected.** A trial read at the open: whether the server's buffer is aligned can differ from one read to the next.

@@ -17,7 +17,7 @@ void Promises::keep(const std::string& name, volume::CommitId saved) {
 void Promises::check(const std::string& name, volume::CommitId found, DiskDone done) {
   if (of(name).id <= found) return done({});
   spdlog::error("volume {} lost unsaved writes with the last daemon: its next FLUSH fails", name);
-  file_.put(name, Promise{found, true});
+  file_.put(name, Promise{{}, true});
   file_.when_written(std::move(done));
 }
 

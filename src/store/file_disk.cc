@@ -108,17 +108,6 @@ std::error_code check_place(int fd, const std::filesystem::path& path) {
   return {same ? 0 : ESTALE, std::generic_category()};
 }
 
-// A read that finds all its pages in the kernel's cache starts no read-ahead, which would stay
-// there. The kernel may cut longer advice short.
-void request_exactly(int fd, const Transfer& transfer) {
-  constexpr size_t kAdviceBytes = size_t{128} << 10U;
-  const size_t bytes = transfer.bytes();
-  for (size_t at = 0; at < bytes; at += kAdviceBytes) {
-    posix_fadvise(fd, static_cast<off_t>(transfer.offset + at),
-                  static_cast<off_t>(std::min(kAdviceBytes, bytes - at)), POSIX_FADV_WILLNEED);
-  }
-}
-
 std::error_code perform(int fd, const Transfer& transfer) {
   if (transfer.kind == Kind::sync) return error_of(fdatasync(fd));
   if (transfer.kind == Kind::discard) return discard(fd, transfer.offset, transfer.bytes());
@@ -176,7 +165,6 @@ class FileDisk::File : public DiskFile {
 
   void start_on_worker(const Transfer& transfer, DiskDone done) {
     workers_.lock()->run([this, &transfer, done = std::move(done)] {
-      if (drop_from_cache_) request_exactly(fd_->get(), transfer);
       std::error_code error = perform(fd_->get(), transfer);
       if (!error && transfer.kind == Kind::sync && !path_.empty())
         error = check_place(fd_->get(), path_);
@@ -362,7 +350,10 @@ Fd FileDisk::reopen(int file) const {
   const bool is_fuse = fstatfs(file, &system) == 0 && system.f_type == FUSE_SUPER_MAGIC;
   Fd own(open(fmt::format("/proc/self/fd/{}", file).c_str(),
               O_RDONLY | O_CLOEXEC | O_NONBLOCK | (is_fuse ? 0 : direct_flag())));
-  return own ? std::move(own) : Fd(must(fcntl(file, F_DUPFD_CLOEXEC, 0), "cannot keep it open"));
+  if (!own) own = Fd(must(fcntl(file, F_DUPFD_CLOEXEC, 0), "cannot keep it open"));
+  // Only what is read is dropped from the kernel's cache, so its read-ahead would stay there.
+  if (!model().simulated) posix_fadvise(own.get(), 0, 0, POSIX_FADV_RANDOM);
+  return own;
 }
 
 std::shared_ptr<DiskFile> FileDisk::open_for_reading(std::shared_ptr<const Fd> file,

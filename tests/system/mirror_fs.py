@@ -3,6 +3,7 @@
 It says "ready" once mounted. When pagelend asks for OPERATION, which may end in -FILE, it says
 "hung" and never answers.
 If SQUASH_ROOT is set, root can open nothing, and attributes are cached for an hour, much as on NFS.
+If DIRECT_IO is set, reads bypass the kernel's cache.
 If NO_CTIME is set, the mtime stands for the ctime, as on sshfs.
 If NFS4_LISTS is set, NAME.acl is the NFSv4 access list of NAME, and inherited.acl that of others.
 """
@@ -76,4 +77,5 @@ class Mirror(fusepy.Operations):
 
 
 options = {"suid": True, "default_permissions": True, "attr_timeout": 3600} if SQUASH_ROOT else {}
+options["direct_io"] = "DIRECT_IO" in os.environ
 fusepy.FUSE(Mirror(), MOUNT, foreground=True, use_ino=True, allow_other=True, **options)

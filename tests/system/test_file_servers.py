@@ -79,7 +79,28 @@ def test_a_real_node_pages_a_sealed_file_whose_server_fails_direct_reads(make_si
     assert json.loads(report.read_text())["evictions"]["clean"] > len(CONTENT) // 2 // 8192
 
 
-def test_a_real_node_leaves_no_read_ahead_of_fuse_in_the_kernels_cache(make_site, mirror, work):
+def test_a_real_node_reads_once_from_a_server_that_bypasses_the_cache(
+    make_site, mirror, work, monkeypatch
+):
+    def served_bytes():
+        return int(Path(f"/proc/{server.pid}/io").read_text().split()[1])
+
+    monkeypatch.setenv("DIRECT_IO", "1")
+    site = make_site(1)
+    server, _ = mirror()
+    before, index, report = served_bytes(), work / "mount/index", work / "report.json"
+    script = WAYS["map"].replace("prot=", "flags=mmap.MAP_PRIVATE, prot=")
+    job = ["--memory", "8M", "--report", report, "--", sys.executable, "-c", script, index]
+    done = run(["nsenter", "--mount", f"--target={server.pid}", *site.command(0, "run", *job)])
+    assert (done.returncode, done.stdout) == (0, SUM)
+    assert json.loads(report.read_text())["evictions"]["clean"] > 0
+    assert served_bytes() - before < 1.9 * len(CONTENT)
+
+
+@pytest.mark.parametrize("root_can_open", [True, False])
+def test_a_real_node_leaves_no_read_ahead_of_fuse_in_the_kernels_cache(
+    make_site, cluster, mirror, work, monkeypatch, root_can_open
+):
     """Reads under way are in the cache too, and the kernel may keep a page that is just in use."""
     script = (
         OPEN
@@ -97,10 +118,16 @@ for _ in range(200):
 print(cached)
 """
     )
+    if not root_can_open:
+        monkeypatch.setenv("SQUASH_ROOT", "1")
+        os.chown(work / "index", 65534, 65534)  # Only its owner learns what is cached.
+        cluster.call("seal", work / "index")
     site = make_site(1)
     server, _ = mirror()
     job = ["--memory", "8M", "--", sys.executable, "-c", script, work / "mount/index"]
-    done = run(["nsenter", "--mount", f"--target={server.pid}", *site.command(0, "run", *job)])
+    enter = ["nsenter", "--mount", f"--target={server.pid}"]
+    user = [] if root_can_open else ["--setuid=65534", "--setgid=65534"]
+    done = run([*enter, *user, *site.command(0, "run", *job)])
     assert done.returncode == 0 and int(done.stdout) < 200
 
 

@@ -394,12 +394,18 @@ def test_requests_go_on_after_word_of_lost_writes(cluster):
     assert sorted(errors) == [0] * 7 + [errno.EIO]
 
 
-def test_no_flush_fails_after_a_backup_was_restored(cluster):
+@pytest.mark.parametrize("has_told_a_loss", [False, True])
+def test_no_flush_fails_after_a_backup_was_restored(cluster, has_told_a_loss):
     uri, file = cluster.create_volume(0, "v", "1M"), cluster.store_dir(0) / "v.volume"
     backup = file.read_bytes()
     with connect(uri) as client:
         client.pwrite(b"new", 0)
         client.flush()
+    if has_told_a_loss:
+        lose_a_write(cluster, uri)
+        with connect(uri) as client:
+            assert error_of(client.flush) == errno.EIO
+            client.flush()
     cluster.kill_daemon(0, signal.SIGTERM)
     file.write_bytes(backup)
     cluster.restart(0)
