@@ -16,12 +16,17 @@ others, against bounds of 25,000 and 12,500, so it was left as it is.
 ## One failure in CI that had no name
 
 A commit passed all of `.ci/run`, and then one test failed in a fresh clone on the same machine. The output did not name it, so the count now does.
-Which test it was is not known. Repeated runs on a crowded machine found these causes, and any of the first two would do.
+Which test it was is not known. Repeated runs on a crowded machine found these causes, and all but the last could have been it.
 
 | Test | Cause | Change |
 |---|---|---|
 | Any that writes | The disk had 1 to 4 GB free. pytest kept the records of the promises' rounds, 1.5 GB a run, beside 0.9 GB of installed copies. On a file system of 3 GB, nine tests failed for want of space. | A round that has passed removes its record. |
 | `test_far_lenders_are_left_alone[False]` | A disk counts as quick only if a read takes under 1 ms, and that included waits for the real disk and for a core. It failed in 9 runs of 12 with four tasks to a core. | Its store is on tmpfs, and its daemon has a real-time priority. The job and the assertions are the same, and it passed 30 of 30. tmpfs alone, or with `nice`, failed every time. |
+| `test_job_node_and_scouts_stay_within_the_limit` | It allowed 5 MB beside the pages, and four processes took 4.7 on average, in 0.2.0 too. The daemon's heap and stacks vary by 0.4 MB, so 2 runs of 78 went over. | The daemon's tables have a bound of their own, 0.6 MB above their average. The rest has the same 0.35 MB to spare as before, by the least of three readings. |
+| `test_a_job_goes_on_when_strace_attaches_to_all_its_threads` | A [real deadlock](bug-strace-deadlocks.md), in 4 runs of 168. | It is fixed, and the test is the same. |
 | `test_the_terminal_serves_the_command[same_group]` | It always failed if the tests were started with SIGINT ignored, as a script's background commands are. | Its shell starts with that signal's default. |
 
 **A wrong lead.** CI had counted two more tests as skipped. An expected failure counts as one, and the races among those vary from run to run.
+
+**What found them.** Whole runs found little: four of them missed the test of the scouts' memory. pytest's `enable_assertion_pass_hook` gives the values in each comparison that holds,
+and the tests with thin margins were then repeated.

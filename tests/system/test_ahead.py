@@ -162,17 +162,20 @@ def test_leaves_a_cold_file_to_long_reads(start_cluster, job_program, work):
 def test_job_node_and_scouts_stay_within_the_limit(start):
     run = start(probes=75_000, threads=2)
     job = wait_for(run.job, "the job")
-    peak = peak_of_scout = 0
+    readings, peak_of_tables, peak_of_scout = [], 0, 0
     while run.process.poll() is None:
         scouts = run.scouts()
-        data = sum(map(data_of, [job, run.node, *scouts]))
-        peak = max(peak, data)
+        tables = resident(run.node, "RssAnon")  # Its pages are in shared memory.
+        peak_of_tables = max(peak_of_tables, tables)
+        readings.append(sum(map(data_of, [job, run.node, *scouts])) - tables)
         peak_of_scout = max([peak_of_scout, *(resident(pid, "VmHWM") for pid in scouts)])
         time.sleep(0.005)
     assert run.finish()["peak_resident_bytes"] <= MEMORY
     assert 0 < peak_of_scout < 10 * MB
-    # Tables and stacks of all four processes together get half of what one process is allowed.
-    assert MEMORY * 0.8 < peak < MEMORY + 5 * MB
+    assert peak_of_tables < 3.5 * MB
+    # A page that moves during a reading counts twice. Their own stacks and tables take about 2 MB.
+    peak = max(map(min, readings, readings[1:], readings[2:]))
+    assert MEMORY * 0.8 < peak < MEMORY + 2.3 * MB
 
 
 def test_gives_up_where_every_guess_is_wrong(start):
