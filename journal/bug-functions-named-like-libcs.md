@@ -7,7 +7,7 @@ Found by its fixer, by reading, after a tester had seen the same with [`dl_itera
 **Cause.** The loader bound the agent's references to the program's definitions.
 
 **Fix.** The agent has its own copies of those string functions, looks `syscall` up in the C library, and binds its templates to itself. `test_the_agent_calls_none_of_them` failed before. There is no cost.
-It still calls `fileno`, `fclose` and `getauxval` by name.
+It still calls `getauxval` by name.
 
 ## A library's own
 
@@ -20,6 +20,9 @@ and makes the C library's symbol lead to the hook. So the program gets the libra
 Six plain words, such as `close`, also have the C library's version, so they no longer take the calls of a library that gives its symbols a version of its own.
 
 **Tests.** Those of `test_own_names.py`, with glibc 2.17, 2.28 and musl too. All failed before, but for `test_the_agent_sees_the_calls_that_a_linked_library_passes_on`, which guards what a mere stepping aside would break.
+
+A tester of this fix found two faults of it, and each has a test there that failed before. A preloaded wrapper that asked `dlvsym` for the C library's version got the hook, and recursed: the hook now drops its version beside one.
+And a linked tracer hung on its own mutex, since the hook of `fopen` now ran inside its wrapper and called `fileno` by name.
 
 **Cost.** Each program's start looks up some ninety names in each library that comes before the C library. One that has such a name also walks all relocations once for it.
 

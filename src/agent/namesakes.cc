@@ -128,6 +128,14 @@ void put_into(const link_map& libc, const MovedHook& moved) {
   });
 }
 
+// The hook calls a preloaded wrapper, which may look for libc's function by its version.
+void drop_version(const link_map& agent, const Elf64_Sym& hook) {
+  constexpr Elf64_Versym kNone = VER_NDX_GLOBAL;
+  if (version_index(agent, hook) == 0) return;
+  const auto index = &hook - table_of<Elf64_Sym>(agent, DT_SYMTAB);
+  overwrite(table_of<Elf64_Versym>(agent, DT_VERSYM) + index, &kNone, sizeof kNone);
+}
+
 void yield(const link_map& agent, const Elf64_Sym& hook, const link_map& library) {
   const char* name = table_of<char>(agent, DT_STRTAB) + hook.st_name;
   const Elf64_Sym* definition = find_definition(library, name);
@@ -137,7 +145,8 @@ void yield(const link_map& agent, const Elf64_Sym& hook, const link_map& library
   const link_map* libc = find_object([=](const link_map& object) {
     return is_c_library(object) && find_definition(object, name) != nullptr;
   });
-  if (first != &library || libc == nullptr || !is_linked(library)) return;
+  if (first != &library || libc == nullptr) return;
+  if (!is_linked(library)) return drop_version(agent, hook);
 
   const char* version = version_of(library, *definition);
   const bool is_apart = version != nullptr && !std::string_view(version).starts_with("GLIBC_");

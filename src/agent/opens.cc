@@ -70,16 +70,18 @@ bool keep_soft_dirty_bits(int fd, std::string_view path) {
 
 bool is_memory_file(std::string_view path) { return path == "mem" || path.ends_with("/mem"); }
 
+// It may run inside a library's wrapper, and so calls nothing by name.
 FILE* on_open_stream(const char* path, std::string_view mode, FILE* stream) {
   if (process == nullptr || stream == nullptr) return stream;
   // No hook sees the stream's writes, which would be lost in a file that is just being paged.
-  if (is_memory_file(path) && mode != "r" && mode != "rb" && is_in_proc(fileno(stream))) {
+  if (is_memory_file(path) && mode != "r" && mode != "rb" && is_in_proc(stream->_fileno)) {
     has_memory_stream = true;
     unpage_files(Session(), job::kEverywhere);
   }
-  note_opened(fileno(stream));
-  if (keep_soft_dirty_bits(fileno(stream), path)) return stream;
-  (void)fclose(stream);
+  note_opened(stream->_fileno);
+  if (keep_soft_dirty_bits(stream->_fileno, path)) return stream;
+  static constinit Found<int(FILE*), find_in_libc> close_stream("fclose");
+  close_stream.get()(stream);
   errno = EACCES;
   return nullptr;
 }

@@ -126,6 +126,33 @@ def test_the_agent_sees_the_calls_that_a_linked_library_passes_on(cluster, work)
     assert (done.returncode, done.stdout, done.stderr) == (0, "1 1", "")
 
 
+def test_a_hook_calls_no_wrapper_from_inside_another(cluster, work):
+    library = """
+void* dlsym(void*, const char*);
+int calls;
+int fileno(void* stream) { return ++calls; }
+void* fopen(char* path, char* mode) {
+  return ((void* (*)(char*, char*))dlsym((void*)-1, "fopen"))(path, mode);
+}"""
+    program = 'extern int calls; int main() { fopen("/dev/null", "r"); printf("%d", calls); }'
+    assert compile_with(work, library, program) == "0"
+    assert run_job(cluster, work, [work / "own"])[0].stdout == "0"
+
+
+def test_a_preloaded_wrapper_finds_the_c_librarys_function_by_its_version(cluster, work):
+    library = """
+void* dlvsym(void*, const char*, const char*);
+long write(int fd, char* data, long bytes) {
+  return ((long (*)(int, char*, long))dlvsym(0, "write", "GLIBC_2.2.5"))(fd, "wrapped", 7);
+}"""
+    compile_with(work, library, "int main() {}")
+    build = ["gcc", "-w", "-xc", "-", "-o", work / "writer"]
+    assert run(build, input='int main() { write(1, "", 0); }').returncode == 0
+    command = ["env", f"LD_PRELOAD={work}/libown.so", work / "writer"]
+    assert run(command).stdout == "wrapped"
+    assert run_job(cluster, work, command)[0].stdout == "wrapped"
+
+
 @pytest.mark.parametrize("glibc", ["2.17", "2.28"])
 def test_they_do_both_with_an_old_c_library(cluster, work, glibc):
     """Its libpthread has some of the functions too."""
