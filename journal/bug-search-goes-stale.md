@@ -16,3 +16,16 @@ Generated code can change at any time, so no search of it would last. A process 
 
 **Still open.** Generated code gets no thread stopped. That would cut calls short in every Java and JavaScript job, for the sake of a race that takes a generated raw call on the very mapping that is being replaced.
 `test_generated_code_waits_while_its_mapping_is_replaced` holds the agent at that instant, finds the file's bytes in place of fresh zeros, and is expected to fail.
+
+**Searching generated code at each hold was built, and not kept.** The node read the present pages of all anonymous executable memory, and stopped the threads if it found a raw memory call. That test then passed 3 runs of 3. Four runtimes
+were held once each, after 7 s of work on a crowded machine:
+
+| Runtime | Searched | Took | Verdict |
+|---|---|---|---|
+| Java 17, twice | 12 to 13 MB | 52 to 56 ms | Two finds each time, so its threads would be stopped. Whether they were data or calls was not looked into. |
+| Java 25, twice | 10 to 11 MB | 228 to 246 ms | None |
+| Node.js | 0.9 MB | 14 ms | None |
+| PyPy | 0.05 MB | 2 ms | None |
+
+So ordinary Java jobs would have got the [faults of a stop](bug-holds-of-threads.md#what-is-left), and been ended under a debugger. Nor would it have closed the race: the node cannot read evicted code that way, and a store can make a new call just after the search.
+Only stopping the threads of every process with such memory would.
