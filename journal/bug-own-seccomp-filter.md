@@ -33,13 +33,15 @@ We had thought that no other call empties a page and leaves it watched. `mremap`
 ## `realloc` after a raw `mlock`
 
 `mremap` fills what it adds to such a mapping, while the hook keeps evictions out. So the hook first asks by `msync` whether the mapping is locked. It did not dare that under a filter, and there `realloc` hung.
-It now gives `MADV_COLD` for the last page, which locked memory refuses, and asks only then. The case `locks` of `test_a_paged_program_changes_its_memory_under_a_filter` hung before, and `grows` shows that other memory needs no `msync`.
-It costs a paged process under a filter one `madvise` for each growth.
+It now does so if the node sees that the process has locked anything. The case `locks` of `test_a_paged_program_changes_its_memory_under_a_filter` hung before, and `grows` shows that other memory needs no `msync`.
+It costs a paged process under a filter one call to the node for each growth.
+
+That fix at first gave `MADV_COLD`, which locked memory refuses. Its tester had a filter that allows only `MADV_DONTNEED`, and that killed the program. The case `lists` failed then.
 
 ## Still open
 
 The agent's thread evicts by advice. If it has a filter that fails `madvise`, as in a forked child, no page leaves, and the job is ended with a message about locked memory.
-`test_a_child_is_paged_under_a_filter_that_fails_madvise` is expected to fail. Migration, which serves where the machine has swap, could evict instead. That was not built. Under such a filter `realloc` can also still hang, by reading.
+`test_a_child_is_paged_under_a_filter_that_fails_madvise` is expected to fail. Migration, which serves where the machine has swap, could evict instead. That was not built.
 
 Every hook calls `rt_sigprocmask`, most call `madvise`, mapping a file needs a socket, and a forked child attaches itself. A filter that lists
 what it allows meets these. The second case of `test_a_program_overflows_its_node_under_a_filter_against` shows it, and is expected to fail.

@@ -71,7 +71,8 @@ struct Call {
     /// With this range, `value` bytes of the process are without access. Gives how many more may
     /// follow before the next count, negated if they must be evicted first.
     count_hidden,
-    search,  ///< The range has been discarded, but the kernel may have kept some of its pages.
+    search,     ///< The range has been discarded, but the kernel may have kept some of its pages.
+    has_locks,  ///< Gives 1 if any of the process's memory is locked.
   };
   /// The value of `map` for static data, which may have been written already.
   static constexpr uint64_t kHasContent = 1;

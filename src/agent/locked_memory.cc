@@ -25,11 +25,6 @@ long lock_between_evictions(uintptr_t address, size_t bytes, unsigned flags = 0)
                            {round_down(address, kOsPageBytes), address + bytes});
 }
 
-// Locked memory does, and little else. A filter that refuses the advice does so for any range.
-bool refuses_to_cool(Range range) {
-  return advise(range, MADV_COLD) == -EINVAL && advise({}, MADV_COLD) == 0;
-}
-
 bool may_lock(const Session& session, Range range) {
   has_locked = true;
   if (!session.attach() || session.call(job::Call::Kind::lock, range) != 0) return true;
@@ -70,11 +65,13 @@ void lock_new_memory(const Session& session, Range range) {
     note("after mlockall, some new memory could not be locked; see ulimit -l");
 }
 
-// A raw call may have locked it. A program's own filter might forbid the exact question.
+// A raw call may have locked it. A program's own filter might forbid the question.
 void before_growth(const Session& session, Range mapping) {
   if (mapping.empty() || (!has_locked && session.is_granted())) return;
   const Range last{mapping.end - kOsPageBytes, mapping.end};
-  if ((!has_locked && !may_open_files() && !refuses_to_cool(last)) || !is_any_locked(last)) return;
+  if (!has_locked && !may_open_files() && session.call(job::Call::Kind::has_locks, last) != 1)
+    return;
+  if (!is_any_locked(last)) return;
   const Range locked = is_any_locked(pages_at(mapping.start, kOsPageBytes)) ? mapping : last;
   lock_between_evictions(locked.start, locked.bytes());
 }

@@ -63,7 +63,7 @@ def test_a_program_whose_filter_forbids_a_call_that_it_never_makes(cluster, work
     assert report["processes"] == 2 and (number != 98 or report["evictions"]["dirty"] > 0)
 
 
-# Its filter gives EPERM for madvise, or kills for msync. It takes what to do, and a heap's MiB.
+# It takes what to do, and a heap's MiB. Unless that says otherwise, madvise gives EPERM.
 FILTERED = """
 #define _GNU_SOURCE
 #include <assert.h>
@@ -109,6 +109,12 @@ int main(int count, char** arguments) {
     check(mremap(locked, kStep, 4 * kMiB, MREMAP_MAYMOVE), kStep);
   } else if (strcmp(what, "grows") == 0) {
     forbid(SYS_msync, SECCOMP_RET_KILL_PROCESS);
+  } else if (strcmp(what, "lists") == 0) {
+    struct sock_filter rules[] = {{0x20}, {0x15, 0, 3, SYS_madvise}, {0x20, 0, 0, 32},
+                                  {0x15, 1, 0, MADV_DONTNEED}, {6, 0, 0, SECCOMP_RET_KILL_PROCESS},
+                                  {6, 0, 0, SECCOMP_RET_ALLOW}};
+    forbid(SYS_getppid, SECCOMP_RET_KILL_PROCESS);
+    assert(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){6, rules}) == 0);
   } else {
     forbid(SYS_madvise, SECCOMP_RET_ERRNO | 1);
   }
@@ -139,7 +145,7 @@ def filtered(built_program, work):
     return work / "filtered"
 
 
-@pytest.mark.parametrize("what", ["maps", "breaks", "locks", "grows"])
+@pytest.mark.parametrize("what", ["maps", "breaks", "locks", "grows", "lists"])
 def test_a_paged_program_changes_its_memory_under_a_filter(cluster, work, filtered, what):
     assert run([filtered, what, 32]).returncode == 0
     done, report = run_job(cluster, work, [filtered, what, 32])

@@ -27,6 +27,8 @@ std::optional<int64_t> Calls::carry_out(const Call& call) {
       return 0;
     case Kind::lock:
       return lock(range);
+    case Kind::has_locks:
+      return locked_bytes(pid) > 0 ? 1 : 0;
     case Kind::pin:
       for (const uintptr_t address : {range.start, range.end - 1}) {
         if (const PageRef page = space_.page_at(address)) page->pinned = true;
