@@ -39,6 +39,12 @@ bool involves_kernel(const pthread_mutex_t* mutex) {
   return (kind & (kRobust | kInheritsPriority)) != 0;
 }
 
+// It names the mutex from a lock by this process to the unlock, unless another takes its place.
+std::atomic<pthread_mutex_t*>& note_of(const pthread_mutex_t* mutex) {
+  static constinit std::atomic<pthread_mutex_t*> notes[4093]{};
+  return notes[reinterpret_cast<uintptr_t>(mutex) % std::size(notes)];
+}
+
 // libc writes to the mutex before it asks the kernel for anything. The hold lasts through a wait
 // for a condition, inside which libc unlocks and locks unseen.
 template <class Function, class... Args>
@@ -46,14 +52,18 @@ int lock(Found<Function>& next, pthread_mutex_t* mutex, Args... args) {
   if (!involves_kernel(mutex)) return next.get()(mutex, args...);
   hold_pages(mutex, sizeof *mutex);
   const int error = next.get()(mutex, args...);
-  // A dead owner has left its hold, unless it was of another process.
-  if (error != 0) release_pages(mutex, sizeof *mutex, error == EOWNERDEAD ? 1 : 0);
+  const bool is_taken = error == 0 || error == EOWNERDEAD;
+  const bool was_ours = is_taken && note_of(mutex).exchange(mutex) == mutex;
+  // A dead owner has left a hold only if it was of this process.
+  if (!is_taken || (error == EOWNERDEAD && was_ours)) release_pages(mutex, sizeof *mutex);
   return error;
 }
 
 int unlock(pthread_mutex_t* mutex) {
   static constinit Found<int(pthread_mutex_t*)> next("pthread_mutex_unlock");
   if (!involves_kernel(mutex)) return next.get()(mutex);
+  pthread_mutex_t* noted = mutex;
+  note_of(mutex).compare_exchange_strong(noted, nullptr);
   const int error = next.get()(mutex);
   if (error == 0) release_pages(mutex, sizeof *mutex);
   return error;

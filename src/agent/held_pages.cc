@@ -36,9 +36,9 @@ void hold_pages(const void* start, size_t bytes) {
 }
 
 // The lock may have been taken in a way that the agent did not see, so a count stops at zero.
-void release_pages(const void* start, size_t bytes, uint32_t kept) {
-  each_counter(reinterpret_cast<uintptr_t>(start), bytes, [kept](auto& count) {
-    for (uint32_t seen = count; seen > kept && !count.compare_exchange_weak(seen, seen - 1);) {
+void release_pages(const void* start, size_t bytes) {
+  each_counter(reinterpret_cast<uintptr_t>(start), bytes, [](auto& count) {
+    for (uint32_t seen = count; seen > 0 && !count.compare_exchange_weak(seen, seen - 1);) {
     }
   });
 }

@@ -13,8 +13,7 @@ namespace pagelend::agent {
 /// Keeps the pages of these bytes from eviction until `release_pages`. The caller then writes to
 /// them. Holds are counted, and any thread may take one, in a signal handler too.
 void hold_pages(const void* start, size_t bytes);
-/// It leaves a page at least `kept` holds.
-void release_pages(const void* start, size_t bytes, uint32_t kept = 0);
+void release_pages(const void* start, size_t bytes);
 /// Whether any page has ever been held. It does not change within a Session.
 bool has_held_pages();
 

@@ -92,6 +92,24 @@ SCENARIO(robust_mutexes_of_dead_owners_fill_the_heap) {
   churn();
 }
 
+// The agent counts the holds of pages that lie this far apart together.
+SCENARIO(robust_mutex_of_a_dead_process_takes_no_others_hold) {
+  constexpr size_t kStride = 65521 * kHalf;
+  pthread_mutex_t* own = make_mutex(map(kMiB), PTHREAD_MUTEX_ROBUST);
+  char* table = map(kStride, kReadWrite, MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE);
+  const auto rest = [](void* address) { return reinterpret_cast<uintptr_t>(address) % kStride; };
+  pthread_mutex_t* shared =
+      make_mutex(table + (rest(own) + kStride - rest(table)) % kStride, PTHREAD_MUTEX_ROBUST,
+                 PTHREAD_PRIO_NONE, PTHREAD_PROCESS_SHARED);
+  EXPECT(status_of(start_child([&] { EXPECT(pthread_mutex_lock(shared) == 0); })) == 0);
+  std::thread([&] {
+    EXPECT(pthread_mutex_lock(own) == 0 && pthread_mutex_lock(shared) == EOWNERDEAD);
+    EXPECT(pthread_mutex_consistent(shared) == 0 && pthread_mutex_unlock(shared) == 0);
+    push_out(own);
+  }).join();
+  EXPECT(pthread_mutex_trylock(own) == EOWNERDEAD);
+}
+
 SCENARIO(inheriting_mutex_is_handed_over) {
   for (const int robustness : {PTHREAD_MUTEX_STALLED, PTHREAD_MUTEX_ROBUST}) {
     pthread_mutex_t* mutex = make_mutex(map(kMiB), robustness, PTHREAD_PRIO_INHERIT);
