@@ -33,6 +33,9 @@ The node had begun to page the program, had given its hook half a second, and wa
 It now waits for as long as a thread sleeps in that `munmap`, and the process's [reservation lapses](bug-frozen-fork-fills-node.md) meanwhile. It cannot wait for every slow hook, since one may be stopped, or in a fault that the take-over holds.
 `test_an_unmap_that_waits_for_its_server_holds_up_no_other_job` hung before. It costs 50 ms when a process that is stopped inside a hook is first paged. A raw `munmap`, or an `mmap` or `mremap` that replaces such a mapping, is not waited for.
 
+**A second route is open,** as a tester of that fix found. Another thread touches a large mapping that is reserved only as it is touched, and the loop waits for the lock in `UFFDIO_UNREGISTER`. If the server is a job of the node, that is a deadlock
+until the server is killed. `test_nor_does_a_touch_beside_such_an_unmap` is expected to fail. No fix was built: putting the touch off during every hook would hang a hook that touches such memory itself, and an unmap can begin just after any look.
+
 ## Still open
 
 A raw system call is not sliced, and neither is a `fork`, which the loop can meet as it reads `pagemap` for lines.

@@ -4,9 +4,11 @@ import itertools
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import sys
+import time
 import zlib
 from pathlib import Path
 
@@ -320,3 +322,38 @@ def test_an_unmap_that_waits_for_its_server_holds_up_no_other_job(start_cluster,
     finally:
         server.send_signal(signal.SIGCONT)
     assert job.communicate(timeout=TIMEOUT) == ("0 True\n", "")
+
+
+TOUCHES = """
+import mmap, threading, time
+table = mmap.mmap(-1, 600 << 20, mmap.MAP_PRIVATE)
+def touch():
+    while not open(f"/proc/self/task/{os.getpid()}/syscall").read().startswith("11 "):
+        time.sleep(0.01)
+    table[300 << 20] = 1
+toucher = threading.Thread(target=touch)
+"""
+
+
+@pytest.mark.xfail(strict=False, reason="the daemon's loop waits for the job's mapping lock")
+def test_nor_does_a_touch_beside_such_an_unmap(start_cluster, mirror):
+    cluster = start_cluster(1, memory="1G", disk="none")
+    place = Path(f"/proc/{cluster.daemon(0)}/wchan")
+    server, index = mirror()
+    script = UNMAPS.replace('print("ready"', TOUCHES + 'toucher.start()\nprint("ready"')
+    job, _ = start_job(cluster, [sys.executable, "-c", script, index])
+    # Whoever reads the job's files in /proc waits too, so this is short.
+    server.send_signal(signal.SIGSTOP)
+    try:
+        os.waitpid(server.pid, os.WUNTRACED)
+        print(file=job.stdin, flush=True)
+        in_a_row = 0
+        for _ in range(100):
+            is_stuck = re.search("rwsem|userfaultfd_unregister", place.read_text())
+            in_a_row = in_a_row + 1 if is_stuck else 0
+            assert in_a_row < 10
+            time.sleep(0.01)
+    finally:
+        job.kill()
+        server.send_signal(signal.SIGCONT)
+        job.communicate(timeout=TIMEOUT)
