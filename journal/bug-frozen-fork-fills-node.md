@@ -11,4 +11,5 @@ After the thaw, each page is adopted only when there is room for it.
 
 **Test.** `test_a_frozen_job_with_a_forked_heap_leaves_room_after_a_restart` hangs without the fix.
 
-**Cost.** None for a job that runs.
+**Cost.** None for a job that runs. A tester of this fix saw such a job of 73 MiB report an excess of 31 MiB under a limit of 100. Its fixer's one try with a neighbour did not repeat that.
+By reading, the charge for memory outside the pager stays for up to 0.1 s after the thaw, while the same pages are adopted, so the report can count them twice. That is not fixed.

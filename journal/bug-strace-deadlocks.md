@@ -31,6 +31,9 @@ Now each step of the agent's earns such a process 16 pages, within the node's ro
 **Still open.** A batch that is under way when `strace` attaches stays traced. With a program that did nothing but fault and write, that hung in 0 attachments of 50 with one thread, and in 10 of 50 with four.
 The job goes on once `strace` is killed. `test_strace_attaches_in_the_middle_of_an_eviction` is expected to fail. Nor is a tracer noticed under a program's own seccomp filter, or from outside its namespace of processes.
 
+**Leaving hangs too,** as the check of the promises found in 10 tries of 10. After Ctrl-C, `strace -f -p` waits for one thread at a time. If that is inside a call that needs evictions, nobody lets the agent's thread fetch its orders.
+`test_strace_leaves_while_a_call_needs_evictions` is expected to fail. The untraced thread could wait for orders too. That was not built: just after the tracer has left, the node could hold it as one of the program's, and then wait for it.
+
 `strace -f --seccomp-bpf` hangs in the same way, as a tester of these fixes saw. The thread cannot hide from it, since nothing shows which calls the filter has chosen.
 `test_a_job_goes_on_under_a_strace_that_chooses_calls_by_a_filter` is expected to fail.
 
