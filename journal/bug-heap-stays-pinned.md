@@ -6,9 +6,16 @@ Found by a tester of the core. Both jobs locked nothing, and were ended since "o
 
 **Cause.** A locked one holds its page. An owner that died kept its hold, and the next owner took a second.
 
-**Fix.** The next owner takes the first one's place. That costs nothing. A mutex that nobody locks again, or that is recovered inside `pthread_cond_wait`, still keeps its page.
+**Fix.** The next owner takes the first one's place. A mutex that nobody locks again, or that is recovered inside `pthread_cond_wait`, still keeps its page.
 
-**Test.** The scenario `robust_mutexes_of_dead_owners_fill_the_heap` was ended before.
+**Test.** The scenario `robust_mutexes_of_dead_owners_fill_the_heap` was ended before. Testers then found two faults of that fix.
+
+| How it showed | Cause | Now | Scenario, which failed before |
+|---|---|---|---|
+| Another mutex did not tell of its owner's death | The fix took any second hold for the dead owner's. But pages share counters, and an owner in another process leaves none. | The agent notes each locked mutex. | `robust_mutex_of_a_dead_process_takes_no_others_hold` |
+| Pages stayed pinned if about 1,000 mutexes were recovered at a time | A note had one place among 4,093, and pushed out the one that was there. | It takes a free one of 64 neighbouring places, among 65,521. | `robust_mutexes_of_dead_owners_are_recovered_in_batches`, with 16,384 at a time |
+
+**Cost.** Two more atomic steps for each use of a robust or priority-inheriting mutex, and up to 512 KiB for the notes. If tens of thousands are locked at once, some get no note, and keep their page if the owner dies.
 
 ## Own stacks (open)
 

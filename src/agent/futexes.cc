@@ -39,10 +39,18 @@ bool involves_kernel(const pthread_mutex_t* mutex) {
   return (kind & (kRobust | kInheritsPriority)) != 0;
 }
 
-// It names the mutex from a lock by this process to the unlock, unless another takes its place.
-std::atomic<pthread_mutex_t*>& note_of(const pthread_mutex_t* mutex) {
-  static constinit std::atomic<pthread_mutex_t*> notes[4093]{};
-  return notes[reinterpret_cast<uintptr_t>(mutex) % std::size(notes)];
+// Each hold of a locked mutex has a note, near the place that its address gives. If there is no
+// room, only the death of that owner is the worse for it: the page stays held.
+bool change_note(const pthread_mutex_t* from, const pthread_mutex_t* to) {
+  constexpr size_t kPlaces = 65521;
+  constexpr size_t kNear = 64;
+  static constinit std::atomic<const pthread_mutex_t*> notes[kPlaces + kNear]{};
+  const size_t place = reinterpret_cast<uintptr_t>(from != nullptr ? from : to) % kPlaces;
+  for (auto& note : std::span(notes).subspan(place, kNear)) {
+    const pthread_mutex_t* seen = note;
+    if (seen == from && note.compare_exchange_strong(seen, to)) return true;
+  }
+  return false;
 }
 
 // libc writes to the mutex before it asks the kernel for anything. The hold lasts through a wait
@@ -53,17 +61,17 @@ int lock(Found<Function>& next, pthread_mutex_t* mutex, Args... args) {
   hold_pages(mutex, sizeof *mutex);
   const int error = next.get()(mutex, args...);
   const bool is_taken = error == 0 || error == EOWNERDEAD;
-  const bool was_ours = is_taken && note_of(mutex).exchange(mutex) == mutex;
-  // A dead owner has left a hold only if it was of this process.
-  if (!is_taken || (error == EOWNERDEAD && was_ours)) release_pages(mutex, sizeof *mutex);
+  // A dead owner has left a hold, which serves the next, only if it was of this process.
+  if (!is_taken || (error == EOWNERDEAD && change_note(mutex, nullptr)))
+    release_pages(mutex, sizeof *mutex);
+  if (is_taken) change_note(nullptr, mutex);
   return error;
 }
 
 int unlock(pthread_mutex_t* mutex) {
   static constinit Found<int(pthread_mutex_t*)> next("pthread_mutex_unlock");
   if (!involves_kernel(mutex)) return next.get()(mutex);
-  pthread_mutex_t* noted = mutex;
-  note_of(mutex).compare_exchange_strong(noted, nullptr);
+  change_note(mutex, nullptr);
   const int error = next.get()(mutex);
   if (error == 0) release_pages(mutex, sizeof *mutex);
   return error;

@@ -32,6 +32,12 @@ int lock_soon(pthread_mutex_t* mutex) noexcept {
   return pthread_mutex_timedlock(mutex, &end);
 }
 
+void recover(void* place) {
+  auto* mutex = static_cast<pthread_mutex_t*>(place);
+  EXPECT(pthread_mutex_lock(mutex) == EOWNERDEAD && pthread_mutex_consistent(mutex) == 0);
+  EXPECT(pthread_mutex_unlock(mutex) == 0);
+}
+
 void push_out(void* page) {
   madvise(page, 2 * kHalf, MADV_PAGEOUT);
   churn();
@@ -83,11 +89,23 @@ SCENARIO(robust_mutexes_of_dead_owners_fill_the_heap) {
       for (char* at = part; at < part + kMiB; at += kHalf)
         EXPECT(pthread_mutex_lock(make_mutex(at, PTHREAD_MUTEX_ROBUST)) == 0);
     }).join();
-    for (char* at = part; at < part + kMiB; at += kHalf) {
-      auto* mutex = reinterpret_cast<pthread_mutex_t*>(at);
-      EXPECT(pthread_mutex_lock(mutex) == EOWNERDEAD && pthread_mutex_consistent(mutex) == 0);
-      EXPECT(pthread_mutex_unlock(mutex) == 0);
+    for (char* at = part; at < part + kMiB; at += kHalf) recover(at);
+  }
+  churn();
+}
+
+// The kernel follows no more than 2,048 mutexes of one thread.
+SCENARIO(robust_mutexes_of_dead_owners_are_recovered_in_batches) {
+  constexpr size_t kStride = 128;
+  constexpr size_t kShare = 1024 * kStride;
+  for (char *batch = map(kOverflow), *end = batch + kOverflow; batch < end; batch += 2 * kMiB) {
+    for (char* share = batch; share < batch + 2 * kMiB; share += kShare) {
+      std::thread([share] {
+        for (char* at = share; at < share + kShare; at += kStride)
+          EXPECT(pthread_mutex_lock(make_mutex(at, PTHREAD_MUTEX_ROBUST)) == 0);
+      }).join();
     }
+    for (char* at = batch; at < batch + 2 * kMiB; at += kStride) recover(at);
   }
   churn();
 }
