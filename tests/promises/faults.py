@@ -16,7 +16,7 @@ from pagelend.cluster import gate_of, holder_of, wait_for
 
 from . import memory
 from .loads import HANG_S, SCRIPTS, in_thread
-from .schedule import DEATHS, KILLS, PARTITIONS, RACK, REPLACEMENTS, RETRY_S
+from .schedule import DEATHS, KILLS, PARTITIONS, RACK, REPLACEMENTS, RETRY_S, Fault
 
 DUMP_HANG_S = 40
 IGNORED = (signal.SIGWINCH, signal.SIGURG, signal.SIGCHLD, signal.SIGCONT)
@@ -99,6 +99,16 @@ class Injector:
         time.sleep(fault.for_s)
         self.cluster.fault(*fault.nodes)
         time.sleep(RETRY_S)
+
+    def replace_volume_file(self, fault):
+        """The client tries to save some more, and the next daemon opens the copy."""
+        volume = self.volumes[fault.nodes[0]]
+        volume.wait_for_work()
+        self.cluster.pause(volume.node)  # So that the copy has all that was saved.
+        volume.replace_file()
+        self.cluster.resume(volume.node)
+        volume.wait_for_work()
+        self.inject(Fault("kill", fault.at_s, fault.for_s, fault.nodes))
 
     def kill_daemons(self, nodes):
         """Spares the jobs, which must end by themselves."""

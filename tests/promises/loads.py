@@ -278,14 +278,16 @@ class Volume:
         self.client = None
         self.leaving = leaving
         self.restored = False
+        self.replaced = False
         self.seconds = 3600  # Of work, for the next client.
 
     def connect(self):
         self.uri = self.uri or self.cluster.create_volume(self.node, "checked", f"{VOLUME_MIB}M")
         if self.restored:
             append(self.log, disk="offer", served=self.knock())
+        if self.restored or self.replaced:
             self.cluster.call("volume", "accept-loss", *self.cluster.target(self.node), "checked")
-            self.restored = False
+            self.restored = self.replaced = False
         script = SCRIPTS / "volume.py"
         words = [sys.executable, script, self.uri, self.log, next(self.first_ids), self.seconds]
         self.client = subprocess.Popen(list(map(str, [*words, self.leaving])))
@@ -322,6 +324,11 @@ class Volume:
     def wiped(self):
         self.uri = None
         append(self.log, disk="wipe")
+
+    def replace_file(self):
+        """The file that the node has open keeps a name, as when an operator moves it aside."""
+        shutil.copy(self.file.rename(self.copy.with_suffix(".aside")), self.file)
+        self.replaced = True
 
     def roll_back(self):
         """Puts back the disk of an earlier crash, so that lenders hold newer pages than it."""

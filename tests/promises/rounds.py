@@ -220,6 +220,12 @@ ROUNDS = {
         restart_wait="2m",
         reaches=("flushes of writes that an earlier daemon answered",),
     ),
+    "replaced-files": Round(
+        0,
+        volume_nodes=(0, 1),
+        kinds=(schedule.VOLUME_FILE, schedule.VOLUME_FILE, "power-loss", "partition"),
+        reaches=("saves refused for a replaced file",),
+    ),
     "departures": Round(
         3,
         volume_nodes=(0, 1),

@@ -25,6 +25,7 @@ BY_SCHEDULER = ("suspend-job", "freeze-job", "signal-job")
 NEIGHBOURS = ON_JOBS + ON_INDEX + BY_SCHEDULER
 HOLDER = "kill-holder"  # The daemon must start another. Only rounds that name it have it.
 GATE = "kill-gate"  # Likewise.
+VOLUME_FILE = "replace-volume-file"  # Under its running node. Only rounds that name it have it.
 LENGTHS_S = {
     "stop-job": (1, 3),
     "replace-at-once": (0, 0.02),
@@ -76,7 +77,7 @@ def nodes_of(kind, draw, owners, lenders, spare_owners):
     everyone = owners + lenders
     if kind == RACK:
         return draw.sample(lenders, len(lenders) // 2)
-    if kind in ("replace-at-once", HOLDER, GATE, *NEIGHBOURS):
+    if kind in ("replace-at-once", HOLDER, GATE, VOLUME_FILE, *NEIGHBOURS):
         return [draw.choice(owners)]
     if kind in PARTITIONS + PACKETS:
         return draw.sample(everyone, draw.randint(1, len(everyone) // 2))

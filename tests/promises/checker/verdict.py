@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from ..schedule import DEATHS, DISKS, REPLACEMENTS, RETRY_S
+from ..schedule import DEATHS, DISKS, REPLACEMENTS, RETRY_S, VOLUME_FILE
 
 SHOWN = 5
 
@@ -72,6 +72,8 @@ class Excuses:
             return True
         if op in ("read", "connect"):
             return False
+        if VOLUME_FILE in self.kinds(node, began, ended):
+            return True
         deaths = [f for f in self.faults if node in f["nodes"] and f["kind"] in DEATHS]
         boot = max((fault["t"] for fault in deaths if fault["t"] <= began), default=0)
         lately = self.kinds(node, began - RETRY_S, ended)

@@ -6,6 +6,7 @@ writer, with one request at a time. A request that failed may or may not have ta
 
 from collections import defaultdict
 
+from ..schedule import VOLUME_FILE
 from .verdict import NEWEST, OLD_DISK, ONLY_SPEED, SAVED
 
 CELLS_IN_PAGE = 4
@@ -120,6 +121,9 @@ class VolumeModel:
 
     def failed(self, request, reply):
         self.verdict.counts["volume errors"] += 1
+        kinds = self.excuses.kinds(self.node, request["t"], reply["t"])
+        if request.get("fua") and VOLUME_FILE in kinds and "kill" not in kinds:
+            self.verdict.counts["saves refused for a replaced file"] += 1
         excused = self.excuses.volume_error(self.node, request["op"], request["t"], reply["t"])
         if request["op"] == "flush" and self.restarted:
             self.verdict.counts["flushes that told of lost writes"] += not excused
