@@ -26,6 +26,8 @@ Which test it was is not known. Repeated runs on a crowded machine found these c
 | `test_a_job_goes_on_when_strace_attaches_to_all_its_threads` | A [real deadlock](bug-strace-deadlocks.md), in 4 runs of 168. | It is fixed, and the test is the same. |
 | `test_the_terminal_serves_the_command[same_group]` | It always failed if the tests were started with SIGINT ignored, as a script's background commands are. | Its shell starts with that signal's default. |
 
+The one bound of 5 MB cannot come back. Even by the least of three readings, 60 runs had 4.38 to 5.09 MB, and three were within 0.03 of it or over.
+
 **A wrong lead.** CI had counted two more tests as skipped. An expected failure counts as one, and the races among those vary from run to run.
 
 **What found them.** Whole runs found little: four of them missed the test of the scouts' memory. pytest's `enable_assertion_pass_hook` gives the values in each comparison that holds,

@@ -25,7 +25,9 @@ Counting the daemon's records and the agents' links as pages put sound nodes up 
 
 ## Open bugs in the short form
 
-`OPEN` in `test_promises.py` names the promises that an open bug can break in a round. The test is then an expected failure, and any other
-promise still fails it. The long form has no such list.
+`shows_open_bug` in `test_promises.py` says which cases make a round an expected failure, and any other still fails it. The long form expects none.
 
-At first any excess counted as that open bug. One that neither a stop nor unpaged memory explains now breaks `memory`, and so fails the test as it did in 0.2.0.
+At first any excess counted as that open bug. One that neither a pause of the node nor the charge for unpaged memory explains now breaks `memory`, as it did in 0.2.0.
+The short form expects that only of a job whose file went back to the kernel or had a writer, and only up to what the job had outside the pager.
+
+It also used to expect one beside a stopped job. The one such case that was examined had another cause: the job had mapped the index while `touch` had it open.

@@ -30,9 +30,9 @@ One short play of `lines` had 2.3 MB too much in `/proc`, where the report said 
 
 The check no longer excuses an excess that no report has. In 24 plays of four rounds that rewrite files, it found none.
 
-**The check's other bound was wrong.** It took a reported excess of over three eighths of the limit, or one beside less than 8 MiB outside the pager, for a fault of the
-pager's. A job can read all of a file that has gone back, and once the reports were true, 4 plays of 8 failed so. For such a job the bound is now what it was seen to have outside the pager.
-That is looser, and the excess still breaks `no-excess`.
+**True reports broke the check's other bound.** A reported excess of over three eighths of the limit, or one beside less than 8 MiB outside the pager, breaks `memory`.
+A job can read all of a file that has gone back, so 4 plays of 8 then failed. The bound stands, and the check names the file as the cause.
+The short form [expects that failure](bug-check-excused-too-much.md#open-bugs-in-the-short-form).
 
 **Rejected.** Counting such a file in full. It would never understate, but an index that is barely read would show a huge excess, and that would excuse anything in the check.
 

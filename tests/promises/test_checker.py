@@ -172,6 +172,7 @@ def test_pages_stay_within_a_nodes_memory(daemon_mb, others_mb, shared_mb, broke
 
 
 LOST_FILE = {"notes": ["a file went back to the kernel"]}
+WRITTEN_FILE = {"notes": ["a file could not be paged: it is open for writing"]}
 
 
 def test_an_unreported_excess_breaks_the_limit_although_a_file_went_back():
@@ -188,6 +189,7 @@ def test_an_unreported_excess_breaks_the_limit_although_a_file_went_back():
         (6, LOST_FILE, NO_EXCESS, True),
         (12, LOST_FILE, MEMORY, True),
         (13, LOST_FILE, MEMORY, False),
+        (12, WRITTEN_FILE, MEMORY, True),
         (6, {}, NO_EXCESS, False),
         (7, {}, MEMORY, False),
     ],

@@ -7,7 +7,7 @@ import pytest
 
 from . import rounds, timing
 from .checker import Verdict, check
-from .checker.jobs import BY_FILE, BY_STOP
+from .checker.jobs import BY_FILE
 from .checker.verdict import MEMORY, NO_EXCESS
 from .record import Record
 from .schedule import KINDS
@@ -34,11 +34,11 @@ FAULTS = {
 }
 # Their jobs map no files, so they cannot meet the open bug.
 STRICT = ("crashes", "stale", "ordinary", "flushes", "silent-witnesses")
-OPEN_BUG = "memory that is left to the kernel, goes back to it or is stopped can pass the limit"
+OPEN_BUG = "memory that is left to the kernel, or goes back to it, can pass the limit"
 
 
 def shows_open_bug(promise, case):
-    return promise == NO_EXCESS or (promise == MEMORY and case.endswith((BY_FILE, BY_STOP)))
+    return promise == NO_EXCESS or (promise == MEMORY and case.endswith(BY_FILE))
 
 
 @pytest.mark.parametrize("name", FAULTS)

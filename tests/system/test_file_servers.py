@@ -103,7 +103,7 @@ def test_a_real_node_reads_once_from_a_server_that_bypasses_the_cache(
 def test_a_real_node_leaves_no_read_ahead_of_fuse_in_the_kernels_cache(
     make_site, cluster, mirror, work, monkeypatch, root_can_open
 ):
-    """Reads under way are in the cache too, and the kernel may keep a page that is just in use."""
+    """Reads under way are in the cache too."""
     script = (
         OPEN
         + """import ctypes, random, time
@@ -130,7 +130,7 @@ print(cached)
     enter = ["nsenter", "--mount", f"--target={server.pid}"]
     user = [] if root_can_open else ["--setuid=65534", "--setgid=65534"]
     done = run([*enter, *user, *site.command(0, "run", *job)])
-    assert done.returncode == 0 and int(done.stdout) < 200
+    assert (done.returncode, done.stdout) == (0, "0\n")
 
 
 def test_an_unsealed_file_on_fuse_is_left_to_the_kernel(cluster, mirror, work):

@@ -279,7 +279,7 @@ for thread in os.listdir("/proc/self/task"):
     assert run_briefly(cluster.job(0, [sys.executable, "-c", script]), 3) == (0, "")
 
 
-@pytest.mark.xfail(strict=False, reason="the top of each stays pinned until it is unmapped")
+@pytest.mark.xfail(strict=True, reason="the top of each stays pinned until it is unmapped")
 def test_the_stacks_of_finished_threads_leave(cluster):
     script = """
 import ctypes

@@ -187,7 +187,7 @@ print(os.wait()[1]) if os.fork() else os._exit(0)
     assert job.communicate(timeout=TIMEOUT) == ("0\n", "")
 
 
-@pytest.mark.xfail(strict=False, reason="only the agent's thread can give a file back")
+@pytest.mark.xfail(strict=True, reason="only the agent's thread can give a file back")
 def test_a_file_that_it_has_mapped_gets_a_writer(cluster, work):
     script = """
 import mmap, os

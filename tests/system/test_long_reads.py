@@ -101,7 +101,7 @@ int main() {
 """
 
 
-@pytest.mark.xfail(strict=False, reason="the hook runs on the caller's stack")
+@pytest.mark.xfail(strict=True, reason="the hook runs on the caller's stack")
 def test_a_long_read_works_on_a_tiny_stack(cluster, work):
     make_sealed(cluster, work / "index", b"i" * 64 * MIB)
     build = ["gcc", "-Wl,-z,now", "-xc", "-", "-o", work / "reader"]

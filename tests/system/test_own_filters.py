@@ -180,6 +180,6 @@ if ctypes.CDLL(None).prctl(65, 1, 0, 0, 0) == 0: os.execlp("echo", "echo", "1")
     assert done.stderr.count("\n") == 1 and "MemoryDenyWriteExecute" in done.stderr
 
 
-@pytest.mark.xfail(strict=False, reason="its agent's thread has the filter, and evicts by advice")
+@pytest.mark.xfail(strict=True, reason="its agent's thread has the filter, and evicts by advice")
 def test_a_child_is_paged_under_a_filter_that_fails_madvise(cluster, filtered):
     assert run_briefly(cluster.job(0, [filtered, "forks", 32])) == (0, "")

@@ -27,7 +27,8 @@ ORPHAN = 2**32 - 1  # The process that outlives its command.
 ENDED = 125
 UNCHARGED_BYTES = 8 << 20  # Of what a process has outside the pager.
 STOPS = {"stop-job", "stop-process", "trace", "suspend-job", "freeze-job"}
-BY_FILE = ", with a file that went back to the kernel"
+KERNELS_FILE = "went back to the kernel|could not be paged: it is open for writing"
+BY_FILE = ", with a file that went back to the kernel or had a writer"
 BY_STOP = ", beside a job that was stopped"
 KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
 # What a job that is ended must be told, by the fault of its own node.
@@ -147,10 +148,10 @@ def check_ended_orphan(job, excuses, verdict):
 
 
 def cause_of_excess(job, excuses):
-    """It is named for the reader, and changes no verdict."""
+    """It changes no verdict, but the quick form takes BY_FILE for an open bug."""
     report = job["report"]
-    went_back = any("went back to the kernel" in note for note in report.get("notes", ()))
-    if went_back and report["peak_excess_bytes"] <= report["peak_unpaged_bytes"]:
+    has_file = any(re.search(KERNELS_FILE, note) for note in report.get("notes", ()))
+    if has_file and report["peak_excess_bytes"] <= report["peak_unpaged_bytes"]:
         return BY_FILE
     return BY_STOP if excuses.kinds(job["node"], job["began"], job["t"]) & STOPS else ""
 
