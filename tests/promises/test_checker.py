@@ -24,6 +24,7 @@ from .checker.verdict import (
 from .checker.volumes import VolumeModel
 from .memory import mappings_in
 from .record import Record
+from .schedule import VOLUME_FILE
 
 MB = 1_000_000
 CRASH = [{"disk": "crash"}]
@@ -149,6 +150,23 @@ def test_an_old_disk_is_refused_whatever_its_witnesses_do(served, kind, broken):
     history = [{"disk": "copy"}, *saves, {"disk": "restore"}, {"disk": "offer", "served": served}]
     for now, line in enumerate(history):
         model.take({"t": now, **line})
+    assert list(verdict.broken) == broken
+
+
+@pytest.mark.parametrize(
+    ("history", "broken"),
+    [
+        (FAILED_FLUSH, []),
+        (read(0)[:1] + [{"id": 90, "error": "EIO"}], [SAVED]),
+        (write(1, fua=True) + CRASH + read(0), [SAVED]),
+    ],
+)
+def test_a_replaced_file_excuses_refused_saves_and_nothing_else(history, broken):
+    verdict = Verdict()
+    fault = {"kind": VOLUME_FILE, "nodes": [0], "began": 0, "t": 9}
+    model = VolumeModel(0, Excuses([fault]), verdict)
+    for line in history:
+        model.take({"t": 1, **line})
     assert list(verdict.broken) == broken
 
 

@@ -31,9 +31,10 @@ FAULTS = {
     "emptied": 5,
     "flushes": 6,
     "silent-witnesses": 12,
+    "replaced-files": 4,
 }
 # Their jobs map no files, so they cannot meet the open bug.
-STRICT = ("crashes", "stale", "ordinary", "flushes", "silent-witnesses")
+STRICT = ("crashes", "stale", "ordinary", "flushes", "silent-witnesses", "replaced-files")
 OPEN_BUG = "memory that is left to the kernel, or goes back to it, can pass the limit"
 
 
