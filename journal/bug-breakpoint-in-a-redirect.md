@@ -9,6 +9,7 @@ So it was with each function that the agent redirects.
 A breakpoint that is set at a function's first byte once the program has started works in a paged one.
 
 **Test.** `test_a_breakpoint_in_libc_stops_the_program_and_lets_it_go_on` failed before. Only traced programs pay.
+The case `breakpoint` of `test_a_heap_is_paged_under` is expected to fail.
 
 | Option that lost | Why |
 |---|---|

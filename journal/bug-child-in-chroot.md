@@ -28,7 +28,7 @@ It also found two smaller things.
 
 **Cost.** Two more system calls in each child, and a few more in a container. A child that has to evict now takes its whole job with it, with a message.
 
-**Still open.** Such a child may bring in only an eighth of the job's memory, and cannot fork with pages evicted. `test_a_child_evicts_in_a_root_without_proc` is expected to fail.
+**Still open.** Such a child may bring in only an eighth of the job's memory, and cannot fork with pages evicted. `test_a_child_evicts_in_a_root_without_proc` and `test_one_at_a_ulimit_reads_more_than_fits` are expected to fail.
 Eviction works without `/proc`, so only the connection is missing. None of these was built.
 
 | Way | What speaks against it |

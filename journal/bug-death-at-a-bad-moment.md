@@ -18,6 +18,7 @@ A daemon of 0.2.0 does not know the new record of a move, so do not go back to i
 **Still open.** A death ends the job if it falls between the agent's last question to the node and the node's reading of the agent's `mremap`, and
 a thread is inside `fork`, or has begun to change that very range, or the program makes raw calls. That time is two system calls of the agent's and two wake-ups. It used to last until the agent had said
 that it was done. `test_the_replacement_of_a_mapping_in_a_program_with_raw_calls` has both halves, and expects the first to fail.
+`test_the_replacement_of_a_mapping_beside_a_fork` is expected to fail too.
 
 The death lets the threads go, and nothing makes an `mremap` depend on their still being held. These were weighed, and none was built:
 

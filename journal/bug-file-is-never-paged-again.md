@@ -37,7 +37,7 @@ The short form [expects that failure](bug-check-excused-too-much.md#open-bugs-in
 **Rejected.** Counting such a file in full. It would never understate, but an index that is barely read would show a huge excess, and that would excuse anything in the check.
 
 **What is left.** A peak between two looks is missed. Of several processes with different files, only the largest counts beyond the three eighths. `status` counts a file
-once for each job that maps it.
+once for each job that maps it. `test_the_report_has_a_short_peak` and `test_the_report_has_the_files_of_all_processes` are expected to fail.
 
 **It missed a file that the program itself had sent back.** The check of the promises had a meddler make one page of its index writable. The node was 17 MiB over its 64 for seconds, and every report said 0,
 since those three fixes held only while a file had a writer. They now also hold after `mprotect` or `mremap` has sent a paged file back, and the report names that file. Any other memory counts the node's excess once it is beyond

@@ -8,3 +8,5 @@ Found by a tester of the clients. Both ended with status 125 although they fitte
 | `unshare -rp python3` was ended at 3 MiB, and the message blamed `ulimit -u`. | The kernel gives no thread to a process whose children get another PID namespace. | It runs outside the limit, and its children are paged. | `test_a_process_whose_children_get_a_pid_namespace_goes_on` |
 
 Standard error says why in both cases, and neither fix costs anything. Writing to the code through `/proc/self/mem` was not tried, since the user has asked that no code be changed.
+
+Neither is paged, so the cases `MemoryDenyWriteExecute` and `unshare` of `test_a_heap_is_paged_under` are expected to fail.

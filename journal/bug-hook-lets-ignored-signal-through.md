@@ -20,4 +20,5 @@ with threads that had died inside them. Such a child has actions of its own, so 
 | Repeat the wait after EINTR | A wrapper cannot tell whether a handler has run, and most waits have no wrapper. |
 
 **What is left.** Hooks still block everything before glibc 2.34, under a program's own seccomp filter, and while another thread is inside `sigaction`.
+`test_nor_does_it_under_the_programs_own_filter` is expected to fail.
 A raw `rt_sigaction` waits for no hook, nor does a child that `CLONE_SIGHAND` has made without `CLONE_THREAD`, so its handler could run in one that began earlier.

@@ -39,7 +39,8 @@ So restarts, stalls and suspended jobs need nothing new.
 
 **A writer got EINTR.** A tester of the core saw `fopen` fail so under a timer, in a job and outside, since a signal ends the wait for a lease. None ends the wait
 at the gate. In a job, the hooks of `open`, `fopen` and `truncate` also try again. `test_no_signal_ends_a_writers_wait` shows both.
-Outside a job the call `truncate`, which opens nothing, can still fail so.
+Outside a job the call `truncate`, which opens nothing, can still fail so. So can an open where there is no gate, and one that does not block gets EAGAIN there.
+Two cases of that test, and one of `test_an_open_for_writing_that_does_not_block_succeeds`, are expected to fail.
 
 **A library's own `truncate` got wrong arguments.** A tester saw wrong output from a string helper of that name. The first fix exported `truncate`, came before that library,
 and passed on only two arguments. The agent now redirects libc's code instead. The wrappers of `readv` and `writev` cut such a function's pointers to 32 bits,

@@ -20,3 +20,4 @@ pages that are waited for (`Orphans`).
 **Tests.** `test_a_child_without_an_agent_ends_when_nobody_is_left`, and `test_an_orphan_that_nobody_can_find_does_not_wait_for_ever` with the daemon. Both fail without the fix.
 
 **Cost.** A holder stays for as long as such an orphan does, with no other descriptor. If it is killed as well, the orphan waits until it is killed, since closing its userfaultfd would give it zeros.
+`test_an_orphan_ends_although_the_holder_is_killed_too` is expected to fail.

@@ -31,4 +31,4 @@ only have narrowed that. The agent now write-protects a batch's dirty pages, and
 That costs one more call for each run of dirty victims, on every kernel that has those bits, as Debian's do. In a program of its own, on a crowded machine with Linux 7.3, protecting and moving a single page took 18 to 46 µs, and moving alone 8 to 18 µs.
 No job has been timed with it, since the kernel on which the figures are measured has no such bits.
 
-**What is left.** Such a process is ended even if only the outside tool cared for the bits.
+**What is left.** Such a process is ended even if only the outside tool cared for the bits. `test_such_a_process_goes_on` is expected to fail.

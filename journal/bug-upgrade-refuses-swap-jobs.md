@@ -16,4 +16,4 @@ The same tester saw two bugs of 0.2.0 end its jobs at the upgrade's restart, as 
 `test_a_process_of_0_2_0_with_untouched_blocks_is_paged_at_once` failed before.
 
 **Two jobs shared a cgroup after `pagelend run` had exited (open).** 0.2.0 keeps no record of it, so each got the whole limit, and the kernel killed one. The cgroup of an agent's process could serve instead.
-That was not built, and there is no test, since only a daemon of 0.2.0 leaves such records.
+That was not built. `test_so_do_those_that_0_2_0_has_started` drops that record from today's daemon, and is expected to fail.

@@ -17,3 +17,4 @@ A closed volume's map is read again for its next client. Closing frees all table
 
 Its fixer also got ENOSPC just after a TRIM had emptied a region, whose tables go only with the next commit. The write now starts that commit and waits for it.
 `test_a_region_that_was_just_trimmed_makes_room_for_another` fails without that. A region that another volume in use has emptied still counts until that one is saved, about a second later.
+`test_so_does_a_region_of_another_volume` is expected to fail.

@@ -32,6 +32,8 @@ That prevents nothing. It keeps the overshoot in sight, and lets the checker hol
 is how the first three causes were found. The checker allows an excess only where a stop or unpaged memory explains it.
 45 jobs had one in 10,233 faults.
 
+`test_a_debugged_job_keeps_its_node_within_the_limit` is expected to fail, and so are the cases `written file` and `shared memory` of `test_a_job_stays_within_its_limit_with`.
+
 ## Wrong guess
 
 The excess first shrank with every release. But a fork gives up its room and charges the child in two steps, and in

@@ -10,7 +10,7 @@ with raw memory calls or much code still is. And a heap that has become a file's
 [lost its locks, and could not be left after `mseal`](bug-marks-and-limits-at-a-replacement.md). Those are mended, as is what raw calls did to it, [even from generated code or a swapped plugin](bug-search-goes-stale.md). These are not:
 
 - A `prlimit` from outside that leaves a sharer no addresses at all ends the job at its next write.
-- So does a write while a device reads that heap.
+- So does a write while a device reads that heap. `test_a_sharer_writes_to_a_heap_that_a_device_reads` in `tests/kernel` is expected to fail.
 
 | Option | Verdict |
 |---|---|

@@ -105,6 +105,28 @@ SCENARIO(outgrows_its_node_beside_memory_calls) {
   EXPECT(holds(file, kMiB, 2) && file[kMiB] == 'x');
 }
 
+// A handler of SIGUSR1 keeps the first thread inside `fork` until another has outgrown the node.
+SCENARIO(outgrows_its_node_inside_a_fork) {
+  static std::atomic<bool> is_inside = false;
+  static std::atomic<bool> has_grown = false;
+  constexpr size_t kBytes = 24 * kMiB;
+  const char* file = map(kBytes, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY));
+  EXPECT(file[0] == 'x');
+  std::ignore = signal(SIGUSR1, [](int /*number*/) {
+    for (is_inside = true; !has_grown;) usleep(10'000);
+  });
+  std::thread grower([] {
+    while (!is_inside) usleep(10'000);
+    EXPECT(munmap(filled(80 * kMiB, 1), 80 * kMiB) == 0);
+    has_grown = true;
+  });
+  say_ready();
+  await_line();
+  in_child([file] { EXPECT(file[kBytes - 1] == 'x'); });
+  grower.join();
+  EXPECT(file[kMiB] == 'x');
+}
+
 // It takes away the one mark by which the node tells its agent from that of 0.2.0.
 SCENARIO(grows_a_partly_touched_buffer_as_an_old_agent) {
   constexpr size_t kBytes = 200 * kMiB;

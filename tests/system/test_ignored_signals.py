@@ -35,6 +35,21 @@ def test_one_that_comes_during_a_memory_call_ends_no_other_threads_wait(start_cl
     assert run_briefly(cluster.job(0, command), 30) == (0, "[]\n")
 
 
+ALLOWS_EVERY_CALL = """
+import ctypes, struct
+rule, prctl = ctypes.create_string_buffer(struct.pack("II", 6, 0x7FFF0000)), ctypes.CDLL(None).prctl
+assert prctl(38, 1, 0, 0, 0) == 0
+assert prctl(22, 2, struct.pack("HP", 1, ctypes.addressof(rule)), 0, 0) == 0
+"""
+
+
+@pytest.mark.xfail(strict=False, reason="under a filter, each hook blocks every signal")
+def test_nor_does_it_under_the_programs_own_filter(start_cluster):
+    cluster = start_cluster(1, memory="256M", disk="none")
+    command = [sys.executable, "-W", "ignore", "-c", ALLOWS_EVERY_CALL + WAITER, SENDERS["child"]]
+    assert run_briefly(cluster.job(0, command), 30) == (0, "[]\n")
+
+
 # The child resets a signal, as Python's `subprocess` does. The first thread is mostly in a hook.
 ORPHAN = """
 #include <pthread.h>

@@ -274,7 +274,18 @@ def test_a_file_that_is_emptied_where_there_is_no_gate_gives_no_old_byte(cluster
     assert job.communicate("", 60)[0] == ""
 
 
-@pytest.mark.parametrize(("where", "gate"), [("job", False), ("job", True), ("outside", True)])
+REFUSED = pytest.mark.xfail(strict=True, reason="a lease refuses such an open")
+
+
+@pytest.mark.parametrize(
+    ("where", "gate"),
+    [
+        ("job", False),
+        ("job", True),
+        ("outside", True),
+        pytest.param("outside", False, marks=REFUSED),
+    ],
+)
 def test_an_open_for_writing_that_does_not_block_succeeds(cluster, index, where, gate):
     set_gate(cluster, gate)
     job, pid = start_job(cluster, [sys.executable, "-c", READER, index])
@@ -297,6 +308,7 @@ result = eval("libc." + call)
 signal.setitimer(signal.ITIMER_REAL, 0)
 print(result)
 """
+NOT_HELD = pytest.mark.xfail(strict=False, reason="a signal ends the wait for a lease")
 
 
 @pytest.mark.parametrize(
@@ -307,6 +319,8 @@ print(result)
         ("job", "truncate(path, ctypes.c_long(1))", -1),
         ("outside", "open(path, 1)", -1),
         ("outside", "creat(path, 0)", -1),
+        pytest.param("outside", "truncate(path, ctypes.c_long(1))", -1, marks=NOT_HELD),
+        pytest.param("without a gate", "open(path, 1)", -1, marks=NOT_HELD),
     ],
 )
 def test_no_signal_ends_a_writers_wait(cluster, index, where, call, failure):

@@ -88,6 +88,12 @@ def test_it_reads_evicted_pages_and_changes_its_mappings(cluster, work, forker, 
     assert was_paged(report)
 
 
+@pytest.mark.xfail(strict=True, reason="only the agent's thread can evict")
+def test_one_at_a_ulimit_reads_more_than_fits(cluster, forker):
+    command = cluster.job(0, [forker, "descriptors", 32, 32 << 10, 1])
+    assert run_briefly(command)[0] == 0
+
+
 GROWER = """
 #define _GNU_SOURCE
 #include <assert.h>

@@ -1,5 +1,6 @@
 """A daemon dies at a moment that chance would seldom hit."""
 
+import ctypes
 import json
 import os
 import signal
@@ -148,6 +149,25 @@ def test_the_replacement_of_a_mapping_in_a_program_with_raw_calls(
     passes(job)
 
 
+@pytest.mark.xfail(strict=False, reason="the daemon's death lets a forking thread go")
+def test_the_replacement_of_a_mapping_beside_a_fork(start_cluster, restarts, work):
+    cluster = start_cluster(1, memory="64M", disk="none", restart_wait="5m")
+    (work / "index").write_bytes(b"x" * 24 * MIB)
+    job, pid = start_job(cluster, [restarts, "outgrows_its_node_inside_a_fork"], cwd=work)
+    agent = next(task for task in threads(pid) if (task / "comm").read_text() == "pagelend\n")
+    forker = Tracer(pid)
+    print(file=job.stdin, flush=True)
+    assert forker.run_to(lambda number, _: number == CLONE)
+    tracer = Tracer(int(agent.name))
+    assert ctypes.CDLL(None).tgkill(pid, pid, signal.SIGUSR1) == 0
+    forker.let_go()
+    assert tracer.run_to(lambda number, _: number == MREMAP)
+    cluster.kill_daemon(0)
+    tracer.let_go()
+    cluster.restart(0)
+    passes(job)
+
+
 def test_a_process_of_0_2_0_with_untouched_blocks_is_paged_at_once(start_cluster, restarts):
     """Its agent would end it for moving a mapping that is watched in part."""
     cluster = start_cluster(1, memory="400M", disk="none", restart_wait="5m")
@@ -215,6 +235,28 @@ def test_a_process_that_is_paged_by_the_next_daemon_is_charged_once(start_cluste
     passes(job)
     report = json.loads((work / "report").read_text())
     assert report["peak_resident_bytes"] < 380 * MIB and report["peak_unpaged_bytes"] < 32 * MIB
+
+
+@pytest.mark.xfail(strict=False, reason="the charge for unpaged memory outlasts its adoption")
+def test_so_is_one_that_was_frozen_meanwhile(start_cluster, work):
+    cluster = start_cluster(1, memory="400M", disk="none", restart_wait="5m")
+    script = TOUCHES_A_PART.replace("340", "280")
+    command = cluster.job(0, [sys.executable, "-c", script], work / "report")
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    job = subprocess.Popen(command, text=True, **pipes)
+    tracers = [Tracer(int(task.name)) for task in threads(job.stdout.readline().split()[1])]
+    try:
+        cluster.kill_daemon(0)
+        cluster.restart(0)
+        time.sleep(2)  # Its reservation lapses after a second.
+    finally:
+        for tracer in tracers:
+            tracer.let_go()
+    wait_for(lambda: cluster.nodes()[0]["own_bytes"] > 280 * MIB, "its pages to be charged", 10)
+    time.sleep(1)
+    passes(job)
+    report = json.loads((work / "report").read_text())
+    assert report["peak_resident_bytes"] + report["peak_excess_bytes"] < 320 * MIB
 
 
 @pytest.mark.xfail(strict=False, reason="no record tells which blocks the workers share")

@@ -149,6 +149,14 @@ def test_status_shows_what_a_debugged_job_has_too_much(frozen_job, scenarios):
     assert other.communicate(timeout=TIMEOUT) == ("passed\n", "")
 
 
+@pytest.mark.xfail(strict=True, reason="a process that a debugger has stopped cannot evict")
+def test_a_debugged_job_keeps_its_node_within_the_limit(frozen_job, scenarios):
+    other, _ = start_job(frozen_job, [scenarios, "wait_for_input"])
+    excess = frozen_job.nodes()[0]["excess_bytes"]
+    assert other.communicate(timeout=TIMEOUT) == ("passed\n", "")
+    assert excess == 0
+
+
 def test_a_debugged_job_gets_no_other_ended_for_a_small_lock(frozen_job, built_program, work):
     done, _ = run_job(
         frozen_job, work, [copy_job_program(built_program, work, "holds"), "small_lock"]

@@ -2,9 +2,11 @@
 
 import sys
 from pathlib import Path
-from subprocess import PIPE, Popen
+from subprocess import DEVNULL, PIPE, Popen
 
+import pytest
 from pager_kit import MIB, TIMEOUT, run, run_job, start_job, was_paged
+from test_own_filters import FORBIDS_STATX
 
 from pagelend.cluster import wait_for
 
@@ -69,3 +71,142 @@ def test_a_small_program_hides_none_of_a_file_that_a_tracer_keeps_unpaged(start_
         pid = int(job.stdout.readline())
         wait_for(lambda: unreported_bytes() < 4 * MIB, "room for the file, or its excess", 60)
     assert "cannot trace the process" in (work / "report").read_text()
+
+
+FILLS = """
+heap = b"x" * (96 << 20)
+resident = int(open("/proc/self/status").read().partition("RssAnon:")[2].split()[0]) << 10
+print("paged" if resident < len(heap) else "resident")
+"""
+EXEC = "\nos.execvp(sys.argv[1], sys.argv[1:])"
+FAILS_MADVISE = FORBIDS_STATX.replace("332", "28").replace("0x80000000", "0x50001")
+FIXES_CODE = "import ctypes, os, sys; assert ctypes.CDLL(None).prctl(65, 1, 0, 0, 0) == 0"
+GDB_STEPS = ["set breakpoint pending on", "break mmap", "ignore 1 9999", "run"]
+LAUNCHERS = {
+    "env": ["env"],
+    "MemoryDenyWriteExecute": [sys.executable, "-c", FIXES_CODE + EXEC],
+    "unshare": ["unshare", "-rp"],
+    "filter": [sys.executable, "-c", FAILS_MADVISE + EXEC],
+    "breakpoint": ["gdb", "-nx", "-batch", *(f"-ex={step}" for step in GDB_STEPS), "--args"],
+}
+
+
+def open_bug(*values, reason):
+    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, reason=reason))
+
+
+@pytest.mark.parametrize(
+    "launcher",
+    [
+        "env",
+        open_bug("MemoryDenyWriteExecute", reason="the agent may not patch the C library"),
+        open_bug("unshare", reason="the kernel gives the agent no thread"),
+        open_bug("filter", reason="the agent cannot have its state wiped in a child"),
+        open_bug("breakpoint", reason="the debugger would undo the agent's jump"),
+    ],
+)
+def test_a_heap_is_paged_under(start_cluster, work, launcher):
+    cluster = start_cluster(1, memory="64M", disk="none")
+    (work / "index").touch()
+    command = [*LAUNCHERS[launcher], sys.executable, "-c", FILLS]
+    done, _ = run_job(cluster, work, command, stdin=DEVNULL)
+    assert "paged" in done.stdout.splitlines(), done
+
+
+TOUCHES = """
+import mmap, sys, zlib
+index = open("index", "r+b" if sys.argv[1] == "written file" else "rb")
+data = mmap.mmap(-1 if sys.argv[1] == "shared memory" else index.fileno(), 64 << 20, prot=1)
+zlib.crc32(data)
+print("resident" if int(open("/proc/self/statm").read().split()[1]) << 12 > 40 << 20 else "paged")
+"""
+
+
+@pytest.mark.parametrize(
+    "what",
+    [
+        "file",
+        open_bug("written file", reason="only a file without a writer can be leased"),
+        open_bug("shared memory", reason="it is left to the kernel"),
+    ],
+)
+def test_a_job_stays_within_its_limit_with(start_cluster, work, what):
+    cluster = start_cluster(1, memory="16M", disk="none")
+    (work / "index").write_bytes(b"a" * 64 * MIB)
+    done, _ = run_job(cluster, work, [sys.executable, "-c", TOUCHES, what])
+    assert (done.returncode, done.stdout) == (0, "paged\n"), done.stderr
+
+
+READS_ITS_OWN_FILE = """
+import mmap, os, signal, time, zlib
+has_read, tell = os.pipe()
+child = os.fork()
+data = mmap.mmap(os.open("first" if child else "second", os.O_RDWR), 0)
+zlib.crc32(data)
+if not child:
+    os.write(tell, b"x")
+    signal.pause()
+os.read(has_read, 1)
+time.sleep(1)  # The node reviews each process ten times a second.
+os.kill(child, signal.SIGKILL)
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="processes may share such memory, so only one counts")
+def test_the_report_has_the_files_of_all_processes(start_cluster, work):
+    cluster = start_cluster(1, memory="16M", disk="none")
+    for name in ("first", "second"):
+        (work / name).write_bytes(b"a" * 48 * MIB)
+    done, report = run_job(cluster, work, [sys.executable, "-c", READS_ITS_OWN_FILE])
+    assert done.returncode == 0 and report["peak_excess_bytes"] >= (2 * 48 - 16) * MIB
+
+
+@pytest.mark.xfail(strict=False, reason="the node looks only from time to time")
+def test_the_report_has_a_short_peak(start_cluster, work):
+    script = """
+import mmap, os
+heap = os.urandom(24 << 20)
+mmap.mmap(os.open("index", os.O_RDWR), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE).close()
+"""
+    cluster = start_cluster(1, memory="16M", disk="none")
+    (work / "index").write_bytes(b"a" * 16 * MIB)
+    done, report = run_job(cluster, work, [sys.executable, "-c", script])
+    assert done.returncode == 0 and report["peak_unpaged_bytes"] >= 16 * MIB
+
+
+DEEP_THREADS = """
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+static pthread_barrier_t all;
+static void* use_stack(void* unused) {
+  char frame[32 << 10];
+  memset(frame, 1, sizeof frame);
+  pthread_barrier_wait(&all);
+  for (;;) pause();
+}
+int main() {
+  enum { kThreads = 128 };
+  pthread_t thread;
+  pthread_barrier_init(&all, 0, kThreads + 1);
+  for (int left = kThreads; left > 0; --left) pthread_create(&thread, 0, use_stack, 0);
+  pthread_barrier_wait(&all);
+  memset(malloc(32 << 20), 1, 32 << 20);
+  dprintf(1, "ready %d\\n", getpid());
+  getchar();
+}
+"""
+
+
+@pytest.mark.xfail(strict=False, reason="the top of each thread's stack is not charged")
+def test_a_process_with_many_threads_stays_within_its_limit(start_cluster, work):
+    """The check of the promises allows each process 2 MB beside its pages."""
+    cluster = start_cluster(1, memory="16M", disk="none")
+    build = ["gcc", "-pthread", "-xc", "-", "-o", work / "deep"]
+    assert run(build, input=DEEP_THREADS).returncode == 0
+    job, pid = start_job(cluster, [work / "deep"])
+    resident = Path(f"/proc/{pid}/status").read_text().partition("RssAnon:")[2].split()[0]
+    assert job.communicate(timeout=TIMEOUT) == ("", "")
+    assert int(resident) * 1024 < 16 * MIB + 2_000_000

@@ -145,6 +145,19 @@ def test_a_region_that_was_just_trimmed_makes_room_for_another(start_cluster):
             client.pwrite(b"x", region * 8 * MIB)
 
 
+@pytest.mark.xfail(strict=False, reason="a write waits only for its own volume's commit")
+def test_so_does_a_region_of_another_volume(start_cluster):
+    cluster = start_cluster(1, memory="16M", disk="none")
+    first, second = (cluster.create_volume(0, name, "2G") for name in ("first", "second"))
+    with connect(first) as trimmer, connect(second) as writer:
+        for region in range(256):
+            trimmer.pwrite(b"x", region * 8 * MIB)
+        trimmer.flush()
+        assert error_of(writer.pwrite, b"x", 0) == errno.ENOSPC
+        trimmer.trim(PAGE, 0)
+        writer.pwrite(b"x", 0)
+
+
 def test_tables_count_as_the_nodes_memory_until_the_volume_is_deleted(start_cluster):
     cluster = start_cluster(1, memory="64M", disk="none")
     with connect(cluster.create_volume(0, "wide", "8G")) as client:

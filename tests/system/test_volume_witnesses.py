@@ -210,6 +210,14 @@ def test_witnesses_remember_through_a_restart_of_all_nodes(cluster, history):
     assert_refused(cluster, uri)
 
 
+@pytest.mark.xfail(strict=True, reason="nothing tells it from a plain restart")
+def test_a_snapshot_of_the_machine_is_refused_without_witnesses(cluster, history):
+    uri, old = history
+    cluster.kill(1, 2, 3)
+    return_on(cluster, old, noted=b"")
+    assert_refused(cluster, uri)
+
+
 def test_a_snapshot_of_the_machine_is_found_out_however_far_it_has_counted(cluster, history):
     uri, old = history
     settle_witnesses(cluster)
