@@ -52,7 +52,7 @@ In the first three cases `pagelend run` says that the core is incomplete, unless
 
 | Case | Why it stays |
 |---|---|
-| The core goes to a program | The kernel writes zeros into a pipe whose other end root has chosen, and what that program keeps is not the user's to change. Only taking over the machine's `core_pattern` would help. |
+| The core goes to a program | The kernel writes zeros into a pipe whose other end root has chosen, and what that program keeps is not the user's to change. Only taking over the machine's `core_pattern` would help. `test_a_piped_core_has_the_evicted_pages` in `tests/kernel` is expected to fail. |
 | The file is cut short, out of the user's reach, or another user's | There is no place for the pages, or the user may not have them. |
 | The daemon dies meanwhile | A dead process has no records. The same is said if the node cannot vouch for a page: one with a pinned half, or one whose mapping was changing. |
 | The job reads the file at once | The kernel tells the parent as soon as the process has ended, and only a tracer that was attached before can put that off. Nothing announces a dump, so every process would have to be traced always, which shuts debuggers out. `test_a_core_file_is_whole_when_the_parent_hears_of_the_crash` is expected to fail. |

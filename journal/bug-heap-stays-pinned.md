@@ -19,7 +19,7 @@ Found by a tester of the core. Both jobs locked nothing, and were ended since "o
 
 ## Own stacks (open)
 
-The kernel clears a thread's id at the top of its stack, and cannot wait for that page. So `pthread_attr_setstack` pins it, and `free` does not undo that. A thread for each task, each on a stack a little higher in the heap,
+The kernel clears a thread's id at the top of its stack, and cannot wait for that page. So `pthread_attr_setstack` pins it, and `free` does not undo that, unless it unmaps or [discards](bug-join-hangs-on-own-stack.md) the page. A thread for each task, each on a stack a little higher in the heap,
 filled a node of 64 MiB after 8,000 tasks. `test_the_stacks_of_finished_threads_leave` is expected to fail.
 
 No fix was built. An attribute can serve many threads, so the pin would have to begin in `pthread_create` and end in each kind of join. The agent stands before none of those, and a detached thread would still keep its page.

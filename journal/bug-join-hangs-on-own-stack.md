@@ -5,7 +5,16 @@ Found by a tester of the core, about once in 10,000 threads on two crowded cores
 **Cause.** The kernel clears a thread's id as it ends, and cannot wait for that page, so `pthread_attr_setstack` pins it. `MADV_DONTNEED` dropped the pin, though a pool
 may use the same attributes again. The older `pthread_attr_setstackaddr` set none.
 
-**Fix.** A pin now lasts until its memory is unmapped, and both functions set one. So an allocator that only discards no longer frees [such pages](bug-heap-stays-pinned.md#own-stacks-open).
+**Fix.** A pin now outlasts a discard while attributes name its stack, and both functions set one.
 A pin in `pthread_create` would also cover a stack that is mapped anew under old attributes, but would put the agent before every program's threads. It was not built.
 
 **Tests.** The scenarios `own_stack_is_discarded_between_threads` and `own_stack_is_given_by_its_top` fail without the fix. They look at the page, since the hang is too rare.
+
+**That fix at first kept every pin until its memory was unmapped,** which jemalloc never does. A tester saw jobs ended for [pinned pages](bug-heap-stays-pinned.md#own-stacks-open) that had run before.
+So the agent notes which attributes name which stack, until they are destroyed or name another, and after a discard of any other stack it has the node end the pin.
+By hand, 40,000 threads on jemalloc's stacks, with a decay of 0.1 s in 64 MiB, then ran 2 times of 2, and were ended as often before. The scenario `own_stacks_are_discarded_and_become_data` failed before.
+`own_stack_outlasts_other_attributes_of_it` and `own_stack_outlasts_a_discard_below_its_thread` show pins that must stay.
+
+All pins still stay after a raw discard, before glibc 2.32, once over 1,024 attributes name a stack, or once the program has had the kernel clear an id of its own.
+
+**Cost.** A program that has given a thread a stack makes one more call to the node for each discard.

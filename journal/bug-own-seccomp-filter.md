@@ -38,10 +38,14 @@ It costs a paged process under a filter one call to the node for each growth.
 
 That fix at first gave `MADV_COLD`, which locked memory refuses. Its tester had a filter that allows only `MADV_DONTNEED`, and that killed the program. The case `lists` failed then.
 
+A filter that kills for `msync` still ends a program in `mremap`, as it did not in 0.2.0, in three cases that were run: the process has locked other memory, the filter came through `exec`, or the call moves to a fixed address,
+where `msync` looks for holes. Any other question could be forbidden as well, and the node could tell of one mapping's lock only by reading all of `smaps` at each growth.
+
 ## Still open
 
 The agent's thread evicts by advice. If it has a filter that fails `madvise`, as in a forked child, no page leaves, and the job is ended with a message about locked memory.
 `test_a_child_is_paged_under_a_filter_that_fails_madvise` is expected to fail. Migration, which serves where the machine has swap, could evict instead. That was not built.
+A program that starts under such a filter is not paged at all, so the case `filter` of `test_a_heap_is_paged_under` is expected to fail too.
 
 Every hook calls `rt_sigprocmask`, most call `madvise`, mapping a file needs a socket, and a forked child attaches itself. A filter that lists
 what it allows meets these. The second case of `test_a_program_overflows_its_node_under_a_filter_against` shows it, and is expected to fail.

@@ -10,7 +10,8 @@ which such a library must keep, or else `sbrk` would go wrong in a plain run too
 
 **Test.** The scenario `library_moves_the_break`, which failed before, and the tester's MPI program.
 
-**Cost.** One more system call for each `brk`.
+**Cost.** One more system call for each `brk`. A call through `syscall` no longer moves in steps of 1 MiB, and a tester found it 6 to 9 times slower.
+On a crowded machine, growing so by 4 KiB took 8 to 13 µs against 1.2 to 1.4 µs in 0.2.0, and in a paged process 55 to 146 µs against 2 µs (three runs each).
 
 **What lost.** Always setting the break exactly was built, and passed with less code. But each growth then starts a new chunk of the node's tables. By their sizes, that doubles them for a heap of `malloc`'s,
 and takes forty times as much for one that grows by 4 KiB.

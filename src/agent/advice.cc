@@ -8,6 +8,7 @@
 #include "agent/hooks.h"
 #include "agent/lines.h"
 #include "agent/marks.h"
+#include "agent/own_stacks.h"
 #include "agent/slices.h"
 
 namespace pagelend::agent {
@@ -93,6 +94,7 @@ long discard(const Session& session, Range range, int advice) {
   });
   grant.discard_end = 0;
   if (advice == MADV_FREE && !session.is_granted()) session.call(Kind::search, range);
+  if (discarded == 0) unpin_discarded(session, range);
   return discarded;
 }
 

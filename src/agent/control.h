@@ -73,6 +73,7 @@ struct Call {
     count_hidden,
     search,     ///< The range has been discarded, but the kernel may have kept some of its pages.
     has_locks,  ///< Gives 1 if any of the process's memory is locked.
+    unpin,      ///< Ends the pins of the pages that lie wholly in the range.
   };
   /// The value of `map` for static data, which may have been written already.
   static constexpr uint64_t kHasContent = 1;

@@ -5,6 +5,7 @@
 #include "agent/held_pages.h"
 #include "agent/libc.h"
 #include "agent/link.h"
+#include "agent/own_stacks.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -93,7 +94,7 @@ long on_futex(uint32_t* word, int operation, long value, long timeout, uint32_t*
 
 void keep_thread_id(uintptr_t address) {
   if (process == nullptr || address == 0) return;
-  Session().call(job::Call::Kind::pin, pages_at(round_down(address, kOsPageBytes), kOsPageBytes));
+  pin_for_good(Session(), pages_at(round_down(address, kOsPageBytes), kOsPageBytes));
   make_writable(address);
 }
 

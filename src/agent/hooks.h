@@ -40,8 +40,6 @@ Redirect streams_redirect();
 bool before_clone(uint64_t flags, uintptr_t child_id);
 long on_clone(uint64_t flags, uintptr_t stack, uintptr_t parent_id, uintptr_t child_id, long tls);
 long on_clone3(const uint64_t* request, size_t bytes);
-/// The program will run a thread on a stack of its own, which ends at `top`.
-void on_thread_stack(uintptr_t top);
 
 /// May run in a child of vfork.
 long on_execveat(int folder, const char* path, char* const* arguments, char* const* environment,

@@ -185,12 +185,6 @@ long on_mmap(uintptr_t address, size_t bytes, int protection, int flags, int fd,
   return start;
 }
 
-void on_thread_stack(uintptr_t top) {
-  if (process == nullptr) return;
-  Session().call(Kind::pin,
-                 {round_down(top - kOsPageBytes, kOsPageBytes), round_up(top, kOsPageBytes)});
-}
-
 // Once the process is paged, the kernel refuses the node's calls meanwhile, and none of them waits.
 long on_munmap(uintptr_t address, size_t bytes) {
   const size_t done = take_slices(address, bytes, [=](uintptr_t at, size_t part) {

@@ -11,6 +11,7 @@
 #include "agent/namespaces.h"
 #include "agent/offer.h"
 #include "agent/opened_files.h"
+#include "agent/own_stacks.h"
 #include "agent/passage.h"
 #include "agent/stopped_call.h"
 
@@ -164,17 +165,19 @@ CHANGES_IDENTITY(setresuid, true)
 CHANGES_IDENTITY(setreuid, true)
 CHANGES_IDENTITY(setuid, true)
 
-WRAPPER(pthread_attr_setstack, (long attributes, long stack, long bytes)) {
-  const int error = NEXT(pthread_attr_setstack, attributes, stack, bytes);
-  if (error == 0) on_thread_stack(stack + bytes);
-  return error;
-}
+/// Each leaves the attributes with the stack that ends at `top`, or with none.
+#define SETS_STACK(symbol, top)                                     \
+  WRAPPER(symbol, (long attributes, long a, long b)) {              \
+    const uintptr_t before = stack_named_by(attributes);            \
+    const int error = NEXT(symbol, attributes, a, b);               \
+    if (error == 0) forget_stack(attributes, before);               \
+    if (error == 0 && (top) != 0) on_thread_stack(attributes, top); \
+    return error;                                                   \
+  }
 
-WRAPPER(pthread_attr_setstackaddr, (long attributes, long top)) {
-  const int error = NEXT(pthread_attr_setstackaddr, attributes, top);
-  if (error == 0 && top != 0) on_thread_stack(top);
-  return error;
-}
+SETS_STACK(pthread_attr_destroy, 0)
+SETS_STACK(pthread_attr_setstack, a + b)
+SETS_STACK(pthread_attr_setstackaddr, a)
 
 WRAPPER(sigaction, (int number, const struct sigaction* action, long before)) {
   if (action != nullptr) prepare_lines_for_signal(number, action->sa_handler);

@@ -34,6 +34,9 @@ std::optional<int64_t> Calls::carry_out(const Call& call) {
         if (const PageRef page = space_.page_at(address)) page->pinned = true;
       }
       return 0;
+    case Kind::unpin:
+      unpin(range);
+      return 0;
     case Kind::touch:
       return touch(range.start, call.value != 0) ? 1 : 0;
     case Kind::will_need:
@@ -89,6 +92,14 @@ std::optional<int64_t> Calls::end_reading(const Call& call) {
 void Calls::repeat(const Call& call) {
   paging_.changes().add(call);
   paging_.changes().apply();
+}
+
+void Calls::unpin(Range range) {
+  for (Chunk* chunk : space_.table().overlapping(range)) {
+    for (PageRef page{chunk}; page; page = page.next()) {
+      if (range.within(page.range()) == page.range()) page->pinned = false;
+    }
+  }
 }
 
 bool Calls::touch(uintptr_t address, bool writes) {

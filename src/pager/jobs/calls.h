@@ -43,6 +43,7 @@ class Calls {
   int64_t count_hidden(size_t bytes);
   size_t room_beside(size_t pages) const;
   int64_t lock(Range range);
+  void unpin(Range range);
   bool touch(uintptr_t address, bool writes);
 
   const Timers& timers_;

@@ -107,7 +107,7 @@ void AddressSpace::discard(Range range) {
     }
   }
   for (Chunk* chunk : table_.overlapping(range)) {
-    // A pin lasts until its memory is unmapped: another thread may get the same stack.
+    // Only the agent knows whether another thread may get the same stack.
     if (chunk->range.within(range).bytes() == chunk->range.bytes() &&
         std::ranges::none_of(chunk->pages, [](Page page) { return page.pinned; })) {
       clear_and_erase(chunk->range, range);
