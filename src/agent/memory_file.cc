@@ -63,6 +63,13 @@ ssize_t finish_vectors(int fd, const iovec* vectors, int count, off_t offset, bo
   return done > 0 ? static_cast<ssize_t>(done) : result;
 }
 
+// glibc 2.43's fwrite relies on it after a failed flush. An older stream has padding there.
+uint64_t& total_written_by(FILE* stream) {
+  constexpr size_t kWord = 25;
+  static_assert((kWord + 1) * sizeof(uint64_t) <= sizeof *stream);
+  return reinterpret_cast<uint64_t*>(stream)[kWord];
+}
+
 ssize_t on_write(Write* next, int fd, const void* data, size_t bytes) {
   before_write(fd, bytes, -1);
   return transfer_whole(fd, bytes, -1, true, [&](size_t done) {
@@ -116,6 +123,7 @@ ssize_t on_stdio_write(FILE* stream, const char* data, ssize_t bytes) {
       break;
     }
     done += count;
+    total_written_by(stream) += count;
   }
   if (stream->_offset >= 0) stream->_offset += done;
   return done;

@@ -71,6 +71,22 @@ def test_a_call_with_vectors_or_a_stream_reaches_an_evicted_page(cluster, work, 
     assert (done.returncode, done.stderr) == (0, "") and was_paged(report)
 
 
+def test_a_stream_counts_the_bytes_that_it_has_written(cluster, work):
+    """A new glibc's fwrite works its result out from that count, if a flush has failed halfway."""
+    script = """
+import ctypes
+libc = ctypes.CDLL(None)
+stream = ctypes.c_void_p.in_dll(libc, "stdout")
+count = ctypes.c_uint64.from_address(stream.value + 200)
+for line in b"one\\n", b"three\\n":
+    before = count.value
+    assert libc.fputs(line, stream) >= 0 and libc.fflush(stream) == 0
+    assert count.value - before == len(line)
+"""
+    done, _ = run_job(cluster, work, [sys.executable, "-c", script])
+    assert (done.returncode, done.stdout, done.stderr) == (0, "one\nthree\n", "")
+
+
 @pytest.mark.parametrize("call", ["pwrite", "pwritev"])
 def test_a_write_stays_in_a_file_that_is_just_being_paged_again(start_cluster, work, call):
     cluster = start_cluster(5, memory="64M", disk="none")
