@@ -143,6 +143,18 @@ void note_cores(nlohmann::json& report, const Supervisor::Ending& ending) {
     report["notes"].push_back(pager::kIncompleteCore);
 }
 
+Fd open_report(const RunOptions& options) {
+  if (options.report.empty()) return {};
+  return Fd(must(open(options.report.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
+                 "cannot write {}", options.report));
+}
+
+void save(const nlohmann::json& report, const Fd& file) {
+  if (!file) return;
+  const std::string text = report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  must(dprintf(file.get(), "%s\n", text.c_str()), "cannot write the report");
+}
+
 void write_report(nlohmann::json report, const Supervisor::Ending& ending, const Fd& file) {
   report["wall_s"] = std::chrono::duration<double>(ending.wall).count();
   report["exit_status"] = exit_status_of(ending);
@@ -159,13 +171,15 @@ void write_report(nlohmann::json report, const Supervisor::Ending& ending, const
     if (ending.wait_status != 0) give_sizing_advice(report);
     if (has_incomplete_core(report)) agent::say({pager::kIncompleteCore});
   }
-  if (!file) return;
-  const std::string text = report.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  must(dprintf(file.get(), "%s\n", text.c_str()), "cannot write the report");
+  save(report, file);
 }
 
-int run_unpaged(const std::vector<std::string>& command, const char* reason) {
-  agent::say({"this job runs unpaged: ", reason});
+// The command takes this process's place, so its report must be written first.
+int run_unpaged(const RunOptions& options, const char* reason) {
+  const std::string note = fmt::format("this job runs unpaged: {}", reason);
+  save({{"notes", nlohmann::json::array({note})}}, open_report(options));
+  agent::say({note.c_str()});
+  const std::vector<std::string>& command = options.command;
   std::vector<char*> words(command.size() + 1);
   std::ranges::transform(command, words.begin(),
                          [](const std::string& word) { return const_cast<char*>(word.c_str()); });
@@ -191,11 +205,7 @@ int run(const RunOptions& options, bool& has_started) {
   Launch launch(options.command, swap, options.swap);
   Supervisor supervisor(run_dir, cap_bytes, launch.has_agent(), description);
   if (launch.has_agent()) supervisor.ask_for(line_use, shortcuts);
-  Fd file;
-  if (!options.report.empty()) {
-    file = Fd(must(open(options.report.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
-                   "cannot write {}", options.report));
-  }
+  const Fd file = open_report(options);
   has_started = true;
   launch.take_timers();
   Supervisor::Ending ending = supervisor.run(launch);
@@ -208,6 +218,16 @@ int run(const RunOptions& options, bool& has_started) {
     die_of(WTERMSIG(ending.wait_status));
   }
   return exit_status_of(ending);
+}
+
+int run_either_way(const RunOptions& options) {
+  bool has_started = false;
+  try {
+    return run(options, has_started);
+  } catch (const std::exception& error) {
+    if (!options.or_unpaged || has_started) throw;
+    return run_unpaged(options, error.what());
+  }
 }
 
 }  // namespace
@@ -253,12 +273,9 @@ void add_run_command(CLI::App& app) {
   command->callback([options, words] {
     options->command = words();
     int status = 0;
-    bool has_started = false;
     try {
-      status = run(*options, has_started);
+      status = run_either_way(*options);
     } catch (const std::exception& error) {
-      if (options->or_unpaged && !has_started)
-        throw CLI::RuntimeError(run_unpaged(options->command, error.what()));
       agent::say({error.what()});
       const auto* failure = dynamic_cast<const RunFailure*>(&error);
       status = failure != nullptr ? failure->status : job::kFailureStatus;

@@ -71,8 +71,9 @@ std::string format_size(uint64_t bytes) {
 
 std::string format_duration(Duration duration) {
   if (duration < 1ms) return fmt::format("{} us", duration / 1us);
-  if (duration < 1s) return fmt::format("{:.1f} ms", duration / 1.0ms);
-  return fmt::format("{:.1f} s", duration / 1.0s);
+  // fmt 9 drops the decimal of a long double that it rounds up to a power of ten.
+  if (duration < 1s) return fmt::format("{:.1f} ms", static_cast<double>(duration / 1.0ms));
+  return fmt::format("{:.1f} s", static_cast<double>(duration / 1.0s));
 }
 
 }  // namespace pagelend

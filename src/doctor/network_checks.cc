@@ -52,30 +52,33 @@ Finding check_socket_buffers() {
 Finding check_peers(const Config& config) {
   const Json nodes = network_status_source(config)().at("nodes");
   const auto up = [&](size_t id) { return is_up(nodes[id]); };
-  const std::string unknown =
-      others_that(config, [&](size_t id) { return config.hosts[id].address.host == 0; });
-  if (!unknown.empty())
-    return warning(fmt::format("no address for {}: correct hosts, DNS or /etc/hosts", unknown));
-
-  const std::string out_of_step = others_that(config, [&](size_t id) {
+  const auto has_address = [&](size_t id) { return config.hosts[id].address.host != 0; };
+  const auto has_other_epoch = [&](size_t id) {
     return up(id) && nodes[id].value("epoch_s", 0.0) != config.epoch / 1.0s;
-  });
+  };
+  const std::string out_of_step = others_that(config, has_other_epoch);
   if (!out_of_step.empty()) {
     return problem(fmt::format(
         "another epoch length on {}: give all nodes one file, and restart them", out_of_step));
   }
+  if (has_other_epoch(config.self))
+    return problem("this node runs with another epoch length than its file has: restart it");
   if (!up(config.self) && !others_that(config, up).empty()) {
     return problem(
         "other nodes answer to the key file's key, and this one does not: if it runs, run "
         "'pagelend reload'");
   }
-  const std::string silent = others_that(config, std::not_fn(up));
-  if (silent.empty()) return fine("every other node answers");
-  const std::string text = fmt::format(
+  const std::string silent =
+      others_that(config, [&](size_t id) { return has_address(id) && !up(id); });
+  const std::string no_answer = fmt::format(
       "no answer from {}: see that the node runs there, with the same key and release, and that "
       "UDP port {} is open",
       silent, config.address().port);
-  return others_that(config, up).empty() ? problem(text) : warning(text);
+  if (!silent.empty() && others_that(config, up).empty()) return problem(no_answer);
+  const std::string unknown = others_that(config, std::not_fn(has_address));
+  if (!unknown.empty())
+    return warning(fmt::format("no address for {}: correct hosts, DNS or /etc/hosts", unknown));
+  return silent.empty() ? fine("every other node answers") : warning(no_answer);
 }
 
 Finding check_mtu(const Config& config) {

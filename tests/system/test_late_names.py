@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import urllib.request
 
@@ -71,3 +72,21 @@ def test_a_monitor_that_starts_before_a_name_resolves_finds_that_node_later(late
             wait_for(lambda: shows(1), "the monitor to find it", timeout=120)
         finally:
             monitor.terminate()
+
+
+def test_a_name_without_an_address_hides_no_problem_from_the_doctor(make_site):
+    late = LateSite(make_site(3, started=False, hosts="late[0-2]"))
+    late.start_knowing_only_itself(0)
+    (late.site.dir / "hosts0").write_text("".join(late.lines[:2]))
+
+    def peers():
+        command = late.on(0, "doctor", "--host", "late0")
+        report = subprocess.run(command, cwd=late.site.dir, capture_output=True, text=True).stdout
+        return next(line for line in report.splitlines() if line[8:24].strip() == "peers")
+
+    line = peers()
+    assert line.startswith("PROBLEM") and "no answer from late1:" in line
+    (late.site.dir / "hosts1").write_text(late.lines[1])
+    command = late.on(1, "node", "--host", "late1")
+    late.site.daemons[1] = subprocess.Popen(command, cwd=late.site.dir)
+    wait_for(lambda: re.match("WARNING .* no address for late2:", peers()), "the warning alone")

@@ -182,6 +182,18 @@ def test_the_doctor_finds_a_node_that_has_missed_a_change_of_key(make_site):
 
 
 @as_root
+def test_the_doctor_finds_that_its_own_node_has_kept_an_old_epoch(make_site):
+    site = make_site(2, started=False)
+    site.configure(0, epoch="1s")
+    for node in range(2):
+        site.start(node)
+    wait_for(lambda: outcome(site.command(0, "status")).returncode == 0, "the node to start")
+    site.configure(0)
+    lines, passed = findings(site, 0)
+    assert not passed and "this node runs with another epoch" in lines["peers"]
+
+
+@as_root
 def test_the_doctor_finds_each_fault_and_names_its_fix(make_site):
     site = make_site(3)
     lines, passed = findings(site, 0)

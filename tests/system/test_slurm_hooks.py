@@ -1,5 +1,6 @@
 """Slurm drains a node whose hook fails, and a job waits for its hooks and its node."""
 
+import json
 import os
 import signal
 
@@ -33,3 +34,15 @@ def test_a_task_runs_once_and_unpaged(troubled):
     done = run(troubled.command(0, "run", "--or-unpaged", "--", "sh", "-c", script))
     assert (done.returncode, done.stdout) == (3, "ran\n")
     assert "this job runs unpaged" in done.stderr
+
+
+def test_a_job_that_runs_unpaged_leaves_no_earlier_jobs_report(make_site, work):
+    site = make_site(1, started=False)
+    report = work / "report.json"
+    report.write_text('{"exit_status": 0}')
+    done = run(site.command(0, "run", "--or-unpaged", "--report", report, "--", "false"))
+    assert done.returncode == 1
+    assert json.loads(report.read_text()) == {"notes": [done.stderr.split(": ", 1)[1].strip()]}
+
+    done = run(site.command(0, "run", "--or-unpaged", "--report", work / "no/such", "--", "true"))
+    assert done.returncode == 125 and "cannot write" in done.stderr

@@ -44,5 +44,10 @@ TEST(Units, ATimeOtherThanZeroNeedsAUnit) {
   EXPECT_THROW(parse_duration("150"), std::invalid_argument);
 }
 
+TEST(Units, ATimeThatRoundsUpKeepsItsDecimal) {
+  EXPECT_EQ(format_duration(9'990us), "10.0 ms");
+  EXPECT_EQ(format_duration(9'990ms), "10.0 s");
+}
+
 }  // namespace
 }  // namespace pagelend
