@@ -152,7 +152,7 @@ class Surveyor {
     Json status;
     loop_.refresh_time();
     survey_.start([&](const Survey::Statuses& statuses) {
-      status = combine_statuses(names_, statuses);
+      status = combine_statuses(names_, statuses, hosts_);
       loop_.stop();
     });
     loop_.run();
@@ -184,10 +184,15 @@ Json status_through_node(const Config& config) {
 
 }  // namespace
 
-Json combine_statuses(const std::vector<std::string>& names, const Survey::Statuses& statuses) {
+Json combine_statuses(const std::vector<std::string>& names, const Survey::Statuses& statuses,
+                      const std::vector<Host>& hosts) {
+  std::map<Json, std::string> names_by_address;
+  for (const Host& host : hosts) names_by_address.emplace(dotted(host.address.host), host.name);
   Json nodes = Json::array();
   for (size_t id = 0; id < names.size(); ++id) {
-    nodes.push_back(entry_of(id, names[id], parse_answer(statuses.at(id))));
+    Json& node = nodes.emplace_back(entry_of(id, names[id], parse_answer(statuses.at(id))));
+    const auto named = names_by_address.find(node["follows"]);
+    if (named != names_by_address.end()) node["follows"] = named->second;
   }
   return combine(std::move(nodes));
 }

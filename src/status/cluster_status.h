@@ -12,7 +12,10 @@ namespace pagelend {
 using StatusSource = std::function<Json()>;
 
 /// The same from what these nodes answered. No answer, however strange, spoils another's.
-Json combine_statuses(const std::vector<std::string>& names, const Survey::Statuses& statuses);
+/// `hosts` name a coordinator that was added after a node had started, which knows only its
+/// address.
+Json combine_statuses(const std::vector<std::string>& names, const Survey::Statuses& statuses,
+                      const std::vector<Host>& hosts = {});
 
 /// Asks each node on its admin socket, which a partition does not cut.
 StatusSource local_status_source(const std::filesystem::path& dir);

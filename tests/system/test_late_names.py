@@ -90,3 +90,20 @@ def test_a_name_without_an_address_hides_no_problem_from_the_doctor(make_site):
     command = late.on(1, "node", "--host", "late1")
     late.site.daemons[1] = subprocess.Popen(command, cwd=late.site.dir)
     wait_for(lambda: re.match("WARNING .* no address for late2:", peers()), "the warning alone")
+
+
+def test_a_node_that_was_added_later_is_shown_as_the_old_ones_coordinator(make_site):
+    late = LateSite(make_site(2, started=False, hosts="late[0-1]"))
+    late.site.configure(0, hosts="late0")
+    late.start_knowing_only_itself(0)
+    late.site.configure(0)
+    late.site.configure(1, memory="128M")
+    late.resolve_all()
+    command = late.on(1, "node", "--host", "late1")
+    late.site.daemons[1] = subprocess.Popen(command, cwd=late.site.dir)
+
+    def coordinators():
+        status = subprocess.check_output(late.on(0, "status", "--json"), cwd=late.site.dir)
+        return [node["coordinator"] for node in json.loads(status)["nodes"]]
+
+    wait_for(lambda: coordinators() == [1, 1], "both to follow the new node", timeout=60)

@@ -1,0 +1,9 @@
+# `status` showed no coordinator after nodes were added
+
+**How it showed.** A tester of the operator's tools added two named nodes to four, as the manual says. Root's `status` then said "no coordinator" in 9 calls of 30, in a healthy cluster.
+
+**Cause.** A node names its coordinator by its own list of hosts, and by address if that list lacks it. `status` knew only names.
+
+**Fix.** `status` turns such an address into the name that its own list has. It costs nothing. An ordinary user's `status` and the monitor leave new nodes out until a restart, as the manual says.
+
+**Test.** `test_a_node_that_was_added_later_is_shown_as_the_old_ones_coordinator` fails without it.
