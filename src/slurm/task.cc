@@ -15,15 +15,21 @@
 
 namespace {
 
-// Unlike a shell, Slurm runs a program in the working directory if PATH has none of that name.
+// Unlike a shell, Slurm searches PATH for any relative name without a leading dot, and then the
+// working directory. The program gets the path that was found as its name.
 std::string as_slurm_finds(const std::string& name) {
-  if (name.find('/') != std::string::npos || access(name.c_str(), X_OK) != 0) return name;
+  std::error_code ignored;
+  if (name.starts_with('/')) return name;
+  if (name.starts_with('.')) return std::filesystem::current_path(ignored) / name;
   const char* path = std::getenv("PATH");
   std::istringstream folders(path != nullptr ? path : "");
   for (std::string folder; std::getline(folders, folder, ':');) {
-    if (access((std::filesystem::path(folder) / name).c_str(), X_OK) == 0) return name;
+    const std::filesystem::path found = std::filesystem::path(folder) / name;
+    if (!folder.empty() && is_regular_file(found, ignored) && access(found.c_str(), X_OK) == 0)
+      return found;
   }
-  return "./" + name;
+  return name.find('/') == std::string::npos && access(name.c_str(), X_OK) == 0 ? "./" + name
+                                                                                : name;
 }
 
 }  // namespace

@@ -161,6 +161,18 @@ def test_one_setting_pages_the_scripts_and_steps_of_a_partition(as_user, site, w
 
 
 @needs_slurm
+def test_a_task_is_the_program_that_slurm_finds_and_has_its_name(as_user, work):
+    for folder in ("sub", "bin/sub"):
+        (work / folder).mkdir(parents=True)
+        (work / folder / "tool").write_text('#!/bin/sh\necho "$0" ${PAGELEND_JOB:+paged}\n')
+        (work / folder / "tool").chmod(0o755)
+    srun = ["env", f"PATH={work}/bin:/usr/bin", "srun", "--mem=100M", "-p"]
+    for word, found in (("./sub/tool", "./sub/tool"), ("sub/tool", "bin/sub/tool")):
+        assert slurm(as_user, *srun, "all", word).stdout == f"{work}/{found}\n"
+        assert slurm(as_user, *srun, "paged", word).stdout == f"{work}/{found} paged\n"
+
+
+@needs_slurm
 def test_a_job_that_a_paged_job_submits_is_no_part_of_it(as_user, program, work):
     (work / "slurm/plugstack.conf").write_text("")  # The plugin would take the token away.
     (work / "script").write_text('#!/bin/sh\necho "[$PAGELEND_JOB]" >token\n')
