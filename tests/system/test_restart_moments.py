@@ -6,6 +6,7 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -48,6 +49,16 @@ def threads(pid):
 def passes(job, text=None):
     output, errors = job.communicate(text, TIMEOUT)
     assert (job.returncode, output, errors) == (0, "passed\n", "")
+
+
+def comes_to_a_move(tracer, seconds):
+    """The process is killed if its thread has made none by then."""
+    deadline = threading.Timer(seconds, os.kill, [tracer.thread, signal.SIGKILL])
+    deadline.start()
+    try:
+        return tracer.run_to(lambda number, _: number == MREMAP)
+    finally:
+        deadline.cancel()
 
 
 def test_a_fork_that_is_under_way_needs_no_io_uring(cluster, built_program, work):
@@ -161,11 +172,31 @@ def test_the_replacement_of_a_mapping_beside_a_fork(start_cluster, restarts, wor
     tracer = Tracer(int(agent.name))
     assert ctypes.CDLL(None).tgkill(pid, pid, signal.SIGUSR1) == 0
     forker.let_go()
-    assert tracer.run_to(lambda number, _: number == MREMAP)
+    assert comes_to_a_move(tracer, 20)
     cluster.kill_daemon(0)
     tracer.let_go()
     cluster.restart(0)
     passes(job)
+
+
+@pytest.mark.xfail(strict=False, reason="the node holds that thread, and then waits for the agent")
+def test_no_hold_stops_the_thread_that_works_for_a_traced_agent(start_cluster, built_program, work):
+    """That thread has its agent's low priority, so the daemon runs as soon as it has reported."""
+    cluster = start_cluster(1, memory="64M", disk="none")
+    (work / "index").write_bytes(b"x" * 24 * MIB)
+    raw = copy_job_program(built_program, work, "raw_scenarios")
+    for _ in range(4):
+        job, pid = start_job(cluster, [raw, "wait_and_outgrow_the_node"], cwd=work)
+        agent = next(task for task in threads(pid) if (task / "comm").read_text() == "pagelend\n")
+        for task in (int(agent.name), cluster.daemon(0)):
+            os.sched_setaffinity(task, [max(os.sched_getaffinity(0))])
+        os.sched_setscheduler(int(agent.name), os.SCHED_IDLE, os.sched_param(0))
+        tracer = Tracer(int(agent.name))
+        print(file=job.stdin, flush=True)
+        assert comes_to_a_move(tracer, 10)
+        os.sched_setscheduler(int(agent.name), os.SCHED_OTHER, os.sched_param(0))
+        tracer.let_go()
+        passes(job)
 
 
 def test_a_process_of_0_2_0_with_untouched_blocks_is_paged_at_once(start_cluster, restarts):
