@@ -74,6 +74,7 @@ struct File {
 };
 
 File named_by_user(const fs::path& argument) {
+  if (argument.empty()) throw std::runtime_error("an empty word names no file or folder");
   std::error_code error;
   const fs::path real = fs::canonical(argument, error);
   return {argument, error ? fs::current_path() / argument : real};

@@ -57,3 +57,10 @@ def test_an_interrupted_seal_leaves_nothing(program, work):
         seal.terminate()
         assert seal.wait(TIMEOUT) == -signal.SIGTERM
     assert os.listdir(work) == ["huge"]
+
+
+def test_seal_takes_no_empty_word_for_the_working_folder(program, work):
+    (work / "index").write_bytes(b"x" * (1 << 20))
+    done = subprocess.run([program, "seal", ""], cwd=work, capture_output=True, text=True)
+    assert [path.name for path in work.iterdir()] == ["index"]
+    assert done.returncode == 1 and "an empty word" in done.stderr

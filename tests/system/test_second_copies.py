@@ -52,3 +52,14 @@ def test_second_copies_take_no_room_from_hosted_pages(start_cluster):
             for node in cluster.nodes():
                 held = node["own_bytes"] + node["hosted_bytes"] + node["replica_bytes"]
                 assert held <= node["memory_bytes"]
+
+
+def test_pages_that_were_lost_in_a_cut_are_lent_anew_when_it_heals(start_cluster):
+    cluster = start_cluster(6, memory="32M", disk="hdd")
+    with heap_job(cluster.job(0, heap_command(64))) as job:
+        await_second_copies(cluster)
+        cluster.partition([0])
+        wait_for(lambda: total(cluster, "hosted_bytes") == 0, "the leases to end")
+        cluster.heal()
+        wait_for(lambda: total(cluster, "hosted_bytes") > 24 << 20, "the refill", timeout=60)
+        job.check()

@@ -138,7 +138,14 @@ void OwnedSet::renewed(const Peer& lender, const LeaseRenewed& reply) {
   }
 }
 
+void OwnedSet::lender_lost(const Peer& lender) {
+  const size_t pages = copies_.count_at(lender);
+  if (room() != BulkLoader::Room::free) unrefilled_ += pages;
+  earn(pages);
+}
+
 void OwnedSet::maintain() {
+  if (unrefilled_ > 0 && room() == BulkLoader::Room::free) earn(std::exchange(unrefilled_, 0));
   if (borrowing_.placement.scarce()) duplicates_.sweep();
   // A lease that is spared now must outlast the loss of its next renewal.
   copies_.renew_leases(pushes_.in_flight(), borrowing_.context.now() - owner_.epoch_ * 9 / 20);

@@ -37,9 +37,10 @@ class OwnedSet : public PrivateSet,
   void returned(const Peer& lender, const PushPages::Page& page, Bytes encrypted);
   void dropped(const Peer& lender, std::span<const PageIndex> pages);
   void renewed(const Peer& lender, const LeaseRenewed& reply);
-  void lender_lost(const Peer& lender) { earn(copies_.count_at(lender)); }
+  void lender_lost(const Peer& lender);
 
   /// Once an epoch: renews leases and, if idle memory is short, frees copies of resident pages.
+  /// If some is free, it begins the refills that had to wait for that.
   void maintain();
   size_t lent_pages() const override { return copies_.size(); }
 
@@ -85,6 +86,8 @@ class OwnedSet : public PrivateSet,
   std::vector<bool> away_;
   size_t away_count_ = 0;
   size_t disk_faults_ = 0;
+  /// Copies that were lost while no lender had room, as when this node was cut off.
+  size_t unrefilled_ = 0;
   /// For its turn, in a shortage.
   bool waiting_ = false;
   LentCopies copies_;

@@ -1,0 +1,12 @@
+# Pages that a cut had lost were not lent anew until they were missed
+
+**How it showed.** A tester of the core cut a node off for 3 s, or kept its daemon away for as long, while a job had 140 MiB lent and did not touch them. Forty epochs later the lenders hosted nothing,
+and the owner's `lent_bytes` still said 140 MiB. The job's next pass took 14,000 of 23,000 pages from the disk. Every byte was right, and 0.2.0 does the same.
+
+**Cause.** The loader forgets what a set has earned whenever no lender has room, and a node that is cut off or has just started knows no lender. Only faults that went to the disk earned again.
+
+**Fix.** A set remembers the copies that it lost while there was no room, and earns their refill in the first epoch that has some. In both of the tester's cases the next pass then took no page from the disk.
+
+**Test.** `test_pages_that_were_lost_in_a_cut_are_lent_anew_when_it_heals` fails without it.
+
+**Cost.** Those reads of the disk, behind the faults, also for pages that the job never wants again. `lent_bytes` still counts a lost copy until its page has been lent anew or used.
