@@ -12,5 +12,8 @@ Found by the review of 0.2.0.
 
 A node with jobs reads their cgroups' limits four times a second. Reading `/proc` for a step takes up to a twentieth of its main thread.
 
-A step whose helpers alone pass its limit, as 64 tasks in 200 MB do, is still killed by `OverMemoryKill`. A limit that is set later does not
+A step whose helpers alone pass its limit, as 64 tasks in 200 MB do, is still killed by `OverMemoryKill`. A tester of the connectors found that Slurm counts about 17 MB
+for each task, so that `sleep` is killed in 10 MB, and eight of them in 100. No fix was built. `test_a_small_task_fits_a_small_allocation` is expected to fail.
+
+A limit that is set later does not
 become the job's share of the node. And if it is set below what the job already has, the kernel acts before the node can.

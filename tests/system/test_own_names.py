@@ -166,3 +166,21 @@ def test_they_do_both_with_an_old_c_library(cluster, work, glibc):
         compile_with(work, library, program, both=both, linked=[*linked, "-ldl"])
         done, _ = run_job(cluster, work, [work / "own"])
         assert (done.returncode, done.stdout, done.stderr) == (0, expected, "")
+
+
+RESOLVER = """
+#include <fcntl.h>
+#include <unistd.h>
+static int one(void) { return 1; }
+static void* pick(void) { return close(open("/proc/cpuinfo", O_RDONLY)) == 0 ? one : 0; }
+int kernel(void) __attribute__((ifunc("pick")));
+int work(void) { return kernel(); }
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="the loader has not yet relocated the agent")
+def test_a_librarys_resolver_calls_a_function_that_has_a_hook(cluster, work):
+    program = 'int main() { printf("%d", work()); }'
+    assert compile_with(work, RESOLVER, program, shared=["-Wl,-z,now", "-fno-plt"]) == "1"
+    done, _ = run_job(cluster, work, ["prlimit", "--core=0", work / "own"])
+    assert (done.returncode, done.stdout, done.stderr) == (0, "1", "")

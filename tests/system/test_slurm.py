@@ -214,6 +214,40 @@ def test_a_paged_script_leads_its_process_group(as_user, work):
 
 
 @needs_slurm
+@pytest.mark.xfail(strict=False, reason="Slurm counts the task's helpers")
+def test_a_small_task_fits_a_small_allocation(as_user):
+    srun = ["srun", "--mem=10M", "-p"]
+    assert slurm(as_user, *srun, "all", "sleep", "2").returncode == 0
+    done = slurm(as_user, *srun, "paged", "sleep", "3")
+    assert (done.returncode, done.stderr) == (0, "")
+
+
+# It stands in for runc, and starts the bundle's process without a container.
+RUNTIME = """
+import json, os, sys
+process = json.load(open(sys.argv[1] + "/config.json"))["process"]
+environment = dict(entry.split("=", 1) for entry in process["env"])
+os.execve(process["args"][0], process["args"], environment)
+"""
+
+
+@needs_slurm
+@pytest.mark.xfail(strict=True, reason="the runtime takes its command from the bundle")
+def test_a_container_is_paged_or_told_that_it_is_not(as_user, work):
+    (work / "runtime.py").write_text(RUNTIME)
+    (work / "slurm/oci.conf").write_text(
+        f'RunTimeRun="/usr/bin/python3 {work}/runtime.py %b"\n'
+        + "".join(f"RunTime{verb}=/bin/true\n" for verb in ("Query", "Kill", "Delete"))
+    )
+    (work / "bundle/rootfs").mkdir(parents=True)
+    (work / "bundle/config.json").write_text('{"root": {"path": "rootfs"}, "process": {}}')
+    srun = ["srun", "--mem=100M", "-p", "paged", f"--container={work}/bundle"]
+    done = slurm(as_user, *srun, "/bin/sh", "-c", "echo ran ${PAGELEND_JOB:+paged}")
+    assert done.returncode == 0, done.stderr
+    assert done.stdout == "ran paged\n" or "pagelend: " in done.stderr, done
+
+
+@needs_slurm
 def test_such_jobs_run_unpaged_with_a_warning_if_they_cannot_be_paged(as_user, site):
     static = slurm(as_user, "srun", "-p", "paged", "/sbin/ldconfig", "--version")
     assert static.returncode == 0 and "ldconfig" in static.stdout
