@@ -476,6 +476,23 @@ SCENARIO(workers_keep_scraps_without_access) {
   for (const pid_t worker : workers) EXPECT(status_of(worker) == 0);
 }
 
+// Each guard shares a page of the node's with one of the two blocks beside it, in turn.
+SCENARIO(blocks_lie_between_untouched_guards) {
+  constexpr size_t kStride = 3 * kHalf;
+  char* pool = map(kOverflow);
+  for (size_t at = 0; at + kStride <= kOverflow; at += kStride)
+    EXPECT(mprotect(pool + at, kHalf, PROT_NONE) == 0);
+  for (uint64_t round = 0; round < 2; ++round) {
+    for (size_t at = 0; at + kStride <= kOverflow; at += kStride) {
+      EXPECT(holds(pool + at + kHalf, 2 * kHalf, round));
+      fill(pool + at + kHalf, 2 * kHalf, round + 1);
+    }
+  }
+  EXPECT(mprotect(pool, kOverflow, PROT_READ) == 0);
+  for (size_t at = 0; at + kStride <= kOverflow; at += kStride)
+    EXPECT(holds(pool + at, kHalf, 0) && holds(pool + at + kHalf, 2 * kHalf, 2));
+}
+
 // The node hears nothing of a raw mprotect.
 SCENARIO(overflow_with_scraps_without_access) {
   constexpr size_t kScrap = 16 * kHalf;

@@ -53,3 +53,17 @@ def test_a_reserve_counts_by_what_is_resident(calls_of):
 
 def test_pages_that_cannot_leave_are_awaited_once_at_most(calls_of):
     assert 0 < calls_of(STAYING_PAGES).partition("mlock2")[2].count("nanosleep") <= 1250
+
+
+def test_a_reserve_that_is_opened_bit_by_bit_keeps_whole_pages(cluster, work):
+    """So malloc grows a thread's heap. Half of a page would be charged like a whole one."""
+    script = """
+memory, start, size = make(24 << 20)
+assert libc.mprotect(start, size, 0) == 0
+for at in range(0, len(memory), 4096):
+    assert libc.mprotect(c_void_p(start.value + at), c_size_t(4096), 3) == 0
+    memory[at] = 1
+"""
+    done, report = run_job(cluster, work, [sys.executable, "-c", PRELUDE + script])
+    assert (done.returncode, done.stderr) == (0, "")
+    assert 24 << 20 <= report["peak_touched_bytes"] < 36 << 20

@@ -54,6 +54,8 @@ class AddressSpace {
   /// The pages go to `to`, clear of `from`, which stays mapped and is untouched again. It can
   /// be repeated up to the call of `begin`, after which only the chunks' addresses change.
   void move(Range from, uintptr_t to, const std::function<void()>& begin = [] {});
+  /// No chunk, and so no page, reaches across this address afterwards.
+  void split_at(uintptr_t address);
   /// The pages are untouched again.
   void discard(Range range);
   /// Makes anonymous memory absent pages that refer to consecutive slots. The first starts at
@@ -77,7 +79,6 @@ class AddressSpace {
 
   void put(Area area);
   void inherit_chunk(const kept::Found<kept::Chunk>& earlier, uintptr_t origin);
-  void split_at(uintptr_t address);
   void take_over(PageRef page, Adopt adopt = &Residency::adopt);
   /// `all` is what is being cleared with it.
   void clear(PageRef page, Range all = {});

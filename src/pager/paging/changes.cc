@@ -44,6 +44,16 @@ void Changes::add(Change change) {
   queue_.push_back(std::move(change));
 }
 
+void Changes::cut_later(uintptr_t address) {
+  add(Step{[this, address] {
+    if (!recall_near({address, address})) return false;
+    space_.split_at(address);
+    return true;
+  }});
+  loader_.pause();
+  apply_later();
+}
+
 void Changes::count_unrest() {
   ++events_since_calm_;
   await_calm_.no_later_than(timers_.now() + kRetryDelay);

@@ -86,6 +86,8 @@ class Changes {
   /// Applies as many as it can now. Call it again when the agent has finished a batch.
   void apply();
   void apply_later() { apply_more_.ask(); }
+  /// Makes two pages of the one that has this address in its middle. Faults wait until then.
+  void cut_later(uintptr_t address);
 
   bool empty() const { return queue_.empty(); }
   /// Many events have come without a moment in which none was on its way. Late ones cannot be told

@@ -194,12 +194,26 @@ void Faults::fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge)
     due.pages /= 2;
     pages = Streaks::run_from(faulted, due, is_untouched);
   }
+  if (due.pages == 1 && may_have_guard(faulted.range(), fault.address)) {
+    needs_cut(faulted.origin() + kOsPageBytes);
+    return hold(fault);
+  }
   const Status status = fill_run(pages, faulted, charge);
   if (status == Status::busy) hold_briefly(fault);
   if (status == Status::unmapped) loader_.note_unmapped(faulted.range());
   if (!faulted->resident()) return;
   first_touches_.record(pages.range(), due.pages);
   if (due.pages == 1) fill_around(faulted);
+}
+
+// Zeros in a half without access could never leave. But a long reserve may be opened half by half,
+// as malloc does for a thread, and its pages must stay whole.
+bool Faults::may_have_guard(Range page, uintptr_t touched) {
+  constexpr size_t kBeyondGuard = 17 * kOsPageBytes;
+  if (page.bytes() != kPageBytes || memory_.watches_as_one(page)) return false;
+  const uintptr_t middle = page.start + kOsPageBytes;
+  return !memory_.watches_as_one(touched < middle ? Range{middle, middle + kBeyondGuard}
+                                                  : Range{middle - kBeyondGuard, middle});
 }
 
 Status Faults::fill_run(Streaks::Run pages, PageRef faulted, Charge& charge) {

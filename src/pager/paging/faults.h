@@ -41,6 +41,8 @@ class Faults {
 
   /// Called when a fault begins to wait for memory.
   std::function<void()> awaits_memory = [] {};
+  /// Called with an address at which a page must be cut. A fault is held until then.
+  std::function<void(uintptr_t)> needs_cut;
   bool any_awaits_memory() const { return awaiting_memory_ > 0; }
   /// From now on, the reads of just these threads get their pages even as an excess.
   void exempt(std::vector<pid_t> threads);
@@ -77,6 +79,7 @@ class Faults {
   void serve_absent(const Fault& fault, PageRef page, Charge charge);
   void wait_for_memory(const Fault& fault, size_t pages);
   void fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge);
+  bool may_have_guard(Range page, uintptr_t touched);
   ProcessMemory::Status fill_run(Streaks::Run pages, PageRef faulted, Charge& charge);
   void fill_around(PageRef faulted);
   void make_writable(const Fault& fault, PageRef faulted);

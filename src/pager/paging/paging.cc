@@ -37,7 +37,9 @@ Paging::Paging(Slicer& slicer, Quota& quota, JobStatus& status, AddressSpace& sp
                    on_doorbell();
                    changes_.apply();
                  }),
-      ring_back_(timers_, [this] { ring_back(); }) {}
+      ring_back_(timers_, [this] { ring_back(); }) {
+  faults_.needs_cut = [this](uintptr_t address) { changes_.cut_later(address); };
+}
 
 void Paging::attach(job::Control& control, AgentDriver::Thread& thread) {
   agent_.emplace(timers_, quota_, status_, space_.residency(), evictor_, changes_, control, thread);
