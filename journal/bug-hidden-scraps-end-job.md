@@ -15,6 +15,13 @@ and a crowded process counts again sooner. `test_hiding.py` shows both.
 
 **Cost.** That reading of `smaps`. A job that fits, but keeps over a quarter of its memory without access, is now paged.
 
+**Guards that nobody touched ended a job,** which 0.2.0 had run. A tester had 25,000 coroutines with a guard below each stack, in 64 MiB. The node filled both halves of a fresh page with zeros, the guard too, and such a page
+[is now counted](bug-half-pages.md) for as long as a half stays. So a fresh page is first cut in two if its other half lies in a mapping of its own of up to 64 KB. The scenario `blocks_lie_between_untouched_guards` failed before.
+It costs a question to the kernel for each first touch of a single page, and some 300 bytes of tables for each cut.
+
+Cutting at every edge of a mapping was built first. But `malloc` opens a thread's reserve by 4 KB at a time, and each half was then charged as a page: `test_a_reserve_that_is_opened_bit_by_bit_keeps_whole_pages` failed.
+So a job that opens every second 4 KB of a long reserve is still ended: at its first touch such a page looks the same as one of `malloc`'s.
+
 **What is left.** A page of which one half has lost its access and the other is then used cannot leave, so a job that hides much in pieces of 4 or 12 KB is still ended. The hook
 at first waited 0.25 s for each such page, which a tester of scouts saw as a hang. It now awaits whole pages only, for which there is no test.
 

@@ -28,11 +28,15 @@ The node had parked the process after 20 ms of that, the program had used up the
 Now each step of the agent's earns such a process 16 pages, within the node's room. A debugger that leaves the thread stopped gets none.
 `test_a_tracer_that_steps_the_agent_need_not_wait_for_its_batch_to_get_a_page` fails without that. The first test then passed 240 times. With the thread at idle priority beside a busy loop, it had hung 8 times of 8, and now none of 16. It costs a timer ten times a second for each process whose agent is silent.
 
+**The node stopped the untraced thread.** A search for chance failures saw `test_the_replacement_of_a_mapping_beside_threads_in_hooks` hang in 1 run of 12. That thread reports its batch before it ends, and a hold that began at once
+took it for one of the program's. The agent's thread waited for it, and so never got the hold's order. A hold now passes over a thread that shares the agent's descriptors, which no thread of the program does. That takes one `kcmp`
+for each thread, and where `kcmp` is refused the hang remains. `test_no_hold_stops_the_thread_that_works_for_a_traced_agent` failed before.
+
 **Still open.** A batch that is under way when `strace` attaches stays traced. With a program that did nothing but fault and write, that hung in 0 attachments of 50 with one thread, and in 10 of 50 with four.
 The job goes on once `strace` is killed. `test_strace_attaches_in_the_middle_of_an_eviction` is expected to fail. Nor is a tracer noticed under a program's own seccomp filter, or from outside its namespace of processes.
 
 **Leaving hangs too,** as the check of the promises found in 10 tries of 10. After Ctrl-C, `strace -f -p` waits for one thread at a time. If that is inside a call that needs evictions, nobody lets the agent's thread fetch its orders.
-`test_strace_leaves_while_a_call_needs_evictions` is expected to fail. The untraced thread could wait for orders too. That was not built: just after the tracer has left, the node could hold it as one of the program's, and then wait for it.
+`test_strace_leaves_while_a_call_needs_evictions` is expected to fail. The untraced thread could wait for orders too. That was not built.
 
 `strace -f --seccomp-bpf` hangs in the same way, as a tester of these fixes saw. The thread cannot hide from it, since nothing shows which calls the filter has chosen.
 `test_a_job_goes_on_under_a_strace_that_chooses_calls_by_a_filter` is expected to fail.

@@ -179,7 +179,6 @@ def test_the_replacement_of_a_mapping_beside_a_fork(start_cluster, restarts, wor
     passes(job)
 
 
-@pytest.mark.xfail(strict=False, reason="the node holds that thread, and then waits for the agent")
 def test_no_hold_stops_the_thread_that_works_for_a_traced_agent(start_cluster, built_program, work):
     """That thread has its agent's low priority, so the daemon runs as soon as it has reported."""
     cluster = start_cluster(1, memory="64M", disk="none")
@@ -193,7 +192,7 @@ def test_no_hold_stops_the_thread_that_works_for_a_traced_agent(start_cluster, b
         os.sched_setscheduler(int(agent.name), os.SCHED_IDLE, os.sched_param(0))
         tracer = Tracer(int(agent.name))
         print(file=job.stdin, flush=True)
-        assert comes_to_a_move(tracer, 10)
+        assert comes_to_a_move(tracer, TIMEOUT)
         os.sched_setscheduler(int(agent.name), os.SCHED_OTHER, os.sched_param(0))
         tracer.let_go()
         passes(job)

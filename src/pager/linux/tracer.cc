@@ -152,9 +152,11 @@ bool Tracer::is_still(pid_t id, const Thread& thread) const {
          stat_of_thread(id).running_time > thread.ran + kEnoughRunning;
 }
 
+// The agent's descriptors are its own, but for a thread that works for it while it is traced.
 bool Tracer::seize_all(pid_t process) {
   return std::ranges::all_of(threads_of(process), [this](pid_t thread) {
-    return thread == process_.witness() || seized_.contains(thread) || seize(thread);
+    return thread == process_.witness() || seized_.contains(thread) ||
+           share_descriptors(process_.witness(), thread) || seize(thread);
   });
 }
 
