@@ -113,6 +113,26 @@ def test_a_heap_is_paged_under(start_cluster, work, launcher):
     assert "paged" in done.stdout.splitlines(), done
 
 
+READS_FIRST = """
+import ctypes
+from ctypes import c_size_t, c_void_p
+libc, size = ctypes.CDLL(None), c_size_t(96 << 20)
+libc.mmap.restype = c_void_p
+start = c_void_p(libc.mmap(None, size, 1, 0x22, -1, c_size_t(0)))
+assert libc.memchr(start, 1, size) == 0 and libc.mprotect(start, size, 3) == 0
+libc.memset(start, 1, size)
+assert libc.memchr(start, 0, size) == 0
+print(int(open("/proc/self/status").read().partition("RssAnon:")[2].split()[0]) << 10)
+"""
+
+
+def test_memory_that_was_read_before_it_became_writable_is_paged(start_cluster, work):
+    cluster = start_cluster(1, memory="64M", disk="none")
+    done, report = run_job(cluster, work, [sys.executable, "-c", READS_FIRST])
+    assert (done.returncode, done.stderr) == (0, "")
+    assert int(done.stdout) < 72 * MIB and was_paged(report)
+
+
 TOUCHES = """
 import mmap, sys, zlib
 index = open("index", "r+b" if sys.argv[1] == "written file" else "rb")
