@@ -20,7 +20,12 @@ and a crowded process counts again sooner. `test_hiding.py` shows both.
 It costs a question to the kernel for each first touch of a single page, and some 300 bytes of tables for each cut.
 
 Cutting at every edge of a mapping was built first. But `malloc` opens a thread's reserve by 4 KB at a time, and each half was then charged as a page: `test_a_reserve_that_is_opened_bit_by_bit_keeps_whole_pages` failed.
-So a job that opens every second 4 KB of a long reserve is still ended: at its first touch such a page looks the same as one of `malloc`'s.
+So a job that opens every second 4 KB of a long reserve is still ended: at its first touch such a page looks the same as one of `malloc`'s. `test_every_second_half_of_a_reserve_is_opened` is expected to fail.
+The cut also misses pages that were first touched while the process fitted: 5,000 such blocks with guards ended a job of 32 MiB. Reading `smaps` is slow with that many mappings, so 20,000 took over two minutes, against 18 s in 0.2.0.
+Each guard takes two mappings, so under the usual `vm.max_map_count` only a job of under 512 MiB can be ended by them.
+
+A page whose other half is a region of `MADV_GUARD_INSTALL` cannot be filled whole, so it stays resident outside the limit, as in 0.2.0. `test_memory_between_guard_regions_is_paged` is expected to fail.
+The cut does not reach it, since such a guard makes no mapping, and shows only when the fill has already put the other half in place.
 
 **What is left.** A page of which one half has lost its access and the other is then used cannot leave, so a job that hides much in pieces of 4 or 12 KB is still ended. The hook
 at first waited 0.25 s for each such page, which a tester of scouts saw as a hang. It now awaits whole pages only, for which there is no test.

@@ -3,7 +3,7 @@
 import sys
 
 import pytest
-from pager_kit import run_job
+from pager_kit import kernel_has_guards, run_briefly, run_job
 
 PRELUDE = """
 import ctypes, mmap
@@ -67,3 +67,30 @@ for at in range(0, len(memory), 4096):
     done, report = run_job(cluster, work, [sys.executable, "-c", PRELUDE + script])
     assert (done.returncode, done.stderr) == (0, "")
     assert 24 << 20 <= report["peak_touched_bytes"] < 36 << 20
+
+
+@pytest.mark.xfail(strict=False, reason="the half without access is filled too, and cannot leave")
+def test_every_second_half_of_a_reserve_is_opened(cluster):
+    script = """
+memory, start, size = make(24 << 20)
+assert libc.mprotect(start, size, 0) == 0
+for at in range(-start.value % 8192, len(memory), 8192):
+    assert libc.mprotect(c_void_p(start.value + at), c_size_t(4096), 3) == 0
+    memory[at] = 1
+"""
+    assert run_briefly(cluster.job(0, [sys.executable, "-c", PRELUDE + script]), 12) == (0, "")
+
+
+@pytest.mark.skipif(not kernel_has_guards(), reason="it needs Linux 6.13")
+@pytest.mark.xfail(strict=True, reason="only a page that the node has filled whole is evicted")
+def test_memory_between_guard_regions_is_paged(cluster, work):
+    script = """
+memory, start, size = make(48 << 20)
+for at in range(0, len(memory), 8192):
+    memory.madvise(102, at, 4096)
+for at in range(4096, len(memory), 8192):
+    memory[at] = 1
+print(int(open("/proc/self/status").read().partition("RssAnon:")[2].split()[0]) << 10)
+"""
+    done, _ = run_job(cluster, work, [sys.executable, "-c", PRELUDE + script])
+    assert int(done.stdout) < 24 << 20
