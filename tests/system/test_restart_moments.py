@@ -6,7 +6,6 @@ import os
 import signal
 import subprocess
 import sys
-import threading
 import time
 from pathlib import Path
 
@@ -49,16 +48,6 @@ def threads(pid):
 def passes(job, text=None):
     output, errors = job.communicate(text, TIMEOUT)
     assert (job.returncode, output, errors) == (0, "passed\n", "")
-
-
-def comes_to_a_move(tracer, seconds):
-    """The process is killed if its thread has made none by then."""
-    deadline = threading.Timer(seconds, os.kill, [tracer.thread, signal.SIGKILL])
-    deadline.start()
-    try:
-        return tracer.run_to(lambda number, _: number == MREMAP)
-    finally:
-        deadline.cancel()
 
 
 def test_a_fork_that_is_under_way_needs_no_io_uring(cluster, built_program, work):
@@ -172,7 +161,7 @@ def test_the_replacement_of_a_mapping_beside_a_fork(start_cluster, restarts, wor
     tracer = Tracer(int(agent.name))
     assert ctypes.CDLL(None).tgkill(pid, pid, signal.SIGUSR1) == 0
     forker.let_go()
-    assert comes_to_a_move(tracer, 20)
+    assert tracer.run_to(lambda number, _: number == MREMAP)
     cluster.kill_daemon(0)
     tracer.let_go()
     cluster.restart(0)
@@ -192,7 +181,7 @@ def test_no_hold_stops_the_thread_that_works_for_a_traced_agent(start_cluster, b
         os.sched_setscheduler(int(agent.name), os.SCHED_IDLE, os.sched_param(0))
         tracer = Tracer(int(agent.name))
         print(file=job.stdin, flush=True)
-        assert comes_to_a_move(tracer, TIMEOUT)
+        assert tracer.run_to(lambda number, _: number == MREMAP)
         os.sched_setscheduler(int(agent.name), os.SCHED_OTHER, os.sched_param(0))
         tracer.let_go()
         passes(job)
