@@ -55,6 +55,15 @@ In the first three cases `pagelend run` says that the core is incomplete, unless
 | The core goes to a program | The kernel writes zeros into a pipe whose other end root has chosen, and what that program keeps is not the user's to change. Only taking over the machine's `core_pattern` would help. `test_a_piped_core_has_the_evicted_pages` in `tests/kernel` is expected to fail. |
 | The file is cut short, out of the user's reach, or another user's | There is no place for the pages, or the user may not have them. |
 | The daemon dies meanwhile | A dead process has no records. The same is said if the node cannot vouch for a page: one with a pinned half, or one whose mapping was changing. |
-| The job reads the file at once | The kernel tells the parent as soon as the process has ended, and only a tracer that was attached before can put that off. Nothing announces a dump, so every process would have to be traced always, which shuts debuggers out. `test_a_core_file_is_whole_when_the_parent_hears_of_the_crash` is expected to fail. |
+| The job reads the file at once | The kernel tells the parent as soon as the process has ended, and only a tracer can put that off. Nothing announces a dump, so to be sure of one every process would have to be traced always, which shuts debuggers out. `test_a_core_file_is_whole_when_the_parent_hears_of_the_crash` is expected to fail. |
 | A child of a raw `fork` or of `vfork` dumps | It has no Control block of its own, and the node does not know its pid. |
 | Before Linux 6.15, a child dumps within 0.1 s and is reaped at once. It has just raised its limit, or the kernel never reads its Control block. | That is so under a filter without shared memory, or a limit that cuts the file earlier. Only the child's parent is told of the dump. `test_a_childs_quick_dump_is_reported` is expected to fail there. |
+
+**Attaching during the dump was tried,** in a program of its own on Linux 7.3. It looked at `CoreDumping` every 50 ms, seized the process, and reaped it late. That held the parent in 8 dumps of 8 with 64 MB, and as many with 400 MB,
+but in 1 of 8 with 8 MB. So it would help a large job, and close nothing. It was not built into the pager: the parent would wait for as long as the keeper is stopped, a daemon's death would let it go, and a script that reads the
+program's pipe would still hear of the end at once.
+
+**A false alarm.** If a paged child starts another program by a raw call, and that dumps core before the node has seen the first one go, its whole core is called incomplete. A tester found it. By hand it took a stopped daemon,
+and 80 runs without one did not show it. The second case of `test_the_core_of_the_next_program_is_not_taken_for_its_own` is expected to fail.
+A pidfd of the agent's thread would tell the two apart: in a program of its own, that thread's status was the signal after a crash, and 0 after an `exec`. It was not built, since it takes one more of the daemon's descriptors
+for every process, and so lowers how many a user may have.

@@ -1,6 +1,7 @@
 // Each that dumps core first prints the address of a table of kOverflow bytes.
 
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <fstream>
 #include <thread>
@@ -98,6 +99,15 @@ SCENARIO(start_a_program_that_dumps_core) {
   dprintf(STDOUT_FILENO, "ready %d\n", getpid());
   std::getchar();
   execl("./crash", "crash", nullptr);
+}
+
+SCENARIO(start_it_by_a_raw_call) {
+  const SystemCall call = from_library();
+  make_table();
+  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
+  std::getchar();
+  char path[] = "./crash";
+  call(SYS_execve, path, 0, 0, 0, 0);
 }
 
 SCENARIO(wait_to_dump_core) {

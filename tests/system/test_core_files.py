@@ -16,7 +16,7 @@ import time
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, is_gone, parent_of, run, run_job, start_job
+from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, parent_of, run, run_job, start_job
 from tracer import Tracer
 
 from pagelend.cluster import wait_for
@@ -28,6 +28,7 @@ pytestmark = pytest.mark.skipif(
 )
 INCOMPLETE = "pagelend: a core file of this job is incomplete"
 KERNEL = tuple(int(part) for part in re.findall(r"\d+", os.uname().release)[:2])
+UNNOTED = pytest.mark.xfail(strict=False, reason="a raw exec leaves no note")
 WORDS = 32 * MIB // 8
 
 
@@ -122,11 +123,18 @@ def test_a_childs_quick_dump_is_reported(cluster, work, scenarios):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
-def test_the_core_of_the_next_program_is_not_taken_for_its_own(cluster, work, scenarios):
+@pytest.mark.parametrize(
+    "name",
+    ["start_a_program_that_dumps_core", pytest.param("start_it_by_a_raw_call", marks=UNNOTED)],
+)
+def test_the_core_of_the_next_program_is_not_taken_for_its_own(
+    built_program, cluster, work, scenarios, name
+):
     """That one is static, so it crashes without a word to the node."""
+    copy_job_program(built_program, work, "raw_library")
     source = "int main() { __builtin_trap(); }"
     assert run(["gcc", "-static", "-xc", "-", "-o", work / "crash"], input=source).returncode == 0
-    script = f"ulimit -c unlimited; {scenarios} start_a_program_that_dumps_core; true"
+    script = f"ulimit -c unlimited; {scenarios} {name}; true"
     job, pid = start_job(cluster, ["sh", "-c", script], cwd=work)
     execve, daemon, tracer = 59, cluster.daemon(0), Tracer(pid)
     print(file=job.stdin, flush=True)
