@@ -31,3 +31,6 @@ The cut does not reach it, since such a guard makes no mapping, and shows only w
 at first waited 0.25 s for each such page, which a tester of scouts saw as a hang. It now awaits whole pages only, for which there is no test.
 
 No hook sees a raw `mprotect`, and under a program's own seccomp filter the hook opens no file. Such jobs are still ended.
+
+**The cut has a bug of its own,** which a tester of it found. A guard that moves page by page with the data leaves every page cut, so the memory counts twice, and a job was ended at 3.4 GB on a node of 64 MiB.
+The cut was kept, since pools of stacks with guards are more common. That case has no test.

@@ -18,3 +18,6 @@ By hand, 40,000 threads on jemalloc's stacks, with a decay of 0.1 s in 64 MiB, t
 All pins still stay after a raw discard, before glibc 2.32, once over 1,024 attributes name a stack, or once the program has had the kernel clear an id of its own.
 
 **Cost.** A program that has given a thread a stack makes one more call to the node for each discard.
+
+**Still open.** A tester found that `pthread_join` can hang if a thread is started with attributes from `pthread_getattr_np`, after the first ones were destroyed and its stack was discarded. That came with
+ending the pin at a discard, which was kept, since allocators that discard stacks are more common. It has no test.

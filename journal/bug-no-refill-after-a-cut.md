@@ -10,3 +10,8 @@ and the owner's `lent_bytes` still said 140 MiB. The job's next pass took 14,000
 **Test.** `test_pages_that_were_lost_in_a_cut_are_lent_anew_when_it_heals` fails without it.
 
 **Cost.** Those reads of the disk, behind the faults, also for pages that the job never wants again. `lent_bytes` still counts a lost copy until its page has been lent anew or used.
+
+## Still open
+
+A tester of this fix found that the refill is still forgotten after a second cut during it, after the lenders have run jobs of their own for 3 s, and if all of them stall for 100 ms meanwhile.
+By reading, the loader still forgets what was earned whenever no lender has room. The test above also failed once in 33 runs, probably for that reason, so it is marked as a race. No further fix was built.

@@ -7,3 +7,6 @@
 **Fix.** `status` turns such an address into the name that its own list has. It costs nothing. An ordinary user's `status` and the monitor leave new nodes out until a restart, as the manual says.
 
 **Test.** `test_a_node_that_was_added_later_is_shown_as_the_old_ones_coordinator` fails without it.
+
+**A tester of this fix** found that it named the wrong node if one host's name was another's address. A name now goes first, which has no test.
+An ordinary user on a new node still sees no coordinator until the old nodes are restarted. That is open, and has no test.

@@ -54,7 +54,7 @@ Finding check_peers(const Config& config) {
   const auto up = [&](size_t id) { return is_up(nodes[id]); };
   const auto has_address = [&](size_t id) { return config.hosts[id].address.host != 0; };
   const auto has_other_epoch = [&](size_t id) {
-    return up(id) && nodes[id].value("epoch_s", 0.0) != config.epoch / 1.0s;
+    return up(id) && nodes[id].value("epoch_s", 0.0) != static_cast<double>(config.epoch / 1.0s);
   };
   const std::string out_of_step = others_that(config, has_other_epoch);
   if (!out_of_step.empty()) {

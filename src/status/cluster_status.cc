@@ -188,6 +188,7 @@ Json combine_statuses(const std::vector<std::string>& names, const Survey::Statu
                       const std::vector<Host>& hosts) {
   std::map<Json, std::string> names_by_address;
   for (const Host& host : hosts) names_by_address.emplace(dotted(host.address.host), host.name);
+  for (const Host& host : hosts) names_by_address.erase(Json(host.name));
   Json nodes = Json::array();
   for (size_t id = 0; id < names.size(); ++id) {
     Json& node = nodes.emplace_back(entry_of(id, names[id], parse_answer(statuses.at(id))));

@@ -187,10 +187,15 @@ def test_the_doctor_finds_that_its_own_node_has_kept_an_old_epoch(make_site):
     site.configure(0, epoch="1s")
     for node in range(2):
         site.start(node)
-    wait_for(lambda: outcome(site.command(0, "status")).returncode == 0, "the node to start")
+    wait_for(lambda: all(node["up"] for node in site.nodes()), "the nodes to start")
     site.configure(0)
     lines, passed = findings(site, 0)
     assert not passed and "this node runs with another epoch" in lines["peers"]
+
+
+@as_root
+def test_the_doctor_accepts_an_epoch_that_no_binary_fraction_holds(make_site):
+    assert "another epoch" not in findings(make_site(2, epoch="300ms"), 0)[0]["peers"]
 
 
 @as_root

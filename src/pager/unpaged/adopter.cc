@@ -10,7 +10,7 @@ constexpr size_t kSliceHalves = 2 * kSlicePages;
 
 // Memory that has only been read shows no resident bytes, but a write to it would cause no fault.
 bool may_hold_pages(const KernelMapping& mapping) {
-  return mapping.readable || mapping.writable || mapping.resident_bytes > 0;
+  return mapping.writable || mapping.resident_bytes > 0;
 }
 
 }  // namespace
