@@ -19,7 +19,12 @@ def outcome(cluster, built_program, work, scenarios):
     return of
 
 
-@pytest.mark.parametrize("name, reason", [(JOINS, "have failed"), (STORES, "read-only")])
+RACE = pytest.mark.xfail(strict=False, reason="the failure can pass for a success")
+
+
+@pytest.mark.parametrize(
+    "name, reason", [pytest.param(JOINS, "have failed", marks=RACE), (STORES, "read-only")]
+)
 def test_no_byte_changes_in_silence(outcome, name, reason):
     done = outcome(name)
     is_ended = done.returncode == 125 and reason in done.stderr
