@@ -7,6 +7,7 @@
 
 #include "agent/folder.h"
 #include "agent/process.h"
+#include "lines/window.h"
 
 namespace pagelend::agent {
 namespace {
@@ -18,7 +19,7 @@ constexpr uint64_t kLongestWait = 10'000 * kMillisecond;
 /// Where /proc does not show a thread. It is twice the longest wait for a line.
 constexpr uint64_t kBlindWait = 200 * kMillisecond;
 
-constinit std::array<AtomicRange, 128> mapped{};
+constinit std::array<AtomicRange, 4 * lines::Window::kMaxPatches> mapped{};
 constinit std::atomic<size_t> mapped_count = 0;
 
 bool any_overlaps(std::span<const AtomicRange> ranges, Range range) {
@@ -39,8 +40,11 @@ void rest() {
 /// One of a thread's files in /proc.
 class ThreadFile {
  public:
-  ThreadFile(long thread, const char* name) {
-    const long file = sys(SYS_openat, thread, name, O_RDONLY | O_CLOEXEC);
+  ThreadFile(int thread, std::string_view name) {
+    char path[64] = "/proc/self/task/";
+    char* const end = std::to_chars(path + std::strlen(path), std::end(path), thread).ptr;
+    std::ranges::copy(name, end);
+    const long file = sys(SYS_open, path, O_RDONLY | O_CLOEXEC);
     result_ = failed(file) ? file : sys(SYS_read, file, text_, sizeof text_);
     sys(SYS_close, file);
   }
@@ -67,21 +71,39 @@ bool sleeps_in_stub(std::string_view call) {
   });
 }
 
-// The kernel does not show where a thread is that can run, but only for how long it has run.
-bool wait_for_exit(long thread, uint64_t start) {
-  for (uint64_t goal = 0, end = now() + kLongestWait; now() < end; rest()) {
-    const ThreadFile call(thread, "syscall");
+/// A thread that may be inside a stub. The kernel does not show where a thread is that can run, but
+/// only for how long it has run.
+struct Watched {
+  bool has_left(uint64_t start) {
+    const ThreadFile call(thread, "/syscall");
     if (call.has_gone()) return true;
-    if (call.text().empty()) {
-      if (now() > start + kBlindWait) return true;
-    } else if (call.text().front() != 'r') {
-      if (!sleeps_in_stub(call.text())) return true;
+    if (call.text().empty()) return now() > start + kBlindWait;
+    if (call.text().front() != 'r') {
       goal = 0;
-    } else {
-      const uint64_t run = number_at(ThreadFile(thread, "schedstat").text(), 0, 10);
-      if (run == 0 ? now() > start + kBlindWait : goal != 0 && run >= goal) return true;
-      if (goal == 0) goal = run + kRunOfExit;
+      return !sleeps_in_stub(call.text());
     }
+    const uint64_t run = number_at(ThreadFile(thread, "/schedstat").text(), 0, 10);
+    if (run == 0) return now() > start + kBlindWait;
+    if (goal == 0) goal = run + kRunOfExit;
+    return run >= goal;
+  }
+
+  int thread;
+  uint64_t goal;
+};
+
+/// The caller's stack may be small.
+constinit std::array<Watched, 1024> watched{};
+
+// Each thread must get a turn on a core. One after another, each would wait for all the others'.
+bool wait_for_exits(std::span<Watched> threads, uint64_t start) {
+  for (const uint64_t end = now() + kLongestWait; now() < end; rest()) {
+    size_t staying = 0;
+    for (Watched& each : threads) {
+      if (!each.has_left(start)) threads[staying++] = each;
+    }
+    if (staying == 0) return true;
+    threads = threads.first(staying);
   }
   return false;
 }
@@ -140,12 +162,17 @@ bool wait_until_stubs_are_left() {
   const uint64_t start = now();
   bool is_blind = true;
   bool are_left = true;
-  for_each_number("/proc/self/task", [&](long folder, const char* name, int /*number*/) {
-    const long thread = sys(SYS_openat, folder, name, O_PATH | O_CLOEXEC);
-    are_left = are_left && (thread == -ENOENT || wait_for_exit(thread, start));
+  size_t count = 0;
+  const auto wait = [&] {
+    are_left = are_left && wait_for_exits(std::span(watched).first(count), start);
+    count = 0;
+  };
+  for_each_number("/proc/self/task", [&](long /*folder*/, const char* /*name*/, int thread) {
     is_blind = false;
-    sys(SYS_close, thread);
+    watched[count++] = {.thread = thread};
+    if (count == watched.size()) wait();
   });
+  wait();
   while (is_blind && now() < start + kBlindWait) rest();
   return are_left;
 }

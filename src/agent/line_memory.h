@@ -27,7 +27,7 @@ class KeptFree {
 };
 
 /// Waits until each thread has been outside the stubs. False if one has stayed for seconds, since
-/// its fault may be waiting for the caller.
+/// its fault may be waiting for the caller. Only one thread at a time may call it.
 bool wait_until_stubs_are_left();
 
 }  // namespace pagelend::agent

@@ -9,6 +9,7 @@
 #include "ahead/lines.h"
 #include "ahead/registers.h"
 #include "core/base/types.h"
+#include "lines/window.h"
 
 /// What the daemon and a scout say to each other, one message a packet, on a socket that is the
 /// scout's standard input.
@@ -49,7 +50,7 @@ struct Command {
 
 /// Replaces the loads that the scout knows to be patched. Its size tells it from a command.
 struct Patches {
-  static constexpr size_t kMaxLoads = 32;
+  static constexpr size_t kMaxLoads = lines::Window::kMaxPatches;
 
   uint64_t count = 0;
   std::array<PatchedLoad, kMaxLoads> loads;

@@ -93,7 +93,7 @@ struct Patch {
 
 /// The daemon alone can write this. It is a sparse file, of which only the used parts take memory.
 struct Window {
-  static constexpr size_t kMaxPatches = 32;
+  static constexpr size_t kMaxPatches = 64;
 
   std::span<const Patch> known_patches() const { return std::span(patches).first(patch_count); }
 
@@ -202,7 +202,7 @@ struct Seats {
 /// Where these lie in a process, from the address that its agent has reserved for them.
 struct Layout {
   /// It covers all of this file. An agent of another version than its daemon gets no lines.
-  static constexpr uint64_t kVersion = 3;
+  static constexpr uint64_t kVersion = 4;
 
   /// The agent's own memory comes first. Fork leaves the child zeros there. Most of it is stacks,
   /// which have room for the C library's own signals.

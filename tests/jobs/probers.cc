@@ -69,6 +69,20 @@ prefixed_probe:
   ret
 )");
 
+// Each of these functions has 16 bytes, and starts with a load.
+extern "C" uint8_t many_probes[];
+asm(R"(
+  .text
+  .balign 4096
+  .globl many_probes
+many_probes:
+  .rept 64
+  {disp32} mov (%rdi), %rax
+  ret
+  .balign 16
+  .endr
+)");
+
 namespace {
 
 using namespace kit;  // NOLINT(google-build-using-namespace)
@@ -490,6 +504,49 @@ SCENARIO(handles_a_signal_only_at_first) {
   expect_no_patch();
   signal(SIGUSR1, SIG_DFL);
   Probers().patched();
+}
+
+// The call waits until each thread has run. If it waited for one after another, all would run for
+// at least a millisecond each time. Their processor time shows that, however busy the machine is.
+SCENARIO(sets_a_handler_beside_many_busy_threads) {
+  constexpr int kThreads = 64;
+  Probers().patched();
+  wait_until([] { return !is_patched(); });
+  cpu_set_t one{};
+  CPU_SET(sched_getcpu(), &one);
+  EXPECT(sched_setaffinity(0, sizeof one, &one) == 0);
+  std::vector<std::jthread> busy;
+  std::atomic<bool> may_start = false;
+  busy.reserve(kThreads);
+  while (busy.size() < kThreads) {
+    busy.emplace_back([&](const std::stop_token& stop) {
+      may_start.wait(false);
+      while (!stop.stop_requested()) __builtin_ia32_pause();
+    });
+  }
+  may_start = true;
+  may_start.notify_all();
+  const clock_t before = clock();
+  signal(SIGUSR1, [](int /*signal*/) {});
+  const clock_t spent = clock() - before;
+  for (std::jthread& thread : busy) thread.request_stop();
+  EXPECT(spent < CLOCKS_PER_SEC / 1000 * kThreads * kThreads);
+}
+
+SCENARIO(probes_by_64_loads) {
+  constexpr size_t kAtOnce = 8;
+  static std::atomic<size_t> first = 0;
+  static constexpr auto kLoad = [](size_t number) { return many_probes + 16 * number; };
+  const Probers probers(filled(kTableBytes, kTableTag), [](const void* cell) {
+    const size_t number = first + reinterpret_cast<uintptr_t>(cell) / 8 % kAtOnce;
+    return reinterpret_cast<Probers::Probe>(kLoad(number))(cell);
+  });
+  for (size_t number = 0; number < 64; ++number) {
+    first = number - number % kAtOnce;
+    if (is_job())
+      wait_until([=] { return *static_cast<volatile uint8_t*>(kLoad(number)) != 0x48; });
+  }
+  probers.run_for(10'000);
 }
 
 SCENARIO(handles_a_signal_in_a_child_of_a_raw_fork) {
