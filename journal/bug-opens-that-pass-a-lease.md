@@ -63,8 +63,8 @@ that took 3.7 ms, against 5 µs.
 
 **Rejected.** Taking every open by a worker of io_uring for one that truncates: a plain reader could then break the lease. [changing-files.md](changing-files.md) has the other options.
 
-**Still open,** wherever [there is no gate, or it misses the open](../docs/sharing.md#the-gate). An open that has passed the kernel's hook when the mark is made cannot be seen, since it
-has no write access yet. It must then be kept from running until the job has a page of the file. `test_a_file_that_is_emptied_where_there_is_no_gate_gives_no_old_byte` is expected to fail.
+**Open in 0.3.0,** wherever [there is no gate, or it misses the open](../docs/sharing.md#the-gate). An open that has passed the kernel's hook when the mark is made cannot be seen, since it
+has no write access yet. It must then be kept from running until the job has a page of the file. Such a job [is now ended](unseen-changes.md).
 
 **Why nothing else closes that.** The job must stop reading before the open returns, so either the open waits, or the kernel itself stops the job.
 

@@ -45,7 +45,9 @@ A process that had outlived `pagelend run` was at first left out, so that its ag
 
 ## Still open
 
-| Case | Why | Test, which is expected to fail |
+That was in 0.3.0. Such a job can still read old bytes, but [now gets status 125](unseen-changes.md), and the keeper's timer has gone.
+
+| Case | Why | Test, which was expected to fail |
 |---|---|---|
 | The holder is stopped along with the daemon and the job | No process runs, so only the kernel could kill the job. It would have to do so if a writer has come and 45 s have passed, and each of its signals has only one cause. | `test_a_suspended_job_is_dead_in_time_although_the_holder_is_stopped_too` |
 | Both are killed, and the process is a child of a raw `fork` | It has no lifeline, and has run none of our code that could make one. | `test_a_suspended_child_without_an_agent_dies_with_them_too` |

@@ -28,6 +28,8 @@ stalled daemon does.
 A descriptor that the job shows is the job's choice, so it counts as root's seal only if it has the
 seal's name, is no mount point, and is not on an overlay, which anybody can mount without `nosuid`.
 
+The keeper's lease [has since gone](unseen-changes.md).
+
 The keeper cannot share the daemon's lease: whoever holds that descriptor can choose the signal that
 it sends to the daemon. Its own has no owner, so it looks once a second.
 

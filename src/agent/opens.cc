@@ -41,14 +41,19 @@ auto outlast_signals(int folder, const char* path, bool writes, Call call,
   return result;
 }
 
-// A writer waits until every mapping of the file has gone back to the kernel. But closing its
-// descriptor would end the program's record locks.
-void await_emptied(int fd) {
-  if (!is_regular(fd, "", AT_EMPTY_PATH)) return;
-  if (is_locked(fd)) return unpage_files(Session(), job::kEverywhere);
-  long writer = -EINTR;
-  while (writer == -EINTR) writer = sys(SYS_open, name_in_proc(fd).data(), O_WRONLY | O_CLOEXEC);
-  if (!failed(writer)) sys(SYS_close, writer);
+// `O_RDONLY | O_TRUNC` breaks no lease, so the jobs that have the file paged would be ended. The
+// call `truncate` waits until every mapping has gone back to the kernel. The file is named by
+// `O_PATH`, since closing any other descriptor would end the program's record locks.
+template <class Open>
+void empty_as_a_writer(int flags, Open open) {
+  const int error = errno;
+  const int fd = open(O_PATH | O_CLOEXEC | (flags & (O_NOFOLLOW | O_DIRECTORY)));
+  errno = error;
+  if (fd < 0) return;
+  const std::array name = name_in_proc(fd);
+  if (is_regular(fd, "", AT_EMPTY_PATH) && !failed(sys(SYS_access, name.data(), R_OK)))
+    on_truncate(name.data(), 0);
+  sys(SYS_close, fd);
 }
 
 bool is_in_proc(int fd) {
@@ -89,7 +94,9 @@ FILE* on_open_stream(const char* path, std::string_view mode, FILE* stream) {
 template <class Open>
 int on_open(int folder, const char* path, int flags, Open open) {
   const bool only_reads = (flags & O_ACCMODE) == O_RDONLY;
-  int fd = outlast_signals(folder, path, !only_reads, open, -1);
+  if (process != nullptr && only_reads && (flags & (O_TRUNC | O_EXCL | O_PATH)) == O_TRUNC)
+    empty_as_a_writer(flags, open);
+  int fd = outlast_signals(folder, path, !only_reads, [&] { return open(flags); }, -1);
   if (process == nullptr || (flags & O_PATH) != 0) return fd;
   if (fd >= 0 && failed(after_open(fd, path))) {
     errno = EACCES;
@@ -99,10 +106,9 @@ int on_open(int folder, const char* path, int flags, Open open) {
        fd < 0 && errno == EWOULDBLOCK && !only_reads && left > 0 && is_regular(folder, path, 0);
        --left) {
     sys(SYS_nanosleep, &kPause, nullptr);
-    fd = open();
+    fd = open(flags);
   }
   if (fd >= 0 && only_reads) note_opened(fd);
-  if (fd >= 0 && only_reads && (flags & O_TRUNC) != 0) await_emptied(fd);
   return fd;
 }
 
@@ -138,17 +144,18 @@ long on_truncate(const char* path, off_t bytes) {
 // NOLINTBEGIN(*-macro-parentheses)
 
 /// Each passes on a mode, whether its caller has given one or not.
-#define OPEN(name, symbol)                                                                   \
-  __attribute__((visibility("default"))) int name(const char*, int, mode_t) __asm__(symbol); \
-  int name(const char* path, int flags, mode_t mode) {                                       \
-    static constinit Found<Open, find_open> next(symbol);                                    \
-    return on_open(AT_FDCWD, path, flags, [&] { return next.get()(path, flags, mode); });    \
+#define OPEN(name, symbol)                                                                       \
+  __attribute__((visibility("default"))) int name(const char*, int, mode_t) __asm__(symbol);     \
+  int name(const char* path, int flags, mode_t mode) {                                           \
+    static constinit Found<Open, find_open> next(symbol);                                        \
+    return on_open(AT_FDCWD, path, flags, [&](int how) { return next.get()(path, how, mode); }); \
   }
 #define OPEN_AT(name, symbol)                                                                     \
   __attribute__((visibility("default"))) int name(int, const char*, int, mode_t) __asm__(symbol); \
   int name(int folder, const char* path, int flags, mode_t mode) {                                \
     static constinit Found<OpenAt, find_open> next(symbol);                                       \
-    return on_open(folder, path, flags, [&] { return next.get()(folder, path, flags, mode); });   \
+    return on_open(folder, path, flags,                                                           \
+                   [&](int how) { return next.get()(folder, path, how, mode); });                 \
   }
 #define OPEN_STREAM(name, symbol)                                                              \
   __attribute__((visibility("default"))) FILE* name(const char*, const char*) __asm__(symbol); \

@@ -1,7 +1,7 @@
 #pragma once
 
 // What a job and its node say to each other on the job socket. A running job keeps its agent when
-// the daemon is upgraded, so a later daemon must go on serving every kProtocolVersion from 4 on.
+// the daemon is upgraded, and a daemon of another kProtocolVersion ends the job.
 
 #include <sys/socket.h>
 
@@ -15,7 +15,7 @@ namespace pagelend::job {
 inline constexpr const char* kSocketName = "jobs.sock";
 /// Holds the job's token, in hexadecimal, in the environment of each of its processes.
 inline constexpr const char* kTokenVariable = "PAGELEND_JOB";
-inline constexpr uint32_t kProtocolVersion = 4;
+inline constexpr uint32_t kProtocolVersion = 5;
 /// A daemon that dies leaves a request unanswered, which is then made again for the next one.
 inline constexpr int kMaxAttempts = 16;
 inline constexpr size_t kMaxTextBytes = 32768;
@@ -24,9 +24,6 @@ inline constexpr int kFailureStatus = 125;
 
 /// The `number` of a refusal that says nothing about the job, since the node has not looked at it.
 inline constexpr uint64_t kNodeIsFull = 1;
-
-/// In Kind::forget_lease, it stands for all files that the keeper had before Kind::resume.
-inline constexpr uint64_t kEarlierLeases = UINT64_MAX;
 
 /// Whoever knows it belongs to the job.
 struct Token {
@@ -46,12 +43,8 @@ enum class Kind : uint32_t {
   start,   ///< `number` is the job's cap in bytes, or 0. Answered by `accepted`, with the token.
   hold,    ///< Keep this userfaultfd open, under `process`, until the job's processes are dead.
   let_go,  ///< That process is gone.
-  /// A descriptor of a paged file of `number` bytes, known by `process`. End the job if a writer
-  /// waits too long for its lease.
-  watch_lease,
-  forget_lease,  ///< That file is paged no more.
-  finish,        ///< The command has exited, leaving others if `number` is 1. Answered by `report`.
-  report,        ///< The text is JSON.
+  finish,  ///< The command has exited, leaving others if `number` is 1. Answered by `report`.
+  report,  ///< The text is JSON.
   /// `number` is a LineUse, and `process` has the Shortcuts. It comes before the command starts.
   set_lines,
 

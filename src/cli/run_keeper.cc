@@ -76,7 +76,6 @@ void Keeper::tell_finish() const {
 void Keeper::let_go_of_run() {
   std::set<int> kept{links_.node, links_.run, links_.signals, links_.parked_files};
   for (const auto& [number, userfault] : userfaults_) kept.insert(userfault.fd());
-  for (const int file : leases_.descriptors()) kept.insert(file);
   // Containers forbid `unshare`.
   if (close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE) == 0) close_all_but(kept);
   std::ignore = chdir("/");
@@ -98,11 +97,7 @@ void Keeper::wait(int milliseconds) {
                                {links_.signals, POLLIN},
                                {links_.run_process, POLLIN},
                                {links_.questions, POLLIN}}};
-  poll(ready.data(), ready.size(), leases_.shorten(milliseconds));
-  if (ready[0].revents == 0 && leases_.is_overdue() && has_processes()) {
-    awaits_report_ = false;
-    fail("a file that it has mapped is about to be written, and its node's daemon does not answer");
-  }
+  poll(ready.data(), ready.size(), milliseconds);
   if (ready[0].revents != 0) on_node();
   if (ready[1].revents != 0) on_run();
   if (ready[2].revents != 0) on_signal();
@@ -128,7 +123,6 @@ void Keeper::on_node() {
       (message.kind == Kind::report && finish_ && finish_->number == 0))
     expected_cores_.clear();
   if (message.kind == Kind::core) complete_core(*parcel);
-  leases_.hear(*parcel);
   if (message.kind == Kind::refused) fail(parcel->text);
   if (message.kind == Kind::resume && finish_) tell_finish();
   if (message.kind == Kind::report && awaits_report_) {

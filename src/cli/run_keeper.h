@@ -5,8 +5,8 @@
 #include <set>
 
 #include "cli/run_launch.h"
-#include "cli/run_leases.h"
 #include "cli/run_relay.h"
+#include "pager/linux/datagrams.h"
 #include "pager/linux/userfault.h"
 
 namespace pagelend {
@@ -62,7 +62,6 @@ class Keeper {
 
   Links links_;
   std::map<uint64_t, pager::Userfault> userfaults_;
-  LeaseWatch leases_;
   /// Our children that complete core files, and whether each has the command's.
   std::map<pid_t, bool> core_writers_;
   /// The node may yet send pages for the core files of these processes.

@@ -14,6 +14,7 @@
 #include "cli/run_last_signals.h"
 #include "os/descriptor_limit.h"
 #include "os/processes.h"
+#include "pager/linux/lease_mark.h"
 
 namespace pagelend {
 namespace {
@@ -93,6 +94,8 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
   follow_keeper(signals.get(), census);
   // The keeper goes on, and must not lose what we close.
   if (is_wait_cut_short()) close_range(~0U, ~0U, CLOSE_RANGE_UNSHARE);
+  if (is_in_doubt())
+    ending_.failure = "a signal came before its node had confirmed that its files were unchanged";
   ending_.notes = census.notes();
   ending_.has_incomplete_core |= unfinished_cores_ > 0;
   keep_status_through_signals(ending_.final_status());
@@ -132,10 +135,12 @@ void Supervisor::on_keeper(const pager::Parcel& parcel) {
     ending_.wait_status = static_cast<int>(parcel.message.number);
     shutdown(to_keeper_.get(), SHUT_WR);
     // A paused node may never send the report.
-    keep_status_through_signals(ending_.final_status());
+    keep_status_through_signals(is_in_doubt() ? W_EXITCODE(job::kFailureStatus, 0)
+                                              : ending_.final_status());
   }
   if (kind == Kind::refused && ending_.failure.empty()) ending_.failure = parcel.text;
   if (kind == Kind::report) ending_.report = parcel.text;
+  has_report_ |= kind == Kind::report;
   if (kind == Kind::expect_core) ++unfinished_cores_;
   if (kind == Kind::core) --unfinished_cores_;
   if (kind == Kind::core && parcel.message.number == 0) ending_.has_incomplete_core = true;
@@ -143,6 +148,11 @@ void Supervisor::on_keeper(const pager::Parcel& parcel) {
   done_ = kind == Kind::done;
   // Waiting makes the command's use of resources ours.
   if (done_ && parcel.message.number == 0) waitpid(keeper_, nullptr, 0);
+}
+
+bool Supervisor::is_in_doubt() const {
+  return node_ && !has_report_ && ending_.final_status() == 0 &&
+         pager::is_marked_as_leasing(parked_files_.get());
 }
 
 void Supervisor::on_signal(int signals) {

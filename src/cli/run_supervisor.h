@@ -50,6 +50,8 @@ class Supervisor {
   void follow_keeper(int signals, Census& census);
   void on_keeper(const pager::Parcel& parcel);
   void on_signal(int signals);
+  /// A success that the node has yet to confirm, since a paged file may have changed.
+  bool is_in_doubt() const;
 
   std::filesystem::path run_dir_;
   Fd node_;
@@ -59,6 +61,7 @@ class Supervisor {
   Relay relay_;
   pid_t keeper_ = 0;
   Time started_;
+  bool has_report_ = false;
   bool done_ = false;
   int unfinished_cores_ = 0;
   Ending ending_;

@@ -21,7 +21,6 @@
 #include "core/kept/estate.h"
 #include "holder/closing.h"
 #include "holder/daemon_end.h"
-#include "holder/finished_job.h"
 #include "holder/handover.h"
 #include "holder/mapped_memory.h"
 #include "holder/orphans.h"
@@ -103,7 +102,7 @@ std::set<int> all_userfaultfds() {
 /// All are empty if there are no jobs.
 struct Held {
   std::set<int> descriptors;
-  std::vector<pollfd> keepers;
+  std::vector<pager::KeptJob> all;
   WaitingWriters writers;
   Orphans orphans;
 };
@@ -112,9 +111,8 @@ Held find_jobs(int records_file) {
   const MappedMemory records(records_file);
   const kept::Estate estate(records.bytes(), {}, {});
   Held held;
-  for (const auto& job : estate.root().all<kept::Job>())
-    held.keepers.push_back({job->descriptors[0], POLLRDHUP});
-  if (held.keepers.empty()) return {};
+  for (const auto& job : estate.root().all<kept::Job>()) held.all.emplace_back(job);
+  if (held.all.empty()) return {};
   held.writers = WaitingWriters(estate);
   held.orphans = Orphans(estate);
   for (const auto& [descriptor, owners] : estate.named_descriptors())
@@ -124,17 +122,19 @@ Held find_jobs(int records_file) {
   return held;
 }
 
-// A keeper that has been stopped would end its job only after that had run on for a moment.
 void give_up(const Held& jobs) {
-  for (const pollfd& keeper : jobs.keepers) {
-    release_if_finished(keeper.fd);
-    shutdown(keeper.fd, SHUT_RDWR);
+  for (const pager::KeptJob& job : jobs.all) {
+    job.release_if_finished();
+    shutdown(job.keeper, SHUT_RDWR);
+    job.kill_readers();
   }
-  jobs.writers.kill_all();
 }
 
 /// False if the time is up, or all jobs have ended, as they do when the machine shuts down.
-bool await_daemon(int listener, std::vector<pollfd> ready, Time deadline, const Look& look) {
+bool await_daemon(int listener, const Held& jobs, Time deadline, const Look& look) {
+  std::vector<pollfd> ready;
+  ready.reserve(jobs.all.size() + 1);
+  for (const pager::KeptJob& job : jobs.all) ready.push_back({job.keeper, POLLRDHUP});
   ready.push_back({listener, POLLIN});
   while (ready.size() > 1 && Time::clock::now() < deadline) {
     if (poll_after(look, ready, deadline - Time::clock::now()) <= 0) continue;
@@ -247,7 +247,7 @@ void Holder::hold(pid_t daemon) const {
   close(daemon_.get());
 
   Held jobs = is_in_office() ? find_jobs(records_.get()) : Held();
-  auto& [held, keepers, writers, orphans] = jobs;
+  auto& [held, all, writers, orphans] = jobs;
   // The locks stay with the daemon's threads, so no other daemon can have the jobs.
   if (!has_stopped) return give_up(jobs);
   writers.look(last_look);
@@ -259,7 +259,7 @@ void Holder::hold(pid_t daemon) const {
 
   // Once a daemon has taken over, the leases are its business.
   const Look look = [&] { return is_in_office() ? jobs.writers.look(last_look) : Duration(1h); };
-  while (is_in_office() && await_daemon(listener_.get(), keepers, deadline, look)) {
+  while (is_in_office() && await_daemon(listener_.get(), jobs, deadline, look)) {
     const Fd next(accept(listener_.get(), nullptr, nullptr));
     if (!next || peer_of(next.get()).uid != geteuid() || !hand_over(next.get(), descriptors))
       continue;

@@ -2,13 +2,12 @@
 
 #include <vector>
 
-#include "agent/protocol.h"
-#include "core/kept/estate.h"
+#include "pager/jobs/kept_job.h"
 
 namespace pagelend::holder {
 
-/// Ends a job before the kernel lets a writer past the lease of a file that it has paged. Its
-/// keeper does so too, but may have been stopped or frozen along with it. No file server is asked.
+/// Ends a job before the kernel lets a writer past the lease of a file that it has paged, while
+/// no daemon does. Its status does not depend on this, but it is spared acting on old bytes.
 class WaitingWriters {
  public:
   WaitingWriters() = default;
@@ -19,23 +18,10 @@ class WaitingWriters {
   /// A writer that nobody has noted is taken to have waited since `last_look`, which is updated.
   /// Gives the time until it is to be called again.
   Duration look(Time& last_look);
-  /// For when nobody will look any more. Their keepers must have been given up first.
-  void kill_all() const;
 
  private:
-  struct Job {
-    int keeper;
-    job::Token token;
-    bool has_process_without_agent = false;
-    /// Their connections.
-    std::vector<int> agents;
-    std::vector<int> leased_files;
-  };
-
-  static void end(const Job& job);
-
   Duration interval_ = interval();
-  std::vector<Job> jobs_;
+  std::vector<pager::KeptJob> jobs_;
 };
 
 }  // namespace pagelend::holder

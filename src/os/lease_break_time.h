@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <fstream>
-#include <optional>
 
 #include "core/base/types.h"
 
@@ -18,17 +17,12 @@ inline Duration lease_break_time() {
   return std::chrono::seconds(seconds > 0 ? std::min(seconds, kDefault) : kDefault);
 }
 
-/// What `writers_arrival` has noted for the descriptor, if anything.
-inline std::optional<Time> noted_arrival(int file) {
-  const off_t noted = lseek(file, 0, SEEK_CUR);
-  return noted > 0 ? std::optional(Time(std::chrono::milliseconds(noted))) : std::nullopt;
-}
-
 /// When a writer began to wait for the descriptor's lease, which is `guess` unless somebody has
 /// asked before. The kernel does not tell, and its count goes on through restarts. So the time is
 /// kept as the descriptor's position, which daemons and holders share and no read uses.
 inline Time writers_arrival(int file, Time guess) {
-  if (const auto noted = noted_arrival(file)) return std::min(*noted, guess);
+  if (const off_t noted = lseek(file, 0, SEEK_CUR); noted > 0)
+    return std::min(Time(std::chrono::milliseconds(noted)), guess);
   lseek(file, guess.time_since_epoch() / 1ms, SEEK_SET);
   return guess;
 }

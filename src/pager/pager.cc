@@ -6,9 +6,9 @@
 
 #include "admin/listener.h"
 #include "admin/unix_socket.h"
-#include "holder/finished_job.h"
 #include "os/inherit_descriptor.h"
 #include "pager/jobs/job.h"
+#include "pager/jobs/kept_job.h"
 #include "pager/jobs/node_parts.h"
 #include "pager/limits/allocations.h"
 
@@ -212,7 +212,12 @@ void Pager::Lobby::inherit(const kept::Estate& earlier, const TakenOver& taken_o
 
 bool Pager::Lobby::inherit_job(const kept::Found<kept::Job>& earlier, const Job::Heir& heir) {
   Job* job = nullptr;
+  std::optional<pager::KeptJob> left;
   try {
+    left.emplace(earlier, std::bind_front(&kept::Estate::descriptor, &earlier.estate()));
+    // This covers the files that no process has any more, which are not taken over.
+    if (const std::string change = left->unseen_change(); !change.empty())
+      throw std::runtime_error(change);
     if (earlier->protocol != job::kProtocolVersion)
       throw std::runtime_error("its agent is of a release that this one cannot serve");
     kept::Job start = *earlier;
@@ -225,14 +230,14 @@ bool Pager::Lobby::inherit_job(const kept::Found<kept::Job>& earlier, const Job:
   } catch (const std::runtime_error& error) {
     const std::string reason = fmt::format(
         "its node's daemon has stopped, and the next one cannot take it over: {}", error.what());
-    const int keeper = earlier.estate().descriptor(earlier->descriptors[0]);
-    holder::release_if_finished(keeper);
+    if (left) left->release_if_finished();
     if (job != nullptr) {
       job->fail(reason);
     } else {
       spdlog::warn("ended a job: {:?}", reason);
-      send_parcel(keeper, {.kind = Kind::refused}, reason);
+      if (left) left->refuse(reason);
     }
+    if (left) left->kill_readers();
     return false;
   }
 }

@@ -6,7 +6,8 @@ import subprocess
 import sys
 
 import pytest
-from pager_kit import MIB, TIMEOUT, remove_gate, set_gate, start_job, with_and_without_gate
+from pager_kit import MIB, TIMEOUT, is_gone, remove_gate, set_gate, start_job, with_and_without_gate
+from test_leased_files import is_ended_for_a_change
 
 SIZE = 48 * MIB
 # It reads a part of the file, and then one byte of each page when it is told to.
@@ -52,9 +53,9 @@ def test_a_heap_that_was_read_from_it_stays(cluster, index, regrown):
     assert cluster.nodes()[0]["directory"]["from_disk"] > 0
 
 
-def test_it_cannot_be_grown_by_name_before_it_has_gone_back(cluster, index):
+def test_it_cannot_be_grown_by_name_before_the_job_is_dead(cluster, index):
     remove_gate(cluster)
-    job, _ = start_job(cluster, [sys.executable, "-c", READER, "map", index])
+    job, pid = start_job(cluster, [sys.executable, "-c", READER, "map", index])
     daemon = cluster.daemon(0)
     os.kill(daemon, signal.SIGSTOP)
     try:
@@ -68,7 +69,7 @@ def test_it_cannot_be_grown_by_name_before_it_has_gone_back(cluster, index):
     finally:
         os.kill(daemon, signal.SIGCONT)
     assert grower.wait(TIMEOUT) == 0
-    assert job.communicate(f"{MIB}\n", TIMEOUT)[0] == "0\n"
+    assert is_gone(pid) and is_ended_for_a_change(job, index)
 
 
 @with_and_without_gate

@@ -14,6 +14,7 @@ from pager_kit import (
     MIB,
     is_gone,
     remove_gate,
+    require_gate,
     run,
     run_job,
     set_gate,
@@ -76,10 +77,15 @@ def is_the_kernels(pid, path):
         return any(str(path) in line and " r--s " in line for line in maps)
 
 
+def is_ended_for_a_change(job, path, text=""):
+    errors = job.communicate(text, 60)[1]
+    assert (job.returncode, f"{path} may have changed unseen" in errors) == (125, True), errors
+    return "Assertion" not in errors
+
+
 @pytest.mark.parametrize("offset", [4 * MIB - 1, SIZE - 1])
-@with_and_without_gate
-def test_a_file_that_is_emptied_without_a_writer_goes_back(cluster, index, offset, gate):
-    set_gate(cluster, gate)
+def test_a_file_that_is_emptied_without_a_writer_goes_back(cluster, index, offset):
+    require_gate(cluster)
     job, pid = start_job(cluster, [sys.executable, "-c", READER, index])
     assert not is_the_kernels(pid, index)
     os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
@@ -89,7 +95,7 @@ def test_a_file_that_is_emptied_without_a_writer_goes_back(cluster, index, offse
 
 
 @pytest.mark.parametrize("refill", [b"b", b"\0"])
-def test_an_emptied_file_gets_no_new_bytes_before_it_has_gone_back(cluster, index, refill):
+def test_an_emptied_file_gets_no_new_bytes_before_the_job_is_dead(cluster, index, refill):
     remove_gate(cluster)
     job, pid = start_job(cluster, [sys.executable, "-c", READER, index])
     daemon = cluster.nodes()[0]["pid"]
@@ -101,7 +107,7 @@ def test_an_emptied_file_gets_no_new_bytes_before_it_has_gone_back(cluster, inde
     finally:
         os.kill(daemon, signal.SIGCONT)
     index.write_bytes(refill * SIZE) if refill == b"b" else os.truncate(index, SIZE)
-    assert job.communicate(f"{4 * MIB - 1}\n", 60)[0] == f"{refill[0]}\n"
+    assert is_gone(pid) and is_ended_for_a_change(job, index)
 
 
 @with_and_without_gate
@@ -115,19 +121,21 @@ def test_a_job_that_reads_on_while_its_file_is_emptied_gets_no_other_byte(cluste
     job, _ = start_job(cluster, [sys.executable, "-c", reader, index])
     wait_for(lambda: cluster.nodes()[0]["faults"]["remote"] > 100, "its pages to come and go")
     os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
-    errors = job.communicate("", 60)[1]
-    assert job.returncode == -signal.SIGBUS and "Assertion" not in errors, errors
+    if gate:
+        errors = job.communicate("", 60)[1]
+        assert job.returncode == -signal.SIGBUS and "Assertion" not in errors, errors
+    else:
+        assert is_ended_for_a_change(job, index)
 
 
-def test_a_read_that_finds_the_file_emptied_ends_in_a_bus_error(start_cluster, index):
+def test_a_read_that_finds_the_file_emptied_gives_no_other_byte(start_cluster, index):
     cluster = start_cluster(1, memory="16M", disk="hdd")
     remove_gate(cluster)
     job, _ = start_job(cluster, [sys.executable, "-c", PROBER, index])
     await_disk_reads(cluster)
     with paused(cluster):
         os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
-    assert job.wait(60) == -signal.SIGBUS, job.communicate()
-    job.communicate()
+    assert job.wait(60) == 125 and is_ended_for_a_change(job, index)
 
 
 @with_and_without_gate
@@ -169,6 +177,18 @@ for line in sys.stdin:
 def peek(job, line):
     print(line, file=job.stdin, flush=True)
     return job.stdout.readline()
+
+
+def prepare_last_peek(job):
+    """Gives a function that has it print its byte and exit with 0, for which it needs no daemon."""
+    line = "print(flush=True), os.read(0, 1), os.write(1, data[:1]), os._exit(0)"
+    assert peek(job, line) == "\n"
+
+    def last_peek():
+        print(file=job.stdin, flush=True)
+        return job.stdout.read(1)
+
+    return last_peek
 
 
 @pytest.mark.parametrize("restart", [False, True])
@@ -262,16 +282,23 @@ def test_a_file_that_the_job_empties_has_gone_back_when_the_open_returns(
     assert job.returncode == -signal.SIGBUS
 
 
-@pytest.mark.xfail(strict=False, reason="nothing makes such an open wait for the node")
-def test_a_file_that_is_emptied_where_there_is_no_gate_gives_no_old_byte(cluster, index):
+def test_a_file_that_is_emptied_where_there_is_no_gate_ends_the_job(cluster, index):
     remove_gate(cluster)
-    job, _ = start_job(cluster, [sys.executable, "-c", PEEKER, index])
-    assert [peek(job, "None") for _ in range(20)] == ["97\n"] * 20
+    job, pid = start_job(cluster, [sys.executable, "-c", PEEKER, index])
+    last_peek = prepare_last_peek(job)
     with paused(cluster):
         os.close(os.open(index, os.O_RDONLY | os.O_TRUNC))
-        print("None", file=job.stdin, flush=True)
-        select([job.stdout], [], [], 3)
-    assert job.communicate("", 60)[0] == ""
+        assert last_peek() == "a"
+        wait_for(lambda: is_gone(pid), "the command to exit")
+    assert is_ended_for_a_change(job, index)
+
+
+@pytest.mark.parametrize("flags", ["O_NOFOLLOW", "O_DIRECTORY", "O_CREAT | os.O_EXCL"])
+def test_an_open_that_fails_empties_nothing(cluster, index, work, flags):
+    (work / "link").symlink_to(index)
+    script = f"import os; os.open('link', os.O_RDONLY | os.O_TRUNC | os.{flags})"
+    done, _ = run_job(cluster, work, [sys.executable, "-c", script])
+    assert "Errno" in done.stderr and index.stat().st_size == SIZE
 
 
 REFUSED = pytest.mark.xfail(strict=True, reason="a lease refuses such an open")
@@ -340,7 +367,7 @@ def test_no_signal_ends_a_writers_wait(cluster, index, where, call, failure):
     job.communicate("", 60)
 
 
-def test_the_keeper_ends_the_job_before_a_writer_gets_past_a_stalled_daemon(cluster, index):
+def test_the_holder_ends_the_job_before_a_writer_gets_past_a_stalled_daemon(cluster, index):
     job, pid = start_job(cluster, [sys.executable, "-c", READER, index])
     daemon = cluster.nodes()[0]["pid"]
     os.kill(daemon, signal.SIGSTOP)
@@ -402,7 +429,7 @@ def test_a_job_may_map_more_files_than_it_may_have_open(cluster, work):
     assert len(os.listdir(f"/proc/{job.pid}/fd")) < 64
     errors = job.communicate("\n", 60)[1]
     assert job.returncode == 0, errors
-    assert "ulimit -n" in (work / "report").read_text()
+    assert "ulimit -n" not in (work / "report").read_text()
 
 
 def test_no_lease_outlasts_the_job(cluster, index):

@@ -2,14 +2,15 @@
 
 import contextlib
 import json
+import mmap
 import os
 import random
 import resource
 import shutil
 import signal
+import struct
 import subprocess
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from select import select
 from subprocess import PIPE
@@ -17,9 +18,11 @@ from subprocess import PIPE
 import pytest
 from pager_kit import (
     MIB,
+    PROTOCOL_VERSION,
     TIMEOUT,
     copy_job_program,
     is_gone,
+    open_files,
     parent_of,
     remove_gate,
     run,
@@ -352,14 +355,23 @@ def test_a_command_that_finishes_while_the_daemon_is_away_keeps_its_status(start
     assert job.communicate(timeout=TIMEOUT) == ("", "") and job.returncode == 7
 
 
+def make_it_another_releases(daemon, pid):
+    """Changes the version in the job's record, which comes just before its token."""
+    token = Path(f"/proc/{pid}/environ").read_text().partition("PAGELEND_JOB=")[2][:16]
+    link = next(link for link, name, _ in open_files(f"/proc/{daemon}") if "-records" in name)
+    with open(link, "r+b") as file, mmap.mmap(file.fileno(), 0) as records:
+        at = records.find(struct.pack("=IQ", PROTOCOL_VERSION, int(token, 16)))
+        assert at > 0
+        records[at] -= 1
+
+
 def test_a_command_that_has_finished_need_not_be_taken_over(cluster, index):
-    remove_gate(cluster)
     job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
     keeper = parent_of(parent_of(pid))
+    make_it_another_releases(cluster.daemon(0), pid)
     cluster.kill_daemon(0)
     os.kill(pid, signal.SIGUSR1)
     wait_for(lambda: has_said_finish(job, keeper), "the command's end to be told", TIMEOUT)
-    os.close(os.open(index, os.O_TRUNC))
     cluster.restart(0)
     assert job.communicate(timeout=TIMEOUT) == ("", "") and job.returncode == -signal.SIGUSR1
     wait_for(lambda: "cannot take it over" in cluster.log(0), "the refusal to be logged")
@@ -513,25 +525,6 @@ def test_a_restart_does_not_count_a_writers_wait_anew(cluster, index):
     assert came_after_the_kill(writer)
 
 
-def test_a_keeper_that_was_suspended_counts_from_the_writers_arrival(cluster, index):
-    """The agent stands still, as in a frozen cgroup, until the keeper has looked at the lease."""
-    job, pid = start_job(cluster, [PYTHON, "-c", CHECKER, "map", index])
-    tasks = Path(f"/proc/{pid}/task").iterdir()
-    agent = next(task for task in tasks if (task / "comm").read_text() == "pagelend\n")
-    tracer = Tracer(int(agent.name))
-    with suspended(job, pid):
-        time.sleep(26)  # A keeper gives a writer 25 s.
-        writer = start_writer(index, pid)
-        cluster.nodes()  # The daemon has heard of the writer when it answers.
-    time.sleep(2)
-    try:
-        tracer.let_go()
-    except ProcessLookupError:
-        os.waitpid(int(agent.name), ANY_CHILD)
-    assert not came_after_the_kill(writer) and check(job) == "DIFFERENT\n"
-    assert job.communicate(timeout=TIMEOUT)[0] == "" and job.returncode == 0
-
-
 def test_a_paused_nodes_job_is_dead_before_its_file_can_be_written(cluster, index):
     """The daemon stands still with the job, whose child has no agent. Another job goes on."""
     job, pid = start_job(cluster, [PYTHON, "-c", MAPPER.replace("input()", RAW_FORK), index])
@@ -604,54 +597,47 @@ def test_so_does_one_that_has_outlived_its_command(cluster, index):
                 os.kill(each, signal.SIGCONT)
 
 
-@pytest.mark.xfail(strict=True, reason="no process is left that could kill it")
-def test_a_suspended_child_without_an_agent_dies_with_them_too(cluster, index):
+def test_a_suspended_child_without_an_agent_fails_the_job_when_both_are_killed(cluster, index):
     job, pid = start_job(cluster, [PYTHON, "-c", MAPPER.replace("input()", RAW_FORK), index])
     child = int(job.stdout.readline())
     with suspended(job, pid):
         kill_daemon_and_holder(cluster)
-        time.sleep(2)
-        has_died = is_gone(child)
-    assert job.wait(TIMEOUT) == 125 and has_died
+        with open(index, "r+b") as file:
+            file.write(b"new")
+    assert job.wait(TIMEOUT) == 125 and "daemon has stopped" in job.stderr.read()
+    assert is_gone(child)
 
 
-@pytest.mark.xfail(strict=True, reason="nothing runs that could kill it")
-def test_a_suspended_job_is_dead_in_time_although_the_holder_is_stopped_too(cluster, index):
-    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, index])
-    holder = holder_of(cluster.daemon(0))
-    with suspended(job, pid):
-        cluster.pause(0)
-        os.kill(holder, signal.SIGSTOP)
-        try:
-            was_dead = came_after_the_kill(start_writer(index, pid))
-        finally:
-            os.kill(holder, signal.SIGCONT)
-            cluster.resume(0)
-    job.communicate("\n", TIMEOUT)
-    assert was_dead
+def test_a_suspended_job_fails_if_a_writer_has_outwaited_the_daemon_and_the_holder(cluster, index):
+    """The job finishes before either goes on, and the file has its old size again."""
+    job, pid = start_job(cluster, [PYTHON, "-c", MAPPER + "os._exit(0)", index])
+    keeper, size = parent_of(parent_of(pid)), index.stat().st_size
+    stopped = [cluster.daemon(0), holder_of(cluster.daemon(0))]
+    try:
+        with suspended(job, pid):
+            for each in stopped:
+                os.kill(each, signal.SIGSTOP)
+            index.write_bytes(bytes(size))
+            assert not is_gone(pid)
+        print(file=job.stdin, flush=True)
+        wait_for(lambda: has_said_finish(job, keeper), "the command's end to be told", TIMEOUT)
+    finally:
+        for each in stopped:
+            os.kill(each, signal.SIGCONT)
+    assert job.wait(TIMEOUT) == 125 and str(index) in job.stderr.read()
 
 
 @pytest.mark.parametrize("emptied", ["before", "after"])
 def test_a_job_that_is_refused_is_dead_before_its_files_can_be_written(cluster, index, emptied):
-    """A daemon takes the files over one by one, and may or may not have come to the writer's."""
     before, after = (shutil.copy(index, index.with_name(name)) for name in ("before", "after"))
     remove_gate(cluster)
     job, pid = start_job(cluster, [PYTHON, "-c", MAPPER, before, index, after])
-    process = os.pidfd_open(pid)
-
-    def finds_the_job_dead():
-        with open(index, "r+b"):
-            return select([process], [], [], 0)[0] != []
-
     cluster.kill_daemon(0)
-    with ThreadPoolExecutor() as threads:
-        writer = threads.submit(finds_the_job_dead)
-        await_writer(index)
-        os.close(os.open(index.with_name(emptied), os.O_TRUNC))
-        cluster.restart(0)
-    os.close(process)
+    writer = start_writer(index, pid)
+    os.close(os.open(index.with_name(emptied), os.O_TRUNC))
+    cluster.restart(0)
     assert job.wait(TIMEOUT) == 125 and "cannot take it over" in job.stderr.read()
-    assert writer.result()
+    assert came_after_the_kill(writer)
 
 
 def test_only_the_job_whose_file_has_been_emptied_is_ended(cluster, index, work):
@@ -663,7 +649,7 @@ def test_only_the_job_whose_file_has_been_emptied_is_ended(cluster, index, work)
     os.close(os.open(index, os.O_TRUNC))
     cluster.restart(0)
     assert job.wait(TIMEOUT) == 125
-    assert f"cannot take it over: {index} has got a writer" in job.stderr.read()
+    assert f"cannot take it over: {index} may have changed unseen" in job.stderr.read()
     assert check(other) == "same\n"
     finish(other)
 

@@ -29,25 +29,33 @@ bool read_changes(int inotify) {
   return any;
 }
 
+bool has_size(int file, uint64_t bytes) {
+  struct stat status{};
+  return fstat(file, &status) == 0 && std::cmp_equal(status.st_size, bytes);
+}
+
 }  // namespace
 
+// The size comes first, or the file could grow again between the two looks.
 bool is_lease_intact(int file, uint64_t bytes) {
-  struct stat status{};
-  return fcntl(file, F_GETLEASE) == F_RDLCK && fstat(file, &status) == 0 &&
-         std::cmp_equal(status.st_size, bytes);
+  return has_size(file, bytes) && fcntl(file, F_GETLEASE) == F_RDLCK;
 }
 
 // F_GETLEASE gives the same for a lease that a writer waits for as for none, but it does remove
 // one whose time is up.
-bool keeps_writers_out(int file, uint64_t bytes) {
-  struct stat status{};
-  fcntl(file, F_GETLEASE);
-  if (fstat(file, &status) != 0 || std::cmp_not_equal(status.st_size, bytes)) return false;
+bool has_kept_writers_out(int file, uint64_t bytes) {
+  if (!has_size(file, bytes)) return false;
+  if (fcntl(file, F_GETLEASE) == F_RDLCK) return true;
   std::ifstream facts(fmt::format("/proc/self/fdinfo/{}", file));
   for (std::string line; std::getline(facts, line);) {
     if (line.starts_with("lock:") && line.find(" LEASE ") != std::string::npos) return true;
   }
   return false;
+}
+
+std::string unseen_change_of(std::string_view name) {
+  return fmt::format(
+      "{} may have changed unseen while it was paged, so the job may have read old bytes", name);
 }
 
 FileLeases::FileLeases(EventLoop& loop)
@@ -103,7 +111,7 @@ FileLease::FileLease(FileLeases& leases, const OfferedFile& file, std::function<
       noticed_(leases.notice_changes_to(file.content.get())) {
   leases_.gate_.add(file);
   if (!is_lease_intact(file.content.get(), file.bytes())) {
-    if (!keeps_writers_out(file.content.get(), file.bytes())) {
+    if (!has_kept_writers_out(file.content.get(), file.bytes())) {
       leases_.gate_.remove(file);
       leases_.stop_noticing(noticed_);
       throw std::system_error(EAGAIN, std::generic_category());
@@ -113,9 +121,9 @@ FileLease::FileLease(FileLeases& leases, const OfferedFile& file, std::function<
   leases_.leases_.insert(this);
 }
 
-// The descriptors are closed only later, and a writer may be waiting.
+// The descriptor is closed only later, and a writer may be waiting.
 FileLease::~FileLease() {
-  for (const Fd* each : {&file_.content, &file_.for_job}) fcntl(each->get(), F_SETLEASE, F_UNLCK);
+  fcntl(file_.content.get(), F_SETLEASE, F_UNLCK);
   leases_.gate_.remove(file_);
   leases_.stop_noticing(noticed_);
   leases_.leases_.erase(this);

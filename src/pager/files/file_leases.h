@@ -47,8 +47,8 @@ class FileLeases {
 /// A read lease: whoever opens the file for writing, or truncates it, waits until it is destroyed.
 class FileLease {
  public:
-  /// Takes over the leases of `file`, which outlives it. Throws std::system_error if a writer has
-  /// got past them. `wanted` is called from the loop when one waits, and must not destroy a lease.
+  /// Takes over the lease of `file`, which outlives it. Throws std::system_error if a writer has
+  /// got past it. `wanted` is called from the loop when one waits, and must not destroy a lease.
   FileLease(FileLeases& leases, const OfferedFile& file, std::function<void()> wanted);
   FileLease(const FileLease&) = delete;
   FileLease& operator=(const FileLease&) = delete;
@@ -69,7 +69,11 @@ class FileLease {
 /// Whether no writer waits for the descriptor's lease or has got past it, and the file still has
 /// that size.
 bool is_lease_intact(int file, uint64_t bytes);
-/// The same, but a writer may be waiting.
-bool keeps_writers_out(int file, uint64_t bytes);
+/// The same, but a writer may be waiting. It is the proof that the file has not changed since it
+/// was leased: a lease that has lapsed never comes back, and an emptied file cannot grow while one
+/// holds. So a job must pass it after its last read of the file, and before it gets its status.
+bool has_kept_writers_out(int file, uint64_t bytes);
+/// Why a job that does not is ended.
+std::string unseen_change_of(std::string_view name);
 
 }  // namespace pagelend::pager

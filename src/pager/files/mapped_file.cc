@@ -20,7 +20,13 @@ MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account&
       ticket_(std::move(ticket)),
       file_(std::move(file)),
       content_(file_, 0),
-      writer_appeared_(timers, hooks.writer_appeared),
+      writer_appeared_(
+          timers,
+          [this, &hooks] {
+            if (may_have_changed()) return status_.fail(unseen_change_of(name()));
+            status_.note(fmt::format("{} went back to the kernel: it got a writer", name()));
+            hooks.writer_appeared();
+          }),
       overdue_(timers,
                [this] {
                  status_.fail(fmt::format(
@@ -29,15 +35,12 @@ MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account&
                      file_->name));
                }),
       record_(keep_file(status.record(), *file_)),
-      hooks_(hooks),
       recent_(recent) {
   content_.mapped = this;
   if (file_->is_leased) {
     lease_.emplace(access.leases(), *file_, [this] { on_writer(); });
     if (const std::string& why = access.leases().gate().failure(); !why.empty()) status_.note(why);
-    hooks_.tell_keeper(
-        {.kind = job::Kind::watch_lease, .process = static_cast<uint64_t>(fd()), .number = bytes()},
-        fd());
+    hooks.leased();
   }
   if (file_->seal) {
     if (!lease_) file_->seal->fall_back_on(file_->content.get());
@@ -49,9 +52,6 @@ MappedFile::MappedFile(Timers& timers, FileAccess& access, TableBudget::Account&
 }
 
 MappedFile::~MappedFile() {
-  if (lease_)
-    hooks_.tell_keeper({.kind = job::Kind::forget_lease, .process = static_cast<uint64_t>(fd())},
-                       -1);
   note_if_unsealed();
   if (sealed_) tables_.remove(shared_table_bytes(bytes()));
   if (unsealed_ && !is_wanted()) recent_.close(std::move(unsealed_), *file_);
@@ -60,6 +60,8 @@ MappedFile::~MappedFile() {
 void MappedFile::drop_lease() {
   writer_appeared_.cancel();
   overdue_.cancel();
+  // Whoever found the record without the lease would take the file for changed.
+  if (lease_) record_.set_owner(kept::kNobody);
   lease_.reset();
   successor.reset();
 }
@@ -69,16 +71,13 @@ void MappedFile::note_if_unsealed() const {
   status_.note(sealing_advice(*file_));
 }
 
-// Should the daemon stall, the keeper ends the job a little later.
+// Should the daemon stall, the holder ends the job a little later.
 void MappedFile::on_writer() {
-  status_.note(fmt::format("{} went back to the kernel: it got a writer", file_->name));
   const Time now = Time::clock::now();
   const Duration ninth = lease_break_time() / 9;
   // A writer may have waited for an earlier daemon too.
   const Time arrival = writers_arrival(file_->content.get(), now);
   overdue_.start_at(std::min(now + 4 * ninth, arrival + 8 * ninth));
-  // The keeper may have been suspended since long before.
-  writers_arrival(fd(), arrival);
   writer_appeared_.soon();
 }
 
@@ -205,13 +204,11 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
   if (!tables_.has_plenty_for(table_bytes)) {
     return decline("the user's jobs have mapped more than a node of this size can track");
   }
-  if (file->is_leased && !keeper_has_room())
-    return decline("the job has too many files mapped for its 'ulimit -n'");
   DescriptorBudget::Ticket ticket = access_.ticket_for(*file);
   if (!ticket) return decline("the user has too many files mapped on this node");
   try {
-    auto mapped = std::make_shared<MappedFile>(timers_, access_, tables_, status_, file,
-                                               std::move(ticket), recent_, hooks_);
+    auto mapped = share(std::make_unique<MappedFile>(timers_, access_, tables_, status_, file,
+                                                     std::move(ticket), recent_, hooks_));
     known = mapped;
     return mapped;
   } catch (const std::system_error&) {
@@ -221,28 +218,32 @@ std::shared_ptr<MappedFile> MappedFiles::open(const std::shared_ptr<OfferedFile>
 
 std::shared_ptr<MappedFile> MappedFiles::inherit(const kept::Found<kept::File>& earlier) try {
   std::shared_ptr<OfferedFile> file = access_.inherit(earlier);
-  auto mapped = std::make_shared<MappedFile>(timers_, access_, tables_, status_, file,
-                                             access_.ticket_for(*file), recent_, hooks_, earlier);
+  auto mapped =
+      share(std::make_unique<MappedFile>(timers_, access_, tables_, status_, file,
+                                         access_.ticket_for(*file), recent_, hooks_, earlier));
   files_[file->id()] = mapped;
   return mapped;
 } catch (const std::system_error&) {
-  throw std::runtime_error(fmt::format("{} has got a writer meanwhile", earlier.text()));
+  throw std::runtime_error(unseen_change_of(earlier.text()));
 }
 
-// Half of the keeper's descriptors are for processes, and it has two for each file during a
-// restart.
-void MappedFiles::set_keeper_limit(uint64_t descriptors) {
-  constexpr uint64_t kUsual = 1024;
-  max_leased_ = (descriptors != 0 ? descriptors : kUsual) / 5;
+// The last pointer goes in the middle of a change to a process's tables, where no job can be ended.
+std::shared_ptr<MappedFile> MappedFiles::share(std::unique_ptr<MappedFile> file) {
+  return {file.release(), [this](MappedFile* unused) {
+            std::unique_ptr<MappedFile> last(unused);
+            if (!last->may_have_changed()) return;
+            changed_.push_back(std::move(last));
+            end_job_.soon();
+          }};
 }
 
-bool MappedFiles::keeper_has_room() const {
-  const auto is_leased = [](const auto& entry) {
-    const auto mapped = entry.second.lock();
-    return mapped && mapped->is_leased();
-  };
-  return files_.size() < max_leased_ ||
-         std::cmp_less(std::ranges::count_if(files_, is_leased), max_leased_);
+void MappedFiles::end_job_if_changed() {
+  if (const auto changed = std::exchange(changed_, {}); !changed.empty())
+    return status_.fail(unseen_change_of(changed.front()->name()));
+  for (const auto& [id, known] : files_) {
+    const auto mapped = known.lock();
+    if (mapped && mapped->may_have_changed()) return status_.fail(unseen_change_of(mapped->name()));
+  }
 }
 
 void MappedFiles::drop_leases() {

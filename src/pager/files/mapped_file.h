@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "agent/protocol.h"
 #include "pager/files/file_access.h"
 #include "pager/files/unsealed_pages.h"
 #include "pager/limits/quota.h"
@@ -24,8 +23,8 @@ struct FileHooks {
   std::function<void()> writer_appeared;
   /// Pages the mappings of files that were left with the kernel, and are ready.
   std::function<void()> take_over;
-  /// Sends a message to the job's keeper, with a descriptor unless that is negative.
-  std::function<void(const job::Message&, int fd)> tell_keeper;
+  /// Called for each file that is leased, before any process can read it.
+  std::function<void()> leased;
 };
 
 /// A file that a job has mapped read-only. While this exists, a lease keeps writers waiting, or
@@ -59,7 +58,12 @@ class MappedFile {
     return is_wanted() || (lease_ && !is_lease_intact(file_->content.get(), bytes()));
   }
 
-  /// No process has it mapped any more.
+  /// Whether a change may have got past its lease. The job must then be ended.
+  bool may_have_changed() const {
+    return lease_ && !has_kept_writers_out(file_->content.get(), bytes());
+  }
+
+  /// No process has it mapped any more, and it has not changed.
   void drop_lease();
 
   /// Says in the job's report what sealing would have saved, if anything.
@@ -84,7 +88,6 @@ class MappedFile {
   std::optional<FileLease> lease_;
   /// It goes before the lease does.
   kept::Record<kept::File> record_;
-  const FileHooks& hooks_;
   RecentFiles& recent_;
   /// One of these is set.
   std::unique_ptr<PageSet> sealed_;
@@ -106,8 +109,9 @@ class MappedFiles {
   /// Decides about a mapping of `bytes`, where 0 means that it cannot stay the kernel's. `done` is
   /// called later, unless this has been destroyed.
   void offer(Offer offer, size_t bytes, std::function<void(Answer)> done);
-  /// The keeper has a descriptor of each leased file. 0 means that its limit is not known.
-  void set_keeper_limit(uint64_t descriptors);
+  /// Ends the job if a file that it has, or has had, may have changed while it was paged. Call it
+  /// after the command has exited, and before its status is confirmed.
+  void end_job_if_changed();
   /// All of the job's processes are dead, and whatever follows the job must find no lease.
   void drop_leases();
   void note_unsealed() const;
@@ -126,7 +130,8 @@ class MappedFiles {
   std::shared_ptr<KernelFile> add_left(const std::shared_ptr<OfferedFile>& file,
                                        DescriptorBudget::Ticket ticket);
   void take_over(const std::shared_ptr<KernelFile>& file);
-  bool keeper_has_room() const;
+  /// Lets no file go, and with it the evidence, that may have changed.
+  std::shared_ptr<MappedFile> share(std::unique_ptr<MappedFile> file);
   void on_writer();
 
   Timers& timers_;
@@ -140,7 +145,9 @@ class MappedFiles {
   RecentFiles& recent_;
   std::map<OfferedFile::Id, std::weak_ptr<MappedFile>> files_;
   size_t sweep_at_ = 64;
-  size_t max_leased_ = 0;
+  /// No process has these any more. Their records tell a holder or a next daemon of the change.
+  std::vector<std::unique_ptr<MappedFile>> changed_;
+  Timer end_job_{timers_, [this] { end_job_if_changed(); }};
   /// Some have expired.
   std::vector<std::weak_ptr<KernelFile>> left_;
   Lifetime lifetime_;

@@ -72,7 +72,7 @@ void OfferedFile::secure(const FileDisk& disk) {
     return;
   }
   Fd ours = with_lease(disk.reopen(open_anew(shown).get()), getpid());
-  Fd jobs = with_lease(open_anew(shown), 0);
+  Fd jobs = open_anew(shown);
   require(FileIdentity::of(fresh_status(ours.get())) == FileIdentity::of(status), kJustChanged);
   has_true_ctime = system.has_true_ctime();
   content = std::move(ours);
@@ -131,7 +131,7 @@ std::string OfferedFile::damage() const {
 bool OfferedFile::is_unchanged() const {
   struct stat now{};
   return is_leased &&
-         (is_lease_intact(content.get(), bytes()) || keeps_writers_out(content.get(), bytes()) ||
+         (has_kept_writers_out(content.get(), bytes()) ||
           (fstat(content.get(), &now) == 0 && FileIdentity::of(now) == FileIdentity::of(status)));
 }
 

@@ -56,8 +56,7 @@ struct OfferedFile {
   std::string name;
   struct stat status{};
   /// Set by `secure`: the file opened for the disk, and for the job, which could otherwise choose
-  /// the signal that a lease sends to the daemon. Both or neither have a read lease. The job's
-  /// signals nobody.
+  /// the signal that a lease sends to the daemon. Only the first has one.
   bool is_leased = false;
   Fd content;
   Fd for_job;

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "pager/jobs/report.h"
+#include "pager/linux/lease_mark.h"
 
 namespace pagelend::pager {
 namespace {
@@ -53,7 +54,7 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
                     for (const auto& [number, process] : processes_)
                       process->take_over().page_due_files();
                   },
-              .tell_keeper = std::bind_front(&Job::tell_keeper, this)}),
+              .leased = [this] { mark_as_leasing(held_userfaults_.parked_files()); }}),
       reaper_(node.slicer, [this] { reap_.soon(); }),
       held_userfaults_(node.loop.timers(), parts_.blocking, node.descriptors, parts_.status,
                        {start.token[0], start.token[1]}, [this] { reap_.soon(); },
@@ -75,7 +76,6 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
       tell_keeper({.kind = Kind::expect_core, .process = process}, -1);
   };
   facts_.describe(description);
-  files_.set_keeper_limit(limits_of(runner_->peer().pid, "Max open files").hard);
   parts_.line_use = static_cast<job::LineUse>(start.line_use);
   if (const auto asked = earlier ? earlier->newest<kept::Shortcuts>() : std::nullopt)
     parts_.status.ask_for((*asked)->bits);
@@ -165,8 +165,6 @@ Offer Job::with_seal(uint64_t process, Fd file) {
 void Job::tell_keeper(const job::Message& message, int fd) {
   if (!runner_) return;
   if (untold_) return void(untold_->emplace_back(message, fd));
-  if (message.kind == Kind::forget_lease && runner_->withdraw(Kind::watch_lease, message.process))
-    return;
   runner_->send(message, {}, fd);
 }
 
@@ -277,6 +275,8 @@ void Job::on_runner(const Parcel* parcel) {
 // The keeper may hear of a process's end before we do.
 void Job::finish_if_due() {
   if (!is_finishing_ || reported_ || killed_) return;
+  files_.end_job_if_changed();
+  if (killed_) return;
   if (std::ranges::any_of(processes_, [](auto& each) { return each.second->has_dumped_core(); }))
     return reap_.no_later_than(node_.loop.timers().now() + 10ms);
   if (std::ranges::all_of(processes_, [](const auto& each) { return each.second->is_dead(); }) &&

@@ -90,7 +90,7 @@ class Job final : Process::Family {
   /// No writer may get at these while a process could still read them: during a take-over, and
   /// once the job has been ended.
   std::set<std::shared_ptr<MappedFile>> kept_leases_;
-  /// What the keeper is told once the job has been taken over. Until then it keeps its leases.
+  /// What the keeper is told once the job has been taken over.
   std::optional<Untold> untold_;
   SpaceReaper reaper_;
   HeldUserfaults held_userfaults_;

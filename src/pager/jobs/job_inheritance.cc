@@ -26,7 +26,6 @@ void Job::inherit(const kept::Estate::Node& earlier, const Heir& heir) {
   if (const auto doubt = earlier.doubt()) throw std::runtime_error(std::string(*doubt));
   const uint32_t processes_started = record_->processes_started;
   parts_.imports.inherit(earlier);
-  // A file that no area has any more may have lost its lease.
   std::map<kept::Id, std::shared_ptr<MappedFile>> files;
   const auto find_content = [&](const kept::Area& found, Area& area) {
     if (found.image != 0) area.image = heir.image(found.image);
@@ -71,7 +70,6 @@ void Job::resume_keeper() {
   runner_->send({.kind = job::Kind::resume, .token = {record_->token[0], record_->token[1]}});
   const auto untold = std::exchange(untold_, std::nullopt).value_or(Untold());
   for (const auto& [message, fd] : untold) tell_keeper(message, fd);
-  tell_keeper({.kind = job::Kind::forget_lease, .process = job::kEarlierLeases}, -1);
   kept_leases_.clear();
 }
 
