@@ -4,7 +4,49 @@
 
 **Cause.** The kernel waits for no userfaultfd while it dumps core (`handle_userfault` returns for `PF_DUMPCORE`), and leaves a hole for each missing page.
 
-**Fix.** The node keeps the tables of a process that has dumped, and sends its stored pages down a socket to a child of the job's keeper. That finds the file by
+## The fix: whole or absent
+
+The repair below left six cases open, and two of them were the usual ones: a script that copies the core at once (it lacked a third of the heap), and a machine that pipes cores to a program.
+Neither can be repaired, since nothing holds the parent and the pipe is root's. So a process that lacks a page now leaves no core, and the repair is gone. `src/agent/core_limit.h` has the mechanism.
+
+The agent acts before each of the four ways in which a page can go missing: a batch of evictions, a paged file, an import and a stand-in. Lines only serve pages that are absent already.
+It needs no daemon afterwards, so a restart changes nothing, and `fork` passes it on together with the holes.
+
+| Way to stop the dump | Files | Pipes | Sockets | What speaks against it |
+|---|---|---|---|---|
+| Soft limit of 0 | Yes | No | No | The kernel pipes a core whatever the limit. |
+| **Soft limit of 1** | Yes | Yes | No | It outlives `exec`, so the hook must put it back. A raw call or `prlimit` can raise it. It needs a hard limit above 0. |
+| Hard limit of 1 too | Yes | Yes | No | It would stop an ordinary user's raw call. But no later program could have a core again, and `ulimit -c unlimited` would fail in a child's script. |
+| **Undumpable** | Yes | Yes | Yes | It has just the right life: it belongs to the memory, and ends at `exec`. But the user's `gdb -p`, `strace`, `perf` and MPI's `process_vm_readv` are refused, and the program loses its own files in `/proc`. So it is used only where the limit cannot work. |
+| A filter that refuses raw changes of the limit | Yes | Yes | No | Children inherit it, and a filter cannot tell raising from lowering. Static programs and sanitizers lower theirs by a raw call. It would not stop `prlimit` from outside. |
+| `MADV_DONTDUMP`, or a `coredump_filter` of 0 | No | No | No | A core is written, and gdb shows zeros for what it lacks. |
+| A handler that makes the process undumpable as it crashes | | | | A stack overflow and a blocked signal reach no handler. |
+
+The columns are from `fs/coredump.c`, and the first two were tried. The guest's kernel is too old for sockets, so there only the choice of the fallback is tested.
+
+| Trap | Answer |
+|---|---|
+| `ulimit -c 0` lowers the hard limit too, and a pipe then cannot be stopped | Under a pipe the hook keeps a hard limit of one byte, and the node raises an inherited 0 to that. Without this, every such job would be undumpable. |
+| `fork` copies the limits before the memory, so a child can get the old limit and the first hole | The child sets its limit itself. |
+| `pagelend run` dies of its command's signal under a limit of 0, so a pipe got a core of it | It makes itself undumpable first. |
+| One thread raises the limit while the first page leaves | The hook takes the lock that evictions take. |
+| A child of `clone(CLONE_VM)` has the holes and a limit of its own | That memory is made undumpable. |
+
+**Gain.** The change deletes about 400 more lines of the product than it adds, and the second fault for each write to an evicted page while `ulimit -c` allows a core.
+
+### What is left
+
+| Case | Why it stays |
+|---|---|
+| A raw call or another program raises the limit, and the process crashes within a second | Only being undumpable stops that, at the price above. The core is called incomplete. |
+| A crash inside `exec`, a child of `vfork` or of a raw `fork` that is made just as the first page leaves | The next program may be static, so its limit must be in place before the call. The two children pass no hook. |
+| `gcore` | It is no dump of the kernel's. It reads `/proc/PID/mem`, gets EIO, warns and goes on. |
+
+## The repair of 0.3.0
+
+Its code and tests are in commit d5a52fa6.
+
+The node keeps the tables of a process that has dumped, and sends its stored pages down a socket to a child of the job's keeper. That finds the file by
 `core_pattern` and the process's last folder, and writes each page where the file has zeros. `pagelend run` waits for it. The tests are in `test_core_files.py`.
 
 | Question | Answer | Test that fails without it |
@@ -46,7 +88,7 @@ The file holds paged files whole, where a plain run's only names them. Pages are
 
 **Wrong guess.** The message at first came where `ulimit -c 0` allowed no file: the kernel shows `CoreDumping` before it looks at the limit.
 
-## What is left
+### What the repair left
 
 In the first three cases `pagelend run` says that the core is incomplete, unless it has exited before.
 

@@ -2,6 +2,7 @@
 #include <sys/prctl.h>
 
 #include "agent/anchors.h"
+#include "agent/core_limit.h"
 #include "agent/files.h"
 #include "agent/grant.h"
 #include "agent/guards.h"
@@ -151,6 +152,7 @@ void before_own_filter() {
 }
 
 long on_prctl(int option, long a, long b, long c, long d) {
+  if (option == PR_SET_DUMPABLE) return on_set_dumpable(a);
   if (option == PR_SET_SECCOMP) before_own_filter();
   return sys(SYS_prctl, option, option == kSetMemoryMerge ? 0 : a, b, c, d);
 }

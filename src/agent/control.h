@@ -218,6 +218,22 @@ struct LayoutCall {
   std::atomic<State> state;
 };
 
+/// See core_limit.h.
+struct Core {
+  /// Where the machine's `core_pattern` sends cores.
+  enum class Sink : uint8_t { file, pipe, socket };
+  enum class State : uint8_t {
+    ordinary,  ///< The process has never lacked a page.
+    withheld,
+    unwanted,  ///< It is withheld, but the program would have left none anyway.
+  };
+
+  /// Set by the node.
+  std::atomic<Sink> sink;
+  /// Set by the agent.
+  std::atomic<State> state;
+};
+
 struct Control {
   /// A small node uses only a part of each.
   static constexpr size_t kMaxOrders = 256;
@@ -258,28 +274,14 @@ struct Control {
   /// the agent's code with signals blocked, until a system call that it makes on its own stack.
   Range hook_stack;
   LayoutCall layout_call;
-  /// Set by the node, so that a core file shows whose it is.
-  uint64_t process;
-  /// Set by the agent, for a core file: where each half of a claimed order's dirty page is.
-  std::array<std::array<uint16_t, 2>, kMaxOrders> places;
-  static constexpr uint16_t kAtHome = 0;
-  static constexpr uint16_t kInBuffer = 1;
-  /// This and those above it number the halves of the staging area.
-  static constexpr uint16_t kFirstStaged = 2;
   /// Set by the agent: how often code from a file has been loaded. The thread that counts then
   /// waits at the gate, so the code cannot run during a hold that has not seen the count.
   std::atomic<uint32_t> loads_of_code;
   /// Set by the agent: threads that are inside exec, so that what ends the process next may be
   /// another program's doing.
   std::atomic<uint32_t> execs;
+  Core core;
   alignas(kOsPageBytes) std::array<std::byte, kBufferBytes> buffer;
-  /// Nobody uses it, so it has a page only once the kernel has read it for a core. A daemon of
-  /// 0.2.0 makes no room for it.
-  std::array<std::byte, kOsPageBytes> canary;
-
-  volatile uint16_t& place_of(const Order& order, uintptr_t half) {
-    return places[&order - orders.data()][half / kOsPageBytes % 2];
-  }
 };
 static_assert(offsetof(Control, buffer) == 3 * kOsPageBytes, "a running agent has it there");
 

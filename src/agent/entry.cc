@@ -152,6 +152,7 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_shmat: return to(on_shmat);
     case SYS_arch_prctl: return to(on_arch_prctl);
     case SYS_rt_sigaction: return to(on_rt_sigaction);
+    case SYS_getrlimit: return to(on_getrlimit);
     case SYS_setrlimit: return to(on_setrlimit);
     case SYS_prlimit64: return to(on_prlimit);
     case SYS_setuid: case SYS_setreuid: case SYS_setresuid: case SYS_setgid: case SYS_setregid:
@@ -224,6 +225,7 @@ void start_agent(int count, char** arguments, char** environment) {
       redirect<on_syscall>("syscall"),
       redirect<on_shmat>("shmat"),
       redirect<on_arch_prctl>("arch_prctl"),
+      redirect<on_getrlimit>("getrlimit"),
       redirect<on_setrlimit>("setrlimit"),
       redirect<on_prlimit>("prlimit"),
       redirect<on_truncate>("truncate"),

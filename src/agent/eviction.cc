@@ -137,7 +137,6 @@ void Eviction::carry_out(std::span<Order> orders) {
   size_t count = 0;
   for (Order& order : orders) {
     if (order.events != 0) order.leave_posted(State::cancelled);
-    process->control->places[&order - orders.data()] = {Control::kAtHome, Control::kAtHome};
     if (!order.leave_posted(State::claimed)) continue;
     for (uintptr_t half = order.range.start; half < order.range.end; half += kOsPageBytes) {
       room[count++] = {&order, half};
@@ -269,7 +268,6 @@ long Eviction::try_to_put_back(Victim& victim) {
     if (result == 0 && !emptied && is_read_only(victim))
       write_protect(userfaultfd_, victim.range());
     victim.fate = emptied ? Fate::gone : Fate::put_back;
-    victim.place() = Control::kAtHome;
     return result;
   }
 }

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include "agent/core_limit.h"
 #include "agent/environment.h"
 #include "agent/guards.h"
 #include "agent/hooks.h"
@@ -22,9 +23,11 @@ long execute(int folder, const char* path, char* const* arguments, char* const* 
   const bool is_attached =
       process != nullptr && process->control != nullptr && process->pid == sys(SYS_getpid);
   if (is_attached) ++process->control->execs;
+  release_core_limit();
   const long result = folder == AT_FDCWD && flags == 0
                           ? sys(SYS_execve, path, arguments, environment)
                           : sys(SYS_execveat, folder, path, arguments, environment, flags);
+  reclaim_core_limit();
   if (is_attached) --process->control->execs;
   return result;
 }

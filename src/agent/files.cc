@@ -7,6 +7,7 @@
 #include <span>
 
 #include "agent/anchors.h"
+#include "agent/core_limit.h"
 #include "agent/grant.h"
 #include "agent/offer.h"
 #include "agent/split_remap.h"
@@ -89,6 +90,7 @@ bool try_to_page(const Session& session, Range mapping, Range range, int fd, off
                             ? opened
                             : session.call(job::Call::Kind::map_file, from,
                                            offset + (shared ? job::Call::kSharedMapping : 0));
+  if (paged == 0) withhold_core(session);
   session.change_layout(from, range, [=] {
     // A debugger that looked before the node had the range has left zeros there.
     const bool moved = paged == 0 && !failed(advise(from, MADV_DONTNEED)) && !is_orphan() &&

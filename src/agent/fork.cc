@@ -1,5 +1,6 @@
 #include <linux/sched.h>
 
+#include "agent/core_limit.h"
 #include "agent/futexes.h"
 #include "agent/grant.h"
 #include "agent/held_pages.h"
@@ -57,6 +58,7 @@ long after_fork(long child) {
   if (child < 0) return child;
   if (process->control == nullptr) {
     if (process->owner == 0) process->owner = sys(SYS_getpid);
+    inherit_core_limit();
     forget_inherited_lines();
   }
   Session().change_layout({}, job::kEverywhere, [] { return 0; });
@@ -69,6 +71,7 @@ bool before_clone(uint64_t flags, uintptr_t child_id) {
   const bool forks = (flags & CLONE_VM) == 0;
   // A stub needs the thread's own storage. Such a child may share its parent's, or have none.
   if (!forks) end_lines();
+  if ((flags & (CLONE_VM | CLONE_THREAD | CLONE_VFORK)) == CLONE_VM) before_separate_limit();
   if ((flags & (CLONE_FILES | CLONE_VM)) != 0 && (flags & (CLONE_THREAD | CLONE_VFORK)) == 0)
     imports_files = false;
   forks ? before_fork() : attach_now();

@@ -3,6 +3,7 @@
 #include <asm/prctl.h>
 #include <sys/shm.h>
 
+#include "agent/core_limit.h"
 #include "agent/files.h"
 #include "agent/lines.h"
 #include "agent/process.h"
@@ -61,11 +62,17 @@ long on_rt_sigaction(int number, const void* action, void* before, size_t mask_b
   return sys(SYS_rt_sigaction, number, action, before, mask_bytes);
 }
 
+long on_getrlimit(int resource, rlimit* limit) {
+  return limit != nullptr ? on_prlimit(0, resource, nullptr, limit) : -EFAULT;
+}
+
 long on_setrlimit(int resource, const rlimit* limit) {
   return on_prlimit(0, resource, limit, nullptr);
 }
 
 long on_prlimit(int pid, int resource, const rlimit* limit, rlimit* before) {
+  if (resource == RLIMIT_CORE && (pid == 0 || pid == sys(SYS_getpid)))
+    return on_core_limit(limit, before);
   const auto set = [=] { return sys(SYS_prlimit64, pid, resource, limit, before); };
   if (limit != nullptr && resource == RLIMIT_NOFILE) before_descriptor_limit(pid, limit);
   const bool bounds_memory = limit != nullptr && (resource == RLIMIT_AS || resource == RLIMIT_DATA);

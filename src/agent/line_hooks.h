@@ -11,6 +11,7 @@ namespace pagelend::agent {
 long on_shmat(int segment, uintptr_t address, int flags);
 long on_arch_prctl(int option, uintptr_t address);
 long on_rt_sigaction(int number, const void* action, void* before, size_t mask_bytes);
+long on_getrlimit(int resource, rlimit* limit);
 long on_setrlimit(int resource, const rlimit* limit);
 long on_prlimit(int pid, int resource, const rlimit* limit, rlimit* before);
 

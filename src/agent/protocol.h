@@ -101,11 +101,6 @@ enum class Kind : uint32_t {
   // with
   // `done`, whose `number` is 1 if it stays.
   exited,  ///< `number` is the command's status, as from waitpid.
-  /// From the node: a socket with the pages that the core file of the pid `process` lacks. From
-  /// the keeper: `number` is 1 if a file is complete now, and `process` if it is the command's.
-  core,
-  /// From the node: that may come for this `process`, until `let_go`. From the keeper: it has come.
-  expect_core,
 };
 
 /// One datagram starts with this. Text may follow it, and one descriptor may come with it.

@@ -2,6 +2,7 @@
 // takes many system calls, so it is done only where nothing can come between them.
 
 #include "agent/reads.h"
+#include "agent/core_limit.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -72,6 +73,7 @@ Imported import(Range slice, uint64_t position) {
   const Session session;
   const Imported none{{slice.start, slice.start}};
   if (!refuse_raw_guards()) return none;
+  withhold_core(session);
   expect_paged_file(slice);
   const int64_t answer = session.call(job::Call::Kind::import, slice, position);
   if (answer <= 0) return none;

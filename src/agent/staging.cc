@@ -115,7 +115,6 @@ bool free_and_copy(std::span<Victim*> dirty, const int (&pipe)[2]) {
     count = held / kOsPageBytes;
     for (size_t i = 0; i < count; ++i) to[i] = {dirty[i]->copy(), kOsPageBytes};
     if (sys(SYS_readv, pipe[0], to, count) != held) return false;
-    for (const Victim* victim : dirty.first(count)) victim->place() = job::Control::kInBuffer;
     dirty = dirty.subspan(count);
   }
   return true;
@@ -136,8 +135,6 @@ bool free_and_copy(std::span<Victim*> dirty) {
 std::byte* Victim::copy() const {
   return &process->control->buffer[order->offset + (address - order->range.start)];
 }
-
-volatile uint16_t& Victim::place() const { return process->control->place_of(*order, address); }
 
 Staging::Staging(int userfaultfd, int guard) : userfaultfd_(userfaultfd), guard_(guard) {
   allow_every_key();
@@ -179,15 +176,11 @@ long Staging::take(std::span<Victim> run) {
   long bytes = -EAGAIN;
   // A place in which a reader has left a page is passed over.
   for (; used_bytes_[zone] + from.bytes() <= kZoneBytes; used_bytes_[zone] += kOsPageBytes) {
-    uint16_t place =
-        job::Control::kFirstStaged + (used(zone).end - all_staging().start) / kOsPageBytes;
-    for (const Victim& victim : run) victim.place() = place++;
     bytes = move(userfaultfd_, from, used(zone).end);
     if (bytes != -EEXIST) break;
     littered_ = true;
   }
   const std::span taken = run.first(std::max(bytes, 0L) / kOsPageBytes);
-  for (const Victim& victim : run.subspan(taken.size())) victim.place() = job::Control::kAtHome;
   if (bytes < 0) return bytes == -EEXIST ? -EAGAIN : bytes;
   for (Victim& victim : taken) {
     victim.staged = reinterpret_cast<std::byte*>(used(zone).end);
@@ -296,8 +289,6 @@ void Staging::release_by_migration(std::span<Victim> victims, Zone zone, int& ca
     if (!is_wanted(victim)) continue;
     // A child that is forked before a page is back gets this copy.
     if (zone == kDirty) std::memcpy(victim.copy(), victim.staged, kOsPageBytes);
-    std::atomic_signal_fence(std::memory_order_seq_cst);
-    victim.place() = job::Control::kInBuffer;
     const size_t half = (address_of(victim.staged) - range.start) / kOsPageBytes;
     if (alone && !passed_over[half]) victim.fate = Fate::gone;
   }

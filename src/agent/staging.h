@@ -23,8 +23,6 @@ struct Victim {
   Range range() const { return {address, address + kOsPageBytes}; }
   /// Where the node expects its bytes.
   std::byte* copy() const;
-  /// As in Control::places.
-  volatile uint16_t& place() const;
 
   job::Order* order;
   uintptr_t address;

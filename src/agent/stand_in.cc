@@ -2,6 +2,7 @@
 
 #include <sys/resource.h>
 
+#include "agent/core_limit.h"
 #include "agent/files.h"
 #include "agent/libraries.h"
 #include "agent/link.h"
@@ -80,6 +81,7 @@ void place_stand_in(job::StandIn& request, int image, int userfaultfd) {
   sys(SYS_close, image);
   if (failed(spare)) return;
   request.spare = pages_at(spare, bytes);
+  withhold_core();
   const Marks marks(request.range);
   uffdio_register watch{.range = {request.spare.start, bytes},
                         .mode = UFFDIO_REGISTER_MODE_MISSING | UFFDIO_REGISTER_MODE_WP |

@@ -10,6 +10,7 @@
 #include <optional>
 #include <span>
 
+#include "agent/core_limit.h"
 #include "agent/eviction.h"
 #include "agent/files.h"
 #include "agent/folder.h"
@@ -214,6 +215,7 @@ bool carry_out_batch(const Link::Received& request, Eviction& eviction) {
   }
   follow_takeover();
   const std::scoped_lock lock(process->layout);
+  withhold_core();
   if (!eviction.hides_writes(orders)) {
     eviction.carry_out(orders);
     if (!eviction.hides_writes(orders)) return true;
@@ -267,6 +269,7 @@ bool serve(const Link& link, const Userfaultfds& fds) {
         continue;
       case Kind::accepted:
         anchor_userfaultfds(request.fd);
+        review_core_limit();
         let_program_start();
         continue;
       case Kind::unsupervised:
@@ -280,6 +283,7 @@ bool serve(const Link& link, const Userfaultfds& fds) {
         continue;
       case Kind::idle:
         follow_identity();
+        review_core_limit();
         threads.exit_if_alone();
         continue;
       default:

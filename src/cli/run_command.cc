@@ -15,7 +15,7 @@
 #include "cli/run_supervisor.h"
 #include "cli/target.h"
 #include "config/units.h"
-#include "pager/cores/core_files.h"
+#include "pager/jobs/core_notes.h"
 
 namespace pagelend {
 namespace {
@@ -128,19 +128,25 @@ void say_what_agents_could_not(const nlohmann::json& report) {
   }
 }
 
-bool has_incomplete_core(const nlohmann::json& report) {
-  const nlohmann::json notes = report.value("notes", nlohmann::json::array());
-  return std::ranges::count(notes, pager::kIncompleteCore) > 0;
+bool has_note(const nlohmann::json& report, const char* note) {
+  return std::ranges::count(report.value("notes", nlohmann::json::array()), note) > 0;
 }
 
-// The node misses a quick dump if the program has only just allowed it.
-void note_cores(nlohmann::json& report, const Supervisor::Ending& ending) {
-  const bool was_paged = report.value("/faults/local"_json_pointer, uint64_t{0}) > 0 ||
-                         report.value("/evictions/dirty"_json_pointer, uint64_t{0}) > 0;
-  const bool was_missed = was_paged && WIFSIGNALED(ending.wait_status) &&
-                          WCOREDUMP(ending.wait_status) && !ending.has_tried_core;
-  if ((was_missed || ending.has_incomplete_core) && !has_incomplete_core(report))
-    report["notes"].push_back(pager::kIncompleteCore);
+// A shell passes a crash on as its exit status.
+void note_cores(nlohmann::json& report, int wait_status) {
+  if (!has_note(report, pager::kUnseenEnd)) return;
+  auto& notes = report["notes"].get_ref<nlohmann::json::array_t&>();
+  std::erase(notes, pager::kUnseenEnd);
+  const bool has_crashed = WIFEXITED(wait_status)
+                               ? pager::dumps_core(WEXITSTATUS(wait_status) - 128)
+                               : pager::has_crashed_without_core(wait_status);
+  if (has_crashed && !has_note(report, pager::kNoCore)) notes.emplace_back(pager::kNoCore);
+}
+
+void say_what_became_of_cores(const nlohmann::json& report) {
+  for (const char* note : {pager::kNoCore, pager::kIncompleteCore}) {
+    if (has_note(report, note)) agent::say({note});
+  }
 }
 
 Fd open_report(const RunOptions& options) {
@@ -158,18 +164,18 @@ void save(const nlohmann::json& report, const Fd& file) {
 void write_report(nlohmann::json report, const Supervisor::Ending& ending, const Fd& file) {
   report["wall_s"] = std::chrono::duration<double>(ending.wall).count();
   report["exit_status"] = exit_status_of(ending);
-  note_cores(report, ending);
+  note_cores(report, ending.wait_status);
   if (!ending.failure.empty()) {
     report["error"] = ending.failure;
     say_what_agents_could_not(report);
     agent::say({"the job was ended: ", printable(ending.failure).c_str()});
-    if (has_incomplete_core(report)) agent::say({pager::kIncompleteCore});
+    say_what_became_of_cores(report);
   } else if (isatty(STDERR_FILENO) != 0 && report.contains("faults")) {
     (void)std::fputs(summary_of_job(report).c_str(), stderr);
   } else {
     say_what_agents_could_not(report);
     if (ending.wait_status != 0) give_sizing_advice(report);
-    if (has_incomplete_core(report)) agent::say({pager::kIncompleteCore});
+    say_what_became_of_cores(report);
   }
   save(report, file);
 }

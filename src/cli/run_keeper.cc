@@ -5,7 +5,8 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
-#include "cli/run_core_file.h"
+#include <set>
+
 #include "cli/run_descendants.h"
 #include "cli/run_inheritance.h"
 #include "os/descriptor_limit.h"
@@ -30,7 +31,6 @@ void Keeper::live(const std::function<Relay::Started()>& start) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   try {
     started_ = start();
-    command_ = started_.command;
   } catch (const std::system_error& error) {
     fail(error.what());
   }
@@ -38,7 +38,7 @@ void Keeper::live(const std::function<Relay::Started()>& start) {
   setsid();
   prctl(PR_SET_NAME, "page-keeper");
   follow_command();
-  const bool stays = has_work();
+  const bool stays = has_processes();
   if (stays) let_go_of_run();
   send_parcel(links_.run, {.kind = Kind::done, .number = stays ? 1U : 0U});
   if (stays) stay();
@@ -53,17 +53,12 @@ void Keeper::follow_command() {
   finish_ = {.kind = Kind::finish, .number = has_children_ ? 1U : 0U};
   tell_finish();
   while (awaits_report_) wait(kForEver);
-  await_cores();
   links_.run_process = links_.questions = -1;
   // If we stay, nobody's `wait` learns of the command's use of resources.
   const auto end = std::chrono::steady_clock::now() + kGrace;
-  while (failure_.empty() && has_work() && std::chrono::steady_clock::now() < end) wait(1);
+  while (failure_.empty() && has_processes() && std::chrono::steady_clock::now() < end) wait(1);
   if (!failure_.empty()) kill_descendants();
   reap();
-}
-
-void Keeper::await_cores() {
-  while (!core_writers_.empty() && failure_.empty() && links_.run_process >= 0) wait(kForEver);
 }
 
 // A daemon answers the first before it reads the second. If it dies in between, the holder finds
@@ -83,7 +78,7 @@ void Keeper::let_go_of_run() {
 
 void Keeper::stay() {
   close(std::exchange(links_.run, -1));
-  while (has_work()) {
+  while (has_processes()) {
     wait(has_children_ && failure_.empty() ? kForEver : kLookMilliseconds);
     if (!failure_.empty()) kill_descendants(failure_);
     reap();
@@ -116,13 +111,6 @@ void Keeper::on_node() {
   const job::Message& message = parcel->message;
   if (message.kind == Kind::hold) hold(message.process, std::move(parcel->fd));
   if (message.kind == Kind::let_go) userfaults_.erase(message.process);
-  if (message.kind == Kind::expect_core) expected_cores_.insert(message.process);
-  if (message.kind == Kind::let_go) expected_cores_.erase(message.process);
-  // If the command has left nobody, the report comes after each Kind::core.
-  if (message.kind == Kind::resume ||
-      (message.kind == Kind::report && finish_ && finish_->number == 0))
-    expected_cores_.clear();
-  if (message.kind == Kind::core) complete_core(*parcel);
   if (message.kind == Kind::refused) fail(parcel->text);
   if (message.kind == Kind::resume && finish_) tell_finish();
   if (message.kind == Kind::report && awaits_report_) {
@@ -137,20 +125,6 @@ void Keeper::hold(uint64_t process, Fd userfault) {
   const bool has_room = std::cmp_less(userfault.get(), raise_descriptor_limit() / 2);
   if (userfault && (has_room || links_.parked_files < 0))
     userfaults_.emplace(process, std::move(userfault));
-}
-
-// The file may be large, and its server may hang.
-void Keeper::complete_core(const pager::Parcel& parcel) {
-  const pid_t writer = fork();
-  if (writer == 0) {
-    prctl(PR_SET_NAME, "page-core");
-    close_all_but({parcel.fd.get()});
-    _exit(complete_core_file(parcel.fd.get(), parcel.text) ? 0 : 1);
-  }
-  send_parcel(links_.run, {.kind = Kind::expect_core});
-  if (writer < 0) return void(send_parcel(links_.run, {.kind = Kind::core}));
-  has_children_ = true;
-  core_writers_[writer] = std::cmp_equal(parcel.message.process, command_);
 }
 
 void Keeper::on_run() { exit_seen_ = !pager::receive_parcel(links_.run) && errno != EAGAIN; }
@@ -187,11 +161,6 @@ void Keeper::reap() {
     if (child == started_.relay) {
       started_.relay = 0;
       if (WIFSIGNALED(status)) fail("its relay was killed");
-    }
-    if (const auto writer = core_writers_.extract(child)) {
-      send_parcel(links_.run, {.kind = Kind::core,
-                               .process = writer.mapped() ? 1U : 0U,
-                               .number = status == 0 ? 1U : 0U});
     }
     if (child != started_.command) continue;
     started_.command = 0;

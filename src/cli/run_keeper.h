@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <map>
-#include <set>
 
 #include "cli/run_launch.h"
 #include "cli/run_relay.h"
@@ -45,8 +44,6 @@ class Keeper {
   void wait(int milliseconds);
   void on_node();
   void hold(uint64_t process, Fd userfault);
-  void complete_core(const pager::Parcel& parcel);
-  void await_cores();
   void on_run();
   void on_signal();
   void on_run_killed();
@@ -56,17 +53,9 @@ class Keeper {
   void continue_command_if_due();
   void refuse_faults();
   bool has_processes() const;
-  bool has_work() const {
-    return has_processes() || (!expected_cores_.empty() && failure_.empty());
-  }
 
   Links links_;
   std::map<uint64_t, pager::Userfault> userfaults_;
-  /// Our children that complete core files, and whether each has the command's.
-  std::map<pid_t, bool> core_writers_;
-  /// The node may yet send pages for the core files of these processes.
-  std::set<uint64_t> expected_cores_;
-  pid_t command_ = 0;
   /// Each is zero once it has exited.
   Relay::Started started_;
   /// `pagelend run` has outlived the command, so it was not killed together with that.

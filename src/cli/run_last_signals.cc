@@ -1,6 +1,6 @@
 #include "cli/run_last_signals.h"
 
-#include <sys/resource.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <atomic>
@@ -41,8 +41,8 @@ void handle(int signal, void (*handler)(int)) {
 bool is_wait_cut_short() { return is_cut_short; }
 
 void die_of(int signal) {
-  const rlimit no_core{};
-  setrlimit(RLIMIT_CORE, &no_core);
+  // A limit of 0 would not keep a core from going to a program.
+  prctl(PR_SET_DUMPABLE, 0);
   (void)std::signal(signal, SIG_DFL);
   (void)raise(signal);
 }

@@ -97,7 +97,6 @@ Supervisor::Ending Supervisor::run(const Launch& launch) {
   if (is_in_doubt())
     ending_.failure = "a signal came before its node had confirmed that its files were unchanged";
   ending_.notes = census.notes();
-  ending_.has_incomplete_core |= unfinished_cores_ > 0;
   keep_status_through_signals(ending_.final_status());
   return ending_;
 }
@@ -141,10 +140,6 @@ void Supervisor::on_keeper(const pager::Parcel& parcel) {
   if (kind == Kind::refused && ending_.failure.empty()) ending_.failure = parcel.text;
   if (kind == Kind::report) ending_.report = parcel.text;
   has_report_ |= kind == Kind::report;
-  if (kind == Kind::expect_core) ++unfinished_cores_;
-  if (kind == Kind::core) --unfinished_cores_;
-  if (kind == Kind::core && parcel.message.number == 0) ending_.has_incomplete_core = true;
-  if (kind == Kind::core && parcel.message.process != 0) ending_.has_tried_core = true;
   done_ = kind == Kind::done;
   // Waiting makes the command's use of resources ours.
   if (done_ && parcel.message.number == 0) waitpid(keeper_, nullptr, 0);

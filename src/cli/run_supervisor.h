@@ -24,10 +24,6 @@ class Supervisor {
     std::string failure;
     /// What the Census has found.
     std::set<std::string> notes;
-    /// The keeper has seen to the command's core file.
-    bool has_tried_core = false;
-    /// It could not complete that, or another.
-    bool has_incomplete_core = false;
 
     /// How `pagelend run` is to end, as from waitpid.
     int final_status() const {
@@ -63,7 +59,6 @@ class Supervisor {
   Time started_;
   bool has_report_ = false;
   bool done_ = false;
-  int unfinished_cores_ = 0;
   Ending ending_;
 };
 

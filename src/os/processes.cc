@@ -15,8 +15,6 @@ namespace {
 
 /// The kernel's PF_EXITING.
 constexpr unsigned kExiting = 4;
-/// Its PF_SIGNALED.
-constexpr unsigned kSignalled = 0x400;
 
 std::vector<pid_t> tasks_in(const std::string& folder) {
   std::vector<pid_t> pids;
@@ -60,8 +58,6 @@ ProcessStat read_stat(const std::string& path) {
 }  // namespace
 
 bool ProcessStat::is_exiting() const { return state == 0 || (flags & kExiting) != 0; }
-
-bool ProcessStat::is_killed() const { return is_exiting() || (flags & kSignalled) != 0; }
 
 ProcessStat stat_of(pid_t process) { return read_stat(fmt::format("/proc/{}/stat", process)); }
 

@@ -30,8 +30,6 @@ struct ProcessStat {
   bool is_stopped() const { return state == 'T' || state == 't'; }
   /// This holds from before the process leaves its cgroup or closes its files.
   bool is_exiting() const;
-  /// It has taken a fatal signal, as all threads have before their process's core is written.
-  bool is_killed() const;
   /// A process keeps its files open until its last thread has gone.
   bool has_ended() const { return state == 0 || state == 'X' || (state == 'Z' && threads <= 1); }
 };

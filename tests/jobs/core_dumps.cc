@@ -1,10 +1,11 @@
-// Each that dumps core first prints the address of a table of kOverflow bytes.
+// Each crashes, or starts a program that does.
 
+#include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
-#include <fstream>
-#include <thread>
+#include <atomic>
 
 #include "kit.h"
 
@@ -12,125 +13,152 @@ namespace {
 
 using namespace kit;  // NOLINT(google-build-using-namespace)
 
-/// Word i of the table is then i + (pass << 32).
-void write_pass(char* table, uint64_t pass) {
-  for (size_t i = 0; i < kOverflow / 8; ++i)
-    reinterpret_cast<volatile uint64_t*>(table)[i] = i + (pass << 32U);
-}
+constexpr rlimit kAnyCore{RLIM_INFINITY, RLIM_INFINITY};
 
-char* shown(char* table) {
-  std::printf("%p\n", static_cast<void*>(table));
-  EXPECT(std::fflush(stdout) == 0);
-  return table;
-}
-
-// It is in the same place each time, and comes first in the file.
-char* make_table() {
+/// Word i of the table is i + (2 << 32). It is in the same place each time.
+char* make_table(size_t bytes = kOverflow) {
   char* table = reinterpret_cast<char*>(uintptr_t{1} << 44U);
-  EXPECT(mmap(table, kOverflow, kReadWrite, kAnonymous, -1, 0) == table);
-  write_pass(table, 1);
-  // The node has then had time for its first look, even on a crowded machine.
-  usleep(300'000);
-  write_pass(table, 2);
+  EXPECT(mmap(table, bytes, kReadWrite, kAnonymous, -1, 0) == table);
+  for (size_t i = 0; i < bytes / 8; ++i)
+    reinterpret_cast<volatile uint64_t*>(table)[i] = i + (uint64_t{2} << 32U);
   return table;
 }
 
-SCENARIO(dump_core) {
-  shown(make_table());
+bool is_limit(rlim_t soft, rlim_t hard) {
+  rlimit seen[4] = {};
+  EXPECT(getrlimit(RLIMIT_CORE, seen) == 0);
+  EXPECT(prlimit(getpid(), RLIMIT_CORE, nullptr, seen + 1) == 0);
+  EXPECT(syscall(SYS_getrlimit, RLIMIT_CORE, seen + 2) == 0);
+  EXPECT(syscall(SYS_prlimit64, 0, RLIMIT_CORE, nullptr, seen + 3) == 0);
+  return std::ranges::all_of(
+      seen, [=](rlimit each) { return each.rlim_cur == soft && each.rlim_max == hard; });
+}
+
+void expect_crash(pid_t child, bool has_core) {
+  const int status = status_of(child);
+  EXPECT(WIFSIGNALED(status) && (WCOREDUMP(status) != 0) == has_core);
+}
+
+SCENARIO(crash) {
+  make_table();
   std::abort();
 }
 
-SCENARIO(dump_core_in_a_forked_child) {
-  char* table = shown(make_table());
-  const pid_t child = start_child(std::abort);
-  write_pass(table, 3);
-  EXPECT(WCOREDUMP(status_of(child)));
+SCENARIO(crash_while_it_fits) {
+  make_table(4 * kMiB);
+  std::abort();
 }
 
-SCENARIO(dump_core_during_an_eviction) {
-  char* table = shown(make_table());
-  char* last = table + kOverflow - kMiB / 2;
-  madvise(last, kMiB / 2, MADV_PAGEOUT);
-  while (is_present(last)) {
-  }
+SCENARIO(crash_as_the_first_page_leaves) {
+  char* table = make_table(kMiB);
+  madvise(table, kMiB, MADV_PAGEOUT);
+  for (char* more = map(kOverflow); is_present(table); more += kHalf) *more = 1;
   __builtin_trap();
 }
 
-SCENARIO(dump_core_while_pages_arrive) {
-  char* table = shown(make_table());
-  madvise(table, kMiB / 2, MADV_PAGEOUT);
-  usleep(300'000);
-  std::thread(write_pass, table, 2).detach();
-  usleep(500);
-  std::abort();
-}
-
-SCENARIO(dump_core_with_a_mapped_file) {
+SCENARIO(crash_with_a_mapped_file) {
   const int writer = open("table", O_WRONLY | O_CREAT, 0644);
-  EXPECT(write(writer, make_table(), kOverflow) == kOverflow && close(writer) == 0);
-  const char* file = map(kOverflow, PROT_READ, MAP_PRIVATE, open("table", O_RDONLY));
-  EXPECT(file[kOverflow / 2 + 4] == 2);
-  shown(const_cast<char*>(file));
+  EXPECT(pwrite(writer, "x", 1, kOverflow - 1) == 1 && close(writer) == 0);
+  EXPECT(map(kOverflow, PROT_READ, MAP_PRIVATE, open("table", O_RDONLY))[kOverflow - 1] == 'x');
   std::abort();
 }
 
-SCENARIO(dump_core_without_the_table) {
-  EXPECT(madvise(shown(make_table()), kOverflow, MADV_DONTDUMP) == 0);
-  std::abort();
-}
-
-// The node sees the dump in /proc, and finds the agent silent.
-SCENARIO(dump_core_slowly) {
-  shown(make_table());
-  map(16384 * kMiB, kReadWrite, kAnonymous | MAP_NORESERVE)[0] = 1;
-  std::abort();
-}
-
-// The file is cut short, so the dump is over at once.
-SCENARIO(allow_a_core_and_dump_it) {
-  shown(make_table());
-  const rlimit limit{kMiB, kMiB};
-  EXPECT(setrlimit(RLIMIT_CORE, &limit) == 0);
-  std::abort();
-}
-
-SCENARIO(start_a_program_that_dumps_core) {
+SCENARIO(crash_in_a_forked_child) {
   make_table();
-  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
-  std::getchar();
+  expect_crash(start_child(std::abort), false);
+}
+
+SCENARIO(crash_in_a_child_of_a_raw_fork) {
+  const SystemCall call = from_library();
+  make_table();
+  const auto child = static_cast<pid_t>(call(SYS_fork, nullptr, 0, 0, 0, 0));
+  if (child == 0) __builtin_trap();
+  expect_crash(child, false);
+}
+
+SCENARIO(crash_in_an_earlier_child_that_shares_the_memory) {
+  static std::atomic<bool> is_due;
+  alignas(16) static char stack[16 * kHalf];
+  const auto crash = [](void* /*unused*/) -> int {
+    while (!is_due) sched_yield();
+    __builtin_trap();
+  };
+  const pid_t child = clone(crash, std::end(stack), CLONE_VM | SIGCHLD, nullptr);
+  make_table();
+  EXPECT(prctl(PR_SET_DUMPABLE, 1) == 0);
+  is_due = true;
+  expect_crash(child, false);
+}
+
+SCENARIO(crash_after_setting_its_limit) {
+  make_table();
+  EXPECT(is_limit(RLIM_INFINITY, RLIM_INFINITY));
+  rlimit limit{0, RLIM_INFINITY};
+  EXPECT(setrlimit(RLIMIT_CORE, &limit) == 0 && is_limit(0, RLIM_INFINITY));
+  limit = {kMiB, RLIM_INFINITY};
+  EXPECT(prlimit(0, RLIMIT_CORE, &limit, &limit) == 0 && limit.rlim_cur == 0);
+  limit = {2, 1};
+  EXPECT(setrlimit(RLIMIT_CORE, &limit) == -1 && errno == EINVAL);
+  EXPECT(syscall(SYS_setrlimit, RLIMIT_CORE, 8) == -1 && errno == EFAULT);
+  EXPECT(is_limit(kMiB, RLIM_INFINITY));
+  limit = {kOverflow, 2 * kOverflow};
+  EXPECT(syscall(SYS_setrlimit, RLIMIT_CORE, &limit) == 0 && is_limit(kOverflow, 2 * kOverflow));
+  EXPECT(prctl(PR_GET_DUMPABLE) == 1);
+  std::abort();
+}
+
+SCENARIO(crash_after_forbidding_cores) {
+  make_table();
+  const rlimit none{};
+  EXPECT(setrlimit(RLIMIT_CORE, &none) == 0 && is_limit(0, 0));
+  std::abort();
+}
+
+SCENARIO(crash_after_becoming_undumpable) {
+  make_table();
+  EXPECT(prctl(PR_SET_DUMPABLE, 0) == 0);
+  std::abort();
+}
+
+SCENARIO(crash_after_a_failed_exec) {
+  make_table();
+  EXPECT(execl("./missing", "missing", nullptr) == -1);
+  std::abort();
+}
+
+SCENARIO(crash_right_after_a_raw_raise) {
+  const SystemCall call = from_library();
+  make_table();
+  EXPECT(call(SYS_setrlimit, reinterpret_cast<void*>(RLIMIT_CORE),
+              reinterpret_cast<long>(&kAnyCore), 0, 0, 0) == 0);
+  std::abort();
+}
+
+SCENARIO(exec_a_program_that_crashes) {
+  make_table();
   execl("./crash", "crash", nullptr);
 }
 
-SCENARIO(start_it_by_a_raw_call) {
-  const SystemCall call = from_library();
+SCENARIO(fork_a_program_that_crashes) {
+  make_table();
+  expect_crash(start_child([] { execl("./crash", "crash", nullptr); }), true);
+}
+
+SCENARIO(spawn_a_program_that_crashes) {
+  make_table();
+  char path[] = "./crash";
+  char* const words[] = {path, nullptr};
+  pid_t child = 0;
+  EXPECT(posix_spawn(&child, path, nullptr, nullptr, words, environ) == 0);
+  expect_crash(child, true);
+}
+
+SCENARIO(wait_to_crash) {
   make_table();
   dprintf(STDOUT_FILENO, "ready %d\n", getpid());
   std::getchar();
-  char path[] = "./crash";
-  call(SYS_execve, path, 0, 0, 0, 0);
-}
-
-SCENARIO(wait_to_dump_core) {
-  char* table = make_table();
-  dprintf(STDOUT_FILENO, "ready %d\n", getpid());
-  shown(table);
-  pause();
-}
-
-SCENARIO(make_a_table) { make_table(); }
-
-SCENARIO(read_all_shared_memory) {
-  make_table();
-  std::ifstream maps("/proc/self/maps");
-  size_t pages = 0;
-  for (std::string line; std::getline(maps, line);) {
-    if (line.find(" rw-s ") == std::string::npos) continue;
-    const uintptr_t end = std::stoull(line.substr(line.find('-') + 1), nullptr, 16);
-    for (uintptr_t at = std::stoull(line, nullptr, 16); at < end; at += kHalf, ++pages)
-      std::ignore = char{*reinterpret_cast<volatile char*>(at)};
-  }
-  EXPECT(pages > 0);
-  sleep(2);
+  EXPECT(setrlimit(RLIMIT_CORE, &kAnyCore) == 0);
+  std::abort();
 }
 
 }  // namespace

@@ -2,11 +2,13 @@
 
 import json
 import shutil
+import signal
+import subprocess
 from pathlib import Path
 
 import pytest
 from guest import AS_NOBODY, BUILD, KERNEL, attempt, needs_the_agent, shell
-from test_core_files import INCOMPLETE, count_wrong_pages, dump_core
+from test_core_files import NO_CORE, assert_is_whole
 from test_one_copy import AT, CONTENT, SUM, WRITE, Reader, ask_all
 
 from pagelend.cluster import wait_for
@@ -48,31 +50,52 @@ def set_core_pattern():
 
 
 @needs_the_agent
-@pytest.mark.parametrize("pattern", ["core.%e.%p", "{}/%u/100%%-%t", "|/bin/dd of=/dev/null"])
-def test_a_core_file_is_found_by_any_pattern_and_a_piped_core_is_said_to_be_incomplete(
-    set_core_pattern, start_cluster, work, pattern
-):
-    (work / "0").mkdir()
-    set_core_pattern(pattern.format(work))
-    cluster = start_cluster(3, "16M")
-    scenarios = shutil.copy(BUILD / "job_scenarios", work)
-    done = dump_core(cluster, work, scenarios, "dump_core", "{}; true")
-    assert (INCOMPLETE in done.stderr) == pattern.startswith("|")
-    if not pattern.startswith("|"):
-        next(work.glob("core.*") if pattern.startswith("core") else work.glob("0/*")).rename(
-            work / "core"
-        )
-        assert count_wrong_pages(work, done) == 0
+@pytest.mark.parametrize("user", ["", AS_NOBODY], ids=["root", "nobody"])
+@pytest.mark.parametrize(
+    "limit, name",
+    [
+        ("unlimited", "crash"),
+        ("0", "crash"),
+        ("unlimited", "crash_after_forbidding_cores"),
+    ],
+)
+def test_a_piped_core_is_whole_or_absent(set_core_pattern, start_cluster, work, user, limit, name):
+    """The kernel pipes a core whatever the limit, unless that is one byte."""
+    set_core_pattern(f"|/bin/dd of={work}/core status=none")
+    cluster, scenarios = start_cluster(3, "16M"), shutil.copy(BUILD / "job_scenarios", work)
+
+    def crash_in(scenario):
+        job = " ".join(cluster.job(0, [scenarios, scenario], work / "report"))
+        done = attempt(f"ulimit -c {limit}; exec {user} {job}", cwd=work)
+        wait_for(lambda: attempt("pgrep -x dd").returncode != 0, "the core's end")
+        assert done.returncode == -signal.SIGABRT, done
+        return done.stderr
+
+    errors = crash_in(name)
+    assert json.loads((work / "report").read_text())["evictions"]["dirty"] > 0
+    assert not (work / "core").exists()
+    assert NO_CORE.search(errors) if (limit, name) == ("unlimited", "crash") else errors == ""
+    assert crash_in("crash_while_it_fits") == ""
+    assert_is_whole(work / "core")
 
 
 @needs_the_agent
-@pytest.mark.xfail(strict=True, reason="the kernel writes zeros into the pipe")
-def test_a_piped_core_has_the_evicted_pages(set_core_pattern, start_cluster, work):
-    set_core_pattern(f"|/bin/dd of={work}/core")
-    scenarios = shutil.copy(BUILD / "job_scenarios", work)
-    done = dump_core(start_cluster(3, "16M"), work, scenarios, "dump_core", "{}; true")
-    wait_for(lambda: attempt("pgrep -x dd").returncode != 0, "the core's end")
-    assert count_wrong_pages(work, done) == 0
+@pytest.mark.parametrize(
+    "pattern, is_traceable", [("|/bin/dd of=/dev/null", True), ("@/run/cores", False)]
+)
+def test_only_a_socket_shuts_debuggers_out(
+    set_core_pattern, start_cluster, work, pattern, is_traceable
+):
+    """No limit stops a socket. A kernel before 6.16 takes that pattern for a file's name."""
+    set_core_pattern(pattern)
+    cluster, scenarios = start_cluster(3, "16M"), shutil.copy(BUILD / "job_scenarios", work)
+    command = " ".join(cluster.job(0, [scenarios, "wait_to_crash"]))
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
+    with subprocess.Popen(f"ulimit -c 0; {AS_NOBODY} {command}", shell=True, **pipes) as job:
+        pid = job.stdout.readline().split()[1]
+        assert (
+            attempt(f"{AS_NOBODY} cat /proc/{pid}/auxv >/dev/null").returncode == 0
+        ) == is_traceable
 
 
 @pytest.fixture

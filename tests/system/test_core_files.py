@@ -1,35 +1,28 @@
-"""A paged process's core file has its evicted pages, or else is said to be incomplete."""
+"""A core is whole or absent: a process that lacks a page leaves none, and its user is told."""
 
 import array
-import contextlib
-import fcntl
-import json
 import os
 import re
 import resource
-import shutil
 import signal
 import struct
-import subprocess
-import sys
-import time
 from pathlib import Path
 
 import pytest
-from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, parent_of, run, run_job, start_job
-from tracer import Tracer
+from pager_kit import MIB, TIMEOUT, copy_job_program, is_gone, run, run_job, start_job
 
 from pagelend.cluster import wait_for
 
+ANY_CORE = (resource.RLIM_INFINITY, resource.RLIM_INFINITY)
 pytestmark = pytest.mark.skipif(
     Path("/proc/sys/kernel/core_pattern").read_text() != "core\n"
     or resource.getrlimit(resource.RLIMIT_CORE)[1] != resource.RLIM_INFINITY,
     reason="needs plain core files",
 )
+NO_CORE = re.compile(r"^pagelend: a process crashed and left no core.* --swap$", re.MULTILINE)
 INCOMPLETE = "pagelend: a core file of this job is incomplete"
-KERNEL = tuple(int(part) for part in re.findall(r"\d+", os.uname().release)[:2])
-UNNOTED = pytest.mark.xfail(strict=False, reason="a raw exec leaves no note")
-WORDS = 32 * MIB // 8
+SHOWS_HOW_THE_REAPED_ENDED = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 15)
+TABLE = 1 << 44
 
 
 @pytest.fixture
@@ -37,253 +30,159 @@ def cluster(start_cluster):
     return start_cluster(4, memory="16M", disk="none", net_delay=0, restart_wait="5m")
 
 
-def dump_core(cluster, work, scenarios, name, script="exec {}", limit="unlimited", **options):
+def crash(cluster, work, scenarios, name, script="exec {}", limit="unlimited", **options):
     script = f"ulimit -c {limit} && " + script.format(f"{scenarios} {name}")
-    done, report = run_job(cluster, work, ["sh", "-c", script], **options)
+    return run_job(cluster, work, ["sh", "-c", script], **options)
+
+
+def crash_with_pages_out(*arguments, **options):
+    done, report = crash(*arguments, **options)
     assert report["evictions"]["dirty"] > 0
     return done
 
 
-def table_in_core(work, done):
-    """The words that a debugger finds in the file at the address that the job has printed."""
-    start, table = int(done.stdout.split()[0], 16), bytearray(8 * WORDS)
-    (path,) = work.glob("core*")
-    with path.open("rb") as core:
-        headers, count = struct.unpack("32xQ16xH", core.read(58))
-        core.seek(headers)
-        for kind, offset, address, size in struct.iter_unpack("I4xQQ8xQ16x", core.read(56 * count)):
-            first, end = max(start, address), min(start + len(table), address + size)
+def start_waiting(cluster, work, scenarios, limit="unlimited", then="exit"):
+    script = f"ulimit -c {limit}; {scenarios} wait_to_crash; {then}"
+    return start_job(cluster, ["sh", "-c", script], cwd=work)
+
+
+def assert_is_whole(core, size=4 * MIB):
+    """Reads the job's table as a debugger does."""
+    table = bytearray(size)
+    with core.open("rb") as file:
+        headers, count = struct.unpack("32xQ16xH", file.read(58))
+        file.seek(headers)
+        for kind, offset, address, held in struct.iter_unpack("I4xQQ8xQ16x", file.read(56 * count)):
+            first, end = max(TABLE, address), min(TABLE + size, address + held)
             if kind == 1 and first < end:
-                core.seek(offset + first - address)
-                table[first - start : end - start] = core.read(end - first)
-    return array.array("Q", table)
+                file.seek(offset + first - address)
+                table[first - TABLE : end - TABLE] = file.read(end - first)
+    is_right = table == array.array("Q", range(2 << 32, (2 << 32) + size // 8)).tobytes()
+    assert is_right
 
 
-def page_at(word):
-    return array.array("Q", range(word + (2 << 32), word + (2 << 32) + 512))
+def assert_is_said_to_be_absent(work, errors):
+    assert not list(work.glob("core*"))
+    assert len(NO_CORE.findall(errors)) == errors.count("pagelend:") == 1, errors
 
 
-def count_wrong_pages(work, done):
-    table = table_in_core(work, done)
-    return sum(table[word : word + 512] != page_at(word) for word in range(0, WORDS, 512))
-
-
-def assert_is_whole(work, done):
-    assert count_wrong_pages(work, done) == 0
-    assert "pagelend" not in done.stderr
+def test_a_process_that_fits_has_its_whole_core(cluster, work, scenarios):
+    done, report = crash(cluster, work, scenarios, "crash_while_it_fits")
+    assert (done.returncode, done.stderr) == (-signal.SIGABRT, "") and report["processes"] > 0
+    assert_is_whole(next(work.glob("core*")))
 
 
 @pytest.mark.parametrize(
-    "name",
+    "name, number",
     [
-        "dump_core",
-        "dump_core_slowly",
-        "dump_core_in_a_forked_child",
-        "dump_core_during_an_eviction",
-        "dump_core_with_a_mapped_file",
+        ("crash", signal.SIGABRT),
+        ("crash_as_the_first_page_leaves", signal.SIGILL),
+        ("crash_after_setting_its_limit", signal.SIGABRT),
+        ("crash_after_a_failed_exec", signal.SIGABRT),
     ],
 )
-def test_a_core_file_has_the_evicted_pages(cluster, work, scenarios, name):
-    assert_is_whole(work, dump_core(cluster, work, scenarios, name))
+def test_a_process_with_pages_out_leaves_no_core(cluster, work, scenarios, name, number):
+    done, report = crash(cluster, work, scenarios, name)
+    assert (done.returncode, done.stdout) == (-number, "") and report["peak_resident_bytes"] > 0
+    assert_is_said_to_be_absent(work, done.stderr)
+    assert done.stderr.splitlines() == [f"pagelend: {note}" for note in report["notes"]]
 
 
-def test_an_ordinary_users_child_in_another_folder_gets_a_whole_core(
-    cluster, work, scenarios, ordinary_user
-):
-    script = "mkdir '[a]' && cd '[a]' && {}; true"
-    done = dump_core(cluster, work, scenarios, "dump_core", script, **ordinary_user)
-    assert done.returncode == 0
-    assert_is_whole(work / "[a]", done)
+def test_nor_does_one_with_a_paged_file(cluster, work, scenarios):
+    done, report = crash(cluster, work, scenarios, "crash_with_a_mapped_file")
+    assert sum(report["evictions"].values()) == 0 and report["faults"]["disk"] > 0
+    assert_is_said_to_be_absent(work, done.stderr)
 
 
-def test_a_core_file_has_the_pages_that_arrive_during_the_dump(start_cluster, work, scenarios):
-    cluster = start_cluster(4, memory="16M", disk="none", net_delay="4ms")
-    assert_is_whole(work, dump_core(cluster, work, scenarios, "dump_core_while_pages_arrive"))
+def test_a_script_finds_no_core_when_it_hears_of_the_crash(cluster, work, scenarios, ordinary_user):
+    script = "{}; status=$?; echo core*; exit $status"
+    done = crash_with_pages_out(cluster, work, scenarios, "crash", script, **ordinary_user)
+    assert (done.returncode, done.stdout) == (128 + signal.SIGABRT, "core*\n")
+    assert_is_said_to_be_absent(work, done.stderr)
 
 
-def test_what_the_program_keeps_out_of_its_core_stays_out(cluster, work, scenarios):
-    done = dump_core(cluster, work, scenarios, "dump_core_without_the_table")
-    assert not any(table_in_core(work, done)) and "pagelend" not in done.stderr
-    assert page_at(512).tobytes() not in next(work.glob("core*")).read_bytes()
+def test_nor_does_a_forked_child(cluster, work, scenarios):
+    done = crash_with_pages_out(cluster, work, scenarios, "crash_in_a_forked_child")
+    assert (done.returncode, done.stdout, list(work.glob("core*"))) == (0, "passed\n", [])
+    assert NO_CORE.search(done.stderr) or not SHOWS_HOW_THE_REAPED_ENDED
 
 
-@pytest.mark.parametrize("script", ["exec {}", "{}; true"], ids=["command", "child"])
-def test_a_core_file_stays_within_its_limit_and_is_said_to_be_incomplete(
-    cluster, work, scenarios, script
-):
-    done = dump_core(cluster, work, scenarios, "dump_core", script, limit=28 * MIB // 512)
-    assert INCOMPLETE in done.stderr
-    assert 27 * MIB < 512 * next(work.glob("core*")).stat().st_blocks < 29 * MIB
-
-
-@pytest.mark.xfail(KERNEL < (6, 15), strict=False, reason="a reaped process shows no status")
-def test_a_childs_quick_dump_is_reported(cluster, work, scenarios):
-    done = dump_core(cluster, work, scenarios, "allow_a_core_and_dump_it", "{}; true", "-S 0")
-    assert list(work.glob("core*")) and INCOMPLETE in done.stderr
-
-
-@pytest.mark.skipif(os.geteuid() != 0, reason="it traces another process")
 @pytest.mark.parametrize(
-    "name",
-    ["start_a_program_that_dumps_core", pytest.param("start_it_by_a_raw_call", marks=UNNOTED)],
+    "name", ["crash_in_a_child_of_a_raw_fork", "crash_in_an_earlier_child_that_shares_the_memory"]
 )
-def test_the_core_of_the_next_program_is_not_taken_for_its_own(
-    built_program, cluster, work, scenarios, name
-):
-    """That one is static, so it crashes without a word to the node."""
+def test_nor_does_a_child_without_an_agent(built_program, cluster, work, scenarios, name):
     copy_job_program(built_program, work, "raw_library")
-    source = "int main() { __builtin_trap(); }"
-    assert run(["gcc", "-static", "-xc", "-", "-o", work / "crash"], input=source).returncode == 0
-    script = f"ulimit -c unlimited; {scenarios} {name}; true"
-    job, pid = start_job(cluster, ["sh", "-c", script], cwd=work)
-    execve, daemon, tracer = 59, cluster.daemon(0), Tracer(pid)
-    print(file=job.stdin, flush=True)
-    assert tracer.run_to(lambda number, _: number == execve)
-    os.kill(daemon, signal.SIGSTOP)
-    try:
-        tracer.let_go()
-        wait_for(lambda: is_gone(pid), "the crash", 30)
-    finally:
-        os.kill(daemon, signal.SIGCONT)
-    assert INCOMPLETE not in job.communicate(timeout=TIMEOUT)[1] and list(work.glob("core*"))
+    done = crash_with_pages_out(cluster, work, scenarios, name)
+    assert (done.returncode, done.stdout, list(work.glob("core*"))) == (0, "passed\n", [])
 
 
-@contextlib.contextmanager
-def dump_with_keeper_stopped(cluster, work, scenarios, times=1):
-    """The file is as the kernel has left it. Afterwards the job has its outputs."""
-    dumps = f"{scenarios} dump_core; " * times
-    script = f"echo ready $$; read _; {dumps} : >gone; read _"
-    job, shell = start_job(cluster, ["sh", "-c", f"ulimit -c unlimited; {script}"], cwd=work)
-    keeper = Tracer(parent_of(parent_of(shell)))
-    try:
-        print(file=job.stdin, flush=True)
-        wait_for(lambda: (work / "gone").exists() or is_gone(shell), "the dump", TIMEOUT)
-        yield job
-    finally:
-        keeper.let_go()
-        job.stdout, job.stderr = job.communicate("\n", TIMEOUT)
-
-
-def test_another_processes_core_in_its_place_is_left_alone(cluster, work, scenarios):
-    dump_core(cluster, work, scenarios, "dump_core", limit=28 * MIB // 512)
-    other = next(work.glob("core*")).rename(work / "other")
-    before = other.read_bytes()
-    with dump_with_keeper_stopped(cluster, work, scenarios) as job:
-        path = other.rename(next(work.glob("core*")))
-    assert INCOMPLETE in job.stderr and path.read_bytes() == before
-
-
-def test_other_jobs_have_the_memory_while_a_core_waits(cluster, work, scenarios):
-    with dump_with_keeper_stopped(cluster, work, scenarios) as job:
-        assert run(cluster.job(0, [scenarios, "make_a_table"])).stdout == "passed\n"
-    assert_is_whole(work, job)
-
-
-def test_cores_that_wait_give_way_when_the_store_is_full(
-    small_disk, start_cluster, work, scenarios
+@pytest.mark.parametrize(
+    "name, limit",
+    [
+        ("crash", "0"),
+        ("crash", "-S 0"),
+        ("crash_after_forbidding_cores", "unlimited"),
+        ("crash_after_becoming_undumpable", "unlimited"),
+    ],
+)
+def test_nothing_is_said_where_a_plain_run_has_no_core_either(
+    cluster, work, scenarios, ordinary_user, name, limit
 ):
-    cluster = start_cluster(2, folder=small_disk / "cluster", memory="16M", disk="none")
-    with dump_with_keeper_stopped(cluster, work, scenarios, times=8) as job:
-        pass
-    assert job.returncode == 0 and INCOMPLETE in job.stderr
+    done = crash_with_pages_out(cluster, work, scenarios, name, limit=limit, **ordinary_user)
+    assert (done.returncode, done.stderr, list(work.glob("core*"))) == (-signal.SIGABRT, "", [])
 
 
-def test_a_core_whose_pages_went_with_the_daemon_is_said_to_be_incomplete(cluster, work, scenarios):
-    with dump_with_keeper_stopped(cluster, work, scenarios) as job:
-        cluster.kill_daemon(0)
-        cluster.restart(0)
-    is_whole = count_wrong_pages(work, job) == 0
-    assert is_whole != (INCOMPLETE in job.stderr)
+def test_nor_after_a_signal_that_dumps_none(cluster, work, scenarios):
+    job, pid = start_waiting(cluster, work, scenarios)
+    os.kill(pid, signal.SIGTERM)
+    assert "pagelend" not in job.communicate(timeout=TIMEOUT)[1]
+    assert job.returncode == 128 + signal.SIGTERM
 
 
-def test_so_is_one_that_was_dumped_while_no_daemon_was_there(cluster, work, scenarios):
-    script = f"ulimit -c unlimited; {scenarios} wait_to_dump_core; read _"
-    job, pid = start_job(cluster, ["sh", "-c", script], cwd=work)
+@pytest.mark.parametrize("way, linking", [("exec", "-static"), ("fork", "-pie"), ("spawn", "-pie")])
+def test_the_next_program_has_its_core_again(cluster, work, scenarios, way, linking):
+    source = """
+        #include <sys/mman.h>
+        int main() {
+          long* table = mmap((void*)(1L << 44), 4096, 3, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+          for (long i = 0; i < 512; ++i) table[i] = i + (2L << 32);
+          __builtin_trap();
+        }"""
+    assert run(["gcc", linking, "-xc", "-", "-o", work / "crash"], input=source).returncode == 0
+    done = crash_with_pages_out(cluster, work, scenarios, f"{way}_a_program_that_crashes")
+    assert done.returncode == (-signal.SIGILL if way == "exec" else 0)
+    assert "core" not in done.stderr.replace(str(work), "")
+    assert_is_whole(next(work.glob("core*")), 4096)
+
+
+def test_a_limit_that_is_raised_from_outside_is_taken_back(cluster, work, scenarios):
+    job, pid = start_waiting(cluster, work, scenarios, limit="-S 0")
+    assert resource.prlimit(pid, resource.RLIMIT_CORE, ANY_CORE)[0] == 1
+    wait_for(lambda: resource.prlimit(pid, resource.RLIMIT_CORE)[0] == 1, "the limit", TIMEOUT)
+    errors = job.communicate("\n", TIMEOUT)[1]
+    assert_is_said_to_be_absent(work, errors)
+
+
+def test_a_core_that_gets_out_before_that_is_said_to_be_incomplete(
+    built_program, cluster, work, scenarios
+):
+    copy_job_program(built_program, work, "raw_library")
+    done = crash_with_pages_out(cluster, work, scenarios, "crash_right_after_a_raw_raise")
+    has_core = bool(list(work.glob("core*")))
+    assert (INCOMPLETE in done.stderr, not NO_CORE.search(done.stderr)) == (has_core, has_core)
+
+
+def test_a_new_daemon_changes_nothing(cluster, work, scenarios):
+    job, _ = start_waiting(cluster, work, scenarios, limit="-S 0")
+    cluster.kill_daemon(0)
+    cluster.restart(0)
+    assert_is_said_to_be_absent(work, job.communicate("\n", TIMEOUT)[1])
+
+
+def test_nor_does_a_crash_while_no_daemon_is_there(cluster, work, scenarios):
+    job, pid = start_waiting(cluster, work, scenarios, then="status=$?; read _; exit $status")
     cluster.kill_daemon(0)
     os.kill(pid, signal.SIGABRT)
-    wait_for(lambda: is_gone(pid), "the dump", TIMEOUT)
+    wait_for(lambda: is_gone(pid), "the crash", TIMEOUT)
     cluster.restart(0)
-    assert INCOMPLETE in job.communicate("\n", TIMEOUT)[1] and job.returncode == 0
-
-
-def test_the_last_process_that_a_command_has_left_gets_a_whole_core(cluster, work, scenarios):
-    script = f"ulimit -c unlimited; {scenarios} wait_to_dump_core & read _"
-    job, pid = start_job(cluster, ["sh", "-c", script], cwd=work)
-    address = job.stdout.readline()
-    print(file=job.stdin, flush=True)
-    assert job.wait(TIMEOUT) == 0
-    keeper = parent_of(pid)
-    os.kill(cluster.daemon(0), signal.SIGSTOP)
-    os.kill(pid, signal.SIGABRT)
-    wait_for(lambda: is_gone(pid), "the dump", TIMEOUT)
-    time.sleep(0.3)
-    os.kill(cluster.daemon(0), signal.SIGCONT)
-    wait_for(lambda: is_gone(keeper), "the keeper to go", TIMEOUT)
-    job.stdout, job.stderr = address, job.communicate(timeout=TIMEOUT)[1]
-    assert_is_whole(work, job)
-
-
-def test_a_signal_that_ends_the_wait_for_a_core_does_not_hide_that(cluster, work, scenarios):
-    """A lease on the file keeps the keeper's child waiting."""
-    command = ["sh", "-c", f"ulimit -c unlimited; exec {scenarios} wait_to_dump_core"]
-    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True, "cwd": work}
-    job = subprocess.Popen(cluster.job(0, command, work / "report"), **pipes)
-    pid, address = int(job.stdout.readline().split()[1]), job.stdout.readline()
-    keeper = parent_of(parent_of(pid))
-    tracer = Tracer(keeper)
-    os.kill(pid, signal.SIGABRT)
-    wait_for(lambda: is_gone(pid), "the dump", TIMEOUT)
-    with next(work.glob("core*")).open() as core:
-        fcntl.fcntl(core, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-        fcntl.fcntl(core, fcntl.F_SETOWN, 0)
-        tracer.let_go()
-        status = Path(f"/proc/{job.pid}/status")
-        wait_for(lambda: "SigBlk:\t0000000000000000" in status.read_text(), "the status", TIMEOUT)
-        job.terminate()
-        assert job.wait(TIMEOUT) == -signal.SIGABRT
-    wait_for(lambda: is_gone(keeper), "the keeper to go", TIMEOUT)
-    job.stdout, errors = address, job.communicate(timeout=TIMEOUT)[1]
-    assert INCOMPLETE in errors and count_wrong_pages(work, job) == 0
-    assert json.loads((work / "report").read_text())["evictions"]["dirty"] > 0
-
-
-def test_a_process_whose_memory_was_only_read_is_not_said_to_have_dumped(cluster, work, scenarios):
-    done = dump_core(cluster, work, scenarios, "read_all_shared_memory")
-    assert (done.returncode, done.stderr) == (0, "")
-
-
-def test_children_that_left_no_core_do_not_pile_up_for_a_stopped_keeper(cluster):
-    script = """
-import os
-heap = bytearray(b"x") * (24 << 20)
-del heap
-print("ready", os.getpid(), flush=True)
-input()
-for _ in range(600):
-    if not os.fork(): os._exit(0)
-    os.wait()
-print("forked", flush=True)
-input()
-"""
-    command = ["sh", "-c", 'ulimit -c unlimited && exec "$@"', "sh", sys.executable, "-c", script]
-    job, pid = start_job(cluster, command)
-    keeper, held = parent_of(parent_of(pid)), f"/proc/{cluster.nodes()[0]['pid']}/fd"
-    most = len(os.listdir(held)) + 100
-    job.send_signal(signal.SIGSTOP)
-    os.kill(keeper, signal.SIGSTOP)
-    try:
-        print(file=job.stdin, flush=True)
-        assert job.stdout.readline() == "forked\n"
-        wait_for(lambda: len(os.listdir(held)) < most, "the children's descriptors to go")
-    finally:
-        os.kill(keeper, signal.SIGCONT)
-        job.send_signal(signal.SIGCONT)
-    assert (job.communicate("\n", timeout=TIMEOUT)[1], job.returncode) == ("", 0)
-
-
-@pytest.mark.xfail(strict=True, reason="nothing holds the parent until the file is complete")
-def test_a_core_file_is_whole_when_the_parent_hears_of_the_crash(cluster, work, scenarios):
-    with dump_with_keeper_stopped(cluster, work, scenarios) as job:
-        (work / "copy").mkdir()
-        shutil.copy(next(work.glob("core*")), work / "copy")
-    assert_is_whole(work / "copy", job)
+    assert_is_said_to_be_absent(work, job.communicate("\n", TIMEOUT)[1])

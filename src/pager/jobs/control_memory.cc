@@ -36,14 +36,4 @@ void ControlMemory::free_buffer() {
   madvise(control_->buffer.data(), control_->buffer.size(), MADV_REMOVE);
 }
 
-bool ControlMemory::is_canary_touched() const {
-  unsigned char is_present = 0;
-  mincore(control_->canary.data(), control_->canary.size(), &is_present);
-  return (is_present & 1U) != 0;
-}
-
-void ControlMemory::free_canary() {
-  madvise(control_->canary.data(), control_->canary.size(), MADV_REMOVE);
-}
-
 }  // namespace pagelend::pager

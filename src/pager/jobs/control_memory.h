@@ -19,8 +19,6 @@ class ControlMemory {
   job::Control& get() { return *control_; }
   /// Gives the buffer's pages back to the kernel.
   void free_buffer();
-  bool is_canary_touched() const;
-  void free_canary();
 
  private:
   Fd file_;

@@ -47,7 +47,6 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
                       process->take_over().follow_wanted_files();
                       process->give_back_wanted_files();
                     }
-                    for (const auto& core : cores_) core->yield_to_writers();
                   },
               .take_over =
                   [this] {
@@ -67,14 +66,6 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
   ++node.counters.jobs_started;
   ++node.counters.jobs_running;
   runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
-  parts_.status.give_up_cores = [this] {
-    for (const auto& core : cores_) core->give_up();
-    return !cores_.empty();
-  };
-  parts_.status.may_leave_core = [this](uint64_t process) {
-    if (may_leave_cores_.insert(process).second)
-      tell_keeper({.kind = Kind::expect_core, .process = process}, -1);
-  };
   facts_.describe(description);
   parts_.line_use = static_cast<job::LineUse>(start.line_use);
   if (const auto asked = earlier ? earlier->newest<kept::Shortcuts>() : std::nullopt)
@@ -275,12 +266,11 @@ void Job::on_runner(const Parcel* parcel) {
 // The keeper may hear of a process's end before we do.
 void Job::finish_if_due() {
   if (!is_finishing_ || reported_ || killed_) return;
+  for (const auto& [number, process] : processes_) process->note_core();
   files_.end_job_if_changed();
   if (killed_) return;
-  if (std::ranges::any_of(processes_, [](auto& each) { return each.second->has_dumped_core(); }))
-    return reap_.no_later_than(node_.loop.timers().now() + 10ms);
   if (std::ranges::all_of(processes_, [](const auto& each) { return each.second->is_dead(); }) &&
-      !left_others_ && cores_.empty()) {
+      !left_others_) {
     files_.drop_leases();
   }
   send_report();
@@ -303,7 +293,6 @@ void Job::fail(const std::string& reason) {
   spdlog::warn("ended a job of user {}: {:?}", parts_.blocking.user(), reason);
   ++node_.counters.jobs_failed;
   failure_ = reason;
-  parts_.status.give_up_cores();
   if (runner_) {
     runner_->refuse(reason);
     send_report();
@@ -328,24 +317,14 @@ void Job::kill_all() {
 
 void Job::reap() {
   for (const uint64_t number : std::exchange(ended_, {})) {
-    const size_t cores_before = cores_.size();
     if (const auto ended = processes_.extract(number)) {
-      if (!killed_) {
-        auto core =
-            ended.mapped()->send_core(node_, parts_.quota, *runner_, [this] { reap_.soon(); });
-        if (core) cores_.push_back(std::move(core));
-      }
+      ended.mapped()->note_core();
       held_userfaults_.let_go(ended.mapped()->userfault_fd());
     }
     seals_.erase(number);
-    const bool is_awaited = may_leave_cores_.erase(number) > 0;
-    if (!runner_ || killed_) continue;
-    const bool must_hear = is_awaited && (cores_.size() > cores_before ||
-                                          !runner_->withdraw(Kind::expect_core, number));
-    if (!must_hear && runner_->withdraw(Kind::hold, number)) continue;
+    if (!runner_ || killed_ || runner_->withdraw(Kind::hold, number)) continue;
     runner_->send({.kind = Kind::let_go, .process = number});
   }
-  std::erase_if(cores_, [this](const auto& core) { return killed_ || core->is_over(); });
   finish_if_due();
   if (killed_) processes_.clear();
   if (!runner_ && reaper_.empty() && held_userfaults_.empty()) over_();

@@ -96,9 +96,6 @@ class Job final : Process::Family {
   HeldUserfaults held_userfaults_;
   InheritedGates gates_;
   std::map<uint64_t, std::unique_ptr<Process>> processes_;
-  /// The processes of which the keeper has had Kind::expect_core.
-  std::set<uint64_t> may_leave_cores_;
-  std::vector<std::unique_ptr<CoreSender>> cores_;
   /// By process, until the offer of its file.
   std::map<uint64_t, std::shared_ptr<Fd>> seals_;
   std::vector<uint64_t> ended_;

@@ -28,7 +28,6 @@ void Process::inherit(Process& parent) {
   start();
   faults().inherit(parent.faults());
   take_over_.inherit(parent.take_over_);
-  core_watch_->inherit(*parent.core_watch_);
   images_.follow_areas();
   record_->is_anchored =
       parent.agent_ ? parent.agent_->orders().is_anchored() : parent.record_->is_anchored;
@@ -288,11 +287,7 @@ void Process::follow(ProcessLife::Step step) {
 }
 
 void Process::go_on_without_agent() {
-  if (has_dumped_core()) {
-    if (agent_->process().life() != ProcessHandle::Life::gone) return review_.start_in(10ms);
-    status_.note(kIncompleteCore);
-  }
-  core_watch_.emplace(loop_.timers(), blocking_, loader());
+  note_core();
   record_->is_anchored = agent_->orders().is_anchored();
   agent_->orders().finish();
   faults().predictors().remove(*lines_);

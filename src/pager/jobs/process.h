@@ -1,7 +1,5 @@
 #pragma once
 
-#include "pager/cores/core_sender.h"
-#include "pager/cores/core_watch.h"
 #include "pager/files/process_images.h"
 #include "pager/jobs/agent_link.h"
 #include "pager/jobs/calls.h"
@@ -85,11 +83,8 @@ class Process final : Paging::Listener, AgentLink::Listener {
   /// Kills it if it is attached, and serves it no more.
   void kill();
 
-  /// It is dying or dead, and has dumped a core that may lack pages. These are in process_core.cc.
-  bool has_dumped_core();
-  /// Call it just before its destruction. Gives null if the keeper can do nothing for its core.
-  std::unique_ptr<CoreSender> send_core(NodeParts& node, Quota& quota, Channel& keeper,
-                                        std::function<void()> over);
+  /// If it has died, this notes what has become of its core. It is in process_core.cc.
+  void note_core();
 
   // These take over an earlier daemon's process, and throw std::runtime_error. All of a job's
   // processes take each step before any takes the next. They are in job_inheritance.cc.
@@ -143,7 +138,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Faults& faults() { return paging_.faults(); }
   void answer(int64_t result) { paging_.answer(result); }
   void prepare_fork();
-  void watch_for_core(bool is_dumping);
+  void prepare_core_limit();
   bool may_share(const Content& content, const std::vector<KernelMapping>& mappings);
   ProcessLife::Facts facts() {
     return {userfault_.is_dead(), changes().has_forks(), remapper_ && remapper_->is_midway()};
@@ -178,8 +173,6 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Adopter adopter_;
   Grant grant_;
   std::optional<AgentLink> agent_;
-  /// It starts afresh when an agent goes.
-  std::optional<CoreWatch> core_watch_{std::in_place, loop_.timers(), blocking_, loader()};
   std::optional<ForkGate> fork_gate_;
   std::optional<UnpagedWatch> unpaged_watch_;
   std::optional<FreezeWatch> freeze_watch_;

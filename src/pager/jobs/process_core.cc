@@ -1,51 +1,53 @@
-// What a process does for its core file.
+// The node's part in src/agent/core_limit.h.
 
-#include <sys/wait.h>
+#include <sys/resource.h>
 
-#include "pager/jobs/node_parts.h"
+#include <fstream>
+
+#include "pager/jobs/core_notes.h"
 #include "pager/jobs/process.h"
 
 namespace pagelend::pager {
 
-void Process::watch_for_core(bool is_dumping) {
-  core_watch_->look(agent_->process(), agent_->control(), is_dumping);
-  if (core_watch_->expects_file()) status_.may_leave_core(number_);
+using job::Core;
+
+namespace {
+
+Core::Sink sink_of_cores() {
+  const int first = std::ifstream("/proc/sys/kernel/core_pattern").get();
+  if (first == '|') return Core::Sink::pipe;
+  return first == '@' ? Core::Sink::socket : Core::Sink::file;
 }
 
-// No exec can wait for the pages of memory that is dead.
-bool Process::has_dumped_core() {
-  if (!agent_ || space_.areas().size() == 0) return false;
+// One byte allows no more than none does. A daemon without CAP_SYS_RESOURCE fails here.
+bool allow_limit_of_one_byte(pid_t thread) {
+  constexpr rlimit kRaised{0, 1};
+  rlimit limit{};
+  return prlimit(thread, RLIMIT_CORE, nullptr, &limit) == 0 && limit.rlim_max == 0 &&
+         prlimit(thread, RLIMIT_CORE, &kRaised, nullptr) == 0;
+}
+
+}  // namespace
+
+void Process::prepare_core_limit() {
+  const Core::Sink sink = sink_of_cores();
+  if (sink == Core::Sink::pipe) agent_->process().look(allow_limit_of_one_byte);
+  agent_->control().get().core.sink = sink;
+}
+
+void Process::note_core() {
+  if (!agent_) return;
+  const job::Control& control = agent_->control().get();
+  const Core::State state = control.core.state;
   const ProcessHandle& process = agent_->process();
-  if (core_watch_->has_dumped(agent_->control())) return !process.is_alive();
-  return agent_->control().get().execs == 0 &&
-         (userfault_.is_dead() || process.life() == ProcessHandle::Life::gone) &&
-         WCOREDUMP(process.exit_status().value_or(0));
-}
-
-std::unique_ptr<CoreSender> Process::send_core(NodeParts& node, Quota& quota, Channel& keeper,
-                                               std::function<void()> over) try {
-  if (!has_dumped_core()) return nullptr;
-  const CoreWatch::Seen& seen = core_watch_->seen();
-  if (seen.folder.value_or("").empty()) {
-    status_.note(kIncompleteCore);
-    return nullptr;
-  }
-  const bool was_midway = facts().is_midway;
-  lines_->flush();
-  changes().drop_calls();
-  changes().apply();
-  loader().pause();
-  evictor().keep_all();
-  auto sender = std::make_unique<CoreSender>(
-      loop_, node.slicer, quota, status_, own_space_,
-      CoreHead{number_, program_.doorbell + kOsPageBytes, seen.limit},
-      seen.has_all_copies && !was_midway && changes().empty(), std::move(over));
-  keeper.send({.kind = job::Kind::core, .process = static_cast<uint64_t>(pid())}, *seen.folder,
-              sender->take_reader().get());
-  return sender;
-} catch (const std::system_error&) {
-  status_.note(kIncompleteCore);
-  return nullptr;
+  if (state == Core::State::ordinary || control.execs != 0 ||
+      (!userfault_.is_dead() && process.is_alive()))
+    return;
+  const std::optional<int> status = process.exit_status();
+  if (WCOREDUMP(status.value_or(0))) return status_.note(kIncompleteCore);
+  if (state != Core::State::withheld) return;
+  if (!status) return status_.note(kUnseenEnd);
+  if (has_crashed_without_core(*status)) status_.note(kNoCore);
 }
 
 }  // namespace pagelend::pager

@@ -56,6 +56,7 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   channel->process().pass_to(job.blocking.user());
   agent_.emplace(node.loop, node.blocking, job.status, space_, paging_, userfault_,
                  std::move(channel), number_, static_cast<AgentLink::Listener&>(*this), earlier);
+  prepare_core_limit();
   const ProcessHandle& process = agent_->process();
   changes().failed_unmaps().use(inquiry_of(process, job.blocking));
   adopter_.attach(process);
@@ -67,15 +68,11 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   grant_.attach(agent_->orders().grant(), process);
   unpaged_watch_.emplace(
       node.loop.timers(), node.slicer, job.blocking, job.unpaged, job.status, space_, loader(),
-      adopter_, grant_, process, program_.makes_raw_calls,
-      [this] {
+      adopter_, grant_, process, program_.makes_raw_calls, [this] {
         return UnpagedWatch::Files{
             take_over_.left_bytes() + agent_->searched_bytes() + (lines_ ? lines_->bytes() : 0),
             take_over_.has_unpaid_files()};
-      },
-      [this](const ProcessSize& size) { watch_for_core(size.is_dumping_core); });
-  agent_->control().get().process = number_;
-  watch_for_core(false);
+      });
   freeze_watch_.emplace(node.loop.timers(), job.blocking, node.disk, faults(), process);
   run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead,
                      job.status.has_asked_for(job::kScouts));

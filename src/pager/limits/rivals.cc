@@ -23,9 +23,6 @@ Rivals::Entry::Entry(Rivals& rivals, uid_t user, JobStatus& status, Scratch& scr
 
 bool Rivals::Entry::make_room_on_disk() {
   const Time now = rivals_.timers_.now();
-  for (Entry* entry : rivals_.entries_) {
-    if (entry->status_.give_up_cores()) rivals_.freed_by_ = now + kTimeToFree;
-  }
   if (has_lost_ || now < rivals_.freed_by_) return !has_lost_;
   Entry& largest = rivals_.with_most(&Entry::disk_pages);
   Entry& loser = largest.disk_pages() > 0 ? largest : *this;

@@ -133,7 +133,6 @@ ProcessSize size_of(const ProcessHandle& process) {
       if (line.starts_with("VmRSS:")) size.resident = bytes();
       if (line.starts_with("RssAnon:")) size.anonymous = bytes();
       if (line.starts_with("VmData:") || line.starts_with("VmStk:")) size.writable += bytes();
-      if (line.starts_with("CoreDumping:")) size.is_dumping_core = bytes() != 0;
       if (line.starts_with("VmPTE:")) size.page_tables = bytes();
     }
     return size;

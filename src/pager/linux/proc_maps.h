@@ -59,7 +59,6 @@ struct ProcessSize {
   size_t anonymous = 0;
   /// Its private writable mappings and its stack, resident or not.
   size_t writable = 0;
-  bool is_dumping_core = false;
 };
 ProcessSize size_of(const ProcessHandle& process);
 size_t locked_bytes(pid_t thread);

@@ -66,10 +66,6 @@ class JobStatus {
   size_t stuck_pages() const { return stuck_pages_; }
   /// Whether the node has too many, and this job is the one to go.
   std::function<bool()> crowds_node = [] { return false; };
-  /// Lets go of the pages that it keeps only for core files. False if it has none.
-  std::function<bool()> give_up_cores = [] { return false; };
-  /// Is told, again and again, of each process that would leave a core file if it crashed.
-  std::function<void(uint64_t process)> may_leave_core = [](uint64_t) {};
 
  private:
   PagingCounters& node_counters_;

@@ -239,7 +239,7 @@ void Loader::install(Load& load, Bytes bytes) {
       {.key = load.key,
        .range = page.range(),
        .offset = page.range().start - page.origin(),
-       .writable = load.writable && !keeps_copies_,
+       .writable = load.writable,
        .waiters = load.woken ? 0 : load.faults.size(),
        .image = image != nullptr ? image->files().get() : nullptr,
        .image_page = page.file_page(),

@@ -67,9 +67,6 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   bool paused() const { return paused_; }
   /// While the tables may have pages that the process should not, only faults get any.
   void set_only_faults(bool only_faults) { only_faults_ = only_faults; }
-  /// From now on every page arrives clean. One that came as dirty during a core dump would be
-  /// neither in the file nor stored.
-  void set_keeps_copies(bool keeps_copies) { keeps_copies_ = keeps_copies; }
   /// Gives up the loads of pages that are gone. Call it after a change to the address space.
   void forget_stale();
 
@@ -130,7 +127,6 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   size_t awaiting_memory_ = 0;
   bool paused_ = false;
   bool only_faults_ = false;
-  bool keeps_copies_ = false;
   Range unmapped_;
   Timer retry_;
   EarlyWake early_;

@@ -36,8 +36,7 @@ UnpagedWatch::UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blockin
                            UnpagedCharges& charges, JobStatus& status, AddressSpace& space,
                            const Loader& loader, Adopter& adopter, Grant& grant,
                            ProcessHandle process, bool makes_raw_calls,
-                           std::function<Files()> files,
-                           std::function<void(const ProcessSize&)> saw)
+                           std::function<Files()> files)
     : blocking_(blocking),
       charges_(charges),
       status_(status),
@@ -48,7 +47,6 @@ UnpagedWatch::UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blockin
       process_(std::move(process)),
       makes_raw_calls_(makes_raw_calls),
       files_(std::move(files)),
-      saw_(std::move(saw)),
       explained_(kUsualBytes),
       check_(slicer, [this] { check(); }),
       next_check_(timers, [this] { check_.ask(); }) {
@@ -83,7 +81,6 @@ void UnpagedWatch::check() {
   // A discard may end while the size is read.
   const size_t in_transit = bytes_in_transit();
   const ProcessSize size = size_of(process_);
-  saw_(size);
   grant_.review(size);
   const Files files = files_();
   const size_t seen = bytes_outside(size, files.paid_bytes);

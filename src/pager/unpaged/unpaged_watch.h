@@ -22,11 +22,10 @@ class UnpagedWatch {
   };
 
   /// If the program makes raw calls, anonymous memory that is found outside the pager is adopted.
-  /// `saw` gets what each look has found.
   UnpagedWatch(Timers& timers, Slicer& slicer, BlockingCalls blocking, UnpagedCharges& charges,
                JobStatus& status, AddressSpace& space, const Loader& loader, Adopter& adopter,
                Grant& grant, ProcessHandle process, bool makes_raw_calls,
-               std::function<Files()> files, std::function<void(const ProcessSize&)> saw);
+               std::function<Files()> files);
 
   UnpagedWatch(const UnpagedWatch&) = delete;
   UnpagedWatch& operator=(const UnpagedWatch&) = delete;
@@ -51,7 +50,6 @@ class UnpagedWatch {
   ProcessHandle process_;
   bool makes_raw_calls_;
   std::function<Files()> files_;
-  std::function<void(const ProcessSize&)> saw_;
   /// What the last look found outside the pager.
   size_t outside_ = 0;
   /// The same for the last one that found no unpaid file, or else for the first.

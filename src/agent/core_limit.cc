@@ -1,0 +1,160 @@
+#include "agent/core_limit.h"
+
+#include <sys/prctl.h>
+
+#include "agent/process.h"
+
+namespace pagelend::agent {
+namespace {
+
+using job::Core;
+
+constexpr rlim_t kNoCore = 1;
+
+// A forked child inherits these together with the missing pages.
+constinit std::atomic<bool> is_withheld = false;
+/// It counts only once the core is withheld.
+constinit std::atomic<bool> must_be_undumpable = false;
+constinit std::atomic<Core::Sink> sink = Core::Sink::file;
+/// What the program has chosen. The limit counts only once its core is withheld.
+constinit std::atomic<rlim_t> own_soft_limit = kNoCore;
+constinit std::atomic<bool> wants_to_be_dumpable = true;
+
+long change_limit(const rlimit* limit, rlimit* before = nullptr) {
+  return sys(SYS_prlimit64, 0, RLIMIT_CORE, limit, before);
+}
+
+// The program's own filter may refuse the call.
+rlimit real_limit() {
+  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
+  change_limit(nullptr, &limit);
+  return limit;
+}
+
+rlimit as_program_sees(rlimit limit) {
+  if (is_withheld && limit.rlim_cur == kNoCore)
+    limit.rlim_cur = std::min<rlim_t>(own_soft_limit, limit.rlim_max);
+  return limit.rlim_cur == 0 && limit.rlim_max == kNoCore ? rlimit{} : limit;
+}
+
+void learn_sink() {
+  if (process->control != nullptr) sink = process->control->core.sink.load();
+}
+
+void tell_node() {
+  if (process->control == nullptr || !is_withheld) return;
+  const bool is_wanted = own_soft_limit >= kOsPageBytes && wants_to_be_dumpable;
+  process->control->core.state = is_wanted ? Core::State::withheld : Core::State::unwanted;
+}
+
+// A hard limit of 0 stops no pipe, and would forbid the one byte that does.
+long set_limit(rlimit own) {
+  if (own.rlim_cur > own.rlim_max) return -EINVAL;
+  const rlimit real{is_withheld ? kNoCore : own.rlim_cur, sink == Core::Sink::pipe || is_withheld
+                                                              ? std::max(own.rlim_max, kNoCore)
+                                                              : own.rlim_max};
+  long result = change_limit(&real);
+  if (failed(result) && own.rlim_max == 0) result = change_limit(&own);
+  if (!failed(result) && is_withheld) own_soft_limit = own.rlim_cur;
+  return result;
+}
+
+// Any other soft limit than ours is the program's latest choice.
+void enforce(rlimit real) {
+  if (real.rlim_cur != kNoCore) {
+    own_soft_limit = real.rlim_cur;
+    set_limit(real);
+    real = real_limit();
+  }
+  const bool is_stopped = sink == Core::Sink::file
+                              ? real.rlim_cur < kOsPageBytes
+                              : sink == Core::Sink::pipe && real.rlim_cur == kNoCore;
+  if (!is_stopped) must_be_undumpable = true;
+  if (must_be_undumpable) sys(SYS_prctl, PR_SET_DUMPABLE, 0);
+  tell_node();
+}
+
+}  // namespace
+
+// A thread that is inside exec has put the program's limit back, for the next program.
+void withhold_core() {
+  learn_sink();
+  const bool was_withheld = is_withheld.exchange(true);
+  const rlimit real = real_limit();
+  if (!was_withheld || process->control == nullptr || process->control->execs == 0) enforce(real);
+}
+
+void withhold_core(const Session& /*session*/) {
+  if (is_withheld) return;
+  between_evictions([] {
+    withhold_core();
+    return 0;
+  });
+}
+
+void inherit_core_limit() {
+  if (is_withheld) enforce(real_limit());
+}
+
+void review_core_limit() {
+  if (!is_withheld) return;
+  tell_node();
+  const std::unique_lock lock(process->layout, std::try_to_lock);
+  if (lock) withhold_core();
+}
+
+void before_separate_limit() {
+  must_be_undumpable = true;
+  if (is_withheld) sys(SYS_prctl, PR_SET_DUMPABLE, 0);
+}
+
+void release_core_limit() {
+  if (!is_withheld) return;
+  rlimit limit = real_limit();
+  if (limit.rlim_cur != kNoCore) return;
+  limit.rlim_cur = as_program_sees(limit).rlim_cur;
+  change_limit(&limit);
+}
+
+void reclaim_core_limit() {
+  if (!is_withheld) return;
+  const rlimit limit{kNoCore, real_limit().rlim_max};
+  change_limit(&limit);
+}
+
+// A child of vfork has limits of its own, and must leave its parent's choice alone.
+long on_core_limit(const rlimit* limit, rlimit* before) {
+  if (limit != nullptr && !(is_readable(&limit->rlim_cur) && is_readable(&limit->rlim_max)))
+    return -EFAULT;
+  const rlimit wanted = limit != nullptr ? *limit : rlimit{};
+  if (before != nullptr) {
+    if (const long result = change_limit(nullptr, before); failed(result)) return result;
+    *before = as_program_sees(*before);
+  }
+  if (limit == nullptr) return 0;
+  if (borrows_memory()) {
+    before_separate_limit();
+    return change_limit(&wanted);
+  }
+  const SignalsBlocked signals;
+  return between_evictions([wanted] {
+    learn_sink();
+    const long result = set_limit(wanted);
+    tell_node();
+    return result;
+  });
+}
+
+long on_set_dumpable(long value) {
+  if (value != 0 && value != 1) return -EINVAL;
+  const SignalsBlocked signals;
+  return between_evictions([value] {
+    const long result =
+        sys(SYS_prctl, PR_SET_DUMPABLE, is_withheld && must_be_undumpable ? 0 : value);
+    if (!failed(result)) wants_to_be_dumpable = value == 1;
+    tell_node();
+    return result;
+  });
+}
+
+}  // namespace pagelend::agent
