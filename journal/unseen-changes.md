@@ -74,8 +74,11 @@ overloaded machine.
 kernel's timeout does. They then write through a mapping, of which inotify says nothing. So only the look can find it, and each job does read its old byte.
 `test_a_suspended_job_fails_if_a_writer_has_outwaited_the_daemon_and_the_holder` waits for the real timeout.
 
+Under 0.3.0, 12 of that file's 21 cases fail: in 9 the job keeps its own status, in 2 it goes on, and 1 differs only in its message.
+
 ## What is left
 
 - A job can act on old bytes before it is ended.
 - The look cannot tell when a change came. A file that is emptied past the gate after the command has exited, but before a daemon or the holder has answered, fails a job that was right.
+- `touch` still ends a job that cannot give the file back within 20 s, as in a frozen cgroup. Its open has begun to break the lease, which then lapses.
 - A process that outlives `pagelend run` is killed for a later change, but has no status that anybody sees.

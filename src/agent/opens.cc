@@ -24,6 +24,8 @@ namespace {
 /// The node gives a file back, or ends the job that has it, within 20 s.
 constexpr int kMaxPauses = 2500;
 constexpr timespec kPause{.tv_nsec = 10'000'000};
+/// An open with one of these may leave a file as it is, although the user may write it.
+constexpr int kMayKeepContent = O_EXCL | O_PATH | O_DIRECT | O_NOATIME;
 
 bool is_regular(int folder, const char* path, int flags) {
   struct stat file{};
@@ -94,7 +96,7 @@ FILE* on_open_stream(const char* path, std::string_view mode, FILE* stream) {
 template <class Open>
 int on_open(int folder, const char* path, int flags, Open open) {
   const bool only_reads = (flags & O_ACCMODE) == O_RDONLY;
-  if (process != nullptr && only_reads && (flags & (O_TRUNC | O_EXCL | O_PATH)) == O_TRUNC)
+  if (process != nullptr && only_reads && (flags & (O_TRUNC | kMayKeepContent)) == O_TRUNC)
     empty_as_a_writer(flags, open);
   int fd = outlast_signals(folder, path, !only_reads, [&] { return open(flags); }, -1);
   if (process == nullptr || (flags & O_PATH) != 0) return fd;

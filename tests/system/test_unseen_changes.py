@@ -12,6 +12,7 @@ import pytest
 from pager_kit import (
     MIB,
     TIMEOUT,
+    is_gone,
     open_files,
     parent_of,
     require_gate,
@@ -170,3 +171,12 @@ def test_what_leaves_the_content_alone_ends_no_job(cluster, index, work, gate, l
     assert peek(job, "data.find(b'b')") == "97\n"
     errors = job.communicate("", TIMEOUT)[1]
     assert job.returncode == 0, errors
+
+
+def test_touch_ends_no_job_that_is_stopped(cluster, index):
+    job, pid = start_peeker(cluster, index)
+    os.kill(pid, signal.SIGSTOP)
+    assert run(["touch", index]).returncode == 0
+    wait_for(lambda: is_gone(pid) or is_the_kernels(pid, index), "the file to go back", TIMEOUT)
+    os.kill(pid, signal.SIGCONT)
+    assert job.communicate("None\n", TIMEOUT)[0] == "97\n" and job.returncode == 0
