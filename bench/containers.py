@@ -42,7 +42,7 @@ class Contained:
         for folder in (self.image.root, self.cluster.dir.parent):
             folder.chmod(0o755)
         user = AS_NOBODY if os.geteuid() == 0 else []
-        return [*user, "env", "PAGELEND_LINES=auto", *self.cluster.job(node, command, report)]
+        return [*user, *self.cluster.job(node, command, report)]
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:

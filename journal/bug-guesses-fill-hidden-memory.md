@@ -16,6 +16,17 @@ The kernel's refusal to answer during an event also passed for a yes, which the 
 
 **Cost.** A round trip for each `mprotect` that takes all access in a paged process. Three or four `ioctl`s for each guessed page of a heap, and a set of addresses that each fault updates. Read-ahead stops at a mapping's end until the next has had a fault.
 
-**What is left.** A whole mapping that a raw call hides can get guesses until 512 more faults have come. `MADV_WILLNEED` is obeyed anywhere.
+**What is left.** `MADV_WILLNEED` is obeyed anywhere.
 
 **Rejected.** Having the hook report each change of protection. That costs a round trip for every `mprotect`, misses raw calls, and needs a record for the next daemon.
+
+## A mapping that a raw call hides
+
+Its last fault still vouched for it, until 512 more had come. That sounded short, but a good scout makes faults rare. With four right guesses to each wrong one the audits were
+content, and 10 to 14 MB came into the hidden mapping of a job that had 32 (three runs). Half would have ended it.
+
+**Fix.** A fault also stops vouching once an eighth of the job's memory has been guessed after it. `test_guesses_do_not_fill_memory_that_a_raw_call_has_hidden` shows it.
+
+**Rejected.** Asking the kernel for the protection, by `PROCMAP_QUERY` or the scout's reading of `maps`. The first can [wait for the mapping lock](bug-daemon-waits-for-mapping-lock.md), and the second is up to a second old.
+
+**What is left.** The bound holds for each such call. A program that hides many freshly used mappings by raw calls, and keeps them, could collect more.

@@ -18,8 +18,7 @@ with raw memory calls or much code still is. And a heap that has become a file's
 | Delete images | Several jobs on one index would have no way to fit a node. |
 | **Off unless the job asks** | Chosen. `test_a_job_that_does_not_ask_shares_no_image` shows it. |
 
-The choice is a record of its own kind, so it lasts through a restart and the format stays 1. A job that was started under 0.2.0 keeps the
-images that it has, and gets no more.
+An [entry](listed-programs.md) can turn them on for one program, and a report says when two processes would share.
 
 ## Cost
 

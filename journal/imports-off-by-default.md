@@ -6,8 +6,8 @@ An import stands in for one `read` by many system calls. After
 [the first bugs](bug-heap-depends-on-file.md) and [the second](bug-long-read-beside-threads.md) had been fixed, a fresh tester of imports found
 [six more kinds](bug-long-read-is-many-calls.md), two of them wrong bytes with status 0. They have been fixed since, mostly by importing less. Imports can become the default again once a fresh search finds no other.
 
-A job now has to ask. The agent learns that from the environment, since even offering a file to the node opens and closes descriptors beside the program's threads.
-The node checks too, for the agents of 0.2.0. `test_a_job_that_does_not_ask_imports_nothing` shows it.
+A job now has to ask, or have [an entry](listed-programs.md) for the program. The agent learns the names of such programs from the environment, since even offering a file to the node opens and closes descriptors beside the program's threads.
+The node checks too, since only it looks at an entry's texts. `test_a_job_that_does_not_ask_imports_nothing` shows it.
 
 ## Cost
 

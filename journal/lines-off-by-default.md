@@ -1,4 +1,4 @@
-# Lines are off by default
+# Lines are off by default, but for listed programs
 
 ## The bug that stays
 
@@ -16,7 +16,8 @@ a default must be right for a program that nobody has examined.
 | Patch a copy of the code, and move the threads into it | Not built. Every call through a pointer leads back to the original, and return addresses in the copy would break exceptions. |
 | Patch nothing, and have the node carry out the load of a thread that has faulted | Not built. Each load would stop its thread by `ptrace`, which [has bugs of its own](bug-holds-of-threads.md), and a line in the cache would cost as much as a fault. |
 | Search the code for reads of itself | Not built. Any pointer may lead there. |
-| **Off unless the job asks** | Chosen. `test_a_job_that_asks_for_nothing_finds_its_code_unchanged` shows it. |
+| Off unless the job asks | The default of 0.3.0. |
+| **On only for [programs that are known not to](listed-programs.md)** | Chosen. `test_a_job_that_asks_for_nothing_finds_its_code_unchanged` shows it for another. |
 
 ## Execute-only pages were tried
 
@@ -33,5 +34,5 @@ So whatever the processor runs, the program can read, and keys would only turn s
 
 ## Cost
 
-Programs that probe large tables are several times slower until their users say `--lines auto` or set `PAGELEND_LINES`. With 0.2.0, a
+Unlisted programs that probe large tables are several times slower until their users say `--lines auto` or give them an entry. Their reports say so. With 0.2.0, a
 night finished 308 jobs an hour with lines and 82 without.

@@ -18,6 +18,15 @@ double JobFacts::waiting_share() const {
   return waited > 0 ? waited / (waited + static_cast<double>(cpu_us)) : 0;
 }
 
+// A node's whole list must fit one message.
+Json JobFacts::with_advice() const {
+  constexpr size_t kMostSentences = 3;
+  Json facts = *this;
+  for (size_t at = 0; at < std::min(advice.size(), kMostSentences); ++at)
+    facts["advice"].push_back(advice[at]);
+  return facts;
+}
+
 void JobFacts::log_as_finished(std::string_view ending) const {
   spdlog::info(
       "job finished: uid={} slurm_id={:?} way={} wall_s={:.1f} wait_s={:.1f} remote={} disk={} "

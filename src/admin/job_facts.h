@@ -31,11 +31,15 @@ struct JobFacts {
   uint64_t first_reads = 0;
   /// Whether it has read a large file from disk that a seal would let nodes share.
   bool wants_seal = false;
+  /// As in its report.
+  std::vector<std::string> advice;
 
   /// Takes what `pagelend run` has said of its job: the Slurm id, a newline and the command.
   void describe(std::string_view text);
   /// The part of its threads' time that went on waiting for pages instead of computing.
   double waiting_share() const;
+  /// Its JSON, with the start of the advice if it has any.
+  Json with_advice() const;
   /// Writes the job's line in the log. `ending` says why it was ended, if it was.
   void log_as_finished(std::string_view ending) const;
 };

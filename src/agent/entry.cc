@@ -203,9 +203,7 @@ void start_agent(int count, char** arguments, char** environment) {
   sys(SYS_close, device);
   step_aside_for_apptainer(arguments, environment);
   note_self_sizing(arguments, environment);
-  for (char** setting = environment; *setting != nullptr; ++setting) {
-    imports_files |= std::string_view(*setting) == "PAGELEND_IMPORTS=on";
-  }
+  imports_files = is_named_importer(environment);
   const Redirect execs[] = {redirect<on_execve>("execve"), redirect<on_fexecve>("fexecve"),
                             redirect<on_execveat>("execveat")};
   const Redirect others[] = {

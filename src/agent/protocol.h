@@ -15,6 +15,8 @@ namespace pagelend::job {
 inline constexpr const char* kSocketName = "jobs.sock";
 /// Holds the job's token, in hexadecimal, in the environment of each of its processes.
 inline constexpr const char* kTokenVariable = "PAGELEND_JOB";
+/// Has the names of the programs that may import, as in `name_fits`. A slash follows each.
+inline constexpr const char* kImportersVariable = "PAGELEND_IMPORTERS";
 inline constexpr uint32_t kProtocolVersion = 5;
 /// A daemon that dies leaves a request unanswered, which is then made again for the next one.
 inline constexpr int kMaxAttempts = 16;
@@ -32,21 +34,15 @@ struct Token {
   auto operator<=>(const Token&) const = default;
 };
 
-/// When a job's hot loads are patched to read lines.
-enum class LineUse : uint8_t { while_quicker, always, never };
-
-/// What else a job has only if it asks. Each is one bit.
-enum Shortcut : uint8_t { kImages = 1, kScouts = 2, kImports = 4 };
-
 enum class Kind : uint32_t {
   // Between `pagelend run`, or its keeper, and the node. The job ends with the connection.
-  start,   ///< `number` is the job's cap in bytes, or 0. Answered by `accepted`, with the token.
+  /// `number` is the job's cap in bytes, or 0. The text is for JobFacts, and after a zero byte has
+  /// the job's OptionRules. Answered by `accepted`, with the token.
+  start,
   hold,    ///< Keep this userfaultfd open, under `process`, until the job's processes are dead.
   let_go,  ///< That process is gone.
   finish,  ///< The command has exited, leaving others if `number` is 1. Answered by `report`.
   report,  ///< The text is JSON.
-  /// `number` is a LineUse, and `process` has the Shortcuts. It comes before the command starts.
-  set_lines,
 
   // From an agent, each with the job's token.
   /// Answered by `accepted`, with /dev/userfaultfd if there is one. A task of Slurm's gives the id

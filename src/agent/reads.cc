@@ -10,9 +10,11 @@
 #include <unistd.h>
 
 #include <bit>
+#include <climits>
 #include <optional>
 
 #include "agent/buffer_check.h"
+#include "agent/environment.h"
 #include "agent/files.h"
 #include "agent/grant.h"
 #include "agent/guards.h"
@@ -21,6 +23,7 @@
 #include "agent/offer.h"
 #include "agent/page_map.h"
 #include "agent/process.h"
+#include "config/name_pattern.h"
 
 namespace pagelend::agent {
 namespace {
@@ -260,6 +263,18 @@ ssize_t on_pread(Pread* next, int fd, void* data, size_t bytes, off_t offset) {
 }  // namespace
 
 constinit bool imports_files = false;
+
+bool is_named_importer(char** environment) {
+  std::string_view names = value_of(find_entry(environment, job::kImportersVariable));
+  if (names.empty()) return false;
+  std::array<char, PATH_MAX> path{};
+  sys(SYS_readlink, "/proc/self/exe", path.data(), path.size() - 1);
+  for (size_t end = 0; (end = names.find('/')) != std::string_view::npos;) {
+    if (name_fits(path.data(), {names.data(), end})) return true;
+    names.remove_prefix(end + 1);
+  }
+  return false;
+}
 
 // No other library sees stdio's reads without the agent, so none does here.
 ssize_t on_stdio_read(FILE* stream, void* buffer, ssize_t bytes) {

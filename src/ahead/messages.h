@@ -85,6 +85,9 @@ struct Report {
   std::array<Sighting, kMaxSightings> sightings;
 };
 
+/// All that a scout says if it cannot start.
+enum class Refusal : uint8_t { cannot_watch, few_tasks };
+
 inline constexpr size_t kReportHeaderBytes = offsetof(Report, sightings);
 
 }  // namespace pagelend::ahead

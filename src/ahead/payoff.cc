@@ -42,6 +42,8 @@ Trust Payoff::trust() const {
   return accuracy_ >= kLeastAccuracy ? Trust::some : Trust::none;
 }
 
+bool Payoff::is_crowded() const { return load_ > kLightLoad; }
+
 Duration Payoff::price() const {
   return std::chrono::duration_cast<Duration>(wait_ * kWorthOfWaiting);
 }

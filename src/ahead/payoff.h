@@ -28,6 +28,8 @@ class Payoff {
 
   /// The share of the machine's cores that have been busy lately.
   void set_load(double load) { load_ = load; }
+  /// Guesses are worth less for that.
+  bool is_crowded() const;
 
   /// The thread has stalled, or a guess has spared it that.
   void missed(Time now);

@@ -18,7 +18,7 @@ constexpr uint32_t kMaxPause = 1024;
 /// A scout and its policy.
 class RunAhead::Escort {
  public:
-  Escort(RunAhead& parent, const ScoutPool& pool, pid_t thread, std::function<void()> lost)
+  Escort(RunAhead& parent, const ScoutPool& pool, pid_t thread, ScoutProcess::OnLost lost)
       : lines_(parent.lines_),
         policy_(pool.loop().timers(), parent.pages_, pool.allowance(), parent.counters_, thread,
                 lines_),
@@ -29,6 +29,8 @@ class RunAhead::Escort {
   Escort(const Escort&) = delete;
   Escort& operator=(const Escort&) = delete;
   ~Escort() { --lines_.scouts; }
+
+  OptionOutcome outcome() const { return policy_.outcome(); }
 
   void stalled(const Stall& stall) {
     if (told_ != lines_.version && scout_.send(lines_.loads)) told_ = lines_.version;
@@ -44,23 +46,27 @@ class RunAhead::Escort {
 };
 
 RunAhead::RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Counters& counters,
-                   bool is_wanted)
+                   Hooks hooks)
     : pool_(pool),
       process_(std::move(process)),
       pages_(pages),
       counters_(counters),
-      is_wanted_(is_wanted),
+      hooks_(std::move(hooks)),
       review_(pool.loop().timers(), [this] { review(); }) {}
 
 RunAhead::~RunAhead() = default;
 
 void RunAhead::stalled(pid_t thread, const Stall& stall) {
-  if (!is_wanted_) return;
+  if (!hooks_.is_wanted()) return;
   if (!review_.running()) review_.start_in(kReviewPeriod);
   pool_.sample_load();
   Thread& stalling = threads_[thread];
   if (++stalling.stalls >= kStallsForScout && !stalling.escort) start_scout(thread, stalling);
-  if (stalling.escort) stalling.escort->stalled(stall);
+  if (!stalling.escort) return;
+  stalling.escort->stalled(stall);
+  if (const OptionOutcome outcome = stalling.escort->outcome();
+      outcome != OptionOutcome::not_needed)
+    hooks_.tell(outcome);
 }
 
 void RunAhead::use_lines(JobLines* sink, std::vector<PatchedLoad> loads) {
@@ -70,12 +76,21 @@ void RunAhead::use_lines(JobLines* sink, std::vector<PatchedLoad> loads) {
 }
 
 void RunAhead::start_scout(pid_t id, Thread& thread) {
-  if (!thread.seat && thread.pause == 0 && !pool_.full()) thread.seat.emplace(pool_);
+  if (!thread.seat && thread.pause == 0) {
+    if (pool_.full()) return hooks_.tell(OptionOutcome::no_seat);
+    thread.seat.emplace(pool_);
+  }
   if (!thread.seat || !thread.seat->ready()) return;
-  try {
-    thread.escort = std::make_unique<Escort>(*this, pool_, id, [&thread] { thread.lose_scout(); });
-  } catch (const std::system_error& error) {
+  const auto lost = [this, &thread](std::optional<Refusal> refusal) {
+    if (refusal)
+      hooks_.tell(refusal == Refusal::few_tasks ? OptionOutcome::few_tasks
+                                                : OptionOutcome::cannot_watch);
     thread.lose_scout();
+  };
+  try {
+    thread.escort = std::make_unique<Escort>(*this, pool_, id, lost);
+  } catch (const std::system_error& error) {
+    lost(Refusal::cannot_watch);
     spdlog::warn("no run-ahead for process {}: {}", process_.pid(), error.what());
   }
 }

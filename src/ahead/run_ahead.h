@@ -12,8 +12,14 @@ namespace pagelend::ahead {
 /// job: it then merely waits for each page in turn.
 class RunAhead {
  public:
+  struct Hooks {
+    std::function<bool()> is_wanted;
+    /// Hears, again and again, whether scouts help or why not.
+    std::function<void(OptionOutcome)> tell;
+  };
+
   RunAhead(ScoutPool& pool, ProcessHandle process, JobPages& pages, Counters& counters,
-           bool is_wanted);
+           Hooks hooks);
   ~RunAhead();
 
   /// `thread` is its id in the process's own namespace. Calls nothing of `pages`.
@@ -47,7 +53,7 @@ class RunAhead {
   ProcessHandle process_;
   JobPages& pages_;
   Counters& counters_;
-  bool is_wanted_;
+  Hooks hooks_;
   Lines lines_;
   std::map<pid_t, Thread> threads_;
   Timer review_;

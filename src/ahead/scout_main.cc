@@ -2,6 +2,7 @@
 // Its standard output is a pidfd of the process.
 
 #include <linux/capability.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -16,11 +17,16 @@
 namespace pagelend::ahead {
 namespace {
 
+[[noreturn]] void refuse(Refusal why) {
+  send(STDIN_FILENO, &why, sizeof why, MSG_DONTWAIT | MSG_NOSIGNAL);
+  _exit(1);
+}
+
 // Memory that the scout has by now stays the node's. A node in a container may have no way to
 // change cgroups, and its jobs are still far better off with scouts.
 void charge_to_job(pid_t process) {
   try {
-    if (!share_cpu_cgroups(process)) _exit(0);
+    if (!share_cpu_cgroups(process)) refuse(Refusal::few_tasks);
   } catch (const std::system_error& error) {
     (void)std::fprintf(stderr, "pagelend-scout: the node pays for this scout: %s\n", error.what());
   }
@@ -71,7 +77,8 @@ int main(int argc, char** argv) {
     const bool thread_has_ended =
         failure != nullptr && (failure->code() == std::errc::no_such_process ||
                                failure->code() == std::errc::no_such_file_or_directory);
-    if (!thread_has_ended) (void)std::fprintf(stderr, "pagelend-scout: %s\n", error.what());
-    return 1;
+    if (thread_has_ended) return 1;
+    (void)std::fprintf(stderr, "pagelend-scout: %s\n", error.what());
+    pagelend::ahead::refuse(pagelend::ahead::Refusal::cannot_watch);
   }
 }

@@ -7,6 +7,9 @@ namespace {
 
 /// About one batch of evictions.
 constexpr size_t kMaxLate = 32;
+/// After this many stalls, a scout counts as a help if it has foreseen one miss for this few.
+constexpr uint64_t kStallsToJudge = 256;
+constexpr uint64_t kStallsForForeseen = 4;
 
 }  // namespace
 
@@ -24,6 +27,7 @@ ScoutPolicy::ScoutPolicy(Timers& timers, JobPages& pages, const Allowance& allow
 // A stall that the scout has not foreseen means that it is behind, lost or finished. One that it
 // has shows how far the thread has come.
 std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
+  ++stalls_;
   if (line_policy_.stalled_at_probe(stall)) return command_at_probe(stall);
   // A scout cannot see lines.
   if (lines_.sink != nullptr && (stall.registers || line_policy_.lead() == 0)) return std::nullopt;
@@ -51,6 +55,14 @@ std::optional<Command> ScoutPolicy::stalled(const Stall& stall) {
               .probe_lead = line_policy_.lead(),
               .registers = stall.registers};
   return command_;
+}
+
+OptionOutcome ScoutPolicy::outcome() const {
+  if (foreseen_ * kStallsForForeseen >= std::max(stalls_, kStallsToJudge))
+    return OptionOutcome::used;
+  if (stalls_ < kStallsToJudge) return OptionOutcome::not_needed;
+  return payoff_.is_crowded() && payoff_.trust() == Trust::full ? OptionOutcome::no_spare_core
+                                                                : OptionOutcome::no_gain;
 }
 
 // Only the scout knows the probes that it has yet to report, so it decides whether to start again.
@@ -99,7 +111,9 @@ void ScoutPolicy::reported(const Report& report, std::span<const Sighting> sight
   counters_.scout_time += busy;
   line_policy_.followed(report.followed);
   const size_t probes = std::min<size_t>(report.probes, sightings.size());
-  counters_.lines += line_policy_.named(sightings.last(probes));
+  const size_t lines = line_policy_.named(sightings.last(probes));
+  counters_.lines += lines;
+  foreseen_ += lines;
   if (report.run != command_.run) return;
   running_ &= report.ended == 0;
   found_ = report.found;
@@ -169,6 +183,7 @@ void ScoutPolicy::fetch(Guess guess) {
     if (!guesses_.empty() || !late_.empty()) fetch_more_.soon();
     if (!installed) return;
     ++counters_.prefetched;
+    ++foreseen_;
     // It had not left the node, so hardly a wait is saved.
     if (asked == timers_.now()) return;
     payoff_.missed(timers_.now());

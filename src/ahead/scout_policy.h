@@ -9,6 +9,7 @@
 #include "ahead/line_scout_policy.h"
 #include "ahead/messages.h"
 #include "ahead/payoff.h"
+#include "config/job_options.h"
 #include "core/base/lifetime.h"
 #include "core/base/timers.h"
 
@@ -41,6 +42,9 @@ class ScoutPolicy {
   std::optional<Command> stalled(const Stall& stall);
 
   void reported(const Report& report, std::span<const Sighting> sightings);
+
+  /// Whether the scout has helped, or why not. It is `not_needed` while that is too soon to say.
+  OptionOutcome outcome() const;
 
  private:
   struct Guess {
@@ -87,6 +91,9 @@ class ScoutPolicy {
   size_t in_flight_ = 0;
   /// Stalls and guesses so far.
   uint64_t misses_ = 0;
+  uint64_t stalls_ = 0;
+  /// Pages and lines that have come on its word.
+  uint64_t foreseen_ = 0;
   Timer fetch_more_;
   Lifetime lifetime_;
 };

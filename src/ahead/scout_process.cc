@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <cstring>
+
 #include "ahead/launcher.h"
 
 namespace pagelend::ahead {
@@ -13,7 +15,7 @@ constexpr int kMaxReportsAtOnce = 16;
 
 ScoutProcess::ScoutProcess(EventLoop& loop, const std::filesystem::path& program,
                            const ProcessHandle& process, pid_t thread, OnReport on_report,
-                           std::function<void()> on_lost)
+                           OnLost on_lost)
     : on_report_(std::move(on_report)), on_lost_(std::move(on_lost)) {
   std::array<int, 2> ends{};
   must(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()),
@@ -45,8 +47,12 @@ void ScoutProcess::receive() {
   for (int i = 0; i < kMaxReportsAtOnce; ++i) {
     const ssize_t size = recv(socket_.get(), &report, sizeof report, MSG_DONTWAIT);
     if (size < 0 && errno == EAGAIN) return;
+    // A scout that has left commands unread causes this once, ahead of its last words.
+    if (size < 0 && errno == ECONNRESET) continue;
     if (size < static_cast<ssize_t>(kReportHeaderBytes)) {
-      std::exchange(on_lost_, nullptr)();
+      std::optional<Refusal> refusal;
+      if (size == sizeof(Refusal)) std::memcpy(&refusal.emplace(), &report, sizeof(Refusal));
+      std::exchange(on_lost_, nullptr)(refusal);
       return;
     }
     on_report_(report, {report.sightings.data(), (size - kReportHeaderBytes) / sizeof(Sighting)});

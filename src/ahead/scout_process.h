@@ -14,11 +14,12 @@ namespace pagelend::ahead {
 class ScoutProcess {
  public:
   using OnReport = std::function<void(const Report&, std::span<const Sighting>)>;
+  using OnLost = std::function<void(std::optional<Refusal>)>;
 
   /// Throws if the program cannot be started. `on_lost` is called if the scout ends or talks
   /// nonsense, and must destroy this object. `on_report` must not.
   ScoutProcess(EventLoop& loop, const std::filesystem::path& program, const ProcessHandle& process,
-               pid_t thread, OnReport on_report, std::function<void()> on_lost);
+               pid_t thread, OnReport on_report, OnLost on_lost);
   ScoutProcess(const ScoutProcess&) = delete;
   ScoutProcess& operator=(const ScoutProcess&) = delete;
   ~ScoutProcess();
@@ -32,7 +33,7 @@ class ScoutProcess {
   void receive();
 
   OnReport on_report_;
-  std::function<void()> on_lost_;
+  OnLost on_lost_;
   Fd socket_;
   pid_t pid_ = 0;
   std::optional<Watch> watch_;

@@ -62,8 +62,10 @@ void WaitAdvice::look_if_due() {
   const JobFacts lately = growth(std::exchange(before_, now), now);
   // A job that sleeps has next to no CPU time, so its few waits must not count as most of it.
   if (lately.waiting_share() <= 0.5 || 4 * lately.wait_us < lately.wall_us) return;
-  const std::string help = remedy(lately);
+  std::string help = remedy(lately);
   if (help.empty()) return;
+  for (const std::string sentence : answer.value("advice", Json::array()))
+    help += ". " + printable(sentence);
   is_over_ = true;
   // A pipe that nobody reads would raise SIGPIPE, which would be passed on to the job.
   pollfd errors{.fd = STDERR_FILENO, .events = POLLOUT};

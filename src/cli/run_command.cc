@@ -11,6 +11,7 @@
 #include "agent/self_sizing.h"
 #include "cli/options.h"
 #include "cli/run_last_signals.h"
+#include "cli/run_rules.h"
 #include "cli/run_summary.h"
 #include "cli/run_supervisor.h"
 #include "cli/target.h"
@@ -37,65 +38,9 @@ struct RunOptions {
   /// jobs pass through here and most fit, as Slurm's plugin does. See
   /// journal/bug-or-unpaged-and-swap.md.
   bool or_unpaged = false;
-  /// With lines, release 0.2.0 finished 308 jobs an hour in the large night, and 82 without. They
-  /// are off because a program that reads its own code finds the jumps in it. Turn them on for a
-  /// program that probes a large table and never reads or copies its code, such as kraken2. See
-  /// journal/lines-off-by-default.md.
-  std::string lines;
-  /// With images, processes that page the same index or forked heap have one resident copy of it.
-  /// Four kraken2 jobs then took 11 s against 15, and four bwa jobs 35 s against over 120. They are
-  /// off because shared memory is not quite a heap: an outside limit or a raw call can then end a
-  /// job. Turn them on for jobs or forked workers on one node that only compute and use files. See
-  /// journal/images-off-by-default.md.
-  std::string images;
-  /// With imports, a long read of a sealed file shares the cluster's one copy of it. Forty bwa
-  /// jobs then held 1.4 times their index in shared pages, and not a copy each. The gain in time
-  /// was not measured with the copy that each now has on disk. They are off because such a read is
-  /// many system calls, between which an unusual program gets wrong bytes. Turn them on for many
-  /// jobs that simply load one index from a local disk or NFS. See
-  /// journal/imports-off-by-default.md.
-  std::string imports;
-  /// Scouts run ahead of a waiting thread, and find the pages that it will need next. A prototype
-  /// took one thread of kraken2 from 86 s to 6.5, and bwa from 70 s to 13. They are off because
-  /// their wrong guesses can get a correct job ended. Turn them on for a program that probes a
-  /// large index, unless it forks a large pool or keeps much memory without access. See
-  /// journal/scouts-off-by-default.md.
-  std::string scouts;
+  RunRules rules;
   std::vector<std::string> command;
 };
-
-std::map<std::string, job::LineUse> line_uses() {
-  using enum job::LineUse;
-  return {{"auto", while_quicker}, {"always", always}, {"off", never}};
-}
-
-// The parser would check the variable for every command, not only for this one.
-std::string choice_of(const std::string& option, const char* variable) {
-  if (!option.empty()) return option;
-  const char* value = std::getenv(variable);
-  return value != nullptr && *value != '\0' ? value : "off";
-}
-
-bool is_on(const std::string& option, const char* variable) {
-  const std::string choice = choice_of(option, variable);
-  if (choice == "on" || choice == "off") return choice == "on";
-  throw std::invalid_argument(fmt::format("{} must be on or off, not {:?}", variable, choice));
-}
-
-uint64_t shortcuts_of(const RunOptions& options) {
-  uint64_t bits = 0;
-  if (is_on(options.images, "PAGELEND_IMAGES")) bits |= job::kImages;
-  if (is_on(options.scouts, "PAGELEND_SCOUTS")) bits |= job::kScouts;
-  if (is_on(options.imports, "PAGELEND_IMPORTS")) bits |= job::kImports;
-  return bits;
-}
-
-job::LineUse line_use_of(const RunOptions& options) {
-  const std::string name = choice_of(options.lines, "PAGELEND_LINES");
-  if (line_uses().contains(name)) return line_uses().at(name);
-  throw std::invalid_argument(
-      fmt::format("PAGELEND_LINES must be auto, always or off, not {:?}", name));
-}
 
 uint64_t asked_bytes(const RunOptions& options) {
   if (options.memory.empty()) return 0;
@@ -196,10 +141,8 @@ int run_unpaged(const RunOptions& options, const char* reason) {
 }
 
 int run(const RunOptions& options, bool& has_started) {
-  const job::LineUse line_use = line_use_of(options);
-  const uint64_t shortcuts = shortcuts_of(options);
-  // The agent must leave reads alone before it has met the node.
-  if (!options.imports.empty()) setenv("PAGELEND_IMPORTS", options.imports.c_str(), 1);
+  const OptionRules rules = options.rules.gather(options.target);
+  const std::string rules_text = text_of(rules);
   const std::filesystem::path run_dir = options.target.run_dir();
   // A daemon that hangs would otherwise keep the job waiting.
   if (options.or_unpaged) admin_call(run_dir, "status", Json::object(), kAnswerTimeout);
@@ -209,10 +152,10 @@ int run(const RunOptions& options, bool& has_started) {
                   JobFacts::kMaxCommandBytes);
   const SwapFloor swap(run_dir, asked_bytes(options), description, options.or_unpaged);
   Launch launch(options.command, swap, options.swap);
-  Supervisor supervisor(run_dir, cap_bytes, launch.has_agent(), description);
-  if (launch.has_agent()) supervisor.ask_for(line_use, shortcuts);
+  Supervisor supervisor(run_dir, cap_bytes, launch.has_agent(), description + '\0' + rules_text);
   const Fd file = open_report(options);
   has_started = true;
+  name_importers(rules);
   launch.take_timers();
   Supervisor::Ending ending = supervisor.run(launch);
   nlohmann::json report = nlohmann::json::parse(ending.report.empty() ? "{}" : ending.report);
@@ -253,26 +196,7 @@ void add_run_command(CLI::App& app) {
   command->add_flag("--swap", options->swap, "Pages it by kernel swap alone, without the agent");
   command->add_flag("--or-unpaged", options->or_unpaged,
                     "If the node is down or cannot page it, runs it unpaged and says so");
-  command
-      ->add_option("--lines", options->lines,
-                   "Patches its hot loads to fetch parts of pages: never (off, the default), "
-                   "while that is quicker (auto), or always. PAGELEND_LINES sets the same")
-      ->check(CLI::IsMember(line_uses()));
-  command
-      ->add_option("--images", options->images,
-                   "Shares one resident copy of an index or a forked heap with other processes "
-                   "(default: off). PAGELEND_IMAGES sets the same")
-      ->check(CLI::IsMember({"on", "off"}));
-  command
-      ->add_option("--scouts", options->scouts,
-                   "Runs ahead of its waiting threads, to fetch their next pages "
-                   "(default: off). PAGELEND_SCOUTS sets the same")
-      ->check(CLI::IsMember({"on", "off"}));
-  command
-      ->add_option("--imports", options->imports,
-                   "Shares a sealed file that it reads into its heap with the cluster "
-                   "(default: off). PAGELEND_IMPORTS sets the same")
-      ->check(CLI::IsMember({"on", "off"}));
+  options->rules.add_options(*command);
   const auto words =
       add_words_option(*command, "COMMAND", "The command and its arguments, after --");
   command->positionals_at_end();

@@ -46,6 +46,9 @@ std::string summary_of_job(const nlohmann::json& report) {
   for (const nlohmann::json& note : report["notes"]) {
     summary += fmt::format("pagelend: Note: {}.\n", printable(note));
   }
+  for (const nlohmann::json& sentence : report.value("advice", nlohmann::json::array())) {
+    summary += fmt::format("pagelend: {}.\n", printable(sentence));
+  }
   return summary;
 }
 

@@ -58,12 +58,6 @@ Supervisor::Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool h
   parked_files_ = std::move(answer->fd);
 }
 
-void Supervisor::ask_for(job::LineUse lines, uint64_t shortcuts) {
-  pager::send_parcel(
-      node_.get(),
-      {.kind = Kind::set_lines, .process = shortcuts, .number = static_cast<uint64_t>(lines)});
-}
-
 Supervisor::Ending Supervisor::run(const Launch& launch) {
   raise_descriptor_limit();
   prctl(PR_SET_CHILD_SUBREAPER, 1);

@@ -32,12 +32,9 @@ class Supervisor {
   };
 
   /// Starts a job on the node. `cap_bytes` is zero for none. Throws RunFailure.
-  /// A job without the agent needs nothing of the daemon. `description` is for JobFacts.
+  /// A job without the agent needs nothing of the daemon. `description` is the text of Kind::start.
   Supervisor(std::filesystem::path run_dir, uint64_t cap_bytes, bool has_agent,
              const std::string& description);
-
-  /// Call it before `run`, for a job with the agent.
-  void ask_for(job::LineUse lines, uint64_t shortcuts);
 
   /// Returns once the command has exited. Afterwards no signal is blocked.
   Ending run(const Launch& launch);

@@ -5,6 +5,14 @@
 #include "config/config_file.h"
 
 namespace pagelend {
+namespace {
+
+Config site_of(const std::string& file) {
+  const bool has_none = file == kDefaultConfigFile && !std::filesystem::exists(file);
+  return has_none ? Config() : read_config_as_client(file);
+}
+
+}  // namespace
 
 void Target::add_options(CLI::App& command) {
   auto* in_dir = command.add_option("--dir", dir, "A local cluster's folder")->type_name("DIR");
@@ -17,10 +25,11 @@ void Target::add_options(CLI::App& command) {
 
 std::filesystem::path Target::run_dir() const {
   if (!dir.empty()) return ClusterLayout::open(dir).run_dir(node);
-  if (config_file == kDefaultConfigFile && !std::filesystem::exists(config_file)) {
-    return kDefaultRunDir;
-  }
-  return read_config_as_client(config_file).run_dir;
+  return site_of(config_file).run_dir;
+}
+
+OptionRules Target::programs() const {
+  return dir.empty() ? site_of(config_file).programs : OptionRules();
 }
 
 }  // namespace pagelend

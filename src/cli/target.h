@@ -19,6 +19,9 @@ struct Target {
   /// no such node, but does not look whether it is running.
   std::filesystem::path run_dir() const;
 
+  /// The entries of the site's configuration. A local cluster has none.
+  OptionRules programs() const;
+
   std::string dir;
   size_t node = 0;
   std::string config_file;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "config/job_options.h"
 #include "core/base/types.h"
 
 namespace pagelend {
@@ -76,6 +77,9 @@ struct Config {
   /// Has what must not be restored with an old copy of the store. If it is empty, run_dir has.
   std::filesystem::path state_dir;
   std::filesystem::path key_file = kDefaultKeyFile;
+
+  /// The site's entries. Each `pagelend run` reads them, and brings them with its job.
+  OptionRules programs;
 
   /// Set on the nodes of a local cluster, and never from a configuration file.
   std::optional<Injected> injected;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <pwd.h>
-#include <toml++/toml.h>
 
 #include <charconv>
 #include <functional>
@@ -10,7 +9,7 @@
 #include <set>
 
 #include "config/host_list.h"
-#include "config/text_file.h"
+#include "config/toml_file.h"
 #include "config/units.h"
 #include "core/epochs/epochs.h"
 
@@ -23,16 +22,6 @@ constexpr uint64_t kDefaultKeepFreePercent = 5;
 constexpr Duration kDefaultRestartWait = 2min;
 /// The default epoch does not depend on the machine, since all nodes must have the same.
 constexpr uint64_t kUsualMachineBytes = uint64_t{64} << 30U;
-
-template <class... Args>
-[[noreturn]] void reject(fmt::format_string<Args...> message, Args&&... args) {
-  throw std::invalid_argument(fmt::format(message, std::forward<Args>(args)...));
-}
-
-std::string text_of(const toml::node& value, std::string_view example) {
-  if (!value.is_string()) reject("write it in quotes, like \"{}\"", example);
-  return value.as_string()->get();
-}
 
 uint64_t size_of(const toml::node& value, uint64_t machine_bytes) {
   const std::string text = text_of(value, "48G");
@@ -122,15 +111,6 @@ std::filesystem::path run_dir_of(const toml::node& value) {
   return path;
 }
 
-toml::table parse_file(const std::filesystem::path& file) {
-  try {
-    return toml::parse(read_text_file(file));
-  } catch (const toml::parse_error& error) {
-    reject("{}:{}: {}. Settings look like: memory = \"48G\"", file.native(),
-           error.source().begin.line, error.description());
-  }
-}
-
 Config read_settings(const std::filesystem::path& file, uint64_t machine_bytes, bool is_node) {
   Config config{.memory_bytes = machine_bytes / 100 * kDefaultMemoryPercent,
                 .keep_free_bytes = machine_bytes / 100 * kDefaultKeepFreePercent,
@@ -154,14 +134,17 @@ Config read_settings(const std::filesystem::path& file, uint64_t machine_bytes, 
       {"key_file", [&](Value value) { config.key_file = path_of(value, kDefaultKeyFile); }},
   };
 
-  for (const toml::table table = parse_file(file); const auto& [key, value] : table) {
+  toml::table table = parse_file(file, "memory = \"48G\"");
+  config.programs = take_programs(table, file, OptionSource::site);
+  for (const auto& [key, value] : table) {
     try {
       const auto setting = settings.find(key.str());
       if (setting == settings.end()) {
         std::string known;
         for (const auto& [name, apply] : settings) known += fmt::format(" {}", name);
         reject("{}. The settings are:{}",
-               value.is_table() ? "the file has no sections" : "no such setting", known);
+               value.is_table() ? "the file has no sections but [[program]]" : "no such setting",
+               known);
       }
       setting->second(value);
     } catch (const std::invalid_argument& error) {

@@ -19,7 +19,7 @@ Controls::Controls(Node& node, const swap::NodeShare& swap)
   node.admin.on(kOwnJobVerb, [this](const Json&, const Caller& caller) {
     const std::vector<JobFacts> all = jobs();
     const auto own = std::ranges::find(all, caller.pid, &JobFacts::pid);
-    return own != all.end() ? Json(*own) : Json();
+    return own != all.end() ? own->with_advice() : Json();
   });
   node.admin.on_slow("survey", [this](const Json&, const Caller&, const AdminServer::Reply& reply) {
     survey(reply);
@@ -64,7 +64,8 @@ Json Controls::status() const {
   status["jobs"] = status["jobs"].get<size_t>() + swap_.jobs().size();
   std::vector<JobFacts> listed = jobs();
   listed.resize(std::min(listed.size(), kMostListed));
-  status["job_list"] = listed;
+  status["job_list"] = Json::array();
+  for (const JobFacts& job : listed) status["job_list"].push_back(job.with_advice());
   return status;
 }
 

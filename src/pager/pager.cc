@@ -73,7 +73,8 @@ class Pager::Lobby {
   void on_message(std::unique_ptr<Channel>& channel, Parcel& parcel);
   void start_job(std::unique_ptr<Channel> runner, const Parcel& request);
   Job& add_job(std::unique_ptr<Channel> runner, const kept::Job& start,
-               std::string_view description, const std::optional<kept::Estate::Node>& earlier);
+               std::string_view description, std::string_view rules,
+               const std::optional<kept::Estate::Node>& earlier);
   bool inherit_job(const kept::Found<kept::Job>& earlier, const Job::Heir& heir);
 
   NodeParts node_;
@@ -159,12 +160,14 @@ void Pager::Lobby::start_job(std::unique_ptr<Channel> runner, const Parcel& requ
                   .cap_bytes = request.message.number,
                   .step_bytes = request.message.process};
   must(getrandom(&start.token, sizeof start.token, 0), "getrandom");
-  add_job(std::move(runner), start, std::string_view(request.text).substr(0, kMaxDescriptionBytes),
-          {});
+  const std::string_view text = request.text;
+  const size_t end = std::min(text.find('\0'), text.size());
+  add_job(std::move(runner), start, text.substr(0, std::min(end, kMaxDescriptionBytes)),
+          text.substr(std::min(end + 1, text.size())), {});
 }
 
 Job& Pager::Lobby::add_job(std::unique_ptr<Channel> runner, const kept::Job& start,
-                           std::string_view description,
+                           std::string_view description, std::string_view rules,
                            const std::optional<kept::Estate::Node>& earlier) {
   const job::Token token{start.token[0], start.token[1]};
   const std::string step(description.substr(0, description.find('\n')));
@@ -181,8 +184,8 @@ Job& Pager::Lobby::add_job(std::unique_ptr<Channel> runner, const kept::Job& sta
     over_.push_back(token);
     reap_.soon();
   };
-  auto job = std::make_unique<Job>(node_, std::move(runner), start, description, std::move(caps),
-                                   over, earlier);
+  auto job = std::make_unique<Job>(node_, std::move(runner), start, description, rules,
+                                   std::move(caps), over, earlier);
   job->keep_cgroups(origin.cgroups);
   return *jobs_.emplace(token, std::move(job)).first->second;
 }
@@ -224,7 +227,7 @@ bool Pager::Lobby::inherit_job(const kept::Found<kept::Job>& earlier, const Job:
     start.descriptors = {-1};
     ++start.takeovers;
     job = &add_job(heir.adopt(inherit_descriptor(earlier, earlier->descriptors[0])), start,
-                   earlier.text(), earlier);
+                   earlier.text(), {}, earlier);
     job->inherit(earlier, heir);
     return true;
   } catch (const std::runtime_error& error) {

@@ -52,6 +52,7 @@ Json job_list(const Json& status) {
       if (!users.contains(facts.uid)) users[facts.uid] = name_of(facts.uid);
       jobs.emplace_back(facts).update({{"node", node.at("name")},
                                        {"user", users[facts.uid]},
+                                       {"advice", told.value("advice", Json::array())},
                                        {"waiting_share", facts.waiting_share()}});
     }
   }

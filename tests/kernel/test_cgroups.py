@@ -84,7 +84,7 @@ def test_scouts_take_none_of_a_jobs_last_tasks(start_cluster, work, most):
     cluster, cgroup = start_cluster(2, "128M"), Path("/sys/fs/cgroup") / work.name
     (work / "prober.py").write_text(PROBER)
     job = cluster.job(0, ["python3", work / "prober.py"], work / "report")
-    job[2:2] = ["--memory", "12M", "--scouts", "on"]
+    job[2:2] = ["--memory", "12M"]
     shell(
         f"""
         echo +pids >/sys/fs/cgroup/cgroup.subtree_control

@@ -1,6 +1,6 @@
 // A job for test_ahead.py: `ahead_job independent|chained|checked MEGABYTES PROBES THREADS` prints
-// checksums, as does `ahead_job mapped FILE PROBES`. `remap`, `holes` and `punches` each try one
-// effect.
+// checksums, as does `ahead_job mapped FILE PROBES`. `remap`, `holes`, `punches` and `hidden` each
+// try one effect.
 //
 // It probes a table that holds no zero, so only a scout, which reads zeros from missing pages, ever
 // takes the paths that are meant to be seen from outside.
@@ -8,9 +8,11 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <cstdint>
@@ -144,6 +146,45 @@ long count_refilled_holes() {
   return refilled;
 }
 
+/// The same, for a mapping that it has just used, and whose access a raw call then takes. Returns
+/// how many kilobytes came into it afterwards.
+long count_hidden_kilobytes() {
+  constexpr size_t kBytes = size_t{64} << 20U;
+  auto* hidden = static_cast<uint64_t*>(
+      mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  // This keeps it a mapping of its own.
+  madvise(hidden, kBytes, MADV_DONTDUMP);
+  for (size_t i = 0; i < kBytes / 8; ++i) hidden[i] = content(i);
+  table.resize((size_t{96} << 20U) / sizeof(uint64_t));
+  for (size_t i = 0; i < table.size(); ++i) table[i] = content(i);
+  const volatile uint64_t* words = hidden;
+  uint64_t next = 0;
+  const auto probe = [&](uint64_t count) {
+    for (const uint64_t end = next + count; next < end; ++next) {
+      if (table[mix(next) % table.size()] == 0 && next % 4 == 0)
+        (void)words[mix(~next) % (kBytes / 8)];
+    }
+  };
+  const auto resident = [&] {
+    std::vector<unsigned char> present(kBytes / 4096);
+    mincore(hidden, kBytes, present.data());
+    return 4 * std::ranges::count(present, 1);
+  };
+  const auto protect_raw = [&] {
+    long call = SYS_mprotect;
+    asm volatile("syscall"
+                 : "+a"(call)
+                 : "D"(hidden), "S"(kBytes), "d"(0L)
+                 : "rcx", "r11", "memory");
+  };
+  probe(30'000);
+  (void)words[0];
+  protect_raw();
+  const long before = resident();
+  probe(30'000);
+  return resident() - before;
+}
+
 size_t descriptors() {
   return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
 }
@@ -162,6 +203,10 @@ int main(int /*argc*/, char** argv) {
   }
   if (mode == "punches") {
     std::cout << "pages " << count_refilled_holes() << '\n';
+    return 0;
+  }
+  if (mode == "hidden") {
+    std::cout << count_hidden_kilobytes() << '\n';
     return 0;
   }
   if (mode == "mapped") {

@@ -18,6 +18,8 @@ from pagelend.site import Site
 REPOSITORY = Path(__file__).resolve().parents[2]
 # On a busy machine any job may wait for long, and tests compare what it prints with a plain run.
 os.environ["PAGELEND_ADVICE"] = "off"
+# The options of whoever runs the tests must not count.
+os.environ["XDG_CONFIG_HOME"] = "/nonexistent"
 # The jobs of these ask for images, which are off by default.
 WITH_IMAGES = {
     f"test_{name}"
@@ -26,12 +28,7 @@ WITH_IMAGES = {
         "restart_moments restarts sharing sharing_heap"
     ).split()
 }
-# The same for scouts.
-WITH_SCOUTS = {
-    f"test_{name}"
-    for name in "ahead containers file_servers line_waits line_writes lines one_copy walks".split()
-}
-# And for imports.
+# The same for imports.
 WITH_IMPORTS = {
     f"test_{name}"
     for name in (
@@ -45,8 +42,6 @@ WITH_IMPORTS = {
 def shortcuts(request, monkeypatch):
     if request.module.__name__ in WITH_IMPORTS:
         monkeypatch.setenv("PAGELEND_IMPORTS", "on")
-    if request.module.__name__ in WITH_SCOUTS or "without_access" in request.node.name:
-        monkeypatch.setenv("PAGELEND_SCOUTS", "on")
     if request.module.__name__ in WITH_IMAGES or "workers_share_a_heap" in request.node.name:
         monkeypatch.setenv("PAGELEND_IMAGES", "on")
 

@@ -288,6 +288,14 @@ def test_a_scout_fills_no_hole_of_shared_memory(start_cluster, job_program, work
     assert report["run_ahead"]["runs"] > 0
 
 
+def test_guesses_do_not_fill_memory_that_a_raw_call_has_hidden(start_cluster, job_program, work):
+    done, report = run_job(
+        start_cluster(7, memory=MEMORY, disk="none"), work, [job_program, "hidden"]
+    )
+    assert (done.returncode, done.stderr) == (0, "") and report["run_ahead"]["prefetched"] > 0
+    assert int(done.stdout) * 1024 <= MEMORY / 8
+
+
 def test_a_scout_ends_while_the_node_can_start_no_thread(start, work):
     v1 = Path("/sys/fs/cgroup/pids")
     group = (v1 if v1.is_dir() else v1.parent) / work.name
@@ -313,7 +321,7 @@ def test_a_scout_ends_while_the_node_can_start_no_thread(start, work):
         group.rmdir()
 
 
-def test_a_job_that_does_not_ask_gets_no_scout(start, monkeypatch):
-    monkeypatch.delenv("PAGELEND_SCOUTS")
+def test_a_user_can_turn_scouts_off(start, monkeypatch):
+    monkeypatch.setenv("PAGELEND_SCOUTS", "off")
     report = start(probes=20_000).finish()
     assert misses(report) > 2000 and report["run_ahead"]["runs"] == 0

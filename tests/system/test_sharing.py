@@ -10,6 +10,7 @@ import subprocess
 import sys
 
 import pytest
+from pager_kit import run_job
 
 from pagelend.cluster import wait_for
 
@@ -218,6 +219,15 @@ def test_the_report_says_when_sealing_would_have_helped(cluster, work):
     subprocess.run(command, check=True, timeout=120, stdout=subprocess.DEVNULL)
     notes = json.dumps(json.loads((work / "report").read_text()))
     assert "unsealed" in notes and "seal" in notes.replace("unsealed", "")
+
+
+def test_a_node_that_lends_nothing_does_not_advise_sealing_a_sealed_file(start_cluster, work):
+    cluster = start_cluster(1, memory="16M", disk="none", lend="off")
+    path = write_index(work / "sealed", 1)
+    cluster.call("seal", path)
+    done, report = run_job(cluster, work, [sys.executable, "-c", MAP_AND_HASH, path])
+    assert done.returncode == 0 and report["faults"]["disk"] * 8192 > path.stat().st_size / 2
+    assert report["notes"] == []
 
 
 def test_seal_reports_each_bad_argument_and_does_the_rest(program, work):

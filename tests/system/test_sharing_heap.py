@@ -226,6 +226,15 @@ def test_a_job_that_does_not_ask_imports_nothing(run, monkeypatch):
     assert report["evictions"]["dirty"] * 8192 > SIZE / 4 and not run.cluster.nodes()[0]["shared"]
 
 
+@pytest.mark.parametrize("name, imports", [("python3*", True), ("python", False)])
+def test_an_entry_turns_imports_on_for_its_program(run, monkeypatch, work, name, imports):
+    monkeypatch.delenv("PAGELEND_IMPORTS")
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(work))
+    (work / "pagelend").mkdir()
+    (work / "pagelend/programs.toml").write_text(f'[[program]]\nname = "{name}"\nimports = "on"')
+    assert is_shared(run(READ_ALL + "check(16, 0, size)")) == imports
+
+
 def test_long_reads_drop_no_record_lock_of_another_thread(run):
     run(
         """

@@ -163,6 +163,17 @@ def test_one_setting_pages_the_scripts_and_steps_of_a_partition(as_user, site, w
 
 
 @needs_slurm
+def test_the_sites_and_the_users_entries_hold_for_a_task(as_user, site, work):
+    with site.config(0).open("a") as config:
+        config.write('[[program]]\nname = "of-the-site"\nimports = "on"\n')
+    (work / "pagelend").mkdir()
+    (work / "pagelend/programs.toml").write_text('[[program]]\nname = "own"\nimports = "on"\n')
+    step = ["env", f"XDG_CONFIG_HOME={work}", "srun", "-p", "paged"]
+    done = slurm(as_user, *step, "/usr/bin/printenv", "PAGELEND_IMPORTERS")
+    assert (done.stdout, done.stderr) == ("own/of-the-site/\n", "")
+
+
+@needs_slurm
 def test_a_task_is_the_program_that_slurm_finds_and_has_its_name(as_user, work):
     for folder in ("sub", "bin/sub"):
         (work / folder).mkdir(parents=True)

@@ -59,8 +59,10 @@ enum class Kind : uint8_t {
   note,
   expected_forks,
   overtaken,
-  shortcuts,
+  unused,
   undecided_advice,
+  option_rules,
+  program_use,
 };
 
 /// The memory is cut into slabs. Each starts with this, and then has cells of one size.
@@ -126,13 +128,22 @@ struct Job {
   uint64_t step_bytes;
   uint32_t processes_started;
   uint32_t takeovers;
-  uint8_t line_use;
+  uint8_t unused;
 };
 
-/// Those that a Job has asked for, if any.
-struct Shortcuts {
-  static constexpr Kind kKind = Kind::shortcuts;
-  uint64_t bits;
+/// Its tail has a Job's rules, as in `rules_of`. Without it, each of the job's options is off.
+struct OptionRules {
+  static constexpr Kind kKind = Kind::option_rules;
+  uint64_t unused;
+};
+
+/// For each Option, a Setting, a OptionSource and an OptionOutcome. The tail names one of a Job's
+/// programs.
+struct ProgramUse {
+  static constexpr Kind kKind = Kind::program_use;
+  std::array<uint8_t, 4> settings;
+  std::array<uint8_t, 4> sources;
+  std::array<uint8_t, 4> outcomes;
 };
 
 /// The memory cgroup in which a Job was started. Its tail is the cgroup's folder.

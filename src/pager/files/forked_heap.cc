@@ -16,11 +16,6 @@ constexpr size_t kMinRegionBytes = size_t{16} << 20U;
 constexpr size_t kMaxRegionBytes = size_t{4} << 30U;
 constexpr Duration kSweepInterval = 1s;
 
-bool is_inherited(PageRef page) {
-  return page.chunk->is_forked && page->equals_slot() && page->slot < Slots::kFirstImported &&
-         !page->pinned;
-}
-
 // Images keep their names under the next daemon, so a count would not do.
 std::string unique_name() {
   std::array<uint64_t, 2> number{};
@@ -32,7 +27,7 @@ std::string unique_name() {
 
 std::optional<PageIndex> ForkedRegion::index_of(PageRef page) const {
   const size_t index = (page.origin() - range_.start) / kPageBytes;
-  if (index >= bound_.size() || !is_inherited(page) || bound_[index] != page->slot)
+  if (index >= bound_.size() || !ForkedHeap::is_inherited(page) || bound_[index] != page->slot)
     return std::nullopt;
   return static_cast<PageIndex>(index);
 }
@@ -48,7 +43,7 @@ void ForkedRegion::bind(const std::shared_ptr<Image>& image, AddressSpace& space
   if (PageObserver* observer = space.residency().observer) observer->changing(range_);
   for (Chunk* chunk : space.table().overlapping(range_)) {
     for (PageRef page{chunk}; page; page = page.next()) {
-      if (!range_.contains(page.origin()) || !is_inherited(page)) continue;
+      if (!range_.contains(page.origin()) || !ForkedHeap::is_inherited(page)) continue;
       Slots::Slot& slot = bound_[(page.origin() - range_.start) / kPageBytes];
       if (slot == kUnbound) slots_.retain(slot = page->slot);
     }
@@ -78,6 +73,11 @@ ForkedHeap::ForkedHeap(Slicer& slicer, Slots& slots, TableBudget::Account& table
           std::clamp(std::bit_ceil(limit_pages * kPageBytes), kMinRegionBytes, kMaxRegionBytes)),
       sweep_(slicer, [this] { sweep(); }),
       next_sweep_(slicer.timers(), [this] { sweep_.ask(); }) {}
+
+bool ForkedHeap::is_inherited(PageRef page) {
+  return page.chunk->is_forked && page->equals_slot() && page->slot < Slots::kFirstImported &&
+         !page->pinned;
+}
 
 std::optional<Content> ForkedHeap::content_of(PageRef page) {
   if (!is_inherited(page)) return std::nullopt;

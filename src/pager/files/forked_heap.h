@@ -44,7 +44,10 @@ class ForkedHeap {
  public:
   ForkedHeap(Slicer& slicer, Slots& slots, TableBudget::Account& tables, size_t limit_pages);
 
-  /// Nothing unless a fork has shared the page, and it has not been written since.
+  /// Whether a fork has shared the page, and it has not been written since.
+  static bool is_inherited(PageRef page);
+  const std::string& name() const { return name_; }
+  /// Nothing unless it is inherited.
   std::optional<Content> content_of(PageRef page);
 
  private:

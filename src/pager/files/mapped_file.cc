@@ -67,7 +67,9 @@ void MappedFile::drop_lease() {
 }
 
 void MappedFile::note_if_unsealed() const {
-  if (is_sealed() || bytes() < kWorthSealingBytes || disk_reads * kPageBytes < bytes() / 8) return;
+  // A node that shares nothing has not looked for a seal.
+  if (is_sealed() || file_->why_unsealed.empty()) return;
+  if (bytes() < kWorthSealingBytes || disk_reads * kPageBytes < bytes() / 8) return;
   status_.note(sealing_advice(*file_));
 }
 

@@ -19,7 +19,7 @@ constexpr size_t kUnsharedBlockBytes = size_t{1} << 20U;
 
 ProcessImages::ProcessImages(ImageCatalog& catalog, Slicer& slicer, AddressSpace& space,
                              Loader& loader, uid_t user, JobStatus& status, Slots& slots,
-                             ForkedHeap& forked_heap)
+                             ForkedHeap& forked_heap, ProcessOptions& options)
     : catalog_(catalog),
       slicer_(slicer),
       space_(space),
@@ -27,7 +27,8 @@ ProcessImages::ProcessImages(ImageCatalog& catalog, Slicer& slicer, AddressSpace
       user_(user),
       status_(status),
       slots_(slots),
-      forked_heap_(forked_heap) {
+      forked_heap_(forked_heap),
+      options_(options) {
   loader_.loaded_privately = std::bind_front(&ProcessImages::loaded, this);
   loader_.unvouched = [this](Range range) { unshare(range, {}, Kinds::files_too); };
 }
@@ -46,8 +47,11 @@ void ProcessImages::use(Remapper* remapper, MayShare may_share, CheckPages check
 
 void ProcessImages::loaded(PageRef page) {
   if (++loads_ % kLoadsASample != 0 || remapper_ == nullptr) return;
-  if (!status_.has_asked_for(job::kImages)) return;
-  if (const Content* content = content_of(page, slots_)) {
+  const Content* content = content_of(page, slots_);
+  if (!options_.is_on(Option::images)) {
+    if (content != nullptr || ForkedHeap::is_inherited(page))
+      options_.loads_privately(content != nullptr ? content->name : forked_heap_.name());
+  } else if (content != nullptr) {
     count_sample(content->file, *content);
   } else if (const auto forked = forked_heap_.content_of(page)) {
     count_sample(forked->forked, *forked);
@@ -117,6 +121,7 @@ void ProcessImages::update_mappers() {
     if (area.image) by_image[area.image.get()].push_back(std::move(area));
   }
   std::erase_if(mappers_, [&](const auto& entry) { return !by_image.contains(entry.first); });
+  if (!by_image.empty()) options_.tell(Option::images, OptionOutcome::used);
   for (const auto& [image, areas] : by_image) {
     mappers_.try_emplace(image, areas.front().image, space_, loader_, slicer_, status_)
         .first->second.set_areas(areas);

@@ -4,6 +4,7 @@
 #include "pager/files/image_catalog.h"
 #include "pager/files/image_mapper.h"
 #include "pager/files/image_plans.h"
+#include "pager/options/process_options.h"
 
 namespace pagelend::pager {
 
@@ -12,7 +13,8 @@ namespace pagelend::pager {
 class ProcessImages {
  public:
   ProcessImages(ImageCatalog& catalog, Slicer& slicer, AddressSpace& space, Loader& loader,
-                uid_t user, JobStatus& status, Slots& slots, ForkedHeap& forked_heap);
+                uid_t user, JobStatus& status, Slots& slots, ForkedHeap& forked_heap,
+                ProcessOptions& options);
   ProcessImages(const ProcessImages&) = delete;
   ProcessImages& operator=(const ProcessImages&) = delete;
   ~ProcessImages();
@@ -82,6 +84,7 @@ class ProcessImages {
   JobStatus& status_;
   Slots& slots_;
   ForkedHeap& forked_heap_;
+  ProcessOptions& options_;
   Remapper* remapper_ = nullptr;
   MayShare may_share_;
   CheckPages check_;

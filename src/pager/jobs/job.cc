@@ -28,8 +28,8 @@ uint64_t secret_number() {
 }  // namespace
 
 Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& start,
-         std::string_view description, Quota::Caps caps, std::function<void()> over,
-         const std::optional<kept::Estate::Node>& earlier)
+         std::string_view description, std::string_view rules, Quota::Caps caps,
+         std::function<void()> over, const std::optional<kept::Estate::Node>& earlier)
     : runner_(std::move(runner)),
       record_(kept::kNobody, start, kept::tail_of(description)),
       over_(std::move(over)),
@@ -67,9 +67,7 @@ Job::Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& star
   ++node.counters.jobs_running;
   runner_->set_handler([this](const Parcel* parcel) { on_runner(parcel); });
   facts_.describe(description);
-  parts_.line_use = static_cast<job::LineUse>(start.line_use);
-  if (const auto asked = earlier ? earlier->newest<kept::Shortcuts>() : std::nullopt)
-    parts_.status.ask_for((*asked)->bits);
+  if (!earlier) parts_.programs.set_rules(rules);
   record_->descriptors = {runner_->fd()};
   record_.set_owner(0);
   if (earlier) {
@@ -117,6 +115,7 @@ const JobFacts& Job::facts() {
   facts_.disk_faults = status.counters().disk;
   facts_.first_reads = status.counters().first_reads;
   facts_.wants_seal = std::ranges::any_of(status.notes(), is_sealing_advice);
+  facts_.advice = parts_.programs.advice();
   return facts_;
 }
 
@@ -178,11 +177,18 @@ void Job::offer_file(std::shared_ptr<Channel> channel, uint64_t process, Fd file
 
 void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd file, size_t shift) {
   channel->set_handler([](const Parcel*) {});
-  if (!parts_.status.has_asked_for(job::kImports)) {
-    // Closing a job's file can wait for its server.
-    parts_.blocking.keep(with_seal(process, std::move(file)));
-    return channel->refuse("the job has not asked for imports");
-  }
+  // Closing a job's file can wait for its server.
+  const auto offer = parts_.blocking.keep(with_seal(process, std::move(file)));
+  const auto found = processes_.find(process);
+  if (found == processes_.end()) return channel->refuse("the file is not imported");
+  ProcessOptions& options = found->second->options();
+  options.when_known([this, &options, channel = std::move(channel), process, offer, shift] {
+    if (!options.is_on(Option::imports)) return channel->refuse("the program has no imports");
+    import(channel, process, std::move(*offer), shift);
+  });
+}
+
+void Job::import(std::shared_ptr<Channel> channel, uint64_t process, Offer offer, size_t shift) {
   auto answer = [this, channel = std::move(channel), process, shift](const auto& prepared) {
     const auto found = processes_.find(process);
     const size_t pages = prepared->bytes() / kPageBytes;
@@ -200,10 +206,10 @@ void Job::offer_import(std::shared_ptr<Channel> channel, uint64_t process, Fd fi
       return;
     }
     channel->send({.kind = Kind::accepted});
+    found->second->options().tell(Option::imports, OptionOutcome::used);
     found->second->offer(std::move(reading));
   };
-  parts_.files.prepare_for_import(with_seal(process, std::move(file)),
-                                  lifetime_.guard(std::move(answer)));
+  parts_.files.prepare_for_import(std::move(offer), lifetime_.guard(std::move(answer)));
 }
 
 // The keeper holds each userfaultfd too, so that none closes before its process is dead.
@@ -249,10 +255,6 @@ void Job::on_runner(const Parcel* parcel) {
     }
     held_userfaults_.hunt();
     kill_all();
-  } else if (parcel->message.kind == Kind::set_lines) {
-    parts_.line_use = static_cast<job::LineUse>(parcel->message.number);
-    record_->line_use = static_cast<uint8_t>(parts_.line_use);
-    parts_.status.ask_for(parcel->message.process);
   } else if (parcel->message.kind == Kind::finish && !reported_) {
     left_others_ = parcel->message.number != 0;
     for (const auto& [number, process] : processes_) {

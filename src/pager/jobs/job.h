@@ -18,12 +18,12 @@ namespace pagelend::pager {
 /// its processes have gone.
 class Job final : Process::Family {
  public:
-  /// `runner` leads to its keeper. `start` and `description` are what that has asked for, and go
-  /// into the job's record. `over` is called from the loop, and destroys the job later.
-  /// With an `earlier` job it throws std::runtime_error, and `inherit` must follow.
+  /// `runner` leads to its keeper. `start`, `description` and `rules` are what that has asked for,
+  /// and go into the job's record. `over` is called from the loop, and destroys the job later. With
+  /// an `earlier` job it throws std::runtime_error, and `inherit` must follow.
   Job(NodeParts& node, std::unique_ptr<Channel> runner, const kept::Job& start,
-      std::string_view description, Quota::Caps caps, std::function<void()> over,
-      const std::optional<kept::Estate::Node>& earlier);
+      std::string_view description, std::string_view rules, Quota::Caps caps,
+      std::function<void()> over, const std::optional<kept::Estate::Node>& earlier);
   Job(const Job&) = delete;
   Job& operator=(const Job&) = delete;
   ~Job() override;
@@ -69,6 +69,7 @@ class Job final : Process::Family {
   void ended(const Process& process) override;
   void attach(Process& process, std::unique_ptr<Channel> channel);
   Offer with_seal(uint64_t process, Fd file);
+  void import(std::shared_ptr<Channel> channel, uint64_t process, Offer offer, size_t shift);
   void tell_keeper(const job::Message& message, int fd);
   void on_runner(const Parcel* parcel);
   void finish_if_due();

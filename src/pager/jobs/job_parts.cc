@@ -25,6 +25,7 @@ JobParts::JobParts(NodeParts& node, uid_t user, Quota::Caps caps, SetOpener& set
       twins(node.loop.timers(), patches, tables, quota.limit()),
       slots(node.loop.timers(), quota.limit(), scratch, patches, twins, &imports),
       forked_heap(node.slicer, slots, tables, quota.limit()),
+      programs(place),
       unpaged(quota, node.unpaged_pages, node.cache.memory.limit()) {}
 
 std::unique_ptr<AddressSpace> JobParts::make_space(NodeParts& node) {

@@ -6,6 +6,7 @@
 #include "pager/files/imports.h"
 #include "pager/limits/quota.h"
 #include "pager/limits/rivals.h"
+#include "pager/options/program_uses.h"
 #include "pager/paging/address_space.h"
 #include "pager/paging/job_status.h"
 #include "pager/paging/slots.h"
@@ -39,7 +40,7 @@ struct JobParts {
   Slots slots;
   ForkedHeap forked_heap;
   ahead::Counters run_ahead;
-  job::LineUse line_use = job::LineUse::while_quicker;
+  ProgramUses programs;
   /// Those of its processes that divide its memory for lines.
   size_t missing_processes = 0;
   UnpagedCharges unpaged;

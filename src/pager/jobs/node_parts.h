@@ -10,6 +10,7 @@
 #include "pager/limits/table_budget.h"
 #include "pager/linux/blocking_pool.h"
 #include "pager/linux/installer.h"
+#include "pager/options/process_options.h"
 #include "pager/paging/counters.h"
 #include "pager/unpaged/kernel_files.h"
 #include "seal/opener.h"
@@ -36,6 +37,7 @@ struct NodeParts {
   TableBudget tables{cache.memory, cache.resident};
   Rivals rivals{loop.timers(), cache.memory.limit()};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);
+  PrivateLoaders private_loaders;
   PagerCounters counters;
   CompressedTier compressed{
       loop.timers(),

@@ -64,6 +64,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   size_t untouched_pages() const { return grant_.untouched_pages(); }
   bool is_dead() const { return userfault_.is_dead(); }
   bool is_paged() const { return !grant_.is_kernels(); }
+  ProcessOptions& options() { return options_; }
   TakeOver& take_over() { return take_over_; }
 
   /// Begins to read its userfaultfd.
@@ -176,6 +177,7 @@ class Process final : Paging::Listener, AgentLink::Listener {
   std::optional<ForkGate> fork_gate_;
   std::optional<UnpagedWatch> unpaged_watch_;
   std::optional<FreezeWatch> freeze_watch_;
+  ProcessOptions options_;
   AheadPages ahead_pages_;
   std::optional<Scouts> run_ahead_;
   std::optional<ProcessLines> lines_;

@@ -37,11 +37,12 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
                [this](uintptr_t at) { return grant_.prepay(at); }),
       grant_(node.loop.timers(), job.blocking, node.cache.memory, job.quota, job.status, adopter_,
              userfault_, program.makes_raw_calls, paging_),
+      options_(job.blocking, job.programs, node.private_loaders),
       ahead_pages_(space_, memory_, loader(), node.cache.epochs.placement()),
       take_over_(node.loop.timers(), space_, grant_, job.status, faults(),
                  [this] { give_back_wanted_files(); }),
       images_(node.images, node.slicer, space_, loader(), job.blocking.user(), job.status,
-              job.slots, job.forked_heap),
+              job.slots, job.forked_heap, options_),
       review_(node.loop.timers(), [this] { review(); }),
       read_again_(node.loop.timers(), [this] { set_reading(true); }) {
   memory_.record().set_owner(record_.id());
@@ -60,6 +61,7 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
   const ProcessHandle& process = agent_->process();
   changes().failed_unmaps().use(inquiry_of(process, job.blocking));
   adopter_.attach(process);
+  options_.attach(process);
   // The agent of 0.2.0 cannot move a mapping of which only some blocks are watched, and no record
   // tells which those are.
   const job::Control& control = agent_->control().get();
@@ -74,10 +76,9 @@ void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> ch
             take_over_.has_unpaid_files()};
       });
   freeze_watch_.emplace(node.loop.timers(), job.blocking, node.disk, faults(), process);
-  run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead,
-                     job.status.has_asked_for(job::kScouts));
+  run_ahead_.emplace(node.scouts, process, ahead_pages_, job.run_ahead, options_);
   lines_.emplace(node.loop, node.slicer, node.blocking, node.cache.resident, job.quota, job.status,
-                 space_, ahead_pages_, *run_ahead_, *agent_, job.line_use, job.missing_processes,
+                 space_, ahead_pages_, *run_ahead_, *agent_, options_, job.missing_processes,
                  program_.makes_raw_calls);
   faults().predictors().add(*run_ahead_);
   faults().predictors().add(*lines_);

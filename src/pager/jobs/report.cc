@@ -57,6 +57,8 @@ nlohmann::json report_of(const JobParts& job, const kept::History::Peaks& peaks)
       {"peak_touched_bytes", peaks.touched_pages * kPageBytes},
       {"peak_excess_bytes", peaks.excess_pages * kPageBytes},
       {"peak_unpaged_bytes", peaks.unpaged_bytes},
+      {"programs", job.programs.report()},
+      {"advice", job.programs.advice()},
       {"notes", job.status.notes()},
   };
 }

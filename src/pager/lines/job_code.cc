@@ -88,12 +88,13 @@ bool is_liburing(const KernelMapping& code) {
 }
 
 // Stubs call the agent, and the C library handles signals, so the loads of both are left alone.
-bool is_files_code(const std::vector<KernelMapping>& mappings, Range range) {
-  return std::ranges::any_of(mappings, [&](const KernelMapping& mapping) {
+const KernelMapping* files_code_at(const std::vector<KernelMapping>& mappings, Range range) {
+  const auto found = std::ranges::find_if(mappings, [&](const KernelMapping& mapping) {
     return mapping.range.within(range) == range && mapping.executable && !mapping.writable &&
            !mapping.shared && !mapping.anonymous && !is_agent(mapping) &&
            !is_c_library(mapping, mappings);
   });
+  return found != mappings.end() ? &*found : nullptr;
 }
 
 // A page that has been patched is a mapping of its own, so this reads across its ends.
@@ -230,7 +231,8 @@ Hazard hazard_of(const ProcessHandle& process) {
   });
 }
 
-Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known) {
+Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known,
+                    const PatchableFiles& patchable) {
   const Fd memory = open_memory(process);
   const std::vector<uint64_t> samples =
       memory ? sample_waits(process.pid()) : std::vector<uint64_t>();
@@ -246,12 +248,14 @@ Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& kn
   Survey survey;
   for (const auto& [share, address] : hottest) {
     Load::Code code{};
-    if (share < kLeastShare || !is_files_code(mappings, {address, address + code.size()}) ||
-        !read_at(memory, address, code)) {
-      continue;
-    }
+    const KernelMapping* file = files_code_at(mappings, {address, address + code.size()});
+    if (share < kLeastShare || file == nullptr || !read_at(memory, address, code)) continue;
     const std::optional<Load> load = Load::decode(address, code);
     if (!load) continue;
+    if (!patchable.has(*file)) {
+      survey.forbidden_share += share;
+      continue;
+    }
     const auto overlaps = [&](const HotLoad& other) {
       return other.load.span().overlaps(load->span());
     };

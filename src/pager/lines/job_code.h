@@ -9,7 +9,7 @@
 #include "lines/load.h"
 #include "lines/system_calls.h"
 #include "os/process_handle.h"
-#include "pager/linux/proc_maps.h"
+#include "pager/options/program_match.h"
 
 namespace pagelend::pager {
 
@@ -35,10 +35,13 @@ struct Survey {
   std::vector<HotLoad> loads;
   /// The part of the threads' waiting for pages that is at these loads.
   double share = 0;
+  /// The part that is at loads which could be redirected, but for their files.
+  double forbidden_share = 0;
 };
 
 /// Watches for some milliseconds where the threads wait. `known` loads keep their places.
-Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known);
+Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& known,
+                    const PatchableFiles& patchable);
 
 /// Where the process has code from files, but for that whose `calls` are known to do no harm.
 std::vector<job::Range> foreign_code(const ProcessHandle& process, lines::Calls calls);

@@ -27,35 +27,38 @@ std::vector<ahead::PatchedLoad> Patcher::loads() const {
   return loads;
 }
 
-void Patcher::survey(std::function<void(Survey)> done) {
+void Patcher::survey(const PatchableFiles& patchable, std::function<void(Survey)> done) {
   std::vector<HotLoad> known;
   known.reserve(sites_.size());
   for (const Site& site : sites_) known.push_back(site.hot);
   blocking_.fetch(
-      process().user(), [process = process(), known] { return survey_waits(process, known); },
+      process().user(),
+      [process = process(), known, patchable] { return survey_waits(process, known, patchable); },
       lifetime_.guard(std::move(done)));
 }
 
-void Patcher::open(lines::SharedWindow& window, const std::function<void(bool opened)>& done) {
+void Patcher::open(lines::SharedWindow& window, const Opened& done) {
   window_ = &window;
   for (const Site& site : sites_) window.add_patch(site.patch);
   // Agents from before there were versions take any seats, but refuse a request that has none.
   ask(kMapSeats, -1, [=, this](const job::Message& answer) {
-    answer.number != 0 ? map_window(done) : done(false);
+    answer.number != 0 ? map_window(done) : done(OptionOutcome::agent_refused);
   });
 }
 
-void Patcher::map_window(const std::function<void(bool opened)>& done) {
+void Patcher::map_window(const Opened& done) {
   ask(kMapSeats, window_->seats_fd(), [=, this](const job::Message& seats) {
-    if (seats.number == 0) return done(false);
+    if (seats.number == 0) return done(OptionOutcome::agent_refused);
     ask({.kind = Kind::map_window}, window_->window_fd(), [=, this](const job::Message& answer) {
       agent_ = {.window = answer.number + lines::Layout::kWindow,
                 .stacks = answer.number + lines::Layout::kStacks,
                 .reader = answer.process,
                 .scratch = static_cast<int32_t>(seats.process)};
-      if (answer.number == 0) return done(false);
+      if (answer.number == 0) return done(OptionOutcome::agent_refused);
       // From now on the agent has the window closed before the process gets more code.
-      search_code(lines::Calls::protecting, done);
+      search_code(lines::Calls::protecting, [done](bool lacks_them) {
+        done(lacks_them ? std::nullopt : std::optional(OptionOutcome::raw_calls));
+      });
     });
   });
 }

@@ -24,10 +24,11 @@ class Patcher {
   /// The loads that are patched now. Their ranges are empty.
   std::vector<ahead::PatchedLoad> loads() const;
 
-  void survey(std::function<void(Survey)> done);
-  /// Has the agent map the window, which must last until `close` is done. It is not `opened` if
+  void survey(const PatchableFiles& patchable, std::function<void(Survey)> done);
+  /// Has the agent map the window, which must last until `close` is done. There is a `refusal` if
   /// the agent refuses, or if the process could make memory unreadable behind its back.
-  void open(lines::SharedWindow& window, const std::function<void(bool opened)>& done);
+  using Opened = std::function<void(std::optional<OptionOutcome> refusal)>;
+  void open(lines::SharedWindow& window, const Opened& done);
   /// The answer holds for as long as the window is open.
   void search_code(lines::Calls calls, std::function<void(bool lacks_them)> done);
   /// Patches those that it can. The window is open.
@@ -49,7 +50,7 @@ class Patcher {
     bool is_patched = false;
   };
 
-  void map_window(const std::function<void(bool opened)>& done);
+  void map_window(const Opened& done);
   void ask(const job::Message& request, int fd, std::function<void(const job::Message&)> answered);
   /// These call `done` whether they succeed or not.
   void add_site(const HotLoad& hot, const std::function<void()>& done);

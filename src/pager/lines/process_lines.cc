@@ -39,6 +39,12 @@ size_t pages_for_edits(size_t lines) {
   return round_up(lines * kBytes, kPageBytes) / kPageBytes;
 }
 
+std::optional<OptionOutcome> refusal_from_the_start(bool makes_raw_calls) {
+  // A thread finds its seat by reading its fs base.
+  if ((getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0) return OptionOutcome::old_processor;
+  return makes_raw_calls ? std::optional(OptionOutcome::raw_calls) : std::nullopt;
+}
+
 bool is_store(const HotLoad& hot) { return hot.load.is_store(); }
 
 }  // namespace
@@ -46,7 +52,7 @@ bool is_store(const HotLoad& hot) { return hot.load.is_store(); }
 ProcessLines::ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocking,
                            ResidentSet& resident, Quota& quota, JobStatus& status,
                            AddressSpace& space, ahead::JobPages& pages, ahead::RunAhead& run_ahead,
-                           AgentLink& agent, const job::LineUse& use, size_t& missing_processes,
+                           AgentLink& agent, ProcessOptions& options, size_t& missing_processes,
                            bool makes_raw_calls)
     : loop_(loop),
       slicer_(slicer),
@@ -57,11 +63,10 @@ ProcessLines::ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocki
       space_(space),
       pages_(pages),
       run_ahead_(run_ahead),
-      use_(use),
+      options_(options),
       missing_processes_(missing_processes),
       patcher_(loop.timers(), blocking, agent.channel()),
-      // A thread finds its seat by reading its fs base.
-      is_refused_(makes_raw_calls || (getauxval(AT_HWCAP2) & HWCAP2_FSGSBASE) == 0),
+      refusal_(refusal_from_the_start(makes_raw_calls)),
       review_(loop.timers(), [this] { review(); }) {
   space_.residency().observer = this;
 }
@@ -101,7 +106,7 @@ void ProcessLines::leaving(Range page) {
 
 void ProcessLines::before_fetch(const Miss& /*miss*/) {
   if (server_) server_->listen();
-  if (!review_.running() && !is_refused_) {
+  if (!review_.running() && !(refusal_ && options_.outcome(Option::lines) == refusal_)) {
     activity_ = {};
     remote_before_ = status_.counters().remote;
     borrowable_before_ = status_.counters().borrowable;
@@ -149,15 +154,34 @@ void ProcessLines::review() {
   // Its own pace does not show that cost.
   const Residency& residency = space_.residency();
   const bool is_in_pool = missing_processes_ > 1 && residency.shared() > 2 * residency.size();
-  trial_.insists = use_ == job::LineUse::always || is_in_pool;
+  trial_.insists =
+      options_.choices().options[Option::lines].setting == Setting::always || is_in_pool;
   const Trial::Step step = trial_.review(loop_.timers().now(), activity, server_.has_value());
   if (server_ && (step == Trial::Step::end || must_end())) return end();
-  if (step != Trial::Step::survey) return;
-  if (is_refused_ || use_ == job::LineUse::never || hazard_of(patcher_.process()) != Hazard::none) {
+  if (step == Trial::Step::survey) survey();
+}
+
+// Where lines are off only for want of an entry, a survey tells whether they would help.
+void ProcessLines::survey() {
+  const Choices& choices = options_.choices();
+  const bool is_on = options_.is_on(Option::lines);
+  if (!is_on &&
+      (choices.program.empty() || choices.options[Option::lines].source != OptionSource::built_in ||
+       options_.outcome(Option::lines) == OptionOutcome::would_help)) {
     return trial_.rest(loop_.timers().now());
   }
+  if (refusal_) return rest(*refusal_);
+  if (const Hazard hazard = hazard_of(patcher_.process()); hazard != Hazard::none)
+    return rest(hazard == Hazard::traced ? OptionOutcome::traced : OptionOutcome::handles_signals);
   is_busy_ = true;
-  patcher_.survey([this](const Survey& survey) { use(survey); });
+  patcher_.survey(is_on ? choices.patchable : PatchableFiles(),
+                  [this](const Survey& survey) { use(survey); });
+}
+
+void ProcessLines::rest(OptionOutcome why) {
+  options_.tell(Option::lines, why);
+  is_busy_ = false;
+  trial_.rest(loop_.timers().now());
 }
 
 bool ProcessLines::must_end() {
@@ -167,8 +191,10 @@ bool ProcessLines::must_end() {
 void ProcessLines::use(const Survey& survey) {
   if (server_ && !survey.loads.empty()) return patch(survey.loads);
   if (survey.share < Trial::kLeastShare) {
-    is_busy_ = false;
-    return trial_.rest(loop_.timers().now());
+    if (survey.share + survey.forbidden_share < Trial::kLeastShare)
+      return rest(OptionOutcome::no_hot_loads);
+    return rest(options_.is_on(Option::lines) ? OptionOutcome::hot_loads_in_library
+                                              : OptionOutcome::would_help);
   }
   const size_t lines = lines_for(quota_, missing_processes_);
   const auto charged = [this, lines, loads = survey.loads](Charge charge) {
@@ -198,9 +224,11 @@ void ProcessLines::open(size_t lines, const std::vector<HotLoad>& loads) try {
                                     .room = room,
                                     .prefetch = std::bind_front(&ProcessLines::prefetch, this)});
   server_->marks().set_current(is_current_);
-  patcher_.open(server_->window(), [this, loads](bool opened) {
-    is_refused_ = !opened;
-    opened ? patch(loads) : end();
+  patcher_.open(server_->window(), [this, loads](std::optional<OptionOutcome> refusal) {
+    refusal_ = refusal;
+    if (!refusal) return patch(loads);
+    options_.tell(Option::lines, *refusal);
+    end();
   });
 } catch (const std::system_error&) {
   end();
@@ -228,6 +256,7 @@ void ProcessLines::patch(const std::vector<HotLoad>& loads) {
   }
   patcher_.on_jump = [this] {
     status_.count([](PagingCounters& counters) { ++counters.patched_loads; });
+    options_.tell(Option::lines, OptionOutcome::used);
   };
   patcher_.patch(loads, [this] {
     const std::vector<ahead::PatchedLoad> before = std::exchange(loads_, patcher_.loads());
@@ -235,7 +264,10 @@ void ProcessLines::patch(const std::vector<HotLoad>& loads) {
       const auto known = std::ranges::find(before, load.address, &ahead::PatchedLoad::address);
       if (known != before.end()) load = *known;
     }
-    if (loads_.empty()) return end();
+    if (loads_.empty()) {
+      options_.tell(Option::lines, OptionOutcome::no_hot_loads);
+      return end();
+    }
     loads_.size() > before.size() ? trial_.patched(loop_.timers().now())
                                   : trial_.rest(loop_.timers().now());
     tell_scouts();

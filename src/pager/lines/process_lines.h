@@ -6,6 +6,7 @@
 #include "pager/limits/quota.h"
 #include "pager/lines/line_server.h"
 #include "pager/lines/patcher.h"
+#include "pager/options/process_options.h"
 #include "pager/paging/job_status.h"
 #include "pager/prefetch/predictor.h"
 
@@ -18,7 +19,7 @@ class ProcessLines final : public Predictor, private PageObserver {
   /// A program that makes memory system calls of its own gets none: its agent would not see them.
   ProcessLines(EventLoop& loop, Slicer& slicer, BlockingPool& blocking, ResidentSet& resident,
                Quota& quota, JobStatus& status, AddressSpace& space, ahead::JobPages& pages,
-               ahead::RunAhead& run_ahead, AgentLink& agent, const job::LineUse& use,
+               ahead::RunAhead& run_ahead, AgentLink& agent, ProcessOptions& options,
                size_t& missing_processes, bool makes_raw_calls);
   ~ProcessLines() override;
 
@@ -42,6 +43,8 @@ class ProcessLines final : public Predictor, private PageObserver {
 
   void set_missing(bool is_missing);
   void review();
+  void survey();
+  void rest(OptionOutcome why);
   bool must_end();
   void use(const Survey& survey);
   void open(size_t lines, const std::vector<HotLoad>& loads);
@@ -63,8 +66,7 @@ class ProcessLines final : public Predictor, private PageObserver {
   AddressSpace& space_;
   ahead::JobPages& pages_;
   ahead::RunAhead& run_ahead_;
-  /// The job's user may change it at any time.
-  const job::LineUse& use_;
+  ProcessOptions& options_;
   /// How many of the job's processes miss pages or lines at present, and whether this is one.
   size_t& missing_processes_;
   bool is_missing_ = false;
@@ -87,8 +89,8 @@ class ProcessLines final : public Predictor, private PageObserver {
   bool is_current_ = true;
   /// The patcher is at work.
   bool is_busy_ = false;
-  /// The agent has refused, and always will.
-  bool is_refused_ = false;
+  /// Why it never gets lines.
+  std::optional<OptionOutcome> refusal_;
   Timer review_;
   SlicedTask finish_{slicer_, [this] { finish(); }};
   Lifetime lifetime_;

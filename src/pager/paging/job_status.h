@@ -20,13 +20,6 @@ class JobStatus {
 
   void fail(const std::string& reason) const { fail_(reason); }
 
-  bool has_asked_for(job::Shortcut shortcut) const {
-    return shortcuts_ && (shortcuts_->bits & shortcut) != 0;
-  }
-  void ask_for(uint64_t shortcuts) {
-    if (shortcuts != 0) shortcuts_ = {record_, {shortcuts}};
-  }
-
   /// The owner of all that is kept of the job for the next daemon.
   kept::Id record() const { return record_; }
   /// For a state that the next daemon could not go on from. Should this one die while the result
@@ -71,7 +64,6 @@ class JobStatus {
   PagingCounters& node_counters_;
   std::function<void(const std::string&)> fail_;
   kept::Id record_;
-  kept::Record<kept::Shortcuts> shortcuts_;
   PagingCounters counters_;
   std::set<std::string> notes_;
   size_t touched_pages_ = 0;

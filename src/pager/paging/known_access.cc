@@ -1,14 +1,24 @@
 #include "pager/paging/known_access.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace pagelend::pager {
 
 void KnownAccess::faulted(uintptr_t address) {
   const uintptr_t half = round_down(address, kOsPageBytes);
-  halves_.erase(std::exchange(recent_[next_++ % recent_.size()], half));
+  if (next_ - oldest_ == recent_.size()) forget_oldest();
+  recent_[next_++ % recent_.size()] = {half, guesses_};
   halves_.insert(half);
+}
+
+bool KnownAccess::admit_guess(Range range) {
+  while (oldest_ < next_ &&
+         guesses_ - recent_[oldest_ % recent_.size()].guesses_before >= most_guesses_) {
+    forget_oldest();
+  }
+  if (!covers(range)) return false;
+  ++guesses_;
+  return true;
 }
 
 void KnownAccess::forget(Range range) {

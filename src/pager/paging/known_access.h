@@ -12,18 +12,32 @@ namespace pagelend::pager {
 /// shows that its address has access, and with it all of the kernel's mapping there.
 class KnownAccess {
  public:
-  explicit KnownAccess(ProcessMemory& memory) : memory_(memory) {}
+  /// A raw call can take the access away unseen. So a fault is recent only until `most_guesses`
+  /// have been admitted after it, and no more than those can go astray.
+  KnownAccess(ProcessMemory& memory, size_t most_guesses)
+      : memory_(memory), most_guesses_(most_guesses) {}
 
   void faulted(uintptr_t address);
   /// The range may lose its access.
   void forget(Range range);
-  /// Whether the range lies in one mapping with a recent fault. It must not be in an image.
-  bool covers(Range range) const;
+  /// Whether the guess lies in one mapping with a recent fault. It must not be in an image.
+  bool admit_guess(Range range);
 
  private:
+  struct Fault {
+    uintptr_t half = 0;
+    size_t guesses_before = 0;
+  };
+
+  bool covers(Range range) const;
+  void forget_oldest() { halves_.erase(recent_[oldest_++ % recent_.size()].half); }
+
   ProcessMemory& memory_;
+  size_t most_guesses_;
+  size_t guesses_ = 0;
   /// The halves of the last faults, in the order of time and in that of their addresses.
-  std::array<uintptr_t, 512> recent_{};
+  std::array<Fault, 512> recent_{};
+  size_t oldest_ = 0;
   size_t next_ = 0;
   std::set<uintptr_t> halves_;
 };

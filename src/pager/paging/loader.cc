@@ -152,7 +152,7 @@ void Loader::guess(std::vector<uintptr_t> addresses, Urgency urgency, bool writa
   std::erase_if(addresses, [this](uintptr_t address) {
     const PageRef page = space_.table().find(address);
     return page && page->state == State::absent && !page.is_read_only() &&
-           page->source != Page::Source::zeros && !known_access_.covers(page.range());
+           page->source != Page::Source::zeros && !known_access_.admit_guess(page.range());
   });
   prefetch(addresses, urgency, writable, receipt);
 }

@@ -120,7 +120,7 @@ class Loader final : ProcessMemory::Client, Image::Claim::Client {
   JobStatus& status_;
   AddressSpace& space_;
   ProcessMemory& memory_;
-  KnownAccess known_access_{memory_};
+  KnownAccess known_access_{memory_, quota_.tuning().queued_prefetch};
   /// By the page's key. Each holds a page's charge, so the node's memory bounds them.
   tsl::robin_map<uint64_t, std::shared_ptr<Load>> loads_;
   std::vector<std::weak_ptr<Load>> delayed_;

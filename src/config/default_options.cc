@@ -1,0 +1,56 @@
+#include "config/default_options.h"
+
+namespace pagelend {
+namespace {
+
+// Its source reads none of its code. The texts are in each of its releases, and the names allow for
+// builds that are installed by version or by instruction set. None of these programs has use for
+// what `without` lists, so a build that has is another's work, and may look at itself.
+OptionRule never_reads_its_code(const std::string& name, std::vector<std::string> texts) {
+  OptionRule rule{.source = OptionSource::shipped,
+                  .names = {name, name + "-*", name + ".*"},
+                  .texts = std::move(texts),
+                  .without = {"/proc/self", "dladdr", "dlopen", "mprotect"}};
+  rule.settings[Option::lines] = Setting::on;
+  return rule;
+}
+
+OptionRule for_every_other() {
+  OptionRule rule{.source = OptionSource::built_in};
+  rule.settings[Option::scouts] = Setting::on;
+  // With lines, kraken2 took 35 s in the large night, and 199 s without. They are off because a
+  // program that reads its own code finds the jumps in it. Turn them on for one that probes a large
+  // table and never reads or copies its code. See journal/lines-off-by-default.md.
+  rule.settings[Option::lines] = Setting::off;
+  // With images, processes that page the same index or forked heap have one resident copy of it.
+  // Four kraken2 jobs then took 11 s against 15, and four bwa jobs 35 s against over 120. They are
+  // off because shared memory is not quite a heap: an outside limit or a raw call can then end a
+  // job. Turn them on for jobs or forked workers on one node that only compute and use files. See
+  // journal/images-off-by-default.md.
+  rule.settings[Option::images] = Setting::off;
+  // With imports, a long read of a sealed file shares the cluster's one copy of it. Forty bwa jobs
+  // then held 1.4 times their index in shared pages, and not a copy each. They are off because they
+  // add 3 s to a job on a node of 512 MB, and because such a read is many system calls, between
+  // which an unusual program goes wrong. Turn them on for many jobs that simply load one index from
+  // a local disk. See journal/imports-off-by-default.md.
+  rule.settings[Option::imports] = Setting::off;
+  return rule;
+}
+
+}  // namespace
+
+// journal/listed-programs.md says how a program gets onto the list.
+OptionRules default_rules() {
+  return {
+      // It does kraken2's work.
+      never_reads_its_code("classify", {"Usage: classify [options] <fasta/fastq file(s)>",
+                                        "Kraken 2 index filename"}),
+      never_reads_its_code("bwa", {"Program: bwa (alignment via Burrows-Wheeler transformation)",
+                                   "Usage: bwa mem [options] <idxbase>"}),
+      never_reads_its_code("minimap2", {"Usage: minimap2 [options] <target.fa>|<target.idx>",
+                                        "use homopolymer-compressed k-mer"}),
+      for_every_other(),
+  };
+}
+
+}  // namespace pagelend

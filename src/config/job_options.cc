@@ -1,0 +1,64 @@
+#include "config/job_options.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+namespace pagelend {
+
+std::string_view name_of(Option option) {
+  constexpr std::array kNames{"lines", "scouts", "images", "imports"};
+  return kNames.at(static_cast<size_t>(option));
+}
+
+std::string_view name_of(Option option, Setting setting) {
+  if (setting == Setting::on) return option == Option::lines ? "auto" : "on";
+  return setting == Setting::always ? "always" : "off";
+}
+
+std::optional<Setting> setting_of(Option option, std::string_view name) {
+  for (const Setting setting : {Setting::off, Setting::on, Setting::always}) {
+    if (name == name_of(option, setting) && (option == Option::lines || setting != Setting::always))
+      return setting;
+  }
+  return std::nullopt;
+}
+
+std::string_view choices_of(Option option) {
+  return option == Option::lines ? "auto, always or off" : "on or off";
+}
+
+std::string text_of(const OptionRules& rules) {
+  nlohmann::json all = nlohmann::json::array();
+  for (const OptionRule& rule : rules) {
+    all.push_back(
+        {rule.source, rule.settings.values, rule.names, rule.texts, rule.without, rule.libraries});
+  }
+  std::string text = all.dump();
+  if (text.size() <= kMaxRulesBytes) return text;
+  throw std::invalid_argument(
+      fmt::format("the site's and the user's [[program]] entries take {} bytes, and may take {}",
+                  text.size(), kMaxRulesBytes));
+}
+
+OptionRules rules_of(std::string_view text) try {
+  OptionRules rules;
+  for (const nlohmann::json& each : nlohmann::json::parse(text)) {
+    OptionRule& rule = rules.emplace_back();
+    each.at(0).get_to(rule.source);
+    each.at(1).get_to(rule.settings.values);
+    each.at(2).get_to(rule.names);
+    each.at(3).get_to(rule.texts);
+    each.at(4).get_to(rule.without);
+    each.at(5).get_to(rule.libraries);
+    if (rule.source > OptionSource::built_in ||
+        std::ranges::max(rule.settings.values) > Setting::always)
+      return {};
+  }
+  return rules;
+} catch (const nlohmann::json::exception&) {
+  return {};
+}
+
+}  // namespace pagelend

@@ -1,0 +1,90 @@
+#pragma once
+
+// The options that are chosen for each process of a job. docs/options.md describes them.
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace pagelend {
+
+// The values of these enums are in kept records, so add only at their ends.
+
+enum class Option : uint8_t { lines, scouts, images, imports };
+inline constexpr std::array kOptions{Option::lines, Option::scouts, Option::images,
+                                     Option::imports};
+
+/// For lines, `on` is spelt "auto". Only they can be `always`.
+enum class Setting : uint8_t { unset, off, on, always };
+
+/// Who has made a rule, the strongest first.
+enum class OptionSource : uint8_t { command_line, environment, user, site, shipped, built_in };
+
+/// What has come of an option in a process.
+enum class OptionOutcome : uint8_t {
+  not_needed,
+  used,
+  would_help,
+  // Of lines.
+  handles_signals,
+  traced,
+  raw_calls,
+  agent_refused,
+  old_processor,
+  no_hot_loads,
+  hot_loads_in_library,
+  // Of scouts.
+  cannot_watch,
+  few_tasks,
+  no_seat,
+  no_spare_core,
+  no_gain,
+};
+
+/// One value for each option.
+template <class T>
+struct ByOption {
+  T& operator[](Option option) { return values.at(static_cast<size_t>(option)); }
+  const T& operator[](Option option) const { return values.at(static_cast<size_t>(option)); }
+
+  std::array<T, kOptions.size()> values{};
+};
+
+/// Sets options for the processes that run one program, or for all.
+struct OptionRule {
+  /// It holds whatever a process runs, and lets lines change any of its files.
+  bool is_for_all() const { return names.empty(); }
+
+  OptionSource source = OptionSource::built_in;
+  /// The executable's name fits one of these, as in `name_fits`.
+  std::vector<std::string> names;
+  /// The executable has each of the first, and none of the second.
+  std::vector<std::string> texts;
+  std::vector<std::string> without;
+  /// Lines may change the files that fit these, besides the executable.
+  std::vector<std::string> libraries;
+  ByOption<Setting> settings;
+};
+
+/// For each option, the first rule that fits a process and sets it wins. With none it is off.
+using OptionRules = std::vector<OptionRule>;
+
+std::string_view name_of(Option option);
+std::string_view name_of(Option option, Setting setting);
+/// Nothing unless the option has a setting of that name.
+std::optional<Setting> setting_of(Option option, std::string_view name);
+/// The names of the option's settings, for a message.
+std::string_view choices_of(Option option);
+
+/// The rules travel to the node as this text, which has no zero byte, and it keeps them so.
+inline constexpr size_t kMaxRulesBytes = 16000;
+/// Throws std::invalid_argument if they are too large.
+std::string text_of(const OptionRules& rules);
+/// Any user may have written the text. One that makes no sense has no rules.
+OptionRules rules_of(std::string_view text);
+
+}  // namespace pagelend

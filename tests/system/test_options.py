@@ -1,0 +1,194 @@
+"""Which options a process gets, from whom, and what its job's report says of them."""
+
+import contextlib
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from pager_kit import TIMEOUT, copy_job_program, run, run_job
+
+from pagelend.cluster import wait_for
+
+TEXT = "the prober that the tests know by this text"
+ENTRY = f'[[program]]\nname = "prober"\ntexts = ["{TEXT}"]\nlines = "always"\n'
+UNLISTED = "'--lines auto' may make {} quicker, and is safe if that never reads its own code"
+
+
+@pytest.fixture
+def prober(built_program, work):
+    """prober(name) gives the program under that name."""
+    copy_job_program(built_program, work, "probing_library")
+    return lambda name="prober": shutil.copy(built_program.parent / "job_named_prober", work / name)
+
+
+@pytest.fixture
+def users_file(work, monkeypatch):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(work / "config"))
+    (work / "config/pagelend").mkdir(parents=True)
+    return work / "config/pagelend/programs.toml"
+
+
+@pytest.fixture
+def lending(start_cluster):
+    return start_cluster(7, memory="32M", disk="none", net_delay=0)
+
+
+class Probing:
+    def __init__(self, cluster, process):
+        self.cluster, self.process, self.report = cluster, process, None
+
+    def is_changed(self):
+        print(file=self.process.stdin, flush=True)
+        return {"changed\n": True, "unchanged\n": False}[self.process.stdout.readline()]
+
+    def until_changed(self):
+        wait_for(self.is_changed, "a patch", 60)
+
+    def until_advised(self, words):
+        def is_advised():
+            jobs = json.loads(self.cluster.call("jobs", "--json", "--dir", self.cluster.dir))
+            own = [job for job in jobs if job["pid"] == self.process.pid]
+            return any(words in sentence for job in own for sentence in job["advice"])
+
+        wait_for(is_advised, f"the advice {words!r}", 60)
+
+
+@contextlib.contextmanager
+def probing(cluster, command, options=(), changes=False):
+    """Runs the prober until the block ends, and gives the job its `report` then."""
+    report = cluster.dir.parent / f"report-{Path(command[-2]).name}.json"
+    words = cluster.job(0, command, report)
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen([*words[:2], *options, *words[2:]], text=True, **pipes) as process:
+        job = Probing(cluster, process)
+        yield job
+        said = process.communicate("", TIMEOUT)
+    assert (process.returncode, *said) == (0, "changed\n" if changes else "unchanged\n", "")
+    job.report = json.loads(report.read_text())
+    assert (job.report["lines"]["patched_loads"] > 0) == changes
+
+
+def settings_in(report, program="prober"):
+    options = report["programs"][program]
+    return {name: (each["setting"], each["set_by"]) for name, each in options.items()}
+
+
+@pytest.mark.parametrize("name", ["prober", "bwa", "classify"])
+def test_an_unlisted_program_gets_scouts_and_advice_whatever_its_name(lending, prober, name):
+    with probing(lending, [prober(name), "own"]) as job:
+        job.until_advised(UNLISTED.format(name))
+    assert job.report["run_ahead"]["runs"] > 0
+    assert any(sentence.startswith(UNLISTED.format(name)) for sentence in job.report["advice"])
+    assert job.report["programs"][name]["lines"]["why_not"] == "it is not a listed program"
+    assert settings_in(job.report, name) == {
+        "scouts": ("on", "default"),
+        **dict.fromkeys(("lines", "images", "imports"), ("off", "default")),
+    }
+
+
+def test_an_entry_reaches_its_program_behind_a_shell_and_an_exec(lending, prober, users_file):
+    users_file.write_text(ENTRY.replace('"prober"', '["other", "prober-*"]'))
+    wrapped = ["sh", "-c", 'cat | perl -e "exec @ARGV" "$0" "$1"', prober("prober-avx2"), "own"]
+    with probing(lending, wrapped, changes=True) as job:
+        job.until_changed()
+    lines = job.report["programs"]["prober-avx2"]["lines"]
+    assert lines == {"setting": "always", "set_by": "the user's file", "used": True}
+
+
+@pytest.mark.parametrize(
+    "entry",
+    [
+        ENTRY.replace('"prober"', '"probe"'),
+        ENTRY.replace('"]', '", "a text of another program"]'),
+        ENTRY + 'without = "Usage: the"\n',
+    ],
+    ids=["name", "texts", "without"],
+)
+def test_an_entry_must_fit_in_every_point(lending, prober, users_file, entry):
+    users_file.write_text(entry)
+    with probing(lending, [prober(), "own"]) as job:
+        job.until_advised(UNLISTED.format("prober"))
+
+
+def test_a_library_is_changed_only_if_the_entry_names_it(lending, prober, users_file):
+    users_file.write_text(ENTRY)
+    command = [prober(), "library"]
+    with probing(lending, command) as job:
+        job.until_advised("prober got no lines: it waits in a library that its entry does not name")
+    with probing(lending, command, ["--lines=always"], changes=True) as job:
+        job.until_changed()
+    users_file.write_text(ENTRY + 'libraries = ["job_probing_lib*"]\n')
+    with probing(lending, command, changes=True) as job:
+        job.until_changed()
+
+
+def test_a_program_with_a_handler_is_told_why_it_got_no_lines(lending, prober, users_file):
+    users_file.write_text(ENTRY)
+    with probing(lending, [prober(), "handler"]) as job:
+        job.until_advised("prober got no lines: it has signal handlers")
+    assert job.report["programs"]["prober"]["lines"]["why_not"] == "it has signal handlers"
+
+
+def test_a_program_without_scouts_is_told_of_them(lending, prober, users_file):
+    users_file.write_text('[[program]]\nname = "*"\nscouts = "off"\nlines = "off"\n')
+    with probing(lending, [prober(), "own"]) as job:
+        pass
+    assert job.report["run_ahead"]["runs"] == 0
+    assert job.report["advice"] == [
+        "'--scouts on' may make prober quicker. It has none, since the user's file says off"
+    ]
+
+
+def test_the_entries_and_the_advice_outlive_the_daemon(lending, prober, users_file):
+    users_file.write_text(ENTRY.replace('"prober"', '"prober*"'))
+    prober("prober-later")
+    script = '"$0" handler < /dev/null > /dev/null && echo && read go && exec "$0-later" "$1"'
+    with probing(lending, ["sh", "-c", script, prober(), "own"], changes=True) as job:
+        job.process.stdout.readline()
+        users_file.unlink()
+        lending.kill_daemon(0)
+        lending.restart(0)
+        print(file=job.process.stdin, flush=True)
+        job.until_changed()
+    assert job.report["takeovers"] == 1
+    for name in ("prober", "prober-later"):
+        assert settings_in(job.report, name)["lines"] == ("always", "the user's file")
+
+
+def test_the_nearest_setting_wins(make_site, prober, users_file, work):
+    site = make_site(1)
+    everything = 'lines = "auto"\nscouts = "on"\nimages = "on"\nimports = "on"\n'
+    with site.config(0).open("a") as config:
+        config.write(f'[[program]]\nname = "prober"\n{everything}')
+    users_file.write_text(
+        '[[program]]\nname = "prober"\nimages = "off"\nscouts = "on"\n'
+        '[[program]]\nname = "*"\nimages = "on"\nlines = "always"\n'
+    )
+    command = site.command(0, "run", "--lines=off", "--report=report", "--", prober(), "own")
+    variables = {**os.environ, "PAGELEND_LINES": "always", "PAGELEND_SCOUTS": "off"}
+    done = run(command, cwd=work, env=variables, input="")
+    assert (done.returncode, done.stdout, done.stderr) == (0, "unchanged\n", "")
+    assert settings_in(json.loads((work / "report").read_text())) == {
+        "lines": ("off", "the command line"),
+        "scouts": ("off", "the environment"),
+        "images": ("off", "the user's file"),
+        "imports": ("on", "the site's configuration"),
+    }
+
+
+def test_a_wrong_file_stops_the_job_before_it_starts(cluster, users_file, work):
+    users_file.write_text(ENTRY.replace("always", "on"))
+    done, _ = run_job(cluster, work, ["echo", "started"])
+    message = f"pagelend: {users_file}:4: lines: write auto, always or off, in quotes\n"
+    assert (done.returncode, done.stdout, done.stderr) == (125, "", message)
+
+
+def test_the_file_is_in_the_home_folder_by_default(cluster, work):
+    (work / ".config/pagelend").mkdir(parents=True)
+    (work / ".config/pagelend/programs.toml").write_text("[program]\n")
+    variables = {**os.environ, "HOME": str(work), "XDG_CONFIG_HOME": ""}
+    done, _ = run_job(cluster, work, ["true"], env=variables)
+    assert done.returncode == 125 and "starts with the line [[program]]" in done.stderr
