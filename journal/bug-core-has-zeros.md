@@ -30,7 +30,7 @@ The columns are from `fs/coredump.c`, and the first two were tried. The guest's 
 | `fork` copies the limits before the memory, so a child can get the old limit and the first hole | The child sets its limit itself. |
 | `pagelend run` dies of its command's signal under a limit of 0, so a pipe got a core of it | It makes itself undumpable first. |
 | One thread raises the limit while the first page leaves | The hook takes the lock that evictions take. |
-| A child of `clone(CLONE_VM)` has the holes and a limit of its own | That memory is made undumpable. |
+| A child of `clone(CLONE_VM)` has the holes and a limit of its own | The agent finds it by `kcmp`, and sets its limit too. Making that memory undumpable came first, and failed two tests: the keeper could no longer tell such a child why it was ended, and the census called it unpaged. |
 
 **Gain.** The change deletes about 400 more lines of the product than it adds, and the second fault for each write to an evicted page while `ulimit -c` allows a core.
 

@@ -1,7 +1,9 @@
 #include "agent/core_limit.h"
 
+#include <linux/kcmp.h>
 #include <sys/prctl.h>
 
+#include "agent/folder.h"
 #include "agent/process.h"
 
 namespace pagelend::agent {
@@ -13,12 +15,15 @@ constexpr rlim_t kNoCore = 1;
 
 // A forked child inherits these together with the missing pages.
 constinit std::atomic<bool> is_withheld = false;
-/// It counts only once the core is withheld.
 constinit std::atomic<bool> must_be_undumpable = false;
+constinit std::atomic<bool> has_shared_memory = false;
 constinit std::atomic<Core::Sink> sink = Core::Sink::file;
 /// What the program has chosen. The limit counts only once its core is withheld.
 constinit std::atomic<rlim_t> own_soft_limit = kNoCore;
 constinit std::atomic<bool> wants_to_be_dumpable = true;
+/// The same for the last child that has chosen a limit while it shared this memory.
+constinit std::atomic<long> borrower = 0;
+constinit std::atomic<rlim_t> borrowers_soft_limit = kNoCore;
 
 long change_limit(const rlimit* limit, rlimit* before = nullptr) {
   return sys(SYS_prlimit64, 0, RLIMIT_CORE, limit, before);
@@ -32,9 +37,17 @@ rlimit real_limit() {
 }
 
 rlimit as_program_sees(rlimit limit) {
-  if (is_withheld && limit.rlim_cur == kNoCore)
-    limit.rlim_cur = std::min<rlim_t>(own_soft_limit, limit.rlim_max);
+  if (is_withheld && limit.rlim_cur == kNoCore) {
+    const bool is_borrower = borrower != 0 && borrower == sys(SYS_getpid);
+    limit.rlim_cur =
+        std::min<rlim_t>(is_borrower ? borrowers_soft_limit : own_soft_limit, limit.rlim_max);
+  }
   return limit.rlim_cur == 0 && limit.rlim_max == kNoCore ? rlimit{} : limit;
+}
+
+bool stops_core(rlim_t soft_limit) {
+  if (sink == Core::Sink::file) return soft_limit < kOsPageBytes;
+  return sink == Core::Sink::pipe && soft_limit == kNoCore;
 }
 
 void learn_sink() {
@@ -55,8 +68,30 @@ long set_limit(rlimit own) {
                                                               : own.rlim_max};
   long result = change_limit(&real);
   if (failed(result) && own.rlim_max == 0) result = change_limit(&own);
-  if (!failed(result) && is_withheld) own_soft_limit = own.rlim_cur;
+  if (failed(result) || !is_withheld) return result;
+  const bool borrows = borrows_memory();
+  if (borrows) borrower = sys(SYS_getpid);
+  (borrows ? borrowers_soft_limit : own_soft_limit) = own.rlim_cur;
   return result;
+}
+
+// Each has the same holes, and a limit of its own. False if one may have been missed.
+bool limit_sharers() {
+  const long self = sys(SYS_getpid);
+  const long thread = sys(SYS_gettid);
+  bool sees_self = false;
+  bool has_failed = false;
+  for_each_number("/proc", [&](long /*folder*/, const char* /*name*/, int pid) {
+    if (sys(SYS_kcmp, thread, pid, KCMP_VM, 0, 0) != 0) return;
+    sees_self |= pid == self;
+    if (pid == self) return;
+    rlimit limit{};
+    sys(SYS_prlimit64, pid, RLIMIT_CORE, nullptr, &limit);
+    limit.rlim_cur = std::min(kNoCore, limit.rlim_max);
+    const long result = sys(SYS_prlimit64, pid, RLIMIT_CORE, &limit, nullptr);
+    has_failed |= result != -ESRCH && (failed(result) || !stops_core(limit.rlim_cur));
+  });
+  return sees_self && !has_failed;
 }
 
 // Any other soft limit than ours is the program's latest choice.
@@ -66,10 +101,7 @@ void enforce(rlimit real) {
     set_limit(real);
     real = real_limit();
   }
-  const bool is_stopped = sink == Core::Sink::file
-                              ? real.rlim_cur < kOsPageBytes
-                              : sink == Core::Sink::pipe && real.rlim_cur == kNoCore;
-  if (!is_stopped) must_be_undumpable = true;
+  if (!stops_core(real.rlim_cur)) must_be_undumpable = true;
   if (must_be_undumpable) sys(SYS_prctl, PR_SET_DUMPABLE, 0);
   tell_node();
 }
@@ -80,6 +112,8 @@ void enforce(rlimit real) {
 void withhold_core() {
   learn_sink();
   const bool was_withheld = is_withheld.exchange(true);
+  if (!was_withheld && (has_shared_memory || borrows_memory()) && !limit_sharers())
+    must_be_undumpable = true;
   const rlimit real = real_limit();
   if (!was_withheld || process->control == nullptr || process->control->execs == 0) enforce(real);
 }
@@ -103,10 +137,7 @@ void review_core_limit() {
   if (lock) withhold_core();
 }
 
-void before_separate_limit() {
-  must_be_undumpable = true;
-  if (is_withheld) sys(SYS_prctl, PR_SET_DUMPABLE, 0);
-}
+void before_sharing_memory() { has_shared_memory = true; }
 
 void release_core_limit() {
   if (!is_withheld) return;
@@ -122,7 +153,6 @@ void reclaim_core_limit() {
   change_limit(&limit);
 }
 
-// A child of vfork has limits of its own, and must leave its parent's choice alone.
 long on_core_limit(const rlimit* limit, rlimit* before) {
   if (limit != nullptr && !(is_readable(&limit->rlim_cur) && is_readable(&limit->rlim_max)))
     return -EFAULT;
@@ -132,10 +162,6 @@ long on_core_limit(const rlimit* limit, rlimit* before) {
     *before = as_program_sees(*before);
   }
   if (limit == nullptr) return 0;
-  if (borrows_memory()) {
-    before_separate_limit();
-    return change_limit(&wanted);
-  }
   const SignalsBlocked signals;
   return between_evictions([wanted] {
     learn_sink();
@@ -149,8 +175,7 @@ long on_set_dumpable(long value) {
   if (value != 0 && value != 1) return -EINVAL;
   const SignalsBlocked signals;
   return between_evictions([value] {
-    const long result =
-        sys(SYS_prctl, PR_SET_DUMPABLE, is_withheld && must_be_undumpable ? 0 : value);
+    const long result = sys(SYS_prctl, PR_SET_DUMPABLE, must_be_undumpable ? 0 : value);
     if (!failed(result)) wants_to_be_dumpable = value == 1;
     tell_node();
     return result;

@@ -22,8 +22,8 @@ void withhold_core(const Session& session);
 void inherit_core_limit();
 /// For the agent's thread. It undoes what a raw call, another program or a change of user has done.
 void review_core_limit();
-/// Another process is about to have this memory, and a limit that the agent does not keep.
-void before_separate_limit();
+/// Another process is about to have this memory, and not just until its exec.
+void before_sharing_memory();
 
 /// Bracket exec, also in a child of vfork.
 void release_core_limit();

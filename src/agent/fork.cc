@@ -71,7 +71,7 @@ bool before_clone(uint64_t flags, uintptr_t child_id) {
   const bool forks = (flags & CLONE_VM) == 0;
   // A stub needs the thread's own storage. Such a child may share its parent's, or have none.
   if (!forks) end_lines();
-  if ((flags & (CLONE_VM | CLONE_THREAD | CLONE_VFORK)) == CLONE_VM) before_separate_limit();
+  if ((flags & (CLONE_VM | CLONE_THREAD | CLONE_VFORK)) == CLONE_VM) before_sharing_memory();
   if ((flags & (CLONE_FILES | CLONE_VM)) != 0 && (flags & (CLONE_THREAD | CLONE_VFORK)) == 0)
     imports_files = false;
   forks ? before_fork() : attach_now();

@@ -85,9 +85,21 @@ SCENARIO(crash_in_an_earlier_child_that_shares_the_memory) {
   };
   const pid_t child = clone(crash, std::end(stack), CLONE_VM | SIGCHLD, nullptr);
   make_table();
-  EXPECT(prctl(PR_SET_DUMPABLE, 1) == 0);
+  EXPECT(prctl(PR_GET_DUMPABLE) == 1);
   is_due = true;
   expect_crash(child, false);
+}
+
+SCENARIO(crash_in_a_child_of_vfork_with_its_own_limit) {
+  make_table();
+  alignas(16) static char stack[16 * kHalf];
+  const auto crash = [](void* /*unused*/) -> int {
+    const rlimit limit{kOverflow, RLIM_INFINITY};
+    EXPECT(setrlimit(RLIMIT_CORE, &limit) == 0 && is_limit(kOverflow, RLIM_INFINITY));
+    __builtin_trap();
+  };
+  expect_crash(clone(crash, std::end(stack), CLONE_VM | CLONE_VFORK | SIGCHLD, nullptr), false);
+  EXPECT(is_limit(RLIM_INFINITY, RLIM_INFINITY));
 }
 
 SCENARIO(crash_after_setting_its_limit) {

@@ -108,7 +108,12 @@ def test_nor_does_a_forked_child(cluster, work, scenarios):
 
 
 @pytest.mark.parametrize(
-    "name", ["crash_in_a_child_of_a_raw_fork", "crash_in_an_earlier_child_that_shares_the_memory"]
+    "name",
+    [
+        "crash_in_a_child_of_a_raw_fork",
+        "crash_in_an_earlier_child_that_shares_the_memory",
+        "crash_in_a_child_of_vfork_with_its_own_limit",
+    ],
 )
 def test_nor_does_a_child_without_an_agent(built_program, cluster, work, scenarios, name):
     copy_job_program(built_program, work, "raw_library")
