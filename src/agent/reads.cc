@@ -270,7 +270,7 @@ bool is_named_importer(char** environment) {
   std::array<char, PATH_MAX> path{};
   sys(SYS_readlink, "/proc/self/exe", path.data(), path.size() - 1);
   for (size_t end = 0; (end = names.find('/')) != std::string_view::npos;) {
-    if (name_fits(path.data(), {names.data(), end})) return true;
+    if (name_fits(path.data(), {names.begin(), names.begin() + end})) return true;
     names.remove_prefix(end + 1);
   }
   return false;

@@ -16,7 +16,7 @@ constexpr bool name_fits(std::string_view path, std::string_view pattern) {
   for (bool is_first = true;; is_first = false) {
     const size_t star = pattern.find('*');
     if (star == std::string_view::npos) return is_first ? name == pattern : name.ends_with(pattern);
-    const size_t found = name.find({pattern.data(), star});
+    const size_t found = name.find({pattern.begin(), pattern.begin() + star});
     if (found == std::string_view::npos || (is_first && found != 0)) return false;
     name.remove_prefix(found + star);
     pattern.remove_prefix(star + 1);

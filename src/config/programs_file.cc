@@ -51,7 +51,7 @@ const char* fault_of(const OptionRule& rule) {
   if (std::ranges::max(rule.settings.values) == Setting::unset)
     return "it sets no option: add one, like lines = \"auto\"";
   if (!rule.libraries.empty() && rule.settings[Option::lines] < Setting::on)
-    return "libraries count only beside lines = \"auto\" or \"always\"";
+    return R"(libraries count only beside lines = "auto" or "always")";
   return nullptr;
 }
 

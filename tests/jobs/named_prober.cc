@@ -52,7 +52,9 @@ int main(int count, char** words) {
       }
     });
   }
-  const auto tell = [&] { std::cout << (was_changed ? "changed" : "unchanged") << std::endl; };
+  const auto tell = [&] {
+    std::cout << (was_changed ? "changed" : "unchanged") << '\n' << std::flush;
+  };
   for (std::string line; std::getline(std::cin, line);) tell();
   threads.clear();
   tell();

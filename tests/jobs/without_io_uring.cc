@@ -1,4 +1,4 @@
-// Runs a command as a container would that forbids io_uring.
+// Runs a command as a container would that forbids io_uring and perf_event_open.
 
 #include <linux/filter.h>
 #include <linux/seccomp.h>
@@ -10,6 +10,7 @@
 int main(int /*count*/, char** arguments) {
   sock_filter filter[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_perf_event_open, 1, 0),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_io_uring_setup, 0, 1),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),

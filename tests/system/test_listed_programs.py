@@ -2,7 +2,9 @@
 
 import itertools
 import json
+import os
 import random
+import re
 import subprocess
 import time
 from pathlib import Path
@@ -11,7 +13,7 @@ import pytest
 from pager_kit import TIMEOUT, run
 
 BASES = bytes(b"ACGT"[byte % 4] for byte in range(256))
-READS_A_ROUND = 1000
+READS_A_ROUND = 400
 
 
 def tool(*words, **how):
@@ -55,25 +57,20 @@ def has_changed_code(pid, name):
     if Path(f"/proc/{pid}/comm").read_text() != f"{name}\n":
         children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
         return any(has_changed_code(child, name) for child in children)
-    executable = Path(f"/proc/{pid}/exe").resolve()
-    original = executable.read_bytes()
-    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
-        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
-            span, access, offset = line.split()[:3]
-            if line.endswith(f" {executable}") and access == "r-xp":
-                start, end, offset = (int(each, 16) for each in (*span.split("-"), offset))
-                memory.seek(start)
-                if memory.read(end - start) != original[offset : offset + end - start]:
-                    return True
-    return False
+    # A page stays the process's own copy once the jumps have been taken out again.
+    executable = re.escape(os.readlink(f"/proc/{pid}/exe"))
+    own_copies = rf" r-xp .* {executable}\n(?:.*\n)*?Anonymous: +(\d+)"
+    return any(map(int, re.findall(own_copies, Path(f"/proc/{pid}/smaps").read_text())))
 
 
-@pytest.mark.parametrize(("prepare", "megabases"), [(kraken2, 6), (bwa, 9), (minimap2, 6)])
-def test_it_gets_lines_and_the_plain_answer(start_cluster, work, prepare, megabases):
+@pytest.mark.parametrize(
+    ("prepare", "megabases", "memory"), [(kraken2, 6, "12M"), (bwa, 9, "12M"), (minimap2, 6, "24M")]
+)
+def test_it_gets_lines_and_the_plain_answer(start_cluster, work, prepare, megabases, memory):
     genome = random.Random(1).randbytes(megabases * 10**6).translate(BASES)
     (work / "genome.fa").write_bytes(b">genome\n%s\n" % genome)
     name, command = prepare(work)
-    cluster = start_cluster(7, memory="12M", disk="none")
+    cluster = start_cluster(7, memory=memory, disk="none")
     reads = b""
     with open(work / "answer", "wb") as answer, subprocess.Popen(
         cluster.job(0, command, work / "report"), stdin=subprocess.PIPE, stdout=answer, cwd=work

@@ -15,6 +15,16 @@ from pagelend.cluster import wait_for
 TEXT = "the prober that the tests know by this text"
 ENTRY = f'[[program]]\nname = "prober"\ntexts = ["{TEXT}"]\nlines = "always"\n'
 UNLISTED = "'--lines auto' may make {} quicker, and is safe if that never reads its own code"
+FORKED_READERS = """
+import os, random, socket
+ends = socket.socketpair()
+heap = os.urandom(48 << 20)
+child = os.fork()
+sum(random.choice(heap) for _ in range(10_000))
+# Neither leaves before the other is through.
+os.read(ends[child > 0].fileno(), os.write(ends[child > 0].fileno(), b"x"))
+os.waitpid(child, 0) if child else os._exit(0)
+"""
 
 
 @pytest.fixture
@@ -140,6 +150,52 @@ def test_a_program_without_scouts_is_told_of_them(lending, prober, users_file):
     assert job.report["advice"] == [
         "'--scouts on' may make prober quicker. It has none, since the user's file says off"
     ]
+
+
+def test_a_job_that_mostly_waits_names_the_option(start_cluster, prober, monkeypatch):
+    monkeypatch.setenv("PAGELEND_ADVICE", "on")
+    cluster = start_cluster(7, memory="32M", disk="none", net_delay="500us")
+    with probing(cluster, [prober(), "own"], ["--scouts=off"]) as job:
+        advice = job.process.stderr.readline()
+    assert "waiting for pages" in advice and "'--scouts on' may make prober quicker" in advice
+
+
+def test_a_job_is_told_that_its_node_can_start_no_scout(lending, prober, built_program):
+    lending.kill(0)
+    restart = [lending.program, "cluster", "restart", "--dir", lending.dir, 0]
+    assert run([built_program.parent / "job_without_io_uring", *restart]).returncode == 0
+    with probing(lending, [prober(), "own"]) as job:
+        job.until_advised("prober got no scouts: the node cannot start one")
+    assert "perf_event_open" in job.report["programs"]["prober"]["scouts"]["why_not"]
+
+
+def test_processes_that_load_the_same_pages_are_told_of_images(lending, work):
+    done, report = run_job(lending, work, ["/usr/bin/python3", "-c", FORKED_READERS])
+    assert (done.returncode, done.stderr) == (0, "")
+    assert any(
+        sentence.startswith("'--images on' may make python3") for sentence in report["advice"]
+    )
+
+
+def test_an_entry_fits_a_program_that_only_its_container_can_open(
+    lending, prober, users_file, work
+):
+    users_file.write_text(ENTRY)
+    inside = ["--tmpfs", "/mnt", "--ro-bind", prober("outside"), "/mnt/prober"]
+    library = ["--setenv", "LD_LIBRARY_PATH", work]
+    container = [
+        "bwrap",
+        "--unshare-all",
+        "--dev-bind",
+        "/",
+        "/",
+        "--proc",
+        "/proc",
+        *inside,
+        *library,
+    ]
+    with probing(lending, [*container, "/mnt/prober", "own"], changes=True) as job:
+        job.until_changed()
 
 
 def test_the_entries_and_the_advice_outlive_the_daemon(lending, prober, users_file):

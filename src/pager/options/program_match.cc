@@ -42,10 +42,11 @@ class Executable {
   bool fits(const OptionRule& rule) {
     if (!fits_any(path_, rule.names)) return false;
     if (rule.texts.empty() && rule.without.empty()) return true;
-    const auto has = [this](const std::string& text) {
-      return memmem(content().data(), content().size(), text.data(), text.size()) != nullptr;
+    const std::string& all = content();
+    const auto has = [&all](const std::string& text) {
+      return memmem(all.data(), all.size(), text.data(), text.size()) != nullptr;
     };
-    return !content().empty() && std::ranges::all_of(rule.texts, has) &&
+    return !all.empty() && std::ranges::all_of(rule.texts, has) &&
            std::ranges::none_of(rule.without, has);
   }
 
