@@ -51,7 +51,8 @@ bool examine(const Arguments& arguments) {
   });
   const bool has_key = check("key", [&] { return check_key(config); });
   check("backing store", [&] { return check_store(config); });
-  check("node", [&] { return check_node(config); });
+  if (check("node", [&] { return check_node(config); }))
+    check("volumes", [&] { return check_volumes(config); });
   if (listed && has_key && check("peers", [&] { return check_peers(config); })) {
     check("MTU", [&] { return check_mtu(config); });
   }

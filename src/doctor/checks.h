@@ -28,6 +28,7 @@ Finding check_key(const Config& config);
 Finding check_store(const Config& config);
 Finding check_socket_buffers();
 Finding check_node(const Config& config);
+Finding check_volumes(const Config& config);
 
 // These need resolved hosts, and `self`.
 

@@ -79,7 +79,7 @@ Finding check_key(const Config& config) {
 
 Finding check_store(const Config& config) {
   const std::filesystem::path folder = nearest_existing(config.store_dir);
-  struct statfs system{};
+  struct statfs system {};
   must(statfs(folder.c_str(), &system), "cannot look at {}", folder.native());
   if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) {
     return problem(
@@ -117,6 +117,20 @@ Finding check_node(const Config& config) {
     return warning("it is drained: run 'pagelend drain --undo'");
   return fine(fmt::format("process {}, in epoch {}", to_text(status.at("pid")),
                           to_text(status.at("epoch"))));
+}
+
+// A node with no others has only unverified volumes, and nothing can be done about that.
+Finding check_volumes(const Config& config) {
+  const AdminAnswer answer = admin_call_all({{config.run_dir, "volume_list"}}, 1s).front();
+  if (!answer.error.empty()) return warning(answer.error + ": run 'pagelend volume list'");
+  std::string troubles;
+  for (const Json& volume : answer.result) {
+    const std::string state = volume.at("state");
+    if (state == "ok" || state.starts_with("unverified")) continue;
+    troubles += fmt::format("{}{} is {}", troubles.empty() ? "" : "; ",
+                            volume.at("name").get<std::string>(), state);
+  }
+  return troubles.empty() ? fine(fmt::format("{} ready", answer.result.size())) : warning(troubles);
 }
 
 }  // namespace pagelend

@@ -34,6 +34,15 @@ bool is_unused(const Catalog::Entry& entry) {
   return entry.volume.use_count() == 1 && !entry.hidden && !entry.renewing;
 }
 
+bool is_busy(const Catalog::Entry& entry) {
+  return !entry.loading.empty() || !entry.asking.empty() || entry.renewing ||
+         (entry.quorum && entry.quorum->is_awaited());
+}
+
+bool lacks_quorum(const Catalog::Entry& entry) {
+  return entry.quorum && (entry.quorum->is_outdated() || entry.quorum->is_waiting());
+}
+
 // The most that reading its map can take, in leaves. The reads under way count as 16.
 size_t map_weight(const Catalog::Entry& entry) {
   return 16 + std::min(entry.size_bytes / volume::kFanout, entry.stored_bytes()) / kPageBytes;
@@ -60,7 +69,8 @@ uint64_t Catalog::Entry::stored_bytes() const {
 }
 
 Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated outdated)
-    : resident_(cache.resident),
+    : context_(cache.context),
+      resident_(cache.resident),
       disk_(disk),
       folder_(cache.memory, disk),
       last_commits_(
@@ -76,7 +86,8 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
                  std::bind_front(&Catalog::committed, this),
                  std::bind_front(&Catalog::number_commit, this),
                  std::bind_front(&Promises::make, &promises_),
-                 std::bind_front(&Catalog::free_tables, this)},
+                 std::bind_front(&Catalog::free_tables, this),
+                 std::bind_front(&Catalog::witness, this)},
       outdated_(std::move(outdated)),
       witnesses_(cache.context, cache.epochs.members(), {config.addresses(), config.epoch, date},
                  std::bind_front(&Catalog::standing_changed, this)),
@@ -89,6 +100,18 @@ Catalog::Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated ou
     if (!file.root) spdlog::error("volume {} cannot be used: {}", file.name, file.error);
     adopt(file);
   }
+  context_.router.on<volume::StrictAnswer>(
+      [this](const Peer& from, const volume::StrictAnswer& answer, Bytes) {
+        std::vector<std::shared_ptr<volume::Quorum>> quorums;
+        for (const auto& [name, entry] : entries_) {
+          if (entry.quorum) quorums.push_back(entry.quorum);
+        }
+        for (const auto& quorum : quorums) quorum->hear(from, answer);
+      });
+}
+
+Catalog::~Catalog() {
+  context_.router.on<volume::StrictAnswer>([](const Peer&, const volume::StrictAnswer&, Bytes) {});
 }
 
 // A volume that no client opens is witnessed too, or its witnesses would forget it on a restart.
@@ -123,21 +146,52 @@ void Catalog::found(const std::string& name, const volume::Root& root, bool sync
   Entry& entry = entries_.at(name);
   entry.witnessed = true;
   entry.found = root.id;
-  witnesses_.found(name, root.id, last_commits_.clues(name, root, entry.file_id));
+  volume::WitnessClient::Clues clues = last_commits_.clues(name, root, entry.file_id);
+  if (root.strict) {
+    clues.is_copy = false;  // Its quorum decides whether a copy is the newest.
+    entry.quorum ? entry.quorum->found(root.strict) : start_quorum(name, root.strict);
+  }
+  witnesses_.found(name, root.id, clues);
   if (synced) saved(name, root.id);
+}
+
+void Catalog::start_quorum(const std::string& name, const volume::Strict& root) {
+  entries_.at(name).quorum =
+      std::make_shared<volume::Quorum>(context_, name, root, [this, name] { shut_out(name); });
+}
+
+void Catalog::with_quorum(const std::string& name, void (volume::Quorum::*step)(const Done&),
+                          const Done& failed, const std::function<void()>& action) {
+  volume::Quorum* quorum = entries_.at(name).quorum.get();
+  if (quorum == nullptr) return action();
+  (quorum->*step)([=](const std::string& trouble) {
+    trouble.empty() ? action() : failed(fmt::format("volume {} is {}", name, trouble));
+  });
 }
 
 // A deleted volume goes on committing until it is dismantled, and its name may be another's by
 // then.
+Catalog::Entry* Catalog::entry_of(const std::string& name, const volume::Root& root) {
+  const auto found = entries_.find(name);
+  if (found == entries_.end()) return nullptr;
+  Entry& entry = found->second;
+  return entry.volume && &entry.volume->log().root() == &root ? &entry : nullptr;
+}
+
 void Catalog::number_commit(const std::string& name, volume::Root& root) {
-  const auto entry = entries_.find(name);
-  if (entry != entries_.end() && entry->second.volume &&
-      &entry->second.volume->log().root() == &root) {
-    root.file_id = entry->second.file_id;
+  if (const Entry* entry = entry_of(name, root)) {
+    root.file_id = entry->file_id;
     witnesses_.number_commit(name, root);
+    if (entry->quorum) entry->quorum->stamp(root.strict);
   } else {
     root.id = root.id.next();
   }
+}
+
+void Catalog::witness(const std::string& name, const volume::Root& root,
+                      std::function<void()> noted) {
+  const Entry* entry = entry_of(name, root);
+  entry != nullptr && entry->quorum ? entry->quorum->saved(root.strict, std::move(noted)) : noted();
 }
 
 void Catalog::committed(const std::string& name, volume::CommitId id) {
@@ -186,7 +240,9 @@ bool Catalog::stands(const std::string& name, Standing standing) const {
 }
 
 bool Catalog::is_refused(const std::string& name) const {
-  return stands(name, Standing::outdated) || stands(name, Standing::unconfirmed);
+  const auto& quorum = entries_.at(name).quorum;
+  return stands(name, Standing::outdated) || stands(name, Standing::unconfirmed) ||
+         (quorum && quorum->is_outdated());
 }
 
 std::string Catalog::state_of(const std::string& name) const {
@@ -209,9 +265,11 @@ std::string Catalog::state_of(const std::string& name) const {
         "Wait for them, or run 'pagelend volume accept-loss {}'",
         name);
   }
+  if (lacks_quorum(entry)) return entry.quorum->state();
   if (entry.volume && !entry.volume->log().read_only().empty()) {
     return "read-only: " + entry.volume->log().read_only();
   }
+  if (entry.quorum) return entry.quorum->state();
   if (stands(name, Standing::asking) || stands(name, Standing::unverified)) {
     return "unverified: no other node has confirmed that this is its newest copy";
   }
@@ -252,9 +310,12 @@ void Catalog::open(const std::string& name, uid_t user, Opened done) {
 
 void Catalog::unless_refused(const std::string& name, const Opened& done,
                              std::function<void()> action) {
-  when_settled(name, [this, name, done, action = std::move(action)] {
-    if (!is_refused(name)) return action();
-    done(nullptr, fmt::format("volume {} is {}", name, state_of(name)));
+  const Done refuse = [done](const std::string& why) { done(nullptr, why); };
+  const auto decide = [this, name, refuse, action = std::move(action)] {
+    is_refused(name) ? refuse(fmt::format("volume {} is {}", name, state_of(name))) : action();
+  };
+  when_settled(name, [=, this] {
+    is_refused(name) ? decide() : with_quorum(name, &volume::Quorum::confirm, refuse, decide);
   });
 }
 
@@ -307,7 +368,8 @@ void Catalog::loaded(const std::string& name, std::unique_ptr<volume::Image> ima
   Entry& entry = entries_.at(name);
   entry.error = error;
   // The file may have been written over, or a store mounted, since its identity was checked.
-  if (image && image->root.owner_uid != entry.owner) {
+  if (image && (image->root.owner_uid != entry.owner ||
+                image->root.strict.id != (entry.quorum ? entry.quorum->root().id : 0))) {
     entry.error = VolumeFolder::explain(make_error_code(std::errc::file_exists));
   } else if (image && !make_room_for(image->map.leaves())) {
     if (can_close_a_volume()) {
@@ -359,7 +421,8 @@ bool Catalog::make_room_for(size_t leaves) {
 
 bool Catalog::can_close_a_volume() const {
   return std::ranges::any_of(entries_, [](const auto& each) {
-    return is_unused(each.second) && !each.second.volume->log().is_failing();
+    return is_unused(each.second) && !each.second.volume->log().is_failing() &&
+           !lacks_quorum(each.second);
   });
 }
 
@@ -386,27 +449,49 @@ void Catalog::standing_changed(const std::string& name) {
   const auto found = entries_.find(name);
   if (found == entries_.end() || found->second.hidden) return;
   Entry& entry = found->second;
-  if (witnesses_.needs_generation(name) && !entry.renewing) renew(name, [](const std::string&) {});
+  if (witnesses_.needs_generation(name)) renew(name, [](const std::string&) {});
   note_commit(name);
-  if (is_refused(name)) {
-    spdlog::error("volume {} is {}", name, state_of(name));
-    if (entry.volume) outdated_(*entry.volume);
-  }
+  if (is_refused(name)) shut_out(name);
   for (const auto& action : std::exchange(entry.asking, {})) action();
 }
 
-void Catalog::accept_loss(const std::string& name, uid_t user,
-                          std::function<void(std::string)> done) {
+void Catalog::shut_out(const std::string& name) {
+  const Entry& entry = entries_.at(name);
+  if (entry.hidden) return;
+  spdlog::error("volume {} is {}", name, state_of(name));
+  if (entry.volume) outdated_(*entry.volume);
+}
+
+void Catalog::accept_loss(const std::string& name, uid_t user, const Done& done) {
   at(name, user);
-  when_settled(name, [this, name, done = std::move(done)] {
-    if (entries_.at(name).renewing) return done("the loss is being accepted already");
-    renew(name, done);
+  when_settled(name, [=, this] {
+    with_quorum(name, &volume::Quorum::overrule, done, [=, this] { renew(name, done); });
+  });
+}
+
+// A new generation is the commit that any volume can make, even one with a damaged map.
+void Catalog::replace_witnesses(const std::string& name, uid_t user, bool force, const Done& done) {
+  const Entry& entry = at(name, user);
+  if (!entry.quorum) throw std::runtime_error(fmt::format("volume {} is not strict", name));
+  if (entry.quorum->is_recruiting()) {
+    throw std::runtime_error(fmt::format("the witnesses of {} are being replaced already", name));
+  }
+  const Done drop_former = [=, this](const std::string& error) {
+    error.empty() ? renew(name, done) : done(error);
+  };
+  const Opened add_new = [=, this](const auto& volume, const std::string& error) {
+    volume ? renew(name, drop_former) : done(error);
+  };
+  entry.quorum->recruit(witnesses_.addresses(), force, [=, this](const std::string& trouble) {
+    trouble.empty() ? open(name, user, add_new)
+                    : done(fmt::format("volume {} is {}", name, trouble));
   });
 }
 
 // A volume that cannot record a generation can still be copied, until the node restarts.
-void Catalog::renew(const std::string& name, std::function<void(std::string)> done) {
-  entries_.at(name).renewing = true;
+void Catalog::renew(const std::string& name, Done done) {
+  if (std::exchange(entries_.at(name).renewing, true))
+    return done(fmt::format("another command is changing volume {}", name));
   const auto finish = [this, name, done = std::move(done)](const std::string& error) {
     entries_.at(name).renewing = false;
     done(error);
@@ -444,7 +529,8 @@ std::string Catalog::abandon_generation(const std::string& name, std::error_code
   return message;
 }
 
-void Catalog::create(const std::string& name, uint64_t size_bytes, uid_t owner, DiskDone done) {
+void Catalog::create(const std::string& name, uint64_t size_bytes, uid_t owner, bool strict,
+                     const Done& done) {
   if (!is_valid_name(name)) {
     throw std::invalid_argument(
         fmt::format("a volume's name is 1 to {} letters, digits, '.', '_' and '-', and starts with "
@@ -464,45 +550,72 @@ void Catalog::create(const std::string& name, uint64_t size_bytes, uid_t owner, 
     throw std::invalid_argument(
         fmt::format("a user may have {} volumes on a node: delete one first", kMaxVolumesOfUser));
   }
-  const volume::CommitId id{generation_after(last_commits_.commit_of(name).generation), 0};
-  promises_.forget(name);
   entries_[name] = {.owner = owner, .size_bytes = size_bytes, .witnessed = true, .hidden = true};
-  folder_.create(name, {.owner_uid = owner, .size_bytes = size_bytes, .id = id},
-                 [this, name, id, done = std::move(done)](std::error_code error, uint64_t file_id) {
-                   if (error) {
-                     entries_.erase(name);
-                   } else {
-                     entries_.at(name).hidden = false;
-                     entries_.at(name).file_id = file_id;
-                     witnesses_.began(name, id);
-                     saved(name, id);
-                   }
-                   done(error);
-                 });
+  if (!strict) return create_file(name, done);
+  start_quorum(name, volume::Quorum::blank(context_.random));
+  entries_.at(name).quorum->recruit(
+      witnesses_.addresses(), false, [=, this](const std::string& trouble) {
+        trouble.empty() ? create_file(name, done)
+                        : give_up_creating(name, "it is " + trouble, done);
+      });
+}
+
+void Catalog::create_file(const std::string& name, const Done& done) {
+  Entry& entry = entries_.at(name);
+  volume::Root root{.owner_uid = entry.owner,
+                    .size_bytes = entry.size_bytes,
+                    .id = {generation_after(last_commits_.commit_of(name).generation), 0}};
+  if (entry.quorum) entry.quorum->stamp(root.strict = entry.quorum->root());
+  promises_.forget(name);
+  folder_.create(name, root, [=, this, &entry](std::error_code error, uint64_t file_id) {
+    if (error) return give_up_creating(name, VolumeFolder::explain(error), done);
+    entry.hidden = false;
+    entry.file_id = file_id;
+    witnesses_.began(name, root.id);
+    saved(name, root.id);
+    if (entry.quorum) entry.quorum->saved(root.strict, [] {});
+    done("");
+  });
+}
+
+void Catalog::give_up_creating(const std::string& name, const std::string& why, const Done& done) {
+  const std::string message = fmt::format("cannot create {}: {}", name, why);
+  abandoned_.push_back(std::move(entries_.extract(name).mapped().quorum));
+  destroy_abandoned_.soon();
+  done(message);
 }
 
 // The name stays taken until the witnesses have been told, so a new volume's news come later.
-void Catalog::remove(const std::string& name, uid_t user, VolumeFolder::Removed done) {
+void Catalog::remove(const std::string& name, uid_t user, const Done& done) {
   const Entry& entry = at(name, user);
-  if (!entry.loading.empty() || !entry.asking.empty() || entry.renewing) {
-    throw std::runtime_error(fmt::format("a client is opening volume {}", name));
-  }
+  if (is_busy(entry)) throw std::runtime_error(fmt::format("a client is opening volume {}", name));
   entries_.at(name).hidden = true;
-  folder_.remove(name, entry.file_id,
-                 [this, name, done = std::move(done)](std::error_code error, bool gone) {
-                   if (!error && entries_.at(name).witnessed) {
-                     witnesses_.deleted(name);
-                     note_commit(name);
-                   }
-                   if (gone) promises_.forget(name);
-                   if (!gone) {
-                     entries_.at(name).hidden = false;
-                   } else if (auto volume = std::move(entries_.extract(name).mapped().volume)) {
-                     deleted_.push_back(std::move(volume));
-                     dismantle_.soon();
-                   }
-                   done(error, gone);
-                 });
+  const auto failed = [=, this](const std::string& error) {
+    entries_.at(name).hidden = false;
+    done(error);
+  };
+  with_quorum(name, &volume::Quorum::end, failed, [=, this] { remove_file(name, done); });
+}
+
+void Catalog::remove_file(const std::string& name, const Done& done) {
+  folder_.remove(name, entries_.at(name).file_id, [=, this](std::error_code error, bool gone) {
+    if (!gone) {
+      entries_.at(name).hidden = false;
+      return done(fmt::format("cannot delete {}: {}", name, VolumeFolder::explain(error)));
+    }
+    if (!error && entries_.at(name).witnessed) {
+      witnesses_.deleted(name);
+      note_commit(name);
+    }
+    promises_.forget(name);
+    if (auto volume = std::move(entries_.extract(name).mapped().volume)) {
+      deleted_.push_back(std::move(volume));
+      dismantle_.soon();
+    }
+    done(error ? fmt::format("{} is deleted, but may return after a power loss: {}", name,
+                             error.message())
+               : "");
+  });
 }
 
 void Catalog::dismantle() {

@@ -9,6 +9,7 @@
 #include "nbd/last_commits.h"
 #include "nbd/promises.h"
 #include "nbd/volume_folder.h"
+#include "store/volume/quorum.h"
 #include "store/volume/witness_client.h"
 
 namespace pagelend::nbd {
@@ -28,6 +29,8 @@ class Catalog : public Exports {
     /// Why it could not be opened, the last time that was tried.
     std::string error;
     std::shared_ptr<volume::Volume> volume;
+    /// Only a strict volume has one. It must agree, beside all that any volume needs.
+    std::shared_ptr<volume::Quorum> quorum;
     /// The space that its file took when the node started, and the file while it is loaded.
     uint64_t found_bytes = 0;
     std::weak_ptr<DiskFile> file;
@@ -51,11 +54,14 @@ class Catalog : public Exports {
 
     uint64_t stored_bytes() const;
   };
+  /// Gets an error message, or an empty one.
+  using Done = std::function<void(const std::string&)>;
   using Outdated = std::function<void(const volume::Volume&)>;
 
   /// Finds the volumes that earlier daemons left. Calls `outdated` if a volume that it has handed
   /// out turns out to be an old copy.
   Catalog(Cache& cache, FileDisk& disk, const Config& config, Outdated outdated);
+  ~Catalog() override;
 
   std::vector<std::string> names(uid_t user) const override;
   void open(const std::string& name, uid_t user, Opened done) override;
@@ -65,10 +71,13 @@ class Catalog : public Exports {
   // on disk.
 
   const Entry& at(const std::string& name, uid_t user) const;
-  void create(const std::string& name, uint64_t size_bytes, uid_t owner, DiskDone done);
-  void remove(const std::string& name, uid_t user, VolumeFolder::Removed done);
-  /// Makes the volume's present content its newest. `done` gets an error message, or an empty one.
-  void accept_loss(const std::string& name, uid_t user, std::function<void(std::string)> done);
+  void create(const std::string& name, uint64_t size_bytes, uid_t owner, bool strict,
+              const Done& done);
+  void remove(const std::string& name, uid_t user, const Done& done);
+  /// Makes the volume's present content its newest.
+  void accept_loss(const std::string& name, uid_t user, const Done& done);
+  /// Replaces a strict volume's silent witnesses. `force` is as in Quorum::recruit.
+  void replace_witnesses(const std::string& name, uid_t user, bool force, const Done& done);
 
   void set_seeds(const std::vector<Address>& seeds) { witnesses_.set_seeds(seeds); }
 
@@ -82,6 +91,15 @@ class Catalog : public Exports {
   void adopt(const VolumeFolder::Found& file);
   void inspect_again();
   void found(const std::string& name, const volume::Root& root, bool synced);
+  void start_quorum(const std::string& name, const volume::Strict& root);
+  void with_quorum(const std::string& name, void (volume::Quorum::*step)(const Done&),
+                   const Done& failed, const std::function<void()>& action);
+  Entry* entry_of(const std::string& name, const volume::Root& root);
+  void witness(const std::string& name, const volume::Root& root, std::function<void()> noted);
+  void create_file(const std::string& name, const Done& done);
+  void remove_file(const std::string& name, const Done& done);
+  void give_up_creating(const std::string& name, const std::string& why, const Done& done);
+  void shut_out(const std::string& name);
   void number_commit(const std::string& name, volume::Root& root);
   void saved(const std::string& name, volume::CommitId id);
   void committed(const std::string& name, volume::CommitId id);
@@ -100,11 +118,12 @@ class Catalog : public Exports {
   bool stands(const std::string& name, volume::Standing standing) const;
   bool is_refused(const std::string& name) const;
   void standing_changed(const std::string& name);
-  void renew(const std::string& name, std::function<void(std::string)> done);
+  void renew(const std::string& name, Done done);
   std::string abandon_generation(const std::string& name, std::error_code failure);
   uint64_t free_disk_bytes();
   void dismantle();
 
+  Context& context_;
   ResidentSet& resident_;
   FileDisk& disk_;
   VolumeFolder folder_;
@@ -116,8 +135,8 @@ class Catalog : public Exports {
   std::map<std::string, Entry> entries_;
   std::deque<std::shared_ptr<volume::Volume>> deleted_;
   Timer dismantle_;
-  /// These must not commit again, and cannot be destroyed from their own callbacks.
-  std::vector<std::shared_ptr<volume::Volume>> abandoned_;
+  /// Volumes and quorums that must not go on, and cannot be destroyed from their own callbacks.
+  std::vector<std::shared_ptr<void>> abandoned_;
   std::vector<std::string> to_load_;
   /// Those that are being loaded: one of any size, and others with the leaves that they may have.
   std::string large_map_;

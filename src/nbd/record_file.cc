@@ -38,6 +38,8 @@ void RecordFile::read() {
     } else if (!records_.try_emplace(key, std::move(record)).second) {
       free_places_.push_back(place);
       change(place, {});
+    } else if (saving_ == Saving::surely) {
+      change(place, content);
     }
   }
 }
@@ -79,7 +81,7 @@ void RecordFile::erase(const std::string& key) {
 
 void RecordFile::change(size_t place, const Place& content) {
   changed_[place] = content;
-  write_.no_later_than(timers_.now() + (saving_ == Saving::lazily ? kGatherFor : 0s));
+  write_.no_later_than(timers_.now() + (saving_ == Saving::at_once ? 0s : kGatherFor));
 }
 
 void RecordFile::when_written(DiskDone done) {
@@ -94,7 +96,7 @@ void RecordFile::write() {
   writing_ = true;
   awaiting_this_write_ = std::exchange(awaiting_next_write_, {});
   const auto places = std::make_shared<Places>(std::exchange(changed_, {}));
-  const auto work = [places, path = path_, saving = saving_] {
+  const auto work = [places, path = path_, saving = saving_, is_first = !has_written_] {
     std::filesystem::create_directory(path.parent_path());
     const Fd file(
         must(open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600), "open"));
@@ -102,7 +104,11 @@ void RecordFile::write() {
       const auto offset = static_cast<off_t>(place * sizeof content);
       must(pwrite(file.get(), content.data(), sizeof content, offset), "pwrite");
     }
-    if (saving == Saving::lazily) must(fdatasync(file.get()), "fdatasync");
+    if (saving != Saving::at_once) must(fdatasync(file.get()), "fdatasync");
+    if (saving == Saving::surely && is_first) {
+      const Fd folder(must(open(path.parent_path().c_str(), O_DIRECTORY | O_CLOEXEC), "open"));
+      must(fsync(folder.get()), "fsync");
+    }
   };
   disk_.offload(work, lifetime_.guard([this, places](std::error_code error) {
     written(std::move(*places), error);
@@ -112,11 +118,12 @@ void RecordFile::write() {
 void RecordFile::written(Places places, std::error_code error) {
   writing_ = false;
   if (error) changed_.merge(places);
+  has_written_ |= !error;
   if (!std::exchange(failing_, static_cast<bool>(error)) && error) {
     spdlog::warn("cannot write {}, and will try again: {}", path_.string(), error.message());
   }
   if (!changed_.empty()) {
-    const Duration pause = error ? kRetryAfter : saving_ == Saving::lazily ? kGatherFor : 0s;
+    const Duration pause = error ? kRetryAfter : saving_ == Saving::at_once ? 0s : kGatherFor;
     write_.start_in(awaiting_next_write_.empty() ? pause : 0s);
   }
   for (const DiskDone& done : std::exchange(awaiting_this_write_, {})) done(error);

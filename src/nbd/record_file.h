@@ -18,6 +18,7 @@ class RecordFile {
   enum class Saving : uint8_t {
     at_once,  ///< Changes go to the kernel at once, which survives the daemon.
     lazily,   ///< They are gathered for a moment, and then synced.
+    surely,   ///< The same, and what was found is written again, as it may never have been synced.
   };
 
   /// The file and its folder are made with the first record.
@@ -67,6 +68,7 @@ class RecordFile {
   Places changed_;
   bool writing_ = false;
   bool failing_ = false;
+  bool has_written_ = false;
   std::vector<DiskDone> awaiting_this_write_;
   std::vector<DiskDone> awaiting_next_write_;
   Timer write_;

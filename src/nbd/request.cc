@@ -7,6 +7,17 @@ constexpr size_t kMaxExtents = 256;
 /// Bounds the time that one BLOCK_STATUS takes. The client asks again for the rest.
 constexpr uint64_t kMaxStatusBytes = uint64_t{256} << 20U;
 
+// A part of a page is zeroed by reading and writing that page, unless it is a hole. That makes the
+// request no quicker than a write only if it has no whole page to make up for it.
+bool zeroes_by_writing(const Request& request, const volume::Log& log) {
+  if ((request.flags & kNoHole) != 0) return true;
+  const uint64_t first = (request.offset + kPageBytes - 1) / kPageBytes * kPageBytes;
+  const uint64_t last = std::min(first + kPageBytes, log.size_bytes());
+  if (request.length == 0 || (first < last && last <= request.end())) return false;
+  return !log.is_hole(static_cast<PageIndex>(request.offset / kPageBytes)) ||
+         !log.is_hole(static_cast<PageIndex>((request.end() - 1) / kPageBytes));
+}
+
 Error check(const Request& request, const Terms& terms) {
   const uint64_t size = terms.volume->log().size_bytes();
   const bool inside = request.offset <= size && request.length <= size - request.offset;
@@ -19,7 +30,7 @@ Error check(const Request& request, const Terms& terms) {
       return inside ? valid_if(allows(0) && request.length <= kMaxPayloadBytes) : Error::no_space;
     case Command::write_zeroes:
       if (!inside) return Error::no_space;
-      if ((request.flags & kNoHole) != 0 && (request.flags & kFastZero) != 0) {
+      if ((request.flags & kFastZero) != 0 && zeroes_by_writing(request, terms.volume->log())) {
         return Error::not_supported;
       }
       return valid_if(allows(kNoHole | kFastZero));

@@ -5,6 +5,13 @@ namespace {
 
 constexpr const char* kSocket = "nbd.sock";
 constexpr const char* kWitnessedFile = "witnessed";
+constexpr const char* kPledgesFile = "witnessed-strictly";
+
+std::string key_of(const auto&... parts) {
+  std::vector<std::byte> bytes;
+  (encode(parts, bytes), ...);
+  return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
+}
 
 std::string escaped_for_uri(std::string_view text) {
   std::string escaped;
@@ -24,6 +31,11 @@ Volumes::Volumes(EventLoop& loop, Cache& cache, FileDisk& disk, AdminServer& adm
       witnessed_(loop.timers(), disk, config.store_dir / kWitnessedFile,
                  nbd::RecordFile::Saving::lazily),
       witness_(cache.context.router, std::bind_front(&Volumes::keep, this)),
+      address_(cache.context.self.address),
+      pledges_(loop.timers(), disk, config.store_dir / kPledgesFile,
+               nbd::RecordFile::Saving::surely),
+      strict_witness_(cache.context, {std::bind_front(&Volumes::keep_pledge, this),
+                                      std::bind_front(&nbd::RecordFile::when_written, &pledges_)}),
       catalog_(cache, disk, config,
                [this](const volume::Volume& volume) { server_.disconnect_from(volume); }),
       server_(loop, cache.memory, catalog_, socket_),
@@ -35,7 +47,17 @@ Volumes::Volumes(EventLoop& loop, Cache& cache, FileDisk& disk, AdminServer& adm
     if (word && decode(rest, whose.first) && decode(rest, whose.second))
       witness_.remember(whose, *word);
   }
-  admin.on_slow("volume_create", std::bind_front(&Volumes::create, this));
+  for (const std::string& key : pledges_.keys()) {
+    Bytes rest = std::as_bytes(std::span(key));
+    uint64_t whose = 0;
+    const auto pledge = pledges_.get<volume::Pledge>(key);
+    if (pledge && decode(rest, whose) && key == key_of(whose, address_))
+      strict_witness_.remember(whose, *pledge);
+  }
+  admin.on_slow("volume_create", std::bind_front(&Volumes::create, this, false));
+  // A verb of its own, which an older daemon refuses rather than make an ordinary volume.
+  admin.on_slow("volume_create_strict", std::bind_front(&Volumes::create, this, true));
+  admin.on_slow("volume_replace_witnesses", std::bind_front(&Volumes::replace_witnesses, this));
   admin.on_slow("volume_delete", std::bind_front(&Volumes::remove, this));
   admin.on_slow("volume_accept_loss", std::bind_front(&Volumes::accept_loss, this));
   admin.on("volume_list", [this](const Json&, const Caller& caller) {
@@ -48,11 +70,13 @@ Volumes::Volumes(EventLoop& loop, Cache& cache, FileDisk& disk, AdminServer& adm
 }
 
 void Volumes::keep(const volume::Witness::Key& key, std::optional<volume::Witness::Word> word) {
-  std::vector<std::byte> bytes;
-  encode(key.first, bytes);
-  encode(key.second, bytes);
-  const std::string text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  const std::string text = key_of(key.first, key.second);
   word ? witnessed_.put(text, *word) : witnessed_.erase(text);
+}
+
+void Volumes::keep_pledge(uint64_t volume, std::optional<volume::Pledge> pledge) {
+  const std::string key = key_of(volume, address_);
+  pledge ? pledges_.put(key, *pledge) : pledges_.erase(key);
 }
 
 void Volumes::shut_down(std::function<void()> done) {
@@ -63,15 +87,14 @@ void Volumes::shut_down(std::function<void()> done) {
       [this] { witnessed_.when_written([this](std::error_code) { finish_.soon(); }); });
 }
 
-void Volumes::create(const Json& request, const Caller& caller, const AdminServer::Reply& reply) {
+void Volumes::create(bool strict, const Json& request, const Caller& caller,
+                     const AdminServer::Reply& reply) {
   const std::string name = request.at("name");
   const Json& size = request.at("size_bytes");
-  catalog_.create(
-      name, size.is_number_unsigned() ? size.get<uint64_t>() : 0, caller.uid,
-      [=, this](std::error_code error) {
-        if (!error) return reply.ok(describe(name, caller.uid));
-        reply.fail(fmt::format("cannot create {}: {}", name, nbd::VolumeFolder::explain(error)));
-      });
+  catalog_.create(name, size.is_number_unsigned() ? size.get<uint64_t>() : 0, caller.uid, strict,
+                  [=, this](const std::string& error) {
+                    error.empty() ? reply.ok(describe(name, caller.uid)) : reply.fail(error);
+                  });
 }
 
 void Volumes::remove(const Json& request, const Caller& caller, const AdminServer::Reply& reply) {
@@ -82,11 +105,8 @@ void Volumes::remove(const Json& request, const Caller& caller, const AdminServe
     }
     server_.disconnect_from(*volume);
   }
-  catalog_.remove(name, caller.uid, [=](std::error_code error, bool gone) {
-    if (!error) return reply.ok();
-    reply.fail(gone ? fmt::format("{} is deleted, but may return after a power loss: {}", name,
-                                  error.message())
-                    : fmt::format("cannot delete {}: {}", name, nbd::VolumeFolder::explain(error)));
+  catalog_.remove(name, caller.uid, [=](const std::string& error) {
+    error.empty() ? reply.ok() : reply.fail(error);
   });
 }
 
@@ -99,8 +119,22 @@ void Volumes::accept_loss(const Json& request, const Caller& caller,
   });
 }
 
+void Volumes::replace_witnesses(const Json& request, const Caller& caller,
+                                const AdminServer::Reply& reply) {
+  catalog_.replace_witnesses(
+      request.at("name"), caller.uid, request.at("force"),
+      [=](const std::string& error) { error.empty() ? reply.ok() : reply.fail(error); });
+}
+
 Json Volumes::describe(const std::string& name, uid_t user) const {
   const nbd::Catalog::Entry& entry = catalog_.at(name, user);
+  Json witnesses = Json::array();
+  if (entry.quorum) {
+    for (const Address& witness : entry.quorum->root().witnesses) {
+      witnesses.push_back(
+          {{"address", volume::address_text(witness)}, {"answers", entry.quorum->hears(witness)}});
+    }
+  }
   return {
       {"name", name},
       {"uri", fmt::format("nbd+unix:///{}?socket={}", name, escaped_for_uri(socket_.native()))},
@@ -109,6 +143,8 @@ Json Volumes::describe(const std::string& name, uid_t user) const {
       {"stored_bytes", entry.stored_bytes()},
       {"clients", entry.volume ? server_.clients_of(*entry.volume) : 0},
       {"state", catalog_.state_of(name)},
+      {"strict", entry.quorum != nullptr},
+      {"witnesses", witnesses},
   };
 }
 

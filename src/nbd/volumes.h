@@ -25,14 +25,22 @@ class Volumes {
   static constexpr Duration kMaxShutDown = 10s;
 
   void keep(const volume::Witness::Key& key, std::optional<volume::Witness::Word> word);
-  void create(const Json& request, const Caller& caller, const AdminServer::Reply& reply);
+  void keep_pledge(uint64_t volume, std::optional<volume::Pledge> pledge);
+  void create(bool strict, const Json& request, const Caller& caller,
+              const AdminServer::Reply& reply);
   void remove(const Json& request, const Caller& caller, const AdminServer::Reply& reply);
   void accept_loss(const Json& request, const Caller& caller, const AdminServer::Reply& reply);
+  void replace_witnesses(const Json& request, const Caller& caller,
+                         const AdminServer::Reply& reply);
   Json describe(const std::string& name, uid_t user) const;
 
   std::filesystem::path socket_;
   nbd::RecordFile witnessed_;
   volume::Witness witness_;
+  /// A disk that has moved to another address is not the witness that volumes name there.
+  Address address_;
+  nbd::RecordFile pledges_;
+  volume::StrictWitness strict_witness_;
   nbd::Catalog catalog_;
   nbd::Server server_;
   std::function<void()> done_;

@@ -172,6 +172,8 @@ def test_bad_requests_get_the_errors_of_the_specification(cluster, structured):
         assert error_of(client.cache, 1, 0) == errno.EINVAL
         slow = nbd.CMD_FLAG_NO_HOLE | nbd.CMD_FLAG_FAST_ZERO
         assert error_of(client.zero, MIB, 0, slow) == errno.ENOTSUP
+        assert error_of(client.zero, 3, MIB - 4, nbd.CMD_FLAG_FAST_ZERO) == errno.ENOTSUP
+        client.zero(3, PAGE - 1, nbd.CMD_FLAG_FAST_ZERO)  # Holes need no write.
         client.pwrite(b"", 0)
         client.flush(nbd.CMD_FLAG_FUA)
         assert client.pread(4, MIB - 4) == b"kept"

@@ -20,9 +20,10 @@ std::optional<Root> decode_root(Bytes page) {
   std::array<char, 8> magic{};
   uint32_t version = 0;
   if (!decode(page, magic) || magic != kMagic || !decode(page, version)) return std::nullopt;
-  if (version != kFormatVersion) {
-    throw std::runtime_error(fmt::format(
-        "it has format version {}, and this release reads version {}", version, kFormatVersion));
+  if (version != kFormatVersion && version != kStrictFormatVersion) {
+    throw std::runtime_error(
+        fmt::format("it has format version {}, and this release reads up to {}", version,
+                    kStrictFormatVersion));
   }
   Root root;
   if (!decode(page, root) || root.size_bytes == 0 || root.size_bytes > kMaxBytes) {
@@ -40,7 +41,7 @@ uint32_t checksum_of(Name name, Bytes content) {
 void encode_root(const Root& root, MutableBytes page) {
   std::vector<std::byte> bytes;
   encode(kMagic, bytes);
-  encode(kFormatVersion, bytes);
+  encode(root.strict ? kStrictFormatVersion : kFormatVersion, bytes);
   encode(root, bytes);
   bytes.resize(kCheckedBytes);
   encode(checksum(bytes), bytes);

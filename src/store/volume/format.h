@@ -9,6 +9,8 @@
 namespace pagelend::volume {
 
 inline constexpr uint32_t kFormatVersion = 1;
+/// That of strict volumes, so that a release that would not ask their witnesses refuses them.
+inline constexpr uint32_t kStrictFormatVersion = 2;
 
 /// A page-sized place in the file.
 using Slot = PageIndex;
@@ -48,6 +50,23 @@ inline constexpr uint32_t kTopLevel = 2;
 
 uint32_t checksum_of(Name name, Bytes content);
 
+/// What only a strict volume's root has. In any other it is all zeros.
+struct Strict {
+  /// Drawn when the volume is created.
+  uint64_t id = 0;
+  /// Drawn for this commit, and for the one before it.
+  uint64_t mark = 0;
+  uint64_t parent = 0;
+  std::vector<Address> witnesses;
+  /// While the witnesses are being changed, these must agree too.
+  std::vector<Address> former;
+
+  explicit operator bool() const { return id != 0; }
+  static auto fields(auto& self) {
+    return std::tie(self.id, self.mark, self.parent, self.witnesses, self.former);
+  }
+};
+
 struct Root {
   uint32_t owner_uid = 0;
   uint64_t size_bytes = 0;
@@ -56,12 +75,14 @@ struct Root {
   /// Stands for the file that this root was written to, as against its copies. 0 if not known.
   uint64_t file_id = 0;
   Past past;
+  Strict strict;
 
   PageIndex pages() const {
     return static_cast<PageIndex>((size_bytes + kPageBytes - 1) / kPageBytes);
   }
   static auto fields(auto& self) {
-    return std::tie(self.owner_uid, self.size_bytes, self.top, self.id, self.file_id, self.past);
+    return std::tie(self.owner_uid, self.size_bytes, self.top, self.id, self.file_id, self.past,
+                    self.strict);
   }
 };
 

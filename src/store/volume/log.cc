@@ -42,7 +42,7 @@ Log::Log(Resources& resources, std::string name, std::unique_ptr<Image> image, U
                      for (Slot slot = first; slot < first + count; ++slot) slots_.written(slot);
                      advance_.soon();
                    },
-               .committed = [this] { committed(); },
+               .committed = [this] { synced(); },
                .failed = [this](std::error_code error) { failed(error); }}),
       cleaner_(
           resources.timers, resources.memory, file_, image_->segments, slots_,
@@ -104,7 +104,7 @@ bool Log::has_tables_for(PageIndex page) const {
 bool Log::holds_dead_slots() const { return dead_slots_.size() >= kCommitFromDead; }
 
 bool Log::is_at_rest() const {
-  return commit_due_ == kNever && !writer_.committing() && !sync_failed() &&
+  return commit_due_ == kNever && !is_committing() && !sync_failed() &&
          awaiting_admission_.empty() && cleaner_.is_at_rest();
 }
 
@@ -251,7 +251,7 @@ void Log::promise(DiskDone done) {
 void Log::flush(DiskDone done) {
   if (sync_failed()) {
     done(make_error_code(std::errc::io_error));
-  } else if (commit_due_ == kNever && !writer_.committing()) {
+  } else if (commit_due_ == kNever && !is_committing()) {
     done({});
   } else {
     (commit_due_ == kNever ? awaiting_this_commit_ : awaiting_next_commit_)
@@ -290,7 +290,7 @@ void Log::advance() {
   const bool tight = free_bytes < Resources::kReserveBytes;
   disk_is_full_ = free_bytes < Resources::kReserveBytes / 2;
   // A commit could free a segment for new data while one of its slots is still to be discarded.
-  if (!writer_.committing() && commit_due_ != kNever && !cleaner_.discards_slots()) {
+  if (!is_committing() && commit_due_ != kNever && !cleaner_.discards_slots()) {
     const bool nodes_crowd_out_pages =
         charged_ >= most_changed_nodes(resources_.memory) ||
         (!has_buffer_room() && charged_ >= std::max<size_t>(kRunPages, writer_.buffered()));
@@ -338,10 +338,16 @@ void Log::commit() {
   account();
 }
 
-// Without the wait, clients that flush after each write fall into two groups that take turns.
-void Log::committed() {
+void Log::synced() {
   last_commit_ = this_commit_;
   resources_.committed(name_, last_commit_);
+  awaits_witnesses_ = true;
+  resources_.witness(name_, image_->root, lifetime_.guard([this] { committed(); }));
+}
+
+// Without the wait, clients that flush after each write fall into two groups that take turns.
+void Log::committed() {
+  awaits_witnesses_ = false;
   const Time now = resources_.timers.now();
   flushers_ = std::max<size_t>(awaiting_this_commit_.size() + awaiting_next_commit_.size(), 1);
   gather_until_ = now + (now - commit_began_) / kGatheringPart;

@@ -35,6 +35,10 @@ struct Resources {
       [](const auto&, CommitId, const DiskDone& done) { done({}); };
   /// Whether tables that nobody uses can be freed. If so, it calls its argument later.
   std::function<bool(std::function<void()>)> free_tables = [](const auto&) { return false; };
+  /// Calls its last argument once a strict volume's witnesses have noted this synced root. Until
+  /// then no flush that it covers is answered, and no other commit begins.
+  std::function<void(const std::string& name, const Root&, std::function<void()>)> witness =
+      [](const auto&, const Root&, const auto& noted) { noted(); };
   size_t unwritten_pages = 0;
   size_t leaves = 0;
   /// The memory that is charged for those leaves.
@@ -133,6 +137,8 @@ class Log : Backing {
   bool admits(bool tight) const;
   void advance();
   void commit();
+  bool is_committing() const { return writer_.committing() || awaits_witnesses_; }
+  void synced();
   void committed();
   void failed(std::error_code error);
 
@@ -166,6 +172,7 @@ class Log : Backing {
   /// would get the newest one refused.
   bool is_for_writing_ = false;
   bool failing_ = false;
+  bool awaits_witnesses_ = false;
   /// The owner has yet to be told of the pages that were found in the slots before this.
   Slot unannounced_;
   /// Its part of `resources_`, and the memory that it has charged for nodes that it will write.

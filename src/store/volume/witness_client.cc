@@ -176,6 +176,12 @@ std::vector<Peer> WitnessClient::witnesses(size_t of_each_ring) const {
   return chosen;
 }
 
+std::vector<Address> WitnessClient::addresses() const {
+  std::vector<Address> addresses;
+  for (const Peer& witness : witnesses(kWitnesses)) addresses.push_back(witness.address);
+  return addresses;
+}
+
 void WitnessClient::send(const Peer& to, const std::string& name, const Run& run,
                          bool wants_answer) {
   const std::optional<CommitId> told = run.to_tell(to);

@@ -45,6 +45,9 @@ class WitnessClient {
 
   void set_seeds(const std::vector<Address>& addresses);
 
+  /// The nodes that it tells, the nearest on the ring first.
+  std::vector<Address> addresses() const;
+
   /// The volume's file has this id, which may not be synced yet. Unless that is what was last
   /// known of it, the witnesses are asked.
   void found(const std::string& name, CommitId id, const Clues& clues);

@@ -124,12 +124,12 @@ TEST_F(VolumeTest, TwoDamagedRootsOrALaterFormatAreRefused) {
   const auto file = rig->file;
   std::vector<std::byte> root(kPageBytes);
   encode_root({.size_bytes = 1}, root);
-  root[8] = std::byte{2};
+  root[8] = std::byte{3};
   const uint64_t sum = checksum(Bytes(root).first(kPageBytes - sizeof sum));
   std::memcpy(&root[kPageBytes - sizeof sum], &sum, sizeof sum);
   for (size_t i = 0; i < kPageBytes; ++i) file->byte_at(kMainRootSlot * kPageBytes + i) = root[i];
   EXPECT_FALSE(rig.emplace(file).open());
-  EXPECT_THAT(rig->open_error, HasSubstr("format version 2"));
+  EXPECT_THAT(rig->open_error, HasSubstr("format version 3"));
 
   for (const Slot slot : {kMainRootSlot, kSpareRootSlot}) {
     file->byte_at(slot * kPageBytes + 20) ^= std::byte{1};
