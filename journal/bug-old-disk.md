@@ -19,7 +19,8 @@ and was then put back. Every bit that either can read is the same, the notes and
 refuse the second is to refuse the first, and then the loss of other nodes would cost a volume and not only speed. A clock does not help:
 a restart may take any time. So both are served as `unverified`, and the skips make sure that the second is found out by the first
 witness that returns. One disk that holds both the store and the notes, put back block by block, is the same case.
-`test_a_snapshot_of_the_machine_is_refused_without_witnesses` is expected to fail.
+`test_a_snapshot_of_the_machine_is_refused_without_witnesses` is expected to fail. If no witness ever heard of the later writes, it is never found out:
+[strict-volumes.md](strict-volumes.md) has the proof, and the kind of volume that waits instead.
 
 ## Choices
 

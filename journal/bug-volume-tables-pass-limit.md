@@ -16,5 +16,5 @@ A closed volume's map is read again for its next client. Closing frees all table
 `test_a_volume_without_clients_gives_its_tables_up_to_one_that_is_written` fails without that. The cost is that the closed volume's next client may be refused while the other is in use, as after a restart.
 
 Its fixer also got ENOSPC just after a TRIM had emptied a region, whose tables go only with the next commit. The write now starts that commit and waits for it.
-`test_a_region_that_was_just_trimmed_makes_room_for_another` fails without that. A region that another volume in use has emptied still counts until that one is saved, about a second later.
-`test_so_does_a_region_of_another_volume` is expected to fail.
+`test_a_region_that_was_just_trimmed_makes_room_for_another` fails without that. A region that another volume in use had emptied still counted until that one was saved, about a second later.
+The write now starts that volume's commit too, unless its disk fails or its witnesses are silent. `test_so_does_a_region_of_another_volume` fails without that.

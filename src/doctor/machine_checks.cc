@@ -79,7 +79,7 @@ Finding check_key(const Config& config) {
 
 Finding check_store(const Config& config) {
   const std::filesystem::path folder = nearest_existing(config.store_dir);
-  struct statfs system {};
+  struct statfs system{};
   must(statfs(folder.c_str(), &system), "cannot look at {}", folder.native());
   if (system.f_type == TMPFS_MAGIC || system.f_type == RAMFS_MAGIC) {
     return problem(

@@ -427,7 +427,15 @@ bool Catalog::can_close_a_volume() const {
 }
 
 bool Catalog::free_tables(std::function<void()> try_again) {
-  if (deleted_.empty() && !can_close_a_volume()) return false;
+  bool is_saving = false;
+  for (const auto& [name, entry] : entries_) {
+    if (!entry.volume || entry.volume->log().is_failing() || lacks_quorum(entry) ||
+        !entry.volume->log().has_empty_leaf())
+      continue;
+    entry.volume->flush([](std::error_code) {});
+    is_saving = true;
+  }
+  if (!is_saving && deleted_.empty() && !can_close_a_volume()) return false;
   awaiting_tables_.push_back(std::move(try_again));
   offer_again_.no_later_than(resources_.timers.now() + 10ms);
   return true;

@@ -34,7 +34,7 @@ def witnesses(cluster):
 
 
 def snapshot(cluster, node=0):
-    """Copies all that the machine has on disk, and gives a function that kills it and puts that back."""
+    """Copies the machine's files, and gives a function that kills it and puts them back."""
     places = [cluster.store_dir(node), cluster.store_dir(node).with_name("state")]
     cluster.pause(node)
     files = {file: file.read_bytes() for place in places for file in place.glob("*")}

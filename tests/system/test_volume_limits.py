@@ -145,7 +145,6 @@ def test_a_region_that_was_just_trimmed_makes_room_for_another(start_cluster):
             client.pwrite(b"x", region * 8 * MIB)
 
 
-@pytest.mark.xfail(strict=False, reason="a write waits only for its own volume's commit")
 def test_so_does_a_region_of_another_volume(start_cluster):
     cluster = start_cluster(1, memory="16M", disk="none")
     first, second = (cluster.create_volume(0, name, "2G") for name in ("first", "second"))

@@ -59,15 +59,18 @@ void Quorum::end(const Done& done) {
   });
 }
 
-// The clock tells two machines apart that were resumed from one snapshot of their memory.
+// The clock tells twins apart: machines that were resumed from one snapshot of their memory.
+uint64_t Quorum::draw() {
+  return context_.random() ^ mix(static_cast<uint64_t>(context_.now().time_since_epoch().count()));
+}
+
 void Quorum::stamp(Strict& root) {
   if (noted_ == root.mark) {
     root.former = joined_ ? std::exchange(root.witnesses, *joined_) : std::vector<Address>();
     joined_.reset();
     if (root.former.empty()) excused_.clear();
   }
-  const auto time = static_cast<uint64_t>(context_.now().time_since_epoch().count());
-  root.parent = std::exchange(root.mark, (context_.random() ^ mix(time)) | 1U);
+  root.parent = std::exchange(root.mark, draw() | 1U);
 }
 
 void Quorum::saved(const Strict& root, std::function<void()> noted) {
@@ -95,7 +98,7 @@ void Quorum::begin(Phase phase) {
     const uint64_t mark = ending_ ? Note::kDeleted : root_.mark;
     if (note.serial == 0 || note.mark != mark) note = {note.term, note.serial + 1, mark};
   } else {
-    note = {.term = phase == Phase::claiming ? Term{highest_term_ + 1, context_.random()} : Term{}};
+    note = {.term = phase == Phase::claiming ? Term{highest_term_ + 1, draw()} : Term{}};
     noted_.reset();
   }
   request_.kind = phase == Phase::telling ? Kind::tell : Kind::ask;
@@ -159,15 +162,17 @@ void Quorum::advance() {
   if (complete_ && !waiters_.empty()) begin(Phase::telling);
 }
 
-// An old copy is found out before it claims a term, and so does not disturb the newest.
+// An old copy is found out before it claims a term, and so does not disturb the newest. Only twins
+// make different notes of one rank, and then neither is served.
 void Quorum::judge() {
+  const auto is_ours = [this](const Note& note) {
+    return note.mark == root_.mark || note.mark == root_.parent;
+  };
   Note newest{.mark = root_.mark};
   for (const auto& [witness, note] : answers_) {
-    if (note.follows(newest)) newest = note;
+    if (is_ours(note) ? note.follows(newest) : !newest.follows(note)) newest = note;
   }
-  if (newest.mark != root_.mark && newest.mark != root_.parent &&
-      std::ranges::none_of(waiters_, &Waiter::overrules))
-    return refuse(newest);
+  if (!is_ours(newest) && std::ranges::none_of(waiters_, &Waiter::overrules)) return refuse(newest);
   begin(phase_ == Phase::asking ? Phase::claiming : Phase::telling);
 }
 

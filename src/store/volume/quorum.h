@@ -77,6 +77,7 @@ class Quorum {
     std::map<Address, bool> answers;
   };
 
+  uint64_t draw();
   void wait(Time until, bool overrules, Done done);
   void release(const std::function<bool(const Waiter&)>& which, const std::string& trouble);
   void begin(Phase phase);

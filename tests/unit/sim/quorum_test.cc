@@ -82,10 +82,9 @@ class Cluster {
     disks[node] = disk;
     start(node);
   }
-  void boot(const File& file) {
-    const File copy = file;  // It may be the last life's.
+  void boot(File file) {
     owner.reset();
-    owner = std::make_unique<OwnerLife>(world, 0, copy);
+    owner = std::make_unique<OwnerLife>(world, 0, std::move(file));
   }
 
   std::string await(const std::function<void(Quorum&, const Quorum::Done&)>& call) {
@@ -161,6 +160,28 @@ TEST(Quorum, RefusesASnapshotThoughAWitnessWasPutBackWithItAndAnotherMissedTheFl
     cluster.boot(newest);
     EXPECT_EQ(cluster.open(), "");
   }
+}
+
+TEST(Quorum, KeepsAFlushThroughAPowerCutOfAllWitnessesJustAfterIt) {
+  Cluster cluster(1, 4);
+  const File old = cluster.create();
+  ASSERT_TRUE(cluster.flush());
+  cluster.boot(old);
+  for (NodeIndex node = 1; node <= 4; ++node) cluster.start(node);
+  EXPECT_THAT(cluster.open(), StartsWith("outdated"));
+}
+
+TEST(Quorum, NeedsTheFormerWitnessesToNoteThatTheyAreReplaced) {
+  Cluster cluster(1, 5);
+  cluster.create();
+  cluster.witnesses.erase(1);
+  ASSERT_EQ(cluster.recruit(), "");
+  cluster.witnesses.erase(2);
+  EXPECT_FALSE(cluster.flush());
+  cluster.start(2);
+  ASSERT_TRUE(cluster.world.run_until([&] { return !cluster.owner->commits; }, 1s));
+  cluster.witnesses.erase(2);
+  EXPECT_TRUE(cluster.flush());
 }
 
 TEST(Quorum, CountsAWipedWitnessOnlyOnceTheNewestCopyHasEnrolledIt) {
@@ -246,7 +267,7 @@ class Storm : Cluster {
  private:
   template <class Item>
   const Item& recent(const std::vector<Item>& items) {
-    const size_t reach = one_of<size_t>(world.random, {2, 4, items.size()});
+    const auto reach = one_of<size_t>(world.random, {2, 4, items.size()});
     return items[items.size() - 1 - below(world.random, std::min(reach, items.size()))];
   }
 
