@@ -15,8 +15,18 @@ from harness import proc
 from pagelend.cluster import gate_of, holder_of, wait_for
 
 from . import memory
-from .loads import HANG_S, SCRIPTS, in_thread
-from .schedule import DEATHS, KILLS, PARTITIONS, RACK, REPLACEMENTS, RETRY_S, Fault
+from .loads import HANG_S, SCRIPTS, in_thread, signal_all
+from .schedule import (
+    DEATHS,
+    FORGOTTEN,
+    KILLS,
+    PARTITIONS,
+    RACK,
+    REPLACEMENTS,
+    RETRY_S,
+    SNAPSHOTS,
+    Fault,
+)
 
 DUMP_HANG_S = 40
 IGNORED = (signal.SIGWINCH, signal.SIGURG, signal.SIGCHLD, signal.SIGCONT)
@@ -60,6 +70,8 @@ class Injector:
             return self.replace_daemons
         if kind in PARTITIONS:
             return self.partition
+        if kind in (*SNAPSHOTS, FORGOTTEN):
+            return self.snapshot
         return getattr(self, kind.removeprefix("long-").replace("-", "_"), self.conditions)
 
     def volumes_on(self, nodes):
@@ -109,6 +121,57 @@ class Injector:
         self.cluster.resume(volume.node)
         volume.wait_for_work()
         self.inject(Fault("kill", fault.at_s, fault.for_s, fault.nodes))
+
+    def snapshot(self, fault):
+        """The old machine is offered before and after its witnesses can be heard again. If it is
+        refused, either the newest is put back, or the loss is accepted."""
+        volume = self.volumes[fault.nodes[0]]
+        volume.wait_for_work()
+        with contextlib.ExitStack() as silence:
+            with volume.idle() if fault.options["idle"] else contextlib.nullcontext():
+                volume.take_snapshot()
+                silence.enter_context(self.without_witnesses(fault))
+            time.sleep(fault.for_s)
+            with self.noted("kill", [volume.node]):
+                self.cluster.kill(volume.node)
+                volume.crashed()
+                volume.go_back()
+                if fault.kind == FORGOTTEN:
+                    self.inject(Fault("empty-disk", fault.at_s, 0, fault.nodes[-1:]))
+                if fault.options["mended_first"]:
+                    silence.close()
+                self.cluster.restart(volume.node)
+            served = volume.offer()
+        if not (volume.offer() or served) and fault.options["undone"]:
+            with self.noted("kill", [volume.node]):
+                self.cluster.kill(volume.node)
+                volume.go_forward()
+                self.cluster.restart(volume.node)
+        volume.connect()
+        if fault.kind == FORGOTTEN:  # With a second one lost, it would have to wait for good.
+            wait_for(lambda: volume.state() == "ok", "the witness to be enrolled again", HANG_S)
+
+    @contextlib.contextmanager
+    def without_witnesses(self, fault):
+        owner, *dead = fault.nodes[:-1] if fault.kind == FORGOTTEN else fault.nodes
+        if fault.kind == "snapshot-cut-off":
+            self.cluster.partition([owner])
+            yield
+            self.cluster.heal()
+        elif dead:
+            with self.noted("power-loss", dead):
+                self.cluster.power_loss(*dead)
+                yield
+                self.cluster.restart(*dead)
+        else:
+            yield
+
+    @contextlib.contextmanager
+    def noted(self, kind, nodes):
+        """A part of a fault, which alone excuses what that kind does."""
+        began = time.monotonic()
+        yield
+        self.record.note("part", kind=kind, nodes=nodes, began=began)
 
     def kill_daemons(self, nodes):
         """Spares the jobs, which must end by themselves."""
@@ -198,11 +261,9 @@ class Injector:
         return next(filter(None, self.jobs.processes_on(fault.nodes[0])), [])
 
     def stop(self, pids, for_s):
-        for number in (signal.SIGSTOP, signal.SIGCONT):
-            for pid in pids:
-                with contextlib.suppress(ProcessLookupError):
-                    os.kill(pid, number)
-            time.sleep(for_s * (number == signal.SIGSTOP))
+        signal_all(pids, signal.SIGSTOP)
+        time.sleep(for_s)
+        signal_all(pids, signal.SIGCONT)
         self.record.note("stop", processes=len(pids))
 
     def stop_job(self, fault):

@@ -10,7 +10,9 @@ import pwd
 import random
 import re
 import shutil
+import signal
 import socket
+import struct
 import subprocess
 import sys
 import tempfile
@@ -20,7 +22,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from harness import proc
-from pagelend.cluster import wait_for
+from pagelend.cluster import holder_of, wait_for
 
 from .record import append
 
@@ -28,6 +30,11 @@ HANG_S = 120  # A client that is this late, once its node is well, hangs.
 FILE_MIB = 24
 VOLUME_MIB = 28
 SCRIPTS = Path(__file__).parent / "clients"
+# Jobs take these in turn. Only those that may read a file into their heap ask for imports.
+VARIANTS = ({}, {"imports": "on"}, {}, {"imports": "on", "scouts": "off"})
+DEFAULTS = ({},)
+STALL_S = 0.3
+IDLE_S = 2
 
 
 @dataclass(frozen=True)
@@ -44,10 +51,12 @@ class Style:
     loads_own: bool = False  # Half of those read their own file instead, and then rewrite it.
     file_mib: int = 8  # Of their own file.
     always: tuple[str, ...] = ()  # Options that every job gets.
-    lines: tuple[str, ...] = ()  # Each job draws one for `pagelend run --lines`.
+    lines: tuple[str | None, ...] = ()  # Each job draws one for `pagelend run --lines`, or none.
+    names: tuple[str, ...] = ()  # Each job draws one for a copy of its program.
     containers: tuple[str, ...] = ()  # Each job draws a command that starts it in one.
-    plain: bool = False  # Their program makes no raw call, so the node never stops its threads.
-    outsider: bool = False  # Another program empties their own file, when they ask.
+    plain: bool = False  # Their program makes no raw call.
+    outsider: bool = False  # Another program changes their own file, when they ask.
+    stalled: str = ""  # What stands still meanwhile: the "daemon", or the whole "node".
 
 
 def is_unlocked(path):
@@ -59,6 +68,12 @@ def is_unlocked(path):
     return True
 
 
+def signal_all(pids, number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
 def is_client(pid):
     return proc.read(Path(f"/proc/{pid}/comm")).startswith("promise_")
 
@@ -66,9 +81,9 @@ def is_client(pid):
 class Jobs:
     """Runs one job at a time for each caller. Any thread may call."""
 
-    def __init__(self, cluster, record, images=False, scouts=(True, False)):
+    def __init__(self, cluster, record, images=False, variants=DEFAULTS):
         self.cluster = cluster
-        self.scouts = itertools.cycle(scouts)
+        self.variants = itertools.cycle(variants)
         self.images = images
         self.user = pwd.getpwuid(os.geteuid())
         self.as_user = {}
@@ -77,6 +92,8 @@ class Jobs:
         self.client = cluster.program.parent / "promise_job"
         self.numbers = itertools.count()
         self.running = {}
+        self.calm = threading.Event()  # The time of faults is over.
+        self.stalling = []  # A lock for each who may stall a node until then.
         record.jobs.chmod(0o777)
 
     def of(self, user, prefix=()):
@@ -102,6 +119,14 @@ class Jobs:
     def call(self, *words):
         subprocess.run(list(map(str, words)), check=True, capture_output=True, timeout=HANG_S)
 
+    def options(self, lines, may_load):
+        chosen = next(self.variants) | {"lines": lines}
+        if self.images:
+            chosen |= {"images": "on", "imports": "on"}
+        if not may_load:
+            chosen["imports"] = None
+        return [word for name, value in chosen.items() if value for word in (f"--{name}", value)]
+
     def run(self, node, command, answer=None, lines=None, **facts):
         """`answer` gives the digest of the output, from the job's folder."""
         with tempfile.TemporaryDirectory(dir=self.record.folder) as name:
@@ -110,11 +135,7 @@ class Jobs:
             report = folder / "report.json"
             began = time.monotonic()
             with open(folder / "log", "w") as log:
-                options = ["--lines", lines] if lines else []
-                options += ["--images", "on"] if self.images else []
-                options += ["--scouts", "on"] if next(self.scouts) else []
-                may_load = "--load" in command or facts.get("meddles")
-                options += ["--imports", "on"] if may_load else []
+                options = self.options(lines, "--load" in command or facts.get("meddles"))
                 paged = self.cluster.job(node, command, report)
                 at = paged.index("run") + 1  # A real node's job starts with its namespace.
                 paged[at:at] = options
@@ -142,6 +163,8 @@ class Jobs:
                 uid=self.user.pw_uid,
                 began=began,
                 command=list(map(str, command)),
+                options=options,
+                lines=lines,
                 status=status,
                 said=(folder / "log").read_text(errors="replace")[-2000:],
                 report=json.loads(report.exists() and report.read_text() or "{}"),
@@ -150,7 +173,16 @@ class Jobs:
             return status
 
     def run_stamped(
-        self, node, *options, load=None, maps=(), fits=False, lines=None, container="", plain=False
+        self,
+        node,
+        *options,
+        load=None,
+        maps=(),
+        fits=False,
+        lines=None,
+        container="",
+        plain=False,
+        name=None,
     ):
         number = next(self.numbers)
         # A program with a raw fork gets no lines, and shares no heap.
@@ -158,6 +190,9 @@ class Jobs:
         shares_heap = self.images and (load or has_pool) and "--orphan" not in options
         is_plain = plain or "--probe" in options or shares_heap
         client = self.client.with_name("promise_poker") if is_plain else self.client
+        if name:
+            (folder := self.record.folder / f"program{number}").mkdir()
+            client = shutil.copy(client, folder / name)
         command = [*container.split(), client, "run", "--record", self.record.jobs / str(number)]
         command += options
         command += ["--load", load["path"]] if load else []
@@ -167,12 +202,11 @@ class Jobs:
         return self.run(node, command, lines=lines, **facts)
 
     def run_table(self, node, draw):
-        """Without lines, so that it keeps evicting."""
         number, stamp = next(self.numbers), draw.getrandbits(62) + 1
         command = [self.client.with_name("promise_table"), "--record"]
         command += [self.record.jobs / str(number), "--seed", draw.getrandbits(62)]
         command += ["--stamp", stamp, "--seconds", draw.uniform(3, 8)]
-        return self.run(node, command, lines="off", number=number, stamps=[stamp])
+        return self.run(node, command, number=number, stamps=[stamp])
 
     def run_meddler(self, node, file, draw):
         meddler = self.client.with_name("promise_meddler")
@@ -182,6 +216,12 @@ class Jobs:
     def run_genomics(self, node, job, lines=None):
         command = job.command(job.index())
         return self.run(node, command, job.digest, lines, plain_digest=job.plain().digest)
+
+    def end_stalls(self):
+        self.calm.set()
+        for lock in self.stalling:
+            with lock:
+                pass
 
     def on(self, node):
         """An event for each of the node's jobs, set when all of its processes have gone."""
@@ -206,6 +246,8 @@ class StampedJobs:
         self.style = style
         self.draw = random.Random(f"{seed}/jobs/{number}")
         self.path = Path(shared["path"]).with_name(f"file{number}")
+        self.stalling = threading.Lock()
+        jobs.stalling.append(self.stalling)
 
     def rewrite(self):
         mib = FILE_MIB if self.style.loads_own else self.style.file_mib
@@ -223,6 +265,8 @@ class StampedJobs:
         load = self.shared if draw.random() < style.loading and style.heap_mib == FILE_MIB else None
         own = self.rewrite()
         maps = draw.sample([self.shared, own], draw.randrange(3)) if style.seals else [own]
+        if style.stalled:
+            maps = [own]
         if style.loads_own:
             load, maps = load and draw.choice((load, own)), []
         options += ["--rewrite", self.path, *(o for o in style.options if draw.random() < 0.8)]
@@ -230,29 +274,62 @@ class StampedJobs:
         lines = draw.choice(style.lines) if style.lines else None
         container = draw.choice(style.containers) if style.containers else ""
         ways = {"lines": lines, "container": container, "plain": style.plain}
+        ways["name"] = draw.choice(style.names) if style.names else None
         with self.outsider() if style.outsider else contextlib.nullcontext(()) as asks:
             return self.jobs.run_stamped(self.node, *options, *asks, load=load, maps=maps, **ways)
 
     @contextlib.contextmanager
     def outsider(self):
-        """Gives the options by which a job has this process empty its file."""
+        """Gives the options by which a job has this process change its file."""
         path = self.path.with_suffix(".sock")
         with socket.create_server(str(path), family=socket.AF_UNIX) as server:
-            thread = in_thread(self.jobs.record, self.empty_on_request, server)
+            thread = in_thread(self.jobs.record, self.change_on_request, server)
             yield "--outsider", path
             server.shutdown(socket.SHUT_RD)
             thread.join()
         path.unlink()
 
-    def empty_on_request(self, server):
+    def change_on_request(self, server):
         while True:
             try:
                 job, _ = server.accept()
             except OSError:  # It has been shut down.
                 return
             with job:
-                os.close(os.open(self.path, os.O_RDONLY | os.O_TRUNC))
-            self.jobs.record.note("emptied")
+                if request := job.recv(8):
+                    with self.stall():
+                        self.change(*struct.unpack("Q", request))
+                        job.close()
+
+    def change(self, stamp):
+        """A write waits until the kernel breaks the lease, if nobody gives it up."""
+        if stamp:
+            self.jobs.stamp(self.path, self.style.file_mib, stamp)
+            os.utime(self.path, (1_000_000_000, 1_000_000_000))
+        else:
+            os.close(os.open(self.path, os.O_RDONLY | os.O_TRUNC))
+        self.jobs.record.note("change")
+
+    @contextlib.contextmanager
+    def stall(self):
+        """The job goes on first, and its daemon and holder a moment later."""
+        with self.stalling:
+            if not self.style.stalled or self.jobs.calm.is_set():
+                yield
+                return
+            began, daemon = time.monotonic(), self.jobs.cluster.daemon(self.node)
+            node, job = [daemon], []
+            if self.style.stalled == "node":
+                node.append(wait_for(lambda: holder_of(daemon), "a holder"))
+                job = [each for pid in self.jobs.pids_on(self.node) for each in proc.family(pid)]
+            try:
+                signal_all(node + job, signal.SIGSTOP)
+                yield
+            finally:
+                signal_all(job, signal.SIGCONT)
+                time.sleep(STALL_S)
+                signal_all(node, signal.SIGCONT)
+                self.jobs.record.note("part", kind="pause", nodes=[self.node], began=began)
 
 
 def repeat(job, stop):
@@ -266,7 +343,7 @@ def repeat(job, stop):
 class Volume:
     """A node's volume and its client, which ends when the node does."""
 
-    def __init__(self, cluster, record, node, seed, leaving):
+    def __init__(self, cluster, record, node, seed, leaving, strict):
         self.cluster = cluster
         self.node = node
         self.record = record
@@ -277,20 +354,45 @@ class Volume:
         self.uri = None
         self.client = None
         self.leaving = leaving
+        self.strict = strict
         self.restored = False
         self.replaced = False
         self.seconds = 3600  # Of work, for the next client.
 
     def connect(self):
-        self.uri = self.uri or self.cluster.create_volume(self.node, "checked", f"{VOLUME_MIB}M")
+        self.uri = self.uri or self.create()
         if self.restored:
-            append(self.log, disk="offer", served=self.knock())
+            self.offer()
         if self.restored or self.replaced:
-            self.cluster.call("volume", "accept-loss", *self.cluster.target(self.node), "checked")
+            wait_for(self.accept_loss, "a strict volume's witnesses", HANG_S)
             self.restored = self.replaced = False
+        if self.strict:
+            wait_for(self.knock, "a strict volume's witnesses", HANG_S)
         script = SCRIPTS / "volume.py"
         words = [sys.executable, script, self.uri, self.log, next(self.first_ids), self.seconds]
         self.client = subprocess.Popen(list(map(str, [*words, self.leaving])))
+
+    def create(self):
+        words = [*self.cluster.target(self.node), *["--strict"] * self.strict, "checked"]
+        return self.cluster.call("volume", "create", *words, f"{VOLUME_MIB}M").strip()
+
+    def accept_loss(self):
+        try:
+            self.cluster.call("volume", "accept-loss", *self.cluster.target(self.node), "checked")
+        except RuntimeError as error:
+            if self.strict and "is waiting" in str(error):
+                return False
+            raise
+        return True
+
+    def state(self):
+        listed = self.cluster.call("volume", "list", *self.cluster.target(self.node), "--json")
+        return json.loads(listed)[0]["state"]
+
+    def offer(self):
+        served = self.knock()
+        append(self.log, disk="offer", served=served)
+        return served
 
     def knock(self):
         """Makes the node open the volume, and tells whether it could."""
@@ -339,6 +441,42 @@ class Volume:
         else:
             shutil.copy(self.file, self.copy)
             append(self.log, disk="copy")
+
+    @contextlib.contextmanager
+    def idle(self):
+        """The client rests for long enough that all is saved, and the witnesses know."""
+        self.client.send_signal(signal.SIGSTOP)
+        try:
+            time.sleep(IDLE_S)
+            yield
+        finally:
+            self.client.send_signal(signal.SIGCONT)
+
+    def take_snapshot(self):
+        self.cluster.pause(self.node)
+        copy_machine(self.file.parents[1], self.copy.with_suffix(".old"))
+        append(self.log, disk="snapshot")
+        self.cluster.resume(self.node)
+
+    def go_back(self):
+        copy_machine(self.file.parents[1], self.copy.with_suffix(".newest"))
+        copy_machine(self.copy.with_suffix(".old"), self.file.parents[1])
+        self.restored = True
+        append(self.log, disk="restore")
+
+    def go_forward(self):
+        copy_machine(self.copy.with_suffix(".newest"), self.file.parents[1])
+        self.restored = False
+        append(self.log, disk="undo")
+
+
+def copy_machine(source, target):
+    """Files are written over in place, so that a node cannot know them for copies."""
+    for part in ("disk", "state"):
+        for path in (target / part).rglob("*"):
+            if path.is_file() and not (source / path.relative_to(target)).exists():
+                path.unlink()
+        shutil.copytree(source / part, target / part, dirs_exist_ok=True)
 
 
 def in_thread(record, work, *arguments):

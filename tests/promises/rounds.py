@@ -13,13 +13,13 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from harness.jobs import Bwa, Kraken2, Kraken2Mapped, Minimap2
-from pagelend.cluster import Cluster, wait_for
+from pagelend.cluster import Cluster, as_options, wait_for
 
 from . import memory, schedule
 from .checker.jobs import CALLS
 from .ethernet import Ethernet
 from .faults import Injector
-from .loads import FILE_MIB, Jobs, StampedJobs, Style, Volume, in_thread, repeat
+from .loads import DEFAULTS, FILE_MIB, VARIANTS, Jobs, StampedJobs, Style, Volume, in_thread, repeat
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("PAGELEND", REPOSITORY / "build" / "pagelend")).resolve()
@@ -43,9 +43,10 @@ class Round:
     kinds: tuple[str, ...] = schedule.KINDS
     spare_owners: bool = False  # Faults of the process and the disk then hit only lenders.
     leaving: int = 0  # How often volumes' clients close a connection with writes unanswered.
+    strict: bool = False  # Of the volumes.
     style: Style = Style()
     images: bool = False  # Jobs share resident copies of indexes and forked heaps.
-    scouts: tuple[bool, ...] = (True, False)  # Whether each job in turn asks for them.
+    variants: tuple[dict, ...] = VARIANTS  # Options of `pagelend run`, for each job in turn.
     users: tuple[str | None, ...] = ()  # Who run the jobs, in turn. None is root.
     cgroup_mib: int = 0  # One limit for all the jobs.
     gap_s: float = schedule.MEAN_GAP_S
@@ -65,6 +66,16 @@ class Round:
             range(len(self.genomics)),
         )
         return sorted(set().union(*clients))
+
+
+class Ungated(Cluster):
+    """Its daemons lack CAP_SYS_ADMIN, so they hear of no open in advance."""
+
+    def verb(self, verb, *words, **options):
+        words = ["cluster", verb, "--dir", self.dir, *as_options(options), *words]
+        Cluster("setpriv", self.dir, self.size).call(
+            "--bounding-set=-sys_admin", self.program, *words
+        )
 
 
 def without(*kinds):
@@ -90,11 +101,21 @@ CUTTERS = Style(threads=(1, 4), always=("--remap", "--truncate"), file_mib=FILE_
 CALLERS = Style(
     threads=(1, 4, 8),
     options=("--hurry", "--truncate", "--hide", "--kill-children"),
-    always=("--odd-calls", "--remap", "--long-write"),
+    always=("--sleeper", "--odd-calls", "--remap", "--long-write"),
     loading=0,
     plain=True,
 )
-ODD_CALLS = tuple(name for name, _ in CALLS)
+ODD_CALLS = (*dict(CALLS), "jobs with a sleeping thread that nobody else stopped")
+LEAVERS = Style(
+    threads=(1, 4),
+    heap_mib=4,
+    file_mib=FILE_MIB,
+    seconds=(0, 1),
+    options=("--last-change",),
+    plain=True,
+    outsider=True,
+)
+BY_WITNESSES = (*schedule.SNAPSHOTS, "kill", "power-loss", "long-pause", "one-way", "bad-network")
 KILL_OR_STOP = ("replace-killed", "replace-stopped")
 POOL = Style(
     threads=(1, 4, 8),
@@ -181,6 +202,7 @@ ROUNDS = {
             loading=1,
             loads_own=True,
         ),
+        variants=({"imports": "on"}, {"imports": "on", "scouts": "off"}),
         watch_s=0.01,  # A copy takes a fraction of a second, and all spare memory.
         always_borrow=False,
         spare_owners=True,
@@ -213,6 +235,13 @@ ROUNDS = {
         kinds=("older-disk", "older-disk", "older-disk", "partition", "long-pause", "kill"),
         reaches=("old disks that had to be refused",),
     ),
+    "strict": Round(
+        4,
+        volume_nodes=(0,),
+        strict=True,
+        kinds=(*BY_WITNESSES, schedule.FORGOTTEN),
+        reaches=("old disks that had to be refused",),
+    ),
     "flushes": Round(
         2,
         volume_nodes=(0, 1),
@@ -243,8 +272,8 @@ ROUNDS = {
         kinds=("repeat", "reorder", "loss", "partition"),
         gap_s=1,
         cores=4,
-        scouts=(True,),
-        reaches=("pages that scouts fetched",),
+        variants=DEFAULTS,
+        reaches=("pages that scouts fetched by default",),
     ),
     "dumps": Round(
         2,
@@ -293,14 +322,72 @@ ROUNDS = {
         4,
         job_nodes=(0, 1, 1),
         style=replace(CUTTERS, always=(*CUTTERS.always, "--empty"), plain=True, outsider=True),
-        scouts=(False,),
+        variants=DEFAULTS,
         spare_owners=True,
-        reaches=("files emptied from outside",),
+        reaches=("files changed from outside",),
+    ),
+    "emptied-unseen": Round(
+        4,
+        job_nodes=(0, 1, 2),
+        style=replace(LEAVERS, always=("--empty",), stalled="daemon"),
+        variants=DEFAULTS,
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+        cluster=Ungated,
+        reaches=("paged files changed behind their node",),
+    ),
+    "rewritten-unseen": Round(
+        4,
+        job_nodes=tuple(range(6)),
+        style=replace(LEAVERS, stalled="node"),
+        variants=DEFAULTS,
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+        reaches=("paged files changed behind their node",),
+    ),
+    "cores": Round(
+        4,
+        job_nodes=(0, 0, 1),
+        memory="64M",
+        style=Style(
+            threads=(1, 4),
+            heap_mib=8,
+            options=("--hurry",),
+            always=("--crashes", "--grow-mib=72"),
+            seconds=(0.2, 3),
+            plain=True,
+        ),
+        variants=DEFAULTS,
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+        reaches=("cores read", "crashes that left no core"),
+    ),
+    "unlisted": Round(
+        6,
+        job_nodes=(0, 1),
+        style=replace(
+            PROBERS,
+            always=(*PROBERS.always, "--own-code"),
+            lines=(None, None, "always"),
+            names=("classify", "kraken2", "bwa", "minimap2"),
+        ),
+        variants=DEFAULTS,
+        kinds=without(*schedule.DISKS),
+        spare_owners=True,
+        reaches=(
+            "comparisons of an unlisted program's code",
+            "changes of code that were asked for",
+        ),
     ),
     "calls": Round(
-        4, job_nodes=(0, 1, 1), style=CALLERS, scouts=(False,), spare_owners=True, reaches=ODD_CALLS
+        4,
+        job_nodes=(0, 1, 1),
+        style=CALLERS,
+        variants=DEFAULTS,
+        spare_owners=True,
+        reaches=ODD_CALLS,
     ),
-    "held-calls": Round(
+    "raw-calls": Round(
         4,
         job_nodes=(0, 1, 1),
         style=replace(CALLERS, plain=False),
@@ -318,7 +405,7 @@ ROUNDS = {
             loading=0,
             plain=True,
         ),
-        scouts=(False,),
+        variants=DEFAULTS,
         spare_owners=True,
         reaches=("ranges freed",),
     ),
@@ -550,6 +637,22 @@ ROUNDS = {
         spare_owners=True,
     ),
 }
+# More nodes than a volume has witnesses.
+ROUNDS["strict-many"] = replace(
+    ROUNDS["strict"],
+    lenders=12,
+    volume_nodes=(0, 1),
+    kinds=(*BY_WITNESSES, schedule.RACK, "partition", *KILL_OR_STOP),
+    restart_wait="2m",
+)
+ROUNDS["listed"] = replace(
+    ROUNDS["genomics"],
+    genomics=tuple(replace(job, scale=0.5, threads=4) for job in ROUNDS["genomics"].genomics),
+    variants=DEFAULTS,
+    reaches=tuple(
+        f"loads of {name} redirected by default" for name in ("kraken2", "bwa", "minimap2")
+    ),
+)
 
 
 def with_restarts(plan):
@@ -569,7 +672,7 @@ def with_restarts(plan):
 RESTARTED = (
     "compressed users large pinned orphans imports truncated robust cgroup late patches one-copy "
     "untouched lines written-lines one-copy-lines pool pool-lines containers meddlers genomics "
-    "ordinary reshaped calls emptied-outside freed"
+    "ordinary reshaped calls raw-calls emptied-outside freed cores listed"
 )
 ROUNDS |= {f"restarts-{name}": with_restarts(ROUNDS[name]) for name in RESTARTED.split()}
 ROUNDS |= {
@@ -589,7 +692,7 @@ ROUNDS |= {
     for name in ("reshaped", "pool", "written-lines", "pinned", "cgroup")
     for style in [ROUNDS[name].style]
 }
-ROUNDS["storm-calls"] = replace(ROUNDS["storm-users"], style=CALLERS, scouts=(False,))
+ROUNDS["storm-calls"] = replace(ROUNDS["storm-users"], style=CALLERS, variants=DEFAULTS)
 ROUNDS["scheduled"] = replace(
     ROUNDS["restarts-calls"],
     style=replace(CALLERS, always=CALLERS.always[:-1]),  # A stop cuts a plain run's write short.
@@ -673,8 +776,9 @@ def run_genomics(jobs, node, job, lines):
 
 
 def job_loads(plan, jobs, shared, seed, prefix):
+    lines = (None,) if plan.variants == DEFAULTS else (None, "off")
     loads = [
-        functools.partial(run_genomics, jobs, node, job, itertools.cycle(("auto", "off")))
+        functools.partial(run_genomics, jobs, node, job, itertools.cycle(lines))
         for node, job in enumerate(plan.genomics)
     ]
     for number, node in enumerate(plan.table_nodes):
@@ -729,12 +833,13 @@ def play(plan, record, seed, faults):
         limit if plan.cgroup_mib else contextlib.nullcontext(()) as prefix,
         plan.cluster(program, folder, size, restart_wait=plan.restart_wait, **options) as cluster,
     ):
-        local = plan.cluster is Cluster
+        local = plan.cluster is not Ethernet
         facts = {"lenders": plan.lenders, "local": local, "reaches": plan.reaches}
         record.note("round", seed=seed, **facts, **options)
-        jobs = Jobs(cluster, record, plan.images, plan.scouts)
+        jobs = Jobs(cluster, record, plan.images, plan.variants)
         volumes = {
-            node: Volume(cluster, record, node, seed, plan.leaving) for node in plan.volume_nodes
+            node: Volume(cluster, record, node, seed, plan.leaving, plan.strict)
+            for node in plan.volume_nodes
         }
         shared = jobs.stamp(cluster.dir / "shared", FILE_MIB, seed + 1)
         if plan.earlier:
@@ -752,6 +857,7 @@ def play(plan, record, seed, faults):
             threads.append(in_thread(record, watch_jobs, cluster, record, stop))
         injector = Injector(cluster, record, jobs, volumes, shared)
         injector.run(drawn)
+        jobs.end_stalls()
         settle(cluster, record)
         audit(injector, volumes)
         stop.set()

@@ -26,6 +26,10 @@ NEIGHBOURS = ON_JOBS + ON_INDEX + BY_SCHEDULER
 HOLDER = "kill-holder"  # The daemon must start another. Only rounds that name it have it.
 GATE = "kill-gate"  # Likewise.
 VOLUME_FILE = "replace-volume-file"  # Under its running node. Only rounds that name it have it.
+# A volume's whole machine goes back to a snapshot. In between it was cut off, or lenders were
+# dead, or neither. Only rounds that name these have them.
+SNAPSHOTS = ("snapshot", "snapshot-cut-off", "snapshot-among-dead")
+FORGOTTEN = "snapshot-forgotten"  # The same. One lender was dead, and another then loses its disk.
 LENGTHS_S = {
     "stop-job": (1, 3),
     "replace-at-once": (0, 0.02),
@@ -47,6 +51,9 @@ class Fault:
         """What no other fault may use meanwhile."""
         if self.kind in PARTITIONS:
             return {"network"}
+        if self.kind in (*SNAPSHOTS, FORGOTTEN):
+            parts = {(part, node) for part in ("process", "conditions") for node in self.nodes}
+            return parts | {"network"} if self.kind == "snapshot-cut-off" else parts
         if self.kind in NEIGHBOURS:
             return {("jobs", node) for node in self.nodes}
         parts = ["conditions"] if self.kind in (*PACKETS, SLOW) else ["process"]
@@ -59,6 +66,8 @@ def options_of(kind, draw):
     late = {"delay": f"{draw.choice((1, 5, 40, 200))}ms", "jitter": f"{draw.choice((2, 300))}ms"}
     if kind == "power-loss":
         return {"seed": draw.choice((0, draw.randrange(1, 1 << 30)))}
+    if kind in (*SNAPSHOTS, FORGOTTEN):
+        return {name: draw.random() < 0.5 for name in ("idle", "mended_first", "undone")}
     if kind in DISKS:
         return {kind: True}
     if kind == SLOW:
@@ -77,7 +86,11 @@ def nodes_of(kind, draw, owners, lenders, spare_owners):
     everyone = owners + lenders
     if kind == RACK:
         return draw.sample(lenders, len(lenders) // 2)
-    if kind in ("replace-at-once", HOLDER, GATE, VOLUME_FILE, *NEIGHBOURS):
+    if kind == FORGOTTEN:
+        return [draw.choice(owners), *draw.sample(lenders, 2)]
+    if kind == "snapshot-among-dead":
+        return [draw.choice(owners), *draw.sample(lenders, draw.randint(1, len(lenders)))]
+    if kind in ("replace-at-once", HOLDER, GATE, VOLUME_FILE, *NEIGHBOURS, *SNAPSHOTS):
         return [draw.choice(owners)]
     if kind in PARTITIONS + PACKETS:
         return draw.sample(everyone, draw.randint(1, len(everyone) // 2))

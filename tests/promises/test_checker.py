@@ -17,7 +17,10 @@ from .checker.verdict import (
     NO_EXCESS,
     OLD_DISK,
     ONLY_SPEED,
+    SAME_CODE,
     SAVED,
+    UNSTOPPED,
+    WHOLE_CORE,
     Excuses,
     Verdict,
 )
@@ -150,6 +153,29 @@ def test_an_old_disk_is_refused_whatever_its_witnesses_do(served, kind, broken):
     history = [{"disk": "copy"}, *saves, {"disk": "restore"}, {"disk": "offer", "served": served}]
     for now, line in enumerate(history):
         model.take({"t": now, **line})
+    assert list(verdict.broken) == broken
+
+
+SNAPSHOT, RESTORE, UNDO = ([{"disk": how}] for how in ("snapshot", "restore", "undo"))
+SERVED, REFUSED = ([{"disk": "offer", "served": served}] for served in (True, False))
+SNAPSHOT_HISTORIES = {
+    "FUA write gone": (SNAPSHOT + write(1, fua=True) + CRASH + RESTORE + SERVED, [OLD_DISK]),
+    "flushed write gone": (write(1) + SNAPSHOT + write(2) + FLUSH + RESTORE + SERVED, [OLD_DISK]),
+    "served later": (SNAPSHOT + write(1) + FLUSH + RESTORE + REFUSED + SERVED, [OLD_DISK]),
+    "nothing saved since": (write(1) + FLUSH + SNAPSHOT + write(2) + RESTORE + SERVED, []),
+    "only a reply since": (write(1, True)[:1] + SNAPSHOT + [reply(1)] + RESTORE + SERVED, []),
+    "newest is back": (SNAPSHOT + write(1) + FLUSH + RESTORE + REFUSED + UNDO + read(1), []),
+    "but lacks a write": (SNAPSHOT + write(1) + FLUSH + RESTORE + UNDO + read(0), [SAVED]),
+}
+
+
+@pytest.mark.parametrize("name", SNAPSHOT_HISTORIES)
+def test_a_snapshot_is_served_only_if_it_lacks_no_saved_write(name):
+    history, broken = SNAPSHOT_HISTORIES[name]
+    verdict = Verdict()
+    model = VolumeModel(0, Excuses([]), verdict)
+    for line in history:
+        model.take({"t": 0, **line})
     assert list(verdict.broken) == broken
 
 
@@ -289,6 +315,69 @@ def test_only_an_orphan_may_be_ended_after_status_0(kind, process, broken, tmp_p
     verdict = Verdict()
     jobs.check_job(record, job | {"stamps": [0], "report": {}}, excuses, verdict)
     assert list(verdict.broken) == broken
+
+
+def judge(folder, acts, kind=None, **facts):
+    """Each act is a process, a region, the act and its stamp. The file has the stamp 5 at first."""
+    record = Record(folder)
+    entries = (jobs.ENTRY.pack(0, stamp, 0, 0, *who, act) for *who, act, stamp in acts)
+    (record.jobs / "0").write_bytes(b"".join(entries) + jobs.ENTRY.pack(*[0] * 6, DONE))
+    job = {"number": 0, "node": 0, "began": 1, "t": 3, "command": ["x"], "status": 0, "said": ""}
+    excuses = Excuses([{"kind": kind, "nodes": [0], "began": 2, "t": 4}])
+    verdict = Verdict()
+    jobs.check_job(record, job | {"stamps": [0, 5], "report": {}} | facts, excuses, verdict)
+    return list(verdict.broken)
+
+
+TOLD = {"status": 125, "said": "pagelend: file may have changed unseen while it was paged"}
+
+
+@pytest.mark.parametrize("change", [(REWRITE, 6), (jobs.TRUNCATE, 0)])
+@pytest.mark.parametrize(
+    ("asks", "got", "end", "broken"),
+    [
+        (True, 5, TOLD, []),
+        (True, 5, {}, [NEWEST]),
+        (True, 5, {"status": 1}, [NEWEST, ONLY_SPEED]),
+        (True, 0, TOLD, [NEWEST]),
+        (False, 5, TOLD, [NEWEST, ONLY_SPEED]),
+    ],
+)
+def test_old_bytes_pass_only_if_an_unseen_change_ends_the_job(
+    change, asks, got, end, broken, tmp_path
+):
+    acts = [(0, 1, jobs.ASK, 1)] * asks + [(0, 1, *change), (0, 1, READ, got)]
+    assert judge(tmp_path, acts, **end) == broken
+
+
+@pytest.mark.parametrize(
+    ("got", "broken"), [([], []), ([7], []), ([0], [WHOLE_CORE]), ([jobs.MISSING], [WHOLE_CORE])]
+)
+def test_a_core_is_whole_or_absent(got, broken, tmp_path):
+    acts = [(0, 0, WRITE, 7), (0, 0, FORK, 1), (1, 0, jobs.CRASH, len(got))]
+    acts += [(1, 0, READ, stamp) for stamp in got] + [(1, 0, DONE, 0)]
+    assert judge(tmp_path, acts) == broken
+
+
+@pytest.mark.parametrize(
+    ("wake_ups", "kind", "broken"),
+    [
+        (0, "loss", []),
+        (2, "stop-job", []),
+        (2, "touch", [UNSTOPPED]),
+        (2, "kill-gate", [UNSTOPPED]),
+    ],
+)
+def test_only_another_program_may_stop_a_thread(wake_ups, kind, broken, tmp_path):
+    assert judge(tmp_path, [(0, 0, jobs.WAKE, wake_ups)], kind) == broken
+
+
+@pytest.mark.parametrize(
+    ("changed", "lines", "broken"),
+    [(0, None, []), (5, "always", []), (5, None, [SAME_CODE]), (5, "off", [SAME_CODE])],
+)
+def test_code_is_changed_only_on_request(changed, lines, broken, tmp_path):
+    assert judge(tmp_path, [(0, 0, jobs.CODE, changed)], lines=lines) == broken
 
 
 @pytest.mark.parametrize(

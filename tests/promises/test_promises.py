@@ -29,6 +29,7 @@ FAULTS = {
     "reshaped": 5,
     "hidden-pool": 3,
     "emptied": 5,
+    "emptied-unseen": 2,
     "flushes": 6,
     "silent-witnesses": 12,
     "replaced-files": 4,

@@ -14,7 +14,7 @@ from harness.jobs import Kraken2
 from pagelend.cluster import Cluster, wait_for
 
 from .checker.jobs import ENTRY, check_job, entries
-from .checker.verdict import EVIDENCE, ONLY_SPEED, Excuses
+from .checker.verdict import EVIDENCE, OLDEST_FIRST, ONLY_SPEED, Excuses
 from .loads import Jobs, in_thread
 from .record import Record
 from .rounds import PROGRAM
@@ -31,6 +31,8 @@ AT_ONCE = 4
 LOSS_COST = 0.10
 OUTAGE_S = 20
 LOADED_MACHINE_MS = 2000
+GIVE_WAY_EPOCHS = 10
+KEPT_SPEED = 0.8
 
 
 def kill_in_congestion(cluster, nodes):
@@ -69,7 +71,7 @@ def checked_jobs(verdict, **options):
         record = Record(folder)
         with Cluster(PROGRAM, record.folder / "cluster", 1 + len(LENDERS), **options) as cluster:
             wait_for(lambda: all(node["weight_bytes"] for node in cluster.nodes()), "offers")
-            yield Jobs(cluster, record, scouts=(True,))
+            yield Jobs(cluster, record)
         for job in record.events("job"):
             check_job(record, job, Excuses([]), verdict)
 
@@ -173,3 +175,44 @@ def measure_loss(verdict, repeats=3):
         what = f"{name}: {times[0]} s, and {times[1]} s with a lender lost: {cost:+.1%}"
         print(what, flush=True)
         verdict.require(cost < LOSS_COST, ONLY_SPEED, what)
+
+
+def busy_job(jobs, settle_s, measure_s=5):
+    """Gives its accesses a second, and the share of its misses that went to the disk."""
+    number = len(list(jobs.record.jobs.iterdir()))
+    accesses, heap_mib = jobs.record.jobs / str(number), 48
+    work = ("--heap-mib", heap_mib, "--threads", 2, "--seconds", settle_s + measure_s + 1)
+    job = in_thread(jobs.record, jobs.run_stamped, 0, *work)
+    filled = heap_mib * CELLS_IN_MIB * ENTRY.size
+    wait_for(lambda: accesses.exists() and accesses.stat().st_size > filled, "the job", 120)
+    samples = []
+    for pause_s in (settle_s, measure_s):
+        time.sleep(pause_s)
+        samples.append((accesses.stat().st_size / ENTRY.size, jobs.cluster.nodes()[0]["faults"]))
+    job.join()
+    (first, before), (last, after) = samples
+    disk, remote = (after[source] - before[source] for source in ("disk", "remote"))
+    return (last - first) / measure_s, disk / max(1, disk + remote)
+
+
+def measure_sleeper(verdict, epoch_s=1):
+    """A job fills the lenders and sleeps. Then another is busy, and at last the first reads all."""
+    settle_s = GIVE_WAY_EPOCHS * epoch_s
+    with checked_jobs(verdict, memory="32M", epoch=f"{epoch_s}s") as jobs:
+        alone, _ = busy_job(jobs, settle_s)
+        alarm = jobs.record.folder / "alarm"
+        work = ("--heap-mib", 320, "--rounds", 0, "--nap-until", alarm)
+        sleeper = in_thread(jobs.record, jobs.run_stamped, 1, *work)
+        accesses, filled = jobs.record.jobs / "1", 320 * CELLS_IN_MIB * ENTRY.size
+        wait_for(lambda: accesses.exists() and accesses.stat().st_size > filled, "a sleeper", 120)
+        time.sleep(settle_s)
+        nodes = jobs.cluster.nodes()
+        full = nodes[1]["lent_bytes"] / sum(node["memory_bytes"] for node in nodes[2:])
+        verdict.require(full > 0.6, EVIDENCE, f"the sleeper has only {full:.0%} of the lenders")
+        beside, from_disk = busy_job(jobs, settle_s)
+        alarm.touch()
+        sleeper.join()
+    what = f"{alone:.0f} accesses a second alone, and {beside:.0f} beside a sleeper"
+    what += f" ({beside / alone:.0%}), with {from_disk:.1%} of the misses from disk"
+    print(what, flush=True)
+    verdict.require(beside >= KEPT_SPEED * alone, OLDEST_FIRST, what)

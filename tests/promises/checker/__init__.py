@@ -12,7 +12,7 @@ def check(record):
     verdict = Verdict()
     faults = record.events("fault")
     verdict.counts["faults"] = len(faults)
-    excuses = Excuses(faults)
+    excuses = Excuses(faults + record.events("part"))
     jobs = record.events("job")
     for job in jobs:
         check_job(record, job, excuses, verdict)

@@ -104,7 +104,7 @@ def check_cluster(record, excuses, verdict):
     verdict.counts["processes frozen"] = sum(e["processes"] for e in record.events("freeze"))
     verdict.counts["ignored signals sent"] = sum(e["sent"] for e in record.events("signals"))
     verdict.counts["gates killed"] = len(record.events("gate"))
-    verdict.counts["files emptied from outside"] = len(record.events("emptied"))
+    verdict.counts["files changed from outside"] = len(record.events("change"))
     for node in boots:
         verdict.counts["pages from lenders"] += node["owner"]["fetched_remote"]
         verdict.counts["pages from their own node"] += node["faults"]["local"]

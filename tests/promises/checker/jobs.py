@@ -6,11 +6,22 @@ import signal
 import struct
 
 from ..schedule import DEATHS, REPLACEMENTS, STALLS
-from .verdict import CLEAR_END, GOES_ON, MEMORY, NEWEST, NO_EXCESS, ONLY_SPEED, OWN_DEMAND
+from .verdict import (
+    CLEAR_END,
+    GOES_ON,
+    MEMORY,
+    NEWEST,
+    NO_EXCESS,
+    ONLY_SPEED,
+    OWN_DEMAND,
+    SAME_CODE,
+    UNSTOPPED,
+    WHOLE_CORE,
+)
 
 ENTRY = struct.Struct("<QQIIIHBx")
 READ, WRITE, DISCARD, FORK, DONE, REWRITE, TRUNCATE, INHERIT, GROW, SHARE = range(10)
-START, MOVE, KILL, CALL, FREE = range(10, 15)
+START, MOVE, KILL, CALL, FREE, ASK, WAKE, CODE, CRASH = range(10, 19)
 # What each call of clients/odd_calls.h gives in a plain run. A long write gives what it left out.
 CALLS = (
     ("locks", 0),
@@ -33,6 +44,7 @@ BY_STOP = ", beside a job that was stopped"
 KILLED = (-signal.SIGKILL, 128 + signal.SIGKILL)
 # What a job that is ended must be told, by the fault of its own node.
 NO_DAEMON = "daemon has stopped(?!.*cannot take it over)|node is not running|was killed"
+CHANGED = "may have changed unseen|is about to be written"
 UNREADABLE = "could not be (read|copied)"
 REASONS = {
     **dict.fromkeys(DEATHS, NO_DAEMON),
@@ -57,11 +69,24 @@ def entries(path):
     return ENTRY.iter_unpack(data[: len(data) - len(data) % ENTRY.size])
 
 
+def check_code(job, changed_bytes, verdict):
+    """Jobs that ask for lines show that the comparison can see them."""
+    if job.get("lines") in ("always", "auto"):
+        verdict.counts["changes of code that were asked for"] += changed_bytes > 0
+    else:
+        verdict.counts["comparisons of an unlisted program's code"] += 1
+        what = f"job {job['number']} found {changed_bytes} bytes of its code changed"
+        verdict.require(not changed_bytes, SAME_CODE, what)
+
+
 def replay(job, accesses, verdict):
-    """Returns the job's processes that did not get to their end."""
+    """Returns the job's processes that did not get to their end. What only its end or its faults
+    can excuse is put in `job`."""
     stamps = list(job["stamps"])
     heaps = {0: {}}
     ends = {}  # Of files that have been cut.
+    before = {}  # The stamps of files whose change may pass unseen.
+    crashed = set()
     reads = 0
     for _, stamp, cell, _, process, region, act in accesses:
         heap = heaps[process]
@@ -72,10 +97,13 @@ def replay(job, accesses, verdict):
                 expected = MISSING
             if stamp == 0 and isinstance(expected, Freed):
                 heap[cell] = 0
+            elif stamp != expected and stamp == before.get(region):
+                job["read_old"] = True
             elif stamp != expected:
                 place = f"job {job['number']}, process {process}, region {region}, cell {cell}"
                 got, wanted = (NAMES.get(x, x) for x in (stamp, expected))
-                verdict.violation(NEWEST, f"{place}: read {got}, not {wanted}")
+                promise = WHOLE_CORE if process in crashed else NEWEST
+                verdict.violation(promise, f"{place}: read {got}, not {wanted}")
         elif act == WRITE:
             heap[cell] = stamp
         elif act == DISCARD:
@@ -112,6 +140,17 @@ def replay(job, accesses, verdict):
             what = f"job {job['number']}, process {process}: one of its {name} gave {stamp}"
             verdict.require(stamp == wanted, NEWEST, what)
             verdict.counts[name] += 1
+        elif act == ASK:
+            before[region] = stamps[region]
+            job["changed_unseen"] = job.get("changed_unseen") or bool(stamp)
+            verdict.counts["paged files changed behind their node"] += stamp
+        elif act == WAKE:
+            job["wake_ups"] = stamp
+        elif act == CODE:
+            check_code(job, stamp, verdict)
+        elif act == CRASH:
+            crashed.add(process)
+            verdict.counts["cores read" if stamp else "crashes that left no core"] += 1
         elif act == DONE:
             del heaps[process]
     verdict.counts["job reads"] += reads
@@ -133,12 +172,27 @@ def check_failure(job, excuses, verdict):
     caused = any(re.search(REASONS[kind], job["said"]) for kind in kinds & REASONS.keys())
     refused = not job["worked"] and kinds & set(DEATHS)
     with_machine = job["status"] in KILLED and kinds & (set(DEATHS) - {"kill-daemon"})
-    if with_machine or (told and (caused or refused)):
+    if told and job.get("changed_unseen") and re.search(CHANGED, job["said"]):
+        verdict.counts["jobs ended for a change of their file"] += 1
+    elif with_machine or (told and (caused or refused)):
         verdict.counts["jobs ended by their own node's fault"] += 1
     elif kinds & REASONS.keys() and not told:
         verdict.violation(CLEAR_END, what)
     else:
         verdict.violation(GOES_ON if kinds & set(REPLACEMENTS) else ONLY_SPEED, what)
+
+
+def check_old_bytes(job, verdict):
+    verdict.counts["jobs that read a changed file's old bytes"] += 1
+    what = f"{name_of(job)} read old bytes, and had status {job['status']}: {job['said']!r}"
+    verdict.require(job["status"] == ENDED, NEWEST, what)
+
+
+def check_sleep(job, excuses, verdict):
+    if not excuses.kinds(job["node"], job["began"], job["t"]) & {*STOPS, *STALLS}:
+        verdict.counts["jobs with a sleeping thread that nobody else stopped"] += 1
+        what = f"the sleeping thread of {name_of(job)} was made to run {job['wake_ups']} times"
+        verdict.require(not job["wake_ups"], UNSTOPPED, what)
 
 
 def check_ended_orphan(job, excuses, verdict):
@@ -173,6 +227,12 @@ def check_report(job, verdict):
     peak, limit = report["peak_resident_bytes"], report["limit_bytes"]
     verdict.require(peak <= limit, MEMORY, f"{who} had {peak} bytes resident, of {limit}")
     verdict.counts["pages that scouts fetched"] += report["run_ahead"]["prefetched"]
+    if not job.get("options"):
+        verdict.counts["jobs with default options"] += 1
+        verdict.counts["pages that scouts fetched by default"] += report["run_ahead"]["prefetched"]
+    if not job.get("lines") and (redirected := report["lines"]["patched_loads"]):
+        verdict.counts[f"loads of {job['command'][0]} redirected by default"] += redirected
+        verdict.require("plain_digest" in job, SAME_CODE, f"{who} is unlisted, but got lines")
     verdict.counts["pages fetched ahead"] += report["prefetched"]
     verdict.counts["jobs that evicted"] += any(report["evictions"].values())
     verdict.counts["loads redirected"] += report["lines"]["patched_loads"]
@@ -197,6 +257,10 @@ def check_job(record, job, excuses, verdict):
     if "number" in job:
         accesses = entries(record.jobs / str(job["number"]))
         unfinished = replay(job, accesses, verdict)
+    if "read_old" in job:
+        check_old_bytes(job, verdict)
+    if "wake_ups" in job:
+        check_sleep(job, excuses, verdict)
     if "faults" in job["report"]:
         check_report(job, verdict)
         check_excess(job, excuses, verdict)

@@ -18,6 +18,10 @@ MEMORY = "memory"
 NO_EXCESS = "no-excess"
 RECOVERY = "recovery"
 LISTED = "listed"
+UNSTOPPED = "unstopped"
+SAME_CODE = "same-code"
+WHOLE_CORE = "whole-core"
+OLDEST_FIRST = "oldest-first"
 EVIDENCE = "evidence"  # The run itself was sound, and exercised what it is meant to.
 
 

@@ -43,6 +43,7 @@ class VolumeModel:
         self.pending = {}
         self.writes = {}
         self.copy = None
+        self.newest = None  # What the copy has replaced.
         self.saved_since_copy = False
         self.restarted = False  # No FLUSH has been answered since a crash.
         self.owed = {}  # What that FLUSH confirms, of the writes that a killed daemon answered.
@@ -50,6 +51,8 @@ class VolumeModel:
     def take(self, line):
         if "served" in line:
             self.offered_old_disk(line)
+        elif line.get("disk") == "snapshot":  # Its node stands still, and then goes on.
+            self.copied()
         elif "disk" in line:
             self.disk_changed(line["disk"])
         elif "op" in line:
@@ -58,11 +61,23 @@ class VolumeModel:
             self.failed(self.pending.pop(line["id"]), line)
         else:
             request = self.pending.pop(line["id"])
-            self.saved_since_copy |= request["op"] == "write" and request["fua"]
+            if self.copy is not None and request["op"] == "write" and request["fua"]:
+                self.saved_since_copy |= request["id"] not in self.copy[request["first"]]
             self.answered(request, line["got"])
 
+    def copied(self):
+        self.copy = self.lasting.copy()
+        self.saved_since_copy = False
+
+    def copy_lacks_a_write(self):
+        return any(
+            min(values) > 0 and values.isdisjoint(self.copy[cell])
+            for cell, values in self.lasting.items()
+        )
+
     def offered_old_disk(self, line):
-        """Only the volume's file is old, so its node can tell, whatever the witnesses do."""
+        """Either only the volume's file is old, or the volume is strict. So it makes no difference
+        what the witnesses do."""
         self.verdict.counts["old disks refused"] += not line["served"]
         if self.saved_since_copy:
             self.verdict.counts["old disks that had to be refused"] += 1
@@ -81,10 +96,13 @@ class VolumeModel:
         elif how == "wipe":
             self.lasting = blank()
         elif how == "copy":
-            self.copy = self.lasting.copy()
-            self.saved_since_copy = False
+            self.copied()
         elif how == "restore":
-            self.lasting = self.copy
+            self.saved_since_copy |= self.copy_lacks_a_write()
+            self.newest, self.lasting = self.lasting, self.copy.copy()
+        elif how == "undo":
+            self.verdict.counts["newest disks put back"] += 1
+            self.lasting = self.newest
         self.now = self.lasting.copy()
         self.unsaved = {cell for cell, values in self.lasting.items() if len(values) > 1}
         self.recovered = set(self.lasting)

@@ -20,6 +20,7 @@
 #include "looks.h"
 #include "odd_calls.h"
 #include "pinned_writes.h"
+#include "self_checks.h"
 
 namespace promises {
 namespace {
@@ -67,11 +68,16 @@ struct Options {
   bool odd_calls = false;
   bool long_write = false;
   bool free = false;
+  bool sleeper = false;
+  bool own_code = false;
+  bool crashes = false;
+  bool last_change = false;
   uint32_t grow_mib = 0;
   uint32_t pool = 0;
   uint32_t spare_mib = 0;
   std::string rewrite;
   std::string outsider;
+  std::string nap_until;
   std::string load;
   std::vector<std::string> map;
 };
@@ -112,6 +118,7 @@ class Job {
     const size_t spare = size_t{options.spare_mib} * kCellsInMib;
     regions_.push_back(map_zeros(nullptr, shift() + cells + spare).subspan(shift(), cells));
     prepare_pins();
+    if (options.crashes && random_() % 2 == 0) allow_cores();
     if (options.robust) mutexes_ = std::make_unique<HeldMutexes>(options.threads);
     for (const auto& path : options.map) regions_.push_back(map_file(path));
   }
@@ -119,6 +126,8 @@ class Job {
   void run() {
     record_.mark(Act::start);
     fill();
+    if (options_.sleeper) sleeper_ = std::make_unique<Sleeper>();
+    if (!options_.nap_until.empty()) nap();
     if (options_.signals) take_signals();
     if (options_.pool > 0) run_pool();
     const uint64_t end = now_us() + static_cast<uint64_t>(options_.seconds * 1e6);
@@ -128,6 +137,7 @@ class Job {
       if (options_.remap) options_.long_write ? remap_beside_long_write() : remap();
       if (options_.odd_calls) beside_readers(&Job::make_odd_calls);
       if (options_.free) beside_readers(&Job::free_and_reuse);
+      look_at_itself();
       if (round < 8 && !options_.load.empty() && options_.load == options_.rewrite &&
           random_() % 4 == 0) {
         stamp_file(options_.load, options_.heap_mib, random_());  // The heap must not change.
@@ -459,19 +469,80 @@ class Job {
     const uint32_t cells = regions_[region].size();
     const uint32_t left = options_.empty ? 0 : 2 * (random_() % (cells / 2));
     if (!options_.outsider.empty()) {
-      ask_outsider(options_.outsider);
+      ask_outsider(options_.outsider, kZeros);
     } else if (options_.empty) {
       require(close(open(options_.rewrite.c_str(), O_RDONLY | O_TRUNC)) == 0, "open");
     } else {
       std::filesystem::resize_file(options_.rewrite, left * sizeof(Cell));
     }
     note({.cell = left, .region = region, .act = Act::truncate});
+    read_changed(region, regions_[region].size());
+    rewrite(region);
+    scatter();
+  }
+
+  void read_changed(uint16_t region, uint32_t cells) {
     for (int step = 0; step < 100; ++step) {
       const uint32_t cell = random_() % (step % 2 == 0 ? cells : kHot);
       note({.stamp = read_by_kernel(regions_[region][cell], cell), .cell = cell, .region = region});
     }
-    rewrite(region);
-    scatter();
+  }
+
+  // The process, or a child, has its only file changed, reads cells that are likely to be resident,
+  // and leaves at once in one of several ways.
+  void leave_after_change() {
+    if (random_() % 3 == 0 && !start_child()) {
+      waitpid(child_, nullptr, 0);  // As a script that ignores a step's status.
+      return;
+    }
+    read_changed(1, kHot);
+    const uint64_t stamp = options_.empty ? kZeros : random_() & kPlainMask;
+    note({.stamp = is_paged(regions_[1][0]) ? 1U : 0U, .region = 1, .act = Act::ask});
+    ask_outsider(options_.outsider, stamp);
+    note({.stamp = stamp, .region = 1, .act = options_.empty ? Act::truncate : Act::rewrite});
+    read_changed(1, kHot);
+    note({.began_us = now_us(), .act = Act::done});
+    const uint64_t way = random_() % 4;
+    if (way == 0) munmap(regions_[1].data(), regions_[1].size_bytes());
+    if (way == 1) execlp("true", "true", nullptr);
+    if (way == 2) std::exit(0);
+    _exit(0);
+  }
+
+  void nap() const {
+    while (!std::filesystem::exists(options_.nap_until)) usleep(100'000);
+  }
+
+  void look_at_itself() {
+    if (sleeper_) note({.stamp = sleeper_->wake_ups(), .act = Act::wake});
+    if (options_.own_code) note({.stamp = changed_code_bytes(), .act = Act::code});
+    if (options_.crashes) crash_child();
+  }
+
+  // What the child's core file has, as soon as it has ended, is recorded as that child's reads.
+  void crash_child() {
+    wait_for_child();
+    if (start_child()) {
+      scatter();
+      beside_readers(&Job::crash);
+    }
+    int status = 0;
+    require(waitpid(child_, &status, 0) == child_, "waitpid");
+    if (WTERMSIG(status) != SIGABRT) _exit(128 + WTERMSIG(status));
+    const Core core(std::exchange(child_, 0));
+    std::vector<Entry> seen{{.stamp = core.exists() ? 1U : 0U, .act = Act::crash}};
+    for (uint32_t cell = 0; core.exists() && cell < heap().size(); ++cell) {
+      seen.push_back({.stamp = core.stamp_at(heap()[cell], cell), .cell = cell});
+    }
+    seen.push_back({.act = Act::done});
+    for (Entry& entry : seen) entry.process = children_;
+    record_.append(seen);
+  }
+
+  [[noreturn]] void crash() {
+    usleep(random_() % 2000);
+    allow_cores();
+    std::abort();
   }
 
   // The file keeps its size and time.
@@ -629,8 +700,11 @@ class Job {
 
   void finish() {
     wait_for_child();
+    if (options_.crashes && options_.grow_mib > 0 && !has_grown_) grow();
     read_all();
+    look_at_itself();
     if (options_.orphan) leave_orphan();
+    if (options_.last_change) leave_after_change();
     record_.mark(Act::done);
   }
 
@@ -640,6 +714,7 @@ class Job {
   std::vector<std::span<Cell>> regions_;
   std::unique_ptr<PinnedWrites> pins_;
   std::unique_ptr<HeldMutexes> mutexes_;
+  std::unique_ptr<Sleeper> sleeper_;
   bool has_grown_ = false;
   uint32_t process_ = 0;
   uint32_t children_ = 0;
@@ -684,7 +759,13 @@ int main(int argc, char** argv) try {
   run->add_flag("--truncate", options.truncate,
                 "At times cut the rewritten file under its mapping");
   run->add_flag("--empty", options.empty, "With --truncate, do so by O_RDONLY | O_TRUNC");
-  run->add_option("--outsider", options.outsider, "With --empty, the socket of whoever does so");
+  run->add_option("--outsider", options.outsider, "The socket of whoever changes the file instead");
+  run->add_flag("--last-change", options.last_change,
+                "Have the outsider do so just before the end");
+  run->add_flag("--sleeper", options.sleeper, "Count the wake-ups of a thread that only sleeps");
+  run->add_flag("--own-code", options.own_code, "Compare the program's code with its file");
+  run->add_flag("--crashes", options.crashes, "Have children abort, and read their core files");
+  run->add_option("--nap-until", options.nap_until, "Once filled, sleep until this file exists");
   run->add_flag("--odd-calls", options.odd_calls, "Lock, protect, spawn, and have calls fail");
   run->add_flag("--long-write", options.long_write, "With --remap, sleep in a write meanwhile");
   run->add_flag("--free", options.free, "Give cells up by MADV_FREE, and write some again");

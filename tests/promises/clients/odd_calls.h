@@ -56,13 +56,15 @@ inline int status_of_true() {
   return status;
 }
 
-// A program outside the job listens there, and hangs up when it has done its part.
-inline void ask_outsider(const std::string& path) {
+// A program outside the job listens there. It gives the job's file that stamp, or empties it for
+// kZeros, and hangs up.
+inline void ask_outsider(const std::string& path, uint64_t stamp) {
   sockaddr_un address{.sun_family = AF_UNIX};
   path.copy(address.sun_path, sizeof address.sun_path - 1);
   const int fd = socket(AF_UNIX, SOCK_STREAM, 0);
   char none = 0;
   require(connect(fd, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0, path.c_str());
+  require(write(fd, &stamp, sizeof stamp) == sizeof stamp, path.c_str());
   require(read(fd, &none, 1) == 0, path.c_str());
   close(fd);
 }
