@@ -38,7 +38,7 @@ The newest disk always passes, since it is never more than one commit ahead of a
 | It is wiped, replaced, full, or its record is torn | It does not know the volume, so it does not count. Only a node that has passed step 1 enrols it, in a message for the very life that has just said so. A dead node's late message cannot. |
 | A witness's disk moves to another witness's address | A record names the address at which it was made. |
 | The key changes, or the owner's address | Neither is in a record. The volume is known by its name and a random id. |
-| Deletion | It is a note, made before the file goes. A namesake has another id. |
+| Deletion | It is a note, made before the file goes. An old copy is [not noted first](bug-strict-delete-revives-old-copy.md). A namesake has another id. |
 | History forks | Only a commit that no flush was answered for can be left behind. Its mark is then neither the newest nor its child. |
 | `accept-loss` | Step 1 without the comparison, and then a commit. |
 | The witnesses change | All new ones are enrolled. One commit then names both sets, and needs a quorum of each. So a file from before it is refused by the old set, for good. The next commit names the new set alone. |

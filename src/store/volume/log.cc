@@ -70,6 +70,7 @@ void Log::announce(Slot slot) {
 
 Log::~Log() {
   resources_.unwritten_pages -= unwritten_pages_;
+  if (image_->root.strict) resources_.strict_nodes -= charged_;
   resources_.leaves -= leaves_;
   resources_.memory.release(charged_);
 }
@@ -183,6 +184,7 @@ void Log::account() {
   const size_t nodes = image_->map.changed_nodes();
   if (nodes > charged_) resources_.memory.force_charge(nodes - charged_);
   if (nodes < charged_) resources_.memory.release(charged_ - nodes);
+  if (image_->root.strict) resources_.strict_nodes += nodes - charged_;
   charged_ = nodes;
   resources_.unwritten_pages -= std::exchange(unwritten_pages_, writer_.buffered() + nodes);
   resources_.unwritten_pages += unwritten_pages_;
@@ -191,10 +193,13 @@ void Log::account() {
 }
 
 // Each volume may have a run of pages whatever the others do, so its own writes are what wakes it.
+// Strict volumes keep their nodes for as long as their witnesses are silent, so those get half.
 bool Log::has_buffer_room() const {
+  const size_t room =
+      size_t{3} * resources_.memory.tuning().write_batch + most_changed_nodes(resources_.memory);
   return unwritten_pages_ < kRunPages ||
-         resources_.unwritten_pages < size_t{3} * resources_.memory.tuning().write_batch +
-                                          most_changed_nodes(resources_.memory);
+         (resources_.unwritten_pages < room &&
+          (!image_->root.strict || resources_.strict_nodes < room / 2));
 }
 
 // The last few segments of the allowance are for the roots, and for what has been admitted.

@@ -40,6 +40,8 @@ struct Resources {
   std::function<void(const std::string& name, const Root&, std::function<void()>)> witness =
       [](const auto&, const Root&, const auto& noted) { noted(); };
   size_t unwritten_pages = 0;
+  /// Those of them that are changed nodes of strict volumes.
+  size_t strict_nodes = 0;
   size_t leaves = 0;
   /// The memory that is charged for those leaves.
   size_t table_pages = 0;

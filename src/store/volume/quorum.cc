@@ -42,20 +42,21 @@ void Quorum::found(const Strict& root) {
 }
 
 void Quorum::confirm(const Done& done) {
-  is_outdated() ? done(state()) : wait(context_.now() + kPatience, false, done);
+  is_outdated() ? done(state()) : wait(context_.now() + kPatience, IfOld::refuse, done);
 }
 
 void Quorum::overrule(const Done& done) {
   ending_ = false;
   if (phase_ == Phase::outdated) begin(Phase::asking);
-  wait(context_.now() + kPatience, true, done);
+  wait(context_.now() + kPatience, IfOld::accept, done);
 }
 
+// An old copy is never noted on the way, or a deletion that is cut short would leave it the newest.
 void Quorum::end(const Done& done) {
-  overrule([this, done](const std::string& trouble) {
-    if (!trouble.empty()) return done(trouble);
-    ending_ = true;
-    wait(context_.now() + kPatience, true, done);
+  if (phase_ == Phase::outdated) begin(Phase::asking);
+  wait(context_.now() + kPatience, IfOld::discard, [this, done](const std::string& trouble) {
+    if (!trouble.empty() || std::exchange(ending_, true)) return done(trouble);
+    wait(context_.now() + kPatience, IfOld::discard, done);
   });
 }
 
@@ -75,11 +76,11 @@ void Quorum::stamp(Strict& root) {
 
 void Quorum::saved(const Strict& root, std::function<void()> noted) {
   root_ = root;
-  wait(kNever, false, [noted = std::move(noted)](const std::string&) { noted(); });
+  wait(kNever, IfOld::refuse, [noted = std::move(noted)](const std::string&) { noted(); });
 }
 
-void Quorum::wait(Time until, bool overrules, Done done) {
-  waiters_.push_back({request_.round, until, overrules, std::move(done)});
+void Quorum::wait(Time until, IfOld if_old, Done done) {
+  waiters_.push_back({request_.round, until, if_old, std::move(done)});
   if (complete_) begin(Phase::telling);
 }
 
@@ -172,7 +173,10 @@ void Quorum::judge() {
   for (const auto& [witness, note] : answers_) {
     if (is_ours(note) ? note.follows(newest) : !newest.follows(note)) newest = note;
   }
-  if (!is_ours(newest) && std::ranges::none_of(waiters_, &Waiter::overrules)) return refuse(newest);
+  if (!is_ours(newest) && std::ranges::count(waiters_, IfOld::accept, &Waiter::if_old) == 0) {
+    if (std::ranges::count(waiters_, IfOld::discard, &Waiter::if_old) == 0) return refuse(newest);
+    ending_ |= phase_ == Phase::claiming;
+  }
   begin(phase_ == Phase::asking ? Phase::claiming : Phase::telling);
 }
 

@@ -58,11 +58,13 @@ class Quorum {
 
  private:
   enum class Phase : uint8_t { asking, claiming, telling, outdated };
+  /// What becomes of a file that the witnesses contradict.
+  enum class IfOld : uint8_t { refuse, accept, discard };
   struct Waiter {
     /// It needs a later round than this.
     uint64_t round = 0;
     Time until = kNever;
-    bool overrules = false;
+    IfOld if_old = IfOld::refuse;
     Done done;
   };
   /// The search for witnesses.
@@ -78,7 +80,7 @@ class Quorum {
   };
 
   uint64_t draw();
-  void wait(Time until, bool overrules, Done done);
+  void wait(Time until, IfOld if_old, Done done);
   void release(const std::function<bool(const Waiter&)>& which, const std::string& trouble);
   void begin(Phase phase);
   void send();

@@ -231,6 +231,31 @@ TEST(Quorum, OutdatesTheOtherCopyWhenALossIsAcceptedAndAllOnDeletion) {
   EXPECT_THAT(cluster.open(), StartsWith("outdated: it was deleted"));
 }
 
+TEST(Quorum, NeverMakesAnOldCopyTheNewestByADeletionThatIsCutShort) {
+  std::set<std::string> states;
+  for (Duration cut = 0ms; cut < 150ms; cut += 2ms) {
+    for (const bool dies : {false, true}) {
+      Cluster cluster(1, 4);
+      const File old = cluster.create();
+      ASSERT_TRUE(cluster.flush());
+      cluster.boot(old);
+      ASSERT_THAT(cluster.open(), StartsWith("outdated"));
+      for (int attempt = 0; attempt < 2; ++attempt) {
+        cluster.owner->host.turn([&] { cluster.owner->quorum->end([](auto&) {}); });
+        cluster.world.run_for(cut);
+        cluster.world.network.isolate({0});
+        if (dies) cluster.boot(old);
+        cluster.world.run_for(11s);
+        cluster.world.network.heal();
+        const std::string state = cluster.open();
+        ASSERT_THAT(state, StartsWith("outdated")) << cut.count();
+        states.insert(state.substr(0, state.find(" after")));
+      }
+    }
+  }
+  EXPECT_THAT(states, testing::ElementsAre("outdated: it was changed", "outdated: it was deleted"));
+}
+
 TEST(Quorum, LetsOnlyOneOfTwoRunningCopiesFlush) {
   for (uint64_t seed = 0; seed < 50; ++seed) {
     Cluster cluster(seed, 4);

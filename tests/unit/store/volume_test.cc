@@ -65,6 +65,37 @@ TEST_F(VolumeTest, ADamagedMapLeavesTheRestReadableAndNothingWritable) {
   EXPECT_EQ(rig->write(5000, 3), std::errc::operation_not_permitted);
 }
 
+TEST_F(VolumeTest, AStrictVolumeThatWaitsForItsWitnessesLeavesBuffersToOthers) {
+  restart_on(rig->file, 8192);
+  const auto time_to_write = [this] {
+    const Time began = rig->timers.now();
+    for (PageIndex page = 0; page < 2000; ++page) EXPECT_FALSE(rig->write(page, 1));
+    EXPECT_FALSE(rig->flush());
+    return rig->timers.now() - began;
+  };
+  const Duration alone = time_to_write();
+
+  rig->resources.witness = [](const auto&, const Root& root, const auto& noted) {
+    if (!root.strict) noted();
+  };
+  std::optional<Volume> strict;
+  const auto file = VolumeRig::create(1U << 20U);
+  load_image(rig->memory, rig->disk, file, file->size(), [&](auto image, const auto&) {
+    image->root.strict.id = 1;
+    strict.emplace(rig->resources, rig->resident, "strict", std::move(image));
+  });
+  ASSERT_TRUE(rig->run_until([&] { return strict.has_value(); }));
+  PageIndex written = 0;
+  for (PageIndex region = 0; region == written && region < 1024; ++region) {
+    strict->begin_write(region * kFanout, [&](std::error_code, const Frame& frame) {
+      strict->write(written * kFanout, frame, 0, kPageBytes, [&](std::error_code) { ++written; });
+    });
+    rig->run_for(100ms);
+  }
+  ASSERT_LT(written, 1024) << "its writes never waited";
+  EXPECT_LT(time_to_write(), 2 * alone);
+}
+
 TEST_F(VolumeTest, ADamagedPageIsHealedByWritingIt) {
   save(7, 1);
   rig->file->byte_at(kFirstSlot * kPageBytes) ^= std::byte{1};
