@@ -26,6 +26,7 @@ Its last fault still vouched for it, until 512 more had come. That sounded short
 content, and 10 to 14 MB came into the hidden mapping of a job that had 32 (three runs). Half would have ended it.
 
 **Fix.** A fault also stops vouching once an eighth of the job's memory has been guessed after it. `test_guesses_do_not_fill_memory_that_a_raw_call_has_hidden` shows it.
+The same job then got 0.8 MB there in each of three runs, of its wrong guesses among that eighth. A thread of plain probes took 4.2, 3.8 and 4.8 s against 4.4, 4.0 and 4.2, alternated on a busy machine.
 
 **Rejected.** Asking the kernel for the protection, by `PROCMAP_QUERY` or the scout's reading of `maps`. The first can [wait for the mapping lock](bug-daemon-waits-for-mapping-lock.md), and the second is up to a second old.
 
