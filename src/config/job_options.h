@@ -12,7 +12,7 @@
 
 namespace pagelend {
 
-// The values of these enums are in kept records, so add only at their ends.
+// The values of these enums are in kept records, so a change needs a new job::kProtocolVersion.
 
 enum class Option : uint8_t { lines, scouts, images, imports };
 inline constexpr std::array kOptions{Option::lines, Option::scouts, Option::images,
@@ -24,25 +24,26 @@ enum class Setting : uint8_t { unset, off, on, always };
 /// Who has made a rule, the strongest first.
 enum class OptionSource : uint8_t { command_line, environment, user, site, shipped, built_in };
 
-/// What has come of an option in a process.
+/// What has come of an option in a process. If several are true, the last says most.
 enum class OptionOutcome : uint8_t {
   not_needed,
-  used,
-  would_help,
+  // Of scouts.
+  no_seat,
+  no_gain,
+  no_spare_core,
+  few_tasks,
+  cannot_watch,
   // Of lines.
-  handles_signals,
-  traced,
-  raw_calls,
-  agent_refused,
-  old_processor,
   no_hot_loads,
   hot_loads_in_library,
-  // Of scouts.
-  cannot_watch,
-  few_tasks,
-  no_seat,
-  no_spare_core,
-  no_gain,
+  traced,
+  handles_signals,
+  agent_refused,
+  raw_calls,
+  old_processor,
+  // Of any.
+  would_help,
+  used,
 };
 
 /// One value for each option.

@@ -245,7 +245,7 @@ Survey survey_waits(const ProcessHandle& process, const std::vector<HotLoad>& kn
 
   const std::vector<KernelMapping> mappings = read_mappings(process, "maps");
   std::vector<Range> gaps = gaps_between(mappings);
-  Survey survey;
+  Survey survey{.has_samples = true};
   for (const auto& [share, address] : hottest) {
     Load::Code code{};
     const KernelMapping* file = files_code_at(mappings, {address, address + code.size()});

@@ -37,6 +37,8 @@ struct Survey {
   double share = 0;
   /// The part that is at loads which could be redirected, but for their files.
   double forbidden_share = 0;
+  /// The threads waited often enough to tell.
+  bool has_samples = false;
 };
 
 /// Watches for some milliseconds where the threads wait. `known` loads keep their places.

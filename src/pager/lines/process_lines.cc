@@ -106,7 +106,7 @@ void ProcessLines::leaving(Range page) {
 
 void ProcessLines::before_fetch(const Miss& /*miss*/) {
   if (server_) server_->listen();
-  if (!review_.running() && !(refusal_ && options_.outcome(Option::lines) == refusal_)) {
+  if (!review_.running() && !(refusal_ && options_.outcome(Option::lines) >= refusal_)) {
     activity_ = {};
     remote_before_ = status_.counters().remote;
     borrowable_before_ = status_.counters().borrowable;
@@ -191,6 +191,7 @@ bool ProcessLines::must_end() {
 void ProcessLines::use(const Survey& survey) {
   if (server_ && !survey.loads.empty()) return patch(survey.loads);
   if (survey.share < Trial::kLeastShare) {
+    if (!survey.has_samples) return rest(OptionOutcome::not_needed);
     if (survey.share + survey.forbidden_share < Trial::kLeastShare)
       return rest(OptionOutcome::no_hot_loads);
     return rest(options_.is_on(Option::lines) ? OptionOutcome::hot_loads_in_library

@@ -50,7 +50,9 @@ void ProcessOptions::stalled() {
 }
 
 void ProcessOptions::tell(Option option, OptionOutcome outcome) {
-  if (outcomes_[option] == outcome || outcomes_[option] == OptionOutcome::used) return;
+  if (outcome <= outcomes_[option]) return;
+  // Whatever is tried on a dying process fails.
+  if (outcome != OptionOutcome::used && !(process_ && process_->is_alive())) return;
   outcomes_[option] = outcome;
   publish();
 }

@@ -98,12 +98,11 @@ void ProgramUses::tell(const Choices& choices, const ByOption<OptionOutcome>& ou
   kept::ProgramUse& use =
       *uses_.try_emplace(name, job_, kept::ProgramUse{}, kept::tail_of(name)).first->second;
   for (const Option option : kOptions) {
-    if (Use(use, option).outcome == OptionOutcome::used) continue;
+    if (outcomes[option] < Use(use, option).outcome) continue;
     const auto at = static_cast<size_t>(option);
     use.settings.at(at) = static_cast<uint8_t>(choices.options[option].setting);
     use.sources.at(at) = static_cast<uint8_t>(choices.options[option].source);
-    if (outcomes[option] != OptionOutcome::not_needed)
-      use.outcomes.at(at) = static_cast<uint8_t>(outcomes[option]);
+    use.outcomes.at(at) = static_cast<uint8_t>(outcomes[option]);
   }
 }
 

@@ -18,7 +18,7 @@ class ProgramUses {
   void set_rules(std::string_view text);
   const std::shared_ptr<const OptionRules>& rules() const { return rules_; }
 
-  /// Processes of one program count together, and an option that one has used stays so.
+  /// Processes of one program count together, by the outcome that says most.
   void tell(const Choices& choices, const ByOption<OptionOutcome>& outcomes);
 
   /// The report's `programs`.
