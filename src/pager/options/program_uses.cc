@@ -26,7 +26,14 @@ const char* name_of(OptionSource source) {
   return kNames.at(static_cast<size_t>(source));
 }
 
-const char* clause_of(OptionOutcome outcome) {
+constexpr ByOption<const char*> kWhyNotNeeded{{
+    "too few of its misses were scattered reads of pages that lenders had",
+    "none of its threads waited for long enough",
+    "it loaded too little that another process loaded too, unless a note says otherwise",
+    "it made no long read of a sealed file that did not fit",
+}};
+
+const char* clause_of(Option option, OptionOutcome outcome) {
   switch (outcome) {
     case OptionOutcome::handles_signals:
       return "it has signal handlers";
@@ -54,12 +61,12 @@ const char* clause_of(OptionOutcome outcome) {
     case OptionOutcome::no_gain:
       return "they foresaw too few of its pages to pay";
     default:
-      return "it had no need";
+      return kWhyNotNeeded[option];
   }
 }
 
 std::string why_unused(Option option, Use use) {
-  if (use.setting != Setting::off) return clause_of(use.outcome);
+  if (use.setting != Setting::off) return clause_of(option, use.outcome);
   if (use.source != OptionSource::built_in) return fmt::format("{} says off", name_of(use.source));
   return option == Option::lines ? "it is not a listed program" : "they are off by default";
 }
@@ -67,7 +74,8 @@ std::string why_unused(Option option, Use use) {
 std::string advice_of(const std::string& program, Option option, Use use) {
   if (use.outcome == OptionOutcome::not_needed || use.outcome == OptionOutcome::used) return {};
   if (use.setting != Setting::off)
-    return fmt::format("{} got no {}: {}", program, name_of(option), clause_of(use.outcome));
+    return fmt::format("{} got no {}: {}", program, name_of(option),
+                       clause_of(option, use.outcome));
   if (use.outcome != OptionOutcome::would_help) return {};
   return fmt::format("'--{} {}' may make {} quicker{}. It has none, since {}", name_of(option),
                      name_of(option, Setting::on), program,
